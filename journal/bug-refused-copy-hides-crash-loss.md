@@ -10,7 +10,8 @@
 - Tests: `test_crash_is_a_loss_until_a_failed_copy_is_completed`,
   `test_crash_without_a_spool_is_a_loss_until_a_failed_copy_is_completed`,
   `test_copy_of_a_pipe_that_crashed_during_an_outage_resumes`
-- Cost: One etcd write per complete copy. Records that the pipe could not decode are stated as lost. A crash before
-  the first spooled or committed frame is a loss unless the copy is collected with the spool.
-- Limits: If the feed has no frame of the pipe, a copy that is collected without the spool and covers all spooled
-  frames counts as complete, even if it fails later. Only a command's first input is decoded without the stored state.
+- Cost: One etcd write per complete copy. Records that the pipe could not decode are stated as lost.
+- Two cases of a copy that is collected without the spool have [a later fix](bug-interrupted-copy-hides-crash-loss.md).
+- Open: Only a command's first input is decoded without the stored state. A later one inherits the decoder of its
+  predecessor, and is refused. No fix was written. `test_copy_of_a_buffered_pipe_is_accepted_as_a_second_input`
+  is an expected failure.

@@ -7,8 +7,13 @@
 - Fix: A socket stores templates, rates and ports, and fetches the cursors before it decodes its first datagram. The
   cursors of spooled frames precede those of the feed. A gap is one unknown loss, as between two sockets: a count would
   be stated again by a capture of that period.
-- Tests: `tests/system/test_socket_restarts.py`. All but the two control cases failed before.
+- Tests: `tests/system/test_socket_restarts.py`. All but the control cases failed before.
 - Cost: The socket is not read during one lookup of at most 3 s. Each log record has up to 2,560 more bytes for each
   of the last 16 runs; an sFlow socket without egress samples adds none. A template or rate that changes during a stop
   of under 15 minutes, without a restart of the exporter's sequence, applies only from its next announcement, as after
   a lost datagram. Speed was not measured.
+- A socket or pipe that begins during an outage measures its gap once its session opens.
+- Open: One that also ends in the outage has no key for its sequence numbers. Only the collector that delivers its
+  spool could compare them, and the spool does not have them; that was not implemented. So the gap before it is not
+  stated, and a capture after such a socket states the socket's samples as lost:
+  `test_gap_before_a_buffered_pipe_is_a_loss`, `test_socket_samples_that_were_only_spooled_are_no_loss`.

@@ -44,6 +44,10 @@ Status InputCollector::collect_input(Input input, FeedWriterConfig config, const
   update_input_statistics();
   capture_alias_ = 0;
   is_capture_marked_ = false;
+  is_unsequenced_pipe_ = false;
+  socket_resumer_.reset();
+  unmeasured_ranges_.clear();
+  is_socket_gap_stated_ = false;
   const FeedWriterConfig spool_config = config;
   TRAFMAT_TRY(input_.is_live() ? start_live_input(std::move(config), token)
                                : start_resumable_input(std::move(config), token));
@@ -166,9 +170,10 @@ PacketLoss InputCollector::advance_socket_resumer() {
   }
   // A capture of the missing samples can still be collected, and then states their exact losses. So
   // the gap is one unknown loss, which the writer already adds between two live inputs.
-  const bool has_new_gap =
-      position && socket_resumer_ && !socket_resumer_->advance_to(*position).is_empty() &&
-      !std::exchange(is_socket_gap_stated_, true) && !writer_->get_status().follows_live_input;
+  const bool has_new_gap = position && socket_resumer_ &&
+                           !socket_resumer_->advance_to(*position).is_empty() &&
+                           !std::exchange(is_socket_gap_stated_, true) &&
+                           !(input_.is_live() && writer_->get_status().follows_live_input);
   return {.unknown_loss_count = has_new_gap ? 1U : 0U};
 }
 
@@ -226,6 +231,7 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
     writer_->mark_running_capture(running_capture);
     writer_->set_stream_aliases(std::move(config.input_aliases));
     has_aliases_ = true;
+    is_unsequenced_pipe_ = !buffering_session.is_open;
     resumer_->start_buffering(buffering_session);
     return {};
   }
@@ -320,7 +326,7 @@ Status InputCollector::submit_remaining_headers() {
     const auto rates =
         headers.empty() ? std::span<const std::uint32_t>() : source_->get_sampling_rates();
     PacketLoss loss = source_->take_loss();
-    if (input_.kind == InputKind::kUdpSocket) {
+    if (input_.kind == InputKind::kUdpSocket || is_unsequenced_pipe_) {
       loss += advance_socket_resumer();
     }
     Status status = submitter.add_read(headers, rates, loss);

@@ -95,6 +95,8 @@ class InputCollector {
   CollectionStatus initial_status_;  // Before input_.
   std::unique_ptr<HeaderSource> source_;
   InputResumer* resumer_ = nullptr;  // Equals source_, unless the input is live.
+  // Whether input_ is a pipe that began without a session. socket_resumer_ then measures its gap.
+  bool is_unsequenced_pipe_ = false;
   std::unique_ptr<SampleResumer> socket_resumer_;
   std::vector<SequenceRange> unmeasured_ranges_;  // The final new_ranges before socket_resumer_.
   bool is_socket_gap_stated_ = false;

@@ -46,6 +46,9 @@ class InputResumer final : public HeaderSource {
   [[nodiscard]] std::span<const std::uint32_t> get_sampling_rates() const override {
     return output_.sampling_rates;
   }
+  [[nodiscard]] std::shared_ptr<const SamplePosition> get_sample_position() const override {
+    return sample_position_;
+  }
   InputStatistics get_statistics() override;
 
   // Returns the input cursor after the next `header_count` headers of the last read.

@@ -68,6 +68,7 @@ class SampleResumer::CursorIndex final : public SampleIndex {
       }
     }
     adopted_digests.erase(0);
+    adopted_digests = resolve_digest_sums(adopted_digests);
     for (Cursor& cursor : cursors | std::views::values) {
       resolve_relays(cursor);
       if (Records& records = cursor.records; adopted_digests.contains(records.digest)) {
@@ -239,6 +240,25 @@ class SampleResumer::CursorIndex final : public SampleIndex {
   // may sample other ports.
   static constexpr CaptureTime kMaxStateAge = 900 * kMicrosecondsPerSecond;
 
+  // Returns the digests of the cursors that give one of `sums`, alone or with another one.
+  [[nodiscard]] std::set<std::uint64_t> resolve_digest_sums(
+      const std::set<std::uint64_t>& sums) const {
+    std::set<std::uint64_t> digests;
+    for (const Cursor* cursor : committed_cursors) {
+      if (!cursor->records.compute_unstated_loss().is_empty()) {
+        digests.insert(cursor->records.digest);
+      }
+    }
+    std::set<std::uint64_t> terms = sums;
+    for (const std::uint64_t sum : sums) {
+      if (!digests.contains(sum)) {
+        std::ranges::copy_if(digests, std::inserter(terms, terms.end()),
+                             [&](std::uint64_t digest) { return digests.contains(sum - digest); });
+      }
+    }
+    return terms;
+  }
+
   // Returns the latest input before `first_time` that satisfies `predicate`, or null.
   [[nodiscard]] const Cursor* find_predecessor(
       CaptureTime first_time, const std::function<bool(const Cursor&)>& predicate) const {
@@ -409,7 +429,10 @@ void SampleResumer::select_backlog(std::set<std::uint64_t>& capture_digests) {
         continued_records_ = *records;
       }
     } else if (records->digest != 0 && records->first_time < cursor_.records.first_time) {
-      adopted_records_ = *records;
+      // Captures that overlap can have the same gaps.
+      std::erase_if(adopted_records_,
+                    [&](const Records& later) { return later.first_time <= records->last_time; });
+      adopted_records_.push_back(*records);
     }
   }
 }
@@ -501,10 +524,13 @@ PacketLoss SampleResumer::advance_to(const SamplePosition& position) {
                          });
   newest_hashes_ = position.newest_hashes;
   PacketLoss loss;
-  if (adopted_records_ && earlier_reads_.lower_bound(records.count) == earlier_reads_.end()) {
-    records.adopted_digest = adopted_records_->digest;
-    loss = adopted_records_->compute_unstated_loss();
-    adopted_records_.reset();
+  if (!adopted_records_.empty() &&
+      earlier_reads_.lower_bound(records.count) == earlier_reads_.end()) {
+    records.adopted_digest = 0;
+    for (const Records& adopted : std::exchange(adopted_records_, {})) {
+      records.adopted_digest += adopted.digest;
+      loss += adopted.compute_unstated_loss();
+    }
     continued_records_.reset();
   } else if (continued_records_) {
     // The source states that loss, and a cursor that ends earlier does not supersede its cursor.

@@ -93,7 +93,8 @@ class SampleResumer {
     CaptureTime last_time = 0;
     SampleBacklog backlog;
     PacketLoss next_loss;
-    std::uint64_t adopted_digest = 0;  // The `digest` of the cursor whose loss it has stated.
+    // The sum of `digest` of the one or two cursors whose loss it has stated.
+    std::uint64_t adopted_digest = 0;
     std::array<std::uint32_t, RecentDatagrams::Hashes().size()> datagram_digests{};
     std::array<Gap, SequenceRanges::Gaps().size()> gaps{};
     std::uint16_t sequence_count = 0;
@@ -176,7 +177,7 @@ class SampleResumer {
   std::map<std::uint32_t, std::optional<std::uint32_t>> recorded_ends_;
   std::map<std::uint32_t, std::string> recorded_states_;  // By id_digest.
   PacketLoss recorded_loss_;  // The unstated loss of the last cursor that this command continues.
-  std::optional<Records> adopted_records_;  // Of select_backlog(), until the loss is stated.
+  std::vector<Records> adopted_records_;  // Of select_backlog(), until the loss is stated.
   // The latest capture in time, if this command has continued its unstated loss.
   std::optional<Records> continued_records_;
   RecentDatagrams::Hashes newest_hashes_{};

@@ -64,19 +64,6 @@ def test_both_sflow_directions_count_once_beyond_the_stored_ports(cluster, direc
     check_promise(excess_count == 0, excess_count)
 
 
-@expect_failure("a cursor can take over the open gaps of only one capture")
-def test_gaps_that_two_followers_left_open_are_both_losses(cluster, directory):
-    datagrams = make_sflow_datagrams([*range(20), *range(25, 40), *range(50, 100)])
-    for index, valid_count in [(1, 25), (0, 50)]:
-        write_rotated_file(directory, datagrams, index)
-        interrupt_follower(cluster, directory, "sflow", valid_count)
-        (directory / f"{index}.pcap").unlink()
-    collect_separately(cluster, directory, "sflow", [datagrams[50:75]], [2])
-
-    counts = read_counts(cluster, 75)
-    check_promise(counts[2] == 15, counts)
-
-
 @expect_failure("such a capture resembles one from before a restart of its exporter")
 def test_gap_at_a_backward_clock_step_is_a_loss(cluster, directory):
     collect_separately(cluster, directory, "sflow",
@@ -125,3 +112,16 @@ def test_socket_samples_that_were_only_spooled_are_no_loss(
 
     counts = read_counts(cluster, 20)
     check_promise(not any(counts[2:]), counts)
+
+
+@expect_failure("a cursor can take over the open gaps of only two captures")
+def test_gaps_that_three_followers_left_open_are_all_losses(cluster, directory):
+    datagrams = make_sflow_datagrams([index for index in range(115) if index % 30 // 5 != 4])
+    for index, valid_count in [(2, 25), (1, 50), (0, 75)]:
+        write_rotated_file(directory, datagrams, index)
+        interrupt_follower(cluster, directory, "sflow", valid_count)
+        (directory / f"{index}.pcap").unlink()
+    collect_separately(cluster, directory, "sflow", [datagrams[75:85]], [3])
+
+    counts = read_counts(cluster, 85)
+    check_promise(counts[2] == 15, counts)

@@ -254,3 +254,21 @@ def test_gap_that_release_0_2_0_stated_is_not_stated_again(
         run_collect(upgraded_cluster, "--input-format=sflow", directory)
         valid_count = 25 * (index + 1)
         assert read_counts(upgraded_cluster, valid_count) == [valid_count, RATE, lost_count, 0]
+
+
+def test_gaps_that_two_followers_left_open_are_both_losses(cluster, directory):  # noqa: F811
+    datagrams = make_sflow_datagrams([*range(20), *range(25, 40), *range(50, 100)])
+    for index, valid_count in [(1, 25), (0, 50)]:
+        write_rotated_file(directory, datagrams, index)
+        interrupt_follower(cluster, directory, "sflow", valid_count)
+        (directory / f"{index}.pcap").unlink()
+    collect_separately(cluster, directory, "sflow", [datagrams[50:75]], [2])
+
+    counts = read_counts(cluster, 75)
+    assert counts[2] == 15, counts
+
+    for index in (0, 1):
+        write_rotated_file(directory, datagrams, index)
+    run_collect(cluster, "--input-format=sflow", directory)
+    collect_separately(cluster, directory, "sflow", [datagrams[75:]], [3])
+    assert read_counts(cluster, 85) == [85, RATE, 15, 0]

@@ -177,3 +177,21 @@ def test_pipe_is_read_during_an_outage_that_precedes_its_first_packet(cluster): 
         cluster.restart_node(0)
 
         assert wait_for_counts(cluster, 100_000) == [100_000, 0, 0]
+
+
+@pytest.mark.parametrize("missing_count", [0, 10])
+def test_gap_before_a_pipe_that_outlasts_an_outage_is_a_loss(
+        cluster, directory, tmp_path, missing_count):  # noqa: F811
+    captures = make_running_captures(range(20 - missing_count), range(20, 100), [100])
+    (directory / "0.pcap").write_bytes(captures[0])
+    run_collect(cluster, *IPFIX_OPTIONS, directory)
+    cluster.kill_node(0)
+    with open_collector(cluster, *IPFIX_OPTIONS, "--spool-dir", tmp_path / "spool", "-",
+                        first_message=b"retrying") as collector:
+        write_input(collector, captures[1])
+        wait_until(lambda: list((tmp_path / "spool").glob("*.group")))
+        cluster.restart_node(0)
+        wait_for_counts(cluster, 100 - missing_count)
+        write_input(collector, captures[2][len(FILE_HEADER):])
+
+        assert wait_for_counts(cluster, 101 - missing_count)[1:] == [0, min(missing_count, 1)]
