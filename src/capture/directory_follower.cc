@@ -1,5 +1,6 @@
 #include "capture/directory_follower.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,7 +11,9 @@
 #include <functional>
 #include <ranges>
 
+#include "capture/files/hdr_plausibility.h"
 #include "capture/input_list.h"
+#include "common/process.h"
 
 namespace trafmat {
 namespace {
@@ -26,6 +29,8 @@ constexpr std::chrono::seconds kOpenRetryTimeout(5);
 constexpr std::chrono::seconds kUploadTimeout(20);
 constexpr std::chrono::seconds kOpenUploadTimeout(3600);  // While its writer has it open.
 constexpr std::uint64_t kMaxDeflateRatio = 1032;
+constexpr std::size_t kMaxDescriptorCount = 16384;
+constexpr std::size_t kMaxScanCount = 4;
 
 bool is_idle(const FileStatus& status, std::chrono::seconds min_idle_time = kIdleTime) {
   std::chrono::nanoseconds write_time(status.modification_time);
@@ -43,6 +48,12 @@ bool has_truncated_modification_time(const FileStatus& output, const FileStatus&
   const std::chrono::nanoseconds output_time(output.modification_time);
   return output_time == std::chrono::floor<std::chrono::seconds>(input_time) &&
          output.change_time >= input.change_time;
+}
+
+// Whether the open file of `input` is empty, or has neither a known signature nor a packet.
+bool has_no_input_format(const Input& input) {
+  return !has_foreign_signature(as_byte_span(input.listed_file->head)) &&
+         read_input_prefix(input).first_headers.empty();
 }
 
 bool is_compressed(const std::string& path) { return find_compression_by_suffix(path) != nullptr; }
@@ -81,7 +92,13 @@ bool DirectoryFollower::File::has_same_start(const File& other) const {
 }
 
 bool DirectoryFollower::File::may_exceed(const File& other) const {
+  if (complete_copy_serial == other.initial_serial) {
+    return false;
+  }
   if (has_compressed_content() && !other.has_compressed_content()) {
+    if (content_size) {
+      return *content_size > other.status.size;
+    }
     if (had_writer || first_headers.empty()) {
       return false;
     }
@@ -131,6 +148,40 @@ Result<std::optional<Input>> DirectoryFollower::wait_for_input(const StopFlag& s
     wait_for_listing(lock);
   }
   return std::optional<Input>();
+}
+
+std::vector<Input> DirectoryFollower::take_lost_inputs(bool is_interrupted) {
+  std::unique_lock lock(mutex_);
+  if (!listing_thread_.joinable()) {
+    return {};
+  }
+  static_cast<void>(update_listing());  // After an error, the previous listing applies.
+  const auto is_pending = [this](const FilePtr& file) { return is_replacement_pending(*file); };
+  const auto deadline = std::chrono::steady_clock::now() + kIdleTime;
+  while ((!scans_.empty() || std::ranges::any_of(lost_files_, is_pending)) &&
+         std::chrono::steady_clock::now() < deadline) {
+    wait_for_listing(lock);
+  }
+  if (!scans_.empty()) {
+    for (const FilePtr& file : files_ | std::views::values) {
+      file->is_scanned = true;
+    }
+    static_cast<void>(update_listing());
+  }
+  std::erase_if(lost_files_, [](const FilePtr& file) { return file->has_read_original(); });
+  if (is_interrupted && current_ && current_->is_gone && !current_->has_read_original()) {
+    if (const FilePtr copy = find_copy(*current_, current_->successor_serial);
+        !copy || current_->may_exceed(*copy)) {
+      lost_files_.push_back(current_);
+    }
+  }
+  std::vector<Input> inputs;
+  for (const FilePtr& file : std::exchange(lost_files_, {})) {
+    if (std::optional<Input> input = open_input(file)) {
+      inputs.push_back(std::move(*input));
+    }
+  }
+  return inputs;
 }
 
 std::optional<Input> DirectoryFollower::reopen_removed_input() {
@@ -307,6 +358,9 @@ Status DirectoryFollower::update_listing() {
     file->successor_serial = next_serial_;
   }
   std::swap(files, files_);
+  if (is_complete) {
+    scan_removed_files(files);
+  }
   for (const auto& [id, file] : files) {
     const auto [entry, is_missing] = files_.emplace(id, file);
     if (is_missing ? !is_complete : entry->second == file) {
@@ -317,7 +371,9 @@ Status DirectoryFollower::update_listing() {
     }
     file->is_gone = true;
     file->gone_time = std::chrono::steady_clock::now();
-    file->has_unlisted_write = is_missing && *file->write_flag && !file->has_compressed_content();
+    file->has_unlisted_write = is_missing && *file->writer_count != 0 &&
+                               !file->has_compressed_content() && !was_erased_before_removal(*file);
+    file->descriptor.reset();  // Frees its disk space.
     const FilePtr copy = find_copy(*file, file->successor_serial);
     if (copy) {
       copy->serial = std::min(copy->serial, file->serial);
@@ -328,6 +384,7 @@ Status DirectoryFollower::update_listing() {
       lost_files_.push_back(file);
     }
   }
+  update_descriptors();
   update_compressed_contents();
   std::erase_if(lost_files_, [this](const FilePtr& file) { return has_new_version(*file); });
   for (const FilePtr& file : files_ | std::views::values) {
@@ -341,6 +398,121 @@ Status DirectoryFollower::update_listing() {
     advance_current_listing();
   }
   return {};
+}
+
+void DirectoryFollower::scan_removed_files(const std::map<FileId, FilePtr>& previous_files) {
+  // A file that was moved out can return.
+  std::erase_if(scans_, [this](const auto& scan) {
+    return scan.first->is_gone || files_.contains(scan.first->status.id);
+  });
+  std::map<FileId, FilePtr> pending_files;
+  for (const auto& [id, file] : previous_files) {
+    if (!files_.contains(id) && !file->is_scanned && advance_scan(file, previous_files)) {
+      pending_files.emplace(id, file);
+    }
+  }
+  files_.merge(pending_files);
+}
+
+bool DirectoryFollower::advance_scan(const FilePtr& file,
+                                     const std::map<FileId, FilePtr>& previous_files) {
+  if (const auto scan = scans_.find(file); scan != scans_.end()) {
+    const std::optional<RemovedFileScanner::Outcome> outcome = scan->second.scanner->take_outcome();
+    if (outcome) {
+      file->content_size = outcome->content_size;
+      if (outcome->is_copy_complete) {
+        file->complete_copy_serial = scan->second.copy_serial;
+      }
+      scans_.erase(scan);
+    }
+    return !outcome;
+  }
+  if (file == current_ || file->is_collected() || !file->descriptor) {
+    return false;
+  }
+  const bool is_archive = file->has_compressed_content();
+  const auto is_comparable = [&](const FilePtr& other) {
+    return other->has_same_start(*file) && !(is_archive && other->has_compressed_content());
+  };
+  FilePtr copy;  // The newest one.
+  for (const FilePtr& other : files_ | std::views::values | std::views::filter(is_comparable)) {
+    copy = !copy || other->initial_serial > copy->initial_serial ? other : copy;
+  }
+  // The packets of a capture of samples do not show whether a copy has all samples.
+  const bool needs_scan =
+      is_archive ? copy || file->read_original ||
+                       std::ranges::any_of(previous_files | std::views::values, is_comparable)
+                 : copy && !copy->has_compressed_content() &&
+                       settings_.format.value_or(InputFormat::kPcap) == InputFormat::kPcap &&
+                       !file->is_hdr;
+  if (!needs_scan || scans_.size() >= kMaxScanCount) {
+    return needs_scan;
+  }
+  std::optional<Input> removed = reopen_descriptor(*file);
+  if (!removed || !file->has_head(removed->listed_file->head)) {
+    return false;
+  }
+  if (const Result<FileStatus> status = removed->read_status();
+      !status.ok() || status->size < file->status.size) {
+    return false;
+  }
+  std::optional<Input> copy_input;
+  if (!is_archive) {
+    const auto copy_file = open_listed_file(copy->path);
+    if (!copy_file.ok() || !copy->has_head((*copy_file)->head)) {
+      return false;
+    }
+    copy_input = Input{.name = copy->path, .options = settings_.options, .listed_file = *copy_file};
+  }
+  scans_[file] = {std::make_unique<RemovedFileScanner>(std::move(*removed), std::move(copy_input)),
+                  copy ? copy->initial_serial : 0};
+  return true;
+}
+
+void DirectoryFollower::update_descriptors() {
+  const std::size_t max_count = std::min(kMaxDescriptorCount, get_descriptor_limit() / 4);
+  std::size_t count = 0;
+  for (const bool is_collected : {false, true}) {
+    for (const auto& [id, file] : files_) {
+      if (file->is_collected() != is_collected || file->status.size == 0) {
+        continue;
+      }
+      if (++count > max_count) {
+        file->descriptor.reset();
+      } else if (!file->descriptor) {
+        Result<FileDescriptor> descriptor = open_file(file->path, O_RDONLY | O_NONBLOCK);
+        const Result<FileStatus> status =
+            descriptor.ok() ? read_file_status(descriptor->get()) : descriptor.error();
+        if (status.ok() && status->id == id) {
+          file->descriptor = std::make_shared<const FileDescriptor>(std::move(*descriptor));
+        }
+      }
+    }
+  }
+}
+
+std::optional<Input> DirectoryFollower::reopen_descriptor(const File& file) const {
+  if (!file.descriptor) {
+    return std::nullopt;
+  }
+  FileDescriptor descriptor(fcntl(file.descriptor->get(), F_DUPFD_CLOEXEC, 0));
+  Result<std::string> head = read_file_head(descriptor.get());
+  if (!head.ok()) {
+    return std::nullopt;
+  }
+  return Input{
+      .name = file.path,
+      .format = file.is_hdr ? InputFormat::kHdr : InputFormat::kPcap,
+      .options = settings_.options,
+      .listed_file = std::make_shared<const ListedFile>(std::move(descriptor), std::move(*head))};
+}
+
+bool DirectoryFollower::was_erased_before_removal(const File& file) const {
+  if (!file.is_collected() || *file.writer_count != 1) {
+    return false;
+  }
+  const std::optional<Input> input = reopen_descriptor(file);
+  return input && has_no_input_format(*input);
 }
 
 void DirectoryFollower::add_unlisted_files(const std::map<FileId, FilePtr>& files,
@@ -376,9 +548,13 @@ Result<DirectoryFollower::FilePtr> DirectoryFollower::inspect_file(const std::st
     const std::string& head = input.listed_file->head;
     file = find_file(status.id);
     if (!file || (status.size < file->status.size && !file->was_padded) || !file->has_head(head)) {
-      file = std::make_shared<File>(File{.serial = next_serial_++});
+      // Unlike `shred`, a program that reuses a file truncates it.
+      const bool is_erased = file && file != current_ && file->is_collected() &&
+                             !file->is_blank() && status.size >= file->status.size;
+      file = std::make_shared<File>(File{.serial = next_serial_++, .is_erased = is_erased});
       file->initial_serial = file->serial;
     }
+    file->is_erased = file->is_erased && has_no_input_format(input);
     file->is_padded = has_padding(input.listed_file->descriptor.get(), status.size);
     file->was_padded |= file->is_padded;
     file->gzip_content_size = read_gzip_content_size(*input.listed_file, status.size);
@@ -405,7 +581,7 @@ Result<DirectoryFollower::FilePtr> DirectoryFollower::list_file(const std::strin
   const std::uint64_t first_new_serial = next_serial_;
   TRAFMAT_ASSIGN(FilePtr file, inspect_file(path));
   const std::string name = std::filesystem::path(path).filename();
-  file->write_flag = watcher_.track_next_write(name);
+  file->writer_count = watcher_.track_next_write(name);
   file->had_writer = watcher_.has_writer(name);
   const bool is_new = file->initial_serial >= first_new_serial;
   file->is_closed = !is_new && watcher_.is_complete(name);
@@ -435,6 +611,9 @@ DirectoryFollower::FilePtr DirectoryFollower::find_copy(const File& file,
                                                         std::uint64_t first_new_serial) const {
   FilePtr shorter_copy;
   for (const FilePtr& other : files_ | std::views::values) {
+    if (file.complete_copy_serial == other->initial_serial) {
+      return other;
+    }
     if (other->has_other_headers(file) ||
         (other->is_blank() && !is_compressed(other->path) && !file.first_headers.empty())) {
       continue;
@@ -532,10 +711,12 @@ bool DirectoryFollower::may_have_unread_packets(const File& file,
   if (file.has_unlisted_write) {
     return !file.is_blank();  // watcher_ reports a blank one.
   }
-  return (file.is_unread() || file.is_incomplete) && !file.is_blank() &&
+  const bool is_deferred =
+      file.is_incomplete || (file.is_deferred_to_original && file.content_size);
+  return (file.is_unread() || is_deferred) && !file.is_blank() && !file.is_erased &&
          !file.has_read_original() &&
          (file.first_timestamp ||
-          ((!file.is_closed || *file.write_flag) && !is_idle(file.status))) &&
+          ((!file.is_closed || *file.writer_count != 0) && !is_idle(file.status))) &&
          std::ranges::none_of(listing | std::views::values, is_original);
 }
 
@@ -546,7 +727,7 @@ void DirectoryFollower::record_read_original(File& copy, const FilePtr& original
   }
   if (!is_compressed(original->path) && (original == current_ || !original->is_unread())) {
     copy.read_original = original;
-  } else if (!copy.read_original) {
+  } else if (!copy.read_original || copy.read_original == original) {  // It can have grown since.
     copy.read_original = original->read_original;
   }
 }
@@ -562,7 +743,8 @@ DirectoryFollower::FilePtr DirectoryFollower::find_next_file() const {
   std::ranges::for_each(lost_files_, consider_file);
   for (const FilePtr& file : files_ | std::views::values) {
     const bool is_awaited = file->is_incomplete && !is_idle(file->status, kUploadTimeout);
-    if (file == current_ || (!file->is_unread() && !is_awaited) || file->is_blank()) {
+    if (file == current_ || (!file->is_unread() && !is_awaited) || file->is_blank() ||
+        (file->is_erased && file->had_writer)) {
       continue;
     }
     // Later files do not wait for the same content again.
@@ -582,7 +764,7 @@ DirectoryFollower::FilePtr DirectoryFollower::find_next_file() const {
   }
   // Zeros that a later file follows are damage, or else their writer has not begun.
   for (const FilePtr& file : files_ | std::views::values) {
-    if (next && file != current_ && file->is_unread() && file->is_blank() &&
+    if (next && file != current_ && file->is_unread() && file->is_blank() && !file->is_erased &&
         file->status.size != 0 && file->serial < next->serial) {
       next = file;
     }
@@ -649,8 +831,10 @@ std::optional<Input> DirectoryFollower::open_input(const FilePtr& file) {
   });
   const auto ids = std::views::keys(files_);
   input.listed_ids = std::make_shared<std::vector<FileId>>(ids.begin(), ids.end());
-  for (const FilePtr& other : files_ | std::views::values) {
-    record_read_original(*file, other);
+  if (is_compressed(file->path)) {
+    for (const FilePtr& other : files_ | std::views::values) {
+      record_read_original(*file, other);
+    }
   }
   input.has_read_original = file->has_read_original() && first_timestamp != 0;
   input.get_listing = [this] {

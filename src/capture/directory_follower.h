@@ -13,6 +13,7 @@
 
 #include "capture/directory_watcher.h"
 #include "capture/input.h"
+#include "capture/removed_file_scanner.h"
 
 namespace trafmat {
 
@@ -39,6 +40,10 @@ class DirectoryFollower {
   // changed, or the same capture is being written again.
   [[nodiscard]] bool defer_input(const Error& error);
 
+  // Call it after a stop request. Returns an input with an open_error for each file whose packets
+  // no later run can read. `is_interrupted` is whether the last input was not read to its end.
+  [[nodiscard]] std::vector<Input> take_lost_inputs(bool is_interrupted);
+
  private:
   // One content of a file, from its creation or truncation to its deletion or truncation.
   struct File {
@@ -62,15 +67,26 @@ class DirectoryFollower {
     bool has_compression_signature = false;
     bool was_padded = false;  // Its writer may truncate it to the written size.
     bool is_padded = false;
-    bool had_writer = false;                 // While `status` was read.
-    bool has_unlisted_write = false;         // It was written and removed after its last listing.
-    std::shared_ptr<const bool> write_flag;  // Whether it was written after its last listing.
+    bool had_writer = false;                  // While `status` was read.
+    bool has_unlisted_write = false;          // It was written and removed after its last listing.
+    std::shared_ptr<const int> writer_count;  // Those that have written it since its last listing.
     std::optional<std::uint32_t> gzip_content_size;  // Of read_gzip_content_size().
     // An earlier input of which this is a compressed copy, or a compressed longer version.
     std::shared_ptr<const File> read_original;
+    // Shows the last content after a deletion. Null if there are too many files.
+    std::shared_ptr<const FileDescriptor> descriptor;
+    bool is_erased = false;  // It has overwritten a file that was read, and is in no input format.
+    // These are set after its removal.
+    bool is_scanned = false;
+    std::optional<std::uint64_t> content_size;          // As in RemovedFileScanner::Outcome.
+    std::optional<std::uint64_t> complete_copy_serial;  // The initial_serial of a verified copy.
 
     [[nodiscard]] bool is_unread() const {
       return !read_status || !read_status->has_same_version(status);
+    }
+    // Whether it was read without a deferred error, or has erased such a file.
+    [[nodiscard]] bool is_collected() const {
+      return is_erased || (!is_unread() && !is_incomplete && !is_deferred_to_original);
     }
     // Whether it is empty, or preallocated and not yet written.
     [[nodiscard]] bool is_blank() const {
@@ -103,8 +119,24 @@ class DirectoryFollower {
     bool was_read = false;
   };
 
+  struct Scan {
+    std::unique_ptr<RemovedFileScanner> scanner;
+    std::uint64_t copy_serial = 0;  // File::initial_serial
+  };
+
   // These require mutex_.
   Status update_listing();
+  // Keeps each removed file of `previous_files` in files_ until its scan has ended.
+  void scan_removed_files(const std::map<FileId, FilePtr>& previous_files);
+  // Starts or polls the scan of the removed `file`. Returns false if none is needed any more.
+  bool advance_scan(const FilePtr& file, const std::map<FileId, FilePtr>& previous_files);
+  // Opens or closes File::descriptor of each listed file. Unread files have priority.
+  void update_descriptors();
+  // Returns an input that reads through File::descriptor, if that is set.
+  [[nodiscard]] std::optional<Input> reopen_descriptor(const File& file) const;
+  // Returns whether `file` was collected, and one writer has emptied or erased it before its
+  // removal.
+  [[nodiscard]] bool was_erased_before_removal(const File& file) const;
   // Adds the files that no listing had to lost_files_, after those of files_.
   // `files` is the new listing.
   void add_unlisted_files(const std::map<FileId, FilePtr>& files, std::uint64_t serial);
@@ -162,6 +194,7 @@ class DirectoryFollower {
   std::map<FileId, FilePtr> files_;
   std::vector<FilePtr> lost_files_;                               // Gone, and not yet returned.
   std::map<std::string, CompressedContent> compressed_contents_;  // By path.
+  std::map<FilePtr, Scan> scans_;
   FilePtr current_;
   std::optional<Input> current_input_;  // Of current_, unless it is compressed or has failed.
   std::uint64_t next_serial_ = 0;

@@ -122,12 +122,12 @@ void DirectoryWatcher::record_empty_file(const std::string& name) {
   record_blank_file(name);
 }
 
-std::shared_ptr<const bool> DirectoryWatcher::track_next_write(const std::string& name) {
-  auto flag = std::make_shared<bool>(false);
+std::shared_ptr<const int> DirectoryWatcher::track_next_write(const std::string& name) {
+  auto writer_count = std::make_shared<int>(0);
   if (const auto file = files_.find(name); file != files_.end()) {
-    file->second.write_flag = flag;
+    file->second.writer_count = writer_count;
   }
-  return flag;
+  return writer_count;
 }
 
 std::vector<std::string> DirectoryWatcher::end_listing() {
@@ -223,8 +223,8 @@ void DirectoryWatcher::record_write(const std::string& name, File& file, bool is
     }
     file = {.was_visible = !name.starts_with('.'), .serial = ++last_serial_};
   }
-  if (!is_closed && file.write_flag) {
-    *file.write_flag = true;
+  if (!is_closed && file.writer_count && (*file.writer_count == 0 || !file.has_writer)) {
+    ++*file.writer_count;
   }
   file.was_reopened |= !is_closed && !file.has_writer && file.is_unlisted();
   file.is_written |= !is_closed;

@@ -32,8 +32,9 @@ class DirectoryWatcher {
   // Likewise, if `name` is empty after apply_events(). An unlisted content that was closed and then
   // truncated is lost.
   void record_empty_file(const std::string& name);
-  // Returns a flag that the next applied write event of the file `name` sets, under any name.
-  std::shared_ptr<const bool> track_next_write(const std::string& name);
+  // Returns a counter of the writers that modify the file `name` in later applied events, under any
+  // name. A write after a close is that of another writer.
+  std::shared_ptr<const int> track_next_write(const std::string& name);
 
   // Returns the names of the removed files that were written and not hidden, and of which no
   // listing had the original or a copy.
@@ -60,9 +61,9 @@ class DirectoryWatcher {
     bool has_writer = false;
     bool was_closed = false;
     bool was_reopened = false;  // It was modified again after an unlisted content was closed.
-    std::shared_ptr<bool> write_flag;  // Of track_next_write().
-    std::uint64_t serial = 0;          // The order of creation. 0 if it is older than the watch.
-    bool may_be_link = false;          // It was created, and no writer has modified or closed it.
+    std::shared_ptr<int> writer_count;  // Of track_next_write().
+    std::uint64_t serial = 0;           // The order of creation. 0 if it is older than the watch.
+    bool may_be_link = false;           // It was created, and no writer has modified or closed it.
     // A removed file whose content this one is presumed to have, as its hard link or by
     // decompression: its name if no listing had it, and whether one had.
     std::string presumed_original;

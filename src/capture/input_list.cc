@@ -153,6 +153,33 @@ Result<std::shared_ptr<const ListedFile>> open_listed_file(const std::string& pa
   return std::make_shared<const ListedFile>(std::move(descriptor), std::move(head));
 }
 
+DecompressionResult decompress_file(const ListedFile& file, const CompressionFormat& format,
+                                    const std::function<bool(ByteSpan)>& consume_bytes) {
+  const std::unique_ptr<Decompressor> decompressor = format.make_decompressor();
+  std::vector<std::uint8_t> compressed(kComparisonBytes);
+  std::vector<std::uint8_t> content(kComparisonBytes);
+  for (off_t offset = 0;;) {
+    const ssize_t count =
+        pread(file.descriptor.get(), compressed.data(), compressed.size(), offset);
+    if (count < 0) {
+      return DecompressionResult::kFailed;
+    }
+    if (count == 0) {
+      return offset == 0 || decompressor->is_within_member() ? DecompressionResult::kIncomplete
+                                                             : DecompressionResult::kComplete;
+    }
+    offset += count;
+    ByteSpan bytes(compressed.data(), static_cast<std::size_t>(count));
+    for (bool has_output = true; has_output || !bytes.empty();) {
+      const Result<std::size_t> size = decompressor->decompress_bytes(bytes, content);
+      if (!size.ok() || !consume_bytes(ByteSpan(content.data(), *size))) {
+        return DecompressionResult::kFailed;
+      }
+      has_output = *size != 0;
+    }
+  }
+}
+
 bool is_incomplete_copy(const Input& input) {
   const CompressionFormat* format = find_compression_by_suffix(input.name);
   if (format == nullptr || !input.listed_file) {
@@ -163,27 +190,13 @@ bool is_incomplete_copy(const Input& input) {
   if (!original.ok()) {
     return false;
   }
-  const std::unique_ptr<Decompressor> decompressor = format->make_decompressor();
-  std::vector<std::uint8_t> compressed(kComparisonBytes);
-  std::vector<std::uint8_t> actual(kComparisonBytes);
   std::vector<std::uint8_t> expected(kComparisonBytes);
-  for (off_t offset = 0;;) {
-    const ssize_t count =
-        pread(input.listed_file->descriptor.get(), compressed.data(), compressed.size(), offset);
-    if (count <= 0) {
-      return count == 0 && (offset == 0 || decompressor->is_within_member());
-    }
-    offset += count;
-    ByteSpan bytes(compressed.data(), static_cast<std::size_t>(count));
-    for (bool has_output = true; has_output || !bytes.empty();) {
-      const Result<std::size_t> size = decompressor->decompress_bytes(bytes, actual);
-      if (!size.ok() || std::cmp_not_equal(read(original->get(), expected.data(), *size), *size) ||
-          std::memcmp(actual.data(), expected.data(), *size) != 0) {
-        return false;
-      }
-      has_output = *size != 0;
-    }
-  }
+  const auto matches_original = [&](ByteSpan actual) {
+    return std::cmp_equal(read(original->get(), expected.data(), actual.size()), actual.size()) &&
+           std::memcmp(actual.data(), expected.data(), actual.size()) == 0;
+  };
+  return decompress_file(*input.listed_file, *format, matches_original) ==
+         DecompressionResult::kIncomplete;
 }
 
 Result<Input> open_directory_input(Input input) {

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "capture/files/decompressor.h"
 #include "capture/input.h"
 
 namespace trafmat {
@@ -30,6 +32,12 @@ struct InputPrefix {
                                                                   std::uint64_t file_size);
 
 Result<std::shared_ptr<const ListedFile>> open_listed_file(const std::string& path);
+
+enum class DecompressionResult : std::uint8_t { kComplete, kIncomplete, kFailed };
+
+// Passes the content of `file` to `consume_bytes` in parts. Fails if that returns false.
+DecompressionResult decompress_file(const ListedFile& file, const CompressionFormat& format,
+                                    const std::function<bool(ByteSpan)>& consume_bytes);
 
 // Returns whether Input::listed_file is an unfinished compressed file that decompresses to a prefix
 // of the file with its name and no compression suffix. It then has no packets of its own.

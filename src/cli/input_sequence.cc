@@ -11,9 +11,11 @@ namespace {
 
 constexpr std::size_t kMaxFollowedReportCount = 1000;
 
-bool is_caused_by_file(const Error& error) {
-  return error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kConflict ||
-         error.code == ErrorCode::kNotFound || error.code == ErrorCode::kTooLarge;
+// The errors of a file begin with its name.
+bool is_caused_by_file(const Error& error, const Input& input) {
+  return error.message.starts_with(input.name) &&
+         (error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kConflict ||
+          error.code == ErrorCode::kNotFound || error.code == ErrorCode::kTooLarge);
 }
 
 }  // namespace
@@ -66,16 +68,23 @@ Status InputSequence::collect_inputs(
       break;
     }
   }
-  if (follower_) {
-    TRAFMAT_ASSIGN(FeedWriterConfig config, make_config({}));
-    config.defers_run_marker = true;
-    TRAFMAT_TRY(collector.start_writer(std::move(config), token));
+  if (!follower_) {
+    return {};
   }
-  while (follower_) {
+  const auto record_loss = [&](const Input& input, const Error& error) -> Status {
+    print_diagnostic("warning: {}; recording a loss of unknown size{}\n", error.message,
+                     stop ? "" : ", and continuing with the next file");
+    TRAFMAT_ASSIGN(FeedWriterConfig config, make_config(input));
+    return collector.record_unread_packets(error, std::move(config), token);
+  };
+  TRAFMAT_ASSIGN(FeedWriterConfig config, make_config({}));
+  config.defers_run_marker = true;
+  TRAFMAT_TRY(collector.start_writer(std::move(config), token));
+  bool is_interrupted = false;
+  while (true) {
     TRAFMAT_ASSIGN(const std::optional<Input> input, follower_->wait_for_input(stop));
     if (!input) {
-      const std::optional<Error> failure = collector.get_status().writer.failure;
-      return failure ? Status(*failure) : Status{};
+      break;
     }
     // Reading it as a damaged capture would reset the exporters' sequence numbers.
     if (is_incomplete_copy(*input) &&
@@ -86,21 +95,30 @@ Status InputSequence::collect_inputs(
     if (reports_.size() > kMaxFollowedReportCount) {
       reports_.pop_front();
     }
-    if (status.ok() || (stop && !collector.get_status().writer.failure)) {
+    if (stop && !input->open_error && !collector.get_status().writer.failure) {
+      is_interrupted = !status.ok() || reports_.back().statistics.progress.value_or(0) < 1;
+      break;
+    }
+    if (status.ok()) {
       continue;
     }
-    // The errors of a file begin with its name.
-    if (!is_caused_by_file(status.error()) || !status.error().message.starts_with(input->name)) {
+    if (!is_caused_by_file(status.error(), *input)) {
       return status;
     }
     if (follower_->defer_input(status.error())) {
       continue;
     }
-    print_diagnostic(
-        "warning: {}; recording a loss of unknown size, and continuing with the next file\n",
-        status.error().message);
-    TRAFMAT_ASSIGN(FeedWriterConfig config, make_config(*input));
-    TRAFMAT_TRY(collector.record_unread_packets(status.error(), std::move(config), token));
+    TRAFMAT_TRY(record_loss(*input, status.error()));
+  }
+  if (const std::optional<Error> failure = collector.get_status().writer.failure) {
+    return *failure;
+  }
+  for (const Input& input : follower_->take_lost_inputs(is_interrupted)) {
+    // It succeeds if an earlier run has sent the file.
+    if (const Status status = collect_next_input(input); !status.ok()) {
+      TRAFMAT_TRY(is_caused_by_file(status.error(), input) ? record_loss(input, status.error())
+                                                           : status);
+    }
   }
   return {};
 }

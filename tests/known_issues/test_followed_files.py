@@ -1,12 +1,12 @@
 """Followed files whose loss is not stated or is false, and restarts of a follower."""
 
 import gzip
-import lzma
+import resource
 import time
 
 import pytest
 from harness.collection import open_collector, run_collect
-from harness.processes import TIMEOUT_SECONDS, wait_until
+from harness.processes import wait_until
 from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
 from known_issues.test_input_recognition import wait_for_loss_count
 from system.test_repeated_inputs import make_hdr_records
@@ -15,42 +15,41 @@ from system.test_rotated_files import (
     FILE_HEADER, get_feed_status, make_capture, make_records, wait_for_counts, write_idle_file)
 
 
-def compress_as_two_members(content):
-    return gzip.compress(content[:1000]) + gzip.compress(content[1000:])
-
-
 @expect_failure("a deleted file is only in the follower's memory until its turn")
-def test_deleted_file_is_a_loss_if_the_follower_stops_before_its_turn(cluster, directory):
+def test_deleted_file_is_a_loss_if_the_follower_is_killed_before_its_turn(cluster, directory):
     for number in range(3):
         write_idle_file(directory / f"{number}.pcap", make_capture(number))
     cluster.kill_node(0)
-    with open_collector(cluster, "--follow", directory, first_message=b"retrying") as follower:
+    with open_collector(cluster, "--follow", directory, first_message=b"retrying"):
         wait_for_listing(directory)
         (directory / "1.pcap").unlink()
         wait_for_listing(directory)
-        follower.terminate()
-        cluster.restart_node(0)
-        follower.communicate(timeout=TIMEOUT_SECONDS)
+    cluster.restart_node(0)
 
     with open_collector(cluster, "--follow", directory):
         check_promise(wait_for_loss_count(cluster, 200) > 0, "no loss is stated")
 
 
-@expect_failure("an incomplete compressed file looks like a compressor's output for its original")
-@pytest.mark.parametrize("is_closed", [False, True])
-def test_deleted_incomplete_upload_that_exceeds_its_original_is_a_loss(
-        cluster, directory, is_closed):
+@expect_failure("without a descriptor, the content of a deleted file cannot be measured")
+def test_deleted_upload_beyond_the_descriptor_limit_is_a_loss(cluster, directory):
     write_idle_file(directory / "0.pcap", FILE_HEADER + make_records(0, 50))
-    with open_collector(cluster, "--follow", directory):
-        wait_for_counts(cluster, 50, 0)
-        with open(directory / "0.pcap.gz", "wb", buffering=0) as upload:
+    cluster.kill_node(0)
+    with open_collector(cluster, "--follow", directory, first_message=b"retrying") as follower:
+        resource.prlimit(follower.pid, resource.RLIMIT_NOFILE, (128, 128))
+        # Descriptors are assigned in the order of inodes.
+        for number in range(40):
+            (directory / f".{number}").write_bytes(FILE_HEADER)
+        *paths, last_path = sorted(directory.glob(".*"), key=lambda path: path.stat().st_ino)
+        for path in paths:
+            path.rename(directory / f"header{path.name}")
+        with open(last_path, "wb", buffering=0) as upload:
+            last_path.rename(directory / "0.pcap.gz")
             upload.write(gzip.compress(make_capture(0))[:-20])
-            if is_closed:
-                upload.close()
             wait_for_listing(directory)
             (directory / "0.pcap.gz").unlink()
             wait_for_listing(directory)
         write_idle_file(directory / "1.pcap", make_capture(1))
+        cluster.restart_node(0)
 
         check_promise(wait_for_loss_count(cluster, 150) > 0, "no loss is stated")
 
@@ -67,25 +66,6 @@ def test_hdr_upload_that_is_repeated_from_its_start_is_no_loss(cluster, director
             upload.write(make_hdr_records(2000, 10_000))
 
         check_promise(wait_for_loss_count(cluster, 10_000) == 0, "a loss is stated")
-
-
-@expect_failure("neither a trailer nor the modification time shows that the copy is no longer")
-@pytest.mark.parametrize("suffix, compress", [
-    ("gz", compress_as_two_members), ("xz", lzma.compress)], ids=["gz", "xz"])
-def test_deleted_unread_copy_of_a_read_file_is_no_loss(cluster, directory, suffix, compress):
-    copy = directory / f"0.pcap.{suffix}"
-    write_idle_file(directory / "0.pcap", make_capture(0))
-    cluster.kill_node(0)
-    with open_collector(cluster, "--follow", directory, first_message=b"retrying"):
-        wait_for_listing(directory)
-        copy.write_bytes(compress(make_capture(0)))
-        wait_for_listing(directory)
-        copy.unlink()
-        wait_for_listing(directory)
-        write_idle_file(directory / "1.pcap", make_capture(1))
-        cluster.restart_node(0)
-
-        check_promise(wait_for_loss_count(cluster, 200) == 0, "a loss is stated")
 
 
 @expect_slow_failure("a restarted follower examines every collected file before a new one")

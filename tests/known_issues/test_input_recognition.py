@@ -2,12 +2,10 @@
 
 import gzip
 import json
-import struct
 
 from harness.collection import open_collector, run_collect, wait_for_seen_packets
 from harness.processes import wait_until
 from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
-from system.test_directory_listings import block_listing
 from system.test_repeated_inputs import (
     collect_file, collect_pipe, expire_first_window, make_hdr_records, needs_first_release,
     upgrade_from_first_release)
@@ -146,37 +144,3 @@ def test_unfinished_copy_that_a_mirror_replaces_is_no_loss(cluster, directory):
         write_idle_file(directory / "1.pcap", make_capture(1))
 
         check_promise(wait_for_loss_count(cluster, 200) == 0, "a loss is stated")
-
-
-@expect_failure("inotify reports a truncation and an append as the same event")
-def test_collected_capture_that_is_truncated_and_deleted_is_no_loss(cluster, directory):
-    for number in range(2):
-        write_idle_file(directory / f"{number}.pcap", make_capture(number))
-    with open_collector(cluster, "--follow", directory):
-        wait_for_seen_packets(cluster, 200)
-        wait_for_listing(directory)
-        with block_listing(directory / "empty"):
-            (directory / "0.pcap").write_bytes(b"")
-            (directory / "0.pcap").unlink()
-        wait_for_listing(directory)
-        write_idle_file(directory / "2.pcap", make_capture(2))
-
-        check_promise(wait_for_loss_count(cluster, 300) == 0, "a loss is stated")
-
-
-@expect_failure("only the size in bytes of the deleted capture is known, not its packet count")
-def test_unread_capture_replaced_by_a_copy_without_payloads_is_no_loss(cluster, directory):
-    records = (make_record(100 * index, index) for index in range(100, 200))
-    write_idle_file(directory / "0.pcap", make_capture(0))
-    write_idle_file(directory / "1.pcap", FILE_HEADER + b"".join(
-        record[:8] + struct.pack("<2I", 60, 60) + record[16:] + bytes(40) for record in records))
-    cluster.kill_node(0)
-    with open_collector(cluster, "--follow", directory, first_message=b"retrying"):
-        wait_for_listing(directory)
-        write_idle_file(directory / "1-headers.pcap", make_capture(1))
-        (directory / "1.pcap").unlink()
-        wait_for_listing(directory)
-        write_idle_file(directory / "2.pcap", make_capture(2))
-        cluster.restart_node(0)
-
-        check_promise(wait_for_loss_count(cluster, 300) == 0, "a loss is stated")

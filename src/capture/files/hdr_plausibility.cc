@@ -84,11 +84,6 @@ bool is_incomplete_tar_header(ByteSpan bytes) {
          (bytes.size() <= kNameBytes || bytes[kNameBytes] == '0' || bytes[kNameBytes] == ' ');
 }
 
-// Returns whether `bytes` begins like a capture or like compressed data.
-bool has_foreign_signature(ByteSpan bytes) {
-  return has_capture_signature(bytes) || find_compression_by_signature(bytes) != nullptr;
-}
-
 // Tells corrupt compressed data from a .hdr stream that begins with the signature. That of gzip is
 // short, so its other header fields must also have values that RFC 1952 defines.
 bool resembles_compressed_data(ByteSpan bytes, const CompressionFormat& format) {
@@ -120,6 +115,10 @@ bool is_complete_compressed_file(ByteSpan bytes, const CompressionFormat& format
 }
 
 }  // namespace
+
+bool has_foreign_signature(ByteSpan bytes) {
+  return has_capture_signature(bytes) || find_compression_by_signature(bytes) != nullptr;
+}
 
 bool needs_longer_probe(ByteSpan bytes) {
   return bytes.size() < kProbeBytes &&

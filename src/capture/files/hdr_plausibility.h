@@ -12,6 +12,9 @@ namespace trafmat {
 
 inline constexpr std::size_t kProbeBytes = 4096;
 
+// Returns whether `bytes` begins like a capture or like compressed data.
+[[nodiscard]] bool has_foreign_signature(ByteSpan bytes);
+
 // Returns whether `bytes` begins like a capture, an archive or compressed data, and is too short
 // for check_hdr_content().
 [[nodiscard]] bool needs_longer_probe(ByteSpan bytes);

@@ -1,0 +1,172 @@
+"""Whether the removal of a followed file is a loss."""
+
+import bz2
+import gzip
+import lzma
+import os
+import random
+import struct
+
+import pytest
+from harness.collection import open_collector, run_collect
+from harness.processes import TIMEOUT_SECONDS
+from system.test_directory_listings import block_listing
+from system.test_replaced_files import follow_during_outage, wait_for_listing
+from system.test_rotated_files import (  # noqa: F401
+    FILE_HEADER, cluster, directory, make_capture, make_record, make_records, wait_for_counts,
+    write_idle_file)
+
+
+def compress_as_two_members(content):
+    return gzip.compress(content[:1000]) + gzip.compress(content[1000:])
+
+
+@pytest.mark.parametrize("is_compressed", [False, True])
+def test_deleted_file_is_a_loss_if_the_follower_stops_before_its_turn(
+        cluster, directory, is_compressed):  # noqa: F811
+    """Later files wait for the incomplete upload."""
+    content = gzip.compress(FILE_HEADER + make_records(10, 100))
+    write_idle_file(directory / "first.pcap", FILE_HEADER + make_records(0, 10))
+    with (open_collector(cluster, "--follow", directory) as follower,
+          open(directory / "0.pcap.gz", "wb", buffering=0) as upload):
+        upload.write(content[:-20])
+        wait_for_listing(directory)
+        for number in (1, 2):
+            write_idle_file(directory / f"{number}.pcap", make_capture(number))
+        wait_for_listing(directory)
+        if is_compressed:
+            write_idle_file(directory / "1.pcap.gz", gzip.compress(make_capture(1)))
+        (directory / "1.pcap").unlink()
+        follower.terminate()
+        assert follower.wait(TIMEOUT_SECONDS) == 0
+        upload.write(content[-20:])
+
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, *((300, 0) if is_compressed else (200, 1)))
+
+
+def test_deleted_file_of_an_earlier_run_is_no_loss_when_the_follower_stops(
+        cluster, directory):  # noqa: F811
+    for number in (1, 2):
+        write_idle_file(directory / f"{number}.pcap", make_capture(number))
+    run_collect(cluster, directory)
+    (directory / "upload.pcap.gz").write_bytes(gzip.compress(make_capture(0))[:-20])
+    cluster.kill_node(0)
+    with open_collector(cluster, "--follow", directory, first_message=b"retrying") as follower:
+        cluster.restart_node(0)
+        wait_for_counts(cluster, 200, 0)
+        wait_for_listing(directory, 10)
+        (directory / "1.pcap").unlink()
+        follower.terminate()
+        assert follower.wait(TIMEOUT_SECONDS) == 0
+
+    write_idle_file(directory / "3.pcap", make_capture(3))
+    run_collect(cluster, directory / "3.pcap")
+    wait_for_counts(cluster, 300, 0)
+
+
+@pytest.mark.parametrize("is_closed, listing_count, original_count", [
+    (False, 1, 50), (True, 1, 50), (True, 15, 50), (False, 1, 100), (True, 15, 100)])
+def test_deleted_incomplete_upload_that_exceeds_its_original_is_a_loss(
+        cluster, directory, is_closed, listing_count, original_count):  # noqa: F811
+    """Within 15 listings, the follower tries to read the upload."""
+    write_idle_file(directory / "0.pcap", FILE_HEADER + make_records(0, original_count))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, original_count, 0)
+        with open(directory / "0.pcap.gz", "wb", buffering=0) as upload:
+            upload.write(gzip.compress(make_capture(0))[:-20])
+            if is_closed:
+                upload.close()
+            wait_for_listing(directory, listing_count)
+            (directory / "0.pcap.gz").unlink()
+            wait_for_listing(directory)
+        write_idle_file(directory / "1.pcap", make_capture(1))
+        wait_for_counts(cluster, original_count + 100, int(original_count < 100))
+
+
+@pytest.mark.parametrize("suffix, compress", [
+    ("gz", compress_as_two_members), ("xz", lzma.compress)], ids=["gz", "xz"])
+def test_deleted_unread_copy_of_a_read_file_is_no_loss(
+        cluster, directory, suffix, compress):  # noqa: F811
+    copy = directory / f"0.pcap.{suffix}"
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    with follow_during_outage(cluster, directory, 200, 0):
+        copy.write_bytes(compress(make_capture(0)))
+        wait_for_listing(directory)
+        copy.unlink()
+        wait_for_listing(directory)
+        write_idle_file(directory / "1.pcap", make_capture(1))
+
+
+@pytest.mark.parametrize("modification_seconds", [1, 2])
+def test_deleted_archive_that_exceeds_a_later_file_is_a_loss(
+        cluster, directory, modification_seconds):  # noqa: F811
+    files = [("1.pcap.bz2", bz2.compress(make_capture(1)), 1.5),
+             ("1.pcap", FILE_HEADER + make_records(100, 150), modification_seconds)]
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    with follow_during_outage(cluster, directory, 250, 1):
+        for name, content, seconds in files:
+            write_idle_file(directory / name, content)
+            os.utime(directory / name, (seconds, seconds))
+            wait_for_listing(directory)
+        (directory / "1.pcap.bz2").unlink()
+        write_idle_file(directory / "2.pcap", make_capture(2))
+
+
+@pytest.mark.parametrize("writes, loss_count", [
+    ([("wb", b"")], 0),
+    ([("ab", make_records(500, 510))], 1),
+    ([("ab", make_records(500, 510)), ("wb", b"")], 1),
+    ([("wb", make_capture(5))], 1)], ids=["truncate", "append", "append_truncate", "reuse"])
+def test_collected_capture_that_is_truncated_and_deleted_is_no_loss(
+        cluster, directory, writes, loss_count):  # noqa: F811
+    for number in range(2):
+        write_idle_file(directory / f"{number}.pcap", make_capture(number))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, 200, 0)
+        wait_for_listing(directory)
+        with block_listing(directory / "empty"):
+            for mode, content in writes:
+                with open(directory / "0.pcap", mode) as file:
+                    file.write(content)
+            (directory / "0.pcap").unlink()
+        wait_for_listing(directory)
+        write_idle_file(directory / "2.pcap", make_capture(2))
+        wait_for_counts(cluster, 300, loss_count)
+
+
+def test_collected_capture_that_is_shredded_during_several_listings_is_no_loss(
+        cluster, directory):  # noqa: F811
+    generator = random.Random(1)
+    for number in range(2):
+        write_idle_file(directory / f"{number}.pcap", make_capture(number))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, 200, 0)
+        with open(directory / "0.pcap", "r+b", buffering=0) as file:
+            for content in (generator.randbytes(4096), generator.randbytes(4096), bytes(4096)):
+                os.pwrite(file.fileno(), content, 0)
+                wait_for_listing(directory)
+            file.truncate(0)
+        (directory / "0.pcap").rename(directory / "000000").unlink()
+        wait_for_listing(directory)
+        write_idle_file(directory / "2.pcap", make_capture(2))
+        wait_for_counts(cluster, 300, 0)
+
+
+@pytest.mark.parametrize("indexes, listing_count, loss_count", [
+    (range(100, 200), 0, 0), (range(100, 200), 1, 0), (range(100, 199), 0, 1),
+    ([*range(100, 199), 198], 0, 1)], ids=["complete", "listed", "shorter", "different"])
+def test_unread_capture_replaced_by_a_copy_without_payloads_is_no_loss(
+        cluster, directory, indexes, listing_count, loss_count):  # noqa: F811
+    records = (make_record(100 * index, index) for index in range(100, 200))
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    write_idle_file(directory / "1.pcap", FILE_HEADER + b"".join(
+        record[:8] + struct.pack("<2I", 60, 60) + record[16:] + bytes(40) for record in records))
+    with follow_during_outage(cluster, directory, 200 + len(indexes), loss_count):
+        write_idle_file(directory / "1-headers.pcap", FILE_HEADER + b"".join(
+            make_record(100 * index, index) for index in indexes))
+        if listing_count:
+            wait_for_listing(directory, listing_count)
+        (directory / "1.pcap").unlink()
+        wait_for_listing(directory)
+        write_idle_file(directory / "2.pcap", make_capture(2))
