@@ -31,6 +31,11 @@ constexpr std::chrono::seconds kOpenUploadTimeout(3600);  // While its writer ha
 constexpr std::uint64_t kMaxDeflateRatio = 1032;
 constexpr std::size_t kMaxDescriptorCount = 16384;
 constexpr std::size_t kMaxScanCount = 4;
+// A file can change just before a cursor's listing time and still be unread, so this many of the
+// last changed files are not skipped.
+constexpr std::size_t kRecheckedFileCount = 64;
+// The first headers of a few busy flows can recur at the start of another file.
+constexpr int kMinUniqueLinkCount = 8;
 
 bool is_idle(const FileStatus& status, std::chrono::seconds min_idle_time = kIdleTime) {
   std::chrono::nanoseconds write_time(status.modification_time);
@@ -91,6 +96,20 @@ bool DirectoryFollower::File::has_same_start(const File& other) const {
           (has_several_links(first_headers) && has_several_links(other.first_headers)));
 }
 
+bool DirectoryFollower::File::has_unique_start() const {
+  int link_count = 0;
+  for (auto header = first_headers.begin(); is_hdr && header != first_headers.end(); ++header) {
+    link_count += std::find(first_headers.begin(), header, *header) == header ? 1 : 0;
+  }
+  return first_timestamp.value_or(0) != 0 || link_count >= kMinUniqueLinkCount;
+}
+
+bool DirectoryFollower::File::may_be_replaced_by_mirror() const {
+  // A mirror renames its file or sets its modification time, unlike a compressor that has failed.
+  return read_original && read_original->is_gone && status.change_time > status.modification_time &&
+         std::chrono::steady_clock::now() < read_original->gone_time + kUploadTimeout;
+}
+
 bool DirectoryFollower::File::may_exceed(const File& other) const {
   if (complete_copy_serial == other.initial_serial) {
     return false;
@@ -134,6 +153,9 @@ Result<std::optional<Input>> DirectoryFollower::wait_for_input(const StopFlag& s
     listing_thread_ =
         std::jthread([this](const std::stop_token& token) { run_listing_loop(token); });
   }
+  if (collected_range_ && !std::exchange(has_skipped_files_, true)) {
+    skip_collected_files(lock, stop);
+  }
   while (!stop) {
     TRAFMAT_TRY(listing_status_);
     // A compressed file cannot be verified while it grows.
@@ -148,6 +170,39 @@ Result<std::optional<Input>> DirectoryFollower::wait_for_input(const StopFlag& s
     wait_for_listing(lock);
   }
   return std::optional<Input>();
+}
+
+void DirectoryFollower::skip_collected_files(std::unique_lock<std::mutex>& lock,
+                                             const StopFlag& stop) {
+  std::multimap<std::int64_t, FilePtr, std::greater<>> files;  // By change time.
+  for (const FilePtr& file : files_ | std::views::values) {
+    if (file->is_unread() && file->first_timestamp.value_or(0) != 0 &&
+        file->first_timestamp < collected_range_->timestamp_end &&
+        file->status.change_time <= collected_range_->max_change_time) {
+      files.emplace(file->status.change_time, file);
+    }
+  }
+  const auto is_intact = [&stop](const std::string& path) {
+    const auto file = open_listed_file(path);
+    const CompressionFormat* format =
+        file.ok() ? find_compression_by_signature(as_byte_span((*file)->head)) : nullptr;
+    return format != nullptr && decompress_file(**file, *format, [&stop](ByteSpan) {
+                                  return !stop;
+                                }) == DecompressionResult::kComplete;
+  };
+  for (const auto& [change_time, file] : files | std::views::drop(kRecheckedFileCount)) {
+    // The earlier run can have deferred an incomplete copy.
+    bool is_collected = !file->has_compressed_content();
+    if (!is_collected && !stop) {
+      const std::string path = file->path;
+      lock.unlock();
+      is_collected = is_intact(path);
+      lock.lock();
+    }
+    if (is_collected && !file->is_gone && file->status.change_time == change_time) {
+      file->read_status = file->status;
+    }
+  }
 }
 
 std::vector<Input> DirectoryFollower::take_lost_inputs(bool is_interrupted) {
@@ -290,7 +345,7 @@ bool DirectoryFollower::defer_input(const Error& error) {
   }
   const auto is_rewritten = [this] {
     const FilePtr replacement = find_replacement(*current_);
-    return replacement && replacement->has_same_start(*current_);
+    return replacement && replacement->has_unique_start() && replacement->has_same_start(*current_);
   };
   if (!current_->has_compressed_content()) {
     if (!was_read_whole || !current_->is_gone || error.code != ErrorCode::kNotFound) {
@@ -641,7 +696,7 @@ DirectoryFollower::FilePtr DirectoryFollower::find_copy(const File& file,
 
 DirectoryFollower::FilePtr DirectoryFollower::find_replacement(const File& file) const {
   // No listing had a file without a size, so its first_timestamp is not its own.
-  if (file.status.size == 0 || file.first_timestamp.value_or(0) == 0) {
+  if (file.status.size == 0 || !file.has_unique_start()) {
     return nullptr;
   }
   const auto entry = std::ranges::find_if(files_, [&](const auto& other) {
@@ -661,7 +716,7 @@ bool DirectoryFollower::is_replacement_pending(const File& file) const {
     return false;
   }
   const auto elapsed_time = std::chrono::steady_clock::now() - file.gone_time;
-  if (replacement->first_timestamp.value_or(0) == 0) {
+  if (!replacement->has_unique_start()) {
     return elapsed_time < kIdleTime;
   }
   const bool is_open = replacement->had_writer;
@@ -683,6 +738,9 @@ bool DirectoryFollower::has_original(const File& file) const {
 bool DirectoryFollower::may_be_continued(const File& file) const {
   if (has_writer(file)) {
     return !is_idle(file.status, kOpenUploadTimeout);
+  }
+  if (file.may_be_replaced_by_mirror()) {
+    return true;
   }
   // The writer can be on another host, or open the file again, unless it has begun the next one.
   const bool may_be_open =
@@ -734,15 +792,22 @@ void DirectoryFollower::record_read_original(File& copy, const FilePtr& original
 
 DirectoryFollower::FilePtr DirectoryFollower::find_next_file() const {
   FilePtr next;
+  const auto precedes_next = [&](const FilePtr& file) {
+    return !next || std::pair(file->first_timestamp.value_or(0), file->serial) <
+                        std::pair(next->first_timestamp.value_or(0), next->serial);
+  };
   const auto consider_file = [&](const FilePtr& file) {
-    if (!next || std::pair(file->first_timestamp.value_or(0), file->serial) <
-                     std::pair(next->first_timestamp.value_or(0), next->serial)) {
+    if (precedes_next(file)) {
       next = file;
     }
   };
   std::ranges::for_each(lost_files_, consider_file);
   for (const FilePtr& file : files_ | std::views::values) {
-    const bool is_awaited = file->is_incomplete && !is_idle(file->status, kUploadTimeout);
+    if (!precedes_next(file)) {
+      continue;
+    }
+    const bool is_awaited = file->is_incomplete && (!is_idle(file->status, kUploadTimeout) ||
+                                                    file->may_be_replaced_by_mirror());
     if (file == current_ || (!file->is_unread() && !is_awaited) || file->is_blank() ||
         (file->is_erased && file->had_writer)) {
       continue;
@@ -837,6 +902,10 @@ std::optional<Input> DirectoryFollower::open_input(const FilePtr& file) {
     }
   }
   input.has_read_original = file->has_read_original() && first_timestamp != 0;
+  input.report_collected_range = [this](const CollectedRange& range) {
+    const std::lock_guard lock(mutex_);
+    collected_range_ = range;
+  };
   input.get_listing = [this] {
     const std::lock_guard lock(listing_mutex_);
     return current_listing_;

@@ -99,6 +99,10 @@ class DirectoryFollower {
     [[nodiscard]] bool has_other_headers(const File& other) const;
     // Whether the two begin with the same packets, and those can identify a file.
     [[nodiscard]] bool has_same_start(const File& other) const;
+    // Whether another file that has_same_start() is a version of this one, even if it is shorter.
+    [[nodiscard]] bool has_unique_start() const;
+    // Whether it is a mirrored copy whose original was just deleted, so a complete one may follow.
+    [[nodiscard]] bool may_be_replaced_by_mirror() const;
     // Whether this may continue after the end of `other`, which has the same start.
     [[nodiscard]] bool may_exceed(const File& other) const;
     // As in Input.
@@ -126,6 +130,8 @@ class DirectoryFollower {
 
   // These require mutex_.
   Status update_listing();
+  // Marks the files of collected_range_ as read. Releases `lock` while it verifies compressed ones.
+  void skip_collected_files(std::unique_lock<std::mutex>& lock, const StopFlag& stop);
   // Keeps each removed file of `previous_files` in files_ until its scan has ended.
   void scan_removed_files(const std::map<FileId, FilePtr>& previous_files);
   // Starts or polls the scan of the removed `file`. Returns false if none is needed any more.
@@ -200,6 +206,8 @@ class DirectoryFollower {
   std::uint64_t next_serial_ = 0;
   std::int64_t listing_change_time_ = 0;
   CaptureTime max_followed_timestamp_ = 0;
+  std::optional<CollectedRange> collected_range_;
+  bool has_skipped_files_ = false;
   // Since then, every listing has had a file that could not be opened.
   std::optional<std::chrono::steady_clock::time_point> open_failure_time_;
 

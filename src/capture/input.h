@@ -52,6 +52,12 @@ struct DirectoryListing {
   std::shared_ptr<const std::vector<FileId>> ids;
 };
 
+// The captures of a directory that an earlier run has sent, and whose cursors the feed may lack.
+struct CollectedRange {
+  std::int64_t max_change_time = 0;
+  CaptureTime timestamp_end = 0;  // Their first timestamps are less than this.
+};
+
 // An input as a user names it.
 struct Input {
   // `name` is "-", "udp://[address]:port", a path or, if no such path exists, a network interface.
@@ -99,6 +105,8 @@ struct Input {
   std::shared_ptr<const std::vector<FileId>> listed_ids;
   // If set, returns the newest values of those two, which advance while a followed file is read.
   std::function<DirectoryListing()> get_listing;
+  // If set, the reader of a followed file calls it with what its session shows about other files.
+  std::function<void(const CollectedRange&)> report_collected_range;
   // Set for a file of a directory that is not followed: its first timestamp when it was listed.
   std::optional<CaptureTime> listed_timestamp;
   // Set with it, from ListedFile::head. They identify a file without timestamps.

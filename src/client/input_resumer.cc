@@ -176,6 +176,7 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
   bool is_newest_of_directory = true;
   std::optional<InputPosition> newest_of_path;
   bool is_listed = false;
+  CollectedRange collected_range;
   std::size_t capture_count = 0;
   // The first timestamps of the newest and the oldest of the consecutive captures.
   CaptureTime newest_start = UINT64_MAX;
@@ -201,7 +202,12 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
     if ((end->profile || end->sample_cursor.empty()) && end->origin.listing_change_time != 0 &&
         end->origin.directory_id == origin_.directory_id &&
         std::exchange(is_newest_of_directory, false)) {
-      is_listed = is_listed_before(*end) && !(input_.lost_capture && is_same_file(*end));
+      // is_listed_before() can list the directory.
+      is_listed = (omitted_time != 0 || input_.lost_capture) && is_listed_before(*end) &&
+                  !(input_.lost_capture && is_same_file(*end));
+      if (end->profile) {
+        collected_range = {end->origin.listing_change_time, end->profile->first_timestamp};
+      }
       may_have_expired_ = may_have_expired_ && !is_listed_after(*end);
     }
     may_have_expired_ = may_have_expired_ && !is_same_file(*end);
@@ -230,6 +236,12 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
       omitted_time != 0 && (has_version_2_bound || get_first_timestamp() <= unindexed_end_time);
   is_sent_by_listing_ = !replays && (is_listed || input_.has_read_original) &&
                         (may_lack_cursor || input_.lost_capture);
+  // Later captures of samples can need the templates of earlier ones.
+  if (omitted_time != 0 && !replays && input_.format == InputFormat::kPcap &&
+      input_.report_collected_range) {
+    collected_range.timestamp_end = std::min(collected_range.timestamp_end, unindexed_end_time);
+    input_.report_collected_range(collected_range);
+  }
   if (omitted_time != 0 && first_timestamp_) {
     origin_.earlier_max_time = std::max(origin_.earlier_max_time, unindexed_end_time);
     if (!replays) {

@@ -9,7 +9,7 @@ from harness.collection import open_collector, run_collect
 from harness.processes import wait_until
 from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
 from known_issues.test_input_recognition import wait_for_loss_count
-from system.test_repeated_inputs import make_hdr_records
+from system.test_directory_listings import make_sflow_capture
 from system.test_replaced_files import wait_for_listing
 from system.test_rotated_files import (
     FILE_HEADER, get_feed_status, make_capture, make_records, wait_for_counts, write_idle_file)
@@ -54,30 +54,15 @@ def test_deleted_upload_beyond_the_descriptor_limit_is_a_loss(cluster, directory
         check_promise(wait_for_loss_count(cluster, 150) > 0, "no loss is stated")
 
 
-@expect_failure("without timestamps, a shorter version of a .hdr file looks like another file")
-def test_hdr_upload_that_is_repeated_from_its_start_is_no_loss(cluster, directory):
-    write_idle_file(directory / "0.hdr", make_hdr_records(0, 6000))
-    with open_collector(cluster, "--follow", directory):
-        wait_for_counts(cluster, 6000, 0)
-        with open(directory / "0.hdr", "wb", buffering=0) as upload:
-            wait_for_listing(directory)
-            upload.write(make_hdr_records(0, 2000))
-            wait_for_listing(directory)
-            upload.write(make_hdr_records(2000, 10_000))
-
-        check_promise(wait_for_loss_count(cluster, 10_000) == 0, "a loss is stated")
-
-
-@expect_slow_failure("a restarted follower examines every collected file before a new one")
-def test_follower_of_4000_collected_files_resumes_within_10_seconds(cluster, directory):
+@expect_slow_failure("a restarted follower reads every capture of samples before a new one")
+def test_follower_of_4000_sample_captures_resumes_within_10_seconds(cluster, directory):
     file_count = 4000
     for number in range(file_count):
-        write_idle_file(directory / f"{number}.pcap", make_capture(number))
-    run_collect(cluster, directory)
-    write_idle_file(directory / f"{file_count}.pcap", make_capture(file_count))
+        write_idle_file(directory / f"{number}.pcap", make_sflow_capture([number + 1]))
+    run_collect(cluster, "--input-format=sflow", directory)
+    write_idle_file(directory / f"{file_count}.pcap", make_sflow_capture([file_count + 1]))
 
     deadline = time.monotonic() + 10
-    with open_collector(cluster, "--follow", directory):
-        wait_until(
-            lambda: get_feed_status(cluster, 100 * file_count + 1) or time.monotonic() >= deadline)
+    with open_collector(cluster, "--input-format=sflow", "--follow", directory):
+        wait_until(lambda: get_feed_status(cluster, file_count + 1) or time.monotonic() >= deadline)
         check_promise(time.monotonic() < deadline, "no new packet was sent within 10 s")

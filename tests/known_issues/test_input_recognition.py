@@ -1,6 +1,5 @@
 """Files whose packets `collect` counts twice, omits or refuses."""
 
-import gzip
 import json
 
 from harness.collection import open_collector, run_collect, wait_for_seen_packets
@@ -9,7 +8,6 @@ from known_issues.expected_failures import check_promise, expect_failure, expect
 from system.test_repeated_inputs import (
     collect_file, collect_pipe, expire_first_window, make_hdr_records, needs_first_release,
     upgrade_from_first_release)
-from system.test_replaced_files import wait_for_listing
 from system.test_rotated_files import (
     FILE_HEADER, make_capture, make_record, make_records, write_idle_file)
 
@@ -129,18 +127,3 @@ def test_renamed_capture_is_recognized_after_retention(start_cluster, directory)
 
     check_promise(result.returncode == 0, result.stderr)
     check_only_new_packets_are_sent(result, 0)
-
-
-@expect_failure("an old, incomplete copy without its original looks damaged", strict=False)
-def test_unfinished_copy_that_a_mirror_replaces_is_no_loss(cluster, directory):
-    content = gzip.compress(make_capture(0))
-    write_idle_file(directory / "0.pcap", make_capture(0))
-    with open_collector(cluster, "--follow", directory):
-        wait_for_seen_packets(cluster, 100)
-        write_idle_file(directory / "0.pcap.gz", content[:-20])
-        (directory / "0.pcap").unlink()
-        wait_for_listing(directory, 5)
-        write_idle_file(directory / "0.pcap.gz", content)
-        write_idle_file(directory / "1.pcap", make_capture(1))
-
-        check_promise(wait_for_loss_count(cluster, 200) == 0, "a loss is stated")

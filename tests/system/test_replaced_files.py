@@ -99,6 +99,34 @@ def test_upload_that_is_repeated_from_its_start_is_no_loss(cluster, directory): 
         wait_for_counts(cluster, 100, 0)
 
 
+@pytest.mark.parametrize("link_count, loss_count", [(6000, 0), (2, 1)])
+def test_hdr_upload_that_is_repeated_from_its_start_is_no_loss(
+        cluster, directory, link_count, loss_count):  # noqa: F811
+    """Another file can begin with the same two links."""
+    content = make_hdr_records(0, link_count) * (6000 // link_count)
+    write_idle_file(directory / "0.hdr", content)
+    with open_collector(cluster, "--follow", directory) as follower:
+        wait_for_counts(cluster, 6000, 0)
+        with open(directory / "0.hdr", "ab") as file:
+            file.truncate(18_000)
+            wait_until(lambda: has_descriptor_at_offset(follower, 18_000))
+            file.write(content[18_000:] + make_hdr_records(6000, 10_000))
+        wait_for_counts(cluster, 10_000, loss_count)
+
+
+def test_unfinished_copy_that_a_mirror_replaces_is_no_loss(cluster, directory):  # noqa: F811
+    content = gzip.compress(make_capture(0))
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, 100, 0)
+        write_idle_file(directory / "0.pcap.gz", content[:-20])
+        (directory / "0.pcap").unlink()
+        wait_for_listing(directory, 5)
+        write_idle_file(directory / "0.pcap.gz", content)
+        write_idle_file(directory / "1.pcap", make_capture(1))
+        wait_for_counts(cluster, 200, 0)
+
+
 @pytest.mark.parametrize("archived_numbers, loss_count", [((1, 2), 0), ((2, 1), 0), ((2,), 1)])
 def test_captures_that_were_collected_from_another_directory_are_no_gap(
         cluster, directory, tmp_path, archived_numbers, loss_count):  # noqa: F811

@@ -168,6 +168,26 @@ def test_directory_of_more_captures_than_are_compared_counts_once(cluster, direc
     wait_for_seen_packets(cluster, 3090)
 
 
+def test_restarted_follower_reads_a_bounded_number_of_collected_captures(cluster, directory):
+    """It still finds the loss of 2.pcap.gz, and the packet that 3.pcap has gained."""
+    file_count = 1200
+    write_idle_file(directory / "2.pcap.gz", gzip.compress(FILE_HEADER + make_records(4, 5))[:-4])
+    for number in range(file_count + 1):
+        if number == file_count:
+            run_collect(cluster, directory)
+        write_idle_file(
+            directory / f"{number}.pcap", FILE_HEADER + make_records(2 * number, 2 * number + 1))
+    (directory / "2.pcap").unlink()
+    write_idle_file(directory / "3.pcap", FILE_HEADER + make_records(6, 8))
+
+    with open_collector(cluster, "--follow", "--format=json", directory) as follower:
+        wait_for_counts(cluster, file_count + 2, 1)
+        follower.terminate()
+        report = json.loads(follower.communicate(timeout=TIMEOUT_SECONDS)[0])
+
+    assert report["resumed_packets"] <= 1100
+
+
 @pytest.mark.parametrize("error", [7200 * 10**6, 20 * 365 * 86400 * 10**6])
 def test_clock_error_and_link_after_more_captures_than_are_compared(
         cluster, directory, tmp_path, error):
