@@ -6,4 +6,4 @@
 - **Fix:** a file also replaces an archive if its modification time is exactly the archive's in whole seconds, and its change time is no earlier than the archive's.
   A shorter original that preceded the archive still gives a loss.
 - **Test:** `test_file_with_the_truncated_time_of_a_deleted_archive_replaces_it_only_if_written_later`.
-- **Cost:** times do not prove a length. A shorter file that arrives after the archive, with its name, its first packets and exactly that truncated time, is taken for its output.
+- **Cost:** times do not prove a length. A shorter file that arrives after the archive, with its name, its first packets and exactly that truncated time, was taken for its output, until [sizes were measured](bug-deleted-upload-hides-loss.md).

@@ -12,6 +12,6 @@ for `.hdr` files. The tests are in `tests/system/test_replaced_files.py`, and fa
 | A mirror that rewrote a compressed file every 0.5 s blocked all later files. | They waited for it to be idle. | It is read once its size and first 4 KiB have been the same for 1 s, and that content is not waited for again. | `test_compressed_file_that_is_never_idle_does_not_block_later_files` |
 | `tcpdump -G` with a fixed name and without `-U` lost whole intervals silently. | Every listing saw an empty file, and discarded its write events. | A write, a close and another write that leave an empty file are a loss. | `test_capture_that_is_closed_and_truncated_between_listings_is_a_loss` |
 
-Cost: Where nothing proves that no packet is missing, a loss is stated, which can be false. That concerns a copy that is deleted before
-its turn and has several gzip members, or another format and a later modification time, and an empty file that is truncated twice
+Cost: Where nothing proves that no packet is missing, a loss is stated, which can be false. That concerns a deleted copy that
+[cannot be measured](bug-deleted-upload-hides-loss.md), and an empty file that is truncated twice
 within one listing interval. Later files wait for a shorter version while it is written, and for up to 20 s after its last write.

@@ -16,8 +16,4 @@ All were found by an independent tester (a model). The tests are in `tests/syste
 | A capture without packets that was deleted within 1 s was a loss. | It could have been written since its last listing. | A closed one is presumed unchanged, as an idle one is. | `test_deleted_capture_with_only_a_file_header_is_no_loss` |
 | A compressed file that `rsync --partial` left was damaged at once. | Its modification time is 0. | The change time replaces that value. | `test_partial_file_of_rsync_that_is_completed_is_no_loss` |
 
-Open: `rsync --delete` removes the original of an unfinished copy before it replaces that copy, which is then a false loss
-(`test_unfinished_copy_that_a_mirror_replaces_is_no_loss`, expected to fail). No fix was built. A compressor that failed leaves the
-same files, and waiting would state that real loss only after later files.
-
 Cost: About 180 bytes of memory per listed file. A file can wait 1 s longer behind a compressed copy or a truncated file.

@@ -4,7 +4,6 @@ import gzip
 import resource
 import time
 
-import pytest
 from harness.collection import open_collector, run_collect
 from harness.processes import wait_until
 from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
@@ -12,7 +11,7 @@ from known_issues.test_input_recognition import wait_for_loss_count
 from system.test_directory_listings import make_sflow_capture
 from system.test_replaced_files import wait_for_listing
 from system.test_rotated_files import (
-    FILE_HEADER, get_feed_status, make_capture, make_records, wait_for_counts, write_idle_file)
+    FILE_HEADER, get_feed_status, make_capture, make_records, write_idle_file)
 
 
 @expect_failure("a deleted file is only in the follower's memory until its turn")
