@@ -778,7 +778,7 @@ Status InputResumer::skip_committed_records(SampleResumer& samples) {
   input_.options.sample_history->set_resume_points(std::move(points));
   const Result<bool> is_matched = seek_to_match();
   input_.options.sample_history->set_resume_points({});
-  if (stop_ && !(is_stream && is_matched.ok() && *is_matched)) {
+  if (stop_ && !((is_stream || has_read_all_packets()) && is_matched.ok() && *is_matched)) {
     return make_error(ErrorCode::kUnavailable, "interrupted while checking the committed headers");
   }
   if (!is_matched.ok()) {

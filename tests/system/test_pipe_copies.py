@@ -8,8 +8,9 @@ import pytest
 from harness.collection import open_collector, run_collect, wait_for_seen_packets, write_input
 from harness.processes import TIMEOUT_SECONDS, wait_until
 from system.test_collector_faults import make_capture
-from system.test_directory_listings import make_sflow_capture
-from system.test_piped_samples import wait_for_counts
+from system.test_directory_listings import make_sflow_capture, make_udp_record
+from system.test_piped_samples import (
+    IPFIX_OPTIONS, TEMPLATE_SET, make_ipfix_capture, make_ipfix_message, wait_for_counts)
 from system.test_rotated_files import FILE_HEADER, cluster, directory  # noqa: F401
 
 
@@ -166,3 +167,26 @@ def test_copy_of_a_long_sample_pipe_that_began_during_an_outage_is_accepted(clus
 
     assert run.returncode == 0, messages
     assert wait_for_counts(cluster, 1010) == [1010, 0, 0]
+
+
+def test_followed_copy_without_a_new_sample_is_no_loss(cluster, directory):  # noqa: F811
+    first_index = (int(time.time()) + 3600 - 1_700_000_000) * 1000
+    content = make_ipfix_capture(range(20), first_index) + make_udp_record(
+        first_index + 20, make_ipfix_message(20, TEMPLATE_SET, 20))
+    with open_collector(cluster, *IPFIX_OPTIONS, "-") as collector:
+        write_input(collector, content)
+        wait_for_seen_packets(cluster, 20)
+    (directory / "0.pcap").write_bytes(content)
+    # Only the report shows whether the follower had compared the copy before its stop.
+    for delay_seconds in (0.5, 3, 30):
+        with open_collector(cluster, *IPFIX_OPTIONS, "--format=json", "--follow", directory) as run:
+            time.sleep(delay_seconds)
+            run.terminate()
+            if json.loads(run.communicate(timeout=TIMEOUT_SECONDS)[0])["resumed_packets"] == 20:
+                break
+
+    with open_collector(cluster, *IPFIX_OPTIONS, "-") as collector:
+        collector.communicate(
+            make_ipfix_capture(range(20, 40), first_index + 1), timeout=TIMEOUT_SECONDS)
+
+    assert wait_for_counts(cluster, 40) == [40, 0, 0]
