@@ -13,6 +13,7 @@
 #include "log/leader/log_writer.h"
 #include "log/log_config.h"
 #include "log/log_types.h"
+#include "log/record_query.h"
 
 namespace trafmat {
 
@@ -64,8 +65,8 @@ class LogService {
   virtual Task<Result<std::vector<LogRecord>>> read_by_sequence(LogId log, OffsetRange sequences,
                                                                 std::size_t max_bytes) = 0;
 
-  // Returns the valid offsets of the record that has `valid_offset`. Reads no payload.
-  virtual Task<Result<OffsetRange>> find_record_range(LogId log, std::uint64_t valid_offset) = 0;
+  // Returns the metadata of the first record that `query` selects. Reads no payload.
+  virtual Task<Result<RecordMetadata>> read_metadata(LogId log, SegmentReadRequest query) = 0;
 
   // Returns the last record with metadata.time <= `time`, with kCommitted consistency, or
   // kNotFound if the log never had one.

@@ -13,6 +13,11 @@ namespace trafmat {
 
 using RecordKey = SegmentReadRequest::Key;
 
+// Selects the record that has the packet at `valid_offset`.
+[[nodiscard]] inline SegmentReadRequest make_packet_query(std::uint64_t valid_offset) {
+  return {.key = RecordKey::kValidOffset, .range = {valid_offset, valid_offset + 1}};
+}
+
 // Returns the range of a RecordMetadata or SegmentExtent that query.range is compared with.
 template <typename Ranges>
 [[nodiscard]] OffsetRange select_range(const SegmentReadRequest& query, const Ranges& ranges) {

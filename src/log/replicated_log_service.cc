@@ -41,8 +41,8 @@ class ReplicatedLogService final : public LogService {
         cluster_(cluster),
         store_(store),
         cache_(context.memory, config.max_cache_bytes),
-        replica_(executor_, cluster, store),
         transfer_memory_(context.memory, store),
+        replica_(executor_, cluster, store, transfer_memory_),
         scrubber_(config, cluster, replica_, transfer_memory_),
         reader_(cluster, cache_, store_, context.memory),
         host_(executor_, config, cluster, transfer_memory_),
@@ -124,12 +124,11 @@ class ReplicatedLogService final : public LogService {
                         {.key = RecordKey::kSequence, .range = sequences, .max_bytes = max_bytes});
   }
 
-  Task<Result<OffsetRange>> find_record_range(LogId log, std::uint64_t valid_offset) override {
-    TRAFMAT_CO_ASSIGN(const std::vector<LogRecord> records,
-                      co_await read_records(log, {.key = RecordKey::kValidOffset,
-                                                  .range = {valid_offset, valid_offset + 1},
-                                                  .with_payload = false}));
-    co_return records.front().metadata.valid;
+  Task<Result<RecordMetadata>> read_metadata(LogId log, SegmentReadRequest query) override {
+    query.max_bytes = 1;
+    query.with_payload = false;
+    TRAFMAT_CO_ASSIGN(std::vector<LogRecord> records, co_await read_records(log, query));
+    co_return std::move(records.front().metadata);
   }
 
   Task<Result<LogRecord>> read_by_time(LogId log, UnixMicros time) override {
@@ -185,8 +184,8 @@ class ReplicatedLogService final : public LogService {
   ClusterView& cluster_;
   SegmentStore& store_;
   RecordCache cache_;
-  ReplicaService replica_;
   TransferMemory transfer_memory_;
+  ReplicaService replica_;
   Scrubber scrubber_;
   LogReader reader_;
   LeaderHost host_;

@@ -28,13 +28,13 @@ constexpr std::size_t kMaxBatchSegmentCount = 16;
 // `range` lies in one segment, and begins with an unreadable record. Returns the end of that record
 // or, if its header is unreadable too, of the unreadable headers.
 Task<std::uint64_t> find_unreadable_end(LogService& logs, FeedId feed, OffsetRange range) {
-  if (const Result<OffsetRange> record = co_await logs.find_record_range(feed, range.begin)) {
-    co_return std::min(record->end, range.end);
+  if (const auto record = co_await logs.read_metadata(feed, make_packet_query(range.begin))) {
+    co_return std::min(record->valid.end, range.end);
   }
   for (std::uint64_t offset = range.end - 1; range.size() > 1;
        offset = range.begin + (range.size() / 2)) {
-    if (const Result<OffsetRange> record = co_await logs.find_record_range(feed, offset)) {
-      range.end = std::max(record->begin, range.begin + 1);
+    if (const auto record = co_await logs.read_metadata(feed, make_packet_query(offset))) {
+      range.end = std::max(record->valid.begin, range.begin + 1);
     } else {
       range.begin = offset;
     }

@@ -14,16 +14,18 @@ Task<Result<FrameBoundary>> find_frame_boundary(LogService& logs, FeedId feed, L
                          .checkpoint = std::move(tail.checkpoint)};
     co_return boundary;
   }
-  if (Result<LogRecord> record = co_await logs.read_by_time(feed, time - 1)) {
-    boundary.previous = std::move(record->metadata);
+  if (auto record =
+          co_await logs.read_metadata(feed, {.key = RecordKey::kTime, .time = time - 1})) {
+    boundary.previous = std::move(*record);
   } else if (record.error().code != ErrorCode::kNotFound) {
     co_return record.error();
   }
   const std::uint64_t sequence = boundary.previous.sequences.end;
-  TRAFMAT_CO_ASSIGN(const std::vector<LogRecord> next,
-                    co_await logs.read_by_sequence(feed, {sequence, sequence + 1}, 1));
-  boundary.next_time = next.front().metadata.time;
-  boundary.next_has_valid_packet = !next.front().metadata.valid.empty();
+  TRAFMAT_CO_ASSIGN(const RecordMetadata next,
+                    co_await logs.read_metadata(
+                        feed, {.key = RecordKey::kSequence, .range = {sequence, sequence + 1}}));
+  boundary.next_time = next.time;
+  boundary.next_has_valid_packet = !next.valid.empty();
   if (*boundary.next_time < time) {
     co_return make_error(ErrorCode::kUnavailable,
                          "a replaced leader of feed={} answered the search for time={}", feed,
@@ -34,10 +36,9 @@ Task<Result<FrameBoundary>> find_frame_boundary(LogService& logs, FeedId feed, L
 
 Task<Result<UnixMicros>> read_packet_time(LogService& logs, FeedId feed,
                                           std::uint64_t valid_offset) {
-  const OffsetRange packet{valid_offset, valid_offset + 1};
-  TRAFMAT_CO_ASSIGN(const std::vector<LogRecord> records,
-                    co_await logs.read_by_valid_offset(feed, packet, 1));
-  co_return records.at(0).metadata.time;
+  TRAFMAT_CO_ASSIGN(const RecordMetadata record,
+                    co_await logs.read_metadata(feed, make_packet_query(valid_offset)));
+  co_return record.time;
 }
 
 FeedPrefix make_feed_prefix(const LogTail& tail) {

@@ -91,8 +91,8 @@ std::optional<EvaluationRound> FrontierPacer::start_candidate(const Frontier& pu
   return round;
 }
 
-void FrontierPacer::complete_round(std::uint64_t id, std::vector<CutSummaryPtr> summaries,
-                                   TimePoint now) {
+Duration FrontierPacer::complete_round(std::uint64_t id, std::vector<CutSummaryPtr> summaries,
+                                       TimePoint now) {
   const auto round = running_rounds_.extract(id);
   TRAFMAT_CHECK(!round.empty(), "round id={} is not running", id);
   // A token bucket, with a debt that is limited so that freshness returns soon after a load ends.
@@ -103,6 +103,7 @@ void FrontierPacer::complete_round(std::uint64_t id, std::vector<CutSummaryPtr> 
       std::min(std::max(next_start_time_, start_time - config_.evaluation_share_period) + cost,
                start_time + limits_.evaluation);
   round_summaries_.insert(round_summaries_.end(), summaries.begin(), summaries.end());
+  return now - start_time;
 }
 
 bool FrontierPacer::write_candidate(TimePoint now, Frontier& next,

@@ -46,7 +46,8 @@ class FrontierPacer {
                                                                TimePoint now);
 
   // `summaries` holds the evaluations of the round that succeeded.
-  void complete_round(std::uint64_t id, std::vector<CutSummaryPtr> summaries, TimePoint now);
+  // Returns the duration of the round.
+  Duration complete_round(std::uint64_t id, std::vector<CutSummaryPtr> summaries, TimePoint now);
 
   // If the candidate is ready, adds its offsets to `next` and the summaries to store to `stored`.
   // Also stores the summaries of a round that ended after its candidate was published. Returns

@@ -49,7 +49,9 @@ void PublisherState::advance_time(PublisherTime now) {
   now_ = {now.monotonic, std::max(now_.wall, now.wall)};
   if (now_.monotonic >= demand_period_end_) {
     demands_ = {SelectorDemand{}, demands_[0]};
-    demand_period_end_ = now_.monotonic + config_.demand_timeout;
+    demand_period_end_ =
+        now_.monotonic +
+        (now_.monotonic < overload_end_ ? config_.slow_round_threshold : config_.demand_timeout);
   }
   activate_due_record();
 }
@@ -90,7 +92,12 @@ void PublisherState::complete_poll(FeedId feed, const std::optional<PolledTail>&
 void PublisherState::complete_round(FrontierKind kind, std::uint64_t id,
                                     std::vector<CutSummaryPtr> summaries) {
   FrontierPacer& pacer = kind == FrontierKind::kSealed ? sealed_pacer_ : open_pacer_;
-  pacer.complete_round(id, std::move(summaries), now_.monotonic);
+  if (pacer.complete_round(id, std::move(summaries), now_.monotonic) >
+      config_.slow_round_threshold) {
+    overload_end_ = now_.monotonic + config_.demand_timeout;
+    demand_period_end_ =
+        std::min(demand_period_end_, now_.monotonic + config_.slow_round_threshold);
+  }
 }
 
 void PublisherState::complete_archive_evaluation(int level, const Result<CutSummaryPtr>& result) {

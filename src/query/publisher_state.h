@@ -114,7 +114,8 @@ class PublisherState {
   std::uint64_t announcement_version_;     // No later record announced an added feed.
   std::array<SelectorDemand, 2> demands_;  // Of this period and the previous one.
   TimePoint demand_period_end_;
-  std::map<int, TimePoint> cut_ahead_times_;  // By level.
+  TimePoint overload_end_ = TimePoint::min();  // Until then, the demand periods are short.
+  std::map<int, TimePoint> cut_ahead_times_;   // By level.
 
   TailTracker tracker_;
   FrontierPacer sealed_pacer_;

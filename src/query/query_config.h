@@ -26,6 +26,9 @@ struct PublisherConfig {
   Duration evaluation_share_period = std::chrono::seconds(3);
   // A selector and level is evaluated ahead of publication for this long after a query for it.
   Duration demand_timeout = std::chrono::seconds(30);
+  // A round that takes longer shows that the nodes lack spare processors. For demand_timeout after
+  // it, a query keeps its selector and level evaluated only for about this long.
+  Duration slow_round_threshold = std::chrono::milliseconds(1500);
 
   Duration poll_interval = std::chrono::milliseconds(50);
   Duration idle_poll_interval = std::chrono::milliseconds(150);  // While every feed is silent.

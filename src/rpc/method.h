@@ -50,6 +50,7 @@ struct Caller {
   // True with a certificate signed by the cluster's authority, or with neither TLS nor a token.
   bool is_node = false;
   std::vector<FeedId> feeds;  // The feeds that a collector's token grants.
+  bool is_local = false;      // Whether this process is the caller.
 
   [[nodiscard]] bool can_write_feed(FeedId feed) const {
     return is_node || std::find(feeds.begin(), feeds.end(), feed) != feeds.end();

@@ -295,7 +295,7 @@ struct RpcServer::State {
   Listener listener;
   const Executor local_executor;  // Runs the local requests of methods without an executor.
   const std::shared_ptr<const Caller> local_caller =
-      std::make_shared<const Caller>(Caller{.is_node = true, .feeds = {}});
+      std::make_shared<const Caller>(Caller{.is_node = true, .feeds = {}, .is_local = true});
   TlsContext tls;
   std::uint64_t cluster_id = 0;
   bool is_started = false;

@@ -51,6 +51,8 @@ struct TileConfig {
   Duration delivery_wait_timeout = std::chrono::milliseconds(1500);
   // The log supplies a moved layer after this long, if a query waits or the donor is overloaded.
   Duration urgent_handoff_timeout = std::chrono::seconds(3);
+  // A rebuild runs as background work for this long, and then as a query that all analysts await.
+  Duration background_rebuild_timeout = std::chrono::seconds(5);
   // A scan may take any time, but its node must answer pings within this time.
   Duration scanner_silence_timeout = std::chrono::seconds(8);
   // acquire_layers waits this long for pending merges, whose results are cheaper to evaluate.

@@ -69,6 +69,11 @@ LayerPtr sum_terms(const AssembledWindow& window) {
   return sum_layers(layers);
 }
 
+Task<> raise_priority_after(Duration delay, WorkContextPtr context) {
+  co_await sleep_for(delay);
+  context->merge_attributes({.priority = Priority::kQuery});
+}
+
 }  // namespace
 
 TileOwner::TileOwner(ServiceContext& context, const TileConfig& config, Executor executor,
@@ -310,7 +315,10 @@ bool TileOwner::is_required(const LayerKey& key) const {
 void TileOwner::request_rebuild() {
   needs_rebuild_ = true;
   if (!is_rebuilding_.exchange(true)) {
-    spawn_task(executor_, rebuild_required_windows());
+    // Beside saturating queries, background work gets too little time to end a large rebuild.
+    const WorkContextPtr context = WorkContext::create({});
+    spawn_task(executor_, raise_priority_after(config_.background_rebuild_timeout, context));
+    spawn_task(bind_work_context(executor_, context), rebuild_required_windows());
   }
 }
 

@@ -1,6 +1,8 @@
 #include "log/replica/transfer_memory.h"
 
 #include "log/log_fixture.h"
+#include "log/replica/replica_service.h"
+#include "query/frame_boundary.h"
 
 namespace trafmat {
 namespace {
@@ -23,6 +25,56 @@ TEST_F(TransferMemoryTest, ScrubWaitsForMemoryAndThenRepairs) {
   layers = {};
 
   EXPECT_TRUE(wait_until([&] { return stores_all_records(2, 42); }));
+}
+
+TEST_F(TransferMemoryTest, ReadForAnotherNodeIsCharged) {
+  start_cluster(3);
+  append_until(1);
+  const NodeId leader = cluster_->wait_for_leader(0);
+  const NodeId follower = (leader + 1) % 3;
+  ASSERT_TRUE(wait_until([&] { return stores_all_records(follower, 1); }));
+  MemoryBudget& memory = cluster_->get_node(follower).context.memory;
+  const auto is_charged = std::make_shared<std::atomic<bool>>(false);
+  const MemoryReservation layers =
+      memory.force_reserve(memory.get_limit_bytes() - memory.get_used_bytes());
+  memory.add_reclaimer([is_charged](std::size_t) { *is_charged = true; });
+
+  const ReplicaRequest request{
+      .operation = ReplicaOperation::kRead,
+      .segment = cluster_->get_log_node(follower).store->list_segments().front().id,
+      .query = {.range = {0, 1}, .sequence_limit = pattern_.get_sequence(1)}};
+  auto& caller = cluster_->get_node(leader);
+  EXPECT_OK(caller.run_blocking(send_replica_request(caller.view, follower, request, 60s)));
+  EXPECT_TRUE(*is_charged);
+}
+
+TEST_F(TransferMemoryTest, LookupsOfTimesReadNoPayload) {
+  options_.log.max_cache_bytes = 0;
+  start_cluster(3);
+  append_until(6);
+  for (NodeId node = 0; node < 3; ++node) {
+    ASSERT_TRUE(wait_until([&] { return stores_all_records(node, 6); }));
+  }
+  // A read of these payloads would fail.
+  for (NodeId node = 0; node < 3; ++node) {
+    corrupt_record(cluster_->get_node(node).data_directory, 2);
+    corrupt_record(cluster_->get_node(node).data_directory, 3);
+  }
+  const UnixMicros time = RecordPattern::get_time(3);
+
+  const Result<UnixMicros> packet_time = call_logs(
+      0, [&](LogService& logs) { return read_packet_time(logs, 0, 3 * pattern_.valid_count); });
+  const Result<FrameBoundary> boundary = call_logs(0, [&](LogService& logs) {
+    return find_frame_boundary(
+        logs, 0, {.sequence_end = pattern_.get_sequence(6), .time = RecordPattern::get_time(5)},
+        time);
+  });
+
+  ASSERT_OK(packet_time);
+  EXPECT_EQ(*packet_time, time);
+  ASSERT_OK(boundary);
+  EXPECT_EQ(boundary->previous.checkpoint, "after 2");
+  EXPECT_EQ(boundary->next_time, time);
 }
 
 TEST_F(TransferMemoryTest, RepairWaitsForMemoryButFinishesWithoutIt) {

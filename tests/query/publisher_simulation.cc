@@ -106,6 +106,8 @@ void PublisherSimulation::start_actions(PublisherActions actions) {
   }
   for (const EvaluationRound& round : actions.rounds) {
     ++observations_.round_count;
+    observations_.max_round_cut_count =
+        std::max(observations_.max_round_cut_count, round.cuts.size());
     schedule_event(conditions.evaluation_delay, [this, round] {
       std::vector<CutSummaryPtr> summaries;
       for (const Cut& cut : round.cuts) {

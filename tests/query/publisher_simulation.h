@@ -33,6 +33,7 @@ class PublisherSimulation {
     std::size_t stale_count = 0;    // Steps with a stale feed.
     std::size_t record_count = 0;
     std::size_t round_count = 0;
+    std::size_t max_round_cut_count = 0;
   };
 
   explicit PublisherSimulation(std::uint64_t seed) : random_(seed) { replace_publisher(); }

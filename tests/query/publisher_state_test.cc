@@ -43,6 +43,20 @@ TEST_F(PublisherStateTest, CostlyFrontiersAreRareButNeverStale) {
   EXPECT_EQ(observations.stale_count + observations.blocked_count, 0u);
 }
 
+TEST_F(PublisherStateTest, OnlySlowRoundsShortenTheDemandOfPastQueries) {
+  constexpr std::size_t kMaxStoredCutCount = kStoredLevelCount;
+  const SelectorDemand demand = std::exchange(simulation_.conditions.demand, {});
+  simulation_.run_for(10s);
+  EXPECT_GT(simulation_.run_for(1s).max_round_cut_count, kMaxStoredCutCount);
+
+  simulation_.conditions.evaluation_delay = 4s;
+  simulation_.run_for(10s);
+  EXPECT_LE(simulation_.run_for(5s).max_round_cut_count, kMaxStoredCutCount);
+
+  simulation_.conditions.demand = demand;
+  EXPECT_GT(simulation_.run_for(5s).max_round_cut_count, kMaxStoredCutCount);
+}
+
 TEST_F(PublisherStateTest, EvaluationsThatNeverEndNeitherDelayFrontiersNorStopLaterRounds) {
   simulation_.conditions.evaluation_delay = 10h;
   const auto observations = simulation_.run_for(60s);

@@ -18,6 +18,8 @@ struct FakeLogs {
   std::map<LogId, std::vector<LogRecord>> records;
   std::atomic<bool> is_readable = true;
   std::atomic<bool> is_blocked = false;  // Reads wait while this is set.
+  std::atomic<std::size_t> blocked_read_count = 0;
+  std::atomic<Priority> blocked_read_priority = Priority::kBackgroundQuery;
   std::atomic<Duration> read_delay = Duration::zero();
   std::atomic<std::size_t> read_record_count = 0;
 };
@@ -60,7 +62,9 @@ class FakeLogService final : public LogService {
   Task<Result<std::vector<LogRecord>>> read_by_valid_offset(LogId log, OffsetRange valid,
                                                             std::size_t) override {
     co_await sleep_for(logs_.read_delay);
+    logs_.blocked_read_count += logs_.is_blocked ? 1 : 0;
     while (logs_.is_blocked) {
+      logs_.blocked_read_priority = get_work_attributes().priority;
       co_await sleep_for(std::chrono::milliseconds(10));
     }
     const std::lock_guard lock(logs_.mutex);
@@ -88,7 +92,7 @@ class FakeLogService final : public LogService {
   Task<Result<std::vector<LogRecord>>> read_by_sequence(LogId, OffsetRange, std::size_t) override {
     std::abort();
   }
-  Task<Result<OffsetRange>> find_record_range(LogId, std::uint64_t) override { std::abort(); }
+  Task<Result<RecordMetadata>> read_metadata(LogId, SegmentReadRequest) override { std::abort(); }
   Task<Result<LogRecord>> read_by_time(LogId, UnixMicros) override { std::abort(); }
   Task<std::vector<LogStatus>> get_log_statuses() override { std::abort(); }
   Task<ReplicaStatus> get_replica_status() override { std::abort(); }

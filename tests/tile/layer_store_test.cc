@@ -45,6 +45,21 @@ TEST_F(LayerStoreTest, CoverCombinesSubsetsSupersetsAndGaps) {
   EXPECT_EQ(cover.gaps, (std::vector{make_key(20, 0, 0b0010), make_key(21, 1)}));
 }
 
+TEST_F(LayerStoreTest, OpenWindowOfPlannedTilesIsKeptUntilThePlanEnds) {
+  const LayerKey sealed_key = make_key(20, 0, 0b0100);
+  const LayerKey open_key = make_key(20, 128, 0b0100);
+  store_.set_planned_tiles(0b0100);
+  insert_layer(sealed_key);
+  insert_layer(open_key);
+  std::ignore = budget_.try_reserve(kLimitBytes);
+  EXPECT_FALSE(holds_layer(sealed_key));
+  EXPECT_TRUE(holds_layer(open_key));
+
+  store_.set_planned_tiles({});
+  std::ignore = budget_.try_reserve(kLimitBytes);
+  EXPECT_FALSE(holds_layer(open_key));
+}
+
 TEST_F(LayerStoreTest, NoRangeIsInTwoGaps) {
   insert_layer(make_key(20, 1, 0b0001));
   insert_layer(make_key(21, 0, 0b0010));

@@ -292,6 +292,17 @@ TEST(TileServiceTest, RebuildWaitsForSlowScansInsteadOfRepeatingThem) {
   EXPECT_EQ(cluster.sum_counters(kScannedPackets), kSplitWindow);
 }
 
+TEST(TileServiceTest, LongRebuildGetsThePriorityOfQueries) {
+  TileCluster cluster({});
+  cluster.commit_packets(0, kSplitWindow);
+  wait_for_owners(cluster, kSplitWindow);
+  cluster.set_log_blocked(true);
+  cluster.stop_node((cluster.get_placement().get_log_leader(0) + 1) % 3);
+  EXPECT_TRUE(wait_until([&] { return cluster.get_blocked_read_priority() == Priority::kQuery; }));
+  cluster.set_log_blocked(false);
+  expect_exact_on_owners(cluster, {{0, {0, kSplitWindow}}});
+}
+
 TEST(TileServiceTest, UnreadableLogGivesAnErrorInsteadOfPartialLayers) {
   TileCluster cluster({});
   cluster.commit_packets(0, 2 * kSplitWindow);
@@ -324,6 +335,21 @@ TEST(TileServiceTest, SimultaneousScanAndFloodSealsStayBalancedAndPacked) {
 }
 
 constexpr std::size_t kSmallMemoryLimit = std::size_t{48} << 20;
+
+TEST(TileServiceTest, SmallNodeQueuesRebuildsApartFromPartialWindows) {
+  TileCluster cluster({.memory_limit_bytes = kSmallMemoryLimit});
+  cluster.commit_packets(0, kSplitWindow + kSmallestWindow, kSplitWindow);
+  wait_for_owners(cluster, kSplitWindow);
+  const NodeId leader = cluster.get_placement().get_log_leader(0);
+  cluster.set_log_blocked(true);
+  cluster.stop_node((leader + 1) % 3);
+  EXPECT_TRUE(wait_until([&] { return cluster.get_blocked_read_count() > 0; }));
+
+  const Cut cut = {{0, {kSplitWindow, kSplitWindow + kSmallestWindow}}};
+  const std::jthread query([&] { expect_exact_on_owners(cluster, cut); });
+  EXPECT_TRUE(wait_until([&] { return cluster.get_blocked_read_count() > 1; }));
+  cluster.set_log_blocked(false);
+}
 
 TEST(TileServiceTest, SecondFailureDuringARebuildSharesItsRemainingScans) {
   constexpr std::uint64_t kValidEnd = 24 * kSplitWindow;

@@ -75,13 +75,20 @@ std::vector<CopyState> list_stored_copies(const SegmentStore& store) {
   return copies;
 }
 
-ReplicaService::ReplicaService(Executor executor, ClusterView& cluster, SegmentStore& store)
+ReplicaService::ReplicaService(Executor executor, ClusterView& cluster, SegmentStore& store,
+                               const TransferMemory& transfer_memory)
     : executor_(std::move(executor)),
       store_(store),
       replica_(cluster.get_incarnation(), *this, list_stored_copies(store)) {
-  const auto handle_call = [this](RpcRequest<wire::log::ReplicaRequest> call) -> Task<WireResult> {
+  const auto handle_call =
+      [this, &transfer_memory](RpcRequest<wire::log::ReplicaRequest> call) -> Task<WireResult> {
     TRAFMAT_CO_ASSIGN(ReplicaRequest request, from_wire(call.message, call.attachments));
-    TRAFMAT_CO_ASSIGN(const ReplicaResponse response, co_await execute_request(std::move(request)));
+    // A local caller has reserved the memory of its read.
+    Task<Result<ReplicaResponse>> execution =
+        request.operation == ReplicaOperation::kRead && !call.caller->is_local
+            ? transfer_memory.serve_read(request, execute_request(request))
+            : execute_request(std::move(request));
+    TRAFMAT_CO_ASSIGN(const ReplicaResponse response, co_await std::move(execution));
     RpcResponse<wire::log::ReplicaResponse> result;
     result.message = to_wire(response, result.attachments);
     co_return result;

@@ -4,6 +4,7 @@
 
 #include "cluster/cluster_view.h"
 #include "log/replica/replica.h"
+#include "log/replica/transfer_memory.h"
 #include "storage/segment_store.h"
 
 namespace trafmat {
@@ -17,7 +18,8 @@ Task<Result<ReplicaResponse>> send_replica_request(ClusterView& cluster, NodeId 
 // Runs this node's Replica over a SegmentStore and serves it by RPC. Confined to `executor`.
 class ReplicaService final : private ReplicaDisk {
  public:
-  ReplicaService(Executor executor, ClusterView& cluster, SegmentStore& store);
+  ReplicaService(Executor executor, ClusterView& cluster, SegmentStore& store,
+                 const TransferMemory& transfer_memory);
 
   Task<Result<ReplicaResponse>> execute_request(ReplicaRequest request);
 

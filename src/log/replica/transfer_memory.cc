@@ -25,7 +25,21 @@ Task<Result<ReplicaResponse>> TransferMemory::run_read(ReplicaRequest request,
   } else {
     co_await memory_.reserve_for_job(byte_count);
   }
-  MemoryReservation reservation = memory_.force_reserve(byte_count);
+  co_return co_await charge_response(byte_count, std::move(read));
+}
+
+Task<Result<ReplicaResponse>> TransferMemory::serve_read(ReplicaRequest request,
+                                                         Task<Result<ReplicaResponse>> read) const {
+  const std::size_t byte_count =
+      request.query.with_payload ? store_.estimate_record_bytes(request.segment, request.query) : 0;
+  // The wait is short, because the caller holds memory for which this node's reads may wait.
+  co_await memory_.reserve_for_job(byte_count, kUrgentTimeout, kMaxUrgentWaitTime);
+  co_return co_await charge_response(byte_count, std::move(read));
+}
+
+Task<Result<ReplicaResponse>> TransferMemory::charge_response(
+    std::size_t estimated_bytes, Task<Result<ReplicaResponse>> read) const {
+  MemoryReservation reservation = memory_.force_reserve(estimated_bytes);
   TRAFMAT_CO_ASSIGN(ReplicaResponse response, co_await std::move(read));
   reservation = {};
   for (LogRecord& record : response.records) {

@@ -6,7 +6,7 @@
 
 namespace trafmat {
 
-// Charges the records that repairs, takeovers and scrubs read to the memory budget.
+// Charges the records that repairs, takeovers, scrubs and other nodes read to the memory budget.
 class TransferMemory {
  public:
   TransferMemory(MemoryBudget& memory, const SegmentStore& store)
@@ -17,7 +17,14 @@ class TransferMemory {
   Task<Result<ReplicaResponse>> run_read(ReplicaRequest request,
                                          Task<Result<ReplicaResponse>> read) const;
 
+  // As run_read(), for a request of another node.
+  Task<Result<ReplicaResponse>> serve_read(ReplicaRequest request,
+                                           Task<Result<ReplicaResponse>> read) const;
+
  private:
+  Task<Result<ReplicaResponse>> charge_response(std::size_t estimated_bytes,
+                                                Task<Result<ReplicaResponse>> read) const;
+
   MemoryBudget& memory_;
   const SegmentStore& store_;
 };

@@ -349,6 +349,12 @@ bool LayerStore::is_required(const Feed& feed, const Partition& partition,
          !(owned->hierarchy.is_superseded(range) || owned->hierarchy.get_entries().contains(range));
 }
 
+bool LayerStore::is_planned(const Feed& feed, const Partition& partition, OffsetRange range) const {
+  return (partition.tiles & planned_tiles_).any() &&
+         range.begin >= align_to_window(feed.valid_end - 1, kMaxLevel) &&
+         !partition.hierarchy.is_superseded(range);
+}
+
 void LayerStore::append_candidates(Feed& feed, std::vector<EvictionCandidate>& candidates) const {
   const TimePoint now = Clock::now();
   const std::uint64_t min_merge_size =
@@ -359,7 +365,8 @@ void LayerStore::append_candidates(Feed& feed, std::vector<EvictionCandidate>& c
     const bool has_owned_tiles = (tiles & owned_tiles_).any();
     const double tile_share = static_cast<double>(tiles.count()) / kTileCount;
     for (const auto& [range, entry] : hierarchy.get_entries()) {
-      if (entry.layer.use_count() > 1 || is_required(feed, partition, range)) {
+      if (entry.layer.use_count() > 1 || is_required(feed, partition, range) ||
+          is_planned(feed, partition, range)) {
         continue;
       }
       const Layer& layer = *entry.layer;

@@ -101,6 +101,9 @@ class LayerStore {
   [[nodiscard]] LayerPtr remove_layer(Hierarchy& hierarchy, OffsetRange range);
   [[nodiscard]] bool is_required(const Feed& feed, const Partition& partition,
                                  OffsetRange range) const;
+  // Whether the MovePreparer would copy this layer again after an eviction.
+  [[nodiscard]] bool is_planned(const Feed& feed, const Partition& partition,
+                                OffsetRange range) const;
   void append_candidates(Feed& feed, std::vector<EvictionCandidate>& candidates) const;
 
   // These require eviction_mutex_, and hold mutex_ only briefly.

@@ -55,6 +55,8 @@ LogScanner::LogScanner(ServiceContext& context, const TileConfig& config, RpcSer
       parts_(parts),
       cache_(cache),
       rebuild_cache_(rebuild_cache),
+      rebuilds_single_windows_(get_scan_capacity(config, context.memory) <
+                               get_window_size(kSplitLevel + 1)),
       small_scan_packets_(get_scan_capacity(config, context.memory) / 4),
       large_scan_packets_(get_scan_capacity(config, context.memory) * 3 / 4),
       scanned_packets_(context.metrics.get_counter(
@@ -65,6 +67,11 @@ LogScanner::LogScanner(ServiceContext& context, const TileConfig& config, RpcSer
                           [this](RpcRequest<wire::TileScanRequest> request) {
                             return handle_scan(std::move(request));
                           });
+}
+
+bool LogScanner::uses_small_queue(OffsetRange range) const {
+  return is_small_scan(range) &&
+         !(rebuilds_single_windows_ && range.size() == get_window_size(kSplitLevel));
 }
 
 Task<RpcResult<wire::TileScanResponse>> LogScanner::handle_scan(
@@ -89,7 +96,7 @@ Task<RpcResult<wire::TileScanResponse>> LogScanner::handle_scan(
                       co_await part_scanner_.scan_parts({key.feed, range, tiles}, priority));
   } else {
     const bool is_rebuild =
-        !is_small_scan(range) && (request.message.is_background() || !key.tiles.all());
+        !uses_small_queue(range) && (request.message.is_background() || !key.tiles.all());
     const TileSet rebuild_tiles = is_rebuild ? key.tiles : TileSet();
     demand_.begin_request(rebuild_tiles);
     Result<LayerPtr> layer = co_await get_layer(key, tiles, priority);
@@ -106,7 +113,7 @@ Task<RpcResult<wire::TileScanResponse>> LogScanner::handle_scan(
 }
 
 Task<Result<LayerPtr>> LogScanner::get_layer(LayerKey key, TileSet tiles, Priority priority) {
-  KeyedLayer scan = (is_small_scan(key.range) ? cache_ : rebuild_cache_)
+  KeyedLayer scan = (uses_small_queue(key.range) ? cache_ : rebuild_cache_)
                         .find_superset({key.feed, key.range, tiles})
                         .value_or(KeyedLayer());
   while (!scan.layer || !is_subset(tiles, scan.key.tiles)) {
@@ -114,7 +121,7 @@ Task<Result<LayerPtr>> LogScanner::get_layer(LayerKey key, TileSet tiles, Priori
         scan, co_await running_scans_.run_task({key.feed, key.range}, queue_scan(key, priority)));
   }
   // The owners store what they receive, and the next scan reuses the memory.
-  if (!is_small_scan(key.range) && demand_.record_served_tiles(scan.key, tiles)) {
+  if (!uses_small_queue(key.range) && demand_.record_served_tiles(scan.key, tiles)) {
     rebuild_cache_.erase_layer(scan.key);
   }
   co_return scan.layer;
@@ -122,7 +129,7 @@ Task<Result<LayerPtr>> LogScanner::get_layer(LayerKey key, TileSet tiles, Priori
 
 Task<Result<KeyedLayer>> LogScanner::queue_scan(const LayerKey& key, Priority priority) {
   const std::uint64_t weight = get_scan_weight(key);
-  if (is_small_scan(key.range)) {
+  if (uses_small_queue(key.range)) {
     return small_scan_packets_.run_task(weight, build_layer(key, priority), priority);
   }
   return reader_.run_scan({key.feed, key.range}, large_scan_packets_.run_task(
@@ -131,10 +138,10 @@ Task<Result<KeyedLayer>> LogScanner::queue_scan(const LayerKey& key, Priority pr
 
 Task<Result<KeyedLayer>> LogScanner::build_layer(LayerKey key, Priority priority) {
   TRAFMAT_CO_TRY(check_not_cancelled());
-  if (!is_small_scan(key.range)) {
+  if (!uses_small_queue(key.range)) {
     key.tiles = demand_.choose_scan_tiles(key.tiles, Clock::now());
   }
-  LayerStore& cache = is_small_scan(key.range) ? cache_ : rebuild_cache_;
+  LayerStore& cache = uses_small_queue(key.range) ? cache_ : rebuild_cache_;
   LayerCover cover = (key.tiles.all() ? cache_ : cache).find_cover(key);
   for (const KeyedLayer& superset : cover.supersets) {
     TRAFMAT_CO_ASSIGN(cover.layers.emplace_back(),
@@ -178,8 +185,8 @@ Task<Status> LogScanner::decode_range(LayerKey key, Priority priority,
                  2 * kBytesPerLink * estimate_packet_count({key.feed, range, key.tiles})));
     TRAFMAT_CO_ASSIGN(
         ScanInput input,
-        co_await (is_small_scan(key.range) ? reader_.read_input(key.feed, range)
-                                           : reader_.read_input_exclusively(key.feed, range)));
+        co_await (uses_small_queue(key.range) ? reader_.read_input(key.feed, range)
+                                              : reader_.read_input_exclusively(key.feed, range)));
     const auto sum_run = [&](std::size_t index) -> Result<LayerPtr> {
       TRAFMAT_ASSIGN(const LayerPtr layer,
                      sum_frames(input.runs[index].frames, input.runs[index].range, key.tiles));

@@ -27,6 +27,8 @@ class LogScanner {
              PartReader& parts, LayerStore& cache, LayerStore& rebuild_cache);
 
  private:
+  // Whether a scan of `range` is queued and cached apart from those of rebuilds.
+  [[nodiscard]] bool uses_small_queue(OffsetRange range) const;
   Task<RpcResult<wire::TileScanResponse>> handle_scan(RpcRequest<wire::TileScanRequest> request);
 
   // Returns a layer of key.range that includes `tiles`. Scans `key` unless one is cached.
@@ -47,6 +49,7 @@ class LogScanner {
   LayerStore& cache_;          // Small scans.
   LayerStore& rebuild_cache_;  // Large scans.
 
+  const bool rebuilds_single_windows_;  // Whether the scan capacity limits steps to kSplitLevel.
   ScanDemand demand_;
   SingleFlight<FeedRange, Result<KeyedLayer>> running_scans_;
   // Scans of up to one split window have their own queue, so they do not wait for a rebuild.
