@@ -34,9 +34,9 @@ void MemoryReservation::shrink_to(std::size_t byte_count) {
   }
 }
 
-bool MemoryBudget::is_critical() const {
+bool MemoryBudget::is_critical(std::size_t added_bytes) const {
   const std::size_t used_bytes = get_used_bytes();
-  return used_bytes - std::min(used_bytes, get_waiting_bytes()) > critical_bytes_;
+  return used_bytes - std::min(used_bytes, get_waiting_bytes()) + added_bytes > critical_bytes_;
 }
 
 void MemoryBudget::add_reclaimer(Reclaimer reclaimer) {

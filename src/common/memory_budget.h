@@ -59,7 +59,8 @@ class MemoryBudget {
 
   // Sets the use above which the process is close to memory_limit.
   void set_critical_bytes(std::size_t byte_count) { critical_bytes_ = byte_count; }
-  [[nodiscard]] bool is_critical() const;
+  // Whether the use is above that, or would be with `added_bytes` more.
+  [[nodiscard]] bool is_critical(std::size_t added_bytes = 0) const;
 
   // Reclaimers are asked in registration order. Another thread can call `reclaimer` at once.
   void add_reclaimer(Reclaimer reclaimer);

@@ -21,6 +21,11 @@ constexpr std::chrono::seconds kAdmissionTimeout{2};
 // anyway. A longer wait would make a leader replace this replica. After a timeout, no request waits
 // until one fits, because the requests behind it may be the ones that free memory.
 constexpr std::chrono::milliseconds kNodeRequestTimeout{500};
+// A few requests of over this fraction of the budget could exceed memory_limit. Close to it, they
+// wait up to this much longer, even if the leader replaces this replica meanwhile.
+constexpr std::size_t kLargestRequestDivisor = 8;
+constexpr std::chrono::seconds kCriticalMemoryTimeout{2};
+constexpr std::chrono::milliseconds kMemoryPollInterval{10};
 // The requests of each ingest method share this fraction of the budget. One share for all would
 // deadlock, because the handler of a raw frame calls the other methods on other nodes.
 constexpr std::size_t kMethodShareDivisor = 4;
@@ -120,6 +125,14 @@ struct RpcServer::State {
     return &entry->second;
   }
 
+  Task<> wait_for_headroom(std::size_t byte_count) const {
+    const TimePoint deadline = Clock::now() + kCriticalMemoryTimeout;
+    while (byte_count > context.memory.get_limit_bytes() / kLargestRequestDivisor &&
+           context.memory.is_critical(byte_count) && Clock::now() < deadline) {
+      co_await sleep_for(kMemoryPollInterval);
+    }
+  }
+
   Task<Result<RequestAdmission>> admit_request(const Caller* caller, std::uint32_t method_id,
                                                std::size_t byte_count) {
     TRAFMAT_CO_ASSIGN(const Method* method, find_method(method_id, *caller));
@@ -129,6 +142,9 @@ struct RpcServer::State {
         Result<MemoryReservation> reservation = co_await context.memory.reserve(
             byte_count, is_memory_exhausted ? Duration::zero() : kNodeRequestTimeout);
         is_memory_exhausted = !reservation.ok();
+        if (!reservation.ok()) {
+          co_await wait_for_headroom(byte_count);
+        }
         admission.reservation =
             reservation.ok() ? std::move(*reservation) : context.memory.force_reserve(byte_count);
       }

@@ -343,6 +343,15 @@ TEST_P(RpcTest, LargeRequestOfANodeIsChargedUntilItsResponse) {
   EXPECT_EQ(server_->context.memory.get_used_bytes(), 0U);
 }
 
+TEST_P(RpcTest, LargestRequestOfANodeWaitsLongerCloseToTheMemoryLimit) {
+  MemoryBudget& memory = server_->context.memory;
+  memory.set_critical_bytes(memory.get_limit_bytes() + 100'000);
+  const MemoryReservation job = memory.force_reserve(memory.get_limit_bytes());
+  const TimePoint start_time = Clock::now();
+  EXPECT_OK(execute_call(kEchoMethod, 0, {SharedBytes::from_string(std::string(200'000, 'x'))}));
+  EXPECT_GE(Clock::now() - start_time, std::chrono::seconds(2));
+}
+
 TEST_P(RpcTest, IngestRequestsOfAllConnectionsShareOneMemoryLimit) {
   const SharedBytes frame = SharedBytes::from_string(std::string(100'000, 'x'));
   std::vector<Future<RpcResult<Number>>> calls;
