@@ -67,3 +67,11 @@ Profiles of peaks of 197 to 214 MiB showed two frames that repairs had read besi
 [reserve memory](bug-paused-peer-exceeds-memory-limit.md). Beside builds and tests on the same processors, five runs peaked at 198, 196, 170, 184 and 182 MiB.
 With 10 MiB more headroom, they peaked at 193, 181, 181, 177 and 187 MiB, so **the bug is still open.** Those peaks were not profiled. A suspect is that a replica
 reads each leader's append after 0.5 s, even without memory.
+
+## Appends
+
+A profile of a peak of 212 MiB confirmed that suspect: three appends of 28 MiB were read beside a batch and its build. Close to `memory_limit`, a request of over an eighth of
+the budget now waits up to 2 s more (`RpcTest.LargestRequestOfANodeWaitsLongerCloseToTheMemoryLimit`). Three runs then peaked at 184, 168 and 181 MiB.
+The wait is bounded, so **the bug is still open.**
+
+**Cost.** A leader can replace a replica that waits this long.

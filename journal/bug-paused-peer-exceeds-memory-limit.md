@@ -19,3 +19,16 @@ Without it, `test_peers_of_a_paused_node_stay_within_the_smallest_memory_limit` 
 
 **Independent check (a model).** Each test in the table fails with its fix undone. `TransferMemoryTest.RecordsAreChargedUntilTheyAreFreed` was added, because
 the others passed without that charge. `DecayingMaximumTest` covers the class, but not its use by the monitor.
+
+## Unreserved reads
+
+Further profiles, of peaks of 194 and 210 MiB, showed 58 and 112 MiB of records read from disk. A log of those reads showed two callers without a reservation.
+
+| Cause | Fix | Test |
+|---|---|---|
+| Each evaluation of an open cut read the last frame of every feed at once, only for its time. Time ranges did the same. | They read only metadata | `TransferMemoryTest.LookupsOfTimesReadNoPayload` |
+| A node charged nothing for the reads that it served to other nodes | It reserves them, waiting up to 1 s | `TransferMemoryTest.ReadForAnotherNodeIsCharged` |
+
+The test then peaked at 164 and 167 MiB.
+
+**Cost.** A read for another node can wait 1 s. Lookups of times no longer fill the record cache.

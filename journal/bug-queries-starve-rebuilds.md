@@ -1,0 +1,20 @@
+# Tile rebuilds took minutes on small nodes under query load
+
+- **Found by** the promise check: `--seed=12 --random-faults=40 --scans --set memory_limit=256MiB` violated `recovery` in
+  [three runs](bug-small-node-exceeds-memory-under-faults.md).
+- **Symptom.** Rebuilds took up to 584 s. Meanwhile `level=27&index=open` got 503, because each evaluation exceeded 5 s and was superseded.
+
+A temporary build recorded the workers' processor time by job, and each step of a load.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A rebuild shared the background class, 2% of saturated workers, with the publisher | After 5 s it runs as a query of the shared principal | `TileServiceTest.LongRebuildGetsThePriorityOfQueries` |
+| A small node rebuilds in level-20 scans. They had the queue and cache of partial windows, where one scan runs at a time. | They use those of large scans | `TileServiceTest.SmallNodeQueuesRebuildsApartFromPartialWindows` |
+| After one query, the publisher evaluated its level every 2.5 s for up to a minute. Its evaluations took 47 to 50 processor seconds per minute. | After a round of over 1.5 s, demand lasts 1.5 to 3 s. They then took about half as much. | `PublisherStateTest.OnlySlowRoundsShortenTheDemandOfPastQueries` |
+| A small receiver evicted its planned tiles and copied them again, 111 million links in three minutes | It spills them instead | `LayerStoreTest.OpenWindowOfPlannedTilesIsKeptUntilThePlanEnds` |
+
+**Result,** in one run each on six processors of a busy machine. The recovery from `bit_flips+full_disk_one` took 50 instead of 402 s, and the failover
+of `old_disk` 49 instead of 185 s. Another round took 110 instead of 33 s, so the variance is large. With only the first and last fix, a run violated `recovery` after 19 faults.
+
+**Cost.** On saturated workers, a long rebuild has the share of 32 analysts, so other queries are slower until it ends. For 30 s after a slow round,
+a level that analysts request less often than every 1.5 s is evaluated on demand. On nodes below about 430 MiB, a level-20 window from the log queues with larger scans.
