@@ -1,0 +1,33 @@
+"""The runbook's procedure "Start again with an empty cluster"."""
+
+import shutil
+
+from harness.processes import wait_until
+from system.test_etcd_loss import site  # noqa: F401
+
+
+def test_empty_cluster_keeps_revocations_and_omits_removed_nodes(site):  # noqa: F811
+    def remove_node_3():
+        site.run_as("operator", "admin", "drain-node", 3)
+        wait_until(lambda: site.connect_as("operator").request(
+            "DELETE", "/v1/nodes/3").status in (200, 404))
+        site.wait_until_healthy()
+
+    site.create_cluster(node_count=4)
+    site.run_as("operator", "admin", "remove-credential", "ana")
+    site.stop_processes("node-3")
+    remove_node_3()
+
+    site.stop_processes()
+    for node in range(3):
+        shutil.copy(site.data / f"node-{node}" / "credentials.json", site.site / f"node-{node}")
+    shutil.rmtree(site.data)
+    for path in [*site.site.glob("*/node.toml.cluster-id"), *site.site.glob("*/etcd.env.state")]:
+        path.unlink()
+    site.start_processes("etcd-0")
+    site.start_nodes(range(3))
+    site.get_status()
+    remove_node_3()
+
+    assert len(site.get_status()["nodes"]) == 3
+    assert site.connect_as("ana").request("GET", "/v1/feeds").status == 401
