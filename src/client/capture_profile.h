@@ -37,6 +37,11 @@ struct CaptureProfile {
   [[nodiscard]] bool is_instantaneous() const {
     return get_max_time() - get_min_time() <= get_reorder_margin();
   }
+  // Whether the first or the last packet is out of order by more than kMaxContinuousStep.
+  [[nodiscard]] bool has_large_reordering() const {
+    return first_timestamp - get_min_time() > kMaxContinuousStep ||
+           get_max_time() - last_timestamp > kMaxContinuousStep;
+  }
 
   CaptureTime first_timestamp = 0;
   CaptureTime last_timestamp = 0;

@@ -21,6 +21,8 @@ namespace trafmat {
 
 // The numbers of last packets that a position has a digest of.
 inline constexpr std::array<std::size_t, 2> kTailPacketCounts = {2, 32};
+// A tail with this many different headers does not recur by chance.
+inline constexpr std::uint8_t kMinDiverseHeaderCount = 8;
 
 // A 128-bit hash of packets, or the digest that encrypt_hash() makes of it.
 using CursorHash = std::array<std::uint8_t, 16>;
@@ -83,7 +85,9 @@ struct InputPosition {
            decoding_steps != other.decoding_steps;
   }
   // Whether the last headers vary too much to recur by chance, as those of a burst would.
-  [[nodiscard]] bool has_diverse_tail() const { return distinct_tail_count >= 8; }
+  [[nodiscard]] bool has_diverse_tail() const {
+    return distinct_tail_count >= kMinDiverseHeaderCount;
+  }
 
   char version = kVersion;
   std::uint64_t header_count = 0;

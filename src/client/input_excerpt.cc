@@ -12,6 +12,9 @@ constexpr std::size_t kMaxComparedPacketCount = 1024;
 constexpr CaptureTime kMaxRoundingError = 1;
 constexpr CaptureTime kMaxBurstStep = 100;
 constexpr std::size_t kMinChangeCount = 8;
+constexpr std::size_t kMinBurstPacketCount = 32;
+// Two interfaces can have some packets with the same link and timestamp.
+constexpr double kMinExcerptFraction = 0.5;
 
 }  // namespace
 
@@ -32,6 +35,12 @@ bool ExcerptDetector::has_diverse_packets() const {
     change_count += step > (packet->second == previous->second ? kMaxBurstStep : 0) ? 1 : 0;
   }
   return change_count >= kMinChangeCount;
+}
+
+double ExcerptDetector::get_min_excerpt_fraction() const {
+  // In a burst, most timestamps are within kMaxRoundingError of one of another interface.
+  return packets_.size() >= kMinBurstPacketCount && !has_diverse_packets() ? 1
+                                                                           : kMinExcerptFraction;
 }
 
 std::optional<double> ExcerptDetector::compute_shared_fraction(const Input& input,

@@ -19,6 +19,9 @@ class ExcerptDetector {
   // Whether the added packets vary too much for another link to have all of them by chance.
   [[nodiscard]] bool has_diverse_packets() const;
 
+  // Returns the least result of compute_shared_fraction() that an excerpt has.
+  [[nodiscard]] double get_min_excerpt_fraction() const;
+
   // Returns the fraction of the added packets that are among the ones before `end`. Returns
   // nullopt unless the directory of `input` has the file that `end` was read from.
   [[nodiscard]] std::optional<double> compute_shared_fraction(const Input& input,

@@ -30,7 +30,10 @@ InputMatcher::InputMatcher(const AnonymizationKey& key, const Positions& startin
       profile_(start.get_profile().value_or(CaptureProfile{})) {
   for (const InputPosition* end : starting) {
     // Unrelated captures that begin at time 0 often have the same first packet.
-    starting_.push_back({.end = end, .has_anchor = is_at_input_start_ && time != 0});
+    starting_.push_back(
+        {.end = end,
+         .has_anchor = is_at_input_start_ && time != 0,
+         .may_be_predecessor = end->profile && may_be_lagging_interface(*end->profile)});
   }
   for (const InputPosition* end : enclosing) {
     const CaptureProfile::TimeRange range = *end->profile->find_range(time);
@@ -66,8 +69,9 @@ void InputMatcher::advance_past(std::span<const PacketHeader> headers,
 
 InputMatcher::Outcome InputMatcher::finish_search() {
   outcome_.compared_count = cursor_.get_header_count();
-  for (const auto& [end, has_differed, has_anchor] : starting_) {
-    if (!has_differed &&
+  for (const StartingInput& input : starting_) {
+    const InputPosition* end = input.end;
+    if (!input.has_differed && !may_match_by_chance(input) &&
         (!end->profile || !cursor_.get_profile() || has_passed_start(*end->profile) ||
          (outcome_.compared_count >= kLongTailCount &&
           cursor_.compute_position().has_diverse_tail()))) {
@@ -178,7 +182,8 @@ bool InputMatcher::compare_starting_input(StartingInput& input, const InputPosit
   if (!has_passed_start(profile)) {
     return false;
   }
-  (is_at_input_start_ ? outcome_.has_diverged : outcome_.is_interleaved) = true;
+  (is_at_input_start_ ? outcome_.has_diverged : outcome_.is_interleaved) |=
+      !may_match_by_chance(input);
   return true;
 }
 
@@ -202,8 +207,12 @@ bool InputMatcher::compare_enclosing_input(EnclosingInput& input) {
   }
   ++input.match_count;
   input.matched_packet_count = cursor_.get_header_count();
-  if (may_be_successor(input) ? input.matched_packet_count >= next_start_
-                              : end.version > 2 && tail_.get_packet_count() >= kLongTailCount) {
+  const CaptureTime margin = end.profile->get_reorder_margin();
+  input.is_match_instantaneous =
+      profile_.get_min_time() + margin >= time && profile_.get_max_time() <= time + margin;
+  if (may_be_successor(input) || input.is_match_instantaneous
+          ? input.matched_packet_count >= next_start_
+          : end.version > 2 && tail_.get_packet_count() >= kLongTailCount) {
     add_match({&end, input.matched_packet_count});
     return true;
   }
@@ -223,9 +232,9 @@ void InputMatcher::decide_enclosing_input(const EnclosingInput& input) {
         outcome_.simultaneous_inputs.push_back(&end);
       }
     }
-  } else if (earliest_time < input.first_range_end ||
-             !end.profile->find_range(end.profile->last_timestamp)
-                  ->contains(input.first_range_end)) {
+  } else if (!input.is_match_instantaneous && (earliest_time < input.first_range_end ||
+                                               !end.profile->find_range(end.profile->last_timestamp)
+                                                    ->contains(input.first_range_end))) {
     if (input.match_count == 1) {
       add_match({&end, count});
     } else {
@@ -270,6 +279,23 @@ bool InputMatcher::may_be_successor(const EnclosingInput& input) const {
              input.first_range_end -
                  std::min(input.first_range_end, input.end->profile->get_reorder_margin()) &&
          input.range.end == input.first_range_end;
+}
+
+bool InputMatcher::may_be_lagging_interface(const CaptureProfile& profile) const {
+  const CaptureTime time = profile.first_timestamp;
+  const bool is_continuous = profile_.last_timestamp <= time &&
+                             time - profile_.last_timestamp <= CaptureProfile::kMaxContinuousStep;
+  return !is_at_input_start_ && profile_.get_max_time() >= profile.get_max_time() &&
+         profile_.get_max_time() > time && (is_continuous || profile.has_large_reordering());
+}
+
+bool InputMatcher::may_match_by_chance(const StartingInput& input) const {
+  if (input.has_anchor) {
+    return input.may_be_predecessor && tail_.count_distinct_headers() < kMinDiverseHeaderCount;
+  }
+  return input.may_be_predecessor ||
+         (!is_at_input_start_ && input.end->profile && input.end->profile->has_large_reordering() &&
+          profile_.get_max_time() > input.end->profile->get_max_time());
 }
 
 bool InputMatcher::has_period(std::uint64_t period) const {

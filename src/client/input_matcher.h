@@ -73,7 +73,8 @@ class InputMatcher {
   struct StartingInput {
     const InputPosition* end = nullptr;
     bool has_differed = false;
-    bool has_anchor = false;  // Whether its head_anchor was found.
+    bool has_anchor = false;          // Whether its head_anchor was found.
+    bool may_be_predecessor = false;  // Of may_be_lagging_interface().
   };
 
   struct EnclosingInput {
@@ -84,6 +85,9 @@ class InputMatcher {
     std::array<bool, 2> has_anchor_times{};
     std::uint64_t match_count = 0;
     std::uint64_t matched_packet_count = 0;  // At the last match.
+    // Whether all packets up to the last match are within the reorder margin of its timestamp. The
+    // next file can begin with such packets, even if another interface has later ones in this one.
+    bool is_match_instantaneous = false;
   };
 
   // Returns how many packets precede the next position that may decide on an earlier input.
@@ -102,6 +106,11 @@ class InputMatcher {
   [[nodiscard]] bool has_passed_start(const CaptureProfile& profile) const;
   // Whether the input's file may follow that of `input`, by the timestamps.
   [[nodiscard]] bool may_be_successor(const EnclosingInput& input) const;
+  // Whether the input's file may follow that of `profile`, and the next packet, which has the first
+  // timestamp of `profile`, be from an interface whose packets are written late.
+  [[nodiscard]] bool may_be_lagging_interface(const CaptureProfile& profile) const;
+  // Whether a flood of a few links on such an interface explains the packets that matched `input`.
+  [[nodiscard]] bool may_match_by_chance(const StartingInput& input) const;
   // Whether the headers after the first `period` repeat the first ones, as periodic traffic does.
   [[nodiscard]] bool has_period(std::uint64_t period) const;
 

@@ -12,7 +12,6 @@
 #include "capture/sampling/sample_history.h"
 #include "client/deferred_cursor.h"
 #include "client/input_aliases.h"
-#include "client/input_excerpt.h"
 #include "ingest/methods.h"
 
 namespace trafmat {
@@ -29,8 +28,6 @@ constexpr std::uint64_t kMaxHeldRunSize = std::uint64_t{1} << 22;
 constexpr CaptureTime kMaxClockSkew = 24 * 3600 * kMicrosecondsPerSecond;
 // A pause between two files is a gap if it is this many times the longest one within a file.
 constexpr CaptureTime kMinGapRatio = 4;
-// Two interfaces can have some packets with the same link and timestamp.
-constexpr double kMinExcerptFraction = 0.5;
 // A cursor of version 2 lacks the longest pause, which is taken to be this many mean intervals.
 constexpr CaptureTime kVersion2PauseRatio = 32;
 // A capture that is shorter than this shows nothing about the pauses of its link.
@@ -515,22 +512,33 @@ bool InputResumer::follows_gap(const InputPosition& end) const {
 
 void InputResumer::remove_unrelated_inputs(InputMatcher::Outcome& outcome,
                                            std::uint64_t start) const {
+  const auto is_unrelated = [&](const InputPosition* end) {
+    const ExcerptDetector detector = make_excerpt_detector(start + outcome.committed_count);
+    return compute_shared_fraction(*end, detector) < detector.get_min_excerpt_fraction();
+  };
   if (outcome.compared_count > outcome.committed_count) {
-    std::erase_if(outcome.containing_inputs, [&](const InputPosition* end) {
-      return compute_shared_fraction(*end, start + outcome.committed_count) < kMinExcerptFraction;
-    });
+    std::erase_if(outcome.containing_inputs, is_unrelated);
+  }
+  if (start != 0 && outcome.committed_count == 0 && outcome.longer_input != nullptr &&
+      is_unrelated(outcome.longer_input)) {
+    outcome.longer_input = nullptr;
   }
 }
 
-double InputResumer::compute_shared_fraction(const InputPosition& end, std::uint64_t start) const {
-  if (input_.kind != InputKind::kFile || input_.format != InputFormat::kPcap) {
-    return 1;
-  }
+ExcerptDetector InputResumer::make_excerpt_detector(std::uint64_t start) const {
   ExcerptDetector detector;
   std::uint64_t skipped_count = start - std::min(start, cursor_->get_header_count());
   for (BatchView batch : pending_) {
     skipped_count -= batch.take_prefix(skipped_count).headers.size();
     detector.add_packets(batch.headers, batch.timestamps);
+  }
+  return detector;
+}
+
+double InputResumer::compute_shared_fraction(const InputPosition& end,
+                                             const ExcerptDetector& detector) const {
+  if (input_.kind != InputKind::kFile || input_.format != InputFormat::kPcap) {
+    return 1;
   }
   return detector.compute_shared_fraction(input_, end, key_, stop_).value_or(1);
 }
@@ -991,8 +999,9 @@ Result<InputMatcher::Outcome> InputResumer::run_matcher(InputMatcher matcher) {
     // The newest file of a directory may not get the packets that would end the search.
     if (index == pending_.size() && input_.may_grow && !has_compared_files && is_at_file_end()) {
       has_compared_files = true;
-      matcher.remove_enclosing_inputs(
-          [&](const InputPosition& end) { return compute_shared_fraction(end, 0) == 0; });
+      matcher.remove_enclosing_inputs([&](const InputPosition& end) {
+        return compute_shared_fraction(end, make_excerpt_detector(0)) == 0;
+      });
       if (!matcher.is_searching()) {
         break;
       }

@@ -12,6 +12,7 @@
 #include "capture/header_batch.h"
 #include "capture/input.h"
 #include "client/feed_writer.h"
+#include "client/input_excerpt.h"
 #include "client/input_matcher.h"
 #include "client/sample_resumer.h"
 
@@ -113,11 +114,14 @@ class InputResumer final : public HeaderSource {
   // Returns whether files between that of `end` and this one were deleted before this run, and
   // are not among earlier_inputs_.
   [[nodiscard]] bool follows_gap(const InputPosition& end) const;
-  // Removes the containing inputs whose files show that this one is no excerpt of them. `start` is
-  // the number of headers before the compared ones.
+  // Removes the containing and longer inputs whose files show that this one is no excerpt of them.
+  // `start` is the number of headers before the compared ones.
   void remove_unrelated_inputs(InputMatcher::Outcome& outcome, std::uint64_t start) const;
-  // As in ExcerptDetector, for the packets of pending_ from the input's header `start` on.
-  [[nodiscard]] double compute_shared_fraction(const InputPosition& end, std::uint64_t start) const;
+  // Has the packets of pending_ from the input's header `start` on.
+  [[nodiscard]] ExcerptDetector make_excerpt_detector(std::uint64_t start) const;
+  // As in ExcerptDetector, but 1 if the files cannot be compared.
+  [[nodiscard]] double compute_shared_fraction(const InputPosition& end,
+                                               const ExcerptDetector& detector) const;
   // Returns whether the source has read all bytes that a followed file has so far.
   [[nodiscard]] bool is_at_file_end() const;
   // Returns the index in `batch` of the next packet at which an earlier input may begin.

@@ -168,6 +168,78 @@ TEST_F(InputResumerTest, OverlapEndsAtALastPacketThatIsOutOfOrder) {
   EXPECT_EQ(send_packets({packets.begin() + 100, packets.end()}).value(), 100U);
 }
 
+// Consecutive packets of one interface, 1 ms apart.
+struct PacketBlock {
+  CaptureTime begin_milliseconds;
+  CaptureTime end_milliseconds;
+};
+
+// Each timestamp has `run_size` packets, and the timestamps cycle through `link_count` links.
+std::vector<Packet> make_block_packets(const std::vector<PacketBlock>& blocks,
+                                       std::size_t run_size = 1, std::uint32_t link_count = 1) {
+  std::vector<Packet> packets;
+  for (const auto& [begin, end] : blocks) {
+    for (CaptureTime time = begin; time < end; ++time) {
+      packets.insert(packets.end(), run_size,
+                     {static_cast<std::uint32_t>(time % link_count), 1 + (1000 * time)});
+    }
+  }
+  return packets;
+}
+
+TEST_F(InputResumerTest, RotationWithinATimestampOfTwoInterfacesLosesNothing) {
+  const std::vector<std::array<std::vector<PacketBlock>, 2>> rotations{
+      {{{{0, 1000}, {800, 870}}, {{869, 1050}, {1000, 1300}}}},
+      {{{{0, 1000}}, {{999, 1000}, {800, 900}, {1000, 1300}}}}};
+  for (const std::size_t run_size : {1, 2, 3, 45}) {
+    for (const auto& files : rotations) {
+      session_ = {};
+      for (const std::vector<PacketBlock>& blocks : files) {
+        const std::vector<Packet> packets = make_block_packets(blocks, run_size, 100);
+        const Result<std::size_t> count = send_packets(packets);
+        ASSERT_TRUE(count.ok()) << count.error().message;
+        EXPECT_EQ(*count, packets.size()) << run_size;
+      }
+    }
+  }
+}
+
+TEST_F(InputResumerTest, OverlapOfTwoTimestampsOfALaggingInterfaceIsLeftOut) {
+  EXPECT_EQ(send_packets(make_block_packets({{0, 1000}, {800, 870}})).value(), 1070U);
+  EXPECT_EQ(send_packets(make_block_packets({{868, 1100}})).value(), 230U);
+}
+
+TEST_F(InputResumerTest, LaggingInterfaceMayHaveTheFirstPacketOfAnEarlierFlood) {
+  const std::vector<std::array<std::vector<PacketBlock>, 2>> rotations{
+      {{{{300, 500}, {0, 200}}, {{500, 700}, {200, 400}}}},
+      {{{{200, 400}, {0, 200}}, {{400, 600}, {200, 400}}}},
+      {{{{300, 700}}, {{700, 800}, {100, 400}}}}};
+  for (const std::uint32_t link_count : {1, 2}) {
+    for (const auto& files : rotations) {
+      session_ = {};
+      for (const std::vector<PacketBlock>& blocks : files) {
+        const Result<std::size_t> count = send_packets(make_block_packets(blocks, 1, link_count));
+        ASSERT_TRUE(count.ok()) << count.error().message;
+        EXPECT_EQ(*count, 400U);
+      }
+      for (const std::vector<PacketBlock>& blocks : files) {
+        EXPECT_EQ(send_packets(make_block_packets(blocks, 1, link_count)).value(), 0U);
+      }
+    }
+  }
+}
+
+TEST_F(InputResumerTest, ConcatenationThatEndsWithATruncatedCopyIsRefused) {
+  const std::vector<std::pair<std::vector<PacketBlock>, std::uint32_t>> inputs{
+      {{{100, 400}}, 1}, {{{700, 800}, {300, 400}}, 1}, {{{700, 800}, {100, 400}}, 100}};
+  for (const auto& [blocks, link_count] : inputs) {
+    session_ = {};
+    EXPECT_EQ(send_packets(make_block_packets({{300, 700}}, 1, link_count)).value(), 400U);
+    EXPECT_THAT(send_packets(make_block_packets(blocks, 1, link_count)).error().message,
+                HasSubstr("has shrunk"));
+  }
+}
+
 TEST_F(InputResumerTest, ResumesVersion1CursorEvenIfSomePacketsAreNowDecodedDifferently) {
   std::vector<Packet> earlier = make_packets(0, 300);
   add_version_1_cursor(earlier);
