@@ -347,15 +347,24 @@ bool DirectoryFollower::defer_input(const Error& error) {
     const FilePtr replacement = find_replacement(*current_);
     return replacement && replacement->has_unique_start() && replacement->has_same_start(*current_);
   };
+  // As for a file that is rewritten before its turn, the feed's cursors show whether it is a loss.
+  const auto defer_as_lost = [&] {
+    if (!current_->is_gone || !current_->precedes_other_file ||
+        error.code != ErrorCode::kNotFound) {
+      return false;
+    }
+    lost_files_.push_back(current_);
+    return true;
+  };
   if (!current_->has_compressed_content()) {
     if (!was_read_whole || !current_->is_gone || error.code != ErrorCode::kNotFound) {
-      return false;
+      return defer_as_lost();
     }
     while (!is_rewritten() && is_replacement_pending(*current_)) {
       wait_for_listing(lock);
     }
     // If that version stays shorter, the feed's cursor shows it.
-    return is_rewritten();
+    return is_rewritten() || defer_as_lost();
   }
   if (current_->is_gone && is_rewritten()) {
     if (!has_new_version(*current_) && !current_->has_read_original()) {
@@ -369,7 +378,7 @@ bool DirectoryFollower::defer_input(const Error& error) {
                             error.code == ErrorCode::kInvalidArgument &&
                             may_be_continued(*current_);
   return current_->is_deferred_to_original || current_->is_incomplete ||
-         (current_->is_unread() && !current_->is_gone);
+         (current_->is_unread() && !current_->is_gone) || defer_as_lost();
 }
 
 Status DirectoryFollower::update_listing() {
@@ -874,6 +883,10 @@ std::optional<Input> DirectoryFollower::open_input(const FilePtr& file) {
     return std::nullopt;
   }
   current_ = file;
+  file->precedes_other_file =
+      std::ranges::any_of(files_ | std::views::values, [&](const FilePtr& other) {
+        return other != file && other->first_timestamp >= first_timestamp;
+      });
   file->is_incomplete = false;
   file->read_status = file->status = *status;
   if (find_compressed_content(*file) != nullptr) {
@@ -920,8 +933,13 @@ std::optional<Input> DirectoryFollower::open_input(const FilePtr& file) {
 
 Input DirectoryFollower::resolve_input(const std::string& path) const {
   // If the file is unsupported, reading it says so.
-  const Result<Input> input = Input::resolve(path, settings_);
-  return input.ok() ? *input : Input{.name = path};
+  const Result<Input> input = Input::resolve(path, settings_, InputKind::kFile);
+  const bool has_capture_format = settings_.format && settings_.format != InputFormat::kHdr;
+  return input.ok() ? *input
+                    : Input{.name = path,
+                            .format = has_capture_format ? *settings_.format : InputFormat::kPcap,
+                            .has_explicit_format = has_capture_format,
+                            .options = settings_.options};
 }
 
 // The source is at the end of the file, and reads once more after a result of false.

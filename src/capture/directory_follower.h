@@ -37,7 +37,8 @@ class DirectoryFollower {
   // Call it if the last input has failed with `error`. Returns whether that is a compressed file
   // whose original exists, or which may be incomplete. It is returned again once it has changed, or
   // neither holds. Also returns true, and the file again, if only padding that was read has
-  // changed, or the same capture is being written again.
+  // changed, or the same capture is being written again. A rewritten file that was not the newest
+  // is returned again with an open_error.
   [[nodiscard]] bool defer_input(const Error& error);
 
   // Call it after a stop request. Returns an input with an open_error for each file whose packets
@@ -62,6 +63,7 @@ class DirectoryFollower {
     bool is_deferred_to_original = false;
     bool is_incomplete = false;
     bool is_gone = false;
+    bool precedes_other_file = false;  // By first_timestamp, when it was opened.
     bool is_hdr = false;
     bool is_closed = false;  // Whether its writer had finished before `status` was read.
     bool has_compression_signature = false;

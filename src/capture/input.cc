@@ -89,7 +89,7 @@ Result<std::unique_ptr<ByteSource>> open_byte_source(const Input& input, const S
       return make_system_error(errno, "open");
     }
     return make_descriptor_source(std::move(descriptor), stop, input.may_grow,
-                                  input.listed_file->head);
+                                  input.listed_file->head, input.end_offset);
   }
   if (input.rewinder && !input.rewinder->needs_bytes()) {
     return input.rewinder->make_source(nullptr);
@@ -158,12 +158,18 @@ Result<std::unique_ptr<HeaderSource>> open_unnamed_source(const Input& input, co
 }  // namespace
 
 Result<Input> Input::resolve(const std::string& name, const InputSettings& settings) {
+  TRAFMAT_ASSIGN(const InputKind kind, detect_kind(name));
+  return resolve(name, settings, kind);
+}
+
+Result<Input> Input::resolve(const std::string& name, const InputSettings& settings,
+                             InputKind kind) {
   const std::optional<InputFormat> format = settings.format;
   Input input{.name = name,
+              .kind = kind,
               .has_explicit_format = format.has_value(),
               .options = settings.options,
               .senders = settings.senders};
-  TRAFMAT_ASSIGN(input.kind, detect_kind(name));
   const std::string_view uncompressed_name = remove_compression_suffix(name);
   for (const std::string_view suffix : {".7z", ".tar", ".tgz", ".zip"}) {
     if (uncompressed_name.ends_with(suffix)) {
@@ -212,7 +218,7 @@ Result<FileStatus> Input::read_status() const {
 }
 
 bool Input::is_regular_file() const {
-  struct stat status{};
+  struct stat status {};
   return kind == InputKind::kFile ||
          (name == "-" && fstat(STDIN_FILENO, &status) == 0 && S_ISREG(status.st_mode));
 }

@@ -64,6 +64,9 @@ struct Input {
   // Without a format, a socket is sFlow, a name that ends in ".hdr" before any compression suffix
   // is a .hdr stream, and anything else is a capture.
   static Result<Input> resolve(const std::string& name, const InputSettings& settings);
+  // Does not access the file system, so a file that is open need not have `name` any more.
+  static Result<Input> resolve(const std::string& name, const InputSettings& settings,
+                               InputKind kind);
 
   // `stop` must outlive the source. Errors, including the source's, begin with the input's name.
   [[nodiscard]] Result<std::unique_ptr<HeaderSource>> open_source(const StopFlag& stop,
@@ -93,6 +96,7 @@ struct Input {
   std::function<bool()> may_grow;
   // If set, the file that had the name when it was listed.
   std::shared_ptr<const ListedFile> listed_file;
+  std::optional<off_t> end_offset;  // If set, listed_file is read only up to it.
   // If set, the sources of a stream read through it.
   std::shared_ptr<StreamRewinder> rewinder;
   // If set, opening the input fails with it.

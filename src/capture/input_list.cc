@@ -94,6 +94,16 @@ Result<std::vector<Input>> list_directory_inputs(const std::string& directory,
   return inputs;
 }
 
+void mark_successors(std::span<Input> inputs) {
+  bool has_successor = false;
+  for (Input& input : std::views::reverse(inputs)) {
+    input.has_successor = has_successor;
+    std::error_code ignored;
+    has_successor |=
+        input.kind == InputKind::kFile && !std::filesystem::is_empty(input.name, ignored);
+  }
+}
+
 }  // namespace
 
 Result<std::vector<Input>> resolve_inputs(std::span<const std::string> names,
@@ -107,13 +117,7 @@ Result<std::vector<Input>> resolve_inputs(std::span<const std::string> names,
     TRAFMAT_ASSIGN(std::vector<Input> files, list_directory_inputs(name, settings));
     std::ranges::move(files, std::back_inserter(inputs));
   }
-  bool has_successor = false;
-  for (Input& input : std::views::reverse(inputs)) {
-    input.has_successor = has_successor;
-    std::error_code ignored;
-    has_successor |=
-        input.kind == InputKind::kFile && !std::filesystem::is_empty(input.name, ignored);
-  }
+  mark_successors(inputs);
   return inputs;
 }
 
@@ -222,6 +226,30 @@ Result<Input> open_directory_input(Input input) {
                     "{}: the file was replaced or rewritten after its directory was listed, so its "
                     "listed packets were not read; use --follow for files that are being rotated",
                     listed_path);
+}
+
+Result<Input> open_next_input(std::span<Input> inputs) {
+  while (inputs.front().listed_timestamp) {
+    TRAFMAT_ASSIGN(Input input, open_directory_input(inputs.front()));
+    if (input.listed_timestamp != 0 || !input.listed_file || input.format == InputFormat::kHdr) {
+      return input;
+    }
+    TRAFMAT_ASSIGN(const FileStatus status, input.read_status());
+    const std::optional<CaptureTime> time = read_input_prefix(input).first_timestamp;
+    if (!time) {
+      input.end_offset = static_cast<off_t>(status.size);
+    }
+    if (time.value_or(0) == 0) {
+      return input;
+    }
+    inputs.front().listed_timestamp = time;
+    const auto successor = std::ranges::find_if(inputs, [&](const Input& other) {
+      return other.listed_ids != input.listed_ids || other.listed_timestamp > time;
+    });
+    std::rotate(inputs.begin(), inputs.begin() + 1, successor);
+    mark_successors(inputs);
+  }
+  return inputs.front();
 }
 
 }  // namespace trafmat

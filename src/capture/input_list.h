@@ -47,4 +47,9 @@ DecompressionResult decompress_file(const ListedFile& file, const CompressionFor
 // returns the copy instead. Fails if neither has the listed content.
 Result<Input> open_directory_input(Input input);
 
+// Opens the first of `inputs`, the unread ones of resolve_inputs(). First moves each capture that
+// got its first packet after the listing to its position by timestamp. A capture that is opened
+// without packets ends at its current size.
+Result<Input> open_next_input(std::span<Input> inputs);
+
 }  // namespace trafmat

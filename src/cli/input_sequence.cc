@@ -60,9 +60,8 @@ Status InputSequence::collect_inputs(
     reports_.back().input.listed_ids.reset();
     return status;
   };
-  for (const Input& input : inputs_) {
-    TRAFMAT_ASSIGN(const Input opened,
-                   input.listed_timestamp ? open_directory_input(input) : Result<Input>(input));
+  for (std::size_t index = 0; index < inputs_.size(); ++index) {
+    TRAFMAT_ASSIGN(const Input opened, open_next_input(std::span(inputs_).subspan(index)));
     TRAFMAT_TRY(collect_next_input(opened));
     if (stop) {
       break;

@@ -142,3 +142,62 @@ def test_name_that_is_reused_twice_during_a_listing_is_a_loss(
             for number in (2, 3):
                 write_idle_file(directory / "ring.pcap", make_capture(number))
         wait_for_counts(cluster, 300, 1)
+
+
+@pytest.mark.parametrize("listed_content", [b"", FILE_HEADER])
+@pytest.mark.parametrize("has_idle_file", [False, True])
+def test_file_that_is_listed_without_packets_does_not_precede_older_ones(
+        cluster, directory, listed_content, has_idle_file):  # noqa: F811
+    def write_capture(number):
+        (directory / f"{number}.pcap").write_bytes(
+            make_sflow_capture(range(100 * number + 1, 100 * number + 101)))
+
+    write_capture(0)
+    run_collect(cluster, "--input-format=sflow", directory)
+    if has_idle_file:
+        (directory / "0-idle.pcap").write_bytes(FILE_HEADER)
+    write_capture(1)
+    (directory / "2.pcap").write_bytes(listed_content)
+    cluster.kill_node(0)
+    with open_collector(cluster, "--input-format=sflow", directory,
+                        first_message=b"retrying") as collector:
+        write_capture(2)
+        cluster.restart_node(0)
+        _, messages = collector.communicate(timeout=TIMEOUT_SECONDS)
+    assert collector.returncode == 0, messages
+    run_collect(cluster, "--input-format=sflow", directory)
+
+    status = wait_until(lambda: get_feed_status(cluster, 300))
+    assert (status["valid_packets"], status["lost_packets"]) == (300, 0)
+
+
+@pytest.mark.parametrize("input_format", ["pcap", "sflow"])
+@pytest.mark.parametrize("packet_count, has_new_packet",
+                         [(100, False), (9000, False), (9000, True)])
+def test_ring_file_that_is_reused_during_a_restart_is_a_loss_only_with_new_packets(
+        cluster, directory, input_format, packet_count, has_new_packet):  # noqa: F811
+    def make_ring_capture(number, count=packet_count):
+        return make_sflow_capture(range(packet_count * number + 1,
+                                        packet_count * number + 1 + count))
+
+    arguments = f"--input-format={input_format}", "--follow", directory
+    write_idle_file(directory / "0.pcap", make_ring_capture(0, packet_count - has_new_packet))
+    for number in (1, 2):
+        write_idle_file(directory / f"{number}.pcap", make_ring_capture(number))
+    with open_collector(cluster, *arguments):
+        wait_for_counts(cluster, 3 * packet_count - has_new_packet, 0)
+    cluster.kill_node(0)
+    if has_new_packet:
+        (directory / "0.pcap").write_bytes(make_ring_capture(0))
+    with open_collector(cluster, *arguments, first_message=b"retrying") as follower:
+        (directory / "0.pcap").write_bytes(make_ring_capture(3))
+        cluster.restart_node(0)
+        wait_for_counts(cluster, 4 * packet_count - has_new_packet, int(has_new_packet))
+
+
+def test_followed_file_keeps_the_input_format_if_its_name_is_unsupported(
+        cluster, directory):  # noqa: F811
+    write_idle_file(directory / "0.zip", make_sflow_capture([1, 2, 5]))
+    write_idle_file(directory / "1.pcap", make_sflow_capture(range(6, 1003)))
+    with open_collector(cluster, "--input-format=sflow", "--follow", directory):
+        assert wait_until(lambda: get_feed_status(cluster, 1000))["lost_packets"] == 2

@@ -35,7 +35,7 @@ std::size_t count_bytes_before_padding(std::string_view bytes) {
 
 // Returns -1 unless `descriptor` is a regular file.
 off_t find_file_offset(int descriptor) {
-  struct stat status{};
+  struct stat status {};
   return fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode) ? lseek(descriptor, 0, SEEK_CUR)
                                                                     : -1;
 }
@@ -43,14 +43,19 @@ off_t find_file_offset(int descriptor) {
 class DescriptorSource final : public ByteSource {
  public:
   DescriptorSource(FileDescriptor descriptor, const StopFlag& stop, std::function<bool()> may_grow,
-                   std::string head)
+                   std::string head, std::optional<off_t> end_offset)
       : descriptor_(std::move(descriptor)),
         stop_(stop),
         may_grow_(std::move(may_grow)),
         offset_(find_file_offset(descriptor_.get())),
+        end_offset_(end_offset),
         head_(std::move(head)) {}
 
   Result<std::size_t> read_bytes(std::span<std::uint8_t> output) override {
+    if (end_offset_) {
+      output =
+          output.first(std::min(output.size(), static_cast<std::size_t>(*end_offset_ - offset_)));
+    }
     while (true) {
       TRAFMAT_ASSIGN(const bool is_readable, wait_until_readable(descriptor_.get(), stop_));
       const std::size_t size =
@@ -77,7 +82,7 @@ class DescriptorSource final : public ByteSource {
   }
 
   [[nodiscard]] InputStatistics get_statistics() const override {
-    struct stat status{};
+    struct stat status {};
     if (fstat(descriptor_.get(), &status) != 0 || !S_ISREG(status.st_mode)) {
       return {};
     }
@@ -137,6 +142,7 @@ class DescriptorSource final : public ByteSource {
   std::function<bool()> may_grow_;
   off_t offset_;                   // Of find_file_offset().
   std::uint64_t padded_size_ = 0;  // The last size at which the file had padding.
+  std::optional<off_t> end_offset_;
   std::string head_;
   std::string tail_;  // The bytes before offset_.
 };
@@ -173,10 +179,10 @@ bool has_padding(int descriptor, std::uint64_t file_size) {
 }
 
 std::unique_ptr<ByteSource> make_descriptor_source(FileDescriptor descriptor, const StopFlag& stop,
-                                                   std::function<bool()> may_grow,
-                                                   std::string head) {
+                                                   std::function<bool()> may_grow, std::string head,
+                                                   std::optional<off_t> end_offset) {
   return std::make_unique<DescriptorSource>(std::move(descriptor), stop, std::move(may_grow),
-                                            std::move(head));
+                                            std::move(head), end_offset);
 }
 
 }  // namespace trafmat

@@ -46,9 +46,10 @@ inline constexpr std::string_view kPaddingChangeMessage =
 
 // Reads a file or a pipe. At the end of a file, and before its padding, it waits for more while
 // `may_grow` is set and returns true. A read fails with kNotFound if the file no longer begins with
-// `head` or has the bytes of earlier reads. `stop` must outlive the source.
+// `head` or has the bytes of earlier reads. A file ends at `end_offset`, if that is set. `stop`
+// must outlive the source.
 [[nodiscard]] std::unique_ptr<ByteSource> make_descriptor_source(
     FileDescriptor descriptor, const StopFlag& stop, std::function<bool()> may_grow = {},
-    std::string head = {});
+    std::string head = {}, std::optional<off_t> end_offset = {});
 
 }  // namespace trafmat
