@@ -8,8 +8,6 @@ namespace trafmat {
 namespace {
 
 constexpr std::size_t kMaxComparedPacketCount = 1024;
-// A converted copy can round its timestamps differently.
-constexpr CaptureTime kMaxRoundingError = 1;
 constexpr CaptureTime kMaxBurstStep = 100;
 constexpr std::size_t kMinChangeCount = 8;
 constexpr std::size_t kMinBurstPacketCount = 32;
@@ -38,7 +36,7 @@ bool ExcerptDetector::has_diverse_packets() const {
 }
 
 double ExcerptDetector::get_min_excerpt_fraction() const {
-  // In a burst, most timestamps are within kMaxRoundingError of one of another interface.
+  // In a burst, most timestamps are within max_rounding_error_ of one of another interface.
   return packets_.size() >= kMinBurstPacketCount && !has_diverse_packets() ? 1
                                                                            : kMinExcerptFraction;
 }
@@ -75,9 +73,9 @@ std::optional<double> ExcerptDetector::compute_shared_fraction(const Input& inpu
                                   std::span<const CaptureTime> timestamps) {
     for (std::size_t index = 0; index < headers.size(); ++index) {
       const CaptureTime time = timestamps[index];
-      const auto last = absent_packets.upper_bound(time + kMaxRoundingError);
+      const auto last = absent_packets.upper_bound(time + max_rounding_error_);
       const auto match =
-          std::find_if(absent_packets.lower_bound(time - std::min(time, kMaxRoundingError)), last,
+          std::find_if(absent_packets.lower_bound(time - std::min(time, max_rounding_error_)), last,
                        [&](const auto& packet) { return packet.second == headers[index]; });
       if (match != last) {
         absent_packets.erase(match);

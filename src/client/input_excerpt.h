@@ -13,6 +13,10 @@ namespace trafmat {
 // The files of a program that buffers several interfaces overlap in time, but share no packets.
 class ExcerptDetector {
  public:
+  // A converted copy can round its timestamps differently, by `max_rounding_error`.
+  explicit ExcerptDetector(CaptureTime max_rounding_error = 1)
+      : max_rounding_error_(max_rounding_error) {}
+
   // `timestamps` has one element per header.
   void add_packets(std::span<const PacketHeader> headers, std::span<const CaptureTime> timestamps);
 
@@ -30,6 +34,7 @@ class ExcerptDetector {
                                                               const StopFlag& stop) const;
 
  private:
+  CaptureTime max_rounding_error_;
   std::multimap<CaptureTime, PacketHeader> packets_;
 };
 

@@ -525,12 +525,30 @@ void InputResumer::remove_unrelated_inputs(InputMatcher::Outcome& outcome,
   }
 }
 
-ExcerptDetector InputResumer::make_excerpt_detector(std::uint64_t start) const {
-  ExcerptDetector detector;
+void InputResumer::remove_chance_matches(InputMatcher::Outcome& outcome,
+                                         std::uint64_t start) const {
+  std::erase_if(outcome.matches, [&](const InputMatcher::Match& match) {
+    return !match.is_whole && match.packet_count < kTailPacketCounts.back() &&
+           !match.end->has_diverse_tail() &&
+           compute_shared_fraction(*match.end, make_excerpt_detector(start, match.packet_count)) <
+               1;
+  });
+  outcome.committed_count = 0;
+  for (const InputMatcher::Match& match : outcome.matches) {
+    outcome.committed_count = std::max(outcome.committed_count, match.packet_count);
+  }
+}
+
+ExcerptDetector InputResumer::make_excerpt_detector(
+    std::uint64_t start, std::optional<std::uint64_t> exact_count) const {
+  ExcerptDetector detector = exact_count ? ExcerptDetector(0) : ExcerptDetector();
+  std::uint64_t remaining_count = exact_count.value_or(UINT64_MAX);
   std::uint64_t skipped_count = start - std::min(start, cursor_->get_header_count());
   for (BatchView batch : pending_) {
     skipped_count -= batch.take_prefix(skipped_count).headers.size();
-    detector.add_packets(batch.headers, batch.timestamps);
+    const BatchView packets = batch.take_prefix(remaining_count);
+    remaining_count -= packets.headers.size();
+    detector.add_packets(packets.headers, packets.timestamps);
   }
   return detector;
 }
@@ -682,6 +700,7 @@ Result<bool> InputResumer::skip_committed_packets() {
   const PacketLoss preceding_loss = pending_.front().loss;
   TRAFMAT_ASSIGN(InputMatcher matcher, make_matcher());
   TRAFMAT_ASSIGN(InputMatcher::Outcome outcome, run_matcher(std::move(matcher)));
+  remove_chance_matches(outcome, start);
   remove_unrelated_inputs(outcome, start);
   // The feed has the loss within a match, and as much at its ends as its cursor states.
   std::optional<PacketLoss> unstated_loss;

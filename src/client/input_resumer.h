@@ -117,8 +117,13 @@ class InputResumer final : public HeaderSource {
   // Removes the containing and longer inputs whose files show that this one is no excerpt of them.
   // `start` is the number of headers before the compared ones.
   void remove_unrelated_inputs(InputMatcher::Outcome& outcome, std::uint64_t start) const;
-  // Has the packets of pending_ from the input's header `start` on.
-  [[nodiscard]] ExcerptDetector make_excerpt_detector(std::uint64_t start) const;
+  // Removes the overlaps that only the digest of two packets confirms, if the earlier input's file
+  // lacks one of their packets.
+  void remove_chance_matches(InputMatcher::Outcome& outcome, std::uint64_t start) const;
+  // Has the packets of pending_ from the input's header `start` on. With `exact_count`, it has that
+  // many, and allows no rounding error.
+  [[nodiscard]] ExcerptDetector make_excerpt_detector(
+      std::uint64_t start, std::optional<std::uint64_t> exact_count = {}) const;
   // As in ExcerptDetector, but 1 if the files cannot be compared.
   [[nodiscard]] double compute_shared_fraction(const InputPosition& end,
                                                const ExcerptDetector& detector) const;

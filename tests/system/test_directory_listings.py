@@ -144,7 +144,7 @@ def test_name_that_is_reused_twice_during_a_listing_is_a_loss(
         wait_for_counts(cluster, 300, 1)
 
 
-@pytest.mark.parametrize("listed_content", [b"", FILE_HEADER])
+@pytest.mark.parametrize("listed_content", [b"", FILE_HEADER], ids=["empty", "header"])
 @pytest.mark.parametrize("has_idle_file", [False, True])
 def test_file_that_is_listed_without_packets_does_not_precede_older_ones(
         cluster, directory, listed_content, has_idle_file):  # noqa: F811

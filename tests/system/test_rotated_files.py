@@ -74,6 +74,23 @@ def test_random_rotations_are_accepted_whole_and_once(
         assert json.loads(run_collect(cluster, directory).stdout)["valid_packets"] == expected
 
 
+@pytest.mark.parametrize("seed, max_step", [(1, 4), (2, 8), (3, 40)])
+def test_rotated_flood_of_two_interfaces_is_accepted_whole_and_once(
+        cluster, directory, seed, max_step):
+    generator = random.Random(seed)
+    records, interface_times = [], [0, 0]
+    for block_index in range(30):
+        for _ in range(generator.randint(1000, 2000)):
+            interface_times[block_index % 2] += generator.randint(1, max_step)
+            records.append(make_record(interface_times[block_index % 2], 1))
+    paths = []
+    for begin in range(0, len(records), 1100):
+        paths.append(directory / f"{begin}.pcap")
+        paths[-1].write_bytes(FILE_HEADER + b"".join(records[begin:begin + 1100]))
+    for expected in (len(records), 0):
+        assert json.loads(run_collect(cluster, *paths).stdout)["valid_packets"] == expected
+
+
 def test_rewritten_file_is_one_loss_and_is_read_from_its_start(cluster, directory):
     (directory / "0.pcap").write_bytes(make_capture(0))
     with open_collector(cluster, "--follow", directory):
