@@ -218,7 +218,7 @@ Result<FileStatus> Input::read_status() const {
 }
 
 bool Input::is_regular_file() const {
-  struct stat status {};
+  struct stat status{};
   return kind == InputKind::kFile ||
          (name == "-" && fstat(STDIN_FILENO, &status) == 0 && S_ISREG(status.st_mode));
 }

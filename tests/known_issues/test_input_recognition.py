@@ -127,3 +127,26 @@ def test_renamed_capture_is_recognized_after_retention(start_cluster, directory)
 
     check_promise(result.returncode == 0, result.stderr)
     check_only_new_packets_are_sent(result, 0)
+
+
+@expect_failure("a lagging interface with the same packets and timestamps looks like an overlap")
+def test_packets_of_two_interfaces_count_twice_across_a_rotation(cluster, tmp_path):
+    collect_file(cluster, tmp_path / "0.pcap",
+                 FILE_HEADER + make_records(0, 90) + make_records(0, 90) + make_records(1000, 1300))
+
+    result = collect_file(cluster, tmp_path / "1.pcap", FILE_HEADER + make_records(1000, 1400))
+
+    check_only_new_packets_are_sent(result, 400)
+
+
+@expect_failure("two packets with the same link and timestamp look like a merged copy")
+def test_rotated_flood_of_two_links_on_two_interfaces_is_accepted(cluster, tmp_path):
+    def make_flood(times):
+        return FILE_HEADER + b"".join(make_record(time, time % 2) for time in times)
+
+    collect_file(cluster, tmp_path / "0.pcap", make_flood([1000, 1001, *range(1005, 2000, 7)]))
+
+    result = collect_file(cluster, tmp_path / "1.pcap",
+                          make_flood([*range(0, 1001, 5), *range(1001, 3000, 5)]), check=False)
+
+    check_promise(result.returncode == 0, result.stderr)

@@ -7,6 +7,7 @@ import itertools
 import os
 import signal
 import struct
+from pathlib import Path
 
 import pytest
 from harness.collection import open_collector, run_collect
@@ -171,6 +172,13 @@ def test_file_that_is_listed_without_packets_does_not_precede_older_ones(
     assert (status["valid_packets"], status["lost_packets"]) == (300, 0)
 
 
+def has_open_file(process, path):
+    descriptors = Path(f"/proc/{process.pid}/fd").iterdir()
+    with contextlib.suppress(FileNotFoundError):  # A descriptor was closed meanwhile.
+        return any(descriptor.samefile(path) for descriptor in descriptors)
+    return False
+
+
 @pytest.mark.parametrize("input_format", ["pcap", "sflow"])
 @pytest.mark.parametrize("packet_count, has_new_packet",
                          [(100, False), (9000, False), (9000, True)])
@@ -190,6 +198,7 @@ def test_ring_file_that_is_reused_during_a_restart_is_a_loss_only_with_new_packe
     if has_new_packet:
         (directory / "0.pcap").write_bytes(make_ring_capture(0))
     with open_collector(cluster, *arguments, first_message=b"retrying") as follower:
+        wait_until(lambda: has_open_file(follower, directory / "2.pcap"))
         (directory / "0.pcap").write_bytes(make_ring_capture(3))
         cluster.restart_node(0)
         wait_for_counts(cluster, 4 * packet_count - has_new_packet, int(has_new_packet))

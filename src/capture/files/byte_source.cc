@@ -35,7 +35,7 @@ std::size_t count_bytes_before_padding(std::string_view bytes) {
 
 // Returns -1 unless `descriptor` is a regular file.
 off_t find_file_offset(int descriptor) {
-  struct stat status {};
+  struct stat status{};
   return fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode) ? lseek(descriptor, 0, SEEK_CUR)
                                                                     : -1;
 }
@@ -82,7 +82,7 @@ class DescriptorSource final : public ByteSource {
   }
 
   [[nodiscard]] InputStatistics get_statistics() const override {
-    struct stat status {};
+    struct stat status{};
     if (fstat(descriptor_.get(), &status) != 0 || !S_ISREG(status.st_mode)) {
       return {};
     }
