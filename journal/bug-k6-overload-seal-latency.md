@@ -15,3 +15,6 @@ A later run still took 6.8 s. With [backpressure from late evaluations](bug-k4-s
 **Still open.** At a load average near 40, the slowest windows of alternating runs took 9.5 and 23.8 s with that backpressure, and 15.5 and 6.4 s
 with its [narrower rule](bug-analysts-stop-ingest.md); 0.2.0 took 12.3 s in one run. With a second analyst, which disables that rule,
 `test_overloaded_nodes_answer_two_analysts_within_5_seconds` took 24.2 s.
+
+On a busier machine, that test took 21 and 57 s before the [changes to rebuilds](bug-queries-starve-rebuilds.md), and 33, 54 and 61 s after them. The script took 7.5 s.
+The rule for pauses was not changed.

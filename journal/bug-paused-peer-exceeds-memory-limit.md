@@ -29,6 +29,6 @@ Further profiles, of peaks of 194 and 210 MiB, showed 58 and 112 MiB of records 
 | Each evaluation of an open cut read the last frame of every feed at once, only for its time. Time ranges did the same. | They read only metadata | `TransferMemoryTest.LookupsOfTimesReadNoPayload` |
 | A node charged nothing for the reads that it served to other nodes | It reserves them, waiting up to 1 s | `TransferMemoryTest.ReadForAnotherNodeIsCharged` |
 
-The test then peaked at 164 and 167 MiB.
+The test then peaked at 164 to 168 MiB in four runs, and is no longer a known issue. The sum of all bounds is still not proven to fit.
 
 **Cost.** A read for another node can wait 1 s. Lookups of times no longer fill the record cache.

@@ -16,5 +16,10 @@ A temporary build recorded the workers' processor time by job, and each step of 
 **Result,** in one run each on six processors of a busy machine. The recovery from `bit_flips+full_disk_one` took 50 instead of 402 s, and the failover
 of `old_disk` 49 instead of 185 s. Another round took 110 instead of 33 s, so the variance is large. With only the first and last fix, a run violated `recovery` after 19 faults.
 
+**Still open.** With all four fixes, the check held `bounded_memory` (227 MiB) but violated `seal_latency` twice (8.8 and 18 s), and `recovery` after 33 faults.
+Rebuilds still took up to 237 s, because each move scans two level-27 windows per feed on saturated processors. The wait that timed out was for a level-17 export:
+one node refused it 100 times for lack of an evaluation slot, while it ran one evaluation of the same credential. A level-27 drill-down had begun there
+8 s earlier. Whether that one held its slots throughout was not examined.
+
 **Cost.** On saturated workers, a long rebuild has the share of 32 analysts, so other queries are slower until it ends. For 30 s after a slow round,
 a level that analysts request less often than every 1.5 s is evaluated on demand. On nodes below about 430 MiB, a level-20 window from the log queues with larger scans.

@@ -7,11 +7,12 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from harness.processes import start_trafmat
-from known_issues.expected_failures import check_promise, expect_slow_failure
+from known_issues.expected_failures import RUNS_SLOW_TESTS
 
 
-@expect_slow_failure("the work that waits for a paused node can add up to more than 192 MiB")
+@pytest.mark.skipif(not RUNS_SLOW_TESTS, reason="needs TRAFMAT_SLOW_TESTS=1")
 def test_peers_of_a_paused_node_stay_within_the_smallest_memory_limit(start_cluster, tmp_path):
     cluster = start_cluster("--set", "memory_limit=192MiB", "--set", "worker_threads=2",
                             feed_count=8)
@@ -40,4 +41,4 @@ def test_peers_of_a_paused_node_stay_within_the_smallest_memory_limit(start_clus
         analyst.result()
 
     peak_bytes = max(node["peak_resident_bytes"] for node in cluster.api.get_status()["nodes"])
-    check_promise(peak_bytes <= 192 << 20, f"{peak_bytes=}")
+    assert peak_bytes <= 192 << 20
