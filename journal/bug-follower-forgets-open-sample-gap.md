@@ -8,4 +8,4 @@
 - Cost: 8 bytes per cursor.
 - An older or replayed capture that was collected next hid the gap, and an older capture of the same command stated it without recording that, so a second read stated it twice. Now the latest capture in time is examined too, also by a replay, and the older capture names the cursor whose loss it has stated. Five cases of `test_gap_that_a_follower_left_open_is_stated_once_after_other_captures` failed before.
 - A cursor named only one other, so of two interrupted captures only one passed on its gaps. It now stores the sum of both digests, in the same field. `test_gaps_that_two_followers_left_open_are_both_losses` failed before. Once one of the two cursors has expired, a second read of the other states its gap again.
-- Open: Of three, the one that is neither the latest nor the last committed is missed. Its cursor equals that of a capture whose successor continued the gap. `test_gaps_that_three_followers_left_open_are_all_losses` is an expected failure.
+- Of three, the one that was neither the latest nor the last committed was missed. Now any capture takes over the gaps of the last committed one unless that is the latest. `test_gaps_that_three_followers_left_open_are_all_losses` failed before.

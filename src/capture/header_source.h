@@ -29,6 +29,7 @@ struct SampleStatistics {
   std::uint64_t dropped_sample_count = 0;          // By sFlow agents, according to their samples.
   std::uint64_t other_direction_sample_count = 0;  // Excluded by the SflowDirection.
   std::uint64_t ambiguous_sample_count = 0;        // See SflowDirection::kUnspecified.
+  std::uint64_t unknown_port_sample_count = 0;     // Of sFlow agents whose ports were not stored.
   std::uint64_t unknown_template_set_count = 0;    // IPFIX data sets that could not be decoded.
   std::uint64_t held_sample_count = 0;             // IPFIX records that still wait for their rate.
   std::uint64_t unknown_rate_sample_count = 0;     // Those that were discarded without one.

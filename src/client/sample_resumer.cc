@@ -1,6 +1,7 @@
 #include "client/sample_resumer.h"
 
 #include <algorithm>
+#include <cstddef>
 #include <functional>
 #include <iterator>
 #include <ranges>
@@ -28,6 +29,14 @@ std::optional<std::uint32_t> measure_step(std::uint32_t end, std::uint32_t begin
 }
 
 }  // namespace
+
+std::size_t SampleResumer::Records::get_sequence_end_bytes() const {
+  // A cursor with that many sequences has no data sources.
+  constexpr std::size_t kExporterBytes = offsetof(SequenceEnd, datagram_id_digest);
+  static_assert(SequenceRanges::kMaxNewestExporterCount * kExporterBytes <= kMaxSequenceBytes);
+  return sequence_count * sizeof(SequenceEnd) > kMaxSequenceBytes ? kExporterBytes
+                                                                  : sizeof(SequenceEnd);
+}
 
 bool SampleResumer::Cursor::precedes_capture(CaptureTime time) const {
   return records.last_time <= time ||
@@ -135,8 +144,10 @@ class SampleResumer::CursorIndex final : public SampleIndex {
   [[nodiscard]] std::optional<std::string> find_switch_state(
       std::uint64_t switch_id, CaptureTime first_time) const override {
     const std::uint32_t id_digest = compute_id_digest(switch_id);
-    const Cursor* cursor = find_predecessor(
-        first_time, [&](const Cursor& other) { return other.exporter_states.contains(id_digest); });
+    const Cursor* cursor = find_predecessor(first_time, [&](const Cursor& other) {
+      return other.exporter_states.contains(id_digest) ||
+             other.exporter_states.size() == kMaxExporterStateCount;
+    });
     if (cursor != nullptr && (is_live_ || cursor->records.is_live != 0) &&
         first_time > cursor->records.last_time + kMaxStateAge) {
       return std::nullopt;
@@ -348,7 +359,8 @@ SampleResumer::SampleResumer(const AnonymizationKey& key, const std::vector<std:
 void SampleResumer::select_sequence_ends(CaptureTime first_time) {
   const CaptureTime unsequenced_time = index_->find_unsequenced_time(first_time);
   std::set<std::uint32_t> socket_exporters;  // Of the sockets after `cursor`.
-  // The latest input that has a sequence decides. One that omits some may have any of them.
+  // The latest input that has a sequence decides. One that omits some may have any data source
+  // and, at the limit of exporters, any exporter.
   for (const Cursor& cursor : index_->cursors | std::views::values | std::views::reverse) {
     const bool has_same_start = cursor.records.first_digest == cursor_.records.first_digest;
     const bool precedes = !has_same_start && cursor.precedes_capture(first_time);
@@ -360,6 +372,9 @@ void SampleResumer::select_sequence_ends(CaptureTime first_time) {
       continue;
     }
     for (const SequenceEnd& end : cursor.sequence_ends) {
+      if (has_omitted_sequences_ && end.datagram_id_digest != 0) {
+        continue;
+      }
       if (precedes || has_same_start) {
         recorded_states_.try_emplace(end.id_digest, cursor.get_state(end.id_digest));
       }
@@ -392,8 +407,10 @@ void SampleResumer::select_sequence_ends(CaptureTime first_time) {
         }
       }
     }
-    if (cursor.records.has_omitted_sequences != 0) {
-      has_omitted_sequences_ = true;
+    has_omitted_sequences_ |= cursor.records.has_omitted_sequences != 0;
+    if (cursor.records.sequence_count == SequenceRanges::kMaxNewestExporterCount) {
+      truncated_cursor_digest_ =
+          precedes ? std::optional(cursor.records.first_digest) : std::nullopt;
       break;
     }
   }
@@ -406,8 +423,39 @@ void SampleResumer::select_sequence_ends(CaptureTime first_time) {
   }
 }
 
+void SampleResumer::select_ends_before_clock_step(const SequenceRange& range) {
+  const std::uint32_t id_digest = index_->compute_id_digest(range.id);
+  const CaptureTime first_time = cursor_.records.first_time;
+  const Cursor* committed = index_->find_last_committed(id_digest, first_time);
+  if (committed == nullptr || committed->precedes_capture(first_time) || !earlier_reads_.empty() ||
+      index_->find_unsequenced_time(UINT64_MAX) != 0) {
+    return;
+  }
+  const SequenceEnd& exporter = *committed->find_end(id_digest);
+  // With a shorter uptime, this capture may instead precede a restart of the sub-agent.
+  const CaptureTime uptime = exporter.drop_count * (kMicrosecondsPerSecond / 1000);
+  const auto has_later_end = [&](const Cursor* cursor) {
+    const SequenceEnd* end = cursor->find_end(id_digest);
+    return end != nullptr && measure_step(exporter.end, end->end).value_or(0) != 0;
+  };
+  if (range.first_uptime_ms < exporter.drop_count ||
+      uptime <= committed->records.last_time - first_time ||
+      !measure_step(exporter.end, range.begin) ||
+      std::ranges::any_of(index_->committed_cursors, has_later_end)) {
+    return;
+  }
+  for (const SequenceEnd& end : committed->sequence_ends) {
+    if (end.end != 0 && (end.id_digest == id_digest || end.datagram_id_digest == id_digest)) {
+      sequence_ends_[end.id_digest] = end;
+    }
+  }
+}
+
 void SampleResumer::select_backlog(std::set<std::uint64_t>& capture_digests) {
   capture_digests.insert(cursor_.records.first_digest);
+  if (truncated_cursor_digest_ && capture_digests.contains(*truncated_cursor_digest_)) {
+    truncated_cursor_digest_.reset();  // The decoder has all exporters of that capture.
+  }
   const Records* newest = nullptr;
   const Records* latest = nullptr;
   for (const Cursor* cursor : feed_index_->committed_cursors) {
@@ -428,7 +476,9 @@ void SampleResumer::select_backlog(std::set<std::uint64_t>& capture_digests) {
       if (records == latest && records->first_digest != cursor_.records.first_digest) {
         continued_records_ = *records;
       }
-    } else if (records->digest != 0 && records->first_time < cursor_.records.first_time) {
+    } else if (records->digest != 0 &&
+               // Once this capture is committed, no later one examines `newest`.
+               (records != latest || records->first_time < cursor_.records.first_time)) {
       // Captures that overlap can have the same gaps.
       std::erase_if(adopted_records_,
                     [&](const Records& later) { return later.first_time <= records->last_time; });
@@ -504,10 +554,10 @@ PacketLoss SampleResumer::advance_to(const SamplePosition& position) {
   records.has_decoded_last_fragment = position.has_decoded_last_fragment ? 1 : 0;
   cursor_.sequence_ends.clear();
   for (const SequenceRange& range : position.newest_ranges) {
-    cursor_.sequence_ends.push_back({index_->compute_range_digest(range), range.begin,
-                                     range.is_end_known ? range.end : 0,
-                                     index_->compute_id_digest(range.datagram_range_id),
-                                     range.drops.sampler_count, range.drops.last_drop_count});
+    cursor_.sequence_ends.push_back(
+        {index_->compute_range_digest(range), range.begin, range.is_end_known ? range.end : 0,
+         index_->compute_id_digest(range.datagram_range_id), range.drops.sampler_count,
+         range.datagram_range_id != 0 ? range.drops.last_drop_count : range.last_uptime_ms});
   }
   cursor_.exporter_states.clear();
   for (const auto& [id, state] : position.exporter_states) {
@@ -539,6 +589,9 @@ PacketLoss SampleResumer::advance_to(const SamplePosition& position) {
   }
   for (const SequenceRange& range : position.new_ranges) {
     if (range.unit == SequenceRange::Unit::kDatagram) {
+      if (!datagram_gaps_.contains(range.id)) {
+        select_ends_before_clock_step(range);
+      }
       const std::optional<SequenceEnd> end = find_sequence_end(range);
       DatagramGap& gap = datagram_gaps_[range.id];
       gap.missing_count = count_skipped_numbers(range);
@@ -552,6 +605,7 @@ PacketLoss SampleResumer::advance_to(const SamplePosition& position) {
     if (range.unit == SequenceRange::Unit::kDatagram) {
       (range.is_begin_final ? loss : records.next_loss) += measure_datagram_gap(range);
     }
+    loss += measure_omitted_exporter(range);
   }
   return loss;
 }
@@ -563,21 +617,18 @@ std::string SampleResumer::serialize_cursor(bool is_within_read) {
                          [&](std::uint64_t hash) { return index_->compute_short_digest(hash); });
   recorded_loss_ = records.compute_unstated_loss();
   std::string serialized(get_object_bytes(records));
+  const std::size_t end_bytes = records.get_sequence_end_bytes();
   for (const SequenceEnd& end : cursor_.sequence_ends) {
-    serialized += get_object_bytes(end);
+    serialized += get_object_bytes(end).substr(0, end_bytes);
     recorded_ends_[end.id_digest] = end.end;
     recorded_states_[end.id_digest] = cursor_.get_state(end.id_digest);
   }
   for (const RelayPair& pair : cursor_.relay_pairs) {
     serialized += get_object_bytes(pair);
   }
-  static_assert(sizeof(StateHeader) == kExporterStateHeaderBytes);
-  for (const auto& [id_digest, state] : cursor_.exporter_states) {
-    serialized +=
-        get_object_bytes(StateHeader{id_digest, static_cast<std::uint32_t>(state.size())});
-    serialized += state;
-  }
-  return serialized;
+  const std::size_t unused_bytes = kMaxSequenceBytes - (records.sequence_count * end_bytes);
+  return serialized + serialize_exporter_states(cursor_.exporter_states,
+                                                kMaxUncompressedStateBytes + unused_bytes);
 }
 
 bool SampleResumer::is_cursor_outdated() const {
@@ -609,21 +660,19 @@ std::optional<SampleResumer::Cursor> SampleResumer::parse_cursor(
   Cursor cursor{.records = load_unaligned<Records>(bytes.data()),
                 .has_headers = position->header_count != 0};
   ByteReader reader(bytes.subspan(sizeof(Records)));
+  const std::size_t end_bytes = cursor.records.get_sequence_end_bytes();
   while (cursor.sequence_ends.size() < cursor.records.sequence_count &&
-         reader.get_remaining().size() >= sizeof(SequenceEnd)) {
-    cursor.sequence_ends.push_back(
-        load_unaligned<SequenceEnd>(reader.read_bytes(sizeof(SequenceEnd)).data()));
+         reader.get_remaining().size() >= end_bytes) {
+    std::array<std::uint8_t, sizeof(SequenceEnd)> padded_end{};
+    std::ranges::copy(reader.read_bytes(end_bytes), padded_end.begin());
+    cursor.sequence_ends.push_back(load_unaligned<SequenceEnd>(padded_end.data()));
   }
   while (cursor.relay_pairs.size() < cursor.records.relay_count &&
          reader.get_remaining().size() >= sizeof(RelayPair)) {
     cursor.relay_pairs.push_back(
         load_unaligned<RelayPair>(reader.read_bytes(sizeof(RelayPair)).data()));
   }
-  while (reader.get_remaining().size() >= sizeof(StateHeader)) {
-    const auto header = load_unaligned<StateHeader>(reader.read_bytes(sizeof(StateHeader)).data());
-    cursor.exporter_states.emplace(header.id_digest,
-                                   as_string_view(reader.read_bytes(header.byte_count)));
-  }
+  cursor.exporter_states = parse_exporter_states(as_string_view(reader.get_remaining()));
   return cursor;
 }
 
@@ -641,6 +690,15 @@ std::optional<SampleResumer::SequenceEnd> SampleResumer::find_sequence_end(
 std::uint32_t SampleResumer::count_skipped_numbers(const SequenceRange& range) const {
   const std::uint32_t end = find_sequence_end(range).value_or(SequenceEnd{.end = range.begin}).end;
   return measure_step(end, range.begin).value_or(0);
+}
+
+PacketLoss SampleResumer::measure_omitted_exporter(const SequenceRange& range) {
+  if (!truncated_cursor_digest_ || range.datagram_range_id != 0 ||
+      sequence_ends_.contains(index_->compute_range_digest(range))) {
+    return {};
+  }
+  truncated_cursor_digest_.reset();
+  return {.unknown_loss_count = 1};
 }
 
 PacketLoss SampleResumer::measure_sample_gap(const SequenceRange& range) {

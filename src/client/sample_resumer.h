@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "capture/sampling/sample_position.h"
+#include "client/exporter_states.h"
 #include "client/input_cursor.h"
 
 namespace trafmat {
@@ -79,12 +80,15 @@ class SampleResumer {
   using RelayPair = std::array<std::uint32_t, 2>;  // Two id digests of one exporter.
 
   // A sample cursor is the bytes of one Records, of its numbers of SequenceEnd and RelayPair, and
-  // of any number of StateHeader, each followed by its state.
+  // a result of serialize_exporter_states().
   struct Records {
     // The loss that the feed lacks if this capture is not read again.
     [[nodiscard]] PacketLoss compute_unstated_loss() const {
       return backlog.compute_final_loss() += next_loss;
     }
+
+    // Returns how many leading bytes of each SequenceEnd are stored.
+    [[nodiscard]] std::size_t get_sequence_end_bytes() const;
 
     std::uint64_t count = 0;
     std::uint64_t first_digest = 0;
@@ -111,12 +115,9 @@ class SampleResumer {
     // Only of an sFlow data source.
     std::uint32_t datagram_id_digest = 0;
     std::uint32_t sampler_count = 0;
-    std::uint32_t drop_count = 0;  // Of all samplers.
+    std::uint32_t drop_count = 0;  // Of all samplers. A sub-agent has its last uptime in ms here.
   };
-  struct StateHeader {
-    std::uint32_t id_digest = 0;
-    std::uint32_t byte_count = 0;
-  };
+  static constexpr std::size_t kMaxSequenceBytes = 256 * sizeof(SequenceEnd);
 
   // The datagrams of an sFlow sub-agent that are missing before this capture.
   struct DatagramGap {
@@ -138,7 +139,7 @@ class SampleResumer {
     Records records;
     std::vector<RelayPair> relay_pairs;
     std::vector<SequenceEnd> sequence_ends;
-    std::map<std::uint32_t, std::string> exporter_states;  // By id_digest.
+    ExporterStates exporter_states;
     bool has_headers = false;
     std::size_t commit_index = 0;  // Greater for a newer cursor.
   };
@@ -146,6 +147,12 @@ class SampleResumer {
   static std::optional<Cursor> parse_cursor(const std::optional<InputPosition>& position);
   // Finds the ends and states that precede the capture that begins at `first_time`.
   void select_sequence_ends(CaptureTime first_time);
+  // Selects the ends of the sub-agent of `range` in a capture with later timestamps, if its uptime
+  // shows that this capture follows that one.
+  void select_ends_before_clock_step(const SequenceRange& range);
+  // Returns one unknown loss for the first exporter whose end the preceding cursor may have
+  // omitted.
+  PacketLoss measure_omitted_exporter(const SequenceRange& range);
   // Returns the end of the sequence of `range` before this capture, or null.
   [[nodiscard]] std::optional<SequenceEnd> find_sequence_end(const SequenceRange& range) const;
   // Returns the sequence numbers between that end and `range`, or 0 after a restart.
@@ -170,6 +177,8 @@ class SampleResumer {
   // exist after a clock was set back.
   std::map<std::uint32_t, SequenceEnd> committed_ends_;
   bool has_omitted_sequences_ = false;
+  // The first_digest of a preceding cursor that omits exporters, until its loss is stated.
+  std::optional<std::uint64_t> truncated_cursor_digest_;
   // The id_digest of the exporters with a data source whose end a socket has outdated.
   std::set<std::uint32_t> outdated_exporters_;
   std::set<std::uint32_t> live_exporters_;  // The id_digest of those whose end is a socket's.

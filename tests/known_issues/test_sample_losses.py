@@ -11,10 +11,9 @@ from system.test_piped_samples import (
     make_ipfix_sample, make_running_captures)
 from system.test_rotated_files import FILE_HEADER
 from system.test_sample_and_segment_counts import analyze_file, write_drop_counts
-from system.test_sample_command_boundaries import (
-    collect_port_captures, collect_separately, interrupt_follower)
-from system.test_sample_exporter_state import collect_gap_of_first_sub_agent, write_loopback_capture
-from system.test_sample_rotations import make_sflow_datagrams, write_rotated_file
+from system.test_sample_command_boundaries import collect_port_captures, collect_separately
+from system.test_sample_exporter_state import write_loopback_capture
+from system.test_sample_rotations import make_sflow_datagrams
 from system.test_sampled_captures import read_counts
 
 
@@ -41,11 +40,11 @@ def test_gap_before_a_buffered_pipe_is_a_loss(cluster, directory):
     check_promise(any(counts[2:]), counts)
 
 
-@expect_failure("a cursor stores the sequence numbers of 256 exporters")
-def test_gap_between_commands_is_a_loss_beyond_256_exporters(cluster, directory):
-    counts = collect_gap_of_first_sub_agent(cluster, directory, 257)
+@expect_failure("a cursor stores at most 32 KiB of sFlow ports")
+def test_both_sflow_directions_count_once_beyond_the_stored_ports(cluster, directory):
+    excess_count = collect_port_captures(cluster, directory, 1, 12000)
 
-    check_promise(any(counts[2:]), counts)
+    check_promise(excess_count == 0, excess_count)
 
 
 @expect_failure("a sample does not name its sampler")
@@ -55,13 +54,6 @@ def test_sflow_sampler_that_does_not_recur_states_no_loss(tmp_path):
     report = analyze_file(path, "--input-format=sflow")
 
     check_promise(not report.get("lost_packets"), report)
-
-
-@expect_failure("a cursor stores 2,560 bytes of sFlow ports")
-def test_both_sflow_directions_count_once_beyond_the_stored_ports(cluster, directory):
-    excess_count = collect_port_captures(cluster, directory, 1, 1000)
-
-    check_promise(excess_count == 0, excess_count)
 
 
 @expect_failure("such a capture resembles one from before a restart of its exporter")
@@ -112,16 +104,3 @@ def test_socket_samples_that_were_only_spooled_are_no_loss(
 
     counts = read_counts(cluster, 20)
     check_promise(not any(counts[2:]), counts)
-
-
-@expect_failure("a cursor can take over the open gaps of only two captures")
-def test_gaps_that_three_followers_left_open_are_all_losses(cluster, directory):
-    datagrams = make_sflow_datagrams([index for index in range(115) if index % 30 // 5 != 4])
-    for index, valid_count in [(2, 25), (1, 50), (0, 75)]:
-        write_rotated_file(directory, datagrams, index)
-        interrupt_follower(cluster, directory, "sflow", valid_count)
-        (directory / f"{index}.pcap").unlink()
-    collect_separately(cluster, directory, "sflow", [datagrams[75:85]], [3])
-
-    counts = read_counts(cluster, 85)
-    check_promise(counts[2] == 15, counts)

@@ -233,8 +233,8 @@ class IpfixDecoder final : public SampleDecoder {
   [[nodiscard]] std::map<std::uint64_t, std::string> serialize_exporters() const override {
     std::map<std::uint64_t, std::string> states;
     std::size_t byte_count = 0;
-    for (const Domain& domain : domains_.get_states() | std::views::reverse |
-                                    std::views::take(SequenceRanges::kMaxNewestExporterCount)) {
+    for (const Domain& domain :
+         domains_.get_states() | std::views::reverse | std::views::take(kMaxExporterStateCount)) {
       // Each template and rate takes more than one byte.
       if (domain.templates.empty() ||
           byte_count + domain.templates.size() + domain.rates.get_size() > kMaxExporterStateBytes) {

@@ -16,7 +16,8 @@
 namespace trafmat {
 
 // Limits on the sample cursor of a capture.
-inline constexpr std::size_t kMaxExporterStateBytes = 2560;
+inline constexpr std::size_t kMaxExporterStateBytes = 32768;  // Before compression.
+inline constexpr std::size_t kMaxExporterStateCount = 256;
 inline constexpr std::size_t kExporterStateHeaderBytes = 8;
 inline constexpr std::size_t kMaxRelayCount = 32;
 

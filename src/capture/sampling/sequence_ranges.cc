@@ -41,6 +41,7 @@ void SequenceRanges::add_range(const SequenceRange& range, bool is_late) {
   total.weight = range.weight != 0 ? range.weight : total.weight;
   if (!is_late || static_cast<std::int32_t>(range.end - total.end) > 0) {
     total.end = range.end;
+    total.last_uptime_ms = range.last_uptime_ms;
     total.is_end_known = range.is_end_known;
   }
   total.drops = range.drops;

@@ -29,6 +29,9 @@ struct SequenceRange {
   bool is_regular = true;    // False if the numbers jump without a missing datagram.
   // The datagrams of its sub-agent that were absent before its first sample.
   std::uint64_t leading_absent_count = 0;
+  // Of an sFlow sub-agent, in its first and last datagrams.
+  std::uint32_t first_uptime_ms = 0;
+  std::uint32_t last_uptime_ms = 0;
   SflowDropCounters::Totals drops;  // Of an sFlow data source.
   bool is_begin_final = false;      // Whether it is too late for a datagram that precedes `begin`.
 };
@@ -37,7 +40,7 @@ struct SequenceRange {
 class SequenceRanges {
  public:
   // Limits the result of get_newest_ranges(), and so the size of an input cursor.
-  static constexpr std::size_t kMaxNewestExporterCount = 256;
+  static constexpr std::size_t kMaxNewestExporterCount = 512;
 
   // Numbers that an exporter's sequence has skipped.
   struct Gap {

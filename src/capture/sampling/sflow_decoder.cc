@@ -367,7 +367,9 @@ class SflowDecoder final : public SampleDecoder {
     sequence_ranges_.add_range({.id = exporter.id,
                                 .unit = SequenceRange::Unit::kDatagram,
                                 .begin = sequence,
-                                .end = sequence + 1},
+                                .end = sequence + 1,
+                                .first_uptime_ms = uptime_ms,
+                                .last_uptime_ms = uptime_ms},
                                stream.is_late());
     if (!decode_samples(datagram, reader, part, exporter, batch)) {
       stream.track_damage(sequence, get_context());
@@ -397,11 +399,11 @@ class SflowDecoder final : public SampleDecoder {
 
   [[nodiscard]] std::map<std::uint64_t, std::string> serialize_exporters() const override {
     std::map<std::uint64_t, std::string> states;
-    if (direction_ != SflowDirection::kUnspecified && direction_ != SflowDirection::kOnce) {
+    if (!counts_once()) {
       return states;
     }
-    const auto switches = switches_.get_states() | std::views::reverse |
-                          std::views::take(SequenceRanges::kMaxNewestExporterCount);
+    const auto switches =
+        switches_.get_states() | std::views::reverse | std::views::take(kMaxExporterStateCount);
     std::size_t byte_count = switches.size() * kExporterStateHeaderBytes;
     bool is_full = false;
     for (const Switch& state : switches) {
@@ -437,6 +439,7 @@ class SflowDecoder final : public SampleDecoder {
     std::uint64_t id = 0;  // A hash of its key.
     IngressPorts ports;
     bool has_looked_up_state = false;  // In the SampleIndex.
+    bool has_unknown_ports = false;    // Whether that state exceeded its cursor.
   };
 
   static std::string_view get_agent_address(std::string_view agent_id) {
@@ -446,6 +449,10 @@ class SflowDecoder final : public SampleDecoder {
   static std::uint64_t compute_id(std::string_view agent, const IpAddress& sender) {
     return XXH3_64bits_withSeed(agent.data(), agent.size(),
                                 XXH3_64bits(sender.data(), sender.size()));
+  }
+
+  [[nodiscard]] bool counts_once() const {
+    return direction_ == SflowDirection::kUnspecified || direction_ == SflowDirection::kOnce;
   }
 
   void discard_held_samples() override {
@@ -465,6 +472,7 @@ class SflowDecoder final : public SampleDecoder {
       if (const std::optional<std::string> ports =
               index_->find_switch_state(state.id, first_time_)) {
         state.ports.restore_ports(*ports);
+        state.has_unknown_ports = ports->empty() && counts_once();
       }
     }
   }
@@ -622,7 +630,10 @@ class SflowDecoder final : public SampleDecoder {
     has_egress_samples_ |= sample.is_egress();
     bool is_repeated = false;
     if (exporter.switch_index) {
-      IngressPorts& ports = switches_.get_states()[*exporter.switch_index].ports;
+      Switch& state = switches_.get_states()[*exporter.switch_index];
+      IngressPorts& ports = state.ports;
+      statistics_.unknown_port_sample_count +=
+          state.has_unknown_ports && sample.is_egress() ? 1 : 0;
       // At rate 1, every packet of the port has an ingress sample.
       const bool is_checked = direction_ == SflowDirection::kUnspecified &&
                               (sample.sampling_rate > 1 || sample.is_egress()) &&

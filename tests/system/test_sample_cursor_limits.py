@@ -1,0 +1,123 @@
+"""Commands that continue many exporters, ports, templates or interrupted captures."""
+
+import random
+import struct
+
+import pytest
+from harness.collection import run_collect
+from system.test_rotated_files import cluster, directory  # noqa: F401
+from system.test_sample_command_boundaries import (
+    collect_port_captures, collect_separately, interrupt_follower, make_port_datagrams)
+from system.test_sample_continuation import SOURCE_OFFSET, SUB_AGENT_OFFSET, replace_word
+from system.test_sample_exporter_state import DOMAIN_OFFSET, collect_gap_of_first_sub_agent
+from system.test_sample_rotations import make_sflow_datagrams, write_rotated_file
+from system.test_sampled_captures import (
+    RATE, make_ipfix_message, make_ipfix_messages, read_counts, write_capture)
+
+UPTIME_OFFSET = 20
+
+
+@pytest.mark.parametrize("exporter_count", [257, 512, 600])
+def test_gap_between_commands_is_a_loss_beyond_256_exporters(
+        cluster, directory, exporter_count):  # noqa: F811
+    counts = collect_gap_of_first_sub_agent(cluster, directory, exporter_count)
+
+    assert counts == [exporter_count + 1, RATE, 0, 1]
+
+
+@pytest.mark.parametrize("exporter_count, deletes_files", [(512, True), (600, False)])
+def test_consecutive_captures_of_many_exporters_state_no_loss(
+        cluster, directory, exporter_count, deletes_files):  # noqa: F811
+    for index, datagram in enumerate(make_sflow_datagrams(range(3))):
+        path = write_capture(directory / f"{index}.pcap", [
+            replace_word(datagram, SUB_AGENT_OFFSET, sub_agent)
+            for sub_agent in range(exporter_count)], index)
+        run_collect(cluster, "--input-format=sflow", directory)
+        if deletes_files:
+            path.unlink()
+
+    assert read_counts(cluster, 3 * exporter_count) == [3 * exporter_count, RATE, 0, 0]
+
+
+@pytest.mark.parametrize("missing_count", [0, 5])
+def test_gap_across_a_capture_of_many_other_data_sources_is_a_loss(
+        cluster, directory, missing_count):  # noqa: F811
+    others = [replace_word(replace_word(datagram, SUB_AGENT_OFFSET, 1), SOURCE_OFFSET, 10 + index)
+              for index, datagram in enumerate(make_sflow_datagrams(range(100)))]
+
+    collect_separately(cluster, directory, "sflow", [
+        make_sflow_datagrams([1]), others, make_sflow_datagrams([2 + missing_count])])
+
+    assert read_counts(cluster, 102) == [102, RATE, 0, min(missing_count, 1)]
+
+
+@pytest.mark.parametrize("agent_count, port_count", [(1, 1000), (40, 96)])
+def test_both_sflow_directions_count_once_with_many_ports(
+        cluster, directory, agent_count, port_count):  # noqa: F811
+    assert collect_port_captures(cluster, directory, agent_count, port_count) == 0
+
+
+def test_sflow_ports_that_were_not_stored_cause_a_warning(cluster, directory):  # noqa: F811
+    for index in range(2):
+        result = run_collect(cluster, "--input-format=sflow", write_capture(
+            directory / f"{index}.pcap", make_port_datagrams(index, 1, 12000), index))
+
+        assert ("may count twice" in result.stderr) == (index == 1)
+
+
+def test_templates_of_256_ipfix_domains_are_stored(cluster, directory):  # noqa: F811
+    collect_separately(cluster, directory, "ipfix", [
+        [replace_word(message, DOMAIN_OFFSET, domain)
+         for domain in range(256) for message in make_ipfix_messages(indexes)]
+        for indexes in ([0, 1], [2])])
+
+    assert read_counts(cluster, 257) == [512, RATE, 0, 0]
+
+
+def test_records_of_incompressible_templates_count_or_are_a_loss(cluster, directory):  # noqa: F811
+    generator = random.Random(1)
+    captures = [[], []]
+    for domain in range(256):
+        template = struct.pack(">34H", 300, 16, *generator.choices(range(1000, 30000), k=32))
+        first = [*make_ipfix_messages([0, 1]), make_ipfix_message(2, (2, template))]
+        for capture, messages in zip(captures, [first, make_ipfix_messages([2])]):
+            capture += [replace_word(message, DOMAIN_OFFSET, domain) for message in messages]
+
+    collect_separately(cluster, directory, "ipfix", captures)
+
+    valid_count, rate, *losses = read_counts(cluster, 256)
+    assert valid_count < 512 and rate == RATE and any(losses)
+
+
+@pytest.mark.parametrize("captures, lost_count", [
+    ([(100, 0, 900), (50, 20, 901), (60, 30, 911)], 10),
+    ([(50, 10, 901), (100, 0, 900), (60, 20, 911)], 0),
+    ([(100, 0, 10), (50, 20, 900)], 0),
+    ([(100, 0, 950), (50, 20, 900)], 0),
+], ids=["clock_step", "time_order", "agent_restart", "sequence_reset"])
+def test_sflow_uptime_distinguishes_a_clock_step_from_an_older_capture(
+        cluster, directory, captures, lost_count):  # noqa: F811
+    for second, sequence, uptime_seconds in 2 * captures:
+        collect_separately(cluster, directory, "sflow", [[
+            replace_word(datagram, UPTIME_OFFSET, 1000 * uptime_seconds)
+            for datagram in make_sflow_datagrams(range(sequence, sequence + 10))]], [second])
+
+    valid_count = 10 * len(captures)
+    assert read_counts(cluster, valid_count) == [valid_count, RATE, lost_count, 0]
+
+
+def test_gaps_that_three_followers_left_open_are_all_losses(cluster, directory):  # noqa: F811
+    datagrams = make_sflow_datagrams([index for index in range(115) if index % 30 // 5 != 4])
+    for index, valid_count in [(2, 25), (1, 50), (0, 75)]:
+        write_rotated_file(directory, datagrams, index)
+        interrupt_follower(cluster, directory, "sflow", valid_count)
+        (directory / f"{index}.pcap").unlink()
+    collect_separately(cluster, directory, "sflow", [datagrams[75:85]], [3])
+
+    assert read_counts(cluster, 85)[2] == 15
+
+    for index in range(3):
+        write_rotated_file(directory, datagrams, index)
+    run_collect(cluster, "--input-format=sflow", directory)
+    collect_separately(cluster, directory, "sflow", [datagrams[85:90]], [4])
+    assert read_counts(cluster, 90)[2] == 15
