@@ -433,7 +433,7 @@ paths:
           example: analyst,reveal
         - {name: feeds, in: query, description: The feeds that it may write, schema: {type: string}, example: 0-3}
       requestBody:
-        description: The token, as 48 random hexadecimal digits. With it, the request can be repeated. Without it, the node chooses one.
+        description: The token, as 48 random hexadecimal digits. With it, the request can be repeated. Without it, the node chooses one. A revoked token gets 409.
         content:
           text/plain: {schema: {type: string, pattern: "^[0-9a-fA-F]{48}$"}}
       responses:

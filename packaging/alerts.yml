@@ -8,6 +8,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes"
+      - alert: TrafmatClusterUnavailable
+        # The rules below need a node's series. A node without etcd and its peers refuses scrapes.
+        expr: max(up{job="trafmat"}) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No node answers scrapes
       - alert: TrafmatFeedUnavailable
         # A feed without a working leader has no trafmat_feed_problem.
         expr: >-
@@ -41,12 +48,19 @@ groups:
       - alert: TrafmatPacketsLost
         # The series moves with the feed's leader, so increase() would miss a loss in a failover.
         # The second comparison spans an outage, during which there is no series.
+        # The third is for a feed that was just added, and so was listed later than the others.
         expr: >-
           max by (feed, feed_name) (trafmat_feed_lost_packets + trafmat_feed_unknown_losses)
           > min by (feed, feed_name) (min_over_time(trafmat_feed_lost_packets[10m]) + min_over_time(trafmat_feed_unknown_losses[10m]))
           or max by (feed, feed_name) (trafmat_feed_lost_packets + trafmat_feed_unknown_losses)
           > on (feed) group_left
           max by (feed) (last_over_time(trafmat_feed_lost_packets[3d] offset 10m) + last_over_time(trafmat_feed_unknown_losses[3d] offset 10m))
+          or max by (feed, feed_name) (trafmat_feed_lost_packets + trafmat_feed_unknown_losses) > 0
+          unless on (feed) last_over_time(trafmat_feed_lost_packets[3d] offset 10m)
+          and on (feed) (
+          sum by (instance, feed) (count_over_time(trafmat_feed_configured[3d]))
+          < on (instance) group_left
+          max by (instance) (count_over_time(trafmat_feed_configured[3d])))
         labels: { severity: critical }
         annotations:
           summary: "Feed {{ $labels.feed }} lost packets in the last 10 minutes"

@@ -78,21 +78,27 @@ Status ApiClient::stream_response(const ApiRequest& request, const BodyConsumer&
 Status ApiClient::call_nodes(const ApiRequest& request, const BodyConsumer& consumer,
                              const std::function<bool()>& prepare_retry) {
   const TimePoint start_time = Clock::now();
-  std::map<std::string, TimePoint> ready_times;
+  std::map<std::string, NodeResponse> responses;
   while (true) {
     Status status = runtime_.run_blocking(
-        call_node(addresses_.front(), request, consumer, ready_times[addresses_.front()]));
+        call_node(addresses_.front(), request, consumer, responses[addresses_.front()]));
     if (status || !is_retryable(status.error().code) || !prepare_retry()) {
       return status;
     }
+    const bool is_refused = responses[addresses_.front()].refusal.has_value();
     const TimePoint now = Clock::now();
     const auto get_ready_time = [&](const std::string& address) {
-      return std::max(ready_times[address], now);
+      return std::max(responses[address].ready_time, now);
     };
     std::ranges::rotate(addresses_, addresses_.begin() + 1);
     std::ranges::rotate(addresses_, std::ranges::min_element(addresses_, {}, get_ready_time));
     const TimePoint ready_time = get_ready_time(addresses_.front());
     if (ready_time - start_time >= retry_timeout_) {
+      for (const auto& [address, response] : responses) {
+        if (response.refusal && !is_refused) {
+          return *response.refusal;
+        }
+      }
       return status;
     }
     std::this_thread::sleep_for(
@@ -101,7 +107,8 @@ Status ApiClient::call_nodes(const ApiRequest& request, const BodyConsumer& cons
 }
 
 Task<Status> ApiClient::call_node(const std::string& address, const ApiRequest& request,
-                                  const BodyConsumer& consumer, TimePoint& ready_time) const {
+                                  const BodyConsumer& consumer, NodeResponse& node_response) const {
+  node_response = {};
   HttpClientRequest message{.method = request.method,
                             .target = encode_target(request),
                             .body = SharedBytes::from_string(request.body)};
@@ -117,14 +124,16 @@ Task<Status> ApiClient::call_node(const std::string& address, const ApiRequest& 
                         connection.receive_header(kResponseTimeout), kConnectTimeout));
   if (std::uint32_t seconds = 0; response.headers.contains("retry-after") &&
                                  absl::SimpleAtoi(response.headers.at("retry-after"), &seconds)) {
-    ready_time = Clock::now() + std::chrono::seconds(seconds);
+    node_response.ready_time = Clock::now() + std::chrono::seconds(seconds);
   }
   while (true) {
     TRAFMAT_CO_ASSIGN(const std::string part,
                       co_await connection.receive_body_part(kResponseTimeout));
     if (part.empty()) {
-      co_return response.status == 200 ? Status()
-                                       : parse_error_body(response.status, response.body);
+      if (response.status == 200) {
+        co_return Status();
+      }
+      co_return node_response.refusal.emplace(parse_error_body(response.status, response.body));
     }
     if (response.status == 200) {
       TRAFMAT_CO_TRY(consumer(response, part));

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,7 +22,7 @@ struct ApiRequest {
 
 // A blocking client of the HTTP API. After a retryable error it tries the next node, until
 // `retry_timeout` has passed, and calls no node again before its Retry-After. A response other than
-// 200 is returned as the server's Error.
+// 200 is returned as the server's Error, in preference to the failure to reach another node.
 class ApiClient {
  public:
   // Receives consecutive parts of a body, on another thread. An Error ends the request.
@@ -38,13 +39,18 @@ class ApiClient {
   Status stream_response(const ApiRequest& request, const BodyConsumer& consumer);
 
  private:
+  // What a node answered to the last attempt on it.
+  struct NodeResponse {
+    TimePoint ready_time;  // From Retry-After.
+    std::optional<Error> refusal;
+  };
+
   // Calls `prepare_retry` before each retry, which it can forbid by returning false.
   Status call_nodes(const ApiRequest& request, const BodyConsumer& consumer,
                     const std::function<bool()>& prepare_retry);
 
-  // Sets `ready_time` if the response has a Retry-After.
   Task<Status> call_node(const std::string& address, const ApiRequest& request,
-                         const BodyConsumer& consumer, TimePoint& ready_time) const;
+                         const BodyConsumer& consumer, NodeResponse& node_response) const;
 
   Runtime runtime_{1};
   std::vector<std::string> addresses_;  // Shuffled, so that clients spread over the nodes.

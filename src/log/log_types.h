@@ -98,6 +98,8 @@ struct LogStatus {
   bool waits_for_disk_space = false;   // The pending records cannot commit.
   // A checksum of the processes that `critical_nodes` assumes to run.
   std::uint64_t up_incarnation_sum = 0;
+  // Since the last commit. tail.time does not tell that after a clock was ahead.
+  double idle_seconds = 0;
 };
 
 // The problem of a disk that works, and whose reserve takeovers and the publisher can use.

@@ -328,6 +328,7 @@ wire::log::LogStatus to_wire(const LogStatus& status) {
   message.mutable_critical_nodes()->Add(status.critical_nodes.begin(), status.critical_nodes.end());
   message.set_waits_for_disk_space(status.waits_for_disk_space);
   message.set_up_incarnation_sum(status.up_incarnation_sum);
+  message.set_idle_seconds(status.idle_seconds);
   return message;
 }
 
@@ -345,7 +346,8 @@ LogStatus from_wire(const wire::log::LogStatus& message) {
           .storing_nodes = {message.storing_nodes().begin(), message.storing_nodes().end()},
           .critical_nodes = {message.critical_nodes().begin(), message.critical_nodes().end()},
           .waits_for_disk_space = message.waits_for_disk_space(),
-          .up_incarnation_sum = message.up_incarnation_sum()};
+          .up_incarnation_sum = message.up_incarnation_sum(),
+          .idle_seconds = message.idle_seconds()};
 }
 
 wire::log::ReplicaRequest to_wire(const ReplicaRequest& request, Attachments& attachments) {

@@ -145,6 +145,7 @@ class QueryService::State {
   ResponseMemory response_memory;
   PublisherLogReader publisher_log;
   FrontierClient frontiers;
+  TrafficMetricsExporter traffic_metrics{frontiers, publisher_log};
   SelectorResolver resolver;
   TimeRangeResolver time_ranges;
   SummaryProvider summaries;
@@ -255,8 +256,7 @@ Task<QueryStatus> QueryService::get_status() {
 }
 
 Task<> QueryService::export_metrics(Metrics& metrics) {
-  return run_on(state_->executor,
-                export_traffic_metrics(state_->frontiers, state_->publisher_log, metrics));
+  return run_on(state_->executor, state_->traffic_metrics.export_metrics(metrics));
 }
 
 }  // namespace trafmat

@@ -57,6 +57,8 @@ Result<CredentialTable> CredentialTable::parse(const std::string& text) {
         .roles = {credential.roles().begin(), credential.roles().end()},
         .feeds = {credential.feeds().begin(), credential.feeds().end()}};
   }
+  table.revoked_token_hashes_.assign(message.revoked_token_sha256().begin(),
+                                     message.revoked_token_sha256().end());
   return table;
 }
 
@@ -70,6 +72,8 @@ std::string CredentialTable::serialize() const {
     credential->mutable_roles()->Add(principal.roles.begin(), principal.roles.end());
     credential->mutable_feeds()->Add(principal.feeds.begin(), principal.feeds.end());
   }
+  message.mutable_revoked_token_sha256()->Add(revoked_token_hashes_.begin(),
+                                              revoked_token_hashes_.end());
   return serialize_table_message(std::move(message));
 }
 
@@ -79,6 +83,10 @@ Status CredentialTable::add_credential(const Principal& principal, std::string_v
     return make_error(ErrorCode::kInvalidArgument,
                       "the token of credential={} must have {} hexadecimal digits", principal.name,
                       kTokenLength);
+  }
+  if (std::ranges::count(revoked_token_hashes_, compute_sha256(token)) > 0) {
+    return make_error(ErrorCode::kConflict,
+                      "the token was revoked; add credential={} with a new token", principal.name);
   }
   if (const Result<Principal> owner = authenticate_token(token)) {
     return owner->name == principal.name && owner->roles == principal.roles &&
@@ -101,10 +109,16 @@ Status CredentialTable::add_credential(const Principal& principal, std::string_v
 }
 
 Status CredentialTable::remove_credential(std::string_view name) {
-  if (std::erase_if(principals_, [&](const auto& entry) { return entry.second.name == name; }) ==
-      0) {
+  const auto removed = std::ranges::find_if(
+      principals_, [&](const auto& entry) { return entry.second.name == name; });
+  if (removed == principals_.end()) {
     return make_error(ErrorCode::kNotFound, "credential={} does not exist", name);
   }
+  if (revoked_token_hashes_.size() >= kMaxRevokedTokenCount) {
+    revoked_token_hashes_.erase(revoked_token_hashes_.begin());
+  }
+  revoked_token_hashes_.push_back(removed->first);
+  principals_.erase(removed);
   ++revision_;
   return {};
 }

@@ -8,11 +8,16 @@
 #include <utility>
 
 #include "common/text.h"
+#include "protocol/server.pb.h"
 
 // The stored form of a table: the JSON of a message that has the fields format_version and sha256.
 namespace trafmat {
 
+// The version that is written. Earlier ones only lack fields.
+template <typename Message>
 inline constexpr std::uint32_t kTableFormatVersion = 1;
+template <>
+inline constexpr std::uint32_t kTableFormatVersion<wire::CredentialTable> = 2;
 
 [[nodiscard]] inline std::string compute_sha256(std::string_view text) {
   std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
@@ -22,7 +27,7 @@ inline constexpr std::uint32_t kTableFormatVersion = 1;
 
 template <typename Message>
 [[nodiscard]] std::string serialize_table_message(Message message) {
-  message.set_format_version(kTableFormatVersion);
+  message.set_format_version(kTableFormatVersion<Message>);
   message.set_sha256(compute_sha256(message.SerializeAsString()));
   google::protobuf::util::JsonPrintOptions options;
   options.preserve_proto_field_names = true;
@@ -35,9 +40,9 @@ template <typename Message>
 Result<Message> parse_table_message(const std::string& text, std::string_view description) {
   Message message;
   if (!google::protobuf::util::JsonStringToMessage(text, &message).ok() ||
-      message.format_version() != kTableFormatVersion) {
-    return make_error(ErrorCode::kCorrupt, "not a {} with format_version={}", description,
-                      kTableFormatVersion);
+      message.format_version() == 0 || message.format_version() > kTableFormatVersion<Message>) {
+    return make_error(ErrorCode::kCorrupt, "not a {} with a format_version of at most {}",
+                      description, kTableFormatVersion<Message>);
   }
   const std::string checksum = std::exchange(*message.mutable_sha256(), "");
   if (checksum != compute_sha256(message.SerializeAsString())) {

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <ranges>
+#include <algorithm>
 
 #include "cluster/relay/relay_groups.h"
 #include "common/file.h"
@@ -27,13 +27,6 @@ constexpr int kMaxDelegatedAge = 3;
 
 using AdoptMethod = RpcMethod<wire::AdoptTableRequest, wire::AdoptTableResponse>;
 using ReadMethod = RpcMethod<wire::ReadTableRequest, wire::ReadTableResponse>;
-
-// A stopped node that is being removed counts neither toward a majority nor against it.
-bool is_voter(const NodeInfo& node) { return node.is_up || !node.is_draining; }
-
-std::size_t count_voters(const Placement& placement) {
-  return std::ranges::count_if(placement.nodes, is_voter);
-}
 
 std::vector<NodeId> get_delegates(const Placement& placement) {
   std::vector<NodeId> nodes = placement.get_up_nodes();
@@ -158,21 +151,22 @@ void TableStore<Table>::record_confirmation(TimePoint request_time) {
 }
 
 // A complete change is on a majority of the nodes, so any half includes one of them. A peer's
-// own confirmation also holds for a node that has adopted its table.
+// own confirmation also holds for a node that has adopted its table. Down and draining nodes count,
+// because the sides of a partition disagree on which those are.
 template <typename Table>
 Task<> TableStore<Table>::confirm_with_peers() {
   const TimePoint request_time = Clock::now();
   const PlacementPtr placement = cluster_.get_placement();
   wire::ReadTableRequest request;
   request.set_known_revision(get_table()->get_revision());
-  const auto missing_count = std::make_shared<std::ptrdiff_t>(
-      static_cast<std::ptrdiff_t>(count_voters(*placement) + 1) / 2);
+  const auto missing_count =
+      std::make_shared<std::ptrdiff_t>((std::ssize(placement->nodes) + 1) / 2);
   const Executor executor = co_await asio::this_coro::executor;
   const std::vector<NodeId> delegates = get_delegates(*placement);
   const auto is_delegate = [&](NodeId node) { return std::ranges::count(delegates, node) > 0; };
   const bool asks_all_nodes = delegates.empty() || is_delegate(cluster_.get_node_id()) ||
                               !check_confirmation_age(kMaxDelegatedAge * get_broadcast_timeout());
-  for (const NodeInfo& node : placement->nodes | std::views::filter(is_voter)) {
+  for (const NodeInfo& node : placement->nodes) {
     if (!asks_all_nodes && !is_delegate(node.id)) {
       continue;
     }
@@ -275,19 +269,18 @@ Task<Status> TableStore<Table>::broadcast_table(TableConfirmation confirmation) 
   }
   std::size_t saved_count = 0;
   std::string cause;
-  for (std::size_t index = 0; index < responses.size(); ++index) {
-    if (!responses[index]) {
-      cause = responses[index].error().message;
-    } else if (is_voter(placement->nodes[index])) {
+  for (const Result<RpcPayload>& response : responses) {
+    if (!response) {
+      cause = response.error().message;
+    } else {
       ++saved_count;
     }
   }
-  if (const std::size_t voter_count = count_voters(*placement);
-      saved_count <= (confirmation == TableConfirmation::kOneNode ? 0 : voter_count / 2)) {
+  if (saved_count <= (confirmation == TableConfirmation::kOneNode ? 0 : responses.size() / 2)) {
     co_return make_error(ErrorCode::kUnavailable,
                          "the change of the {} is in etcd, but only {} of {} nodes have saved it; "
                          "repeat it to confirm it: {}",
-                         name_, saved_count, voter_count, cause);
+                         name_, saved_count, responses.size(), cause);
   }
   co_return Status{};
 }

@@ -152,3 +152,35 @@ tests:
             exp_annotations: { summary: No node publishes new windows }
       - { eval_time: 6m, alertname: TrafmatPublisherUnavailable, exp_alerts: [] }
       - { eval_time: 9m, alertname: TrafmatPublisherUnavailable, exp_alerts: *publisher_alerts }
+  - name: A cluster of which no node answers scrapes raises a critical alert
+    interval: 1m
+    input_series:
+      - { series: 'up{job="trafmat",instance="a"}', values: 1x3 0x3 }
+      - { series: 'up{job="trafmat",instance="b"}', values: 1 0x6 }
+      - { series: 'up{job="other",instance="c"}', values: 1x7 }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: TrafmatClusterUnavailable, exp_alerts: [] }
+      - eval_time: 5m
+        alertname: TrafmatClusterUnavailable
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: No node answers scrapes }
+  - name: A loss before an added feed's first scrape raises an alert, and a renamed feed's old loss does not
+    interval: 1m
+    input_series:
+      - { series: 'trafmat_feed_configured{feed="0",instance="a"}', values: 1x20 }
+      - { series: 'trafmat_feed_configured{feed="1",instance="a"}', values: 1 1 stale }
+      - { series: 'trafmat_feed_configured{feed="1",feed_name="ams",instance="a"}', values: _x2 1x18 }
+      - { series: 'trafmat_feed_configured{feed="1",feed_name="ams",instance="b"}', values: _x3 1x17 }
+      - { series: 'trafmat_feed_lost_packets{feed="1",feed_name="ams"}', values: _x2 7x18 }
+      - { series: 'trafmat_feed_unknown_losses{feed="1",feed_name="ams"}', values: _x2 0x18 }
+      - { series: 'trafmat_feed_configured{feed="2",instance="a"}', values: _x4 1x16 }
+      - { series: 'trafmat_feed_lost_packets{feed="2"}', values: _x4 10x16 }
+      - { series: 'trafmat_feed_unknown_losses{feed="2"}', values: _x4 0x16 }
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: TrafmatPacketsLost
+        exp_alerts:
+          - exp_labels: { feed: "2", severity: critical }
+            exp_annotations: { summary: Feed 2 lost packets in the last 10 minutes }
+      - { eval_time: 15m, alertname: TrafmatPacketsLost, exp_alerts: [] }

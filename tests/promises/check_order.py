@@ -1,7 +1,9 @@
 """Checks which cut each selector resolved to, given what had happened before the request."""
 
+import json
 import math
 
+from promises.history import select_events
 from promises.model import RunningMaximum, Violation
 from promises.query import MAX_LAG_SECONDS
 
@@ -22,9 +24,31 @@ def select_intervals(queries, *selectors):
 
 
 def check_monotonicity(queries, model):
-    for selectors in [("now", "latest"), ("open",)]:
-        intervals = select_intervals(queries, *selectors)
-        for query, valid_ends in find_regressions(intervals, model.feeds):
+    intervals = select_intervals(queries, "now", "latest")
+    for query, valid_ends in find_regressions(intervals, model.feeds):
+        yield Violation("monotonic_prefixes", f"answers had reached {valid_ends}", query.event)
+
+
+def list_answered_prefixes(events, queries):
+    """Yields (arrival time, feed, valid_end) for the cuts, time ranges and window listings."""
+    for event in [query.event for query in queries] + select_events(events, "range"):
+        if event["status"] == 200:
+            for window in json.loads(event["body"]).get("windows", []):
+                yield event["end"], window["feed"], window["valid_end"]
+    for event in select_events(events, "query", endpoint="windows", status=200):
+        for entry in json.loads(event["body"])["feeds"]:
+            yield event["end"], entry["feed"], entry["index_end"] << event["parameters"]["level"]
+
+
+def check_open_prefixes(events, queries, model):
+    """index=open must include every earlier answer, whatever its selector."""
+    prefixes = list(list_answered_prefixes(events, queries))
+    maxima = [
+        RunningMaximum((time, end) for time, prefix_feed, end in prefixes if prefix_feed == feed)
+        for feed in model.feeds]
+    for begin, _, query in select_intervals(queries, "open"):
+        valid_ends = [maximum.get_before(begin) for maximum in maxima]
+        if query.is_behind(valid_ends):
             yield Violation("monotonic_prefixes", f"answers had reached {valid_ends}", query.event)
 
 
@@ -69,9 +93,10 @@ def check_freshness(queries, model):
                 f"{valid_counts} valid packets were committed {lag} s earlier", query.event)
 
 
-def check_order(queries, model):
+def check_order(events, queries, model):
     resolved = [query for query in queries if query.status in (200, 404)]
     yield from check_monotonicity(resolved, model)
+    yield from check_open_prefixes(events, resolved, model)
     yield from check_latest_of_all_feeds(resolved)
     yield from check_past_times(resolved, model)
     yield from check_freshness(resolved, model)

@@ -71,7 +71,7 @@ def check_history(events, traffic, key):
         *check_ingest(events, model),
         *check_answers(events, queries, model, oracle),
         *check_loss(events, model),
-        *check_order(queries, model),
+        *check_order(events, queries, model),
         *check_listings(events, model),
         *check_ranges(events, model, oracle),
         *check_peaks(events, model, oracle),

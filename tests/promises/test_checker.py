@@ -7,7 +7,8 @@ import operator
 import pytest
 from promises.checker import PROMISES, check_history
 from promises.sample_history import (
-    KEY, TRAFFIC, encode_events, format_time, make_batch, make_named_events, make_query)
+    KEY, TRAFFIC, encode_events, format_time, make_batch, make_named_events, make_query,
+    make_sealed_answer)
 from promises.schedule import draw_rounds, is_in_fault_model
 
 NOT_SEALED = {"error": "not_sealed"}
@@ -133,6 +134,7 @@ MODIFICATIONS = {
     "monotonic_prefixes": {
         "now_is_behind_latest": move_event("lagging_now", 13),
         "open_moves_backward": move_event("lagging_open", 13),
+        "open_is_behind_an_index": add_event(make_query(10.4, make_sealed_answer(8), index="8")),
         "other_level_is_behind": add_event(make_query(13, NOT_SEALED, 404, at="now", level=20)),
     },
     "past_times": {

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from harness.api import Api
 from harness.processes import run_trafmat, wait_until
+from system.test_delayed_admin_requests import pause_process
 from system.test_etcd_loss import site  # noqa: F401
 
 LEASE_SECONDS = 10
@@ -136,6 +137,22 @@ def test_revocation_is_confirmed_only_once_a_majority_has_saved_it(start_cluster
     paths[0].rmdir()
     assert operator.request("DELETE", "/v1/credentials/ben").status == 404
     assert "ben" not in paths[0].read_text()
+
+
+def test_cut_off_draining_node_counts_against_the_majority_of_a_revocation(start_cluster):
+    cluster = start_cluster(node_count=4)
+    operator = Api([cluster.nodes[0]["http_address"]], cluster.read_token("operator"))
+    wait_until(lambda: operator.get_status()["healthy"])
+    assert operator.request("POST", "/v1/credentials/ben?roles=analyst", "ab" * 24).status == 200
+    path = Path(cluster.nodes[2]["data_directory"]) / "credentials.json"
+    wait_until(lambda: "ben" in path.read_text())
+    path.unlink()
+    path.mkdir()
+    with pause_process(cluster.nodes[3]["pid"]):
+        wait_until(lambda: operator.get_status()["nodes"][3]["state"] == "down")
+        assert operator.request("PUT", "/v1/nodes/3/drain").status == 200
+        refusal = operator.request_once("DELETE", "/v1/credentials/ben")
+    assert refusal.status == 503 and "of 4 nodes" in refusal.json["message"]
 
 
 @contextlib.contextmanager

@@ -97,7 +97,8 @@ LogStatus Leader::get_status() const {
                    .leader = context_.self.node,
                    .tail = get_tail(),
                    .pending_bytes = replicator_->get_pending_bytes(),
-                   .stored_bytes = get_stored_bytes()};
+                   .stored_bytes = get_stored_bytes(),
+                   .idle_seconds = to_seconds(replicator_->get_idle_duration())};
   if (const Status quorum = check_quorum(); !quorum.ok()) {
     status.problem = quorum.error().message;
     status.waits_for_disk_space = quorum.error().code == ErrorCode::kDiskFull;

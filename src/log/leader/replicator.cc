@@ -74,6 +74,17 @@ Replicator::Replicator(LeaderContext& context, RecordMetadata last_record, Callb
   appended_.add_record({.metadata = last_committed_});
 }
 
+Duration Replicator::get_idle_duration() const {
+  const TimePoint now = environment_.get_time();
+  if (last_commit_time_) {
+    return now - *last_commit_time_;
+  }
+  // The time of an earlier leader's record can be in the future.
+  return std::max<Duration>(
+      now - context_.start_time,
+      std::chrono::microseconds(environment_.get_wall_time() - last_committed_.time));
+}
+
 void Replicator::start_segment(const OpenSegment& segment) {
   const std::uint64_t begin =
       find_stalled_segment() != nullptr ? get_commit_end() : appended_.sequences.end;
@@ -321,6 +332,7 @@ void Replicator::commit_records() {
       entry.commit_time = environment_.get_time();
       committed_bytes_ = entry.byte_end;
       last_committed_ = entry.record.metadata;
+      last_commit_time_ = entry.commit_time;
       segment.committed.add_record(entry.record);
       segment.last_committed = last_committed_;
       callbacks_.on_commit(entry.record);

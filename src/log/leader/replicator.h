@@ -81,6 +81,8 @@ class Replicator {
 
   [[nodiscard]] const std::deque<SegmentProgress>& get_segments() const { return segments_; }
   [[nodiscard]] const RecordMetadata& get_last_committed() const { return last_committed_; }
+  // Returns the time since the last commit.
+  [[nodiscard]] Duration get_idle_duration() const;
   [[nodiscard]] std::uint64_t get_pending_bytes() const {
     return appended_bytes_ - committed_bytes_;
   }
@@ -118,7 +120,8 @@ class Replicator {
   std::deque<SegmentProgress> segments_;
   Buffer buffer_;  // Uncommitted records, preceded by those that some member still needs.
   RecordMetadata last_committed_;
-  SegmentExtent appended_;  // Only its ends and last_time are meaningful.
+  std::optional<TimePoint> last_commit_time_;  // In this epoch.
+  SegmentExtent appended_;                     // Only its ends and last_time are meaningful.
   std::uint64_t appended_bytes_ = 0;
   std::uint64_t committed_bytes_ = 0;
 };

@@ -21,6 +21,8 @@ struct HttpRequest {
   SharedBytes body;
   // Shared by the requests of one connection, whose handlers start in request order.
   std::shared_ptr<std::any> connection_state;
+  // Set if the route has `requires_client`. Fails if the client may have abandoned the request.
+  std::function<Status()> check_client;
 };
 
 struct HttpResponse {

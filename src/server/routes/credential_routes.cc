@@ -39,7 +39,10 @@ Task<HttpResult> add_credential(CredentialStore* store, HttpRequest request) {
                                 : std::string(absl::StripAsciiWhitespace(
                                       std::string(as_string_view(request.body.span()))));
   TRAFMAT_CO_TRY(co_await store->update_table(
-      [&](CredentialTable& table) { return table.add_credential(principal, token); },
+      [&](CredentialTable& table) -> Status {
+        TRAFMAT_TRY(request.check_client());
+        return table.add_credential(principal, token);
+      },
       TableConfirmation::kOneNode));
   co_return make_json_response({{"token", token}});
 }
@@ -50,8 +53,10 @@ Task<HttpResult> remove_credential(CredentialStore* store, HttpRequest request) 
                          "credential={} cannot remove itself; use another operator credential",
                          request.principal.name);
   }
-  TRAFMAT_CO_TRY(co_await store->update_table(
-      [&](CredentialTable& table) { return table.remove_credential(request.path_argument); }));
+  TRAFMAT_CO_TRY(co_await store->update_table([&](CredentialTable& table) -> Status {
+    TRAFMAT_TRY(request.check_client());
+    return table.remove_credential(request.path_argument);
+  }));
   co_return make_json_response({});
 }
 
@@ -64,6 +69,7 @@ void add_credential_routes(HttpRouter& router, CredentialStore& credentials) {
                       .authentication = Authentication::kAlways,
                       .role = kOperatorRole,
                       .max_body_bytes = 2 * kTokenLength,
+                      .requires_client = std::string_view(method) != "GET",
                       .handler = std::bind_front(handler, &credentials)});
   };
   add_route("GET", "/v1/credentials", list_credentials);

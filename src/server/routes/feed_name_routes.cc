@@ -37,7 +37,10 @@ Task<HttpResult> name_feed(ClusterView* cluster, FeedNameStore* store, HttpReque
   // If `feed` is the holder, an earlier attempt may have moved the name and not finished waiting.
   const Result<std::string> holder = store->get_table()->resolve_names("name", name);
   TRAFMAT_CO_TRY(co_await store->update_table(
-      [&](FeedNameTable& table) { return table.set_name(feed, std::string(name)); },
+      [&](FeedNameTable& table) -> Status {
+        TRAFMAT_TRY(request.check_client());
+        return table.set_name(feed, std::string(name));
+      },
       holder ? TableConfirmation::kMajorityAndLeases : TableConfirmation::kMajority));
   co_return make_json_response({});
 }
@@ -76,6 +79,7 @@ void add_feed_name_routes(HttpRouter& router, ClusterView& cluster, FeedNameStor
   router.add_route({.method = "PUT",
                     .path = "/v1/feeds/*/name",
                     .role = kOperatorRole,
+                    .requires_client = true,
                     .handler = std::bind_front(name_feed, &cluster, &names)});
 }
 

@@ -31,6 +31,15 @@ Task<Status> add_feed(ClusterView* cluster, QueryService* queries, FeedId feed) 
   co_return co_await change_feeds(cluster->add_feed(feed), queries, feed);
 }
 
+Task<HttpResult> set_node_draining(ClusterView* cluster, bool is_draining, HttpRequest request) {
+  const Operation operation = [&](NodeId node) -> Task<Status> {
+    TRAFMAT_CO_TRY(co_await cluster->refresh_placement());  // Any wait for etcd precedes the check.
+    TRAFMAT_CO_TRY(request.check_client());
+    co_return co_await cluster->set_node_draining(node, is_draining);
+  };
+  co_return co_await run_operation(operation, kMaxNodeCount, request);
+}
+
 Task<Status> remove_drained_node(ClusterView* cluster, LogService* logs, StatusService* status,
                                  NodeId node) {
   if (may_store_segments(co_await logs->get_log_statuses(), node)) {
@@ -75,10 +84,13 @@ void add_membership_routes(HttpRouter& router, ClusterView& cluster, LogService&
   add_operation("DELETE", "/v1/feeds/*", kMaxFeedCount, [&](FeedId feed) {
     return change_feeds(cluster.retire_feed(feed), &queries, feed);
   });
-  add_operation("PUT", "/v1/nodes/*/drain", kMaxNodeCount,
-                [&cluster](NodeId node) { return cluster.set_node_draining(node, true); });
-  add_operation("DELETE", "/v1/nodes/*/drain", kMaxNodeCount,
-                [&cluster](NodeId node) { return cluster.set_node_draining(node, false); });
+  for (const bool is_draining : {true, false}) {
+    router.add_route({.method = is_draining ? "PUT" : "DELETE",
+                      .path = "/v1/nodes/*/drain",
+                      .role = kOperatorRole,
+                      .requires_client = true,
+                      .handler = std::bind_front(set_node_draining, &cluster, is_draining)});
+  }
   add_operation("DELETE", "/v1/nodes/*", kMaxNodeCount,
                 std::bind_front(remove_drained_node, &cluster, &logs, &status));
 }

@@ -101,10 +101,6 @@ std::string_view get_node_state(const NodeInfo& node, const Placement& placement
   return node.is_draining ? "draining" : "up";
 }
 
-double get_idle_seconds(const LogStatus& log) {
-  return static_cast<double>(std::max<UnixMicros>(get_unix_micros() - log.tail.time, 0)) / 1e6;
-}
-
 std::string_view get_feed_state(const FeedInfo& feed, const LogStatus& log) {
   if (feed.is_retired) {
     return "retired";
@@ -112,8 +108,7 @@ std::string_view get_feed_state(const FeedInfo& feed, const LogStatus& log) {
   if (!log.problem.empty()) {
     return "unavailable";
   }
-  return get_idle_seconds(log) > to_seconds(PublisherConfig().silence_threshold) ? "silent"
-                                                                                 : "active";
+  return log.idle_seconds > to_seconds(PublisherConfig().silence_threshold) ? "silent" : "active";
 }
 
 void append_packet_counts(const LogTail& tail, json::object& output) {
@@ -200,7 +195,7 @@ json::object describe_feed(const FeedInfo& feed, const LogStatus& log, const Nod
   output["retention_floor"] = log.tail.valid_floor;
   if (log.tail.sequence_end > 0) {
     output["last_acknowledged"] = format_time(log.tail.time);
-    output["idle_seconds"] = get_idle_seconds(log);
+    output["idle_seconds"] = log.idle_seconds;
   }
   const auto report = reports.find(log.leader);
   if (report != reports.end() && report->second.contains("feed_lag_seconds")) {

@@ -1,0 +1,37 @@
+"""The error that a command reports when the nodes fail differently."""
+
+import json
+import socket
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+from harness.processes import run_trafmat
+
+
+class RefusingHandler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
+    def do_GET(self):
+        body = b'{"error": "unavailable", "message": "etcd has no quorum"}'
+        self.send_response(503)
+        self.send_header("Retry-After", "60")
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+
+def test_refusal_is_reported_instead_of_an_unreachable_node(start_cluster, tmp_path):
+    description = json.loads(start_cluster(node_count=1).cluster_file.read_text())
+    server = ThreadingHTTPServer(("127.0.0.1", 0), RefusingHandler)
+    with server, socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        description["nodes"] = [
+            description["nodes"][0] | {"id": node, "http_address": f"127.0.0.1:{port}"}
+            for node, port in enumerate([server.server_port, closed.getsockname()[1]])]
+        path = tmp_path / "failing.json"
+        path.write_text(json.dumps(description))
+        result = run_trafmat("status", "--cluster", path, "--timeout", "5s", check=False)
+        server.shutdown()
+
+    assert "etcd has no quorum" in result.stderr
