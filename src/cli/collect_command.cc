@@ -1,3 +1,5 @@
+#include <xxhash.h>
+
 #include <algorithm>
 #include <boost/json/parse.hpp>
 #include <chrono>
@@ -66,6 +68,7 @@ void monitor_collection(const InputCollector& collector, const std::future<Statu
 
 struct CollectCommand {
   ClientOptions client{.retry_timeout = "unlimited"};
+  std::string cluster_addresses;  // Concatenated from the cluster file.
   std::string feed_text;
   FeedId feed = 0;  // Unless feed_text is a name.
   std::vector<std::string> input_names;
@@ -156,6 +159,12 @@ struct CollectCommand {
         .feed = feed, .max_buffered_headers = UINT64_MAX, .spool_directory = spool_directory};
     config.feed_name = is_feed_name(feed_text) ? feed_text : "";
     config.replays_spool = replays;
+    // Two sockets do not receive the same datagram, and a file resumes.
+    if (input.kind == InputKind::kInterface || input.kind == InputKind::kStream) {
+      const std::string identity =
+          fmt::format("{} {} {}", cluster_addresses, feed_text, input.name);
+      config.presence_id = XXH3_64bits(identity.data(), identity.size());
+    }
     config.resolve_feed_name = [client = make_lookup_client()](const std::string& name) {
       return resolve_feed(client, name);
     };
@@ -259,6 +268,9 @@ struct CollectCommand {
     TRAFMAT_ASSIGN(ClusterFile cluster, read_cluster_file(client.cluster_path));
     if (!key_path.empty()) {
       cluster.key_file = key_path;
+    }
+    for (const ClusterFileNode& node : cluster.nodes) {
+      cluster_addresses += node.http_address + node.rpc_address;
     }
     block_termination_signals();
     retain_freed_memory();

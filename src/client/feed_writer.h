@@ -41,6 +41,9 @@ struct FeedWriterConfig {
   bool includes_replaced_inputs = false;
   // Whether packets go uncounted while no collector runs, as on an interface.
   bool is_live = false;
+  // If not 0, the id of a CollectorPresence. What a live input or a running capture submits while
+  // a peer waits for its session is sent only after that, because the peer reads the same packets.
+  std::uint64_t presence_id = 0;
   // The limits on headers that are submitted but not acknowledged, and on the memory that they take
   // once they are encoded. An empty buffer accepts any batch.
   std::uint64_t max_buffered_headers = std::uint64_t{1} << 24;

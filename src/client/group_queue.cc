@@ -37,6 +37,10 @@ constexpr Duration kIdleLookupInterval = std::chrono::seconds(1);
 constexpr Duration kStreamLookupTimeout = std::chrono::seconds(1);
 // Likewise. The sum of both is less than the time that a termination signal leaves.
 constexpr Duration kCursorLookupTimeout = std::chrono::seconds(3);
+constexpr Duration kFenceReportTimeout = std::chrono::seconds(3);
+constexpr Duration kPeerPollInterval = std::chrono::milliseconds(100);
+// A call that the peer began during the outage may have to time out first.
+constexpr Duration kPeerSessionTimeout = kLeaderCallTimeout + std::chrono::seconds(5);
 // The group that is being written, and two that wait.
 constexpr std::ptrdiff_t kMinSpoolBacklogCount = 3;
 
@@ -108,12 +112,21 @@ Task<Status> report_capture_end(std::shared_ptr<WriterState> state,
     fields.progress_time = Clock::now();  // retry_timeout begins now.
     request.set_feed(fields.feed);
     request.set_ended_capture(fields.running_capture);
+    request.set_is_copy_stopped(fields.is_copy_stopped);
   });
   const auto should_retry = [&](const Error& cause) { return state->record_retry(cause); };
   const CallOptions options{.timeout = kLeaderCallTimeout};
   TRAFMAT_CO_TRY(
       co_await sender->get_channel().call(kOpenSessionMethod, request, options, should_retry));
   co_return Status{};
+}
+
+// A submitter would take kOverloaded for a full buffer.
+Error make_send_error(const Error& cause, Duration retry_timeout) {
+  return is_retryable(cause.code)
+             ? make_error(ErrorCode::kTimeout, "no acknowledgement within {} s: {}",
+                          to_seconds(retry_timeout), cause.message)
+             : cause;
 }
 
 LeaderChannel::RetryPredicate make_retry_predicate(Duration timeout) {
@@ -170,7 +183,10 @@ void append_loss(std::uint64_t valid_offset, PacketLoss loss, wire::FrameAnnotat
 
 GroupQueue::GroupQueue(WriterResources resources, std::shared_ptr<WriterState> state,
                        std::unique_ptr<Spool> spool)
-    : resources_(resources), state_(std::move(state)), spool_(std::move(spool)) {
+    : resources_(resources),
+      state_(std::move(state)),
+      spool_(std::move(spool)),
+      presence_(state_->get_config().presence_id) {
   if (state_->get_config().feed_name.empty()) {
     feed_ = state_->get_config().feed;
   }
@@ -210,6 +226,7 @@ Task<> GroupQueue::deliver_groups(ChannelFactory create_channel) {
   spawn_task(co_await asio::this_coro::executor,
              [self = shared_from_this()] { return self->maintain_run_marker(); });
   Status status = co_await open_session(std::move(create_channel));
+  presence_.remove_announcement();
   if (status) {
     spawn_task(co_await asio::this_coro::executor, refresh_nodes_while_idle(state_, sender_));
     status = co_await start_groups();
@@ -273,8 +290,7 @@ Task<Status> GroupQueue::resolve_feed() {
 Task<Status> GroupQueue::open_session(ChannelFactory create_channel) {
   const FeedWriterConfig& config = state_->get_config();
   TRAFMAT_CO_TRY(co_await resolve_feed());
-  TRAFMAT_CO_ASSIGN(std::unique_ptr<LeaderChannel> channel,
-                    co_await retry_lookup([&] { return create_channel(*feed_); }));
+  TRAFMAT_CO_ASSIGN(channel_, co_await retry_lookup([&] { return create_channel(*feed_); }));
   std::set<std::uint64_t> aliases(config.input_aliases.begin(), config.input_aliases.end());
   for (std::uint64_t key = 0; key < recovered_count_; ++key) {
     aliases.insert(get_run_alias(spool_->get_id(), groups_.at(key)->descriptor.run()));
@@ -295,7 +311,7 @@ Task<Status> GroupQueue::open_session(ChannelFactory create_channel) {
   }
   TRAFMAT_CO_ASSIGN(
       const wire::OpenSessionResponse session,
-      co_await request_session(*channel, std::move(request), *config.start_time,
+      co_await request_session(*channel_, std::move(request), *config.start_time,
                                [this](const Error& cause) { return state_->record_retry(cause); }));
 
   wire::AppendFrameRequest prototype;
@@ -303,11 +319,12 @@ Task<Status> GroupQueue::open_session(ChannelFactory create_channel) {
   prototype.set_committed_sequence(session.next_sequence());
   *prototype.mutable_session() = session.session();
   prototype.mutable_input()->set_file_time(config.input_file_time);
-  sender_ = std::make_shared<FrameSender>(resources_.context, std::move(channel),
+  sender_ = std::make_shared<FrameSender>(resources_.context, std::move(channel_),
                                           std::move(prototype), session.window_bytes());
   read_ahead_bytes_ = std::max(kMinReadAheadBytes, 2 * session.window_bytes());
   position_ = {session.next_sequence(), session.next_valid_offset()};
   follows_live_input_ = session.follows_live_input();
+  has_live_input_ = follows_live_input_ || session.has_earlier_live_input();
   TRAFMAT_CO_TRY(co_await compare_recovered_captures(session));
   const FeedPosition origin = classify_recovered_groups(session);
   const bool follows_live_input = record_spooled_inputs(session);
@@ -589,10 +606,19 @@ Task<Status> GroupQueue::start_groups() {
     if (key == recovered_count_) {
       TRAFMAT_CO_TRY(co_await check_stream_is_new(descriptor));
     }
-    // No collector counted the packets between two runs.
+    if (group->overlaps_peer) {
+      TRAFMAT_CO_TRY(co_await wait_for_peer_session());
+    } else {
+      peer_wait_duration_ = {};
+    }
+    // No collector counted the packets between two runs. If other inputs lie between them, only the
+    // sequence numbers in a socket's stream_input can show that those have closed the gap.
     const bool is_live = descriptor.annotations().is_live();
-    if ((std::exchange(follows_live_input_, is_live) && is_live && descriptor.index() == 0) ||
-        group->follows_missing_group) {
+    const bool follows_live_run =
+        descriptor.annotations().has_stream_input() ? follows_live_input_ : has_live_input_;
+    follows_live_input_ = is_live;
+    has_live_input_ |= is_live;
+    if ((follows_live_run && is_live && descriptor.index() == 0) || group->follows_missing_group) {
       ++skipped_loss_.unknown_loss_count;
     }
     if (group->is_lost) {
@@ -618,6 +644,27 @@ Task<Status> GroupQueue::start_groups() {
       return self->send_group(key, std::move(encoded));
     });
   }
+}
+
+Task<Status> GroupQueue::wait_for_peer_session() {
+  wire::OpenSessionRequest request;
+  state_->access_fields([&](const Fields& fields) {
+    request.set_feed(fields.feed);
+    *request.mutable_continued_session() = fields.session;
+  });
+  const auto should_retry = [this](const Error& cause) { return state_->record_retry(cause); };
+  const CallOptions options{.timeout = kLeaderCallTimeout};
+  while (peer_wait_duration_ < kPeerSessionTimeout && has_waiting_peer()) {
+    const auto response =
+        co_await sender_->get_channel().call(kOpenSessionMethod, request, options, should_retry);
+    if (!response) {
+      co_return make_send_error(response.error(), state_->get_config().retry_timeout);
+    }
+    TRAFMAT_CO_TRY(
+        co_await state_->wait_until([] { return false; }, Clock::now() + kPeerPollInterval));
+    peer_wait_duration_ += kPeerPollInterval;
+  }
+  co_return Status{};
 }
 
 wire::FrameAnnotations GroupQueue::take_annotations(const Descriptor& descriptor) {
@@ -654,13 +701,8 @@ Task<> GroupQueue::send_group(std::uint64_t key, EncodedGroup encoded) {
       std::move(encoded), [this](const Error& cause) { return state_->record_retry(cause); });
   if (sent_bytes) {
     complete_groups(key, end, *sent_bytes);
-  } else if (is_retryable(sent_bytes.error().code)) {
-    // A submitter would take kOverloaded for a full buffer.
-    state_->record_failure(make_error(ErrorCode::kTimeout, "no acknowledgement within {} s: {}",
-                                      to_seconds(state_->get_config().retry_timeout),
-                                      sent_bytes.error().message));
   } else {
-    state_->record_failure(sent_bytes.error());
+    state_->record_failure(make_send_error(sent_bytes.error(), state_->get_config().retry_timeout));
   }
 }
 
@@ -786,11 +828,33 @@ bool GroupQueue::has_spool_backlog() const {
          std::distance(groups_.lower_bound(*spooling_key_), groups_.end()) >= kMinSpoolBacklogCount;
 }
 
+Task<> GroupQueue::report_fenced_capture() {
+  const std::uint64_t capture =
+      state_->access_fields([](const Fields& fields) { return fields.running_capture; });
+  if (capture == 0 || is_capture_ended_ || !feed_ || (!sender_ && !channel_)) {
+    co_return;
+  }
+  wire::OpenSessionRequest request;
+  request.set_feed(*feed_);
+  request.set_fenced_capture(capture);
+  LeaderChannel& channel = sender_ ? sender_->get_channel() : *channel_;
+  const CallOptions options{.timeout = kLeaderCallTimeout};
+  const auto should_retry = make_retry_predicate(kFenceReportTimeout);
+  const auto response = co_await channel.call(kOpenSessionMethod, request, options, should_retry);
+  if (response.ok() && response->message.running_capture() == capture) {
+    static_cast<void>(co_await resources_.spool_thread.run(
+        Priority::kIngest, [this] { return spool_->remove_run_marker(); }));
+  }
+}
+
 Task<> GroupQueue::spool_remaining_groups() {
+  const auto failure = state_->access_fields([](const Fields& fields) { return fields.failure; });
+  if (!spool_ || !failure) {
+    co_return;
+  }
   // The successor may have captured the same packets as a fenced collector.
-  if (!spool_ || state_->access_fields([](const Fields& fields) {
-        return !fields.failure || fields.failure->code == ErrorCode::kFenced;
-      })) {
+  if (failure->code == ErrorCode::kFenced) {
+    co_await report_fenced_capture();
     co_return;
   }
   // WriterState::wait_until() does not wait after a failure.
@@ -915,6 +979,7 @@ Task<> GroupQueue::maintain_run_marker() {
   // After a failure the marker stays, because the rest of the stream is not read.
   if ((co_await state_->wait_until(is_durable)).ok() &&
       !state_->access_fields([](const Fields& fields) { return fields.retains_run_marker; })) {
+    is_capture_ended_ = true;
     if (spool_) {
       static_cast<void>(co_await resources_.spool_thread.run(
           Priority::kIngest, [this] { return spool_->remove_run_marker(); }));

@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "client/collector_presence.h"
 #include "client/frame_relocation.h"
 #include "client/frame_sender.h"
 #include "client/session_writer.h"
@@ -33,6 +34,7 @@ struct QueuedGroup {
   std::string input_cursor;
   TimePoint close_time;
   bool is_spooled = false;
+  bool overlaps_peer = false;  // Whether it was read during CollectorPresence::has_waiting_peer().
   // Of a recovered group that must not be sent: it is committed already, stays in the spool, or
   // counts as lost.
   bool is_committed = false;
@@ -79,6 +81,9 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   // buffered headers and bytes.
   void add_group(QueuedGroup group);
 
+  // Thread-safe.
+  [[nodiscard]] bool has_waiting_peer() const { return presence_.has_waiting_peer(); }
+
   [[nodiscard]] std::size_t get_size() const { return groups_.size(); }
   // Null until the session is open.
   [[nodiscard]] PartLayoutPtr get_part_layout() const {
@@ -114,6 +119,9 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   // Turns the lost `group` into one header that carries its loss.
   void replace_with_loss_marker(QueuedGroup& group) const;
   Task<Status> start_groups();
+  // Waits until a waiting peer has opened its session or exited, or has failed to do so for
+  // kPeerSessionTimeout while the leader answers this writer.
+  Task<Status> wait_for_peer_session();
   // Includes the loss of the groups that were skipped, and that of a restart.
   wire::FrameAnnotations take_annotations(const wire::GroupDescriptor& descriptor);
   Task<> send_group(std::uint64_t key, EncodedGroup encoded);
@@ -124,10 +132,16 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   Task<Status> spool_group(std::uint64_t key, GroupPtr group);
   // Keeps a run marker from mark_running_capture() until a crash can lose nothing more.
   Task<> maintain_run_marker();
+  // Moves the run marker to the feed's leader, because the successor cannot have the same spool.
+  // After a failure, the marker stays in the spool.
+  Task<> report_fenced_capture();
 
   WriterResources resources_;
   std::shared_ptr<WriterState> state_;
   std::unique_ptr<Spool> spool_;
+  CollectorPresence presence_;
+  Duration peer_wait_duration_{};           // Since the last group that overlapped no peer.
+  std::unique_ptr<LeaderChannel> channel_;  // Moves to sender_ when the session opens.
   std::shared_ptr<FrameSender> sender_;
   std::optional<FeedId> feed_;                 // Unset until its name is resolved.
   std::optional<std::uint64_t> spooling_key_;  // Of the group that is being written.
@@ -140,6 +154,7 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   std::map<std::uint64_t, wire::InputProgress> spooled_inputs_;
   bool has_unidentified_frames_ = false;  // Whether such a group has packets but no stream_input.
   bool is_stream_new_ = false;            // Whether check_stream_is_new() needs no lookup.
+  bool is_capture_ended_ = false;  // Whether a running capture is all acknowledged or spooled.
   std::uint64_t completed_key_end_ = 0;
   // Of the groups that are sent, which excludes skipped ones.
   std::uint64_t loaded_count_ = 0;
@@ -148,6 +163,7 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   // The state after the groups that were given to the sender or skipped.
   FeedPosition position_;
   bool follows_live_input_ = false;
+  bool has_live_input_ = false;  // At any earlier position of the feed.
   PacketLoss skipped_loss_;
   std::uint64_t in_flight_bytes_ = 0;
   std::uint64_t read_ahead_bytes_ = 0;  // The limit on in_flight_bytes_.

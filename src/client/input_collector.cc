@@ -60,7 +60,12 @@ Status InputCollector::collect_input(Input input, FeedWriterConfig config, const
   const bool is_complete = read_status && capture_alias_ != 0 && resumer_->has_read_all_packets();
   const bool is_stream_copy = capture_alias_ != 0 && resumer_->has_earlier_stream();
   if (!is_complete && (input_.kind == InputKind::kFile || is_stream_copy)) {
-    writer_->retain_run_marker();
+    if (input_.kind == InputKind::kStream && stop_ &&
+        writer_->get_status().unended_capture != capture_alias_) {
+      writer_->mark_stopped_copy();
+    } else {
+      writer_->retain_run_marker();
+    }
   }
   if (const FeedWriterStatus status = writer_->get_status();
       is_complete && is_stream_copy && !is_capture_marked_ && resumer_->has_resumed_own_input() &&

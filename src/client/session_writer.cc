@@ -22,6 +22,8 @@ constexpr std::size_t kMaxGroupBatchCount = std::min(kMaxFrameBatchCount, kMaxRp
 constexpr Duration kMinBatchDelay = std::chrono::milliseconds(5);
 // Behind this many groups, another could not be sent yet, so it grows until it is full.
 constexpr std::size_t kMaxTimedGroupCount = 48;
+// A check for a waiting peer takes system calls.
+constexpr Duration kPeerCheckInterval = std::chrono::milliseconds(5);
 
 // Consecutive batches that will commit together. Its positions are relative to the writer's origin.
 struct OpenGroup {
@@ -35,6 +37,7 @@ struct OpenGroup {
   std::string input_cursor;
   wire::FrameAnnotations annotations;
   bool has_dropped_batch = false;
+  bool overlaps_peer = false;  // See QueuedGroup.
 
   [[nodiscard]] std::uint64_t get_header_count() const { return end.sequence - begin.sequence; }
   [[nodiscard]] std::uint64_t get_valid_count() const {
@@ -125,6 +128,12 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
   }
 
   Task<> spool_buffered_batches() {
+    close_open_group();
+    return run_on(executor_, queue_->spool_remaining_groups());
+  }
+
+ private:
+  void close_open_group() {
     std::unique_lock lock(mutex_);
     const std::uint64_t index = open_group_.index;
     const bool is_empty = open_group_.batch_count == 0;
@@ -132,11 +141,25 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
     if (!is_empty) {
       close_group(index);
     }
-    return run_on(executor_, queue_->spool_remaining_groups());
   }
 
- private:
+  // Keeps the batches from before a peer's start out of the groups that wait for it.
+  void update_peer_overlap() {
+    if (config_.presence_id == 0 || Clock::now() < next_peer_check_time_) {
+      return;
+    }
+    next_peer_check_time_ = Clock::now() + kPeerCheckInterval;
+    const bool is_running = config_.is_live || state_->access_fields([](const Fields& fields) {
+      return fields.running_capture != 0;
+    });
+    const bool overlaps_peer = is_running && queue_->has_waiting_peer();
+    if (std::exchange(overlaps_peer_, overlaps_peer) != overlaps_peer) {
+      close_open_group();
+    }
+  }
+
   void add_batch(const AnnotatedBatch& batch, const SharedBytes* owner, bool is_dropped) {
+    update_peer_overlap();
     const std::size_t header_count = batch.headers.size();
     std::optional<FeedPosition> origin;
     const std::uint64_t buffered_count = state_->access_fields([&](Fields& fields) {
@@ -167,6 +190,7 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
       open_time_ = Clock::now();
       group.annotations.set_sampling_rate(batch.sampling_rate);
       group.annotations.set_is_live(config_.is_live);
+      group.overlaps_peer = overlaps_peer_;
     }
     const bool is_full =
         std::exchange(is_close_requested_, false) ||
@@ -322,7 +346,9 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
   }
 
   Task<> enqueue_group(OpenGroup group) {
-    QueuedGroup queued{.input_cursor = std::move(group.input_cursor), .close_time = Clock::now()};
+    QueuedGroup queued{.input_cursor = std::move(group.input_cursor),
+                       .close_time = Clock::now(),
+                       .overlaps_peer = group.overlaps_peer};
     wire::GroupDescriptor& descriptor = queued.descriptor;
     descriptor.set_index(group.index);
     descriptor.set_header_count(group.get_header_count());
@@ -378,6 +404,9 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
   const FeedWriterConfig& config_;
   std::shared_ptr<GroupQueue> queue_;  // Confined to executor_.
   std::vector<std::uint64_t> stream_aliases_;
+  // Confined to the submitter.
+  TimePoint next_peer_check_time_;
+  bool overlaps_peer_ = false;
 
   mutable std::mutex mutex_;  // Guards the next five members.
   OpenGroup open_group_;
@@ -434,6 +463,9 @@ class WriterHandle final : public SessionWriter {
   }
   void retain_run_marker() override {
     state_->update_fields([](Fields& fields) { fields.retains_run_marker = true; });
+  }
+  void mark_stopped_copy() override {
+    state_->update_fields([](Fields& fields) { fields.is_copy_stopped = true; });
   }
   void set_input_capture(std::uint64_t alias) override {
     state_->update_fields([&](Fields& fields) { fields.input_capture = alias; });

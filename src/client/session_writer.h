@@ -53,6 +53,8 @@ class SessionWriter : public FeedWriter {
   virtual void mark_running_capture(std::uint64_t alias) = 0;
   // Makes flush() leave that capture marked as running.
   virtual void retain_run_marker() = 0;
+  // Makes flush() remove only this writer's mark, so that a run marker in a spool remains a loss.
+  virtual void mark_stopped_copy() = 0;
 
   // Provides FeedWriterConfig::input_capture if that is unset. With defers_run_marker, call it
   // before the first batch. flush() provides 0 if it was not called.

@@ -22,6 +22,7 @@ class WriterState {
     bool is_input_ended = false;  // Set by flush().
     bool has_run_marker = false;  // Also while it is being created. See Spool::create_run_marker().
     bool retains_run_marker = false;
+    bool is_copy_stopped = false;       // See OpenSessionRequest.
     std::uint64_t running_capture = 0;  // Without a spool, the frames carry it as the run marker.
     std::optional<std::uint64_t> input_capture;  // Of SessionWriter::set_input_capture().
     // Of the last acknowledgement, or of the first submission to an empty buffer.

@@ -93,8 +93,14 @@ FeedLeader::FeedLeader(FeedState state, std::shared_ptr<LogWriter> writer, LogSe
 Task<Result<wire::OpenSessionResponse>> FeedLeader::open_session(
     const wire::OpenSessionRequest& request) {
   wire::OpenSessionResponse response;
-  if (request.ended_capture() != 0) {
-    state_.end_capture(request.ended_capture());
+  if (request.ended_capture() != 0 || request.fenced_capture() != 0) {
+    if (request.is_copy_stopped()) {
+      state_.clear_running_capture(request.ended_capture());
+    } else if (request.ended_capture() != 0) {
+      state_.end_capture(request.ended_capture());
+    } else if (state_.record_fenced_capture(request.fenced_capture())) {
+      response.set_running_capture(request.fenced_capture());
+    }
     co_await request_session_save();
     TRAFMAT_CO_TRY(co_await confirm_end());
     co_return response;
@@ -114,7 +120,10 @@ Task<Result<wire::OpenSessionResponse>> FeedLeader::open_session(
   wire::FeedCheckpoint checkpoint = state_.get_checkpoint();
   response.set_sampling_rate(checkpoint.totals().sampling_rate());
   response.set_follows_live_input(checkpoint.is_from_live_input());
-  response.set_running_capture(checkpoint.running_capture());
+  response.set_has_earlier_live_input(checkpoint.has_earlier_live_input());
+  response.set_running_capture(checkpoint.running_capture() != 0
+                                   ? checkpoint.running_capture()
+                                   : state_.get_unresolved_fenced_capture());
   response.mutable_ended_captures()->Assign(state_.get_ended_captures().begin(),
                                             state_.get_ended_captures().end());
   state_changed_.notify_all();

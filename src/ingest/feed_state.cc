@@ -78,6 +78,8 @@ void record_annotations(const wire::FrameAnnotations& annotations, OffsetRange v
     totals.sampling_begin = valid.begin;
   }
   *checkpoint.mutable_totals() = to_wire(totals);
+  checkpoint.set_has_earlier_live_input(checkpoint.has_earlier_live_input() ||
+                                        checkpoint.is_from_live_input());
   checkpoint.set_is_from_live_input(annotations.is_live());
   checkpoint.set_running_capture(annotations.running_capture());
 }
@@ -89,10 +91,8 @@ void discard_future_start_time(UnixMicros takeover_time, wire::FeedCheckpoint& c
   }
 }
 
-// Whether `request` follows a running capture that has not ended, and does not resume it.
-bool interrupts_capture(const wire::AppendFrameRequest& request,
-                        const wire::FeedCheckpoint& checkpoint) {
-  const std::uint64_t capture = checkpoint.running_capture();
+// Whether `request` does not resume the unended `capture`, which is 0 if there is none.
+bool interrupts_capture(const wire::AppendFrameRequest& request, std::uint64_t capture) {
   return capture != 0 && request.annotations().running_capture() != capture &&
          std::ranges::count(request.input().aliases(), capture) == 0;
 }
@@ -123,6 +123,7 @@ void FeedState::restore_session(const wire::StoredSession& stored) {
     checkpoint_.clear_running_capture();
   }
   ended_captures_.assign(stored.ended_captures().begin(), stored.ended_captures().end());
+  fenced_capture_ = stored.fenced_capture();
   const auto newest = get_order(checkpoint_.newest_session());
   if (stored.session().number() != 0 && get_order(stored.session()) >= newest) {
     checkpoint_.set_is_from_session(checkpoint_.is_from_session() &&
@@ -139,6 +140,7 @@ wire::StoredSession FeedState::make_stored_session(UnixMicros clock_step) const 
   stored.mutable_session()->set_start_time(stored.session().start_time() + clock_step);
   stored.set_ended_sequence(checkpoint_.running_capture() == 0 ? end_.sequence : 0);
   stored.mutable_ended_captures()->Assign(ended_captures_.begin(), ended_captures_.end());
+  stored.set_fenced_capture(get_unresolved_fenced_capture());
   return stored;
 }
 
@@ -148,9 +150,34 @@ void FeedState::end_capture(std::uint64_t running_capture) {
     ended_captures_.erase(ended_captures_.begin());
   }
   ended_captures_.push_back(running_capture);
-  if (checkpoint_.running_capture() == running_capture) {
+  if (fenced_capture_ == running_capture) {
+    fenced_capture_ = 0;
+  }
+  clear_running_capture(running_capture);
+}
+
+void FeedState::clear_running_capture(std::uint64_t capture) {
+  if (checkpoint_.running_capture() == capture) {
     checkpoint_.clear_running_capture();
   }
+}
+
+bool FeedState::record_fenced_capture(std::uint64_t capture) {
+  if (capture == checkpoint_.resolved_fenced_capture()) {
+    return true;
+  }
+  // The last input of the fenced collector's own records is the run of its spool.
+  if (std::ranges::count(ended_captures_, capture) != 0 ||
+      (!checkpoint_.inputs().empty() &&
+       std::ranges::count(checkpoint_.inputs().rbegin()->aliases(), capture) != 0)) {
+    return false;
+  }
+  fenced_capture_ = capture;
+  return true;
+}
+
+std::uint64_t FeedState::get_unresolved_fenced_capture() const {
+  return fenced_capture_ != checkpoint_.resolved_fenced_capture() ? fenced_capture_ : 0;
 }
 
 wire::CollectorSession FeedState::open_session() {
@@ -234,8 +261,17 @@ RecordMetadata FeedState::make_metadata(const wire::AppendFrameRequest& request,
   record_inputs(request, end_.sequence, time_, checkpoint);
   checkpoint.set_append_id(request.append_id());
   wire::FrameAnnotations annotations;
-  if (interrupts_capture(request, checkpoint_)) {
+  if (interrupts_capture(request, checkpoint_.running_capture())) {
     annotations.add_losses()->set_unknown_loss_count(1);
+  }
+  // A copy of the capture can still follow its spooled frames.
+  if (const std::uint64_t capture = get_unresolved_fenced_capture();
+      capture != 0 &&
+      std::ranges::count(request.annotations().stream_input().aliases(), capture) == 0) {
+    checkpoint.set_resolved_fenced_capture(capture);
+    if (interrupts_capture(request, capture)) {
+      annotations.add_losses()->set_unknown_loss_count(1);
+    }
   }
   annotations.MergeFrom(request.annotations());
   record_annotations(annotations, frame.valid, checkpoint);

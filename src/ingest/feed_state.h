@@ -39,6 +39,13 @@ class FeedState {
 
   // Records that nothing of `running_capture` is missing.
   void end_capture(std::uint64_t running_capture);
+  // Records that a collector of `capture` has stopped with all its frames acknowledged.
+  void clear_running_capture(std::uint64_t capture);
+  // Makes the next record of another input state a loss. Returns false, and changes nothing, if a
+  // copy of `capture` has ended or is the last input. Idempotent.
+  bool record_fenced_capture(std::uint64_t capture);
+  // Returns 0 once a record has stated that loss or resumed the capture.
+  [[nodiscard]] std::uint64_t get_unresolved_fenced_capture() const;
   // Returns the arguments of the last calls of end_capture(), also of earlier leaders.
   [[nodiscard]] const std::vector<std::uint64_t>& get_ended_captures() const {
     return ended_captures_;
@@ -81,6 +88,7 @@ class FeedState {
   UnixMicros time_ = 0;
   wire::FeedCheckpoint checkpoint_;
   std::vector<std::uint64_t> ended_captures_;  // As in StoredSession.
+  std::uint64_t fenced_capture_ = 0;           // Likewise.
 };
 
 }  // namespace trafmat

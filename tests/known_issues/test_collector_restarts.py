@@ -1,13 +1,14 @@
 """Collectors of a pipe that crash."""
 
 import json
+import signal
 import time
 
 from harness.collection import open_collector, run_collect, wait_for_seen_packets, write_input
-from harness.processes import TIMEOUT_SECONDS
+from harness.processes import TIMEOUT_SECONDS, wait_until
 from known_issues.expected_failures import check_promise, expect_failure
 from known_issues.test_input_recognition import wait_for_loss_count
-from system.test_collector_faults import make_capture
+from system.test_collector_faults import PCAP_HEADER, make_capture
 from system.test_spool_recovery import HDR_PIPE, HEADER, spool_headers
 
 
@@ -49,3 +50,23 @@ def test_pipe_that_is_repeated_after_it_was_spooled_counts_once(cluster, tmp_pat
     report = json.loads(run_collect(cluster, *options, input=content).stdout)
 
     check_promise(report["next_sequence"] == 100, report)
+
+
+@expect_failure("frames do not show which of their packets another collector has captured too")
+def test_spool_of_a_replaced_collector_adds_no_duplicate(cluster, tmp_path):
+    start_seconds = int(time.time()) + 3600
+    options, content = ["--spool-dir", tmp_path / "spool"], make_capture(start_seconds + 1, 100)
+    with open_collector(cluster, *options, "-") as older:
+        write_input(older, make_capture(start_seconds, 100))
+        assert any(line.startswith(b"100 packets acknowledged") for line in older.stderr)
+        cluster.kill_node(0)
+        with open_collector(cluster, "-", first_message=b"retrying") as newer:
+            write_input(older, content.removeprefix(PCAP_HEADER))
+            wait_until(lambda: list((tmp_path / "spool").glob("*[!0].group")))
+            older.send_signal(signal.SIGSTOP)
+            cluster.restart_node(0)
+            newer.communicate(content, timeout=TIMEOUT_SECONDS)
+
+    report = json.loads(run_collect(cluster, *options, *HDR_PIPE, input="").stdout)
+
+    check_promise(report["recovered_packets"] == 0, report)
