@@ -20,7 +20,7 @@ of `old_disk` 49 instead of 185 s. Another round took 110 instead of 33 s, so th
 Rebuilds still took up to 237 s, because each move scans two level-27 windows per feed on saturated processors. The wait that timed out was for a level-17 export:
 one node refused it 100 times for lack of an evaluation slot, while it ran one evaluation of the same credential. A level-27 drill-down had begun there
 8 s earlier. Whether that one held its slots throughout was not examined. By `FairSemaphore::can_grant`, a principal that holds 3 or more of a small node's
-8 slots gets no further one. No fix was tried.
+8 slots gets no further one. That is [fixed](bug-large-evaluation-blocks-small-ones.md).
 
 **Cost.** On saturated workers, a long rebuild has the share of 32 analysts, so other queries are slower until it ends. For 30 s after a slow round,
 a level that analysts request less often than every 1.5 s is evaluated on demand. On nodes below about 430 MiB, a level-20 window from the log queues with larger scans.

@@ -19,11 +19,17 @@ class EvaluationAdmission {
   // FairSemaphore::acquire_permit does. Do not wait for a second permit while holding one.
   Task<Result<FairSemaphore::Permit>> admit_evaluation(std::uint64_t cost_packets);
 
-  [[nodiscard]] std::size_t get_running_count() const { return slots_.get_permit_count(); }
-  [[nodiscard]] std::size_t get_queued_count() const { return slots_.get_waiter_count(); }
+  [[nodiscard]] std::size_t get_running_count() const {
+    return slots_.get_permit_count() + small_slots_.get_permit_count();
+  }
+  [[nodiscard]] std::size_t get_queued_count() const {
+    return slots_.get_waiter_count() + small_slots_.get_waiter_count();
+  }
 
  private:
-  FairSemaphore slots_;
+  std::uint64_t slot_count_;
+  FairSemaphore slots_{"an evaluation slot", slot_count_};
+  FairSemaphore small_slots_{"an evaluation slot", slot_count_};  // Used only by small nodes.
 };
 
 }  // namespace trafmat

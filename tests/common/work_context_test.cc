@@ -231,5 +231,20 @@ TEST_F(WorkContextTest, SemaphoreRefusesExcessWaitersAndDropsCancelledOnes) {
   EXPECT_TRUE(wait_until([&] { return semaphore_.get_waiter_count() == 0; }));
 }
 
+TEST_F(WorkContextTest, LargestEvaluationLeavesItsPrincipalASlotOnNodesOfEverySize) {
+  for (std::size_t budget_mebibytes = 100; budget_mebibytes <= 1000; budget_mebibytes += 20) {
+    EvaluationAdmission admission(budget_mebibytes << 20);
+    const auto admit_evaluation = [&](std::uint64_t cost_packets) {
+      return take_result(
+          start_in_context(make_analyst_context(1), admission.admit_evaluation(cost_packets)));
+    };
+    const Result<Permit> large_permit = admit_evaluation(std::uint64_t{64} << 27);
+    ASSERT_TRUE(large_permit.ok());
+    const Result<Permit> small_permit = admit_evaluation(1 << 17);
+    ASSERT_TRUE(small_permit.ok()) << "budget_mebibytes=" << budget_mebibytes;
+    EXPECT_EQ(admission.get_running_count(), 2);
+  }
+}
+
 }  // namespace
 }  // namespace trafmat
