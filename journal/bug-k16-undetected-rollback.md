@@ -9,6 +9,9 @@
 - **Detected:** a corrupt last write of a single node, by a sync marker after each append. **Cost:** one more page write per append, on one node only.
   Earlier releases read the marker as the end of the records, so the format version is unchanged.
 - **Tests:** `tests/system/test_log_end_damage.py`. The corruption cases fail without the fix. The rollback was an expected failure before.
+- **Detected:** copies from just before SIGTERM. The node used to exit at once. It now ends its epochs, so that nothing more commits, and
+  stores each `commit_end` that is behind. The nodes of a stopping cluster thus exit at different times, so a stopping node commits no placement.
+  `test_snapshots_from_just_before_a_stop_are_detected` fails without the fix. **Cost:** a stop takes one etcd read and write, or 2 s if etcd hangs.
 - **Not detectable:** such copies if they are newer than `commit_end`, or if etcd is restored with them.
 
 Take two runs. In the first, members A and B store and acknowledge record r, which has not reached C, and then both disks
@@ -21,6 +24,5 @@ ingest during any fault, or writing to etcd, which stops it without etcd.
 Both would violate other promises.
 
 The argument shows that some interval remains, not that it must be as long as it is. Its length follows from the limit of
-about 11 etcd writes per second, and a node that gets SIGTERM does not store its commit end first, which the expected failure also shows.
-Storing it was not tried: the nodes of a stopping cluster would exit at different times, and react to each other's loss. If etcd is restored too,
+about 11 etcd writes per second. If etcd is restored too,
 every byte of the cluster equals an earlier state, from which a power loss must be recoverable.

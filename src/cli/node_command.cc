@@ -1,3 +1,4 @@
+#include <atomic>
 #include <cstdlib>
 #include <thread>
 
@@ -25,8 +26,12 @@ struct NodeCommand {
     config.cluster.cluster_id_file = std::filesystem::absolute(config_path + ".cluster-id");
     // Everything that a node has acknowledged is durable, so it can exit at any point.
     block_termination_signals();
+    static std::atomic<Node*> serving_node = nullptr;
     std::thread([] {
       while (!wait_for_termination_signal(std::chrono::hours(1))) {
+      }
+      if (Node* const node = serving_node.load()) {
+        node->prepare_exit();
       }
       std::_Exit(0);
     }).detach();
@@ -40,6 +45,7 @@ struct NodeCommand {
       start_heap_prefault(node.get_memory_limit_bytes(), !address.is_loopback());
     }
     TRAFMAT_TRY(node.start());
+    serving_node = &node;
     run_allocator_monitor(node.get_memory_limit_bytes(), node.get_memory_budget());
   }
 };

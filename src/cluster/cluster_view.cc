@@ -198,6 +198,8 @@ void ClusterView::start() {
   });
 }
 
+void ClusterView::stop_placement_changes() { state_->get_member().replicator.stop_commits(); }
+
 void ClusterView::set_callbacks(Callbacks callbacks) {
   asio::post(state_->executor,
              [this, callbacks = std::move(callbacks)] { state_->callbacks = callbacks; });

@@ -49,6 +49,9 @@ class ClusterView {
   // Joins the cluster in the background, and rejoins whenever this node was marked down.
   void start();
 
+  // This process commits no further placement, so it marks no node down.
+  void stop_placement_changes();
+
   // Replaces the callbacks, which run on the control loop.
   void set_callbacks(Callbacks callbacks);
 

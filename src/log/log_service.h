@@ -42,6 +42,8 @@ class LogService {
   virtual void set_leader_extension(const LeaderExtensionFactory& /*factory*/) {}
 
   virtual void start() = 0;
+  // Ends every epoch that this node leads, starts no other, and stores their commit ends in etcd.
+  virtual Task<Status> stop_leaders() { co_return Status{}; }
 
   // Returns null unless this node leads `log` and has completed the takeover.
   [[nodiscard]] virtual std::shared_ptr<LogWriter> find_writer(LogId log) const = 0;

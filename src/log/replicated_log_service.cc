@@ -80,6 +80,8 @@ class ReplicatedLogService final : public LogService {
     scrubber_.start(executor_);
   }
 
+  Task<Status> stop_leaders() override { return run_on(executor_, host_.stop_leaders()); }
+
   [[nodiscard]] std::shared_ptr<LogWriter> find_writer(LogId log) const override {
     return host_.find_writer(log);
   }

@@ -4,6 +4,7 @@
 #include <sys/prctl.h>
 
 #include <cstdlib>
+#include <future>
 #include <thread>
 
 #include "anonymize/key.h"
@@ -17,6 +18,7 @@
 #include "ingest/ingest_service.h"
 #include "log/recovery/recovery.h"
 #include "log/replicated_log_service.h"
+#include "log/task_callback.h"
 #include "part/part_service.h"
 #include "query/query_service.h"
 #include "rpc/address.h"
@@ -44,6 +46,8 @@ constexpr std::uint64_t kMemoryBytesPerThread = kMinMemoryLimitBytes / 2;
 
 // Longer than a running node takes to poll etcd, or systemd to restart one that has refused it.
 constexpr Duration kCreationDelay = 3s;
+
+constexpr Duration kExitTimeout = 2s;
 
 NodeConfig resolve_defaults(NodeConfig config) {
   const auto cpu_count = static_cast<std::uint32_t>(get_cpu_count());
@@ -188,6 +192,22 @@ class Node::Services {
     spdlog::info("node={} serves http_address={} (version " TRAFMAT_VERSION ")",
                  config_.cluster.node_id, config_.cluster.http_address);
     return {};
+  }
+
+  void prepare_exit() {
+    // The nodes of a stopping cluster exit at different times, which must begin no failover.
+    cluster_->stop_placement_changes();
+    // The timeout must not depend on an event loop.
+    const auto promise = std::make_shared<std::promise<Status>>();
+    std::future<Status> result = promise->get_future();
+    spawn_with_callback(context_.runtime.get_control_executor(), logs_->stop_leaders(),
+                        [promise](const Status& status) { promise->set_value(status); });
+    const Status status = result.wait_for(kExitTimeout) == std::future_status::ready
+                              ? result.get()
+                              : Error{ErrorCode::kTimeout, "the request timed out"};
+    if (!status) {
+      spdlog::warn("exiting without storing every commit end in etcd: {}", status.error().message);
+    }
   }
 
   [[nodiscard]] std::uint64_t get_memory_limit_bytes() const { return config_.memory_limit_bytes; }
@@ -380,5 +400,7 @@ std::uint64_t Node::get_memory_limit_bytes() const { return services_->get_memor
 MemoryBudget& Node::get_memory_budget() { return services_->get_memory_budget(); }
 
 Status Node::start() { return services_->start(); }
+
+void Node::prepare_exit() { services_->prepare_exit(); }
 
 }  // namespace trafmat

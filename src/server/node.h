@@ -19,6 +19,10 @@ class Node {
   // Returns once the node serves. Blocks for as long as etcd is unreachable.
   Status start();
 
+  // Ends this node's leaderships and stores their commit ends in etcd, with a timeout. Call it
+  // from another thread after start(), and then exit.
+  void prepare_exit();
+
   [[nodiscard]] std::uint64_t get_memory_limit_bytes() const;
   [[nodiscard]] MemoryBudget& get_memory_budget();
 

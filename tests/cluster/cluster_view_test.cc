@@ -56,6 +56,18 @@ TEST(ClusterViewTest, FirstPlacementIsBalanced) {
   EXPECT_TRUE(placement->is_node_up(placement->publisher));
 }
 
+TEST(ClusterViewTest, StoppingNodeCommitsNoPlacement) {
+  TestCluster cluster({.node_count = 1, .feed_count = 1});
+  cluster.wait_until_converged();
+  TestNode& node = cluster.get_node(0);
+
+  node.view.stop_placement_changes();
+
+  EXPECT_FALSE(node.run_blocking(node.view.add_feed(1)).ok());
+  ASSERT_OK(node.run_blocking(node.view.refresh_placement()));
+  EXPECT_EQ(node.view.get_placement()->find_feed(1), nullptr);
+}
+
 TEST(ClusterViewTest, CallsReachLocalAndRemoteNodes) {
   TestCluster cluster({.node_count = 2, .create_services = register_test_methods});
   TestNode& node = cluster.get_node(0);

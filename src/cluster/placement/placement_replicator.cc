@@ -78,6 +78,9 @@ Task<Result<bool>> PlacementReplicator::try_commit_change(const Change* change) 
   if (next == *current) {
     co_return true;
   }
+  if (is_stopped_) {
+    co_return make_error(ErrorCode::kUnavailable, "node={} is stopping", context_.config.node_id);
+  }
   ++next.version;
   next.writer = context_.config.node_id;
 

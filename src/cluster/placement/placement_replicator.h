@@ -38,6 +38,9 @@ class PlacementReplicator {
   // Thread-safe.
   [[nodiscard]] bool is_etcd_reachable() const { return is_etcd_reachable_.load(); }
 
+  // Makes every later commit fail with kUnavailable. Thread-safe.
+  void stop_commits() { is_stopped_ = true; }
+
  private:
   Task<Result<bool>> try_commit_change(const Change* change);
   void push_placement(wire::ClusterPlacement placement, std::span<const NodeId> receivers);
@@ -50,6 +53,7 @@ class PlacementReplicator {
   prometheus::Counter& conflict_count_;
   absl::InsecureBitGen random_;
   std::atomic<bool> is_etcd_reachable_ = true;
+  std::atomic<bool> is_stopped_ = false;
 };
 
 }  // namespace trafmat

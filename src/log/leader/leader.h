@@ -60,6 +60,9 @@ class Leader {
   [[nodiscard]] const std::string& get_takeover_steps() const { return context_.takeover_steps; }
   [[nodiscard]] LogTail get_tail() const;
   [[nodiscard]] LogStatus get_status() const;
+  [[nodiscard]] std::uint64_t get_stored_commit_end() const {
+    return chain_->get_head().commit_end;
+  }
 
   // Fails, with kDiskFull or kUnavailable, while uncommitted records cannot reach a quorum.
   Status check_quorum() const;

@@ -5,6 +5,8 @@
 #include <chrono>
 #include <utility>
 
+#include "common/future.h"
+#include "log/metadata/metadata_store.h"
 #include "log/task_callback.h"
 
 namespace trafmat {
@@ -47,6 +49,9 @@ void LeaderHost::add_commit_listener(LogService::CommitListener listener) {
 }
 
 void LeaderHost::set_placement(PlacementPtr placement) {
+  if (is_stopped_) {
+    return;
+  }
   placement_ = std::move(placement);
   // Until this process has joined, the roles of its node are those of its predecessor.
   const NodeInfo* node = placement_->find_node(self_.node);
@@ -73,6 +78,25 @@ void LeaderHost::set_placement(PlacementPtr placement) {
       start_leader(log);  // The change may have removed the cause of the last failure.
     }
   }
+}
+
+Task<Status> LeaderHost::stop_leaders() {
+  is_stopped_ = true;
+  std::vector<Task<Status>> updates;
+  for (auto& [log, state] : logs_) {
+    if (state.writer) {
+      const LogTail tail = state.leader->get_tail();
+      if (tail.sequence_end > state.leader->get_stored_commit_end()) {
+        updates.push_back(
+            store_final_commit_end(cluster_.get_etcd(), log, tail.epoch, tail.sequence_end));
+      }
+    }
+    stop_leader(log, state, make_error(ErrorCode::kNotLeader, "node={} is stopping", self_.node));
+  }
+  logs_.clear();
+  const std::vector<Status> results = co_await gather_results(std::move(updates));
+  const auto failure = std::ranges::find_if_not(results, &Status::ok);
+  co_return failure == results.end() ? Status{} : *failure;
 }
 
 std::shared_ptr<LogWriter> LeaderHost::find_writer(LogId log) const {

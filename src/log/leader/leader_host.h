@@ -32,6 +32,9 @@ class LeaderHost {
 
   void set_placement(PlacementPtr placement);
 
+  // See LogService::stop_leaders.
+  Task<Status> stop_leaders();
+
   [[nodiscard]] std::shared_ptr<LogWriter> find_writer(LogId log) const;
 
   // Returns the ready Leader of `log`, valid until the caller suspends, or kUnavailable.
@@ -75,6 +78,7 @@ class LeaderHost {
   ClusterEnvironment environment_;
   RateLimiter repair_limiter_;
   PlacementPtr placement_;
+  bool is_stopped_ = false;
   std::vector<LogService::WriterListener> writer_listeners_;
   std::vector<LogService::CommitListener> commit_listeners_;
   LeaderExtensionFactory extension_factory_;

@@ -44,6 +44,23 @@ Task<Result<VersionedHead>> read_head(EtcdClient& etcd, std::string key) {
   co_return VersionedHead{entry->mod_revision, from_wire(head)};
 }
 
+Task<Status> try_store_commit_end(EtcdClient& etcd, LogId log, Epoch epoch,
+                                  std::uint64_t commit_end) {
+  TRAFMAT_CO_ASSIGN(const VersionedHead current, co_await load_log_head(etcd, log));
+  if (current.head.epoch != epoch || current.head.commit_end >= commit_end) {
+    co_return Status{};
+  }
+  MetadataUpdate update{.log = log, .expected_revision = current.revision, .head = current.head};
+  ++update.head.version;
+  update.head.commit_end = commit_end;
+  TRAFMAT_CO_ASSIGN(const auto revision, co_await update_log_metadata(etcd, std::move(update)));
+  if (!revision) {
+    co_return make_error(ErrorCode::kConflict, "the head of log {} changed during the update",
+                         format_log_id(log));
+  }
+  co_return Status{};
+}
+
 }  // namespace
 
 Task<Result<VersionedHead>> load_log_head(EtcdClient& etcd, LogId log) {
@@ -94,6 +111,18 @@ Task<Result<std::optional<std::int64_t>>> update_log_metadata(EtcdClient& etcd,
   TRAFMAT_CO_ASSIGN(const EtcdTransactionResult result,
                     co_await etcd.commit_transaction(std::move(transaction)));
   co_return result.succeeded ? std::optional(result.revision) : std::nullopt;
+}
+
+Task<Status> store_final_commit_end(EtcdClient& etcd, LogId log, Epoch epoch,
+                                    std::uint64_t commit_end) {
+  // The Leader's last update can still be in flight, and an etcd member can stop with this node.
+  constexpr int kMaxAttemptCount = 3;
+  for (int attempt = 1;; ++attempt) {
+    Status status = co_await try_store_commit_end(etcd, log, epoch, commit_end);
+    if (status || attempt == kMaxAttemptCount) {
+      co_return status;
+    }
+  }
 }
 
 Task<Status> overwrite_log_metadata(EtcdClient& etcd, LogId log, LogMetadata metadata) {

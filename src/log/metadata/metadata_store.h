@@ -21,6 +21,11 @@ Task<Result<std::vector<StoredSegment>>> load_closed_segments(EtcdClient& etcd, 
 Task<Result<std::optional<std::int64_t>>> update_log_metadata(EtcdClient& etcd,
                                                               MetadataUpdate update);
 
+// Raises the head's commit_end, unless an epoch after `epoch` was claimed. The Leader of `epoch`
+// must have been destroyed.
+Task<Status> store_final_commit_end(EtcdClient& etcd, LogId log, Epoch epoch,
+                                    std::uint64_t commit_end);
+
 // Replaces all of a log's metadata in several transactions. No node may be running.
 Task<Status> overwrite_log_metadata(EtcdClient& etcd, LogId log, LogMetadata metadata);
 
