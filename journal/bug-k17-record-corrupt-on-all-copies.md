@@ -11,4 +11,4 @@
 - **Tests:** `tests/system/test_data_loss.py`, `PartServiceTest.GroupIsLostOnceEveryNodeHasAnsweredWithoutEnoughParts` and
   `FrontierMigrationTest.RebuiltFrontierKeepsTheFeedsOfItsPredecessorAndHasTheirTails`.
 - **Cost:** a new error code. After an upgrade, the publisher commits one record before it answers. Only the lost records knew where a feed that they
-  added joined `feeds=all`, so those answers can change, as after a forced takeover.
+  added joined `feeds=all`, so those windows [are refused](bug-lost-publisher-records-change-merged-windows.md), as after a forced takeover.

@@ -81,7 +81,11 @@ struct FeedFrontier {
   UnixMicros min_frame_time = 0;
   std::optional<UnixMicros> max_frame_time;
   FeedWatermark watermark;
+  // Lost records may have had a lower join_offset, so it is unknown whether `feeds=all` included
+  // the feed in the windows that end at or before this offset. It is decided with join_offset.
+  std::uint64_t unknown_membership_end = 0;
 
+  void mark_join_offset_lost() { join_offset = unknown_membership_end = kUndecidedOffset; }
   [[nodiscard]] bool is_active_at(UnixMicros time) const {
     return addition_time <= time && !(is_retired && retirement_time <= time);
   }

@@ -122,11 +122,14 @@ Task<Result<FrontierPtr>> rebuild_lost_frontier(PublisherLogReader& publisher_lo
     const FeedId feed = feed_ids[index];
     auto entry = std::ranges::lower_bound(frontier.feeds, feed, {}, &FeedFrontier::feed);
     if (entry == frontier.feeds.end() || entry->feed != feed) {
-      entry = frontier.feeds.insert(entry,
-                                    {.feed = feed,
-                                     .join_offset = readable->version == 0 ? 0 : kUndecidedOffset,
-                                     .first_version = readable->version + 1,
-                                     .addition_time = readable->time});
+      const bool is_initial = readable->version == 0 && feeds[index].is_initial;
+      entry = frontier.feeds.insert(entry, {.feed = feed,
+                                            .join_offset = is_initial ? 0 : kUndecidedOffset,
+                                            .first_version = readable->version + 1,
+                                            .addition_time = readable->time});
+    }
+    if (entry->join_offset == kUndecidedOffset) {
+      entry->mark_join_offset_lost();
     }
     // The lost records may have published any prefix, and no answer may move backward.
     TRAFMAT_CO_ASSIGN(const LogTail feed_tail, Result<LogTail>(feed_tails[index]));

@@ -32,6 +32,9 @@ FrontierPtr mark_truncation(Frontier frontier) {
   frontier.truncation_versions.push_back(frontier.version);
   for (FeedFrontier& entry : frontier.feeds) {
     entry.watermark.is_lower_bound = true;
+    if (entry.join_offset == kUndecidedOffset) {
+      entry.mark_join_offset_lost();
+    }
   }
   return std::make_shared<const Frontier>(std::move(frontier));
 }

@@ -22,6 +22,19 @@ bool has_new_retirement_or_rollback(const Frontier& frontier) {
          });
 }
 
+// Returns an offset that no join_offset of a lost record exceeds. `committed` has the feeds' tails.
+std::uint64_t get_max_join_offset(const Frontier& committed) {
+  std::uint64_t min_active_end = kUndecidedOffset;
+  std::uint64_t max_end = committed.get_merged_end();
+  for (const FeedFrontier& entry : committed.feeds) {
+    max_end = std::max(max_end, entry.sealed_end);
+    if (!entry.is_retired) {
+      min_active_end = std::min(min_active_end, std::max(entry.join_offset, entry.sealed_end));
+    }
+  }
+  return std::min(min_active_end, max_end);
+}
+
 }  // namespace
 
 PublisherState::PublisherState(const PublisherConfig& config, FrontierPtr published,
@@ -278,7 +291,12 @@ void PublisherState::decide_membership(Frontier& next) const {
   Frontier committed = next;
   advance_sealed_ends(tails, committed);
   for (FeedFrontier& entry : next.feeds) {
-    if (entry.join_offset == kUndecidedOffset) {
+    if (entry.unknown_membership_end == kUndecidedOffset) {
+      entry.join_offset = get_max_join_offset(committed);
+      // No answer included the feed in a window that it has not sealed.
+      entry.unknown_membership_end =
+          std::min(entry.join_offset, committed.find_feed(entry.feed)->sealed_end);
+    } else if (entry.join_offset == kUndecidedOffset) {
       entry.join_offset = committed.get_merged_end();
     }
   }
@@ -303,6 +321,9 @@ void PublisherState::announce_membership(Frontier& next) {
                                     .min_frame_time = waits_for_record ? first_listing_time : 0});
       // Lost records may have listed the feed, also if it is added again long after their loss.
       entry->watermark.is_lower_bound = !next.truncation_versions.empty();
+      if (!feed.is_initial && published_->was_truncated_after(published_->version)) {
+        entry->mark_join_offset_lost();
+      }
       announcement_version_ = next.version;
     }
     if (feed.is_retired && !std::exchange(entry->is_retired, true)) {

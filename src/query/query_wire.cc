@@ -105,6 +105,7 @@ wire::Frontier to_wire(const Frontier& frontier) {
     }
     entry.set_join_offset(static_cast<std::int64_t>(feed.join_offset));
     entry.set_final_offset(static_cast<std::int64_t>(feed.final_offset));
+    entry.set_unknown_membership_end(static_cast<std::int64_t>(feed.unknown_membership_end));
     entry.set_first_version(feed.first_version);
     entry.set_is_retired(feed.is_retired);
     entry.set_is_silent(feed.is_silent);
@@ -166,7 +167,8 @@ FrontierPtr from_wire(const wire::Frontier& message) {
              entry.has_max_frame_time() ? std::optional(entry.max_frame_time()) : std::nullopt,
          .watermark = {entry.watermark().valid_end(), entry.watermark().sequence_end(),
                        entry.watermark().time(), entry.watermark().epoch(),
-                       entry.watermark().is_lower_bound()}});
+                       entry.watermark().is_lower_bound()},
+         .unknown_membership_end = static_cast<std::uint64_t>(entry.unknown_membership_end())});
   }
   for (const wire::FeedRollback& entry : message.rollbacks()) {
     frontier.rollbacks.push_back({entry.feed(),

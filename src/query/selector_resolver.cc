@@ -58,6 +58,22 @@ Error make_future_time_error(UnixMicros time, const FrontierView& view) {
                     format_time(view.time));
 }
 
+// Fails unless the feeds of the merged window that ends at `window_end` are known.
+Status check_membership_known(const Frontier& frontier, std::uint64_t window_end) {
+  for (const FeedFrontier& entry : frontier.feeds) {
+    if (entry.unknown_membership_end == kUndecidedOffset) {
+      return make_membership_error();
+    }
+    if (window_end <= entry.unknown_membership_end) {
+      return make_error(ErrorCode::kExpired,
+                        "the publisher's records of whether feeds=all includes feed={} in this "
+                        "window are lost; name the feeds, or select a later window",
+                        entry.feed);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Error make_tail_error(FeedId feed, const Error& cause) {
@@ -179,6 +195,9 @@ Task<Result<Selection>> SelectorResolver::resolve_live(const Selector& selector,
   if (cut.empty()) {
     co_return co_await explain_missing_window(selector, view.frontier, deadline);
   }
+  if (selector.kind == Kind::kLatest && !selector.feeds) {
+    TRAFMAT_CO_TRY(check_membership_known(*view.frontier, cut.front().range.end));
+  }
   co_return Selection{selector, std::move(cut), view.frontier};
 }
 
@@ -293,6 +312,8 @@ Task<Result<Selection>> SelectorResolver::resolve_merged_index(const Selector& s
       TRAFMAT_CO_TRY(std::move(sealed));
     }
   }
+  TRAFMAT_CO_TRY(
+      check_membership_known(*view.frontier, get_window_range(selector.level, index).end));
   if (cut.empty()) {
     co_return make_error(ErrorCode::kNotSealed, "every feed was retired before level={} index={}",
                          selector.level, index);

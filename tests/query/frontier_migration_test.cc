@@ -34,6 +34,25 @@ TEST(FrontierMigrationTest, AddedFeedBeginsAtItsAdditionOrItsEarlierFirstFrame) 
   EXPECT_EQ(migrated->find_feed(3)->min_frame_time, early_time);
 }
 
+TEST(FrontierMigrationTest, AddedFeedWithoutAReadableRecordHasUnknownMembership) {
+  QueryCluster cluster({.node_count = 1});
+  cluster.add_feed(1);
+  TestNode& node = cluster.nodes.get_node(0);
+  LogService& logs = cluster.get_logs(0);
+  PublisherLogReader reader(logs, node.context.memory, 0);
+  const std::vector<FeedInfo> feeds = {{.id = 0}, {.id = 1, .is_initial = false}};
+  for (const FeedInfo& feed : feeds) {
+    cluster.append_packets(feed.id, 5);
+  }
+
+  const FrontierPtr rebuilt =
+      node.run_blocking(rebuild_lost_frontier(reader, logs, {.sequence_end = 1}, feeds)).value();
+
+  EXPECT_EQ(rebuilt->find_feed(0)->join_offset, 0U);
+  EXPECT_EQ(rebuilt->find_feed(0)->unknown_membership_end, 0U);
+  EXPECT_EQ(rebuilt->find_feed(1)->unknown_membership_end, kUndecidedOffset);
+}
+
 TEST(FrontierMigrationTest, RebuiltFrontierKeepsTheFeedsOfItsPredecessorAndHasTheirTails) {
   QueryCluster cluster({.node_count = 1});
   cluster.add_feed(1);
