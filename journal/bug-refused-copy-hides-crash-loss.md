@@ -13,5 +13,6 @@
 - Cost: One etcd write per complete copy. Records that the pipe could not decode are stated as lost.
 - Two cases of a copy that is collected without the spool have [a later fix](bug-interrupted-copy-hides-crash-loss.md).
 - Open: Only a command's first input is decoded without the stored state. A later one inherits the decoder of its
-  predecessor, and is refused. No fix was written. `test_copy_of_a_buffered_pipe_is_accepted_as_a_second_input`
+  predecessor, and is refused. A new decoder would discard the open gaps and held records of that predecessor,
+  whereas the refusal loses nothing, so no fix was written. `test_copy_of_a_buffered_pipe_is_accepted_as_a_second_input`
   is an expected failure.

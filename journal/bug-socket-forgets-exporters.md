@@ -13,7 +13,8 @@
   of under 15 minutes, without a restart of the exporter's sequence, applies only from its next announcement, as after
   a lost datagram. Speed was not measured.
 - A socket or pipe that begins during an outage measures its gap once its session opens.
-- Open: One that also ends in the outage has no key for its sequence numbers. Only the collector that delivers its
-  spool could compare them, and the spool does not have them; that was not implemented. So the gap before it is not
-  stated, and a capture after such a socket states the socket's samples as lost:
-  `test_gap_before_a_buffered_pipe_is_a_loss`, `test_socket_samples_that_were_only_spooled_are_no_loss`.
+- One that also ended in the outage had no key for its sequence numbers, so the gap before it was not stated, and a
+  capture after such a socket stated the socket's samples as lost. Its deferred cursor now has those numbers, with
+  encrypted exporter ids. The collector that delivers the spool compares them with the feed's, and converts them to a
+  sample cursor. `test_gap_before_a_buffered_pipe_is_a_loss` and `test_only_gaps_around_a_spooled_socket_are_losses`
+  failed before. It costs 16 bytes per exporter in each spooled frame, and one lookup of at most 3 s per such run.

@@ -9,5 +9,8 @@
 - Test: `test_spooled_pipe_continues_the_templates_and_sequence`, `test_spooled_pipe_of_a_file_that_needed_an_earlier_template_counts_once`,
   `test_samples_that_were_piped_during_an_outage_are_no_loss`
 - Cost: One call of at most 3 s at the pipe's first sample, and a sample cursor in each of its frames.
-- Open: During an outage the cursors are unavailable. Spooled frames have [their own fix](bug-socket-forgets-exporters.md). Waiting would block the capture program.
-  `test_gap_before_a_buffered_pipe_is_a_loss` and `test_piped_ipfix_records_count_by_the_template_of_an_earlier_command` are expected to fail.
+- Second fix: A pipe that began during an outage now [stores its sequence numbers](bug-socket-forgets-exporters.md) as a socket does.
+  `test_capture_after_a_buffered_pipe_keeps_the_templates_and_states_a_gap[5]` failed before.
+- Open: During an outage the stored templates and ports are unavailable. Waiting would block the capture program, and the spool
+  must not hold undecoded datagrams, which have real addresses. A copy of the state in the spool would not cover an earlier command
+  without that spool; it was not implemented. `test_piped_ipfix_records_count_by_the_template_of_an_earlier_command` is expected to fail.

@@ -12,6 +12,7 @@
 #include "client/frame_encoder.h"
 #include "client/input_aliases.h"
 #include "client/packed_headers.h"
+#include "client/sample_resumer.h"
 #include "client/session_request.h"
 #include "common/future.h"
 #include "common/retry.h"
@@ -564,10 +565,24 @@ bool GroupQueue::record_spooled_inputs(const wire::OpenSessionResponse& session)
       }
     }
   }
-  for (wire::InputProgress& input : spooled_inputs_ | std::views::values) {
+  for (auto& [run, input] : spooled_inputs_) {
+    if (auto sequences = read_deferred_sequences(resources_.key, input);
+        sequences && !sequences->is_gap_measured) {
+      unmeasured_runs_.emplace(run, std::move(sequences->samples));
+    }
     resolve_deferred_cursor(resources_.key, session.cursor_key(), input);
   }
   return follows_live_input;
+}
+
+Task<bool> GroupQueue::follows_sample_gap(std::uint64_t run) {
+  const wire::InputProgress& input = spooled_inputs_.at(run);
+  const std::vector<std::string> cursors = co_await fetch_input_cursors(input.aliases(0));
+  const AnonymizationKey key = state_->access_fields(
+      [](const Fields& fields) { return parse_cursor_key(fields.cursor_key); });
+  const SamplePosition& samples = unmeasured_runs_.at(run);
+  SampleResumer resumer(key, cursors, samples, state_->get_config().replays_spool);
+  co_return !resumer.advance_to(samples).is_empty();
 }
 
 void GroupQueue::replace_with_loss_marker(QueuedGroup& group) const {
@@ -620,6 +635,9 @@ Task<Status> GroupQueue::start_groups() {
     has_live_input_ |= is_live;
     if ((follows_live_run && is_live && descriptor.index() == 0) || group->follows_missing_group) {
       ++skipped_loss_.unknown_loss_count;
+    } else if (descriptor.index() == 0 && unmeasured_runs_.contains(descriptor.run())) {
+      const bool follows_gap = co_await follows_sample_gap(descriptor.run());
+      skipped_loss_.unknown_loss_count += follows_gap ? 1 : 0;
     }
     if (group->is_lost) {
       // Its file stays until the next group has committed the loss.

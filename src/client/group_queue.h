@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "capture/sampling/sample_position.h"
 #include "client/collector_presence.h"
 #include "client/frame_relocation.h"
 #include "client/frame_sender.h"
@@ -116,6 +117,8 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   // Sets spooled_inputs_ after classify_recovered_groups(). Returns
   // FeedWriterStatus::follows_live_input.
   bool record_spooled_inputs(const wire::OpenSessionResponse& session);
+  // Returns whether samples are missing before `run`, which is a key of unmeasured_runs_.
+  Task<bool> follows_sample_gap(std::uint64_t run);
   // Turns the lost `group` into one header that carries its loss.
   void replace_with_loss_marker(QueuedGroup& group) const;
   Task<Status> start_groups();
@@ -152,6 +155,8 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   std::set<std::uint64_t> recovered_stream_aliases_;
   // By run: the resolved stream_input of its last recovered group that is sent.
   std::map<std::uint64_t, wire::InputProgress> spooled_inputs_;
+  // By run: the sequences of those that ended without a session.
+  std::map<std::uint64_t, SamplePosition> unmeasured_runs_;
   bool has_unidentified_frames_ = false;  // Whether such a group has packets but no stream_input.
   bool is_stream_new_ = false;            // Whether check_stream_is_new() needs no lookup.
   bool is_capture_ended_ = false;  // Whether a running capture is all acknowledged or spooled.

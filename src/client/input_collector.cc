@@ -152,10 +152,12 @@ std::shared_ptr<const SampleIndex> InputCollector::load_socket_index(
 
 void InputCollector::start_socket_resumer(const SamplePosition& position) {
   if (const FeedWriterStatus session = writer_->get_status(); session.is_open) {
+    SamplePosition live_position = position;
+    live_position.is_live = true;  // A pipe's own cursors are those of a socket.
     socket_resumer_ = std::make_unique<SampleResumer>(
         parse_cursor_key(session.cursor_key),
         runtime_.run_blocking(writer_->fetch_input_cursors(make_socket_aliases(input_).front())),
-        position, replays_);
+        live_position, replays_);
   }
 }
 
@@ -180,6 +182,15 @@ PacketLoss InputCollector::advance_socket_resumer() {
                            !std::exchange(is_socket_gap_stated_, true) &&
                            !(input_.is_live() && writer_->get_status().follows_live_input);
   return {.unknown_loss_count = has_new_gap ? 1U : 0U};
+}
+
+std::string InputCollector::add_sequence_numbers(std::string cursor) const {
+  if (const auto position = source_->get_sample_position();
+      position && (is_unsequenced_pipe_ || !socket_resumer_)) {
+    return add_deferred_sequences(cursor, *position,
+                                  /*is_gap_measured=*/socket_resumer_ != nullptr);
+  }
+  return cursor;
 }
 
 Status InputCollector::start_resumable_input(FeedWriterConfig config, const Token& token) {
@@ -308,14 +319,15 @@ Status InputCollector::submit_remaining_headers() {
   BatchSubmitter::Options options{input_.is_live(), input_.is_regular_file() && !input_.may_grow};
   if (has_aliases_) {
     options.advance_cursor = [this](std::span<const PacketHeader> headers) {
-      return resumer_->advance_cursor(headers.size());
+      std::string cursor = resumer_->advance_cursor(headers.size());
+      return is_unsequenced_pipe_ ? add_sequence_numbers(std::move(cursor)) : std::move(cursor);
     };
     options.is_cursor_outdated = [this] { return resumer_->is_cursor_outdated(); };
   } else if (input_.kind == InputKind::kUdpSocket) {
     options.waits_for_session = false;  // load_socket_index() does.
     options.advance_cursor = [this](std::span<const PacketHeader>) {
-      return serialize_deferred_cursor(
-          {.sample_cursor = socket_resumer_ ? socket_resumer_->serialize_cursor(false) : ""}, {});
+      return add_sequence_numbers(serialize_deferred_cursor(
+          {.sample_cursor = socket_resumer_ ? socket_resumer_->serialize_cursor(false) : ""}, {}));
     };
     options.is_cursor_outdated = [this] {
       return socket_resumer_ && socket_resumer_->is_cursor_outdated();

@@ -854,7 +854,7 @@ Status InputResumer::select_exporter_state() {
   const std::uint32_t first_digest = compute_header_digest(key_, pending_.front().headers.front());
   const auto pipe = std::ranges::find_if(earlier_inputs_, [&](const EarlierInput& earlier) {
     return earlier.has_same_start && is_stream_position(earlier.end) &&
-           earlier.end.sample_cursor.empty() &&
+           !SampleResumer::has_record_digests(earlier.end) &&
            earlier.end.get_first_header_digest() == first_digest;
   });
   if (pipe == earlier_inputs_.end()) {

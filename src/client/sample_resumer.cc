@@ -55,14 +55,18 @@ std::string SampleResumer::Cursor::get_state(std::uint32_t id_digest) const {
 
 class SampleResumer::CursorIndex final : public SampleIndex {
  public:
-  // `serialized_cursors` is newest first. `is_live` is set if a socket uses the index.
+  // `serialized_cursors` is newest first. If a socket uses the index, `socket_start_time` is its
+  // first_time, and its own cursors are left out.
   CursorIndex(const AnonymizationKey& key, const std::vector<std::string>& serialized_cursors,
-              bool is_live = false)
-      : key_(key), is_live_(is_live) {
+              std::optional<CaptureTime> socket_start_time = std::nullopt)
+      : key_(key), is_live_(socket_start_time.has_value()) {
     std::set<std::uint64_t> adopted_digests;
     for (const std::string& serialized : std::views::reverse(serialized_cursors)) {
       const std::optional<InputPosition> position = InputPosition::parse_bytes(serialized);
       if (std::optional<Cursor> cursor = parse_cursor(position)) {
+        if (cursor->records.is_live != 0 && cursor->records.first_time == socket_start_time) {
+          continue;
+        }
         std::ranges::for_each(cursor->relay_pairs, [&](RelayPair pair) { merge_relays(pair); });
         adopted_digests.insert(cursor->records.adopted_digest);
         cursor->commit_index = cursors.size();
@@ -117,7 +121,11 @@ class SampleResumer::CursorIndex final : public SampleIndex {
   [[nodiscard]] std::string find_exporter_state(std::uint64_t exporter, std::uint32_t sequence,
                                                 CaptureTime first_time) const override {
     const std::uint32_t id_digest = compute_id_digest(exporter);
-    const Cursor* latest = find_predecessor(id_digest, first_time);
+    // A live input that began during an outage may have stored its sequences but no state.
+    const Cursor* latest = find_predecessor(first_time, [&](const Cursor& cursor) {
+      return cursor.find_end(id_digest) != nullptr &&
+             (cursor.records.is_live == 0 || cursor.exporter_states.contains(id_digest));
+    });
     const Cursor* committed = find_last_committed(id_digest, first_time);
     for (const Cursor* cursor : {latest, committed}) {
       if (cursor != nullptr && sequence != 0 && cursor->find_end(id_digest)->end == sequence) {
@@ -341,7 +349,8 @@ class SampleResumer::CursorIndex final : public SampleIndex {
 SampleResumer::SampleResumer(const AnonymizationKey& key, const std::vector<std::string>& cursors,
                              const SamplePosition& position, bool replays)
     : key_(key),
-      feed_index_(std::make_shared<CursorIndex>(key, cursors, position.is_live)),
+      feed_index_(std::make_shared<CursorIndex>(
+          key, cursors, position.is_live ? std::optional(position.first_time) : std::nullopt)),
       index_(replays ? std::make_shared<CursorIndex>(key, std::vector<std::string>())
                      : feed_index_) {
   cursor_.records.first_digest = compute_digest(key_, position.first_hash);
@@ -492,6 +501,11 @@ std::shared_ptr<const SampleIndex> SampleResumer::get_index() const { return ind
 bool SampleResumer::is_earlier_read(const InputPosition& end) const {
   const std::optional<Cursor> cursor = parse_cursor(end);
   return cursor && cursor->records.first_digest == cursor_.records.first_digest;
+}
+
+bool SampleResumer::has_record_digests(const InputPosition& end) {
+  const std::optional<Cursor> cursor = parse_cursor(end);
+  return cursor && cursor->records.is_live == 0;
 }
 
 std::vector<SampleResumePoint> SampleResumer::make_resume_points() {

@@ -42,6 +42,8 @@ class SampleResumer {
 
   // Returns whether the capture of `end` began with the same record.
   [[nodiscard]] bool is_earlier_read(const InputPosition& end) const;
+  // Returns false for a socket, and for a pipe that began during an outage.
+  [[nodiscard]] static bool has_record_digests(const InputPosition& end);
   // Returns the ends of the earlier reads, in ascending order.
   // Confirming one updates get_match(), so this object must outlive them.
   [[nodiscard]] std::vector<SampleResumePoint> make_resume_points();

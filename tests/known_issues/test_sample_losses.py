@@ -3,16 +3,16 @@
 import time
 
 from harness.collection import run_collect
-from harness.processes import wait_until
 from known_issues.expected_failures import check_promise, expect_failure
 from system.test_directory_listings import make_udp_record
 from system.test_piped_samples import (
     IPFIX_OPTIONS, TEMPLATE_SET, check_counts, collect_pipe_during_outage, make_ipfix_message,
     make_ipfix_sample, make_running_captures)
 from system.test_rotated_files import FILE_HEADER
-from system.test_sample_and_segment_counts import analyze_file, write_drop_counts
+from system.test_sample_and_segment_counts import (
+    analyze_file, make_ingress_datagram, write_drop_counts)
 from system.test_sample_command_boundaries import collect_port_captures, collect_separately
-from system.test_sample_exporter_state import write_loopback_capture
+from system.test_sample_continuation import SOURCE_OFFSET, replace_word
 from system.test_sample_rotations import make_sflow_datagrams
 from system.test_sampled_captures import read_counts
 
@@ -31,13 +31,6 @@ def test_piped_ipfix_records_count_by_the_template_of_an_earlier_command(cluster
     counts = count_file_and_buffered_pipe(cluster, directory, range(10, 30))
 
     check_promise(counts[0] == 30 and not any(counts[2:]), counts)
-
-
-@expect_failure("a running capture's pipe does not wait for the feed's cursors in an outage")
-def test_gap_before_a_buffered_pipe_is_a_loss(cluster, directory):
-    counts = count_file_and_buffered_pipe(cluster, directory, range(20, 30))
-
-    check_promise(any(counts[2:]), counts)
 
 
 @expect_failure("a cursor stores at most 32 KiB of sFlow ports")
@@ -88,19 +81,12 @@ def test_copy_of_a_buffered_pipe_is_accepted_as_a_second_input(cluster, director
     check_promise(result.returncode == 0, result.stderr)
 
 
-@expect_failure("a socket without a session has no key for its sequence numbers")
-def test_socket_samples_that_were_only_spooled_are_no_loss(
-        cluster, directory, open_listener, tmp_path):
-    options = ["--input-format=sflow", "--spool-dir", tmp_path / "spool"]
-    run_collect(cluster, *options, write_loopback_capture(directory / "0.pcap", range(10), 0))
-    cluster.kill_node(0)
-    with open_listener(*options, first_message=b"retrying") as (_, send_datagrams):
-        send_datagrams(make_sflow_datagrams([10]))
-        wait_until(lambda: list((tmp_path / "spool").glob("*.group")))
-    cluster.restart_node(0)
+@expect_failure("a cursor stores the drops of 63 data sources")
+def test_increase_of_drops_is_a_loss_beyond_64_data_sources(cluster, directory):
+    first = [replace_word(make_ingress_datagram(index, 0), SOURCE_OFFSET, 10 + index)
+             for index in range(100)]
+    second = [replace_word(make_ingress_datagram(100, 1, drop_count=5), SOURCE_OFFSET, 10)]
+    collect_separately(cluster, directory, "sflow", [first, second])
 
-    run_collect(cluster, *options, write_loopback_capture(
-        directory / "1.pcap", range(11, 20), int(time.time()) + 1 - 1_700_000_000))
-
-    counts = read_counts(cluster, 20)
-    check_promise(not any(counts[2:]), counts)
+    counts = read_counts(cluster, 101)
+    check_promise(any(counts[2:]), counts)
