@@ -1,23 +1,52 @@
-"""Restores that `trafmat etcd` cannot notice."""
+"""Restores that omit an etcd member, and a restart that resembles a restore."""
+
+from pathlib import Path
 
 import pytest
+from harness.processes import wait_until
 from known_issues.expected_failures import check_promise, expect_failure
 from system import test_etcd_restore as restores
+from system import test_etcd_startup as members
 
 
-@expect_failure("only `trafmat etcd` notices a restore, by a newer or missing etcd.env.state")
-@pytest.mark.parametrize("trigger", ["restored_state_file", "plain_etcd"])
-def test_unnoticed_restore_is_not_overwritten(site, trigger):
+def check_restore_is_intact(site):
+    keys = restores.list_keys(site, 0)
+    check_promise("after_backup" not in keys, keys)
+
+
+@expect_failure("a restored member votes like one that was only down")
+@pytest.mark.parametrize("trigger", ["listed", "restored_state_file", "plain_etcd"])
+def test_partial_restore_is_not_overwritten(site, trigger):
     restores.create_backup(site)
     path = site.site / "etcd-0" / "etcd.env.state"
     state = path.read_text()
     restores.restore_after_write(site, [0, 1])
     if trigger == "plain_etcd":
         site.etcd_command = ["etcd"]
-    else:
+    elif trigger == "restored_state_file":
         path.write_text(state)
 
     site.start_processes("etcd-0", "etcd-2")
 
-    keys = restores.list_keys(site, 0)
-    check_promise("after_backup" not in keys, keys)
+    check_restore_is_intact(site)
+
+
+@expect_failure("a member checks its peers only when it starts", strict=False)
+def test_paused_member_cannot_overwrite_a_restore(site):
+    members.restore_backup_from_before_an_addition(site, stopped_indexes=[0, 1])
+    with restores.pause_last_member(site):
+        site.start_processes("etcd-0")
+        command_file = Path(f"/proc/{site.running['etcd-0'].pid}/comm")
+        wait_until(lambda: command_file.read_text() == "etcd\n")
+
+    check_restore_is_intact(site)
+
+
+@expect_failure("a running etcd does not list an uncommitted addition", strict=False)
+def test_added_member_restarts_beside_a_running_peer_that_missed_its_addition(site):
+    members.restart_added_member_with_outdated_peer(site, False, peer_command=["etcd"])
+
+    wait_until(lambda: "does not know this member" in members.read_log(site, "etcd-2")
+               or site.run_etcdctl("--command-timeout=1s", "get", "a").returncode == 0)
+    result = site.run_etcdctl("get", "a")
+    check_promise(result.returncode == 0, result.stderr)

@@ -56,5 +56,22 @@ TEST(ClusterStatusTest, StopIsUnsafeUntilTheLeaderKnowsOfACrashOrRestart) {
   EXPECT_FALSE(is_safe_with_peer_report(99));
 }
 
+TEST(ClusterStatusTest, PendingRepairOfADrainedNodeIsNotHealthy) {
+  Placement placement;
+  NodeReports reports;
+  for (NodeId node = 0; node < 4; ++node) {
+    placement.nodes.push_back({.id = node, .is_up = true});
+    reports[node] = {{"problem", nullptr}, {"audit_copies_pending", false}};
+  }
+  placement.nodes[3].is_draining = true;
+  EXPECT_TRUE(describe_cluster(1, placement, {}, reports, true).at("healthy").as_bool());
+
+  reports[3][kRepairPendingField] = true;
+
+  const boost::json::object status = describe_cluster(1, placement, {}, reports, true);
+  EXPECT_EQ(status.at("nodes").at(3).at("state"), "drained");
+  EXPECT_FALSE(status.at("healthy").as_bool());
+}
+
 }  // namespace
 }  // namespace trafmat

@@ -289,11 +289,15 @@ def remove_member(cluster, index):
                == 0 or "member not found" in result.stderr)
 
 
-def add_member(cluster, index):
-    """Follows "Replace an etcd member" in the runbook, from `member add` on."""
+def request_addition(cluster, index):
     wait_until(lambda: (result := cluster.run_etcdctl(
         "member", "add", f"etcd-{index}", "--peer-urls", get_peer_url(index))).returncode == 0
         or "already exists" in result.stderr)
+
+
+def add_member(cluster, index):
+    """Follows "Replace an etcd member" in the runbook, from `member add` on."""
+    request_addition(cluster, index)
     cluster.erase_data(f"etcd-{index}")
     path = cluster.site / f"etcd-{index}" / "etcd.env"
     settings = path.read_text()
@@ -477,14 +481,12 @@ def test_member_of_the_first_etcd_does_not_block_a_rebuild_on_reinstalled_hosts(
     start_members(site, [0, 1])
 
 
-def restart_added_member_with_outdated_peer(cluster, is_addition_stored):
+def restart_added_member_with_outdated_peer(cluster, is_addition_stored, peer_command=None):
     """etcd-0 is down from `member add` until etcd-1 is lost and the added etcd-2 restarts."""
     create_etcd(cluster)
     terminate_members(cluster, [2])
     remove_member(cluster, 2)
-    wait_until(lambda: (result := cluster.run_etcdctl(
-        "member", "add", "etcd-2", "--peer-urls", get_peer_url(2))).returncode == 0
-        or "already exists" in result.stderr)
+    request_addition(cluster, 2)
     if is_addition_stored:
         wait_until_writable(cluster, 1)
         terminate_members(cluster, [0])
@@ -497,7 +499,9 @@ def restart_added_member_with_outdated_peer(cluster, is_addition_stored):
     start_members(cluster, [2])
     terminate_members(cluster, [2])
     cluster.stop_processes("etcd-1")
-    cluster.start_processes("etcd-0", "etcd-2")
+    cluster.start_processes("etcd-2")
+    cluster.etcd_command = peer_command or cluster.etcd_command
+    cluster.start_processes("etcd-0")
 
 
 def test_added_member_restarts_with_a_peer_that_missed_its_first_start(site):  # noqa: F811
@@ -511,3 +515,13 @@ def test_added_member_restarts_with_a_peer_that_missed_its_addition(site):  # no
 
     wait_until_writable(site)
     assert "does not know this member" not in read_log(site, "etcd-2")
+
+
+def test_members_restart_after_a_crash_that_follows_member_add(site):  # noqa: F811
+    create_etcd(site)
+    terminate_members(site, [2])
+    remove_member(site, 2)
+    request_addition(site, 2)
+    site.stop_processes()
+
+    start_members(site, [0, 1])

@@ -3,7 +3,6 @@
 #include <absl/strings/str_split.h>
 #include <openssl/sha.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <boost/asio/connect.hpp>
@@ -24,8 +23,8 @@
 #include "common/runtime.h"
 #include "rpc/address.h"
 #include "rpc/http_connection.h"
-#include "server/deployment/etcd_cluster_id.h"
 #include "server/deployment/etcd_database.h"
+#include "server/deployment/etcd_log.h"
 
 namespace trafmat {
 namespace {
@@ -39,17 +38,13 @@ constexpr std::string_view kStateHeader = "format_version=1";
 constexpr std::string_view kWaitingMessage = "trafmat etcd is waiting\n";
 // What one with data sends, followed by the id of each member in its data and a newline.
 constexpr std::string_view kStoredMembersMessage = "trafmat etcd has the members\n";
-// A restored one appends this, and the latest cluster id that it has had.
-constexpr std::string_view kRestoredMessage = "restored after cluster_id=";
 constexpr std::size_t kMaxMessageBytes = 4096;
 constexpr Duration kProbeInterval = std::chrono::milliseconds(500);
 constexpr Duration kPeerTimeout = std::chrono::seconds(3);
 
-// Stored after kStateHeader: a line with the first two fields, and one for each token.
+// Stored as lines, after kStateHeader.
 struct MemberState {
-  // Increases with each start, or is 0. The data directory has that of the start that last used it.
-  std::uint64_t start_id = 0;
-  std::uint64_t cluster_id = 0;             // Of the last start with data, or 0.
+  std::string start_id;  // Random. The data directory has that of the start that last used it.
   std::vector<std::string> cluster_tokens;  // Of every etcd of which this member has had data.
 };
 
@@ -99,14 +94,7 @@ Result<MemberState> read_member_state(const Path& path) {
     return MemberState();
   }
   TRAFMAT_ASSIGN(const std::vector<std::string> lines, read_state_lines(path));
-  char* end = nullptr;
-  const std::uint64_t start_id = std::strtoull(lines[1].c_str(), &end, 16);
-  return MemberState{start_id, std::strtoull(end, nullptr, 16), {lines.begin() + 2, lines.end()}};
-}
-
-std::uint64_t read_data_start_id(const EtcdStartup& startup) {
-  const Result<std::string> text = read_text_file(get_start_id_file(startup));
-  return text ? std::strtoull(text->c_str(), nullptr, 16) : 0;
+  return MemberState{lines[1], {lines.begin() + 2, lines.end()}};
 }
 
 Result<AddedMember> read_added_member(const Path& path) {
@@ -129,19 +117,15 @@ Status record_added_member(const EtcdStartup& startup, const AddedMember& member
       fmt::format("{}\n{}\n{:x}\n", kStateHeader, member.cluster_id, member.id));
 }
 
-Status record_start(const EtcdStartup& startup, const MemberState& state) {
-  // The time also exceeds the ids in the backups of a host that has lost both records.
-  const std::string start_id =
-      fmt::format("{:016x}", 1 + std::max({state.start_id, read_data_start_id(startup),
-                                           static_cast<std::uint64_t>(get_unix_micros())}));
+Status record_start(const EtcdStartup& startup, std::vector<std::string> cluster_tokens) {
+  const std::string start_id = fmt::format("{:016x}", generate_random_id());
   TRAFMAT_TRY(create_member_directory(startup));
   TRAFMAT_TRY(write_file_atomically(get_peer_urls_file(startup),
                                     fmt::format("{}\n", fmt::join(startup.other_peer_urls, "\n"))));
   TRAFMAT_TRY(write_file_atomically(get_start_id_file(startup), start_id));
-  return write_file_atomically(startup.state_file,
-                               fmt::format("{}\n{} {:x}\n{}\n", kStateHeader, start_id,
-                                           state.cluster_id, fmt::join(state.cluster_tokens, "\n")),
-                               0644);
+  return write_file_atomically(
+      startup.state_file,
+      fmt::format("{}\n{}\n{}\n", kStateHeader, start_id, fmt::join(cluster_tokens, "\n")), 0644);
 }
 
 // Returns how many other members form a majority with this one.
@@ -295,21 +279,12 @@ Error make_bootstrapped_error(const EtcdStartup& startup, const std::string& url
                     startup.data_directory.string(), url);
 }
 
-std::string format_stored_members_message(const EtcdMemberList& stored) {
-  std::string message(kStoredMembersMessage);
-  for (const EtcdMemberEntry& member : stored.members) {
-    message += fmt::format("{:x}\n", member.id);
-  }
-  return message;
-}
-
 // Returns the peer that sent `message`, with only the ids of its members, if it has data.
 std::optional<RunningPeer> parse_stored_members_message(std::string_view message) {
   if (!message.starts_with(kStoredMembersMessage)) {
     return std::nullopt;
   }
   message.remove_prefix(kStoredMembersMessage.size());
-  message = message.substr(0, message.find(kRestoredMessage));
   RunningPeer peer;
   const std::vector<std::string> ids =
       absl::StrSplit(std::string(message), '\n', absl::SkipEmpty());
@@ -436,119 +411,82 @@ Result<std::string> prepare_join(const EtcdStartup& startup) {
   return fmt::format("{}", fmt::join(entries, ","));
 }
 
-// Returns the URLs of the other members that are configured or in `stored`.
-std::vector<std::string> list_peer_urls(const EtcdStartup& startup, const EtcdMemberList& stored) {
+// A member that was added after a backup has no data in it, so a restore can leave it unchanged.
+// The restored members would vote for its longer log, although they do not know its id. So it waits
+// for a running peer that knows it, or else for a majority of waiting ones. A peer need not know it
+// as started, because it may need this member's vote to commit that entry.
+//
+// A running etcd omits an addition that it has stored but not committed. So a member with such
+// `changes` waits too, and confirms the added member until that or another peer can commit them.
+Status wait_for_confirmation(const EtcdStartup& startup, const AddedMember& self,
+                             const EtcdMemberList& stored, const EtcdMemberList& changes) {
   std::vector<std::string> urls = startup.other_peer_urls;
-  for (const EtcdMemberEntry& member : stored.members) {
+  std::string own_message(kStoredMembersMessage);
+  std::size_t required_count = get_required_peer_count(startup);
+  // After a crash during its first start, the database may not have this member yet.
+  if (stored.find_by_id(self.id) != nullptr) {
+    required_count = stored.members.size() / 2;
+    for (const EtcdMemberEntry& member : stored.members) {
+      own_message += fmt::format("{:x}\n", member.id);
+      if (member.id != self.id && !member.has_started && stored.members.size() == 2) {
+        required_count = 0;  // That member can only join through this one.
+      }
+      if (member.id != self.id && std::ranges::count(urls, member.peer_url) == 0) {
+        urls.push_back(member.peer_url);
+      }
+    }
+  }
+  for (const EtcdMemberEntry& member : changes.members) {
+    own_message += fmt::format("{:x}\n", member.id);
     if (member.peer_url != startup.peer_url && std::ranges::count(urls, member.peer_url) == 0) {
       urls.push_back(member.peer_url);
     }
   }
-  return urls;
-}
-
-// A member that was added after a backup has no data in it, so a restore can leave it unchanged. It
-// waits for a running peer that knows it, or else for a majority of waiting ones. A peer that has
-// kept the cluster id was not restored, and may need this member's vote to commit its addition.
-Status wait_for_confirmation(const EtcdStartup& startup) {
-  TRAFMAT_ASSIGN(const AddedMember self, read_added_member(get_added_member_file(startup)));
-  const Result<std::uint64_t> stored_id = read_cluster_id(startup.data_directory);
-  const std::string cluster_id = stored_id ? fmt::format("{:x}", *stored_id) : self.cluster_id;
-  // After a crash during its first start, the database may not have this member yet.
-  EtcdMemberList stored;
-  std::size_t required_count = get_required_peer_count(startup);
-  if (const Result<EtcdMemberList> list = read_stored_members(startup.data_directory);
-      list && list->find_by_id(self.id) != nullptr) {
-    stored = *list;
-    required_count = stored.members.size() / 2;
-  }
-  for (const EtcdMemberEntry& member : stored.members) {
-    if (member.id != self.id && !member.has_started && stored.members.size() == 2) {
-      required_count = 0;  // That member can only join through this one.
-    }
-  }
-  const std::vector<std::string> urls = list_peer_urls(startup, stored);
-  spdlog::info("this member was added; waiting until the members at {} confirm member_id={:x}",
+  spdlog::info("a member was added; waiting until the members at {} confirm member_id={:x}",
                fmt::join(urls, ", "), self.id);
   std::set<std::string> reported_urls;
-  const auto report_peer = [&](const std::string& url, std::string_view cause) {
-    if (reported_urls.insert(url).second) {
-      spdlog::warn(
-          "{} does not know this member ({}); if etcd was restored or rebuilt, follow \"Replace an "
-          "etcd member\" in the runbook",
-          url, cause);
-    }
-  };
   const auto is_confirmed = [&](const PeerResponses& responses) {
     if (std::ranges::any_of(responses.running_peers, [&](const auto& entry) {
-          return entry.second.list.find_by_id(self.id) != nullptr ||
-                 entry.second.cluster_id == cluster_id;
+          return entry.second.list.find_by_id(self.id) != nullptr;
         })) {
       return true;
     }
     for (const auto& [url, peer] : responses.running_peers) {
-      report_peer(url, "cluster ID mismatch");
-    }
-    std::size_t confirmed_count = 0;
-    for (const auto& [url, message] : responses.messages) {
-      const std::optional<RunningPeer> peer = parse_stored_members_message(message);
-      if (peer && peer->list.find_by_id(self.id) != nullptr) {
-        ++confirmed_count;
-      } else if (peer) {
-        report_peer(url, "its data is older");
+      if (reported_urls.insert(url).second) {
+        spdlog::warn(
+            "{} does not know this member ({}); if etcd was restored or rebuilt, follow \"Replace "
+            "an etcd member\" in the runbook",
+            url, peer.cluster_id == self.cluster_id ? "its data is older" : "cluster ID mismatch");
       }
     }
+    const std::size_t confirmed_count =
+        std::ranges::count_if(responses.messages, [&](const auto& entry) {
+          return changes.find_by_url(entry.first) == nullptr &&
+                 entry.second.starts_with(kStoredMembersMessage) &&
+                 entry.second.find(fmt::format("\n{:x}\n", self.id)) != std::string::npos;
+        });
     return confirmed_count >= required_count;
   };
-  return wait_for_peers(startup, urls, format_stored_members_message(stored), Duration::zero(),
-                        is_confirmed);
+  return wait_for_peers(startup, urls, own_message, Duration::zero(), is_confirmed);
 }
 
-// Returns the cluster id for restored data. A majority of restored members takes the successor of
-// the latest id that any of them has had, which excludes every member that has kept later data. A
-// member whose running peers leave no such majority rejoins them instead.
-Result<std::uint64_t> wait_for_restored_cluster_id(const EtcdStartup& startup,
-                                                   std::uint64_t last_id) {
-  TRAFMAT_ASSIGN(const EtcdMemberList stored, read_stored_members(startup.data_directory));
-  const std::size_t member_count =
-      stored.members.empty() ? startup.other_peer_urls.size() + 1 : stored.members.size();
-  const std::size_t required_count = member_count / 2;
-  const std::vector<std::string> urls = list_peer_urls(startup, stored);
-  spdlog::info(
-      "this member has restored data or no {0}; waiting until {1} of the members at {2} are "
-      "restored too. If one is, but had not run since the backup, delete its {0} and restart it",
-      startup.state_file.string(), required_count, fmt::join(urls, ", "));
-  std::uint64_t id = last_id;
-  const auto try_select_id = [&](const PeerResponses& responses) {
-    std::size_t unchanged_count = 0;
-    for (const auto& [url, peer] : responses.running_peers) {
-      const std::uint64_t peer_id = std::strtoull(peer.cluster_id.c_str(), nullptr, 16);
-      id = is_later_cluster_id(peer_id, id) ? peer_id : id;
-      unchanged_count += peer_id == last_id ? 1 : 0;
-    }
-    if (id != last_id || unchanged_count >= member_count - required_count) {
-      return true;
-    }
-    std::size_t restored_count = 0;
-    std::uint64_t latest_id = last_id;
-    for (const auto& [url, message] : responses.messages) {
-      if (const std::size_t offset = message.find(kRestoredMessage); offset != message.npos) {
-        const std::uint64_t peer_id =
-            std::strtoull(&message[offset + kRestoredMessage.size()], nullptr, 16);
-        latest_id = is_later_cluster_id(peer_id, latest_id) ? peer_id : latest_id;
-        ++restored_count;
-      }
-    }
-    if (restored_count >= required_count) {
-      id = get_next_cluster_id(latest_id);
-    }
-    return id != last_id;
-  };
-  TRAFMAT_TRY(wait_for_peers(
-      startup, urls,
-      fmt::format("{}{}{:x}\n", format_stored_members_message(stored), kRestoredMessage, last_id),
-      Duration::zero(), try_select_id));
-  return id;
+// Calls wait_for_confirmation if this member was added or has an uncommitted addition.
+Status confirm_additions(const EtcdStartup& startup) {
+  const EtcdMemberList changes = read_member_changes(startup.data_directory);
+  const Result<EtcdMemberList> list = read_stored_members(startup.data_directory);
+  EtcdMemberList stored = list ? *list : EtcdMemberList();
+  // A member that the log has removed and the database still has must not raise the quorum.
+  std::erase_if(stored.members, [&](const EtcdMemberEntry& member) {
+    return !changes.members.empty() && changes.removed_ids.contains(member.id);
+  });
+  if (std::filesystem::exists(get_added_member_file(startup))) {
+    TRAFMAT_ASSIGN(const AddedMember self, read_added_member(get_added_member_file(startup)));
+    return wait_for_confirmation(startup, self, stored, changes);
+  }
+  const EtcdMemberEntry* self = stored.find_by_url(startup.peer_url);
+  return self == nullptr || changes.members.empty()
+             ? Status()
+             : wait_for_confirmation(startup, {.id = self->id}, stored, changes);
 }
 
 // A member that was not stopped for a restore has already passed wait_for_confirmation.
@@ -604,35 +542,6 @@ Status check_restored_data(const EtcdStartup& startup) {
   return check_no_later_member_runs(startup, stored);
 }
 
-// Checks a member that has data, and sets state.cluster_id.
-Status prepare_restart(const EtcdStartup& startup, MemberState& state) {
-  const std::uint64_t data_start_id = read_data_start_id(startup);
-  TRAFMAT_TRY(data_start_id == state.start_id ? Status() : check_restored_data(startup));
-  if (std::filesystem::exists(get_added_member_file(startup))) {
-    TRAFMAT_TRY(wait_for_confirmation(startup));
-  }
-  // A missing state file indicates a reinstalled host, unless it could never be written.
-  const bool is_state_lost =
-      state.start_id == 0 && data_start_id != 0 &&
-      ::access(std::filesystem::absolute(startup.state_file).parent_path().c_str(), W_OK) == 0;
-  const Result<std::uint64_t> stored_id = read_cluster_id(startup.data_directory);
-  if (data_start_id >= state.start_id && !is_state_lost) {
-    state.cluster_id = stored_id ? *stored_id : state.cluster_id;
-    return {};
-  }
-  if (!stored_id) {
-    return stored_id.error();
-  }
-  if (is_later_cluster_id(*stored_id, state.cluster_id)) {
-    state.cluster_id = *stored_id;  // The previous start selected it, and was interrupted.
-  } else {
-    const std::uint64_t last_id =
-        is_later_cluster_id(state.cluster_id, *stored_id) ? state.cluster_id : *stored_id;
-    TRAFMAT_ASSIGN(state.cluster_id, wait_for_restored_cluster_id(startup, last_id));
-  }
-  return write_cluster_id(startup.data_directory, state.cluster_id);
-}
-
 }  // namespace
 
 Result<std::string> prepare_etcd_start(const EtcdStartup& startup) {
@@ -641,13 +550,16 @@ Result<std::string> prepare_etcd_start(const EtcdStartup& startup) {
     return initial_cluster;
   }
   TRAFMAT_ASSIGN(MemberState state, read_member_state(startup.state_file));
+  const Result<std::string> start_id = read_text_file(get_start_id_file(startup));
+  const bool has_last_used_directory = (start_id ? *start_id : "") == state.start_id;
   const bool has_data = has_write_ahead_log(startup.data_directory);
   const bool is_token_used = std::ranges::count(state.cluster_tokens, startup.cluster_token) != 0;
   if (has_data) {
-    TRAFMAT_TRY(prepare_restart(startup, state));
+    TRAFMAT_TRY(has_last_used_directory ? Status() : check_restored_data(startup));
+    TRAFMAT_TRY(confirm_additions(startup));
   } else if (startup.joins_existing_cluster) {
     TRAFMAT_ASSIGN(initial_cluster, prepare_join(startup));
-  } else if (is_token_used && read_data_start_id(startup) != state.start_id) {
+  } else if (is_token_used && !has_last_used_directory) {
     // The token determines etcd's cluster id, so the old members would count as this one's peers.
     return make_error(
         ErrorCode::kConflict,
@@ -667,7 +579,7 @@ Result<std::string> prepare_etcd_start(const EtcdStartup& startup) {
     state.cluster_tokens.push_back(startup.cluster_token);
   }
   // A full disk or a read-only configuration must not prevent the start.
-  if (const Status status = record_start(startup, state); !status) {
+  if (const Status status = record_start(startup, std::move(state.cluster_tokens)); !status) {
     spdlog::warn("cannot record the start of this etcd member: {}", status.error().message);
   }
   return initial_cluster;

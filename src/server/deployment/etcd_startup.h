@@ -29,8 +29,8 @@ struct EtcdStartup {
 // Returns kConflict if the member could vote without writes that it has confirmed, or could be
 // outvoted by a member of an earlier etcd. Otherwise records the start, and returns the
 // ETCD_INITIAL_CLUSTER to start with. A member without data first waits until a majority of the
-// members is starting or running, and one that was added until its peers confirm it. Restored
-// members wait for each other, and change the cluster id in their data.
+// members is starting or running, and one that was added, or has an uncommitted addition, until its
+// peers confirm it.
 Result<std::string> prepare_etcd_start(const EtcdStartup& startup);
 
 }  // namespace trafmat

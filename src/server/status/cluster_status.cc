@@ -215,8 +215,8 @@ json::object describe_cluster(std::uint64_t cluster_id, const Placement& placeme
   for (const NodeInfo& node : placement.nodes) {
     json::object status = describe_node(node, placement, logs, reports, is_etcd_usable);
     is_healthy &= status["state"] == "drained" ||
-                  (node.is_up && status["problem"].is_null() && !may_lack_audit_copies(status) &&
-                   !status.contains(kRepairPendingField));
+                  (node.is_up && status["problem"].is_null() && !may_lack_audit_copies(status));
+    is_healthy &= !status.contains(kRepairPendingField);
     nodes.emplace_back(std::move(status));
   }
   json::array feeds;
