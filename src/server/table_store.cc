@@ -279,7 +279,8 @@ Task<Status> TableStore<Table>::broadcast_table(TableConfirmation confirmation) 
   if (saved_count <= (confirmation == TableConfirmation::kOneNode ? 0 : responses.size() / 2)) {
     co_return make_error(ErrorCode::kUnavailable,
                          "the change of the {} is in etcd, but only {} of {} nodes have saved it; "
-                         "repeat it to confirm it: {}",
+                         "start the others, or `admin remove-node` the drained ones, and repeat it "
+                         "to confirm it: {}",
                          name_, saved_count, responses.size(), cause);
   }
   co_return Status{};

@@ -48,6 +48,28 @@ TEST_F(TransferMemoryTest, ReadForAnotherNodeIsCharged) {
   EXPECT_TRUE(*is_charged);
 }
 
+TEST_F(TransferMemoryTest, ReadForAnotherNodeReservesOnlyItsResponse) {
+  start_cluster(3);
+  append_until(6);
+  ASSERT_TRUE(wait_until([&] { return stores_all_records(0, 6); }));
+  const SegmentStore& store = *cluster_->get_log_node(0).store;
+  const ReplicaRequest request{.operation = ReplicaOperation::kRead,
+                               .segment = store.list_segments().front().id,
+                               .query = {.max_bytes = 1}};
+  MemoryBudget memory(std::size_t{1} << 30);
+  std::size_t reserved_bytes = 0;
+  const auto record_reservation = [&]() -> Task<Result<ReplicaResponse>> {
+    reserved_bytes = memory.get_used_bytes();
+    co_return ReplicaResponse();
+  };
+
+  EXPECT_OK(cluster_->get_node(0).run_blocking(
+      TransferMemory(memory, store).serve_read(request, record_reservation())));
+
+  EXPECT_GT(reserved_bytes, 0);
+  EXPECT_LT(reserved_bytes, store.estimate_record_bytes(request.segment, {}));
+}
+
 TEST_F(TransferMemoryTest, LookupsOfTimesReadNoPayload) {
   options_.log.max_cache_bytes = 0;
   start_cluster(3);
