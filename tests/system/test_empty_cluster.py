@@ -1,5 +1,6 @@
 """The runbook's procedure "Start again with an empty cluster"."""
 
+import json
 import shutil
 
 from harness.processes import wait_until
@@ -19,8 +20,10 @@ def test_empty_cluster_keeps_revocations_and_omits_removed_nodes(site):  # noqa:
     remove_node_3()
 
     site.stop_processes()
+    newest_path = max(site.data.glob("node-*/credentials.json"),
+                      key=lambda path: json.loads(path.read_text())["revision"])
     for node in range(3):
-        shutil.copy(site.data / f"node-{node}" / "credentials.json", site.site / f"node-{node}")
+        shutil.copy(newest_path, site.site / f"node-{node}")
     shutil.rmtree(site.data)
     for path in [*site.site.glob("*/node.toml.cluster-id"), *site.site.glob("*/etcd.env.state")]:
         path.unlink()
