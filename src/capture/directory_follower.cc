@@ -846,6 +846,13 @@ DirectoryFollower::FilePtr DirectoryFollower::find_next_file() const {
   return next;
 }
 
+bool DirectoryFollower::has_pending_file() {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(files_ | std::views::values, [&](const FilePtr& file) {
+    return file != current_ && !file->is_collected() && !file->is_blank();
+  });
+}
+
 bool DirectoryFollower::has_waiting_successor() const {
   // A writer that preallocates can prepare its next file before it completes the current one.
   const auto has_unread_packets = [&](const FilePtr& file) {

@@ -45,6 +45,9 @@ class DirectoryFollower {
   // no later run can read. `is_interrupted` is whether the last input was not read to its end.
   [[nodiscard]] std::vector<Input> take_lost_inputs(bool is_interrupted);
 
+  // Returns whether a file other than the last input has content that is still to be read.
+  [[nodiscard]] bool has_pending_file();
+
  private:
   // One content of a file, from its creation or truncation to its deletion or truncation.
   struct File {

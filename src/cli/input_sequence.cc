@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "capture/sampling/sample_history.h"
 #include "cli/diagnostics.h"
 #include "cli/input_options.h"
 
@@ -54,6 +55,10 @@ Status InputSequence::collect_inputs(
       print_input_warnings(reports_.back().input, reports_.back().statistics);
     }
     TRAFMAT_ASSIGN(FeedWriterConfig config, make_config(input));
+    if (input.options.sample_history) {
+      input.options.sample_history->set_has_pending_capture(
+          follower_ ? follower_->has_pending_file() : input.has_successor);
+    }
     Status status = collector.collect_input(input, std::move(config), token);
     reports_.push_back(collector.get_status().current);
     reports_.back().input.listed_file.reset();  // Closes the file.

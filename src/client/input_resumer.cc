@@ -160,6 +160,8 @@ void InputResumer::start_sample_resumer(const FeedWriterStatus& session, bool re
     if (input_.options.sample_history) {
       input_.options.sample_history->set_index(sample_resumer_->get_index());
       sample_resumer_->select_backlog(input_.options.sample_history->get_capture_digests());
+      sample_resumer_->set_has_pending_capture(
+          input_.options.sample_history->has_pending_capture());
     }
   }
 }

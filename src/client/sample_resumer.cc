@@ -450,6 +450,7 @@ void SampleResumer::select_ends_before_clock_step(const SequenceRange& range) {
   if (range.first_uptime_ms < exporter.drop_count ||
       uptime <= committed->records.last_time - first_time ||
       !measure_step(exporter.end, range.begin) ||
+      (has_pending_capture_ && range.begin != exporter.end) ||
       std::ranges::any_of(index_->committed_cursors, has_later_end)) {
     return;
   }

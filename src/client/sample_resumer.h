@@ -40,6 +40,10 @@ class SampleResumer {
   // `capture_digests` identifies those that it has read, and gets this one.
   void select_backlog(std::set<std::uint64_t>& capture_digests);
 
+  // If set, a gap at a backward clock step is no loss: the captures from before the step sort after
+  // this one, so a pending capture may fill the gap.
+  void set_has_pending_capture(bool has_pending) { has_pending_capture_ = has_pending; }
+
   // Returns whether the capture of `end` began with the same record.
   [[nodiscard]] bool is_earlier_read(const InputPosition& end) const;
   // Returns false for a socket, and for a pipe that began during an outage.
@@ -179,6 +183,7 @@ class SampleResumer {
   // exist after a clock was set back.
   std::map<std::uint32_t, SequenceEnd> committed_ends_;
   bool has_omitted_sequences_ = false;
+  bool has_pending_capture_ = false;
   // The first_digest of a preceding cursor that omits exporters, until its loss is stated.
   std::optional<std::uint64_t> truncated_cursor_digest_;
   // The id_digest of the exporters with a data source whose end a socket has outdated.

@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include "capture/sampling/udp_listener.h"
+#include "common/clock.h"
 #include "common/port_range.h"
 #include "support/capture_samples.h"
 #include "support/test_utilities.h"
@@ -314,6 +315,13 @@ TEST(SflowTest, ReplayThatResemblesARestartCountsOnce) {
   EXPECT_EQ(decode_datagrams(datagrams).headers.size(), 6U);
 }
 
+FileDescriptor connect_sender(std::uint16_t port) {
+  FileDescriptor sender(socket(AF_INET, SOCK_DGRAM, 0));
+  const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+  EXPECT_EQ(connect(sender.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)), 0);
+  return sender;
+}
+
 // Sends `datagram_count` datagrams to a new loopback listener before it reads any.
 DecodedInput receive_datagrams(std::uint32_t datagram_count, std::string_view sender_text) {
   const PortRange ports = reserve_port_range(1).value();
@@ -322,9 +330,7 @@ DecodedInput receive_datagrams(std::uint32_t datagram_count, std::string_view se
                                         {IpNetwork::parse_text("sender", sender_text).value()},
                                         make_sflow_decoder({}), stop)
                           .value();
-  const FileDescriptor sender(socket(AF_INET, SOCK_DGRAM, 0));
-  const sockaddr_in address{AF_INET, htons(ports.first_port), {htonl(INADDR_LOOPBACK)}};
-  EXPECT_EQ(connect(sender.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)), 0);
+  const FileDescriptor sender = connect_sender(ports.first_port);
   for (std::uint32_t index = 0; index < datagram_count; ++index) {
     const std::string datagram =
         make_sflow_datagram(1, index, {make_sflow_flow_sample(1, {make_record(index)})});
@@ -350,6 +356,30 @@ TEST(SflowListenerTest, ReportsEveryKernelDrop) {
   EXPECT_LT(input.headers.size(), kDatagramCount);
   EXPECT_EQ(input.statistics.kernel_drop_count, kDatagramCount - input.headers.size());
   EXPECT_EQ(input.total_loss, (PacketLoss{0, 1}));
+}
+
+TEST(SflowListenerTest, LargePortStateLimitsTheReadRate) {
+  constexpr std::uint32_t kSampleCount = 100;  // Per datagram, each with a new input port.
+  constexpr std::uint32_t kTimedReadCount = 10;
+  const PortRange ports = reserve_port_range(1).value();
+  const StopFlag stop = false;
+  const auto source =
+      open_udp_listener(fmt::format(":{}", ports.first_port), {}, make_sflow_decoder({}), stop)
+          .value();
+  const FileDescriptor sender = connect_sender(ports.first_port);
+  TimePoint start_time;
+  for (std::uint32_t agent = 80; agent > 0; --agent) {
+    std::vector<std::string> samples;
+    for (std::uint32_t port = 2; port < 2 + kSampleCount; ++port) {
+      samples.push_back(make_sflow_flow_sample(
+          1, {make_record(port)}, {.sequence = port, .source = 1, .input = port, .output = 1}));
+    }
+    EXPECT_OK(write_all(sender.get(), as_byte_span(make_sflow_datagram(agent, 1, samples))));
+    start_time = agent > kTimedReadCount ? Clock::now() : start_time;
+    ASSERT_EQ(source->read_headers().value().size(), kSampleCount);
+  }
+  // The state exceeds 20 KiB. Load can only increase the duration.
+  EXPECT_GE(Clock::now() - start_time, kTimedReadCount * std::chrono::milliseconds(8));
 }
 
 TEST(SflowListenerTest, SenderPrefixesOfBothFamiliesMatchBitByBit) {

@@ -13,6 +13,7 @@ from system.test_sample_and_segment_counts import (
     analyze_file, make_ingress_datagram, write_drop_counts)
 from system.test_sample_command_boundaries import collect_port_captures, collect_separately
 from system.test_sample_continuation import SOURCE_OFFSET, replace_word
+from system.test_sample_cursor_limits import write_uptime_capture
 from system.test_sample_rotations import make_sflow_datagrams
 from system.test_sampled_captures import read_counts
 
@@ -47,6 +48,16 @@ def test_sflow_sampler_that_does_not_recur_states_no_loss(tmp_path):
     report = analyze_file(path, "--input-format=sflow")
 
     check_promise(not report.get("lost_packets"), report)
+
+
+@expect_failure("a capture that is read later could fill the gap")
+def test_gap_at_a_clock_step_before_a_pending_capture_is_a_loss(cluster, directory):
+    for indexes, second in [(range(10), 100), (range(20, 30), 50)]:
+        write_uptime_capture(directory, indexes, second)
+        run_collect(cluster, "--input-format=sflow", directory)
+
+    counts = read_counts(cluster, 20)
+    check_promise(any(counts[2:]), counts)
 
 
 @expect_failure("such a capture resembles one from before a restart of its exporter")

@@ -149,8 +149,8 @@ def collect_port_captures(cluster, directory, agent_count, port_count):  # noqa:
     return valid_count - ingress_count
 
 
-@pytest.mark.parametrize("agent_count, port_count, max_excess_count", [(2, 48, 0), (1, 1000, 1000)],
-                         ids=["stored_ports", "too_many_ports"])
+@pytest.mark.parametrize("agent_count, port_count, max_excess_count",
+                         [(2, 48, 0), (1, 12000, 12000)], ids=["stored_ports", "too_many_ports"])
 def test_excess_of_both_sflow_directions_does_not_grow_with_each_command(
         cluster, directory, agent_count, port_count, max_excess_count):  # noqa: F811
     assert collect_port_captures(cluster, directory, agent_count, port_count) <= max_excess_count

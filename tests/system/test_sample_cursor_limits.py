@@ -85,8 +85,10 @@ def test_records_of_incompressible_templates_count_or_are_a_loss(cluster, direct
 
     collect_separately(cluster, directory, "ipfix", captures)
 
-    valid_count, rate, *losses = read_counts(cluster, 256)
-    assert valid_count < 512 and rate == RATE and any(losses)
+    # The cursor keeps the templates of 21 domains. Their compressed size depends on the cluster's
+    # key, and rarely exceeds the limit, which leaves 16. Each other domain states one loss.
+    assert read_counts(cluster, 256 + 16) in [
+        [256 + stored_count, RATE, 0, 256 - stored_count] for stored_count in (21, 16)]
 
 
 @pytest.mark.parametrize("captures, lost_count", [
@@ -104,6 +106,42 @@ def test_sflow_uptime_distinguishes_a_clock_step_from_an_older_capture(
 
     valid_count = 10 * len(captures)
     assert read_counts(cluster, valid_count) == [valid_count, RATE, lost_count, 0]
+
+
+def write_uptime_capture(directory, indexes, second):  # noqa: F811
+    """The uptime of the sFlow agent exceeds 900 s."""
+    return write_capture(directory / f"{second}.pcap", [
+        replace_word(datagram, UPTIME_OFFSET, 900_000 + index)
+        for index, datagram in zip(indexes, make_sflow_datagrams(indexes))], second)
+
+
+@pytest.mark.parametrize("follows", [False, True], ids=["listed", "followed"])
+@pytest.mark.parametrize("first_index, second", [(10, 110), (0, 100), (10, 70)],
+                         ids=["next_file", "grown_file", "two_steps"])
+def test_gap_at_a_clock_step_that_a_pending_capture_fills_is_no_loss(
+        cluster, directory, first_index, second, follows):  # noqa: F811
+    write_uptime_capture(directory, range(10), 100)
+    run_collect(cluster, "--input-format=sflow", directory)
+    write_uptime_capture(directory, range(first_index, 20), second)
+    write_uptime_capture(directory, range(20, 30), 50)
+
+    if follows:
+        interrupt_follower(cluster, directory, "sflow", 30)
+    run_collect(cluster, "--input-format=sflow", directory)
+
+    assert read_counts(cluster, 30) == [30, RATE, 0, 0]
+
+
+def test_follower_states_a_gap_at_a_clock_step(cluster, directory):  # noqa: F811
+    path = write_uptime_capture(directory, range(10), 100)
+    run_collect(cluster, "--input-format=sflow", directory)
+    path.unlink()
+    write_uptime_capture(directory, range(20, 30), 50)
+
+    interrupt_follower(cluster, directory, "sflow", 20)
+    run_collect(cluster, "--input-format=sflow", directory)
+
+    assert read_counts(cluster, 20) == [20, RATE, 10, 0]
 
 
 def test_gaps_that_three_followers_left_open_are_all_losses(cluster, directory):  # noqa: F811

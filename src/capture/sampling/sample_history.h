@@ -53,6 +53,10 @@ class SampleHistory {
   // Identifies the captures whose backlog this history has continued. The caller maintains it.
   [[nodiscard]] std::set<std::uint64_t>& get_capture_digests() { return capture_digests_; }
 
+  // Whether the command has another capture to read after the current one.
+  void set_has_pending_capture(bool has_pending) { has_pending_capture_ = has_pending; }
+  [[nodiscard]] bool has_pending_capture() const { return has_pending_capture_; }
+
   // Adds to `batch` what the newest capture left open. Call it if no capture follows.
   void finish_input(HeaderBatch& batch);
 
@@ -98,6 +102,7 @@ class SampleHistory {
   std::shared_ptr<const SampleIndex> index_;   // May be null.
   std::optional<CaptureTime> stateless_time_;  // Of ignore_stored_state().
   std::set<std::uint64_t> capture_digests_;
+  bool has_pending_capture_ = false;
 };
 
 }  // namespace trafmat

@@ -24,6 +24,9 @@ constexpr int kMaxDatagramsPerRead = 1024;
 constexpr int kMaxQueuedDatagramCount = kReceiveBufferBytes / 128;
 // How long headers wait for the datagrams that would fill a gap, or show the size of a drop.
 constexpr std::chrono::milliseconds kGapTimeout(100);
+// Each read serializes and compresses all exporter states. For every this many bytes of them, the
+// next read lasts at least 1 ms, so that its datagrams share that cost.
+constexpr std::size_t kStateBytesPerMillisecond = 2560;
 
 union SocketAddress {
   [[nodiscard]] IpAddress get_ip_address() const {
@@ -68,6 +71,9 @@ class UdpListener final : public BatchSource {
         is_at_end_ = !is_readable;
       }
       TRAFMAT_TRY(receive_datagrams(is_at_end_ ? kMaxQueuedDatagramCount : kMaxDatagramsPerRead));
+      while (!is_at_end_ && is_drained_ && Clock::now() < min_read_end_time_) {
+        TRAFMAT_TRY(poll_datagrams(std::chrono::milliseconds(1)));
+      }
       TRAFMAT_TRY(measure_loss());
       TRAFMAT_TRY(decoder_->check_sampling_rates());
       warn_of_held_samples();
@@ -101,7 +107,19 @@ class UdpListener final : public BatchSource {
     if (decoder_->depends_on_exporter_states()) {
       position->exporter_states = decoder_->serialize_exporters();
     }
+    std::size_t state_bytes = 0;
+    for (const auto& [id, state] : position->exporter_states) {
+      state_bytes += kExporterStateHeaderBytes + state.size();
+    }
+    min_read_end_time_ =
+        Clock::now() + std::chrono::milliseconds(state_bytes / kStateBytesPerMillisecond);
     batch_.sample_position = std::move(position);
+  }
+
+  Status poll_datagrams(std::chrono::milliseconds timeout) {
+    pollfd request{.fd = socket_.get(), .events = POLLIN};
+    poll(&request, 1, static_cast<int>(timeout.count()));
+    return receive_datagrams(kMaxDatagramsPerRead);
   }
 
   Status receive_datagrams(int max_count) {
@@ -147,9 +165,7 @@ class UdpListener final : public BatchSource {
     const TimePoint deadline = Clock::now() + kGapTimeout;
     while (!is_at_end_ && (decoder_->has_open_gaps() || has_unmeasured_drops()) &&
            Clock::now() < deadline) {
-      pollfd request{.fd = socket_.get(), .events = POLLIN};
-      poll(&request, 1, static_cast<int>(kGapTimeout.count() / 10));
-      TRAFMAT_TRY(receive_datagrams(kMaxDatagramsPerRead));
+      TRAFMAT_TRY(poll_datagrams(kGapTimeout / 10));
     }
     if (is_at_end_) {
       decoder_->finish_input(batch_);
@@ -196,6 +212,7 @@ class UdpListener final : public BatchSource {
   std::uint64_t refused_count_ = 0;
   CaptureTime first_time_ = get_unix_micros();
   CaptureTime last_receive_time_ = 0;
+  TimePoint min_read_end_time_;
   // The socket's drops and the decoder's missing datagrams when the two were last compared.
   std::uint64_t measured_drop_count_ = 0;
   std::uint64_t measured_missing_count_ = 0;
