@@ -6,5 +6,4 @@
   waited for a second session without a timeout.
 - Fix: The pipe is buffered unless the leader answers a lookup within 1 s, as with a spool.
 - Test: `test_pipe_is_read_during_an_outage_that_precedes_its_first_packet` failed before.
-- Cost: One call per running capture. A repeated recent capture is refused if the leader takes longer. An outage that
-  begins between that answer and the next call still blocks the pipe.
+- Cost: One call per running capture. The limit of 1 s caused [a regression](bug-stalled-repeated-pipe.md).

@@ -99,7 +99,11 @@ Result<std::unique_ptr<ByteSource>> open_byte_source(const Input& input, const S
   if (descriptor.get() < 0) {
     return make_system_error(errno, "open");
   }
+  const int descriptor_number = descriptor.get();
   auto bytes = make_descriptor_source(std::move(descriptor), stop, input.may_grow);
+  if (input.read_ahead && !input.is_regular_file()) {
+    bytes = input.read_ahead->make_source(std::move(bytes), descriptor_number);
+  }
   return input.rewinder ? input.rewinder->make_source(std::move(bytes)) : std::move(bytes);
 }
 

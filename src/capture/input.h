@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "capture/files/file_status.h"
+#include "capture/files/read_ahead_buffer.h"
 #include "capture/files/stream_rewinder.h"
 #include "capture/ip_address.h"
 #include "capture/sampling/sample_position.h"
@@ -99,6 +100,8 @@ struct Input {
   std::optional<off_t> end_offset;  // If set, listed_file is read only up to it.
   // If set, the sources of a stream read through it.
   std::shared_ptr<StreamRewinder> rewinder;
+  // If set, a stream that is no regular file is read through it.
+  std::shared_ptr<ReadAheadBuffer> read_ahead;
   // If set, opening the input fails with it.
   std::optional<Error> open_error;
   std::optional<LostCapture> lost_capture;  // Only with open_error.

@@ -36,6 +36,7 @@ constexpr Duration kEncodingPollInterval = std::chrono::milliseconds(5);
 constexpr Duration kIdleLookupInterval = std::chrono::seconds(1);
 // A running capture's pipe is not read meanwhile.
 constexpr Duration kStreamLookupTimeout = std::chrono::seconds(1);
+constexpr Duration kStreamLookupPollInterval = std::chrono::milliseconds(5);
 // Likewise. The sum of both is less than the time that a termination signal leaves.
 constexpr Duration kCursorLookupTimeout = std::chrono::seconds(3);
 constexpr Duration kFenceReportTimeout = std::chrono::seconds(3);
@@ -892,7 +893,8 @@ Task<> GroupQueue::spool_remaining_groups() {
   }
 }
 
-Task<std::optional<bool>> GroupQueue::has_stream_input(std::uint64_t alias) {
+Task<std::optional<bool>> GroupQueue::has_stream_input(std::uint64_t alias,
+                                                       std::function<bool()> may_wait) {
   if (recovered_stream_aliases_.contains(alias)) {
     co_return true;
   }
@@ -902,10 +904,25 @@ Task<std::optional<bool>> GroupQueue::has_stream_input(std::uint64_t alias) {
   const wire::CollectorSession session =
       state_->access_fields([](const Fields& fields) { return fields.session; });
   const Executor executor = co_await asio::this_coro::executor;
+  const auto is_awaited = std::make_shared<std::atomic<bool>>(true);
+  LeaderChannel::RetryPredicate should_retry = make_retry_predicate(kStreamLookupTimeout);
+  if (may_wait) {
+    should_retry = [state = state_, is_awaited](const Error& cause) {
+      if (*is_awaited && !state->record_retry(cause)) {
+        state->record_failure(make_send_error(cause, state->get_config().retry_timeout));
+        return false;
+      }
+      return is_awaited->load();
+    };
+    state_->access_fields([](Fields& fields) { fields.progress_time = Clock::now(); });
+  }
   const auto lookup = start_task(
-      executor,
-      find_input_end(sender_, *feed_, session, alias, make_retry_predicate(kStreamLookupTimeout)));
+      executor, find_input_end(sender_, *feed_, session, alias, std::move(should_retry)));
   co_await lookup.wait_for(kStreamLookupTimeout);
+  while (!lookup.is_ready() && may_wait && may_wait() && !has_waiting_peer()) {
+    co_await lookup.wait_for(kStreamLookupPollInterval);
+  }
+  *is_awaited = false;
   const bool is_answered = lookup.is_ready() && lookup.get_value().ok();
   is_stream_new_ = is_answered && !lookup.get_value()->has_value();
   co_return is_answered ? std::optional(!is_stream_new_) : std::nullopt;

@@ -72,7 +72,7 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   // See SessionWriter::spool_buffered_batches().
   Task<> spool_remaining_groups();
   // See SessionWriter::has_stream_input().
-  Task<std::optional<bool>> has_stream_input(std::uint64_t alias);
+  Task<std::optional<bool>> has_stream_input(std::uint64_t alias, std::function<bool()> may_wait);
   // See SessionWriter::fetch_input_cursors().
   Task<std::vector<std::string>> fetch_input_cursors(std::uint64_t alias);
   // Whether several groups wait for a write to the spool to finish.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <iterator>
+#include <thread>
 #include <tuple>
 
 #include "client/batch_submitter.h"
@@ -21,6 +22,9 @@ constexpr Duration kStreamSessionTimeout = std::chrono::seconds(1);
 
 // A stream whose first packet is newer than this comes from a running capture program.
 constexpr std::chrono::microseconds kMaxLivePacketAge = std::chrono::minutes(1);
+
+// A running capture without a spool waits for its lookup until this much of its pipe is buffered.
+constexpr std::size_t kMaxReadAheadBytes = std::size_t{128} << 20;
 
 bool is_recent(CaptureTime time) {
   return std::chrono::microseconds(time) + kMaxLivePacketAge >=
@@ -194,8 +198,11 @@ std::string InputCollector::add_sequence_numbers(std::string cursor) const {
 }
 
 Status InputCollector::start_resumable_input(FeedWriterConfig config, const Token& token) {
+  const auto read_ahead = std::make_shared<ReadAheadBuffer>(kMaxReadAheadBytes);
+  Input buffered_input = input_;
+  buffered_input.read_ahead = read_ahead;
   auto resumer = std::make_unique<InputResumer>(
-      input_,
+      std::move(buffered_input),
       [this](const Input& input) {
         return input.open_source(stop_, ChecksumOrder::kBeforeHeaders);
       },
@@ -221,16 +228,21 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
   TRAFMAT_TRY(std::move(alias_status));
   const std::uint64_t running_capture =
       is_stream && is_recent(resumer_->get_first_timestamp()) ? capture_alias_ : 0;
+  const std::jthread read_thread = running_capture != 0 && config.spool_directory.empty()
+                                       ? read_ahead->start_read_thread()
+                                       : std::jthread();
   FeedWriterStatus buffering_session;
   // A capture that the feed or the spool has begun is being repeated, so it can wait.
   const auto may_buffer = [&] {
     if (config.spool_directory.empty()) {
       // The cluster may have failed since the session opened.
+      const auto may_wait = [&] { return !stop_ && !read_ahead->is_full(); };
       return writer_->get_status().unended_capture != running_capture &&
-             !runtime_.run_blocking(writer_->has_stream_input(running_capture)).has_value();
+             !runtime_.run_blocking(writer_->has_stream_input(running_capture, may_wait))
+                  .has_value();
     }
     if (!replays_ &&
-        runtime_.run_blocking(writer_->has_stream_input(running_capture)).value_or(false)) {
+        runtime_.run_blocking(writer_->has_stream_input(running_capture, {})).value_or(false)) {
       return false;
     }
     buffering_session = writer_->get_status();

@@ -73,8 +73,8 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
     stream_aliases_ = std::move(aliases);
   }
 
-  Task<std::optional<bool>> has_stream_input(std::uint64_t alias) {
-    return run_on(executor_, queue_->has_stream_input(alias));
+  Task<std::optional<bool>> has_stream_input(std::uint64_t alias, std::function<bool()> may_wait) {
+    return run_on(executor_, queue_->has_stream_input(alias, std::move(may_wait)));
   }
 
   Task<std::vector<std::string>> fetch_input_cursors(std::uint64_t alias) {
@@ -470,8 +470,9 @@ class WriterHandle final : public SessionWriter {
   void set_input_capture(std::uint64_t alias) override {
     state_->update_fields([&](Fields& fields) { fields.input_capture = alias; });
   }
-  Task<std::optional<bool>> has_stream_input(std::uint64_t alias) override {
-    return grouper_->has_stream_input(alias);
+  Task<std::optional<bool>> has_stream_input(std::uint64_t alias,
+                                             std::function<bool()> may_wait) override {
+    return grouper_->has_stream_input(alias, std::move(may_wait));
   }
   Task<std::vector<std::string>> fetch_input_cursors(std::uint64_t alias) override {
     return grouper_->fetch_input_cursors(alias);

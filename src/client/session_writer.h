@@ -61,8 +61,10 @@ class SessionWriter : public FeedWriter {
   virtual void set_input_capture(std::uint64_t alias) = 0;
 
   // Returns whether the spool or the feed has an input with `alias`. Returns nullopt if the session
-  // is not open, or the feed's leader does not answer within 1 s.
-  virtual Task<std::optional<bool>> has_stream_input(std::uint64_t alias) = 0;
+  // is not open, or the feed's leader does not answer within 1 s. If `may_wait` is set, the lookup
+  // continues after that while it returns true and no peer waits. It is called on an event loop.
+  virtual Task<std::optional<bool>> has_stream_input(std::uint64_t alias,
+                                                     std::function<bool()> may_wait) = 0;
 
   // Returns the cursors of the inputs with `alias` in the spool and the feed, newest first. Returns
   // none if the session is not open, a spooled input has no position, or the leader does not answer
