@@ -9,3 +9,4 @@
 - **Cost:** skipped files are in neither `inputs` nor `resumed_packets`.
 - **Open:** captures of samples are all read, because later ones can need their templates. So are `.hdr` files, for which names prove too little
   (`test_follower_of_4000_sample_captures_resumes_within_10_seconds`).
+  The newest 1,024 plain captures still take a session each, which can exceed 10 s (`test_follower_of_4000_collected_files_resumes_within_10_seconds`).

@@ -5,7 +5,7 @@ import resource
 import time
 
 from harness.collection import open_collector, run_collect
-from harness.processes import wait_until
+from harness.processes import TIMEOUT_SECONDS, wait_until
 from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
 from known_issues.test_input_recognition import wait_for_loss_count
 from system.test_directory_listings import make_sflow_capture
@@ -23,6 +23,23 @@ def test_deleted_file_is_a_loss_if_the_follower_is_killed_before_its_turn(cluste
         wait_for_listing(directory)
         (directory / "1.pcap").unlink()
         wait_for_listing(directory)
+    cluster.restart_node(0)
+
+    with open_collector(cluster, "--follow", directory):
+        check_promise(wait_for_loss_count(cluster, 200) > 0, "no loss is stated")
+
+
+@expect_failure("a deleted file is only in the follower's memory until the cluster answers")
+def test_deleted_file_is_a_loss_if_the_follower_exits_during_an_outage(cluster, directory):
+    for number in range(3):
+        write_idle_file(directory / f"{number}.pcap", make_capture(number))
+    cluster.kill_node(0)
+    with open_collector(cluster, "--follow", directory, first_message=b"retrying") as follower:
+        wait_for_listing(directory)
+        (directory / "1.pcap").unlink()
+        wait_for_listing(directory)
+        follower.terminate()
+        follower.communicate(timeout=TIMEOUT_SECONDS)
     cluster.restart_node(0)
 
     with open_collector(cluster, "--follow", directory):
@@ -64,4 +81,19 @@ def test_follower_of_4000_sample_captures_resumes_within_10_seconds(cluster, dir
     deadline = time.monotonic() + 10
     with open_collector(cluster, "--input-format=sflow", "--follow", directory):
         wait_until(lambda: get_feed_status(cluster, file_count + 1) or time.monotonic() >= deadline)
+        check_promise(time.monotonic() < deadline, "no new packet was sent within 10 s")
+
+
+@expect_slow_failure("a restarted follower opens a session for each of about 1,100 captures")
+def test_follower_of_4000_collected_files_resumes_within_10_seconds(cluster, directory):
+    file_count = 4000
+    for number in range(file_count):
+        write_idle_file(directory / f"{number}.pcap", make_capture(number))
+    run_collect(cluster, directory)
+    write_idle_file(directory / f"{file_count}.pcap", make_capture(file_count))
+
+    deadline = time.monotonic() + 10
+    with open_collector(cluster, "--follow", directory):
+        wait_until(
+            lambda: get_feed_status(cluster, 100 * file_count + 1) or time.monotonic() >= deadline)
         check_promise(time.monotonic() < deadline, "no new packet was sent within 10 s")

@@ -189,11 +189,12 @@ def test_ring_file_that_is_reused_during_a_restart_is_a_loss_only_with_new_packe
                                         packet_count * number + 1 + count))
 
     arguments = f"--input-format={input_format}", "--follow", directory
+    missing_sample_count = int(has_new_packet and input_format == "sflow")
     write_idle_file(directory / "0.pcap", make_ring_capture(0, packet_count - has_new_packet))
     for number in (1, 2):
         write_idle_file(directory / f"{number}.pcap", make_ring_capture(number))
     with open_collector(cluster, *arguments):
-        wait_for_counts(cluster, 3 * packet_count - has_new_packet, 0)
+        wait_for_counts(cluster, 3 * packet_count - has_new_packet, 0, missing_sample_count)
     cluster.kill_node(0)
     if has_new_packet:
         (directory / "0.pcap").write_bytes(make_ring_capture(0))
@@ -201,7 +202,8 @@ def test_ring_file_that_is_reused_during_a_restart_is_a_loss_only_with_new_packe
         wait_until(lambda: has_open_file(follower, directory / "2.pcap"))
         (directory / "0.pcap").write_bytes(make_ring_capture(3))
         cluster.restart_node(0)
-        wait_for_counts(cluster, 4 * packet_count - has_new_packet, int(has_new_packet))
+        wait_for_counts(
+            cluster, 4 * packet_count - has_new_packet, int(has_new_packet), missing_sample_count)
 
 
 def test_followed_file_keeps_the_input_format_if_its_name_is_unsupported(

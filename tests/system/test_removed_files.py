@@ -10,6 +10,7 @@ import struct
 import pytest
 from harness.collection import open_collector, run_collect
 from harness.processes import TIMEOUT_SECONDS
+from known_issues.expected_failures import RUNS_SLOW_TESTS
 from system.test_directory_listings import block_listing
 from system.test_replaced_files import follow_during_outage, wait_for_listing
 from system.test_rotated_files import (  # noqa: F401
@@ -43,6 +44,25 @@ def test_deleted_file_is_a_loss_if_the_follower_stops_before_its_turn(
 
     with open_collector(cluster, "--follow", directory):
         wait_for_counts(cluster, *((300, 0) if is_compressed else (200, 1)))
+
+
+@pytest.mark.skipif(not RUNS_SLOW_TESTS, reason="needs TRAFMAT_SLOW_TESTS=1")
+def test_deleted_file_is_a_loss_if_the_follower_stops_during_an_outage(
+        cluster, directory):  # noqa: F811
+    """The node must restart within kShutdownTimeout."""
+    for number in range(3):
+        write_idle_file(directory / f"{number}.pcap", make_capture(number))
+    cluster.kill_node(0)
+    with open_collector(cluster, "--follow", directory, first_message=b"retrying") as follower:
+        wait_for_listing(directory)
+        (directory / "1.pcap").unlink()
+        wait_for_listing(directory)
+        follower.terminate()
+        cluster.restart_node(0)
+        follower.communicate(timeout=TIMEOUT_SECONDS)
+
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, 200, 1)
 
 
 def test_deleted_file_of_an_earlier_run_is_no_loss_when_the_follower_stops(

@@ -99,8 +99,20 @@ def test_upload_that_is_repeated_from_its_start_is_no_loss(cluster, directory): 
         wait_for_counts(cluster, 100, 0)
 
 
+def test_hdr_upload_that_is_repeated_from_its_start_is_no_loss(cluster, directory):  # noqa: F811
+    write_idle_file(directory / "0.hdr", make_hdr_records(0, 6000))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, 6000, 0)
+        with open(directory / "0.hdr", "wb", buffering=0) as upload:
+            wait_for_listing(directory)
+            upload.write(make_hdr_records(0, 2000))
+            wait_for_listing(directory)
+            upload.write(make_hdr_records(2000, 10_000))
+        wait_for_counts(cluster, 10_000, 0)
+
+
 @pytest.mark.parametrize("link_count, loss_count", [(6000, 0), (2, 1)])
-def test_hdr_upload_that_is_repeated_from_its_start_is_no_loss(
+def test_hdr_upload_that_is_repeated_from_an_earlier_offset_is_no_loss(
         cluster, directory, link_count, loss_count):  # noqa: F811
     """Another file can begin with the same two links."""
     content = make_hdr_records(0, link_count) * (6000 // link_count)

@@ -44,9 +44,10 @@ def get_feed_status(cluster, min_valid_count):
     return status if status.get("valid_packets", 0) >= min_valid_count else None
 
 
-def wait_for_counts(cluster, valid_count, loss_count):
+def wait_for_counts(cluster, valid_count, loss_count, lost_packet_count=0):
     status = wait_until(lambda: get_feed_status(cluster, valid_count))
     assert (status["valid_packets"], status["unknown_losses"]) == (valid_count, loss_count)
+    assert status["lost_packets"] == lost_packet_count
 
 
 @pytest.fixture
