@@ -6,3 +6,7 @@
 - **Fix:** a response states the age of the peer's own confirmation, which then also holds for the caller. Above 48 nodes, three delegates ask all nodes and the others ask the delegates. A node asks all itself once its confirmation is three fifths of a lease old. The same 100 nodes then made at most 340 calls per second for each table (one run, on shared cores).
 - **Test:** `test_large_cluster_without_etcd_confirms_tables_without_calls_between_all_nodes`, which counted 441 calls without the fix, against a limit of 243.
 - **Cost:** one optional field in the RPC protocol. Above 48 nodes and without etcd, an unknown token or feed name more often gets 503 than its final refusal.
+
+With the fix, `bench reference --nodes 400 --memory-limit 192MiB --feeds 64 --rate 6M --analysts 30 --duration 45s` acknowledged all 270 million packets
+on 28 saturated cores, and its 30 checked answers were exact. It missed the time limits, with a longest acknowledgement gap of 7.6 s. The first run had 300 analysts
+and fewer cores, so the two do not isolate the fix. Neither shows K8's cause.
