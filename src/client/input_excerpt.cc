@@ -14,6 +14,17 @@ constexpr std::size_t kMinBurstPacketCount = 32;
 // Two interfaces can have some packets with the same link and timestamp.
 constexpr double kMinExcerptFraction = 0.5;
 
+using PacketMap = std::multimap<CaptureTime, PacketHeader>;
+
+// Returns the earliest packet with `header` within `max_error` of `time`, or packets.end().
+PacketMap::const_iterator find_packet(const PacketMap& packets, const PacketHeader& header,
+                                      CaptureTime time, CaptureTime max_error) {
+  const auto last = packets.upper_bound(time + max_error);
+  const auto match = std::find_if(packets.lower_bound(time - std::min(time, max_error)), last,
+                                  [&](const auto& packet) { return packet.second == header; });
+  return match == last ? packets.end() : match;
+}
+
 }  // namespace
 
 void ExcerptDetector::add_packets(std::span<const PacketHeader> headers,
@@ -50,7 +61,8 @@ std::optional<double> ExcerptDetector::compute_shared_fraction(const Input& inpu
   if (!path || packets_.empty()) {
     return std::nullopt;
   }
-  std::multimap<CaptureTime, PacketHeader> absent_packets = packets_;
+  // Counts the file's packets that can match, by timestamp and by the equal header in packets_.
+  std::map<std::pair<CaptureTime, const PacketHeader*>, std::size_t> candidate_counts;
   InputCursor cursor(key);
   // Passes up to `count` headers to `visit`, and returns whether the file could be read.
   const auto visit_packets = [&](const std::vector<DecodingStep>& steps, std::uint64_t count,
@@ -69,16 +81,13 @@ std::optional<double> ExcerptDetector::compute_shared_fraction(const Input& inpu
     }
     return source.ok();
   };
-  const auto remove_packets = [&](std::span<const PacketHeader> headers,
-                                  std::span<const CaptureTime> timestamps) {
+  const auto count_candidates = [&](std::span<const PacketHeader> headers,
+                                    std::span<const CaptureTime> timestamps) {
     for (std::size_t index = 0; index < headers.size(); ++index) {
-      const CaptureTime time = timestamps[index];
-      const auto last = absent_packets.upper_bound(time + max_rounding_error_);
       const auto match =
-          std::find_if(absent_packets.lower_bound(time - std::min(time, max_rounding_error_)), last,
-                       [&](const auto& packet) { return packet.second == headers[index]; });
-      if (match != last) {
-        absent_packets.erase(match);
+          find_packet(packets_, headers[index], timestamps[index], max_rounding_error_);
+      if (match != packets_.end()) {
+        ++candidate_counts[{timestamps[index], &match->second}];
       }
     }
   };
@@ -89,16 +98,28 @@ std::optional<double> ExcerptDetector::compute_shared_fraction(const Input& inpu
                                   std::span<const CaptureTime> timestamps) {
     cursor.advance_past(headers, timestamps);
     if (!has_other_decoding) {
-      remove_packets(headers, timestamps);
+      count_candidates(headers, timestamps);
     }
   };
   if (!visit_packets(end.decoding_steps, end.header_count, advance_cursor) ||
-      (has_other_decoding && !visit_packets({}, UINT64_MAX, remove_packets))) {
+      (has_other_decoding && !visit_packets({}, UINT64_MAX, count_candidates))) {
     return std::nullopt;
   }
   const InputPosition position = cursor.compute_position();
   if (!position.has_same_headers(end) || position.tail_digests != end.tail_digests) {
     return std::nullopt;
+  }
+  // A greedy matching is maximum in timestamp order, but not in the order of the file.
+  PacketMap absent_packets = packets_;
+  for (const auto& [packet, count] : candidate_counts) {
+    for (std::size_t index = 0; index < count; ++index) {
+      const auto match =
+          find_packet(absent_packets, *packet.second, packet.first, max_rounding_error_);
+      if (match == absent_packets.end()) {
+        break;
+      }
+      absent_packets.erase(match);
+    }
   }
   return 1 - (static_cast<double>(absent_packets.size()) / static_cast<double>(packets_.size()));
 }

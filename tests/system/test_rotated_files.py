@@ -308,6 +308,18 @@ def test_file_within_the_period_of_its_neighbor_is_refused_only_as_an_excerpt(cl
     wait_for_counts(cluster, 140, 0)
 
 
+@pytest.mark.parametrize("rounding_error", [-1, 0, 1])
+def test_excerpt_of_a_reordered_flood_is_refused(cluster, directory, rounding_error):
+    times = [10 * index + offset for index in range(1000) for offset in (1, 2, 0)]
+    (directory / "0.pcap").write_bytes(FILE_HEADER + b"".join(
+        make_record(microseconds, 2) for microseconds in times))
+    run_collect(cluster, directory)
+    (directory / "1.pcap").write_bytes(FILE_HEADER + b"".join(
+        make_record(microseconds + rounding_error, 2) for microseconds in times[300:900]))
+    assert "as an excerpt" in run_collect(cluster, directory, check=False).stderr
+    wait_for_counts(cluster, len(times), 0)
+
+
 def test_newest_file_within_the_period_of_its_neighbor_is_sent_without_a_rotation(
         cluster, directory):
     write_idle_file(directory / "0.pcap", make_capture(0))
