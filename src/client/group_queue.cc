@@ -15,6 +15,7 @@
 #include "client/sample_resumer.h"
 #include "client/session_request.h"
 #include "common/future.h"
+#include "common/random_id.h"
 #include "common/retry.h"
 #include "ingest/methods.h"
 
@@ -848,8 +849,15 @@ bool GroupQueue::has_spool_backlog() const {
 }
 
 Task<> GroupQueue::report_fenced_capture() {
-  const std::uint64_t capture =
-      state_->access_fields([](const Fields& fields) { return fields.running_capture; });
+  const auto capture = state_->access_fields([this](const Fields& fields) -> std::uint64_t {
+    // Without a report, only a record of this input makes the successor state the loss.
+    const bool has_record = acknowledged_count_ != 0;
+    if (state_->get_config().is_live) {
+      return has_record || fields.buffered_header_count == 0 ? 0 : generate_random_id();
+    }
+    const bool is_marked = has_record || fields.unended_capture == fields.running_capture;
+    return is_marked && !spool_ ? 0 : fields.running_capture;
+  });
   if (capture == 0 || is_capture_ended_ || !feed_ || (!sender_ && !channel_)) {
     co_return;
   }
@@ -860,7 +868,7 @@ Task<> GroupQueue::report_fenced_capture() {
   const CallOptions options{.timeout = kLeaderCallTimeout};
   const auto should_retry = make_retry_predicate(kFenceReportTimeout);
   const auto response = co_await channel.call(kOpenSessionMethod, request, options, should_retry);
-  if (response.ok() && response->message.running_capture() == capture) {
+  if (spool_ && response.ok() && response->message.running_capture() == capture) {
     static_cast<void>(co_await resources_.spool_thread.run(
         Priority::kIngest, [this] { return spool_->remove_run_marker(); }));
   }
@@ -868,12 +876,12 @@ Task<> GroupQueue::report_fenced_capture() {
 
 Task<> GroupQueue::spool_remaining_groups() {
   const auto failure = state_->access_fields([](const Fields& fields) { return fields.failure; });
-  if (!spool_ || !failure) {
+  // The successor may have captured the same packets as a fenced collector.
+  if (failure && failure->code == ErrorCode::kFenced) {
+    co_await report_fenced_capture();
     co_return;
   }
-  // The successor may have captured the same packets as a fenced collector.
-  if (failure->code == ErrorCode::kFenced) {
-    co_await report_fenced_capture();
+  if (!spool_ || !failure) {
     co_return;
   }
   // WriterState::wait_until() does not wait after a failure.

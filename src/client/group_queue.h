@@ -82,6 +82,11 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   // buffered headers and bytes.
   void add_group(QueuedGroup group);
 
+  // See SessionWriter::remove_announcement().
+  Task<> remove_announcement() {
+    presence_.remove_announcement();
+    co_return;
+  }
   // Thread-safe.
   [[nodiscard]] bool has_waiting_peer() const { return presence_.has_waiting_peer(); }
 
@@ -136,7 +141,8 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   // Keeps a run marker from mark_running_capture() until a crash can lose nothing more.
   Task<> maintain_run_marker();
   // Moves the run marker to the feed's leader, because the successor cannot have the same spool.
-  // After a failure, the marker stays in the spool.
+  // After a failure, the marker stays in the spool. A live input, or a pipe without a spool,
+  // reports only if none of its frames is acknowledged.
   Task<> report_fenced_capture();
 
   WriterResources resources_;

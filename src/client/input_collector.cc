@@ -253,6 +253,11 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
     }
     return !resumer_->has_earlier_sample_read(buffering_session);
   };
+  if (is_stream && running_capture == 0) {
+    // This pipe does not buffer the packets that the collector of a running capture would withhold.
+    runtime_.run_blocking(writer_->remove_announcement());
+    config.presence_id = 0;
+  }
   const bool keeps_session =
       is_stream && (config.input_aliases.empty() || (running_capture != 0 && may_buffer()));
   if (keeps_session && !config.input_aliases.empty()) {

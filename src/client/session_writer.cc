@@ -127,6 +127,8 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
     co_return fits;
   }
 
+  Task<> remove_announcement() { return run_on(executor_, queue_->remove_announcement()); }
+
   Task<> spool_buffered_batches() {
     close_open_group();
     return run_on(executor_, queue_->spool_remaining_groups());
@@ -480,6 +482,7 @@ class WriterHandle final : public SessionWriter {
   void set_stream_aliases(std::vector<std::uint64_t> aliases) override {
     grouper_->set_stream_aliases(std::move(aliases));
   }
+  Task<> remove_announcement() override { return grouper_->remove_announcement(); }
   Task<> spool_buffered_batches() override { return grouper_->spool_buffered_batches(); }
   Task<Status> flush() override {
     state_->update_fields([](Fields& fields) {

@@ -56,6 +56,9 @@ class SessionWriter : public FeedWriter {
   // Makes flush() remove only this writer's mark, so that a run marker in a spool remains a loss.
   virtual void mark_stopped_copy() = 0;
 
+  // Stops the peers of FeedWriterConfig::presence_id from waiting for this writer's session.
+  virtual Task<> remove_announcement() = 0;
+
   // Provides FeedWriterConfig::input_capture if that is unset. With defers_run_marker, call it
   // before the first batch. flush() provides 0 if it was not called.
   virtual void set_input_capture(std::uint64_t alias) = 0;

@@ -1,5 +1,6 @@
 """Collectors of an interface or a running capture's pipe that another collector replaces."""
 
+import contextlib
 import fcntl
 import os
 import re
@@ -7,10 +8,11 @@ import signal
 import socket
 import struct
 import time
+from pathlib import Path
 
 import pytest
 from harness.collection import open_collector, run_collect, wait_for_seen_packets, write_input
-from harness.processes import TIMEOUT_SECONDS
+from harness.processes import TIMEOUT_SECONDS, wait_until
 from system.test_collector_faults import PCAP_HEADER, make_capture
 from system.test_collector_sessions import make_running_capture
 from system.test_pipe_copies import wait_for_run_marker
@@ -60,6 +62,19 @@ def collect_pipe_until_signal(cluster, content, seen_count, *options):  # noqa: 
         wait_for_seen_packets(cluster, seen_count)
         collector.terminate()
         collector.wait(TIMEOUT_SECONDS)
+
+
+def wait_for_buffered_packets(collector):
+    assert any(re.search(rb"[1-9]\d\d pending", line) for line in collector.stderr)
+
+
+def has_presence_socket(collector):
+    targets = set()
+    for path in Path(f"/proc/{collector.pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):  # Each retry closes a connection.
+            targets.add(os.readlink(path))
+    return any("@trafmat-collector-" in line and f"socket:[{line.split()[6]}]" in targets
+               for line in Path("/proc/net/unix").read_text(errors="replace").splitlines())
 
 
 def test_file_between_two_interface_collectors_hides_no_loss(
@@ -113,6 +128,54 @@ def test_fenced_pipe_with_a_spool_is_one_loss_unless_its_copy_follows(
         assert wait_for_counts(cluster, valid_count) == [valid_count, 0, int(not has_copy)]
         cluster.kill_node(0)
         cluster.restart_node(0)
+
+
+@pytest.mark.parametrize("has_session, sent_count", [(False, 0), (True, 0), (True, 100)])
+@pytest.mark.parametrize("has_copy", [False, True])
+def test_fenced_pipe_without_a_spool_is_one_loss_unless_its_copy_follows(
+        cluster, start_seconds, has_session, sent_count, has_copy):  # noqa: F811
+    content = make_running_capture(start_seconds, 2)
+    sent_size = len(make_capture(start_seconds, sent_count))
+    cluster.kill_node(0)
+    with open_collector(cluster, FENCED_OPTION, "-", first_message=b"retrying") as older:
+        if has_session:
+            cluster.restart_node(0)
+            write_input(older, content[:sent_size])
+            assert any(line.startswith(b"collecting") for line in older.stderr)
+            wait_for_seen_packets(cluster, sent_count)
+            collect_pipe(cluster, PCAP_HEADER)
+            write_input(older, content[sent_size:])
+        else:
+            write_input(older, content)
+            wait_for_buffered_packets(older)
+            older.send_signal(signal.SIGSTOP)
+            cluster.restart_node(0)
+            collect_pipe(cluster, PCAP_HEADER)
+            older.send_signal(signal.SIGCONT)
+        assert older.wait(TIMEOUT_SECONDS) == 3
+    if has_copy:
+        collect_pipe(cluster, content)
+
+    collect_pipe(cluster, make_capture(start_seconds + 5, 100))
+
+    valid_count = 100 + (200 if has_copy else sent_count)
+    assert wait_for_counts(cluster, valid_count) == [valid_count, 0, int(not has_copy)]
+
+
+def test_interface_collector_that_is_fenced_before_its_session_is_a_loss(
+        interface, cluster):  # noqa: F811
+    name, send_packets = interface
+    cluster.kill_node(0)
+    with open_collector(cluster, FENCED_OPTION, name, first_message=b"retrying") as older:
+        send_packets(100)
+        wait_for_buffered_packets(older)
+        older.send_signal(signal.SIGSTOP)
+        cluster.restart_node(0)
+        with open_collector(cluster, name):
+            older.send_signal(signal.SIGCONT)
+            assert older.wait(TIMEOUT_SECONDS) == 3
+            send_packets(100)
+            assert wait_for_counts(cluster, 100) == [100, 0, 1]
 
 
 @pytest.mark.parametrize("has_spool", [False, True])
@@ -175,3 +238,18 @@ def test_packets_of_two_collectors_in_an_outage_count_once(
     collect_pipe(cluster, make_capture(1000, 1000))  # Follows any duplicate.
 
     assert wait_for_counts(cluster, 1200)[:2] == [1200, 0]
+
+
+def test_piped_old_capture_does_not_delay_a_running_capture(cluster, start_seconds):  # noqa: F811
+    with open_collector(cluster, "-") as older:
+        write_input(older, make_capture(start_seconds, 100))
+        wait_for_counts(cluster, 100)
+        cluster.kill_node(0)
+        with open_collector(cluster, "-", first_message=b"retrying") as newer:
+            assert has_presence_socket(newer)
+            write_input(newer, make_capture(1000, 100))
+            wait_until(lambda: not has_presence_socket(newer))
+            newer.send_signal(signal.SIGSTOP)  # The older collector reconnects first.
+            write_input(older, make_capture(start_seconds + 1, 100).removeprefix(PCAP_HEADER))
+            cluster.restart_node(0)
+            assert wait_for_counts(cluster, 200) == [200, 0, 0]
