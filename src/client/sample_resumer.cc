@@ -65,6 +65,7 @@ class SampleResumer::CursorIndex final : public SampleIndex {
       const std::optional<InputPosition> position = InputPosition::parse_bytes(serialized);
       if (std::optional<Cursor> cursor = parse_cursor(position)) {
         if (cursor->records.is_live != 0 && cursor->records.first_time == socket_start_time) {
+          own_sequence_ends = cursor->sequence_ends;
           continue;
         }
         std::ranges::for_each(cursor->relay_pairs, [&](RelayPair pair) { merge_relays(pair); });
@@ -250,6 +251,7 @@ class SampleResumer::CursorIndex final : public SampleIndex {
 
   std::multimap<CaptureTime, Cursor> cursors;    // By last_time.
   std::vector<const Cursor*> committed_cursors;  // The same ones, oldest first.
+  std::vector<SequenceEnd> own_sequence_ends;    // Of the socket's own newest cursor.
   // The ends by id_digest and begin. A socket that begins at the end of a capture continues it,
   // even if the clocks of the two disagree.
   std::map<std::pair<std::uint32_t, std::uint32_t>, std::uint32_t> socket_ranges;
@@ -363,6 +365,9 @@ SampleResumer::SampleResumer(const AnonymizationKey& key, const std::vector<std:
     }
   }
   select_sequence_ends(position.first_time);
+  for (const SequenceEnd& end : feed_index_->own_sequence_ends) {
+    recorded_ends_[end.id_digest] = end.end;
+  }
 }
 
 void SampleResumer::select_sequence_ends(CaptureTime first_time) {
