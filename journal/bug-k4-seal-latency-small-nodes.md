@@ -28,3 +28,11 @@ The script's feed and its analysts took processors from that evaluation, which s
 - **Result.** On four processors of a machine with a load average of 35, the script took 4.7 and 7.4 s, so it still fails at times. At a load average of 12 it took 3.3 s.
 - **Cost.** Ingest can pause for 3.5 s at a time. This let [analysts stop ingest](bug-analysts-stop-ingest.md), so the rule is now narrower.
 - **Still open.** A window whose evaluation needs over 5 s of all available processors is late even without ingest.
+
+## Background evaluations
+
+When level 27 seals, so do levels 24 to 26, and the publisher evaluates all four. Of a traced 10.7 s, the analyst's shard waited 3.8 s for memory behind those older evaluations, and shared the processors with them.
+
+- **Fix.** They [wait for the analyst's evaluation](bug-k6-overload-seal-latency.md#bursts-and-background-evaluations).
+- **Result.** The script took 4.5 and 5.9 s, against 8.3 s, so it still fails at times. The traced run had no wait for memory: the evaluation itself needs over 4 s on the four processors.
+- **Failed attempt.** A deferral that ended when the window was 5 s old, or whenever memory was critical, gave 6.5 and 17.6 s.

@@ -182,10 +182,12 @@ std::size_t estimate_scan_bytes(const MemoryBudget& memory, std::uint64_t packet
                    memory.get_limit_bytes() / kMinConcurrentScanCount, kMaxBytes});
 }
 
-Shard::Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobContext context)
+Shard::Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobContext context,
+             Deferral* deferral)
     : layers_(std::move(layers)),
       options_(options),
       context_(context),
+      deferral_(deferral),
       prefix_mask_(get_prefix_mask(options.group_prefix_length)),
       stored_link_count_(count_stored_links(layers_)),
       filters_{LinkSelector(kSourceAxis, options.source_filter),
@@ -456,7 +458,11 @@ Task<Status> Shard::run_pass(Pass pass) {
     }
     return piece_count;
   });
-  co_await context_.workers.run_parallel(context_.priority, job_count, run_job);
+  if (deferral_ == nullptr) {
+    co_await context_.workers.run_parallel(context_.priority, job_count, run_job);
+  } else {
+    co_await deferral_->run_jobs(context_, job_count, run_job);
+  }
   if (status.ok() && is_cancelled_) {
     TRAFMAT_CO_TRY(check_not_cancelled());
     co_return make_error(ErrorCode::kUnavailable, "the evaluation was cancelled");

@@ -11,6 +11,7 @@
 #include "common/result.h"
 #include "common/summary.h"
 #include "evaluate/axis_sketch.h"
+#include "evaluate/deferral.h"
 #include "evaluate/exchange_plan.h"
 #include "evaluate/job_context.h"
 #include "evaluate/shard_report.h"
@@ -40,7 +41,8 @@ inline constexpr std::size_t kMaxImmediateRoundBytes = std::size_t{2} << 20;
 class Shard {
  public:
   // `options` must be valid.
-  Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobContext context);
+  Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobContext context,
+        Deferral* deferral = nullptr);
 
   Task<Result<ShardReport>> scan_links();
 
@@ -92,6 +94,7 @@ class Shard {
   std::vector<LayerPtr> layers_;  // The flat ones follow the others, and the spilled ones are last.
   QueryOptions options_;
   JobContext context_;
+  Deferral* deferral_;  // Suspends the passes, if set.
   std::uint32_t prefix_mask_;
   std::size_t stored_link_count_;
   PerAxis<LinkSelector> filters_;

@@ -7,6 +7,7 @@
 
 #include "block/layer_codec.h"
 #include "evaluate/call_group.h"
+#include "evaluate/deferral.h"
 #include "evaluate/exchange_admission.h"
 #include "evaluate/scan_relay.h"
 #include "evaluate/shard.h"
@@ -63,11 +64,13 @@ struct ShardServer::Round {
   Future<Result<MemoryReservation>> reducer_memory;  // For what the reducer on this node receives.
   FutureOutbox shard_outbox;
   std::optional<FutureOutbox> relay_outbox;
+  std::shared_ptr<void> latency_tracking;  // The last reduction outlasts the session.
 };
 
 struct ShardServer::Session {
   std::pair<std::int64_t, std::uint64_t> start_order;  // The start time and the evaluation id.
-  std::optional<Shard> shard;                          // Set once the layers are acquired.
+  Deferral deferral;
+  std::optional<Shard> shard;  // Set once the layers are acquired.
   bool is_scanned = false;
   LargeExchange exchange;        // Its round_bytes is 0 until a round is large.
   std::shared_ptr<Round> round;  // The latest.
@@ -110,6 +113,13 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
   const auto session = std::make_shared<Session>();
   session->start_order = {request.start_unix_micros(), evaluation_id};
   session->exchange.is_for_analyst = job_context.priority == Priority::kQuery;
+  if (job_context.priority == Priority::kBackgroundQuery) {
+    // The priority of the current work rises when an analyst joins the evaluation.
+    session->deferral.set_condition([this, closure = session->closure] {
+      return !closure.is_ready() && get_work_attributes().priority == Priority::kBackgroundQuery &&
+             layers_.should_defer_background_work();
+    });
+  }
   if (!sessions_.emplace(evaluation_id, session).second) {
     co_return make_error(ErrorCode::kUnavailable, "evaluation_id={:x} is in use", evaluation_id);
   }
@@ -133,6 +143,7 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
                                     : layers_.acquire_layers_until(cut, tiles, job_context.priority,
                                                                    session->closure)));
   TRAFMAT_CO_TRY(co_await append_decoded_layers(std::move(encoded_layers), job_context, layers));
+  co_await session->deferral.wait_while_required();
   if (!sessions_.contains(evaluation_id)) {
     co_return make_session_error(evaluation_id);
   }
@@ -149,7 +160,7 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
   }
   TRAFMAT_CO_ASSIGN(const MemoryReservation reservation,
                     co_await reserve_memory(*session, scan_bytes));
-  session->shard.emplace(std::move(layers), options, job_context);
+  session->shard.emplace(std::move(layers), options, job_context, &session->deferral);
   TRAFMAT_CO_ASSIGN(ShardReport report, co_await session->shard->scan_links());
   session->is_scanned = true;
   // A large round has a reducer on every shard, and the largest shard determines the round count.
@@ -226,6 +237,7 @@ Result<std::shared_ptr<ShardServer::Round>> ShardServer::join_round(
   }
   auto round = std::make_shared<Round>();
   round->index = request.round_index();
+  round->latency_tracking = session->latency_tracking;
   TRAFMAT_ASSIGN(round->plan, decode_exchange_round(request.round()));
   session->round = round;
   spawn_task(bind_work_context(executor_, get_work_context()), collect_round(session, round));
@@ -236,6 +248,7 @@ Result<std::shared_ptr<ShardServer::Round>> ShardServer::join_round(
 // take the memory that their own shards need.
 Task<> ShardServer::collect_round(std::shared_ptr<Session> session, std::shared_ptr<Round> round) {
   const std::size_t round_bytes = session->shard->estimate_round_bytes(round->plan);
+  co_await session->deferral.wait_while_required();
   if (round_bytes >= kMinLargeRoundBytes) {
     session->exchange.round_bytes = std::max(session->exchange.round_bytes, round_bytes);
     co_await wait_for_older_exchanges(*session);
@@ -269,7 +282,8 @@ Task<> ShardServer::wait_for_older_exchanges(const Session& session) {
   const auto list_older_exchanges = [&] {
     std::vector<LargeExchange> exchanges;
     for (const auto& [id, other] : sessions_) {
-      if (other->exchange.round_bytes > 0 && other->start_order < session.start_order) {
+      if (other->exchange.round_bytes > 0 && other->start_order < session.start_order &&
+          !other->deferral.is_waiting()) {
         exchanges.push_back(other->exchange);
       }
     }
@@ -284,7 +298,9 @@ Task<Result<MemoryReservation>> ShardServer::reserve_memory(const Session& sessi
                                                             std::size_t byte_count) {
   constexpr Duration kReclaimTimeout = std::chrono::milliseconds(100);
   const auto is_older = [&](const auto& entry) {
-    return entry.second->start_order < session.start_order;
+    // A deferred session frees no memory, so it is awaited only close to memory_limit.
+    return entry.second->start_order < session.start_order &&
+           (!entry.second->deferral.is_waiting() || context_.memory.is_critical(byte_count));
   };
   const TimePoint deadline = Clock::now() + kEvaluationMemoryTimeout;
   while (true) {

@@ -246,7 +246,7 @@ Task<Result<wire::BatchDecision>> FeedLeader::append_frame(const wire::AppendFra
 
 Status FeedLeader::try_append_frame(const wire::AppendFrameRequest& request,
                                     const FrameRecord& record) {
-  if (!throttle_(writer_->get_log())) {
+  if (!throttle_(writer_->get_log(), record.frame.valid.begin - writer_->get_tail().valid_end)) {
     return make_error(ErrorCode::kOverloaded, "the tile owners lag behind feed {}",
                       writer_->get_log());
   }

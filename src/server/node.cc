@@ -291,7 +291,10 @@ class Node::Services {
                               .on_spill_failure = [this] { cluster_->record_spill_failure(); }},
                    *cluster_, *logs_, *parts_);
     ingest_.emplace(
-        context_, key_, *cluster_, *logs_, [this](FeedId feed) { return tiles_->has_credit(feed); },
+        context_, key_, *cluster_, *logs_,
+        [this](FeedId feed, std::uint64_t uncommitted_packet_count) {
+          return tiles_->has_credit(feed, uncommitted_packet_count);
+        },
         [this](FeedId feed) { return queries_->get_feed_start_time(feed); });
     evaluator_ = make_evaluator(context_, {}, *cluster_, *tiles_);
     queries_.emplace(context_, make_query_config(config_), *cluster_, *logs_, *evaluator_);

@@ -55,6 +55,9 @@ class LayerSource {
     return nullptr;
   }
 
+  // Returns whether a query for a newly sealed window needs this node's processors and memory.
+  [[nodiscard]] virtual bool should_defer_background_work() const { return false; }
+
   // Returns where evaluations may spill their intermediate results, or null.
   [[nodiscard]] virtual SpillDirectory* get_evaluation_spills() { return nullptr; }
 };

@@ -19,6 +19,10 @@ namespace {
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(500);
 // Only the newest cuts of open windows use the tails again.
 constexpr std::size_t kMaxTailCacheBytes = std::size_t{32} << 20;
+// The workers are saturated while a seal waits this long for a thread and a processor.
+constexpr Duration kSaturatedSealDelay = std::chrono::milliseconds(100);
+// A feed then lacks credit while this many of its admitted packets have not reached their owners.
+constexpr std::uint64_t kMaxSaturatedPacketCount = 3 * get_window_size(kSplitLevel) / 2;
 
 // The cache must hold a scan, or each owner's request would repeat it. Concurrent evaluations share
 // its layers, and few are used again later, so a large cache would gain nothing.
@@ -88,6 +92,10 @@ struct TileService::Components {
   [[nodiscard]] std::size_t get_memory_bytes() const {
     return scan_cache.get_memory_bytes() + rebuild_cache.get_memory_bytes() +
            tails.get_memory_bytes() + deliveries.get_memory_bytes() + store.get_memory_bytes();
+  }
+
+  [[nodiscard]] bool is_saturated() const {
+    return context.workers.get_queueing_delay(Priority::kSeal) >= kSaturatedSealDelay;
   }
 
   void apply_placement(const PlacementPtr& placement) {
@@ -208,11 +216,25 @@ std::shared_ptr<void> TileService::track_evaluation(const Cut& cut, bool is_cost
       cut, is_costly, get_work_context(), Clock::now());
 }
 
+bool TileService::should_defer_background_work() const {
+  return !components_->owner.is_rebuilding() &&
+         components_->owner.get_seal_latency_tracker().try_defer_background_work(
+             components_->is_saturated(), Clock::now());
+}
+
 SpillDirectory* TileService::get_evaluation_spills() { return &components_->evaluation_spills; }
 
-bool TileService::has_credit(FeedId feed) const {
+bool TileService::has_credit(FeedId feed, std::uint64_t uncommitted_packet_count) const {
   SealLatencyTracker& tracker = components_->owner.get_seal_latency_tracker();
-  if (!components_->distributor.has_credit(feed)) {
+  const std::uint64_t pending_packet_count =
+      uncommitted_packet_count + components_->distributor.count_undelivered_packets(feed);
+  // The lag shows a burst only afterward, and a collector's buffer can be many seconds of work.
+  const bool saturates_workers =
+      pending_packet_count >= kMaxSaturatedPacketCount && components_->is_saturated();
+  if (saturates_workers) {
+    tracker.record_saturation(feed, Clock::now());
+  }
+  if (saturates_workers || !components_->distributor.has_credit(feed)) {
     tracker.record_overload(feed, Clock::now());
     return false;
   }

@@ -42,11 +42,12 @@ class TileService final : public LayerSource {
   [[nodiscard]] std::size_t count_split_ranges(const Cut& cut) const override;
   [[nodiscard]] PlacementPtr find_previous_owners(const Cut& cut) const override;
   [[nodiscard]] std::shared_ptr<void> track_evaluation(const Cut& cut, bool is_costly) override;
+  [[nodiscard]] bool should_defer_background_work() const override;
   [[nodiscard]] SpillDirectory* get_evaluation_spills() override;
 
   // False while the leader of `feed` must admit no frames, because their distribution or the
-  // evaluation of a newly sealed window lags.
-  [[nodiscard]] bool has_credit(FeedId feed) const;
+  // evaluation of a newly sealed window lags. The parameters are those of IngestThrottle.
+  [[nodiscard]] bool has_credit(FeedId feed, std::uint64_t uncommitted_packet_count = 0) const;
 
   // As TileStatus::delivery_lag, for one feed. Zero unless this node leads it.
   [[nodiscard]] Duration get_delivery_lag(FeedId feed) const;

@@ -41,6 +41,7 @@ struct SharedMatrix {
   std::uint64_t cut_begin = 0;
   PlacementPtr previous_owners;
   std::atomic<Fault> fault = Fault::kNone;  // Of kFaultyNode.
+  std::atomic<bool> defers_background_work = false;
   std::atomic<int> request_count = 0;
   std::atomic<int> head_request_count = 0;
   std::atomic<int> tail_request_count = 0;
@@ -95,6 +96,10 @@ class FakeLayerSource final : public LayerSource {
     return matrix_.previous_owners;
   }
 
+  [[nodiscard]] bool should_defer_background_work() const override {
+    return matrix_.defers_background_work;
+  }
+
  private:
   [[nodiscard]] bool has_fault(Fault fault) const {
     return node_ == kFaultyNode && matrix_.fault == fault;
@@ -133,12 +138,13 @@ class EvaluatorTest : public testing::Test {
     return reference::summarize_links(reference::list_links(matrix_.layers), options);
   }
 
-  Future<Result<Summary>> start_evaluation(NodeId coordinator, const QueryOptions& options = {}) {
+  Future<Result<Summary>> start_evaluation(NodeId coordinator, const QueryOptions& options = {},
+                                           Priority priority = Priority::kQuery,
+                                           const WorkContextPtr& work = nullptr) {
     const Cut cut = {{0, {matrix_.cut_begin, matrix_.cut_begin + matrix_.count_packets()}}};
     TestNode& node = cluster_.get_node(coordinator);
-    return start_task(
-        node.context.runtime.get_next_executor(),
-        node.get_services<Services>().evaluator->evaluate(cut, options, Priority::kQuery));
+    return start_task(bind_work_context(node.context.runtime.get_next_executor(), work),
+                      node.get_services<Services>().evaluator->evaluate(cut, options, priority));
   }
 
   // Returns once every node has acquired its layers.
@@ -179,6 +185,18 @@ TEST_F(EvaluatorTest, NodeWithoutFreeMemoryAdmitsOnlyItsOldestEvaluation) {
   EXPECT_LE(matrix_.request_count, 5);
   matrix_.fault = Fault::kNone;
   EXPECT_EQ(wait_for_result(oldest).value(), compute_expected());
+  expect_layers_are_released();
+}
+
+TEST_F(EvaluatorTest, BackgroundEvaluationIsDeferredUntilAnAnalystJoinsIt) {
+  generate_matrix(reference::Shape::kHeavyTailed, 50'000);
+  matrix_.defers_background_work = true;
+  const WorkContextPtr work = WorkContext::create({});
+  const auto deferred = start_evaluation(0, {}, Priority::kBackgroundQuery, work);
+  EXPECT_FALSE(cluster_.get_node(0).run_blocking(deferred.wait_for(std::chrono::seconds(1))));
+  EXPECT_EQ(wait_for_result(start_evaluation(1)).value(), compute_expected());
+  work->merge_attributes({.priority = Priority::kQuery});
+  EXPECT_EQ(wait_for_result(deferred).value(), compute_expected());
   expect_layers_are_released();
 }
 

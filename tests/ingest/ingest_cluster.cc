@@ -91,7 +91,7 @@ IngestCluster::IngestCluster(std::uint32_t node_count)
                [this](TestNode& node) {
                  return std::make_shared<IngestNode>(
                      node, key,
-                     [this](FeedId) {
+                     [this](FeedId, std::uint64_t) {
                        ++credit_request_count;
                        return has_credit.load();
                      },

@@ -11,7 +11,7 @@ from known_issues.test_time_limits import MAX_SEAL_SECONDS
 LEVEL = 22
 
 
-@expect_slow_failure("a late query pauses no feed while another query runs")
+@expect_slow_failure("a query is sometimes late although its feeds pause")
 def test_overloaded_nodes_answer_two_analysts_within_5_seconds(start_cluster, tmp_path):
     processors = os.sched_getaffinity(0)
     os.sched_setaffinity(0, {min(processors)})

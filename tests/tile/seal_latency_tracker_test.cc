@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+
 namespace trafmat {
 namespace {
 
@@ -93,6 +95,54 @@ TEST_F(SealLatencyTrackerTest, LargestWindowPausesNoFeedUnderQueryLoad) {
     trackings.push_back(track_range({0, 1}));
   }
   EXPECT_FALSE(tracker_.try_pause_feed(0, TimePoint(12s)));
+}
+
+TEST_F(SealLatencyTrackerTest, SaturatingFeedPausesForAFewAnalystsButNotUnderQueryLoad) {
+  tracker_.record_saturation(0, TimePoint(10s));
+  tracker_.record_saturation(1, TimePoint(10s));
+  std::vector trackings = {track_range(get_window_range(kLevel, 10), /*is_costly=*/true)};
+  EXPECT_FALSE(tracker_.try_pause_feed(0, TimePoint(10400ms)));
+  while (trackings.size() <= SealLatencyTracker::kMaxOtherEvaluationCount + 1) {
+    EXPECT_TRUE(tracker_.try_pause_feed(0, TimePoint(10500ms)));
+    EXPECT_FALSE(tracker_.try_pause_feed(1, TimePoint(10500ms)));
+    trackings.push_back(track_range({0, 1}));
+  }
+  EXPECT_FALSE(tracker_.try_pause_feed(0, TimePoint(10500ms)));
+  EXPECT_FALSE(tracker_.try_defer_background_work(/*is_saturated=*/true, TimePoint(10500ms)));
+}
+
+TEST_F(SealLatencyTrackerTest, ContinuousLateQueriesStopNeitherAFeedNorBackgroundWork) {
+  std::array<std::shared_ptr<void>, 2> trackings;
+  Duration paused_time{};
+  Duration deferred_time{};
+  for (int index = 20; index < 620; ++index) {
+    const TimePoint start_time(index * 1s);
+    tracker_.record_saturation(0, start_time);
+    trackings[index % 2] = tracker_.track_evaluation({{0, get_window_range(kLevel, index)}},
+                                                     /*is_costly=*/false, context_, start_time);
+    for (TimePoint now = start_time; now < start_time + 1s; now += 5ms) {
+      paused_time += tracker_.try_pause_feed(0, now) ? 5ms : 0ms;
+      deferred_time += tracker_.try_defer_background_work(/*is_saturated=*/false, now) ? 5ms : 0ms;
+    }
+  }
+  EXPECT_NEAR(to_seconds(paused_time), 400, 10);
+  EXPECT_NEAR(to_seconds(deferred_time), 150, 10);
+}
+
+TEST_F(SealLatencyTrackerTest, OnlyLateOrSaturatedEvaluationsOfNewWindowsDeferBackgroundWork) {
+  auto tracking = track_range(get_window_range(kLevel, 0));
+  EXPECT_FALSE(tracker_.try_defer_background_work(/*is_saturated=*/true, TimePoint(10s)));
+  tracking = track_range(get_window_range(kMaxLevel, 0));
+  EXPECT_FALSE(tracker_.try_defer_background_work(/*is_saturated=*/false, TimePoint(10400ms)));
+  EXPECT_TRUE(tracker_.try_defer_background_work(/*is_saturated=*/false, TimePoint(10500ms)));
+  tracking = track_range(get_window_range(kLevel, 10));
+  EXPECT_FALSE(tracker_.try_defer_background_work(/*is_saturated=*/false, TimePoint(11s)));
+  EXPECT_TRUE(tracker_.try_defer_background_work(/*is_saturated=*/true, TimePoint(11s)));
+  EXPECT_TRUE(tracker_.try_defer_background_work(/*is_saturated=*/false, TimePoint(12s)));
+  tracking = track_range(get_window_range(kLevel, 10), /*is_costly=*/true);
+  EXPECT_FALSE(tracker_.try_defer_background_work(/*is_saturated=*/false, TimePoint(13s)));
+  EXPECT_TRUE(tracker_.try_defer_background_work(/*is_saturated=*/true, TimePoint(13s)));
+  EXPECT_FALSE(tracker_.try_defer_background_work(/*is_saturated=*/true, TimePoint(20s)));
 }
 
 TEST_F(SealLatencyTrackerTest, OnlyAnEvaluationThatAnAnalystAwaitsIsLate) {

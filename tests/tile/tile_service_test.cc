@@ -238,6 +238,22 @@ TEST(TileServiceTest, LateEvaluationOfANewWindowWithholdsOnlyTheCreditOfAnOverlo
   EXPECT_TRUE(service.has_credit(0));
 }
 
+TEST(TileServiceTest, OnlySaturatedWorkersLimitTheUncommittedPacketsOfAFeed) {
+  TileCluster cluster({.node_count = 1});
+  const TileService& service = cluster.get_service(0);
+  EXPECT_TRUE(wait_until([&] { return service.has_credit(0, 16 * kSplitWindow); }));
+
+  WorkerPool& workers = cluster.get_context(0).workers;
+  const auto release = std::make_shared<std::latch>(1);
+  for (std::size_t index = 0; index <= workers.get_thread_count(); ++index) {
+    workers.post(Priority::kSeal, [release] { release->wait(); });
+  }
+  EXPECT_TRUE(wait_until([&] { return !service.has_credit(0, 2 * kSplitWindow); }));
+  EXPECT_TRUE(service.has_credit(0, kSplitWindow));
+  release->count_down();
+  EXPECT_TRUE(wait_until([&] { return service.has_credit(0, 16 * kSplitWindow); }));
+}
+
 TEST(TileServiceTest, ScanReservesOneLargeFrameBeforeItReads) {
   TileCluster cluster({.node_count = 1,
                        .profiles = {TrafficProfile::kScan},

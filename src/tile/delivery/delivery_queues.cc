@@ -40,10 +40,13 @@ Delivery make_announcement(NodeId node, FeedId feed, OffsetRange range) {
   return delivery;
 }
 
-void DeliveryBacklog::add_delivery(FeedId feed, Duration age, std::size_t delivery_bytes) {
+void DeliveryBacklog::add_delivery(FeedId feed, Duration age, std::size_t delivery_bytes,
+                                   OffsetRange range) {
   Feed& entry = feeds[feed];
   entry.lag = std::max(entry.lag, age);
   entry.byte_count += delivery_bytes;
+  entry.range = {entry.range.empty() ? range.begin : std::min(entry.range.begin, range.begin),
+                 std::max(entry.range.end, range.end)};
   max_lag = std::max(max_lag, age);
   byte_count += delivery_bytes;
 }
@@ -100,7 +103,7 @@ DeliveryBacklog DeliveryQueues::get_backlog(TimePoint now) const {
     for (const Delivery& delivery : queue.deliveries) {
       if (delivery.commit_time) {
         backlog.add_delivery(delivery.fragment.feed(), now - *delivery.commit_time,
-                             delivery.encoded_layer.size());
+                             delivery.encoded_layer.size(), from_wire(delivery.fragment.range()));
       }
     }
   }

@@ -30,13 +30,14 @@ struct DeliveryBacklog {
   struct Feed {
     Duration lag{};  // The age of its oldest delivery.
     std::size_t byte_count = 0;
+    OffsetRange range;  // Contains the ranges of its deliveries.
   };
 
   std::map<FeedId, Feed> feeds;
   Duration max_lag{};
   std::size_t byte_count = 0;
 
-  void add_delivery(FeedId feed, Duration age, std::size_t delivery_bytes);
+  void add_delivery(FeedId feed, Duration age, std::size_t delivery_bytes, OffsetRange range = {});
 
   // When the feeds together exceed `max_bytes`, only those with an equal share of it or more wait.
   // All wait at three times `max_bytes`.

@@ -23,7 +23,7 @@ constexpr Duration kBacklogCheckInterval = std::chrono::milliseconds(10);
 struct Distributor::Feed {
   // The deliveries of one fragment or split frame.
   struct Step {
-    std::uint64_t valid_end = 0;
+    OffsetRange range;
     TimePoint commit_time;
     MemoryReservation frame_memory;
     RoutingPtr routing;
@@ -90,6 +90,12 @@ bool Distributor::has_credit(FeedId feed) const {
   return backlog_.has_credit(feed, config_.max_delivery_lag, max_backlog_bytes_);
 }
 
+std::uint64_t Distributor::count_undelivered_packets(FeedId feed) const {
+  const std::lock_guard lock(backlog_mutex_);
+  const auto entry = backlog_.feeds.find(feed);
+  return entry == backlog_.feeds.end() ? 0 : entry->second.range.size();
+}
+
 DeliveryBacklog Distributor::get_backlog() const {
   const std::lock_guard lock(backlog_mutex_);
   return backlog_;
@@ -142,7 +148,7 @@ void Distributor::add_record(FeedId id, Epoch epoch, OffsetRange range,
     feed->fragment_begin = range.end;
     Future<Deliveries> notices;
     notices.set_value(notify_holders(payload));
-    return add_step(feed, range.end, 0, notices);
+    return add_step(feed, range, 0, notices);
   }
   for (FrameRun& run : feed->assembler.add_frame(payload, range, range.end)) {
     if (run.range.end == align_to_window(run.range.end, kSplitLevel)) {
@@ -181,21 +187,24 @@ void Distributor::end_fragment(const std::shared_ptr<Feed>& feed, FrameRun run) 
   const std::size_t byte_count =
       run.byte_count + ((run.range.begin - key.range.begin) * kBytesPerLink);
   set_open_bytes(*feed, 0);
-  add_step(feed, key.range.end, byte_count,
+  add_step(feed, key.range, byte_count,
            start_task(executor_, split_fragment(key, std::exchange(feed->run_sums, {}),
                                                 std::move(run), routing_)));
 }
 
-void Distributor::add_step(const std::shared_ptr<Feed>& feed, std::uint64_t valid_end,
+void Distributor::add_step(const std::shared_ptr<Feed>& feed, OffsetRange range,
                            std::size_t byte_count, Future<Deliveries> deliveries) {
-  feed->steps.push_back({valid_end, Clock::now(), context_.memory.force_reserve(byte_count),
-                         routing_, std::move(deliveries)});
+  feed->steps.push_back({range, Clock::now(), context_.memory.force_reserve(byte_count), routing_,
+                         std::move(deliveries)});
   if (feed->steps.size() == 1) {
     spawn_task(executor_, enqueue_steps(feed));
   }
   if (!std::exchange(is_monitoring_, true)) {
     spawn_task(executor_, monitor_backlog());
   }
+  // Its packets are no longer uncommitted, so they must count before the next check.
+  const std::lock_guard lock(backlog_mutex_);
+  backlog_.add_delivery(feed->id, Duration::zero(), 0, range);
 }
 
 Task<Result<LayerPtr>> Distributor::sum_run(FeedId feed, FrameRun run) {
@@ -252,11 +261,11 @@ Task<> Distributor::enqueue_steps(std::shared_ptr<Feed> feed) {
   for (; !feed->steps.empty(); feed->steps.pop_front()) {
     const Feed::Step& step = feed->steps.front();
     co_await step.deliveries.wait_until(TimePoint::max());
-    feed->enqueued_end = step.valid_end;
+    feed->enqueued_end = step.range.end;
     Deliveries& deliveries = step.deliveries.get_value();
     if (!deliveries.ok()) {
       spdlog::warn("feed={} does not deliver the packets before valid_end={}: {}", feed->id,
-                   step.valid_end, deliveries.error().message);
+                   step.range.end, deliveries.error().message);
       announce_position(*feed, routing_->list_receivers());
       continue;
     }

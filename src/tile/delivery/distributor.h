@@ -31,6 +31,7 @@ class Distributor {
   void forward_layer(const LayerKey& key, LayerPtr layer);
 
   [[nodiscard]] bool has_credit(FeedId feed) const;
+  [[nodiscard]] std::uint64_t count_undelivered_packets(FeedId feed) const;
   [[nodiscard]] DeliveryBacklog get_backlog() const;
 
  private:
@@ -46,7 +47,7 @@ class Distributor {
   void end_largest_fragments();
   // Adds the last run of a fragment: of the frames in one window that lie between split frames.
   void end_fragment(const std::shared_ptr<Feed>& feed, FrameRun run);
-  void add_step(const std::shared_ptr<Feed>& feed, std::uint64_t valid_end, std::size_t byte_count,
+  void add_step(const std::shared_ptr<Feed>& feed, OffsetRange range, std::size_t byte_count,
                 Future<Deliveries> deliveries);
 
   Task<Result<LayerPtr>> sum_run(FeedId feed, FrameRun run);
