@@ -253,3 +253,19 @@ def test_piped_old_capture_does_not_delay_a_running_capture(cluster, start_secon
             write_input(older, make_capture(start_seconds + 1, 100).removeprefix(PCAP_HEADER))
             cluster.restart_node(0)
             assert wait_for_counts(cluster, 200) == [200, 0, 0]
+
+
+def test_pipe_without_a_spool_that_is_fenced_during_its_lookup_is_a_loss(
+        cluster, start_seconds):  # noqa: F811
+    with open_collector(cluster, FENCED_OPTION, "-") as older:
+        cluster.kill_node(0)
+        write_input(older, make_capture(start_seconds, 100_000))  # Exceeds the pipe's capacity.
+        older.send_signal(signal.SIGSTOP)
+        cluster.restart_node(0)
+        collect_pipe(cluster, make_capture(start_seconds + 10, 100))
+        older.send_signal(signal.SIGCONT)
+        assert older.wait(TIMEOUT_SECONDS) == 3
+
+    collect_pipe(cluster, make_capture(start_seconds + 20, 100))
+
+    assert wait_for_counts(cluster, 200) == [200, 0, 1]
