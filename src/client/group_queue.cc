@@ -689,9 +689,10 @@ Task<Status> GroupQueue::wait_for_peer_session() {
 
 wire::FrameAnnotations GroupQueue::take_annotations(const Descriptor& descriptor) {
   wire::FrameAnnotations annotations = descriptor.annotations();
-  annotations.set_running_capture(spool_ ? 0 : state_->access_fields([](const Fields& fields) {
-    return fields.running_capture;
-  }));
+  annotations.set_running_capture(
+      spool_ || is_capture_ended_ ? 0 : state_->access_fields([](const Fields& fields) {
+        return fields.running_capture;
+      }));
   annotations.clear_losses();
   append_loss(0, std::exchange(skipped_loss_, {}), annotations);
   annotations.mutable_losses()->MergeFrom(descriptor.annotations().losses());

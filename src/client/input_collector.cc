@@ -188,6 +188,14 @@ PacketLoss InputCollector::advance_socket_resumer() {
   return {.unknown_loss_count = has_new_gap ? 1U : 0U};
 }
 
+Status InputCollector::submit_unmeasured_gap(BatchSubmitter& submitter) {
+  update_input_statistics();
+  // Unlike wait_for_session(), flush() removes the run marker once all frames are spooled.
+  TRAFMAT_TRY(runtime_.run_blocking(writer_->flush()));
+  const PacketLoss loss = advance_socket_resumer();
+  return loss.is_empty() ? Status{} : submitter.submit_loss(loss, /*cursor=*/"");
+}
+
 std::string InputCollector::add_sequence_numbers(std::string cursor) const {
   if (const auto position = source_->get_sample_position();
       position && (is_unsequenced_pipe_ || !socket_resumer_)) {
@@ -371,6 +379,9 @@ Status InputCollector::submit_remaining_headers() {
       status = submitter.finish_input(
           samples && rate == 0 ? writer_->get_status().earlier_sampling_rate : rate,
           result.ok() && input_.kind == InputKind::kFile && resumer_->has_read_all_packets());
+      if (status && !unmeasured_ranges_.empty()) {
+        status = submit_unmeasured_gap(submitter);
+      }
     }
     const std::lock_guard lock(mutex_);
     std::ranges::transform(initial_status_.status_counts, submitter.get_status_counts(),

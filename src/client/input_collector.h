@@ -15,6 +15,8 @@
 
 namespace trafmat {
 
+class BatchSubmitter;
+
 struct InputReport {
   Input input;
   InputStatistics statistics;
@@ -82,6 +84,8 @@ class InputCollector {
   // Moves socket_resumer_ to the last read, and returns the loss that precedes the socket. It stays
   // null until the session provides the cursor key.
   PacketLoss advance_socket_resumer();
+  // Delivers an input that ended before its session opened, and then states a gap before it.
+  Status submit_unmeasured_gap(BatchSubmitter& submitter);
   // Adds the sequence numbers to the cursor of a socket or pipe, unless it has a sample cursor.
   [[nodiscard]] std::string add_sequence_numbers(std::string cursor) const;
   void update_input_statistics();

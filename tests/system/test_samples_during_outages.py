@@ -1,10 +1,12 @@
 """Losses around a socket or pipe of samples that begins and ends during an outage."""
 
+import signal
 import time
 
 import pytest
-from harness.collection import run_collect
-from harness.processes import wait_until
+from harness.collection import open_collector, run_collect, write_input
+from harness.processes import TIMEOUT_SECONDS, wait_until
+from system.test_piped_archives import is_pipe_empty
 from system.test_piped_samples import (
     IPFIX_OPTIONS, TEMPLATE_SET, check_counts, collect_pipe_during_outage, make_ipfix_message,
     make_ipfix_sample, make_running_captures)
@@ -63,3 +65,42 @@ def test_capture_after_a_buffered_pipe_keeps_the_templates_and_states_a_gap(
 
     valid_count, _, *losses = read_counts(cluster, 21)
     assert (valid_count, losses) == (30, [missing_count, 0])
+
+
+@pytest.mark.parametrize("missing_count", [0, 5])
+@pytest.mark.parametrize("input_kind", ["socket", "pipe", "pipe_without_spool"])
+def test_collector_that_outlasts_the_outage_states_a_gap_before_its_input(
+        cluster, directory, open_listener, input_kind, missing_count):  # noqa: F811
+    options = ["--input-format=sflow"]
+    if input_kind != "pipe_without_spool":
+        options += ["--spool-dir", directory.parent / "spool"]
+    second = int(time.time()) - 1_700_000_000
+    run_collect(cluster, *options, write_loopback_capture(
+        directory / "0.pcap", range(10 - missing_count), second - 5))
+    cluster.kill_node(0)
+
+    if input_kind == "socket":
+        with open_listener(*options, first_message=b"retrying") as (collector, send_datagrams):
+            send_datagrams(make_sflow_datagrams(range(10, 20)))
+            wait_until(lambda: list(directory.parent.glob("spool/*.group")))
+            # The timeout that follows SIGTERM must not include the restart.
+            collector.send_signal(signal.SIGSTOP)
+            cluster.restart_node(0)
+            collector.terminate()
+            collector.send_signal(signal.SIGCONT)
+            collector.wait(TIMEOUT_SECONDS)
+    else:
+        with open_collector(cluster, *options, "-", first_message=b"retrying") as collector:
+            content = write_loopback_capture(
+                directory / "1.pcap", range(10, 20), second).read_bytes()
+            # The second read shows that the collector has begun the pipe without a session.
+            for chunk in (content[:-1], content[-1:]):
+                write_input(collector, chunk)
+                wait_until(lambda: is_pipe_empty(collector.stdin))
+            collector.stdin.close()
+            cluster.restart_node(0)
+            assert collector.wait(TIMEOUT_SECONDS) == 0
+    run_collect(cluster, *options, write_loopback_capture(
+        directory / "2.pcap", range(20, 30), int(time.time()) + 1 - 1_700_000_000))
+
+    assert read_counts(cluster, 30 - missing_count)[2:] == [0, min(missing_count, 1)]
