@@ -26,11 +26,14 @@ const CgroupLimits& get_cgroup_limits() {
 // Runs between fork and exec, so it makes only async-signal-safe calls. posix_spawn cannot set
 // the parent-death signal. A failure is reported as an errno value on `status_descriptor`.
 [[noreturn]] void execute_in_child(char* const* argv, int output_descriptor, int error_descriptor,
-                                   int status_descriptor) {
+                                   int status_descriptor, bool creates_process_group) {
   sigset_t no_signals;
   sigemptyset(&no_signals);
   sigprocmask(SIG_SETMASK, &no_signals, nullptr);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (creates_process_group) {
+    setpgid(0, 0);
+  }
   dup2(output_descriptor, STDOUT_FILENO);
   dup2(error_descriptor, STDERR_FILENO);
   close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
@@ -44,7 +47,8 @@ const CgroupLimits& get_cgroup_limits() {
 
 Result<ChildProcess> ChildProcess::start(const std::vector<std::string>& arguments,
                                          const std::filesystem::path& output_path,
-                                         const std::filesystem::path& error_path) {
+                                         const std::filesystem::path& error_path,
+                                         bool creates_process_group) {
   constexpr int kFlags = O_WRONLY | O_CREAT | O_APPEND;
   TRAFMAT_ASSIGN(const FileDescriptor output_file, open_file(output_path, kFlags));
   TRAFMAT_ASSIGN(const FileDescriptor error_file,
@@ -69,7 +73,8 @@ Result<ChildProcess> ChildProcess::start(const std::vector<std::string>& argumen
       return make_system_error(errno, "fork failed");
     }
     if (child.pid_ == 0) {
-      execute_in_child(argv.data(), output_file.get(), error_file.get(), status_writer.get());
+      execute_in_child(argv.data(), output_file.get(), error_file.get(), status_writer.get(),
+                       creates_process_group);
     }
   }
   child.exit_code_.reset();

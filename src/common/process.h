@@ -17,10 +17,12 @@ namespace trafmat {
 class ChildProcess {
  public:
   // Runs arguments[0], searched in PATH. Standard output is appended to `output_path`, and
-  // standard error to `error_path`, or to `output_path` if that is empty.
+  // standard error to `error_path`, or to `output_path` if that is empty. With
+  // `creates_process_group`, signals to the caller's process group do not reach the child.
   static Result<ChildProcess> start(const std::vector<std::string>& arguments,
                                     const std::filesystem::path& output_path,
-                                    const std::filesystem::path& error_path = {});
+                                    const std::filesystem::path& error_path = {},
+                                    bool creates_process_group = false);
 
   ChildProcess() = default;
   ChildProcess(ChildProcess&& other) noexcept;

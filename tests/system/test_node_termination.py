@@ -1,12 +1,18 @@
-"""A node that gets SIGTERM stores the commit ends of its logs in etcd."""
+"""A node that gets SIGTERM or SIGINT stores the commit ends of its logs in etcd."""
 
+import json
 import os
 import select
+import shutil
 import signal
+import subprocess
 from collections.abc import Callable
+from contextlib import ExitStack
+from pathlib import Path
 
+import pytest
 from harness.cluster import Cluster
-from harness.processes import TIMEOUT_SECONDS
+from harness.processes import BINARY, TIMEOUT_SECONDS, wait_until
 from harness.reference import make_headers
 from harness.segment_files import read_feed_segments, restart_until_settled
 
@@ -32,3 +38,23 @@ def test_snapshots_from_just_before_a_stop_are_detected(
 
     status = restart_until_settled(cluster)
     assert status.get("next_sequence", len(HEADERS)) == len(HEADERS), status
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+def test_etcd_is_outside_the_process_group_of_up_but_exits_with_it(
+        tmp_path: Path, signal_number: int) -> None:
+    cluster_file = tmp_path / "cluster.json"
+    command = [BINARY, "up", "--data-dir", str(tmp_path), "--base-port", "0", "--nodes", "1"]
+    with subprocess.Popen(command, start_new_session=True) as supervisor, ExitStack() as cleanup:
+        cleanup.callback(shutil.rmtree, tmp_path, ignore_errors=True)
+        cleanup.callback(supervisor.kill)
+        wait_until(lambda: cluster_file.exists() or supervisor.poll() is not None)
+        description = json.loads(cluster_file.read_text())
+        children = [cleanup.enter_context(open(os.pidfd_open(entry["pid"]), "rb"))
+                    for entry in description["nodes"] + description["etcd"]]
+        assert os.getpgid(description["etcd"][0]["pid"]) != supervisor.pid
+
+        os.killpg(supervisor.pid, signal_number)
+
+        for child in children:
+            assert select.select([child], [], [], TIMEOUT_SECONDS)[0]

@@ -315,7 +315,9 @@ Status LocalCluster::start_etcd(std::size_t member) {
   for (const auto& [flag, value] : get_etcd_flags(settings)) {
     arguments.push_back(fmt::format("--{}={}", flag, value));
   }
-  TRAFMAT_ASSIGN(etcd_[member], ChildProcess::start(arguments, get_etcd_log_path(member)));
+  // Ctrl-C must not reach etcd, because the nodes store their commit ends in it before they exit.
+  TRAFMAT_ASSIGN(etcd_[member], ChildProcess::start(arguments, get_etcd_log_path(member), {},
+                                                    /*creates_process_group=*/true));
   entry.pid = etcd_[member].get_pid();
   return {};
 }
