@@ -293,7 +293,10 @@ Task<Result<Selection>> SelectorResolver::resolve_merged_index(const Selector& s
   const auto is_published = [&] {
     return index < view.frontier->get_merged_end() >> selector.level;
   };
-  if (!is_published()) {
+  const bool is_membership_undecided = std::ranges::any_of(
+      view.frontier->feeds,
+      [](const FeedFrontier& entry) { return entry.unknown_membership_end == kUndecidedOffset; });
+  if (!is_published() || is_membership_undecided) {
     // The last view may only be old, and one call to the publisher costs less than one per feed.
     TRAFMAT_CO_ASSIGN(view, co_await frontiers_.confirm_frontier({}, deadline));
     cut = view.frontier->get_merged_cut(selector.level, index);
