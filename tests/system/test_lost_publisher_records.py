@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from harness.cluster import Cluster
@@ -9,6 +10,7 @@ from harness.processes import run_trafmat, wait_until
 from harness.reference import make_headers
 from harness.segment_files import PUBLISHER_LOG, list_segments
 from system.test_decoding_changes import SECOND_RELEASE_BINARY
+from system.test_recover import delete_etcd
 
 HEADERS = make_headers(0, 2**18, invalid_share=0)
 
@@ -45,8 +47,7 @@ def test_lost_publisher_records_of_release_0_2_0_change_no_window(start_cluster,
         assert list_merged_feeds(cluster.api, 0) == [0]
     lose_publisher_records(cluster)
 
-    feeds = list_merged_feeds(cluster.api, 0)
-    assert 1 not in feeds
+    assert cluster.api.request("GET", "/v1/query?level=17&index=0").status == 410
 
 
 def test_only_windows_with_unknown_feeds_are_refused(start_cluster: Callable[..., Cluster]) -> None:
@@ -70,3 +71,60 @@ def test_only_windows_with_unknown_feeds_are_refused(start_cluster: Callable[...
     assert list_merged_feeds(cluster.api, 1) == [0]
     assert list_merged_feeds(cluster.api, 2) == [0, 1]
     wait_until(lambda: list_merged_feeds(cluster.api, "latest") == [0, 1])
+
+
+def add_feed_after_restart(cluster: Cluster) -> set[Path]:
+    """Adds feed 1 after window 1, and returns the publisher's segments that do not list it."""
+    cluster.api.send_headers(0, HEADERS)
+    wait_until(lambda: cluster.api.request("GET", "/v1/query?level=18&at=now").status == 200)
+    cluster.stop()
+    older_paths = set(list_segments(cluster.nodes[0], PUBLISHER_LOG))
+    cluster.start()
+    assert cluster.api.request("PUT", "/v1/feeds/1").status == 200
+    cluster.api.send_headers(1, HEADERS, end=2**17)
+    assert list_merged_feeds(cluster.api, 0) == [0]
+    return older_paths
+
+
+def test_view_with_undecided_membership_is_refreshed(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(node_count=1, feed_count=1)
+    older_paths = add_feed_after_restart(cluster)
+    node = cluster.nodes[0]
+    cluster.kill_node(0)
+    for path in {*list_segments(node, PUBLISHER_LOG), *list_segments(node, "0001")} - older_paths:
+        path.unlink()
+    cluster.restart_node(0)
+    log_path = cluster.directory / "logs" / "node-0.log"
+
+    def force_takeover(log: str) -> None:
+        wait_until(lambda: f"--force-takeover {log}" in log_path.read_text())
+        run_trafmat("recover", "--config", node["config_path"], "--force-takeover", log,
+                    "--accept-data-loss")
+
+    # The membership stays undecided until the tail of feed 1 is confirmed.
+    target = "/v1/query?level=17&index=1"
+    force_takeover("publisher")
+    wait_until(lambda: "being added" in str(cluster.api.request_once("GET", target).json))
+    force_takeover("1")
+
+    assert list_merged_feeds(cluster.api, 1) == [0]
+
+
+@pytest.mark.parametrize("keeps_older_records", [False, True])
+def test_recover_detects_lost_records_of_an_added_feed(
+        start_cluster: Callable[..., Cluster], keeps_older_records: bool) -> None:
+    cluster = start_cluster(node_count=1, feed_count=1)
+    older_paths = add_feed_after_restart(cluster)
+    delete_etcd(cluster)
+    for path in list_segments(cluster.nodes[0], PUBLISHER_LOG):
+        if not (keeps_older_records and path in older_paths):
+            path.unlink()
+
+    result = run_trafmat("recover", "--data-dir", cluster.directory, check=False)
+    assert result.returncode != 0
+    assert "records that list feed=1 are missing" in result.stderr
+    run_trafmat("recover", "--data-dir", cluster.directory, "--accept-data-loss")
+    cluster.start()
+
+    assert cluster.api.request("GET", "/v1/query?level=17&index=0").status == 410
+    assert list_merged_feeds(cluster.api, 1) == [0]

@@ -35,8 +35,9 @@ Epoch select_recovered_epoch(Epoch disk_epoch, UnixMicros now) {
                                            : disk_epoch + kRecoveryEpochGap;
 }
 
-// Retirement is permanent, so an uncommitted record proves it too.
-std::vector<FeedId> read_retired_feeds(SegmentStore& store) {
+// Sets published_feeds and retired_feeds of `inventory`. Retirement is permanent, so an uncommitted
+// record proves it too.
+void read_published_feeds(SegmentStore& store, DiskInventory& inventory) {
   std::vector<SegmentInfo> segments = store.list_segments();
   Runtime runtime(1);
   wire::PublisherRecord newest;
@@ -52,13 +53,27 @@ std::vector<FeedId> read_retired_feeds(SegmentStore& store) {
   }
   store.stop();
   runtime.stop();
-  std::vector<FeedId> feeds;
   for (const auto& entry : newest.frontier().feeds()) {
+    inventory.published_feeds.push_back(entry.feed());
     if (entry.is_retired()) {
-      feeds.push_back(entry.feed());
+      inventory.retired_feeds.push_back(entry.feed());
     }
   }
-  return feeds;
+}
+
+bool has_saved_addition(FeedId feed, const std::vector<DiskInventory>& inventories) {
+  const auto is_addition = [feed](const FeedInfo& saved) {
+    return saved.id == feed && !saved.is_initial;
+  };
+  return std::ranges::any_of(inventories, [&](const DiskInventory& inventory) {
+    return inventory.membership && std::ranges::any_of(inventory.membership->feeds, is_addition);
+  });
+}
+
+bool is_feed_published(FeedId feed, const std::vector<DiskInventory>& inventories) {
+  return std::ranges::any_of(inventories, [feed](const DiskInventory& inventory) {
+    return std::ranges::find(inventory.published_feeds, feed) != inventory.published_feeds.end();
+  });
 }
 
 // Fails unless the disks have segments, and all belong to one cluster.
@@ -326,12 +341,11 @@ Result<DiskInventory> scan_disk(NodeId node, const std::filesystem::path& segmen
                  SegmentStore::open({.directory = segment_directory,
                                      .identity = {.key_fingerprint = key_fingerprint},
                                      .keeps_temporary_files = true}));
-  return DiskInventory{node,
-                       store->get_identity(),
-                       list_stored_copies(*store),
-                       read_retired_feeds(*store),
-                       read_membership(membership_file),
-                       read_part_floors(*store)};
+  DiskInventory inventory{node, store->get_identity(), list_stored_copies(*store)};
+  read_published_feeds(*store, inventory);
+  inventory.membership = read_membership(membership_file);
+  inventory.part_floors = read_part_floors(*store);
+  return inventory;
 }
 
 Status write_inventory(const std::filesystem::path& path, const DiskInventory& inventory) {
@@ -345,6 +359,8 @@ Status write_inventory(const std::filesystem::path& path, const DiskInventory& i
   }
   message.mutable_retired_feeds()->Add(inventory.retired_feeds.begin(),
                                        inventory.retired_feeds.end());
+  message.mutable_published_feeds()->Add(inventory.published_feeds.begin(),
+                                         inventory.published_feeds.end());
   if (inventory.membership) {
     *message.mutable_membership() = to_wire(*inventory.membership);
   }
@@ -369,6 +385,8 @@ Result<DiskInventory> read_inventory(const std::filesystem::path& path) {
     inventory.copies.push_back(from_wire(copy));
   }
   inventory.retired_feeds.assign(message.retired_feeds().begin(), message.retired_feeds().end());
+  inventory.published_feeds.assign(message.published_feeds().begin(),
+                                   message.published_feeds().end());
   inventory.part_floors.insert(message.part_floors().begin(), message.part_floors().end());
   inventory.tables.insert(message.tables().begin(), message.tables().end());
   if (message.has_membership()) {
@@ -415,6 +433,21 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
       }
     }
     plan.logs[log] = std::move(reconstructed.metadata);
+  }
+  // An added feed accepts no frame before a record of the publisher lists it. In 0.2.0, which saved
+  // no addition, it did, so there the loss is only possible.
+  for (const FeedInfo& feed : placement.feeds) {
+    if (!feed.is_initial && plan.logs[feed.id].head.last_closed_record.sequences.end != 0 &&
+        !is_feed_published(feed.id, inventories)) {
+      if (has_saved_addition(feed.id, inventories)) {
+        plan.risks.push_back(
+            fmt::format("the publisher's records that list feed={} are missing", feed.id));
+      }
+      truncated_logs.insert(kPublisherLog);
+    }
+  }
+  if (plan.logs[kPublisherLog].head.last_closed_record.sequences.end == 0) {
+    truncated_logs.insert(kPublisherLog);
   }
   const UnixMicros now = get_unix_micros();
   // A feed that is added later may have existed on the missing disks, or before an earlier

@@ -25,6 +25,7 @@ struct DiskInventory {
   PartFloors part_floors;
   std::map<std::string, std::string> tables;  // The saved credentials and feed names, by etcd key.
   bool is_from_file = false;                  // The disk may have changed since.
+  std::vector<FeedId> published_feeds;        // All feeds of the record that retired_feeds is from.
 };
 
 // Returns kConflict if the node is running or its files were written with another key.
