@@ -55,13 +55,16 @@ bool has_truncated_modification_time(const FileStatus& output, const FileStatus&
          output.change_time >= input.change_time;
 }
 
-// Whether the open file of `input` is empty, or has neither a known signature nor a packet.
-bool has_no_input_format(const Input& input) {
-  return !has_foreign_signature(as_byte_span(input.listed_file->head)) &&
-         read_input_prefix(input).first_headers.empty();
-}
-
 bool is_compressed(const std::string& path) { return find_compression_by_suffix(path) != nullptr; }
+
+// Whether the open file of `input` is empty, or has neither a known signature nor a packet.
+// Random bytes parse as .hdr records, but few of their statuses are defined.
+bool has_no_input_format(const Input& input) {
+  const ByteSpan head = as_byte_span(input.listed_file->head);
+  const bool is_plain_hdr = input.format == InputFormat::kHdr && !is_compressed(input.name);
+  return !has_foreign_signature(head) && ((is_plain_hdr && has_many_undefined_statuses(head)) ||
+                                          read_input_prefix(input).first_headers.empty());
+}
 
 // Releases `lock` briefly, so that the listing thread can run.
 void wait_for_listing(std::unique_lock<std::mutex>& lock) {

@@ -22,12 +22,6 @@ std::uint64_t count_undefined_statuses(ByteSpan bytes) {
   return counts.back();
 }
 
-// Returns whether there are at least two records, of which a third or more have no defined status.
-bool has_many_undefined_statuses(ByteSpan bytes) {
-  const std::size_t header_count = get_probed_headers(bytes).size();
-  return header_count >= 2 && 3 * count_undefined_statuses(bytes) >= header_count;
-}
-
 bool has_capture_signature(ByteSpan bytes) {
   static constexpr auto kSignatures = std::to_array<std::string_view>({
       "\xA1\xB2\xC3\xD4", "\xD4\xC3\xB2\xA1", "\xA1\xB2\x3C\x4D", "\x4D\x3C\xB2\xA1",  // pcap
@@ -115,6 +109,11 @@ bool is_complete_compressed_file(ByteSpan bytes, const CompressionFormat& format
 }
 
 }  // namespace
+
+bool has_many_undefined_statuses(ByteSpan bytes) {
+  const std::size_t header_count = get_probed_headers(bytes).size();
+  return header_count >= 2 && 3 * count_undefined_statuses(bytes) >= header_count;
+}
 
 bool has_foreign_signature(ByteSpan bytes) {
   return has_capture_signature(bytes) || find_compression_by_signature(bytes) != nullptr;

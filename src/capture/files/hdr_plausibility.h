@@ -12,6 +12,9 @@ namespace trafmat {
 
 inline constexpr std::size_t kProbeBytes = 4096;
 
+// Returns whether there are at least two records, of which a third or more have no defined status.
+[[nodiscard]] bool has_many_undefined_statuses(ByteSpan bytes);
+
 // Returns whether `bytes` begins like a capture or like compressed data.
 [[nodiscard]] bool has_foreign_signature(ByteSpan bytes);
 
