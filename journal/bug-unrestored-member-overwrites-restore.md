@@ -8,4 +8,5 @@
 - **Open:** a restore that includes `etcd.env.state` equals a restart, byte for byte, so only the operator can know of it. The runbook has them rebuild
   etcd with a new token if a member is left out. That excludes the member, also if it is paused.
 - **Tests:** `test_rebuild_after_a_restore_excludes_a_member_with_later_data` passes. Without the rebuild,
-  `test_partial_restore_is_not_overwritten` and `test_paused_member_cannot_overwrite_a_restore` fail as expected.
+  `test_partial_restore_is_not_overwritten`, `test_member_that_joined_with_plain_etcd_cannot_overwrite_a_restore`
+  and `test_paused_member_cannot_overwrite_a_restore` fail as expected.

@@ -1,7 +1,5 @@
 """Restores that omit an etcd member, and a restart that resembles a restore."""
 
-from pathlib import Path
-
 import pytest
 from harness.processes import wait_until
 from known_issues.expected_failures import check_promise, expect_failure
@@ -31,13 +29,27 @@ def test_partial_restore_is_not_overwritten(site, trigger):
     check_restore_is_intact(site)
 
 
+@expect_failure("only a member that joined through `trafmat etcd` waits for its peers")
+def test_member_that_joined_with_plain_etcd_cannot_overwrite_a_restore(site):
+    members.restore_backup_from_before_an_addition(site)
+    # A member that joined without `trafmat etcd` lacks this file.
+    (site.data / "etcd-2/member/trafmat-added-member").unlink()
+
+    site.start_processes("etcd-0")
+    members.wait_until_etcd_executes(site, "etcd-0")
+    site.start_processes("etcd-2")
+
+    keys = wait_until(lambda: site.run_etcdctl("get", "a", "--prefix", "--keys-only").stdout
+                      or "does not know this member" in members.read_log(site, "etcd-2"))
+    check_promise("after_backup" not in str(keys), keys)
+
+
 @expect_failure("a member checks its peers only when it starts", strict=False)
 def test_paused_member_cannot_overwrite_a_restore(site):
     members.restore_backup_from_before_an_addition(site, stopped_indexes=[0, 1])
     with restores.pause_last_member(site):
         site.start_processes("etcd-0")
-        command_file = Path(f"/proc/{site.running['etcd-0'].pid}/comm")
-        wait_until(lambda: command_file.read_text() == "etcd\n")
+        members.wait_until_etcd_executes(site, "etcd-0")
 
     check_restore_is_intact(site)
 

@@ -4,6 +4,7 @@ import shutil
 import signal
 import socket
 import subprocess
+from pathlib import Path
 
 import pytest
 from harness.processes import BASE_PORT, run_trafmat, wait_until
@@ -277,6 +278,12 @@ def start_member_without_quorum(cluster, index):
                            for text in ["waiting", "prober detected unhealthy"]))
 
 
+def wait_until_etcd_executes(cluster, name):
+    """Returns once etcd has replaced the launcher of the member `name`."""
+    command_file = Path(f"/proc/{cluster.running[name].pid}/comm")
+    wait_until(lambda: command_file.read_text() == "etcd\n")
+
+
 def create_etcd(cluster, member_count=3):
     cluster.write_files(3, "--etcd-hosts", ",".join(["127.0.0.1"] * member_count))
     start_members(cluster, range(member_count))
@@ -525,3 +532,32 @@ def test_members_restart_after_a_crash_that_follows_member_add(site):  # noqa: F
     site.stop_processes()
 
     start_members(site, [0, 1])
+
+
+def test_uncommitted_addition_does_not_raise_the_quorum(site):  # noqa: F811
+    create_etcd(site, member_count=5)
+    for index in (3, 4):
+        terminate_members(site, [index])
+        remove_member(site, index)
+    request_addition(site, 3)
+    for index in (0, 1):
+        wait_until(lambda: get_peer_url(3) in run_member_etcdctl(
+            site, index, "member", "list", text=True).stdout)
+        # Commits the database, but does not flush the commit index to the write-ahead log.
+        wait_until(lambda: run_member_etcdctl(site, index, "defrag").returncode == 0)
+    site.stop_processes()
+
+    site.start_processes("etcd-0", "etcd-1")
+
+    for name in MEMBERS[:2]:
+        wait_until_etcd_executes(site, name)
+    site.erase_data("etcd-3")
+    append_setting(site, EXISTING_STATE, ["etcd-3"])
+
+    def join_and_write():
+        """Restarts etcd-3 like its service, because it exits until a peer lists it."""
+        if "etcd-3" not in site.running or site.running["etcd-3"].poll() is not None:
+            site.start_processes("etcd-3")
+        return run_member_etcdctl(site, 3, "put", "a", "b").returncode == 0
+
+    wait_until(join_and_write)

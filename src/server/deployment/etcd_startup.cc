@@ -411,6 +411,18 @@ Result<std::string> prepare_join(const EtcdStartup& startup) {
   return fmt::format("{}", fmt::join(entries, ","));
 }
 
+// etcd restarts with the committed members, although `stored` may already have the additions of
+// `changes`. A member whose own addition is among them is no such voter, and counts all members.
+std::size_t count_voters(std::uint64_t own_id, const EtcdMemberList& stored,
+                         const EtcdMemberList& changes) {
+  if (changes.find_by_id(own_id) != nullptr) {
+    return stored.members.size();
+  }
+  return std::ranges::count_if(stored.members, [&](const EtcdMemberEntry& member) {
+    return changes.find_by_id(member.id) == nullptr;
+  });
+}
+
 // A member that was added after a backup has no data in it, so a restore can leave it unchanged.
 // The restored members would vote for its longer log, although they do not know its id. So it waits
 // for a running peer that knows it, or else for a majority of waiting ones. A peer need not know it
@@ -425,7 +437,7 @@ Status wait_for_confirmation(const EtcdStartup& startup, const AddedMember& self
   std::size_t required_count = get_required_peer_count(startup);
   // After a crash during its first start, the database may not have this member yet.
   if (stored.find_by_id(self.id) != nullptr) {
-    required_count = stored.members.size() / 2;
+    required_count = count_voters(self.id, stored, changes) / 2;
     for (const EtcdMemberEntry& member : stored.members) {
       own_message += fmt::format("{:x}\n", member.id);
       if (member.id != self.id && !member.has_started && stored.members.size() == 2) {
