@@ -110,6 +110,18 @@ def test_view_with_undecided_membership_is_refreshed(start_cluster: Callable[...
     assert list_merged_feeds(cluster.api, 1) == [0]
 
 
+def test_recover_accepts_intact_records_of_an_added_feed(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(node_count=1, feed_count=1)
+    add_feed_after_restart(cluster)
+    delete_etcd(cluster)
+
+    run_trafmat("recover", "--data-dir", cluster.directory)
+    cluster.start()
+
+    assert list_merged_feeds(cluster.api, 0) == [0]
+
+
 @pytest.mark.parametrize("keeps_older_records", [False, True])
 def test_recover_detects_lost_records_of_an_added_feed(
         start_cluster: Callable[..., Cluster], keeps_older_records: bool) -> None:

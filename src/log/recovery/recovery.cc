@@ -45,9 +45,15 @@ void read_published_feeds(SegmentStore& store, DiskInventory& inventory) {
     const SegmentInfo& segment = segments.back();
     const auto records = runtime.run_blocking(
         store.read_records(segment.id, {.range = segment.last_record.sequences}));
-    if (records.ok() && !records->empty() &&
-        newest.ParseFromArray(records->back().payload.data(),
-                              static_cast<int>(records->back().payload.size()))) {
+    if (!records.ok() || records->empty()) {
+      continue;
+    }
+    // A record with a checkpoint lists only the retired feeds in its payload.
+    const LogRecord& record = records->back();
+    const std::string_view bytes = record.metadata.checkpoint.empty()
+                                       ? as_string_view(record.payload.span())
+                                       : std::string_view(record.metadata.checkpoint);
+    if (newest.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
       break;
     }
   }
