@@ -5,6 +5,6 @@
 - **Cause:** the recovery recorded no truncation for a missing log or tail, so the publisher took the feed for a new one.
 - **Fix:** an added feed that has records but is in no disk's newest frontier proves the loss. `recover` then needs `--accept-data-loss` and records a
   truncation, so the affected windows get 410. It also records one, without that option, for disks of 0.2.0 and if the publisher has no record at all.
-  A lost tail that added no such feed leaves no evidence on the disks, like that of any log whose copies are all lost together with etcd.
+  A lost tail that added no such feed is a [separate bug](bug-recover-without-publisher-records-changes-past-times.md).
 - **Test:** `test_recover_detects_lost_records_of_an_added_feed` fails without the fix.
 - **Cost:** a new field in inventory version 5.

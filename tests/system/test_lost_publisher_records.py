@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
@@ -140,3 +141,45 @@ def test_recover_detects_lost_records_of_an_added_feed(
 
     assert cluster.api.request("GET", "/v1/query?level=17&index=0").status == 410
     assert list_merged_feeds(cluster.api, 1) == [0]
+
+
+def format_current_time_query() -> str:
+    return f"/v1/query?level=17&at={datetime.now(UTC):%Y-%m-%dT%H:%M:%S.%fZ}"
+
+
+def query_time_after_window(cluster: Cluster, index: int) -> tuple[str, list[dict]]:
+    """Seals window `index`, and returns an at=TIME query that selects it, and its windows."""
+    cluster.api.send_headers(0, HEADERS, begin=index * 2**17, end=(index + 1) * 2**17)
+    wait_until(lambda: [window["index"] for window in cluster.api.request(
+        "GET", "/v1/query?level=17&at=now").json.get("windows", [])] == [index])
+    target = format_current_time_query()
+    return target, cluster.api.request("GET", target).json["windows"]
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+@pytest.mark.parametrize("loses_segments", [False, True])
+def test_recover_refuses_past_times_only_if_the_newest_segments_are_lost(
+        start_cluster: Callable[..., Cluster], node_count: int, loses_segments: bool) -> None:
+    def list_paths() -> set[Path]:
+        return {path for node in cluster.nodes for path in list_segments(node, PUBLISHER_LOG)}
+
+    cluster = start_cluster(node_count=node_count, feed_count=1)
+    older_target, older_windows = query_time_after_window(cluster, 0)
+    cluster.stop()
+    older_paths = list_paths()
+    cluster.start()
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    target, windows = query_time_after_window(cluster, 1)
+    delete_etcd(cluster)
+    outage_target = format_current_time_query()
+    for path in list_paths() - older_paths if loses_segments else []:
+        path.unlink()
+
+    run_trafmat("recover", "--data-dir", cluster.directory)
+    cluster.start()
+
+    assert cluster.api.request("GET", older_target).json["windows"] == older_windows
+    for later_target in (target, outage_target):
+        response = cluster.api.request("GET", later_target)
+        assert (response.status, response.json.get("windows")) == (
+            (410, None) if loses_segments else (200, windows))

@@ -438,6 +438,9 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
         truncated_logs.insert(log);
       }
     }
+    if (log == kPublisherLog && reconstructed.lacks_newest_segment) {
+      truncated_logs.insert(log);
+    }
     plan.logs[log] = std::move(reconstructed.metadata);
   }
   // An added feed accepts no frame before a record of the publisher lists it. In 0.2.0, which saved
