@@ -25,3 +25,23 @@ A review (a model) listed 18. Another compared each with the current code; "run"
 
 No fix was tried for the three new known issues. In 3, the bytes equal those of a grown copy, which must resume. In 12, an acknowledgement without the
 deleted digest could confirm other content that was never saved. In 18, the exemptions keep the nodes of a busy cluster from losing their roles in turn.
+
+## Independent review
+
+Another reviewer (a model) compared 5, 13, 14 and 15, and all changes of guarantees.md since 0.2.0, with the promises of that release. All four resolutions had
+narrowed a claim. The claims are restored, and `tests/known_issues/test_conflicting_promises.py` shows each violation. No other promise of guarantees.md had become weaker.
+
+| | Narrowed by | Why the product is unchanged |
+|---|---|---|
+| 5 | Defining a failed `fsync` as lasting until the restart, which exempted it from `recovery` | A later `fsync` can succeed although the kernel has discarded the pages. |
+| 13 | Promising a monotonic prefix instead of monotonic answers | `index=latest` is also promised to be the newest index that all selected feeds have sealed. |
+| 14 | Counting a skipped interval as not missed | Packet counts of an interval with two rates in one feed are not exact. |
+| 15 | Stating the waits as part of the promise | Sending earlier could count corrupt or repeated packets. |
+
+Three changed tests had lost strictness:
+
+| Test | Lost | Restored |
+|---|---|---|
+| Interrupted repair | Its limit of 15 s | As a case that needs `TRAFMAT_SLOW_TESTS=1`, as the original did. It passes. A stop before the first write is a separate expected failure. |
+| Restart of an added etcd member | The order in which the peer starts first | As a case of the test with a stored addition, which passes, and of the expected failure without one |
+| SIGTERM to a follower in an outage | Its run in CI | As a case in which the follower is paused until the node is back. The original case still needs `TRAFMAT_SLOW_TESTS=1`. Both pass. |

@@ -55,8 +55,10 @@ def test_paused_member_cannot_overwrite_a_restore(site):
 
 
 @expect_failure("a running etcd does not list an uncommitted addition", strict=False)
-def test_added_member_restarts_beside_a_running_peer_that_missed_its_addition(site):
-    members.restart_added_member_with_outdated_peer(site, False, peer_command=["etcd"])
+@pytest.mark.parametrize(
+    "options", [{"peer_command": ["etcd"]}, {"start_order": ["etcd-0", "etcd-2"]}])
+def test_added_member_restarts_beside_a_running_peer_that_missed_its_addition(site, options):
+    members.restart_added_member_with_outdated_peer(site, False, **options)
 
     wait_until(lambda: "does not know this member" in members.read_log(site, "etcd-2")
                or site.run_etcdctl("--command-timeout=1s", "get", "a").returncode == 0)

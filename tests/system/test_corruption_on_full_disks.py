@@ -2,11 +2,13 @@
 
 import os
 import subprocess
+import time
 
 import pytest
-from harness.processes import BINARY, wait_until
+from harness.processes import BINARY, TIMEOUT_SECONDS, wait_until
 from harness.reference import make_headers
 from harness.segment_files import FEED_LOG, crash_nodes, invert_byte, list_segments
+from known_issues.expected_failures import RUNS_SLOW_TESTS
 
 UNSHARE_COMMAND = ["unshare", "--map-root-user", "--mount"]
 
@@ -67,9 +69,13 @@ def interrupt_repair(start_cluster):
     return cluster, path, file_bytes
 
 
-def test_interrupted_repair_restores_a_deleted_copy_on_a_full_disk(start_cluster):
+@pytest.mark.parametrize("timeout_seconds", [TIMEOUT_SECONDS, pytest.param(
+    15, marks=pytest.mark.skipif(not RUNS_SLOW_TESTS, reason="needs TRAFMAT_SLOW_TESTS=1"))])
+def test_interrupted_repair_restores_a_deleted_copy_on_a_full_disk(start_cluster, timeout_seconds):
     cluster, path, file_bytes = interrupt_repair(start_cluster)
 
     cluster.start("--set", "disk_quota=1KiB", "--set", "repair_rate=64MiB")
+    start_time = time.monotonic()
 
     wait_until(lambda: get_file_size(path) >= file_bytes)
+    assert time.monotonic() - start_time <= timeout_seconds

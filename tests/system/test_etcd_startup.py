@@ -488,7 +488,8 @@ def test_member_of_the_first_etcd_does_not_block_a_rebuild_on_reinstalled_hosts(
     start_members(site, [0, 1])
 
 
-def restart_added_member_with_outdated_peer(cluster, is_addition_stored, peer_command=None):
+def restart_added_member_with_outdated_peer(
+        cluster, is_addition_stored, peer_command=None, start_order=("etcd-2", "etcd-0")):
     """etcd-0 is down from `member add` until etcd-1 is lost and the added etcd-2 restarts."""
     create_etcd(cluster)
     terminate_members(cluster, [2])
@@ -506,13 +507,16 @@ def restart_added_member_with_outdated_peer(cluster, is_addition_stored, peer_co
     start_members(cluster, [2])
     terminate_members(cluster, [2])
     cluster.stop_processes("etcd-1")
-    cluster.start_processes("etcd-2")
-    cluster.etcd_command = peer_command or cluster.etcd_command
-    cluster.start_processes("etcd-0")
+    commands = {"etcd-0": peer_command or cluster.etcd_command, "etcd-2": cluster.etcd_command}
+    for name in start_order:
+        cluster.etcd_command = commands[name]
+        cluster.start_processes(name)
 
 
-def test_added_member_restarts_with_a_peer_that_missed_its_first_start(site):  # noqa: F811
-    restart_added_member_with_outdated_peer(site, is_addition_stored=True)
+@pytest.mark.parametrize("start_order", [["etcd-0", "etcd-2"], ["etcd-2", "etcd-0"]])
+def test_added_member_restarts_with_a_peer_that_missed_its_first_start(
+        site, start_order):  # noqa: F811
+    restart_added_member_with_outdated_peer(site, is_addition_stored=True, start_order=start_order)
 
     wait_until_writable(site)
 

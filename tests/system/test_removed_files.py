@@ -1,6 +1,7 @@
 """Whether the removal of a followed file is a loss."""
 
 import bz2
+import contextlib
 import gzip
 import lzma
 import os
@@ -9,8 +10,9 @@ import struct
 
 import pytest
 from harness.collection import open_collector, run_collect
-from harness.processes import TIMEOUT_SECONDS
+from harness.processes import TIMEOUT_SECONDS, wait_until
 from known_issues.expected_failures import RUNS_SLOW_TESTS
+from system.test_delayed_admin_requests import pause_process
 from system.test_directory_listings import block_listing
 from system.test_replaced_files import follow_during_outage, wait_for_listing
 from system.test_rotated_files import (  # noqa: F401
@@ -46,10 +48,11 @@ def test_deleted_file_is_a_loss_if_the_follower_stops_before_its_turn(
         wait_for_counts(cluster, *((300, 0) if is_compressed else (200, 1)))
 
 
-@pytest.mark.skipif(not RUNS_SLOW_TESTS, reason="needs TRAFMAT_SLOW_TESTS=1")
+@pytest.mark.parametrize("is_paused", [True, pytest.param(
+    False, marks=pytest.mark.skipif(not RUNS_SLOW_TESTS, reason="needs TRAFMAT_SLOW_TESTS=1"))])
 def test_deleted_file_is_a_loss_if_the_follower_stops_during_an_outage(
-        cluster, directory):  # noqa: F811
-    """The node must restart within kShutdownTimeout."""
+        cluster, directory, is_paused):  # noqa: F811
+    """Unless the follower is paused, the node must restart within kShutdownTimeout."""
     for number in range(3):
         write_idle_file(directory / f"{number}.pcap", make_capture(number))
     cluster.kill_node(0)
@@ -57,8 +60,10 @@ def test_deleted_file_is_a_loss_if_the_follower_stops_during_an_outage(
         wait_for_listing(directory)
         (directory / "1.pcap").unlink()
         wait_for_listing(directory)
-        follower.terminate()
-        cluster.restart_node(0)
+        with pause_process(follower.pid) if is_paused else contextlib.nullcontext():
+            follower.terminate()
+            cluster.restart_node(0)
+            wait_until(lambda: cluster.api.get_status()["healthy"])
         follower.communicate(timeout=TIMEOUT_SECONDS)
 
     with open_collector(cluster, "--follow", directory):

@@ -1,0 +1,88 @@
+"""Promises that conflict with other documented behaviour."""
+
+import gzip
+import os
+import re
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from harness.cluster import Cluster
+from harness.collection import open_collector, run_collect, wait_for_seen_packets, write_input
+from harness.processes import BINARY, is_sanitizer_build, wait_until
+from harness.reference import make_headers
+from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
+from promises.machine import Machine, build_shim
+from system.test_repeated_inputs import make_hdr_records
+
+
+@expect_failure("index=latest selects the newest index that every selected feed has sealed")
+def test_latest_is_not_behind_an_earlier_answer_to_now(
+        start_cluster: Callable[..., Cluster]) -> None:
+    def list_indexes(selector: str) -> list[int]:
+        answer = api.request("GET", f"/v1/query?level=17&{selector}").json
+        return [window["index"] for window in answer.get("windows", [])]
+
+    api = start_cluster(node_count=1, feed_count=2).api
+    headers = make_headers(0, 2**18, invalid_share=0)
+    api.send_headers(0, headers)
+    api.send_headers(1, headers, end=2**17)
+    wait_until(lambda: list_indexes("at=now") == [1, 0])
+
+    indexes = list_indexes("index=latest")
+    check_promise(indexes[0] >= 1, indexes)
+
+
+@expect_slow_failure("an interval in which a feed's sampling rate changed has no packet counts")
+def test_gauges_include_an_interval_in_which_the_sampling_rate_changed(
+        start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    def read_gauge(name: str) -> float:
+        text = cluster.api.request("GET", "/metrics").body.decode()
+        return sum(map(float, re.findall(f"^trafmat_traffic_{name} (.*)", text, re.MULTILINE)))
+
+    cluster = start_cluster(node_count=1, feed_count=1)
+    time.sleep(5.1 - time.time() % 5)  # Both files must be in one interval.
+    for rate in (1, 2):
+        path = tmp_path / f"{rate}.hdr"
+        path.write_bytes(make_hdr_records(1000 * rate, 1000 * (rate + 1)))
+        run_collect(cluster, "--sampling-rate", rate, path)
+    wait_until(lambda: read_gauge("unique_links"))
+
+    packet_count = read_gauge("max_destination_packets")
+    check_promise(packet_count >= 1000, packet_count)
+
+
+@expect_slow_failure("a compressed member is sent only after its checksum is verified")
+def test_headers_of_an_unfinished_member_are_sent(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(node_count=1, feed_count=1)
+    with open_collector(cluster, "--input-format=hdr", "-") as collector:
+        write_input(collector, gzip.compress(make_hdr_records(0, 100_000)))
+        wait_for_seen_packets(cluster, 100_000)
+        write_input(collector, gzip.compress(make_hdr_records(100_000, 200_000))[:-8])
+        time.sleep(3)
+
+        seen_count = cluster.api.get_status()["feeds"][0]["seen_packets"]
+    check_promise(seen_count == 200_000, seen_count)
+
+
+@pytest.mark.skipif(is_sanitizer_build(), reason="a sanitizer's runtime must be the first library")
+@expect_slow_failure("a node stores nothing after a failed fsync until it is restarted")
+def test_cluster_becomes_healthy_after_a_transient_fsync_error(
+        start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = start_cluster(feed_count=1)
+    node = cluster.nodes[2]
+    machine = Machine(node["data_directory"], tmp_path / "shim", build_shim(tmp_path))
+    cluster.kill_node(2)
+    cluster.restarted_nodes[2] = subprocess.Popen(
+        [BINARY, "node", "--config", node["config_path"]], env=os.environ | machine.environment)
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    machine.control.sync_fails = 1
+    cluster.api.send_headers(0, make_headers(0, 1000))
+    wait_until(lambda: "Input/output error" in str(cluster.api.get_status()["nodes"][2]["problem"]))
+    machine.control.sync_fails = 0
+    time.sleep(30)
+
+    status = cluster.api.get_status()
+    check_promise(status["healthy"], status["nodes"][2]["problem"])
