@@ -6,4 +6,4 @@
 - **Fix:** if sequences are unmeasured at the end of the input, the collector flushes its frames, compares the sequences, and sends a gap as one unknown loss. A frame after the reported end of a capture does not mark it as running again.
 - **Test:** `test_collector_that_outlasts_the_outage_states_a_gap_before_its_input` in `tests/system/test_samples_during_outages.py`.
 - **Cost:** one lookup before such a collector exits. No format changes.
-- **Limit:** the loss follows the input's samples in the feed. A second fault between their acknowledgement and that of the loss can leave the gap unstated.
+- **Follow-up:** a second fault could still hide the gap; see [bug-second-fault-hides-gap.md](bug-second-fault-hides-gap.md).

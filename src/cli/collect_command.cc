@@ -34,10 +34,16 @@ std::string describe_spool(const CollectionStatus& status) {
   return count > 0 ? fmt::format("; {} are in the spool for the next run", count) : "";
 }
 
+std::string describe_read_ahead(const CollectionStatus& status) {
+  const std::uint64_t count = status.undecoded_byte_count;
+  return count > 0 ? fmt::format("; {} undecoded bytes of the pipe were discarded", count) : "";
+}
+
 // The collecting thread is blocked in a retry loop, so it cannot be joined.
 [[noreturn]] void exit_without_acknowledgement(const CollectionStatus& status) {
-  print_diagnostic("trafmat collect: interrupted with {} headers unacknowledged{}\n",
-                   status.writer.buffered_header_count, describe_spool(status));
+  print_diagnostic("trafmat collect: interrupted with {} headers unacknowledged{}{}\n",
+                   status.writer.buffered_header_count + status.unsubmitted_header_count,
+                   describe_spool(status), describe_read_ahead(status));
   std::_Exit(1);
 }
 
@@ -241,10 +247,10 @@ struct CollectCommand {
       status = make_error(ErrorCode::kUnavailable, "interrupted before the end of the input");
     }
     if (!status.ok()) {
-      return make_error(status.error().code, "{}; {} headers were acknowledged{}",
-                        status.error().message,
-                        collector.get_status().writer.acknowledged_header_count,
-                        describe_spool(collector.get_status()));
+      return make_error(
+          status.error().code, "{}; {} headers were acknowledged{}{}", status.error().message,
+          collector.get_status().writer.acknowledged_header_count,
+          describe_spool(collector.get_status()), describe_read_ahead(collector.get_status()));
     }
     print_report(inputs, collector.get_status());
     return {};

@@ -66,11 +66,14 @@ void CollectProgress::report_status(const CollectionStatus& status) {
   const double rate = static_cast<double>(count - std::exchange(acknowledged_count_, count)) /
                       to_seconds(now - std::exchange(status_time_, now));
   print_diagnostic(
-      "{}{} packets acknowledged ({:.0f}/s), {} pending{}{}",
+      "{}{} packets acknowledged ({:.0f}/s), {} pending{}{}{}",
       statistics.progress ? fmt::format("{:.0f}% read, ", 100 * *statistics.progress) : "", count,
-      rate, status.writer.buffered_header_count,
+      rate, status.writer.buffered_header_count + status.unsubmitted_header_count,
       status.writer.spooled_header_count > 0
           ? fmt::format(" ({} spooled)", status.writer.spooled_header_count)
+          : "",
+      status.undecoded_byte_count > 0
+          ? fmt::format(", and {} undecoded bytes in memory", status.undecoded_byte_count)
           : "",
       is_terminal_ ? "" : "\n");
 }

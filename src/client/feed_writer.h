@@ -35,6 +35,8 @@ struct FeedWriterConfig {
   std::int64_t input_file_time = 0;  // See InputProgress::file_time.
   // Further aliases whose cursors to get. They are not recorded.
   std::vector<std::uint64_t> lookup_aliases;
+  // If not 0, the lookup of SessionWriter::fetch_input_cursors() for it begins with the session.
+  std::uint64_t prefetched_alias = 0;
   // If set, the session fails, and fences no one, unless the feed ends here.
   std::optional<std::uint64_t> expected_sequence;
   // Whether to get the cursors of several inputs per alias, not only that of the newest.

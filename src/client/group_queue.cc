@@ -38,12 +38,10 @@ constexpr Duration kIdleLookupInterval = std::chrono::seconds(1);
 // A running capture's pipe is not read meanwhile.
 constexpr Duration kStreamLookupTimeout = std::chrono::seconds(1);
 constexpr Duration kStreamLookupPollInterval = std::chrono::milliseconds(5);
-// Likewise. The sum of both is less than the time that a termination signal leaves.
-constexpr Duration kCursorLookupTimeout = std::chrono::seconds(3);
 constexpr Duration kFenceReportTimeout = std::chrono::seconds(3);
-constexpr Duration kPeerPollInterval = std::chrono::milliseconds(100);
-// A call that the peer began during the outage may have to time out first.
-constexpr Duration kPeerSessionTimeout = kLeaderCallTimeout + std::chrono::seconds(5);
+constexpr Duration kPendingPollInterval = std::chrono::milliseconds(100);
+// A call that a peer or a lookup began during the outage may have to time out first.
+constexpr Duration kMaxPendingDuration = kLeaderCallTimeout + std::chrono::seconds(5);
 // The group that is being written, and two that wait.
 constexpr std::ptrdiff_t kMinSpoolBacklogCount = 3;
 
@@ -352,6 +350,9 @@ Task<Status> GroupQueue::open_session(ChannelFactory create_channel) {
     fields.progress_time = Clock::now();
     fields.retry_cause.reset();
   });
+  if (config.prefetched_alias != 0) {
+    start_cursor_lookup(co_await asio::this_coro::executor, config.prefetched_alias);
+  }
   if (has_deferred_marker) {
     spawn_task(co_await asio::this_coro::executor, [self = shared_from_this(), last_group, origin] {
       return self->resolve_deferred_marker(last_group, origin);
@@ -562,29 +563,46 @@ bool GroupQueue::record_spooled_inputs(const wire::OpenSessionResponse& session)
       follows_live_input = annotations.is_live();
       if (annotations.has_stream_input()) {
         spooled_inputs_[group.descriptor.run()] = annotations.stream_input();
+        if (auto sequences = read_deferred_sequences(resources_.key, annotations.stream_input());
+            sequences && !sequences->is_gap_measured) {
+          unmeasured_runs_[group.descriptor.run()] =
+              std::make_shared<SamplePosition>(std::move(sequences->samples));
+        }
       } else {
         has_unidentified_frames_ |= group.descriptor.valid_count() != 0;
       }
     }
   }
   for (auto& [run, input] : spooled_inputs_) {
-    if (auto sequences = read_deferred_sequences(resources_.key, input);
-        sequences && !sequences->is_gap_measured) {
-      unmeasured_runs_.emplace(run, std::move(sequences->samples));
-    }
     resolve_deferred_cursor(resources_.key, session.cursor_key(), input);
   }
   return follows_live_input;
 }
 
-Task<bool> GroupQueue::follows_sample_gap(std::uint64_t run) {
-  const wire::InputProgress& input = spooled_inputs_.at(run);
-  const std::vector<std::string> cursors = co_await fetch_input_cursors(input.aliases(0));
+std::shared_ptr<const SamplePosition> GroupQueue::take_unmeasured_samples(
+    std::uint64_t key, const Descriptor& descriptor) {
+  if (key < recovered_count_) {
+    return std::exchange(unmeasured_runs_[descriptor.run()], nullptr);
+  }
+  return state_->access_fields([](Fields& fields) {
+    fields.is_first_group_started = true;
+    return std::exchange(fields.unmeasured_samples, nullptr);
+  });
+}
+
+Task<Result<bool>> GroupQueue::follows_sample_gap(std::uint64_t alias,
+                                                  const SamplePosition& samples) {
+  auto cursors = co_await fetch_input_cursors(alias, kPendingPollInterval);
+  if (!cursors) {
+    Duration wait_duration{};
+    const auto is_pending = [&] { return !cursor_lookups_.at(alias).is_ready(); };
+    TRAFMAT_CO_TRY(co_await wait_while_pending(is_pending, wait_duration));
+    TRAFMAT_CO_TRY(co_await state_->wait_until([] { return true; }));  // Returns any failure.
+    cursors = co_await fetch_input_cursors(alias, {});
+  }
   const AnonymizationKey key = state_->access_fields(
       [](const Fields& fields) { return parse_cursor_key(fields.cursor_key); });
-  const SamplePosition& samples = unmeasured_runs_.at(run);
-  SampleResumer resumer(key, cursors, samples, state_->get_config().replays_spool);
-  co_return !resumer.advance_to(samples).is_empty();
+  co_return !cursors || has_sample_gap(key, *cursors, samples, state_->get_config().replays_spool);
 }
 
 void GroupQueue::replace_with_loss_marker(QueuedGroup& group) const {
@@ -624,7 +642,8 @@ Task<Status> GroupQueue::start_groups() {
       TRAFMAT_CO_TRY(co_await check_stream_is_new(descriptor));
     }
     if (group->overlaps_peer) {
-      TRAFMAT_CO_TRY(co_await wait_for_peer_session());
+      TRAFMAT_CO_TRY(
+          co_await wait_while_pending([this] { return has_waiting_peer(); }, peer_wait_duration_));
     } else {
       peer_wait_duration_ = {};
     }
@@ -635,10 +654,14 @@ Task<Status> GroupQueue::start_groups() {
         descriptor.annotations().has_stream_input() ? follows_live_input_ : has_live_input_;
     follows_live_input_ = is_live;
     has_live_input_ |= is_live;
+    const auto samples =
+        descriptor.index() == 0 ? take_unmeasured_samples(key, descriptor) : nullptr;
     if ((follows_live_run && is_live && descriptor.index() == 0) || group->follows_missing_group) {
       ++skipped_loss_.unknown_loss_count;
-    } else if (descriptor.index() == 0 && unmeasured_runs_.contains(descriptor.run())) {
-      const bool follows_gap = co_await follows_sample_gap(descriptor.run());
+    } else if (samples && descriptor.annotations().has_stream_input()) {
+      TRAFMAT_CO_ASSIGN(const bool follows_gap,
+                        co_await follows_sample_gap(
+                            descriptor.annotations().stream_input().aliases(0), *samples));
       skipped_loss_.unknown_loss_count += follows_gap ? 1 : 0;
     }
     if (group->is_lost) {
@@ -666,7 +689,8 @@ Task<Status> GroupQueue::start_groups() {
   }
 }
 
-Task<Status> GroupQueue::wait_for_peer_session() {
+Task<Status> GroupQueue::wait_while_pending(std::function<bool()> is_pending,
+                                            Duration& wait_duration) {
   wire::OpenSessionRequest request;
   state_->access_fields([&](const Fields& fields) {
     request.set_feed(fields.feed);
@@ -674,15 +698,15 @@ Task<Status> GroupQueue::wait_for_peer_session() {
   });
   const auto should_retry = [this](const Error& cause) { return state_->record_retry(cause); };
   const CallOptions options{.timeout = kLeaderCallTimeout};
-  while (peer_wait_duration_ < kPeerSessionTimeout && has_waiting_peer()) {
+  while (wait_duration < kMaxPendingDuration && is_pending()) {
     const auto response =
         co_await sender_->get_channel().call(kOpenSessionMethod, request, options, should_retry);
     if (!response) {
       co_return make_send_error(response.error(), state_->get_config().retry_timeout);
     }
     TRAFMAT_CO_TRY(
-        co_await state_->wait_until([] { return false; }, Clock::now() + kPeerPollInterval));
-    peer_wait_duration_ += kPeerPollInterval;
+        co_await state_->wait_until([] { return false; }, Clock::now() + kPendingPollInterval));
+    wait_duration += kPendingPollInterval;
   }
   co_return Status{};
 }
@@ -795,7 +819,8 @@ Task<Status> GroupQueue::spool_groups() {
       const auto is_due = [&] {
         return is_completed() || state_->access_fields([&](const Fields& fields) {
           return !fields.spool_error &&
-                 fields.buffered_bytes > state_->get_config().max_buffered_bytes / 2;
+                 (fields.buffered_bytes > state_->get_config().max_buffered_bytes / 2 ||
+                  (fields.skips_spool_delay && key == recovered_count_));
         });
       };
       TRAFMAT_CO_TRY(co_await state_->wait_until(is_due, write_time));
@@ -854,7 +879,8 @@ Task<> GroupQueue::report_fenced_capture() {
     // Without a report, only a record of this input makes the successor state the loss.
     const bool has_record = acknowledged_count_ != 0;
     if (state_->get_config().is_live) {
-      return has_record || fields.buffered_header_count == 0 ? 0 : generate_random_id();
+      const bool has_packets = fields.buffered_header_count != 0 || fields.has_refused_batch;
+      return has_packets && !has_record ? generate_random_id() : 0;
     }
     const bool is_marked = has_record || fields.unended_capture == fields.running_capture;
     return is_marked && !spool_ ? 0 : fields.running_capture;
@@ -878,7 +904,9 @@ Task<> GroupQueue::report_fenced_capture() {
 Task<> GroupQueue::spool_remaining_groups() {
   const auto failure = state_->access_fields([](const Fields& fields) { return fields.failure; });
   // The successor may have captured the same packets as a fenced collector.
-  if (failure && failure->code == ErrorCode::kFenced) {
+  // After a restore, only a spool can deliver them.
+  if (failure &&
+      (failure->code == ErrorCode::kFenced || (failure->code == ErrorCode::kGap && !spool_))) {
     co_await report_fenced_capture();
     co_return;
   }
@@ -937,11 +965,29 @@ Task<std::optional<bool>> GroupQueue::has_stream_input(std::uint64_t alias,
   co_return is_answered ? std::optional(!is_stream_new_) : std::nullopt;
 }
 
-Task<std::vector<std::string>> GroupQueue::fetch_input_cursors(std::uint64_t alias) {
-  const FeedWriterStatus status =
-      state_->access_fields([](const Fields& fields) -> FeedWriterStatus { return fields; });
+GroupQueue::CursorLookup GroupQueue::start_cursor_lookup(const Executor& executor,
+                                                         std::uint64_t alias) {
+  if (!cursor_lookups_.contains(alias)) {
+    const wire::CollectorSession session =
+        state_->access_fields([](const Fields& fields) { return fields.session; });
+    const auto should_retry = [state = state_](const Error&) {
+      return state->access_fields([](const Fields& fields) { return !fields.failure; });
+    };
+    cursor_lookups_.emplace(
+        alias, start_task(executor,
+                          request_input_cursors(sender_, *feed_, session, alias,
+                                                /*includes_replaced_inputs=*/true, should_retry)));
+  }
+  return cursor_lookups_.at(alias);
+}
+
+Task<std::optional<std::vector<std::string>>> GroupQueue::fetch_input_cursors(std::uint64_t alias,
+                                                                              Duration timeout) {
+  if (!state_->access_fields([](const Fields& fields) { return fields.is_open; })) {
+    co_return std::nullopt;
+  }
   std::vector<std::string> cursors;
-  if (!status.is_open || has_unidentified_frames_) {
+  if (has_unidentified_frames_) {
     co_return cursors;
   }
   for (const auto& [run, input] : std::views::reverse(spooled_inputs_)) {
@@ -954,14 +1000,16 @@ Task<std::vector<std::string>> GroupQueue::fetch_input_cursors(std::uint64_t ali
     }
     cursors.push_back(input.cursor());
   }
-  const Executor executor = co_await asio::this_coro::executor;
-  const auto lookup =
-      start_task(executor, request_input_cursors(sender_, status.feed, status.session, alias,
-                                                 /*includes_replaced_inputs=*/true,
-                                                 make_retry_predicate(kCursorLookupTimeout)));
-  co_await lookup.wait_for(kCursorLookupTimeout);
-  if (!lookup.is_ready() || !lookup.get_value().ok()) {
-    co_return std::vector<std::string>();
+  const CursorLookup lookup = start_cursor_lookup(co_await asio::this_coro::executor, alias);
+  co_await lookup.wait_for(timeout);
+  if (!lookup.is_ready()) {
+    co_return std::nullopt;
+  }
+  if (!lookup.get_value().ok()) {
+    // After the writer's failure, the run that delivers the spool repeats the lookup.
+    co_return is_retryable(lookup.get_value().error().code)
+        ? std::nullopt
+        : std::optional(std::vector<std::string>());
   }
   std::ranges::copy(*lookup.get_value(), std::back_inserter(cursors));
   co_return cursors;

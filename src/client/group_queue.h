@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -15,6 +16,7 @@
 #include "client/spool.h"
 #include "client/spool_cursor.h"
 #include "client/writer_state.h"
+#include "common/future.h"
 #include "common/packet_loss.h"
 
 namespace trafmat {
@@ -74,7 +76,8 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   // See SessionWriter::has_stream_input().
   Task<std::optional<bool>> has_stream_input(std::uint64_t alias, std::function<bool()> may_wait);
   // See SessionWriter::fetch_input_cursors().
-  Task<std::vector<std::string>> fetch_input_cursors(std::uint64_t alias);
+  Task<std::optional<std::vector<std::string>>> fetch_input_cursors(std::uint64_t alias,
+                                                                    Duration timeout);
   // Whether several groups wait for a write to the spool to finish.
   [[nodiscard]] bool has_spool_backlog() const;
 
@@ -98,6 +101,7 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
 
  private:
   using GroupPtr = std::shared_ptr<QueuedGroup>;
+  using CursorLookup = Future<Result<std::vector<std::string>>>;
 
   // Runs the blocking `lookup` until it succeeds or the writer stops retrying.
   template <typename Function>
@@ -122,14 +126,22 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   // Sets spooled_inputs_ after classify_recovered_groups(). Returns
   // FeedWriterStatus::follows_live_input.
   bool record_spooled_inputs(const wire::OpenSessionResponse& session);
-  // Returns whether samples are missing before `run`, which is a key of unmeasured_runs_.
-  Task<bool> follows_sample_gap(std::uint64_t run);
+  // Returns the only lookup of `alias`, which is retried until the writer fails. Requires a
+  // session.
+  CursorLookup start_cursor_lookup(const Executor& executor, std::uint64_t alias);
+  // Returns the sequences that the run of `descriptor`, its first group, has read without the
+  // feed's cursors, or null.
+  std::shared_ptr<const SamplePosition> take_unmeasured_samples(
+      std::uint64_t key, const wire::GroupDescriptor& descriptor);
+  // Returns whether samples are missing between the inputs with `alias` and `samples`. Waits
+  // through an outage. Returns true if the leader answers other requests, but not the lookup.
+  Task<Result<bool>> follows_sample_gap(std::uint64_t alias, const SamplePosition& samples);
   // Turns the lost `group` into one header that carries its loss.
   void replace_with_loss_marker(QueuedGroup& group) const;
   Task<Status> start_groups();
-  // Waits until a waiting peer has opened its session or exited, or has failed to do so for
-  // kPeerSessionTimeout while the leader answers this writer.
-  Task<Status> wait_for_peer_session();
+  // Waits while `is_pending` returns true, until `wait_duration` reaches kMaxPendingDuration. That
+  // advances only while the leader answers this writer.
+  Task<Status> wait_while_pending(std::function<bool()> is_pending, Duration& wait_duration);
   // Includes the loss of the groups that were skipped, and that of a restart.
   wire::FrameAnnotations take_annotations(const wire::GroupDescriptor& descriptor);
   Task<> send_group(std::uint64_t key, EncodedGroup encoded);
@@ -161,8 +173,9 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   std::set<std::uint64_t> recovered_stream_aliases_;
   // By run: the resolved stream_input of its last recovered group that is sent.
   std::map<std::uint64_t, wire::InputProgress> spooled_inputs_;
-  // By run: the sequences of those that ended without a session.
-  std::map<std::uint64_t, SamplePosition> unmeasured_runs_;
+  // By run: the last sequences that it read without the feed's cursors.
+  std::map<std::uint64_t, std::shared_ptr<const SamplePosition>> unmeasured_runs_;
+  std::map<std::uint64_t, CursorLookup> cursor_lookups_;  // By alias.
   bool has_unidentified_frames_ = false;  // Whether such a group has packets but no stream_input.
   bool is_stream_new_ = false;            // Whether check_stream_is_new() needs no lookup.
   bool is_capture_ended_ = false;  // Whether a running capture is all acknowledged or spooled.

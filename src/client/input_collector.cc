@@ -20,6 +20,13 @@ constexpr Duration kStatisticsInterval = std::chrono::milliseconds(200);
 // A stream waits this long for its session, so that a refusal consumes none of it.
 constexpr Duration kStreamSessionTimeout = std::chrono::seconds(1);
 
+// With a spool, the first datagram of a socket waits only this long, because a crash loses it.
+constexpr Duration kSpooledSocketSessionTimeout = std::chrono::milliseconds(700);
+
+// The input is not read meanwhile. Together with the preceding wait for the leader, it is less than
+// the time that a termination signal leaves.
+constexpr Duration kCursorLookupTimeout = std::chrono::seconds(3);
+
 // A stream whose first packet is newer than this comes from a running capture program.
 constexpr std::chrono::microseconds kMaxLivePacketAge = std::chrono::minutes(1);
 
@@ -52,6 +59,22 @@ Status InputCollector::collect_input(Input input, FeedWriterConfig config, const
   socket_resumer_.reset();
   unmeasured_ranges_.clear();
   is_socket_gap_stated_ = false;
+  deferred_ranges_.clear();
+  delegated_samples_.reset();
+  has_read_headers_ = false;
+  running_capture_ = 0;
+  Status status = send_input(std::move(config), token, stated_loss);
+  if (!status && writer_ && writer_->get_status().failure) {
+    if (running_capture_ != 0) {
+      writer_->mark_running_capture(running_capture_);  // It may have failed before its session.
+    }
+    runtime_.run_blocking(writer_->spool_buffered_batches());
+  }
+  return status;
+}
+
+Status InputCollector::send_input(FeedWriterConfig config, const Token& token,
+                                  PacketLoss stated_loss) {
   const FeedWriterConfig spool_config = config;
   TRAFMAT_TRY(input_.is_live() ? start_live_input(std::move(config), token)
                                : start_resumable_input(std::move(config), token));
@@ -79,10 +102,7 @@ Status InputCollector::collect_input(Input input, FeedWriterConfig config, const
            : status.acknowledged_header_count + status.buffered_header_count == 0)) {
     writer_->mark_running_capture(capture_alias_);
   }
-  if (Status status = runtime_.run_blocking(writer_->flush()); !status) {
-    runtime_.run_blocking(writer_->spool_buffered_batches());
-    return status;
-  }
+  TRAFMAT_TRY(runtime_.run_blocking(writer_->flush()));
   if (is_complete && !spool_config.spool_directory.empty()) {
     // The feed's copy now covers the deferred frames, unless the input is shorter.
     if (status_.writer.has_deferred_frames) {
@@ -118,6 +138,7 @@ Status InputCollector::record_unread_packets(const Error& error, FeedWriterConfi
 CollectionStatus InputCollector::get_status() const {
   const std::lock_guard lock(mutex_);
   CollectionStatus status = status_;
+  status.undecoded_byte_count = read_ahead_ ? read_ahead_->get_byte_count() : 0;
   if (writer_) {
     const FeedWriterStatus& earlier = status_.writer;
     status.writer = writer_->get_status();
@@ -134,9 +155,14 @@ CollectionStatus InputCollector::get_status() const {
 
 // Opening a writer fences the feed's collector, so an unusable input must fail before that.
 Status InputCollector::start_live_input(FeedWriterConfig config, const Token& token) {
-  input_.load_sample_index = [this](const SamplePosition& position) {
-    return load_socket_index(position);
+  const Duration session_timeout =
+      config.spool_directory.empty() ? kStreamSessionTimeout : kSpooledSocketSessionTimeout;
+  input_.load_sample_index = [this, session_timeout](const SamplePosition& position) {
+    return load_socket_index(position, session_timeout);
   };
+  if (input_.kind == InputKind::kUdpSocket) {
+    config.prefetched_alias = make_socket_aliases(input_).front();
+  }
   TRAFMAT_ASSIGN(source_, input_.open_source(stop_, ChecksumOrder::kBeforeHeaders));
   TRAFMAT_TRY(open_writer(std::move(config), token));
   if (input_.kind == InputKind::kUdpSocket) {
@@ -145,35 +171,68 @@ Status InputCollector::start_live_input(FeedWriterConfig config, const Token& to
   return {};
 }
 
-std::shared_ptr<const SampleIndex> InputCollector::load_socket_index(
-    const SamplePosition& position) {
+std::shared_ptr<const SampleIndex> InputCollector::load_socket_index(const SamplePosition& position,
+                                                                     Duration session_timeout) {
   // The next submission returns a failure.
-  std::ignore =
-      runtime_.run_blocking(writer_->wait_for_session(Clock::now() + kStreamSessionTimeout));
-  start_socket_resumer(position);
-  return socket_resumer_ ? socket_resumer_->get_index() : nullptr;
+  std::ignore = runtime_.run_blocking(writer_->wait_for_session(Clock::now() + session_timeout));
+  start_socket_resumer(position, kCursorLookupTimeout);
+  if (!socket_resumer_) {
+    writer_->skip_spool_delay();
+    return nullptr;
+  }
+  return socket_resumer_->get_index();
 }
 
-void InputCollector::start_socket_resumer(const SamplePosition& position) {
-  if (const FeedWriterStatus session = writer_->get_status(); session.is_open) {
-    SamplePosition live_position = position;
-    live_position.is_live = true;  // A pipe's own cursors are those of a socket.
-    socket_resumer_ = std::make_unique<SampleResumer>(
-        parse_cursor_key(session.cursor_key),
-        runtime_.run_blocking(writer_->fetch_input_cursors(make_socket_aliases(input_).front())),
-        live_position, replays_);
+void InputCollector::start_socket_resumer(const SamplePosition& position, Duration lookup_timeout) {
+  const FeedWriterStatus session = writer_->get_status();
+  if (!session.is_open) {
+    return;
   }
+  const auto cursors = runtime_.run_blocking(
+      writer_->fetch_input_cursors(make_socket_aliases(input_).front(), lookup_timeout));
+  if (!cursors) {
+    return;
+  }
+  SamplePosition live_position = position;
+  live_position.is_live = true;  // A pipe's own cursors are those of a socket.
+  const AnonymizationKey key = parse_cursor_key(session.cursor_key);
+  socket_resumer_ = std::make_unique<SampleResumer>(key, *cursors, live_position, replays_);
+  socket_resumer_->set_recorded_ranges(deferred_ranges_);
+  is_socket_gap_stated_ =
+      delegated_samples_ && has_sample_gap(key, *cursors, *delegated_samples_, replays_);
+}
+
+void InputCollector::defer_gap_measurement(const SamplePosition& position) {
+  deferred_ranges_ = position.newest_ranges;
+  if (has_read_headers_) {
+    auto samples =
+        std::make_shared<SamplePosition>(SamplePosition{.first_hash = position.first_hash,
+                                                        .first_time = position.first_time,
+                                                        .last_time = position.last_time,
+                                                        .new_ranges = position.new_ranges,
+                                                        .is_live = true});
+    std::ranges::copy(unmeasured_ranges_, std::back_inserter(samples->new_ranges));
+    for (SequenceRange& range : samples->new_ranges) {
+      range.is_begin_final = true;
+    }
+    if (writer_->set_unmeasured_samples(samples)) {
+      delegated_samples_ = std::move(samples);
+    }
+  }
+  std::ranges::copy_if(position.new_ranges, std::back_inserter(unmeasured_ranges_),
+                       &SequenceRange::is_begin_final);
 }
 
 PacketLoss InputCollector::advance_socket_resumer() {
   std::shared_ptr<const SamplePosition> position = source_->get_sample_position();
   if (position && !position->newest_ranges.empty() && !socket_resumer_) {
-    start_socket_resumer(*position);
+    start_socket_resumer(*position, /*lookup_timeout=*/{});
     if (!socket_resumer_) {
-      std::ranges::copy_if(position->new_ranges, std::back_inserter(unmeasured_ranges_),
-                           &SequenceRange::is_begin_final);
+      defer_gap_measurement(*position);
       return {};
     }
+  }
+  if (position && socket_resumer_ && !unmeasured_ranges_.empty()) {
     auto merged_position = std::make_shared<SamplePosition>(*position);
     std::ranges::copy(std::exchange(unmeasured_ranges_, {}),
                       std::back_inserter(merged_position->new_ranges));
@@ -192,6 +251,9 @@ Status InputCollector::submit_unmeasured_gap(BatchSubmitter& submitter) {
   update_input_statistics();
   // Unlike wait_for_session(), flush() removes the run marker once all frames are spooled.
   TRAFMAT_TRY(runtime_.run_blocking(writer_->flush()));
+  if (const auto position = source_->get_sample_position()) {
+    start_socket_resumer(*position, kCursorLookupTimeout);
+  }
   const PacketLoss loss = advance_socket_resumer();
   return loss.is_empty() ? Status{} : submitter.submit_loss(loss, /*cursor=*/"");
 }
@@ -207,6 +269,10 @@ std::string InputCollector::add_sequence_numbers(std::string cursor) const {
 
 Status InputCollector::start_resumable_input(FeedWriterConfig config, const Token& token) {
   const auto read_ahead = std::make_shared<ReadAheadBuffer>(kMaxReadAheadBytes);
+  {
+    const std::lock_guard lock(mutex_);
+    read_ahead_ = read_ahead;
+  }
   Input buffered_input = input_;
   buffered_input.read_ahead = read_ahead;
   auto resumer = std::make_unique<InputResumer>(
@@ -220,10 +286,15 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
   // A stream cannot be checked without waiting for its data. If it then has timestamps, it needs a
   // session with aliases, but a capture program must neither wait for that nor lose its spool.
   const bool is_stream = input_.kind == InputKind::kStream;
+  const bool has_samples =
+      input_.format == InputFormat::kSflow || input_.format == InputFormat::kIpfix;
   if (is_stream) {
     FeedWriterConfig stream_config = config;
     stream_config.input_capture.reset();
     stream_config.defers_run_marker = true;
+    if (has_samples && !config.spool_directory.empty()) {
+      stream_config.prefetched_alias = make_socket_aliases(input_).front();
+    }
     TRAFMAT_TRY(open_writer(std::move(stream_config), token));
   }
   Status alias_status = resumer_->set_aliases(config);
@@ -234,9 +305,12 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
     writer_->set_input_capture(capture_alias_);
   }
   TRAFMAT_TRY(std::move(alias_status));
-  const std::uint64_t running_capture =
-      is_stream && is_recent(resumer_->get_first_timestamp()) ? capture_alias_ : 0;
-  const std::jthread read_thread = running_capture != 0 && config.spool_directory.empty()
+  running_capture_ = is_stream && is_recent(resumer_->get_first_timestamp()) ? capture_alias_ : 0;
+  if (running_capture_ != 0) {
+    const std::lock_guard lock(mutex_);
+    status_.unsubmitted_header_count = resumer_->count_pending_headers();
+  }
+  const std::jthread read_thread = running_capture_ != 0 && config.spool_directory.empty()
                                        ? read_ahead->start_read_thread()
                                        : std::jthread();
   FeedWriterStatus buffering_session;
@@ -245,31 +319,40 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
     if (config.spool_directory.empty()) {
       // The cluster may have failed since the session opened.
       const auto may_wait = [&] { return !stop_ && !read_ahead->is_full(); };
-      return writer_->get_status().unended_capture != running_capture &&
-             !runtime_.run_blocking(writer_->has_stream_input(running_capture, may_wait))
+      return writer_->get_status().unended_capture != running_capture_ &&
+             !runtime_.run_blocking(writer_->has_stream_input(running_capture_, may_wait))
                   .has_value();
     }
-    if (!replays_ &&
-        runtime_.run_blocking(writer_->has_stream_input(running_capture, {})).value_or(false)) {
+    const std::optional<bool> is_repeated =
+        replays_ ? false : runtime_.run_blocking(writer_->has_stream_input(running_capture_, {}));
+    if (is_repeated.value_or(false)) {
       return false;
+    }
+    if (!is_repeated) {
+      writer_->skip_spool_delay();
     }
     buffering_session = writer_->get_status();
     buffering_session.input_cursors.clear();  // Those are of the spool.
-    if (buffering_session.is_open && !replays_ && input_.format != InputFormat::kPcap) {
-      buffering_session.input_cursors =
-          runtime_.run_blocking(writer_->fetch_input_cursors(config.input_aliases.front()));
+    if (buffering_session.is_open && !replays_ && has_samples) {
+      auto cursors = runtime_.run_blocking(
+          writer_->fetch_input_cursors(config.input_aliases.front(), kCursorLookupTimeout));
+      if (cursors) {
+        buffering_session.input_cursors = std::move(*cursors);
+      } else {
+        buffering_session = {};
+      }
     }
     return !resumer_->has_earlier_sample_read(buffering_session);
   };
-  if (is_stream && running_capture == 0) {
+  if (is_stream && running_capture_ == 0) {
     // This pipe does not buffer the packets that the collector of a running capture would withhold.
     runtime_.run_blocking(writer_->remove_announcement());
     config.presence_id = 0;
   }
   const bool keeps_session =
-      is_stream && (config.input_aliases.empty() || (running_capture != 0 && may_buffer()));
+      is_stream && (config.input_aliases.empty() || (running_capture_ != 0 && may_buffer()));
   if (keeps_session && !config.input_aliases.empty()) {
-    writer_->mark_running_capture(running_capture);
+    writer_->mark_running_capture(running_capture_);
     writer_->set_stream_aliases(std::move(config.input_aliases));
     has_aliases_ = true;
     is_unsequenced_pipe_ = !buffering_session.is_open;
@@ -284,7 +367,7 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
     TRAFMAT_TRY(open_writer(std::move(config), token));
     // The copy of a crashed collector's pipe keeps its marker until the copy is complete.
     is_capture_marked_ =
-        running_capture != 0 ||
+        running_capture_ != 0 ||
         (capture_alias_ != 0 && writer_->get_status().unended_capture == capture_alias_);
     if (is_capture_marked_) {
       writer_->mark_running_capture(capture_alias_);
@@ -368,6 +451,7 @@ Status InputCollector::submit_remaining_headers() {
     const auto rates =
         headers.empty() ? std::span<const std::uint32_t>() : source_->get_sampling_rates();
     PacketLoss loss = source_->take_loss();
+    has_read_headers_ |= !headers.empty();
     if (input_.kind == InputKind::kUdpSocket || is_unsequenced_pipe_) {
       loss += advance_socket_resumer();
     }
@@ -386,6 +470,7 @@ Status InputCollector::submit_remaining_headers() {
     const std::lock_guard lock(mutex_);
     std::ranges::transform(initial_status_.status_counts, submitter.get_status_counts(),
                            status_.status_counts.begin(), std::plus{});
+    status_.unsubmitted_header_count = 0;
     status_.dropped_header_count = submitter.get_dropped_count();
     status_.resampling = resampler_.get_statistics();
     if (!status || headers.empty()) {

@@ -27,7 +27,10 @@ struct CollectionStatus {
   std::uint64_t resumed_header_count = 0;
   StatusCounts status_counts{};            // Of the headers that this run has submitted.
   std::uint64_t dropped_header_count = 0;  // Of a live input, while the buffer was full.
-  InputReport current;                     // The input that is being read, or was read last.
+  // What a running capture has read while it waits for its lookup: its first read, and the rest.
+  std::uint64_t unsubmitted_header_count = 0;
+  std::uint64_t undecoded_byte_count = 0;
+  InputReport current;  // The input that is being read, or was read last.
   ResamplingStatistics resampling;
   // Of the newest session, but with the first sequence and the acknowledgements of all.
   FeedWriterStatus writer;
@@ -68,6 +71,9 @@ class InputCollector {
   [[nodiscard]] CollectionStatus get_status() const;
 
  private:
+  // Implements collect_input(), except for spooling or reporting what a failed writer has lost.
+  // `stated_loss` is InputResumer::get_open_loss() of the previous input.
+  Status send_input(FeedWriterConfig config, const Token& token, PacketLoss stated_loss);
   // Each sets source_ and writer_.
   Status start_live_input(FeedWriterConfig config, const Token& token);
   Status start_resumable_input(FeedWriterConfig config, const Token& token);
@@ -77,14 +83,19 @@ class InputCollector {
   Status start_spool_writer(FeedWriterConfig config, const Token& token,
                             std::uint64_t input_capture);
   Status submit_remaining_headers();
-  // Sets socket_resumer_ from the feed's cursors, if the session is open.
-  void start_socket_resumer(const SamplePosition& position);
+  // Sets socket_resumer_ from the feed's cursors, if the session is open and they arrive within
+  // `lookup_timeout`.
+  void start_socket_resumer(const SamplePosition& position, Duration lookup_timeout);
   // Waits for the session before that. Returns null if it does not open in time.
-  std::shared_ptr<const SampleIndex> load_socket_index(const SamplePosition& position);
+  std::shared_ptr<const SampleIndex> load_socket_index(const SamplePosition& position,
+                                                       Duration session_timeout);
+  // Passes the new ranges of a read without socket_resumer_ to the writer and unmeasured_ranges_.
+  void defer_gap_measurement(const SamplePosition& position);
   // Moves socket_resumer_ to the last read, and returns the loss that precedes the socket. It stays
-  // null until the session provides the cursor key.
+  // null until the session provides the cursor key and the feed's cursors.
   PacketLoss advance_socket_resumer();
-  // Delivers an input that ended before its session opened, and then states a gap before it.
+  // Delivers an input that ended before its session opened, and then states a gap before it that
+  // its first frame has not stated.
   Status submit_unmeasured_gap(BatchSubmitter& submitter);
   // Adds the sequence numbers to the cursor of a socket or pipe, unless it has a sample cursor.
   [[nodiscard]] std::string add_sequence_numbers(std::string cursor) const;
@@ -105,15 +116,21 @@ class InputCollector {
   bool is_unsequenced_pipe_ = false;
   std::unique_ptr<SampleResumer> socket_resumer_;
   std::vector<SequenceRange> unmeasured_ranges_;  // The final new_ranges before socket_resumer_.
+  std::vector<SequenceRange> deferred_ranges_;    // The last newest_ranges before it.
+  // The last accepted argument of SessionWriter::set_unmeasured_samples().
+  std::shared_ptr<const SamplePosition> delegated_samples_;
+  bool has_read_headers_ = false;
   bool is_socket_gap_stated_ = false;
   bool has_aliases_ = false;             // Whether the session records the input's position.
   CaptureTime max_first_timestamp_ = 0;  // Of the earlier inputs.
   std::uint64_t capture_alias_ = 0;      // Identifies input_ as a running capture.
+  std::uint64_t running_capture_ = 0;    // The same, if input_ is the pipe of one, and otherwise 0.
   bool is_capture_marked_ = false;       // Whether a resumed input began with a run marker.
   TimePoint statistics_time_;
 
   mutable std::mutex mutex_;  // Guards the remaining members, but only assignments of writer_.
   CollectionStatus status_;   // Its `writer` is that of the previous sessions.
+  std::shared_ptr<const ReadAheadBuffer> read_ahead_;
   std::unique_ptr<SessionWriter> writer_;
 };
 

@@ -271,6 +271,14 @@ bool InputResumer::has_earlier_sample_read(const FeedWriterStatus& session) cons
                  .get_max_record_count() != 0;
 }
 
+std::uint64_t InputResumer::count_pending_headers() const {
+  std::uint64_t count = 0;
+  for (const BatchView& batch : pending_) {
+    count += batch.headers.size();
+  }
+  return count;
+}
+
 bool InputResumer::has_read_all_packets() const {
   if (!stop_ || !source_) {
     return !stop_;

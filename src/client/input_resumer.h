@@ -62,6 +62,8 @@ class InputResumer final : public HeaderSource {
 
   // 0 if the input has no timestamps.
   [[nodiscard]] CaptureTime get_first_timestamp() const { return first_timestamp_.value_or(0); }
+  // The headers that were read from the source but not returned yet.
+  [[nodiscard]] std::uint64_t count_pending_headers() const;
   // The number of packets that were left out so far.
   [[nodiscard]] std::uint64_t get_resumed_count() const { return resumed_count_; }
   // Whether the input began with all packets of an earlier one.

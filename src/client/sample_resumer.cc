@@ -65,7 +65,6 @@ class SampleResumer::CursorIndex final : public SampleIndex {
       const std::optional<InputPosition> position = InputPosition::parse_bytes(serialized);
       if (std::optional<Cursor> cursor = parse_cursor(position)) {
         if (cursor->records.is_live != 0 && cursor->records.first_time == socket_start_time) {
-          own_sequence_ends = cursor->sequence_ends;
           continue;
         }
         std::ranges::for_each(cursor->relay_pairs, [&](RelayPair pair) { merge_relays(pair); });
@@ -251,7 +250,6 @@ class SampleResumer::CursorIndex final : public SampleIndex {
 
   std::multimap<CaptureTime, Cursor> cursors;    // By last_time.
   std::vector<const Cursor*> committed_cursors;  // The same ones, oldest first.
-  std::vector<SequenceEnd> own_sequence_ends;    // Of the socket's own newest cursor.
   // The ends by id_digest and begin. A socket that begins at the end of a capture continues it,
   // even if the clocks of the two disagree.
   std::map<std::pair<std::uint32_t, std::uint32_t>, std::uint32_t> socket_ranges;
@@ -365,8 +363,11 @@ SampleResumer::SampleResumer(const AnonymizationKey& key, const std::vector<std:
     }
   }
   select_sequence_ends(position.first_time);
-  for (const SequenceEnd& end : feed_index_->own_sequence_ends) {
-    recorded_ends_[end.id_digest] = end.end;
+}
+
+void SampleResumer::set_recorded_ranges(const std::vector<SequenceRange>& ranges) {
+  for (const SequenceRange& range : ranges) {
+    recorded_ends_[index_->compute_range_digest(range)] = range.is_end_known ? range.end : 0;
   }
 }
 
@@ -769,6 +770,11 @@ PacketLoss SampleResumer::measure_drops(const SequenceRange& range) {
   }
   return range.is_uniform ? PacketLoss{std::uint64_t{increase} * range.weight}
                           : PacketLoss{.unknown_loss_count = 1};
+}
+
+bool has_sample_gap(const AnonymizationKey& key, const std::vector<std::string>& cursors,
+                    const SamplePosition& position, bool replays) {
+  return !SampleResumer(key, cursors, position, replays).advance_to(position).is_empty();
 }
 
 }  // namespace trafmat

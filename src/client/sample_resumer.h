@@ -32,6 +32,9 @@ class SampleResumer {
   SampleResumer(const AnonymizationKey& key, const std::vector<std::string>& cursors,
                 const SamplePosition& position, bool replays = false);
 
+  // Declares the newest_ranges that this input's earlier frames have as deferred sequences.
+  void set_recorded_ranges(const std::vector<SequenceRange>& ranges);
+
   // Of the cursors that were given to the constructor.
   [[nodiscard]] std::shared_ptr<const SampleIndex> get_index() const;
 
@@ -201,5 +204,11 @@ class SampleResumer {
   std::map<std::uint64_t, DatagramGap> datagram_gaps_;  // By SequenceRange::id.
   Cursor cursor_;
 };
+
+// Returns whether samples are missing between `cursors` and the live input with `position`. The
+// arguments are those of SampleResumer.
+[[nodiscard]] bool has_sample_gap(const AnonymizationKey& key,
+                                  const std::vector<std::string>& cursors,
+                                  const SamplePosition& position, bool replays);
 
 }  // namespace trafmat

@@ -77,12 +77,14 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
     return run_on(executor_, queue_->has_stream_input(alias, std::move(may_wait)));
   }
 
-  Task<std::vector<std::string>> fetch_input_cursors(std::uint64_t alias) {
-    return run_on(executor_, queue_->fetch_input_cursors(alias));
+  Task<std::optional<std::vector<std::string>>> fetch_input_cursors(std::uint64_t alias,
+                                                                    Duration timeout) {
+    return run_on(executor_, queue_->fetch_input_cursors(alias, timeout));
   }
 
   // Keeps a batch that a failed writer refused for spool_buffered_batches().
   void retain_refused_batch(const AnnotatedBatch& batch) {
+    state_->access_fields([](Fields& fields) { fields.has_refused_batch = true; });
     if (!config_.spool_directory.empty()) {
       add_batch(batch, nullptr, /*is_dropped=*/false);
     }
@@ -476,8 +478,20 @@ class WriterHandle final : public SessionWriter {
                                              std::function<bool()> may_wait) override {
     return grouper_->has_stream_input(alias, std::move(may_wait));
   }
-  Task<std::vector<std::string>> fetch_input_cursors(std::uint64_t alias) override {
-    return grouper_->fetch_input_cursors(alias);
+  Task<std::optional<std::vector<std::string>>> fetch_input_cursors(std::uint64_t alias,
+                                                                    Duration timeout) override {
+    return grouper_->fetch_input_cursors(alias, timeout);
+  }
+  bool set_unmeasured_samples(std::shared_ptr<const SamplePosition> samples) override {
+    return state_->access_fields([&](Fields& fields) {
+      if (!fields.is_first_group_started) {
+        fields.unmeasured_samples = std::move(samples);
+      }
+      return !fields.is_first_group_started;
+    });
+  }
+  void skip_spool_delay() override {
+    state_->update_fields([](Fields& fields) { fields.skips_spool_delay = true; });
   }
   void set_stream_aliases(std::vector<std::uint64_t> aliases) override {
     grouper_->set_stream_aliases(std::move(aliases));

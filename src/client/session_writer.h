@@ -12,6 +12,7 @@
 namespace trafmat {
 
 class LeaderChannel;
+struct SamplePosition;
 struct WriterResources;
 
 // Every record of the log has a header, so this one carries a loss or a cursor that no packet
@@ -69,17 +70,26 @@ class SessionWriter : public FeedWriter {
   virtual Task<std::optional<bool>> has_stream_input(std::uint64_t alias,
                                                      std::function<bool()> may_wait) = 0;
 
-  // Returns the cursors of the inputs with `alias` in the spool and the feed, newest first. Returns
-  // none if the session is not open, a spooled input has no position, or the leader does not answer
-  // within 3 s.
-  virtual Task<std::vector<std::string>> fetch_input_cursors(std::uint64_t alias) = 0;
+  // Returns the cursors of the inputs with `alias` in the spool and the feed, newest first, or none
+  // if a spooled input has no position. Returns nullopt if the session is not open, or the leader
+  // does not answer within `timeout`. The lookup then continues, and later calls share its result.
+  virtual Task<std::optional<std::vector<std::string>>> fetch_input_cursors(std::uint64_t alias,
+                                                                            Duration timeout) = 0;
+
+  // Makes the first frame wait for the cursors of its first stream alias, and state one unknown
+  // loss if has_sample_gap() holds for the newest `samples`. Returns false, and changes nothing,
+  // once that frame is being sent.
+  virtual bool set_unmeasured_samples(std::shared_ptr<const SamplePosition> samples) = 0;
+
+  // Spools the first frame without spool_delay, because its packets have waited for the cluster.
+  virtual void skip_spool_delay() = 0;
 
   // For a writer without input_aliases, before its first batch. The batches then have the cursors
   // of serialize_deferred_cursor(), which are recorded under `aliases`.
   virtual void set_stream_aliases(std::vector<std::uint64_t> aliases) = 0;
 
-  // Call it after flush() has failed. Moves the unacknowledged batches to the spool, unless the
-  // session has never opened or a newer collector has taken the feed.
+  // Call it after a permanent failure. Moves the unacknowledged batches to the spool or, if a newer
+  // collector has taken the feed, reports their loss.
   virtual Task<> spool_buffered_batches() = 0;
 };
 

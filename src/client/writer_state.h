@@ -1,10 +1,12 @@
 #pragma once
 
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <utility>
 
 #include "block/frame_builder.h"
+#include "capture/sampling/sample_position.h"
 #include "client/feed_writer.h"
 #include "common/notifier.h"
 
@@ -25,6 +27,11 @@ class WriterState {
     bool is_copy_stopped = false;       // See OpenSessionRequest.
     std::uint64_t running_capture = 0;  // Without a spool, the frames carry it as the run marker.
     std::optional<std::uint64_t> input_capture;  // Of SessionWriter::set_input_capture().
+    bool has_refused_batch = false;              // Whether one was submitted after `failure`.
+    bool skips_spool_delay = false;
+    // Of SessionWriter::set_unmeasured_samples(), until is_first_group_started.
+    std::shared_ptr<const SamplePosition> unmeasured_samples;
+    bool is_first_group_started = false;
     // Of the last acknowledgement, or of the first submission to an empty buffer.
     TimePoint progress_time = Clock::now();
   };

@@ -27,6 +27,18 @@ def test_crash_on_a_hdr_pipe_is_a_loss(cluster):
     check_promise(wait_for_loss_count(cluster, 200) > 0, "no loss is stated")
 
 
+@expect_failure("a .hdr pipe does not show whether its successor repeats the missing headers")
+def test_fenced_hdr_pipe_is_a_loss(cluster):
+    with open_collector(cluster, *HDR_PIPE) as collector:
+        run_collect(cluster, *HDR_PIPE, input="")
+        write_input(collector, HEADER * 100)
+        assert collector.wait(TIMEOUT_SECONDS) == 1
+
+    run_collect(cluster, *HDR_PIPE, input=HEADER.decode() * 100)
+
+    check_promise(wait_for_loss_count(cluster, 100) > 0, "no loss is stated")
+
+
 @expect_failure("without a spool, only a committed frame records a running capture")
 def test_crash_before_the_first_acknowledgement_is_a_loss(cluster):
     start_seconds = int(time.time()) + 3600  # Recent timestamps identify a running capture.

@@ -21,7 +21,8 @@ class ReadAheadBuffer : public std::enable_shared_from_this<ReadAheadBuffer> {
 
   // Fills the buffer until the result is destroyed. The source must not be read until then.
   [[nodiscard]] std::jthread start_read_thread();
-  // Thread-safe.
+  // Both are thread-safe.
+  [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
   [[nodiscard]] bool is_full() const { return byte_count_ >= max_bytes_; }
 
  private:
