@@ -1,0 +1,20 @@
+"""A node is added while half of the others are unreachable."""
+
+from harness.processes import wait_until
+from known_issues.expected_failures import check_promise, expect_failure
+from system.test_credential_faults import connect_to_node, pause_processes
+from system.test_etcd_loss import Site
+
+
+@expect_failure("a revocation counts the nodes of the current placement only", strict=False)
+def test_added_node_completes_no_revocation_that_half_of_the_others_lack(site: Site) -> None:
+    """Paused nodes look like cut-off ones, which confirm each other's table."""
+    site.create_cluster(node_count=4)
+    site.write_files(5, *site.etcd_option, "--set", "memory_limit=256MiB")
+    with pause_processes(site, "node-2", "node-3"):
+        site.start_nodes([4])
+        wait_until(lambda: "serves http_address" in (site.directory / "node-4.log").read_text())
+        response = connect_to_node(site, "operator", 0).request_once(
+            "DELETE", "/v1/credentials/ana")
+
+    check_promise(response.status == 503, response.status)
