@@ -63,6 +63,9 @@ Status InputCollector::collect_input(Input input, FeedWriterConfig config, const
   delegated_samples_.reset();
   has_read_headers_ = false;
   running_capture_ = 0;
+  if (!exporter_cache_ && !config.spool_directory.empty()) {
+    exporter_cache_ = client_.open_exporter_cache(config);
+  }
   Status status = send_input(std::move(config), token, stated_loss);
   if (!status && writer_ && writer_->get_status().failure) {
     if (running_capture_ != 0) {
@@ -178,9 +181,15 @@ std::shared_ptr<const SampleIndex> InputCollector::load_socket_index(const Sampl
   start_socket_resumer(position, kCursorLookupTimeout);
   if (!socket_resumer_) {
     writer_->skip_spool_delay();
-    return nullptr;
+    return load_cached_index(position);
   }
+  socket_resumer_->set_cached_index(load_cached_index(position));
   return socket_resumer_->get_index();
+}
+
+std::shared_ptr<const SampleIndex> InputCollector::load_cached_index(
+    const SamplePosition& position) const {
+  return exporter_cache_ && !replays_ ? exporter_cache_->load_index(position) : nullptr;
 }
 
 void InputCollector::start_socket_resumer(const SamplePosition& position, Duration lookup_timeout) {
@@ -356,7 +365,9 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
     writer_->set_stream_aliases(std::move(config.input_aliases));
     has_aliases_ = true;
     is_unsequenced_pipe_ = !buffering_session.is_open;
-    resumer_->start_buffering(buffering_session);
+    resumer_->start_buffering(buffering_session, [this](const SamplePosition& position) {
+      return load_cached_index(position);
+    });
     return {};
   }
   if (!keeps_session) {
@@ -454,6 +465,14 @@ Status InputCollector::submit_remaining_headers() {
     has_read_headers_ |= !headers.empty();
     if (input_.kind == InputKind::kUdpSocket || is_unsequenced_pipe_) {
       loss += advance_socket_resumer();
+    }
+    // The feed never gets the states of an unsequenced pipe. A later pipe must not use them,
+    // because its saved copy could not be decoded equally.
+    if (exporter_cache_ && result.ok() && !is_unsequenced_pipe_) {
+      exporter_cache_->update_position(source_->get_sample_position());
+      if (headers.empty() && (input_.kind != InputKind::kFile || stop_)) {
+        exporter_cache_->start_write();  // An exit during an outage runs no destructor.
+      }
     }
     Status status = submitter.add_read(headers, rates, loss);
     if (status && headers.empty()) {

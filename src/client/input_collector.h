@@ -11,6 +11,7 @@
 #include "capture/input.h"
 #include "capture/sampling/resampler.h"
 #include "client/collector_client.h"
+#include "client/exporter_cache.h"
 #include "client/input_resumer.h"
 
 namespace trafmat {
@@ -86,9 +87,13 @@ class InputCollector {
   // Sets socket_resumer_ from the feed's cursors, if the session is open and they arrive within
   // `lookup_timeout`.
   void start_socket_resumer(const SamplePosition& position, Duration lookup_timeout);
-  // Waits for the session before that. Returns null if it does not open in time.
+  // Waits for the session before that. If it does not open in time, returns the result of
+  // load_cached_index().
   std::shared_ptr<const SampleIndex> load_socket_index(const SamplePosition& position,
                                                        Duration session_timeout);
+  // Returns null without exporter_cache_, and with replays_.
+  [[nodiscard]] std::shared_ptr<const SampleIndex> load_cached_index(
+      const SamplePosition& position) const;
   // Passes the new ranges of a read without socket_resumer_ to the writer and unmeasured_ranges_.
   void defer_gap_measurement(const SamplePosition& position);
   // Moves socket_resumer_ to the last read, and returns the loss that precedes the socket. It stays
@@ -107,6 +112,7 @@ class InputCollector {
   Resampler resampler_;
   bool replays_;
   TimePoint start_time_ = Clock::now();
+  std::unique_ptr<ExporterCache> exporter_cache_;  // Null without a spool.
 
   Input input_;
   CollectionStatus initial_status_;  // Before input_.

@@ -295,9 +295,15 @@ bool InputResumer::has_earlier_stream() const {
   });
 }
 
-void InputResumer::start_buffering(const FeedWriterStatus& session) {
+void InputResumer::start_buffering(const FeedWriterStatus& session,
+                                   const SampleIndexLoader& load_index) {
   cursor_.emplace(key_);
   start_sample_resumer(session, /*replays=*/false);
+  if (!session.is_open && rereads_start_ && load_index) {
+    if (auto index = load_index(*pending_.front().sample_position)) {
+      input_.options.sample_history->set_index(std::move(index));
+    }
+  }
   has_cursor_key_ = session.is_open;
   defers_cursors_ = true;
   origin_.earlier_max_time = get_first_timestamp();  // It is the current time.

@@ -38,7 +38,8 @@ class InputResumer final : public HeaderSource {
   // Replaces start_resuming() for a running capture that cannot wait for a session. Every packet is
   // new, and the cursors are those of serialize_deferred_cursor(). If `session` is open, a capture
   // of samples continues its input_cursors, and its own cursors have its sequence numbers.
-  void start_buffering(const FeedWriterStatus& session);
+  // Otherwise it is decoded with the result of `load_index`, unless it follows another capture.
+  void start_buffering(const FeedWriterStatus& session, const SampleIndexLoader& load_index = {});
   // Returns whether `session` has a capture of samples with the same first record.
   [[nodiscard]] bool has_earlier_sample_read(const FeedWriterStatus& session) const;
 

@@ -122,6 +122,14 @@ class SampleResumer::CursorIndex final : public SampleIndex {
                                                 CaptureTime first_time) const override {
     const std::uint32_t id_digest = compute_id_digest(exporter);
     // A live input that began during an outage may have stored its sequences but no state.
+    if (const Cursor* last = cached_index ? find_predecessor(id_digest, first_time) : nullptr;
+        last != nullptr && last->records.is_live != 0 &&
+        !last->exporter_states.contains(id_digest)) {
+      if (std::string state = cached_index->find_exporter_state(exporter, sequence, first_time);
+          !state.empty()) {
+        return state;
+      }
+    }
     const Cursor* latest = find_predecessor(first_time, [&](const Cursor& cursor) {
       return cursor.find_end(id_digest) != nullptr &&
              (cursor.records.is_live == 0 || cursor.exporter_states.contains(id_digest));
@@ -156,11 +164,11 @@ class SampleResumer::CursorIndex final : public SampleIndex {
       return other.exporter_states.contains(id_digest) ||
              other.exporter_states.size() == kMaxExporterStateCount;
     });
-    if (cursor != nullptr && (is_live_ || cursor->records.is_live != 0) &&
-        first_time > cursor->records.last_time + kMaxStateAge) {
-      return std::nullopt;
+    if (cursor == nullptr || ((is_live_ || cursor->records.is_live != 0) &&
+                              first_time > cursor->records.last_time + kMaxStateAge)) {
+      return cached_index ? cached_index->find_switch_state(switch_id, first_time) : std::nullopt;
     }
-    return cursor != nullptr ? std::optional(cursor->get_state(id_digest)) : std::nullopt;
+    return cursor->get_state(id_digest);
   }
 
   [[nodiscard]] bool has_datagram(std::uint64_t hash, CaptureTime first_time) const override {
@@ -253,6 +261,7 @@ class SampleResumer::CursorIndex final : public SampleIndex {
   // The ends by id_digest and begin. A socket that begins at the end of a capture continues it,
   // even if the clocks of the two disagree.
   std::map<std::pair<std::uint32_t, std::uint32_t>, std::uint32_t> socket_ranges;
+  std::shared_ptr<const SampleIndex> cached_index;  // Of set_cached_index().
 
  private:
   // After a longer gap, the missing messages may have changed the templates and rates, and a switch
@@ -501,6 +510,10 @@ void SampleResumer::select_backlog(std::set<std::uint64_t>& capture_digests) {
       adopted_records_.push_back(*records);
     }
   }
+}
+
+void SampleResumer::set_cached_index(std::shared_ptr<const SampleIndex> index) {
+  index_->cached_index = std::move(index);
 }
 
 std::shared_ptr<const SampleIndex> SampleResumer::get_index() const { return index_; }

@@ -35,6 +35,10 @@ class SampleResumer {
   // Declares the newest_ranges that this input's earlier frames have as deferred sequences.
   void set_recorded_ranges(const std::vector<SequenceRange>& ranges);
 
+  // Makes get_index() use `index`, which may be null, for the states that an input has not stored
+  // in the feed because it lay within an outage.
+  void set_cached_index(std::shared_ptr<const SampleIndex> index);
+
   // Of the cursors that were given to the constructor.
   [[nodiscard]] std::shared_ptr<const SampleIndex> get_index() const;
 

@@ -1,14 +1,10 @@
 """Losses of sFlow and IPFIX that depend on exporter state which the feed does not store."""
 
-import time
-
 from harness.collection import run_collect
 from known_issues.expected_failures import check_promise, expect_failure
-from system.test_directory_listings import make_udp_record
+from system.test_exporter_cache import collect_copy_of_buffered_pipe
 from system.test_piped_samples import (
-    IPFIX_OPTIONS, TEMPLATE_SET, check_counts, collect_pipe_during_outage, make_ipfix_message,
-    make_ipfix_sample, make_running_captures)
-from system.test_rotated_files import FILE_HEADER
+    IPFIX_OPTIONS, check_counts, collect_pipe_during_outage, make_running_captures)
 from system.test_sample_and_segment_counts import (
     analyze_file, make_ingress_datagram, write_drop_counts)
 from system.test_sample_command_boundaries import collect_port_captures, collect_separately
@@ -70,24 +66,15 @@ def test_gap_at_a_backward_clock_step_is_a_loss(cluster, directory):
 
 
 @expect_failure("only the first input of a command can be decoded without the earlier templates")
-def test_copy_of_a_buffered_pipe_is_accepted_as_a_second_input(cluster, directory, tmp_path):
-    first_index = (int(time.time()) + 3600 - 1_700_000_000) * 1000
+def test_copy_of_a_buffered_pipe_is_accepted_as_a_second_input(cluster, directory):
+    result = collect_copy_of_buffered_pipe(cluster, directory, cached_senders=[], is_second=True)
 
-    def make_capture(sequences):
-        """Exporter 2 repeats its template 5 messages after exporter 1."""
-        return FILE_HEADER + b"".join(make_udp_record(
-            first_index + 2 * sequence + sender, make_ipfix_message(
-                sequence, TEMPLATE_SET * (sequence in (0, 15 + 5 * sender))
-                + make_ipfix_sample(sequence, sender), sequence), sender)
-            for sequence in sequences for sender in (1, 2))
+    check_promise(result.returncode == 0, result.stderr)
 
-    options = [*IPFIX_OPTIONS, "--spool-dir", tmp_path / "spool"]
-    (directory / "0.pcap").write_bytes(make_capture(range(10)))
-    run_collect(cluster, *options, directory)
-    collect_pipe_during_outage(cluster, tmp_path / "spool", make_capture(range(10, 30)))
-    (directory / "1.pcap").write_bytes(make_capture(range(10, 50)))
 
-    result = run_collect(cluster, *options, directory, check=False)
+@expect_failure("a copy is decoded with all or none of the feed's templates")
+def test_copy_of_a_pipe_with_an_outdated_cache_is_accepted(cluster, directory):
+    result = collect_copy_of_buffered_pipe(cluster, directory, cached_senders=[1], is_second=False)
 
     check_promise(result.returncode == 0, result.stderr)
 

@@ -14,7 +14,7 @@ from system.test_collector_faults import PCAP_HEADER, make_capture
 from system.test_collector_handovers import FENCED_OPTION, collect_pipe
 from system.test_piped_archives import is_pipe_empty
 from system.test_piped_samples import wait_for_counts
-from system.test_rotated_files import cluster, directory  # noqa: F401
+from system.test_rotated_files import cluster, directory, get_feed_status  # noqa: F401
 from system.test_sample_exporter_state import write_loopback_capture
 from system.test_sample_rotations import make_sflow_datagrams
 from system.test_socket_restarts import open_listener  # noqa: F401
@@ -75,8 +75,8 @@ def collect_first_samples(cluster, directory, missing_count):  # noqa: F811
 
 
 @contextlib.contextmanager
-def open_spooling_collector(proxy, spool_directory, content, is_socket):
-    """Yields the collector once it has spooled the samples of `content`."""
+def open_sample_collector(proxy, spool_directory, content, is_socket):
+    """Yields the collector after sending it the samples of `content`."""
     with socket.socket(type=socket.SOCK_DGRAM) as probe:
         probe.bind(("127.0.0.1", 0))
         address = probe.getsockname()
@@ -88,7 +88,6 @@ def open_spooling_collector(proxy, spool_directory, content, is_socket):
                     sender.sendto(datagram, address)
         else:
             write_input(collector, content)
-        wait_until(lambda: list(spool_directory.glob("*.group")))
         yield collector
 
 
@@ -97,8 +96,10 @@ def open_spooling_collector(proxy, spool_directory, content, is_socket):
 def test_lookup_timeout_hides_no_gap(cluster, directory, is_socket, missing_count):  # noqa: F811
     content = collect_first_samples(cluster, directory, missing_count)
     with (RpcProxy(cluster, CURSOR_LOOKUP_PATTERN) as proxy,
-          open_spooling_collector(proxy, directory.parent / "spool", content, is_socket)):
+          open_sample_collector(proxy, directory.parent / "spool", content, is_socket)):
         assert proxy.is_holding.wait(TIMEOUT_SECONDS)
+        wait_until(lambda: list(directory.parent.glob("spool/*.group"))
+                   or get_feed_status(cluster, 20 - missing_count))
         proxy.is_released.set()
 
         assert wait_for_counts(cluster, 20 - missing_count) == [

@@ -200,9 +200,11 @@ def wait_for_counts(cluster, valid_count):  # noqa: F811
 
 
 @pytest.mark.parametrize("is_piped", [False, True])
-@pytest.mark.parametrize("template_offset, lost_count", [(0, 0), (5, 25)])
+@pytest.mark.parametrize("template_offset, is_cached, lost_count", [
+    (0, False, 0), (5, False, 25), (0, True, 0), (5, True, 0)])
 def test_copy_of_a_pipe_that_crashed_during_an_outage_resumes(
-        cluster, directory, tmp_path, is_piped, template_offset, lost_count):  # noqa: F811
+        cluster, directory, tmp_path, is_piped, template_offset, is_cached,  # noqa: F811
+        lost_count):
     """Exporter 2 repeats its template `template_offset` messages after exporter 1."""
     first_index = (int(time.time()) + 3600 - 1_700_000_000) * 1000
 
@@ -220,7 +222,7 @@ def test_copy_of_a_pipe_that_crashed_during_an_outage_resumes(
 
     spool_directory = tmp_path / "spool"
     options = [*IPFIX_OPTIONS, "--spool-dir", spool_directory]
-    run_collect(cluster, *options, write_capture(0, 10))
+    run_collect(cluster, *(options if is_cached else IPFIX_OPTIONS), write_capture(0, 10))
     cluster.kill_node(0)
     with open_collector(cluster, *options, "-", first_message=b"retrying") as collector:
         write_input(collector, write_capture(10, 30).read_bytes())
