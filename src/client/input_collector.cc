@@ -89,7 +89,10 @@ Status InputCollector::send_input(FeedWriterConfig config, const Token& token,
   // A complete copy of a crashed collector's pipe shows that nothing of that is missing.
   const bool is_complete = read_status && capture_alias_ != 0 && resumer_->has_read_all_packets();
   const bool is_stream_copy = capture_alias_ != 0 && resumer_->has_earlier_stream();
-  if (!is_complete && (input_.kind == InputKind::kFile || is_stream_copy)) {
+  // The rest of a damaged pipe is lost. That of a refused one may be in the feed.
+  const bool is_damaged_pipe = running_capture_ != 0 && !stop_ && !read_status &&
+                               read_status.error().code != ErrorCode::kConflict;
+  if (!is_complete && (input_.kind == InputKind::kFile || is_stream_copy || is_damaged_pipe)) {
     if (input_.kind == InputKind::kStream && stop_ &&
         writer_->get_status().unended_capture != capture_alias_) {
       writer_->mark_stopped_copy();

@@ -269,3 +269,21 @@ def test_pipe_without_a_spool_that_is_fenced_during_its_lookup_is_a_loss(
     collect_pipe(cluster, make_capture(start_seconds + 20, 100))
 
     assert wait_for_counts(cluster, 200) == [200, 0, 1]
+
+
+@pytest.mark.parametrize("has_spool", [False, True])
+@pytest.mark.parametrize("has_copy", [False, True])
+def test_corrupt_pipe_is_one_loss_unless_its_intact_copy_follows(
+        cluster, tmp_path, start_seconds, has_spool, has_copy):  # noqa: F811
+    options = ["--spool-dir", tmp_path / "spool"] * has_spool
+    with open_collector(cluster, *options, "-") as collector:
+        _, messages = collector.communicate(
+            make_capture(start_seconds, 100) + b"\xff" * 1000, timeout=TIMEOUT_SECONDS)
+    assert b"corrupt pcap record" in messages
+    if has_copy:
+        collect_pipe(cluster, make_running_capture(start_seconds, 2), *options)
+
+    collect_pipe(cluster, make_capture(start_seconds + 5, 100), *options)
+
+    valid_count = 300 if has_copy else 200
+    assert wait_for_counts(cluster, valid_count) == [valid_count, 0, int(not has_copy)]
