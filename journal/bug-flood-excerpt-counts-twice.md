@@ -8,3 +8,8 @@
   maximum. That also covers a copy with rounded timestamps.
 - Test: `test_excerpt_of_a_reordered_flood_is_refused`
 - Cost: At most 3,072 counters during a comparison.
+- Related: Of 300 random overlaps and copies, 71 counted twice. The [comparison with later captures](bug-filtered-copy-counts-twice.md) refuses the 7 sorted copies among them.
+- Open: The others are overlaps and excerpts at the ends of reordered captures, and merged copies. Within the reorder margin, two interfaces with the same packets
+  give the same files. A merged copy shares only a part of its packets, as the files of such interfaces do. No further fix was tried, because it would refuse rotated files.
+  The expected failures are `test_overlap_within_reordered_timestamps_counts_once`, `test_merged_copy_of_a_capture_of_one_link_counts_once`,
+  `test_sorted_copy_of_a_reordered_capture_counts_once` and `test_truncated_copy_of_a_flood_after_later_packets_counts_once`.

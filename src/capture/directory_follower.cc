@@ -1,6 +1,8 @@
 #include "capture/directory_follower.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/sendfile.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -31,6 +33,8 @@ constexpr std::chrono::seconds kOpenUploadTimeout(3600);  // While its writer ha
 constexpr std::uint64_t kMaxDeflateRatio = 1032;
 constexpr std::size_t kMaxDescriptorCount = 16384;
 constexpr std::size_t kMaxScanCount = 4;
+// Of the deleted files that are copied to memory, so that their disk space is freed at once.
+constexpr std::uint64_t kMaxCopiedBytes = std::uint64_t{32} << 20;
 // A file can change just before a cursor's listing time and still be unread, so this many of the
 // last changed files are not skipped.
 constexpr std::size_t kRecheckedFileCount = 64;
@@ -58,12 +62,21 @@ bool has_truncated_modification_time(const FileStatus& output, const FileStatus&
 bool is_compressed(const std::string& path) { return find_compression_by_suffix(path) != nullptr; }
 
 // Whether the open file of `input` is empty, or has neither a known signature nor a packet.
-// Random bytes parse as .hdr records, but few of their statuses are defined.
+// Any bytes parse as .hdr records, so only those of `shred` are in no format there.
 bool has_no_input_format(const Input& input) {
   const ByteSpan head = as_byte_span(input.listed_file->head);
   const bool is_plain_hdr = input.format == InputFormat::kHdr && !is_compressed(input.name);
-  return !has_foreign_signature(head) && ((is_plain_hdr && has_many_undefined_statuses(head)) ||
-                                          read_input_prefix(input).first_headers.empty());
+  return head.empty() || (is_plain_hdr && is_shredded_content(head)) ||
+         (!has_foreign_signature(head) && read_input_prefix(input).first_headers.empty());
+}
+
+// Returns a file in memory with the first `size` bytes of `descriptor`, or null after an error.
+std::shared_ptr<const FileDescriptor> copy_to_memory(int descriptor, std::uint64_t size) {
+  FileDescriptor copy(memfd_create("deleted capture", MFD_CLOEXEC));
+  off_t offset = 0;
+  return copy.get() >= 0 && std::cmp_equal(sendfile(copy.get(), descriptor, &offset, size), size)
+             ? std::make_shared<const FileDescriptor>(std::move(copy))
+             : nullptr;
 }
 
 // Releases `lock` briefly, so that the listing thread can run.
@@ -153,6 +166,7 @@ Result<std::optional<Input>> DirectoryFollower::wait_for_input(const StopFlag& s
   std::erase_if(lost_files_, [](const FilePtr& file) { return file->has_read_original(); });
   if (!listing_thread_.joinable()) {
     listing_status_ = update_listing();
+    initial_serial_end_ = next_serial_;
     listing_thread_ =
         std::jthread([this](const std::stop_token& token) { run_listing_loop(token); });
   }
@@ -232,6 +246,9 @@ std::vector<Input> DirectoryFollower::take_lost_inputs(bool is_interrupted) {
         !copy || current_->may_exceed(*copy)) {
       lost_files_.push_back(current_);
     }
+  }
+  if (is_interrupted && current_) {
+    current_->read_status.reset();
   }
   std::vector<Input> inputs;
   for (const FilePtr& file : std::exchange(lost_files_, {})) {
@@ -440,7 +457,10 @@ Status DirectoryFollower::update_listing() {
     file->gone_time = std::chrono::steady_clock::now();
     file->has_unlisted_write = is_missing && *file->writer_count != 0 &&
                                !file->has_compressed_content() && !was_erased_before_removal(*file);
-    file->descriptor.reset();  // Frees its disk space.
+    // An earlier run can have sent a file of the first listing, which only its content shows.
+    if (!is_missing || file->initial_serial >= initial_serial_end_) {
+      file->descriptor.reset();  // Frees its disk space.
+    }
     const FilePtr copy = find_copy(*file, file->successor_serial);
     if (copy) {
       copy->serial = std::min(copy->serial, file->serial);
@@ -449,6 +469,8 @@ Status DirectoryFollower::update_listing() {
     if ((!copy || file->may_exceed(*copy)) && file != current_ &&
         may_have_unread_packets(*file, files)) {
       lost_files_.push_back(file);
+    } else if (copy || file != current_) {
+      file->descriptor.reset();
     }
   }
   update_descriptors();
@@ -556,6 +578,32 @@ void DirectoryFollower::update_descriptors() {
       }
     }
   }
+  if (lost_files_.empty()) {
+    return;
+  }
+  std::error_code error;
+  const std::uint64_t free_bytes = std::filesystem::space(directory_, error).available;
+  std::uint64_t retained_bytes = 0;
+  for (const FilePtr& file : lost_files_ | std::views::reverse) {
+    if (file->descriptor && ++count > max_count) {
+      file->descriptor.reset();
+    }
+    if (!file->descriptor || file->is_in_memory) {
+      continue;
+    }
+    const std::uint64_t size = file->status.size;
+    if (auto copy = copied_bytes_ + size <= kMaxCopiedBytes && reopen_lost_file(*file)
+                        ? copy_to_memory(file->descriptor->get(), size)
+                        : nullptr) {
+      file->descriptor = std::move(copy);
+      file->is_in_memory = true;
+      copied_bytes_ += size;
+    } else if (error || retained_bytes + size >= free_bytes) {
+      file->descriptor.reset();
+    } else {
+      retained_bytes += size;
+    }
+  }
 }
 
 std::optional<Input> DirectoryFollower::reopen_descriptor(const File& file) const {
@@ -572,6 +620,30 @@ std::optional<Input> DirectoryFollower::reopen_descriptor(const File& file) cons
       .format = file.is_hdr ? InputFormat::kHdr : InputFormat::kPcap,
       .options = settings_.options,
       .listed_file = std::make_shared<const ListedFile>(std::move(descriptor), std::move(*head))};
+}
+
+std::shared_ptr<const Input> DirectoryFollower::reopen_lost_file(const File& file) const {
+  std::optional<Input> input = reopen_descriptor(file);
+  if (!input || !file.has_head(input->listed_file->head)) {
+    return nullptr;
+  }
+  input->format = resolve_input(file.path).format;
+  const Result<FileStatus> status = input->read_status();
+  return file.is_in_memory || (status.ok() && status->has_same_version(file.status))
+             ? std::make_shared<const Input>(std::move(*input))
+             : nullptr;
+}
+
+CaptureTime DirectoryFollower::find_next_file_timestamp() const {
+  CaptureTime next_time = 0;
+  for (const FilePtr& file : files_ | std::views::values) {
+    const CaptureTime time = file->first_timestamp.value_or(0);
+    if (time != 0 && (next_time == 0 || time < next_time) && !file->is_collected() &&
+        !file->has_read_original()) {
+      next_time = time;
+    }
+  }
+  return next_time;
 }
 
 bool DirectoryFollower::was_erased_before_removal(const File& file) const {
@@ -601,6 +673,20 @@ void DirectoryFollower::add_unlisted_files(const std::map<FileId, FilePtr>& file
   }
 }
 
+bool DirectoryFollower::is_overwrite_pending(const File& file, const FileStatus& status,
+                                             const ListedFile& listed_file) const {
+  if (&file == current_.get() || !file.is_collected() || file.is_erased || file.was_padded ||
+      file.is_blank() || status.size < file.status.size || !file.has_head(listed_file.head)) {
+    return false;
+  }
+  // A write sets the modification time, then changes the content, and then causes its event.
+  if (status.size == file.status.size && *file.writer_count == 0 && !is_idle(status)) {
+    return true;
+  }
+  const Result<std::string> head = read_file_head(listed_file.descriptor.get());
+  return head.ok() && !file.has_head(*head);
+}
+
 Result<DirectoryFollower::FilePtr> DirectoryFollower::inspect_file(const std::string& path) {
   const auto find_file = [&](const FileId& id) {
     const auto entry = files_.find(id);
@@ -614,11 +700,17 @@ Result<DirectoryFollower::FilePtr> DirectoryFollower::inspect_file(const std::st
     TRAFMAT_ASSIGN(status, input.read_status());
     const std::string& head = input.listed_file->head;
     file = find_file(status.id);
+    if (file && is_overwrite_pending(*file, status, *input.listed_file)) {
+      file->path = path;
+      return file;
+    }
     if (!file || (status.size < file->status.size && !file->was_padded) || !file->has_head(head)) {
-      // Unlike `shred`, a program that reuses a file truncates it.
-      const bool is_erased = file && file != current_ && file->is_collected() &&
-                             !file->is_blank() && status.size >= file->status.size;
-      file = std::make_shared<File>(File{.serial = next_serial_++, .is_erased = is_erased});
+      // Unlike `shred`, a program that reuses a file truncates it first.
+      const bool is_erased =
+          file && (file->is_erased || (!file->is_blank() && status.size >= file->status.size));
+      file = std::make_shared<File>(File{.serial = next_serial_++,
+                                         .descriptor = is_erased ? file->descriptor : nullptr,
+                                         .is_erased = is_erased});
       file->initial_serial = file->serial;
     }
     file->is_erased = file->is_erased && has_no_input_format(input);
@@ -652,7 +744,8 @@ Result<DirectoryFollower::FilePtr> DirectoryFollower::list_file(const std::strin
   file->had_writer = watcher_.has_writer(name);
   const bool is_new = file->initial_serial >= first_new_serial;
   file->is_closed = !is_new && watcher_.is_complete(name);
-  if (file->status.size == 0) {
+  // The event of the truncation of an erased file can follow this listing.
+  if (file->status.size == 0 && !file->is_erased) {
     watcher_.apply_events();
     if (const Result<FileStatus> status = read_file_status(path);
         status.ok() && status->id == file->status.id && status->size == 0) {
@@ -779,7 +872,7 @@ bool DirectoryFollower::may_have_unread_packets(const File& file,
            !file.may_exceed(*other);
   };
   if (file.has_unlisted_write) {
-    return !file.is_blank();  // watcher_ reports a blank one.
+    return !file.is_blank() || file.is_erased;  // watcher_ reports the other blank ones.
   }
   const bool is_deferred =
       file.is_incomplete || (file.is_deferred_to_original && file.content_size);
@@ -821,7 +914,7 @@ DirectoryFollower::FilePtr DirectoryFollower::find_next_file() const {
     const bool is_awaited = file->is_incomplete && (!is_idle(file->status, kUploadTimeout) ||
                                                     file->may_be_replaced_by_mirror());
     if (file == current_ || (!file->is_unread() && !is_awaited) || file->is_blank() ||
-        (file->is_erased && file->had_writer)) {
+        (file->is_erased && (file->had_writer || !is_idle(file->status)))) {
       continue;
     }
     // Later files do not wait for the same content again.
@@ -874,12 +967,15 @@ std::optional<Input> DirectoryFollower::open_input(const FilePtr& file) {
         .name = file->path,
         .format = settings_.format.value_or(file->is_hdr ? InputFormat::kHdr : InputFormat::kPcap),
         .open_error = make_error(ErrorCode::kNotFound,
-                                 "the file was deleted or rewritten before it was read")};
+                                 "the file was deleted or rewritten before it was read"),
+        .next_file_timestamp = find_next_file_timestamp()};
     // An unlisted file has no status.
     if ((first_timestamp != 0 || file->is_hdr) && file->status.size != 0 &&
         !file->has_unlisted_write) {
-      input.lost_capture = {file->status, first_timestamp};
+      input.lost_capture = {file->status, first_timestamp, reopen_lost_file(*file),
+                            remaining_stop_time_};
     }
+    file->descriptor.reset();
     return input;
   }
   const auto listed_file = open_listed_file(file->path);
@@ -910,6 +1006,8 @@ std::optional<Input> DirectoryFollower::open_input(const FilePtr& file) {
     };
   }
   input.has_successor = true;
+  input.is_erased = file->is_erased;
+  input.next_file_timestamp = first_timestamp;
   input.max_followed_timestamp = max_followed_timestamp_;
   max_followed_timestamp_ = std::max(max_followed_timestamp_, first_timestamp);
   input.listing_change_time = compute_listing_change_time([&](const File& other) {

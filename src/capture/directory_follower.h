@@ -80,16 +80,17 @@ class DirectoryFollower {
     std::shared_ptr<const File> read_original;
     // Shows the last content after a deletion. Null if there are too many files.
     std::shared_ptr<const FileDescriptor> descriptor;
-    bool is_erased = false;  // It has overwritten a file that was read, and is in no input format.
+    bool is_erased = false;  // It has overwritten another content, and is in no input format.
     // These are set after its removal.
     bool is_scanned = false;
+    bool is_in_memory = false;                          // Whether `descriptor` is that of a copy.
     std::optional<std::uint64_t> content_size;          // As in RemovedFileScanner::Outcome.
     std::optional<std::uint64_t> complete_copy_serial;  // The initial_serial of a verified copy.
 
     [[nodiscard]] bool is_unread() const {
       return !read_status || !read_status->has_same_version(status);
     }
-    // Whether it was read without a deferred error, or has erased such a file.
+    // Whether it was read without a deferred error, or is erased.
     [[nodiscard]] bool is_collected() const {
       return is_erased || (!is_unread() && !is_incomplete && !is_deferred_to_original);
     }
@@ -141,10 +142,15 @@ class DirectoryFollower {
   void scan_removed_files(const std::map<FileId, FilePtr>& previous_files);
   // Starts or polls the scan of the removed `file`. Returns false if none is needed any more.
   bool advance_scan(const FilePtr& file, const std::map<FileId, FilePtr>& previous_files);
-  // Opens or closes File::descriptor of each listed file. Unread files have priority.
+  // Opens or closes File::descriptor of each listed file. Unread files have priority. lost_files_
+  // keep theirs within the remaining limit, and while their size is less than the free space.
   void update_descriptors();
   // Returns an input that reads through File::descriptor, if that is set.
   [[nodiscard]] std::optional<Input> reopen_descriptor(const File& file) const;
+  // Likewise for LostCapture::content. Returns null if `file` has changed since its last listing.
+  [[nodiscard]] std::shared_ptr<const Input> reopen_lost_file(const File& file) const;
+  // As Input::next_file_timestamp of an input with an open_error.
+  [[nodiscard]] CaptureTime find_next_file_timestamp() const;
   // Returns whether `file` was collected, and one writer has emptied or erased it before its
   // removal.
   [[nodiscard]] bool was_erased_before_removal(const File& file) const;
@@ -164,6 +170,10 @@ class DirectoryFollower {
   [[nodiscard]] const CompressedContent* find_compressed_content(const File& file) const;
   // Returns whether the compressed `file` is idle, or is only rewritten with the same content.
   [[nodiscard]] bool has_stable_content(const File& file) const;
+  // Returns whether the changed `status` of the collected `file` may be that of a write which
+  // listed_file.head does not show yet.
+  [[nodiscard]] bool is_overwrite_pending(const File& file, const FileStatus& status,
+                                          const ListedFile& listed_file) const;
   // Returns the file at `path`, which is a new object unless it continues a listed content.
   Result<FilePtr> inspect_file(const std::string& path);
   // As inspect_file(), and records the file in watcher_. Fails with kNotFound if it is replaced
@@ -209,6 +219,11 @@ class DirectoryFollower {
   FilePtr current_;
   std::optional<Input> current_input_;  // Of current_, unless it is compressed or has failed.
   std::uint64_t next_serial_ = 0;
+  std::uint64_t initial_serial_end_ = 0;  // next_serial_ after the first listing.
+  std::uint64_t copied_bytes_ = 0;        // Of all files that have had File::is_in_memory.
+  // As in LostCapture.
+  std::shared_ptr<std::chrono::nanoseconds> remaining_stop_time_ =
+      std::make_shared<std::chrono::nanoseconds>(std::chrono::seconds(1));
   std::int64_t listing_change_time_ = 0;
   CaptureTime max_followed_timestamp_ = 0;
   std::optional<CollectedRange> collected_range_;

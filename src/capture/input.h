@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -41,10 +42,16 @@ struct ListedFile {
   std::string head;  // Of read_file_head().
 };
 
+struct Input;
+
 // A capture that was deleted or rewritten before it was read, as it was last listed.
 struct LostCapture {
   FileStatus status;
   CaptureTime first_timestamp = 0;
+  // If set, it reads the deleted file, which an earlier run may have sent.
+  std::shared_ptr<const Input> content;
+  // How long all such contents together may still be read after a stop request.
+  std::shared_ptr<std::chrono::nanoseconds> remaining_stop_time;
 };
 
 // As Input::listing_change_time and Input::listed_ids.
@@ -121,7 +128,11 @@ struct Input {
   std::size_t listed_head_hash = 0;
   // Set in a followed directory: the greatest first timestamp of this run's earlier inputs, or 0.
   std::optional<CaptureTime> max_followed_timestamp;
-  bool has_successor = false;      // Whether another capture will be read after this one.
+  // In a followed directory: the first timestamp of this file or, with open_error, of the next one
+  // that remains to be read. 0 if there is none.
+  CaptureTime next_file_timestamp = 0;
+  bool has_successor = false;  // Whether another capture will be read after this one.
+  bool is_erased = false;  // Whether a follower saw it overwritten with bytes of no input format.
   bool has_read_original = false;  // Whether it is a compressed copy of an earlier input.
 };
 

@@ -62,6 +62,7 @@ Status InputSequence::collect_inputs(
     Status status = collector.collect_input(input, std::move(config), token);
     reports_.push_back(collector.get_status().current);
     reports_.back().input.listed_file.reset();  // Closes the file.
+    reports_.back().input.lost_capture.reset();
     reports_.back().input.listed_ids.reset();
     return status;
   };

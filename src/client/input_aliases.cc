@@ -128,6 +128,15 @@ std::optional<std::string> find_origin_file(const Input& input, const InputOrigi
   return std::nullopt;
 }
 
+std::uint64_t make_deletion_alias(const Input& input) {
+  return hash_alias(input,
+                    fmt::format("deletion in {}", hash_path(input, get_directory(input.name))));
+}
+
+std::string make_deletion_cursor(std::uint64_t valid_offset, CaptureTime next_file_timestamp) {
+  return fmt::format("deletion at {} before {}", valid_offset, next_file_timestamp);
+}
+
 void set_failure_aliases(const Input& input, const InputStatistics& statistics, const Error& error,
                          FeedWriterConfig& config) {
   const Result<FileAliases> file = compute_file_aliases(input);

@@ -37,6 +37,13 @@ Result<InputOrigin> set_input_aliases(const Input& input,
 void set_failure_aliases(const Input& input, const InputStatistics& statistics, const Error& error,
                          FeedWriterConfig& config);
 
+// Returns the alias that the losses of all deleted files in the directory of `input` share.
+[[nodiscard]] std::uint64_t make_deletion_alias(const Input& input);
+// Returns the cursor of such a loss at the feed's `valid_offset`. It is no InputPosition.
+// `next_file_timestamp` is as in Input.
+[[nodiscard]] std::string make_deletion_cursor(std::uint64_t valid_offset,
+                                               CaptureTime next_file_timestamp);
+
 // Returns a digest of those of input.listed_ids that were created up to `change_time`. Renaming a
 // file does not change it, but adding such a file or removing one does.
 [[nodiscard]] std::uint64_t compute_listing_digest(const Input& input, std::int64_t change_time);

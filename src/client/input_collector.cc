@@ -125,14 +125,22 @@ Status InputCollector::record_unread_packets(const Error& error, FeedWriterConfi
                                              const Token& token) {
   config.spool_directory.clear();
   set_failure_aliases(input_, get_status().current.statistics, error, config);
+  const bool is_deleted = input_.open_error && error.code == ErrorCode::kNotFound;
+  if (is_deleted) {
+    config.input_aliases = {make_deletion_alias(input_)};
+  }
   TRAFMAT_TRY(open_writer(std::move(config), token));
-  if (!writer_->get_status().input_cursors.empty()) {
+  const FeedWriterStatus session = writer_->get_status();
+  std::string cursor;
+  if (is_deleted) {
+    cursor = make_deletion_cursor(session.first_valid_offset, input_.next_file_timestamp);
+  } else if (!session.input_cursors.empty()) {
     return {};
+  } else if (has_aliases_) {
+    cursor = InputCursor({}).compute_position().serialize();
   }
   BatchSubmitter submitter(runtime_, *writer_, resampler_, {});
-  TRAFMAT_TRY(
-      submitter.submit_loss({.unknown_loss_count = 1},
-                            has_aliases_ ? InputCursor({}).compute_position().serialize() : ""));
+  TRAFMAT_TRY(submitter.submit_loss({.unknown_loss_count = 1}, std::move(cursor)));
   {
     const std::lock_guard lock(mutex_);
     std::ranges::transform(status_.status_counts, submitter.get_status_counts(),
@@ -388,7 +396,22 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
     }
   }
   resumer_->start_resuming(writer_->get_status(), replays_ || !has_aliases_);
+  if (resumer_->follows_missing_files() && is_deletion_stated()) {
+    resumer_->ignore_missing_files();
+  }
   return {};
+}
+
+bool InputCollector::is_deletion_stated() {
+  const std::vector<std::string> cursors =
+      runtime_
+          .run_blocking(
+              writer_->fetch_input_cursors(make_deletion_alias(input_), kCursorLookupTimeout))
+          .value_or(std::vector<std::string>());
+  const std::uint64_t offset = writer_->get_status().first_valid_offset;
+  return !cursors.empty() &&
+         (cursors.front() == make_deletion_cursor(offset, input_.next_file_timestamp) ||
+          cursors.front() == make_deletion_cursor(offset, 0));
 }
 
 Status InputCollector::start_writer(FeedWriterConfig config, const Token& token) {

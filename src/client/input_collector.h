@@ -79,6 +79,10 @@ class InputCollector {
   Status start_live_input(FeedWriterConfig config, const Token& token);
   Status start_resumable_input(FeedWriterConfig config, const Token& token);
 
+  // Returns whether the feed ends with the loss of a deleted file from the directory of input_, and
+  // no file other than input_ was to be read next then.
+  bool is_deletion_stated();
+
   Status open_writer(FeedWriterConfig config, const Token& token);
   // Starts a writer without aliases, which delivers the spool. input_ is its resumed_capture.
   Status start_spool_writer(FeedWriterConfig config, const Token& token,

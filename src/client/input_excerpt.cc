@@ -1,6 +1,7 @@
 #include "client/input_excerpt.h"
 
 #include <algorithm>
+#include <set>
 
 #include "client/input_aliases.h"
 
@@ -11,6 +12,7 @@ constexpr std::size_t kMaxComparedPacketCount = 1024;
 constexpr CaptureTime kMaxBurstStep = 100;
 constexpr std::size_t kMinChangeCount = 8;
 constexpr std::size_t kMinBurstPacketCount = 32;
+constexpr std::size_t kMinIrregularPacketCount = 16;
 // Two interfaces can have some packets with the same link and timestamp.
 constexpr double kMinExcerptFraction = 0.5;
 
@@ -44,6 +46,18 @@ bool ExcerptDetector::has_diverse_packets() const {
     change_count += step > (packet->second == previous->second ? kMaxBurstStep : 0) ? 1 : 0;
   }
   return change_count >= kMinChangeCount;
+}
+
+bool ExcerptDetector::has_irregular_packets() const {
+  std::set<std::string_view> links;
+  std::set<CaptureTime> steps;
+  for (auto packet = packets_.begin(), previous = packet; packet != packets_.end();
+       previous = packet++) {
+    links.emplace(reinterpret_cast<const char*>(&packet->second), sizeof(PacketHeader));
+    steps.insert(packet->first - previous->first);
+  }
+  return packets_.size() >= kMinIrregularPacketCount &&
+         std::max(links.size(), steps.size()) >= kMinChangeCount;
 }
 
 double ExcerptDetector::get_min_excerpt_fraction() const {
@@ -122,6 +136,27 @@ std::optional<double> ExcerptDetector::compute_shared_fraction(const Input& inpu
     }
   }
   return 1 - (static_cast<double>(absent_packets.size()) / static_cast<double>(packets_.size()));
+}
+
+bool has_copied_packets(std::span<const PacketHeader> headers,
+                        std::span<const CaptureTime> timestamps, const Input& input,
+                        const InputPosition& end, const AnonymizationKey& key,
+                        const StopFlag& stop) {
+  ExcerptDetector detector(0);
+  detector.add_packets(headers, timestamps);
+  if (!detector.has_irregular_packets() ||
+      detector.compute_shared_fraction(input, end, key, stop) != 1) {
+    return false;
+  }
+  // A flood that has these packets by chance has most of them 1 microsecond later too.
+  std::vector<CaptureTime> shifted_timestamps(timestamps.begin(), timestamps.end());
+  for (CaptureTime& time : shifted_timestamps) {
+    ++time;
+  }
+  ExcerptDetector shifted_detector(0);
+  shifted_detector.add_packets(headers, shifted_timestamps);
+  return shifted_detector.compute_shared_fraction(input, end, key, stop).value_or(0) <
+         kMinExcerptFraction;
 }
 
 }  // namespace trafmat

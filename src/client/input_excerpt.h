@@ -23,6 +23,10 @@ class ExcerptDetector {
   // Whether the added packets vary too much for another link to have all of them by chance.
   [[nodiscard]] bool has_diverse_packets() const;
 
+  // Whether the added packets have so many links or intervals that periodic traffic of another link
+  // cannot have all of them with the same timestamps.
+  [[nodiscard]] bool has_irregular_packets() const;
+
   // Returns the least result of compute_shared_fraction() that an excerpt has.
   [[nodiscard]] double get_min_excerpt_fraction() const;
 
@@ -37,5 +41,12 @@ class ExcerptDetector {
   CaptureTime max_rounding_error_;
   std::multimap<CaptureTime, PacketHeader> packets_;
 };
+
+// Returns whether the file of `end`, in the directory of `input`, has the first of these packets
+// with the same timestamps, and not by chance. `timestamps` has one element per header.
+[[nodiscard]] bool has_copied_packets(std::span<const PacketHeader> headers,
+                                      std::span<const CaptureTime> timestamps, const Input& input,
+                                      const InputPosition& end, const AnonymizationKey& key,
+                                      const StopFlag& stop);
 
 }  // namespace trafmat

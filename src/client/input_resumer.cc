@@ -9,8 +9,11 @@
 #include <utility>
 
 #include "capture/decoding/merged_packet.h"
+#include "capture/files/hdr_plausibility.h"
+#include "capture/input_list.h"
 #include "capture/sampling/sample_history.h"
 #include "client/deferred_cursor.h"
+#include "client/deleted_file.h"
 #include "client/input_aliases.h"
 #include "ingest/methods.h"
 
@@ -32,6 +35,8 @@ constexpr CaptureTime kMinGapRatio = 4;
 constexpr CaptureTime kVersion2PauseRatio = 32;
 // A capture that is shorter than this shows nothing about the pauses of its link.
 constexpr CaptureTime kMaxBurstDuration = kMicrosecondsPerSecond / 10;
+// So many packets within the period of another capture show whether they are copies from it.
+constexpr std::size_t kMinDecisivePacketCount = 32;
 // Limits the size of a cursor.
 constexpr std::size_t kMaxDecodingStepCount = 64;
 
@@ -235,6 +240,9 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
       omitted_time != 0 && (has_version_2_bound || get_first_timestamp() <= unindexed_end_time);
   is_sent_by_listing_ = !replays && (is_listed || input_.has_read_original) &&
                         (may_lack_cursor || input_.lost_capture);
+  if (input_.lost_capture && !replays && !is_sent_by_listing_) {
+    is_sent_by_listing_ = is_lost_capture_committed(session);
+  }
   // Later captures of samples can need the templates of earlier ones.
   if (omitted_time != 0 && !replays && input_.format == InputFormat::kPcap &&
       input_.report_collected_range) {
@@ -254,14 +262,37 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
       unindexed_end_time_ = is_clock_error ? corrected_time : unindexed_end_time;
     }
   }
+  may_be_overwritten_ = input_.is_erased && !replays;
   for (EarlierInput& earlier : earlier_inputs_) {
+    may_be_overwritten_ |= earlier.end.version < InputPosition::kVersion ||
+                           earlier.end.origin.inode_id == origin_.inode_id;
     if (earlier.end.profile) {
       start_times_.emplace(earlier.end.profile->first_timestamp, &earlier);
       earlier.has_same_start = earlier.end.profile->first_timestamp == first_timestamp_;
       earlier.has_other_decoding = !earlier.end.decoding_steps.empty() &&
                                    earlier.end.decoding_steps != input_.options.list_steps();
+      if (input_.kind == InputKind::kFile && input_.format == InputFormat::kPcap &&
+          first_timestamp_ && *first_timestamp_ < earlier.end.profile->get_min_time() &&
+          earlier.end.origin.directory_id == origin_.directory_id) {
+        later_inputs_.push_back(&earlier);
+      }
     }
   }
+}
+
+bool InputResumer::is_lost_capture_committed(const FeedWriterStatus& session) const {
+  if (input_.format == InputFormat::kSflow || input_.format == InputFormat::kIpfix) {
+    return has_committed_samples(*input_.lost_capture, session, stop_);
+  }
+  return std::ranges::any_of(earlier_inputs_, [&](const EarlierInput& earlier) {
+    const InputPosition& end = earlier.end;
+    // Consecutive files of a burst can have the same packets.
+    const bool may_be_same = end.profile
+                                 ? end.profile->first_timestamp == first_timestamp_ &&
+                                       (is_same_file(end) || !end.profile->is_instantaneous())
+                                 : is_same_file(end);
+    return may_be_same && has_committed_packets(*input_.lost_capture, end, session, stop_);
+  });
 }
 
 bool InputResumer::has_earlier_sample_read(const FeedWriterStatus& session) const {
@@ -348,7 +379,11 @@ Result<std::span<const PacketHeader>> InputResumer::read_headers() {
   }
   BatchView& batch = pending_.front();
   const bool is_at_end = batch.headers.empty();
-  output_ = batch.take_prefix(std::max<std::size_t>(find_match_start(batch), 1));
+  const std::size_t new_count = std::max<std::size_t>(find_match_start(batch), 1);
+  if (!is_at_end && !later_inputs_.empty()) {
+    TRAFMAT_TRY(check_later_inputs(new_count));
+  }
+  output_ = batch.take_prefix(new_count);
   if (!is_at_end || !has_trailing_loss_) {
     state_loss(output_.loss);
   }
@@ -591,6 +626,47 @@ bool InputResumer::is_filtered_copy(const InputPosition& end) const {
   }
   return detector.has_diverse_packets() &&
          detector.compute_shared_fraction(input_, end, key_, stop_) == 1;
+}
+
+Status InputResumer::check_later_inputs(std::size_t count) {
+  const BatchView batch = BatchView(pending_.front()).take_prefix(count);
+  CaptureProfile own_profile = cursor_->get_profile().value_or(CaptureProfile{});
+  own_profile.add_timestamps(batch.timestamps, cursor_->get_header_count());
+  const CaptureTime max_time = own_profile.get_max_time();
+  for (const EarlierInput*& later : later_inputs_) {
+    const CaptureProfile& profile = *later->end.profile;
+    if (max_time < profile.get_min_time()) {
+      continue;
+    }
+    // Within this margin, a rotated file can have the same packets from another interface.
+    const CaptureTime margin =
+        std::max(profile.get_reorder_margin(), own_profile.get_reorder_margin());
+    HeaderBatch packets;
+    for (std::size_t index = 0; index < count && batch.timestamps[index] <= profile.get_max_time();
+         ++index) {
+      const CaptureTime time = batch.timestamps[index];
+      if (time > profile.get_min_time() + margin && profile.find_range(time) != nullptr) {
+        packets.headers.push_back(batch.headers[index]);
+        packets.timestamps.push_back(time);
+      }
+    }
+    if (!later->is_matched && !profile.has_large_reordering() &&
+        has_copied_packets(packets.headers, packets.timestamps, input_, later->end, key_, stop_)) {
+      return make_error(ErrorCode::kConflict,
+                        "{} continues with packets that the feed has from another file of its "
+                        "directory, as a filtered copy does; {}",
+                        input_.get_display_name(), kReplayAdvice);
+    }
+    if (stop_ && !packets.headers.empty()) {
+      return make_error(ErrorCode::kUnavailable,
+                        "interrupted while checking the committed headers");
+    }
+    if (packets.headers.size() >= kMinDecisivePacketCount || max_time > profile.get_max_time()) {
+      later = nullptr;
+    }
+  }
+  std::erase(later_inputs_, nullptr);
+  return {};
 }
 
 bool InputResumer::is_at_file_end() const {
@@ -946,6 +1022,11 @@ Result<bool> InputResumer::check_unmatched_input() {
         "captures; {}",
         input_.get_display_name(), kReplayAdvice);
   }
+  if (is_shredded_file()) {
+    return make_error(ErrorCode::kConflict,
+                      "{} was overwritten with random bytes or a fill pattern, as by shred; {}",
+                      input_.get_display_name(), kReplayAdvice);
+  }
   if (is_sent_by_listing_) {
     while (!pending_.front().headers.empty()) {
       const std::size_t count = pending_.front().headers.size();
@@ -974,6 +1055,15 @@ Result<bool> InputResumer::check_unmatched_input() {
     ++loss_.unknown_loss_count;
   }
   return false;
+}
+
+bool InputResumer::is_shredded_file() const {
+  if (!may_be_overwritten_ || input_.format != InputFormat::kHdr ||
+      input_.kind != InputKind::kFile || origin_.is_compressed != 0) {
+    return false;
+  }
+  const auto file = input_.listed_file ? input_.listed_file : open_listed_file(input_.name);
+  return file.ok() && is_shredded_content(as_byte_span((*file)->head));
 }
 
 void InputResumer::state_loss(PacketLoss loss) {

@@ -78,6 +78,10 @@ class InputResumer final : public HeaderSource {
   // open this time. The next capture reports it, so pass it to that one's add_stated_loss().
   [[nodiscard]] PacketLoss get_open_loss() const { return open_loss_; }
   void add_stated_loss(PacketLoss loss) { trailing_loss_ += loss; }
+  // Whether the first read will state a loss for files that were deleted before this run.
+  [[nodiscard]] bool follows_missing_files() const { return follows_missing_files_; }
+  // Call it before the first read if the feed already has that loss.
+  void ignore_missing_files() { follows_missing_files_ = false; }
 
  private:
   // Consecutive headers of one read.
@@ -106,6 +110,8 @@ class InputResumer final : public HeaderSource {
   void start_sample_resumer(const FeedWriterStatus& session, bool replays);
   // Appends one read to pending_, which has no headers at the end of the input.
   Status fetch_batch();
+  // Returns whether the feed has the whole content of input_.lost_capture.
+  [[nodiscard]] bool is_lost_capture_committed(const FeedWriterStatus& session) const;
   // Returns whether `end` was read from this file, by its path or inode.
   [[nodiscard]] bool is_same_file(const InputPosition& end) const;
   // Returns whether `end` shows that its run had sent this file, which has not changed since.
@@ -173,9 +179,14 @@ class InputResumer final : public HeaderSource {
   Status verify_first_release_match(const InputMatcher::Outcome& outcome);
   // Returns whether the file of `end` has the pending packets of its time ranges.
   [[nodiscard]] bool is_filtered_copy(const InputPosition& end) const;
+  // Fails if the next `count` packets, which no cursor describes, enter the period of one of
+  // later_inputs_ with packets of its file.
+  Status check_later_inputs(std::size_t count);
   Status check_outcome(const InputMatcher::Outcome& outcome) const;
   // Handles an input of which no cursor has a packet. Returns whether it skipped the input.
   Result<bool> check_unmatched_input();
+  // Returns whether this is a .hdr file whose earlier records were overwritten as by `shred`.
+  [[nodiscard]] bool is_shredded_file() const;
   // Adds the part of `loss` that the feed does not have to loss_.
   void state_loss(PacketLoss loss);
   // Discards headers until cursor_ is at `header_count`, from the start if it is past that.
@@ -194,11 +205,14 @@ class InputResumer final : public HeaderSource {
   AnonymizationKey key_;
   std::vector<EarlierInput> earlier_inputs_;               // Newest first.
   std::multimap<CaptureTime, EarlierInput*> start_times_;  // Of those that have timestamps.
+  // Those of this directory that begin after this file, and were not yet compared with it.
+  std::vector<const EarlierInput*> later_inputs_;
   const InputPosition* own_end_ = nullptr;  // The newest one that this input begins with.
   // The feed can have packets before this time that no cursor describes.
   CaptureTime unindexed_end_time_ = 0;
   bool is_sent_by_listing_ = false;  // Whether its cursor may be missing, but it was sent.
   bool may_have_expired_ = false;    // Whether it has no timestamps, and may have lost its cursor.
+  bool may_be_overwritten_ = false;  // Whether its inode is known to have had a content before.
   bool follows_missing_files_ = false;
   std::optional<Error> refusal_;  // Of any further new packet.
 

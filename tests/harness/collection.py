@@ -14,7 +14,8 @@ def open_collector(cluster, *arguments, feed="0", first_message=b"collecting"):
         stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
     )
     try:
-        assert any(line.startswith(first_message) for line in process.stderr)
+        if first_message is not None:
+            assert any(line.startswith(first_message) for line in process.stderr)
         yield process
     finally:
         process.kill()

@@ -1,7 +1,10 @@
 """Files whose packets `collect` counts twice, omits or refuses."""
 
 import json
+import random
+import struct
 
+import pytest
 from harness.collection import open_collector, run_collect, wait_for_seen_packets
 from harness.processes import wait_until
 from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
@@ -148,5 +151,72 @@ def test_rotated_flood_of_two_links_on_two_interfaces_is_accepted(cluster, tmp_p
 
     result = collect_file(cluster, tmp_path / "1.pcap",
                           make_flood([*range(0, 1001, 5), *range(1001, 3000, 5)]), check=False)
+
+    check_promise(result.returncode == 0, result.stderr)
+
+
+def make_block_records(link_count):
+    """Two interfaces write blocks of 100 packets in turn, so the timestamps step back by 10 ms."""
+    generator = random.Random(1)
+    return [make_record(10_000 * (index // 200) + 100 * (index % 100) + generator.randrange(100),
+                        index % link_count) for index in range(3000)]
+
+
+@expect_failure("rotated files of two interfaces can have the same packets in that period")
+@pytest.mark.parametrize("begin, end, new_count", [(0, 1090, 1050), (2040, 3000, 950)],
+                         ids=["first_timestamps", "last_timestamps"])
+def test_overlap_within_reordered_timestamps_counts_once(cluster, tmp_path, begin, end, new_count):
+    records = make_block_records(2)
+    collect_file(cluster, tmp_path / "0.pcap", FILE_HEADER + b"".join(records[1050:2050]))
+
+    result = collect_file(
+        cluster, tmp_path / "1.pcap", FILE_HEADER + b"".join(records[begin:end]), check=False)
+
+    check_only_new_packets_are_sent(result, new_count)
+
+
+@expect_failure("a capture of one link has no packet that identifies it among others")
+def test_merged_copy_of_a_capture_of_one_link_counts_once(cluster, tmp_path):
+    collect_file(cluster, tmp_path / "0.pcap",
+                 FILE_HEADER + b"".join(make_record(100 * index, 0) for index in range(100, 200)))
+    records = b"".join(make_record(50 * index, index % 2) for index in range(600))
+
+    result = collect_file(cluster, tmp_path / "merged.pcap", FILE_HEADER + records, check=False)
+
+    check_only_new_packets_are_sent(result, 500)
+
+
+@expect_failure("sorting separates the first and the last packets that a cursor has digests of")
+def test_sorted_copy_of_a_reordered_capture_counts_once(cluster, tmp_path):
+    records = make_block_records(1)
+    collect_file(cluster, tmp_path / "0.pcap", FILE_HEADER + b"".join(records[1050:2050]))
+    (tmp_path / "0.pcap").unlink()
+    records.sort(key=lambda record: struct.unpack_from("<II", record))
+
+    result = collect_file(
+        cluster, tmp_path / "sorted.pcap", FILE_HEADER + b"".join(records), check=False)
+
+    check_only_new_packets_are_sent(result, 2000)
+
+
+@expect_failure("such a concatenation has the timestamps of a lagging interface")
+def test_truncated_copy_of_a_flood_after_later_packets_counts_once(cluster, tmp_path):
+    def make_flood(indexes):
+        return FILE_HEADER + b"".join(make_record(1000 * index, 1) for index in indexes)
+
+    collect_file(cluster, tmp_path / "0.pcap", make_flood(range(300, 700)))
+
+    result = collect_file(cluster, tmp_path / "1.pcap",
+                          make_flood([*range(700, 800), *range(100, 400)]), check=False)
+
+    check_only_new_packets_are_sent(result, 300)
+
+
+@expect_failure("an interface that has a part of another one's packets looks like a filtered copy")
+def test_rotated_file_with_packets_of_both_interfaces_is_accepted(cluster, tmp_path):
+    collect_file(cluster, tmp_path / "0.pcap", make_capture(0))
+    records = b"".join(make_record(100 * index, index) for index in range(10, 200, 2))
+
+    result = collect_file(cluster, tmp_path / "1.pcap", FILE_HEADER + records, check=False)
 
     check_promise(result.returncode == 0, result.stderr)

@@ -5,6 +5,7 @@ from known_issues.expected_failures import check_promise, expect_failure
 from system.test_exporter_cache import collect_copy_of_buffered_pipe
 from system.test_piped_samples import (
     IPFIX_OPTIONS, check_counts, collect_pipe_during_outage, make_running_captures)
+from system.test_rotated_files import FILE_HEADER
 from system.test_sample_and_segment_counts import (
     analyze_file, make_ingress_datagram, write_drop_counts)
 from system.test_sample_command_boundaries import collect_port_captures, collect_separately
@@ -51,6 +52,20 @@ def test_gap_at_a_clock_step_before_a_pending_capture_is_a_loss(cluster, directo
     for indexes, second in [(range(10), 100), (range(20, 30), 50)]:
         write_uptime_capture(directory, indexes, second)
         run_collect(cluster, "--input-format=sflow", directory)
+
+    counts = read_counts(cluster, 20)
+    check_promise(any(counts[2:]), counts)
+
+
+@expect_failure("within one command, a capture that overlaps its predecessor resets the sequences")
+def test_gap_at_a_clock_step_between_overlapping_captures_is_a_loss(cluster, directory):
+    first_path = write_uptime_capture(directory, range(5), 100)
+    suffix_path = write_uptime_capture(directory, range(5, 10), 120)
+    first_path.write_bytes(first_path.read_bytes() + suffix_path.read_bytes()[len(FILE_HEADER):])
+    suffix_path.unlink()
+    write_uptime_capture(directory, range(20, 30), 110)
+
+    run_collect(cluster, "--input-format=sflow", directory)
 
     counts = read_counts(cluster, 20)
     check_promise(any(counts[2:]), counts)

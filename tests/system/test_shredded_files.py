@@ -4,7 +4,7 @@ import os
 import random
 
 import pytest
-from harness.collection import open_collector
+from harness.collection import open_collector, run_collect
 from system.test_directory_listings import block_listing
 from system.test_repeated_inputs import make_hdr_records
 from system.test_replaced_files import wait_for_listing
@@ -23,26 +23,36 @@ def write_hdr_files(directory, numbers):  # noqa: F811
         write_idle_file(directory / f"{number}.hdr", make_hdr_content(number))
 
 
-def shred_file(path, removes_file=True):
-    """Each pass lasts for several listings."""
+def make_fill_pattern(pattern, size):
+    """As in some passes of `shred`, the first bit of each sector is inverted."""
+    return bytes(pattern[index % 3] ^ (0 if index % 512 else 0x80) for index in range(size))
+
+
+def shred_file(path, removes_file=True, patterns=(None, None, None)):
+    """Each pass lasts for several listings. A pattern of None gives random bytes."""
     generator = random.Random(1)
     with open(path, "r+b", buffering=0) as file:
-        for _ in range(3):
+        for pattern in patterns:
+            size = path.stat().st_size
+            content = make_fill_pattern(pattern, size) if pattern else generator.randbytes(size)
             with block_listing(path.parent / "empty"):
-                os.pwrite(file.fileno(), generator.randbytes(path.stat().st_size), 0)
+                os.pwrite(file.fileno(), content, 0)
             wait_for_listing(path.parent)
         if removes_file:
             file.truncate(0)
     if removes_file:
         path.rename(path.parent / "00000").unlink()
+    else:
+        os.utime(path, (2, 2))
+    wait_for_listing(path.parent)
 
 
-def test_shredded_hdr_file_adds_no_packets_and_no_loss(cluster, directory):  # noqa: F811
+@pytest.mark.parametrize("patterns", [[None] * 3, [None, b"\0\0\0", b"\x24\x92\x49", None]])
+def test_shredded_hdr_file_adds_no_packets_and_no_loss(cluster, directory, patterns):  # noqa: F811
     write_hdr_files(directory, range(2))
     with open_collector(cluster, "--follow", directory):
         wait_for_counts(cluster, 2 * RECORD_COUNT, 0)
-        shred_file(directory / "0.hdr")
-        wait_for_listing(directory)
+        shred_file(directory / "0.hdr", patterns=patterns)
         write_hdr_files(directory, [2])
         wait_for_counts(cluster, 3 * RECORD_COUNT, 0)
 
@@ -56,3 +66,39 @@ def test_hdr_file_that_is_overwritten_with_records_is_read(cluster, directory, m
             with block_listing(directory / "empty"):
                 file.write(make_hdr_content(2))
             wait_for_counts(cluster, 3 * RECORD_COUNT, 0)
+
+
+def test_shredded_followed_hdr_file_adds_no_packets(cluster, directory):  # noqa: F811
+    write_hdr_files(directory, [0])
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, RECORD_COUNT, 0)
+        shred_file(directory / "0.hdr")
+        write_hdr_files(directory, [1])
+        wait_for_counts(cluster, 2 * RECORD_COUNT, 1)
+
+
+def test_shredded_hdr_file_that_remains_adds_no_packets(cluster, directory):  # noqa: F811
+    write_hdr_files(directory, range(2))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, 2 * RECORD_COUNT, 0)
+        shred_file(directory / "0.hdr", removes_file=False)
+        write_hdr_files(directory, [2])
+        wait_for_counts(cluster, 3 * RECORD_COUNT, 1)
+
+    write_hdr_files(directory, [3])
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, 4 * RECORD_COUNT, 1)
+    assert "as by shred" in run_collect(cluster, directory / "0.hdr", check=False).stderr
+    wait_for_counts(cluster, 4 * RECORD_COUNT, 1)
+
+
+def test_reused_hdr_file_with_undefined_statuses_is_accepted(cluster, directory):  # noqa: F811
+    write_hdr_files(directory, [0])
+    run_collect(cluster, directory)
+    content = bytearray(make_hdr_content(1))
+    content[8::18] = [6 + index % 20 for index in range(RECORD_COUNT // 2)]
+    (directory / "0.hdr").write_bytes(content)
+
+    run_collect(cluster, directory)
+
+    wait_for_counts(cluster, RECORD_COUNT + RECORD_COUNT // 2, 0)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 #include <string_view>
 
 #include "capture/files/decompressor.h"
@@ -20,6 +21,11 @@ std::uint64_t count_undefined_statuses(ByteSpan bytes) {
   StatusCounts counts{};
   add_status_counts(get_probed_headers(bytes), counts);
   return counts.back();
+}
+
+bool has_many_undefined_statuses(ByteSpan bytes) {
+  const std::size_t header_count = get_probed_headers(bytes).size();
+  return header_count >= 2 && 3 * count_undefined_statuses(bytes) >= header_count;
 }
 
 bool has_capture_signature(ByteSpan bytes) {
@@ -110,9 +116,27 @@ bool is_complete_compressed_file(ByteSpan bytes, const CompressionFormat& format
 
 }  // namespace
 
-bool has_many_undefined_statuses(ByteSpan bytes) {
-  const std::size_t header_count = get_probed_headers(bytes).size();
-  return header_count >= 2 && 3 * count_undefined_statuses(bytes) >= header_count;
+bool is_shredded_content(ByteSpan bytes) {
+  constexpr std::size_t kMinRecordCount = 4;
+  constexpr std::size_t kMaxPlausibleStatusCount = 64;
+  constexpr std::size_t kPatternBytes = 3;
+  const std::span<const PacketHeader> headers = get_probed_headers(bytes);
+  if (headers.size() < kMinRecordCount) {
+    return false;
+  }
+  std::set<std::uint8_t> undefined_statuses;
+  for (const PacketHeader& header : headers) {
+    if (header.status >= static_cast<std::uint8_t>(HeaderStatus::kOther)) {
+      undefined_statuses.insert(header.status);
+    }
+  }
+  // Some passes invert the first bit of each sector.
+  const auto has_same_low_bits = [](std::uint8_t left, std::uint8_t right) {
+    return ((left ^ right) & 0x7F) == 0;
+  };
+  return undefined_statuses.size() > std::min(headers.size() / 2, kMaxPlausibleStatusCount) ||
+         std::ranges::equal(bytes.subspan(kPatternBytes), bytes.first(bytes.size() - kPatternBytes),
+                            has_same_low_bits);
 }
 
 bool has_foreign_signature(ByteSpan bytes) {

@@ -12,8 +12,9 @@ namespace trafmat {
 
 inline constexpr std::size_t kProbeBytes = 4096;
 
-// Returns whether there are at least two records, of which a third or more have no defined status.
-[[nodiscard]] bool has_many_undefined_statuses(ByteSpan bytes);
+// Returns whether `bytes` has at least four records, and is what a pass of `shred` writes: random
+// bytes, whose statuses take many undefined values, or a repeated pattern of three bytes.
+[[nodiscard]] bool is_shredded_content(ByteSpan bytes);
 
 // Returns whether `bytes` begins like a capture or like compressed data.
 [[nodiscard]] bool has_foreign_signature(ByteSpan bytes);
