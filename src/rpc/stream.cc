@@ -12,6 +12,7 @@
 
 #include "common/worker_pool.h"
 #include "rpc/address.h"
+#include "rpc/host_resolver.h"
 #include "rpc/tls_session.h"
 
 namespace trafmat {
@@ -53,21 +54,6 @@ Stream::Transfer send_without_waiting(tcp::socket& socket,
   const auto byte_count = static_cast<std::size_t>(result);
   const bool is_partial = byte_count < asio::buffer_size(buffers.first(count));
   return {is_partial ? asio::error::would_block : error_code(), byte_count};
-}
-
-Task<Result<std::vector<tcp::endpoint>>> resolve_address(HostPort address) {
-  error_code error;
-  const auto literal = asio::ip::make_address(address.host, error);
-  if (!error) {
-    co_return std::vector{tcp::endpoint(literal, address.port)};
-  }
-  tcp::resolver resolver(co_await asio::this_coro::executor);
-  const auto entries = co_await resolver.async_resolve(
-      address.host, std::to_string(address.port), asio::redirect_error(asio::use_awaitable, error));
-  if (error) {
-    co_return make_error(ErrorCode::kUnavailable, "resolve {}: {}", address.host, error.message());
-  }
-  co_return std::vector<tcp::endpoint>(entries.begin(), entries.end());
 }
 
 Task<Result<Stream>> connect_endpoint(tcp::endpoint endpoint, std::string operation,
@@ -119,7 +105,7 @@ Stream::~Stream() = default;
 Task<Result<Stream>> Stream::connect(std::string address, TlsContext tls, Duration timeout) {
   const TimePoint deadline = Clock::now() + timeout;
   TRAFMAT_CO_ASSIGN(const HostPort target, parse_host_port(address));
-  TRAFMAT_CO_ASSIGN(const auto endpoints, co_await resolve_address(target));
+  TRAFMAT_CO_ASSIGN(const auto endpoints, co_await resolve_address(target, deadline));
   Result<Stream> stream;
   for (const tcp::endpoint& endpoint : endpoints) {
     // No server accepts this, but the token and real addresses would be sent before it refuses.

@@ -7,6 +7,7 @@
 #include <boost/asio/write.hpp>
 #include <future>
 
+#include "support/blocked_lookup.h"
 #include "support/test_utilities.h"
 
 namespace trafmat {
@@ -72,6 +73,27 @@ TEST(EtcdStartupTest, LateAnswerOfAWaitingMemberWithDataPreventsASecondCluster) 
   const Result<std::string> result = preparation.get();
   ASSERT_FALSE(result.ok());
   EXPECT_THAT(result.error().message, testing::HasSubstr(member_with_data.get_url() + " has data"));
+}
+
+TEST(EtcdStartupTest, BlockedLookupOfOnePeerDoesNotPreventAMajority) {
+  const TemporaryDirectory directory;
+  const BlockedLookup lookup;
+  WaitingMember empty_member;
+  const EtcdStartup startup{
+      .data_directory = directory.get_path() / "data",
+      .state_file = directory.get_path() / "etcd.env.state",
+      .cluster_token = kDefaultEtcdClusterToken,
+      .listen_peer_url = "http://127.0.0.1:0",
+      .peer_url = "http://127.0.0.1:0",
+      .other_peer_urls = {"http://" + lookup.get_host() + ":1", empty_member.get_url()}};
+  auto preparation = std::async(std::launch::async, [&] { return prepare_etcd_start(startup); });
+
+  while (preparation.wait_for(10ms) != std::future_status::ready) {
+    empty_member.answer_connections("trafmat etcd is waiting\n");
+  }
+
+  EXPECT_TRUE(preparation.get().ok());
+  EXPECT_EQ(BlockedLookup::get_finished_count(), 0);
 }
 
 }  // namespace

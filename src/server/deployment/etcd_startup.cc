@@ -22,6 +22,7 @@
 #include "common/future.h"
 #include "common/runtime.h"
 #include "rpc/address.h"
+#include "rpc/host_resolver.h"
 #include "rpc/http_connection.h"
 #include "server/deployment/etcd_database.h"
 #include "server/deployment/etcd_log.h"
@@ -39,6 +40,7 @@ constexpr std::string_view kWaitingMessage = "trafmat etcd is waiting\n";
 // What one with data sends, followed by the id of each member in its data and a newline.
 constexpr std::string_view kStoredMembersMessage = "trafmat etcd has the members\n";
 constexpr std::size_t kMaxMessageBytes = 4096;
+constexpr Duration kLookupPollInterval = std::chrono::milliseconds(5);
 constexpr Duration kProbeInterval = std::chrono::milliseconds(500);
 constexpr Duration kPeerTimeout = std::chrono::seconds(3);
 
@@ -161,24 +163,33 @@ Task<Result<RunningPeer>> fetch_members(std::string url, TlsContext tls) {
 // kProbeInterval. A connection alone proves nothing: the kernel also completes it for a paused
 // etcd.
 Result<std::map<std::string, std::string>> receive_messages(
-    const std::vector<std::string>& urls, asio::io_context& context,
+    const std::vector<std::string>& urls, Runtime& runtime, asio::io_context& context,
     const std::function<bool()>& is_finished) {
   struct Probe {
     tcp::socket socket;
     std::string message;
   };
   std::map<std::string, std::shared_ptr<Probe>> probes;
+  std::map<std::string, Future<Result<EndpointList>>> lookups;
   for (const std::string& url : urls) {
     TRAFMAT_ASSIGN(const HostPort address, parse_host_port(get_address(url)));
-    const auto probe = probes[url] = std::make_shared<Probe>(Probe{tcp::socket(context), ""});
-    boost::system::error_code ignored;
-    asio::async_connect(
-        probe->socket,
-        tcp::resolver(context).resolve(address.host, std::to_string(address.port), ignored),
-        [probe](const boost::system::error_code&, const auto&) {
-          asio::async_read(probe->socket, asio::dynamic_buffer(probe->message, kMaxMessageBytes),
-                           [probe](const boost::system::error_code&, std::size_t) {});
-        });
+    lookups.emplace(url, start_task(runtime.get_next_executor(),
+                                    resolve_address(address, Clock::now() + kPeerTimeout)));
+  }
+  while (probes.size() < lookups.size()) {
+    context.run_for(kLookupPollInterval);
+    for (const auto& [url, lookup] : lookups) {
+      if (probes.contains(url) || !lookup.is_ready()) {
+        continue;
+      }
+      const auto probe = probes[url] = std::make_shared<Probe>(Probe{tcp::socket(context), ""});
+      asio::async_connect(
+          probe->socket, lookup.get_value() ? *lookup.get_value() : EndpointList(),
+          [probe](const boost::system::error_code&, const auto&) {
+            asio::async_read(probe->socket, asio::dynamic_buffer(probe->message, kMaxMessageBytes),
+                             [probe](const boost::system::error_code&, std::size_t) {});
+          });
+    }
   }
   do {
     context.run_for(kProbeInterval);
@@ -205,7 +216,7 @@ Result<PeerResponses> query_peers(const EtcdStartup& startup, const std::vector<
     return std::ranges::all_of(requests, [](const auto& entry) { return entry.second.is_ready(); });
   };
   PeerResponses responses;
-  TRAFMAT_ASSIGN(responses.messages, receive_messages(urls, context, is_finished));
+  TRAFMAT_ASSIGN(responses.messages, receive_messages(urls, runtime, context, is_finished));
   for (const auto& [url, request] : requests) {
     if (const Result<RunningPeer>& peer = request.get_value()) {
       responses.running_peers.emplace(url, *peer);
