@@ -26,6 +26,7 @@ Result<EtcdStartup> read_environment() {
   }
   EtcdStartup startup{
       .data_directory = get_variable("ETCD_DATA_DIR"),
+      .wal_directory = get_variable("ETCD_WAL_DIR"),
       .state_file = "etcd.env.state",
       .name = get_variable("ETCD_NAME", "default"),
       .initial_cluster = get_variable("ETCD_INITIAL_CLUSTER"),

@@ -124,6 +124,24 @@ def test_emptied_etcd_member_does_not_vote(cluster, trigger):
     assert [feed["retired"] for feed in cluster.get_status()["feeds"]] == [False, True, False]
 
 
+def test_member_with_a_wal_directory_restarts_only_with_both_directories(site):  # noqa: F811
+    wal_directory = site.data / "wal-0"
+    site.create_cluster(etcd_count=3)
+    wait_for_all_members(site)
+    site.stop_processes("etcd-0")
+    (site.data / "etcd-0/member/wal").rename(wal_directory)
+    append_setting(site, f"ETCD_WAL_DIR={wal_directory}", ["etcd-0"])
+
+    for directory, expected_text in [(wal_directory, "has already been bootstrapped"),
+                                     (site.data / "etcd-0", "erase both")]:
+        moved_directory = directory.rename(site.data / "moved")
+        check_member_is_refused(site, "etcd-0", expected_text)
+        moved_directory.rename(directory)
+
+    site.start_processes("etcd-0")
+    wait_for_all_members(site)
+
+
 def test_emptied_etcd_member_waits_for_a_paused_peer(cluster):
     cluster.stop_processes("etcd-0", "etcd-2")
     cluster.erase_data("etcd-0")

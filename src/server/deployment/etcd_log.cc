@@ -70,11 +70,10 @@ std::optional<MessageFields> read_record(std::istream& file) {
   return file && !record.integers.empty() ? std::optional(std::move(record)) : std::nullopt;
 }
 
-std::set<Path> list_log_files(const Path& data_directory) {
+std::set<Path> list_log_files(const Path& wal_directory) {
   std::set<Path> paths;
   std::error_code ignored;
-  for (const auto& file :
-       std::filesystem::directory_iterator(data_directory / "member" / "wal", ignored)) {
+  for (const auto& file : std::filesystem::directory_iterator(wal_directory, ignored)) {
     if (file.path().extension() == ".wal") {
       paths.insert(file.path());
     }
@@ -84,14 +83,14 @@ std::set<Path> list_log_files(const Path& data_directory) {
 
 }  // namespace
 
-bool has_write_ahead_log(const Path& data_directory) {
-  return !list_log_files(data_directory).empty();
+bool has_write_ahead_log(const Path& wal_directory) {
+  return !list_log_files(wal_directory).empty();
 }
 
-EtcdMemberList read_member_changes(const Path& data_directory) {
+EtcdMemberList read_member_changes(const Path& wal_directory) {
   std::map<std::uint64_t, MessageFields> changes;  // By entry index.
   std::uint64_t commit_index = 0;
-  for (const Path& path : list_log_files(data_directory)) {
+  for (const Path& path : list_log_files(wal_directory)) {
     std::ifstream file(path, std::ios::binary);
     while (std::optional<MessageFields> record = read_record(file)) {
       MessageFields data = parse_fields(record->strings[kRecordDataField]);

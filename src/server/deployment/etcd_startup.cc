@@ -68,6 +68,11 @@ struct AddedMember {
   std::uint64_t id = 0;
 };
 
+Path get_wal_directory(const EtcdStartup& startup) {
+  return startup.wal_directory.empty() ? startup.data_directory / "member" / "wal"
+                                       : startup.wal_directory;
+}
+
 Path get_added_member_file(const EtcdStartup& startup) {
   return startup.data_directory / "member" / "trafmat-added-member";
 }
@@ -495,7 +500,7 @@ Status wait_for_confirmation(const EtcdStartup& startup, const AddedMember& self
 
 // Calls wait_for_confirmation if this member was added or has an uncommitted addition.
 Status confirm_additions(const EtcdStartup& startup) {
-  const EtcdMemberList changes = read_member_changes(startup.data_directory);
+  const EtcdMemberList changes = read_member_changes(get_wal_directory(startup));
   const Result<EtcdMemberList> list = read_stored_members(startup.data_directory);
   EtcdMemberList stored = list ? *list : EtcdMemberList();
   // A member that the log has removed and the database still has must not raise the quorum.
@@ -575,8 +580,14 @@ Result<std::string> prepare_etcd_start(const EtcdStartup& startup) {
   TRAFMAT_ASSIGN(MemberState state, read_member_state(startup.state_file));
   const Result<std::string> start_id = read_text_file(get_start_id_file(startup));
   const bool has_last_used_directory = (start_id ? *start_id : "") == state.start_id;
-  const bool has_data = has_write_ahead_log(startup.data_directory);
+  const bool has_data = has_write_ahead_log(get_wal_directory(startup));
   const bool is_token_used = std::ranges::count(state.cluster_tokens, startup.cluster_token) != 0;
+  if (has_data && !std::filesystem::exists(startup.data_directory / "member")) {
+    return make_error(ErrorCode::kConflict,
+                      "ETCD_DATA_DIR={} is empty, but ETCD_WAL_DIR={} has a write-ahead log; to "
+                      "replace this member or to rebuild etcd, erase both",
+                      startup.data_directory.string(), startup.wal_directory.string());
+  }
   if (has_data) {
     TRAFMAT_TRY(has_last_used_directory ? Status() : check_restored_data(startup));
     TRAFMAT_TRY(confirm_additions(startup));

@@ -15,7 +15,8 @@ inline constexpr const char* kDefaultEtcdClusterToken = "etcd-cluster";
 
 struct EtcdStartup {
   std::filesystem::path data_directory;
-  std::filesystem::path state_file;  // Outside data_directory, so that it outlasts the data.
+  std::filesystem::path wal_directory;  // If empty, etcd's default in data_directory.
+  std::filesystem::path state_file;     // Outside data_directory, so that it outlasts the data.
   std::string name;
   std::string initial_cluster;
   std::string cluster_token;
