@@ -109,6 +109,7 @@ Task<Status> PeakRecorder::add_feeds(std::vector<FeedId>& remaining_feeds, Inter
     }
     if (outcomes[index].error().code == ErrorCode::kExpired) {
       interval.has_expired_packets = true;
+      interval.next_frame_time = interval.time.to;  // The time of its next frame is unknown.
       cursors_[feeds[index]] = {.rollback_version = rollback_version_};
     } else {
       remaining_feeds.push_back(feeds[index]);

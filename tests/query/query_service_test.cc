@@ -789,6 +789,33 @@ TEST(QueryServiceTest, HistoryOmitsTheIntervalThatBeganBeforeIt) {
   EXPECT_TRUE(history.at_pointer("/points/0/step/peaks/valid_packets").is_null());
 }
 
+TEST(QueryServiceTest, IntervalsAfterAnExpiredOneAreEvaluatedOrSkipped) {
+  QueryCluster cluster(
+      {.node_count = 1,
+       .log = {.feed_retention = {.max_bytes = 1}, .retention_delay = 0s, .segment_bytes = 1}},
+      {.publisher = {.peak_interval = 200ms}});
+  cluster.evaluator.is_paused = true;  // Blocks the recorder in the first frame's interval.
+  constexpr int kFrameCount = 8;
+  for (int index = 0; index < kFrameCount; ++index) {
+    cluster.append_packets(0, get_window_size(kMaxLevel));
+    std::this_thread::sleep_for(200ms);  // Each frame has its own interval.
+  }
+  ASSERT_TRUE(wait_until([&] {
+    return cluster.wait_for_writer(0)->get_tail().valid_floor >= 3 * get_window_size(kMaxLevel);
+  }));
+  cluster.evaluator.is_paused = false;
+
+  EXPECT_TRUE(wait_until([&] {
+    std::int64_t cut_count = 0;
+    const json::value history = cluster.get_answer("history?from=-10m&step=1h");
+    for (const json::value& point : history.at("points").as_array()) {
+      cut_count += point.at_pointer("/step/peak_cuts").as_int64() +
+                   point.at_pointer("/step/skipped_peak_cuts").as_int64();
+    }
+    return cut_count >= kFrameCount;
+  }));
+}
+
 TEST(QueryServiceTest, GaugesCountTheIntervalsThatAreOverdue) {
   QueryCluster cluster({.node_count = 1}, {.publisher = {.peak_interval = 100ms}});
   cluster.evaluator.is_paused = true;
