@@ -91,6 +91,18 @@ def test_cut_off_node_resolves_no_feed_name(start_cluster):
     assert api.request("GET", "/v1/windows?level=17&feeds=uplink").status == 200
 
 
+def test_cut_off_node_lists_no_credentials_once_it_can_have_missed_one(start_cluster):
+    cluster = start_cluster()
+    addresses = cluster.api.addresses[:1]
+    operator, unknown = Api(addresses, cluster.read_token("operator")), Api(addresses, "ab" * 24)
+    assert operator.request("GET", "/v1/credentials").status == 200
+    with pause_other_processes(cluster, cluster.nodes[:1]):
+        time.sleep(3)  # An addition waits 2 s for this node.
+        wait_until(lambda: unknown.request_once("GET", "/v1/credentials").status == 503)
+        assert operator.request_once("GET", "/v1/credentials").status == 503
+    assert operator.request("GET", "/v1/credentials").status == 200
+
+
 def test_repeated_move_of_a_feed_name_waits_for_leases(site):  # noqa: F811
     site.create_cluster()
     api = connect_to_node(site, "operator", 0)

@@ -15,6 +15,7 @@ namespace json = boost::json;
 
 Task<HttpResult> list_credentials(CredentialStore* store, HttpRequest request) {
   TRAFMAT_CO_TRY(check_parameter_names(request.parameters, {}));
+  TRAFMAT_CO_TRY(store->check_is_current());
   json::array credentials;
   for (const Principal& principal : store->get_table()->list_principals()) {
     credentials.emplace_back(json::object{{"name", principal.name},
