@@ -29,7 +29,7 @@ using AdoptMethod = RpcMethod<wire::AdoptTableRequest, wire::AdoptTableResponse>
 using ReadMethod = RpcMethod<wire::ReadTableRequest, wire::ReadTableResponse>;
 
 std::vector<NodeId> get_delegates(const Placement& placement) {
-  std::vector<NodeId> nodes = placement.get_up_nodes();
+  std::vector<NodeId> nodes = placement.get_eligible_nodes();
   std::ranges::reverse(nodes);  // The lowest ids lead the feeds.
   nodes.resize(uses_relays(placement) ? std::min(nodes.size(), kDelegateCount) : 0);
   return nodes;
@@ -46,7 +46,9 @@ TableStore<Table>::TableStore(ServiceContext& context, ClusterView& cluster,
       etcd_(cluster.get_etcd()),
       disk_thread_(disk_thread),
       name_(name),
-      saved_file_(std::move(saved_file)) {
+      saved_file_(std::move(saved_file)),
+      voters_(cluster, context.runtime.get_next_executor(), name,
+              [this] { return synchronize_table(); }) {
   cluster.get_rpc_server().register_handler(
       AdoptMethod{adopt_method_name_},
       [this](auto request) -> Task<RpcResult<wire::AdoptTableResponse>> {
@@ -150,17 +152,16 @@ void TableStore<Table>::record_confirmation(TimePoint request_time) {
   confirmation_time_ = std::max(confirmation_time_.load(), request_time);
 }
 
-// A complete change is on a majority of the nodes, so any half includes one of them. A peer's
-// own confirmation also holds for a node that has adopted its table. Down and draining nodes count,
-// because the sides of a partition disagree on which those are.
+// A complete change is on a majority of this node's voters, so any half includes one of them. A
+// peer's own confirmation also holds for a node that has adopted its table.
 template <typename Table>
 Task<> TableStore<Table>::confirm_with_peers() {
   const TimePoint request_time = Clock::now();
   const PlacementPtr placement = cluster_.get_placement();
   wire::ReadTableRequest request;
   request.set_known_revision(get_table()->get_revision());
-  const auto missing_count =
-      std::make_shared<std::ptrdiff_t>((std::ssize(placement->nodes) + 1) / 2);
+  const auto voter_sets = std::make_shared<const std::set<VoterSet>>(voters_.get_voter_sets());
+  const auto responders = std::make_shared<std::set<NodeId>>();
   const Executor executor = co_await asio::this_coro::executor;
   const std::vector<NodeId> delegates = get_delegates(*placement);
   const auto is_delegate = [&](NodeId node) { return std::ranges::count(delegates, node) > 0; };
@@ -171,7 +172,8 @@ Task<> TableStore<Table>::confirm_with_peers() {
       continue;
     }
     spawn_task(
-        executor, [this, node_id = node.id, request, request_time, missing_count]() -> Task<> {
+        executor,
+        [this, node_id = node.id, request, request_time, voter_sets, responders]() -> Task<> {
           const auto response = co_await cluster_.call(
               node_id, ReadMethod{read_method_name_}, request,
               {.timeout = get_lease_duration() / 2, .allows_down_node = true});
@@ -181,7 +183,8 @@ Task<> TableStore<Table>::confirm_with_peers() {
           if (Result<Table> table = Table::parse(response->message.table_json())) {
             adopt_if_newer(std::move(*table));
           }
-          if (--*missing_count == 0) {
+          responders->insert(node_id);
+          if (has_read_quorum(*responders, *voter_sets)) {
             record_confirmation(request_time);
           } else if (response->message.has_confirmation_age_ms()) {
             record_confirmation(request_time -
@@ -220,6 +223,9 @@ Task<> TableStore<Table>::synchronize_if_changed() {
       spdlog::warn("cannot read the {}: {}", name_, status.error().message);
     }
   }
+  if (unchanged) {
+    std::ignore = co_await store_voters();
+  }
 }
 
 template <typename Table>
@@ -247,6 +253,12 @@ template <typename Table>
 Task<Status> TableStore<Table>::broadcast_table(TableConfirmation confirmation) {
   // A node that this misses joins later, and then reads the change from etcd.
   const Status refresh = co_await cluster_.refresh_placement();
+  Result<VotersByNode> voters = VotersByNode();
+  if (!refresh) {
+    voters = refresh.error();
+  } else if (confirmation != TableConfirmation::kOneNode) {
+    voters = co_await voters_.load_all_voters();
+  }
   const AdoptMethod method{adopt_method_name_};
   wire::AdoptTableRequest request;
   request.set_table_json(get_table()->serialize());
@@ -267,21 +279,26 @@ Task<Status> TableStore<Table>::broadcast_table(TableConfirmation confirmation) 
     // By the deadline, a node that reaches etcd has polled it.
     co_await sleep_for(deadline - Clock::now());
   }
-  std::size_t saved_count = 0;
+  std::set<NodeId> saved_nodes;
   std::string cause;
-  for (const Result<RpcPayload>& response : responses) {
-    if (!response) {
-      cause = response.error().message;
+  for (std::size_t index = 0; index < responses.size(); ++index) {
+    if (!responses[index]) {
+      cause = responses[index].error().message;
     } else {
-      ++saved_count;
+      saved_nodes.insert(placement->nodes[index].id);
     }
   }
-  if (saved_count <= (confirmation == TableConfirmation::kOneNode ? 0 : responses.size() / 2)) {
+  if (!voters && confirmation != TableConfirmation::kOneNode) {
+    co_return voters.error();
+  }
+  if (confirmation == TableConfirmation::kOneNode
+          ? saved_nodes.empty()
+          : !has_write_quorum(saved_nodes, *placement, *voters)) {
     co_return make_error(ErrorCode::kUnavailable,
                          "the change of the {} is in etcd, but only {} of {} nodes have saved it; "
                          "start the others, or `admin remove-node` the drained ones, and repeat it "
                          "to confirm it: {}",
-                         name_, saved_count, responses.size(), cause);
+                         name_, saved_nodes.size(), responses.size(), cause);
   }
   co_return Status{};
 }

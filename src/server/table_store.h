@@ -11,6 +11,7 @@
 #include "cluster/cluster_view.h"
 #include "common/service_context.h"
 #include "server/table_snapshot.h"
+#include "server/table_voters.h"
 
 namespace trafmat {
 
@@ -23,7 +24,7 @@ enum class TableConfirmation : std::uint8_t {
 
 // Keeps one Table on all nodes: a CredentialTable or a FeedNameTable. etcd orders the changes, and
 // each node saves the newest table in its data directory, so that they survive the loss of etcd's
-// data. A node trusts its table for a limited time after etcd, or half of the nodes, confirmed it.
+// data. A node trusts its table for a limited time after etcd, or half of its voters, confirmed it.
 // Thread-safe.
 template <typename Table>
 class TableStore {
@@ -51,6 +52,9 @@ class TableStore {
   // Waits until the placement lists this node, and reads etcd again. No change is sent to a new
   // node before that, so it must not serve clients until this succeeds.
   Task<Status> synchronize_after_join();
+
+  // See TableVoters::store_voters. Each poll repeats it.
+  Task<Status> store_voters() { return voters_.store_voters(); }
 
   // Applies `change` atomically for the whole cluster. It may be called more than once.
   // Returns once every node has saved the new table or has had time to read it from etcd. Returns
@@ -84,6 +88,7 @@ class TableStore {
   std::string adopt_method_name_ = name_ + ".adopt";
   std::string read_method_name_ = name_ + ".read";
   std::filesystem::path saved_file_;
+  TableVoters voters_;
   std::atomic<EtcdRevision> known_revision_ = 0;
   mutable std::mutex table_mutex_;
   std::shared_ptr<const Table> table_ = std::make_shared<Table>();

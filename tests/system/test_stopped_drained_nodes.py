@@ -2,10 +2,8 @@
 
 from harness.api import Api
 from harness.processes import wait_until
-from known_issues.expected_failures import check_promise, expect_failure
 
 
-@expect_failure("a stopped node cannot be told from one that is cut off")
 def test_feed_is_named_while_half_of_the_nodes_are_drained_and_stopped(start_cluster):
     cluster = start_cluster(node_count=6)
     api = Api([cluster.nodes[0]["http_address"]])
@@ -15,4 +13,4 @@ def test_feed_is_named_while_half_of_the_nodes_are_drained_and_stopped(start_clu
         cluster.kill_node(node)
 
     response = api.request_once("PUT", "/v1/feeds/0/name?name=uplink")
-    check_promise(response.status == 200, response.body)
+    assert response.status == 200, response.body

@@ -1,13 +1,12 @@
 """A node is added while half of the others are unreachable."""
 
 from harness.processes import wait_until
-from known_issues.expected_failures import check_promise, expect_failure
 from system.test_credential_faults import connect_to_node, pause_processes
-from system.test_etcd_loss import Site
+from system.test_etcd_loss import Site, site  # noqa: F401
 
 
-@expect_failure("a revocation counts the nodes of the current placement only", strict=False)
-def test_added_node_completes_no_revocation_that_half_of_the_others_lack(site: Site) -> None:
+def test_added_node_completes_no_revocation_that_half_of_the_others_lack(
+        site: Site) -> None:  # noqa: F811
     """Paused nodes look like cut-off ones, which confirm each other's table."""
     site.create_cluster(node_count=4)
     site.write_files(5, *site.etcd_option, "--set", "memory_limit=256MiB")
@@ -17,4 +16,4 @@ def test_added_node_completes_no_revocation_that_half_of_the_others_lack(site: S
         response = connect_to_node(site, "operator", 0).request_once(
             "DELETE", "/v1/credentials/ana")
 
-    check_promise(response.status == 503, response.status)
+    assert response.status == 503, response.status
