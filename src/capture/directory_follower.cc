@@ -155,7 +155,18 @@ bool DirectoryFollower::File::is_version_of(const File& earlier) const {
          (first_timestamp != 0 || status.size >= earlier.status.size) && !earlier.may_exceed(*this);
 }
 
+void DirectoryFollower::start_listing() {
+  const std::lock_guard lock(mutex_);
+  if (!listing_thread_.joinable()) {
+    listing_status_ = update_listing();
+    initial_serial_end_ = next_serial_;
+    listing_thread_ =
+        std::jthread([this](const std::stop_token& token) { run_listing_loop(token); });
+  }
+}
+
 Result<std::optional<Input>> DirectoryFollower::wait_for_input(const StopFlag& stop) {
+  start_listing();
   std::unique_lock lock(mutex_);
   if (std::optional<Input> input = stop ? std::nullopt : reopen_removed_input()) {
     return input;
@@ -164,12 +175,6 @@ Result<std::optional<Input>> DirectoryFollower::wait_for_input(const StopFlag& s
   current_input_.reset();
   // Only now is the final size of a removed input known.
   std::erase_if(lost_files_, [](const FilePtr& file) { return file->has_read_original(); });
-  if (!listing_thread_.joinable()) {
-    listing_status_ = update_listing();
-    initial_serial_end_ = next_serial_;
-    listing_thread_ =
-        std::jthread([this](const std::stop_token& token) { run_listing_loop(token); });
-  }
   if (collected_range_ && !std::exchange(has_skipped_files_, true)) {
     skip_collected_files(lock, stop);
   }

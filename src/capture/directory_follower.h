@@ -29,6 +29,10 @@ class DirectoryFollower {
   // Call it first. After an error, files that exist only between two listings are not reported.
   Status start_watching() { return watcher_.begin_listing(directory_); }
 
+  // Completes the first listing and starts the listing thread, unless that has been done.
+  // wait_for_input() returns the listing's error.
+  void start_listing();
+
   // Waits for a file that is new, or has changed since it was returned, and returns nullopt after a
   // stop request. The input grows with its file, until that is idle and another one is waiting. It
   // must be read before the next call. If its content is gone, it has an open_error.

@@ -82,6 +82,8 @@ Status InputSequence::collect_inputs(
     TRAFMAT_ASSIGN(FeedWriterConfig config, make_config(input));
     return collector.record_unread_packets(error, std::move(config), token);
   };
+  // Every file must be listed before the writer's first message shows that the collector runs.
+  follower_->start_listing();
   TRAFMAT_ASSIGN(FeedWriterConfig config, make_config({}));
   config.defers_run_marker = true;
   TRAFMAT_TRY(collector.start_writer(std::move(config), token));

@@ -142,6 +142,29 @@ def test_termination_waits_for_a_slow_spool(start_cluster, start_collector, tmp_
     assert b"500 are in the spool" in tracer.communicate(timeout=TIMEOUT_SECONDS)[1]
 
 
+@pytest.mark.skipif(shutil.which("strace") is None, reason="needs strace")
+def test_file_deleted_after_the_first_retry_is_a_loss_despite_a_slow_listing(
+        start_cluster, start_collector, tmp_path):
+    cluster = start_cluster(node_count=1)
+    directory = tmp_path / "captures"
+    directory.mkdir()
+    (directory / "0.pcap").write_bytes(make_capture(1000, 10))
+    (directory / "1.pcap").write_bytes(make_capture(1001, 20))
+    (directory / "2.pcap").write_bytes(make_capture(1002, 40))
+    cluster.kill_node(0)
+    # Only the first getdents64 call of each thread is delayed.
+    tracer = start_collector(
+        cluster.cluster_file, "--follow", directory,
+        wrapper=["strace", "-f", "--seccomp-bpf", "-o", "/dev/null", "-e", "trace=getdents64", "-e",
+                 "inject=getdents64:delay_enter=1s:when=1"])
+    assert any(line.startswith(b"retrying") for line in tracer.stderr)
+    (directory / "1.pcap").unlink()
+    cluster.restart_node(0)
+    wait_until(lambda: cluster.api.get_status()["feeds"][0].get("valid_packets", 0) >= 50)
+    status = cluster.api.get_status()["feeds"][0]
+    assert (status["valid_packets"], status["unknown_losses"]) == (50, 1)
+
+
 def test_collector_outlives_the_nodes_of_its_cluster_file(start_cluster, start_collector):
     cluster = start_cluster(node_count=3)
     leader = cluster.api.get_status()["feeds"][0]["leader"]
