@@ -4,6 +4,7 @@
 #include <boost/asio/dispatch.hpp>
 #include <boost/asio/post.hpp>
 #include <map>
+#include <mutex>
 #include <unordered_map>
 
 #include "common/process.h"
@@ -114,6 +115,8 @@ struct RpcServer::State {
 
   [[nodiscard]] Result<const Method*> find_method(std::uint32_t method_id,
                                                   const Caller& caller) const {
+    // A local request can precede start(). An insertion leaves pointers to methods valid.
+    const auto lock = is_started ? std::unique_lock<std::mutex>() : std::unique_lock(methods_mutex);
     const auto entry = methods.find(method_id);
     if (entry == methods.end()) {
       return make_error(ErrorCode::kInternal, "method_id={:08x} has no handler", method_id);
@@ -314,12 +317,13 @@ struct RpcServer::State {
       std::make_shared<const Caller>(Caller{.is_node = true, .feeds = {}, .is_local = true});
   TlsContext tls;
   std::uint64_t cluster_id = 0;
-  bool is_started = false;
+  std::atomic<bool> is_started = false;
   const std::size_t max_connection_count = choose_max_connection_count(context.memory);
   std::map<std::uint64_t, Stream*> handshakes;  // In progress, oldest first.
   std::uint64_t next_handshake_id = 0;
   std::atomic<std::size_t> collector_connection_count = 0;
   std::atomic<bool> is_memory_exhausted = false;      // See kNodeRequestTimeout.
+  mutable std::mutex methods_mutex;                   // Guards `methods` until start().
   std::unordered_map<std::uint32_t, Method> methods;  // Constant after start().
 };
 
@@ -366,6 +370,7 @@ void RpcServer::register_payload_handler(std::string_view name, RpcAccess access
         fmt::format("memory for method={}", name),
         state_->context.memory.get_limit_bytes() / kMethodShareDivisor);
   }
+  const std::lock_guard lock(state_->methods_mutex);
   const bool is_new = state_->methods.emplace(compute_method_id(name), std::move(method)).second;
   TRAFMAT_CHECK(is_new, "the id of method={} is already registered", name);
 }

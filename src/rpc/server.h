@@ -65,6 +65,7 @@ class RpcServer {
   }
 
   // Starts the handler of `method_id` as if a node had called it. `respond` runs on any loop.
+  // Thread-safe, also while other handlers are being registered.
   using Responder = std::function<void(Result<RpcPayload>)>;
   void dispatch_local_request(std::uint32_t method_id, RpcPayload request, Responder respond);
 

@@ -3,7 +3,9 @@
 
 #include <atomic>
 #include <boost/asio/write.hpp>
+#include <future>
 #include <random>
+#include <thread>
 
 #include "common/future.h"
 #include "common/port_range.h"
@@ -531,6 +533,38 @@ TEST_F(RpcWireTest, OversizedEnvelopeClosesOnlyItsConnection) {
     EXPECT_LE(runtime_.run_blocking(exchange_bytes(RpcHello(), header, UINT32_MAX)).size(), 1U);
   }
   EXPECT_OK(execute_call(kEchoMethod));
+}
+
+TEST(RpcServerTest, LocalRequestsSucceedWhileHandlersAreRegistered) {
+  ServiceContext context{2, 1, 1 << 20};
+  RpcServer server(context, {});
+  const auto echo_request = [](auto request) -> Task<RpcResult<Number>> {
+    co_return request.message;
+  };
+  server.register_handler(kEchoMethod, echo_request);
+  std::atomic<bool> has_response = false;
+  std::atomic<int> error_count = 0;
+  {
+    const std::jthread caller([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        const auto promise = std::make_shared<std::promise<bool>>();
+        std::future<bool> is_ok = promise->get_future();
+        server.dispatch_local_request(
+            compute_method_id(kEchoMethod.name), {},
+            [promise](const Result<RpcPayload>& response) { promise->set_value(response.ok()); });
+        error_count += is_ok.get() ? 0 : 1;
+        has_response = true;
+        has_response.notify_one();
+      }
+    });
+    has_response.wait(false);
+    for (int index = 0; index < 5000; ++index) {
+      const std::string name = fmt::format("test.method_{}", index);
+      server.register_handler(Method{name}, echo_request);
+    }
+  }
+  context.stop();
+  EXPECT_EQ(error_count, 0);
 }
 
 }  // namespace
