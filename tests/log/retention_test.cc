@@ -53,6 +53,12 @@ TEST_F(RetentionTest, AgeLimitKeepsNewerPacketsAndTheOneBelowTheFloor) {
             (RetentionFloor{3 * kWindow, 10}));
 }
 
+TEST_F(RetentionTest, AgeLimitKeepsTheFrontierThatAppliedAtTheLimit) {
+  // At 2,500 us, the newest frontier can be that of 2,000 us, in the second segment.
+  EXPECT_EQ(compute_publisher_floor({segments_, 1000, {.max_age = 7ms}, 9500}),
+            (RetentionFloor{0, 10}));
+}
+
 TEST_F(RetentionTest, NewestSealedWindowAndLastSegmentNeverExpire) {
   const RetentionInput input = make_input({.max_bytes = 1});
 

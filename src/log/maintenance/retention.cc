@@ -61,9 +61,10 @@ RetentionFloor compute_publisher_floor(const RetentionInput& input) {
   if (input.closed_segments.empty()) {
     return {};
   }
-  const std::size_t count =
-      std::min(std::max(count_oversized_segments(input), count_overage_segments(input)),
-               input.closed_segments.size() - 1);
+  // The last frontier before the age limit applies until the next record, so its segment is kept.
+  const std::size_t overage_count = std::max<std::size_t>(count_overage_segments(input), 1) - 1;
+  const std::size_t count = std::min(std::max(count_oversized_segments(input), overage_count),
+                                     input.closed_segments.size() - 1);
   return {.sequence = input.closed_segments[count].extent.sequences.begin};
 }
 
