@@ -75,3 +75,10 @@ the budget now waits up to 2 s more (`RpcTest.LargestRequestOfANodeWaitsLongerCl
 The wait is bounded, so **the bug is still open.**
 
 **Cost.** A leader can replace a replica that waits this long.
+
+## Slow processors
+
+On two processors, four runs of the test peaked at 168 to 179 MiB. With two copies on one processor, eight runs peaked at 171 to 196 MiB, and two of them reached 192 MiB.
+With heap profiling, which takes memory itself, such a run reached 226 MiB. The largest profiles show a batch of 40 MiB and its build, beside two appends, or an append,
+a read of a record and a split. All of those have reservations, whose waits end after 1 to 10 s. No large allocation without one was found.
+No fix was tried, because a longer wait [stalled other feeds](bug-large-batches-stall-small-node.md). **The bug is still open.**

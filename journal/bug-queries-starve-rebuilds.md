@@ -24,3 +24,22 @@ one node refused it 100 times for lack of an evaluation slot, while it ran one e
 
 **Cost.** On saturated workers, a long rebuild has the share of 32 analysts, so other queries are slower until it ends. For 30 s after a slow round,
 a level that analysts request less often than every 1.5 s is evaluated on demand. On nodes below about 430 MiB, a level-20 window from the log queues with larger scans.
+
+## Repeated reads
+
+After `ce49d53`, the check ran on five saturated processors of a busy machine. It held `bounded_memory` (221 MiB) and `seal_latency`, and violated `recovery` after 28 faults.
+A temporary build then logged every read and scan. Rebuilds progress steadily: they keep their layers across moves and cancelled evaluations, and outpace ingest.
+About half of all reads are for analysts' queries, and each owner repeats a scan once the owners' positions differ by more than the scanner's cache.
+
+| Discarded work | Attempt |
+|---|---|
+| `Compactor::can_pin_layer` reclaims a third of the budget. On a small node, that empties the scan caches and drops open windows. | It spared both, and counted those caches as free |
+| A load reads a window again if another load has read and merged it since the plan | A finished read completed the equal steps of all running loads |
+| A layer that spills on arrival starts no merge | It started one |
+
+**Result.** Each attempt had a unit test that failed without it. After the loss of one of six nodes of 192 MiB, the others scanned 71, 71 and 83 million packets instead of 76, 87 and 95,
+in the same time, and peaked 3 to 11 MiB higher. The check held `bounded_memory` (221 MiB), but violated `seal_latency` once (7.0 s) and `recovery` after 29 faults.
+The attempts restored no promise and took memory, so **they were withdrawn, and the bug is still open:** `test_small_nodes_recover_within_120_seconds_under_faults`.
+
+**Not tried.** That last fault was a partition that marked three nodes down for 5 s. They rejoined without a restart, but got no tiles during the next two minutes, while the other three rebuilt all of theirs.
+`kRecoveryTimeout` in `rebalancer.cc` delays moves by up to three minutes during a rebuild. Returning tiles at once to a node that still has their layers could avoid such a rebuild.

@@ -17,3 +17,5 @@
   The same run violated `recovery` after 24 faults without the [longer wait of jobs](bug-large-batches-stall-small-node.md), beside a test suite.
   Before the fixes for a paused peer, it did so after 39 faults, and also violated `seal_latency` five times, with up to 34 s. The loads differed, so
   it is not known whether those fixes slowed the rebuilds.
+- **Later runs.** One run after `ce49d53`, and one with [withdrawn changes](bug-queries-starve-rebuilds.md#repeated-reads), each peaked at 221 MiB.
+  They ended at a violation of `recovery`, after 28 and 29 of the 40 faults.

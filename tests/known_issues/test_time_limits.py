@@ -94,14 +94,23 @@ def test_costly_analysts_leave_other_queries_under_1_second(tmp_path):
                   latencies)
 
 
-@expect_slow_failure("a node of 256 MiB can exceed it under faults and scans")
-def test_small_nodes_stay_within_their_memory_limit_under_faults(tmp_path):
+def check_small_nodes_under_faults(output_directory, promise):
     report = run_program(
-        [SOURCE_DIRECTORY / "scripts" / "check-promises.sh", "run", tmp_path, "--seed=12",
+        [SOURCE_DIRECTORY / "scripts" / "check-promises.sh", "run", output_directory, "--seed=12",
          "--random-faults=40", "--scans", "--set", "memory_limit=256MiB"], timeout_seconds=3600)
 
-    (verdict,) = re.findall(r"^bounded_memory +(.*)", report, re.MULTILINE)
+    (verdict,) = re.findall(rf"^{promise} +(.*)", report, re.MULTILINE)
     check_promise(verdict == "ok", report)
+
+
+@expect_slow_failure("a node of 256 MiB can exceed it under faults and scans")
+def test_small_nodes_stay_within_their_memory_limit_under_faults(tmp_path):
+    check_small_nodes_under_faults(tmp_path, "bounded_memory")
+
+
+@expect_slow_failure("rebuilds beside queries on saturated processors take over 120 s")
+def test_small_nodes_recover_within_120_seconds_under_faults(tmp_path):
+    check_small_nodes_under_faults(tmp_path, "recovery")
 
 
 @expect_slow_failure("the bounds of the jobs, requests and layers can add up to more than 192 MiB")
