@@ -14,6 +14,7 @@
 #include "common/runtime.h"
 #include "common/text.h"
 #include "log/recovery/recovery.h"
+#include "rpc/http_connection.h"
 #include "server/data_directory.h"
 #include "server/deployment/local_cluster.h"
 #include "server/feed_name_table.h"
@@ -28,6 +29,7 @@ using Path = std::filesystem::path;
 constexpr Duration kPollInterval = std::chrono::milliseconds(100);
 constexpr Duration kEtcdStartupTimeout = std::chrono::seconds(20);
 constexpr Duration kEtcdMemberTimeout = std::chrono::seconds(10);
+constexpr Duration kLeaderTimeout = std::chrono::seconds(10);
 // Covers the time that a restarted cluster takes to assign the logs of its missing nodes.
 constexpr Duration kTakeoverStartTimeout = std::chrono::seconds(10);
 
@@ -142,13 +144,46 @@ Task<Status> wait_for_write_quorum(EtcdClient& etcd, Duration timeout) {
   }
 }
 
-Task<Status> force_logs(EtcdClient& etcd, std::vector<std::string> names) {
+// Only a running leader starts a takeover, and the placement has a stopped cluster's nodes as up.
+Task<Status> check_leader_runs(EtcdClient& etcd, TlsContext tls, LogId log) {
+  TRAFMAT_CO_ASSIGN(const auto record, co_await read_cluster_record(etcd));
+  const NodeInfo* leader =
+      record ? record->placement.find_node(record->placement.get_log_leader(log)) : nullptr;
+  std::string cause = "it has no leader";
+  if (leader != nullptr) {
+    HttpConnection connection(leader->http_address, std::move(tls));
+    const HttpClientRequest request{.target = "/healthz"};
+    const Result<HttpClientResponse> response =
+        co_await connection.execute_request(request, kLeaderTimeout);
+    if (response && response->status == 200) {
+      co_return Status{};
+    }
+    cause = fmt::format("its leader node={} does not serve ({})", leader->id,
+                        response ? response->body : response.error().message);
+  }
+  co_return make_error(ErrorCode::kUnavailable,
+                       "cannot determine whether log {} waits for lost disks, because {}; start "
+                       "the nodes and repeat the command",
+                       format_log_id(log), cause);
+}
+
+// Returns whether the takeover of `log` was forced.
+Task<Result<bool>> force_log(EtcdClient& etcd, TlsContext tls, LogId log) {
+  TRAFMAT_CO_ASSIGN(const bool was_forced,
+                    co_await force_takeover(etcd, log, kTakeoverStartTimeout));
+  if (!was_forced) {
+    TRAFMAT_CO_TRY(co_await check_leader_runs(etcd, std::move(tls), log));
+  }
+  co_return was_forced;
+}
+
+Task<Status> force_logs(EtcdClient& etcd, TlsContext tls, std::vector<std::string> names) {
   TRAFMAT_CO_TRY(co_await wait_for_write_quorum(etcd, kTakeoverStartTimeout));
   TRAFMAT_CO_ASSIGN(const std::vector<LogId> logs, co_await resolve_logs(etcd, std::move(names)));
   std::vector<Task<Result<bool>>> takeovers;
   takeovers.reserve(logs.size());
   for (const LogId log : logs) {
-    takeovers.push_back(force_takeover(etcd, log, kTakeoverStartTimeout));
+    takeovers.push_back(force_log(etcd, tls, log));
   }
   const std::vector<Result<bool>> results = co_await gather_results(std::move(takeovers));
   Status status;
@@ -205,6 +240,13 @@ struct RecoverCommand {
         return make_error(ErrorCode::kNotFound, "--data-dir={} holds no cluster",
                           cluster_directory.string());
       }
+      if (!forced_logs.empty()) {
+        return make_error(
+            ErrorCode::kInvalidArgument,
+            "--force-takeover needs running nodes; while `trafmat up` runs, repeat the command "
+            "with --config {} instead of --data-dir",
+            LocalCluster::list_node_configs(cluster_directory).begin()->second.string());
+      }
       if (!is_dry_run && output_path.empty()) {
         TRAFMAT_ASSIGN(local_cluster, LocalCluster::start(
                                           {.directory = cluster_directory, .starts_nodes = false}));
@@ -222,7 +264,7 @@ struct RecoverCommand {
     }
     const ClusterConfig& cluster =
         local_cluster ? local_cluster->get_cluster_config() : configs.front().cluster;
-    return forced_logs.empty() ? rebuild_etcd(configs, cluster) : force_takeovers(cluster);
+    return forced_logs.empty() ? rebuild_etcd(configs, cluster) : force_takeovers(configs.front());
   }
 
   Status save_inventory(const std::vector<NodeConfig>& configs) const {
@@ -265,12 +307,14 @@ struct RecoverCommand {
     return {};
   }
 
-  Status force_takeovers(const ClusterConfig& cluster) const {
+  Status force_takeovers(const NodeConfig& config) const {
     if (!accepts_data_loss) {
       return make_error(ErrorCode::kInvalidArgument,
                         "--force-takeover can lose acknowledged batches; add --accept-data-loss");
     }
-    return run_with_etcd(cluster, [&](EtcdClient& etcd) { return force_logs(etcd, forced_logs); });
+    TRAFMAT_ASSIGN(const TlsContext tls, create_tls_context(config.tls));
+    return run_with_etcd(config.cluster,
+                         [&](EtcdClient& etcd) { return force_logs(etcd, tls, forced_logs); });
   }
 };
 

@@ -314,6 +314,20 @@ def test_takeover_after_the_loss_of_two_hosts(
     assert site.get_status()["feeds"][0]["next_sequence"] == FIRST_COUNT
 
 
+def test_log_is_reported_as_not_waiting_only_while_its_leader_runs(site):  # noqa: F811
+    site.create_cluster()
+    command = ["recover", "--config", site.get_config(0), "--accept-data-loss",
+               "--force-takeover", 0]
+    assert "is not waiting for lost disks" in run_trafmat(*command).stdout
+    site.stop_processes("node-0", "node-1", "node-2")
+    site.erase_data("node-1", "node-2")
+
+    result = run_trafmat(*command, check=False)
+
+    assert result.returncode != 0 and "start the nodes" in result.stderr
+    assert "is not waiting" not in result.stdout
+
+
 def test_request_from_before_a_restart_of_all_nodes_forces_no_takeover(site):  # noqa: F811
     site.create_cluster()
     for name in ("node-1", "node-2"):  # A takeover would close the open segment.

@@ -248,6 +248,27 @@ def test_two_lost_disks_need_a_forced_takeover(cluster, traffic):
     check_feeds_resume(cluster, traffic)
 
 
+def test_up_reports_a_pending_forced_takeover(cluster, traffic):
+    cluster.stop()
+    cluster.start()  # Closes the open segments, so "healthy" implies three complete copies.
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    cluster.stop()
+    for node in cluster.nodes[1:]:
+        shutil.rmtree(node["data_directory"])
+    options = ["--force-takeover", 0, 1, "publisher", "--accept-data-loss"]
+    config_path = cluster.nodes[0]["config_path"]
+
+    result = run_trafmat("recover", "--data-dir", cluster.directory, *options, check=False)
+    assert result.returncode != 0 and f"--config {config_path}" in result.stderr
+    cluster.start()
+
+    assert "--force-takeover" in cluster.directory.with_suffix(".log").read_text()
+    wait_until(lambda: "--force-takeover" in run_trafmat(
+        "status", "--cluster", cluster.cluster_file, check=False).stdout)
+    run_trafmat("recover", "--config", config_path, *options)
+    check_feeds_resume(cluster, traffic)
+
+
 # Five nodes split their frames into parts.
 @pytest.mark.parametrize("node_count, recovery_count", [(3, 2), (5, 1)])
 def test_windows_after_an_accepted_gap_are_answered(start_cluster, node_count, recovery_count):

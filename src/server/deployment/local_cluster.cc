@@ -1,6 +1,7 @@
 #include "server/deployment/local_cluster.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 
 #include <algorithm>
@@ -25,6 +26,8 @@ using namespace std::chrono_literals;
 using Path = std::filesystem::path;
 
 constexpr Duration kStartupTimeout = 180s;
+// A takeover also lacks copies, until its next attempt, if it began before all nodes had started.
+constexpr Duration kLostCopiesReportDelay = 10s;
 
 Status check_running(ChildProcess& process, const Path& log_path) {
   const std::optional<int> exit_code = process.wait_for_exit(0s);
@@ -40,6 +43,10 @@ Status check_running(ChildProcess& process, const Path& log_path) {
 // Such a cluster accepts no batches, but answers queries, and only its operator can free space.
 bool reports_full_disks(const HttpClientResponse& response) {
   return response.body.starts_with(R"({"error":"disk_full")");
+}
+
+bool reports_lost_copies(const HttpClientResponse& response) {
+  return response.body.find("--force-takeover") != std::string::npos;
 }
 
 // Returns the resources of one of `node_count` nodes that share the machine.
@@ -349,6 +356,15 @@ Status LocalCluster::wait_until_serving() {
   return retry_request(first_node, "GET", "/v1/ready");
 }
 
+// Only the operator can make the cluster ready, and `trafmat status` needs the cluster file.
+Status LocalCluster::report_pending_takeover(const std::string& problem) const {
+  spdlog::warn(
+      "the cluster is not ready: {}; `trafmat status --cluster {}` lists all waiting logs, and "
+      "`trafmat recover` needs --config {}",
+      problem, get_cluster_file_path().string(), cluster_file_.nodes.front().config_path.string());
+  return write_cluster_file(get_cluster_file_path(), cluster_file_);
+}
+
 Status LocalCluster::retry_request(const ClusterFileNode& node, const std::string& method,
                                    const std::string& target, bool requires_success) {
   const auto send_request = [&]() -> Task<Result<HttpClientResponse>> {
@@ -357,6 +373,7 @@ Status LocalCluster::retry_request(const ClusterFileNode& node, const std::strin
   };
   Runtime runtime(1);
   const TimePoint deadline = Clock::now() + kStartupTimeout;
+  TimePoint report_time = TimePoint::max();
   while (true) {
     const Result<HttpClientResponse> response = runtime.run_blocking(send_request());
     if (response &&
@@ -367,6 +384,12 @@ Status LocalCluster::retry_request(const ClusterFileNode& node, const std::strin
                               response->body);
     }
     TRAFMAT_TRY(check_processes_running());
+    if (response && reports_lost_copies(*response)) {
+      report_time = std::min(report_time, Clock::now() + kLostCopiesReportDelay);
+      if (Clock::now() >= report_time && !std::filesystem::exists(get_cluster_file_path())) {
+        TRAFMAT_TRY(report_pending_takeover(response->body));
+      }
+    }
     if (options_.is_cancelled()) {
       return make_error(ErrorCode::kUnavailable, "interrupted before the cluster was ready");
     }

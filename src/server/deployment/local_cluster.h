@@ -76,6 +76,7 @@ class LocalCluster {
   Status start_etcd(std::size_t member);
   Status check_processes_running();
   Status wait_until_serving();
+  Status report_pending_takeover(const std::string& problem) const;
   Status retry_request(const ClusterFileNode& node, const std::string& method,
                        const std::string& target, bool requires_success = false);
 
