@@ -64,3 +64,26 @@ def test_added_member_restarts_beside_a_running_peer_that_missed_its_addition(si
                or site.run_etcdctl("--command-timeout=1s", "get", "a").returncode == 0)
     result = site.run_etcdctl("get", "a")
     check_promise(result.returncode == 0, result.stderr)
+
+
+@expect_failure("an added member waits for a peer with data, and an empty one for a running etcd")
+def test_unstarted_member_joins_through_a_restarted_replaced_member(site):
+    members.create_etcd(site)
+    members.terminate_members(site, [1])
+    members.remove_member(site, 1)
+    members.add_member(site, 1)
+    members.terminate_members(site, [2])
+    members.remove_member(site, 2)
+    members.request_addition(site, 2)
+    members.wait_until_writable(site, 1)
+    members.terminate_members(site, [0, 1])
+    site.erase_data("etcd-2")
+    members.append_setting(site, members.EXISTING_STATE, ["etcd-2"])
+
+    members.start_member_without_quorum(site, 1)
+    site.start_processes("etcd-2")
+
+    process = site.running["etcd-2"]
+    wait_until(lambda: process.poll() is not None
+               or members.run_member_etcdctl(site, 2, "put", "a", "b").returncode == 0)
+    check_promise(process.poll() is None, members.read_log(site, "etcd-2")[-300:])
