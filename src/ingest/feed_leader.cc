@@ -28,6 +28,22 @@ wire::BatchDecision make_decision(FeedPosition end) {
   return decision;
 }
 
+// Beyond this size, a leader caches only the cursors of the checkpoints that its last search
+// needed.
+constexpr std::size_t kMaxCachedCursorBytes = kMaxCursorsPerAlias * kMaxInputCursorBytes;
+
+// Returns the fields that find_input_cursors() needs of a checkpoint without a selected input.
+wire::FeedCheckpoint copy_without_cursors(const wire::FeedCheckpoint& checkpoint) {
+  wire::FeedCheckpoint copy;
+  for (const wire::InputProgress& input : checkpoint.inputs()) {
+    *copy.add_inputs()->mutable_aliases() = input.aliases();
+  }
+  copy.set_older_inputs_sequence_end(checkpoint.older_inputs_sequence_end());
+  copy.set_older_inputs_time(checkpoint.older_inputs_time());
+  copy.set_older_file_time(checkpoint.older_file_time());
+  return copy;
+}
+
 // Collects the cursors of the newest inputs that have each alias of a request.
 class CursorSearch {
  public:
@@ -36,6 +52,16 @@ class CursorSearch {
     for (const std::uint64_t alias : request.input_aliases()) {
       match_counts_[alias] = 0;
     }
+  }
+
+  // Returns whether add_checkpoint() would select a cursor of `checkpoint`.
+  [[nodiscard]] bool needs_cursors(const wire::FeedCheckpoint& checkpoint) const {
+    return std::ranges::any_of(checkpoint.inputs(), [&](const wire::InputProgress& input) {
+      return std::ranges::any_of(input.aliases(), [&](std::uint64_t alias) {
+        const auto count = match_counts_.find(alias);
+        return count != match_counts_.end() && count->second < max_match_count_;
+      });
+    });
   }
 
   // Call it with the newest checkpoint first.
@@ -377,6 +403,7 @@ Task<Status> FeedLeader::find_input_cursors(const wire::OpenSessionRequest& requ
                                             wire::FeedCheckpoint checkpoint,
                                             wire::OpenSessionResponse& response) {
   CursorSearch search(request);
+  std::size_t cached_cursor_bytes = 0;
   UnixMicros time = state_.get_time();  // No input of `checkpoint` was written later.
   while (true) {
     search.add_checkpoint(checkpoint);
@@ -396,11 +423,19 @@ Task<Status> FeedLeader::find_input_cursors(const wire::OpenSessionRequest& requ
                                                search.get_cursors().end());
       co_return Status{};
     }
-    if (!input_checkpoints_.contains(sequence_end)) {
+    if (const auto entry = input_checkpoints_.find(sequence_end);
+        entry == input_checkpoints_.end() ||
+        (!entry->second.has_cursors && search.needs_cursors(entry->second.checkpoint))) {
       TRAFMAT_CO_ASSIGN(checkpoint, co_await read_checkpoint(sequence_end));
-      input_checkpoints_[sequence_end] = checkpoint;
+      input_checkpoints_[sequence_end] = {.checkpoint = checkpoint, .has_cursors = true};
     }
-    checkpoint = input_checkpoints_.at(sequence_end);
+    CachedCheckpoint& cached = input_checkpoints_.at(sequence_end);
+    checkpoint = cached.checkpoint;
+    cached_cursor_bytes += sum_cursor_bytes(checkpoint);
+    if (cached.has_cursors && cached_cursor_bytes > kMaxCachedCursorBytes &&
+        !search.needs_cursors(checkpoint)) {
+      cached = {.checkpoint = copy_without_cursors(checkpoint), .has_cursors = false};
+    }
   }
 }
 

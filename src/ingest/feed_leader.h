@@ -56,6 +56,11 @@ class FeedLeader {
   Task<> save_sessions();
 
  private:
+  struct CachedCheckpoint {
+    wire::FeedCheckpoint checkpoint;
+    bool has_cursors = false;  // If false, it has only the aliases and the link to older inputs.
+  };
+
   // Monotonic, and equal to the wall clock at the takeover.
   [[nodiscard]] UnixMicros get_clock_time() const;
   // Waits only briefly for the write, because ingest continues without etcd.
@@ -90,7 +95,7 @@ class FeedLeader {
   Future<Status> next_save_;
   bool is_save_requested_ = false;
   Notifier save_requested_;
-  std::map<std::uint64_t, wire::FeedCheckpoint> input_checkpoints_;  // By sequence end.
+  std::map<std::uint64_t, CachedCheckpoint> input_checkpoints_;  // By sequence end.
 
   Metrics& metrics_;
   prometheus::Labels labels_;

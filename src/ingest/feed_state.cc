@@ -11,6 +11,10 @@
 namespace trafmat {
 namespace {
 
+// Every record repeats the cursors of its checkpoint. A new input starts a new list if those of the
+// earlier inputs exceed this size.
+constexpr std::size_t kMaxRepeatedCursorBytes = 4096;
+
 std::pair<Epoch, std::uint64_t> get_order(const wire::CollectorSession& session) {
   return {session.epoch(), session.number()};
 }
@@ -26,12 +30,18 @@ void record_inputs(const wire::AppendFrameRequest& request, std::uint64_t sequen
   std::vector<const wire::InputProgress*> added = list_inputs(request);
   std::erase_if(added, [](const wire::InputProgress* input) { return input->aliases().empty(); });
   checkpoint.set_is_from_input(!added.empty());
+  const int previous_count = inputs.size();
   for (const wire::InputProgress* input : std::views::reverse(added)) {
     if (!inputs.empty() && std::ranges::equal(inputs.rbegin()->aliases(), input->aliases())) {
       inputs.RemoveLast();
     }
   }
-  if (inputs.size() + std::ssize(added) > FeedState::kMaxCheckpointInputCount) {
+  // The previous record has an outdated cursor of a continued input, so it is linked only if
+  // needed.
+  const bool continues_input = inputs.size() != previous_count;
+  if (inputs.size() + std::ssize(added) > FeedState::kMaxCheckpointInputCount ||
+      (!added.empty() && !continues_input &&
+       sum_cursor_bytes(checkpoint) > kMaxRepeatedCursorBytes)) {
     for (const wire::InputProgress& input : inputs) {
       checkpoint.set_older_file_time(std::max(checkpoint.older_file_time(), input.file_time()));
     }
@@ -104,6 +114,14 @@ Error make_shortened_log_error(std::uint64_t log_end, std::uint64_t expected_end
                     "the feed ends at sequence {}, but was acknowledged up to {}; the cluster was "
                     "restored or a takeover was forced",
                     log_end, expected_end);
+}
+
+std::size_t sum_cursor_bytes(const wire::FeedCheckpoint& checkpoint) {
+  std::size_t byte_count = 0;
+  for (const wire::InputProgress& input : checkpoint.inputs()) {
+    byte_count += input.cursor().size();
+  }
+  return byte_count;
 }
 
 Result<FeedState> FeedState::recover(Epoch epoch, const LogTail& tail, UnixMicros takeover_time) {

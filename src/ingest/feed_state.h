@@ -22,11 +22,13 @@ enum class FrameAction : std::uint8_t {
 // Returns the kGap for a collector whose acknowledged frames the log no longer has.
 [[nodiscard]] Error make_shortened_log_error(std::uint64_t log_end, std::uint64_t expected_end);
 
+[[nodiscard]] std::size_t sum_cursor_bytes(const wire::FeedCheckpoint& checkpoint);
+
 // The ordering and fencing rules of one feed during one epoch. It covers accepted records, whether
 // or not they have committed. Performs no I/O. Not thread-safe.
 class FeedState {
  public:
-  // A checkpoint lists this many inputs, and links to the record that lists the previous ones.
+  // A checkpoint lists at most this many inputs, and links to the record with the previous ones.
   static constexpr int kMaxCheckpointInputCount = 16;
 
   // Continues from the tail that the leader of `epoch` took over at `takeover_time`.

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "ingest/feed_checkpoint.h"
+#include "ingest/methods.h"
 #include "protocol/checkpoint_totals.h"
 #include "support/test_utilities.h"
 
@@ -55,6 +56,27 @@ TEST_F(FeedStateTest, OnlySessionFramesWaitForPredecessors) {
   EXPECT_EQ(*offer_frame(make_request(session, false), 0), FrameAction::kAppend);
   EXPECT_EQ(*offer_frame(make_request(session, true), 1), FrameAction::kAppend);
   EXPECT_EQ(*offer_frame(make_request(session, true), 1), FrameAction::kCompare);
+}
+
+TEST_F(FeedStateTest, RecordsDoNotRepeatLargeCursorsOfEarlierInputs) {
+  constexpr std::uint64_t kInputCount = 20;
+  constexpr std::uint64_t kFramesPerInput = 3;
+  for (std::uint64_t index = 0; index < kInputCount * kFramesPerInput; ++index) {
+    wire::AppendFrameRequest request;
+    request.mutable_input()->add_aliases(index / kFramesPerInput);
+    request.mutable_input()->set_cursor(std::string(kMaxInputCursorBytes, 'c'));
+    ASSERT_OK(offer_frame(request, index));
+    ASSERT_LT(log.back().checkpoint.size(), 2 * kMaxInputCursorBytes);
+  }
+  // The chain has each input once, newest first.
+  std::uint64_t remaining_count = kInputCount;
+  for (std::uint64_t end = state.get_end().sequence; end != 0;) {
+    const auto checkpoint = parse_feed_checkpoint(log.at((end / 10) - 1).checkpoint).value();
+    ASSERT_EQ(checkpoint.inputs_size(), 1);
+    EXPECT_EQ(checkpoint.inputs(0).aliases(0), --remaining_count);
+    end = checkpoint.older_inputs_sequence_end();
+  }
+  EXPECT_EQ(remaining_count, 0U);
 }
 
 TEST_F(FeedStateTest, FrameWithWrongValidOffsetIsNotAppended) {

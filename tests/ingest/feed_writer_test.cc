@@ -182,6 +182,22 @@ TEST_F(FeedWriterTest, CursorsOfAllInputsSurviveLeaderCrash) {
   }
 }
 
+TEST_F(FeedWriterTest, CursorsThatTheLeaderEvictedAreReadAgain) {
+  constexpr std::uint64_t kInputCount = kMaxCursorsPerAlias + 8;
+  const auto make_cursor = [](std::uint64_t input) {
+    return fmt::format("{:{}}", input, kMaxInputCursorBytes);
+  };
+  for (std::uint64_t input = 0; input < kInputCount; ++input) {
+    const auto writer = open_writer(&key, {.input_aliases = {input}}).value();
+    ASSERT_OK(submit_range(*writer, {input, input + 1}, 1, make_cursor(input)));
+    ASSERT_OK(flush_writer(*writer));
+  }
+  for (const std::uint64_t input : {0U, 1U, 0U, 7U, 1000U}) {
+    const auto writer = open_writer(&key, {.input_aliases = {input}}).value();
+    EXPECT_EQ(writer->get_status().input_cursors, std::vector{make_cursor(input)});
+  }
+}
+
 TEST_F(FeedWriterTest, LeaderRefusesMalformedFrames) {
   const SharedBytes batch = make_batch({0, 5000});
   const std::array spans = {as_header_span(batch)};
