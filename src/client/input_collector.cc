@@ -33,6 +33,10 @@ constexpr std::chrono::microseconds kMaxLivePacketAge = std::chrono::minutes(1);
 // A running capture without a spool waits for its lookup until this much of its pipe is buffered.
 constexpr std::size_t kMaxReadAheadBytes = std::size_t{128} << 20;
 
+// A destroyed writer holds the lock of its spool until its calls have ended or timed out.
+constexpr Duration kSpoolUnlockTimeout = std::chrono::seconds(20);
+constexpr Duration kSpoolLockPollInterval = std::chrono::milliseconds(5);
+
 bool is_recent(CaptureTime time) {
   return std::chrono::microseconds(time) + kMaxLivePacketAge >=
          std::chrono::system_clock::now().time_since_epoch();
@@ -433,8 +437,15 @@ Status InputCollector::start_writer(FeedWriterConfig config, const Token& token)
     config.spool_directory.clear();
   }
   config.is_live = input_.is_live();
-  TRAFMAT_ASSIGN(auto writer,
-                 client_.start_feed_writer(std::move(config), token.value, token.path));
+  const TimePoint deadline = Clock::now() + kSpoolUnlockTimeout;
+  auto result = client_.start_feed_writer(config, token.value, token.path);
+  while (has_opened_spool_ && !result && result.error().code == ErrorCode::kConflict &&
+         Clock::now() < deadline) {
+    std::this_thread::sleep_for(kSpoolLockPollInterval);
+    result = client_.start_feed_writer(config, token.value, token.path);
+  }
+  TRAFMAT_ASSIGN(auto writer, std::move(result));
+  has_opened_spool_ |= !config.spool_directory.empty();
   const std::lock_guard lock(mutex_);
   writer_ = std::move(writer);
   return {};

@@ -131,6 +131,7 @@ class InputCollector {
   std::shared_ptr<const SamplePosition> delegated_samples_;
   bool has_read_headers_ = false;
   bool is_socket_gap_stated_ = false;
+  bool has_opened_spool_ = false;        // By any writer of this command.
   bool has_aliases_ = false;             // Whether the session records the input's position.
   CaptureTime max_first_timestamp_ = 0;  // Of the earlier inputs.
   std::uint64_t capture_alias_ = 0;      // Identifies input_ as a running capture.

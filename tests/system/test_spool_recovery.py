@@ -63,6 +63,20 @@ def test_frames_whose_cursor_may_have_expired_are_sent_only_with_replay(start_cl
     assert collect_headers(cluster, tmp_path / "new", 0)[0] == 50
 
 
+def test_consecutive_pipes_share_a_spool_directory(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    (tmp_path / "input.hdr").write_bytes(HEADER * 10)
+
+    result = subprocess.run(
+        ["bash", "-c", 'exec "$@"' + " <(cat input.hdr)" * 30, "bash", os.path.abspath(BINARY),
+         "collect", "--cluster", cluster.cluster_file, "--feed=0", "--input-format=hdr",
+         "--spool-dir=spool"],
+        cwd=tmp_path, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+
+    assert result.returncode == 0, result.stderr
+    wait_for_seen_packets(cluster, 300)
+
+
 def test_spool_of_a_misspelled_feed_name_does_not_block_a_collector(start_cluster, tmp_path):
     cluster = start_cluster(node_count=1)
     spool_directory = tmp_path / "spool"
