@@ -181,7 +181,10 @@ void DirectoryWatcher::apply_events() {
     }
     const auto previous = files_.extract(name);
     if (mask == IN_MOVED_FROM) {
-      moved_files_[cookie] = {name, previous ? previous.mapped() : File{.is_written = true}};
+      File file = previous ? previous.mapped() : File{.is_written = true};
+      // The original may be removed before expire_moved_files() looks for it.
+      file.has_listed_original |= is_copy_of_listed_file(name, file);
+      moved_files_[cookie] = {name, std::move(file)};
     } else if (previous && mask != IN_CREATE) {
       record_removal(name, previous.mapped());
     }
@@ -260,6 +263,20 @@ bool DirectoryWatcher::transfer_to_copy(const std::string& name, const File& fil
     }
   }
   return false;
+}
+
+bool DirectoryWatcher::is_copy_of_listed_file(const std::string& name, const File& file) const {
+  const std::string stem(remove_compression_suffix(name));
+  const auto is_listed_original = [&](const auto& entry) {
+    return entry.first == stem && entry.second.is_listed && entry.second.serial < file.serial;
+  };
+  if (stem == name) {
+    return false;
+  }
+  const auto original = files_.find(stem);
+  return original != files_.end()
+             ? is_listed_original(*original)
+             : std::ranges::any_of(moved_files_ | std::views::values, is_listed_original);
 }
 
 bool DirectoryWatcher::transfer_to_link(const std::string& name, const File& file) {

@@ -90,6 +90,9 @@ class DirectoryWatcher {
   bool transfer_to_copy(const std::string& name, const File& file);
   // Likewise, for a newer name that may be a hard link.
   bool transfer_to_link(const std::string& name, const File& file);
+  // Returns whether the compressed `file` is newer than a listed file with the stem of `name`,
+  // which may be in moved_files_.
+  [[nodiscard]] bool is_copy_of_listed_file(const std::string& name, const File& file) const;
   // Records that `file` has other content than its presumed original.
   void reject_presumed_original(File& file);
   // Returns the uncompressed file that the compressed `name` belongs to, or null.

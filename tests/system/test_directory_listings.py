@@ -112,6 +112,30 @@ def test_file_that_is_compressed_and_decompressed_is_no_loss(cluster, directory)
         wait_for_counts(cluster, 1000, 0)
 
 
+@pytest.mark.parametrize("suffixes", [("pcap.gz", "pcap"), ("pcap", "pcap.gz"), ("pcap.gz",)])
+@pytest.mark.parametrize("is_collected", [False, True])
+def test_archived_compressed_copy_is_a_loss_only_if_its_original_is(
+        cluster, directory, tmp_path, suffixes, is_collected):  # noqa: F811
+    number = 0 if is_collected else 2
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    write_idle_file(directory / "1.pcap", make_capture(1))
+    with open_collector(cluster, "--follow", directory) as follower:
+        wait_for_counts(cluster, 200, 0)
+        with pause_process(follower):
+            if not is_collected:
+                (directory / "2.pcap").write_bytes(make_capture(2))
+            (directory / f"{number}.pcap.gz").write_bytes(gzip.compress(make_capture(number)))
+            for suffix in suffixes:
+                (directory / f"{number}.{suffix}").rename(tmp_path / f"archived.{suffix}")
+            (directory / f"{number}.pcap").unlink(missing_ok=True)
+            write_idle_file(directory / "3.pcap", make_capture(3))
+        wait_until(lambda: get_feed_status(cluster, 300))
+        write_idle_file(directory / "4.pcap", make_capture(4))
+        status = wait_until(lambda: get_feed_status(cluster, 400))
+
+    assert (status["unknown_losses"] == 0) == is_collected
+
+
 @contextlib.contextmanager
 def block_listing(path):
     """Waits until a lease on the empty file `path` blocks a follower's listing."""
