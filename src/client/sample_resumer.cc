@@ -48,9 +48,16 @@ const SampleResumer::SequenceEnd* SampleResumer::Cursor::find_end(std::uint32_t 
   return end != sequence_ends.end() ? &*end : nullptr;
 }
 
+const ExporterStates& SampleResumer::Cursor::get_states() const {
+  if (!serialized_states.empty()) {
+    exporter_states = parse_exporter_states(std::exchange(serialized_states, {}));
+  }
+  return exporter_states;
+}
+
 std::string SampleResumer::Cursor::get_state(std::uint32_t id_digest) const {
-  const auto state = exporter_states.find(id_digest);
-  return state != exporter_states.end() ? state->second : "";
+  const auto state = get_states().find(id_digest);
+  return state != get_states().end() ? state->second : "";
 }
 
 class SampleResumer::CursorIndex final : public SampleIndex {
@@ -123,8 +130,7 @@ class SampleResumer::CursorIndex final : public SampleIndex {
     const std::uint32_t id_digest = compute_id_digest(exporter);
     // A live input that began during an outage may have stored its sequences but no state.
     if (const Cursor* last = cached_index ? find_predecessor(id_digest, first_time) : nullptr;
-        last != nullptr && last->records.is_live != 0 &&
-        !last->exporter_states.contains(id_digest)) {
+        last != nullptr && last->records.is_live != 0 && !last->get_states().contains(id_digest)) {
       if (std::string state = cached_index->find_exporter_state(exporter, sequence, first_time);
           !state.empty()) {
         return state;
@@ -132,7 +138,7 @@ class SampleResumer::CursorIndex final : public SampleIndex {
     }
     const Cursor* latest = find_predecessor(first_time, [&](const Cursor& cursor) {
       return cursor.find_end(id_digest) != nullptr &&
-             (cursor.records.is_live == 0 || cursor.exporter_states.contains(id_digest));
+             (cursor.records.is_live == 0 || cursor.get_states().contains(id_digest));
     });
     const Cursor* committed = find_last_committed(id_digest, first_time);
     for (const Cursor* cursor : {latest, committed}) {
@@ -161,8 +167,8 @@ class SampleResumer::CursorIndex final : public SampleIndex {
       std::uint64_t switch_id, CaptureTime first_time) const override {
     const std::uint32_t id_digest = compute_id_digest(switch_id);
     const Cursor* cursor = find_predecessor(first_time, [&](const Cursor& other) {
-      return other.exporter_states.contains(id_digest) ||
-             other.exporter_states.size() == kMaxExporterStateCount;
+      return other.get_states().contains(id_digest) ||
+             other.get_states().size() == kMaxExporterStateCount;
     });
     if (cursor == nullptr || ((is_live_ || cursor->records.is_live != 0) &&
                               first_time > cursor->records.last_time + kMaxStateAge)) {
@@ -342,9 +348,11 @@ class SampleResumer::CursorIndex final : public SampleIndex {
     for (Gap& gap : cursor.records.gaps) {
       gap.id_digest = resolve_relay(gap.id_digest);
     }
-    for (auto& [id_digest, state] : std::exchange(cursor.exporter_states, {})) {
-      cursor.exporter_states.emplace(resolve_relay(id_digest), std::move(state));
+    ExporterStates states;
+    for (const auto& [id_digest, state] : cursor.get_states()) {
+      states.emplace(resolve_relay(id_digest), state);
     }
+    cursor.exporter_states = std::move(states);
   }
 
   AnonymizationKey key_;
@@ -399,8 +407,8 @@ void SampleResumer::select_sequence_ends(CaptureTime first_time) {
       if (has_omitted_sequences_ && end.datagram_id_digest != 0) {
         continue;
       }
-      if (precedes || has_same_start) {
-        recorded_states_.try_emplace(end.id_digest, cursor.get_state(end.id_digest));
+      if ((precedes || has_same_start) && !recorded_states_.contains(end.id_digest)) {
+        recorded_states_.emplace(end.id_digest, cursor.get_state(end.id_digest));
       }
       if (cursor.records.is_live != 0) {
         socket_exporters.insert(end.id_digest);
@@ -706,7 +714,7 @@ std::optional<SampleResumer::Cursor> SampleResumer::parse_cursor(
     cursor.relay_pairs.push_back(
         load_unaligned<RelayPair>(reader.read_bytes(sizeof(RelayPair)).data()));
   }
-  cursor.exporter_states = parse_exporter_states(as_string_view(reader.get_remaining()));
+  cursor.serialized_states = as_string_view(reader.get_remaining());
   return cursor;
 }
 

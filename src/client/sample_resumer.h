@@ -146,13 +146,17 @@ class SampleResumer {
     // Returns null if it does not have the sequence.
     [[nodiscard]] const SequenceEnd* find_end(std::uint32_t id_digest) const;
 
+    // Decompresses serialized_states at its first call. Most cursors of an index never need that.
+    [[nodiscard]] const ExporterStates& get_states() const;
     // Returns an empty string if it has none.
     [[nodiscard]] std::string get_state(std::uint32_t id_digest) const;
 
     Records records;
     std::vector<RelayPair> relay_pairs;
     std::vector<SequenceEnd> sequence_ends;
-    ExporterStates exporter_states;
+    // Read the states of a parsed cursor with get_states().
+    mutable ExporterStates exporter_states;
+    mutable std::string serialized_states;
     bool has_headers = false;
     std::size_t commit_index = 0;  // Greater for a newer cursor.
   };
