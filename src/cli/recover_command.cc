@@ -250,6 +250,9 @@ struct RecoverCommand {
       if (!is_dry_run && output_path.empty()) {
         TRAFMAT_ASSIGN(local_cluster, LocalCluster::start(
                                           {.directory = cluster_directory, .starts_nodes = false}));
+        // An error below ends etcd. If that interrupts its bootstrap, it restarts without members.
+        TRAFMAT_TRY(run_with_etcd(local_cluster->get_cluster_config(),
+                                  [](EtcdClient&) -> Task<Status> { co_return Status{}; }));
       }
       for (const auto& [node, path] : LocalCluster::list_node_configs(cluster_directory)) {
         config_paths.push_back(path);

@@ -248,6 +248,20 @@ def test_two_lost_disks_need_a_forced_takeover(cluster, traffic):
     check_feeds_resume(cluster, traffic)
 
 
+def test_refused_recovery_does_not_interrupt_the_bootstrap_of_etcd(cluster):
+    delete_etcd(cluster)
+    for node in cluster.nodes[1:]:
+        shutil.rmtree(node["data_directory"])
+
+    result = run_trafmat("recover", "--data-dir", cluster.directory, check=False)
+
+    assert "add --accept-data-loss" in result.stderr
+    # A member publishes its client URLs at the end of its bootstrap.
+    assert any(b"clientURLs" in path.read_bytes()
+               for path in cluster.directory.glob("etcd-*/member/wal/*.wal"))
+    run_trafmat("recover", "--data-dir", cluster.directory, "--accept-data-loss")
+
+
 def test_up_reports_a_pending_forced_takeover(cluster, traffic):
     cluster.stop()
     cluster.start()  # Closes the open segments, so "healthy" implies three complete copies.
