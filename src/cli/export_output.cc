@@ -217,7 +217,11 @@ void ExportDestination::handle_signal(int signal_number) {
     // Another thread may still be writing, so it loses its descriptor first.
     if (const int descriptor = destination->direct_descriptor_; descriptor >= 0) {
       destination->direct_descriptor_ = ::dup(descriptor);
-      ::close(descriptor);
+      // Unlike close(), this prevents the reuse of the number. Writes fail with EBADF either way.
+      if (const int read_only = ::open("/dev/null", O_RDONLY | O_CLOEXEC);
+          read_only < 0 || ::dup2(read_only, descriptor) < 0) {
+        ::close(descriptor);
+      }
     }
     destination->discard_output();
   }
