@@ -59,8 +59,9 @@ Task<Status> check_creation_is_intended(EtcdClient& etcd, const ClusterConfig* c
 
 }  // namespace
 
-Task<Result<std::optional<ClusterRecord>>> read_cluster_record(EtcdClient& etcd) {
-  TRAFMAT_CO_ASSIGN(const auto entry, co_await etcd.get_entry(kRecordKey));
+Task<Result<std::optional<ClusterRecord>>> read_cluster_record(EtcdClient& etcd,
+                                                               EtcdReadMode mode) {
+  TRAFMAT_CO_ASSIGN(const auto entry, co_await etcd.get_entry(kRecordKey, mode));
   if (!entry) {
     co_return std::nullopt;
   }

@@ -17,7 +17,8 @@ struct ClusterRecord {
   EtcdRevision revision = 0;  // Of the stored record that this one was read from; 0 if none.
 };
 
-Task<Result<std::optional<ClusterRecord>>> read_cluster_record(EtcdClient& etcd);
+Task<Result<std::optional<ClusterRecord>>> read_cluster_record(
+    EtcdClient& etcd, EtcdReadMode mode = EtcdReadMode::kReadIndex);
 
 // Stores `record` if the stored one still has record.revision, and returns whether it did.
 Task<Result<bool>> replace_cluster_record(EtcdClient& etcd, ClusterRecord record);

@@ -17,6 +17,8 @@ namespace {
 namespace json = boost::json;
 
 constexpr std::size_t kPageEntryCount = 512;
+constexpr const char* kTransactionPath = "/v3/kv/txn";
+constexpr const char* kAbsentKey = "/trafmat/absent";  // Never written.
 
 std::string_view get_text_field(const json::value& parent, std::string_view pointer) {
   boost::system::error_code error;
@@ -133,6 +135,21 @@ Result<std::vector<EtcdEntry>> parse_pages(const json::value& response, std::siz
   return entries;
 }
 
+bool is_read_only(const json::object& transaction) {
+  return std::ranges::all_of(transaction.at("success").get_array(),
+                             [](const json::value& operation) {
+                               return operation.get_object().contains("request_range");
+                             });
+}
+
+// Makes etcd evaluate `transaction` in the order of its raft log, whether or not it succeeds.
+// Unlike a put, a delete is allowed during a NOSPACE alarm.
+void append_noop_delete(json::object& transaction) {
+  json::array& operations = transaction["success"].get_array();
+  operations.emplace_back(json::object()).get_object()["request_delete_range"] =
+      encode_range({kAbsentKey});
+}
+
 Task<Result<json::value>> send_transaction(EtcdGateway& gateway,
                                            decltype(&EtcdGateway::send_read) send,
                                            HistoryGuard* guard, json::object transaction) {
@@ -142,7 +159,15 @@ Task<Result<json::value>> send_transaction(EtcdGateway& gateway,
     TRAFMAT_CO_ASSIGN(condition, guard->get_condition());
     add_guard(transaction, condition);
   }
-  TRAFMAT_CO_ASSIGN(json::value response, co_await (gateway.*send)("/v3/kv/txn", transaction));
+  TRAFMAT_CO_ASSIGN(json::value response, co_await (gateway.*send)(kTransactionPath, transaction));
+  if (guard != nullptr && !get_flag(response, "succeeded") && is_read_only(transaction)) {
+    TRAFMAT_CO_ASSIGN(const auto entries, parse_pages(response, 0, 2));
+    // A stale response looks like that of a restored or empty etcd.
+    if (!condition.matches_entries(entries)) {
+      append_noop_delete(transaction);
+      TRAFMAT_CO_ASSIGN(response, co_await gateway.send_read(kTransactionPath, transaction));
+    }
+  }
   if (guard != nullptr && get_flag(response, "succeeded")) {
     TRAFMAT_CO_ASSIGN(const auto entries,
                       parse_pages(response, operation_count, operation_count + 1));
@@ -154,14 +179,17 @@ Task<Result<json::value>> send_transaction(EtcdGateway& gateway,
   co_return response;
 }
 
-Task<EtcdGateway::Response> read_page(EtcdGateway& gateway, HistoryGuard* guard,
+Task<EtcdGateway::Response> read_page(EtcdGateway& gateway, HistoryGuard* guard, EtcdReadMode mode,
                                       json::object request) {
-  if (guard == nullptr) {
+  if (guard == nullptr && mode == EtcdReadMode::kReadIndex) {
     co_return co_await gateway.send_read("/v3/kv/range", request);
   }
   json::object transaction;
   transaction["compare"].emplace_array();
   append_read(transaction["success"].emplace_array(), std::move(request));
+  if (mode == EtcdReadMode::kRaftLog) {
+    append_noop_delete(transaction);
+  }
   TRAFMAT_CO_ASSIGN(
       const json::value response,
       co_await send_transaction(gateway, &EtcdGateway::send_read, guard, std::move(transaction)));
@@ -184,20 +212,22 @@ EtcdClient::EtcdClient(Executor executor, EtcdConfig config, HistoryGuard* guard
 
 EtcdClient::~EtcdClient() = default;
 
-Task<Result<std::optional<EtcdEntry>>> EtcdClient::get_entry(std::string key) {
+Task<Result<std::optional<EtcdEntry>>> EtcdClient::get_entry(std::string key, EtcdReadMode mode) {
   EtcdKeyRange range{std::move(key), ""};
-  TRAFMAT_CO_ASSIGN(EtcdRangeResult result, co_await get_range(std::move(range)));
+  TRAFMAT_CO_ASSIGN(EtcdRangeResult result, co_await get_range(std::move(range), 0, mode));
   co_return result.entries.empty() ? std::nullopt : std::optional(std::move(result.entries[0]));
 }
 
-Task<Result<EtcdRangeResult>> EtcdClient::get_range(EtcdKeyRange range, std::size_t limit) {
+Task<Result<EtcdRangeResult>> EtcdClient::get_range(EtcdKeyRange range, std::size_t limit,
+                                                    EtcdReadMode mode) {
   const std::size_t max_entry_count = limit == 0 ? SIZE_MAX : limit;
   EtcdRangeResult result;
   while (result.entries.size() < max_entry_count) {
     json::object request = encode_range(range);
     request["limit"] = std::min(kPageEntryCount, max_entry_count - result.entries.size());
     request["revision"] = std::to_string(result.revision);
-    EtcdGateway::Response response = co_await read_page(*gateway_, guard_, std::move(request));
+    EtcdGateway::Response response =
+        co_await read_page(*gateway_, guard_, mode, std::move(request));
     if (!response.ok()) {
       // A later page is refused if its revision was compacted meanwhile; a new read can succeed.
       const ErrorCode code = result.revision == 0 ? response.error().code : ErrorCode::kUnavailable;

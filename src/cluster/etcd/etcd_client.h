@@ -65,12 +65,19 @@ struct EtcdConfig {
   Duration request_timeout = std::chrono::seconds(3);
 };
 
+enum class EtcdReadMode : std::uint8_t {
+  // etcd's linearizable read. A member that was paused can return stale data (etcd issue 20418).
+  kReadIndex,
+  // Never stale. Appends an entry to etcd's raft log, but changes no key or revision.
+  kRaftLog,
+};
+
 class EtcdGateway;
 class HistoryGuard;
 
 // A client of etcd's v3 JSON gateway. Thread-safe.
 //
-// Reads are linearizable and try every endpoint. A write is sent at most once, so
+// Reads (see EtcdReadMode) try every endpoint. A write is sent at most once, so
 // `succeeded == false` proves that it was not applied, while after an Error its outcome is unknown
 // and it may still be applied later. Any failure moves later requests to the next endpoint.
 //
@@ -81,10 +88,12 @@ class EtcdClient {
   EtcdClient(Executor executor, EtcdConfig config, HistoryGuard* guard = nullptr);
   ~EtcdClient();
 
-  Task<Result<std::optional<EtcdEntry>>> get_entry(std::string key);
+  Task<Result<std::optional<EtcdEntry>>> get_entry(std::string key,
+                                                   EtcdReadMode mode = EtcdReadMode::kReadIndex);
 
   // Returns the first `limit` entries of one snapshot, or all if `limit` is 0. Reads in pages.
-  Task<Result<EtcdRangeResult>> get_range(EtcdKeyRange range, std::size_t limit = 0);
+  Task<Result<EtcdRangeResult>> get_range(EtcdKeyRange range, std::size_t limit = 0,
+                                          EtcdReadMode mode = EtcdReadMode::kReadIndex);
 
   Task<Result<EtcdTransactionResult>> commit_transaction(EtcdTransaction transaction);
 

@@ -12,6 +12,12 @@ Error make_divergence_error() {
 
 }  // namespace
 
+bool HistoryGuard::Condition::matches_entries(const std::vector<EtcdEntry>& entries) const {
+  const auto last_write = std::ranges::find(entries, kLastWriteKey, &EtcdEntry::key);
+  return last_write != entries.end() && last_write->mod_revision >= revision &&
+         std::ranges::count(entries, branch_key, &EtcdEntry::key) != 0;
+}
+
 EtcdHistory HistoryGuard::get_history() const {
   const std::lock_guard lock(mutex_);
   return history_;
@@ -39,8 +45,7 @@ Status HistoryGuard::check_failure(const Condition& condition,
     callbacks_.on_empty();
     return Error{ErrorCode::kUnavailable, kEtcdDataLossProblem};
   }
-  if (last_write->mod_revision < condition.revision ||
-      std::ranges::count(entries, condition.branch_key, &EtcdEntry::key) == 0) {
+  if (!condition.matches_entries(entries)) {
     return report_divergence();
   }
   return {};

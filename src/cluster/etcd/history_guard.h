@@ -18,6 +18,9 @@ class HistoryGuard {
   struct Condition {
     std::string branch_key;
     EtcdRevision revision = 0;
+
+    // `entries` are those of kLastWriteKey and `branch_key`.
+    [[nodiscard]] bool matches_entries(const std::vector<EtcdEntry>& entries) const;
   };
 
   struct Callbacks {
@@ -42,7 +45,7 @@ class HistoryGuard {
   Status record_success(const std::vector<EtcdEntry>& entries);
 
   // Fails if `condition` is the reason that a transaction failed. `entries` are those of
-  // kLastWriteKey and condition.branch_key.
+  // kLastWriteKey and condition.branch_key, from a response that cannot be stale unless they match.
   Status check_failure(const Condition& condition, const std::vector<EtcdEntry>& entries);
 
   Error report_divergence();

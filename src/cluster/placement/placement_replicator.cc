@@ -43,6 +43,9 @@ void PlacementReplicator::start(std::function<void(bool)> on_poll) {
 Task<Result<ClusterRecord>> PlacementReplicator::load_record() {
   const std::uint64_t known_version = context_.placements.get_placement()->version;
   TRAFMAT_CO_ASSIGN(auto record, co_await read_cluster_record(context_.etcd));
+  if (record && record->placement.version < known_version) {
+    TRAFMAT_CO_ASSIGN(record, co_await read_cluster_record(context_.etcd, EtcdReadMode::kRaftLog));
+  }
   if (!record || record->cluster_id != context_.cluster_id) {
     co_return make_error(ErrorCode::kUnavailable, "etcd no longer holds cluster_id={:016x}",
                          context_.cluster_id);
