@@ -1,5 +1,7 @@
 #include "ingest/feed_state.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "ingest/feed_checkpoint.h"
@@ -120,6 +122,14 @@ TEST_F(FeedStateTest, DelayedRequestsDoNotChangeTheOrderOfCollectors) {
   // A collector that may be the newer one is accepted.
   ASSERT_OK(state.open_collector_session(3, make_start(100, 200)));
   EXPECT_EQ(offer_frame(make_request(session, true), 1).error().code, ErrorCode::kFenced);
+}
+
+// A known issue: the clock readings cannot order starts within one round trip.
+TEST_F(FeedStateTest, DelayedRequestOfAShortLivedCollectorFencesNoSuccessor) {
+  const auto session = state.open_collector_session(2, make_start(100, 300)).value();
+  std::ignore = state.open_collector_session(1, make_start(90, 110));
+  const bool is_accepted = offer_frame(make_request(session, false), 0).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_accepted), "is_accepted");
 }
 
 TEST_F(FeedStateTest, FastClockOfAnEarlierLeaderRefusesNoNewCollector) {
