@@ -35,6 +35,8 @@ constexpr std::size_t kMaxDescriptorCount = 16384;
 constexpr std::size_t kMaxScanCount = 4;
 // Of the deleted files that are copied to memory, so that their disk space is freed at once.
 constexpr std::uint64_t kMaxCopiedBytes = std::uint64_t{32} << 20;
+// Of the other deleted files that stay open. A cleanup by free space deletes as many bytes more.
+constexpr std::uint64_t kMaxRetainedBytes = std::uint64_t{16} << 20;
 // A file can change just before a cursor's listing time and still be unread, so this many of the
 // last changed files are not skipped.
 constexpr std::size_t kRecheckedFileCount = 64;
@@ -603,7 +605,7 @@ void DirectoryFollower::update_descriptors() {
       file->descriptor = std::move(copy);
       file->is_in_memory = true;
       copied_bytes_ += size;
-    } else if (error || retained_bytes + size >= free_bytes) {
+    } else if (error || retained_bytes + size >= std::min(free_bytes, kMaxRetainedBytes)) {
       file->descriptor.reset();
     } else {
       retained_bytes += size;

@@ -147,7 +147,8 @@ class DirectoryFollower {
   // Starts or polls the scan of the removed `file`. Returns false if none is needed any more.
   bool advance_scan(const FilePtr& file, const std::map<FileId, FilePtr>& previous_files);
   // Opens or closes File::descriptor of each listed file. Unread files have priority. lost_files_
-  // keep theirs within the remaining limit, and while their size is less than the free space.
+  // keep theirs within the remaining limit, and while their size on disk is less than both
+  // kMaxRetainedBytes and the free space.
   void update_descriptors();
   // Returns an input that reads through File::descriptor, if that is set.
   [[nodiscard]] std::optional<Input> reopen_descriptor(const File& file) const;

@@ -1,5 +1,6 @@
 """The losses that a stopped follower states for deleted files, and those of the next run."""
 
+import contextlib
 import gzip
 import os
 import signal
@@ -119,3 +120,30 @@ def test_loss_that_is_stated_at_a_stop_hides_no_later_gap(cluster, directory):  
     write_idle_file(directory / "4.pcap", make_capture(4))
     with open_collector(cluster, "--follow", directory):
         wait_for_counts(cluster, 200, 2)
+
+
+def count_open_bytes(process, paths):
+    """Returns the total size of the files `paths` that `process` has open, even if deleted."""
+    sizes = {}
+    for descriptor in Path(f"/proc/{process.pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            sizes[os.readlink(descriptor).removesuffix(" (deleted)")] = descriptor.stat().st_size
+    return sum(sizes.get(str(path.resolve()), 0) for path in paths)
+
+
+def test_deleted_files_retain_under_16_mib_during_an_outage(cluster, directory):  # noqa: F811
+    write_packets(directory / "0.pcap", 0, 100)
+    paths = [directory / f"{number}.pcap" for number in range(1, 13)]
+    for number, path in enumerate(paths, 1):
+        records = make_records(100 * number, 100 * number + 100)
+        write_idle_file(path, FILE_HEADER + records * (5 * 2**20 // len(records)))
+    total_bytes = sum(path.stat().st_size for path in paths)
+    cluster.kill_node(0)
+
+    with open_collector(cluster, "--follow", directory, first_message=None) as follower:
+        wait_until(lambda: count_open_bytes(follower, paths) == total_bytes)
+        for path in paths:
+            path.unlink()
+
+        wait_until(lambda: count_open_bytes(follower, paths) < 16 * 2**20)
+        assert follower.poll() is None
