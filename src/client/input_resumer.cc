@@ -192,6 +192,16 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
     if (!end) {
       continue;
     }
+    if (unsequenced_pipe_) {
+      cursors_before_pipe_.push_back(serialized);
+    } else if (rereads_start_ && !replays && input_.kind == InputKind::kFile &&
+               input_.format == InputFormat::kIpfix && end->profile && is_stream_position(*end) &&
+               end->profile->first_timestamp >= pending_.front().sample_position->first_time &&
+               end->profile->first_timestamp <= first_timestamp_ &&
+               !SampleResumer::has_record_digests(*end)) {
+      unsequenced_pipe_ = end;
+      first_position_ = pending_.front().sample_position;
+    }
     if (end->profile) {
       origin_.earlier_max_time = std::max({origin_.earlier_max_time, end->origin.earlier_max_time,
                                            end->profile->get_plausible_max_time()});
@@ -352,6 +362,7 @@ Result<std::span<const PacketHeader>> InputResumer::read_headers() {
   }
   if (std::exchange(rereads_start_, false)) {
     TRAFMAT_TRY(select_exporter_state());
+    TRAFMAT_TRY(select_state_before_pipe());
     TRAFMAT_TRY(rewind_source());
   }
   if (sample_resumer_ && !sample_position_) {
@@ -967,6 +978,33 @@ Status InputResumer::select_exporter_state() {
   }
   if (!is_contained.ok() || !*is_contained) {
     input_.options.sample_history->ignore_stored_state(first_time);
+  }
+  return {};
+}
+
+Status InputResumer::select_state_before_pipe() {
+  if (!unsequenced_pipe_ || sample_resumer_->get_max_record_count() != 0) {
+    return {};
+  }
+  const InputPosition& pipe = *unsequenced_pipe_;
+  TRAFMAT_TRY(rewind_source());
+  // The next read reports an error again, after the samples that precede it.
+  if (const Result<bool> matches = contains_headers(pipe); !matches.ok() || *matches) {
+    return {};
+  }
+  TRAFMAT_TRY(rewind_source());
+  SampleHistory& history = *input_.options.sample_history;
+  const CaptureTime first_time = first_position_->first_time;
+  const bool was_stateless = history.get_decoder_index(first_time) == nullptr;
+  history.set_decoder_index(
+      first_time, SampleResumer(key_, cursors_before_pipe_, *first_position_).get_index());
+  if (const Result<bool> matches = contains_headers(pipe); matches.ok() && *matches) {
+    return {};
+  }
+  if (was_stateless) {
+    history.ignore_stored_state(first_time);
+  } else {
+    history.reset_decoder_index();
   }
   return {};
 }

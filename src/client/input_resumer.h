@@ -162,6 +162,9 @@ class InputResumer final : public HeaderSource {
   // state changes the samples that the feed has from it or a pipe is too long to compare them. Call
   // it before the second read.
   Status select_exporter_state();
+  // If this file is such a copy and still has other samples, decodes it with the state of
+  // cursors_before_pipe_, provided that this gives exactly the samples of unsequenced_pipe_.
+  Status select_state_before_pipe();
   // After rewind_source(), returns whether the input has the headers of `end` consecutively.
   Result<bool> contains_headers(const InputPosition& end);
   [[nodiscard]] bool can_rewind_source() const;
@@ -220,6 +223,10 @@ class InputResumer final : public HeaderSource {
   std::unique_ptr<SampleResumer> sample_resumer_;
   std::shared_ptr<const SamplePosition> sample_position_;  // Of the last output_.
   bool rereads_start_ = false;  // The result of needs_stored_templates() before the session.
+  // A pipe that began without a session, and no later than the first sample of the first read.
+  std::optional<InputPosition> unsequenced_pipe_;
+  std::vector<std::string> cursors_before_pipe_;          // Those that were committed before it.
+  std::shared_ptr<const SamplePosition> first_position_;  // Set with unsequenced_pipe_.
 
   std::optional<InputCursor> cursor_;  // Before output_, which precedes pending_.
   BatchView output_;

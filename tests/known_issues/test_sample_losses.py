@@ -87,7 +87,7 @@ def test_copy_of_a_buffered_pipe_is_accepted_as_a_second_input(cluster, director
     check_promise(result.returncode == 0, result.stderr)
 
 
-@expect_failure("a copy is decoded with all or none of the feed's templates")
+@expect_failure("a copy is decoded with the feed's templates, not with those of the spool")
 def test_copy_of_a_pipe_with_an_outdated_cache_is_accepted(cluster, directory):
     result = collect_copy_of_buffered_pipe(cluster, directory, cached_senders=[1], is_second=False)
 

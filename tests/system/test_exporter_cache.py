@@ -148,3 +148,34 @@ def test_copy_of_a_pipe_with_cached_templates_is_accepted_as_a_second_input(
 
     assert result.returncode == 0, result.stderr
     assert wait_for_counts(cluster, 100) == [100, 0, 0]
+
+
+@pytest.mark.parametrize("copy_end", [60, 80])
+def test_copy_is_accepted_after_the_copy_of_an_earlier_pipe_adds_a_template(
+        cluster, directory, tmp_path, copy_end):  # noqa: F811
+    first_index = (int(time.time()) + 3600 - 1_700_000_000) * 1000
+    spool_directory = tmp_path / "spool"
+
+    def make_capture(begin, end):
+        """Exporter 2 starts at step 30. Each exporter sends its template every 15 messages."""
+        return FILE_HEADER + b"".join(make_udp_record(
+            first_index + 2 * step + sender, make_ipfix_message(
+                sequence, TEMPLATE_SET * (sequence % 15 == 0)
+                + make_ipfix_sample(sequence, sender), sequence), sender)
+            for step in range(begin, end)
+            for sender, sequence in ((1, step), (2, step - 30)) if sequence >= 0)
+
+    def collect_steps(begin, end):
+        path = directory / f"{begin}.pcap"
+        path.write_bytes(make_capture(begin, end))
+        run_collect(cluster, *IPFIX_OPTIONS, "--spool-dir", spool_directory, path)
+
+    collect_steps(0, 20)
+    for begin in (20, 40):
+        collect_pipe_during_outage(cluster, spool_directory, make_capture(begin, begin + 20))
+    collect_steps(20, 40)
+
+    # The second pipe had no template for 5 samples of exporter 2.
+    for begin, end in ((40, copy_end), (40, copy_end), (40, 90), (90, 100)):
+        collect_steps(begin, end)
+        assert wait_for_counts(cluster, 2 * end - 35) == [2 * end - 35, 5, 0]

@@ -71,11 +71,16 @@ class SampleHistory {
   // Applies to the captures that are opened from now on.
   void set_index(std::shared_ptr<const SampleIndex> index) { index_ = std::move(index); }
   [[nodiscard]] const std::shared_ptr<const SampleIndex>& get_index() const { return index_; }
-  // Makes the capture that begins at `first_time` be decoded without the index.
-  void ignore_stored_state(CaptureTime first_time) { stateless_time_ = first_time; }
+  // Makes the capture that begins at `first_time` be decoded with `index`, which may be null.
+  void set_decoder_index(CaptureTime first_time, std::shared_ptr<const SampleIndex> index) {
+    decoder_index_time_ = first_time;
+    decoder_index_ = std::move(index);
+  }
+  void ignore_stored_state(CaptureTime first_time) { set_decoder_index(first_time, nullptr); }
+  void reset_decoder_index() { decoder_index_time_.reset(); }
   // Returns the index for the decoder of the capture that begins at `first_time`, or null.
   [[nodiscard]] std::shared_ptr<const SampleIndex> get_decoder_index(CaptureTime first_time) const {
-    return stateless_time_ == first_time ? nullptr : index_;
+    return decoder_index_time_ == first_time ? decoder_index_ : index_;
   }
 
   // Returns whether an input in the index has continued `state` before `next_time`.
@@ -99,8 +104,10 @@ class SampleHistory {
   // Those captures are read again as a separate stream, which leaves final_state_ unchanged.
   std::unique_ptr<SampleHistory> reread_history_;
   std::vector<SampleResumePoint> resume_points_;
-  std::shared_ptr<const SampleIndex> index_;   // May be null.
-  std::optional<CaptureTime> stateless_time_;  // Of ignore_stored_state().
+  std::shared_ptr<const SampleIndex> index_;  // May be null.
+  // Of set_decoder_index().
+  std::optional<CaptureTime> decoder_index_time_;
+  std::shared_ptr<const SampleIndex> decoder_index_;
   std::set<std::uint64_t> capture_digests_;
   bool has_pending_capture_ = false;
 };
