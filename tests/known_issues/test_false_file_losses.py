@@ -2,6 +2,7 @@
 
 import random
 
+import pytest
 from harness.collection import open_collector, run_collect
 from known_issues.expected_failures import check_promise, expect_failure
 from known_issues.test_input_recognition import check_only_new_packets_are_sent, wait_for_loss_count
@@ -54,11 +55,12 @@ def test_shredded_hdr_file_that_the_feed_lacks_adds_no_packets(cluster, director
 
 
 @expect_failure("only its content shows that the last file of an earlier run was read to its end")
-def test_emptied_last_file_of_an_earlier_run_is_no_loss(cluster, directory):
+@pytest.mark.parametrize("cleanup_option", ["truncates_files", "compresses_files"])
+def test_emptied_last_file_of_an_earlier_run_is_no_loss(cluster, directory, cleanup_option):
     write_idle_file(directory / "1.pcap", make_capture(1))
     run_collect(cluster, directory)
 
-    stop_follower_after_deletion(cluster, directory, ["1.pcap"], truncates_files=True)
+    stop_follower_after_deletion(cluster, directory, ["1.pcap"], **{cleanup_option: True})
 
     write_idle_file(directory / "2.pcap", make_capture(2))
     run_collect(cluster, directory / "2.pcap")

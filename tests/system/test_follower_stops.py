@@ -37,7 +37,8 @@ def request_stop(process):
 
 
 def stop_follower_after_deletion(
-        cluster, directory, names, *options, truncates_files=False):  # noqa: F811
+        cluster, directory, names, *options,  # noqa: F811
+        truncates_files=False, compresses_files=False):
     """The files `names` are deleted while a file without packets waits for the paused node."""
     is_hdr = names[0].endswith(".hdr")
     first_path = directory / ("0.hdr" if is_hdr else "0.pcap")
@@ -49,6 +50,12 @@ def stop_follower_after_deletion(
             for name in names:
                 if truncates_files:
                     os.truncate(directory / name, 0)
+                if compresses_files:
+                    original = directory / name
+                    name += ".gz"
+                    write_idle_file(directory / name, gzip.compress(original.read_bytes()))
+                    original.unlink()
+                    wait_for_listing(directory)
                 (directory / name).unlink()
             request_stop(follower)
         finally:
