@@ -9,6 +9,8 @@
 #include <random>
 #include <thread>
 
+#include "rpc/host_resolver.h"
+
 namespace trafmat {
 namespace {
 
@@ -35,6 +37,16 @@ Error parse_error_body(unsigned status, std::string_view body) {
   } catch (const std::exception&) {
     return make_error(ErrorCode::kUnavailable, "unexpected response with HTTP status={}", status);
   }
+}
+
+// Does not wait for the results. Lookups that exceed kConnectTimeout then run concurrently, instead
+// of each starting with the attempt on its node.
+Task<Status> start_lookups(std::vector<std::string> addresses) {
+  for (const std::string& address : addresses) {
+    TRAFMAT_CO_ASSIGN(const HostPort host_port, parse_host_port(address));
+    std::ignore = co_await resolve_address(host_port, Clock::now());
+  }
+  co_return Status();
 }
 
 }  // namespace
@@ -84,6 +96,9 @@ Status ApiClient::call_nodes(const ApiRequest& request, const BodyConsumer& cons
         call_node(addresses_.front(), request, consumer, responses[addresses_.front()]));
     if (status || !is_retryable(status.error().code) || !prepare_retry()) {
       return status;
+    }
+    if (status.error().code == ErrorCode::kTimeout) {
+      std::ignore = runtime_.run_blocking(start_lookups(addresses_));
     }
     const bool is_refused = responses[addresses_.front()].refusal.has_value();
     const TimePoint now = Clock::now();

@@ -142,6 +142,21 @@ def test_member_with_a_wal_directory_restarts_only_with_both_directories(site): 
     wait_for_all_members(site)
 
 
+def test_member_without_its_write_ahead_log_is_refused_while_no_peer_runs(cluster):
+    cluster.stop_processes(*MEMBERS)
+    default_directory = cluster.data / "etcd-0/member/wal"
+    moved_directory = default_directory.rename(cluster.data / "moved")
+    check_member_is_refused(cluster, "etcd-0", f"{default_directory} has no write-ahead log")
+
+    wal_directory = cluster.data / "wal-0"
+    wal_directory.mkdir()
+    append_setting(cluster, f"ETCD_WAL_DIR={wal_directory}", ["etcd-0"])
+    check_member_is_refused(cluster, "etcd-0", f"{wal_directory} has no write-ahead log")
+
+    moved_directory.rename(wal_directory)
+    start_all_members(cluster)
+
+
 def test_emptied_etcd_member_waits_for_a_paused_peer(cluster):
     cluster.stop_processes("etcd-0", "etcd-2")
     cluster.erase_data("etcd-0")

@@ -283,6 +283,19 @@ def test_up_reports_a_pending_forced_takeover(cluster, traffic):
     check_feeds_resume(cluster, traffic)
 
 
+def test_up_with_an_added_feed_reports_a_pending_forced_takeover(cluster):
+    cluster.stop()
+    cluster.start("--feeds", 3)
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    cluster.stop()
+    for node in cluster.nodes[1:]:
+        shutil.rmtree(node["data_directory"])
+
+    cluster.start("--feeds", 3)
+
+    assert "--force-takeover" in cluster.directory.with_suffix(".log").read_text()
+
+
 # Five nodes split their frames into parts.
 @pytest.mark.parametrize("node_count, recovery_count", [(3, 2), (5, 1)])
 def test_windows_after_an_accepted_gap_are_answered(start_cluster, node_count, recovery_count):

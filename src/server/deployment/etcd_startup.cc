@@ -570,6 +570,20 @@ Status check_restored_data(const EtcdStartup& startup) {
   return check_no_later_member_runs(startup, stored);
 }
 
+// Without a write-ahead log, etcd starts a new log over the old database. An interrupted first
+// start also leaves a database without a log, but that one has no members.
+Status check_database_is_unused(const EtcdStartup& startup) {
+  const Result<EtcdMemberList> stored = read_stored_members(startup.data_directory);
+  if (!stored || stored->members.empty()) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "{} has no write-ahead log, but according to the database in ETCD_DATA_DIR={} "
+                    "this member has already been bootstrapped; check ETCD_WAL_DIR and its mount "
+                    "or, to replace this member or to rebuild etcd, erase both directories",
+                    get_wal_directory(startup).string(), startup.data_directory.string());
+}
+
 }  // namespace
 
 Result<std::string> prepare_etcd_start(const EtcdStartup& startup) {
@@ -588,6 +602,7 @@ Result<std::string> prepare_etcd_start(const EtcdStartup& startup) {
                       "replace this member or to rebuild etcd, erase both",
                       startup.data_directory.string(), startup.wal_directory.string());
   }
+  TRAFMAT_TRY(has_data ? Status() : check_database_is_unused(startup));
   if (has_data) {
     TRAFMAT_TRY(has_last_used_directory ? Status() : check_restored_data(startup));
     TRAFMAT_TRY(confirm_additions(startup));

@@ -367,15 +367,16 @@ Status LocalCluster::report_pending_takeover(const std::string& problem) const {
 
 Status LocalCluster::retry_request(const ClusterFileNode& node, const std::string& method,
                                    const std::string& target, bool requires_success) {
-  const auto send_request = [&]() -> Task<Result<HttpClientResponse>> {
+  const auto send_request = [&](HttpClientRequest request) -> Task<Result<HttpClientResponse>> {
     HttpConnection connection(node.http_address);
-    co_return co_await connection.execute_request({.method = method, .target = target}, 5s);
+    co_return co_await connection.execute_request(std::move(request), 5s);
   };
   Runtime runtime(1);
   const TimePoint deadline = Clock::now() + kStartupTimeout;
   TimePoint report_time = TimePoint::max();
   while (true) {
-    const Result<HttpClientResponse> response = runtime.run_blocking(send_request());
+    const Result<HttpClientResponse> response =
+        runtime.run_blocking(send_request({.method = method, .target = target}));
     if (response &&
         (response->status < 500 || (method == "GET" && reports_full_disks(*response)))) {
       return response->status == 200 || !requires_success
@@ -384,10 +385,13 @@ Status LocalCluster::retry_request(const ClusterFileNode& node, const std::strin
                               response->body);
     }
     TRAFMAT_TRY(check_processes_running());
-    if (response && reports_lost_copies(*response)) {
+    // The error of a PUT does not name the log that waits for lost disks.
+    const Result<HttpClientResponse> readiness =
+        method == "PUT" ? runtime.run_blocking(send_request({.target = "/v1/ready"})) : response;
+    if (readiness && reports_lost_copies(*readiness)) {
       report_time = std::min(report_time, Clock::now() + kLostCopiesReportDelay);
       if (Clock::now() >= report_time && !std::filesystem::exists(get_cluster_file_path())) {
-        TRAFMAT_TRY(report_pending_takeover(response->body));
+        TRAFMAT_TRY(report_pending_takeover(readiness->body));
       }
     }
     if (options_.is_cancelled()) {
