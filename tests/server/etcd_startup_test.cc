@@ -96,5 +96,21 @@ TEST(EtcdStartupTest, BlockedLookupOfOnePeerDoesNotPreventAMajority) {
   EXPECT_EQ(BlockedLookup::get_finished_count(), 0);
 }
 
+TEST(EtcdStartupTest, FailedJoinReportsTheLookupTimeout) {
+  const TemporaryDirectory directory;
+  const BlockedLookup lookup;
+  EtcdStartup startup{.data_directory = directory.get_path() / "data",
+                      .state_file = directory.get_path() / "etcd.env.state",
+                      .peer_url = "http://127.0.0.1:0",
+                      .other_peer_urls = {"http://" + lookup.get_host() + ":1"}};
+  startup.joins_existing_cluster = true;
+
+  const Result<std::string> result = prepare_etcd_start(startup);
+
+  ASSERT_FALSE(result.ok());
+  EXPECT_THAT(result.error().message,
+              testing::HasSubstr("resolve " + lookup.get_host() + ": timed out"));
+}
+
 }  // namespace
 }  // namespace trafmat

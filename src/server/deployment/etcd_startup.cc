@@ -56,10 +56,11 @@ struct RunningPeer {
   EtcdMemberList list;
 };
 
-// Both by peer URL.
+// All by peer URL.
 struct PeerResponses {
   std::map<std::string, RunningPeer> running_peers;
   std::map<std::string, std::string> messages;  // Of waiting members.
+  std::map<std::string, Error> errors;          // Of the requests for the member list.
 };
 
 // Identifies a member that was added to a running etcd. Stored as lines, after kStateHeader.
@@ -225,6 +226,8 @@ Result<PeerResponses> query_peers(const EtcdStartup& startup, const std::vector<
   for (const auto& [url, request] : requests) {
     if (const Result<RunningPeer>& peer = request.get_value()) {
       responses.running_peers.emplace(url, *peer);
+    } else {
+      responses.errors.emplace(url, peer.error());
     }
   }
   return responses;
@@ -395,9 +398,14 @@ Result<RunningPeer> find_peer_to_join(const EtcdStartup& startup) {
   asio::io_context context;
   TRAFMAT_ASSIGN(const PeerResponses responses,
                  query_peers(startup, startup.other_peer_urls, context));
-  Result<RunningPeer> result = make_error(
-      ErrorCode::kUnavailable,
-      "ETCD_INITIAL_CLUSTER_STATE=existing, but no member that answers lists {}", startup.peer_url);
+  std::string causes;
+  for (const auto& [url, error] : responses.errors) {
+    causes += fmt::format("; {}: {}", url, error.message);
+  }
+  Result<RunningPeer> result =
+      make_error(ErrorCode::kUnavailable,
+                 "ETCD_INITIAL_CLUSTER_STATE=existing, but no member that answers lists {}{}",
+                 startup.peer_url, causes);
   for (const auto& [url, peer] : responses.running_peers) {
     const EtcdMemberEntry* member = peer.list.find_by_url(startup.peer_url);
     if (member != nullptr && !member->has_started) {
