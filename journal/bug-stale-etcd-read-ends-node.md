@@ -19,3 +19,5 @@ used. If there is none, the request fails and the next one is checked again.
 or format changes, and an idle cluster writes nothing.
 
 **Not covered.** The reads of a starting node are not confirmed, so a stale one can refuse that start.
+`test_node_starts_despite_a_stale_read` shows it as an expected failure: a read of the node's branch key from before
+its creation gives "this node is ahead of etcd". The next start succeeds. No fix was attempted.

@@ -31,7 +31,10 @@ class ProxyHandler(BaseHTTPRequestHandler):
 
 
 class StaleReadProxy(ThreadingHTTPServer):
-    """Applies `fault` to the responses to read-only transactions until it returns True."""
+    """Applies `fault` to the responses to read-only transactions until it returns True.
+
+    `range_fault` does the same for plain range requests.
+    """
 
     def __init__(self, certificate_directory):
         super().__init__(("127.0.0.1", 0), ProxyHandler)
@@ -40,6 +43,7 @@ class StaleReadProxy(ThreadingHTTPServer):
             certificate_directory / "node.pem", certificate_directory / "node-key.pem")
         self.lock = threading.Lock()
         self.fault = None
+        self.range_fault = None
         self.poll_count = 0
         self.confirmation_statuses = []
 
@@ -64,6 +68,11 @@ class StaleReadProxy(ThreadingHTTPServer):
                 elif self.fault and response.get("succeeded") and self.fault(
                         key, request, response):
                     self.fault = None
+        elif path == "/v3/kv/range":
+            with self.lock:
+                if self.range_fault and self.range_fault(
+                        base64.b64decode(request["key"]), request, response):
+                    self.range_fault = None
         return status, response
 
     def read_at_revision(self, operation, revision):
