@@ -1,5 +1,6 @@
 import functools
 import os
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -45,3 +46,17 @@ def wait_until(condition):
         assert time.monotonic() < deadline, f"condition is false after {TIMEOUT_SECONDS} s"
         time.sleep(0.05)
     return result
+
+
+def suspend_process(pid):
+    """Sends SIGSTOP and waits for every thread, since each runs until it handles the signal."""
+    os.kill(pid, signal.SIGSTOP)
+
+    def is_stopped(path):
+        try:
+            return path.read_text().rpartition(")")[2].split()[0] in "TtZX"
+        except (FileNotFoundError, ProcessLookupError):  # The thread has exited.
+            return True
+
+    wait_until(lambda: all(
+        is_stopped(task / "stat") for task in Path(f"/proc/{pid}/task").iterdir()))

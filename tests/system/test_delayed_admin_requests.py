@@ -6,17 +6,15 @@ import os
 import signal
 import socket
 import time
-from pathlib import Path
 
 from harness.api import Api
-from harness.processes import wait_until
+from harness.processes import suspend_process, wait_until
 
 
 @contextlib.contextmanager
 def pause_process(pid):
-    os.kill(pid, signal.SIGSTOP)
+    suspend_process(pid)
     try:
-        wait_until(lambda: "(stopped)" in Path(f"/proc/{pid}/status").read_text())
         yield
     finally:
         os.kill(pid, signal.SIGCONT)

@@ -5,11 +5,10 @@ import datetime
 import json
 import os
 import shutil
-import signal
 from pathlib import Path
 
 import pytest
-from harness.processes import is_sanitizer_build, run_trafmat, wait_until
+from harness.processes import is_sanitizer_build, run_trafmat, suspend_process, wait_until
 from harness.reference import make_headers
 from promises.machine import Control, build_shim
 from system.test_etcd_loss import FIRST_COUNT, site  # noqa: F401
@@ -41,7 +40,7 @@ def discard_feed_log(cluster, feed, kept_paths=(), next_sequence=0):
     """Deletes every copy of the feed's segments except `kept_paths`, and forces a takeover."""
     api = cluster.api
     for node in cluster.nodes:  # A takeover would close the open segment.
-        os.kill(node["pid"], signal.SIGSTOP)
+        suspend_process(node["pid"])
     for node_id in range(3):
         cluster.kill_node(node_id)
     for node in cluster.nodes:
@@ -162,7 +161,7 @@ def test_takeover_that_cuts_back_the_publishers_log(start_cluster, is_feed_cut_b
     lost_time = format_current_time()
 
     for node in cluster.nodes:  # A takeover would close the open segment.
-        os.kill(node["pid"], signal.SIGSTOP)
+        suspend_process(node["pid"])
     for node in cluster.nodes:
         cluster.kill_node(node["id"])
     for path in list_segment_paths(cluster) - kept_paths:
@@ -292,7 +291,7 @@ def test_takeover_after_the_loss_of_two_hosts(
     site.create_cluster()
     site.run_as("operator", "admin", "name-feed", 0, "amsterdam")
     for name in ("node-1", "node-2"):  # A takeover would close the open segment.
-        site.running[name].send_signal(signal.SIGSTOP)
+        suspend_process(site.running[name].pid)
     site.stop_processes("node-0", "node-1", "node-2")
     site.erase_data("node-1", "node-2")
     site.start_nodes([0])
@@ -331,7 +330,7 @@ def test_log_is_reported_as_not_waiting_only_while_its_leader_runs(site):  # noq
 def test_request_from_before_a_restart_of_all_nodes_forces_no_takeover(site):  # noqa: F811
     site.create_cluster()
     for name in ("node-1", "node-2"):  # A takeover would close the open segment.
-        site.running[name].send_signal(signal.SIGSTOP)
+        suspend_process(site.running[name].pid)
     site.stop_processes("node-0", "node-1", "node-2")
     # Leaves the head as a killed `recover --force-takeover 0` does.
     entries = json.loads(site.run_etcdctl("get", "/", "--prefix", "-w", "json").stdout)["kvs"]

@@ -14,7 +14,8 @@ import pytest
 from harness.collection import (
     open_collector, query_whole_feed, run_collect, wait_for_seen_packets,
 )
-from harness.processes import BINARY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, run_trafmat, wait_until
+from harness.processes import (
+    BINARY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, run_trafmat, suspend_process, wait_until)
 from harness.reference import check_answer, compute_metrics, make_headers
 
 CAPTURE_DIRECTORY = SOURCE_DIRECTORY.parent / "shared" / "captures"
@@ -282,7 +283,7 @@ def test_collector_without_key_continues_past_paused_leader(start_cluster, start
     write_headers(collector, headers[:1])
     leader_pid = cluster.nodes[wait_for_seen_packets(cluster, 1)["leader"]]["pid"]
     write_headers(collector, headers[1:1_100_000])
-    os.kill(leader_pid, signal.SIGSTOP)
+    suspend_process(leader_pid)
     try:
         _, errors = collector.communicate(headers[1_100_000:].tobytes(), TIMEOUT_SECONDS)
     finally:

@@ -5,7 +5,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from harness.api import Api
-from harness.processes import wait_until
+from harness.processes import suspend_process, wait_until
 from harness.reference import check_answer, make_headers
 
 WINDOW_SIZE = 1 << 17
@@ -41,7 +41,7 @@ def test_replaced_publisher_never_answers_from_its_old_frontier(start_cluster):
         analyst = executor.submit(check_monotone_until, stop_event, Api(cluster.api.addresses))
         try:
             node = cluster.nodes[cluster.api.get_status()["publisher"]["leader"]]
-            os.kill(node["pid"], signal.SIGSTOP)
+            suspend_process(node["pid"])
             try:
                 seal_window_without(node, 2 * WINDOW_SIZE)
                 address = node["http_address"]

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from harness.api import Api
-from harness.processes import run_trafmat, wait_until
+from harness.processes import run_trafmat, suspend_process, wait_until
 from harness.reference import check_answer, make_headers
 from harness.segment_files import FEED_LOG, list_segments
 
@@ -89,7 +89,7 @@ def test_segment_that_a_takeover_discarded_stays_discarded(cluster, traffic, tmp
     leader = cluster.nodes[cluster.api.get_status()["feeds"][0]["leader"]]
     for node in cluster.nodes:
         if node is not leader:
-            os.kill(node["pid"], signal.SIGSTOP)
+            suspend_process(node["pid"])
     response = Api([leader["http_address"]]).request_once(
         "POST", f"/v1/feeds/0/batches?first_sequence={SENT_COUNT}", traffic[1][:10].tobytes())
     assert response.status == 503
@@ -165,7 +165,7 @@ def test_node_that_was_removed_while_paused_does_not_return(start_cluster):
     membership_path = Path(removed["data_directory"], "membership")
     wait_until(lambda: REMOVED_MEMBERSHIP in membership_path.read_bytes())
     cluster.api = Api([node["http_address"] for node in cluster.nodes[:3]])
-    os.kill(removed["pid"], signal.SIGSTOP)
+    suspend_process(removed["pid"])
     wait_until(lambda: cluster.api.request("DELETE", "/v1/nodes/3").status == 200)
 
     os.kill(removed["pid"], signal.SIGCONT)

@@ -1,13 +1,11 @@
 import io
 import json
-import os
-import signal
 import tarfile
 from datetime import UTC, datetime
 
 import numpy as np
 import trafmat
-from harness.processes import run_trafmat, wait_until
+from harness.processes import run_trafmat, suspend_process, wait_until
 from harness.reference import HEADER, check_answer, compute_links, make_headers, select_cut
 
 # A fast feed, a feed that never seals a window, and a feed that never sends.
@@ -68,7 +66,7 @@ def test_feed_added_during_a_failover_does_not_delay_an_earlier_range(start_clus
     cluster.api.send_headers(0, HEADERS[1], end=300)
     publisher = cluster.api.get_status()["publisher"]["leader"]
     del cluster.api.addresses[publisher]
-    os.kill(cluster.nodes[publisher]["pid"], signal.SIGSTOP)
+    suspend_process(cluster.nodes[publisher]["pid"])
     end_time = format_current_time()
     try:
         assert cluster.api.request("PUT", "/v1/feeds/1").status == 200
