@@ -184,6 +184,7 @@ void DirectoryWatcher::apply_events() {
       File file = previous ? previous.mapped() : File{.is_written = true};
       // The original may be removed before expire_moved_files() looks for it.
       file.has_listed_original |= is_copy_of_listed_file(name, file);
+      file.move_serial = last_serial_;
       moved_files_[cookie] = {name, std::move(file)};
     } else if (previous && mask != IN_CREATE) {
       record_removal(name, previous.mapped());
@@ -276,7 +277,9 @@ bool DirectoryWatcher::is_copy_of_listed_file(const std::string& name, const Fil
   const auto original = files_.find(stem);
   return original != files_.end()
              ? is_listed_original(*original)
-             : std::ranges::any_of(moved_files_ | std::views::values, is_listed_original);
+             : std::ranges::any_of(moved_files_ | std::views::values, [&](const auto& entry) {
+                 return is_listed_original(entry) && entry.second.move_serial >= file.serial;
+               });
 }
 
 bool DirectoryWatcher::transfer_to_link(const std::string& name, const File& file) {

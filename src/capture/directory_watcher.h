@@ -68,6 +68,7 @@ class DirectoryWatcher {
     // decompression: its name if no listing had it, and whether one had.
     std::string presumed_original;
     bool has_listed_original = false;
+    std::uint64_t move_serial = 0;  // In moved_files_, the newest serial at the time of its move.
 
     // Whether its removal loses content.
     [[nodiscard]] bool is_unlisted() const {
@@ -91,7 +92,7 @@ class DirectoryWatcher {
   // Likewise, for a newer name that may be a hard link.
   bool transfer_to_link(const std::string& name, const File& file);
   // Returns whether the compressed `file` is newer than a listed file with the stem of `name`,
-  // which may be in moved_files_.
+  // which may have been moved since `file` was created.
   [[nodiscard]] bool is_copy_of_listed_file(const std::string& name, const File& file) const;
   // Records that `file` has other content than its presumed original.
   void reject_presumed_original(File& file);

@@ -136,6 +136,26 @@ def test_archived_compressed_copy_is_a_loss_only_if_its_original_is(
     assert (status["unknown_losses"] == 0) == is_collected
 
 
+def test_archived_capture_with_the_name_of_an_archived_one_is_a_loss(
+        cluster, directory, tmp_path):  # noqa: F811
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    write_idle_file(directory / "1.pcap", make_capture(1))
+    with open_collector(cluster, "--follow", directory) as follower:
+        wait_for_counts(cluster, 200, 0)
+        with pause_process(follower):
+            (directory / "0.pcap").rename(tmp_path / "archived.pcap")
+            (directory / "0.pcap").write_bytes(make_capture(2))
+            (directory / "0.pcap.gz").write_bytes(gzip.compress(make_capture(2)))
+            (directory / "0.pcap").unlink()
+            (directory / "0.pcap.gz").rename(tmp_path / "archived.pcap.gz")
+            write_idle_file(directory / "3.pcap", make_capture(3))
+        wait_until(lambda: get_feed_status(cluster, 300))
+        write_idle_file(directory / "4.pcap", make_capture(4))
+        status = wait_until(lambda: get_feed_status(cluster, 400))
+
+    assert status["unknown_losses"] > 0
+
+
 @contextlib.contextmanager
 def block_listing(path):
     """Waits until a lease on the empty file `path` blocks a follower's listing."""

@@ -1,0 +1,8 @@
+# An archived capture with a reused name was lost silently
+
+- **Found by** an independent tester (a model).
+- **Symptom:** between two listings, a collected `a.pcap` was moved out, and a new `a.pcap` was compressed and moved out. No loss was stated (`archived_reused_name_silent_loss`).
+- **Cause:** the [fix for archived copies](bug-archive-hook-false-loss.md) accepted an original that had left before the compressed file was created.
+- **Fix:** a moved original counts only if it was moved after that creation.
+- **Test:** `test_archived_capture_with_the_name_of_an_archived_one_is_a_loss`, which fails without the fix.
+- **Cost:** none.
