@@ -84,6 +84,12 @@ class CursorSearch {
              return entry.second > max_match_count_;
            });
   }
+  // Returns whether every alias has an omitted input, so that older checkpoints add no cursor.
+  [[nodiscard]] bool is_complete() const {
+    return has_omitted_input() && std::ranges::all_of(match_counts_, [&](const auto& entry) {
+             return entry.second > max_match_count_;
+           });
+  }
 
  private:
   std::size_t max_match_count_;
@@ -419,9 +425,10 @@ Task<Status> FeedLeader::find_input_cursors(const wire::OpenSessionRequest& requ
       response.set_expired_file_time(checkpoint.older_file_time());
       input_checkpoints_.erase(input_checkpoints_.begin(),
                                input_checkpoints_.upper_bound(sequence_end));
-      response.mutable_input_cursors()->Assign(search.get_cursors().begin(),
-                                               search.get_cursors().end());
-      co_return Status{};
+      break;
+    }
+    if (search.is_complete()) {
+      break;
     }
     if (const auto entry = input_checkpoints_.find(sequence_end);
         entry == input_checkpoints_.end() ||
@@ -437,6 +444,9 @@ Task<Status> FeedLeader::find_input_cursors(const wire::OpenSessionRequest& requ
       cached = {.checkpoint = copy_without_cursors(checkpoint), .has_cursors = false};
     }
   }
+  response.mutable_input_cursors()->Assign(search.get_cursors().begin(),
+                                           search.get_cursors().end());
+  co_return Status{};
 }
 
 }  // namespace trafmat
