@@ -6,3 +6,4 @@
 - **Fix:** a moved original counts only if it was moved after that creation.
 - **Test:** `test_archived_capture_with_the_name_of_an_archived_one_is_a_loss`, which fails without the fix.
 - **Cost:** none.
+- **Open:** `gzip -c other.pcap > a.pcap.gz; mv a.pcap.gz ..; rm a.pcap` between two listings still states no loss, because only the names are compared. No fix was tried for that trigger. `test_archived_capture_with_the_stem_of_a_collected_one_is_a_loss` is expected to fail with `TRAFMAT_SLOW_TESTS=1`.

@@ -21,5 +21,5 @@ def expect_failure(reason, strict=True):
 
 
 def expect_slow_failure(reason):
-    """For a test that asserts a time limit or takes over 30 s. Its result depends on the host."""
+    """For a test that depends on timing or takes over 30 s. Its result depends on the host."""
     return pytest.mark.xfail(reason=reason, raises=BrokenPromiseError, run=RUNS_SLOW_TESTS)

@@ -11,7 +11,7 @@ from known_issues.test_input_recognition import wait_for_loss_count
 from system.test_directory_listings import make_sflow_capture
 from system.test_replaced_files import wait_for_listing
 from system.test_rotated_files import (
-    FILE_HEADER, get_feed_status, make_capture, make_records, write_idle_file)
+    FILE_HEADER, get_feed_status, make_capture, make_records, pause_process, write_idle_file)
 
 
 @expect_failure("a deleted file is only in the follower's memory until its turn")
@@ -97,3 +97,20 @@ def test_follower_of_4000_collected_files_resumes_within_10_seconds(cluster, dir
         wait_until(
             lambda: get_feed_status(cluster, 100 * file_count + 1) or time.monotonic() >= deadline)
         check_promise(time.monotonic() < deadline, "no new packet was sent within 10 s")
+
+
+@expect_slow_failure("a compressed file with the stem of a listed file is presumed to be its copy")
+def test_archived_capture_with_the_stem_of_a_collected_one_is_a_loss(cluster, directory, tmp_path):
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    write_idle_file(directory / "1.pcap", make_capture(1))
+    with open_collector(cluster, "--follow", directory) as follower:
+        wait_until(lambda: get_feed_status(cluster, 200))
+        with pause_process(follower):
+            (directory / "0.pcap.gz").write_bytes(gzip.compress(make_capture(2)))
+            (directory / "0.pcap.gz").rename(tmp_path / "archived.pcap.gz")
+            (directory / "0.pcap").unlink()
+            write_idle_file(directory / "3.pcap", make_capture(3))
+        wait_until(lambda: get_feed_status(cluster, 300))
+        write_idle_file(directory / "4.pcap", make_capture(4))
+
+        check_promise(wait_for_loss_count(cluster, 400) > 0, "no loss is stated")

@@ -2,12 +2,14 @@
 
 import json
 import random
+import shutil
 import struct
 
 import pytest
 from harness.collection import open_collector, run_collect, wait_for_seen_packets
 from harness.processes import wait_until
 from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
+from system.test_piped_samples import IPFIX_OPTIONS, make_ipfix_capture
 from system.test_repeated_inputs import (
     collect_file, collect_pipe, expire_first_window, make_hdr_records, needs_first_release,
     upgrade_from_first_release)
@@ -220,3 +222,21 @@ def test_rotated_file_with_packets_of_both_interfaces_is_accepted(cluster, tmp_p
     result = collect_file(cluster, tmp_path / "1.pcap", FILE_HEADER + records, check=False)
 
     check_promise(result.returncode == 0, result.stderr)
+
+
+@expect_slow_failure("cursors beyond kMaxRepeatedCursorBytes expire with their records")
+def test_copied_directory_of_12_ipfix_captures_is_accepted_after_retention(
+        start_cluster, directory, tmp_path):
+    cluster = start_cluster("--set", "retention_age=1s", "--set", "segment_size=8MiB", node_count=1)
+    captures = [make_ipfix_capture(range(begin, begin + 1000)) for begin in range(0, 13000, 1000)]
+    for number, capture in enumerate(captures[:-1]):
+        write_idle_file(directory / f"{number}.pcap", capture)
+    run_collect(cluster, *IPFIX_OPTIONS, directory)
+    expire_first_window(cluster)
+    copied_directory = shutil.copytree(directory, tmp_path / "copy")
+    write_idle_file(copied_directory / "12.pcap", captures[-1])
+
+    result = run_collect(cluster, *IPFIX_OPTIONS, copied_directory, check=False)
+
+    check_promise(result.returncode == 0, result.stderr)
+    check_only_new_packets_are_sent(result, 1000)

@@ -10,6 +10,8 @@ from harness.rpc_proxy import RpcProxy
 from known_issues.expected_failures import check_promise, expect_slow_failure
 from system import test_interrupted_lookups as lookups
 from system.test_collector_faults import make_capture
+from system.test_exporter_cache import deliver_spool
+from system.test_piped_samples import IPFIX_OPTIONS, check_counts, make_running_captures
 from system.test_spool_recovery import HDR_PIPE
 
 
@@ -43,3 +45,24 @@ def test_crash_before_the_session_of_a_pipe_loses_at_most_750_ms(cluster, tmp_pa
     cluster.restart_node(0)
 
     check_spool_has_packets(cluster, spool_directory, 100)
+
+
+@expect_slow_failure("stored templates apply only once the pipe has a sample without them, or ends")
+@pytest.mark.parametrize("has_outage", [False, True])
+def test_crash_before_the_first_template_of_a_pipe_loses_at_most_750_ms(
+        cluster, directory, has_outage):
+    spool_directory = directory.parent / "spool"
+    options = [*IPFIX_OPTIONS, "--spool-dir", spool_directory]
+    captures = make_running_captures(range(10), range(10, 20))
+    check_counts(cluster, directory, options, captures[0], 10)
+    if has_outage:
+        cluster.kill_node(0)
+    with open_collector(cluster, *options, "-",
+                        first_message=b"retrying" if has_outage else b"collecting") as collector:
+        write_input(collector, captures[1])
+        time.sleep(10)
+    if has_outage:
+        cluster.restart_node(0)
+
+    counts = deliver_spool(cluster, spool_directory)
+    check_promise(counts[0] == 20, counts)

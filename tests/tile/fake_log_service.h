@@ -24,7 +24,8 @@ struct FakeLogs {
   std::atomic<std::size_t> read_record_count = 0;
 };
 
-// Implements only what TileService calls. The test decides which node leads a log.
+// Implements only what TileService and a cursor search call. The test decides which node leads a
+// log.
 class FakeLogService final : public LogService {
  public:
   FakeLogService(FakeLogs& logs, ClusterView& cluster) : logs_(logs), cluster_(cluster) {}
@@ -89,8 +90,18 @@ class FakeLogService final : public LogService {
   Task<std::vector<Result<Boundary>>> find_boundaries(std::vector<BoundaryKey>) override {
     std::abort();
   }
-  Task<Result<std::vector<LogRecord>>> read_by_sequence(LogId, OffsetRange, std::size_t) override {
-    std::abort();
+  Task<Result<std::vector<LogRecord>>> read_by_sequence(LogId log, OffsetRange sequences,
+                                                        std::size_t) override {
+    co_await sleep_for(logs_.read_delay);
+    const std::lock_guard lock(logs_.mutex);
+    std::vector<LogRecord> records;
+    for (const LogRecord& record : logs_.records[log]) {
+      if (!intersect_ranges(record.metadata.sequences, sequences).empty()) {
+        records.push_back(record);
+      }
+    }
+    logs_.read_record_count += records.size();
+    co_return records;
   }
   Task<Result<RecordMetadata>> read_metadata(LogId, SegmentReadRequest) override { std::abort(); }
   Task<Result<LogRecord>> read_by_time(LogId, UnixMicros) override { std::abort(); }
@@ -108,7 +119,7 @@ class FakeLogService final : public LogService {
     LogTail get_tail() const override { return tail_; }
     Future<Error> get_loss() const override { return loss_; }
     Result<Future<Status>> append(LogRecord) override { std::abort(); }
-    Task<Status> confirm_leadership() override { std::abort(); }
+    Task<Status> confirm_leadership() override { co_return Status{}; }
 
    private:
     LogId log_;
