@@ -1,13 +1,14 @@
 """Deletions of collected files that add a loss."""
 
 import random
+import subprocess
 
 import pytest
 from harness.collection import open_collector, run_collect
-from known_issues.expected_failures import check_promise, expect_failure
+from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
 from known_issues.test_input_recognition import check_only_new_packets_are_sent, wait_for_loss_count
 from system.test_follower_stops import stop_follower_after_deletion
-from system.test_rotated_files import make_capture, wait_for_counts, write_idle_file
+from system.test_rotated_files import make_capture, pause_process, wait_for_counts, write_idle_file
 from system.test_shredded_files import RECORD_COUNT, shred_file, write_hdr_files
 
 
@@ -66,3 +67,20 @@ def test_emptied_last_file_of_an_earlier_run_is_no_loss(cluster, directory, clea
     run_collect(cluster, directory / "2.pcap")
     loss_count = wait_for_loss_count(cluster, 200)
     check_promise(loss_count == 0, f"loss_count is {loss_count}, expected 0")
+
+
+@expect_slow_failure("an unlisted compressed copy is not matched with an original that was moved")
+@pytest.mark.parametrize("hook_command", [
+    "mv 0.pcap ..; gzip -c ../0.pcap > 0.pcap.gz; mv 0.pcap.gz ..",
+    "gzip -c 0.pcap > ../copy; mv 0.pcap ..; mv ../copy 0.pcap.gz; mv 0.pcap.gz ..",
+    "gzip -k 0.pcap; mv 0.pcap ..; rm 0.pcap.gz"], ids=["created", "moved_in", "deleted"])
+def test_compressed_copy_of_an_archived_capture_is_no_loss(cluster, directory, hook_command):
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    with open_collector(cluster, "--follow", directory) as follower:
+        wait_for_counts(cluster, 100, 0)
+        with pause_process(follower):
+            subprocess.run(["sh", "-ec", hook_command], cwd=directory, check=True)
+        for number in (1, 2):
+            write_idle_file(directory / f"{number}.pcap", make_capture(number))
+            loss_count = wait_for_loss_count(cluster, 100 * (number + 1))
+        check_promise(loss_count == 0, f"loss_count is {loss_count}, expected 0")
