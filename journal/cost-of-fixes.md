@@ -59,3 +59,18 @@ The invalid runs were [a bug](bug-open-cuts-overload-scanner.md), which is partl
 | Of that, `nodes.query` | 89 (84 to 100) | 146 (140 to 152) | 96 (90 to 104) | 152 (145 to 154) |
 | `open_merged` p99, ms | Not recorded | Not recorded | 73 (38 to 411) | 1,774 (1,008 to 1,985) |
 | A node's peak memory, GB | 4.1 | 4.1 | 4.1 | 4.1 |
+
+## Release 0.3.0
+
+`697d721`, by the same method, with both scenarios in each run. No run had a refused query or a correctness violation.
+
+| | `reference`, 0.2.0 | `reference`, 0.3.0 | `scanner`, 0.2.0 | `scanner`, 0.3.0 |
+|---|---|---|---|---|
+| Valid runs | 3 | 3 | 2 | 2 |
+| CPU time, ns per packet | 59.1 (58.2 to 65.1) | 78.2 (78.0 to 78.3) | 152 (148 to 152) | 214 (211 to 215) |
+| `open_merged` p99, ms | 21 (19 to 23) | 199 (175 to 208) | 34 (23 to 38) | 751 (682 to 1,153) |
+| `feed_subset` p99, ms | 92 (90 to 124) | 139 (99 to 145) | 490 (449 to 1,333) | 705 (619 to 734) |
+| Slowest seal to answer, ms | 383 (329 to 464) | 473 (409 to 667) | 1,783 (1,335 to 2,000) | 1,430 (1,423 to 1,698) |
+| A node's peak memory, GB | 3.8 | 3.8 | 4.1 | 4.1 |
+
+The median CPU time per packet rose by 32% and 41%.
