@@ -1,11 +1,9 @@
 """Queries of named nodes while each host name lookup takes 5 s."""
 
-import json
 import re
-import ssl
 import subprocess
+import time
 
-from harness.api import Api
 from harness.processes import BASE_PORT, run_trafmat, wait_until
 from known_issues.expected_failures import check_promise, expect_slow_failure
 
@@ -28,15 +26,12 @@ int getaddrinfo(const char* host, const char* service, const void* hints, void* 
 """
 
 
-def wait_for_healthy_nodes(site):
-    """Connects by IP address, because this process lacks the shim."""
-    context = ssl.create_default_context(cafile=site.site / "client" / "ca.pem")
-    context.check_hostname = False
-    token = (site.site / "tokens" / "operator.token").read_text().strip()
-    for node in json.loads((site.site / "client" / "cluster.json").read_text())["nodes"]:
-        api = Api([re.sub(r"node-(.)\.test", r"127.0.0.1\1", node["http_address"])], token, context)
-        wait_until(lambda: (status := api.get_status())["healthy"]
-                   and len(status["nodes"]) == NODE_COUNT)
+def wait_for_serving_nodes(site):
+    """Reads the logs, because a status request would connect its node to all others."""
+    paths = [site.directory / f"node-{node}.log" for node in range(NODE_COUNT)]
+    wait_until(lambda: all("serves http_address" in path.read_text() for path in paths))
+    wait_until(lambda: any("publishing from" in path.read_text() for path in paths))
+    time.sleep(2)  # The first frontier commits.
 
 
 @expect_slow_failure("the command's lookups leave no time to retry after its node's own lookup")
@@ -55,7 +50,7 @@ def test_first_queries_succeed_despite_slow_lookups(site, tmp_path, monkeypatch)
         path.write_text(re.sub(r"(listen.*127\.0\.0\.1)", rf"\g<1>{node}", path.read_text()))
     site.start_processes("etcd-0")
     site.start_nodes(range(NODE_COUNT))
-    wait_for_healthy_nodes(site)
+    wait_for_serving_nodes(site)
 
     marker_path.touch()
 
