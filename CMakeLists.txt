@@ -22,7 +22,7 @@ include(cmake/library.cmake)
 
 # Each library depends only on earlier ones.
 foreach(directory common matrix anonymize capture block protocol rpc cluster storage log part ingest
-                  tile evaluate query explore server client workload cli)
+                  tile evaluate query explore server client collector workload cli)
   add_subdirectory(src/${directory})
 endforeach()
 

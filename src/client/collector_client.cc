@@ -6,7 +6,6 @@
 
 #include "anonymize/key.h"
 #include "client/collector_channel.h"
-#include "client/exporter_cache.h"
 #include "client/group_queue.h"
 #include "client/input_cursor.h"
 
@@ -38,13 +37,6 @@ class RpcCollectorClient final : public CollectorClient {
     };
     return start_session_writer({context_, spool_thread_, lookup_thread_, builder_.get(), key_},
                                 create_channel, std::move(config));
-  }
-
-  std::unique_ptr<ExporterCache> open_exporter_cache(const FeedWriterConfig& config) override {
-    const AesKey cache_key = derive_key(
-        key_, fmt::format("exporter cache of feed {} {}", config.feed, config.feed_name));
-    return std::make_unique<ExporterCache>(
-        config.spool_directory, parse_cursor_key(as_string_view(cache_key)), spool_thread_);
   }
 
  private:

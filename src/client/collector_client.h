@@ -13,8 +13,6 @@
 
 namespace trafmat {
 
-class ExporterCache;
-
 // The connections and the anonymization tables that the feed writers of one process share.
 // Thread-safe. Call context.stop() before destroying it.
 class CollectorClient {
@@ -41,9 +39,6 @@ class CollectorClient {
   // lists the spool.
   virtual Result<std::unique_ptr<SessionWriter>> start_feed_writer(
       FeedWriterConfig config, const std::string& token, const std::string& token_path) = 0;
-
-  // Returns the cache of the feed and the spool directory of `config`. Requires the key.
-  virtual std::unique_ptr<ExporterCache> open_exporter_cache(const FeedWriterConfig& config) = 0;
 };
 
 }  // namespace trafmat

@@ -1,0 +1,1 @@
+trafmat_add_library(collector trafmat_client)
