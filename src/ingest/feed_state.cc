@@ -73,14 +73,12 @@ void record_annotations(const wire::FrameAnnotations& annotations, OffsetRange v
   auto& losses = *checkpoint.mutable_losses();
   losses.Clear();
   for (const wire::LossEvent& event : annotations.losses()) {
-    totals.loss += {event.packet_count(), event.unknown_loss_count()};
+    totals.loss += get_event_loss(event);
     const std::uint64_t offset = align_to_window(valid.begin + event.valid_offset(), kMinLevel);
     if (losses.empty() || losses.rbegin()->valid_offset() != offset) {
       losses.Add()->set_valid_offset(offset);
     }
-    wire::LossEvent& sum = *losses.rbegin();
-    sum.set_packet_count(sum.packet_count() + event.packet_count());
-    sum.set_unknown_loss_count(sum.unknown_loss_count() + event.unknown_loss_count());
+    add_event_loss(get_event_loss(event), *losses.rbegin());
   }
   const std::uint32_t rate = std::max(annotations.sampling_rate(), 1u);
   if (rate != totals.sampling_rate && !valid.empty()) {

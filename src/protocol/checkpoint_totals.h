@@ -12,6 +12,10 @@ namespace trafmat {
 [[nodiscard]] wire::FeedTotals to_wire(const FeedTotals& totals);
 [[nodiscard]] FeedTotals from_wire(const wire::FeedTotals& message);
 
+[[nodiscard]] PacketLoss get_event_loss(const wire::LossEvent& event);
+// Leaves event.valid_offset unchanged.
+void add_event_loss(const PacketLoss& loss, wire::LossEvent& event);
+
 // The totals in the checkpoint of one record of a feed's log. There are none in the records of
 // release 0.1.0, or in bytes that are not a feed checkpoint.
 class CheckpointTotals {
