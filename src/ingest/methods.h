@@ -35,6 +35,13 @@ inline constexpr Duration kFrameCommitTimeout = std::chrono::seconds(3);
 // Callers allow this much for the two waits above and the transfer.
 inline constexpr Duration kLeaderCallTimeout = std::chrono::seconds(15);
 
+// The limit on a feed's input ledger, and on the updates of one frame. Each key counts as
+// kLedgerKeyBytes plus the size of its value.
+inline constexpr std::size_t kMaxLedgerBytes = std::size_t{8} << 20;
+inline constexpr std::size_t kLedgerKeyBytes = 80;
+// The limit on a feed's open streams, and on each list of stream ids in a request.
+inline constexpr int kMaxStreamCount = 1024;
+
 // Limits of a wire::InputProgress.
 inline constexpr int kMaxInputAliasCount = 4;
 inline constexpr std::size_t kMaxInputCursorBytes = 10240;
