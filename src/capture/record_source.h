@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+
+#include "capture/decoding/captured_packet.h"
+#include "capture/header_source.h"
+#include "common/packet_header.h"
+#include "common/packet_loss.h"
+#include "common/result.h"
+
+namespace trafmat {
+
+// The result of one read. At most one of `packets` and `headers` is non-empty, and each of their
+// elements is one record. A batch without records is idle, unless is_end is set.
+struct RecordBatch {
+  [[nodiscard]] std::size_t get_record_count() const { return packets.size() + headers.size(); }
+
+  // Of a capture. A socket's datagrams are raw IP packets with their receive time.
+  std::span<const CapturedPacket> packets;
+  // Of a .hdr stream or an interface.
+  std::span<const PacketHeader> headers;
+  // Drops that the input reports, in packets on the wire. They precede the records.
+  PacketLoss loss;
+  // The period in which an interface captured `headers`. Otherwise 0.
+  CaptureTime min_time = 0;
+  CaptureTime max_time = 0;
+  bool is_end = false;  // Set only in a batch without records, which may have a loss.
+};
+
+// An input before decoding, so that its record offsets depend on no decoding option. Not
+// thread-safe.
+class RecordSource {
+ public:
+  virtual ~RecordSource() = default;
+
+  // Returns the next batch, which is valid until the next call. All records and losses before a
+  // malformed record precede its error. Must not be called after an error or the end.
+  //
+  // A growing file, an interface and a socket return an idle batch after at most
+  // kStopPollMilliseconds without a record. A pipe blocks until it has one, or until it is stopped.
+  virtual Result<RecordBatch> read_records() = 0;
+
+  [[nodiscard]] virtual InputStatistics get_statistics() = 0;
+};
+
+}  // namespace trafmat
