@@ -3,7 +3,6 @@
 #include <boost/json/object.hpp>
 
 #include "anonymize/key.h"
-#include "common/bytes.h"
 
 // A caller can send a real address for a pseudonym, and no node can tell them apart. The
 // `pseudonyms` of an audit record are therefore stored and replicated as `encrypted_pseudonyms`: in
@@ -24,8 +23,6 @@ class AuditCipher {
   void decrypt_pseudonyms(boost::json::object& record) const;
 
  private:
-  void encrypt_with_nonce(boost::json::object& record, ByteSpan nonce) const;
-
   AesKey key_;
 };
 
