@@ -40,11 +40,21 @@ using CaptureTime = std::uint64_t;
 
 inline constexpr CaptureTime kMicrosecondsPerSecond = 1'000'000;
 
+// A hash of the name of a pcapng interface, which stays the same in all files of a ring.
+using InterfaceId = std::uint16_t;
+
+inline constexpr InterfaceId kUnnamedInterface = 0;
+
+[[nodiscard]] constexpr bool may_be_same_interface(InterfaceId left, InterfaceId right) {
+  return left == right || left == kUnnamedInterface || right == kUnnamedInterface;
+}
+
 struct CapturedPacket {
   CapturedPacket() = default;
   CapturedPacket(LinkLayer first_header, ByteSpan captured_bytes, std::size_t original_bytes = 0,
-                 CaptureTime time = 0)
+                 CaptureTime time = 0, InterfaceId interface_id = kUnnamedInterface)
       : link_layer(first_header),
+        interface(interface_id),
         wire_bytes(static_cast<std::uint32_t>(original_bytes)),
         bytes(captured_bytes),
         timestamp(time) {}
@@ -55,6 +65,7 @@ struct CapturedPacket {
   [[nodiscard]] std::size_t get_uncaptured_bytes() const { return get_wire_bytes() - bytes.size(); }
 
   LinkLayer link_layer = LinkLayer::kEthernet;
+  InterfaceId interface = kUnnamedInterface;
   std::uint32_t wire_bytes = 0;  // The size before truncation, or 0 if it is unknown.
   ByteSpan bytes;
   CaptureTime timestamp = 0;

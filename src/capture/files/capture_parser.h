@@ -68,11 +68,12 @@ class CaptureParser {
 
   [[gnu::always_inline]] static void append_packet(LinkLayer link_layer, ByteSpan bytes,
                                                    std::size_t wire_bytes, CaptureTime timestamp,
-                                                   std::vector<CapturedPacket>& packets) {
+                                                   std::vector<CapturedPacket>& packets,
+                                                   InterfaceId interface = kUnnamedInterface) {
     __builtin_prefetch(bytes.data() + kPrefetchDistanceBytes);
     __builtin_prefetch(bytes.data() + kPrefetchDistanceBytes + 64);
     // push_back would reload a temporary with one wide load, which stalls store forwarding.
-    packets.emplace_back(link_layer, bytes, wire_bytes, timestamp);
+    packets.emplace_back(link_layer, bytes, wire_bytes, timestamp, interface);
   }
 
   [[nodiscard]] bool is_big_endian() const { return is_big_endian_; }

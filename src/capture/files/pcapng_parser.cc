@@ -1,3 +1,5 @@
+#include <xxhash.h>
+
 #include <algorithm>
 
 #include "capture/files/capture_parser.h"
@@ -14,6 +16,7 @@ constexpr std::uint32_t kEnhancedPacketBlock = 6;
 constexpr std::uint32_t kByteOrderMagic = 0x1A2B3C4D;
 
 // Option codes, each of one type of block.
+constexpr std::uint16_t kInterfaceNameOption = 2;
 constexpr std::uint16_t kPacketDropsOption = 4;
 constexpr std::uint16_t kInterfaceDropsOption = 5;
 constexpr std::uint16_t kSystemDropsOption = 7;
@@ -46,6 +49,14 @@ std::size_t get_fixed_field_bytes(std::uint32_t type) {
 // The message omits the field's value, which can be a real address in a corrupt file.
 [[gnu::cold]] Error make_field_error(std::string_view field) {
   return make_error(ErrorCode::kInvalidArgument, "corrupt pcapng block: invalid {}", field);
+}
+
+// Some writers terminate the name with a zero.
+InterfaceId compute_interface_id(std::string_view name) {
+  name = name.substr(0, name.find('\0'));
+  return name.empty()
+             ? kUnnamedInterface
+             : static_cast<InterfaceId>((XXH3_64bits(name.data(), name.size()) % UINT16_MAX) + 1);
 }
 
 // Converts an interface's timestamps.
@@ -107,6 +118,7 @@ class PcapngParser final : public CaptureParser {
     Result<LinkLayer> link_layer;  // An unsupported one is an error only if it has packets.
     std::uint32_t snapshot_bytes = 0;
     InterfaceClock clock;
+    InterfaceId id = kUnnamedInterface;
     // Packet blocks and statistics blocks report the same drops.
     std::uint64_t packet_block_drop_count = 0;
     std::uint64_t reported_drop_count = 0;
@@ -114,23 +126,30 @@ class PcapngParser final : public CaptureParser {
 
   struct PlainInterface {
     LinkLayer link_layer;
+    InterfaceId id;
     InterfaceClock clock;
   };
 
-  // Returns the value of the option with `code`, unless it is absent or has another size.
-  template <typename T>
-  [[nodiscard]] std::optional<T> find_option(ByteSpan options, std::uint16_t code) const {
+  // Returns the value of the first option with `code`, or no bytes.
+  [[nodiscard]] ByteSpan find_option_bytes(ByteSpan options, std::uint16_t code) const {
     while (options.size() >= 4 && load_field<std::uint16_t>(options, 0) != 0) {
       const std::size_t length = load_field<std::uint16_t>(options, 2);
       if (4 + round_up(length, 4) > options.size()) {
         break;
       }
-      if (load_field<std::uint16_t>(options, 0) == code && length == sizeof(T)) {
-        return load_field<T>(options, 4);
+      if (load_field<std::uint16_t>(options, 0) == code) {
+        return options.subspan(4, length);
       }
       options = options.subspan(4 + round_up(length, 4));
     }
-    return std::nullopt;
+    return {};
+  }
+
+  // Returns the value of the option with `code`, unless it is absent or has another size.
+  template <typename T>
+  [[nodiscard]] std::optional<T> find_option(ByteSpan options, std::uint16_t code) const {
+    const ByteSpan value = find_option_bytes(options, code);
+    return value.size() == sizeof(T) ? std::optional(load_field<T>(value, 0)) : std::nullopt;
   }
 
   // Returns 0 for an absent counter, and for all ones, which means that it is unavailable.
@@ -178,7 +197,8 @@ class PcapngParser final : public CaptureParser {
       }
       const PlainInterface& interface = interfaces[load_word(8)];
       append_packet(interface.link_layer, bytes.subspan(kDataOffset, captured_bytes), load_word(24),
-                    interface.clock.convert_time(load_word(12), load_word(16)), packets);
+                    interface.clock.convert_time(load_word(12), load_word(16)), packets,
+                    interface.id);
       bytes = bytes.subspan(length);
     }
     return bytes;
@@ -250,11 +270,14 @@ class PcapngParser final : public CaptureParser {
                                find_option<std::uint64_t>(options, kTimeOffsetOption).value_or(0) *
                                    kMicrosecondsPerSecond};
     const Result<LinkLayer> link_layer = get_link_layer(load_field<std::uint16_t>(body, 0));
+    const InterfaceId id =
+        compute_interface_id(as_string_view(find_option_bytes(options, kInterfaceNameOption)));
     if (plain_interfaces_.size() == interfaces_.size() && link_layer.ok() &&
         *link_layer != LinkLayer::kErf) {
-      plain_interfaces_.push_back({*link_layer, clock});
+      plain_interfaces_.push_back({*link_layer, id, clock});
     }
-    interfaces_.push_back({link_layer, snapshot_bytes == 0 ? UINT32_MAX : snapshot_bytes, clock});
+    interfaces_.push_back(
+        {link_layer, snapshot_bytes == 0 ? UINT32_MAX : snapshot_bytes, clock, id});
     return {};
   }
 
@@ -293,7 +316,7 @@ class PcapngParser final : public CaptureParser {
     if (*interface.link_layer == LinkLayer::kErf) {
       append_erf_record(bytes, packets);
     } else {
-      append_packet(*interface.link_layer, bytes, wire_bytes, timestamp, packets);
+      append_packet(*interface.link_layer, bytes, wire_bytes, timestamp, packets, interface.id);
     }
   }
 

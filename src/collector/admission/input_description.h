@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "collector/ledger/ledger_entry.h"
+
+namespace trafmat {
+
+// What happens to records that are proven neither present nor absent.
+enum class OverlapPolicy : std::uint8_t {
+  kDefault,  // Refused, except the few that adjoining files of one directory share: those are sent.
+  kSkip,
+  kAppend,
+  kRefuse,  // Without that exception.
+  kReplay,  // Every record is sent, without any comparison.
+};
+
+// The first records of an input, which the caller has verified against legacy entries.
+struct VerifiedPrefix {
+  std::uint64_t record_count = 0;
+  std::vector<EntryId> entry_ids;  // The input's own entry replaces the first.
+};
+
+struct InputDescription {
+  bool is_hdr = false;
+  // Whether the records cannot be read again later, so that ambiguous ones are discarded instead of
+  // refused: an interface, a socket, a live pipe, or chunks from a spool.
+  bool is_live = false;
+  // Whether the collector took the times itself, so that keys identify no packet in another input:
+  // an interface or a socket.
+  bool has_receive_times = false;
+  bool has_random_statuses = false;  // Of a .hdr file: is_shredded_content() of its first bytes.
+  std::optional<FileIdentity> file;  // When it was opened. Absent for a stream.
+  std::uint64_t stream_id = 0;       // Stored in the entry.
+  std::optional<ClockOffset> clock_offset;  // Of a live input's host.
+  // If the ledger has this entry, the first record directly follows the entry's last one.
+  EntryId continued_entry_id = 0;
+  std::optional<VerifiedPrefix> verified_prefix;
+};
+
+}  // namespace trafmat

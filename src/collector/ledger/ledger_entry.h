@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "capture/files/file_status.h"
+#include "collector/ledger/record_key.h"
+#include "collector/ledger/time_ranges.h"
+#include "common/packet_loss.h"
+
+namespace trafmat {
+
+using EntryId = std::uint64_t;  // Never 0.
+
+// One version of a file. Versions are equal if the id, the size and both times of `status` are.
+struct FileIdentity {
+  // Absolute, with the symbolic links of its directory resolved. Empty for standard input.
+  std::string path;
+  FileStatus status;
+};
+
+// The offset of a host's clock, as measured when a session opened.
+struct ClockOffset {
+  std::int64_t microseconds = 0;  // The host's clock minus the leader's.
+  std::uint64_t round_trip_microseconds = 0;
+};
+
+// What the sender of an input stores with its entry. Admission does not interpret it.
+struct InputTotals {
+  bool operator==(const InputTotals&) const = default;
+
+  std::uint64_t header_count = 0;  // Of the entry's records.
+  PacketLoss recorded_loss;        // Stated for the input itself, including after its last record.
+  std::string decoder_note;        // At most a few bytes.
+};
+
+// A digest of a sequence of keys, without their interfaces, that can be continued.
+struct KeyChain {
+  void add_keys(std::span<const RecordKey> keys);
+  bool operator==(const KeyChain&) const = default;
+
+  std::uint64_t record_count = 0;
+  std::uint64_t digest = 0;
+  // Element i is a short digest of the first 2^i keys.
+  std::vector<std::uint32_t> prefix_digests;
+};
+
+// States that the feed has the first chain.record_count records of an input.
+struct LedgerEntry {
+  // Whether `key` lies in a range of its interface.
+  [[nodiscard]] bool covers(const RecordKey& key) const;
+  // From the least to the greatest time of `ranges`.
+  [[nodiscard]] TimeRange get_period() const;
+
+  EntryId id = 0;
+  std::uint64_t revision = 0;  // Set by the ledger. The entry with the least is evicted first.
+  bool is_hdr = false;         // Then the keys have no times, and `ranges` are wall-clock times.
+  bool is_closed = false;      // The input was read to its end.
+  RecordKey first_key;
+  KeyChain chain;
+  std::map<InterfaceId, TimeRanges> ranges;
+  // The file that was read, and then its newest complete copies. Empty for a stream.
+  std::vector<FileIdentity> files;
+  std::uint64_t stream_id = 0;
+  std::optional<ClockOffset> clock_offset;  // Of a live input.
+  InputTotals totals;
+  // The newest entries whose records are among this one's.
+  std::vector<EntryId> contained_ids;
+  // Set while the last records are part of a comparison of keys: the offset at which that began.
+  std::optional<std::uint64_t> comparison_begin;
+  // Not empty for an input of release 0.3.0 or earlier, which has no first_key and no chain.
+  std::string legacy_cursor;
+};
+
+// The first and the last records of each interface of a closed entry.
+struct BoundaryKeys {
+  static constexpr std::size_t kKeysPerEnd = 1024;
+
+  std::uint64_t record_count = 0;  // Of the entry. They are obsolete once it has grown.
+  std::vector<RecordKey> keys;     // Ascending.
+  // The times of all other records.
+  std::map<InterfaceId, TimeRanges> interior_ranges;
+  // The most keys that both sides of any cut within either end share.
+  std::uint64_t cut_width = 0;
+};
+
+}  // namespace trafmat
