@@ -44,7 +44,8 @@ enum class CarriedPayload : std::uint8_t { kNone, kSflow, kIpfix, kTunnel };
 
 struct InputStatistics {
   bool is_compressed = false;
-  bool is_truncated = false;  // The input ended within a record.
+  bool is_truncated = false;             // The input ended within a record.
+  std::uint64_t content_byte_count = 0;  // Read so far, after decompression.
   // Packets that the kernel or the interface discarded. Set for live inputs only.
   std::optional<std::uint64_t> kernel_drop_count;
   std::uint64_t recorded_drop_count = 0;  // Packets that a capture file says were dropped.

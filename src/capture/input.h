@@ -1,6 +1,5 @@
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -9,10 +8,8 @@
 #include <vector>
 
 #include "capture/files/file_status.h"
-#include "capture/files/read_ahead_buffer.h"
-#include "capture/files/stream_rewinder.h"
 #include "capture/ip_address.h"
-#include "capture/sampling/sample_position.h"
+#include "capture/record_decoder.h"
 #include "capture/stream_source.h"
 
 namespace trafmat {
@@ -24,10 +21,10 @@ enum class InputKind : std::uint8_t {
   kUdpSocket,
 };
 
-// When the checksum of a compressed member is verified, relative to the headers that it covers.
+// When the checksum of a compressed member is verified, relative to the records that it covers.
 enum class ChecksumOrder : std::uint8_t {
-  kAfterHeaders,   // For a caller that discards all headers after an error.
-  kBeforeHeaders,  // Reads a file ahead, and buffers each member of a pipe in memory.
+  kAfterRecords,   // For a caller that discards all records after an error.
+  kBeforeRecords,  // Reads a file ahead, and buffers each member of a pipe in memory.
 };
 
 // What a command's options say about all its inputs.
@@ -42,29 +39,17 @@ struct ListedFile {
   std::string head;  // Of read_file_head().
 };
 
-struct Input;
-
-// A capture that was deleted or rewritten before it was read, as it was last listed.
-struct LostCapture {
-  FileStatus status;
+// What a file had when resolve_inputs() listed its directory.
+struct ListedContent {
+  std::size_t listing_index = 0;  // Equal for the files of one listing.
   CaptureTime first_timestamp = 0;
-  // If set, it reads the deleted file, which an earlier run may have sent.
-  std::shared_ptr<const Input> content;
-  // How long all such contents together may still be read after a stop request.
-  std::shared_ptr<std::chrono::nanoseconds> remaining_stop_time;
+  // Of ListedFile::head. They identify a file without timestamps.
+  std::size_t head_size = 0;
+  std::size_t head_hash = 0;
 };
 
-// As Input::listing_change_time and Input::listed_ids.
-struct DirectoryListing {
-  std::int64_t change_time = 0;
-  std::shared_ptr<const std::vector<FileId>> ids;
-};
-
-// The captures of a directory that an earlier run has sent, and whose cursors the feed may lack.
-struct CollectedRange {
-  std::int64_t max_change_time = 0;
-  CaptureTime timestamp_end = 0;  // Their first timestamps are less than this.
-};
+// Makes the message begin with `name`, unless it does.
+[[nodiscard]] Error prefix_input_error(const std::string& name, const Error& error);
 
 // An input as a user names it.
 struct Input {
@@ -77,8 +62,9 @@ struct Input {
                                InputKind kind);
 
   // `stop` must outlive the source. Errors, including the source's, begin with the input's name.
-  [[nodiscard]] Result<std::unique_ptr<HeaderSource>> open_source(const StopFlag& stop,
-                                                                  ChecksumOrder order) const;
+  // Reads nothing yet.
+  [[nodiscard]] Result<std::unique_ptr<RecordSource>> open_records(const StopFlag& stop,
+                                                                   ChecksumOrder order) const;
 
   // Requires InputKind::kFile.
   Result<FileStatus> read_status() const;
@@ -99,41 +85,19 @@ struct Input {
   bool has_explicit_format = false;
   DecodeOptions options;
   std::vector<IpNetwork> senders;
-  SampleIndexLoader load_sample_index;  // See open_udp_listener().
   // If set, a regular file continues after its current end for as long as this returns true.
   std::function<bool()> may_grow;
   // If set, the file that had the name when it was listed.
   std::shared_ptr<const ListedFile> listed_file;
   std::optional<off_t> end_offset;  // If set, listed_file is read only up to it.
-  // If set, the sources of a stream read through it.
-  std::shared_ptr<StreamRewinder> rewinder;
-  // If set, a stream that is no regular file is read through it.
-  std::shared_ptr<ReadAheadBuffer> read_ahead;
-  // If set, opening the input fails with it.
-  std::optional<Error> open_error;
-  std::optional<LostCapture> lost_capture;  // Only with open_error.
-  // If not 0, the input is from a directory, and every file that sorts before it and has at most
-  // this FileStatus::change_time was an earlier input.
-  std::int64_t listing_change_time = 0;
-  // Set with listing_change_time: the files of that listing.
-  std::shared_ptr<const std::vector<FileId>> listed_ids;
-  // If set, returns the newest values of those two, which advance while a followed file is read.
-  std::function<DirectoryListing()> get_listing;
-  // If set, the reader of a followed file calls it with what its session shows about other files.
-  std::function<void(const CollectedRange&)> report_collected_range;
-  // Set for a file of a directory that is not followed: its first timestamp when it was listed.
-  std::optional<CaptureTime> listed_timestamp;
-  // Set with it, from ListedFile::head. They identify a file without timestamps.
-  std::size_t listed_head_size = 0;
-  std::size_t listed_head_hash = 0;
-  // Set in a followed directory: the greatest first timestamp of this run's earlier inputs, or 0.
-  std::optional<CaptureTime> max_followed_timestamp;
-  // In a followed directory: the first timestamp of this file or, with open_error, of the next one
-  // that remains to be read. 0 if there is none.
-  CaptureTime next_file_timestamp = 0;
+  std::optional<ListedContent> listed_content;
   bool has_successor = false;  // Whether another capture will be read after this one.
-  bool is_erased = false;  // Whether a follower saw it overwritten with bytes of no input format.
-  bool has_read_original = false;  // Whether it is a compressed copy of an earlier input.
+  // Whether packets may be missing before this input. The first record that is sent, unless it
+  // continues the input's own ledger entry, then states the time since the feed's last packet.
+  bool follows_unobserved_time = false;
+  // Only client/input_aliases.cc reads these two.
+  std::int64_t listing_change_time = 0;
+  std::shared_ptr<const std::vector<FileId>> listed_ids;
 };
 
 }  // namespace trafmat

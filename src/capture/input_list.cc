@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cstring>
 #include <filesystem>
+#include <functional>
 #include <iterator>
 #include <map>
 #include <ranges>
@@ -19,18 +20,20 @@ namespace trafmat {
 namespace {
 
 constexpr std::size_t kComparisonBytes = std::size_t{64} << 10;
-constexpr std::size_t kMaxPrefixHeaderCount = 16;
 
 std::size_t compute_head_hash(std::string_view head) { return std::hash<std::string_view>()(head); }
 
 // Returns whether the open file of `input` has the capture that was listed.
 bool has_listed_content(const Input& input) {
-  if (input.listed_timestamp.value_or(0) != 0) {
-    return read_input_prefix(input).first_timestamp == input.listed_timestamp;
+  if (!input.listed_content) {
+    return true;
+  }
+  const ListedContent& content = *input.listed_content;
+  if (content.first_timestamp != 0) {
+    return read_first_timestamp(input) == content.first_timestamp;
   }
   const std::string_view head = input.listed_file->head;
-  return !input.listed_timestamp ||
-         compute_head_hash(head.substr(0, input.listed_head_size)) == input.listed_head_hash;
+  return compute_head_hash(head.substr(0, content.head_size)) == content.head_hash;
 }
 
 // Returns the compressed copies of the file at `path`.
@@ -45,118 +48,9 @@ std::vector<std::string> list_compressed_copies(const std::filesystem::path& pat
   return *paths;
 }
 
-Result<Input> resolve_directory_input(const std::string& path, const InputSettings& settings) {
-  Result<Input> input = Input::resolve(path, settings);
-  if (!input.ok() && input.error().code == ErrorCode::kNotFound) {
-    if (const auto copies = list_compressed_copies(path); !copies.empty()) {
-      input = Input::resolve(copies.front(), settings);
-    }
-  }
-  return input.ok() ? open_directory_input(*input) : input;
-}
+enum class DecompressionResult : std::uint8_t { kComplete, kIncomplete, kFailed };
 
-// A ring of files reuses its names, so only timestamps give its order.
-Result<std::vector<Input>> list_directory_inputs(const std::string& directory,
-                                                 const InputSettings& settings) {
-  TRAFMAT_ASSIGN(const std::vector<std::string> paths, list_regular_files(directory));
-  if (paths.empty()) {
-    return make_error(ErrorCode::kNotFound, "{}: the directory has no files", directory);
-  }
-  std::multimap<CaptureTime, Input> by_time;
-  std::int64_t change_time = 0;
-  const auto ids = std::make_shared<std::vector<FileId>>();
-  std::set<std::string, std::less<>> listed_paths;
-  for (const std::string& path : paths) {
-    TRAFMAT_ASSIGN(Input input, resolve_directory_input(path, settings));
-    if (!listed_paths.insert(input.name).second) {
-      continue;
-    }
-    TRAFMAT_ASSIGN(const FileStatus status, input.read_status());
-    change_time = std::max(change_time, status.change_time);
-    ids->push_back(status.id);
-    if (listed_paths.contains(remove_compression_suffix(input.name)) && is_incomplete_copy(input)) {
-      continue;
-    }
-    const CaptureTime time = read_input_prefix(input).first_timestamp.value_or(0);
-    const std::string_view head = input.listed_file ? input.listed_file->head : std::string_view();
-    input.listed_timestamp = time;
-    input.listed_head_size = head.size();
-    input.listed_head_hash = compute_head_hash(head);
-    input.listed_file.reset();  // A directory can have more files than RLIMIT_NOFILE.
-    by_time.emplace(time, std::move(input));
-  }
-  std::vector<Input> inputs;
-  for (Input& input : by_time | std::views::values) {
-    input.listing_change_time = change_time;
-    input.listed_ids = ids;
-    inputs.push_back(std::move(input));
-  }
-  return inputs;
-}
-
-void mark_successors(std::span<Input> inputs) {
-  bool has_successor = false;
-  for (Input& input : std::views::reverse(inputs)) {
-    input.has_successor = has_successor;
-    std::error_code ignored;
-    has_successor |=
-        input.kind == InputKind::kFile && !std::filesystem::is_empty(input.name, ignored);
-  }
-}
-
-}  // namespace
-
-Result<std::vector<Input>> resolve_inputs(std::span<const std::string> names,
-                                          const InputSettings& settings) {
-  std::vector<Input> inputs;
-  for (const std::string& name : names) {
-    if (std::error_code ignored; !std::filesystem::is_directory(name, ignored)) {
-      TRAFMAT_ASSIGN(inputs.emplace_back(), Input::resolve(name, settings));
-      continue;
-    }
-    TRAFMAT_ASSIGN(std::vector<Input> files, list_directory_inputs(name, settings));
-    std::ranges::move(files, std::back_inserter(inputs));
-  }
-  mark_successors(inputs);
-  return inputs;
-}
-
-InputPrefix read_input_prefix(const Input& input) {
-  const StopFlag stop = false;
-  // The samples of a capture may depend on the previous one, but its datagrams do not.
-  Input packets = input;
-  packets.format = input.format == InputFormat::kHdr ? InputFormat::kHdr : InputFormat::kPcap;
-  const auto source = packets.open_source(stop, ChecksumOrder::kAfterHeaders);
-  const Result<std::span<const PacketHeader>> headers =
-      source.ok() ? (*source)->read_headers() : source.error();
-  if (!headers.ok() || headers->empty()) {
-    return {headers.ok() ? std::nullopt : std::optional<CaptureTime>(0)};
-  }
-  const std::span<const CaptureTime> timestamps = (*source)->get_timestamps();
-  const auto first_headers = headers->first(std::min(headers->size(), kMaxPrefixHeaderCount));
-  return {timestamps.empty() ? 0 : timestamps.front(),
-          {first_headers.begin(), first_headers.end()}};
-}
-
-std::optional<std::uint32_t> read_gzip_content_size(const ListedFile& file,
-                                                    std::uint64_t file_size) {
-  const CompressionFormat* format = find_compression_by_signature(as_byte_span(file.head));
-  std::uint32_t size = 0;
-  if (format == nullptr || format->name != "gzip" || file_size < sizeof(size) ||
-      std::cmp_not_equal(pread(file.descriptor.get(), &size, sizeof(size),
-                               static_cast<off_t>(file_size - sizeof(size))),
-                         sizeof(size))) {
-    return std::nullopt;
-  }
-  return le32toh(size);
-}
-
-Result<std::shared_ptr<const ListedFile>> open_listed_file(const std::string& path) {
-  TRAFMAT_ASSIGN(FileDescriptor descriptor, open_file(path, O_RDONLY));
-  TRAFMAT_ASSIGN(std::string head, read_file_head(descriptor.get()));
-  return std::make_shared<const ListedFile>(std::move(descriptor), std::move(head));
-}
-
+// Passes the content of `file` to `consume_bytes` in parts. Fails if that returns false.
 DecompressionResult decompress_file(const ListedFile& file, const CompressionFormat& format,
                                     const std::function<bool(ByteSpan)>& consume_bytes) {
   const std::unique_ptr<Decompressor> decompressor = format.make_decompressor();
@@ -184,6 +78,129 @@ DecompressionResult decompress_file(const ListedFile& file, const CompressionFor
   }
 }
 
+// Opens the file of `input`, which is from a directory, or its compressed copy.
+Result<Input> open_directory_input(Input input) {
+  const std::string listed_path = input.name;
+  const auto file = open_listed_file(listed_path);
+  input.listed_file = file.ok() ? *file : nullptr;
+  // Reading the input reports any other error.
+  if (file.ok() ? has_listed_content(input) : file.error().code != ErrorCode::kNotFound) {
+    return input;
+  }
+  const bool has_timestamp = input.listed_content && input.listed_content->first_timestamp != 0;
+  for (const std::string& path : list_compressed_copies(listed_path)) {
+    input.name = path;
+    TRAFMAT_ASSIGN(input.listed_file, open_listed_file(path));
+    if (has_timestamp ? has_listed_content(input) : !file.ok()) {
+      return input;
+    }
+  }
+  if (!file.ok()) {
+    return file.error();
+  }
+  return make_error(ErrorCode::kNotFound,
+                    "{}: the file was replaced or rewritten after its directory was listed, so its "
+                    "listed packets were not read; use --follow for files that are being rotated",
+                    listed_path);
+}
+
+Result<Input> resolve_directory_input(const std::string& path, const InputSettings& settings) {
+  Result<Input> input = Input::resolve(path, settings);
+  if (!input.ok() && input.error().code == ErrorCode::kNotFound) {
+    if (const auto copies = list_compressed_copies(path); !copies.empty()) {
+      input = Input::resolve(copies.front(), settings);
+    }
+  }
+  return input.ok() ? open_directory_input(*input) : input;
+}
+
+// A ring of files reuses its names, so only timestamps give its order.
+Result<std::vector<Input>> list_directory_inputs(const std::string& directory,
+                                                 std::size_t listing_index,
+                                                 const InputSettings& settings) {
+  TRAFMAT_ASSIGN(const std::vector<std::string> paths, list_regular_files(directory));
+  if (paths.empty()) {
+    return make_error(ErrorCode::kNotFound, "{}: the directory has no files", directory);
+  }
+  std::multimap<CaptureTime, Input> by_time;
+  std::set<std::string, std::less<>> listed_paths;
+  for (const std::string& path : paths) {
+    TRAFMAT_ASSIGN(Input input, resolve_directory_input(path, settings));
+    if (!listed_paths.insert(input.name).second) {
+      continue;
+    }
+    if (listed_paths.contains(remove_compression_suffix(input.name)) && is_incomplete_copy(input)) {
+      continue;
+    }
+    const CaptureTime time = read_first_timestamp(input).value_or(0);
+    const std::string_view head = input.listed_file ? input.listed_file->head : std::string_view();
+    input.listed_content = {listing_index, time, head.size(), compute_head_hash(head)};
+    input.listed_file.reset();  // A directory can have more files than RLIMIT_NOFILE.
+    by_time.emplace(time, std::move(input));
+  }
+  std::vector<Input> inputs;
+  for (Input& input : by_time | std::views::values) {
+    inputs.push_back(std::move(input));
+  }
+  return inputs;
+}
+
+void mark_successors(std::span<Input> inputs) {
+  bool has_successor = false;
+  for (Input& input : std::views::reverse(inputs)) {
+    input.has_successor = has_successor;
+    std::error_code ignored;
+    has_successor |=
+        input.kind == InputKind::kFile && !std::filesystem::is_empty(input.name, ignored);
+  }
+}
+
+}  // namespace
+
+Result<std::vector<Input>> resolve_inputs(std::span<const std::string> names,
+                                          const InputSettings& settings) {
+  std::vector<Input> inputs;
+  for (const std::string& name : names) {
+    if (std::error_code ignored; !std::filesystem::is_directory(name, ignored)) {
+      TRAFMAT_ASSIGN(inputs.emplace_back(), Input::resolve(name, settings));
+      continue;
+    }
+    TRAFMAT_ASSIGN(std::vector<Input> files, list_directory_inputs(name, inputs.size(), settings));
+    std::ranges::move(files, std::back_inserter(inputs));
+  }
+  mark_successors(inputs);
+  return inputs;
+}
+
+std::optional<CaptureTime> read_first_timestamp(const Input& input) {
+  const StopFlag stop = false;
+  const auto source = input.open_records(stop, ChecksumOrder::kAfterRecords);
+  const Result<RecordBatch> batch = source.ok() ? (*source)->read_records() : source.error();
+  if (batch.ok() && batch->get_record_count() == 0) {
+    return std::nullopt;
+  }
+  return batch.ok() && !batch->packets.empty() ? batch->packets.front().timestamp : 0;
+}
+
+std::optional<std::uint32_t> read_gzip_content_size(const ListedFile& file,
+                                                    std::uint64_t file_size) {
+  const CompressionFormat* format = find_compression_by_signature(as_byte_span(file.head));
+  std::uint32_t size = 0;
+  if (format == nullptr || format->name != "gzip" || file_size < sizeof(size) ||
+      std::cmp_not_equal(pread(file.descriptor.get(), &size, sizeof(size),
+                               static_cast<off_t>(file_size - sizeof(size))),
+                         sizeof(size))) {
+    return std::nullopt;
+  }
+  return le32toh(size);
+}
+
+Result<std::shared_ptr<const ListedFile>> open_listed_file(const std::string& path) {
+  TRAFMAT_ASSIGN(FileDescriptor descriptor, open_file(path, O_RDONLY));
+  TRAFMAT_ASSIGN(std::string head, read_file_head(descriptor.get()));
+  return std::make_shared<const ListedFile>(std::move(descriptor), std::move(head));
+}
+
 bool is_incomplete_copy(const Input& input) {
   const CompressionFormat* format = find_compression_by_suffix(input.name);
   if (format == nullptr || !input.listed_file) {
@@ -203,48 +220,26 @@ bool is_incomplete_copy(const Input& input) {
          DecompressionResult::kIncomplete;
 }
 
-Result<Input> open_directory_input(Input input) {
-  const std::string listed_path = input.name;
-  const auto file = open_listed_file(listed_path);
-  input.listed_file = file.ok() ? *file : nullptr;
-  // Reading the input reports any other error.
-  if (file.ok() ? has_listed_content(input) : file.error().code != ErrorCode::kNotFound) {
-    return input;
-  }
-  const bool has_timestamp = input.listed_timestamp.value_or(0) != 0;
-  for (const std::string& path : list_compressed_copies(listed_path)) {
-    input.name = path;
-    TRAFMAT_ASSIGN(input.listed_file, open_listed_file(path));
-    if (has_timestamp ? has_listed_content(input) : !file.ok()) {
-      return input;
-    }
-  }
-  if (!file.ok()) {
-    return file.error();
-  }
-  return make_error(ErrorCode::kNotFound,
-                    "{}: the file was replaced or rewritten after its directory was listed, so its "
-                    "listed packets were not read; use --follow for files that are being rotated",
-                    listed_path);
-}
-
 Result<Input> open_next_input(std::span<Input> inputs) {
-  while (inputs.front().listed_timestamp) {
+  while (inputs.front().listed_content) {
+    ListedContent& content = *inputs.front().listed_content;
     TRAFMAT_ASSIGN(Input input, open_directory_input(inputs.front()));
-    if (input.listed_timestamp != 0 || !input.listed_file || input.format == InputFormat::kHdr) {
+    if (content.first_timestamp != 0 || !input.listed_file || input.format == InputFormat::kHdr) {
       return input;
     }
     TRAFMAT_ASSIGN(const FileStatus status, input.read_status());
-    const std::optional<CaptureTime> time = read_input_prefix(input).first_timestamp;
+    const std::optional<CaptureTime> time = read_first_timestamp(input);
     if (!time) {
       input.end_offset = static_cast<off_t>(status.size);
     }
-    if (time.value_or(0) == 0) {
+    if (!time || *time == 0) {
       return input;
     }
-    inputs.front().listed_timestamp = time;
+    content.first_timestamp = *time;
     const auto successor = std::ranges::find_if(inputs, [&](const Input& other) {
-      return other.listed_ids != input.listed_ids || other.listed_timestamp > time;
+      return !other.listed_content ||
+             other.listed_content->listing_index != content.listing_index ||
+             other.listed_content->first_timestamp > *time;
     });
     std::rotate(inputs.begin(), inputs.begin() + 1, successor);
     mark_successors(inputs);

@@ -1,12 +1,10 @@
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
-#include "capture/files/decompressor.h"
 #include "capture/input.h"
 
 namespace trafmat {
@@ -17,14 +15,8 @@ namespace trafmat {
 Result<std::vector<Input>> resolve_inputs(std::span<const std::string> names,
                                           const InputSettings& settings);
 
-// The start of an input, which does not depend on its compression.
-struct InputPrefix {
-  // Null if the input has no packet, and 0 if it has no timestamps or is damaged.
-  std::optional<CaptureTime> first_timestamp;
-  std::vector<PacketHeader> first_headers;  // At most 16.
-};
-
-[[nodiscard]] InputPrefix read_input_prefix(const Input& input);
+// Returns nullopt if the input has no record, and 0 if it has no timestamps or is damaged.
+[[nodiscard]] std::optional<CaptureTime> read_first_timestamp(const Input& input);
 
 // Returns the ISIZE field of a gzip file: the size of its last member's content, modulo 2^32. It is
 // arbitrary if the file is incomplete. Returns nullopt for other formats.
@@ -33,23 +25,14 @@ struct InputPrefix {
 
 Result<std::shared_ptr<const ListedFile>> open_listed_file(const std::string& path);
 
-enum class DecompressionResult : std::uint8_t { kComplete, kIncomplete, kFailed };
-
-// Passes the content of `file` to `consume_bytes` in parts. Fails if that returns false.
-DecompressionResult decompress_file(const ListedFile& file, const CompressionFormat& format,
-                                    const std::function<bool(ByteSpan)>& consume_bytes);
-
 // Returns whether Input::listed_file is an unfinished compressed file that decompresses to a prefix
 // of the file with its name and no compression suffix. It then has no packets of its own.
 [[nodiscard]] bool is_incomplete_copy(const Input& input);
 
-// Opens the file of `input`, which is from a directory. If a compressor has replaced that file,
-// returns the copy instead. Fails if neither has the listed content.
-Result<Input> open_directory_input(Input input);
-
 // Opens the first of `inputs`, the unread ones of resolve_inputs(). First moves each capture that
 // got its first packet after the listing to its position by timestamp. A capture that is opened
-// without packets ends at its current size.
+// without packets ends at its current size. If a compressor has replaced a listed file, returns the
+// copy instead. Fails if neither has the listed content.
 Result<Input> open_next_input(std::span<Input> inputs);
 
 }  // namespace trafmat

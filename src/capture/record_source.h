@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <span>
 
@@ -11,10 +12,19 @@
 
 namespace trafmat {
 
+// Returns the wall-clock time.
+[[nodiscard]] inline CaptureTime get_capture_time() {
+  return static_cast<CaptureTime>(std::chrono::system_clock::now().time_since_epoch() /
+                                  std::chrono::microseconds(1));
+}
+
 // The result of one read. At most one of `packets` and `headers` is non-empty, and each of their
-// elements is one record. A batch without records is idle, unless is_end is set.
+// elements is one record.
 struct RecordBatch {
   [[nodiscard]] std::size_t get_record_count() const { return packets.size() + headers.size(); }
+  [[nodiscard]] bool is_idle() const {
+    return get_record_count() == 0 && loss.is_empty() && !is_end;
+  }
 
   // Of a capture. A socket's datagrams are raw IP packets with their receive time.
   std::span<const CapturedPacket> packets;
@@ -37,7 +47,7 @@ class RecordSource {
   // Returns the next batch, which is valid until the next call. All records and losses before a
   // malformed record precede its error. Must not be called after an error or the end.
   //
-  // A growing file, an interface and a socket return an idle batch after at most
+  // A growing file, an interface and a socket return an idle batch after about
   // kStopPollMilliseconds without a record. A pipe blocks until it has one, or until it is stopped.
   virtual Result<RecordBatch> read_records() = 0;
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "capture/files/capture_source.h"
+#include "capture/files/capture_reader.h"
 #include "capture/files/hdr_plausibility.h"
 
 namespace trafmat {
@@ -25,7 +25,7 @@ Status check_hdr_prefix(ByteSpan bytes, bool has_compression_suffix) {
   return {};
 }
 
-class HdrSource final : public HeaderSource {
+class HdrSource final : public RecordSource {
  public:
   HdrSource(InputBuffer input, bool has_compression_suffix)
       : input_(std::move(input)),
@@ -33,7 +33,7 @@ class HdrSource final : public HeaderSource {
         has_compression_suffix_(has_compression_suffix),
         is_probe_complete_(input_.get_bytes().size() >= kProbeBytes) {}
 
-  Result<std::span<const PacketHeader>> read_headers() override {
+  Result<RecordBatch> read_records() override {
     static constexpr std::array<PacketHeader, 4096> kZeroHeaders{};
     while (true) {
       TRAFMAT_TRY(input_.read_at_least(sizeof(PacketHeader)));
@@ -61,10 +61,10 @@ class HdrSource final : public HeaderSource {
       if (zero_count_ != 0) {
         headers = std::span(kZeroHeaders).first(std::min(zero_count_, kZeroHeaders.size()));
         zero_count_ -= headers.size();
-        return headers;
+        return RecordBatch{.headers = headers};
       }
       consume_bytes(count * sizeof(PacketHeader));
-      return headers.first(count);
+      return RecordBatch{.headers = headers.first(count), .is_end = count == 0};
     }
   }
 
@@ -124,28 +124,74 @@ Status check_hdr_input(InputBuffer& input, bool has_compression_suffix) {
   return check_hdr_prefix(input.get_bytes(), has_compression_suffix);
 }
 
+// Detects the compression and the format at its first read.
+class StreamSource final : public RecordSource {
+ public:
+  StreamSource(std::unique_ptr<ByteSource> bytes, InputFormat format, std::string_view file_name,
+               std::optional<MemberBuffering> buffering, DecodeOptions options)
+      : input_(std::move(bytes)),
+        format_(format),
+        file_name_(file_name),
+        buffering_(buffering),
+        options_(std::move(options)) {}
+
+  Result<RecordBatch> read_records() override {
+    const Status status = records_ ? Status{} : select_source();
+    Result<RecordBatch> batch = status.ok() ? records_->read_records() : status.error();
+    if (!batch.ok() && batch.error().code == kIdleInputCode) {
+      return RecordBatch{};
+    }
+    return batch;
+  }
+
+  InputStatistics get_statistics() override {
+    if (records_) {
+      return records_->get_statistics();
+    }
+    InputStatistics statistics = input_.get_statistics();
+    statistics.is_truncated = false;
+    return statistics;
+  }
+
+ private:
+  Status select_source() {
+    if (!is_compressed_) {
+      TRAFMAT_ASSIGN(const auto* compression, detect_compression(input_, format_, file_name_));
+      if (compression != nullptr) {
+        input_ = InputBuffer(make_compressed_source(std::move(input_), *compression, buffering_));
+        is_compressed_ = true;
+      }
+    }
+    TRAFMAT_ASSIGN(const bool has_bytes, input_.read_at_least(1));
+    // A capture program creates its next file before it writes the header. An empty pipe means that
+    // the program failed.
+    if (format_ == InputFormat::kHdr || (!has_bytes && input_.get_statistics().progress)) {
+      const bool has_compression_suffix =
+          !is_compressed_ && find_compression_by_suffix(file_name_) != nullptr;
+      TRAFMAT_TRY(check_hdr_input(input_, has_compression_suffix));
+      records_ = std::make_unique<HdrSource>(std::move(input_), has_compression_suffix);
+    } else {
+      records_ = std::make_unique<CaptureReader>(std::move(input_), format_, options_);
+    }
+    return {};
+  }
+
+  InputBuffer input_;  // Until it moves to records_.
+  InputFormat format_;
+  std::string file_name_;
+  std::optional<MemberBuffering> buffering_;
+  DecodeOptions options_;
+  bool is_compressed_ = false;
+  std::unique_ptr<RecordSource> records_;
+};
+
 }  // namespace
 
-Result<std::unique_ptr<HeaderSource>> open_stream_source(std::unique_ptr<ByteSource> bytes,
-                                                         InputFormat format,
-                                                         std::string_view file_name,
-                                                         std::optional<MemberBuffering> buffering,
-                                                         const DecodeOptions& options) {
-  InputBuffer input(std::move(bytes));
-  TRAFMAT_ASSIGN(const auto* compression, detect_compression(input, format, file_name));
-  if (compression != nullptr) {
-    input = InputBuffer(make_compressed_source(std::move(input), *compression, buffering));
-  }
-  TRAFMAT_ASSIGN(const bool has_bytes, input.read_at_least(1));
-  // A capture program creates its next file before it writes the header. An empty pipe means that
-  // the program failed.
-  if (format == InputFormat::kHdr || (!has_bytes && input.get_statistics().progress)) {
-    const bool has_compression_suffix =
-        compression == nullptr && find_compression_by_suffix(file_name) != nullptr;
-    TRAFMAT_TRY(check_hdr_input(input, has_compression_suffix));
-    return std::make_unique<HdrSource>(std::move(input), has_compression_suffix);
-  }
-  return make_capture_source(std::move(input), format, options);
+std::unique_ptr<RecordSource> make_stream_source(std::unique_ptr<ByteSource> bytes,
+                                                 InputFormat format, std::string_view file_name,
+                                                 std::optional<MemberBuffering> buffering,
+                                                 const DecodeOptions& options) {
+  return std::make_unique<StreamSource>(std::move(bytes), format, file_name, buffering, options);
 }
 
 Status verify_stream_checksums(std::unique_ptr<ByteSource> bytes, InputFormat format,
@@ -157,7 +203,10 @@ Status verify_stream_checksums(std::unique_ptr<ByteSource> bytes, InputFormat fo
   }
   InputBuffer output(make_compressed_source(std::move(input), *compression));
   for (bool has_more = true; has_more; output.consume_bytes(output.get_bytes().size())) {
-    TRAFMAT_ASSIGN(has_more, output.read_more());
+    if (const Result<bool> result = output.read_more();
+        result.ok() || result.error().code != kIdleInputCode) {
+      TRAFMAT_ASSIGN(has_more, result);
+    }
   }
   return {};
 }

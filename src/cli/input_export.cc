@@ -6,6 +6,7 @@
 #include <future>
 
 #include "block/frame_builder.h"
+#include "capture/input_reader.h"
 #include "cli/input_options.h"
 #include "cli/resampling_output.h"
 #include "client/input_matrix.h"
@@ -46,12 +47,11 @@ class ArchiveWriter {
         output_(output) {}
 
   Status add_input(const Input& input) {
-    const StopFlag stop = false;
-    TRAFMAT_ASSIGN(const auto source, input.open_source(stop, ChecksumOrder::kBeforeHeaders));
+    TRAFMAT_TRY(reader_.open_input(input, ChecksumOrder::kBeforeRecords));
     while (true) {
-      TRAFMAT_ASSIGN(const HeaderSpan headers, reader_.read_headers(*source));
+      TRAFMAT_ASSIGN(const HeaderSpan headers, reader_.read_headers());
       if (headers.empty()) {
-        print_input_warnings(input, source->get_statistics());
+        print_input_warnings(input, reader_.close_input());
         return {};
       }
       TRAFMAT_TRY(add_headers(headers));
@@ -59,7 +59,7 @@ class ArchiveWriter {
   }
 
   Status finish_archive() {
-    print_resampling_warnings(reader_.get_statistics());
+    print_resampling_warnings(reader_.get_resampling_statistics());
     if (!member_headers_.empty() || member_count_ == 0) {
       start_member();
     }
@@ -100,7 +100,7 @@ class ArchiveWriter {
   const LinkSelection& selection_;
   std::size_t thread_count_;
   ExportOutput& output_;
-  ResamplingReader reader_;
+  InputReader reader_;
   std::vector<PacketHeader> member_headers_;
   std::size_t member_count_ = 0;
   std::deque<std::future<SharedBytes>> pending_members_;

@@ -5,7 +5,6 @@
 #include <numeric>
 
 #include "capture/input_warnings.h"
-#include "capture/sampling/sample_history.h"
 #include "cli/diagnostics.h"
 #include "cli/table.h"
 #include "common/process.h"
@@ -76,7 +75,6 @@ void InputOptions::add_options(CLI::App& command) {
       .add_option("--ipfix-sampling-rate", settings.options.ipfix_sampling_rate,
                   "The sampling rate of IPFIX records whose exporter has stated none")
       ->check(CLI::Range(1U, UINT32_MAX));
-  settings.options.sample_history = std::make_shared<SampleHistory>();
   // One thread reads, and it cannot keep more than this many busy.
   constexpr std::size_t kMaxDefaultThreadCount = 8;
   thread_count = std::min(get_cpu_count(), kMaxDefaultThreadCount);

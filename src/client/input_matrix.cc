@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "block/frame_builder.h"
+#include "capture/input_reader.h"
 #include "capture/status_counts.h"
 #include "matrix/hierarchy.h"
 #include "matrix/layer_sum.h"
@@ -30,7 +31,7 @@ class MatrixBuilder {
 
   Result<InputMatrix> finish_matrix() {
     TRAFMAT_TRY(read_status_);
-    matrix_.resampling = reader_.get_statistics();
+    matrix_.resampling = reader_.get_resampling_statistics();
     for (const auto& [range, entry] : hierarchy_.get_entries()) {
       matrix_.layers.push_back(entry.layer);
     }
@@ -50,15 +51,15 @@ class MatrixBuilder {
   }
 
   Status extend_block(std::vector<PacketHeader>& block) {
-    if (!source_) {
-      TRAFMAT_ASSIGN(source_, inputs_.front().open_source(stop_, ChecksumOrder::kAfterHeaders));
+    if (!reader_.has_input()) {
+      TRAFMAT_TRY(reader_.open_input(inputs_.front(), ChecksumOrder::kAfterRecords));
     }
     if (pending_headers_.empty()) {
-      TRAFMAT_ASSIGN(pending_headers_, reader_.read_headers(*source_));
+      TRAFMAT_ASSIGN(pending_headers_, reader_.read_headers());
       add_status_counts(pending_headers_, matrix_.status_counts);
     }
     if (pending_headers_.empty()) {
-      matrix_.statistics.push_back(std::exchange(source_, nullptr)->get_statistics());
+      matrix_.statistics.push_back(reader_.close_input());
       inputs_ = inputs_.subspan(1);
     }
     const HeaderSpan headers =
@@ -85,12 +86,10 @@ class MatrixBuilder {
   }
 
   const CryptoPan* crypto_pan_;
-  const StopFlag stop_ = false;
 
   std::mutex input_mutex_;         // Guards the members up to matrix_.
   std::span<const Input> inputs_;  // Those not yet read to their end.
-  std::unique_ptr<HeaderSource> source_;
-  ResamplingReader reader_;
+  InputReader reader_;
   HeaderSpan pending_headers_;
   std::uint64_t block_count_ = 0;
   Status read_status_;

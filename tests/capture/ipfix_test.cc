@@ -1,7 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "capture/sampling/sample_history.h"
+#include "capture/record_decoder.h"
 #include "support/capture_samples.h"
+#include "support/test_utilities.h"
 
 namespace trafmat {
 namespace {
@@ -198,19 +199,26 @@ TEST(IpfixTest, LateMessageIsToldFromARestart) {
 }
 
 TEST(IpfixTest, RotatedCaptureContinuesThePreviousOne) {
-  bool is_continued = true;
-  const DecodeOptions options{.sample_history = std::make_shared<SampleHistory>(),
-                              .is_continued = [&] { return is_continued; }};
-  EXPECT_EQ(decode_messages({make_first_message(), make_data_message(4)}, options).total_loss,
-            PacketLoss{});
-  is_continued = false;
-  // It begins with a late message, and lacks one. Reading it again gives the same result.
-  for (int pass = 0; pass < 2; ++pass) {
-    const DecodedInput input =
-        decode_messages({make_data_message(2), make_data_message(8)}, options);
-    EXPECT_THAT(input.sampling_rates, ElementsAre(100, 100, 100, 100));
-    EXPECT_EQ(input.total_loss, (PacketLoss{200, 0}));
-  }
+  const auto decoder = RecordDecoder::create(InputFormat::kIpfix, {}).value();
+  const auto decode_capture = [&](const std::vector<std::string>& messages, bool is_continued) {
+    HeaderBatch total;
+    decoder->begin_input({});
+    for (const std::string& message : messages) {
+      const std::string frame = make_udp_frame(message);
+      const CapturedPacket packet(LinkLayer::kEthernet, as_byte_span(frame));
+      HeaderBatch batch;
+      EXPECT_OK(decoder->decode_records({&packet, 1}, batch));
+      std::ranges::copy(batch.sampling_rates, std::back_inserter(total.sampling_rates));
+      total.loss += batch.loss;
+    }
+    EXPECT_OK(decoder->finish_input(is_continued, total));
+    return total;
+  };
+  EXPECT_EQ(decode_capture({make_first_message(), make_data_message(4)}, true).loss, PacketLoss{});
+  // It begins with a late message, and lacks one.
+  const HeaderBatch batch = decode_capture({make_data_message(2), make_data_message(8)}, false);
+  EXPECT_THAT(batch.sampling_rates, ElementsAre(100, 100, 100, 100));
+  EXPECT_EQ(batch.loss, (PacketLoss{200, 0}));
 }
 
 }  // namespace

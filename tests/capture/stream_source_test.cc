@@ -6,6 +6,7 @@
 #include <array>
 #include <random>
 
+#include "capture/decoding/packet_decoder.h"
 #include "support/capture_samples.h"
 #include "support/test_utilities.h"
 
@@ -139,7 +140,7 @@ TEST(StreamSourceTest, MergedPacketIsSplitByTheMtuOrReportedAsUnknownLoss) {
   const DecodedInput unsplit = decode_input(file, InputFormat::kPcap);
   EXPECT_EQ(unsplit.headers.size(), 4U);
   EXPECT_THAT(unsplit.losses,
-              ElementsAre(std::pair(2, PacketLoss{0, 1}), std::pair(3, PacketLoss{0, 1})));
+              ElementsAre(std::pair(1, PacketLoss{0, 1}), std::pair(2, PacketLoss{0, 1})));
   const DecodedInput split = decode_input(file, InputFormat::kPcap, {.mtu = 1500});
   EXPECT_EQ(split.headers, std::vector(1 + 2 + 11 + 1, PacketHeader{1, 2, 0}));
   EXPECT_EQ(split.total_loss, PacketLoss{});
@@ -375,15 +376,13 @@ TEST(StreamSourceTest, OpenPipeDeliversEachPacketAndEndsOnStop) {
   StopFlag stop = false;
 
   ASSERT_OK(write_all(writer.get(), as_byte_span(file).first(file.size() - 1)));
-  const auto source =
-      open_stream_source(make_descriptor_source(FileDescriptor(descriptors[0]), stop),
-                         InputFormat::kPcap)
-          .value();
-  EXPECT_EQ(source->read_headers().value().back(), (PacketHeader{1, 2, 0}));
+  const auto source = make_stream_source(
+      make_descriptor_source(FileDescriptor(descriptors[0]), stop), InputFormat::kPcap);
+  EXPECT_EQ(decode_packet(source->read_records().value().packets.back()), (PacketHeader{1, 2, 0}));
   ASSERT_OK(write_all(writer.get(), as_byte_span(file).last(1)));
-  EXPECT_EQ(source->read_headers().value().front(), (PacketHeader{3, 4, 0}));
+  EXPECT_EQ(decode_packet(source->read_records().value().packets.front()), (PacketHeader{3, 4, 0}));
   stop = true;
-  EXPECT_TRUE(source->read_headers().value().empty());
+  EXPECT_TRUE(source->read_records().value().is_end);
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "capture/decoding/ip_packet.h"
+#include "capture/input_reader.h"
 
 namespace trafmat {
 namespace {
@@ -165,13 +166,49 @@ DecodedInput read_all_headers(HeaderSource& source) {
   return decoded;
 }
 
+DecodedInput read_all_headers(RecordSource& source, InputFormat format,
+                              const DecodeOptions& options) {
+  struct TimestampRecorder final : RecordSource {
+    Result<RecordBatch> read_records() override {
+      TRAFMAT_ASSIGN(const RecordBatch batch, source->read_records());
+      std::ranges::transform(batch.packets, std::back_inserter(timestamps),
+                             &CapturedPacket::timestamp);
+      return batch;
+    }
+    InputStatistics get_statistics() override { return source->get_statistics(); }
+
+    RecordSource* source = nullptr;
+    std::vector<CaptureTime> timestamps;
+  } recorder;
+  recorder.source = &source;
+  const auto decoder = RecordDecoder::create(format, options);
+  if (!decoder.ok()) {
+    return {.status = decoder.error()};
+  }
+  HeaderReader reader(recorder, **decoder, /*is_continued=*/false);
+  DecodedInput decoded;
+  while (decoded.status.ok() && !reader.is_at_end()) {
+    HeaderBatch batch;
+    decoded.status = reader.read_batch(batch);
+    if (!batch.loss.is_empty()) {
+      decoded.losses[decoded.headers.size()] += batch.loss;
+      decoded.total_loss += batch.loss;
+    }
+    std::ranges::copy(batch.headers, std::back_inserter(decoded.headers));
+    std::ranges::copy(batch.sampling_rates, std::back_inserter(decoded.sampling_rates));
+  }
+  decoded.timestamps = std::move(recorder.timestamps);
+  decoded.statistics = reader.get_statistics();
+  return decoded;
+}
+
 DecodedInput decode_input(std::string_view bytes, InputFormat format, std::size_t read_size,
                           std::string_view file_name, std::optional<MemberBuffering> buffering,
                           const DecodeOptions& options) {
   const auto source =
-      open_stream_source(std::make_unique<MemorySource>(as_byte_span(bytes), read_size), format,
+      make_stream_source(std::make_unique<MemorySource>(as_byte_span(bytes), read_size), format,
                          file_name, buffering, options);
-  return source.ok() ? read_all_headers(**source) : DecodedInput{.status = source.error()};
+  return read_all_headers(*source, format, options);
 }
 
 DecodedInput decode_input(std::string_view bytes, InputFormat format,

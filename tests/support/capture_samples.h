@@ -58,7 +58,7 @@ struct FlowSampleFields {
 struct DecodedInput {
   std::vector<PacketHeader> headers;  // Up to the end or the error.
   std::vector<std::uint32_t> sampling_rates;
-  std::vector<CaptureTime> timestamps;
+  std::vector<CaptureTime> timestamps;       // Of the records.
   std::map<std::size_t, PacketLoss> losses;  // By the index of the header that each precedes.
   PacketLoss total_loss;
   Status status;
@@ -66,6 +66,9 @@ struct DecodedInput {
 };
 
 [[nodiscard]] DecodedInput read_all_headers(HeaderSource& source);
+[[nodiscard]] DecodedInput read_all_headers(RecordSource& source,
+                                            InputFormat format = InputFormat::kPcap,
+                                            const DecodeOptions& options = {});
 
 // Decodes `bytes` as if each read returned at most `read_size` bytes.
 [[nodiscard]] DecodedInput decode_input(std::string_view bytes, InputFormat format,

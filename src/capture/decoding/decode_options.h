@@ -1,13 +1,8 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
-#include <memory>
-#include <vector>
 
 namespace trafmat {
-
-class SampleHistory;
 
 enum class InputFormat : std::uint8_t {
   kHdr,
@@ -15,6 +10,10 @@ enum class InputFormat : std::uint8_t {
   kSflow,  // sFlow datagrams: in a capture, or from a UDP socket.
   kIpfix,  // IPFIX messages with packet sections, likewise.
 };
+
+[[nodiscard]] constexpr bool has_samples(InputFormat format) {
+  return format == InputFormat::kSflow || format == InputFormat::kIpfix;
+}
 
 // Which flow samples count, by where their data source sampled the packet.
 enum class SflowDirection : std::uint8_t {
@@ -42,32 +41,16 @@ struct DecodingStep {
 };
 
 struct DecodeOptions {
-  // Returns earlier_steps, followed by the step of all later records.
-  [[nodiscard]] std::vector<DecodingStep> list_steps() const {
-    std::vector<DecodingStep> steps = earlier_steps;
-    steps.push_back({.mtu = mtu, .decapsulates = decapsulates ? 1U : 0U});
-    return steps;
-  }
-
   // Whether a tunnel's innermost packet counts, instead of the outermost.
   bool decapsulates = false;
   // If not 0, a larger TCP packet counts as the segments that offload merged into it.
   std::uint32_t mtu = 0;
-  // They replace those two options for the first records, which a feed has from earlier runs.
-  std::vector<DecodingStep> earlier_steps;
   SflowDirection sflow_direction = SflowDirection::kUnspecified;
   // If not 0, the rate of the IPFIX records for which the exporter has stated none.
   std::uint32_t ipfix_sampling_rate = 0;
   // Whether IPFIX records count once each, instead of being refused, if no rate is stated at all.
   // Only for a caller that can report the rate as unknown.
   bool allows_unknown_rate = false;
-  // If set, a capture of samples continues the one that was read with this object before.
-  std::shared_ptr<SampleHistory> sample_history;
-  // If it returns true at the end of such a capture, later datagrams will be read, in this run or
-  // in the next one, so the capture's open gaps are no loss yet.
-  std::function<bool()> is_continued;
-  // Whether a read of a capture of samples returns after some records even if they have no header.
-  bool returns_without_headers = false;
   // Whether a capture may end with zeros in place of further records, as a preallocated file does.
   bool allows_padding = false;
   // Whether a capture gives the headers that release 0.1.0 found, to verify a cursor of it.

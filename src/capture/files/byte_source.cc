@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <utility>
 
 #include "capture/files/file_status.h"
 
@@ -56,20 +57,27 @@ class DescriptorSource final : public ByteSource {
       output =
           output.first(std::min(output.size(), static_cast<std::size_t>(*end_offset_ - offset_)));
     }
+    if (std::exchange(is_idle_, false) && !stop_) {
+      poll(nullptr, 0, kStopPollMilliseconds);
+    }
     while (true) {
       TRAFMAT_ASSIGN(const bool is_readable, wait_until_readable(descriptor_.get(), stop_));
+      if (!is_readable) {
+        return std::size_t{0};
+      }
       const std::size_t size =
           may_grow_ ? std::min(output.size(), count_written_bytes()) : output.size();
-      const ssize_t count = is_readable ? read(descriptor_.get(), output.data(), size) : 0;
-      if (count >= 0 && is_readable && offset_ >= 0) {
+      const ssize_t count = offset_ >= 0 ? pread(descriptor_.get(), output.data(), size, offset_)
+                                         : read(descriptor_.get(), output.data(), size);
+      if (count >= 0 && offset_ >= 0) {
         TRAFMAT_TRY(verify_content(as_string_view(output.first(static_cast<std::size_t>(count)))));
       }
-      if (count == 0 && is_readable && may_grow_) {
+      if (count == 0 && may_grow_) {
         if (may_grow_()) {
-          poll(nullptr, 0, kStopPollMilliseconds);
-        } else {
-          may_grow_ = nullptr;  // One more read gets what was written before that answer.
+          is_idle_ = true;
+          return make_error(kIdleInputCode, "the file has no new bytes");
         }
+        may_grow_ = nullptr;  // One more read gets what was written before that answer.
         continue;
       }
       if (count >= 0) {
@@ -89,8 +97,7 @@ class DescriptorSource final : public ByteSource {
     if (status.st_size == 0) {
       return {.progress = 1};
     }
-    return {.progress = static_cast<double>(lseek(descriptor_.get(), 0, SEEK_CUR)) /
-                        static_cast<double>(status.st_size)};
+    return {.progress = static_cast<double>(offset_) / static_cast<double>(status.st_size)};
   }
 
  private:
@@ -142,6 +149,7 @@ class DescriptorSource final : public ByteSource {
   std::function<bool()> may_grow_;
   off_t offset_;                   // Of find_file_offset().
   std::uint64_t padded_size_ = 0;  // The last size at which the file had padding.
+  bool is_idle_ = false;           // Whether the last read failed with kIdleInputCode.
   std::optional<off_t> end_offset_;
   std::string head_;
   std::string tail_;  // The bytes before offset_.

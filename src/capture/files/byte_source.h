@@ -23,6 +23,9 @@ inline constexpr int kStopPollMilliseconds = 100;
 // Returns true once `descriptor` is readable, or false once `stop` is set.
 Result<bool> wait_until_readable(int descriptor, const StopFlag& stop);
 
+// The code of a read that found no new bytes in a growing file. Such a read can be repeated.
+inline constexpr ErrorCode kIdleInputCode = ErrorCode::kTimeout;
+
 class ByteSource {
  public:
   virtual ~ByteSource() = default;
@@ -44,10 +47,11 @@ Result<std::string> read_file_head(int descriptor);
 inline constexpr std::string_view kPaddingChangeMessage =
     "the zeros at the file's end have changed";
 
-// Reads a file or a pipe. At the end of a file, and before its padding, it waits for more while
-// `may_grow` is set and returns true. A read fails with kNotFound if the file no longer begins with
-// `head` or has the bytes of earlier reads. A file ends at `end_offset`, if that is set. `stop`
-// must outlive the source.
+// Reads a pipe, or a file from the descriptor's offset, which it does not move. At the end of a
+// file, and before its padding, a read fails with kIdleInputCode while `may_grow` is set and
+// returns true; the next read first waits for kStopPollMilliseconds. A read fails with kNotFound if
+// the file no longer begins with `head` or has the bytes of earlier reads. A file ends at
+// `end_offset`, if that is set. `stop` must outlive the source.
 [[nodiscard]] std::unique_ptr<ByteSource> make_descriptor_source(
     FileDescriptor descriptor, const StopFlag& stop, std::function<bool()> may_grow = {},
     std::string head = {}, std::optional<off_t> end_offset = {});

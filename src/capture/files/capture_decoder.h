@@ -2,46 +2,50 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
-#include <vector>
 
 #include "capture/decoding/captured_packet.h"
 #include "capture/decoding/decode_options.h"
 #include "capture/decoding/ip_packet.h"
-#include "capture/decoding/payload_probe.h"
-#include "capture/header_batch.h"
+#include "capture/record_decoder.h"
 
 namespace trafmat {
 
-// Turns captured packets into headers, one for each packet on the wire. Performs no I/O.
-class CaptureDecoder {
+// Turns captured packets into headers, one for each packet on the wire. A merged packet that cannot
+// be split counts once, after a loss of unknown size. No packet's result depends on another.
+class CaptureDecoder final : public RecordDecoder {
  public:
-  explicit CaptureDecoder(const DecodeOptions& options)
-      : options_(options), steps_(options.list_steps()) {}
+  explicit CaptureDecoder(const DecodeOptions& options) : options_(options) {}
 
-  // Replaces the headers and timestamps of `batch` by those of a prefix of `packets`, and returns
-  // its size, which is 0 only if `packets` is empty. A merged packet that cannot be split counts
-  // once, and ends the prefix.
+  // As decode_records(), but it cannot fail, and it replaces the headers of `batch`.
   std::size_t decode_packets(std::span<const CapturedPacket> packets, HeaderBatch& batch);
 
-  // Returns a loss of unknown size for each such packet since the previous call.
-  [[nodiscard]] PacketLoss take_loss() { return std::exchange(loss_, {}); }
-
-  void add_statistics(InputStatistics& statistics) const;
+  void begin_input(const DecodedInputTraits& /*traits*/) override { merged_packet_count_ = 0; }
+  Result<std::size_t> decode_records(std::span<const CapturedPacket> packets,
+                                     HeaderBatch& batch) override {
+    return decode_packets(packets, batch);
+  }
+  std::size_t skip_records(std::span<const CapturedPacket> packets) override;
+  void add_statistics(InputStatistics& statistics) const override {
+    statistics.merged_packet_count += merged_packet_count_;
+  }
 
  private:
-  [[nodiscard]] std::size_t get_mtu() const;
   // Returns the number of packets that `network`, the counted part of `packet`, stands for, or
-  // records that it is unknown.
-  std::size_t count_headers(const CapturedPacket& packet, const NetworkPacket& network);
+  // nullopt if it is unknown.
+  [[nodiscard]] std::optional<std::size_t> count_headers(const CapturedPacket& packet,
+                                                         const NetworkPacket& network) const;
 
-  DecodeOptions options_;  // With those of the current step.
-  std::vector<DecodingStep> steps_;
-  std::size_t step_index_ = 0;
-  std::uint64_t header_count_ = 0;
-  PayloadProbe probe_;
+  DecodeOptions options_;
   std::uint64_t merged_packet_count_ = 0;
-  PacketLoss loss_;
+  HeaderBatch skipped_batch_;
 };
+
+[[nodiscard]] std::size_t get_mtu(const DecodeOptions& options);
+
+// Returns the greatest size on the wire at which a packet of find_plain_ipv4_header() gives exactly
+// the addresses of that header.
+[[nodiscard]] std::size_t get_max_plain_bytes(const DecodeOptions& options);
 
 }  // namespace trafmat

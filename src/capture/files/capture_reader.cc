@@ -4,7 +4,10 @@
 
 namespace trafmat {
 
-Result<std::span<const CapturedPacket>> CaptureReader::read_packets() {
+Result<RecordBatch> CaptureReader::read_records() {
+  if (error_) {
+    return *error_;
+  }
   if (!parser_) {
     TRAFMAT_TRY(select_parser());
   }
@@ -14,18 +17,27 @@ Result<std::span<const CapturedPacket>> CaptureReader::read_packets() {
     losses_ = parser_->take_losses();
     take_leading_losses();
     if (!status.ok()) {
-      return status.error();
+      if (loss_.is_empty()) {
+        return status.error();
+      }
+      if (status.error().code != kIdleInputCode) {
+        error_ = status.error();
+      }
+      return RecordBatch{.loss = std::exchange(loss_, {})};
     }
   }
   const std::size_t end = losses_.empty() ? packets_.size() : losses_.front().packet_index;
   const std::size_t begin = std::exchange(next_index_, end);
-  return std::span(packets_).subspan(begin, end - begin);
+  const auto packets = std::span(packets_).subspan(begin, end - begin);
+  probe_.inspect_packets(packets);
+  return RecordBatch{
+      .packets = packets, .loss = std::exchange(loss_, {}), .is_end = packets.empty()};
 }
 
 Status CaptureReader::parse_packets() {
   packets_.clear();
   next_index_ = 0;
-  for (bool has_more = true; has_more;) {
+  for (bool has_more = !parse_error_; has_more;) {
     ByteSpan bytes = input_.get_bytes();
     const Status status = parser_->parse_records(bytes, packets_);
     input_.consume_bytes(input_.get_bytes().size() - bytes.size());
@@ -37,19 +49,18 @@ Status CaptureReader::parse_packets() {
       break;  // The next call reports any error.
     }
     if (!status.ok()) {
-      if (allows_padding_) {
-        TRAFMAT_ASSIGN(const bool is_at_end, skip_padding());
-        if (is_at_end) {
-          break;
-        }
-      }
-      return make_error(status.error().code, "{} (after {} packets)", status.error().message,
-                        packet_count_);
+      parse_error_ = make_error(status.error().code, "{} (after {} packets)",
+                                status.error().message, packet_count_);
+      break;
     }
     TRAFMAT_ASSIGN(has_more, input_.read_more());
   }
   packet_count_ += packets_.size();
-  return {};
+  if (!parse_error_) {
+    return {};
+  }
+  TRAFMAT_ASSIGN(const bool is_at_end, allows_padding_ ? skip_padding() : false);
+  return is_at_end ? Status{} : *parse_error_;
 }
 
 bool CaptureReader::is_completed_by_padding(const CapturedPacket& packet) const {
@@ -88,11 +99,14 @@ void CaptureReader::take_leading_losses() {
   }
 }
 
-InputStatistics CaptureReader::get_statistics() const {
+InputStatistics CaptureReader::get_statistics() {
   InputStatistics statistics = input_.get_statistics();
   statistics.first_timestamp = parser_ ? parser_->get_first_timestamp() : 0;
   statistics.is_truncated |= has_incomplete_record_;
   statistics.recorded_drop_count = drop_count_;
+  if (!decodes_payloads_) {
+    statistics.undecoded_payload = probe_.find_dominant_payload(decapsulates_);
+  }
   return statistics;
 }
 

@@ -6,27 +6,25 @@
 #include <vector>
 
 #include "capture/decoding/decode_options.h"
+#include "capture/decoding/payload_probe.h"
 #include "capture/files/capture_parser.h"
 #include "capture/files/input_buffer.h"
+#include "capture/record_source.h"
 
 namespace trafmat {
 
-// Reads the packets of an uncompressed pcap, pcapng or ERF stream.
-class CaptureReader {
+// Reads the packets of an uncompressed pcap, pcapng or ERF stream. A batch ends before each
+// recorded loss. A read that fails with kIdleInputCode can be repeated.
+class CaptureReader final : public RecordSource {
  public:
-  CaptureReader(InputBuffer input, const DecodeOptions& options, bool decodes_payloads = false)
+  CaptureReader(InputBuffer input, InputFormat format, const DecodeOptions& options)
       : input_(std::move(input)),
         allows_padding_(options.allows_padding),
-        decodes_payloads_(decodes_payloads),
+        decodes_payloads_(has_samples(format)),
         decapsulates_(options.decapsulates) {}
 
-  // As HeaderSource::read_headers(). A read ends before each recorded loss.
-  Result<std::span<const CapturedPacket>> read_packets();
-
-  // Returns the recorded loss that precedes the packets of the last read.
-  [[nodiscard]] PacketLoss take_loss() { return std::exchange(loss_, {}); }
-
-  [[nodiscard]] InputStatistics get_statistics() const;
+  Result<RecordBatch> read_records() override;
+  [[nodiscard]] InputStatistics get_statistics() override;
 
  private:
   Status select_parser();
@@ -48,6 +46,9 @@ class CaptureReader {
   std::size_t next_index_ = 0;                      // In packets_.
   std::deque<CaptureParser::RecordedLoss> losses_;  // From next_index_ on.
   PacketLoss loss_;
+  std::optional<Error> error_;        // It follows loss_.
+  std::optional<Error> parse_error_;  // It is reported unless only padding remains.
+  PayloadProbe probe_;
   std::uint64_t packet_count_ = 0;
   std::uint64_t drop_count_ = 0;
 };

@@ -29,6 +29,7 @@ Result<bool> InputBuffer::read_more() {
   end_ = unconsumed.size();
   TRAFMAT_ASSIGN(const std::size_t count, source_->read_bytes(storage_.span().subspan(end_)));
   end_ += count;
+  read_byte_count_ += count;
   is_at_end_ = count == 0;
   return !is_at_end_;
 }
@@ -42,6 +43,7 @@ Result<bool> InputBuffer::read_at_least(std::size_t count) {
 
 InputStatistics InputBuffer::get_statistics() const {
   InputStatistics statistics = source_->get_statistics();
+  statistics.content_byte_count = read_byte_count_;
   statistics.is_truncated = is_at_end_ && begin_ != end_;
   return statistics;
 }

@@ -31,6 +31,7 @@ class InputBuffer {
   ByteBuffer storage_;
   std::size_t begin_ = 0;
   std::size_t end_ = 0;
+  std::uint64_t read_byte_count_ = 0;
   bool is_at_end_ = false;
 };
 

@@ -9,6 +9,7 @@
 #include <thread>
 #include <vector>
 
+#include "capture/decoding/payload_probe.h"
 #include "capture/files/capture_decoder.h"
 #include "capture/live/network_interface.h"
 #include "capture/live/packet_ring.h"
@@ -27,11 +28,15 @@ constexpr Duration kMaxBatchDelay = std::chrono::milliseconds(50);
 constexpr Duration kScanInterval = std::chrono::milliseconds(4);
 constexpr Duration kInterfaceCheckInterval = std::chrono::milliseconds(200);
 
-class InterfaceSource final : public HeaderSource {
+class InterfaceSource final : public RecordSource {
  public:
   InterfaceSource(NetworkInterface interface, std::vector<PacketRing> rings,
                   const DecodeOptions& options, const StopFlag& stop)
-      : interface_(std::move(interface)), rings_(std::move(rings)), decoder_(options), stop_(stop) {
+      : interface_(std::move(interface)),
+        rings_(std::move(rings)),
+        decoder_(options),
+        decapsulates_(options.decapsulates),
+        stop_(stop) {
     for (const PacketRing& ring : rings_) {
       poll_requests_.push_back({.fd = ring.get_descriptor(), .events = POLLIN});
     }
@@ -46,38 +51,46 @@ class InterfaceSource final : public HeaderSource {
     }
   }
 
-  Result<std::span<const PacketHeader>> read_headers() override {
-    headers_.clear();
-    while (true) {
-      if (stop_ && !is_stopped_) {
-        TRAFMAT_TRY(stop_capture());
-      }
-      const TimePoint deadline = Clock::now() + kMaxBatchDelay;
-      read_blocks();
-      while (headers_.size() < kMaxReadHeaderCount && !stop_ && Clock::now() < deadline) {
-        std::this_thread::sleep_for(kScanInterval);
-        read_blocks();
-      }
-      record_outages();
-      if (Clock::now() >= next_check_time_) {
-        next_check_time_ = Clock::now() + kInterfaceCheckInterval;
-        add_drops(interface_.take_drop_count());
-        TRAFMAT_TRY(headers_.empty() ? interface_.check_existence() : Status{});
-      }
-      if (!headers_.empty() || is_stopped_) {
-        return headers_;
-      }
+  Result<RecordBatch> read_records() override {
+    if (error_) {
+      return *error_;
+    }
+    if (headers_.empty() && has_read_) {
       wait_for_block();
     }
+    has_read_ = true;
+    headers_.clear();
+    min_time_ = 0;
+    if (stop_ && !is_stopped_) {
+      TRAFMAT_TRY(stop_capture());
+    }
+    const TimePoint deadline = Clock::now() + kMaxBatchDelay;
+    read_blocks();
+    while (headers_.size() < kMaxReadHeaderCount && !stop_ && Clock::now() < deadline) {
+      std::this_thread::sleep_for(kScanInterval);
+      read_blocks();
+    }
+    record_outages();
+    if (Clock::now() >= next_check_time_) {
+      next_check_time_ = Clock::now() + kInterfaceCheckInterval;
+      add_drops(interface_.take_drop_count());
+      if (const Status status = headers_.empty() ? interface_.check_existence() : Status{};
+          !status.ok()) {
+        error_ = status.error();
+      }
+    }
+    const CaptureTime max_time = headers_.empty() ? 0 : get_capture_time();
+    return RecordBatch{.headers = headers_,
+                       .loss = std::exchange(loss_, {}),
+                       .min_time = min_time_ == 0 ? max_time : std::min(min_time_, max_time),
+                       .max_time = max_time,
+                       .is_end = headers_.empty() && is_stopped_ && !error_};
   }
 
-  PacketLoss take_loss() override { return std::exchange(loss_, {}); }
-
   InputStatistics get_statistics() override {
-    InputStatistics statistics{.kernel_drop_count = drop_count_,
-                               .merged_packet_count = merged_count_};
-    decoder_.add_statistics(statistics);
-    return statistics;
+    return {.kernel_drop_count = drop_count_,
+            .merged_packet_count = merged_count_,
+            .undecoded_payload = probe_.find_dominant_payload(decapsulates_)};
   }
 
  private:
@@ -101,10 +114,15 @@ class InterfaceSource final : public HeaderSource {
       if (ring == nullptr) {
         return;
       }
+      // The kernel's timestamps are nanoseconds, or 0 for a block without a first packet.
+      if (const CaptureTime time = ring->find_next_block_time().value_or(0) / 1000; time != 0) {
+        min_time_ = min_time_ == 0 ? time : std::min(min_time_, time);
+      }
       packets_.clear();
       const std::size_t merged_count = ring->read_block(packets_);
       merged_count_ += merged_count;
       loss_.unknown_loss_count += merged_count;
+      probe_.inspect_packets(packets_);
       for (std::span<const CapturedPacket> packets = packets_; !packets.empty();) {
         packets = packets.subspan(decoder_.decode_packets(packets, block_));
         headers_.insert(headers_.end(), block_.headers.begin(), block_.headers.end());
@@ -160,14 +178,19 @@ class InterfaceSource final : public HeaderSource {
   std::vector<PacketRing> rings_;
   std::vector<pollfd> poll_requests_;
   CaptureDecoder decoder_;
+  PayloadProbe probe_;
+  bool decapsulates_;
   const StopFlag& stop_;
+  bool has_read_ = false;
   bool is_stopped_ = false;
+  std::optional<Error> error_;       // Of the next read.
   bool has_unpaired_event_ = false;  // The last record_outages() saw only one kind of event.
   TimePoint next_check_time_;
 
   std::vector<CapturedPacket> packets_;
   HeaderBatch block_;
   std::vector<PacketHeader> headers_;
+  CaptureTime min_time_ = 0;  // Of headers_.
   PacketLoss loss_;
   std::uint64_t drop_count_ = 0;
   std::uint64_t merged_count_ = 0;
@@ -183,7 +206,7 @@ RingLayout RingLayout::choose_for_machine() {
   return {count, std::max(kMinRingBytes, kMinTotalBytes / count)};
 }
 
-Result<std::unique_ptr<HeaderSource>> open_interface_source(const std::string& name,
+Result<std::unique_ptr<RecordSource>> open_interface_source(const std::string& name,
                                                             const StopFlag& stop,
                                                             const DecodeOptions& options,
                                                             RingLayout layout) {

@@ -6,7 +6,7 @@
 
 #include "capture/decoding/decode_options.h"
 #include "capture/files/byte_source.h"
-#include "capture/header_source.h"
+#include "capture/record_source.h"
 
 namespace trafmat {
 
@@ -22,7 +22,7 @@ struct RingLayout {
 // are read in the order of their first packets. A packet that offload merged counts as its
 // segments. Once `stop` is set, the source returns the packets that the kernel has already captured
 // and then ends.
-Result<std::unique_ptr<HeaderSource>> open_interface_source(
+Result<std::unique_ptr<RecordSource>> open_interface_source(
     const std::string& name, const StopFlag& stop, const DecodeOptions& options = {},
     RingLayout layout = RingLayout::choose_for_machine());
 

@@ -1,0 +1,189 @@
+#include "capture/record_buffer.h"
+
+#include <cstring>
+#include <utility>
+
+#include "capture/decoding/packet_decoder.h"
+#include "capture/files/capture_decoder.h"
+
+namespace trafmat {
+namespace {
+
+// Spools store these structures. The layout is a BatchFields, the headers, and then the packets.
+struct BatchFields {
+  std::uint64_t lost_packet_count = 0;
+  std::uint64_t unknown_loss_count = 0;
+  std::uint64_t unobserved_microseconds = 0;
+  CaptureTime min_time = 0;
+  CaptureTime max_time = 0;
+  std::uint32_t packet_count = 0;
+  std::uint32_t header_count = 0;
+  std::uint64_t is_end = 0;
+};
+
+// A packet is a PacketFields and its bytes, or else kPlainTag, the int32 difference from the
+// previous timestamp, and an IPv4 header from the previous packet's interface.
+struct [[gnu::packed]] PacketFields {
+  LinkLayer link_layer = LinkLayer::kEthernet;
+  std::uint16_t interface_id = 0;
+  std::uint32_t wire_bytes = 0;
+  std::uint32_t captured_bytes = 0;
+  CaptureTime timestamp = 0;
+};
+
+constexpr std::uint8_t kPlainTag = 0xFF;
+constexpr std::size_t kPlainRecordBytes = 1 + sizeof(std::int32_t) + kMinIpv4HeaderBytes;
+
+// Removes the payload of the innermost packet, unless that changes what is found in `packet`.
+CapturedPacket remove_payload(const CapturedPacket& packet, const DecodeOptions& options) {
+  // Room for the IP options or extension headers, and the TCP header, of a merged packet.
+  constexpr std::size_t kMergedHeaderBytes = 256;
+  constexpr std::size_t kMaxUnexaminedBytes = 128;
+  if (packet.bytes.size() <= kMaxUnexaminedBytes) {
+    return packet;
+  }
+  const bool is_large = packet.get_wire_bytes() > get_mtu(options);
+  const bool has_tunnels = options.decapsulates || is_large;
+  const NetworkPacket inner = find_counted_packet(packet, has_tunnels);
+  if (inner.bytes.empty()) {
+    return packet;
+  }
+  const auto size = static_cast<std::size_t>(inner.bytes.data() - packet.bytes.data()) +
+                    (is_large ? kMergedHeaderBytes : kIpv6HeaderBytes);
+  CapturedPacket prefix = packet;
+  prefix.wire_bytes = static_cast<std::uint32_t>(packet.get_wire_bytes());
+  prefix.bytes = packet.bytes.first(std::min(size, packet.bytes.size()));
+  const auto has_same_result = [&](bool opens_tunnels) {
+    const NetworkPacket expected = find_counted_packet(packet, opens_tunnels);
+    const NetworkPacket actual = find_counted_packet(prefix, opens_tunnels);
+    return actual.status == expected.status && actual.bytes.data() == expected.bytes.data();
+  };
+  return has_same_result(false) && (!has_tunnels || has_same_result(true)) ? prefix : packet;
+}
+
+// Returns false if `bytes` does not consist of `count` packets.
+bool check_packets(std::string_view bytes, std::size_t count) {
+  for (; count != 0 && !bytes.empty(); --count) {
+    std::size_t size = kPlainRecordBytes;
+    if (static_cast<std::uint8_t>(bytes.front()) != kPlainTag) {
+      if (bytes.size() < sizeof(PacketFields)) {
+        return false;
+      }
+      const auto fields = load_unaligned<PacketFields>(bytes.data());
+      if (fields.link_layer > LinkLayer::kMpls) {
+        return false;
+      }
+      size = sizeof(PacketFields) + fields.captured_bytes;
+    }
+    if (size > bytes.size()) {
+      return false;
+    }
+    bytes.remove_prefix(size);
+  }
+  return count == 0 && bytes.empty();
+}
+
+}  // namespace
+
+RecordBuffer::RecordBuffer(const RecordBatch& batch, InputFormat format,
+                           const DecodeOptions& options) {
+  const bool keeps_payloads = has_samples(format) || options.decodes_as_first_release;
+  const std::size_t max_plain_bytes = keeps_payloads ? 0 : get_max_plain_bytes(options);
+  std::size_t size = sizeof(BatchFields) + batch.headers.size_bytes();
+  // There is always room for the remaining packets as plain ones.
+  bytes_.resize(size + (batch.packets.size() * kPlainRecordBytes));
+  store_unaligned(
+      bytes_.data(),
+      BatchFields{batch.loss.packet_count, batch.loss.unknown_loss_count,
+                  batch.loss.unobserved_microseconds, batch.min_time, batch.max_time,
+                  static_cast<std::uint32_t>(batch.packets.size()),
+                  static_cast<std::uint32_t>(batch.headers.size()), batch.is_end ? 1U : 0U});
+  if (!batch.headers.empty()) {
+    std::memcpy(&bytes_[sizeof(BatchFields)], batch.headers.data(), batch.headers.size_bytes());
+  }
+  CaptureTime time = 0;
+  std::uint16_t interface_id = 0;
+  for (const CapturedPacket& packet : batch.packets) {
+    const std::uint8_t* ipv4_header =
+        packet.get_wire_bytes() <= max_plain_bytes ? find_plain_ipv4_header(packet) : nullptr;
+    const auto interval = static_cast<std::int64_t>(packet.timestamp - time);
+    time = packet.timestamp;
+    if (ipv4_header != nullptr && std::in_range<std::int32_t>(interval) &&
+        packet.interface == interface_id) [[likely]] {
+      char* record = &bytes_[size];
+      store_unaligned(record, kPlainTag);
+      store_unaligned(record + 1, static_cast<std::int32_t>(interval));
+      std::memcpy(record + 1 + sizeof(std::int32_t), ipv4_header, kMinIpv4HeaderBytes);
+      size += kPlainRecordBytes;
+      continue;
+    }
+    interface_id = packet.interface;
+    const CapturedPacket kept =
+        ipv4_header != nullptr
+            ? CapturedPacket(LinkLayer::kRawIp, {ipv4_header, kMinIpv4HeaderBytes})
+            : (keeps_payloads ? packet : remove_payload(packet, options));
+    bytes_.resize(bytes_.size() - kPlainRecordBytes + sizeof(PacketFields) + kept.bytes.size());
+    store_unaligned(&bytes_[size],
+                    PacketFields{kept.link_layer, interface_id, kept.wire_bytes,
+                                 static_cast<std::uint32_t>(kept.bytes.size()), time});
+    size += sizeof(PacketFields);
+    std::ranges::copy(kept.bytes, bytes_.data() + size);
+    size += kept.bytes.size();
+  }
+  bytes_.shrink_to_fit();
+}
+
+Result<RecordBuffer> RecordBuffer::parse_bytes(std::string bytes) {
+  if (bytes.size() >= sizeof(BatchFields)) {
+    const auto fields = load_unaligned<BatchFields>(bytes.data());
+    const std::size_t offset = sizeof(BatchFields) + (fields.header_count * sizeof(PacketHeader));
+    if (offset <= bytes.size() &&
+        check_packets(std::string_view(bytes).substr(offset), fields.packet_count)) {
+      RecordBuffer buffer;
+      buffer.bytes_ = std::move(bytes);
+      return buffer;
+    }
+  }
+  return make_error(ErrorCode::kCorrupt, "{} bytes are no valid record buffer", bytes.size());
+}
+
+RecordBatch RecordBuffer::expand_records(std::vector<CapturedPacket>& packets) const {
+  if (bytes_.empty()) {
+    return {};
+  }
+  const auto fields = load_unaligned<BatchFields>(bytes_.data());
+  const std::uint8_t* record = as_byte_span(bytes_).data() + sizeof(BatchFields);
+  const std::span headers(reinterpret_cast<const PacketHeader*>(record), fields.header_count);
+  record += headers.size_bytes();
+  packets.resize(fields.packet_count);
+  CaptureTime time = 0;
+  std::uint16_t interface_id = 0;
+  for (CapturedPacket& packet : packets) {
+    if (*record == kPlainTag) [[likely]] {
+      time += static_cast<CaptureTime>(std::int64_t{load_unaligned<std::int32_t>(record + 1)});
+      packet.link_layer = LinkLayer::kRawIp;
+      packet.wire_bytes = 0;
+      packet.bytes = {record + 1 + sizeof(std::int32_t), kMinIpv4HeaderBytes};
+      record += kPlainRecordBytes;
+    } else {
+      const auto stored = load_unaligned<PacketFields>(record);
+      time = stored.timestamp;
+      interface_id = stored.interface_id;
+      packet.link_layer = stored.link_layer;
+      packet.wire_bytes = stored.wire_bytes;
+      packet.bytes = {record + sizeof(PacketFields), stored.captured_bytes};
+      record += sizeof(PacketFields) + stored.captured_bytes;
+    }
+    packet.timestamp = time;
+    packet.interface = interface_id;
+  }
+  return {
+      .packets = packets,
+      .headers = headers,
+      .loss = {fields.lost_packet_count, fields.unknown_loss_count, fields.unobserved_microseconds},
+      .min_time = fields.min_time,
+      .max_time = fields.max_time,
+      .is_end = fields.is_end != 0};
+}
+
+}  // namespace trafmat

@@ -1,0 +1,16 @@
+#include "capture/record_decoder.h"
+
+#include "capture/files/capture_decoder.h"
+
+namespace trafmat {
+
+Result<std::unique_ptr<RecordDecoder>> RecordDecoder::create(InputFormat format,
+                                                             const DecodeOptions& options,
+                                                             std::string_view state) {
+  if (has_samples(format)) {
+    return make_error(ErrorCode::kInternal, "no sample decoder for {} bytes", state.size());
+  }
+  return std::make_unique<CaptureDecoder>(options);
+}
+
+}  // namespace trafmat
