@@ -30,6 +30,11 @@ struct RecordMetadata {
 struct LogRecord {
   RecordMetadata metadata;
   SharedBytes payload;
+  // The record's part of its feed's input ledger, opaque to the log. It can be large, so it is not
+  // in the metadata, which tails, footers and etcd repeat. It is read only with the payload.
+  SharedBytes ledger;
+
+  [[nodiscard]] std::size_t count_data_bytes() const { return payload.size() + ledger.size(); }
 };
 
 }  // namespace trafmat

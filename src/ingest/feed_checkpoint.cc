@@ -6,7 +6,6 @@
 namespace trafmat {
 namespace {
 
-constexpr std::uint32_t kCheckpointVersion = 2;
 constexpr int kStatusCount = static_cast<int>(kHeaderStatusNames.size());
 
 }  // namespace
@@ -14,6 +13,7 @@ constexpr int kStatusCount = static_cast<int>(kHeaderStatusNames.size());
 Result<wire::FeedCheckpoint> parse_feed_checkpoint(const std::string& checkpoint) {
   wire::FeedCheckpoint parsed;
   if (checkpoint.empty()) {
+    parsed.set_version(kCheckpointVersion);
     parsed.mutable_status_counts()->Resize(kStatusCount, 0);
   } else if (!parsed.ParseFromString(checkpoint) || parsed.version() == 0 ||
              parsed.version() > kCheckpointVersion || parsed.status_counts_size() != kStatusCount) {
@@ -21,7 +21,6 @@ Result<wire::FeedCheckpoint> parse_feed_checkpoint(const std::string& checkpoint
                       "feed checkpoint is malformed or has version={} outside [1, {}]",
                       parsed.version(), kCheckpointVersion);
   }
-  parsed.set_version(kCheckpointVersion);
   return parsed;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 #include "common/packet_header.h"
@@ -8,8 +9,10 @@
 
 namespace trafmat {
 
+inline constexpr std::uint32_t kCheckpointVersion = 3;
+
 // Parses the checkpoint of a feed's LogTail or record. An empty one is the state of an empty log.
-// Returns kCorrupt for malformed bytes or a later version. Version 1 is upgraded.
+// Returns kCorrupt for malformed bytes or a later version.
 Result<wire::FeedCheckpoint> parse_feed_checkpoint(const std::string& checkpoint);
 
 // Returns the feed's header counts by status. They sum to the sequence end of the checkpoint's

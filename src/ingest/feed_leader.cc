@@ -1,5 +1,7 @@
 #include "ingest/feed_leader.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <chrono>
 #include <cstdlib>
@@ -19,6 +21,7 @@ namespace {
 constexpr Duration kAppendRetryInterval = std::chrono::milliseconds(5);
 constexpr Duration kSessionSaveTimeout = std::chrono::seconds(2);
 constexpr Duration kClockCheckInterval = std::chrono::milliseconds(200);
+constexpr Duration kLedgerRetryInterval = std::chrono::milliseconds(100);
 constexpr UnixMicros kMinClockStep = 100'000;
 
 wire::BatchDecision make_decision(FeedPosition end) {
@@ -28,84 +31,26 @@ wire::BatchDecision make_decision(FeedPosition end) {
   return decision;
 }
 
-// Beyond this size, a leader caches only the cursors of the checkpoints that its last search
-// needed.
-constexpr std::size_t kMaxCachedCursorBytes = kMaxCursorsPerAlias * kMaxInputCursorBytes;
-
-// Returns the fields that find_input_cursors() needs of a checkpoint without a selected input.
-wire::FeedCheckpoint copy_without_cursors(const wire::FeedCheckpoint& checkpoint) {
-  wire::FeedCheckpoint copy;
-  for (const wire::InputProgress& input : checkpoint.inputs()) {
-    *copy.add_inputs()->mutable_aliases() = input.aliases();
-  }
-  copy.set_older_inputs_sequence_end(checkpoint.older_inputs_sequence_end());
-  copy.set_older_inputs_time(checkpoint.older_inputs_time());
-  copy.set_older_file_time(checkpoint.older_file_time());
-  return copy;
+Error make_unloaded_ledger_error(FeedId feed) {
+  return make_error(ErrorCode::kUnavailable, "the input ledger of feed {} is not loaded yet", feed);
 }
 
-// Collects the cursors of the newest inputs that have each alias of a request.
-class CursorSearch {
- public:
-  explicit CursorSearch(const wire::OpenSessionRequest& request)
-      : max_match_count_(request.includes_replaced_inputs() ? kMaxCursorsPerAlias : 1) {
-    for (const std::uint64_t alias : request.input_aliases()) {
-      match_counts_[alias] = 0;
-    }
-  }
-
-  // Returns whether add_checkpoint() would select a cursor of `checkpoint`.
-  [[nodiscard]] bool needs_cursors(const wire::FeedCheckpoint& checkpoint) const {
-    return std::ranges::any_of(checkpoint.inputs(), [&](const wire::InputProgress& input) {
-      return std::ranges::any_of(input.aliases(), [&](std::uint64_t alias) {
-        const auto count = match_counts_.find(alias);
-        return count != match_counts_.end() && count->second < max_match_count_;
-      });
-    });
-  }
-
-  // Call it with the newest checkpoint first.
-  void add_checkpoint(const wire::FeedCheckpoint& checkpoint) {
-    for (int index = checkpoint.inputs_size() - 1; index >= 0; --index) {
-      bool is_selected = false;
-      for (const std::uint64_t alias : checkpoint.inputs(index).aliases()) {
-        const auto count = match_counts_.find(alias);
-        is_selected |= count != match_counts_.end() && ++count->second <= max_match_count_;
-      }
-      if (is_selected) {
-        cursors_.push_back(checkpoint.inputs(index).cursor());
-      }
-    }
-  }
-
-  [[nodiscard]] const std::vector<std::string>& get_cursors() const { return cursors_; }
-  [[nodiscard]] bool has_omitted_input() const {
-    return max_match_count_ > 1 && std::ranges::any_of(match_counts_, [&](const auto& entry) {
-             return entry.second > max_match_count_;
-           });
-  }
-  // Returns whether every alias has an omitted input, so that older checkpoints add no cursor.
-  [[nodiscard]] bool is_complete() const {
-    return has_omitted_input() && std::ranges::all_of(match_counts_, [&](const auto& entry) {
-             return entry.second > max_match_count_;
-           });
-  }
-
- private:
-  std::size_t max_match_count_;
-  std::map<std::uint64_t, std::size_t> match_counts_;  // By alias.
-  std::vector<std::string> cursors_;
-};
+// Whether a read failed because the log will never return the record.
+bool is_record_lost(const Error& error) {
+  return error.code == ErrorCode::kExpired || error.code == ErrorCode::kDataLoss;
+}
 
 }  // namespace
 
 FeedLeader::FeedLeader(FeedState state, std::shared_ptr<LogWriter> writer, LogService& logs,
-                       ClusterView& cluster, IngestThrottle throttle, Metrics& metrics)
+                       ClusterView& cluster, IngestThrottle throttle, MemoryBudget& memory,
+                       Metrics& metrics)
     : state_(std::move(state)),
       writer_(std::move(writer)),
       logs_(logs),
       cluster_(cluster),
       throttle_(std::move(throttle)),
+      memory_(memory),
       metrics_(metrics),
       labels_{{"feed", std::to_string(writer_->get_log())}},
       header_counter_(
@@ -124,50 +69,44 @@ FeedLeader::FeedLeader(FeedState state, std::shared_ptr<LogWriter> writer, LogSe
 
 Task<Result<wire::OpenSessionResponse>> FeedLeader::open_session(
     const wire::OpenSessionRequest& request) {
-  wire::OpenSessionResponse response;
-  if (request.ended_capture() != 0 || request.fenced_capture() != 0) {
-    if (request.is_copy_stopped()) {
-      state_.clear_running_capture(request.ended_capture());
-    } else if (request.ended_capture() != 0) {
-      state_.end_capture(request.ended_capture());
-    } else if (state_.record_fenced_capture(request.fenced_capture())) {
-      response.set_running_capture(request.fenced_capture());
-    }
-    co_await request_session_save();
-    TRAFMAT_CO_TRY(co_await confirm_end());
-    co_return response;
+  TRAFMAT_CO_TRY(check_stream_counts(request.opened_streams_size(), request.closed_streams_size()));
+  const bool is_new = !request.has_continued_session();
+  if (is_new && state_.is_request_current(request)) {
+    // Before the fence, so that the previous collector continues if the ledger is unavailable.
+    TRAFMAT_CO_TRY(co_await prepare_ledger());
   }
-  if (!request.has_continued_session() && request.start().epoch() != get_epoch()) {
+  wire::OpenSessionResponse response;
+  if (!is_new && !request.input_aliases().empty()) {
+    TRAFMAT_CO_TRY(co_await read_legacy_inputs());
+    legacy_reader_->find_cursors(request, response);
+  }
+  if (is_new && !state_.is_request_current(request)) {
     response.set_clock_epoch(get_epoch());
     response.set_clock_time(get_clock_time());
+    response.set_newest_session_number(state_.get_checkpoint().newest_session().number());
     co_return response;
   }
   const Result<wire::CollectorSession> session = select_session(request);
   if (!session) {
     co_return co_await confirm_refusal(session.error());
   }
+  state_.change_streams(request);
   *response.mutable_session() = *session;
   response.set_next_sequence(state_.get_end().sequence);
   response.set_next_valid_offset(state_.get_end().valid_offset);
-  wire::FeedCheckpoint checkpoint = state_.get_checkpoint();
-  response.set_sampling_rate(checkpoint.totals().sampling_rate());
-  response.set_follows_live_input(checkpoint.is_from_live_input());
-  response.set_has_earlier_live_input(checkpoint.has_earlier_live_input());
-  response.set_running_capture(checkpoint.running_capture() != 0
-                                   ? checkpoint.running_capture()
-                                   : state_.get_unresolved_fenced_capture());
-  response.mutable_ended_captures()->Assign(state_.get_ended_captures().begin(),
-                                            state_.get_ended_captures().end());
+  response.set_sampling_rate(state_.get_checkpoint().totals().sampling_rate());
+  *response.mutable_open_streams() = state_.get_checkpoint().open_streams();
+  if (is_new) {
+    copy_ledger(response);
+  }
   state_changed_.notify_all();
 
   // In this order, so that the next leader reads the store after the write.
-  if (!request.has_continued_session()) {
+  if (is_new || !request.opened_streams().empty() || !request.closed_streams().empty()) {
+    TRAFMAT_CO_TRY(co_await wait_for_commit());
     co_await request_session_save();
   }
   TRAFMAT_CO_TRY(co_await confirm_end());
-  if (!request.input_aliases().empty()) {
-    TRAFMAT_CO_TRY(co_await find_input_cursors(request, std::move(checkpoint), response));
-  }
   co_return response;
 }
 
@@ -193,7 +132,12 @@ Task<> FeedLeader::save_sessions() {
                                    std::abs(clock_step - saved_clock_step) >= kMinClockStep;
     if (std::exchange(is_save_requested_, false) || is_start_outdated || !status) {
       const Future<Status> save = std::exchange(next_save_, {});
-      status = co_await store.save_session(state_.make_stored_session(clock_step));
+      wire::StoredSession stored = state_.make_stored_session(clock_step);
+      // Its streams reflect the accepted records, which a takeover could otherwise discard.
+      status = co_await wait_for_commit();
+      if (status) {
+        status = co_await store.save_session(std::move(stored));
+      }
       saved_clock_step = clock_step;
       save.set_value(status);
     }
@@ -266,6 +210,11 @@ Task<Result<wire::BatchDecision>> FeedLeader::append_frame(const wire::AppendFra
                                frame.sequences.begin);
         }
         break;
+      case FrameAction::kWaitForLedger:
+        if (!co_await state_changed_.wait_until(deadline)) {
+          co_return make_unloaded_ledger_error(writer_->get_log());
+        }
+        break;
       case FrameAction::kCompare:
         co_return co_await compare_frame(frame, request.append_id());
       case FrameAction::kRefuseInterleaved:
@@ -282,10 +231,12 @@ Status FeedLeader::try_append_frame(const wire::AppendFrameRequest& request,
     return make_error(ErrorCode::kOverloaded, "the tile owners lag behind feed {}",
                       writer_->get_log());
   }
-  RecordMetadata metadata = state_.make_metadata(request, record.frame, get_unix_micros());
-  metadata.part_bytes = record.part_bytes;
-  TRAFMAT_ASSIGN(last_commit_, writer_->append({metadata, record.payload}));
-  state_.accept_record(metadata);
+  LogRecord log_record = state_.make_record(request, record.frame, get_unix_micros());
+  log_record.metadata.part_bytes = record.part_bytes;
+  log_record.payload = record.payload;
+  TRAFMAT_ASSIGN(last_commit_, writer_->append(log_record));
+  state_.accept_record(log_record);
+  update_ledger_reservation();
   state_changed_.notify_all();
   return {};
 }
@@ -318,7 +269,12 @@ Task<Result<wire::BatchDecision>> FeedLeader::compare_frame(const FrameView& fra
                                                             std::uint64_t append_id) {
   TRAFMAT_CO_ASSIGN(wire::BatchDecision decision, co_await check_batches(frame.batches));
   if (append_id != 0 && decision.duplicate_count() == frame.batches.size()) {
-    TRAFMAT_CO_ASSIGN(const auto checkpoint, co_await read_checkpoint(frame.sequences.end));
+    const Result<LogRecord> record = co_await read_record(frame.sequences.end);
+    if (!record) {
+      // Retryable even after kExpired, because the next attempt sees the new floor.
+      co_return Error{ErrorCode::kUnavailable, record.error().message};
+    }
+    TRAFMAT_CO_ASSIGN(const auto checkpoint, parse_feed_checkpoint(record->metadata.checkpoint));
     if (checkpoint.append_id() == append_id) {
       decision = make_decision({frame.sequences.end, frame.valid.end});
       decision.set_appended(true);
@@ -395,58 +351,88 @@ Task<Result<std::vector<BatchEntry>>> FeedLeader::read_batches(OffsetRange seque
   co_return batches;
 }
 
-Task<Result<wire::FeedCheckpoint>> FeedLeader::read_checkpoint(std::uint64_t sequence_end) {
+Task<Result<LogRecord>> FeedLeader::read_record(std::uint64_t sequence_end) {
   const OffsetRange last_sequence{sequence_end - 1, sequence_end};
-  const auto records = co_await logs_.read_by_sequence(writer_->get_log(), last_sequence, 1);
-  if (!records.ok()) {
-    // Retryable even after kExpired, because the next attempt sees the new floor.
-    co_return Error{ErrorCode::kUnavailable, records.error().message};
-  }
-  co_return parse_feed_checkpoint(records->front().metadata.checkpoint);
+  TRAFMAT_CO_ASSIGN(std::vector<LogRecord> records,
+                    co_await logs_.read_by_sequence(writer_->get_log(), last_sequence, 1));
+  co_return std::move(records.front());
 }
 
-Task<Status> FeedLeader::find_input_cursors(const wire::OpenSessionRequest& request,
-                                            wire::FeedCheckpoint checkpoint,
-                                            wire::OpenSessionResponse& response) {
-  CursorSearch search(request);
-  std::size_t cached_cursor_bytes = 0;
-  UnixMicros time = state_.get_time();  // No input of `checkpoint` was written later.
-  while (true) {
-    search.add_checkpoint(checkpoint);
-    if (response.omitted_inputs_time() == 0 && search.has_omitted_input()) {
-      response.set_omitted_inputs_time(time);
+Task<> FeedLeader::load_ledger() {
+  FeedLedger& ledger = state_.get_ledger();
+  while (!ledger.is_loaded() && !writer_->get_loss().is_ready()) {
+    const Result<LogRecord> record = co_await read_record(ledger.get_unloaded_sequence_end());
+    if (!record && !is_record_lost(record.error())) {
+      co_await writer_->get_loss().wait_for(kLedgerRetryInterval);
+    } else if (const Status status = record ? ledger.load_record(*record) : record.error();
+               !status) {
+      spdlog::warn("feed={} has lost its input ledger up to sequence={}: {}", writer_->get_log(),
+                   ledger.get_unloaded_sequence_end(), status.error().message);
+      ledger.abandon_load();
     }
-    time = checkpoint.older_inputs_time() != 0 ? checkpoint.older_inputs_time() : time;
-    const std::uint64_t sequence_end = checkpoint.older_inputs_sequence_end();
-    if (sequence_end <= writer_->get_tail().sequence_floor) {
-      if (sequence_end != 0 && response.omitted_inputs_time() == 0) {
-        response.set_omitted_inputs_time(time);
-      }
-      response.set_expired_file_time(checkpoint.older_file_time());
-      input_checkpoints_.erase(input_checkpoints_.begin(),
-                               input_checkpoints_.upper_bound(sequence_end));
-      break;
-    }
-    if (search.is_complete()) {
-      break;
-    }
-    if (const auto entry = input_checkpoints_.find(sequence_end);
-        entry == input_checkpoints_.end() ||
-        (!entry->second.has_cursors && search.needs_cursors(entry->second.checkpoint))) {
-      TRAFMAT_CO_ASSIGN(checkpoint, co_await read_checkpoint(sequence_end));
-      input_checkpoints_[sequence_end] = {.checkpoint = checkpoint, .has_cursors = true};
-    }
-    CachedCheckpoint& cached = input_checkpoints_.at(sequence_end);
-    checkpoint = cached.checkpoint;
-    cached_cursor_bytes += sum_cursor_bytes(checkpoint);
-    if (cached.has_cursors && cached_cursor_bytes > kMaxCachedCursorBytes &&
-        !search.needs_cursors(checkpoint)) {
-      cached = {.checkpoint = copy_without_cursors(checkpoint), .has_cursors = false};
+    update_ledger_reservation();
+  }
+  state_changed_.notify_all();
+}
+
+Task<Status> FeedLeader::prepare_ledger() {
+  const TimePoint deadline = Clock::now() + kFrameAdmissionTimeout;
+  while (!state_.get_ledger().is_loaded()) {
+    if (writer_->get_loss().is_ready() || !co_await state_changed_.wait_until(deadline)) {
+      co_return make_unloaded_ledger_error(writer_->get_log());
     }
   }
-  response.mutable_input_cursors()->Assign(search.get_cursors().begin(),
-                                           search.get_cursors().end());
+  if (needs_legacy_inputs()) {
+    co_return co_await read_legacy_inputs();
+  }
   co_return Status{};
+}
+
+Task<Status> FeedLeader::read_legacy_inputs() {
+  if (!legacy_reader_) {
+    legacy_reader_.emplace(state_.get_checkpoint().legacy_records());
+  }
+  while (const std::uint64_t sequence_end = legacy_reader_->get_unread_sequence_end()) {
+    const Result<LogRecord> record = co_await read_record(sequence_end);
+    // A concurrent request can have advanced the search.
+    if (legacy_reader_->get_unread_sequence_end() != sequence_end) {
+      continue;
+    }
+    if (record) {
+      legacy_reader_->add_record(record->metadata);
+      update_ledger_reservation();
+    } else if (is_record_lost(record.error())) {
+      legacy_reader_->abandon_search();
+    } else {
+      co_return Error{ErrorCode::kUnavailable, record.error().message};
+    }
+  }
+  co_return Status{};
+}
+
+void FeedLeader::copy_ledger(wire::OpenSessionResponse& response) {
+  *response.mutable_ledger() = state_.get_ledger().copy_table();
+  response.set_lost_ledger_time(state_.get_ledger().get_lost_time());
+  if (state_.get_checkpoint().has_legacy_records()) {
+    *response.mutable_legacy_records() = state_.get_checkpoint().legacy_records();
+  }
+  if (needs_legacy_inputs()) {
+    *response.mutable_legacy_inputs() = legacy_reader_->get_inputs();
+  }
+}
+
+bool FeedLeader::needs_legacy_inputs() {
+  return state_.get_checkpoint().has_legacy_records() &&
+         !state_.get_ledger().has_key(kLegacyImportKey);
+}
+
+void FeedLeader::update_ledger_reservation() {
+  const std::size_t byte_count = state_.get_ledger().get_byte_count() +
+                                 (legacy_reader_ ? legacy_reader_->get_byte_count() : 0);
+  if (byte_count != ledger_reservation_.size()) {
+    ledger_reservation_ = {};
+    ledger_reservation_ = memory_.force_reserve(byte_count);
+  }
 }
 
 }  // namespace trafmat

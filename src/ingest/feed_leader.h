@@ -1,18 +1,20 @@
 #pragma once
 
-#include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "cluster/cluster_view.h"
 #include "common/future.h"
+#include "common/memory_budget.h"
 #include "common/metrics.h"
 #include "common/notifier.h"
 #include "ingest/batch_rules.h"
 #include "ingest/feed_state.h"
 #include "ingest/ingest_throttle.h"
+#include "ingest/legacy_input_reader.h"
 #include "log/log_service.h"
 
 namespace trafmat {
@@ -29,7 +31,7 @@ struct FrameRecord {
 class FeedLeader {
  public:
   FeedLeader(FeedState state, std::shared_ptr<LogWriter> writer, LogService& logs,
-             ClusterView& cluster, IngestThrottle throttle, Metrics& metrics);
+             ClusterView& cluster, IngestThrottle throttle, MemoryBudget& memory, Metrics& metrics);
 
   [[nodiscard]] Epoch get_epoch() const { return writer_->get_epoch(); }
 
@@ -55,12 +57,10 @@ class FeedLeader {
   // Keeps the SessionStore current until the epoch ends.
   Task<> save_sessions();
 
- private:
-  struct CachedCheckpoint {
-    wire::FeedCheckpoint checkpoint;
-    bool has_cursors = false;  // If false, it has only the aliases and the link to older inputs.
-  };
+  // Reads the input ledger from the log. Retries until it is loaded or lost, or the epoch ends.
+  Task<> load_ledger();
 
+ private:
   // Monotonic, and equal to the wall clock at the takeover.
   [[nodiscard]] UnixMicros get_clock_time() const;
   // Waits only briefly for the write, because ingest continues without etcd.
@@ -76,12 +76,14 @@ class FeedLeader {
   Task<Result<wire::BatchDecision>> confirm_decision(BatchComparison comparison, FeedPosition end);
   Task<Result<wire::BatchDecision>> refuse_interleaved_frame();
   Task<Result<std::vector<BatchEntry>>> read_batches(OffsetRange sequences);
-  // Returns the checkpoint of the committed record that has the header at sequence_end - 1.
-  Task<Result<wire::FeedCheckpoint>> read_checkpoint(std::uint64_t sequence_end);
-  // Sets input_cursors and omitted_inputs_time of `response`.
-  Task<Status> find_input_cursors(const wire::OpenSessionRequest& request,
-                                  wire::FeedCheckpoint checkpoint,
-                                  wire::OpenSessionResponse& response);
+  // Returns the committed record that has the header at sequence_end - 1.
+  Task<Result<LogRecord>> read_record(std::uint64_t sequence_end);
+  // Waits until the ledger is loaded, and legacy_reader_ has finished if the ledger needs it.
+  Task<Status> prepare_ledger();
+  Task<Status> read_legacy_inputs();
+  void copy_ledger(wire::OpenSessionResponse& response);
+  [[nodiscard]] bool needs_legacy_inputs();
+  void update_ledger_reservation();
 
   FeedState state_;
   TimePoint takeover_time_ = Clock::now();
@@ -95,7 +97,9 @@ class FeedLeader {
   Future<Status> next_save_;
   bool is_save_requested_ = false;
   Notifier save_requested_;
-  std::map<std::uint64_t, CachedCheckpoint> input_checkpoints_;  // By sequence end.
+  MemoryBudget& memory_;
+  MemoryReservation ledger_reservation_;
+  std::optional<LegacyInputReader> legacy_reader_;  // A retried request continues its search.
 
   Metrics& metrics_;
   prometheus::Labels labels_;

@@ -1,7 +1,6 @@
 #include "ingest/feed_state.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "ingest/feed_checkpoint.h"
@@ -11,47 +10,21 @@
 namespace trafmat {
 namespace {
 
-// Every record repeats the cursors of its checkpoint. A new input starts a new list if those of the
-// earlier inputs exceed this size.
-constexpr std::size_t kMaxRepeatedCursorBytes = 4096;
-
 std::pair<Epoch, std::uint64_t> get_order(const wire::CollectorSession& session) {
   return {session.epoch(), session.number()};
 }
 
-std::vector<const wire::InputProgress*> list_inputs(const wire::AppendFrameRequest& request) {
-  return {&request.annotations().stream_input(), &request.input()};
+bool has_stream(const google::protobuf::RepeatedField<std::uint64_t>& streams,
+                std::uint64_t stream) {
+  return std::ranges::find(streams, stream) != streams.end();
 }
 
-// `sequence_end` and `time` are those of the record that `checkpoint` was copied from.
-void record_inputs(const wire::AppendFrameRequest& request, std::uint64_t sequence_end,
-                   UnixMicros time, wire::FeedCheckpoint& checkpoint) {
-  auto& inputs = *checkpoint.mutable_inputs();
-  std::vector<const wire::InputProgress*> added = list_inputs(request);
-  std::erase_if(added, [](const wire::InputProgress* input) { return input->aliases().empty(); });
-  checkpoint.set_is_from_input(!added.empty());
-  const int previous_count = inputs.size();
-  for (const wire::InputProgress* input : std::views::reverse(added)) {
-    if (!inputs.empty() && std::ranges::equal(inputs.rbegin()->aliases(), input->aliases())) {
-      inputs.RemoveLast();
-    }
+Status check_request_limits(const wire::AppendFrameRequest& request) {
+  if (!request.ledger_updates().empty() && request.session().number() == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "ledger_updates require a session");
   }
-  // The previous record has an outdated cursor of a continued input, so it is linked only if
-  // needed.
-  const bool continues_input = inputs.size() != previous_count;
-  if (inputs.size() + std::ssize(added) > FeedState::kMaxCheckpointInputCount ||
-      (!added.empty() && !continues_input &&
-       sum_cursor_bytes(checkpoint) > kMaxRepeatedCursorBytes)) {
-    for (const wire::InputProgress& input : inputs) {
-      checkpoint.set_older_file_time(std::max(checkpoint.older_file_time(), input.file_time()));
-    }
-    inputs.Clear();
-    checkpoint.set_older_inputs_sequence_end(sequence_end);
-    checkpoint.set_older_inputs_time(time);
-  }
-  for (const wire::InputProgress* input : added) {
-    *inputs.Add() = *input;
-  }
+  return check_stream_counts(request.annotations().open_streams_size(),
+                             request.annotations().closed_streams_size());
 }
 
 Status check_losses(const wire::FrameAnnotations& annotations, OffsetRange valid) {
@@ -86,10 +59,7 @@ void record_annotations(const wire::FrameAnnotations& annotations, OffsetRange v
     totals.sampling_begin = valid.begin;
   }
   *checkpoint.mutable_totals() = to_wire(totals);
-  checkpoint.set_has_earlier_live_input(checkpoint.has_earlier_live_input() ||
-                                        checkpoint.is_from_live_input());
-  checkpoint.set_is_from_live_input(annotations.is_live());
-  checkpoint.set_running_capture(annotations.running_capture());
+  *checkpoint.mutable_open_streams() = annotations.open_streams();
 }
 
 // A start after the takeover was measured by a clock that was ahead, and must refuse no collector.
@@ -97,12 +67,6 @@ void discard_future_start_time(UnixMicros takeover_time, wire::FeedCheckpoint& c
   if (checkpoint.newest_session().start_time() > takeover_time) {
     checkpoint.mutable_newest_session()->clear_start_time();
   }
-}
-
-// Whether `request` does not resume the unended `capture`, which is 0 if there is none.
-bool interrupts_capture(const wire::AppendFrameRequest& request, std::uint64_t capture) {
-  return capture != 0 && request.annotations().running_capture() != capture &&
-         std::ranges::count(request.input().aliases(), capture) == 0;
 }
 
 }  // namespace
@@ -114,12 +78,13 @@ Error make_shortened_log_error(std::uint64_t log_end, std::uint64_t expected_end
                     log_end, expected_end);
 }
 
-std::size_t sum_cursor_bytes(const wire::FeedCheckpoint& checkpoint) {
-  std::size_t byte_count = 0;
-  for (const wire::InputProgress& input : checkpoint.inputs()) {
-    byte_count += input.cursor().size();
+Status check_stream_counts(int open_count, int closed_count) {
+  if (std::max(open_count, closed_count) > kMaxStreamCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the request lists {} open and {} closed streams; the limit is {} of each",
+                      open_count, closed_count, kMaxStreamCount);
   }
-  return byte_count;
+  return {};
 }
 
 Result<FeedState> FeedState::recover(Epoch epoch, const LogTail& tail, UnixMicros takeover_time) {
@@ -129,17 +94,23 @@ Result<FeedState> FeedState::recover(Epoch epoch, const LogTail& tail, UnixMicro
   state.end_ = {tail.sequence_end, tail.valid_end};
   state.time_ = tail.time;
   state.takeover_time_ = takeover_time;
+  state.ledger_ = FeedLedger(state.checkpoint_.ledger(), tail.time);
+  if (state.checkpoint_.version() < kCheckpointVersion) {
+    if (!state.legacy_checkpoint_.emplace().ParseFromString(tail.checkpoint)) {
+      return make_error(ErrorCode::kCorrupt, "feed checkpoint of version={} has malformed inputs",
+                        state.checkpoint_.version());
+    }
+    state.checkpoint_.DiscardUnknownFields();
+    state.checkpoint_.set_version(kCheckpointVersion);
+    state.checkpoint_.mutable_legacy_records()->set_sequence_end(tail.sequence_end);
+    state.checkpoint_.mutable_legacy_records()->set_time(tail.time);
+  }
   discard_future_start_time(takeover_time, state.checkpoint_);
   return state;
 }
 
 void FeedState::restore_session(const wire::StoredSession& stored) {
-  // A rebuilt etcd does not show how a capture ended, and a crash is the exception.
-  if (stored.version() == 0 || stored.ended_sequence() == end_.sequence) {
-    checkpoint_.clear_running_capture();
-  }
-  ended_captures_.assign(stored.ended_captures().begin(), stored.ended_captures().end());
-  fenced_capture_ = stored.fenced_capture();
+  restore_streams(stored);
   const auto newest = get_order(checkpoint_.newest_session());
   if (stored.session().number() != 0 && get_order(stored.session()) >= newest) {
     checkpoint_.set_is_from_session(checkpoint_.is_from_session() &&
@@ -154,46 +125,61 @@ wire::StoredSession FeedState::make_stored_session(UnixMicros clock_step) const 
   stored.set_leader_epoch(epoch_);
   *stored.mutable_session() = checkpoint_.newest_session();
   stored.mutable_session()->set_start_time(stored.session().start_time() + clock_step);
-  stored.set_ended_sequence(checkpoint_.running_capture() == 0 ? end_.sequence : 0);
-  stored.mutable_ended_captures()->Assign(ended_captures_.begin(), ended_captures_.end());
-  stored.set_fenced_capture(get_unresolved_fenced_capture());
+  *stored.mutable_open_streams() = checkpoint_.open_streams();
+  stored.set_sequence_end(end_.sequence);
   return stored;
 }
 
-void FeedState::end_capture(std::uint64_t running_capture) {
-  std::erase(ended_captures_, running_capture);
-  if (ended_captures_.size() >= kMaxCursorsPerAlias) {
-    ended_captures_.erase(ended_captures_.begin());
+void FeedState::restore_streams(const wire::StoredSession& stored) {
+  const std::optional<wire::LegacyCheckpoint> legacy = std::exchange(legacy_checkpoint_, {});
+  if (legacy && stored.version() == 1) {
+    if (legacy->running_capture() != 0 && stored.ended_sequence() != end_.sequence) {
+      open_stream(legacy->running_capture());
+    }
+    if (stored.fenced_capture() != 0 &&
+        stored.fenced_capture() != legacy->resolved_fenced_capture()) {
+      open_stream(stored.fenced_capture());
+    }
   }
-  ended_captures_.push_back(running_capture);
-  if (fenced_capture_ == running_capture) {
-    fenced_capture_ = 0;
+  // A later record has the stored changes. If the log has lost records, both sets count.
+  if (stored.version() >= 2 && stored.sequence_end() >= end_.sequence) {
+    if (stored.sequence_end() == end_.sequence) {
+      checkpoint_.clear_open_streams();
+    }
+    for (const std::uint64_t stream : stored.open_streams()) {
+      open_stream(stream);
+    }
   }
-  clear_running_capture(running_capture);
 }
 
-void FeedState::clear_running_capture(std::uint64_t capture) {
-  if (checkpoint_.running_capture() == capture) {
-    checkpoint_.clear_running_capture();
+void FeedState::open_stream(std::uint64_t stream) {
+  auto& streams = *checkpoint_.mutable_open_streams();
+  if (!has_stream(streams, stream)) {
+    streams.Add(stream);
+  }
+  if (streams.size() > kMaxStreamCount) {
+    streams.erase(streams.begin());
   }
 }
 
-bool FeedState::record_fenced_capture(std::uint64_t capture) {
-  if (capture == checkpoint_.resolved_fenced_capture()) {
-    return true;
+void FeedState::change_streams(const wire::OpenSessionRequest& request) {
+  // This is a delayed repeat of the request that opened the session.
+  if (!request.has_continued_session() && checkpoint_.is_from_session()) {
+    return;
   }
-  // The last input of the fenced collector's own records is the run of its spool.
-  if (std::ranges::count(ended_captures_, capture) != 0 ||
-      (!checkpoint_.inputs().empty() &&
-       std::ranges::count(checkpoint_.inputs().rbegin()->aliases(), capture) != 0)) {
-    return false;
+  for (const std::uint64_t stream : request.opened_streams()) {
+    open_stream(stream);
   }
-  fenced_capture_ = capture;
-  return true;
+  auto& streams = *checkpoint_.mutable_open_streams();
+  const auto closed = std::ranges::remove_if(
+      streams, [&](std::uint64_t stream) { return has_stream(request.closed_streams(), stream); });
+  streams.erase(closed.begin(), closed.end());
 }
 
-std::uint64_t FeedState::get_unresolved_fenced_capture() const {
-  return fenced_capture_ != checkpoint_.resolved_fenced_capture() ? fenced_capture_ : 0;
+bool FeedState::is_request_current(const wire::OpenSessionRequest& request) const {
+  const wire::CollectorSession& newest = checkpoint_.newest_session();
+  return request.start().epoch() == epoch_ && (request.newest_session_number() == newest.number() ||
+                                               request.collector_id() == newest.collector_id());
 }
 
 wire::CollectorSession FeedState::open_session() {
@@ -244,13 +230,7 @@ Status FeedState::admit_session(const wire::CollectorSession& session) {
 
 Result<FrameAction> FeedState::classify_frame(const wire::AppendFrameRequest& request,
                                               const FrameView& frame) {
-  if (std::ranges::any_of(list_inputs(request), [](const wire::InputProgress* input) {
-        return input->aliases_size() > kMaxInputAliasCount ||
-               input->cursor().size() > kMaxInputCursorBytes;
-      })) {
-    return make_error(ErrorCode::kInvalidArgument, "input exceeds {} aliases or {} cursor bytes",
-                      kMaxInputAliasCount, kMaxInputCursorBytes);
-  }
+  TRAFMAT_TRY(check_request_limits(request));
   TRAFMAT_TRY(check_losses(request.annotations(), frame.valid));
   if (request.committed_sequence() > end_.sequence) {
     return make_shortened_log_error(end_.sequence, request.committed_sequence());
@@ -265,42 +245,45 @@ Result<FrameAction> FeedState::classify_frame(const wire::AppendFrameRequest& re
   if (request.follows_own_frame() && !checkpoint_.is_from_session()) {
     return FrameAction::kRefuseInterleaved;
   }
-  return FrameAction::kAppend;
+  TRAFMAT_TRY(ledger_.check_updates(request.ledger_updates()));
+  return ledger_.requires_snapshot(frame.valid) && !ledger_.is_loaded()
+             ? FrameAction::kWaitForLedger
+             : FrameAction::kAppend;
 }
 
-RecordMetadata FeedState::make_metadata(const wire::AppendFrameRequest& request,
-                                        const FrameView& frame, UnixMicros now) const {
+LogRecord FeedState::make_record(const wire::AppendFrameRequest& request, const FrameView& frame,
+                                 UnixMicros now) const {
+  LogRecord record{.metadata = {.sequences = frame.sequences,
+                                .valid = frame.valid,
+                                .time = std::max(time_, now),
+                                .boundary_sequences = frame.boundary_sequences}};
   wire::FeedCheckpoint checkpoint = checkpoint_;
   std::ranges::transform(checkpoint_.status_counts(), frame.status_counts,
                          checkpoint.mutable_status_counts()->begin(), std::plus{});
   checkpoint.set_is_from_session(request.session().number() != 0);
-  record_inputs(request, end_.sequence, time_, checkpoint);
   checkpoint.set_append_id(request.append_id());
-  wire::FrameAnnotations annotations;
-  if (interrupts_capture(request, checkpoint_.running_capture())) {
-    annotations.add_losses()->set_unknown_loss_count(1);
+  const wire::LedgerPosition position = ledger_.write_record(request.ledger_updates(), record);
+  if (!record.ledger.empty()) {
+    *checkpoint.mutable_ledger() = position;
   }
-  // A copy of the capture can still follow its spooled frames.
-  if (const std::uint64_t capture = get_unresolved_fenced_capture();
-      capture != 0 &&
-      std::ranges::count(request.annotations().stream_input().aliases(), capture) == 0) {
-    checkpoint.set_resolved_fenced_capture(capture);
-    if (interrupts_capture(request, capture)) {
+  wire::FrameAnnotations annotations;
+  for (const std::uint64_t stream : checkpoint_.open_streams()) {
+    if (!has_stream(request.annotations().open_streams(), stream) &&
+        !has_stream(request.annotations().closed_streams(), stream)) {
       annotations.add_losses()->set_unknown_loss_count(1);
     }
   }
   annotations.MergeFrom(request.annotations());
   record_annotations(annotations, frame.valid, checkpoint);
-  return {.sequences = frame.sequences,
-          .valid = frame.valid,
-          .time = std::max(time_, now),
-          .boundary_sequences = frame.boundary_sequences,
-          .checkpoint = checkpoint.SerializeAsString()};
+  record.metadata.checkpoint = checkpoint.SerializeAsString();
+  return record;
 }
 
-void FeedState::accept_record(const RecordMetadata& metadata) {
+void FeedState::accept_record(const LogRecord& record) {
+  const RecordMetadata& metadata = record.metadata;
   TRAFMAT_CHECK(metadata.sequences.begin == end_.sequence);
   checkpoint_ = parse_feed_checkpoint(metadata.checkpoint).value();
+  ledger_.accept_record(record, checkpoint_.ledger());
   end_ = {metadata.sequences.end, metadata.valid.end};
   time_ = metadata.time;
 }

@@ -1,12 +1,13 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
+#include <optional>
 
 #include "block/frame.h"
 #include "block/frame_builder.h"
 #include "common/log_record.h"
 #include "common/result.h"
+#include "ingest/feed_ledger.h"
 #include "log/log_types.h"
 #include "protocol/ingest.pb.h"
 
@@ -15,6 +16,7 @@ namespace trafmat {
 enum class FrameAction : std::uint8_t {
   kAppend,
   kWaitForPredecessor,  // An earlier frame of its session has not arrived.
+  kWaitForLedger,       // It needs a snapshot of the ledger, which is not loaded yet.
   kCompare,             // Not at the end of the log: compare_batches() decides.
   kRefuseInterleaved,   // Another writer's record follows the session's last frame.
 };
@@ -22,36 +24,29 @@ enum class FrameAction : std::uint8_t {
 // Returns the kGap for a collector whose acknowledged frames the log no longer has.
 [[nodiscard]] Error make_shortened_log_error(std::uint64_t log_end, std::uint64_t expected_end);
 
-[[nodiscard]] std::size_t sum_cursor_bytes(const wire::FeedCheckpoint& checkpoint);
+// Returns kInvalidArgument if a list of stream ids exceeds kMaxStreamCount.
+Status check_stream_counts(int open_count, int closed_count);
 
 // The ordering and fencing rules of one feed during one epoch. It covers accepted records, whether
 // or not they have committed. Performs no I/O. Not thread-safe.
 class FeedState {
  public:
-  // A checkpoint lists at most this many inputs, and links to the record with the previous ones.
-  static constexpr int kMaxCheckpointInputCount = 16;
-
   // Continues from the tail that the leader of `epoch` took over at `takeover_time`.
   static Result<FeedState> recover(Epoch epoch, const LogTail& tail, UnixMicros takeover_time = 0);
 
   // Applies what an earlier leader stored after the last record. Call it directly after recover().
   void restore_session(const wire::StoredSession& stored);
-  // `clock_step` is how far the wall clock has been set forward since the takeover.
+  // Store the result only once the accepted records have committed. `clock_step` is how far the
+  // wall clock has been set forward since the takeover.
   [[nodiscard]] wire::StoredSession make_stored_session(UnixMicros clock_step) const;
 
-  // Records that nothing of `running_capture` is missing.
-  void end_capture(std::uint64_t running_capture);
-  // Records that a collector of `capture` has stopped with all its frames acknowledged.
-  void clear_running_capture(std::uint64_t capture);
-  // Makes the next record of another input state a loss. Returns false, and changes nothing, if a
-  // copy of `capture` has ended or is the last input. Idempotent.
-  bool record_fenced_capture(std::uint64_t capture);
-  // Returns 0 once a record has stated that loss or resumed the capture.
-  [[nodiscard]] std::uint64_t get_unresolved_fenced_capture() const;
-  // Returns the arguments of the last calls of end_capture(), also of earlier leaders.
-  [[nodiscard]] const std::vector<std::uint64_t>& get_ended_captures() const {
-    return ended_captures_;
-  }
+  // Applies the intents and closes of `request`. Idempotent. Beyond kMaxStreamCount open streams,
+  // the oldest are dropped, so the next record states that many losses.
+  void change_streams(const wire::OpenSessionRequest& request);
+
+  // Returns false if open_collector_session() would fence a session that opened after the
+  // request's collector read the clock. That collector may have been killed since.
+  [[nodiscard]] bool is_request_current(const wire::OpenSessionRequest& request) const;
 
   // Returns a session that fences all earlier ones.
   [[nodiscard]] wire::CollectorSession open_session();
@@ -69,28 +64,32 @@ class FeedState {
   Result<FrameAction> classify_frame(const wire::AppendFrameRequest& request,
                                      const FrameView& frame);
 
-  // Returns the metadata of a frame whose action is kAppend.
-  [[nodiscard]] RecordMetadata make_metadata(const wire::AppendFrameRequest& request,
-                                             const FrameView& frame, UnixMicros now) const;
+  // Returns the record, without the payload, of a frame whose action is kAppend.
+  [[nodiscard]] LogRecord make_record(const wire::AppendFrameRequest& request,
+                                      const FrameView& frame, UnixMicros now) const;
 
-  // Call once the log has accepted a record with the result of make_metadata().
-  void accept_record(const RecordMetadata& metadata);
+  // Call once the log has accepted a record with the result of make_record().
+  void accept_record(const LogRecord& record);
 
   [[nodiscard]] UnixMicros get_takeover_time() const { return takeover_time_; }
   [[nodiscard]] FeedPosition get_end() const { return end_; }
-  [[nodiscard]] UnixMicros get_time() const { return time_; }  // Of the last record.
+  [[nodiscard]] FeedLedger& get_ledger() { return ledger_; }
   [[nodiscard]] const wire::FeedCheckpoint& get_checkpoint() const { return checkpoint_; }
 
  private:
   FeedState() = default;
+
+  void restore_streams(const wire::StoredSession& stored);
+  void open_stream(std::uint64_t stream);
 
   Epoch epoch_ = 0;
   UnixMicros takeover_time_ = 0;
   FeedPosition end_;
   UnixMicros time_ = 0;
   wire::FeedCheckpoint checkpoint_;
-  std::vector<std::uint64_t> ended_captures_;  // As in StoredSession.
-  std::uint64_t fenced_capture_ = 0;           // Likewise.
+  FeedLedger ledger_;
+  // The last record's checkpoint until restore_session(), if its version is below 3.
+  std::optional<wire::LegacyCheckpoint> legacy_checkpoint_;
 };
 
 }  // namespace trafmat

@@ -274,11 +274,13 @@ Task<> IngestService::lead_feed(std::shared_ptr<LogWriter> writer) {
     leaders_[feed] = state.error();
     co_return;
   }
-  const auto leader = std::make_shared<FeedLeader>(std::move(*state), std::move(writer), logs_,
-                                                   cluster_, throttle_, context_.metrics);
+  const auto leader =
+      std::make_shared<FeedLeader>(std::move(*state), std::move(writer), logs_, cluster_, throttle_,
+                                   context_.memory, context_.metrics);
   leaders_[feed] = leader;
   leaders_changed_.notify_all();
   spawn_task(executor_, [leader] { return leader->save_sessions(); });
+  spawn_task(executor_, [leader] { return leader->load_ledger(); });
   co_await leader->wait_for_loss();
   std::erase_if(leaders_,
                 [&](const auto& entry) { return entry.second.ok() && *entry.second == leader; });

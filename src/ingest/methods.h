@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstddef>
+#include <cstdint>
 
 #include "common/clock.h"
 #include "protocol/ingest.pb.h"
@@ -39,6 +40,8 @@ inline constexpr Duration kLeaderCallTimeout = std::chrono::seconds(15);
 // kLedgerKeyBytes plus the size of its value.
 inline constexpr std::size_t kMaxLedgerBytes = std::size_t{8} << 20;
 inline constexpr std::size_t kLedgerKeyBytes = 80;
+// The ledger key that a collector sets once it has imported the feed's wire::LegacyInputs.
+inline constexpr std::uint64_t kLegacyImportKey = 0x6c65'6761'6379'0000;
 // The limit on a feed's open streams, and on each list of stream ids in a request.
 inline constexpr int kMaxStreamCount = 1024;
 

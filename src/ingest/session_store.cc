@@ -5,7 +5,7 @@
 namespace trafmat {
 namespace {
 
-constexpr std::uint32_t kStoredSessionVersion = 1;
+constexpr std::uint32_t kStoredSessionVersion = 2;
 
 }  // namespace
 
@@ -13,9 +13,9 @@ Task<Result<wire::StoredSession>> SessionStore::load_session() {
   TRAFMAT_CO_ASSIGN(const std::optional<EtcdEntry> entry, co_await etcd_.get_entry(key_));
   revision_ = entry ? entry->mod_revision : 0;
   wire::StoredSession session;
-  if (entry &&
-      (!session.ParseFromString(entry->value) || session.version() != kStoredSessionVersion)) {
-    co_return make_error(ErrorCode::kCorrupt, "{} is malformed or has version={} instead of {}",
+  if (entry && (!session.ParseFromString(entry->value) || session.version() == 0 ||
+                session.version() > kStoredSessionVersion)) {
+    co_return make_error(ErrorCode::kCorrupt, "{} is malformed or has version={} outside [1, {}]",
                          key_, session.version(), kStoredSessionVersion);
   }
   co_return session;

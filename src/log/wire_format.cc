@@ -104,6 +104,9 @@ void encode_records(const std::vector<LogRecord>& records, WireRecords& messages
   for (const LogRecord& record : records) {
     wire::log::Record& message = *messages.Add();
     *message.mutable_metadata() = to_wire(record.metadata);
+    if (!record.ledger.empty()) {
+      message.set_ledger(record.ledger.data(), record.ledger.size());
+    }
     if (record.payload.size() >= kMinAttachmentBytes) {
       message.set_is_attached(true);
       attachments.push_back(record.payload);
@@ -126,6 +129,9 @@ Result<std::vector<LogRecord>> decode_records(const WireRecords& messages,
                        message.is_attached()
                            ? *attachment++
                            : SharedBytes::copy_from(as_byte_span(message.payload()))});
+    if (!message.ledger().empty()) {
+      records.back().ledger = SharedBytes::copy_from(as_byte_span(message.ledger()));
+    }
   }
   return records;
 }

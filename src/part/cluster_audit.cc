@@ -72,7 +72,7 @@ Task<Result<ManifestBatch>> read_batch(LogService& logs, FeedId feed, OffsetRang
         co_return ManifestBatch{.range = remaining, .is_unreadable = true};
       }
       batch.segment_begins.insert(segment.begin);
-      for (const auto& [metadata, payload] : *records) {
+      for (const auto& [metadata, payload, ledger] : *records) {
         if (is_manifest_record(payload.span())) {
           TRAFMAT_CO_ASSIGN(Manifest manifest, parse_manifest_record(payload.span()));
           batch.manifests.push_back(std::make_shared<const Manifest>(std::move(manifest)));

@@ -16,7 +16,7 @@ static_assert(std::endian::native == std::endian::little);
 inline constexpr std::array<char, 4> kRpcMagic = {'T', 'M', 'R', 'P'};
 // Raise it with every incompatible change of a message or of its meaning, such as the tile of a
 // link.
-inline constexpr std::uint8_t kRpcVersion = 2;
+inline constexpr std::uint8_t kRpcVersion = 3;
 inline constexpr std::size_t kMaxRpcTokenBytes = 1024;
 
 // The first bytes that a client sends. The token follows, and the server answers with an envelope.

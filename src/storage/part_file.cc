@@ -52,7 +52,7 @@ Task<Status> scan_records(SegmentStore& store, SegmentId file, OffsetRange recor
     ranges.pop_back();
     const auto result = co_await read_range(store, file, range, /*with_payload=*/false);
     if (result.ok()) {
-      for (const auto& [metadata, payload] : *result) {
+      for (const auto& [metadata, payload, ledger] : *result) {
         wire::StoredPart message;
         if (!metadata.checkpoint.empty() && message.ParseFromString(metadata.checkpoint)) {
           parts.push_back({decode_part(message),

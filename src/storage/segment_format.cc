@@ -214,8 +214,12 @@ Result<DecodedFileHeader> read_file_header(SegmentId id, DirectReader& input) {
 
 void write_record(SegmentFileKey key, const LogRecord& record, bool is_leading,
                   DirectWrite& output) {
-  write_entry(key, is_leading ? EntryKind::kLeadingRecord : EntryKind::kRecord,
-              encode_metadata(record.metadata), record.payload, output);
+  wire::SegmentFileRecord message = encode_metadata(record.metadata);
+  if (!record.ledger.empty()) {
+    message.set_ledger(record.ledger.data(), record.ledger.size());
+  }
+  write_entry(key, is_leading ? EntryKind::kLeadingRecord : EntryKind::kRecord, message,
+              record.payload, output);
 }
 
 Result<DecodedRecordHeader> read_record_header(SegmentFileKey key, std::uint64_t offset,
@@ -224,7 +228,7 @@ Result<DecodedRecordHeader> read_record_header(SegmentFileKey key, std::uint64_t
   TRAFMAT_ASSIGN(
       const PayloadLocation payload,
       read_entry(key, {EntryKind::kLeadingRecord, EntryKind::kRecord}, offset, input, message));
-  return DecodedRecordHeader{decode_metadata(message), payload};
+  return DecodedRecordHeader{decode_metadata(message), payload, message.ledger()};
 }
 
 Result<RecordSearch> find_record(SegmentFileKey key, OffsetRange file_range, bool must_be_leading,

@@ -37,6 +37,7 @@ struct PayloadLocation {
 struct DecodedRecordHeader {
   RecordMetadata metadata;
   PayloadLocation payload;
+  std::string ledger;
 };
 
 // `is_leading` states that all earlier records are durable.

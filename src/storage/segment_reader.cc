@@ -179,8 +179,11 @@ class RecordScanner {
     LogRecord record{.metadata = std::move(header.metadata)};
     if (request_.with_payload) {
       TRAFMAT_ASSIGN(record.payload, read_record_payload(header.payload, input_));
+      if (!header.ledger.empty()) {
+        record.ledger = SharedBytes::from_string(std::move(header.ledger));
+      }
     }
-    byte_count_ += sizeof(record) + record.metadata.checkpoint.size() + record.payload.size();
+    byte_count_ += sizeof(record) + record.metadata.checkpoint.size() + record.count_data_bytes();
     records_.push_back(std::move(record));
     return {};
   }

@@ -1,7 +1,5 @@
 #include "ingest/feed_state.h"
 
-#include <gtest/gtest-spi.h>
-
 #include <random>
 
 #include "ingest/feed_checkpoint.h"
@@ -33,7 +31,9 @@ struct FeedStateTest : testing::Test {
                                   UnixMicros now = 0) {
     TRAFMAT_ASSIGN(const FrameAction action, state.classify_frame(request, make_frame(index)));
     if (action == FrameAction::kAppend) {
-      state.accept_record(log.emplace_back(state.make_metadata(request, make_frame(index), now)));
+      const LogRecord record = state.make_record(request, make_frame(index), now);
+      state.accept_record(record);
+      log.push_back(record.metadata);
     }
     return action;
   }
@@ -44,6 +44,31 @@ struct FeedStateTest : testing::Test {
     state = FeedState::recover(
                 epoch, {epoch, last.sequences.end, last.valid.end, last.time, last.checkpoint})
                 .value();
+  }
+
+  // Stores the session as SessionStore does.
+  [[nodiscard]] wire::StoredSession store_session() const {
+    wire::StoredSession stored = state.make_stored_session(0);
+    stored.set_version(2);
+    return stored;
+  }
+
+  void change_streams(std::vector<std::uint64_t> opened, std::vector<std::uint64_t> closed) {
+    wire::OpenSessionRequest request;
+    request.mutable_continued_session();
+    request.mutable_opened_streams()->Assign(opened.begin(), opened.end());
+    request.mutable_closed_streams()->Assign(closed.begin(), closed.end());
+    state.change_streams(request);
+  }
+
+  // Appends a frame, and returns the feed's unknown losses.
+  std::uint64_t append_stream_frame(std::vector<std::uint64_t> open = {},
+                                    std::vector<std::uint64_t> closed = {}) {
+    wire::AppendFrameRequest request;
+    request.mutable_annotations()->mutable_open_streams()->Assign(open.begin(), open.end());
+    request.mutable_annotations()->mutable_closed_streams()->Assign(closed.begin(), closed.end());
+    EXPECT_EQ(*offer_frame(request, log.size()), FrameAction::kAppend);
+    return CheckpointTotals(log.back().checkpoint).get_at_end()->loss.unknown_loss_count;
   }
 
   Epoch epoch = 1;
@@ -60,25 +85,107 @@ TEST_F(FeedStateTest, OnlySessionFramesWaitForPredecessors) {
   EXPECT_EQ(*offer_frame(make_request(session, true), 1), FrameAction::kCompare);
 }
 
-TEST_F(FeedStateTest, RecordsDoNotRepeatLargeCursorsOfEarlierInputs) {
-  constexpr std::uint64_t kInputCount = 20;
-  constexpr std::uint64_t kFramesPerInput = 3;
-  for (std::uint64_t index = 0; index < kInputCount * kFramesPerInput; ++index) {
-    wire::AppendFrameRequest request;
-    request.mutable_input()->add_aliases(index / kFramesPerInput);
-    request.mutable_input()->set_cursor(std::string(kMaxInputCursorBytes, 'c'));
-    ASSERT_OK(offer_frame(request, index));
-    ASSERT_LT(log.back().checkpoint.size(), 2 * kMaxInputCursorBytes);
+TEST_F(FeedStateTest, UnclosedStreamIsExactlyOneLoss) {
+  change_streams({1}, {});
+  change_streams({1}, {});
+  EXPECT_EQ(append_stream_frame({1}), 0U);
+  replace_leader();
+  EXPECT_EQ(append_stream_frame({1}), 0U);
+  change_streams({2}, {});
+  EXPECT_EQ(append_stream_frame({3}), 2U);
+  EXPECT_EQ(append_stream_frame({}, {3}), 2U);
+  replace_leader();
+  EXPECT_EQ(append_stream_frame(), 2U);
+}
+
+TEST_F(FeedStateTest, StreamChangesWithoutAFrameSurviveTakeovers) {
+  ASSERT_EQ(append_stream_frame({1}), 0U);
+  change_streams({2, 3}, {1});
+  const wire::StoredSession stored = store_session();
+  replace_leader();
+  state.restore_session(stored);
+  EXPECT_EQ(append_stream_frame({}, {3}), 1U);
+  // The record supersedes the stored session.
+  replace_leader();
+  state.restore_session(stored);
+  EXPECT_EQ(append_stream_frame(), 1U);
+}
+
+TEST_F(FeedStateTest, StreamsOfAShortenedLogAndOfTheStoredSessionAreLosses) {
+  ASSERT_EQ(append_stream_frame({1}), 0U);
+  ASSERT_EQ(append_stream_frame({2}, {1}), 0U);
+  const wire::StoredSession stored = store_session();
+  log.pop_back();
+  replace_leader();
+  state.restore_session(stored);
+  EXPECT_EQ(append_stream_frame(), 2U);
+}
+
+TEST_F(FeedStateTest, DelayedRepeatOfASessionRequestReopensNoStream) {
+  wire::OpenSessionRequest request;
+  request.add_opened_streams(1);
+  wire::AppendFrameRequest frame = make_request(state.open_session(), false);
+  state.change_streams(request);
+  frame.mutable_annotations()->add_closed_streams(1);
+  ASSERT_OK(offer_frame(frame, 0));
+  state.change_streams(request);
+  EXPECT_EQ(append_stream_frame(), 0U);
+}
+
+TEST_F(FeedStateTest, StreamCountIsLimited) {
+  wire::AppendFrameRequest request;
+  for (int stream = 0; stream <= kMaxStreamCount; ++stream) {
+    change_streams({static_cast<std::uint64_t>(stream)}, {});
+    request.mutable_annotations()->add_open_streams(stream);
   }
-  // The chain has each input once, newest first.
-  std::uint64_t remaining_count = kInputCount;
-  for (std::uint64_t end = state.get_end().sequence; end != 0;) {
-    const auto checkpoint = parse_feed_checkpoint(log.at((end / 10) - 1).checkpoint).value();
-    ASSERT_EQ(checkpoint.inputs_size(), 1);
-    EXPECT_EQ(checkpoint.inputs(0).aliases(0), --remaining_count);
-    end = checkpoint.older_inputs_sequence_end();
-  }
-  EXPECT_EQ(remaining_count, 0U);
+  EXPECT_EQ(offer_frame(request, 0).error().code, ErrorCode::kInvalidArgument);
+  EXPECT_EQ(append_stream_frame(), std::uint64_t{kMaxStreamCount});
+}
+
+TEST_F(FeedStateTest, UpgradeKeepsUnendedCapturesAndLinksToTheCursors) {
+  ASSERT_OK(offer_frame({}, 0, 500));
+  wire::FeedCheckpoint checkpoint = state.get_checkpoint();
+  checkpoint.set_version(2);
+  wire::LegacyCheckpoint legacy;
+  legacy.add_inputs()->set_cursor("cursor");
+  legacy.set_running_capture(7);
+  log.back().checkpoint = checkpoint.SerializeAsString() + legacy.SerializeAsString();
+  wire::StoredSession stored;
+  stored.set_version(1);
+  stored.set_fenced_capture(8);
+  replace_leader();
+  state.restore_session(stored);
+  EXPECT_EQ(append_stream_frame(), 2U);
+
+  replace_leader();
+  state.restore_session(stored);
+  EXPECT_EQ(append_stream_frame(), 2U);
+  EXPECT_EQ(log.back().checkpoint.find("cursor"), std::string::npos);
+  EXPECT_EQ(state.get_checkpoint().legacy_records().sequence_end(), 10U);
+  EXPECT_EQ(state.get_checkpoint().legacy_records().time(), 500);
+}
+
+TEST_F(FeedStateTest, LedgerUpdatesRequireASession) {
+  wire::AppendFrameRequest request;
+  request.add_ledger_updates()->set_value("value");
+  EXPECT_EQ(offer_frame(request, 0).error().code, ErrorCode::kInvalidArgument);
+}
+
+TEST_F(FeedStateTest, OnlyAFrameWithASnapshotWaitsForTheLedger) {
+  wire::AppendFrameRequest request = make_request(state.open_session(), false);
+  request.add_ledger_updates()->set_value("value");
+  const LogRecord first = state.make_record(request, make_frame(0), 0);
+  ASSERT_OK(offer_frame(request, 0));
+  replace_leader();
+  const FrameView crossing{.sequences = {10, 20}, .valid = {9, get_window_size(kMaxLevel)}};
+  ASSERT_EQ(*state.classify_frame(request, crossing), FrameAction::kAppend);
+  state.accept_record(state.make_record(request, crossing, 0));
+
+  const FrameView next{.sequences = {20, 30},
+                       .valid = {crossing.valid.end, crossing.valid.end + 1}};
+  EXPECT_EQ(*state.classify_frame({}, next), FrameAction::kWaitForLedger);
+  ASSERT_OK(state.get_ledger().load_record(first));
+  EXPECT_EQ(*state.classify_frame({}, next), FrameAction::kAppend);
 }
 
 TEST_F(FeedStateTest, FrameWithWrongValidOffsetIsNotAppended) {
@@ -124,12 +231,20 @@ TEST_F(FeedStateTest, DelayedRequestsDoNotChangeTheOrderOfCollectors) {
   EXPECT_EQ(offer_frame(make_request(session, true), 1).error().code, ErrorCode::kFenced);
 }
 
-// A known issue: the clock readings cannot order starts within one round trip.
+// The clock readings cannot order starts within one round trip.
 TEST_F(FeedStateTest, DelayedRequestOfAShortLivedCollectorFencesNoSuccessor) {
+  wire::OpenSessionRequest request;
+  request.mutable_start()->set_epoch(epoch);
+  request.set_collector_id(1);
+  ASSERT_TRUE(state.is_request_current(request));
   const auto session = state.open_collector_session(2, make_start(100, 300)).value();
-  std::ignore = state.open_collector_session(1, make_start(90, 110));
-  const bool is_accepted = offer_frame(make_request(session, false), 0).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_accepted), "is_accepted");
+  EXPECT_FALSE(state.is_request_current(request));
+
+  request.set_collector_id(2);  // A retry.
+  EXPECT_TRUE(state.is_request_current(request));
+  request.set_collector_id(3);
+  request.set_newest_session_number(session.number());
+  EXPECT_TRUE(state.is_request_current(request));
 }
 
 TEST_F(FeedStateTest, FastClockOfAnEarlierLeaderRefusesNoNewCollector) {
@@ -194,8 +309,8 @@ TEST_F(FeedStateTest, LossBelongsToTheWindowOfTheNextValidPacket) {
   add_loss(request, kSize, {4, 1});
   add_loss(request, 2 * kSize, {8, 0});
   const CheckpointTotals totals(
-      state.make_metadata(request, {.sequences = {0, 2 * kSize}, .valid = {0, 2 * kSize}}, 0)
-          .checkpoint);
+      state.make_record(request, {.sequences = {0, 2 * kSize}, .valid = {0, 2 * kSize}}, 0)
+          .metadata.checkpoint);
   EXPECT_EQ(totals.get_at_boundary(kSize)->loss, (PacketLoss{3, 0}));
   EXPECT_EQ(totals.get_at_boundary(2 * kSize)->loss, (PacketLoss{7, 1}));
   EXPECT_EQ(totals.get_at_end()->loss, (PacketLoss{15, 1}));

@@ -152,7 +152,7 @@ TEST_F(SpoolTest, FrameThatIsRestoredAfterManyRunsIsDeliveredOnce) {
   const std::string contents = read_file(path).value();
   std::filesystem::remove(path);
   for (const std::uint64_t expected_count : {kBatchSize, std::uint64_t{0}}) {
-    for (int run = 0; run <= FeedState::kMaxCheckpointInputCount; ++run) {
+    for (int run = 0; run <= 16; ++run) {
       const auto writer = start_spooling_writer();
       has_credit = true;
       submit_batches(*writer, {1, 2});

@@ -57,6 +57,8 @@ void SimulatedIngest::submit_batch(const BatchRequest& request,
   }
   const FeedPosition end = state_.get_end();
   switch (*action) {
+    case FrameAction::kWaitForLedger:
+      std::abort();  // The simulated collectors send no ledger updates.
     case FrameAction::kAppend:
       return append_frame(request, frame, respond);
     case FrameAction::kWaitForPredecessor:
@@ -82,12 +84,11 @@ void SimulatedIngest::handle_commit(const LogRecord& record) {
 void SimulatedIngest::append_frame(const BatchRequest& request, const FrameView& frame,
                                    const Responder<BatchResponse>& respond) {
   const wire::CollectorSession& session = request.header.session();
-  const LogRecord record{
-      state_.make_metadata(request.header, frame, environment_.get_wall_time()),
-      Payload{request.batch, epoch_, session.epoch(), session.number()}.serialize()};
+  LogRecord record = state_.make_record(request.header, frame, environment_.get_wall_time());
+  record.payload = Payload{request.batch, epoch_, session.epoch(), session.number()}.serialize();
   history_.add_appended_record(record);
   leader_.append_records({record});
-  state_.accept_record(record.metadata);
+  state_.accept_record(record);
   wait_for_commit([respond, end = state_.get_end()] {
     respond(BatchResponse{.is_acknowledged = true, .next_position = end});
   });

@@ -43,7 +43,8 @@ class SegmentStoreTest : public testing::Test {
                    .time = previous.time + static_cast<UnixMicros>(random_() % 3),
                    .boundary_sequences = std::vector<std::uint64_t>(random_() % 3, random_()),
                    .checkpoint = std::string(random_() % 40, 'c')},
-                  std::move(payload).share().slice(misalignment, payload_bytes)});
+                  std::move(payload).share().slice(misalignment, payload_bytes),
+                  SharedBytes::from_string(std::string(records_.size() % 3 * 9, 'l'))});
   }
 
   Future<Status> start_append(std::vector<LogRecord> records, bool use_reserve = false) {
@@ -74,6 +75,8 @@ class SegmentStoreTest : public testing::Test {
       EXPECT_EQ((*actual)[index].metadata, expected[index].metadata);
       EXPECT_TRUE(
           std::ranges::equal((*actual)[index].payload.span(), expected[index].payload.span()));
+      EXPECT_EQ(as_string_view((*actual)[index].ledger.span()),
+                as_string_view(expected[index].ledger.span()));
     }
   }
 

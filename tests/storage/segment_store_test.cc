@@ -12,7 +12,7 @@ using Key = SegmentReadRequest::Key;
 std::vector<LogRecord> select_records(const std::vector<LogRecord>& records,
                                       const SegmentReadRequest& request) {
   std::vector<LogRecord> selected;
-  for (const auto& [metadata, payload] : records) {
+  for (const auto& [metadata, payload, ledger] : records) {
     const OffsetRange keys = request.key == Key::kSequence ? metadata.sequences : metadata.valid;
     const bool is_match = request.key == Key::kTime
                               ? metadata.time <= request.time

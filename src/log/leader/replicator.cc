@@ -249,7 +249,7 @@ void Replicator::send_append(const SegmentProgress& segment, MemberProgress& pro
        request.records.size() < record_limit;
        ++entry) {
     request.records.push_back(entry->record);
-    byte_count += entry->record.payload.size();
+    byte_count += entry->record.count_data_bytes();
     progress.sent_end = entry->record.metadata.sequences.end;
   }
   ++progress.pending_request_count;

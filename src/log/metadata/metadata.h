@@ -65,7 +65,7 @@ struct SegmentExtent {
 
   // Approximates the size of `record` on disk and in memory.
   [[nodiscard]] static std::size_t estimate_record_bytes(const LogRecord& record) {
-    return sizeof(LogRecord) + record.payload.size() + record.metadata.checkpoint.size() +
+    return sizeof(LogRecord) + record.count_data_bytes() + record.metadata.checkpoint.size() +
            record.metadata.boundary_sequences.size() * sizeof(std::uint64_t);
   }
 

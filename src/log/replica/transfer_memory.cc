@@ -52,6 +52,9 @@ Task<Result<ReplicaResponse>> TransferMemory::charge_response(
   reservation = {};
   for (LogRecord& record : response.records) {
     record.payload = charge_bytes(memory_, record.payload);
+    if (!record.ledger.empty()) {
+      record.ledger = charge_bytes(memory_, record.ledger);
+    }
   }
   co_return response;
 }

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "common/log_record.h"
+#include "protocol/ingest.pb.h"
+
+namespace trafmat {
+
+// Collects the newest input cursors of the records that releases up to 0.3.0 wrote, by following
+// the links between their checkpoints. Performs no I/O. Not thread-safe.
+class LegacyInputReader {
+ public:
+  static constexpr int kMaxInputCount = 4096;
+  static constexpr std::size_t kMaxCursorBytes = std::size_t{16} << 20;
+
+  explicit LegacyInputReader(const wire::LegacyRecords& records);
+
+  // The sequence end of the record that add_record() needs next, or 0 if get_inputs() is final.
+  [[nodiscard]] std::uint64_t get_unread_sequence_end() const { return unread_sequence_end_; }
+  void add_record(const RecordMetadata& metadata);
+  // Ends the search without that record.
+  void abandon_search() { unread_sequence_end_ = 0; }
+
+  [[nodiscard]] const wire::LegacyInputs& get_inputs() const { return inputs_; }
+  // Sets input_cursors and omitted_inputs_time of `response`.
+  void find_cursors(const wire::OpenSessionRequest& request,
+                    wire::OpenSessionResponse& response) const;
+
+  // Approximates the memory of get_inputs().
+  [[nodiscard]] std::size_t get_byte_count() const { return cursor_bytes_; }
+
+ private:
+  std::uint64_t unread_sequence_end_;
+  std::size_t cursor_bytes_ = 0;
+  wire::LegacyInputs inputs_;
+};
+
+}  // namespace trafmat
