@@ -223,6 +223,7 @@ paths:
             Trafmat-Silent-Feeds: {description: Comma-separated; absent if empty, schema: {type: string}}
             Trafmat-Lost-Packets: {description: Absent without loss, schema: {$ref: "#/components/schemas/Count"}}
             Trafmat-Unknown-Losses: {description: Absent without loss, schema: {$ref: "#/components/schemas/Count"}}
+            Trafmat-Unobserved-Seconds: {description: Absent if 0, schema: {type: number, minimum: 0}}
             Trafmat-Sampling-Rate: {description: Absent if 1, schema: {$ref: "#/components/schemas/Count"}}
             Trafmat-Packets: {description: Absent for tar, schema: {$ref: "#/components/schemas/Count"}}
             Trafmat-Links: {description: Absent for tar, schema: {$ref: "#/components/schemas/Count"}}
@@ -609,6 +610,7 @@ components:
         lost_packets: {type: integer, format: int64, minimum: 0, nullable: true, description: Known loss in the unit of valid_packets. Null in a cut of mixed sampling rates.}
         unknown_losses: {type: integer, format: int64, minimum: 0, description: Further losses whose size is unknown.}
         sampling_rate: {type: integer, minimum: 1, nullable: true, description: Packets on the wire per counted packet. Null if that varies.}
+        unobserved_seconds: {type: number, minimum: 0, description: "Time that no continuous input covered, summed over the feeds. Absent in windows of releases up to 0.3.0."}
     Window:
       type: object
       allOf: [{$ref: "#/components/schemas/Quality"}]
@@ -959,6 +961,7 @@ components:
         skipped_packets: {$ref: "#/components/schemas/Count"}
         lost_packets: {$ref: "#/components/schemas/Count"}
         unknown_losses: {$ref: "#/components/schemas/Count"}
+        unobserved_seconds: {type: number, minimum: 0}
         sampling_rate: {$ref: "#/components/schemas/Count"}
         skipped_by_reason: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
         retention_floor: {$ref: "#/components/schemas/Count"}

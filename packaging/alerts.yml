@@ -64,6 +64,23 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Feed {{ $labels.feed }} lost packets in the last 10 minutes"
+      - alert: TrafmatFeedUnobserved
+        # The three comparisons are those of TrafmatPacketsLost.
+        expr: >-
+          max by (feed, feed_name) (trafmat_feed_unobserved_seconds)
+          - min by (feed, feed_name) (min_over_time(trafmat_feed_unobserved_seconds[10m])) > 1
+          or max by (feed, feed_name) (trafmat_feed_unobserved_seconds)
+          - on (feed) group_left
+          max by (feed) (last_over_time(trafmat_feed_unobserved_seconds[3d] offset 10m)) > 1
+          or max by (feed, feed_name) (trafmat_feed_unobserved_seconds) > 1
+          unless on (feed) last_over_time(trafmat_feed_unobserved_seconds[3d] offset 10m)
+          and on (feed) (
+          sum by (instance, feed) (count_over_time(trafmat_feed_configured[3d]))
+          < on (instance) group_left
+          max by (instance) (count_over_time(trafmat_feed_configured[3d])))
+        labels: { severity: warning }
+        annotations:
+          summary: "No input covered {{ $value | humanizeDuration }} of feed {{ $labels.feed }}"
       - alert: TrafmatSegmentsDegraded
         expr: sum({__name__=~"trafmat_(feed|publisher)_degraded_segments"}) > 0
         for: 15m

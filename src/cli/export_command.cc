@@ -49,9 +49,10 @@ json::object convert_caveats(const ResponseHeaders& headers) {
   }
   for (const auto& [field, name] : {std::pair("lost_packets", "trafmat-lost-packets"),
                                     {"unknown_losses", "trafmat-unknown-losses"},
-                                    {"sampling_rate", "trafmat-sampling-rate"}}) {
+                                    {"sampling_rate", "trafmat-sampling-rate"},
+                                    {"unobserved_seconds", "trafmat-unobserved-seconds"}}) {
     if (const auto header = headers.find(name); header != headers.end()) {
-      caveats[field] = std::stoull(header->second);
+      caveats[field] = json::parse(header->second);
     }
   }
   return caveats;

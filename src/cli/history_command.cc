@@ -125,8 +125,8 @@ void print_history(bool has_all_metrics, const json::value& response, OutputForm
   std::vector<std::string> columns = {"time"};
   if (response.as_object().contains("level")) {
     columns = flatten_answers(points, has_all_metrics);
-    columns.insert(columns.end(),
-                   {"lost_packets", "unknown_losses", "sampling_rate", "skipped_windows"});
+    columns.insert(columns.end(), {"lost_packets", "unknown_losses", "sampling_rate",
+                                   "skipped_windows", "unobserved_seconds"});
   }
   for (json::value& point : points) {
     flatten_step(point.as_object());

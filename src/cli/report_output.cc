@@ -13,9 +13,6 @@ namespace {
 namespace json = boost::json;
 
 std::string format_scalar(const json::value& value) {
-  if (value.is_double()) {
-    return fmt::format("{}", value.get_double());
-  }
   return value.is_null() || value == "" ? "-" : format_cell(value);
 }
 

@@ -63,8 +63,8 @@ void print_status_tables(json::object status) {
                  "resident_bytes", "disk_used_bytes", "disk_available_bytes", "problem"});
   print_section(status["feeds"],
                 {"feed", "name", "state", "leader", "seen_packets", "valid_packets",
-                 "skipped_packets", "lost_packets", "unknown_losses", "sampling_rate",
-                 "lag_seconds", "last_acknowledged", "problem"});
+                 "skipped_packets", "lost_packets", "unknown_losses", "unobserved_seconds",
+                 "sampling_rate", "lag_seconds", "last_acknowledged", "problem"});
   print_skip_reasons(status["feeds"].as_array());
 }
 

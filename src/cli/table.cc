@@ -60,6 +60,9 @@ std::string format_cell(const boost::json::value& value) {
     return absl::StrJoin(value.get_array(), " ",
                          [](std::string* text, const auto& item) { *text += format_cell(item); });
   }
+  if (value.is_double()) {
+    return fmt::format("{}", value.get_double());
+  }
   return value.is_null() ? "" : boost::json::serialize(value);
 }
 

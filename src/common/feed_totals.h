@@ -13,6 +13,8 @@ struct FeedTotals {
   // from which on every packet represents that many.
   std::uint32_t sampling_rate = 1;
   std::uint64_t sampling_begin = 0;
+  // False in the records of releases up to 0.3.0, which did not measure it.
+  bool has_unobserved_time = true;
 
   bool operator==(const FeedTotals&) const = default;
 };

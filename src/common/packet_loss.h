@@ -13,6 +13,9 @@ struct PacketLoss {
   std::uint64_t unobserved_microseconds = 0;
 
   [[nodiscard]] bool is_empty() const { return *this == PacketLoss{}; }
+  [[nodiscard]] double get_unobserved_seconds() const {
+    return static_cast<double>(unobserved_microseconds) / 1e6;
+  }
 
   PacketLoss& operator+=(const PacketLoss& other) {
     packet_count += other.packet_count;

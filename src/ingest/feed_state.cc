@@ -43,6 +43,7 @@ Status check_losses(const wire::FrameAnnotations& annotations, OffsetRange valid
 void record_annotations(const wire::FrameAnnotations& annotations, OffsetRange valid,
                         wire::FeedCheckpoint& checkpoint) {
   FeedTotals totals = from_wire(checkpoint.totals());
+  totals.has_unobserved_time = true;
   auto& losses = *checkpoint.mutable_losses();
   losses.Clear();
   for (const wire::LossEvent& event : annotations.losses()) {

@@ -8,7 +8,9 @@ wire::FeedTotals to_wire(const FeedTotals& totals) {
   wire::FeedTotals message;
   message.set_lost_packet_count(totals.loss.packet_count);
   message.set_unknown_loss_count(totals.loss.unknown_loss_count);
-  message.set_unobserved_microseconds(totals.loss.unobserved_microseconds);
+  if (totals.has_unobserved_time) {
+    message.set_unobserved_microseconds(totals.loss.unobserved_microseconds);
+  }
   message.set_sampling_rate(totals.sampling_rate);
   message.set_sampling_begin(totals.sampling_begin);
   return message;
@@ -18,7 +20,8 @@ FeedTotals from_wire(const wire::FeedTotals& message) {
   return {.loss = {message.lost_packet_count(), message.unknown_loss_count(),
                    message.unobserved_microseconds()},
           .sampling_rate = std::max(message.sampling_rate(), 1u),
-          .sampling_begin = message.sampling_begin()};
+          .sampling_begin = message.sampling_begin(),
+          .has_unobserved_time = message.has_unobserved_microseconds()};
 }
 
 PacketLoss get_event_loss(const wire::LossEvent& event) {

@@ -13,7 +13,7 @@ namespace json = boost::json;
 
 namespace {
 
-// Appends nothing for windows of release 0.1.0, whose answers must not change.
+// Omits the fields that the windows' release did not have, because their answers must not change.
 void append_quality_json(std::span<const Window> windows, json::object& output) {
   if (std::ranges::none_of(windows,
                            [](const Window& window) { return window.end_totals.has_value(); })) {
@@ -24,9 +24,21 @@ void append_quality_json(std::span<const Window> windows, json::object& output) 
   output["lost_packets"] = rate || windows.size() == 1 ? json::value(loss.packet_count) : nullptr;
   output["unknown_losses"] = loss.unknown_loss_count;
   output["sampling_rate"] = rate ? json::value(*rate) : nullptr;
+  if (std::ranges::any_of(windows, [](const Window& window) {
+        return window.end_totals && window.end_totals->has_unobserved_time;
+      })) {
+    append_unobserved_json(loss, output);
+  }
 }
 
 }  // namespace
+
+void append_unobserved_json(const PacketLoss& loss, json::object& output) {
+  // Boost.JSON prints 0.0 as 0E0.
+  output["unobserved_seconds"] = loss.unobserved_microseconds == 0
+                                     ? json::value(0)
+                                     : json::value(loss.get_unobserved_seconds());
+}
 
 json::object make_window_json(int level, const Window& window) {
   const auto convert_time = [&](UnixMicros time) {

@@ -9,6 +9,9 @@
 
 namespace trafmat {
 
+// Appends unobserved_seconds.
+void append_unobserved_json(const PacketLoss& loss, boost::json::object& output);
+
 [[nodiscard]] boost::json::object make_window_json(int level, const Window& window);
 
 // Adds `state`, `level` or `from` and `to`, `windows` and, where they are set, `silent_feeds` and

@@ -86,6 +86,36 @@ tests:
           - exp_labels: { feed: "0", feed_name: ams, severity: critical }
             exp_annotations: { summary: Feed 0 lost packets in the last 10 minutes }
       - { eval_time: 72m, alertname: TrafmatPacketsLost, exp_alerts: [] }
+  - name: Over a second of unobserved time raises an alert, also in a failover or an outage
+    interval: 1m
+    input_series:
+      - { series: 'trafmat_feed_unobserved_seconds{feed="0",instance="a"}', values: 300x4 stale }
+      - { series: 'trafmat_feed_unobserved_seconds{feed="0",instance="b"}', values: _x5 360x80 }
+      - { series: 'trafmat_feed_unobserved_seconds{feed="1",instance="a"}', values: 300x4 300.9x80 }
+      - { series: 'trafmat_feed_unobserved_seconds{feed="2",instance="a"}', values: 5x4 stale }
+      - { series: 'trafmat_feed_unobserved_seconds{feed="2",feed_name="ams",instance="b"}', values: _x60 7x20 }
+      - { series: 'trafmat_feed_configured{feed="0",instance="a"}', values: 1x80 }
+      - { series: 'trafmat_feed_configured{feed="3",instance="a"}', values: _x30 1x50 }
+      - { series: 'trafmat_feed_unobserved_seconds{feed="3",instance="a"}', values: _x30 4x50 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: TrafmatFeedUnobserved, exp_alerts: [] }
+      - eval_time: 6m
+        alertname: TrafmatFeedUnobserved
+        exp_alerts:
+          - exp_labels: { feed: "0", severity: warning }
+            exp_annotations: { summary: No input covered 1m 0s of feed 0 }
+      - { eval_time: 20m, alertname: TrafmatFeedUnobserved, exp_alerts: [] }
+      - eval_time: 31m
+        alertname: TrafmatFeedUnobserved
+        exp_alerts:
+          - exp_labels: { feed: "3", severity: warning }
+            exp_annotations: { summary: No input covered 4s of feed 3 }
+      - eval_time: 61m
+        alertname: TrafmatFeedUnobserved
+        exp_alerts:
+          - exp_labels: { feed: "2", feed_name: ams, severity: warning }
+            exp_annotations: { summary: No input covered 2s of feed 2 }
+      - { eval_time: 72m, alertname: TrafmatFeedUnobserved, exp_alerts: [] }
   - name: One minute far above the median raises an alert, and the start of usual traffic does not
     interval: 1m
     input_series:

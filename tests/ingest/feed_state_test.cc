@@ -283,8 +283,7 @@ TEST_F(FeedStateTest, CountsAndTimeContinueAcrossLeaders) {
 void add_loss(wire::AppendFrameRequest& request, std::uint64_t offset, PacketLoss loss) {
   wire::LossEvent& event = *request.mutable_annotations()->add_losses();
   event.set_valid_offset(offset);
-  event.set_packet_count(loss.packet_count);
-  event.set_unknown_loss_count(loss.unknown_loss_count);
+  add_event_loss(loss, event);
 }
 
 TEST_F(FeedStateTest, LossIsCountedOnceAcrossRetriesAndLeaders) {
@@ -306,14 +305,14 @@ TEST_F(FeedStateTest, LossBelongsToTheWindowOfTheNextValidPacket) {
   wire::AppendFrameRequest request;
   add_loss(request, 0, {1, 0});
   add_loss(request, kSize - 1, {2, 0});
-  add_loss(request, kSize, {4, 1});
+  add_loss(request, kSize, {4, 1, 50});
   add_loss(request, 2 * kSize, {8, 0});
   const CheckpointTotals totals(
       state.make_record(request, {.sequences = {0, 2 * kSize}, .valid = {0, 2 * kSize}}, 0)
           .metadata.checkpoint);
   EXPECT_EQ(totals.get_at_boundary(kSize)->loss, (PacketLoss{3, 0}));
-  EXPECT_EQ(totals.get_at_boundary(2 * kSize)->loss, (PacketLoss{7, 1}));
-  EXPECT_EQ(totals.get_at_end()->loss, (PacketLoss{15, 1}));
+  EXPECT_EQ(totals.get_at_boundary(2 * kSize)->loss, (PacketLoss{7, 1, 50}));
+  EXPECT_EQ(totals.get_at_end()->loss, (PacketLoss{15, 1, 50}));
 }
 
 TEST_F(FeedStateTest, CheckpointRecordsWhereTheSamplingRateChanged) {

@@ -11,7 +11,8 @@ namespace trafmat {
 namespace {
 
 Window make_window(FeedId feed, FeedTotals end_totals, OffsetRange valid = {100, 200}) {
-  return {.feed = feed, .valid = valid, .preceding_loss = {5, 1}, .end_totals = end_totals};
+  return {
+      .feed = feed, .valid = valid, .preceding_loss = {5, 1, 250'000}, .end_totals = end_totals};
 }
 
 TEST(CutQualityTest, OnlyWindowsWithPacketsDecideTheCommonRate) {
@@ -28,8 +29,11 @@ TEST(CutQualityTest, OnlyWindowsWithPacketsDecideTheCommonRate) {
 
 // Below the retention floor, a stored summary is the only source of a window's fields.
 TEST(CutQualityTest, StoredSummaryKeepsLossSamplingAndTheirAbsence) {
-  const CutSummary summary{
-      .windows = {make_window(0, {{12, 3}, 512, 7}), {.feed = 1, .valid = {100, 200}}}};
+  const CutSummary summary{.windows = {make_window(0, {{12, 3, 1'750'000}, 512, 7}),
+                                       {.feed = 1, .valid = {100, 200}},
+                                       {.feed = 2,
+                                        .valid = {100, 200},
+                                        .end_totals = FeedTotals{.has_unobserved_time = false}}}};
   const CutSummaryPtr stored = from_wire(to_wire(summary));
   EXPECT_EQ(*stored, summary);
 
@@ -40,6 +44,10 @@ TEST(CutQualityTest, StoredSummaryKeepsLossSamplingAndTheirAbsence) {
   EXPECT_EQ(windows[0].at("unknown_losses"), 2);
   EXPECT_EQ(windows[0].at("sampling_rate"), 512);
   EXPECT_FALSE(windows[1].as_object().contains("lost_packets"));
+  EXPECT_EQ(windows[0].at("unobserved_seconds"), 1.5);
+  EXPECT_EQ(output.at("unobserved_seconds"), 1.5);
+  EXPECT_EQ(windows[2].at("lost_packets"), 0);
+  EXPECT_FALSE(windows[2].as_object().contains("unobserved_seconds"));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 export interface Quality {
   lost_packets?: number | null;
   unknown_losses?: number;
+  unobserved_seconds?: number;
   sampling_rate?: number | null;
 }
 

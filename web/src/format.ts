@@ -12,6 +12,7 @@ const CHANGE_FORMAT = new Intl.NumberFormat("en-US", {
   style: "percent",
   signDisplay: "exceptZero",
 });
+const SECONDS_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 6 });
 const BYTE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
 
 export function formatInteger(value?: number | null): string {
@@ -41,6 +42,17 @@ export function formatLoss({ lost_packets, unknown_losses }: Quality): string {
   const count = formatInteger(lost_packets);
   if (!unknown_losses) return count;
   return lost_packets ? `over ${count}` : "an unknown number";
+}
+
+export function formatUnobserved({ unobserved_seconds }: Quality): string {
+  return unobserved_seconds === undefined
+    ? UNKNOWN_VALUE
+    : `${SECONDS_FORMAT.format(unobserved_seconds)} s`;
+}
+
+/** Less time is the gap of an ordinary restart. The alert rules have the same threshold. */
+export function isUnobserved({ unobserved_seconds = 0 }: Quality): boolean {
+  return unobserved_seconds > 1;
 }
 
 export function formatBytes(value?: number): string {

@@ -9,6 +9,7 @@ class Quality(TypedDict, total=False):
     lost_packets: int | None
     unknown_losses: int
     sampling_rate: int | None  # None if it varies. Packet counts of the cut are then None too.
+    unobserved_seconds: float  # The sum over the feeds. Absent in windows of releases up to 0.3.0.
 
 
 class Window(Quality):

@@ -66,7 +66,8 @@ def make_history_frame(points: Sequence[HistoryPoint | ExpiredPoint]) -> "pandas
     if any("unique_sources" in point for point in points):
         columns += ["unique_sources", "unique_destinations"]
     columns += [*Quality.__annotations__, "skipped_windows"]
-    return _make_frame(map(_add_maxima, points), columns).set_index("time").astype("Int64")
+    frame = _make_frame(map(_add_maxima, points), columns).set_index("time")
+    return frame.astype({**dict.fromkeys(frame.columns, "Int64"), "unobserved_seconds": "Float64"})
 
 
 def make_peak_frame(points: Iterable[StepPoint]) -> "pandas.DataFrame":

@@ -20,6 +20,7 @@ _FIELDS: dict[str, tuple[str, Callable[[str], object]]] = {
     "Trafmat-Silent-Feeds": ("silent_feeds", _parse_feeds),
     "Trafmat-Lost-Packets": ("lost_packets", int),
     "Trafmat-Unknown-Losses": ("unknown_losses", int),
+    "Trafmat-Unobserved-Seconds": ("unobserved_seconds", float),
     "Trafmat-Sampling-Rate": ("sampling_rate", int),
     "Trafmat-Packets": ("valid_packets", int),
     "Trafmat-Links": ("unique_links", int),

@@ -23,6 +23,10 @@ void add_quality_headers(std::span<const Window> windows, HttpResponse& response
   if (const PacketLoss loss = sum_loss(windows); !loss.is_empty()) {
     response.headers["Trafmat-Lost-Packets"] = std::to_string(loss.packet_count);
     response.headers["Trafmat-Unknown-Losses"] = std::to_string(loss.unknown_loss_count);
+    if (loss.unobserved_microseconds != 0) {
+      response.headers["Trafmat-Unobserved-Seconds"] =
+          fmt::format("{:.6f}", loss.get_unobserved_seconds());
+    }
   }
   if (const std::uint32_t rate = find_common_sampling_rate(windows).value_or(1); rate > 1) {
     response.headers["Trafmat-Sampling-Rate"] = std::to_string(rate);

@@ -6,6 +6,7 @@
 #include "common/packet_header.h"
 #include "ingest/feed_checkpoint.h"
 #include "protocol/checkpoint_totals.h"
+#include "query/answer_json.h"
 #include "query/query_config.h"
 
 namespace trafmat {
@@ -119,6 +120,7 @@ void append_packet_counts(const LogTail& tail, json::object& output) {
   const FeedTotals totals = CheckpointTotals(tail.checkpoint).get_at_end().value_or(FeedTotals{});
   output["lost_packets"] = totals.loss.packet_count;
   output["unknown_losses"] = totals.loss.unknown_loss_count;
+  append_unobserved_json(totals.loss, output);
   output["sampling_rate"] = totals.sampling_rate;
   if (const Result<StatusCounts> counts = parse_status_counts(tail.checkpoint)) {
     json::object& reasons = output["skipped_by_reason"].emplace_object();

@@ -9,6 +9,8 @@ import {
   formatLoss,
   formatSamplingRate,
   formatTime,
+  formatUnobserved,
+  isUnobserved,
 } from "../format";
 import {
   type View,
@@ -32,6 +34,7 @@ const WINDOW_COLUMNS: Column<FeedWindow>[] = [
   { title: "Valid packets", renderCell: (row) => formatInteger(row.valid_end - row.valid_begin) },
   { title: "Lost packets", renderCell: formatLoss },
   { title: "Sampling", renderCell: (row) => formatSamplingRate(row.sampling_rate) },
+  { title: "Unobserved", renderCell: formatUnobserved },
   { title: "Valid offsets", renderCell: (row) => formatRange(row.valid_begin, row.valid_end) },
   {
     title: "Sequence numbers",
@@ -70,6 +73,7 @@ export function CoverageBadges({ cut, isCurrent }: { cut: Cut; isCurrent?: boole
   const lossyFeeds = getFeeds({
     windows: cut.windows.filter((window) => window.lost_packets || window.unknown_losses),
   });
+  const unobservedFeeds = getFeeds({ windows: cut.windows.filter(isUnobserved) });
   return (
     <>
       {silentFeeds.length > 0 && (
@@ -85,6 +89,11 @@ export function CoverageBadges({ cut, isCurrent }: { cut: Cut; isCurrent?: boole
         <Badge state="lost">
           lost packets{rate !== null && `: ${formatLoss(cut)}`} in{" "}
           {describeFeeds(feeds, lossyFeeds)}
+        </Badge>
+      )}
+      {unobservedFeeds.length > 0 && (
+        <Badge state="warning">
+          unobserved: {formatUnobserved(cut)} in {describeFeeds(feeds, unobservedFeeds)}
         </Badge>
       )}
       {rate !== 1 && <Badge state="sampled">sampling: {formatSamplingRate(rate)}</Badge>}

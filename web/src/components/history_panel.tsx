@@ -3,6 +3,7 @@ import type { Parameters } from "../api";
 import { type ChartRange, getChartRange } from "../chart_range";
 import { getFeeds } from "../cut";
 import { describeFeeds, useFeeds } from "../feeds";
+import { formatUnobserved, isUnobserved } from "../format";
 import { getHistoryIntervalMs } from "../poll_policies";
 import { useResource } from "../resource";
 import { NO_SELECTOR, changeView, useView } from "../view";
@@ -43,7 +44,8 @@ function HistoryChart({
     const silentFeeds = getFeeds(cut).filter((feed) => cut.silent_feeds?.includes(feed));
     if (silentFeeds.length > 0)
       return `Counts an old window of the silent ${describeFeeds(feeds, silentFeeds)}.`;
-    return cut.lost_packets || cut.unknown_losses ? "Packets were lost." : undefined;
+    if (cut.lost_packets || cut.unknown_losses) return "Packets were lost.";
+    return isUnobserved(cut) ? `No input covered ${formatUnobserved(cut)}.` : undefined;
   };
   const chartPoints = points.map((point) => ({
     timeMs: Date.parse(point.time),
@@ -70,7 +72,7 @@ function HistoryChart({
         Each point is one sealed cut; click to open it. Windows between the points are not shown.
         Times are UTC.
         {chartPoints.some(({ caveat }) => caveat) &&
-          " Hollow points lost packets, or count an old window of a silent feed."}
+          " Hollow points lost packets, have unobserved time, or count an old window of a silent feed."}
         {expiredCount > 0 && ` Expired points: ${expiredCount}.`}
       </small>
     </>

@@ -10,6 +10,7 @@ import {
   formatLoss,
   formatSamplingRate,
   formatTime,
+  formatUnobserved,
 } from "../format";
 import type { ResourceState } from "../resource";
 
@@ -58,6 +59,7 @@ const FEED_COLUMNS: Column<FeedStatus & { packetRate?: number }>[] = [
   },
   { title: "Lost", renderCell: formatLoss },
   { title: "Sampling", renderCell: (feed) => formatSamplingRate(feed.sampling_rate) },
+  { title: "Unobserved", renderCell: formatUnobserved },
   { title: "Last batch (UTC)", renderCell: (feed) => formatTime(feed.last_acknowledged) },
   { title: "Lag (s)", renderCell: (feed) => feed.lag_seconds?.toFixed(1) ?? UNKNOWN_VALUE },
   { title: "Leader", renderCell: (feed) => feed.leader ?? UNKNOWN_VALUE },
