@@ -33,6 +33,10 @@ paths:
           description: The batch is a gap, overlap or conflict, and is not saved.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Error"}}
+        "410":
+          description: The batch begins in data that retention has deleted, so it cannot be compared. Nothing is appended.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Error"}}
         "200":
           description: The batch is durable.
           content:

@@ -9,7 +9,7 @@ namespace trafmat {
 
 // The feed leader's decision on one batch.
 struct BatchOutcome {
-  // kGap, kOverlap or kConflict. Absent if the batch is durable.
+  // kGap, kOverlap, kConflict or kExpired. Absent if the batch is durable.
   std::optional<Error> refusal;
   // Whether the batch was already committed or in flight.
   bool duplicate = false;

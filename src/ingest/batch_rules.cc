@@ -11,7 +11,7 @@ Status check_duplicate(const BatchEntry& batch, std::span<const BatchEntry> logg
   const auto original = std::ranges::partition_point(
       logged, [&](const BatchEntry& entry) { return entry.sequences.end <= range.begin; });
   if (original == logged.end() || !original->sequences.contains(range.begin)) {
-    return make_error(ErrorCode::kOverlap,
+    return make_error(ErrorCode::kExpired,
                       "batch [{}, {}) begins below the retention floor and cannot be compared",
                       range.begin, range.end);
   }

@@ -16,7 +16,7 @@ Result<std::size_t> check_batch_size(std::uint64_t first_sequence, std::size_t b
 
 struct BatchComparison {
   std::size_t duplicate_count = 0;  // The leading batches that the log already holds.
-  // kGap, kOverlap or kConflict for the batch after those. If absent, that batch and its
+  // kGap, kOverlap, kConflict or kExpired for the batch after those. If absent, that batch and its
   // successors continue the log.
   std::optional<Error> refusal;
 };

@@ -35,7 +35,7 @@ TEST(BatchRulesTest, RefusesGapOverlapAndConflict) {
 }
 
 TEST(BatchRulesTest, ExpiredBatchIsNeverAcknowledged) {
-  EXPECT_EQ(describe_comparison({make_entry(0, 10)}), "0 overlap");
+  EXPECT_EQ(describe_comparison({make_entry(0, 10)}), "0 expired");
 }
 
 TEST(BatchRulesTest, RefusalEndsTheComparison) {

@@ -51,18 +51,20 @@ def is_refusal_correct(batch, body, model):
         return False
     if body["error"] == "conflict":
         return stream != batch["stream"]
-    return body["error"] == "overlap" and (stream is None or model.has_retention)
+    if batch["status"] == 410:
+        return body["error"] == "expired" and model.has_retention
+    return body["error"] == "overlap" and stream is None
 
 
 def check_duplicates_and_refusals(batches, model):
     for batch in batches:
-        if batch["status"] not in ([200] if batch["voided"] else [200, 409]):
+        if batch["status"] not in ([200] if batch["voided"] else [200, 409, 410]):
             continue
         body = json.loads(batch["body"])
         committed = model.committed[batch["feed"]].get_before(batch["begin"])
         if body["next_sequence"] < committed:
             yield Violation("durability", f"the log had reached {committed}", batch)
-        if batch["status"] == 409 and not is_refusal_correct(batch, body, model):
+        if batch["status"] != 200 and not is_refusal_correct(batch, body, model):
             yield Violation("batch_rules", f"{body['error']} does not apply", batch)
 
 

@@ -23,7 +23,8 @@ def check_refusal(event, allowed_statuses):
 def list_batch_statuses(batch, model):
     """A node that is cut off may not know the credential of an added feed yet."""
     added = model.added_feeds.get(batch["feed"])
-    return [409] + ([401] + [404] * (added.retirement.begin < batch["end"]) if added else [])
+    statuses = [409] + [410] * model.has_retention
+    return statuses + ([401] + [404] * (added.retirement.begin < batch["end"]) if added else [])
 
 
 def check_refusals(events, queries, model):

@@ -37,7 +37,7 @@ class RunningMaximum:
 
 def list_committed_positions(event):
     """Returns the (feed, next_sequence) pairs that the event reports as committed."""
-    if event["type"] == "batch" and event["status"] in (200, 409):
+    if event["type"] == "batch" and event["status"] in (200, 409, 410):
         return [(event["feed"], json.loads(event["body"]).get("next_sequence", 0))]
     if event["type"] == "collector" and event["summary"]:
         return [(event["feed"], event["summary"]["next_sequence"])]

@@ -8,6 +8,7 @@ import pytest
 import trafmat
 from harness.processes import TIMEOUT_SECONDS, wait_until
 from harness.reference import check_answer, make_headers
+from trafmat.errors import parse_error_response
 
 HEADERS = make_headers(1, 140_000)
 
@@ -128,3 +129,11 @@ def test_sender_refuses_invalid_arguments(cluster):
         client.create_sender(feed=0, first_sequence=0, batch_size=0)
     with pytest.raises(ValueError, match="HEADER_DTYPE"):
         client.create_sender(feed=0, first_sequence=0).send_headers(np.arange(9))
+
+
+def test_expired_batch_is_a_refusal_and_an_expired_window_is_not():
+    error = parse_error_response(410, b'{"error": "expired", "message": "", "next_sequence": 7}')
+    assert isinstance(error, trafmat.BatchRefusedError)
+    assert (error.code, error.next_sequence) == ("expired", 7)
+    error = parse_error_response(410, b'{"error": "expired", "message": ""}')
+    assert isinstance(error, trafmat.ExpiredError)

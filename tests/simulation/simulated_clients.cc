@@ -158,8 +158,12 @@ void SimulatedCollector::check_response(const BatchEntry& batch, std::uint64_t c
   check_confirmed_end(cluster_, response.next_position.sequence, committed_end);
   if (response.refusal == ErrorCode::kConflict || response.refusal == ErrorCode::kOverlap) {
     simulator_.count_situation("conflict or overlap");
-    simulator_.check_condition(!is_committed || sequence < cluster_.etcd.get_head().sequence_floor,
+    simulator_.check_condition(!is_committed,
                                "safety: the committed batch at sequence={} was refused", sequence);
+  } else if (response.refusal == ErrorCode::kExpired) {
+    simulator_.check_condition(sequence < cluster_.etcd.get_head().sequence_floor,
+                               "safety: the retained batch at sequence={} was refused as expired",
+                               sequence);
   }
 }
 

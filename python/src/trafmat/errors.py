@@ -34,7 +34,7 @@ class UnavailableError(TrafmatError):
 
 
 class BatchRefusedError(TrafmatError):
-    """The batch was not saved, because it does not continue the feed's log."""
+    """The batch does not continue the feed's log, or repeats one that retention has deleted."""
 
     next_sequence: int
     """Where the log ends."""
@@ -62,6 +62,8 @@ def parse_error_response(status: int, body: bytes) -> TrafmatError:
     except (ValueError, LookupError, TypeError):
         document, code, message = {}, None, f"unexpected response with HTTP status={status}"
     error_type = NotSealedError if code == "not_sealed" else _ERROR_TYPES.get(status, TrafmatError)
+    if code == "expired" and "next_sequence" in document:
+        error_type = BatchRefusedError
     error = error_type(message)
     error.status, error.code = status, code
     if isinstance(error, BatchRefusedError):
