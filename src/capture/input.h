@@ -95,9 +95,6 @@ struct Input {
   // Whether packets may be missing before this input. The first record that is sent, unless it
   // continues the input's own ledger entry, then states the time since the feed's last packet.
   bool follows_unobserved_time = false;
-  // Only client/input_aliases.cc reads these two.
-  std::int64_t listing_change_time = 0;
-  std::shared_ptr<const std::vector<FileId>> listed_ids;
 };
 
 }  // namespace trafmat

@@ -6,8 +6,7 @@
 
 #include "anonymize/key.h"
 #include "client/collector_channel.h"
-#include "client/group_queue.h"
-#include "client/input_cursor.h"
+#include "client/writer_state.h"
 
 namespace trafmat {
 namespace {

@@ -8,14 +8,11 @@
 #include <optional>
 #include <set>
 #include <string>
-#include <string_view>
-#include <vector>
 
 #include "common/async.h"
 #include "common/bytes.h"
 #include "common/identifiers.h"
 #include "common/result.h"
-#include "protocol/ingest.pb.h"
 
 namespace trafmat {
 
@@ -27,43 +24,14 @@ struct FeedWriterConfig {
   std::function<Result<FeedId>(const std::string& name)> resolve_feed_name;
   // The writer fences the collectors that started earlier. By default, the writer's creation.
   std::optional<TimePoint> start_time;
-  // If set, the writer continues this session of a flushed writer, and fences no one.
-  std::optional<wire::CollectorSession> continued_session;
-  // Identify an input that can be read again, so that a later writer with any of the same aliases
-  // can resume it. Empty for a stream.
-  std::vector<std::uint64_t> input_aliases;
-  std::int64_t input_file_time = 0;  // See InputProgress::file_time.
-  // Further aliases whose cursors to get. They are not recorded.
-  std::vector<std::uint64_t> lookup_aliases;
-  // If not 0, the lookup of SessionWriter::fetch_input_cursors() for it begins with the session.
-  std::uint64_t prefetched_alias = 0;
-  // If set, the session fails, and fences no one, unless the feed ends here.
-  std::optional<std::uint64_t> expected_sequence;
-  // Whether to get the cursors of several inputs per alias, not only that of the newest.
-  bool includes_replaced_inputs = false;
-  // Whether packets go uncounted while no collector runs, as on an interface.
-  bool is_live = false;
-  // If not 0, the id of a CollectorPresence. What a live input or a running capture submits while
-  // a peer waits for its session is sent only after that, because the peer reads the same packets.
-  std::uint64_t presence_id = 0;
   // The limits on headers that are submitted but not acknowledged, and on the memory that they take
   // once they are encoded. An empty buffer accepts any batch.
   std::uint64_t max_buffered_headers = std::uint64_t{1} << 24;
   std::uint64_t max_buffered_bytes = UINT64_MAX;
-  // If set, frames that are not acknowledged within spool_delay move to this directory, and those
-  // of earlier writers are sent first. Requires the key, and excludes input_aliases.
+  // If set, the frames of streams that are not acknowledged within spool_delay move to this
+  // directory. Requires the key.
   std::filesystem::path spool_directory;
   std::uint64_t max_spool_bytes = UINT64_MAX;
-  // Whether to send spooled frames even if retention has deleted the proof that they are new.
-  bool replays_spool = false;
-  // If not 0, the next writer sends a copy of this capture, so its run marker is no loss yet.
-  std::uint64_t resumed_capture = 0;
-  // Likewise, but for the spooled frames from the one in which the feed's copy ends, which stay in
-  // the spool. If unset, such a frame waits for SessionWriter::set_input_capture().
-  std::optional<std::uint64_t> input_capture = 0;
-  // Whether a run marker at the end of the spool waits for SessionWriter::set_input_capture(),
-  // whose argument then applies as resumed_capture. The frames before it do not wait.
-  bool defers_run_marker = false;
   Duration spool_delay = std::chrono::milliseconds(500);
   // A frame ends with the batch that reaches a multiple of 2^frame_level valid packets. Half that
   // number suffices after half of max_batch_delay, or a quarter if no frame is outstanding.
@@ -80,24 +48,14 @@ struct FeedWriterConfig {
 };
 
 struct FeedWriterStatus {
-  bool is_open = false;  // Whether the session has opened, which sets the next eleven fields.
+  bool is_open = false;  // Whether the session has opened, which sets the next five fields.
   FeedId feed = 0;
-  wire::CollectorSession session;
   // Where the feed ended at that time.
   std::uint64_t first_sequence = 0;
   std::uint64_t first_valid_offset = 0;
-  // The last committed cursors of earlier inputs that share an alias, newest first.
-  std::vector<std::string> input_cursors;
-  // See OpenSessionResponse.
-  std::int64_t omitted_inputs_time = 0;
-  std::int64_t expired_file_time = 0;
-  std::uint64_t unended_capture = 0;  // OpenSessionResponse::running_capture.
-  // Cursors reach the log, so a content digest in one must be keyed with this secret.
-  std::string cursor_key;
+  std::set<std::uint64_t> open_streams;  // According to the last acknowledgement.
   // Of the newest packets in the spool or else in the feed, before this writer's.
   std::uint32_t earlier_sampling_rate = 1;
-  bool follows_live_input =
-      false;  // Whether those are from a writer with FeedWriterConfig::is_live.
 
   std::uint64_t acknowledged_header_count = 0;
   std::uint64_t buffered_header_count = 0;  // Submitted or recovered, but not acknowledged.
@@ -108,8 +66,7 @@ struct FeedWriterStatus {
   // see frame_relocation.h.
   std::uint64_t recovered_header_count = 0;
   std::uint64_t unrecovered_header_count = 0;
-  bool has_deferred_frames = false;  // Whether FeedWriterConfig::input_capture has retained any.
-  // Why frames of earlier writers stay in the spool without being sent, or a run marker stays.
+  // Why files of earlier writers stay in the spool without being sent.
   std::set<std::string> spool_warnings;
   bool is_spool_pending = false;     // Whether the spool has writes left that can succeed.
   std::optional<Error> spool_error;  // Set while the spool is full or cannot be written.
@@ -130,9 +87,7 @@ class FeedWriter {
   // Submits `headers`, 1 to kMaxBatchHeaderCount PacketHeader records, without copying them.
   // A writer that has the key aggregates them on the calling thread.
   // Returns kOverloaded, retaining nothing, if the buffer is full, or the permanent failure.
-  // `input_cursor` describes the input's position after the batch in at most kMaxInputCursorBytes.
-  virtual Status try_submit_batch(const SharedBytes& headers,
-                                  std::string_view input_cursor = {}) = 0;
+  virtual Status try_submit_batch(const SharedBytes& headers) = 0;
 
   // If false, the caller may reuse a batch's memory as soon as try_submit_batch returns.
   [[nodiscard]] virtual bool retains_batches() const { return true; }

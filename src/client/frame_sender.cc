@@ -60,9 +60,7 @@ Task<Status> FrameSender::append_group(EncodedGroup& group, std::uint64_t byte_e
                           static_cast<std::uint32_t>(group.index % kConnectionsPerFeed)};
   wire::AppendFrameRequest& request = frame.request;
   request.set_follows_own_frame(group.index > 0);
-  request.mutable_input()->mutable_aliases()->Assign(group.input_aliases.begin(),
-                                                     group.input_aliases.end());
-  request.mutable_input()->set_cursor(group.input_cursor);
+  *request.mutable_ledger_updates() = std::move(group.ledger_updates);
   *request.mutable_annotations() = group.annotations;
   if (group.is_raw) {
     request.mutable_raw_position()->set_sequence(group.begin.sequence);

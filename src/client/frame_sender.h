@@ -2,9 +2,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
-#include <string>
-#include <vector>
 
 #include "block/frame_builder.h"
 #include "common/notifier.h"
@@ -24,8 +21,7 @@ struct EncodedGroup {
   // encode_frame().
   bool is_raw = false;
   Attachments attachments;
-  std::vector<std::uint64_t> input_aliases;
-  std::string input_cursor;
+  google::protobuf::RepeatedPtrField<wire::LedgerUpdate> ledger_updates;
   wire::FrameAnnotations annotations;
 };
 

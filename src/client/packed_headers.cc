@@ -2,13 +2,13 @@
 
 #include <zstd.h>
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 
 #include "block/frame.h"
-#include "ingest/raw_frame.h"
 
-// There are two attachments: the distinct links' pseudonyms in order of first occurrence, and one
+// There are two attachments: the distinct links in order of first occurrence, and one
 // 24-bit code per header, as three byte planes under Zstandard.
 namespace trafmat {
 namespace {
@@ -38,35 +38,29 @@ std::vector<std::uint64_t> reveal_links(ByteSpan pseudonyms, const CryptoPan& cr
   return links;
 }
 
-Attachments pack_headers(std::span<const SharedBytes> batches, const CryptoPan& crypto_pan) {
-  std::size_t header_count = 0;
-  for (const SharedBytes& batch : batches) {
-    header_count += as_header_span(batch).size();
-  }
+Attachments pack_headers(std::span<const PacketHeader> headers) {
+  const std::size_t header_count = headers.size();
   TRAFMAT_CHECK(header_count <= kMaxFrameHeaderCount, "header_count={}", header_count);
   boost::unordered_flat_map<std::uint64_t, std::uint32_t> codes_by_link;
   std::vector<std::uint64_t> links;
   std::vector<std::uint8_t> planes(kPlaneCount * header_count);
   std::size_t index = 0;
-  for (const SharedBytes& batch : batches) {
-    for (const PacketHeader& header : as_header_span(batch)) {
-      std::uint32_t code = header.status;
-      if (code == 0) {
-        const std::uint64_t link = (std::uint64_t{header.source} << 32) | header.destination;
-        const auto [entry, is_new] = codes_by_link.try_emplace(link, kFirstLinkCode + links.size());
-        if (is_new) {
-          links.push_back(link);
-        } else {
-          code = entry->second;
-        }
+  for (const PacketHeader& header : headers) {
+    std::uint32_t code = header.status;
+    if (code == 0) {
+      const std::uint64_t link = (std::uint64_t{header.source} << 32) | header.destination;
+      const auto [entry, is_new] = codes_by_link.try_emplace(link, kFirstLinkCode + links.size());
+      if (is_new) {
+        links.push_back(link);
+      } else {
+        code = entry->second;
       }
-      for (std::size_t plane = 0; plane < kPlaneCount; ++plane) {
-        planes[(plane * header_count) + index] = static_cast<std::uint8_t>(code >> (8 * plane));
-      }
-      ++index;
     }
+    for (std::size_t plane = 0; plane < kPlaneCount; ++plane) {
+      planes[(plane * header_count) + index] = static_cast<std::uint8_t>(code >> (8 * plane));
+    }
+    ++index;
   }
-  crypto_pan.anonymize_links(links);
 
   std::vector<std::uint8_t> compressed(ZSTD_compressBound(planes.size()));
   const std::size_t size = ZSTD_compress(compressed.data(), compressed.size(), planes.data(),
@@ -79,7 +73,7 @@ Attachments pack_headers(std::span<const SharedBytes> batches, const CryptoPan& 
 
 Result<std::vector<PacketHeader>> unpack_headers(const Attachments& packed,
                                                  std::size_t header_count,
-                                                 const CryptoPan& crypto_pan) {
+                                                 const CryptoPan* crypto_pan) {
   const Error corrupt =
       make_error(ErrorCode::kCorrupt, "the packed form of {} headers is malformed", header_count);
   if (packed.size() != 2 || header_count == 0 || header_count > kMaxFrameHeaderCount) {
@@ -90,7 +84,13 @@ Result<std::vector<PacketHeader>> unpack_headers(const Attachments& packed,
       planes.size()) {
     return corrupt;
   }
-  const std::vector<std::uint64_t> links = reveal_links(packed[0].span(), crypto_pan);
+  std::vector<std::uint64_t> links(packed[0].size() / sizeof(std::uint64_t));
+  if (crypto_pan != nullptr) {
+    links = reveal_links(packed[0].span(), *crypto_pan);
+  } else {
+    std::copy_n(packed[0].data(), std::span(links).size_bytes(),
+                reinterpret_cast<std::uint8_t*>(links.data()));
+  }
   std::vector<PacketHeader> headers(header_count);
   std::size_t next_link_index = 0;
   for (std::size_t index = 0; index < header_count; ++index) {

@@ -1,43 +1,52 @@
 #pragma once
 
+#include <cstddef>
 #include <functional>
 #include <memory>
-#include <optional>
-#include <span>
+#include <vector>
 
+#include "client/annotated_batch.h"
 #include "client/feed_writer.h"
-#include "common/packet_header.h"
-#include "common/packet_loss.h"
+#include "protocol/spool.pb.h"
 
 namespace trafmat {
 
 class LeaderChannel;
-struct SamplePosition;
+class Spool;
 struct WriterResources;
 
-// Every record of the log has a header, so this one carries a loss or a cursor that no packet
-// follows.
-inline constexpr PacketHeader kLossMarker{.status =
-                                              static_cast<std::uint8_t>(HeaderStatus::kOther)};
-
-// Headers with what the feed's log records about them.
-struct AnnotatedBatch {
-  std::span<const PacketHeader> headers;  // 1 to kMaxBatchHeaderCount.
-  std::string_view input_cursor;
-  PacketLoss preceding_loss;
-  PacketLoss following_loss;
-  std::uint32_t sampling_rate = 1;  // The same for all batches of a writer.
+// A frame that replaces files of an earlier run's spool.
+struct RecoveredGroup {
+  // That of a spool file, with the annotations and ledger updates to send. The form UNREADABLE
+  // sends kCarrierHeader instead.
+  wire::GroupDescriptor descriptor;
+  // Further files that are deleted once the frame is acknowledged, because it states their loss.
+  std::vector<wire::GroupDescriptor> lost_groups;
 };
 
-// A FeedWriter of the collector protocol. It accepts batches before its session has opened.
+// A FeedWriter of the collector protocol, which opens its session in the background. A process has
+// one for each feed. Only wait_for_session(), get_status(), get_config() and get_spool() may be
+// called before the session is open.
 class SessionWriter : public FeedWriter {
  public:
   // Returns false if the session has not opened by `deadline`, or the permanent failure.
   virtual Task<Result<bool>> wait_for_session(TimePoint deadline) = 0;
 
+  // The response that opened the session, with the feed's ledger and cursor key.
+  [[nodiscard]] virtual const wire::OpenSessionResponse& get_session() const = 0;
+
+  // Flushes, and sends `request` with the feed, the session and the expected sequence filled in.
+  // Retries as for a frame. An error is a permanent failure.
+  virtual Task<Result<wire::OpenSessionResponse>> continue_session(
+      wire::OpenSessionRequest request) = 0;
+
   // As try_submit_batch, but the headers' memory may be reused as soon as it returns.
   // After a permanent failure, spool_buffered_batches() includes the refused batch.
   virtual Status try_submit_annotated_batch(const AnnotatedBatch& batch) = 0;
+
+  // Adds `batch`, which has no headers, to the frame that is being built. Returns false if there is
+  // none, or if it cannot take the batch.
+  virtual bool try_amend_frame(const AnnotatedBatch& batch) = 0;
 
   // As wait_for_capacity, but returns false once nothing has been acknowledged for `stall_timeout`
   // and neither encoding nor spooling can make room.
@@ -48,49 +57,19 @@ class SessionWriter : public FeedWriter {
   // of the log needs a header, so it may submit the first one; it returns whether it did.
   virtual bool drop_batch(const AnnotatedBatch& batch) = 0;
 
-  // Declares that the input is the pipe of a running capture. If this writer then ends before
-  // flush() has made everything durable, an unknown loss is stated. `alias` identifies the
-  // capture for a writer that resumes it.
-  virtual void mark_running_capture(std::uint64_t alias) = 0;
-  // Makes flush() leave that capture marked as running.
-  virtual void retain_run_marker() = 0;
-  // Makes flush() remove only this writer's mark, so that a run marker in a spool remains a loss.
-  virtual void mark_stopped_copy() = 0;
+  // As flush(), but a spooled frame need not be acknowledged.
+  virtual Task<Status> wait_until_durable() = 0;
 
-  // Stops the peers of FeedWriterConfig::presence_id from waiting for this writer's session.
-  virtual Task<> remove_announcement() = 0;
-
-  // Provides FeedWriterConfig::input_capture if that is unset. With defers_run_marker, call it
-  // before the first batch. flush() provides 0 if it was not called.
-  virtual void set_input_capture(std::uint64_t alias) = 0;
-
-  // Returns whether the spool or the feed has an input with `alias`. Returns nullopt if the session
-  // is not open, or the feed's leader does not answer within 1 s. If `may_wait` is set, the lookup
-  // continues after that while it returns true and no peer waits. It is called on an event loop.
-  virtual Task<std::optional<bool>> has_stream_input(std::uint64_t alias,
-                                                     std::function<bool()> may_wait) = 0;
-
-  // Returns the cursors of the inputs with `alias` in the spool and the feed, newest first, or none
-  // if a spooled input has no position. Returns nullopt if the session is not open, or the leader
-  // does not answer within `timeout`. The lookup then continues, and later calls share its result.
-  virtual Task<std::optional<std::vector<std::string>>> fetch_input_cursors(std::uint64_t alias,
-                                                                            Duration timeout) = 0;
-
-  // Makes the first frame wait for the cursors of its first stream alias, and state one unknown
-  // loss if has_sample_gap() holds for the newest `samples`. Returns false, and changes nothing,
-  // once that frame is being sent.
-  virtual bool set_unmeasured_samples(std::shared_ptr<const SamplePosition> samples) = 0;
-
-  // Spools the first frame without spool_delay, because its packets have waited for the cluster.
-  virtual void skip_spool_delay() = 0;
-
-  // For a writer without input_aliases, before its first batch. The batches then have the cursors
-  // of serialize_deferred_cursor(), which are recorded under `aliases`.
-  virtual void set_stream_aliases(std::vector<std::uint64_t> aliases) = 0;
-
-  // Call it after a permanent failure. Moves the unacknowledged batches to the spool or, if a newer
-  // collector has taken the feed, reports their loss.
+  // Call it after a permanent failure. Moves the unacknowledged batches of streams to the spool,
+  // unless a newer collector has taken the feed.
   virtual Task<> spool_buffered_batches() = 0;
+
+  [[nodiscard]] virtual const FeedWriterConfig& get_config() const = 0;
+  // Null without FeedWriterConfig::spool_directory.
+  [[nodiscard]] virtual Spool* get_spool() const = 0;
+
+  // Sends `groups` at the feed's end. Call it before the first batch. Does not block.
+  virtual void submit_recovered_groups(std::vector<RecoveredGroup> groups) = 0;
 };
 
 // Blocks for one attempt.

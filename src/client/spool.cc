@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -10,21 +11,23 @@
 #include <charconv>
 #include <numeric>
 #include <optional>
-#include <ranges>
+#include <set>
 #include <string>
 
-#include "client/spool_cursor.h"
-#include "common/clock.h"
 #include "common/random_id.h"
 
 namespace trafmat {
 namespace {
 
-constexpr std::uint32_t kSpoolVersion = 2;
+constexpr std::uint32_t kSpoolVersion = 3;
 constexpr std::string_view kStateFileName = "state";
-constexpr std::string_view kGroupExtension = ".group";
-constexpr std::string_view kMarkerExtension = ".running";
-constexpr std::uint64_t kMarkerIndex = UINT64_MAX;
+constexpr std::string_view kFrameExtension = ".group";
+constexpr std::string_view kChunkExtension = ".records";
+constexpr std::string_view kRunMarkerExtension = ".running";
+constexpr std::string_view kOpenStreamExtension = ".open";
+constexpr std::string_view kClosedStreamExtension = ".closed";
+// Approximates a group's bookkeeping in memory, and the unused part of its file's last block.
+constexpr std::uint64_t kGroupOverheadBytes = 2048;
 constexpr std::size_t kNumberDigitCount = 16;
 constexpr std::uint64_t kMaxRunIncrement = std::uint64_t{1} << 24;
 
@@ -38,23 +41,44 @@ std::uint64_t compute_checksum(std::string_view bytes) {
   return XXH3_64bits(bytes.data(), bytes.size());
 }
 
-std::string format_group_name(const wire::GroupDescriptor& descriptor) {
-  return fmt::format("{:016x}-{:016x}{}", descriptor.run(), descriptor.index(),
-                     descriptor.index() == kMarkerIndex ? kMarkerExtension : kGroupExtension);
+std::uint64_t sum_attachment_sizes(const wire::GroupDescriptor& descriptor) {
+  return std::reduce(descriptor.attachment_sizes().begin(), descriptor.attachment_sizes().end());
 }
 
-// Returns a descriptor with only the run and the index, if `name` begins with a group's name.
+std::string format_group_name(const wire::GroupDescriptor& descriptor) {
+  std::string_view extension = kFrameExtension;
+  if (descriptor.form() == wire::GroupDescriptor::RECORDS) {
+    extension = kChunkExtension;
+  } else if (descriptor.index() == kRunMarkerIndex) {
+    extension = kRunMarkerExtension;
+  }
+  return fmt::format("{:016x}-{:016x}{}", descriptor.run(), descriptor.index(), extension);
+}
+
+// Returns 0 unless `text` has hexadecimal digits at `offset`.
+std::uint64_t parse_number(std::string_view text, std::size_t offset = 0) {
+  const std::string_view digits = text.substr(std::min(offset, text.size()), kNumberDigitCount);
+  std::uint64_t number = 0;
+  std::from_chars(digits.data(), digits.data() + digits.size(), number, 16);
+  return number;
+}
+
+// Returns the descriptor of a damaged file, if `name` begins with a group's name.
 std::optional<wire::GroupDescriptor> parse_group_name(std::string_view name) {
-  const auto parse_number = [&](std::size_t offset) {
-    const std::string_view digits = name.substr(std::min(offset, name.size()), kNumberDigitCount);
-    std::uint64_t number = 0;
-    std::from_chars(digits.data(), digits.data() + digits.size(), number, 16);
-    return number;
-  };
   wire::GroupDescriptor descriptor;
-  descriptor.set_run(parse_number(0));
-  descriptor.set_index(parse_number(kNumberDigitCount + 1));
-  return name.starts_with(format_group_name(descriptor)) ? std::optional(descriptor) : std::nullopt;
+  descriptor.set_run(parse_number(name));
+  descriptor.set_index(parse_number(name, kNumberDigitCount + 1));
+  for (const auto form : {wire::GroupDescriptor::UNREADABLE, wire::GroupDescriptor::RECORDS}) {
+    descriptor.set_form(form);
+    if (name.starts_with(format_group_name(descriptor))) {
+      return descriptor;
+    }
+  }
+  return std::nullopt;
+}
+
+bool is_readable(const wire::GroupDescriptor& descriptor) {
+  return descriptor.attachment_sizes_size() != 0;
 }
 
 // Returns nullopt if the file is damaged.
@@ -79,66 +103,66 @@ Result<std::optional<wire::GroupDescriptor>> read_descriptor(const std::filesyst
   return descriptor;
 }
 
-// Returns 0 unless `path` is a run marker that names its capture.
-std::uint64_t read_marker_capture(const std::filesystem::path& path) {
-  std::uint64_t capture = 0;
-  if (path.extension() == kMarkerExtension) {
-    if (const Result<std::string> text = read_file(path); text.ok()) {
-      std::from_chars(text->data(), text->data() + text->size(), capture, 16);
-    }
-  }
-  return capture;
-}
-
 }  // namespace
 
-void remove_run_markers(const std::filesystem::path& directory, std::uint64_t capture) {
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error);
-       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
-    if (read_marker_capture(entry->path()) == capture) {
-      unlink(entry->path().c_str());
-      static_cast<void>(sync_directory(directory));
-    }
+std::uint64_t compute_group_bytes(const wire::GroupDescriptor& descriptor) {
+  std::uint64_t byte_count = kGroupOverheadBytes + sum_attachment_sizes(descriptor);
+  for (const wire::LedgerUpdate& update : descriptor.ledger_updates()) {
+    byte_count += update.value().size();
   }
+  return byte_count;
 }
 
-std::uint64_t sum_attachment_sizes(const wire::GroupDescriptor& descriptor) {
-  return std::reduce(descriptor.attachment_sizes().begin(), descriptor.attachment_sizes().end());
-}
+Spool::Spool(SpoolConfig config)
+    : key_fingerprint_(compute_key_fingerprint(config.key)), config_(std::move(config)) {}
 
-Result<std::unique_ptr<Spool>> Spool::open(const std::filesystem::path& directory,
-                                           std::optional<FeedId> feed,
-                                           KeyFingerprint key_fingerprint) {
-  std::unique_ptr<Spool> spool(new Spool(directory, key_fingerprint));
+Result<std::unique_ptr<Spool>> Spool::open(SpoolConfig config) {
+  std::unique_ptr<Spool> spool(new Spool(std::move(config)));
   if (const Status status = spool->lock_directory(); status) {
-    TRAFMAT_TRY(spool->list_groups());
+    TRAFMAT_TRY(spool->list_files());
   } else if (status.error().code != ErrorCode::kDiskFull) {  // Each write tries again.
     return status.error();
   }
   TRAFMAT_TRY(spool->begin_run());
-  if (feed) {
-    TRAFMAT_TRY(spool->check_groups(spool->recovered_groups_, *feed));
+  // Names can be resolved only later.
+  const auto has_name = [](const auto& group) { return !group.feed_name().empty(); };
+  if (spool->config_.feed_name.empty() &&
+      std::ranges::none_of(spool->recovered_.frames, has_name) &&
+      std::ranges::none_of(spool->recovered_.chunks, has_name)) {
+    TRAFMAT_TRY(spool->select_feed(spool->config_.feed, {}));
   }
   return spool;
 }
 
+AesKey Spool::derive_chunk_key() const { return derive_key(config_.key, "spooled records"); }
+
+std::uint64_t Spool::get_byte_count() const {
+  const std::lock_guard lock(mutex_);
+  return byte_count_;
+}
+
+SpoolContents Spool::get_recovered_contents() const {
+  const std::lock_guard lock(mutex_);
+  return recovered_;
+}
+
 Status Spool::lock_directory() {
+  const std::lock_guard guard(mutex_);
   if (lock_.get() >= 0) {
     return {};
   }
-  TRAFMAT_TRY(make_directories(directory_));
-  TRAFMAT_ASSIGN(FileDescriptor lock, open_file(directory_, O_RDONLY | O_DIRECTORY));
+  TRAFMAT_TRY(make_directories(config_.directory));
+  TRAFMAT_ASSIGN(FileDescriptor lock, open_file(config_.directory, O_RDONLY | O_DIRECTORY));
   if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
     return make_error(ErrorCode::kConflict, "another collector uses the spool directory {}",
-                      directory_.string());
+                      config_.directory.string());
   }
   lock_ = std::move(lock);
   return {};
 }
 
 Status Spool::begin_run() {
-  const std::filesystem::path path = directory_ / kStateFileName;
+  const std::filesystem::path path = config_.directory / kStateFileName;
   if (const Result<std::string> bytes = read_file(path);
       !bytes || !state_.ParseFromString(*bytes)) {
     state_.Clear();
@@ -149,8 +173,11 @@ Status Spool::begin_run() {
   }
   std::uint64_t id = state_.id();
   std::uint64_t last_run = std::max(state_.run_count(), kMaxVersion1Run);
-  for (wire::GroupDescriptor& group : recovered_groups_) {
-    last_run = std::max(last_run, group.run());
+  for (const auto& [stream_id, is_closed] : recovered_.streams) {
+    last_run = std::max(last_run, stream_id);
+  }
+  for (wire::GroupDescriptor& group : recovered_.frames) {
+    last_run = std::max({last_run, group.run(), group.extent().stream_id()});
     if (group.spool_id() != 0) {
       id = group.spool_id();
     } else if (group.form() != wire::GroupDescriptor::UNREADABLE) {
@@ -175,63 +202,105 @@ Status Spool::begin_run() {
   return {};
 }
 
-Status Spool::store_sampling_rate(std::uint32_t sampling_rate) const {
-  wire::SpoolState state = state_;
-  state.set_sampling_rate(sampling_rate);
-  return write_file_atomically(directory_ / kStateFileName, state.SerializeAsString());
-}
-
-bool Spool::is_foreign(const wire::GroupDescriptor& descriptor, FeedId feed) const {
-  return descriptor.form() != wire::GroupDescriptor::UNREADABLE &&
-         (descriptor.key_fingerprint() != key_fingerprint_ ||
-          (descriptor.feed_name().empty() && descriptor.feed() != feed));
-}
-
-Status Spool::check_groups(std::span<const wire::GroupDescriptor> groups, FeedId feed) const {
-  auto readable = groups | std::views::filter([](const wire::GroupDescriptor& group) {
-                    return group.form() != wire::GroupDescriptor::UNREADABLE;
-                  });
-  if (!readable.empty() &&
-      std::ranges::all_of(readable, [&](const auto& group) { return is_foreign(group, feed); })) {
+Status Spool::select_feed(FeedId feed, const std::map<std::string, FeedId>& feeds_by_name) {
+  const std::lock_guard lock(mutex_);
+  config_.feed = feed;
+  config_.feed_name.clear();
+  std::set<std::uint64_t> excluded_ids;
+  bool has_own_group = false;
+  bool has_foreign_group = false;
+  for (const auto* groups : {&recovered_.frames, &recovered_.chunks}) {
+    for (const wire::GroupDescriptor& group : *groups) {
+      if (!is_readable(group)) {
+        continue;
+      }
+      const bool has_name = !group.feed_name().empty();
+      if (!has_name || feeds_by_name.contains(group.feed_name())) {
+        if (group.key_fingerprint() == key_fingerprint_ &&
+            (has_name ? feeds_by_name.at(group.feed_name()) : group.feed()) == feed) {
+          has_own_group = true;
+          continue;
+        }
+        has_foreign_group = true;
+      }
+      excluded_ids.insert({group.run(), group.extent().stream_id()});
+    }
+  }
+  if (has_foreign_group && !has_own_group) {
     return make_error(ErrorCode::kConflict,
                       "the spool directory {} has frames of another feed or key; deliver them "
                       "first, or use another directory",
-                      directory_.string());
+                      config_.directory.string());
   }
+  for (auto* groups : {&recovered_.frames, &recovered_.chunks}) {
+    std::erase_if(*groups, [&](const wire::GroupDescriptor& group) {
+      const bool is_excluded = excluded_ids.contains(group.run());
+      byte_count_ -= is_excluded ? std::exchange(file_bytes_[get_path(group)], 0) : 0;
+      return is_excluded;
+    });
+  }
+  std::erase_if(recovered_.streams,
+                [&](const auto& stream) { return excluded_ids.contains(stream.first); });
   return {};
 }
 
-Status Spool::list_groups() {
-  std::vector<wire::GroupDescriptor>& groups = recovered_groups_;
+Status Spool::list_files() {
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory_, error);
+  for (std::filesystem::directory_iterator entry(config_.directory, error);
        !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
-    std::optional<wire::GroupDescriptor> named =
-        parse_group_name(entry->path().filename().string());
+    const std::filesystem::path& path = entry->path();
+    const std::string name = path.filename().string();
+    for (const bool is_closed : {false, true}) {
+      if (const std::uint64_t id = parse_number(name); path == get_marker_path(id, is_closed)) {
+        recovered_.streams[id] |= is_closed;
+      }
+    }
+    std::optional<wire::GroupDescriptor> named = parse_group_name(name);
     if (!named) {
       continue;
     }
-    if (entry->path().filename() != format_group_name(*named)) {
-      unlink(entry->path().c_str());  // The temporary file of an interrupted write.
+    if (name != format_group_name(*named)) {
+      unlink(path.c_str());  // The temporary file of an interrupted write.
       continue;
     }
-    named->set_form(wire::GroupDescriptor::UNREADABLE);
-    named->mutable_annotations()->set_running_capture(read_marker_capture(entry->path()));
-    TRAFMAT_ASSIGN(const auto stored, read_descriptor(entry->path()));
-    groups.push_back(stored.value_or(*named));
+    if (named->index() == kRunMarkerIndex) {
+      TRAFMAT_ASSIGN(const std::string capture, read_file(path));
+      named->mutable_annotations()->set_running_capture(parse_number(capture));
+    }
+    TRAFMAT_ASSIGN(const auto stored, read_descriptor(path));
+    const wire::GroupDescriptor& group = stored && get_path(*stored) == path ? *stored : *named;
+    const bool is_chunk = group.form() == wire::GroupDescriptor::RECORDS;
+    (is_chunk ? recovered_.chunks : recovered_.frames).push_back(group);
+    if (is_chunk) {
+      recovered_.streams.try_emplace(group.run(), false);
+    }
+    byte_count_ += file_bytes_[path] = compute_group_bytes(group);
   }
   if (error) {
-    return make_system_error(error.value(), "cannot list " + directory_.string());
+    return make_system_error(error.value(), "cannot list " + config_.directory.string());
   }
-  std::ranges::sort(groups, {}, [](const wire::GroupDescriptor& descriptor) {
-    return std::pair(descriptor.run(), descriptor.index());
-  });
+  for (auto* groups : {&recovered_.frames, &recovered_.chunks}) {
+    std::ranges::sort(*groups, {}, [](const wire::GroupDescriptor& descriptor) {
+      return std::pair(descriptor.run(), descriptor.index());
+    });
+  }
   return {};
 }
 
 Status Spool::write_group(wire::GroupDescriptor descriptor, const Attachments& attachments) {
   TRAFMAT_CHECK(descriptor.form() != wire::GroupDescriptor::RAW);
   TRAFMAT_TRY(lock_directory());
+  const std::uint64_t byte_count = compute_group_bytes(descriptor);
+  {
+    const std::lock_guard lock(mutex_);
+    if (byte_count_ + byte_count > config_.max_bytes) {
+      return make_error(ErrorCode::kDiskFull, "the spool has reached its limit of {} bytes",
+                        config_.max_bytes);
+    }
+    byte_count_ += file_bytes_[get_path(descriptor)] = byte_count;
+    descriptor.set_feed(config_.feed);
+    descriptor.set_feed_name(config_.feed_name);
+  }
   descriptor.set_spool_id(get_id());
   descriptor.set_key_fingerprint(key_fingerprint_);
   std::string contents;
@@ -243,7 +312,11 @@ Status Spool::write_group(wire::GroupDescriptor descriptor, const Attachments& a
   std::string header(sizeof(GroupFileHeader), '\0');
   store_unaligned(header.data(), GroupFileHeader{serialized.size(), compute_checksum(serialized)});
   contents.insert(0, header + serialized);
-  return write_file_atomically(get_path(descriptor), contents);
+  Status status = write_file_atomically(get_path(descriptor), contents);
+  if (!status) {
+    remove_group(descriptor);
+  }
+  return status;
 }
 
 Result<Attachments> Spool::read_group(const wire::GroupDescriptor& descriptor) const {
@@ -268,33 +341,54 @@ Result<Attachments> Spool::read_group(const wire::GroupDescriptor& descriptor) c
   return attachments;
 }
 
-void Spool::remove_group(const wire::GroupDescriptor& descriptor) const {
-  unlink(get_path(descriptor).c_str());
+UnixMicros Spool::read_write_time(const wire::GroupDescriptor& descriptor) const {
+  struct stat status{};
+  return stat(get_path(descriptor).c_str(), &status) == 0
+             ? (status.st_mtim.tv_sec * 1'000'000) + (status.st_mtim.tv_nsec / 1000)
+             : 0;
 }
 
-Status Spool::create_run_marker(std::uint64_t capture) {
+void Spool::remove_group(const wire::GroupDescriptor& descriptor) {
+  const std::filesystem::path path = get_path(descriptor);
+  unlink(path.c_str());
+  const std::lock_guard lock(mutex_);
+  if (const auto node = file_bytes_.extract(path)) {
+    byte_count_ -= node.mapped();
+  }
+}
+
+std::uint64_t Spool::allocate_stream_id() {
+  const std::lock_guard lock(mutex_);
+  return get_run() + ++stream_count_;
+}
+
+Status Spool::mark_stream_open(std::uint64_t stream_id) {
   TRAFMAT_TRY(lock_directory());
-  TRAFMAT_ASSIGN(const FileDescriptor file, open_file(get_marker_path(), O_WRONLY | O_CREAT));
-  // Without this content, as on a full disk, a copy of the capture does not remove the marker.
-  const std::string text = fmt::format("{:016x}", capture);
-  [[maybe_unused]] const ssize_t size = write(file.get(), text.data(), text.size());
-  return sync_directory(directory_);
+  TRAFMAT_TRY(open_file(get_marker_path(stream_id, /*is_closed=*/false), O_WRONLY | O_CREAT));
+  return sync_directory(config_.directory);
 }
 
-Status Spool::remove_run_marker() const {
-  unlink(get_marker_path().c_str());
-  return sync_directory(directory_);
+Status Spool::mark_stream_closed(std::uint64_t stream_id) {
+  TRAFMAT_TRY(lock_directory());
+  TRAFMAT_TRY(open_file(get_marker_path(stream_id, /*is_closed=*/true), O_WRONLY | O_CREAT));
+  unlink(get_marker_path(stream_id, /*is_closed=*/false).c_str());
+  return sync_directory(config_.directory);
 }
 
-std::filesystem::path Spool::get_marker_path() const {
-  wire::GroupDescriptor marker;
-  marker.set_run(get_run());
-  marker.set_index(kMarkerIndex);
-  return get_path(marker);
+Status Spool::remove_stream_marker(std::uint64_t stream_id) {
+  for (const bool is_closed : {false, true}) {
+    unlink(get_marker_path(stream_id, is_closed).c_str());
+  }
+  return sync_directory(config_.directory);
+}
+
+std::filesystem::path Spool::get_marker_path(std::uint64_t stream_id, bool is_closed) const {
+  return config_.directory / fmt::format("{:016x}{}", stream_id,
+                                         is_closed ? kClosedStreamExtension : kOpenStreamExtension);
 }
 
 std::filesystem::path Spool::get_path(const wire::GroupDescriptor& descriptor) const {
-  return directory_ / format_group_name(descriptor);
+  return config_.directory / format_group_name(descriptor);
 }
 
 }  // namespace trafmat

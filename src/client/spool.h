@@ -1,14 +1,16 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
-#include <span>
+#include <string>
 #include <vector>
 
 #include "anonymize/key.h"
+#include "common/clock.h"
 #include "common/file.h"
 #include "common/identifiers.h"
 #include "protocol/spool.pb.h"
@@ -16,74 +18,94 @@
 
 namespace trafmat {
 
-[[nodiscard]] std::uint64_t sum_attachment_sizes(const wire::GroupDescriptor& descriptor);
+// Spool version 1 numbers its runs from 1, and later ones by Unix microseconds above this.
+inline constexpr std::uint64_t kMaxVersion1Run = std::uint64_t{1} << 40;
+// The index of the UNREADABLE group that stands for a run marker of spool version 2.
+inline constexpr std::uint64_t kRunMarkerIndex = UINT64_MAX;
 
-// Call it once the feed has all packets of `capture`, which must not be 0.
-void remove_run_markers(const std::filesystem::path& directory, std::uint64_t capture);
+// What a group is charged in memory or in the spool.
+[[nodiscard]] std::uint64_t compute_group_bytes(const wire::GroupDescriptor& descriptor);
 
-// A directory with one file for each group that a collector could not deliver in time. All
-// operations block. Thread-safe.
+struct SpoolConfig {
+  std::filesystem::path directory;
+  FeedId feed = 0;
+  std::string feed_name;  // If set, it replaces `feed` until Spool::select_feed().
+  AnonymizationKey key;
+  std::uint64_t max_bytes = UINT64_MAX;
+};
+
+// What earlier runs have left in a spool. Groups are ordered by run and index.
+struct SpoolContents {
+  std::vector<wire::GroupDescriptor> frames;  // That of a damaged file has the form UNREADABLE.
+  std::vector<wire::GroupDescriptor> chunks;  // That of a damaged file has no attachment.
+  // By id: whether the stream has ended, with all its records acknowledged or spooled.
+  std::map<std::uint64_t, bool> streams;
+};
+
+// A directory with one file for each frame, and each chunk of undecoded records, that a collector
+// could not deliver in time. All operations block. Thread-safe.
 class Spool {
  public:
-  // Creates or locks `directory` and begins a new run, also on a full or read-only disk. Fails if
-  // another process uses it, or as check_groups() does if `feed` is known.
-  static Result<std::unique_ptr<Spool>> open(const std::filesystem::path& directory,
-                                             std::optional<FeedId> feed,
-                                             KeyFingerprint key_fingerprint);
+  // Creates or locks the directory and begins a new run, also on a full or read-only disk. Fails if
+  // another process uses it, or as select_feed() does if the feed has no name.
+  static Result<std::unique_ptr<Spool>> open(SpoolConfig config);
 
   [[nodiscard]] std::uint64_t get_id() const { return state_.id(); }
-  // Exceeds every earlier run's, and is at least 1.
+  // Exceeds the runs and the stream ids of all earlier processes.
   [[nodiscard]] std::uint64_t get_run() const { return state_.run_count(); }
+  [[nodiscard]] const std::filesystem::path& get_directory() const { return config_.directory; }
+  // The key for the attachments of chunks.
+  [[nodiscard]] AesKey derive_chunk_key() const;
+  [[nodiscard]] std::uint64_t get_byte_count() const;
 
-  // The last rate that an earlier run has stored, or 1.
-  [[nodiscard]] std::uint32_t get_sampling_rate() const {
-    return std::max(state_.sampling_rate(), 1U);
-  }
-  Status store_sampling_rate(std::uint32_t sampling_rate) const;
+  [[nodiscard]] SpoolContents get_recovered_contents() const;
 
-  // Returns the groups of earlier runs by run and index, once. A damaged file has the form
-  // UNREADABLE.
-  [[nodiscard]] std::vector<wire::GroupDescriptor> take_recovered_groups() {
-    return std::move(recovered_groups_);
-  }
+  // Removes the runs and streams of other feeds and keys from the recovered contents, but keeps
+  // their files. `feeds_by_name` has the names that resolve. Fails if there are readable groups,
+  // and all are of another feed or key.
+  Status select_feed(FeedId feed, const std::map<std::string, FeedId>& feeds_by_name);
 
-  // Whether the recovered group has another key, or the id of another feed than `feed`.
-  [[nodiscard]] bool is_foreign(const wire::GroupDescriptor& descriptor, FeedId feed) const;
-
-  // Fails if there are readable groups, and all are foreign.
-  Status check_groups(std::span<const wire::GroupDescriptor> groups, FeedId feed) const;
-
-  // Stores the group durably. `attachments` must be anonymized, and `descriptor` must have its
-  // feed. Calls must not overlap with each other or with create_run_marker().
+  // Stores the group durably, or returns kDiskFull at the size limit. `attachments` must be
+  // anonymized or encrypted.
   Status write_group(wire::GroupDescriptor descriptor, const Attachments& attachments);
 
-  // After kCorrupt, the next run finds the group as UNREADABLE.
+  // After kCorrupt, the next run finds the file as damaged.
   [[nodiscard]] Result<Attachments> read_group(const wire::GroupDescriptor& descriptor) const;
 
-  // Need not be durable or succeed, because the feed's log tells which groups are committed.
-  void remove_group(const wire::GroupDescriptor& descriptor) const;
+  // Returns 0 if the file is missing.
+  [[nodiscard]] UnixMicros read_write_time(const wire::GroupDescriptor& descriptor) const;
 
-  // Unless it is removed, the next run finds the marker as a last, UNREADABLE group of this run,
-  // and so states a loss of unknown size. Its FrameAnnotations::running_capture is `capture`.
-  Status create_run_marker(std::uint64_t capture);
-  Status remove_run_marker() const;
+  // Need not be durable or succeed, because the feed's ledger tells which groups are committed.
+  void remove_group(const wire::GroupDescriptor& descriptor);
+
+  // Returns an id that exceeds get_run().
+  [[nodiscard]] std::uint64_t allocate_stream_id();
+  // These are durable. The marker is an empty file, so they usually succeed on a full disk.
+  Status mark_stream_open(std::uint64_t stream_id);
+  Status mark_stream_closed(std::uint64_t stream_id);
+  Status remove_stream_marker(std::uint64_t stream_id);
 
  private:
-  Spool(std::filesystem::path directory, KeyFingerprint key_fingerprint)
-      : directory_(std::move(directory)), key_fingerprint_(key_fingerprint) {}
+  explicit Spool(SpoolConfig config);
 
   // Does nothing once it has succeeded.
   Status lock_directory();
-  Status list_groups();
+  Status list_files();
   Status begin_run();
-  [[nodiscard]] std::filesystem::path get_marker_path() const;
+  [[nodiscard]] std::filesystem::path get_marker_path(std::uint64_t stream_id,
+                                                      bool is_closed) const;
   [[nodiscard]] std::filesystem::path get_path(const wire::GroupDescriptor& descriptor) const;
 
-  std::filesystem::path directory_;
-  KeyFingerprint key_fingerprint_;
+  const KeyFingerprint key_fingerprint_;
+  wire::SpoolState state_;  // Constant after open().
+
+  mutable std::mutex mutex_;  // Guards the remaining members, but of config_ only the feed.
+  SpoolConfig config_;
   FileDescriptor lock_;
-  std::vector<wire::GroupDescriptor> recovered_groups_;
-  wire::SpoolState state_;
+  SpoolContents recovered_;
+  std::map<std::filesystem::path, std::uint64_t> file_bytes_;  // Of the feed's groups.
+  std::uint64_t byte_count_ = 0;                               // Their sum.
+  std::uint64_t stream_count_ = 0;
 };
 
 }  // namespace trafmat

@@ -1,37 +1,36 @@
 #pragma once
 
-#include <memory>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <utility>
 
+#include "anonymize/key.h"
 #include "block/frame_builder.h"
-#include "capture/sampling/sample_position.h"
 #include "client/feed_writer.h"
 #include "common/notifier.h"
+#include "common/service_context.h"
 
 namespace trafmat {
+
+// What the feed writers of one process share.
+struct WriterResources {
+  ServiceContext& context;
+  WorkerPool& spool_thread;
+  WorkerPool& lookup_thread;    // For the blocking lookups before a session.
+  const FrameBuilder* builder;  // If null, the leader builds the frames.
+  AnonymizationKey key;         // That of `builder`.
+};
 
 // What the submitting thread of a feed writer shares with its background tasks. Thread-safe.
 class WriterState {
  public:
   struct Fields : FeedWriterStatus {
-    // Of this writer's first header, after any recovered ones. Set when the session is open and no
-    // run marker is deferred.
-    std::optional<FeedPosition> origin;
     std::uint64_t unencoded_bytes = 0;  // A part of buffered_bytes.
-    bool has_spool = false;
-    bool is_input_ended = false;  // Set by flush().
-    bool has_run_marker = false;  // Also while it is being created. See Spool::create_run_marker().
-    bool retains_run_marker = false;
-    bool is_copy_stopped = false;       // See OpenSessionRequest.
-    std::uint64_t running_capture = 0;  // Without a spool, the frames carry it as the run marker.
-    std::optional<std::uint64_t> input_capture;  // Of SessionWriter::set_input_capture().
-    bool has_refused_batch = false;              // Whether one was submitted after `failure`.
-    bool skips_spool_delay = false;
-    // Of SessionWriter::set_unmeasured_samples(), until is_first_group_started.
-    std::shared_ptr<const SamplePosition> unmeasured_samples;
-    bool is_first_group_started = false;
+    // The part of buffered_header_count that is from files, and therefore never spooled.
+    std::uint64_t file_header_count = 0;
+    // Of the spool, until SessionWriter::submit_recovered_groups().
+    std::uint64_t unclassified_header_count = 0;
     // Of the last acknowledgement, or of the first submission to an empty buffer.
     TimePoint progress_time = Clock::now();
   };

@@ -38,7 +38,7 @@ class HttpFeedWriter final : public FeedWriter {
     spawn_task(executor, run_connections());
   }
 
-  Status try_submit_batch(const SharedBytes& headers, std::string_view /*input_cursor*/) override {
+  Status try_submit_batch(const SharedBytes& headers) override {
     const std::size_t header_count = headers.size() / sizeof(PacketHeader);
     const std::lock_guard lock(mutex_);
     if (status_.failure) {

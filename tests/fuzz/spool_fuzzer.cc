@@ -21,10 +21,8 @@ std::vector<std::string> make_seed_inputs() {
   for (std::uint32_t index = 1; index < kHeaderCount; ++index) {
     headers[index] = {static_cast<std::uint32_t>(index % kLinkCount), 9, 0};
   }
-  const SharedBytes batch = SharedBytes::copy_from(
-      {reinterpret_cast<const std::uint8_t*>(headers.data()), std::span(headers).size_bytes()});
   std::vector<std::string> seeds = {
-      std::string(as_string_view(pack_headers({&batch, 1}, get_crypto_pan()).back().span()))};
+      std::string(as_string_view(pack_headers(headers).back().span()))};
   for (const std::size_t timestamp_count : {std::size_t{0}, kHeaderCount}) {
     InputCursor cursor({});
     cursor.advance_past(headers, std::vector<CaptureTime>(timestamp_count, 5));
@@ -37,7 +35,7 @@ void test_input(ByteSpan input) {
   const SharedBytes links =
       SharedBytes::from_string(std::string(kLinkCount * sizeof(std::uint64_t), 1));
   const auto headers =
-      unpack_headers({links, SharedBytes::copy_from(input)}, kHeaderCount, get_crypto_pan());
+      unpack_headers({links, SharedBytes::copy_from(input)}, kHeaderCount, &get_crypto_pan());
   TRAFMAT_CHECK(headers.ok() ? headers->size() == kHeaderCount
                              : headers.error().code == ErrorCode::kCorrupt);
   if (const auto position = InputPosition::parse_bytes(as_string_view(input))) {

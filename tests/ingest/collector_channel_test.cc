@@ -3,7 +3,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 
-#include "client/session_request.h"
+#include "client/session_opener.h"
 #include "ingest/ingest_cluster.h"
 #include "ingest/raw_frame.h"
 

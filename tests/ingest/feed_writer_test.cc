@@ -7,17 +7,23 @@ namespace trafmat {
 namespace {
 
 struct FeedWriterTest : IngestCluster {
-  Status submit_range(FeedWriter& writer, OffsetRange sequences, std::uint64_t batch_size = 7001,
-                      const std::string& cursor = {}) {
+  Status submit_range(FeedWriter& writer, OffsetRange sequences, std::uint64_t batch_size = 7001) {
     for (std::uint64_t begin = sequences.begin; begin < sequences.end; begin += batch_size) {
       TRAFMAT_TRY(context.runtime.run_blocking(writer.wait_for_capacity(batch_size)));
       TRAFMAT_TRY(writer.try_submit_batch(
-          make_batch({begin, std::min(begin + batch_size, sequences.end)}), cursor));
+          make_batch({begin, std::min(begin + batch_size, sequences.end)})));
     }
     return {};
   }
 
   Status flush_writer(FeedWriter& writer) { return context.runtime.run_blocking(writer.flush()); }
+
+  Status request_session(NodeId leader, const wire::OpenSessionRequest& request) {
+    TestNode& node = cluster.get_node(leader);
+    TRAFMAT_TRY(node.run_blocking(
+        node.view.call(leader, kOpenSessionMethod, request, {.timeout = kLeaderCallTimeout})));
+    return {};
+  }
 
   void write_through_leader_crashes(const AnonymizationKey* writer_key) {
     constexpr std::uint64_t kRoundSize = 200'000;
@@ -91,38 +97,39 @@ TEST_F(FeedWriterTest, WriterThatStartedEarlierDoesNotFenceByOpeningLater) {
 }
 
 TEST_F(FeedWriterTest, ContinuedSessionDoesNotFenceAnIdleSuccessor) {
-  const FeedWriterConfig continuation{
-      .continued_session = open_writer(&key).value()->get_status().session, .expected_sequence = 0};
-  ASSERT_OK(open_writer(&key, continuation));
+  const auto writer = start_writer({}).value();
+  ASSERT_OK(context.runtime.run_blocking(writer->continue_session({})));
   const auto successor = open_writer(&key).value();
-  EXPECT_EQ(open_writer(&key, continuation).error().code, ErrorCode::kFenced);
+  EXPECT_EQ(context.runtime.run_blocking(writer->continue_session({})).error().code,
+            ErrorCode::kFenced);
   ASSERT_OK(submit_range(*successor, {0, 100}));
   EXPECT_OK(flush_writer(*successor));
 }
 
 TEST_F(FeedWriterTest, SessionOfADiscardedEpochFailsPermanently) {
-  wire::CollectorSession session = open_writer(&key).value()->get_status().session;
-  session.set_epoch(session.epoch() + 1000);
-  EXPECT_EQ(open_writer(&key, {.continued_session = session}).error().code, ErrorCode::kGap);
+  const auto writer = start_writer({}).value();
+  ASSERT_OK(flush_writer(*writer));
+  wire::OpenSessionRequest request;
+  *request.mutable_continued_session() = writer->get_session().session();
+  request.mutable_continued_session()->set_epoch(request.continued_session().epoch() + 1000);
+  EXPECT_EQ(request_session(find_leader(), request).error().code, ErrorCode::kGap);
 }
 
 TEST_F(FeedWriterTest, OnlyALeaderWithAQuorumRefusesAnUnexpectedSequence) {
-  std::vector<ErrorCode> retry_causes;
-  FeedWriterConfig config{.expected_sequence = 5, .retry_timeout = std::chrono::seconds(2)};
-  config.on_retry = [&](const Error& cause) { retry_causes.push_back(cause.code); };
-  EXPECT_EQ(open_writer(&key, {.expected_sequence = 5}).error().code, ErrorCode::kGap);
+  const auto writer = start_writer({}).value();
+  ASSERT_OK(flush_writer(*writer));
+  wire::OpenSessionRequest request;
+  *request.mutable_continued_session() = writer->get_session().session();
+  request.set_expected_sequence(5);
+  const NodeId leader = find_leader();
+  EXPECT_EQ(request_session(leader, request).error().code, ErrorCode::kGap);
   ASSERT_OK(context.runtime.run_blocking(
       make_pipeline(0)->submit_batch(0, 0, make_batch({0, 10})).wait()));
-  EXPECT_EQ(open_writer(&key, {.expected_sequence = 5}).error().code, ErrorCode::kFenced);
-  const NodeId leader = find_leader();
+  EXPECT_EQ(request_session(leader, request).error().code, ErrorCode::kFenced);
   cluster.stop_node((leader + 1) % 3);
   cluster.stop_node((leader + 2) % 3);
-  // The writer retries, and then returns the cause of its last attempt.
-  const auto is_unavailable =
-      testing::AnyOf(ErrorCode::kUnavailable, ErrorCode::kTimeout, ErrorCode::kNotLeader);
-  EXPECT_THAT(open_writer(&key, config).error().code, is_unavailable);
-  EXPECT_THAT(retry_causes,
-              testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(is_unavailable)));
+  EXPECT_THAT(request_session(leader, request).error().code,
+              testing::AnyOf(ErrorCode::kUnavailable, ErrorCode::kTimeout, ErrorCode::kNotLeader));
 }
 
 TEST_F(FeedWriterTest, WrongKeyOrFeedIsRefusedWithoutFencing) {
@@ -167,34 +174,24 @@ TEST_F(FeedWriterTest, NothingIsAcknowledgedWithoutQuorum) {
   EXPECT_EQ(writer->get_status().acknowledged_header_count, 0U);
 }
 
-TEST_F(FeedWriterTest, CursorsOfAllInputsSurviveLeaderCrash) {
-  constexpr std::uint64_t kInputCount = 40;  // Spans three checkpoints' lists.
-  for (std::uint64_t input = 0; input < kInputCount; ++input) {
-    const auto writer = open_writer(&key, {.input_aliases = {input, 100 + input}}).value();
-    ASSERT_TRUE(writer->get_status().input_cursors.empty());
-    ASSERT_OK(submit_range(*writer, {input, input + 1}, 1, std::to_string(input)));
-    ASSERT_OK(flush_writer(*writer));
+TEST_F(FeedWriterTest, LedgerUpdatesOfAllBatchesSurviveLeaderCrash) {
+  constexpr std::uint64_t kBatchCount = 40;
+  const auto writer = start_writer({.frame_level = 2}).value();
+  ASSERT_OK(flush_writer(*writer));
+  for (std::uint64_t index = 0; index < kBatchCount; ++index) {
+    const SharedBytes batch = make_batch({index, index + 1});
+    const std::string value = std::to_string(index);
+    ASSERT_OK(writer->try_submit_annotated_batch(
+        {.headers = as_header_span(batch),
+         .metadata = {.ledger_updates = {{index, value}, {kBatchCount, value}}}}));
   }
+  ASSERT_OK(flush_writer(*writer));
   cluster.stop_node(find_leader());
-  for (std::uint64_t input = 0; input < kInputCount; ++input) {
-    const auto writer = open_writer(&key, {.input_aliases = {999, 100 + input}}).value();
-    EXPECT_EQ(writer->get_status().input_cursors, std::vector{std::to_string(input)});
-  }
-}
-
-TEST_F(FeedWriterTest, CursorsThatTheLeaderEvictedAreReadAgain) {
-  constexpr std::uint64_t kInputCount = kMaxCursorsPerAlias + 8;
-  const auto make_cursor = [](std::uint64_t input) {
-    return fmt::format("{:{}}", input, kMaxInputCursorBytes);
-  };
-  for (std::uint64_t input = 0; input < kInputCount; ++input) {
-    const auto writer = open_writer(&key, {.input_aliases = {input}}).value();
-    ASSERT_OK(submit_range(*writer, {input, input + 1}, 1, make_cursor(input)));
-    ASSERT_OK(flush_writer(*writer));
-  }
-  for (const std::uint64_t input : {0U, 1U, 0U, 7U, 1000U}) {
-    const auto writer = open_writer(&key, {.input_aliases = {input}}).value();
-    EXPECT_EQ(writer->get_status().input_cursors, std::vector{make_cursor(input)});
+  const auto successor = start_writer({}).value();
+  ASSERT_OK(flush_writer(*successor));
+  ASSERT_EQ(successor->get_session().ledger_size(), kBatchCount + 1);
+  for (const wire::LedgerUpdate& entry : successor->get_session().ledger()) {
+    EXPECT_EQ(entry.value(), std::to_string(std::min(entry.key(), kBatchCount - 1)));
   }
 }
 

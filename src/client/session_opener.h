@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+
+#include "client/session_writer.h"
+#include "client/writer_state.h"
+#include "ingest/leader_channel.h"
+#include "protocol/ingest.pb.h"
+
+namespace trafmat {
+
+struct OpenedSession {
+  FeedId feed = 0;
+  std::unique_ptr<LeaderChannel> channel;
+  wire::OpenSessionResponse response;
+};
+
+// Sends `request`, after adding a collector id and `start_time` on the leader's clock, until the
+// leader returns a session.
+Task<Result<wire::OpenSessionResponse>> request_session(LeaderChannel& channel,
+                                                        wire::OpenSessionRequest request,
+                                                        TimePoint start_time,
+                                                        LeaderChannel::RetryPredicate should_retry);
+
+// Resolves the feed's name, selects the feed in `spool`, which may be null, and opens a session
+// that fences the collectors that started earlier. Retries for as long as `state` permits.
+Task<Result<OpenedSession>> open_session(WriterResources resources, WriterState& state,
+                                         Spool* spool, ChannelFactory create_channel);
+
+}  // namespace trafmat

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "capture/sampling/resampler.h"
+#include "client/session_writer.h"
+#include "collector/feed_sink.h"
+#include "common/runtime.h"
+
+namespace trafmat {
+
+struct SinkStatistics {
+  StatusCounts status_counts{};            // Of the submitted headers, including carriers.
+  std::uint64_t dropped_header_count = 0;  // Of a live input, while the buffer was full.
+  ResamplingStatistics resampling;
+};
+
+// Converts commits to the feed's sampling rate, and submits them to a writer. Commits require its
+// open session.
+class WriterSink final : public FeedSink {
+ public:
+  // `sampling_rate` is as for Resampler. The references must outlive this object.
+  WriterSink(Runtime& runtime, SessionWriter& writer, std::uint32_t sampling_rate);
+
+  Status submit_commit(const FeedCommit& commit) override;
+  Status flush() override;
+
+  // Does what flush() does before it waits.
+  Status submit_pending();
+  // Flushes, with a carrier header if that turns an open stream into a loss.
+  Status state_open_streams();
+
+  // The commits that follow are from the stream `stream_id`, so their frames can be spooled, or
+  // from files if it is 0. If `may_drop` is set, they are dropped, and counted as lost, while the
+  // buffer is full and the cluster acknowledges nothing.
+  Status select_stream(std::uint64_t stream_id, bool may_drop = false);
+
+  // Flushes, and then records the intent of `stream_id` without a frame.
+  Status open_stream(std::uint64_t stream_id);
+
+  [[nodiscard]] SessionWriter& get_writer() const { return writer_; }
+  // Thread-safe.
+  [[nodiscard]] SinkStatistics get_statistics() const;
+
+ private:
+  // Takes `metadata` and the resampler's loss, which precede or belong to `headers`.
+  Status add_headers(std::span<const PacketHeader> headers, const BatchMetadata& metadata,
+                     bool may_hold);
+  void choose_sampling_rate(std::span<const std::uint32_t> rates);
+  [[nodiscard]] bool has_unconverted_loss() const;
+  [[nodiscard]] std::uint32_t get_sampling_rate() const;
+  Status submit_held_headers();
+  Status submit_batch(std::span<const PacketHeader> headers);
+  void clear_pending();
+
+  Runtime& runtime_;
+  SessionWriter& writer_;
+  Resampler resampler_;
+  std::uint64_t stream_id_ = 0;
+  bool may_drop_ = false;
+
+  // What the writer does not have yet.
+  std::vector<PacketHeader> held_headers_;
+  AnnotatedBatch pending_;  // Without headers.
+  bool requires_frame_ = false;
+  std::uint32_t min_sampling_rate_ = 0;
+
+  mutable std::mutex mutex_;  // Guards statistics_.
+  SinkStatistics statistics_;
+};
+
+}  // namespace trafmat
