@@ -1,1 +1,469 @@
-#include "common/result.h"
+#include "collector/follow/directory_tracker.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <chrono>
+#include <ranges>
+#include <tuple>
+#include <utility>
+
+#include "capture/files/decompressor.h"
+
+namespace trafmat {
+namespace {
+
+using Kind = FileHead::Kind;
+
+// A file without changes for this long is read even if its writer may continue it, and a removed
+// one has no replacement.
+constexpr Duration kIdleTimeout = std::chrono::seconds(1);
+// gzip creates its output without read permission.
+constexpr Duration kPermissionTimeout = std::chrono::seconds(5);
+// Later files wait this long for an incomplete upload.
+constexpr Duration kUploadTimeout = std::chrono::seconds(20);
+// After this, an incomplete upload is abandoned even if its writer may have it open.
+constexpr Duration kOpenUploadTimeout = std::chrono::hours(1);
+// A removed file still identifies its copies for this long.
+constexpr Duration kRemovedFileLifetime = std::chrono::minutes(1);
+// File times lag the clock by up to a timer tick.
+constexpr std::chrono::nanoseconds kFileTimeResolution = std::chrono::milliseconds(20);
+
+bool continues_content(const FileHead& earlier, const FileHead& later) {
+  return earlier.kind != Kind::kRecords ||
+         (later.kind == Kind::kRecords && later.fingerprint.starts_with(earlier.fingerprint));
+}
+
+}  // namespace
+
+bool DirectoryTracker::File::is_unread() const {
+  if (!read_status) {
+    return true;
+  }
+  const FileStatus& listed = entry.status;
+  const bool is_listing_older = std::tie(listed.change_time, listed.size) <
+                                std::tie(read_status->change_time, read_status->size);
+  return is_interrupted || !(listed.has_same_version(*read_status) || is_listing_older);
+}
+
+bool DirectoryTracker::File::is_pending() const {
+  return entry.head.kind != Kind::kEmpty && (is_unread() || failure);
+}
+
+bool DirectoryTracker::File::has_usable_copy() const {
+  return std::ranges::any_of(capture->listed_files, [&](const File* other) {
+    return other != this && other->entry.head.kind == Kind::kRecords &&
+           (other->is_unread() || !other->failure);
+  });
+}
+
+void DirectoryTracker::apply_listing(const DirectoryListing& listing, TimePoint now) {
+  ++listing_count_;
+  listing_time_ = listing.begin_time;
+  bool has_gap = listing.has_missed_events;
+  std::vector<FilePtr> new_files;
+  for (const ListingEntry& entry : listing.entries) {
+    const auto earlier = files_.find(entry.status.id);
+    const bool had_writer = earlier != files_.end() &&
+                            earlier->second->entry.activity.writer == WriterState::kOpen &&
+                            earlier->second->entry.head.kind == Kind::kRecords;
+    if (FilePtr file = update_file(entry, listing, now)) {
+      has_gap |= entry.activity.was_reopened || had_writer;
+      new_files.push_back(std::move(file));
+    }
+  }
+  std::erase_if(files_, [&](const auto& item) {
+    if (item.second->last_listing != listing_count_) {
+      remove_file(item.second, now);
+    }
+    return item.second->is_removed;
+  });
+  for (const UnlistedRemoval& removal : listing.removals) {
+    has_gap |= apply_removal(removal);
+  }
+
+  const bool has_earlier_gap = has_gap_before_next_capture_ || has_initial_gap_;
+  for (const FilePtr& file : new_files) {
+    assign_capture(*file, has_gap || has_earlier_gap);
+    if (listing_count_ == 1 && file->entry.head.kind == Kind::kRecords &&
+        (!initial_capture_ || file->capture->first_time >= initial_capture_->first_time)) {
+      initial_capture_ = file->capture;
+    }
+  }
+  has_gap_before_next_capture_ |= has_gap;
+  if (initial_capture_ && std::ranges::any_of(initial_capture_->listed_files, [](const File* file) {
+        return file->first_listing == 1 && file->entry.activity.was_written &&
+               !file->entry.head.is_compressed;
+      })) {
+    has_initial_gap_ = false;
+  }
+  update_pending_files(now);
+}
+
+DirectoryTracker::FilePtr DirectoryTracker::update_file(const ListingEntry& entry,
+                                                        const DirectoryListing& listing,
+                                                        TimePoint now) {
+  FilePtr& file = files_[entry.status.id];
+  if (file && file->last_listing == listing_count_) {
+    return nullptr;  // A hard link.
+  }
+  if (file && file->entry.head.kind == Kind::kRecords && entry.head.kind == Kind::kUnreadable) {
+    file->last_listing = listing_count_;
+    return nullptr;
+  }
+  const bool is_replaced = file && !continues_content(file->entry.head, entry.head);
+  if (is_replaced) {
+    file->is_overwritten = entry.head.kind != Kind::kInvalid;
+    remove_file(file, now);
+  }
+  const bool is_new = !file || is_replaced;
+  if (is_new) {
+    file = std::make_shared<File>(
+        File{.first_listing = listing_count_,
+             .change_time = now,
+             .is_unannounced = listing_count_ == 1 || !entry.activity.was_written,
+             .overwrites_capture = is_replaced});
+    if (listing_count_ == 1) {
+      file->change_time -= std::chrono::nanoseconds(
+          std::clamp<std::int64_t>(listing.begin_time - entry.status.modification_time, 0,
+                                   std::chrono::nanoseconds(kOpenUploadTimeout).count()));
+    }
+  } else if (!file->entry.status.has_same_version(entry.status)) {
+    file->change_time = now;
+  }
+  const FileHead earlier_head = std::exchange(file->entry, entry).head;
+  file->last_listing = listing_count_;
+  const bool is_new_content = is_new || earlier_head.kind != entry.head.kind;
+  if (is_new_content) {
+    file->max_content_size.reset();
+  } else if (entry.head.kind == Kind::kRecords &&
+             earlier_head.fingerprint != entry.head.fingerprint) {
+    captures_[entry.head.fingerprint] = file->capture;
+  }
+  // The size in an unfinished compressed file is arbitrary.
+  file->max_content_size = entry.head.is_compressed
+                               ? entry.head.content_size
+                               : std::max(file->max_content_size, entry.head.content_size);
+  return is_new_content || (entry.head.kind == Kind::kEmpty && entry.activity.was_reopened)
+             ? file
+             : nullptr;
+}
+
+void DirectoryTracker::remove_file(const FilePtr& file, TimePoint now) {
+  file->is_removed = true;
+  file->change_time = now;
+  std::erase(file->capture->listed_files, file.get());
+  removed_files_.push_back(file);
+}
+
+void DirectoryTracker::assign_capture(File& file, bool has_gap) {
+  const FileHead& head = file.entry.head;
+  if (file.capture) {
+    std::erase(file.capture->listed_files, &file);
+    file.capture = nullptr;
+  }
+  if (head.kind == Kind::kRecords) {
+    file.capture = captures_[head.fingerprint].lock();
+  } else if (const std::string_view stem = remove_compression_suffix(file.entry.path);
+             head.kind != Kind::kEmpty && stem != file.entry.path) {
+    for (const FilePtr& other : files_ | std::views::values) {
+      if (other->entry.path == stem && other->entry.head.kind == Kind::kRecords) {
+        file.capture = other->capture;
+      }
+    }
+  }
+  if (!file.capture) {
+    file.capture = std::make_shared<Capture>(Capture{.serial = ++capture_count_});
+    if (head.kind == Kind::kRecords) {
+      file.capture->first_time = head.is_hdr ? 0 : head.first_key.time;
+      file.capture->follows_unobserved_time = has_gap || file.is_unannounced;
+      captures_[head.fingerprint] = file.capture;
+      has_gap_before_next_capture_ = false;
+      has_initial_gap_ &= listing_count_ == 1;
+    }
+  }
+  file.capture->listed_files.push_back(&file);
+}
+
+bool DirectoryTracker::apply_removal(const UnlistedRemoval& removal) {
+  const std::string_view stem = remove_compression_suffix(removal.path);
+  bool has_related_name = removal.may_have_link;
+  bool has_earlier_original = false;
+  const File* listed_file = nullptr;
+  const auto inspect_file = [&](const FilePtr& file) {
+    const bool has_records = file->entry.head.kind == Kind::kRecords;
+    if (file->entry.status.id == removal.listed_id && file->entry.head.kind != Kind::kEmpty) {
+      listed_file = file.get();
+    }
+    has_related_name |= has_records && remove_compression_suffix(file->entry.path) == stem;
+    has_earlier_original |= has_records && file->entry.path == stem && stem != removal.path &&
+                            file->first_listing != listing_count_;
+  };
+  std::ranges::for_each(removed_files_, inspect_file);
+  std::ranges::for_each(files_ | std::views::values, inspect_file);
+
+  // The reader of a file has its descriptor, and so gets all of it.
+  if (listed_file != nullptr &&
+      (listed_file == current_.get() || listed_file->was_read_after_removal)) {
+    return false;
+  }
+  if (has_earlier_original && !removal.replaces_original) {
+    ++step_.loss.unobserved_microseconds;
+    return false;
+  }
+  if (listed_file == nullptr && !has_related_name) {
+    add_unknown_loss(fmt::format("{}: the file was removed before it could be read", removal.path));
+  }
+  return true;
+}
+
+void DirectoryTracker::update_pending_files(TimePoint now) {
+  const std::size_t expired_count = std::erase_if(removed_files_, [&](const FilePtr& file) {
+    return file != current_ && !file->is_pending() &&
+           now - file->change_time >= kRemovedFileLifetime;
+  });
+  if (expired_count != 0) {
+    std::erase_if(captures_, [](const auto& item) { return item.second.expired(); });
+  }
+  pending_files_.clear();
+  const auto add_file = [&](const FilePtr& file) {
+    if (file->is_pending() || file == current_) {
+      pending_files_.push_back(file);
+    }
+  };
+  std::ranges::for_each(files_ | std::views::values, add_file);
+  std::ranges::for_each(removed_files_, add_file);
+  std::ranges::sort(pending_files_, {}, [](const FilePtr& file) {
+    return std::tuple(file->capture->first_time, file->capture->serial, file->is_removed,
+                      file->entry.head.is_compressed, file->entry.status.id);
+  });
+}
+
+FollowStep DirectoryTracker::take_step(InputLedger& ledger, TimePoint now, bool is_stopping) {
+  if (is_stopping) {
+    for (const FilePtr& file : pending_files_) {
+      if (file->is_removed && file->is_pending() && !file->has_usable_copy()) {
+        resolve_file(*file, ledger);
+      }
+    }
+    return std::exchange(step_, {});
+  }
+  Selection selection = select_file(now);
+  for (; selection.action == Action::kResolve; selection = select_file(now)) {
+    resolve_file(*selection.file, ledger);
+    std::erase(pending_files_, selection.file);
+  }
+  if (selection.action == Action::kFail) {
+    step_.error = Error{ErrorCode::kInvalidArgument, selection.file->entry.head.fingerprint};
+  } else if (selection.action == Action::kRead) {
+    current_ = selection.file;
+    step_.file = current_->entry;
+    step_.follows_unobserved_time =
+        has_gap_before_next_read_ || current_->capture->follows_unobserved_time;
+  }
+  return std::exchange(step_, {});
+}
+
+bool DirectoryTracker::may_grow(TimePoint now) const {
+  const bool is_idle = current_->entry.activity.writer == WriterState::kClosed ||
+                       now - current_->change_time >= kIdleTimeout;
+  return !is_idle ||
+         (step_.loss.unknown_loss_count == 0 && select_file(now).action == Action::kWait);
+}
+
+void DirectoryTracker::finish_file(const InputOutcome& outcome, const FileStatus& status) {
+  const FilePtr file = std::exchange(current_, nullptr);
+  Capture& capture = *file->capture;
+  const bool is_rewritten = outcome.error && outcome.error->code == ErrorCode::kNotFound;
+  const bool has_reached_end = outcome.is_complete || outcome.is_shorter_version;
+  file->read_status = status;
+  file->read_bytes = std::max(outcome.statistics.content_byte_count,
+                              has_reached_end && !file->entry.head.is_compressed ? status.size : 0);
+  file->record_count = outcome.record_count;
+  file->failure = is_rewritten || has_reached_end ? std::nullopt : outcome.error;
+  file->is_interrupted = !has_reached_end && !file->failure;
+  file->was_read_after_removal = has_reached_end && (file->is_removed || status.is_deleted);
+
+  if (!capture.is_collected) {
+    repeated_serials_.clear();
+  } else if (outcome.sent_record_count == 0) {
+    repeated_serials_.insert(capture.serial);
+  }
+  const bool is_new_capture =
+      outcome.sent_record_count != 0 && outcome.sent_record_count == outcome.record_count;
+  if (is_new_capture && capture.first_time >= max_first_time_) {
+    max_first_time_ = capture.first_time;
+    has_gap_before_next_read_ = false;
+  }
+  if (has_reached_end || outcome.sent_record_count != 0) {
+    capture.is_collected = true;
+    capture.follows_unobserved_time = false;
+  }
+  if (has_reached_end) {
+    ++capture.read_count;
+    capture.read_bytes = std::max(capture.read_bytes, file->read_bytes);
+    // It was truncated before its earlier end had been read.
+    has_gap_before_next_read_ |= !file->entry.head.is_compressed && !file->is_unread() &&
+                                 file->max_content_size > capture.read_bytes;
+  }
+  file->capture_read_count = capture.read_count;
+  if (!file->is_pending()) {
+    std::erase(pending_files_, file);
+  }
+}
+
+std::int64_t DirectoryTracker::compute_watermark() const {
+  std::int64_t watermark = listing_time_ - kFileTimeResolution.count();
+  for (const FilePtr& file : pending_files_) {
+    watermark = std::min(watermark, file->entry.status.change_time - 1);
+  }
+  return watermark;
+}
+
+DirectoryTracker::Selection DirectoryTracker::select_file(TimePoint now) const {
+  for (const bool is_repeated : {false, true}) {
+    for (const FilePtr& file : pending_files_) {
+      if (file == current_ || repeated_serials_.contains(file->capture->serial) != is_repeated) {
+        continue;
+      }
+      if (const Action action = choose_action(*file, now); action != Action::kSkip) {
+        return {file, action};
+      }
+    }
+  }
+  return {};
+}
+
+DirectoryTracker::Action DirectoryTracker::choose_action(const File& file, TimePoint now) const {
+  const Duration idle_duration = now - file.change_time;
+  const FileHead& head = file.entry.head;
+  const WriterState writer = file.entry.activity.writer;
+  if (file.is_removed) {
+    if (std::ranges::any_of(file.capture->listed_files, &File::is_pending)) {
+      return Action::kSkip;
+    }
+    return file.is_superseded() || idle_duration >= kIdleTimeout ? Action::kResolve : Action::kWait;
+  }
+  if (head.kind == Kind::kUnreadable) {
+    if (file.has_usable_copy()) {
+      return Action::kSkip;
+    }
+    return idle_duration >= kPermissionTimeout ? Action::kFail : Action::kWait;
+  }
+  // Later files wait for the only version of a new capture, because they must follow it.
+  const bool is_awaited =
+      head.is_compressed && !file.capture->is_collected && !file.has_usable_copy();
+  const bool is_idle = writer == WriterState::kClosed || idle_duration >= kIdleTimeout;
+  if (file.is_unread()) {
+    // Only an intact, uncompressed capture can be read while it is written.
+    if (is_idle || (head.kind == Kind::kRecords && !head.is_compressed && !file.failure)) {
+      return Action::kRead;
+    }
+    return is_awaited ? Action::kWait : Action::kSkip;
+  }
+  // It has failed, and may yet be completed.
+  if (!head.is_compressed) {
+    return is_idle ? Action::kResolve : Action::kSkip;
+  }
+  const bool is_abandoned =
+      idle_duration >= (writer == WriterState::kClosed ? kUploadTimeout : kOpenUploadTimeout) ||
+      (is_awaited && writer != WriterState::kOpen && idle_duration >= kIdleTimeout &&
+       has_later_capture(file));
+  if (is_abandoned) {
+    return Action::kResolve;
+  }
+  return is_awaited && idle_duration < kUploadTimeout ? Action::kWait : Action::kSkip;
+}
+
+bool DirectoryTracker::has_later_capture(const File& file) const {
+  return std::ranges::any_of(pending_files_, [&](const FilePtr& other) {
+    return other != current_ && other->entry.head.kind == Kind::kRecords &&
+           !other->capture->is_collected &&
+           std::tie(other->capture->first_time, other->capture->serial) >
+               std::tie(file.capture->first_time, file.capture->serial);
+  });
+}
+
+void DirectoryTracker::resolve_file(File& file, InputLedger& ledger) {
+  if (file.is_unread()) {
+    resolve_removal(file, ledger);
+  } else {
+    resolve_failure(file, ledger);
+  }
+  file.read_status = file.entry.status;
+  file.failure.reset();
+  file.is_interrupted = false;
+}
+
+void DirectoryTracker::resolve_failure(File& file, InputLedger& ledger) {
+  Capture& capture = *file.capture;
+  const FileHead& head = file.entry.head;
+  const bool is_refused = file.failure->code == ErrorCode::kConflict;
+  const bool is_in_ledger =
+      head.kind == Kind::kRecords && !head.is_hdr && ledger.has_first_key(head.first_key);
+  // A refused copy of a collected capture has outlived its entry in the ledger.
+  const bool is_copy = is_refused ? capture.read_count != 0 && !is_in_ledger && !head.is_hdr
+                                  : head.is_compressed && file.record_count == 0 &&
+                                        (capture.is_collected || is_in_ledger);
+  if (is_copy || (file.read_status && !is_refused && file.is_superseded())) {
+    resolve_unread_copy(file);
+    return;
+  }
+  const bool is_first_failure = ledger.record_refusal(XXH3_64bits_withSeed(
+      head.fingerprint.data(), head.fingerprint.size(), is_refused ? 0 : file.record_count));
+  // As `shred` does, something other than a capture program has overwritten it.
+  if (head.kind == Kind::kInvalid && file.overwrites_capture) {
+    has_gap_before_next_read_ = true;
+  } else if (is_first_failure) {
+    add_unknown_loss(file.failure->message);
+  }
+  capture.is_lost = true;
+  has_gap_before_next_read_ |= capture.follows_unobserved_time || head.kind == Kind::kRecords;
+}
+
+void DirectoryTracker::resolve_removal(File& file, InputLedger& ledger) {
+  Capture& capture = *file.capture;
+  const FileHead& head = file.entry.head;
+  if (ledger.find_unchanged_file(file.entry.status) != nullptr) {
+    return;
+  }
+  // The first headers of different .hdr files can be equal, so only a restart relies on the ledger.
+  const bool is_collected = capture.is_collected || (head.kind == Kind::kRecords &&
+                                                     (!head.is_hdr || file.first_listing == 1) &&
+                                                     ledger.has_first_key(head.first_key));
+  const bool has_unread_end =
+      file.read_status && !file.failure && !file.is_superseded() && !head.is_compressed &&
+      (file.max_content_size > file.read_bytes || (file.is_interrupted && file.is_overwritten));
+  if (head.kind == Kind::kInvalid && file.overwrites_capture) {
+    has_gap_before_next_read_ = true;
+  } else if (!is_collected || has_unread_end) {
+    if (!std::exchange(capture.is_lost, true)) {
+      add_unknown_loss(fmt::format("{}: the file was {} before {} read", file.entry.path,
+                                   file.is_overwritten ? "overwritten" : "removed",
+                                   is_collected ? "its end was" : "it was"));
+    }
+    has_gap_before_next_read_ = true;
+  } else {
+    resolve_unread_copy(file);
+    has_gap_before_next_read_ |= file.is_interrupted && !file.is_superseded();
+  }
+}
+
+void DirectoryTracker::resolve_unread_copy(const File& file) {
+  const bool is_compressed = file.entry.head.is_compressed;
+  const bool is_unfinished = is_compressed && file.entry.activity.writer == WriterState::kOpen;
+  if (file.max_content_size > file.capture->read_bytes && !is_unfinished) {
+    has_gap_before_next_read_ = true;
+  } else if (is_compressed ? !file.is_removed || file.max_content_size != file.capture->read_bytes
+                           : !file.max_content_size && !file.is_superseded()) {
+    // Nothing shows that it had more records, or that it had none.
+    ++step_.loss.unobserved_microseconds;
+  }
+}
+
+void DirectoryTracker::add_unknown_loss(std::string warning) {
+  ++step_.loss.unknown_loss_count;
+  step_.warnings.push_back(std::move(warning));
+}
+
+}  // namespace trafmat

@@ -1,0 +1,153 @@
+#include "collector/follow/directory_events.h"
+
+#include <algorithm>
+#include <set>
+#include <string_view>
+#include <utility>
+
+#include "capture/files/decompressor.h"
+
+namespace trafmat {
+namespace {
+
+bool is_visible(std::string_view path) {
+  return !path.substr(path.rfind('/') + 1).starts_with('.');
+}
+
+}  // namespace
+
+void DirectoryEvents::apply_event(const DirectoryEvent& event) {
+  ++serial_;
+  switch (event.kind) {
+    case DirectoryEvent::Kind::kCreate:
+      insert_file(event.path,
+                  {.event_serial = serial_, .writer = WriterState::kOpen, .may_be_link = true});
+      break;
+    case DirectoryEvent::Kind::kModify: {
+      File& file = get_file(event.path);
+      if (file.writer != WriterState::kOpen && file.has_unlisted_write()) {
+        file.reopen_serial = serial_;
+      }
+      file.write_serial = file.event_serial = serial_;
+      file.writer = WriterState::kOpen;
+      file.may_be_link = false;
+      break;
+    }
+    case DirectoryEvent::Kind::kCloseWrite: {
+      File& file = get_file(event.path);
+      file.event_serial = serial_;
+      file.writer = WriterState::kClosed;
+      file.may_be_link = false;
+      break;
+    }
+    case DirectoryEvent::Kind::kDelete:
+      remove_file(event.path);
+      break;
+    case DirectoryEvent::Kind::kMoveFrom: {
+      File file = get_file(event.path);
+      file.name_serial = serial_;
+      files_.erase(event.path);
+      moved_files_[event.cookie] = {event.path, file};
+      break;
+    }
+    case DirectoryEvent::Kind::kMoveTo: {
+      const auto moved = moved_files_.extract(event.cookie);
+      insert_file(event.path, moved ? moved.mapped().file
+                                    : File{.write_serial = serial_,
+                                           .event_serial = serial_,
+                                           .writer = WriterState::kClosed});
+      break;
+    }
+    case DirectoryEvent::Kind::kOverflow:
+      files_.clear();
+      moved_files_.clear();
+      has_missed_events_ = true;
+      break;
+  }
+}
+
+void DirectoryEvents::end_listing(DirectoryListing& listing) {
+  // The kMoveTo of a rename within the directory directly follows its kMoveFrom.
+  std::erase_if(moved_files_, [&](const auto& item) {
+    const auto& [path, file] = item.second;
+    if (file.name_serial <= begin_serial_) {
+      record_removal(path, file);
+    }
+    return file.name_serial <= begin_serial_;
+  });
+
+  std::set<std::string_view> listed_paths;
+  for (ListingEntry& entry : listing.entries) {
+    listed_paths.insert(entry.path);
+    File& file = get_file(entry.path);
+    entry.activity.was_written = file.event_serial > file.listing_serial;
+    entry.activity.was_reopened = file.reopen_serial > file.listing_serial;
+    // Otherwise the entry can be that of the file that had the name before.
+    const bool has_stable_name = file.name_serial <= begin_serial_;
+    if (has_stable_name) {
+      file.listing_serial = begin_serial_;
+      file.listed_id = entry.status.id;
+      file.may_be_link &= entry.head.kind == FileHead::Kind::kEmpty;
+      file.replaces_original = false;
+    }
+    entry.activity.writer =
+        has_stable_name && !file.has_unlisted_write() ? file.writer : WriterState::kOpen;
+  }
+  // Another host of a network file system removes files without an event.
+  std::erase_if(files_, [&](const auto& item) {
+    const auto& [path, file] = item;
+    return is_visible(path) && !listed_paths.contains(path) &&
+           std::max(file.name_serial, file.event_serial) <= previous_begin_serial_;
+  });
+  previous_begin_serial_ = begin_serial_;
+  listing.removals = std::exchange(removals_, {});
+  listing.has_missed_events = std::exchange(has_missed_events_, false);
+}
+
+DirectoryEvents::File& DirectoryEvents::get_file(const std::string& path) {
+  File& file = files_[path];
+  file.was_visible |= is_visible(path);
+  return file;
+}
+
+void DirectoryEvents::insert_file(const std::string& path, File file) {
+  remove_file(path);
+  file.name_serial = serial_;
+  file.was_visible |= is_visible(path);
+  files_.emplace(path, file);
+}
+
+void DirectoryEvents::remove_file(const std::string& path) {
+  if (const auto node = files_.extract(path)) {
+    record_removal(path, node.mapped());
+  }
+}
+
+void DirectoryEvents::record_removal(const std::string& path, const File& file) {
+  const bool is_unlisted_link = file.may_be_link && !file.listed_id;
+  if (!file.was_visible || !(file.has_unlisted_write() || is_unlisted_link)) {
+    return;
+  }
+  if (File* copy = find_compressed_copy(path, file)) {
+    copy->replaces_original = true;
+    return;
+  }
+  const bool may_have_link = std::ranges::any_of(files_, [&](const auto& item) {
+    return item.second.may_be_link && item.second.name_serial > file.write_serial;
+  });
+  removals_.push_back({path, file.listed_id, file.replaces_original, may_have_link});
+}
+
+DirectoryEvents::File* DirectoryEvents::find_compressed_copy(const std::string& path,
+                                                             const File& original) {
+  for (auto item = files_.upper_bound(path); item != files_.end() && item->first.starts_with(path);
+       ++item) {
+    if (remove_compression_suffix(item->first) == path &&
+        item->second.write_serial > original.write_serial) {
+      return &item->second;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace trafmat

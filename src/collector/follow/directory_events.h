@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "collector/follow/directory_listing.h"
+
+namespace trafmat {
+
+// A change notification for a file of a directory, as inotify reports it.
+struct DirectoryEvent {
+  enum class Kind : std::uint8_t {
+    kCreate,
+    kModify,
+    kCloseWrite,
+    kDelete,
+    kMoveFrom,
+    kMoveTo,
+    kOverflow,  // Events were discarded.
+  };
+
+  Kind kind = Kind::kOverflow;
+  std::string path;
+  std::uint32_t cookie = 0;  // Pairs kMoveFrom with kMoveTo.
+};
+
+// Adds to each listing what happened since the previous one. Performs no I/O.
+class DirectoryEvents {
+ public:
+  void apply_event(const DirectoryEvent& event);
+
+  // Call it after all pending events, and before the directory is read.
+  void begin_listing() { begin_serial_ = serial_; }
+  // Call it after the events that occurred while listing.entries were read. Sets their activity,
+  // and the listing's removals and has_missed_events.
+  void end_listing(DirectoryListing& listing);
+
+ private:
+  // Each serial is that of the newest such event, or 0.
+  struct File {
+    [[nodiscard]] bool has_unlisted_write() const { return write_serial > listing_serial; }
+
+    std::uint64_t name_serial = 0;  // It was created or moved.
+    std::uint64_t write_serial = 0;
+    std::uint64_t reopen_serial = 0;
+    std::uint64_t event_serial = 0;    // Of any kind but a rename.
+    std::uint64_t listing_serial = 0;  // Its last listing reflects all events up to this one.
+    std::optional<FileId> listed_id;
+    WriterState writer = WriterState::kUnknown;
+    bool was_visible = false;
+    bool may_be_link = false;  // It was created, and neither modified nor closed.
+    bool replaces_original = false;
+  };
+
+  struct MovedFile {
+    std::string path;
+    File file;
+  };
+
+  File& get_file(const std::string& path);
+  // Removes any other file that has `path`.
+  void insert_file(const std::string& path, File file);
+  void remove_file(const std::string& path);
+  void record_removal(const std::string& path, const File& file);
+  // Returns the compressed file with the stem `path` that was written after `original`, or null.
+  File* find_compressed_copy(const std::string& path, const File& original);
+
+  std::map<std::string, File> files_;
+  std::map<std::uint32_t, MovedFile> moved_files_;  // By cookie, until kMoveTo.
+  std::vector<UnlistedRemoval> removals_;
+  std::uint64_t serial_ = 0;
+  std::uint64_t begin_serial_ = 0;
+  std::uint64_t previous_begin_serial_ = 0;
+  bool has_missed_events_ = false;
+};
+
+}  // namespace trafmat

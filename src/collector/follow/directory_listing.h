@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "capture/files/file_status.h"
+#include "collector/ledger/record_key.h"
+
+namespace trafmat {
+
+// What the first bytes of a file show.
+struct FileHead {
+  enum class Kind : std::uint8_t {
+    kEmpty,  // No record yet.
+    kRecords,
+    kInvalid,     // In no input format, or compressed and too short to have a record.
+    kUnreadable,  // It cannot be opened.
+  };
+
+  Kind kind = Kind::kEmpty;
+  // With kRecords, it is equal in all versions and copies of a capture, and that of a short .hdr
+  // file can grow by appending. Otherwise the first bytes, or the error message.
+  std::string fingerprint;
+  RecordKey first_key{};  // Only with kRecords.
+  bool is_compressed = false;
+  bool is_hdr = false;
+  // The size after decompression, if the file states it and has no padding.
+  std::optional<std::uint64_t> content_size;
+};
+
+enum class WriterState : std::uint8_t { kUnknown, kOpen, kClosed };
+
+// What change notifications show about a file.
+struct FileActivity {
+  WriterState writer = WriterState::kUnknown;
+  bool was_written = false;  // Created, modified or closed since the previous listing.
+  // Modified after an earlier writer had closed content that no listing had seen.
+  bool was_reopened = false;
+};
+
+struct ListingEntry {
+  std::string path;
+  FileStatus status;
+  FileHead head;
+  FileActivity activity;
+};
+
+// A file that was written after its last listing, and then deleted, replaced or moved away.
+struct UnlistedRemoval {
+  std::string path;
+  std::optional<FileId> listed_id;  // Unless no listing had it.
+  // Whether it was the only copy of such a file, which was compressed into it.
+  bool replaces_original = false;
+  bool may_have_link = false;  // Whether a newer name may be a hard link of it.
+};
+
+// The visible regular files of a directory, and what happened since the previous listing.
+struct DirectoryListing {
+  std::vector<ListingEntry> entries;  // In the natural order of their names.
+  std::vector<UnlistedRemoval> removals;
+  bool has_missed_events = false;
+  std::int64_t begin_time = 0;  // By the clock of FileStatus.
+};
+
+}  // namespace trafmat
