@@ -12,8 +12,6 @@
 
 namespace trafmat {
 
-struct SamplePosition;
-
 // Of an sFlow or IPFIX input. A datagram of IPFIX is a message, and a sample is a data record.
 struct SampleStatistics {
   std::uint64_t datagram_count = 0;
@@ -30,10 +28,13 @@ struct SampleStatistics {
   std::uint64_t other_direction_sample_count = 0;  // Excluded by the SflowDirection.
   std::uint64_t ambiguous_sample_count = 0;        // See SflowDirection::kUnspecified.
   std::uint64_t unknown_port_sample_count = 0;     // Of sFlow agents whose ports were not stored.
-  std::uint64_t unknown_template_set_count = 0;    // IPFIX data sets that could not be decoded.
-  std::uint64_t held_sample_count = 0;             // IPFIX records that still wait for their rate.
-  std::uint64_t unknown_rate_sample_count = 0;     // Those that were discarded without one.
-  bool has_unknown_rate = false;                   // See DecodeOptions::allows_unknown_rate.
+  std::uint64_t excluded_port_sample_count = 0;    // See DecodeOptions::sflow_excluded_ports.
+  std::uint64_t shared_traffic_sample_count =
+      0;  // Counted, although another agent has their traffic.
+  std::uint64_t unknown_template_set_count = 0;  // IPFIX data sets that could not be decoded.
+  std::uint64_t held_sample_count = 0;           // IPFIX records that still wait for their rate.
+  std::uint64_t unknown_rate_sample_count = 0;   // Those that were discarded without one.
+  bool has_unknown_rate = false;                 // See DecodeOptions::allows_unknown_rate.
   // One packet in this many was sampled. 0 before the first flow sample.
   std::uint32_t min_sampling_rate = 0;
   std::uint32_t max_sampling_rate = 0;
@@ -62,37 +63,6 @@ struct InputStatistics {
   // The bits of the timestamp of a capture's first packet, or 0 if it has none. Release 0.1.0
   // identified a file by them.
   std::uint64_t first_timestamp = 0;
-};
-
-// A stream of packet headers, one for each packet. Not thread-safe.
-class HeaderSource {
- public:
-  virtual ~HeaderSource() = default;
-
-  // Returns the next headers, valid until the next call, or an empty span at the end. Blocks only
-  // until one header is available. All headers before a malformed record precede its error.
-  virtual Result<std::span<const PacketHeader>> read_headers() = 0;
-
-  // Returns the loss that was detected since the previous call, each loss once. It precedes, or
-  // lies among, the headers of the last read; after the last header, it ends the stream. Counts are
-  // packets on the wire, so a lost sample counts as its sampling rate. Called after every read.
-  [[nodiscard]] virtual PacketLoss take_loss() { return {}; }
-
-  // Returns, for each header of the last read, the number of packets that it represents (at least
-  // 1), or an empty span if the input is not sampled. Valid until the next read.
-  [[nodiscard]] virtual std::span<const std::uint32_t> get_sampling_rates() const { return {}; }
-
-  // Returns the capture time of each header of the last read, or an empty span if the input is not
-  // a capture file or pipe. Valid until the next read.
-  [[nodiscard]] virtual std::span<const CaptureTime> get_timestamps() { return {}; }
-
-  // Returns the position after the last read, or null unless the input is a capture of sFlow or
-  // IPFIX with at least one record.
-  [[nodiscard]] virtual std::shared_ptr<const SamplePosition> get_sample_position() const {
-    return nullptr;
-  }
-
-  [[nodiscard]] virtual InputStatistics get_statistics() = 0;
 };
 
 }  // namespace trafmat

@@ -77,8 +77,7 @@ Result<std::unique_ptr<RecordSource>> open_unnamed_source(const Input& input, co
     return open_interface_source(input.name, stop, input.options);
   }
   if (input.kind == InputKind::kUdpSocket) {
-    return make_error(ErrorCode::kInternal, "no source for {}",
-                      input.name.substr(kUdpScheme.size()));
+    return open_udp_listener(input.name.substr(kUdpScheme.size()), input.senders, stop);
   }
   TRAFMAT_ASSIGN(std::shared_ptr<const ListedFile> file, open_descriptor(input));
   const auto open_bytes = [file, &stop, may_grow = input.may_grow,

@@ -10,6 +10,15 @@
 
 namespace trafmat {
 
+std::string format_ip_address(const IpAddress& address) {
+  const ByteSpan ipv4_address = ByteSpan(address).last(4);
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  if (address == make_ip_address(ipv4_address)) {
+    return inet_ntop(AF_INET, ipv4_address.data(), text.data(), text.size());
+  }
+  return fmt::format("[{}]", inet_ntop(AF_INET6, address.data(), text.data(), text.size()));
+}
+
 Result<IpNetwork> IpNetwork::parse_text(std::string_view name, std::string_view text) {
   const std::size_t slash = text.find('/');
   const std::string host(text.substr(0, slash));

@@ -3,6 +3,7 @@
 #include <array>
 #include <compare>
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 #include "common/bytes.h"
@@ -20,6 +21,9 @@ using IpAddress = std::array<std::uint8_t, 16>;
   }
   return {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xFF, 0xFF, bytes[0], bytes[1], bytes[2], bytes[3]};
 }
+
+// An IPv6 address is in brackets, so that a port can follow.
+[[nodiscard]] std::string format_ip_address(const IpAddress& address);
 
 struct UdpEndpoint {
   auto operator<=>(const UdpEndpoint&) const = default;

@@ -1,10 +1,10 @@
 #include "cli/input_options.h"
 
-#include <algorithm>
-#include <boost/json/value.hpp>
 #include <numeric>
 
 #include "capture/input_warnings.h"
+#include "capture/sampling/sflow_port_list.h"
+#include "capture/sampling/sflow_port_list.h"
 #include "cli/diagnostics.h"
 #include "cli/table.h"
 #include "common/process.h"
@@ -38,6 +38,7 @@ boost::json::object convert_sample_statistics(InputFormat format, const SampleSt
     output["dropped_samples"] = samples.dropped_sample_count;
     output["ambiguous_samples"] = samples.ambiguous_sample_count;
     output["other_direction_samples"] = samples.other_direction_sample_count;
+    output["excluded_port_samples"] = samples.excluded_port_sample_count;
   } else {
     output["missing_records"] = samples.missing_count;
     output["unknown_template_sets"] = samples.unknown_template_set_count;
@@ -71,6 +72,19 @@ void InputOptions::add_options(CLI::App& command) {
       "The samples to count (default: traffic that is sampled in both "
       "directions counts once); once counts egress only "
       "if the ingress is not sampled");
+  command
+      .add_option_function<std::string>(
+          "--sflow-exclude-ports",
+          [this](const std::string& text) {
+            Result<std::set<SflowPort>> ports = parse_sflow_ports(text);
+            if (!ports.ok()) {
+              throw CLI::ValidationError("--sflow-exclude-ports", ports.error().message);
+            }
+            settings.options.sflow_excluded_ports = std::move(*ports);
+          },
+          "The ports that connect sampled switches, or none; packets that enter through them do "
+          "not count again")
+      ->type_name("AGENT:IFINDEX,...");
   command
       .add_option("--ipfix-sampling-rate", settings.options.ipfix_sampling_rate,
                   "The sampling rate of IPFIX records whose exporter has stated none")

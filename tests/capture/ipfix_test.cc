@@ -204,8 +204,7 @@ TEST(IpfixTest, RotatedCaptureContinuesThePreviousOne) {
     HeaderBatch total;
     decoder->begin_input({});
     for (const std::string& message : messages) {
-      const std::string frame = make_udp_frame(message);
-      const CapturedPacket packet(LinkLayer::kEthernet, as_byte_span(frame));
+      const CapturedPacket packet(LinkLayer::kEthernet, as_byte_span(message));
       HeaderBatch batch;
       EXPECT_OK(decoder->decode_records({&packet, 1}, batch));
       std::ranges::copy(batch.sampling_rates, std::back_inserter(total.sampling_rates));

@@ -2,8 +2,8 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include "capture/sampling/sample_decoder.h"
 #include "capture/sampling/udp_listener.h"
-#include "common/clock.h"
 #include "common/port_range.h"
 #include "support/capture_samples.h"
 #include "support/test_utilities.h"
@@ -225,17 +225,16 @@ TEST(SflowTest, SteadyReorderingIsNoLoss) {
   EXPECT_EQ(measure_loss(indexes), PacketLoss{});
 }
 
-TEST(SflowTest, OnlyGapsOfEarlierEpochsAreClosed) {
+TEST(SflowTest, OnlyGapsThatOpenedBeforeATimeAreClosed) {
   const auto decoder = make_sflow_decoder({});
   HeaderBatch batch;
   const auto decode_index = [&](std::uint32_t index) {
-    decoder->decode_datagram({}, as_byte_span(make_numbered_datagram(index)), batch);
+    decoder->decode_datagram({{}, as_byte_span(make_numbered_datagram(index)), index}, batch);
   };
   decode_index(1);
   decode_index(3);
-  const std::uint64_t epoch = decoder->advance_epoch();
   decode_index(5);
-  decoder->close_gaps(epoch);
+  decoder->close_gaps(5);
   decode_index(4);
   EXPECT_FALSE(decoder->has_open_gaps());
   EXPECT_EQ(decoder->take_loss(), (PacketLoss{300, 0}));
@@ -326,17 +325,17 @@ FileDescriptor connect_sender(std::uint16_t port) {
 DecodedInput receive_datagrams(std::uint32_t datagram_count, std::string_view sender_text) {
   const PortRange ports = reserve_port_range(1).value();
   const StopFlag stop = true;
-  const auto source = open_udp_listener(fmt::format(":{}", ports.first_port),
-                                        {IpNetwork::parse_text("sender", sender_text).value()},
-                                        make_sflow_decoder({}), stop)
-                          .value();
+  const auto source =
+      open_udp_listener(fmt::format(":{}", ports.first_port),
+                        {IpNetwork::parse_text("sender", sender_text).value()}, stop)
+          .value();
   const FileDescriptor sender = connect_sender(ports.first_port);
   for (std::uint32_t index = 0; index < datagram_count; ++index) {
     const std::string datagram =
         make_sflow_datagram(1, index, {make_sflow_flow_sample(1, {make_record(index)})});
     EXPECT_OK(write_all(sender.get(), as_byte_span(datagram + std::string(8000, 0))));
   }
-  return read_all_headers(*source);
+  return read_all_headers(*source, InputFormat::kSflow, {}, {.is_socket = true});
 }
 
 TEST(SflowListenerTest, DeliversQueuedDatagramsAfterStop) {
@@ -358,30 +357,6 @@ TEST(SflowListenerTest, ReportsEveryKernelDrop) {
   EXPECT_EQ(input.total_loss, (PacketLoss{0, 1}));
 }
 
-TEST(SflowListenerTest, LargePortStateLimitsTheReadRate) {
-  constexpr std::uint32_t kSampleCount = 100;  // Per datagram, each with a new input port.
-  constexpr std::uint32_t kTimedReadCount = 10;
-  const PortRange ports = reserve_port_range(1).value();
-  const StopFlag stop = false;
-  const auto source =
-      open_udp_listener(fmt::format(":{}", ports.first_port), {}, make_sflow_decoder({}), stop)
-          .value();
-  const FileDescriptor sender = connect_sender(ports.first_port);
-  TimePoint start_time;
-  for (std::uint32_t agent = 80; agent > 0; --agent) {
-    std::vector<std::string> samples;
-    for (std::uint32_t port = 2; port < 2 + kSampleCount; ++port) {
-      samples.push_back(make_sflow_flow_sample(
-          1, {make_record(port)}, {.sequence = port, .source = 1, .input = port, .output = 1}));
-    }
-    EXPECT_OK(write_all(sender.get(), as_byte_span(make_sflow_datagram(agent, 1, samples))));
-    start_time = agent > kTimedReadCount ? Clock::now() : start_time;
-    ASSERT_EQ(source->read_headers().value().size(), kSampleCount);
-  }
-  // The state exceeds 20 KiB. Load can only increase the duration.
-  EXPECT_GE(Clock::now() - start_time, kTimedReadCount * std::chrono::milliseconds(8));
-}
-
 TEST(SflowListenerTest, SenderPrefixesOfBothFamiliesMatchBitByBit) {
   const auto contains = [](std::string_view network, std::string_view address) {
     return IpNetwork::parse_text("network", network)
@@ -398,8 +373,7 @@ TEST(SflowListenerTest, SenderPrefixesOfBothFamiliesMatchBitByBit) {
 TEST(SflowListenerTest, RefusesInvalidAddress) {
   const StopFlag stop = true;
   for (const char* address : {"6343", ":0", ":65536", "127.0.0:6343", "[::1]", "::1:6343"}) {
-    EXPECT_EQ(open_udp_listener(address, {}, make_sflow_decoder({}), stop).error().code,
-              ErrorCode::kInvalidArgument);
+    EXPECT_EQ(open_udp_listener(address, {}, stop).error().code, ErrorCode::kInvalidArgument);
   }
 }
 

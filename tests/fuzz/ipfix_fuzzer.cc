@@ -23,12 +23,12 @@ void test_input(ByteSpan input) {
   static const std::string kIntactMessage = make_seed_inputs().front();
   const auto decoder = make_ipfix_decoder({.decapsulates = true});
   HeaderBatch batch;
-  decoder->decode_datagram({}, as_byte_span(kIntactMessage), batch);
+  decoder->decode_datagram({.bytes = as_byte_span(kIntactMessage)}, batch);
   TRAFMAT_CHECK(batch.headers.size() == 2);
 
   batch.clear_headers();
-  decoder->decode_datagram({}, input, batch);
-  decoder->close_gaps();
+  decoder->decode_datagram({.bytes = input}, batch);
+  decoder->close_gaps(UINT64_MAX);
   TRAFMAT_CHECK(batch.headers.size() <= input.size());
   TRAFMAT_CHECK(batch.sampling_rates.size() == batch.headers.size());
 }

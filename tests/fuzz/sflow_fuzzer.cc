@@ -15,12 +15,12 @@ void test_input(ByteSpan input) {
   const auto decoder = make_sflow_decoder({.decapsulates = true});
   HeaderBatch batch;
   const std::vector<PacketHeader>& headers = batch.headers;
-  decoder->decode_datagram({}, input, batch);
+  decoder->decode_datagram({.bytes = input}, batch);
   constexpr std::size_t kMinRecordBytes = 8;
   TRAFMAT_CHECK(headers.size() <= input.size() / kMinRecordBytes);
 
   batch.clear_headers();
-  decoder->decode_datagram({}, as_byte_span(kIntactDatagram), batch);
+  decoder->decode_datagram({.bytes = as_byte_span(kIntactDatagram)}, batch);
   TRAFMAT_CHECK(headers.size() == (as_string_view(input) == kIntactDatagram ? 0 : 2));
 }
 

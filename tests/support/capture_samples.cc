@@ -145,29 +145,8 @@ std::string compress_gzip(const std::string& bytes) {
   return compressed;
 }
 
-DecodedInput read_all_headers(HeaderSource& source) {
-  DecodedInput decoded;
-  for (bool has_more = true; has_more;) {
-    const auto headers = source.read_headers();
-    if (const PacketLoss loss = source.take_loss(); !loss.is_empty()) {
-      decoded.losses[decoded.headers.size()] += loss;
-      decoded.total_loss += loss;
-    }
-    has_more = headers.ok() && !headers->empty();
-    if (has_more) {
-      std::ranges::copy(*headers, std::back_inserter(decoded.headers));
-      std::ranges::copy(source.get_sampling_rates(), std::back_inserter(decoded.sampling_rates));
-      std::ranges::copy(source.get_timestamps(), std::back_inserter(decoded.timestamps));
-    } else if (!headers.ok()) {
-      decoded.status = headers.error();
-    }
-  }
-  decoded.statistics = source.get_statistics();
-  return decoded;
-}
-
 DecodedInput read_all_headers(RecordSource& source, InputFormat format,
-                              const DecodeOptions& options) {
+                              const DecodeOptions& options, const DecodedInputTraits& traits) {
   struct TimestampRecorder final : RecordSource {
     Result<RecordBatch> read_records() override {
       TRAFMAT_ASSIGN(const RecordBatch batch, source->read_records());
@@ -186,6 +165,7 @@ DecodedInput read_all_headers(RecordSource& source, InputFormat format,
     return {.status = decoder.error()};
   }
   HeaderReader reader(recorder, **decoder, /*is_continued=*/false);
+  (*decoder)->begin_input(traits);
   DecodedInput decoded;
   while (decoded.status.ok() && !reader.is_at_end()) {
     HeaderBatch batch;

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "capture/record_decoder.h"
 #include "capture/stream_source.h"
 
 // Builders of packets, capture files and sFlow datagrams, and a reader for them.
@@ -65,10 +66,10 @@ struct DecodedInput {
   InputStatistics statistics;
 };
 
-[[nodiscard]] DecodedInput read_all_headers(HeaderSource& source);
 [[nodiscard]] DecodedInput read_all_headers(RecordSource& source,
                                             InputFormat format = InputFormat::kPcap,
-                                            const DecodeOptions& options = {});
+                                            const DecodeOptions& options = {},
+                                            const DecodedInputTraits& traits = {});
 
 // Decodes `bytes` as if each read returned at most `read_size` bytes.
 [[nodiscard]] DecodedInput decode_input(std::string_view bytes, InputFormat format,

@@ -1,6 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <set>
+#include <utility>
+
+#include "capture/ip_address.h"
 
 namespace trafmat {
 
@@ -40,12 +45,17 @@ struct DecodingStep {
   std::uint32_t decapsulates = 0;
 };
 
+using SflowPort = std::pair<IpAddress, std::uint64_t>;  // An agent address and an ifIndex.
+
 struct DecodeOptions {
   // Whether a tunnel's innermost packet counts, instead of the outermost.
   bool decapsulates = false;
   // If not 0, a larger TCP packet counts as the segments that offload merged into it.
   std::uint32_t mtu = 0;
   SflowDirection sflow_direction = SflowDirection::kUnspecified;
+  // The samples of packets that enter through these ports do not count. Without a value, agents
+  // that sample the same traffic are refused.
+  std::optional<std::set<SflowPort>> sflow_excluded_ports;
   // If not 0, the rate of the IPFIX records for which the exporter has stated none.
   std::uint32_t ipfix_sampling_rate = 0;
   // Whether IPFIX records count once each, instead of being refused, if no rate is stated at all.

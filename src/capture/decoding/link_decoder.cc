@@ -222,6 +222,17 @@ bool fills_frame(std::size_t total_bytes, std::size_t wire_bytes) {
          wire_bytes - total_bytes <= kMaxTrailerBytes;
 }
 
+// A mirror session that truncates packets leaves no trace of their size. Returns whether `bytes`
+// begins with an IPv6 header whose addresses are in ranges that routed packets use.
+bool is_truncated_ipv6(ByteSpan bytes, std::size_t wire_bytes) {
+  const auto is_unicast = [](std::uint8_t first_byte) {
+    return first_byte >> 5 == 1 || first_byte >> 1 == 0xFC >> 1;  // 2000::/3 or fc00::/7.
+  };
+  return bytes.size() > 24 &&
+         kIpv6HeaderBytes + boost::endian::load_big_u16(&bytes[4]) > wire_bytes &&
+         is_unicast(bytes[8]) && (is_unicast(bytes[24]) || bytes[24] == 0xFF);
+}
+
 // Labels do not name their payload, and a pseudowire without a control word begins with a MAC
 // address, whose first digit can be an IP version. Returns kBridgedEthernet for anything but IP.
 EtherType identify_mpls_payload(ByteSpan bytes, std::size_t uncaptured_bytes) {
@@ -237,7 +248,8 @@ EtherType identify_mpls_payload(ByteSpan bytes, std::size_t uncaptured_bytes) {
           ? bytes[0] == 0x45 || has_ipv4_checksum(bytes) ||
                 (has_ipv4_version_and_length(bytes) &&
                  fills_frame(boost::endian::load_big_u16(&bytes[2]), wire_bytes))
-          : fills_frame(kIpv6HeaderBytes + boost::endian::load_big_u16(&bytes[4]), wire_bytes);
+          : fills_frame(kIpv6HeaderBytes + boost::endian::load_big_u16(&bytes[4]), wire_bytes) ||
+                is_truncated_ipv6(bytes, wire_bytes);
   return is_intact && !is_ethernet_with_ipv4(bytes) ? type : kBridgedEthernet;
 }
 

@@ -1,13 +1,18 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <deque>
 #include <map>
 #include <optional>
+#include <vector>
+
+#include "capture/sampling/snapshot_archive.h"
 
 namespace trafmat {
 
 // The state of each exporter. Several keys share one if relays deliver the same datagrams.
+// State::last_use is a counter that orders the states by their last datagram.
 template <typename Key, typename State>
 class ExporterTable {
  public:
@@ -41,6 +46,43 @@ class ExporterTable {
 
   [[nodiscard]] std::deque<State>& get_states() { return states_; }
   [[nodiscard]] const std::deque<State>& get_states() const { return states_; }
+
+  // Omits the states whose last_use is below `min_use`. Returns the index that read_from() gives
+  // each state, or SIZE_MAX if it is omitted.
+  std::vector<std::size_t> write_to(SnapshotWriter& writer, std::uint64_t min_use) const {
+    std::vector<std::size_t> new_indexes(states_.size(), SIZE_MAX);
+    std::size_t count = 0;
+    for (std::size_t index = 0; index < states_.size(); ++index) {
+      if (aliases_[index] == index && states_[index].last_use >= min_use) {
+        new_indexes[index] = count++;
+      }
+    }
+    writer(count);
+    for (std::size_t index = 0; index < states_.size(); ++index) {
+      if (new_indexes[index] != SIZE_MAX) {
+        writer(states_[index]);
+      }
+    }
+    std::vector<std::pair<Key, std::size_t>> keys;
+    for (const auto& [key, index] : indexes_) {
+      new_indexes[index] = new_indexes[resolve_index(index)];
+      if (new_indexes[index] != SIZE_MAX) {
+        keys.emplace_back(key, new_indexes[index]);
+      }
+    }
+    writer(keys);
+    return new_indexes;
+  }
+
+  // Requires an empty table.
+  void read_from(SnapshotReader& reader) {
+    reader(states_, indexes_);
+    while (aliases_.size() < states_.size()) {
+      aliases_.push_back(aliases_.size());
+    }
+    reader.require_condition(std::ranges::all_of(
+        indexes_, [&](const auto& entry) { return entry.second < states_.size(); }));
+  }
 
  private:
   std::map<Key, std::size_t> indexes_;

@@ -1,6 +1,8 @@
 #include "capture/sampling/fragment_reassembler.h"
 
 #include <algorithm>
+#include <array>
+#include <ranges>
 #include <utility>
 
 namespace trafmat {
@@ -10,6 +12,7 @@ namespace {
 constexpr std::uint64_t kMaxFragmentDistance = 256;
 // A shorter first fragment may lack the fields that tell datagrams apart.
 constexpr std::size_t kMinDistinctBytes = 64;
+constexpr std::size_t kMaxStoredBytes = std::size_t{128} << 10;
 
 }  // namespace
 
@@ -68,6 +71,36 @@ std::optional<FragmentReassembler::Prefix> FragmentReassembler::take_prefix() {
                  .wire_bytes = bytes.size()},
                 std::exchange(packet.taken_bytes, bytes.size()),
                 packet.is_complete()};
+}
+
+void FragmentReassembler::write_to(SnapshotWriter& writer, std::size_t recent_count) const {
+  std::size_t begin = packets_.size();
+  for (std::size_t byte_count = 0; begin > 0; --begin) {
+    const Packet& packet = packets_[begin - 1];
+    byte_count += packet.bytes.size() + 6 * packet.ranges.size();
+    if (byte_count > kMaxStoredBytes) {
+      break;
+    }
+  }
+  writer(fragment_count_,
+         current_index_ && *current_index_ >= begin ? std::optional(*current_index_ - begin)
+                                                    : std::nullopt,
+         packets_ | std::views::drop(begin));
+  first_fragments_.write_to(writer, recent_count, std::array<std::size_t, 1>{0});
+}
+
+void FragmentReassembler::read_from(SnapshotReader& reader) {
+  reader(fragment_count_, current_index_, packets_);
+  first_fragments_.read_from(reader, 1);
+  reader.require_condition(!current_index_ || *current_index_ < packets_.size());
+  for (const Packet& packet : packets_) {
+    reader.require_condition((packet.addresses.size() == 8 || packet.addresses.size() == 32) &&
+                             !packet.ranges.empty() && std::ranges::is_sorted(packet.ranges) &&
+                             std::ranges::all_of(packet.ranges, [&](const auto& range) {
+                               return range.first <= range.second &&
+                                      range.second <= packet.bytes.size();
+                             }));
+  }
 }
 
 std::size_t FragmentReassembler::Packet::count_leading_bytes() const {

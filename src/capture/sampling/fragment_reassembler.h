@@ -32,6 +32,11 @@ class FragmentReassembler {
   // Returns the leading bytes of the packet of the last fragment, unless none of them are new.
   std::optional<Prefix> take_prefix();
 
+  // Omits the older packets beyond 128 KiB, and the hashes beyond `recent_count`.
+  void write_to(SnapshotWriter& writer, std::size_t recent_count) const;
+  // Requires a new object, which must be discarded unless `reader` is then complete.
+  void read_from(SnapshotReader& reader);
+
  private:
   struct Packet {
     // Returns the number of bytes from the start that have arrived.
@@ -39,6 +44,10 @@ class FragmentReassembler {
     [[nodiscard]] bool is_complete() const;
     // Returns false if `fragment` has another id, or contradicts the bytes that have arrived.
     [[nodiscard]] bool matches_fragment(const IpPayload& fragment) const;
+    void visit_fields(auto& archive) {
+      archive(addresses, protocol, id, first_fragment_index, bytes, ranges, total_bytes,
+              taken_bytes);
+    }
 
     std::string addresses;
     std::uint8_t protocol = 0;

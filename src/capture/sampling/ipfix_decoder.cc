@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <map>
-#include <ranges>
-#include <set>
+#include <tuple>
 
 #include "capture/decoding/packet_decoder.h"
+#include "capture/sampling/exporter_runs.h"
 #include "capture/sampling/exporter_table.h"
 #include "capture/sampling/ipfix_rates.h"
 #include "capture/sampling/ipfix_record.h"
@@ -27,6 +27,10 @@ constexpr std::size_t kMaxStateCount = std::size_t{1} << 22;
 constexpr std::size_t kMaxHeldHeaderCount = std::size_t{1} << 20;
 constexpr std::size_t kMaxHeldScopeCount = 4096;
 constexpr std::int64_t kRateTimeoutSeconds = 900;
+// Of the held headers in a snapshot, each of which takes up to 11 bytes.
+constexpr std::size_t kMaxStoredHeaderCount = std::size_t{1} << 16;
+// If messages are missing during a longer pause, templates and rates may have changed.
+constexpr CaptureTime kMaxUnobservedPause = kRateTimeoutSeconds * kMicrosecondsPerSecond;
 
 constexpr PacketHeader kUnsupportedHeader{
     .status = static_cast<std::uint8_t>(HeaderStatus::kUnsupportedEncapsulation)};
@@ -34,45 +38,76 @@ constexpr PacketHeader kUnsupportedHeader{
 // Records of one scope whose rate is unknown.
 struct HeldRecords {
   std::vector<PacketHeader> headers;
-  std::uint64_t record_count = 0;  // Includes those that exceeded kMaxHeldHeaderCount.
+  std::uint64_t record_count = 0;  // Includes those that exceeded a limit on `headers`.
+  std::uint64_t stated_count = 0;  // The leading ones, for which an unknown loss has been stated.
+};
+
+// The state of a domain at one point of its sequence.
+struct DomainRun {
+  [[nodiscard]] std::optional<std::uint32_t> count_skipped(std::uint32_t number) const {
+    return sequence.count_skipped(number);
+  }
+  [[nodiscard]] bool fills_open_gap(std::uint32_t number) const {
+    return sequence.fills_open_gap(number);
+  }
+
+  // Returns a run with the templates and rates that are known to have applied at `time`.
+  [[nodiscard]] DomainRun make_earlier_run(CaptureTime time) const {
+    DomainRun run{templates};
+    std::erase_if(run.templates,
+                  [&](const auto& entry) { return entry.second.change_time > time; });
+    if (rate_change_time <= time) {
+      run.rates = rates;
+      run.rate_change_time = rate_change_time;
+    }
+    return run;
+  }
+
+  // In the unit of kMaxStateCount.
+  [[nodiscard]] std::size_t count_elements() const {
+    std::size_t count = rates.get_size();
+    for (const auto& [id, layout] : templates) {
+      count += layout.fields.size();
+    }
+    return count;
+  }
+
+  void visit_fields(auto& archive) {
+    archive(templates, rates, rate_change_time, sequence);
+    if constexpr (std::is_same_v<decltype(archive), SnapshotReader&>) {
+      for (auto& [id, layout] : templates) {
+        layout.measure_record();
+        archive.require_condition(layout.min_record_bytes != 0);
+      }
+    }
+  }
+
+  std::map<std::uint16_t, IpfixTemplate> templates;
+  IpfixRates rates;
+  CaptureTime rate_change_time = 0;
+  IpfixSequence sequence;
 };
 
 // One observation domain of one transport session, which includes the source port (RFC 7011,
 // section 8.4).
 struct Domain {
+  [[nodiscard]] DomainRun& get_run() { return runs.get_current(); }
+  [[nodiscard]] const DomainRun& get_run() const { return runs.get_current(); }
+  // IpfixDecoder stores held_records.
+  void visit_fields(auto& archive) { archive(last_use, id, runs, hold_start_time); }
+
+  std::uint64_t last_use = 0;
   std::uint64_t id = 0;  // A hash of its key.
-  std::map<std::uint16_t, IpfixTemplate> templates;
-  IpfixRates rates;
-  IpfixSequence sequence;
+  ExporterRuns<DomainRun> runs;
   std::map<IpfixScope, HeldRecords> held_records;
   std::uint32_t hold_start_time = 0;  // The export time when held_records was last empty.
-  bool has_looked_up_state = false;   // In the SampleIndex.
+  bool is_restored = false;           // Whether an earlier process decoded its last message.
 };
 
-// Returns the sample weight, the sizes and contents of a template set and an options template set,
-// and the rates.
-std::string serialize_domain(const Domain& domain) {
-  std::string output;
-  append_big_endian(domain.sequence.get_sample_weight(), output);
-  for (const bool is_options : {false, true}) {
-    std::string set;
-    for (const auto& [id, layout] : domain.templates) {
-      if (layout.is_options == is_options) {
-        append_big_endian(id, set);
-        append_big_endian(static_cast<std::uint16_t>(layout.fields.size()), set);
-        set.append(is_options ? 2 : 0, 0);  // The number of scope fields is not used.
-        for (const IpfixTemplate::Field& field : layout.fields) {
-          append_big_endian(field.element, set);
-          append_big_endian(field.length, set);
-        }
-      }
-    }
-    append_big_endian(static_cast<std::uint32_t>(set.size()), output);
-    output += set;
-  }
-  domain.rates.append_to(output);
-  return output;
-}
+// The index of a domain, a scope, HeldRecords::record_count and stated_count, and the headers.
+using StoredRecords =
+    std::tuple<std::size_t, IpfixScope, std::uint64_t, std::uint64_t,
+               std::vector<std::tuple<std::uint32_t, std::uint32_t, std::uint8_t>>>;
 
 // Calls `visit(set_id, set)` for each set, up to a malformed one. Returns whether there is none.
 template <typename Visitor>
@@ -92,28 +127,8 @@ bool visit_sets(ByteSpan sets, Visitor visit) {
 bool has_packet_records(ByteSpan sets, const Domain& domain) {
   bool has_records = false;
   visit_sets(sets, [&](std::uint16_t set_id, const ByteReader&) {
-    const auto layout = domain.templates.find(set_id);
-    has_records |= layout != domain.templates.end() && !layout->second.is_options;
-  });
-  return has_records;
-}
-
-void add_options_ids(ByteReader set, std::set<std::uint16_t>& options_ids) {
-  while (set.get_remaining().size() >= 4) {
-    options_ids.insert(set.read_u16());
-    std::ignore = IpfixTemplate::read_from(set, set.read_u16(), true);
-  }
-}
-
-// Returns whether `sets` has a data set that neither its own options templates nor `options_ids`
-// describe. Other messages can be equal for two exporters.
-bool may_have_packet_records(ByteSpan sets, std::set<std::uint16_t> options_ids) {
-  bool has_records = false;
-  visit_sets(sets, [&](std::uint16_t set_id, ByteReader set) {
-    if (set_id == kOptionsTemplateSet) {
-      add_options_ids(set, options_ids);
-    }
-    has_records |= set_id >= kMinDataSet && !options_ids.contains(set_id);
+    const auto layout = domain.get_run().templates.find(set_id);
+    has_records |= layout != domain.get_run().templates.end() && !layout->second.is_options;
   });
   return has_records;
 }
@@ -129,44 +144,37 @@ class IpfixDecoder final : public SampleDecoder {
     return std::make_unique<IpfixDecoder>(*this);
   }
 
-  void decode_part(const UdpEndpoint& sender, ByteSpan datagram, DatagramPart part,
-                   HeaderBatch& batch) override {
-    ByteReader reader(datagram);
+  void decode_datagram(const SampleDatagram& datagram, HeaderBatch& batch) override {
+    ByteReader reader(datagram.bytes);
     const std::uint16_t version = reader.read_u16();
     const std::size_t message_bytes = reader.read_u16();
     IpfixSequence::Message message{.export_time = reader.read_u32(), .sequence = reader.read_u32()};
-    const std::pair key(sender, reader.read_u32());
+    const std::uint32_t domain_id = reader.read_u32();
     if (version != kVersion || reader.is_overrun() || message_bytes < kMessageHeaderBytes) {
       ++statistics_.ignored_packet_count;
       return;
     }
-    std::optional<std::size_t> index = domains_.find_or_insert(key, kMaxExporterCount);
+    const auto& [address, port] = datagram.sender;
+    const std::optional<std::size_t> index =
+        domains_.find_or_insert({address, port, domain_id}, kMaxExporterCount);
     if (!index) {
       ++statistics_.ignored_packet_count;
       ++loss_.unknown_loss_count;
       return;
     }
     const ByteSpan sets = reader.read_bytes(message_bytes - kMessageHeaderBytes);
-    if (std::uint64_t& id = domains_.get_states()[*index].id; id == 0) {
-      id = XXH3_64bits_withSeed(sender.address.data(), sender.address.size(),
-                                std::uint64_t{sender.port} << 32 | key.second);
-      merge_relay(*index, domains_.resolve_index(find_first_relay(id, *index)));
-      index = domains_.resolve_index(*index);
+    Domain& domain = domains_.get_states()[*index];
+    if (domain.id == 0) {
+      domain.id = XXH3_64bits_withSeed(address.data(), address.size(),
+                                       std::uint64_t{port} << 32 | domain_id);
     }
-    if ((check_stored_duplicate(datagram) &&
-         may_have_packet_records(
-             sets, list_options_ids(domains_.get_states()[*index], message.sequence))) ||
-        check_duplicate(datagram, sets, *index, batch)) {
+    time_ = datagram.time;
+    if (check_duplicate(datagram.bytes, sets, *index, batch)) {
       ++statistics_.duplicate_datagram_count;
       return;
     }
-    Domain& domain = domains_.get_states()[*index];
-    const std::optional<std::uint32_t> stored_end = find_end_after_gap(domain.id, message.sequence);
-    if (index_ && !std::exchange(domain.has_looked_up_state, true)) {
-      restore_domain(index_->find_exporter_state(domain.id, stored_end.value_or(message.sequence),
-                                                 first_time_),
-                     domain);
-    }
+    domain.last_use = ++use_count_;
+    select_run(message.sequence, domain, batch);
     if (std::int64_t{message.export_time} - domain.hold_start_time > kRateTimeoutSeconds) {
       expire_held_records(domain, batch);
     }
@@ -174,138 +182,150 @@ class IpfixDecoder final : public SampleDecoder {
       domain.hold_start_time = message.export_time;
     }
     const bool is_well_formed =
-        decode_sets(sets, datagram.first(part.decoded_bytes), domain, message, batch) &&
+        decode_sets(sets, datagram.bytes.first(datagram.decoded_bytes), domain, message, batch) &&
         !reader.is_overrun();
-    count_datagram(part, !is_well_formed);
-    if (stored_end) {
-      ++statistics_.late_datagram_count;
-      return;
-    }
+    count_datagram(datagram, !is_well_formed);
     message.has_undecoded_records |= !is_well_formed;
-    open_gap_count_ -= domain.sequence.has_open_gap() ? 1 : 0;
-    domain.sequence.track_message(message, epoch_, statistics_, loss_);
-    open_gap_count_ += domain.sequence.has_open_gap() ? 1 : 0;
-    sequence_ranges_.begin_datagram();
-    sequence_ranges_.add_range({.id = domain.id,
-                                .begin = message.sequence,
-                                .end = domain.sequence.get_next_sequence(),
-                                .is_end_known = !message.has_undecoded_records,
-                                .weight = domain.sequence.get_sample_weight()});
+    IpfixSequence& sequence = domain.get_run().sequence;
+    open_gap_count_ -= sequence.has_open_gap() ? 1 : 0;
+    sequence.track_message(message, time_, statistics_, loss_);
+    open_gap_count_ += sequence.has_open_gap() ? 1 : 0;
   }
 
-  void close_gaps(std::uint64_t end_epoch) override {
+  void close_gaps(CaptureTime end_time) override {
     for (Domain& domain : domains_.get_states()) {
-      close_domain_gaps(domain, end_epoch);
+      close_domain_gaps(domain, end_time);
     }
   }
 
-  void finish_input(HeaderBatch& batch) override {
-    close_gaps(UINT64_MAX);
+  // The held records remain, because a later command may read their rate.
+  void finish_stream(HeaderBatch& batch) override {
     for (Domain& domain : domains_.get_states()) {
-      expire_held_records(domain, batch);
+      release_held_records(domain, batch);
+      close_domain_gaps(domain, UINT64_MAX);
+      if (counts_unknown_rate()) {
+        expire_held_records(domain, batch);
+      } else {
+        state_held_records(domain);
+      }
     }
   }
 
   void reset_sequences() override {
-    close_gaps(UINT64_MAX);
     for (Domain& domain : domains_.get_states()) {
-      domain.sequence = {};
+      domain.get_run().sequence.reset_numbers();
     }
-    recent_datagrams_ = {};
+    open_gap_count_ = 0;
   }
 
-  [[nodiscard]] SampleBacklog compute_backlog() const override {
-    SampleBacklog backlog{.held_count = statistics_.held_sample_count};
-    for (const Domain& domain : domains_.get_states()) {
-      if (domain.sequence.has_open_gap()) {
-        IpfixSequence(domain.sequence).close_gaps(UINT64_MAX, backlog.open_loss);
-      }
-      for (const auto& [scope, held] : domain.held_records) {
-        std::array<std::uint64_t, IpfixScope().size()> values{};
-        std::ranges::transform(scope, values.begin(),
-                               [](const auto& value) { return value.value_or(UINT64_MAX); });
-        backlog.digest += XXH3_64bits(values.data(), sizeof(values));
-      }
-    }
-    return backlog;
-  }
-
-  [[nodiscard]] std::map<std::uint64_t, std::string> serialize_exporters() const override {
-    std::map<std::uint64_t, std::string> states;
-    std::size_t byte_count = 0;
-    for (const Domain& domain :
-         domains_.get_states() | std::views::reverse | std::views::take(kMaxExporterStateCount)) {
-      // Each template and rate takes more than one byte.
-      if (domain.templates.empty() ||
-          byte_count + domain.templates.size() + domain.rates.get_size() > kMaxExporterStateBytes) {
-        continue;
-      }
-      std::string state = serialize_domain(domain);
-      if (byte_count + kExporterStateHeaderBytes + state.size() <= kMaxExporterStateBytes) {
-        byte_count += kExporterStateHeaderBytes + state.size();
-        states.emplace(domain.id, std::move(state));
-      }
-    }
-    return states;
-  }
-
-  [[nodiscard]] Status check_sampling_rates() const override {
-    if (statistics_.unknown_rate_sample_count != 0 && !has_known_rate_) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "the IPFIX exporter stated no sampling rate for {} records; give it with "
-                        "--ipfix-sampling-rate, which is 1 if every packet is exported",
-                        statistics_.unknown_rate_sample_count);
-    }
-    return {};
-  }
-
- private:
   void discard_held_samples() override {
     for (Domain& domain : domains_.get_states()) {
       domain.held_records.clear();
     }
-    statistics_.held_sample_count = 0;
+    held_count_ = statistics_.held_sample_count = 0;
   }
 
-  void invalidate_exporter_states() override {
-    for (Domain& domain : domains_.get_states()) {
-      domain.has_looked_up_state = false;
+  Status take_refusal() override {
+    const std::uint64_t count = std::exchange(unchecked_unknown_rate_count_, 0);
+    if (count != 0 && !has_known_rate_) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the IPFIX exporter stated no sampling rate for {} records; give it with "
+                        "--ipfix-sampling-rate, which is 1 if every packet is exported",
+                        count);
     }
+    return {};
   }
 
-  // Returns the IDs of the options templates of `domain`, or none if it has passed `sequence`, so
-  // that the message can be a copy of its own. Requires index_.
-  [[nodiscard]] std::set<std::uint16_t> list_options_ids(const Domain& domain,
-                                                         std::uint32_t sequence) const {
-    std::set<std::uint16_t> options_ids;
-    const std::string state =
-        domain.has_looked_up_state && domain.sequence.get_next_sequence() == sequence
-            ? serialize_domain(domain)
-            : index_->find_exporter_state(domain.id, sequence, first_time_);
-    if (!state.empty()) {
-      ByteReader reader(as_byte_span(state));
-      std::ignore = reader.read_u32();
-      std::ignore = reader.read_bytes(reader.read_u32());
-      add_options_ids(ByteReader(reader.read_bytes(reader.read_u32())), options_ids);
+  [[nodiscard]] std::vector<ExporterUse> list_exporter_uses() const override {
+    std::vector<ExporterUse> uses;
+    for (const Domain& domain : domains_.get_states()) {
+      uses.push_back({domain.last_use, domain.runs.get_last_time()});
     }
-    return options_ids;
+    return uses;
   }
 
-  // `state` is empty, or a result of serialize_domain() that is newer than `domain`.
-  void restore_domain(const std::string& state, Domain& domain) {
-    if (state.empty()) {
-      return;
+ private:
+  std::vector<std::size_t> write_exporters(SnapshotWriter& writer,
+                                           const SnapshotExtent& extent) const override {
+    std::vector<std::size_t> new_indexes = domains_.write_to(writer, extent.min_use);
+    std::vector<StoredRecords> stored;
+    std::size_t header_count = 0;
+    for (std::size_t index = 0; index < new_indexes.size(); ++index) {
+      if (new_indexes[index] == SIZE_MAX) {
+        continue;
+      }
+      for (const auto& [scope, held] : domains_.get_states()[index].held_records) {
+        auto& headers = std::get<4>(stored.emplace_back(
+            StoredRecords{new_indexes[index], scope, held.record_count, held.stated_count, {}}));
+        for (const PacketHeader header :
+             std::span(held.headers)
+                 .first(std::min(held.headers.size(), kMaxStoredHeaderCount - header_count))) {
+          headers.emplace_back(header.source, header.destination, header.status);
+        }
+        header_count += headers.size();
+      }
     }
-    ByteReader reader(as_byte_span(state));
-    domain.sequence.set_sample_weight(reader.read_u32());
-    for (const bool is_options : {false, true}) {
-      ByteReader set(reader.read_bytes(reader.read_u32()));
-      read_templates(set, is_options, domain);
+    writer(stored);
+    return new_indexes;
+  }
+
+  std::size_t read_exporters(SnapshotReader& reader) override {
+    domains_.read_from(reader);
+    std::deque<Domain>& domains = domains_.get_states();
+    for (Domain& domain : domains) {
+      domain.is_restored = true;
+      state_count_ += domain.get_run().count_elements();
+      open_gap_count_ += domain.get_run().sequence.has_open_gap() ? 1 : 0;
     }
-    IpfixRates rates = IpfixRates::read_from(reader);
-    rates.merge_from(domain.rates);
-    state_count_ += rates.get_size() - domain.rates.get_size();
-    domain.rates = std::move(rates);
+    std::vector<StoredRecords> stored;
+    reader(stored);
+    for (const auto& [index, scope, record_count, stated_count, headers] : stored) {
+      reader.require_condition(index < domains.size() && headers.size() <= record_count &&
+                               stated_count <= record_count);
+      if (index < domains.size()) {
+        HeldRecords& held = domains[index].held_records[scope] = {{}, record_count, stated_count};
+        for (const auto& [source, destination, status] : headers) {
+          reader.require_condition(status < kHeaderStatusNames.size());
+          held.headers.push_back({source, destination, status});
+        }
+        held_count_ += record_count;
+        statistics_.held_sample_count += record_count - stated_count;
+      }
+    }
+    return domains.size();
+  }
+
+  // Prepares `domain` for its message with the sequence number `number`.
+  void select_run(std::uint32_t number, Domain& domain, HeaderBatch& batch) {
+    const bool is_restored = std::exchange(domain.is_restored, false);
+    if (is_restored) {
+      release_held_records(domain, batch);  // This process may have a default rate.
+    }
+    const CaptureTime previous_time = domain.runs.get_last_time();
+    bool has_changed_run = false;
+    DomainRun& run = domain.get_run();
+    domain.runs.select_run(
+        number, time_,
+        [&] {
+          close_domain_gaps(domain, UINT64_MAX);
+          expire_held_records(domain, batch);
+          state_count_ -= run.count_elements();
+          has_changed_run = true;
+        },
+        [&](const DomainRun& later_run) { return later_run.make_earlier_run(time_); });
+    if (has_changed_run) {
+      state_count_ += run.count_elements();
+      open_gap_count_ += run.sequence.has_open_gap() ? 1 : 0;
+      has_configuration_change_ = true;
+    } else if ((is_restored && run.sequence.is_restart(number)) ||
+               (time_ > previous_time + kMaxUnobservedPause &&
+                run.count_skipped(number).value_or(0) != 0)) {
+      // The messages that replaced the templates or rates may be among the missing ones.
+      state_count_ -= run.count_elements();
+      run.templates.clear();
+      run.rates = {};
+      has_configuration_change_ = true;
+    }
   }
 
   // Returns whether `datagram` is a copy. If another sender delivered the original, both are relays
@@ -321,30 +341,27 @@ class IpfixDecoder final : public SampleDecoder {
     Domain& target = domains_.get_states()[original_index];
     // Two exporters can send equal templates and options in the same second.
     if (!has_packet_records(sets, domain) && !has_packet_records(sets, target)) {
-      return recent_datagrams_.record_datagram(datagram, true, index, index + 1).has_value();
+      return recent_datagrams_.record_datagram(datagram, true, index, domain.id).has_value();
     }
     close_domain_gaps(domain, UINT64_MAX);
-    target.templates.merge(domain.templates);
-    target.rates.merge_from(domain.rates);
-    domain.rates = target.rates;
+    DomainRun& run = target.get_run();
+    state_count_ -= run.count_elements() + domain.get_run().count_elements();
+    run.templates.merge(domain.get_run().templates);
+    run.rates.merge_from(domain.get_run().rates);
+    state_count_ += run.count_elements();
+    domain.get_run().rates = run.rates;
     release_held_records(domain, batch);
     release_held_records(target, batch);
     expire_held_records(domain, batch);
-    merge_relay(index, original_index);
+    domains_.replace_state(index, original_index);
+    has_configuration_change_ = true;
     return true;
   }
 
-  void merge_relay(std::size_t index, std::size_t target_index) {
-    if (index != target_index) {
-      record_relay(domains_.get_states()[index].id, domains_.get_states()[target_index].id);
-      domains_.replace_state(index, target_index);
-    }
-  }
-
-  void close_domain_gaps(Domain& domain, std::uint64_t end_epoch) {
-    if (domain.sequence.has_open_gap()) {
-      domain.sequence.close_gaps(end_epoch, loss_);
-      open_gap_count_ -= domain.sequence.has_open_gap() ? 0 : 1;
+  void close_domain_gaps(Domain& domain, CaptureTime end_time) {
+    if (IpfixSequence& sequence = domain.get_run().sequence; sequence.has_open_gap()) {
+      sequence.close_gaps(end_time, loss_);
+      open_gap_count_ -= sequence.has_open_gap() ? 0 : 1;
     }
   }
 
@@ -355,8 +372,8 @@ class IpfixDecoder final : public SampleDecoder {
     return visit_sets(sets, [&](std::uint16_t set_id, ByteReader& set) {
       if (set_id == kTemplateSet || set_id == kOptionsTemplateSet) {
         read_templates(set, set_id == kOptionsTemplateSet, domain);
-      } else if (const auto layout = domain.templates.find(set_id);
-                 set_id >= kMinDataSet && layout != domain.templates.end()) {
+      } else if (const auto layout = domain.get_run().templates.find(set_id);
+                 set_id >= kMinDataSet && layout != domain.get_run().templates.end()) {
         read_records(set, *layout, decoded_part, domain, message, batch);
       } else if (set_id >= kMinDataSet) {
         ++statistics_.unknown_template_set_count;
@@ -374,12 +391,15 @@ class IpfixDecoder final : public SampleDecoder {
         continue;
       }
       IpfixTemplate layout = IpfixTemplate::read_from(set, field_count, is_options);
-      if (const auto previous = domain.templates.extract(id)) {
-        state_count_ -= previous.mapped().fields.size();
-      }
+      const auto previous = domain.get_run().templates.extract(id);
+      const bool is_repeated = previous && previous.mapped().fields == layout.fields &&
+                               previous.mapped().is_options == is_options;
+      layout.change_time = is_repeated ? previous.mapped().change_time : time_;
+      has_configuration_change_ |= !is_repeated || set.is_overrun();
+      state_count_ -= previous ? previous.mapped().fields.size() : 0;
       if (!set.is_overrun() && !layout.fields.empty() && state_count_ < kMaxStateCount) {
         state_count_ += layout.fields.size();
-        domain.templates.emplace(id, std::move(layout));
+        domain.get_run().templates.emplace(id, std::move(layout));
       }
     }
   }
@@ -411,9 +431,12 @@ class IpfixDecoder final : public SampleDecoder {
 
   void record_options(const IpfixRecord& record, Domain& domain) {
     if (state_count_ < kMaxStateCount) {
-      const std::size_t initial_size = domain.rates.get_size();
-      domain.rates.record_options(record);
-      state_count_ += domain.rates.get_size() - initial_size;
+      const std::size_t initial_size = domain.get_run().rates.get_size();
+      if (domain.get_run().rates.record_options(record)) {
+        domain.get_run().rate_change_time = time_;
+        has_configuration_change_ = true;
+      }
+      state_count_ += domain.get_run().rates.get_size() - initial_size;
     }
   }
 
@@ -424,9 +447,8 @@ class IpfixDecoder final : public SampleDecoder {
     }
     const PacketHeader header =
         record.is_supported ? decode_packet(*record.packet, decapsulates_) : kUnsupportedHeader;
-    std::uint32_t rate =
-        record.sampling_rate != 0 ? record.sampling_rate : domain.rates.find_rate(record.scope);
-    rate = rate != 0 ? rate : default_rate_;
+    const std::uint32_t rate =
+        record.sampling_rate != 0 ? record.sampling_rate : find_rate(record.scope, domain);
     if (rate != 0) {
       record_known_rate(rate);
       append_headers({&header, 1}, rate, domain, batch);
@@ -438,17 +460,24 @@ class IpfixDecoder final : public SampleDecoder {
     }
     HeldRecords& held = domain.held_records[record.scope];
     ++held.record_count;
-    if (++statistics_.held_sample_count <= kMaxHeldHeaderCount || counts_unknown_rate()) {
+    ++statistics_.held_sample_count;
+    if (++held_count_ <= kMaxHeldHeaderCount || counts_unknown_rate()) {
       held.headers.push_back(header);
     }
-    if (statistics_.held_sample_count > kMaxHeldHeaderCount && counts_unknown_rate()) {
+    if (held_count_ > kMaxHeldHeaderCount && counts_unknown_rate()) {
       expire_held_records(domain, batch);
     }
   }
 
+  // Returns 0 if the rate is unknown.
+  std::uint32_t find_rate(const IpfixScope& scope, Domain& domain) const {
+    const std::uint32_t rate = domain.get_run().rates.find_rate(scope);
+    return rate != 0 ? rate : default_rate_;
+  }
+
   void append_headers(std::span<const PacketHeader> headers, std::uint32_t rate, Domain& domain,
                       HeaderBatch& batch) {
-    domain.sequence.set_sample_weight(rate);
+    domain.get_run().sequence.set_sample_weight(rate);
     for (const PacketHeader& header : headers) {
       batch.headers.push_back(header);
       batch.sampling_rates.push_back(rate);
@@ -458,29 +487,46 @@ class IpfixDecoder final : public SampleDecoder {
   void release_held_records(Domain& domain, HeaderBatch& batch) {
     std::erase_if(domain.held_records, [&](const auto& entry) {
       const auto& [scope, held] = entry;
-      const std::uint32_t rate = domain.rates.find_rate(scope);
+      const std::uint32_t rate = find_rate(scope, domain);
       if (rate != 0) {
         record_known_rate(rate);
         append_headers(held.headers, rate, domain, batch);
         loss_.packet_count += (held.record_count - held.headers.size()) * rate;
-        statistics_.held_sample_count -= held.record_count;
+        remove_held_records(held);
       }
       return rate != 0;
     });
   }
 
+  void state_held_records(Domain& domain) {
+    std::uint64_t count = 0;
+    for (auto& [scope, held] : domain.held_records) {
+      count += held.record_count - std::exchange(held.stated_count, held.record_count);
+    }
+    loss_.unknown_loss_count += count != 0 ? 1 : 0;
+    statistics_.held_sample_count -= count;
+    statistics_.unknown_rate_sample_count += count;
+    unchecked_unknown_rate_count_ += count;
+  }
+
   void expire_held_records(Domain& domain, HeaderBatch& batch) {
     const bool is_counted = counts_unknown_rate();
-    loss_.unknown_loss_count += domain.held_records.empty() || is_counted ? 0 : 1;
+    if (!is_counted) {
+      state_held_records(domain);
+    }
     for (const auto& [scope, held] : std::exchange(domain.held_records, {})) {
-      statistics_.held_sample_count -= held.record_count;
+      remove_held_records(held);
       if (is_counted) {
         statistics_.has_unknown_rate = true;
         append_headers(held.headers, 1, domain, batch);
-      } else {
-        statistics_.unknown_rate_sample_count += held.record_count;
       }
     }
+  }
+
+  void remove_held_records(const HeldRecords& held) {
+    held_count_ -= held.record_count;
+    statistics_.held_sample_count -= held.record_count - held.stated_count;
+    has_configuration_change_ = true;
   }
 
   [[nodiscard]] bool counts_unknown_rate() const {
@@ -496,8 +542,12 @@ class IpfixDecoder final : public SampleDecoder {
   bool allows_unknown_rate_;
   std::uint32_t default_rate_;
   bool has_known_rate_ = false;
-  ExporterTable<std::pair<UdpEndpoint, std::uint32_t>, Domain> domains_;
-  std::size_t state_count_ = 0;
+  CaptureTime time_ = 0;  // Of the current message.
+  // By source address, source port and observation domain id.
+  ExporterTable<std::tuple<IpAddress, std::uint16_t, std::uint32_t>, Domain> domains_;
+  std::size_t state_count_ = 0;                     // Of the domains' current runs.
+  std::uint64_t held_count_ = 0;                    // The sum of HeldRecords::record_count.
+  std::uint64_t unchecked_unknown_rate_count_ = 0;  // Since take_refusal().
 };
 
 }  // namespace

@@ -8,66 +8,25 @@ namespace {
 
 constexpr std::size_t kMaxCachedRateCount = 4096;
 
-std::uint64_t read_u64(ByteReader& reader) {
-  const auto [high, low] = reader.read_words<2>();
-  return std::uint64_t{high} << 32 | low;
-}
-
 }  // namespace
 
-void IpfixRates::record_options(const IpfixRecord& record) {
+bool IpfixRates::record_options(const IpfixRecord& record) {
   const std::optional<std::uint64_t> sequence_id = record.scope[kSelectionSequenceScope];
-  if (record.sampling_rate != 0) {
-    if (std::exchange(rates_[record.scope], record.sampling_rate) != record.sampling_rate) {
-      cached_rates_.clear();
-    }
-  } else if (sequence_id && !record.selector_ids.empty() &&
-             std::exchange(selectors_[*sequence_id], record.selector_ids) != record.selector_ids) {
+  const bool has_changed =
+      record.sampling_rate != 0
+          ? std::exchange(rates_[record.scope], record.sampling_rate) != record.sampling_rate
+          : sequence_id && !record.selector_ids.empty() &&
+                std::exchange(selectors_[*sequence_id], record.selector_ids) != record.selector_ids;
+  if (has_changed) {
     cached_rates_.clear();
   }
+  return has_changed;
 }
 
 void IpfixRates::merge_from(const IpfixRates& other) {
   rates_.insert(other.rates_.begin(), other.rates_.end());
   selectors_.insert(other.selectors_.begin(), other.selectors_.end());
   cached_rates_.clear();
-}
-
-void IpfixRates::append_to(std::string& output) const {
-  append_big_endian(static_cast<std::uint32_t>(rates_.size()), output);
-  for (const auto& [scope, rate] : rates_) {
-    for (const std::optional<std::uint64_t>& value : scope) {
-      output.push_back(value ? 1 : 0);
-      if (value) {
-        append_big_endian(*value, output);
-      }
-    }
-    append_big_endian(rate, output);
-  }
-  for (const auto& [sequence_id, selector_ids] : selectors_) {
-    for (const std::uint64_t selector_id : selector_ids) {
-      append_big_endian(sequence_id, output);
-      append_big_endian(selector_id, output);
-    }
-  }
-}
-
-IpfixRates IpfixRates::read_from(ByteReader& reader) {
-  IpfixRates rates;
-  for (std::uint32_t count = reader.read_u32(); count > 0 && !reader.is_overrun(); --count) {
-    IpfixScope scope;
-    for (std::optional<std::uint64_t>& value : scope) {
-      if (reader.read_u8() != 0) {
-        value = read_u64(reader);
-      }
-    }
-    rates.rates_[scope] = reader.read_u32();
-  }
-  while (!reader.get_remaining().empty()) {
-    std::vector<std::uint64_t>& selector_ids = rates.selectors_[read_u64(reader)];
-    selector_ids.push_back(read_u64(reader));
-  }
-  return rates;
 }
 
 std::uint32_t IpfixRates::find_rate(const IpfixScope& scope) {
@@ -83,7 +42,7 @@ std::uint32_t IpfixRates::find_rate(const IpfixScope& scope) {
 std::uint32_t IpfixRates::compute_rate(const IpfixScope& scope) const {
   const std::optional<std::uint64_t> sequence_id = scope[kSelectionSequenceScope];
   const auto selectors = sequence_id ? selectors_.find(*sequence_id) : selectors_.end();
-  if (selectors == selectors_.end()) {
+  if (selectors == selectors_.end() || selectors->second.empty()) {
     return match_scope(scope, 0);
   }
   // Each selector samples the output of the previous one. A filter has no rate.

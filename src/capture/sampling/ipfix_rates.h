@@ -12,13 +12,12 @@ namespace trafmat {
 // The sampling rates that the options records of one IPFIX observation domain have stated.
 class IpfixRates {
  public:
-  void record_options(const IpfixRecord& record);
+  // Returns whether `record` changes anything.
+  bool record_options(const IpfixRecord& record);
   // Adds the rates and selection sequences that only `other` has.
   void merge_from(const IpfixRates& other);
 
-  // Neither includes a packet's address. read_from() accepts arbitrary bytes.
-  void append_to(std::string& output) const;
-  static IpfixRates read_from(ByteReader& reader);
+  void visit_fields(auto& archive) { archive(rates_, selectors_); }
 
   // Returns the rate of the options records that share the most elements with `scope`, and differ
   // in none. Returns 0 if there are none, or if they disagree.

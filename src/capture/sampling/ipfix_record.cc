@@ -95,10 +95,17 @@ IpfixTemplate IpfixTemplate::read_from(ByteReader& reader, std::size_t field_cou
     }
     if (field.length != 0) {
       layout.fields.push_back(field);
-      layout.min_record_bytes += field.length == kVariableLength ? 1 : field.length;
     }
   }
+  layout.measure_record();
   return layout;
+}
+
+void IpfixTemplate::measure_record() {
+  min_record_bytes = 0;
+  for (const Field& field : fields) {
+    min_record_bytes += field.length == kVariableLength ? 1 : field.length;
+  }
 }
 
 IpfixRecord IpfixRecord::read_from(ByteReader& reader, const IpfixTemplate& layout) {

@@ -3,7 +3,6 @@
 #include <array>
 #include <cstdint>
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "capture/decoding/captured_packet.h"
@@ -13,18 +12,18 @@
 // and of link-layer sections (RFC 7133).
 namespace trafmat {
 
-// Appends `value` as ByteReader reads it.
-template <typename T>
-void append_big_endian(T value, std::string& output) {
-  boost::endian::native_to_big_inplace(value);
-  output.append(reinterpret_cast<const char*>(&value), sizeof(value));
-}
-
 struct IpfixTemplate {
   // Consumes the part of a template record after its id and `field_count`.
   static IpfixTemplate read_from(ByteReader& reader, std::size_t field_count, bool is_options);
 
+  void visit_fields(auto& archive) { archive(fields, is_options, change_time); }
+  // Sets min_record_bytes.
+  void measure_record();
+
   struct Field {
+    bool operator==(const Field&) const = default;
+    void visit_fields(auto& archive) { archive(element, length); }
+
     std::uint16_t element = 0;  // 0 for an enterprise's own.
     std::uint16_t length = 0;
   };
@@ -32,6 +31,7 @@ struct IpfixTemplate {
   std::vector<Field> fields;
   std::size_t min_record_bytes = 0;
   bool is_options = false;
+  CaptureTime change_time = 0;  // When its id first had these fields.
 };
 
 // The values of the elements that tell which sampler a record belongs to.

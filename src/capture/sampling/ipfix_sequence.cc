@@ -2,17 +2,41 @@
 
 #include <algorithm>
 
-#include "capture/sampling/sequence_ranges.h"
-
 namespace trafmat {
 namespace {
 
 constexpr std::uint64_t kMaxReorderDistance = 64;  // In messages.
 constexpr std::uint32_t kMaxLeadingRecordCount = 1 << 16;
+// A step to the start of a sequence from further before its end is a restart.
+constexpr std::uint32_t kMaxWrappingGap = 1 << 24;
 
 }  // namespace
 
-void IpfixSequence::track_message(const Message& message, std::uint64_t epoch,
+std::optional<std::uint32_t> IpfixSequence::count_skipped(std::uint32_t sequence) const {
+  if (!next_sequence_) {
+    return std::nullopt;
+  }
+  const std::uint32_t count = sequence - *next_sequence_;
+  return count <= (sequence < *next_sequence_ ? kMaxWrappingGap : INT32_MAX) ? std::optional(count)
+                                                                             : std::nullopt;
+}
+
+bool IpfixSequence::fills_open_gap(std::uint32_t sequence) const {
+  return std::ranges::any_of(gaps_,
+                             [&](const Gap& gap) { return gap.contains_sequence(sequence); });
+}
+
+bool IpfixSequence::is_restart(std::uint32_t sequence) const {
+  const bool precedes_first_message = message_count_ <= kMaxReorderDistance &&
+                                      sequence < first_sequence_ &&
+                                      first_sequence_ - sequence <= kMaxLeadingRecordCount;
+  return next_sequence_ && !count_skipped(sequence) && !precedes_first_message &&
+         !fills_open_gap(sequence) && std::ranges::none_of(closed_gaps_, [&](const Gap& gap) {
+           return gap.contains_sequence(sequence);
+         });
+}
+
+void IpfixSequence::track_message(const Message& message, CaptureTime time,
                                   SampleStatistics& statistics, PacketLoss& loss) {
   const std::uint32_t expected = next_sequence_.value_or(message.sequence);
   const std::uint32_t skipped_count = message.sequence - expected;
@@ -20,8 +44,7 @@ void IpfixSequence::track_message(const Message& message, std::uint64_t epoch,
     ++statistics.late_datagram_count;
     return;
   }
-  if (!next_sequence_ || skipped_count > INT32_MAX ||
-      (message.sequence < expected && skipped_count > kMaxWrappingGap)) {
+  if (!count_skipped(message.sequence)) {
     close_gaps(UINT64_MAX, loss);
     closed_gaps_.clear();
     first_sequence_ = message.sequence;
@@ -29,7 +52,7 @@ void IpfixSequence::track_message(const Message& message, std::uint64_t epoch,
   } else if (skipped_count != 0) {
     ++statistics.sequence_gap_count;
     statistics.missing_count += skipped_count;
-    gaps_.push_back({expected, skipped_count, skipped_count, message_count_, epoch});
+    gaps_.push_back({expected, skipped_count, skipped_count, message_count_, time});
   }
   while (!gaps_.empty() && message_count_ - gaps_.front().message_count > kMaxReorderDistance) {
     close_oldest_gap(loss);
@@ -37,7 +60,7 @@ void IpfixSequence::track_message(const Message& message, std::uint64_t epoch,
   ++message_count_;
   next_sequence_ = message.sequence + message.record_count;
   export_time_ = message.export_time;
-  undecoded_epoch_ = message.has_undecoded_records ? std::optional(epoch) : std::nullopt;
+  undecoded_time_ = message.has_undecoded_records ? std::optional(time) : std::nullopt;
 }
 
 bool IpfixSequence::track_late_message(const Message& message) {
@@ -62,13 +85,13 @@ bool IpfixSequence::track_late_message(const Message& message) {
          std::ranges::any_of(closed_gaps_, has_message);
 }
 
-void IpfixSequence::close_gaps(std::uint64_t end_epoch, PacketLoss& loss) {
-  while (!gaps_.empty() && gaps_.front().epoch < end_epoch) {
+void IpfixSequence::close_gaps(CaptureTime end_time, PacketLoss& loss) {
+  while (!gaps_.empty() && gaps_.front().time < end_time) {
     close_oldest_gap(loss);
   }
-  if (undecoded_epoch_ && *undecoded_epoch_ < end_epoch) {
+  if (undecoded_time_ && *undecoded_time_ < end_time) {
     ++loss.unknown_loss_count;
-    undecoded_epoch_.reset();
+    undecoded_time_.reset();
     next_sequence_.reset();
   }
 }

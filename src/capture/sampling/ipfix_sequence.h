@@ -18,29 +18,51 @@ class IpfixSequence {
     bool has_undecoded_records = false;  // The next message's sequence number will count them.
   };
 
-  // A gap that opens has `epoch`.
-  void track_message(const Message& message, std::uint64_t epoch, SampleStatistics& statistics,
+  // See ExporterRuns.
+  [[nodiscard]] std::optional<std::uint32_t> count_skipped(std::uint32_t sequence) const;
+  [[nodiscard]] bool fills_open_gap(std::uint32_t sequence) const;
+  // Returns whether `sequence` neither continues the messages so far, nor can be a late one's.
+  [[nodiscard]] bool is_restart(std::uint32_t sequence) const;
+
+  // `time` is the message's capture time.
+  void track_message(const Message& message, CaptureTime time, SampleStatistics& statistics,
                      PacketLoss& loss);
 
   // Sets the number of packets that a missing record stands for.
   void set_sample_weight(std::uint32_t weight) { sample_weight_ = weight; }
 
-  [[nodiscard]] std::uint32_t get_sample_weight() const { return sample_weight_; }
-  [[nodiscard]] std::uint32_t get_next_sequence() const { return next_sequence_.value_or(0); }
+  // Forgets all but that weight.
+  void reset_numbers() {
+    const std::uint32_t weight = sample_weight_;
+    *this = {};
+    sample_weight_ = weight;
+  }
 
-  [[nodiscard]] bool has_open_gap() const { return !gaps_.empty() || undecoded_epoch_; }
-  // Closes those of the epochs before `end_epoch`.
-  void close_gaps(std::uint64_t end_epoch, PacketLoss& loss);
+  [[nodiscard]] bool has_open_gap() const { return !gaps_.empty() || undecoded_time_; }
+  // Closes those that opened before `end_time`.
+  void close_gaps(CaptureTime end_time, PacketLoss& loss);
+
+  void visit_fields(auto& archive) {
+    archive(next_sequence_, first_sequence_, export_time_, message_count_, sample_weight_,
+            undecoded_time_, gaps_, closed_gaps_);
+  }
 
  private:
   // A range of sequence numbers that may still arrive.
   struct Gap {
+    [[nodiscard]] bool contains_sequence(std::uint32_t value) const {
+      return value - first_sequence < size;
+    }
+    void visit_fields(auto& archive) {
+      archive(first_sequence, size, missing_count, message_count, time);
+    }
+
     std::uint32_t first_sequence = 0;
     std::uint32_t size = 0;
     std::uint32_t missing_count = 0;
     // When it opened.
     std::uint64_t message_count = 0;
-    std::uint64_t epoch = 0;
+    CaptureTime time = 0;
   };
 
   // Returns false if `message`, whose sequence number is a step back, follows a restart.
@@ -52,7 +74,7 @@ class IpfixSequence {
   std::uint32_t export_time_ = 0;     // Of the newest message that was not late.
   std::uint64_t message_count_ = 0;   // Those that were not late, since the last restart.
   std::uint32_t sample_weight_ = 0;
-  std::optional<std::uint64_t> undecoded_epoch_;  // Set if the newest has undecoded records.
+  std::optional<CaptureTime> undecoded_time_;  // Set if the newest has undecoded records.
   // Each is oldest first.
   std::vector<Gap> gaps_;
   std::vector<Gap> closed_gaps_;  // Only the newest ones.

@@ -1,12 +1,14 @@
 #pragma once
 
-#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <optional>
-#include <queue>
+#include <span>
+#include <utility>
 
+#include "capture/sampling/snapshot_archive.h"
 #include "common/bytes.h"
 
 namespace trafmat {
@@ -15,26 +17,24 @@ namespace trafmat {
 // exporter never sends equal ones, because each has a sequence number and a time.
 class RecentDatagrams {
  public:
-  using Hashes = std::array<std::uint64_t, 16>;
-
-  [[nodiscard]] static std::uint64_t compute_hash(ByteSpan datagram, std::uint64_t seed = 0);
-  // In any order. Unused elements are 0.
-  [[nodiscard]] const Hashes& get_newest_hashes() const { return newest_hashes_; }
-
   // If `datagram` equals one of the last 65,536 with the same `seed`, which `may_repeat` can rule
   // out, returns the `exporter_index` that the original was recorded with.
   std::optional<std::size_t> record_datagram(ByteSpan datagram, bool may_repeat,
                                              std::size_t exporter_index, std::uint64_t seed = 0);
 
- private:
-  std::optional<std::size_t> insert_hash(std::size_t hash, std::size_t exporter_index);
+  // Writes the newest `max_count`, with `new_indexes[exporter_index]`. Omits those for which that
+  // is absent or SIZE_MAX.
+  void write_to(SnapshotWriter& writer, std::size_t max_count,
+                std::span<const std::size_t> new_indexes) const;
+  // Requires an empty object.
+  void read_from(SnapshotReader& reader, std::size_t exporter_count);
 
-  boost::unordered_flat_map<std::size_t, std::size_t> recent_hashes_;  // To exporter indexes.
-  std::queue<std::size_t> hash_order_;  // The keys of recent_hashes_, oldest first.
-  // Newer elements, inserted before the next lookup.
-  std::queue<std::pair<std::size_t, std::size_t>> deferred_hashes_;
-  Hashes newest_hashes_{};
-  std::size_t datagram_count_ = 0;
+ private:
+  // The hash and the exporter index of each datagram, oldest first.
+  std::deque<std::pair<std::uint64_t, std::size_t>> datagrams_;
+  // The first indexed_count_ of those. The others are inserted before the next lookup.
+  boost::unordered_flat_map<std::uint64_t, std::size_t> exporter_indexes_;
+  std::size_t indexed_count_ = 0;
 };
 
 }  // namespace trafmat

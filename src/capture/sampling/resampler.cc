@@ -62,23 +62,4 @@ ResamplingStatistics Resampler::get_statistics() const {
   return statistics;
 }
 
-Result<std::span<const PacketHeader>> ResamplingReader::read_headers(HeaderSource& source) {
-  while (true) {
-    if (pending_headers_.empty()) {
-      TRAFMAT_ASSIGN(pending_headers_, source.read_headers());
-      pending_rates_ = source.get_sampling_rates();
-      resampler_.add_loss(source.take_loss());
-      if (pending_headers_.empty()) {
-        return pending_headers_;
-      }
-    }
-    const Resampler::Step step = resampler_.resample(pending_headers_, pending_rates_);
-    pending_headers_ = pending_headers_.subspan(step.consumed_count);
-    pending_rates_ = pending_rates_.subspan(std::min(step.consumed_count, pending_rates_.size()));
-    if (!step.headers.empty()) {
-      return step.headers;
-    }
-  }
-}
-
 }  // namespace trafmat

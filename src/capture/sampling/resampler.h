@@ -46,7 +46,7 @@ class Resampler {
   void choose_rate(std::span<const std::uint32_t> rates, std::uint32_t earlier_rate = 1);
 
   // Converts a prefix of the non-empty `headers` to at most kMaxOutputCount headers. `rates` is as
-  // from HeaderSource::get_sampling_rates(). Unsampled headers are not copied.
+  // HeaderBatch::sampling_rates. Unsampled headers are not copied.
   Step resample(std::span<const PacketHeader> headers, std::span<const std::uint32_t> rates);
 
   // `loss` is in packets on the wire.
@@ -66,20 +66,6 @@ class Resampler {
   PacketLoss wire_loss_;
   PacketLoss taken_loss_;
   ResamplingStatistics statistics_;
-};
-
-// Reads consecutive sources through one Resampler.
-class ResamplingReader {
- public:
-  // As source.read_headers(). Pass another source only after this has returned an empty span.
-  Result<std::span<const PacketHeader>> read_headers(HeaderSource& source);
-
-  [[nodiscard]] ResamplingStatistics get_statistics() const { return resampler_.get_statistics(); }
-
- private:
-  Resampler resampler_;
-  std::span<const PacketHeader> pending_headers_;
-  std::span<const std::uint32_t> pending_rates_;
 };
 
 }  // namespace trafmat

@@ -19,13 +19,6 @@ class SflowDropCounters {
     std::uint64_t absent_datagram_count = 0;  // Of the sub-agent so far.
   };
 
-  // The sums of the samplers' first and last counts.
-  struct Totals {
-    std::uint32_t sampler_count = 0;
-    std::uint32_t first_drop_count = 0;
-    std::uint32_t last_drop_count = 0;
-  };
-
   SflowDropCounters() = default;
   explicit SflowDropCounters(const Sample& first_sample)
       : counters_{{.last = first_sample, .first_drop_count = first_sample.drop_count}} {}
@@ -52,16 +45,6 @@ class SflowDropCounters {
     return !counters_.empty() && counters_.back().is_provisional;
   }
 
-  // Returns them as they would be after resolve_counters().
-  [[nodiscard]] Totals compute_totals() const {
-    if (has_provisional_counter()) [[unlikely]] {
-      SflowDropCounters resolved = *this;
-      resolved.resolve_counters();
-      return resolved.sum_counters();
-    }
-    return sum_counters();
-  }
-
   // Decides the provisional counters that began at least `min_age` samples ago. Returns the
   // increases between them and the counters that they continue.
   std::uint64_t resolve_counters(std::uint64_t min_age = 0) {
@@ -81,17 +64,23 @@ class SflowDropCounters {
           increase <= INT32_MAX) {
         drop_count += increase;
       }
-      counter.first_drop_count = predecessor->first_drop_count;
     }
     std::erase_if(counters_, [](const Counter& counter) { return counter.is_replaced; });
     return drop_count;
   }
+
+  void visit_fields(auto& archive) { archive(counters_, sample_index_); }
 
  private:
   static constexpr std::size_t kMaxCounterCount = 8;
   static constexpr std::uint64_t kProvisionalSampleCount = 64;
 
   struct Counter {
+    void visit_fields(auto& archive) {
+      archive(last.sequence, last.drop_count, last.absent_datagram_count, first_drop_count,
+              first_index, last_index, is_provisional, is_irregular);
+    }
+
     Sample last;
     std::uint32_t first_drop_count = 0;
     // Values of sample_index_.
@@ -123,16 +112,6 @@ class SflowDropCounters {
                               (skipped_count <= INT32_MAX &&
                                sample.absent_datagram_count != counter.last.absent_datagram_count);
     return is_explained ? Match::kHigherCount : Match::kNone;
-  }
-
-  [[nodiscard]] Totals sum_counters() const {
-    Totals totals;
-    for (const Counter& counter : counters_) {
-      ++totals.sampler_count;
-      totals.first_drop_count += counter.first_drop_count;
-      totals.last_drop_count += counter.last.drop_count;
-    }
-    return totals;
   }
 
   // Returns the result of resolve_counters() if the limit of counters requires that call.

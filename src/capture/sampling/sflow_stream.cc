@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "capture/sampling/sequence_ranges.h"
-
 namespace trafmat {
 namespace {
 
@@ -12,6 +10,7 @@ constexpr std::int32_t kMaxReorderDistance = 64;  // The size of received_mask_.
 constexpr std::uint32_t kMaxReorderMilliseconds = 1000;
 // A lower uptime has wrapped around if that makes it at most this much later.
 constexpr std::uint32_t kMaxWrappingMilliseconds = 24 * 3600 * 1000;
+constexpr std::uint64_t kMaxSamplesPerDatagram = 2048;
 constexpr std::size_t kMaxSourceCount = std::size_t{1} << 14;
 constexpr std::size_t kMaxLostGapCount = 64;
 constexpr std::size_t kMaxSampleGapCount = 4096;
@@ -32,18 +31,39 @@ void SflowStream::close_leading_gaps(Predicate is_expired, PacketLoss& loss) {
   sample_gaps_.erase(sample_gaps_.begin(), gap);
 }
 
-void SflowStream::track_datagram(std::uint32_t sequence, std::uint32_t uptime_ms,
-                                 const Context& context) {
-  const auto distance = static_cast<std::int32_t>(sequence - sequence_);
+std::optional<std::uint32_t> SflowStream::count_skipped(Position position) const {
+  const std::uint32_t count = position.sequence - sequence_ - 1;
+  const bool follows_run =
+      count <= INT32_MAX && (count == 0 || !has_lower_uptime(position.uptime_ms));
+  return received_mask_ != 0 && follows_run ? std::optional(count) : std::nullopt;
+}
+
+bool SflowStream::fills_open_gap(Position position) const {
+  return is_late(position) && std::ranges::any_of(datagram_gaps_, [&](const Gap& gap) {
+           return gap.contains_sequence(position.sequence);
+         });
+}
+
+bool SflowStream::is_late(Position position) const {
+  const auto distance = static_cast<std::int32_t>(position.sequence - sequence_);
   const auto has_datagram = [&](const Gap& gap) {
-    return gap.contains_sequence(sequence) && uptime_ms <= gap.uptime_ms &&
-           gap.uptime_ms - uptime_ms <= kMaxReorderMilliseconds;
+    return gap.contains_sequence(position.sequence) && position.uptime_ms <= gap.uptime_ms &&
+           gap.uptime_ms - position.uptime_ms <= kMaxReorderMilliseconds;
   };
-  is_late_ =
-      received_mask_ != 0 && distance < 0 &&
-      (distance > -kMaxReorderDistance ? (received_mask_ >> -distance & 1) == 0
-                                       : std::ranges::any_of(datagram_gaps_, has_datagram) ||
-                                             std::ranges::any_of(lost_datagrams_, has_datagram));
+  return received_mask_ != 0 && distance < 0 &&
+         (distance > -kMaxReorderDistance ? (received_mask_ >> -distance & 1) == 0
+                                          : std::ranges::any_of(datagram_gaps_, has_datagram) ||
+                                                std::ranges::any_of(lost_datagrams_, has_datagram));
+}
+
+bool SflowStream::has_lower_uptime(std::uint32_t uptime_ms) const {
+  return uptime_ms < uptime_ms_ && uptime_ms - uptime_ms_ > kMaxWrappingMilliseconds;
+}
+
+void SflowStream::track_datagram(Position position, const Context& context) {
+  const auto [sequence, uptime_ms] = position;
+  const auto distance = static_cast<std::int32_t>(sequence - sequence_);
+  is_late_ = is_late(position);
   if (is_late_) {
     ++context.statistics.late_datagram_count;
     received_mask_ |= distance > -kMaxReorderDistance ? std::uint64_t{1} << -distance : 0;
@@ -51,8 +71,7 @@ void SflowStream::track_datagram(std::uint32_t sequence, std::uint32_t uptime_ms
     return;
   }
   const bool has_restarted = received_mask_ == 0 || distance <= 0 ||
-                             (distance > kMaxReorderDistance && uptime_ms < uptime_ms_ &&
-                              uptime_ms - uptime_ms_ > kMaxWrappingMilliseconds);
+                             (distance > kMaxReorderDistance && has_lower_uptime(uptime_ms));
   close_leading_gaps(
       [&](const Gap& gap) {
         return has_restarted || sequence_ - gap.datagram_sequence >= kMaxReorderDistance;
@@ -71,7 +90,7 @@ void SflowStream::track_datagram(std::uint32_t sequence, std::uint32_t uptime_ms
   if (sequence != expected) {
     ++context.statistics.sequence_gap_count;
     context.statistics.missing_count += sequence - expected;
-    open_datagram_gap(expected, sequence - expected, context.epoch);
+    open_datagram_gap(expected, sequence - expected, context.time);
   }
 }
 
@@ -80,8 +99,7 @@ void SflowStream::track_remainder(std::uint32_t sequence) {
   fill_gap(datagram_gaps_, 0, sequence);
 }
 
-SflowDropCounters::Totals SflowStream::track_sample(const FlowSampleCounters& sample,
-                                                    const Context& context) {
+void SflowStream::track_sample(const FlowSampleCounters& sample, const Context& context) {
   const auto entry = sources_.find(sample.source_id);
   if (entry == sources_.end()) [[unlikely]] {
     if (sources_.size() < kMaxSourceCount) {
@@ -92,16 +110,15 @@ SflowDropCounters::Totals SflowStream::track_sample(const FlowSampleCounters& sa
           .absent_datagram_count = absent_datagram_count_,
           .has_counted_samples = sample.weight != 0,
           .has_excluded_samples = sample.weight == 0};
-      return {1, sample.drop_count, sample.drop_count};
     }
-    return {};
+    return;
   }
   Source& source = entry->second;
   (sample.weight != 0 ? source.has_counted_samples : source.has_excluded_samples) = true;
   const bool is_uniform = source.has_counted_samples != source.has_excluded_samples;
   if (is_late_ && static_cast<std::int32_t>(sample.sequence - source.sequence) <= 0) [[unlikely]] {
     fill_gap(sample_gaps_, sample.source_id, sample.sequence);
-    return source.drop_counters.compute_totals();
+    return;
   }
   const std::uint32_t expected = std::exchange(source.sequence, sample.sequence) + 1;
   const std::uint64_t absent_begin = source.absent_datagram_count;
@@ -112,7 +129,7 @@ SflowDropCounters::Totals SflowStream::track_sample(const FlowSampleCounters& sa
     if (absent_count == 0) {
       source.is_irregular |= !has_open_gap();
     } else if (source.has_counted_samples) {
-      Gap gap = make_gap(expected, sample.sequence - expected, absent_begin, context.epoch);
+      Gap gap = make_gap(expected, sample.sequence - expected, absent_begin, context.time);
       gap.source_id = sample.source_id;
       gap.weight = sample.weight;
       gap.is_measurable =
@@ -133,19 +150,6 @@ SflowDropCounters::Totals SflowStream::track_sample(const FlowSampleCounters& sa
   if (drop_count != 0) [[unlikely]] {
     state_drops(source, drop_count, context);
   }
-  return source.drop_counters.compute_totals();
-}
-
-PacketLoss SflowStream::compute_provisional_loss() const {
-  PacketLoss loss;
-  if (may_have_provisional_drops_) {
-    for (const auto& [id, source] : sources_) {
-      if (source.drop_counters.has_provisional_counter()) {
-        loss += source.convert_drops(SflowDropCounters(source.drop_counters).resolve_counters());
-      }
-    }
-  }
-  return loss;
 }
 
 void SflowStream::state_provisional_drops(const Context& context) {
@@ -170,23 +174,28 @@ void SflowStream::state_drops(const Source& source, std::uint64_t drop_count,
 
 void SflowStream::track_damage(std::uint32_t sequence, const Context& context) {
   // Sources of the damaged datagram itself may have lost their later samples.
-  open_datagram_gap(sequence, 1, context.epoch);
+  open_datagram_gap(sequence, 1, context.time);
 }
 
-void SflowStream::close_gaps(std::uint64_t end_epoch, PacketLoss& loss) {
-  close_leading_gaps([&](const Gap& gap) { return gap.epoch < end_epoch; }, loss);
+void SflowStream::close_gaps(CaptureTime end_time, const Context& context) {
+  const bool closes_all = end_time == UINT64_MAX;
+  close_leading_gaps([&](const Gap& gap) { return closes_all || gap.time < end_time; },
+                     context.loss);
+  if (closes_all) {
+    state_provisional_drops(context);
+  }
 }
 
 SflowStream::Gap SflowStream::make_gap(std::uint32_t first_sequence, std::uint32_t size,
-                                       std::uint64_t absent_begin, std::uint64_t epoch) const {
+                                       std::uint64_t absent_begin, CaptureTime time) const {
   return {first_sequence,         size,      size,       absent_begin,
-          absent_datagram_count_, sequence_, uptime_ms_, epoch};
+          absent_datagram_count_, sequence_, uptime_ms_, time};
 }
 
 void SflowStream::open_datagram_gap(std::uint32_t first_sequence, std::uint32_t size,
-                                    std::uint64_t epoch) {
+                                    CaptureTime time) {
   absent_datagram_count_ += size;
-  datagram_gaps_.push_back(make_gap(first_sequence, size, absent_datagram_count_ - size, epoch));
+  datagram_gaps_.push_back(make_gap(first_sequence, size, absent_datagram_count_ - size, time));
 }
 
 void SflowStream::fill_gap(std::vector<Gap>& gaps, std::uint64_t source_id,

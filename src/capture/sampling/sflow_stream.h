@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "capture/header_source.h"
@@ -25,35 +26,44 @@ class SflowStream {
   struct Context {
     SampleStatistics& statistics;
     PacketLoss& loss;
-    std::uint64_t epoch;  // Of the gaps that open.
+    CaptureTime time;  // Of the current datagram.
   };
+
+  struct Position {
+    std::uint32_t sequence = 0;
+    std::uint32_t uptime_ms = 0;
+  };
+
+  // See ExporterRuns.
+  [[nodiscard]] std::optional<std::uint32_t> count_skipped(Position position) const;
+  [[nodiscard]] bool fills_open_gap(Position position) const;
 
   // Call one of these two before a datagram's samples. The second is for the rest of a datagram
   // that was tracked as damaged.
-  void track_datagram(std::uint32_t sequence, std::uint32_t uptime_ms, const Context& context);
+  void track_datagram(Position position, const Context& context);
   void track_remainder(std::uint32_t sequence);
-  // Returns the totals of the sample's data source, or no sampler if it is not tracked.
-  SflowDropCounters::Totals track_sample(const FlowSampleCounters& sample, const Context& context);
+  void track_sample(const FlowSampleCounters& sample, const Context& context);
   // Call it if the datagram with `sequence` may have had more samples than were tracked.
   void track_damage(std::uint32_t sequence, const Context& context);
 
-  // Describes the last tracked datagram.
-  [[nodiscard]] bool is_late() const { return is_late_; }
-  [[nodiscard]] std::uint64_t get_absent_datagram_count() const { return absent_datagram_count_; }
   [[nodiscard]] bool has_open_gap() const {
     return !datagram_gaps_.empty() || !sample_gaps_.empty();
   }
-  // Closes those of the epochs before `end_epoch`.
-  void close_gaps(std::uint64_t end_epoch, PacketLoss& loss);
+  // Closes those that opened before `end_time`. UINT64_MAX also states the provisional drops.
+  void close_gaps(CaptureTime end_time, const Context& context);
 
-  // An increase of `drops` at an unexplained jump of a sequence is provisional while it may turn
-  // out to be another sampler's count. The first function returns what the second would state.
-  [[nodiscard]] PacketLoss compute_provisional_loss() const;
-  void state_provisional_drops(const Context& context);
+  void visit_fields(auto& archive) {
+    archive(sequence_, uptime_ms_, received_mask_, absent_datagram_count_, datagram_gaps_,
+            sample_gaps_, lost_datagrams_, sources_, may_have_provisional_drops_);
+  }
 
  private:
   struct Source {
     [[nodiscard]] PacketLoss convert_drops(std::uint64_t drop_count) const;
+    void visit_fields(auto& archive) {
+      archive(sequence, weight, drop_counters, absent_datagram_count, is_irregular,
+              has_counted_samples, has_excluded_samples);
+    }
 
     std::uint32_t sequence = 0;
     std::uint32_t weight = 0;  // Of the last sample that could show drops.
@@ -71,6 +81,10 @@ class SflowStream {
     [[nodiscard]] bool contains_sequence(std::uint32_t value) const {
       return value - first_sequence < size;
     }
+    void visit_fields(auto& archive) {
+      archive(first_sequence, size, missing_count, absent_begin, absent_end, datagram_sequence,
+              uptime_ms, time, source_id, weight, is_measurable);
+    }
 
     std::uint32_t first_sequence = 0;
     std::uint32_t size = 0;
@@ -81,17 +95,22 @@ class SflowStream {
     // When it opened.
     std::uint32_t datagram_sequence = 0;
     std::uint32_t uptime_ms = 0;
-    std::uint64_t epoch = 0;
+    CaptureTime time = 0;
     // Only of samples.
     std::uint64_t source_id = 0;
     std::uint32_t weight = 0;
     bool is_measurable = true;
   };
 
+  [[nodiscard]] bool is_late(Position position) const;
+  [[nodiscard]] bool has_lower_uptime(std::uint32_t uptime_ms) const;
+  // An increase of `drops` at an unexplained jump of a sequence is provisional while it may turn
+  // out to be another sampler's count.
+  void state_provisional_drops(const Context& context);
   static void state_drops(const Source& source, std::uint64_t drop_count, const Context& context);
   [[nodiscard]] Gap make_gap(std::uint32_t first_sequence, std::uint32_t size,
-                             std::uint64_t absent_begin, std::uint64_t epoch) const;
-  void open_datagram_gap(std::uint32_t first_sequence, std::uint32_t size, std::uint64_t epoch);
+                             std::uint64_t absent_begin, CaptureTime time) const;
+  void open_datagram_gap(std::uint32_t first_sequence, std::uint32_t size, CaptureTime time);
   static void fill_gap(std::vector<Gap>& gaps, std::uint64_t source_id, std::uint32_t sequence);
   template <typename Predicate>
   void close_leading_gaps(Predicate is_expired, PacketLoss& loss);

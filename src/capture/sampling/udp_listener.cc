@@ -8,10 +8,9 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <chrono>
-#include <cstdio>
 #include <utility>
 
+#include "capture/decoding/ip_packet.h"
 #include "common/clock.h"
 #include "common/text.h"
 
@@ -22,11 +21,9 @@ constexpr int kReceiveBufferBytes = 64 << 20;  // The kernel caps it at net.core
 constexpr int kMaxDatagramsPerRead = 1024;
 // Exceeds what the receive buffer can hold.
 constexpr int kMaxQueuedDatagramCount = kReceiveBufferBytes / 128;
-// How long headers wait for the datagrams that would fill a gap, or show the size of a drop.
-constexpr std::chrono::milliseconds kGapTimeout(100);
-// Each read serializes and compresses all exporter states. For every this many bytes of them, the
-// next read lasts at least 1 ms, so that its datagrams share that cost.
-constexpr std::size_t kStateBytesPerMillisecond = 2560;
+constexpr std::size_t kHeaderBytes = kIpv6HeaderBytes + kUdpHeaderBytes;
+constexpr std::size_t kMaxDatagramBytes = UINT16_MAX - kUdpHeaderBytes;
+constexpr std::size_t kBatchBytes = std::size_t{1} << 20;
 
 union SocketAddress {
   [[nodiscard]] IpAddress get_ip_address() const {
@@ -45,152 +42,83 @@ union SocketAddress {
   sockaddr generic;
 };
 
-class UdpListener final : public BatchSource {
- public:
-  UdpListener(FileDescriptor socket, std::vector<IpNetwork> senders,
-              std::unique_ptr<SampleDecoder> decoder, const StopFlag& stop,
-              SampleIndexLoader load_index)
-      : socket_(std::move(socket)),
-        senders_(std::move(senders)),
-        decoder_(std::move(decoder)),
-        stop_(stop),
-        load_index_(std::move(load_index)) {}
+// Writes the IPv6 and UDP headers of a datagram of `size` bytes from `source`.
+void write_headers(const SocketAddress& source, std::size_t size, std::uint8_t* headers) {
+  const auto udp_bytes = static_cast<std::uint16_t>(kUdpHeaderBytes + size);
+  std::fill_n(headers, kHeaderBytes, 0);
+  headers[0] = 6 << 4;
+  boost::endian::store_big_u16(headers + 4, udp_bytes);
+  headers[6] = kUdpProtocol;
+  std::ranges::copy(source.get_ip_address(), headers + 8);
+  boost::endian::store_big_u16(headers + kIpv6HeaderBytes, source.get_port());
+  boost::endian::store_big_u16(headers + kIpv6HeaderBytes + 4, udp_bytes);
+}
 
-  Result<std::span<const PacketHeader>> read_headers() override {
-    batch_.clear_headers();
-    if (const auto sample = std::exchange(retained_sample_, std::nullopt)) {
-      batch_.headers.push_back(sample->first);
-      batch_.sampling_rates.push_back(sample->second);
+class UdpListener final : public RecordSource {
+ public:
+  UdpListener(FileDescriptor socket, std::vector<IpNetwork> senders, const StopFlag& stop)
+      : socket_(std::move(socket)), senders_(std::move(senders)), stop_(stop) {}
+
+  Result<RecordBatch> read_records() override {
+    // The drops follow the datagrams that were queued, so they precede the next batch.
+    RecordBatch batch;
+    if (is_drained_ || is_at_end_) {
+      const std::uint64_t drop_count = read_drop_count();
+      batch.loss.packet_count =
+          static_cast<std::uint32_t>(drop_count - std::exchange(reported_drop_count_, drop_count));
     }
-    // A loss is delivered with a header, so the last one is retained while a gap is open.
-    while (!is_at_end_ && batch_.headers.size() <= (decoder_->has_open_gaps() ? 1U : 0U)) {
-      if (decoder_->has_open_gaps()) {
-        is_at_end_ = stop_;
-      } else {
-        TRAFMAT_ASSIGN(const bool is_readable, wait_until_readable(socket_.get(), stop_));
-        is_at_end_ = !is_readable;
-      }
-      TRAFMAT_TRY(receive_datagrams(is_at_end_ ? kMaxQueuedDatagramCount : kMaxDatagramsPerRead));
-      while (!is_at_end_ && is_drained_ && Clock::now() < min_read_end_time_) {
-        TRAFMAT_TRY(poll_datagrams(std::chrono::milliseconds(1)));
-      }
-      TRAFMAT_TRY(measure_loss());
-      TRAFMAT_TRY(decoder_->check_sampling_rates());
-      warn_of_held_samples();
+    if (is_at_end_) {
+      batch.is_end = true;
+      return batch;
     }
-    if (decoder_->has_open_gaps()) {
-      retained_sample_.emplace(batch_.headers.back(), batch_.sampling_rates.back());
-      batch_.headers.pop_back();
-      batch_.sampling_rates.pop_back();
+    if (!stop_ && batch.loss.is_empty()) {
+      pollfd request{.fd = socket_.get(), .events = POLLIN};
+      poll(&request, 1, kStopPollMilliseconds);
     }
-    publish_position();
-    return batch_.headers;
+    const bool is_stopped = stop_;
+    TRAFMAT_TRY(receive_datagrams());
+    // The limit ends the input even if a sender keeps the socket from being drained.
+    stopped_read_count_ += is_stopped ? last_read_count_ : 0;
+    is_at_end_ = is_stopped && (is_drained_ || stopped_read_count_ >= kMaxQueuedDatagramCount);
+    batch.packets = packets_;
+    return batch;
   }
 
   InputStatistics get_statistics() override {
-    InputStatistics statistics{.kernel_drop_count = read_drop_count()};
-    statistics.samples.emplace(decoder_->get_statistics()).ignored_packet_count += refused_count_;
-    return statistics;
+    return {.kernel_drop_count = read_drop_count(),
+            .samples = SampleStatistics{.ignored_packet_count = refused_count_}};
   }
 
  private:
-  // No other input repeats a socket, so its start time replaces the hash of its first record.
-  [[nodiscard]] SamplePosition make_initial_position() const {
-    return {.first_hash = first_time_, .first_time = first_time_, .is_live = true};
-  }
-
-  void publish_position() {
-    auto position = std::make_shared<SamplePosition>(make_initial_position());
-    position->last_time = last_receive_time_;
-    position->newest_ranges = decoder_->get_sequence_ranges().get_newest_ranges(0);
-    position->new_ranges = decoder_->get_sequence_ranges().take_new_ranges(is_at_end_);
-    if (decoder_->depends_on_exporter_states()) {
-      position->exporter_states = decoder_->serialize_exporters();
-    }
-    std::size_t state_bytes = 0;
-    for (const auto& [id, state] : position->exporter_states) {
-      state_bytes += kExporterStateHeaderBytes + state.size();
-    }
-    min_read_end_time_ =
-        Clock::now() + std::chrono::milliseconds(state_bytes / kStateBytesPerMillisecond);
-    batch_.sample_position = std::move(position);
-  }
-
-  Status poll_datagrams(std::chrono::milliseconds timeout) {
-    pollfd request{.fd = socket_.get(), .events = POLLIN};
-    poll(&request, 1, static_cast<int>(timeout.count()));
-    return receive_datagrams(kMaxDatagramsPerRead);
-  }
-
-  Status receive_datagrams(int max_count) {
+  Status receive_datagrams() {
+    packets_.clear();
     is_drained_ = false;
-    for (int index = 0; index < max_count; ++index) {
+    const CaptureTime time = get_unix_micros();
+    std::size_t offset = 0;
+    for (last_read_count_ = 0; last_read_count_ < kMaxDatagramsPerRead && offset < kBatchBytes;
+         ++last_read_count_) {
       SocketAddress source{};
       socklen_t source_size = sizeof(source);
-      const ssize_t size = recvfrom(socket_.get(), datagram_.data(), datagram_.size(), MSG_DONTWAIT,
-                                    &source.generic, &source_size);
+      const ssize_t size = recvfrom(socket_.get(), &buffer_[offset + kHeaderBytes],
+                                    kMaxDatagramBytes, MSG_DONTWAIT, &source.generic, &source_size);
       if (size < 0) {
         is_drained_ = true;
         return errno == EAGAIN ? Status{} : make_system_error(errno, "recvfrom");
-      }
-      if (index == 0) {
-        last_receive_time_ = get_unix_micros();
       }
       const IpAddress sender = source.get_ip_address();
       if (senders_.empty() || std::ranges::any_of(senders_, [&](const IpNetwork& network) {
             return network.contains_address(sender);
           })) {
-        if (const SampleIndexLoader load_index = std::exchange(load_index_, nullptr)) {
-          decoder_->set_index(load_index(make_initial_position()), first_time_);
-        }
-        decoder_->decode_datagram({sender, source.get_port()},
-                                  {datagram_.data(), static_cast<std::size_t>(size)}, batch_);
+        write_headers(source, static_cast<std::size_t>(size), &buffer_[offset]);
+        const ByteSpan packet =
+            ByteSpan(buffer_).subspan(offset, kHeaderBytes + static_cast<std::size_t>(size));
+        packets_.emplace_back(LinkLayer::kRawIp, packet, packet.size(), time);
+        offset += packet.size();
       } else {
         ++refused_count_;
       }
     }
     return {};
-  }
-
-  // The exporters' sequence numbers measure what the socket dropped, but only once later datagrams
-  // arrive. A drop that they have not shown by then is a loss of unknown size.
-  Status measure_loss() {
-    const std::uint64_t drop_count = is_drained_ ? read_drop_count() : measured_drop_count_;
-    const auto has_unmeasured_drops = [&] {
-      return drop_count - measured_drop_count_ >
-             decoder_->get_statistics().missing_count - measured_missing_count_;
-    };
-    // A gap that opens during the wait gets its own timeout in the next call.
-    const std::uint64_t epoch = decoder_->advance_epoch();
-    const TimePoint deadline = Clock::now() + kGapTimeout;
-    while (!is_at_end_ && (decoder_->has_open_gaps() || has_unmeasured_drops()) &&
-           Clock::now() < deadline) {
-      TRAFMAT_TRY(poll_datagrams(kGapTimeout / 10));
-    }
-    if (is_at_end_) {
-      decoder_->finish_input(batch_);
-    } else if (decoder_->has_open_gaps()) {
-      decoder_->close_gaps(epoch);
-    }
-    if (drop_count != measured_drop_count_) {
-      batch_.loss.unknown_loss_count += has_unmeasured_drops() ? 1 : 0;
-      measured_drop_count_ = drop_count;
-      measured_missing_count_ = decoder_->get_statistics().missing_count;
-    }
-    batch_.loss += decoder_->take_loss();
-    return {};
-  }
-
-  // No read returns while all samples are held, so the caller cannot report that.
-  void warn_of_held_samples() {
-    const SampleStatistics& statistics = decoder_->get_statistics();
-    if (statistics.held_sample_count != 0 && statistics.max_sampling_rate == 0 &&
-        !std::exchange(has_warned_, true)) {
-      std::ignore = std::fputs(
-          "warning: IPFIX records wait for their exporter to state a sampling rate; if it states "
-          "none, give it with --ipfix-sampling-rate\n",
-          stderr);
-    }
   }
 
   [[nodiscard]] std::uint64_t read_drop_count() const {
@@ -202,21 +130,17 @@ class UdpListener final : public BatchSource {
 
   FileDescriptor socket_;
   std::vector<IpNetwork> senders_;
-  std::unique_ptr<SampleDecoder> decoder_;
   const StopFlag& stop_;
-  SampleIndexLoader load_index_;  // Null after the first datagram.
+  std::vector<std::uint8_t> buffer_ =
+      std::vector<std::uint8_t>(kBatchBytes + kHeaderBytes + kMaxDatagramBytes);
+  std::vector<CapturedPacket> packets_;  // In buffer_.
   bool is_at_end_ = false;
   bool is_drained_ = false;
-  bool has_warned_ = false;
-  std::optional<std::pair<PacketHeader, std::uint32_t>> retained_sample_;  // With its rate.
+  // Datagrams of any sender: in the last read, and in all reads since the stop request.
+  int last_read_count_ = 0;
+  int stopped_read_count_ = 0;
   std::uint64_t refused_count_ = 0;
-  CaptureTime first_time_ = get_unix_micros();
-  CaptureTime last_receive_time_ = 0;
-  TimePoint min_read_end_time_;
-  // The socket's drops and the decoder's missing datagrams when the two were last compared.
-  std::uint64_t measured_drop_count_ = 0;
-  std::uint64_t measured_missing_count_ = 0;
-  std::array<std::uint8_t, UINT16_MAX> datagram_{};
+  std::uint64_t reported_drop_count_ = 0;
 };
 
 Result<SocketAddress> parse_listen_address(std::string_view address) {
@@ -248,11 +172,9 @@ bool is_loopback(const IpAddress& address) {
 
 }  // namespace
 
-Result<std::unique_ptr<HeaderSource>> open_udp_listener(std::string_view address,
+Result<std::unique_ptr<RecordSource>> open_udp_listener(std::string_view address,
                                                         std::vector<IpNetwork> senders,
-                                                        std::unique_ptr<SampleDecoder> decoder,
-                                                        const StopFlag& stop,
-                                                        SampleIndexLoader load_index) {
+                                                        const StopFlag& stop) {
   TRAFMAT_ASSIGN(const SocketAddress local, parse_listen_address(address));
   if (!is_loopback(local.get_ip_address()) && senders.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -267,8 +189,7 @@ Result<std::unique_ptr<HeaderSource>> open_udp_listener(std::string_view address
       bind(descriptor.get(), &local.generic, sizeof(local)) != 0) {
     return make_system_error(errno, "cannot listen");
   }
-  return std::make_unique<UdpListener>(std::move(descriptor), std::move(senders),
-                                       std::move(decoder), stop, std::move(load_index));
+  return std::make_unique<UdpListener>(std::move(descriptor), std::move(senders), stop);
 }
 
 }  // namespace trafmat

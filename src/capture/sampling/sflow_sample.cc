@@ -1,0 +1,83 @@
+#include "capture/sampling/sflow_sample.h"
+
+#include <xxh_x86dispatch.h>
+
+#include <algorithm>
+
+#include "capture/decoding/link_decoder.h"
+
+namespace trafmat {
+namespace {
+
+std::uint64_t hash_bytes(ByteSpan bytes, std::uint64_t seed = 0) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+// Does nothing for multicast, and for a source that is unspecified, loopback or link-local.
+void hash_flow(ByteSpan addresses, std::uint32_t protocol, std::uint32_t ports,
+               SampledPacketHashes& hashes) {
+  const std::size_t size = addresses.size() / 2;
+  const bool is_multicast = addresses[size] >= (size == 4 ? 224 : 255);
+  if (!is_multicast && addresses[0] != 0 && addresses[0] != (size == 4 ? 127 : 0xFE)) {
+    hashes.link = hash_bytes(addresses);
+    hashes.flow = hash_bytes(addresses, (std::uint64_t{protocol} + 1) << 32 | ports);
+  }
+}
+
+SampledPacketHashes hash_raw_header(ByteReader record) {
+  const auto [protocol, frame_bytes, stripped_bytes, header_bytes] = record.read_words<4>();
+  const ByteSpan header = record.read_bytes(header_bytes);
+  const std::optional<LinkLayer> link_layer = find_sflow_link_layer(protocol);
+  const NetworkPacket network =
+      link_layer ? find_network_packet(
+                       {*link_layer, header, frame_bytes - std::min(stripped_bytes, frame_bytes)})
+                 : NetworkPacket{};
+  const std::optional<IpPayload> payload = find_ip_payload(network);
+  if (!payload) {
+    return {.packet = hash_bytes(header), .has_raw_header = true};
+  }
+  // The 8 bytes that follow the IP header have a TCP sequence number or a UDP checksum.
+  const ByteSpan transport = payload->bytes.first(std::min<std::size_t>(payload->bytes.size(), 8));
+  const std::uint64_t fields = std::uint64_t{payload->fragment_id} << 32 ^
+                               payload->fragment_offset << 24 ^ payload->wire_bytes << 8 ^
+                               payload->protocol;
+  SampledPacketHashes hashes{
+      .packet = hash_bytes(transport, hash_bytes(payload->addresses, fields)),
+      .has_raw_header = true};
+  const bool has_ports = (payload->protocol == kTcpProtocol || payload->protocol == kUdpProtocol) &&
+                         payload->fragment_offset == 0;
+  hash_flow(payload->addresses, payload->protocol, has_ports ? ByteReader(transport).read_u32() : 0,
+            hashes);
+  return hashes;
+}
+
+SampledPacketHashes hash_ip_record(ByteReader record, std::size_t address_bytes) {
+  SampledPacketHashes hashes{.packet = hash_bytes(record.get_remaining())};
+  const auto [length, protocol] = record.read_words<2>();
+  const ByteSpan addresses = record.read_bytes(2 * address_bytes);
+  const auto [source_port, destination_port] = record.read_words<2>();
+  if (!record.is_overrun()) {
+    hash_flow(addresses, protocol, source_port << 16 | destination_port, hashes);
+  }
+  return hashes;
+}
+
+}  // namespace
+
+SampledPacketHashes SampledPacketHashes::compute_from(ByteReader reader) {
+  SampledPacketHashes hashes;
+  visit_sflow_elements(reader, [&](std::uint32_t format, ByteSpan data) {
+    if (hashes.has_raw_header) {
+      return true;
+    }
+    if (format == kSflowRawHeaderRecord) {
+      hashes = hash_raw_header(ByteReader(data));
+    } else if (format == kSflowIpv4Record || format == kSflowIpv6Record) {
+      hashes = hash_ip_record(ByteReader(data), format == kSflowIpv4Record ? 4 : 16);
+    }
+    return true;
+  });
+  return hashes;
+}
+
+}  // namespace trafmat
