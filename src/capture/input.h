@@ -46,6 +46,10 @@ struct ListedContent {
   // Of ListedFile::head. They identify a file without timestamps.
   std::size_t head_size = 0;
   std::size_t head_hash = 0;
+  std::int64_t change_time = 0;
+  // Every file of the directory with at most this change time is this input or an earlier one.
+  std::int64_t watermark = 0;
+  std::int64_t max_watermark = 0;  // That of the listing's last input.
 };
 
 // Makes the message begin with `name`, unless it does.

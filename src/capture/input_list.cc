@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <ctime>
 #include <filesystem>
 #include <functional>
 #include <iterator>
@@ -118,6 +119,11 @@ Result<Input> resolve_directory_input(const std::string& path, const InputSettin
 Result<std::vector<Input>> list_directory_inputs(const std::string& directory,
                                                  std::size_t listing_index,
                                                  const InputSettings& settings) {
+  // A file that the listing misses changes at this time or later.
+  timespec now{};
+  clock_gettime(CLOCK_REALTIME_COARSE, &now);
+  const std::int64_t listing_time = (now.tv_sec * 1'000'000'000) + now.tv_nsec;
+  std::int64_t max_change_time = 0;
   TRAFMAT_ASSIGN(const std::vector<std::string> paths, list_regular_files(directory));
   if (paths.empty()) {
     return make_error(ErrorCode::kNotFound, "{}: the directory has no files", directory);
@@ -129,17 +135,23 @@ Result<std::vector<Input>> list_directory_inputs(const std::string& directory,
     if (!listed_paths.insert(input.name).second) {
       continue;
     }
+    TRAFMAT_ASSIGN(const FileStatus status, input.read_status());
+    max_change_time = std::max(max_change_time, status.change_time);
     if (listed_paths.contains(remove_compression_suffix(input.name)) && is_incomplete_copy(input)) {
       continue;
     }
     const CaptureTime time = read_first_timestamp(input).value_or(0);
     const std::string_view head = input.listed_file ? input.listed_file->head : std::string_view();
-    input.listed_content = {listing_index, time, head.size(), compute_head_hash(head)};
+    input.listed_content = {listing_index, time, head.size(), compute_head_hash(head),
+                            status.change_time};
     input.listed_file.reset();  // A directory can have more files than RLIMIT_NOFILE.
     by_time.emplace(time, std::move(input));
   }
   std::vector<Input> inputs;
   for (Input& input : by_time | std::views::values) {
+    if (input.listed_content) {
+      input.listed_content->max_watermark = std::min(max_change_time, listing_time - 1);
+    }
     inputs.push_back(std::move(input));
   }
   return inputs;
@@ -147,7 +159,14 @@ Result<std::vector<Input>> list_directory_inputs(const std::string& directory,
 
 void mark_successors(std::span<Input> inputs) {
   bool has_successor = false;
+  const ListedContent* next = nullptr;
   for (Input& input : std::views::reverse(inputs)) {
+    if (auto& content = input.listed_content) {
+      content->watermark = next != nullptr && next->listing_index == content->listing_index
+                               ? std::min(next->watermark, next->change_time - 1)
+                               : content->max_watermark;
+      next = &*content;
+    }
     input.has_successor = has_successor;
     std::error_code ignored;
     has_successor |=

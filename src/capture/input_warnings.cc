@@ -99,11 +99,6 @@ std::vector<std::string> describe_warnings(const Input& input, const InputStatis
   list.add_count(statistics.merged_packet_count,
                  "{} packets were merged by TSO, GSO or GRO, and each counted as one; give the "
                  "link's --mtu to count their TCP segments, or capture with offload disabled");
-  if (statistics.shares_period) {
-    list.sentences.emplace_back(
-        "the feed has another capture of the same period; no packets were found to be the same, so "
-        "all were counted");
-  }
   if (statistics.samples) {
     add_sample_warnings(input, *statistics.samples, list);
   }
