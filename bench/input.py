@@ -17,6 +17,7 @@ import numpy.typing as npt
 Records = npt.NDArray[np.uint8]
 
 REPEAT_COUNT = 3
+FIRST_MICROSECOND = 1_700_000_000 * 10**6
 PCAP_HEADER = struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1)
 PCAPNG_HEADER = struct.pack("<4IqI5I", 0x0A0D0D0A, 28, 0x1A2B3C4D, 1, -1, 28, 1, 20, 1, 0, 20)
 
@@ -39,13 +40,23 @@ def make_packets(count: int, size: int, prefix: bytes, suffix: bytes = b"") -> R
     return records
 
 
+def set_timestamps(records: Records, offset: int, divisor: int) -> None:
+    """Writes consecutive microseconds at `offset`, as a quotient and a remainder of 32 bits."""
+    words = np.divmod(FIRST_MICROSECOND + np.arange(len(records)), divisor)
+    records[:, offset:offset + 8] = np.stack(words, axis=1).astype("<u4").view(np.uint8)
+
+
 def make_pcap(count: int, size: int) -> bytes:
-    return PCAP_HEADER + make_packets(count, size, struct.pack("<4I", 0, 0, size, size)).tobytes()
+    records = make_packets(count, size, struct.pack("<4I", 0, 0, size, size))
+    set_timestamps(records, 0, 10**6)
+    return PCAP_HEADER + records.tobytes()
 
 
 def make_pcapng(count: int) -> bytes:
     prefix = struct.pack("<7I", 6, 96, 0, 0, 0, 64, 64)
-    return PCAPNG_HEADER + make_packets(count, 64, prefix, struct.pack("<I", 96)).tobytes()
+    records = make_packets(count, 64, prefix, struct.pack("<I", 96))
+    set_timestamps(records, 12, 1 << 32)
+    return PCAPNG_HEADER + records.tobytes()
 
 
 def make_sflow(count: int) -> bytes:
@@ -57,6 +68,7 @@ def make_sflow(count: int) -> bytes:
         ">12xHB8xB10x4H7I", 0x0800, 0x45, 17, 6343, 6343, udp_size, 0, 5, 1, 1, 0, 0, 0, 8)
     prefixes = np.tile(np.frombuffer(prefix, np.uint8), (len(samples), 1))
     prefixes[:, -12:-8] = np.arange(len(samples), dtype=">u4").view(np.uint8).reshape(-1, 4)
+    set_timestamps(prefixes, 0, 10**6)
     return PCAP_HEADER + np.hstack([prefixes, samples]).tobytes()
 
 
@@ -78,7 +90,6 @@ def get_child_cpu_seconds() -> float:
 
 
 def time_command(command: list[str], path: Path, count: int) -> None:
-    """Passes the file as standard input, which `collect` appends again on every run."""
     input_format = path.suffix[1:] if path.suffix in (".hdr", ".sflow") else "pcap"
     seconds, cpu_seconds = [], []
     for _ in range(REPEAT_COUNT):
@@ -101,7 +112,8 @@ def main() -> None:
     options = parser.parse_args()
     commands = [[options.binary, "analyze"]]
     if options.cluster:
-        commands.append([options.binary, "collect", "--cluster", options.cluster, "--feed", "0"])
+        commands.append(
+            [options.binary, "collect", "--cluster", options.cluster, "--feed", "0", "--replay"])
     for name, count, make_file in INPUTS:
         with tempfile.TemporaryDirectory() as directory:
             path = Path(directory) / name
