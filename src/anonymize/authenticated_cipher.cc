@@ -11,8 +11,6 @@
 namespace trafmat {
 namespace {
 
-constexpr std::size_t kTagBytes = 16;
-
 // Writes input.size() bytes to `output`, and writes or verifies `tag`.
 bool apply_cipher(const AesKey& key, std::string_view nonce, std::string_view input, char* output,
                   char* tag, bool encrypts) {
@@ -26,9 +24,11 @@ bool apply_cipher(const AesKey& key, std::string_view nonce, std::string_view in
                         encrypts ? 1 : 0) == 1 &&
          EVP_CipherUpdate(context, output_bytes, &size, as_byte_span(input).data(),
                           static_cast<int>(input.size())) == 1 &&
-         (encrypts || EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, kTagBytes, tag) == 1) &&
+         (encrypts ||
+          EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, kCipherTagBytes, tag) == 1) &&
          EVP_CipherFinal(context, output_bytes, &size) == 1 &&
-         (!encrypts || EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag) == 1);
+         (!encrypts ||
+          EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, kCipherTagBytes, tag) == 1);
 }
 
 }  // namespace
@@ -41,7 +41,7 @@ std::string encrypt_message(const AesKey& key, std::string_view plaintext) {
 
 std::string encrypt_message(const AesKey& key, std::string_view plaintext, std::string_view nonce) {
   std::string message(nonce);
-  message.resize(kCipherNonceBytes + plaintext.size() + kTagBytes);
+  message.resize(kCipherNonceBytes + plaintext.size() + kCipherTagBytes);
   char* ciphertext = &message[kCipherNonceBytes];
   TRAFMAT_CHECK(
       apply_cipher(key, nonce, plaintext, ciphertext, ciphertext + plaintext.size(), true));
@@ -49,11 +49,11 @@ std::string encrypt_message(const AesKey& key, std::string_view plaintext, std::
 }
 
 std::optional<std::string> decrypt_message(const AesKey& key, std::string_view message) {
-  if (message.size() < kCipherNonceBytes + kTagBytes) {
+  if (message.size() < kCipherNonceBytes + kCipherTagBytes) {
     return std::nullopt;
   }
-  std::string plaintext(message.size() - kCipherNonceBytes - kTagBytes, '\0');
-  std::string tag(message.substr(message.size() - kTagBytes));
+  std::string plaintext(message.size() - kCipherNonceBytes - kCipherTagBytes, '\0');
+  std::string tag(message.substr(message.size() - kCipherTagBytes));
   if (!apply_cipher(key, message.substr(0, kCipherNonceBytes),
                     message.substr(kCipherNonceBytes, plaintext.size()), plaintext.data(),
                     tag.data(), false)) {

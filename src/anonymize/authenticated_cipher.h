@@ -11,6 +11,7 @@
 namespace trafmat {
 
 inline constexpr std::size_t kCipherNonceBytes = 12;
+inline constexpr std::size_t kCipherTagBytes = 16;
 
 // With a random nonce.
 [[nodiscard]] std::string encrypt_message(const AesKey& key, std::string_view plaintext);

@@ -38,6 +38,11 @@ struct InputTotals {
   std::string decoder_note;        // At most a few bytes.
 };
 
+using InterfaceRanges = std::map<InterfaceId, TimeRanges>;
+
+// Whether `key` lies in a range of an interface that can be its own.
+[[nodiscard]] bool covers_key(const InterfaceRanges& ranges, const RecordKey& key);
+
 // A digest of a sequence of keys, without their interfaces, that can be continued.
 struct KeyChain {
   void add_keys(std::span<const RecordKey> keys);
@@ -51,10 +56,11 @@ struct KeyChain {
 
 // States that the feed has the first chain.record_count records of an input.
 struct LedgerEntry {
-  // Whether `key` lies in a range of its interface.
-  [[nodiscard]] bool covers(const RecordKey& key) const;
   // From the least to the greatest time of `ranges`.
   [[nodiscard]] TimeRange get_period() const;
+  // Converts one of `ranges` to the clock that has `offset`, if both offsets are known.
+  [[nodiscard]] TimeRange convert_range(const TimeRange& range,
+                                        const std::optional<ClockOffset>& offset) const;
 
   EntryId id = 0;
   std::uint64_t revision = 0;  // Set by the ledger. The entry with the least is evicted first.
@@ -62,7 +68,7 @@ struct LedgerEntry {
   bool is_closed = false;      // The input was read to its end.
   RecordKey first_key;
   KeyChain chain;
-  std::map<InterfaceId, TimeRanges> ranges;
+  InterfaceRanges ranges;
   // The file that was read, and then its newest complete copies. Empty for a stream.
   std::vector<FileIdentity> files;
   std::uint64_t stream_id = 0;
@@ -70,10 +76,12 @@ struct LedgerEntry {
   InputTotals totals;
   // The newest entries whose records are among this one's.
   std::vector<EntryId> contained_ids;
-  // Set while the last records are part of a comparison of keys: the offset at which that began.
-  std::optional<std::uint64_t> comparison_begin;
+  // The number of last records that belong to an unfinished comparison of keys.
+  std::uint64_t comparison_record_count = 0;
   // Not empty for an input of release 0.3.0 or earlier, which has no first_key and no chain.
   std::string legacy_cursor;
+  // Of such an input without `ranges`: no capture time or modification time of it is later.
+  CaptureTime legacy_time = 0;
 };
 
 // The first and the last records of each interface of a closed entry.
@@ -83,7 +91,7 @@ struct BoundaryKeys {
   std::uint64_t record_count = 0;  // Of the entry. They are obsolete once it has grown.
   std::vector<RecordKey> keys;     // Ascending.
   // The times of all other records.
-  std::map<InterfaceId, TimeRanges> interior_ranges;
+  InterfaceRanges interior_ranges;
   // The most keys that both sides of any cut within either end share.
   std::uint64_t cut_width = 0;
 };

@@ -7,6 +7,7 @@
 
 #include "capture/decoding/captured_packet.h"
 #include "capture/decoding/decode_options.h"
+#include "common/packet_header.h"
 
 namespace trafmat {
 
@@ -25,6 +26,17 @@ struct RecordKey {
   std::uint32_t hash = 0;
   InterfaceId interface = kUnnamedInterface;
 };
+
+// Returns the high half of the product, XOR its low half.
+[[nodiscard]] inline std::uint64_t fold_product(std::uint64_t left, std::uint64_t right) {
+  const unsigned __int128 product = static_cast<unsigned __int128>(left) * right;
+  return static_cast<std::uint64_t>(product >> 64) ^ static_cast<std::uint64_t>(product);
+}
+
+// For a header of a .hdr input, which has no time.
+[[nodiscard]] inline RecordKey make_header_key(const PacketHeader& header) {
+  return {.time = std::uint64_t{header.source} << 32 | header.destination, .hash = header.status};
+}
 
 // Replaces `keys` by the key of each packet. The hash covers the length, identification, fragment
 // field, protocol and addresses of the outermost IPv4 header, or else the first 20 bytes of the

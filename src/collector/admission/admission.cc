@@ -1,0 +1,580 @@
+#include "collector/admission/admission.h"
+
+#include <algorithm>
+#include <deque>
+#include <set>
+#include <utility>
+
+#include "collector/admission/chain_matcher.h"
+#include "collector/admission/entry_writer.h"
+#include "collector/admission/file_relations.h"
+#include "collector/admission/key_comparison.h"
+
+namespace trafmat {
+namespace {
+
+using Action = Decision::Action;
+using Cause = Ambiguity::Cause;
+
+// The keys of a longer prefix are not kept while it is matched against an entry.
+constexpr std::size_t kMaxHeldPrefixCount = std::size_t{1} << 16;
+
+// Consecutive records with one decision.
+struct Run {
+  Action action = Action::kSend;
+  std::uint64_t record_count = 0;
+  std::optional<Ambiguity> ambiguity;
+  std::optional<std::uint64_t> comparison_begin;  // The offset of the comparison that has them.
+  TimeRange period;                               // Set for the records of an interface.
+};
+
+// The keys at the offsets [begin, end) of an input.
+class KeyQueue {
+ public:
+  void restart_at(std::uint64_t offset) {
+    keys_.clear();
+    first_index_ = 0;
+    begin_ = offset;
+  }
+
+  void add_keys(std::span<const RecordKey> keys) {
+    keys_.insert(keys_.end(), keys.begin(), keys.end());
+  }
+
+  void add_headers(std::span<const PacketHeader> headers) {
+    keys_.resize(keys_.size() + headers.size());
+    std::ranges::transform(headers, std::span(keys_).last(headers.size()).begin(), make_header_key);
+  }
+
+  void remove_keys_before(std::uint64_t offset) {
+    first_index_ += offset - std::min(offset, begin_);
+    begin_ = std::max(offset, begin_);
+    if (first_index_ >= keys_.size() - first_index_) {
+      keys_.erase(keys_.begin(), keys_.begin() + static_cast<std::ptrdiff_t>(first_index_));
+      first_index_ = 0;
+    }
+  }
+
+  [[nodiscard]] std::uint64_t get_begin() const { return begin_; }
+  [[nodiscard]] std::span<const RecordKey> get_keys_from(std::uint64_t offset) const {
+    return std::span(keys_).subspan(first_index_ + (offset - begin_));
+  }
+
+ private:
+  std::vector<RecordKey> keys_;
+  std::size_t first_index_ = 0;
+  std::uint64_t begin_ = 0;
+};
+
+}  // namespace
+
+// The oldest undecided record is decided by the first of these that applies:
+// 1. It begins the records of an entry, as a ChainMatcher proves. They are skipped.
+// 2. An earlier input has its key. A KeyComparison decides it, with the records that follow.
+// 3. An earlier input has its time, and unknown keys. It is ambiguous.
+// 4. It is sent.
+class Admission::Implementation {
+ public:
+  Implementation(InputLedger& ledger, InputDescription description, OverlapPolicy policy)
+      : description_(std::move(description)),
+        policy_(policy),
+        inputs_(ledger, description_),
+        writer_(ledger, description_),
+        summary_(!description_.is_hdr),
+        hdr_horizon_(ledger.get_hdr_horizon()) {
+    if (const LedgerEntry* entry = ledger.find_entry(description_.continued_entry_id)) {
+      summary_ = InputSummary(*entry);
+      offset_ = entry->chain.record_count;
+      keys_.restart_at(offset_);
+      add_contained_entry(*entry, true);
+      exclusive_begin_ = description_.is_hdr ? 0 : UINT64_MAX;
+    } else if (description_.verified_prefix && policy != OverlapPolicy::kReplay) {
+      begin_verified_prefix(ledger, *description_.verified_prefix);
+    }
+    exclusive_begin_ = policy == OverlapPolicy::kReplay ? 0 : exclusive_begin_;
+  }
+
+  void add_keys(std::span<const RecordKey> keys) {
+    keys_.add_keys(keys);
+    note_records(keys.size());
+  }
+
+  void add_headers(std::span<const PacketHeader> headers, const TimeRange& period) {
+    if (headers.empty()) {
+      return;
+    }
+    if (description_.is_hdr) {
+      keys_.add_headers(headers);
+      hdr_period_.extend_to(period);
+      note_records(headers.size());
+      return;
+    }
+    const Verdict verdict = exclusive_begin_ != UINT64_MAX
+                                ? Verdict{}
+                                : get_unmatched_verdict(inputs_.look_up_period(period), period);
+    runs_.push_back(
+        {choose_action(verdict), headers.size(), verdict.ambiguity, std::nullopt, period});
+    has_keys_ = false;
+  }
+
+  void end_input(bool is_final) {
+    is_idle_ = true;
+    is_final_ |= is_final;
+  }
+
+  void begin_exclusive_period() {
+    const std::uint64_t begin = keys_.get_begin();
+    exclusive_begin_ = std::min(exclusive_begin_, begin + keys_.get_keys_from(begin).size());
+  }
+
+  Decision get_decision() {
+    extend_sent_run();
+    while (runs_.empty()) {
+      if (const std::optional<Action> request = decide_records()) {
+        return {.action = *request,
+                .entry = request == Action::kNeedsEarlierKeys ? unread_input_->entry : nullptr};
+      }
+    }
+    const Run& run = runs_.front();
+    const bool has_message = run.action == Action::kAmbiguous || run.action == Action::kDiscard;
+    return {.action = run.action,
+            .record_count = run.record_count,
+            .is_ambiguous = run.ambiguity.has_value(),
+            .entry = match_ ? match_->entry : nullptr,
+            .message = has_message && run.ambiguity
+                           ? run.ambiguity->format_message(run.action == Action::kDiscard)
+                           : ""};
+  }
+
+  bool set_earlier_keys(std::vector<RecordKey> keys) {
+    TRAFMAT_CHECK(unread_input_ != nullptr);
+    return EarlierInputs::set_file_keys(*unread_input_, std::move(keys));
+  }
+
+  void set_earlier_keys_unavailable() {
+    TRAFMAT_CHECK(unread_input_ != nullptr);
+    unread_input_->may_read_file = false;
+  }
+
+  void advance_entry(std::uint64_t record_count, const InputTotals& totals) {
+    if (record_count > 0) {
+      consume_records(record_count);
+    }
+    // Within a match, the summary is still that of its beginning.
+    if (summary_.get_record_count() == offset_ && offset_ > 0) {
+      writer_.update_entry(summary_, totals, compared_record_count_);
+    }
+  }
+
+  void close_entry(const std::optional<FileIdentity>& file) {
+    TRAFMAT_CHECK(runs_.empty());
+    writer_.close_entry(summary_, file, is_final_ ? 0 : compared_record_count_);
+  }
+
+  [[nodiscard]] EntryId get_entry_id() const { return writer_.get_entry_id(); }
+  [[nodiscard]] std::uint64_t get_record_count() const { return offset_; }
+  [[nodiscard]] bool is_shorter_version() const {
+    return !shorter_ids_.empty() || (offset_ == 0 && matcher_ && matcher_->is_within_candidate());
+  }
+
+ private:
+  // The private methods that return an action add to runs_ or change the state, and return nullopt,
+  // or else return a request to the caller.
+
+  void note_records(std::size_t record_count) {
+    if (record_count > 0) {
+      is_idle_ = false;
+      needs_rewind_ = false;
+    }
+  }
+
+  void add_contained_entry(const LedgerEntry& entry, bool is_prefix) {
+    inputs_.exclude_entry(entry);
+    writer_.add_contained_entry(entry, is_prefix);
+  }
+
+  void begin_verified_prefix(const InputLedger& ledger, const VerifiedPrefix& prefix) {
+    for (const EntryId id : prefix.entry_ids) {
+      const auto entry = ledger.get_entries().find(id);
+      if (entry == ledger.get_entries().end()) {
+        continue;
+      }
+      if (!matcher_ && prefix.record_count > 0) {
+        matcher_.emplace(
+            std::vector{ChainMatcher::Candidate{entry->second, prefix.record_count, true, true}},
+            summary_);
+      } else {
+        add_contained_entry(*entry->second, false);
+      }
+    }
+  }
+
+  [[nodiscard]] Action choose_action(const Verdict& verdict) const {
+    if (!verdict.ambiguity) {
+      return verdict.is_present ? Action::kSkip : Action::kSend;
+    }
+    if (policy_ == OverlapPolicy::kSkip) {
+      return Action::kSkip;
+    }
+    if (policy_ == OverlapPolicy::kAppend ||
+        (policy_ == OverlapPolicy::kDefault && verdict.ambiguity->cause == Cause::kRotation)) {
+      return Action::kSend;
+    }
+    return description_.is_live ? Action::kDiscard : Action::kAmbiguous;
+  }
+
+  void add_run(const Verdict& verdict, std::uint64_t record_count) {
+    Run run{choose_action(verdict), record_count, verdict.ambiguity,
+            comparison_ ? std::optional(comparison_begin_) : std::nullopt};
+    if (!runs_.empty() && runs_.back().action == run.action &&
+        runs_.back().ambiguity.has_value() == run.ambiguity.has_value()) {
+      runs_.back().record_count += record_count;
+    } else if (record_count > 0) {
+      runs_.push_back(run);
+    }
+  }
+
+  // A caller that delays advance_entry() gets one decision for all ordinary records so far.
+  void extend_sent_run() {
+    if (runs_.size() != 1 || !has_keys_ || description_.is_hdr || comparison_) {
+      return;
+    }
+    if (Run& run = runs_.front();
+        run.action == Action::kSend && !run.ambiguity && !run.comparison_begin) {
+      const std::span<const RecordKey> keys = keys_.get_keys_from(offset_ + run.record_count);
+      run.record_count +=
+          offset_ >= exclusive_begin_ ? keys.size() : inputs_.count_uncovered_keys(keys);
+    }
+  }
+
+  std::optional<Action> request_file(EarlierInput* input) {
+    unread_input_ = input;
+    return Action::kNeedsEarlierKeys;
+  }
+
+  // Requires that all decided records have been advanced past.
+  std::optional<Action> decide_records() {
+    if (matcher_) {
+      return continue_match();
+    }
+    if (!has_keys_) {
+      return Action::kNeedsRecords;
+    }
+    if (keys_.get_begin() > offset_) {
+      keys_.restart_at(offset_);
+      needs_rewind_ = true;
+      is_idle_ = is_final_ = false;
+    }
+    const std::span<const RecordKey> keys = keys_.get_keys_from(offset_);
+    if (keys.empty()) {
+      return needs_rewind_ ? Action::kNeedsRewind : Action::kNeedsRecords;
+    }
+    if (offset_ >= exclusive_begin_) {
+      add_run({}, keys.size());
+      return std::nullopt;
+    }
+    if (description_.is_hdr) {
+      decide_headers(keys);
+      return std::nullopt;
+    }
+    return comparison_ ? continue_comparison()
+                       : decide_keys(keys.first(
+                             std::min<std::uint64_t>(keys.size(), exclusive_begin_ - offset_)));
+  }
+
+  // Decides the leading keys that need neither a match nor a comparison, or else begins one.
+  std::optional<Action> decide_keys(std::span<const RecordKey> keys) {
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      const std::size_t uncovered_count = inputs_.count_uncovered_keys(keys.subspan(index));
+      add_run({}, uncovered_count);
+      index += uncovered_count;
+      if (index == keys.size()) {
+        break;
+      }
+      const RecordKey& key = keys[index];
+      if (offset_ + index != unmatched_offset_ && !description_.has_receive_times &&
+          !inputs_.find_entries(key).empty()) {
+        return index > 0 ? std::nullopt : begin_capture_match(keys);
+      }
+      const KeyLookup lookup = inputs_.look_up_key(key);
+      if (lookup.unread_input == nullptr && lookup.matching_inputs.empty()) {
+        add_run(get_unmatched_verdict(lookup, {key.time, key.time}), 1);
+      } else if (index > 0) {
+        break;
+      } else if (lookup.unread_input != nullptr) {
+        inputs_.release_file_keys(key.time);
+        return request_file(lookup.unread_input);
+      } else {
+        begin_comparison({});
+        break;
+      }
+    }
+    return std::nullopt;
+  }
+
+  std::optional<Action> begin_capture_match(std::span<const RecordKey> keys) {
+    // The chain of a few records of one microsecond proves nothing if the traffic repeats keys.
+    const CaptureTime time = keys.front().time;
+    keys = keys.first(std::min(keys.size(), kMaxReorderedRecordCount));
+    const auto lookahead_end = std::ranges::find_if(keys, [&](const RecordKey& key) {
+      return std::max(key.time, time) - std::min(key.time, time) > kMaxReorderedTime;
+    });
+    const bool has_lookahead = is_final_ || (is_idle_ && keys.back().time != time) ||
+                               lookahead_end != keys.end() ||
+                               keys.size() == kMaxReorderedRecordCount;
+    std::vector<ChainMatcher::Candidate> candidates;
+    for (const auto& entry : inputs_.find_entries(keys.front())) {
+      if (entry->get_period() == TimeRange{time, time} &&
+          !is_same_file(description_.file, *entry) && !has_same_name(description_.file, *entry)) {
+        if (!has_lookahead) {
+          return Action::kNeedsRecords;
+        }
+        const std::uint64_t cut_width =
+            std::max(inputs_.get_cut_width(), compute_cut_width({keys.begin(), lookahead_end}));
+        if (cut_width > 0 && entry->chain.record_count <= get_max_chance_count(cut_width)) {
+          continue;
+        }
+      }
+      candidates.push_back({entry, entry->chain.record_count});
+    }
+    matcher_.emplace(std::move(candidates), summary_);
+    return std::nullopt;
+  }
+
+  // Without times, only the same file proves that equal headers are the same packets.
+  void decide_headers(std::span<const RecordKey> keys) {
+    if (hdr_ambiguity_) {
+      add_run({.ambiguity = hdr_ambiguity_},
+              std::min<std::uint64_t>(keys.size(), exclusive_begin_ - offset_));
+      return;
+    }
+    std::vector<ChainMatcher::Candidate> candidates;
+    for (const auto& entry : inputs_.find_entries(keys.front())) {
+      const bool is_own = is_same_file(description_.file, *entry) ||
+                          may_be_compressed_copy(description_.file, *entry);
+      const std::uint64_t record_count = entry->chain.record_count;
+      candidates.push_back(
+          {entry, is_own ? record_count : std::min(record_count, ChainMatcher::kSimilarRecordCount),
+           is_own});
+    }
+    matcher_.emplace(std::move(candidates), summary_);
+  }
+
+  std::optional<Action> continue_match() {
+    ChainMatcher& matcher = *matcher_;
+    matcher.add_keys(keys_.get_keys_from(offset_ + matcher.get_record_count()));
+    if (!matcher.get_candidates().empty() && !is_final_) {
+      if (matcher.get_record_count() > kMaxHeldPrefixCount) {
+        keys_.remove_keys_before(offset_ + matcher.get_record_count());
+      }
+      return Action::kNeedsRecords;
+    }
+    const LedgerEntry* longer_entry = nullptr;
+    if (offset_ == 0 && matcher.is_within_candidate()) {
+      for (const ChainMatcher::Candidate& candidate : matcher.get_candidates()) {
+        shorter_ids_.insert(candidate.entry->id);
+        longer_entry = candidate.entry.get();
+      }
+    }
+    match_ = std::move(matcher.get_match());
+    if (match_) {
+      matched_entries_ = matcher.get_matched_entries();
+      runs_.push_back({Action::kSkip, match_->record_count});
+    } else {
+      unmatched_offset_ = offset_;
+    }
+    if (description_.is_hdr) {
+      classify_hdr_input(matcher.get_similar_entry(), longer_entry);
+    }
+    matcher_.reset();
+    return std::nullopt;
+  }
+
+  // Decides all headers after the match, if there is one.
+  void classify_hdr_input(const LedgerEntry* similar_entry, const LedgerEntry* longer_entry) {
+    if (match_) {
+      exclusive_begin_ = 0;
+    } else if (longer_entry != nullptr) {
+      hdr_ambiguity_ = {Cause::kShorterVersion, longer_entry};
+    } else if (similar_entry != nullptr) {
+      hdr_ambiguity_ = {Cause::kRepeatedHeaders, similar_entry};
+      exclusive_begin_ = similar_entry->chain.record_count;
+    } else if (description_.has_random_statuses) {
+      hdr_ambiguity_ = {Cause::kRandomStatuses};
+    } else if (description_.file && hdr_horizon_ != 0 &&
+               description_.file->status.modification_time <= hdr_horizon_) {
+      hdr_ambiguity_ = {Cause::kHdrHorizon};
+    } else {
+      exclusive_begin_ = 0;
+    }
+  }
+
+  // `earlier_keys` directly precede offset_.
+  void begin_comparison(std::vector<RecordKey> earlier_keys) {
+    comparison_.emplace();
+    comparison_begin_ = offset_ - earlier_keys.size();
+    resumed_keys_ = std::move(earlier_keys);
+    evaluated_record_count_ = 0;
+  }
+
+  std::optional<Action> continue_comparison() {
+    KeyComparison& comparison = *comparison_;
+    while (comparison.get_record_count() < resumed_keys_.size()) {
+      if (auto* input =
+              comparison.add_key(resumed_keys_[comparison.get_record_count()], inputs_, false)) {
+        return request_file(input);
+      }
+    }
+    for (const RecordKey& key :
+         keys_.get_keys_from(comparison_begin_ + comparison.get_record_count())) {
+      if (comparison.has_ended()) {
+        break;
+      }
+      if (EarlierInput* input = comparison.add_key(key, inputs_)) {
+        return request_file(input);
+      }
+    }
+    const std::size_t record_count = comparison.get_record_count();
+    const bool has_ended = comparison.has_ended() || is_final_;
+    // A growing file must not wait for later records to send those that follow a rotation.
+    if (has_ended ||
+        (is_idle_ && comparison.is_outside_period() && evaluated_record_count_ < record_count)) {
+      if (auto* input = comparison.evaluate_matches(description_.file, inputs_.get_cut_width(),
+                                                    shorter_ids_)) {
+        return request_file(input);
+      }
+      evaluated_record_count_ = record_count;
+    }
+    for (std::size_t index = offset_ - comparison_begin_; index < record_count; ++index) {
+      const bool is_provisional = !has_ended && comparison.has_matching_key(index);
+      if (is_provisional && evaluated_record_count_ < record_count) {
+        break;
+      }
+      const Verdict verdict = comparison.get_verdict(index, inputs_);
+      if (is_provisional && verdict.ambiguity && verdict.ambiguity->cause != Cause::kRotation) {
+        break;
+      }
+      add_run(verdict, 1);
+    }
+    if (has_ended) {
+      comparison_.reset();
+      return std::nullopt;
+    }
+    return runs_.empty() ? std::optional(Action::kNeedsRecords) : std::nullopt;
+  }
+
+  void consume_records(std::uint64_t record_count) {
+    TRAFMAT_CHECK(!runs_.empty() && record_count <= runs_.front().record_count &&
+                  runs_.front().action != Action::kAmbiguous);
+    Run& run = runs_.front();
+    if (!has_keys_) {
+      summary_.add_period(run.period, record_count);
+    } else if (!match_) {
+      summary_.add_keys(keys_.get_keys_from(offset_).first(record_count));
+    }
+    offset_ += record_count;
+    if (has_keys_) {
+      keys_.remove_keys_before(offset_);
+    }
+    if (run.action != Action::kSkip) {
+      writer_.require_entry();
+    }
+    compared_record_count_ = offset_ - run.comparison_begin.value_or(offset_);
+    run.record_count -= record_count;
+    if (run.record_count == 0) {
+      runs_.pop_front();
+      compared_record_count_ = runs_.empty() && !comparison_ ? 0 : compared_record_count_;
+      if (match_) {
+        finish_match(*std::exchange(match_, std::nullopt));
+      }
+    }
+    if (!hdr_period_.is_empty() && !match_) {
+      summary_.add_period(std::exchange(hdr_period_, {}));
+    }
+  }
+
+  void finish_match(ChainMatcher::Match match) {
+    summary_ = std::move(match.summary);
+    for (const auto& entry : matched_entries_) {
+      add_contained_entry(*entry, entry == match.entry && match.record_count == offset_);
+    }
+    if (!match.entry->legacy_cursor.empty()) {
+      writer_.require_entry();
+    }
+    compared_record_count_ = match.comparison_keys.size();
+    if (!match.comparison_keys.empty()) {
+      begin_comparison(std::move(match.comparison_keys));
+    }
+  }
+
+  const InputDescription description_;
+  const OverlapPolicy policy_;
+  EarlierInputs inputs_;
+  EntryWriter writer_;
+
+  std::uint64_t offset_ = 0;  // The records that have been advanced past.
+  InputSummary summary_;
+  std::uint64_t compared_record_count_ = 0;  // See LedgerEntry::comparison_record_count.
+  std::deque<Run> runs_;                     // The decided records after offset_.
+  KeyQueue keys_;
+  bool has_keys_ = true;  // False for an interface.
+  bool is_idle_ = false;
+  bool is_final_ = false;
+  bool needs_rewind_ = false;
+  std::uint64_t exclusive_begin_ = UINT64_MAX;  // All records from this offset on are absent.
+  EarlierInput* unread_input_ = nullptr;
+
+  std::optional<ChainMatcher> matcher_;       // Begins at offset_.
+  std::optional<ChainMatcher::Match> match_;  // Of the first run.
+  std::vector<std::shared_ptr<const LedgerEntry>> matched_entries_;
+  std::uint64_t unmatched_offset_ = UINT64_MAX;  // No entry begins there.
+  std::set<EntryId> shorter_ids_;
+
+  std::optional<KeyComparison> comparison_;
+  std::uint64_t comparison_begin_ = 0;
+  std::vector<RecordKey> resumed_keys_;  // Its first keys, which an earlier run has decided.
+  std::size_t evaluated_record_count_ = 0;
+
+  std::int64_t hdr_horizon_;
+  TimeRange hdr_period_;                    // Not yet in summary_.
+  std::optional<Ambiguity> hdr_ambiguity_;  // Of the headers before exclusive_begin_.
+};
+
+Admission::Admission(InputLedger& ledger, InputDescription description, OverlapPolicy policy)
+    : implementation_(std::make_unique<Implementation>(ledger, std::move(description), policy)) {}
+
+Admission::~Admission() = default;
+
+void Admission::add_keys(std::span<const RecordKey> keys) { implementation_->add_keys(keys); }
+
+void Admission::add_headers(std::span<const PacketHeader> headers, const TimeRange& period) {
+  implementation_->add_headers(headers, period);
+}
+
+void Admission::end_input(bool is_final) { implementation_->end_input(is_final); }
+
+void Admission::begin_exclusive_period() { implementation_->begin_exclusive_period(); }
+
+Decision Admission::get_decision() { return implementation_->get_decision(); }
+
+bool Admission::set_earlier_keys(std::vector<RecordKey> keys) {
+  return implementation_->set_earlier_keys(std::move(keys));
+}
+
+void Admission::set_earlier_keys_unavailable() { implementation_->set_earlier_keys_unavailable(); }
+
+void Admission::advance_entry(std::uint64_t record_count, const InputTotals& totals) {
+  implementation_->advance_entry(record_count, totals);
+}
+
+void Admission::close_entry(const std::optional<FileIdentity>& file) {
+  implementation_->close_entry(file);
+}
+
+EntryId Admission::get_entry_id() const { return implementation_->get_entry_id(); }
+
+std::uint64_t Admission::get_record_count() const { return implementation_->get_record_count(); }
+
+bool Admission::is_shorter_version() const { return implementation_->is_shorter_version(); }
+
+}  // namespace trafmat

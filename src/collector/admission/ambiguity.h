@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "collector/ledger/ledger_entry.h"
+
+namespace trafmat {
+
+// Why a record is proven neither present nor absent.
+struct Ambiguity {
+  enum class Cause : std::uint8_t {
+    kHorizon,
+    kUnavailableKeys,
+    kPartlyEqualKeys,
+    kFewEqualKeys,
+    kRotation,  // As kFewEqualKeys, in another file of the same directory.
+    kShorterVersion,
+    kRepeatedHeaders,
+    kHdrHorizon,
+    kRandomStatuses,
+  };
+
+  // Names the earlier input, the period and the options that resolve it.
+  [[nodiscard]] std::string format_message(bool is_live) const;
+
+  Cause cause = Cause::kHorizon;
+  const LedgerEntry* entry = nullptr;
+  TimeRange period;
+};
+
+}  // namespace trafmat

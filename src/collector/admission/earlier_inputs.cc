@@ -1,0 +1,164 @@
+#include "collector/admission/earlier_inputs.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "collector/admission/admission.h"
+
+namespace trafmat {
+
+std::span<const RecordKey> EarlierInput::find_equal_keys(const RecordKey& key) const {
+  return std::ranges::equal_range(
+      keys->keys, std::pair(key.time, key.hash), {},
+      [](const RecordKey& own) { return std::pair(own.time, own.hash); });
+}
+
+EarlierInputs::EarlierInputs(const InputLedger& ledger, const InputDescription& description)
+    : is_hdr_(description.is_hdr), cut_width_(ledger.get_cut_width()) {
+  inputs_.reserve(ledger.get_entries().size());
+  const bool compares_keys = !description.has_receive_times;
+  for (const auto& [id, entry] : ledger.get_entries()) {
+    if (entry->is_hdr != is_hdr_) {
+      continue;
+    }
+    inputs_.push_back({entry, compares_keys ? ledger.find_boundary_keys(id) : nullptr,
+                       compares_keys && !entry->chain.prefix_digests.empty() &&
+                           entry->chain.record_count <= Admission::kMaxComparedKeyCount});
+    for (const auto& [interface, ranges] : entry->ranges) {
+      for (const TimeRange& range : ranges.get_ranges()) {
+        // A pipe's times can be those of either clock.
+        ranges_.push_back({range, interface, &inputs_.back()});
+        if (const TimeRange converted = entry->convert_range(range, description.clock_offset);
+            converted != range) {
+          ranges_.push_back({converted, interface, &inputs_.back()});
+        }
+      }
+    }
+  }
+  for (const TimeRange& range : ledger.get_horizon().get_ranges()) {
+    ranges_.push_back({range});
+  }
+}
+
+void EarlierInputs::exclude_entry(const LedgerEntry& entry) {
+  excluded_ids_.insert(entry.id);
+  excluded_ids_.insert(entry.contained_ids.begin(), entry.contained_ids.end());
+  intervals_.clear();
+}
+
+std::size_t EarlierInputs::count_uncovered_keys(std::span<const RecordKey> keys) {
+  std::size_t index = 0;
+  while (index < keys.size()) {
+    const Interval& interval = find_interval(keys[index].time);
+    if (!interval.ranges.empty()) {
+      break;
+    }
+    const TimeRange times = interval.times;
+    while (index < keys.size() && keys[index].time - times.begin <= times.end - times.begin) {
+      ++index;
+    }
+  }
+  return index;
+}
+
+KeyLookup EarlierInputs::look_up_key(const RecordKey& key) {
+  KeyLookup lookup;
+  for (const auto& [times, interface, input] : find_interval(key.time).ranges) {
+    if (!may_be_same_interface(interface, key.interface)) {
+      continue;
+    }
+    if (input == nullptr) {
+      lookup.horizon_range = times;
+    } else if (!input->keys || covers_key(input->keys->interior_ranges, key)) {
+      (input->may_read_file ? lookup.unread_input : lookup.unknown_input) = input;
+    } else if (std::ranges::any_of(input->find_equal_keys(key),
+                                   [&](const RecordKey& other) { return key.matches(other); })) {
+      lookup.matching_inputs.push_back(input);
+    }
+  }
+  return lookup;
+}
+
+KeyLookup EarlierInputs::look_up_period(const TimeRange& period) {
+  KeyLookup lookup;
+  for (const Range& range : ranges_) {
+    if (!range.times.intersects(period) || is_excluded(range.input)) {
+      continue;
+    }
+    if (range.input == nullptr) {
+      lookup.horizon_range = range.times;
+    } else {
+      lookup.unknown_input = range.input;
+    }
+  }
+  return lookup;
+}
+
+std::vector<std::shared_ptr<const LedgerEntry>> EarlierInputs::find_entries(const RecordKey& key) {
+  std::vector<std::shared_ptr<const LedgerEntry>> entries;
+  const auto check_input = [&](const EarlierInput* input) {
+    if (input != nullptr && input->entry->first_key.matches(key) &&
+        !input->entry->chain.prefix_digests.empty() &&
+        std::ranges::count(entries, input->entry) == 0) {
+      entries.push_back(input->entry);
+    }
+  };
+  if (is_hdr_) {
+    std::ranges::for_each(inputs_, [&](const EarlierInput& input) { check_input(&input); });
+  } else {
+    std::ranges::for_each(find_interval(key.time).ranges, check_input, &Range::input);
+  }
+  return entries;
+}
+
+bool EarlierInputs::set_file_keys(EarlierInput& input, std::vector<RecordKey> keys) {
+  KeyChain chain;
+  chain.add_keys(keys);
+  // A conversion to pcap has the same chain, but no interfaces.
+  if (chain != input.entry->chain || !keys.front().matches(input.entry->first_key)) {
+    return false;
+  }
+  std::ranges::sort(keys);
+  input.keys = std::make_shared<BoundaryKeys>(
+      BoundaryKeys{.record_count = chain.record_count, .keys = std::move(keys)});
+  return true;
+}
+
+void EarlierInputs::release_file_keys(CaptureTime time) {
+  std::size_t key_count = 0;
+  for (EarlierInput& input : inputs_) {
+    if (input.keys && input.may_read_file && !input.entry->get_period().contains(time)) {
+      key_count += input.keys->keys.size();
+      if (key_count > Admission::kMaxComparedKeyCount) {
+        input.keys = nullptr;
+      }
+    }
+  }
+}
+
+const EarlierInputs::Interval& EarlierInputs::find_interval(CaptureTime time) {
+  if (const auto cached = intervals_.lower_bound(time);
+      cached != intervals_.end() && cached->second.times.contains(time)) {
+    return cached->second;
+  }
+  Interval interval{.times = {0, UINT64_MAX}};
+  for (const Range& range : ranges_) {
+    if (is_excluded(range.input)) {
+      continue;
+    }
+    TimeRange bounds = range.times;
+    if (time < range.times.begin) {
+      bounds = {0, range.times.begin - 1};
+    } else if (time > range.times.end) {
+      bounds = {range.times.end + 1, UINT64_MAX};
+    } else {
+      interval.ranges.push_back(range);
+    }
+    interval.times = {std::max(interval.times.begin, bounds.begin),
+                      std::min(interval.times.end, bounds.end)};
+  }
+  const CaptureTime end = interval.times.end;
+  return intervals_[end] = std::move(interval);
+}
+
+}  // namespace trafmat

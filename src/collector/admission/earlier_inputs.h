@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "collector/admission/input_description.h"
+#include "collector/ledger/input_ledger.h"
+
+namespace trafmat {
+
+// An entry, and what is known of its keys.
+struct EarlierInput {
+  // Requires `keys`. Returns those with the time and the hash of `key`.
+  [[nodiscard]] std::span<const RecordKey> find_equal_keys(const RecordKey& key) const;
+
+  std::shared_ptr<const LedgerEntry> entry;
+  std::shared_ptr<const BoundaryKeys> keys;  // Without interior ranges if its file was read.
+  bool may_read_file = false;                // Whether its file may still provide all keys.
+};
+
+// What the earlier inputs show about one record. It is absent if no member is set.
+struct KeyLookup {
+  std::vector<EarlierInput*> matching_inputs;  // They have its key.
+  EarlierInput* unknown_input = nullptr;       // Has its time, and its keys are unavailable.
+  TimeRange horizon_range;                     // The one that has its time.
+  EarlierInput* unread_input = nullptr;        // If set, nothing is known until its file is read.
+};
+
+// The entries and the horizon of a ledger, as they were at construction, indexed by time.
+class EarlierInputs {
+ public:
+  EarlierInputs(const InputLedger& ledger, const InputDescription& description);
+
+  // Ignores an entry and those that it contains from now on, because the input has their records at
+  // other offsets.
+  void exclude_entry(const LedgerEntry& entry);
+
+  // Returns the number of leading keys whose times no entry has on any interface, nor the horizon.
+  [[nodiscard]] std::size_t count_uncovered_keys(std::span<const RecordKey> keys);
+  [[nodiscard]] KeyLookup look_up_key(const RecordKey& key);
+  // For records without keys. The result has no matching_inputs.
+  [[nodiscard]] KeyLookup look_up_period(const TimeRange& period);
+  // Returns the entries whose first key matches `key`.
+  [[nodiscard]] std::vector<std::shared_ptr<const LedgerEntry>> find_entries(const RecordKey& key);
+
+  // Returns false unless `keys` are those of the entry.
+  [[nodiscard]] static bool set_file_keys(EarlierInput& input, std::vector<RecordKey> keys);
+  // Frees all but kMaxComparedKeyCount keys of the files whose periods lack `time`.
+  void release_file_keys(CaptureTime time);
+
+  [[nodiscard]] std::uint64_t get_cut_width() const { return cut_width_; }
+
+ private:
+  struct Range {
+    TimeRange times;
+    InterfaceId interface = kUnnamedInterface;
+    EarlierInput* input = nullptr;  // Null for the horizon.
+  };
+
+  // A longest interval that every range either contains or does not intersect.
+  struct Interval {
+    TimeRange times;
+    std::vector<Range> ranges;  // Those that contain it.
+  };
+
+  const Interval& find_interval(CaptureTime time);
+  [[nodiscard]] bool is_excluded(const EarlierInput* input) const {
+    return input != nullptr && excluded_ids_.contains(input->entry->id);
+  }
+
+  bool is_hdr_;
+  std::uint64_t cut_width_;
+  std::vector<EarlierInput> inputs_;
+  std::vector<Range> ranges_;
+  std::set<EntryId> excluded_ids_;
+  std::map<CaptureTime, Interval> intervals_;  // A cache, by their ends.
+};
+
+}  // namespace trafmat

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "collector/admission/input_description.h"
+#include "collector/admission/input_summary.h"
+#include "collector/ledger/input_ledger.h"
+
+namespace trafmat {
+
+// Records an input's progress in a ledger. The input continues the entry that it begins with, if
+// that was interrupted or is the same file. Otherwise it gets an entry once it has a record that no
+// other one describes; until then it is at most noted as a copy.
+class EntryWriter {
+ public:
+  // The references must outlive this object.
+  EntryWriter(InputLedger& ledger, const InputDescription& description)
+      : ledger_(ledger), description_(description) {}
+
+  // The input has all records of `entry`. With `is_prefix`, they are its first.
+  void add_contained_entry(const LedgerEntry& entry, bool is_prefix);
+  // The next update writes the input's own entry, as do all later ones.
+  void require_entry() { requires_entry_ = true; }
+
+  void update_entry(const InputSummary& summary, const InputTotals& totals,
+                    std::uint64_t comparison_record_count);
+  void close_entry(const InputSummary& summary, const std::optional<FileIdentity>& file,
+                   std::uint64_t comparison_record_count);
+
+  // Returns 0 while the input has no entry to continue.
+  [[nodiscard]] EntryId get_entry_id() const { return entry_id_; }
+
+ private:
+  // Returns the entry that has exactly the records of `summary`, or null.
+  [[nodiscard]] const LedgerEntry* find_current_entry(const InputSummary& summary) const;
+
+  InputLedger& ledger_;
+  const InputDescription& description_;
+  bool requires_entry_ = false;
+  EntryId entry_id_ = 0;
+  EntryId prefix_id_ = 0;
+  std::uint64_t stream_id_ = description_.stream_id;
+  std::vector<EntryId> contained_ids_;
+};
+
+}  // namespace trafmat

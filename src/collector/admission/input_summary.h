@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "collector/ledger/ledger_entry.h"
+
+namespace trafmat {
+
+// Returns the most keys that both sides of any cut share, within the first or the last
+// BoundaryKeys::kKeysPerEnd of `keys`. It is 0 unless they repeat a key.
+[[nodiscard]] std::uint64_t compute_cut_width(std::span<const RecordKey> keys);
+
+// Accumulates what a ledger stores about the records of an input, in constant memory. The result
+// does not depend on how they are divided among calls.
+class InputSummary {
+ public:
+  // Further interfaces are recorded as unnamed.
+  static constexpr std::size_t kMaxInterfaceCount = 8;
+
+  // `has_times` is false for the keys of a .hdr input.
+  explicit InputSummary(bool has_times) : has_times_(has_times) {}
+  // Continues `entry`, and so has no boundary keys.
+  explicit InputSummary(const LedgerEntry& entry);
+
+  void add_keys(std::span<const RecordKey> keys);
+  // Adds a time range, and records that have no keys.
+  void add_period(const TimeRange& period, std::uint64_t record_count = 0);
+
+  [[nodiscard]] std::uint64_t get_record_count() const { return chain_.record_count; }
+  [[nodiscard]] const RecordKey& get_first_key() const { return first_key_; }
+  [[nodiscard]] const KeyChain& get_chain() const { return chain_; }
+  [[nodiscard]] InterfaceRanges get_ranges() const;
+  [[nodiscard]] std::optional<BoundaryKeys> compute_boundary_keys() const;
+
+ private:
+  struct Interface {
+    void add_keys(std::span<const RecordKey> keys);
+    // Leaves the last `key_count` of tail_keys.
+    void shorten_tail(std::size_t key_count);
+
+    TimeRanges ranges;
+    std::vector<RecordKey> head_keys;
+    TimeRanges interior_ranges;  // Of the records between head_keys and tail_keys.
+    std::vector<RecordKey> tail_keys;
+  };
+
+  Interface& get_interface(InterfaceId id);
+
+  bool has_times_;
+  bool is_continued_ = false;
+  RecordKey first_key_;
+  KeyChain chain_;
+  std::map<InterfaceId, Interface> interfaces_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,68 @@
+#include "collector/ledger/ledger_entry.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace trafmat {
+namespace {
+
+// Of the hexadecimal digits of pi.
+constexpr std::uint64_t kTimeSalt = 0xA4093822299F31D0;
+constexpr std::uint64_t kHashSalt = 0x082EFA98EC4E6C89;
+constexpr std::uint64_t kOffsetFactor = 0x452821E638D01377;
+
+CaptureTime shift_time(CaptureTime time, __int128 shift) {
+  return static_cast<CaptureTime>(std::clamp<__int128>(time + shift, 0, UINT64_MAX));
+}
+
+}  // namespace
+
+bool covers_key(const InterfaceRanges& ranges, const RecordKey& key) {
+  return std::ranges::any_of(ranges, [&](const auto& element) {
+    return may_be_same_interface(element.first, key.interface) && element.second.contains(key.time);
+  });
+}
+
+// The digest is a sum of a hash of each key and its offset, so no step waits for a multiplication.
+void KeyChain::add_keys(std::span<const RecordKey> keys) {
+  while (!keys.empty()) {
+    const std::uint64_t prefix_end = std::bit_ceil(record_count + 1);
+    const std::size_t key_count = std::min<std::uint64_t>(keys.size(), prefix_end - record_count);
+    std::uint64_t salt = kHashSalt + (record_count * kOffsetFactor);
+    std::uint64_t sum = digest;
+    for (const RecordKey& key : keys.first(key_count)) {
+      sum += fold_product(key.time ^ kTimeSalt, key.hash ^ salt);
+      salt += kOffsetFactor;
+    }
+    digest = sum;
+    record_count += key_count;
+    keys = keys.subspan(key_count);
+    if (record_count == prefix_end) {
+      prefix_digests.push_back(static_cast<std::uint32_t>(digest ^ (digest >> 32)));
+    }
+  }
+}
+
+TimeRange LedgerEntry::get_period() const {
+  TimeRange period;
+  for (const auto& [interface, interface_ranges] : ranges) {
+    for (const TimeRange& range : interface_ranges.get_ranges()) {
+      period.extend_to(range);
+    }
+  }
+  return period;
+}
+
+TimeRange LedgerEntry::convert_range(const TimeRange& range,
+                                     const std::optional<ClockOffset>& offset) const {
+  if (!offset || !clock_offset) {
+    return range;
+  }
+  const __int128 shift = __int128{offset->microseconds} - clock_offset->microseconds;
+  // Each offset is wrong by at most half of its round trip.
+  const __int128 error =
+      (__int128{offset->round_trip_microseconds} + clock_offset->round_trip_microseconds + 1) / 2;
+  return {shift_time(range.begin, shift - error), shift_time(range.end, shift + error)};
+}
+
+}  // namespace trafmat

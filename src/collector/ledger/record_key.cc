@@ -1,0 +1,64 @@
+#include "collector/ledger/record_key.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "capture/decoding/link_decoder.h"
+#include "capture/decoding/packet_decoder.h"
+
+namespace trafmat {
+namespace {
+
+// Of the hexadecimal digits of pi.
+constexpr std::uint64_t kFieldSalt = 0x243F6A8885A308D3;
+constexpr std::uint64_t kAddressSalt = 0x13198A2E03707345;
+
+// Includes the sequence number of sFlow with an IPv6 agent address.
+constexpr std::size_t kHashedDatagramBytes = 28;
+
+std::uint32_t hash_ipv4_header(const std::uint8_t* header) {
+  // Bytes 2 to 9, without the time to live.
+  const std::uint64_t fields = load_unaligned<std::uint64_t>(header + 2) & 0xFF00FFFFFFFFFFFF;
+  const std::uint64_t hash =
+      fold_product(fields ^ kFieldSalt, load_unaligned<std::uint64_t>(header + 12) ^ kAddressSalt);
+  return static_cast<std::uint32_t>(hash ^ (hash >> 32));
+}
+
+std::uint32_t hash_prefix(ByteSpan bytes, std::size_t max_bytes, std::uint64_t seed) {
+  return static_cast<std::uint32_t>(
+      XXH3_64bits_withSeed(bytes.data(), std::min(bytes.size(), max_bytes), seed));
+}
+
+[[gnu::noinline]] std::uint32_t hash_packet(const CapturedPacket& packet, bool has_samples) {
+  const NetworkPacket network = find_network_packet(packet);
+  const std::uint32_t hash = network.status == HeaderStatus::kValid
+                                 ? hash_ipv4_header(network.bytes.data())
+                                 : hash_prefix(network.bytes, kMinIpv4HeaderBytes, 0);
+  const auto payload = has_samples ? find_ip_payload(network) : std::nullopt;
+  const auto datagram = payload ? find_udp_datagram(*payload) : std::nullopt;
+  if (!datagram) {
+    return hash;
+  }
+  const std::uint64_t ports =
+      std::uint64_t{datagram->source_port} << 16 | datagram->destination_port;
+  return hash_prefix(datagram->payload, kHashedDatagramBytes, ports << 32 | hash);
+}
+
+}  // namespace
+
+void compute_record_keys(std::span<const CapturedPacket> packets, InputFormat format,
+                         std::vector<RecordKey>& keys) {
+  const bool has_samples = format == InputFormat::kSflow || format == InputFormat::kIpfix;
+  keys.resize(packets.size());
+  RecordKey* key = keys.data();
+  for (const CapturedPacket& packet : packets) {
+    const std::uint8_t* header = has_samples ? nullptr : find_plain_ipv4_header(packet);
+    key->hash = header != nullptr ? hash_ipv4_header(header) : hash_packet(packet, has_samples);
+    key->time = packet.timestamp;
+    key->interface = packet.interface;
+    ++key;
+  }
+}
+
+}  // namespace trafmat

@@ -1,0 +1,46 @@
+#include "collector/ledger/time_ranges.h"
+
+#include <ranges>
+
+namespace trafmat {
+
+void TimeRanges::add_range(TimeRange range) {
+  if (range.is_empty()) {
+    return;
+  }
+  ranges_.insert(std::ranges::upper_bound(ranges_, range.begin, {}, &TimeRange::begin), range);
+  const auto get_pause = [&](std::size_t index) {
+    return ranges_[index].begin - std::min(ranges_[index].begin, ranges_[index - 1].end);
+  };
+  while (ranges_.size() > 1) {
+    const std::size_t index =
+        std::ranges::min(std::views::iota(std::size_t{1}, ranges_.size()), {}, get_pause);
+    if (get_pause(index) > kMinPause && ranges_.size() <= max_range_count_) {
+      break;
+    }
+    ranges_[index - 1].extend_to(ranges_[index]);
+    ranges_.erase(ranges_.begin() + static_cast<std::ptrdiff_t>(index));
+  }
+}
+
+void TimeRanges::add_times(std::span<const RecordKey> keys) {
+  for (auto key = keys.begin(); key != keys.end();) {
+    const CaptureTime time = (key++)->time;
+    add_range({time, time});
+    // The following times that only extend the same range need no search.
+    const auto next = std::ranges::upper_bound(ranges_, time, {}, &TimeRange::begin);
+    const CaptureTime limit = next == ranges_.end() ? UINT64_MAX : next->begin - kMinPause - 1;
+    TimeRange range = next[-1];
+    const CaptureTime max_end = range.end + std::min(kMinPause, limit - range.end);
+    for (; key != keys.end() && key->time - range.begin <= max_end - range.begin; ++key) {
+      range.end = std::max(range.end, key->time);
+    }
+    next[-1] = range;
+  }
+}
+
+bool TimeRanges::intersects(const TimeRange& range) const {
+  return std::ranges::any_of(ranges_, [&](const TimeRange& own) { return own.intersects(range); });
+}
+
+}  // namespace trafmat
