@@ -47,17 +47,28 @@ struct FeedWriterConfig {
   std::function<void(const Error& cause)> on_retry;
 };
 
+// This host's clock relative to that of the feed's leader.
+struct ClockReading {
+  std::int64_t offset_microseconds = 0;
+  std::uint64_t round_trip_microseconds = 0;
+};
+
 struct FeedWriterStatus {
-  bool is_open = false;  // Whether the session has opened, which sets the next five fields.
+  bool is_open = false;  // Whether the session has opened, which sets the next six fields.
   FeedId feed = 0;
   // Where the feed ended at that time.
   std::uint64_t first_sequence = 0;
   std::uint64_t first_valid_offset = 0;
+  ClockReading clock;
   std::set<std::uint64_t> open_streams;  // According to the last acknowledgement.
   // Of the newest packets in the spool or else in the feed, before this writer's.
   std::uint32_t earlier_sampling_rate = 1;
 
   std::uint64_t acknowledged_header_count = 0;
+  // The wire::StreamExtent of the last acknowledged frame.
+  std::uint64_t acknowledged_stream_id = 0;
+  std::uint64_t acknowledged_source_end = 0;
+  std::uint64_t dropped_record_count = 0;  // By the RecordQueue of a collector.
   std::uint64_t buffered_header_count = 0;  // Submitted or recovered, but not acknowledged.
   std::uint64_t buffered_bytes = 0;         // Their memory.
   std::uint64_t spooled_header_count = 0;   // Those of them that are in the spool.

@@ -108,6 +108,7 @@ Task<Status> GroupQueue::start_session(ChannelFactory create_channel) {
   state_->update_fields([&](Fields& fields) {
     fields.is_open = true;
     fields.feed = opened.feed;
+    fields.clock = opened.clock;
     fields.first_sequence = session_.next_sequence();
     fields.first_valid_offset = session_.next_valid_offset();
     fields.open_streams = {session_.open_streams().begin(), session_.open_streams().end()};
@@ -242,6 +243,8 @@ void GroupQueue::complete_group(FeedPosition end, std::size_t sent_bytes) {
   state_->update_fields([&](Fields& fields) {
     const std::uint64_t header_count = descriptor.header_count();
     fields.acknowledged_header_count += header_count;
+    fields.acknowledged_stream_id = descriptor.extent().stream_id();
+    fields.acknowledged_source_end = descriptor.extent().source_end();
     fields.acknowledged_frame_bytes += sent_bytes;
     fields.buffered_header_count -= header_count;
     if (group->is_spooled) {

@@ -66,7 +66,7 @@ Task<Status> select_spooled_feed(WorkerPool& lookup_thread, WriterState& state, 
 
 Task<Result<wire::OpenSessionResponse>> request_session(
     LeaderChannel& channel, wire::OpenSessionRequest request, TimePoint start_time,
-    LeaderChannel::RetryPredicate should_retry) {
+    LeaderChannel::RetryPredicate should_retry, ClockReading& clock) {
   request.set_collector_id(generate_random_id());
   for (int reading_count = 1;; ++reading_count) {
     const TimePoint send_time = Clock::now();
@@ -82,6 +82,9 @@ Task<Result<wire::OpenSessionResponse>> request_session(
         reading_count % kMaxClockReadingCount != 0) {
       continue;
     }
+    const auto round_trip = (receive_time - send_time) / std::chrono::microseconds(1);
+    clock = {get_unix_micros() - (round_trip / 2) - response.message.clock_time(),
+             static_cast<std::uint64_t>(round_trip)};
     const auto compute_start_time = [&](TimePoint reading_time) {
       return response.message.clock_time() -
              ((reading_time - start_time) / std::chrono::microseconds(1));
@@ -115,7 +118,7 @@ Task<Result<OpenedSession>> open_session(WriterResources resources, WriterState&
   TRAFMAT_CO_ASSIGN(
       session.response,
       co_await request_session(*session.channel, std::move(request), *config.start_time,
-                               [&](const Error& cause) { return state.record_retry(cause); }));
+                               [&](const Error& cause) { return state.record_retry(cause); }, session.clock));
   co_return session;
 }
 

@@ -134,7 +134,9 @@ Result<std::unique_ptr<Spool>> Spool::open(SpoolConfig config) {
   return spool;
 }
 
-AesKey Spool::derive_chunk_key() const { return derive_key(config_.key, "spooled records"); }
+AesKey Spool::derive_chunk_key(std::uint64_t stream_id) const {
+ return derive_key(config_.key, fmt::format("spooled records of stream {}", stream_id));
+}
 
 std::uint64_t Spool::get_byte_count() const {
   const std::lock_guard lock(mutex_);

@@ -54,8 +54,8 @@ class Spool {
   // Exceeds the runs and the stream ids of all earlier processes.
   [[nodiscard]] std::uint64_t get_run() const { return state_.run_count(); }
   [[nodiscard]] const std::filesystem::path& get_directory() const { return config_.directory; }
-  // The key for the attachments of chunks.
-  [[nodiscard]] AesKey derive_chunk_key() const;
+  // Each stream has a key of its own, so that its chunks can have random nonces.
+  [[nodiscard]] AesKey derive_chunk_key(std::uint64_t stream_id) const;
   [[nodiscard]] std::uint64_t get_byte_count() const;
 
   [[nodiscard]] SpoolContents get_recovered_contents() const;

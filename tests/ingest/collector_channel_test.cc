@@ -32,9 +32,10 @@ TEST_F(CollectorChannelTest, AnotherNodeForwardsCallsToAnUnreachableLeader) {
   const TimePoint deadline = Clock::now() + std::chrono::minutes(1);
   const auto should_retry = [&](const Error&) { return Clock::now() < deadline; };
 
+  ClockReading clock;
   const auto append_frame = [&]() -> Task<Status> {
     TRAFMAT_CO_ASSIGN(const auto opened,
-                      co_await request_session(channel, {}, Clock::now(), should_retry));
+                      co_await request_session(channel, {}, Clock::now(), should_retry, clock));
     wire::AppendFrameRequest request;
     *request.mutable_session() = opened.session();
     TRAFMAT_CO_TRY(co_await channel.call(kAppendFrameMethod, request, options, should_retry));

@@ -4,31 +4,16 @@
 #include <functional>
 #include <memory>
 #include <mutex>
-#include <optional>
 
 #include "capture/input.h"
-#include "capture/record_source.h"
-#include "collector/input_sender.h"
 #include "collector/ledger/input_ledger.h"
+#include "collector/stream/spool_delivery.h"
+#include "collector/stream/stream_delivery.h"
 #include "collector/writer_sink.h"
 
 namespace trafmat {
 
 class RecordQueue;
-
-// The records of one stream, for an InputSender.
-struct StreamDelivery {
-  const Input& input;  // Of a recovered stream: only its name, kind, format and options.
-  RecordSource& source;
-  FeedSink& sink;  // Adds stream_id to the lists of each commit.
-  std::uint64_t stream_id = 0;
-  // Whether ambiguous records are discarded with a loss instead of refused, and time before the
-  // first record is unobserved. Unset for a pipe, whose first record decides that.
-  std::optional<bool> is_live;
-  bool is_recovered = false;  // From the spool of an earlier process.
-  // If not 0, the first record directly follows the last one of this entry.
-  std::uint64_t continued_entry_id = 0;
-};
 
 // Collects pipes, interfaces and sockets, and delivers what earlier processes have spooled. Only
 // add_status() is thread-safe.
@@ -39,8 +24,7 @@ class StreamCollector {
     std::function<Result<WriterSink*>()> start_writer;
     // Blocks until the session is open. The first call ends with deliver_spool().
     std::function<Result<InputLedger*>()> wait_for_ledger;
-    // Runs an InputSender until the source ends. An error is the sink's.
-    std::function<Result<InputOutcome>(const StreamDelivery&)> send_records;
+    RecordSender send_records;
   };
 
   // Setting `stop` ends a stream. The references must outlive this object.
@@ -62,10 +46,29 @@ class StreamCollector {
   void add_status(FeedWriterStatus& status) const;
 
  private:
+  struct Stream {
+    const Input& input;
+    std::uint64_t id = 0;
+    RecordQueue& queue;
+    WriterSink& sink;
+    bool has_leader_intent = false;
+    bool is_submitted = false;  // Whether the writer has all that will be sent.
+    bool is_closed = false;     // Whether nothing is missing after that.
+  };
+
+  Result<InputOutcome> send_stream(Stream& stream);
+  // Call it once all frames of the stream are acknowledged or spooled.
+  void finish_spooled_stream(Stream& stream);
+  void spool_failed_stream(Stream& stream);
+
   Runtime& runtime_;
   const StopFlag& stop_;
-  OverlapPolicy policy_;
   Callbacks callbacks_;
+  SpoolDelivery spool_delivery_;
+
+  mutable std::mutex mutex_;            // Guards the remaining members.
+  std::shared_ptr<RecordQueue> queue_;  // Of the newest stream.
+  bool needs_marker_update_ = false;    // Whether the spool has yet to record that stream's end.
 };
 
 }  // namespace trafmat

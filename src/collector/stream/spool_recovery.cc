@@ -1,0 +1,239 @@
+#include "collector/stream/spool_recovery.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "client/spool.h"
+#include "protocol/checkpoint_totals.h"
+
+namespace trafmat {
+namespace {
+
+using Descriptor = wire::GroupDescriptor;
+
+enum class Verdict : std::uint8_t { kAbsent, kPresent, kAmbiguous };
+
+// Whether one of the chains can be the beginning of the other.
+bool have_common_prefix(const KeyChain& left, const KeyChain& right) {
+  const auto [left_end, right_end] = std::ranges::mismatch(left.prefix_digests, right.prefix_digests);
+  return (left_end == left.prefix_digests.end() || right_end == right.prefix_digests.end()) &&
+         (left.record_count != right.record_count || left.digest == right.digest);
+}
+
+class FramePlanner {
+ public:
+  FramePlanner(const RecoveryContext& context, SpoolProgress& progress, InputLedger& ledger)
+      : context_(context),
+        progress_(progress),
+        ledger_(ledger),
+        sequence_(context.session.next_sequence()),
+        open_streams_(context.session.open_streams().begin(),
+                      context.session.open_streams().end()) {}
+
+  // `frames` has one run.
+  Status add_run(std::span<const Descriptor> frames) {
+    const std::uint64_t run = frames.front().run();
+    const std::uint64_t id = get_progress_id(context_.spool_id, run);
+    const bool is_unverifiable =
+        !sends_ambiguous_frames(context_.policy) &&
+        (progress_.may_be_evicted(id) ||
+         std::cmp_less_equal(run, context_.session.lost_ledger_time()));
+    for (const Descriptor& frame : frames) {
+      const std::optional<wire::SpoolPosition> position = progress_.find_position(id);
+      if (position && frame.index() <= position->offset()) {
+        plan_.obsolete_files.push_back(frame);
+      } else if (is_unverifiable) {
+        plan_.retained_runs.insert(run);
+        plan_.retained_streams.insert(frame.extent().stream_id());
+      } else {
+        const bool follows_gap = frame.index() != (position ? position->offset() + 1 : 0);
+        add_progress(SpoolProgress::make_run_update(id, frame.index()));
+        TRAFMAT_TRY(add_frame(frame, follows_gap));
+      }
+    }
+    // Only an update of its own run can record that the loss was stated.
+    if (!lost_frames_.empty()) {
+      Descriptor carrier = std::move(lost_frames_.back());
+      lost_frames_.pop_back();
+      const std::uint32_t sampling_rate = carrier.annotations().sampling_rate();
+      carrier.set_form(Descriptor::UNREADABLE);
+      carrier.clear_annotations();
+      carrier.mutable_annotations()->set_sampling_rate(
+          sampling_rate != 0 ? sampling_rate : get_sampling_rate());
+      carrier.mutable_annotations()->mutable_open_streams()->Add(open_streams_.begin(),
+                                                                 open_streams_.end());
+      add_group(std::move(carrier));
+    }
+    return {};
+  }
+
+  FramePlan take_plan() { return std::move(plan_); }
+
+ private:
+  Status add_frame(const Descriptor& frame, bool follows_gap) {
+    if (frame.form() == Descriptor::UNREADABLE) {
+      ++loss_.unknown_loss_count;
+      lost_frames_.push_back(frame);
+      return {};
+    }
+    std::vector<wire::LedgerUpdate> updates;
+    for (const wire::LedgerUpdate& update : frame.ledger_updates()) {
+      if (SpoolProgress::is_progress_key(update.key())) {
+        add_progress(update);
+      } else {
+        updates.push_back(update);
+      }
+    }
+    // If the feed ends where the frame begins, no other collector has written since.
+    const bool is_next = frame.form() == Descriptor::FRAME && frame.position().sequence() == sequence_;
+    const LedgerEntry* entry = ledger_.find_entry(frame.extent().entry_id());
+    Verdict verdict = Verdict::kAbsent;
+    if (!is_next && context_.policy != OverlapPolicy::kReplay) {
+      TRAFMAT_ASSIGN(verdict, compare_with_ledger(frame.extent(), entry, updates));
+    }
+    if (verdict == Verdict::kPresent ||
+        (verdict == Verdict::kAmbiguous && context_.policy == OverlapPolicy::kSkip)) {
+      plan_.obsolete_files.push_back(frame);
+      return {};
+    }
+    if (verdict == Verdict::kAmbiguous && !sends_ambiguous_frames(context_.policy)) {
+      loss_.unknown_loss_count = std::max<std::uint64_t>(loss_.unknown_loss_count, 1);
+      lost_frames_.push_back(frame);
+      return {};
+    }
+    // A copy of the input can have the records of the missing frames.
+    if (follows_gap && (entry == nullptr || entry->is_hdr ||
+                        entry->chain.record_count < frame.extent().entry_begin())) {
+      ++loss_.unknown_loss_count;
+    }
+    TRAFMAT_TRY(ledger_.merge_updates(updates));
+    Descriptor sent = frame;
+    wire::FrameAnnotations& annotations = *sent.mutable_annotations();
+    annotations.clear_is_live();
+    annotations.clear_running_capture();
+    annotations.clear_stream_input();
+    annotations.clear_open_streams();
+    // Another collector's frame has stated the loss of a stream that is no longer open.
+    for (const std::uint64_t stream : frame.annotations().open_streams()) {
+      if (is_next || open_streams_.contains(stream)) {
+        annotations.add_open_streams(stream);
+      }
+    }
+    open_streams_ = {annotations.open_streams().begin(), annotations.open_streams().end()};
+    add_group(std::move(sent));
+    sequence_ = is_next ? std::optional(frame.position().sequence() + frame.header_count())
+                        : std::nullopt;
+    return {};
+  }
+
+  // `entry` has the id of `extent`, or is null. `updates` are those of the frame.
+  Result<Verdict> compare_with_ledger(const wire::StreamExtent& extent, const LedgerEntry* entry,
+                                      std::vector<wire::LedgerUpdate> updates) const {
+    if (extent.max_time() == 0) {
+      return Verdict::kAbsent;  // Without capture times, no other input is a copy.
+    }
+    const TimeRange period{extent.min_time(), extent.max_time()};
+    if (entry != nullptr && !entry->is_hdr) {
+      std::erase_if(updates, [](const auto& update) { return update.value().empty(); });
+      TRAFMAT_ASSIGN(const InputLedger own_ledger,
+                     InputLedger::parse_table(updates, context_.session.cursor_key()));
+      const LedgerEntry* own_entry = own_ledger.find_entry(entry->id);
+      if (own_entry == nullptr || !have_common_prefix(own_entry->chain, entry->chain)) {
+        return Verdict::kAmbiguous;
+      }
+      if (entry->chain.record_count > extent.entry_begin()) {
+        return entry->chain.record_count >= extent.entry_end() ? Verdict::kPresent
+                                                               : Verdict::kAmbiguous;
+      }
+    }
+    if (entry != nullptr && entry->is_hdr) {
+      return Verdict::kAbsent;
+    }
+    return ledger_.overlaps_other_input(extent.entry_id(), period, context_.clock_offset)
+               ? Verdict::kAmbiguous
+               : Verdict::kAbsent;
+  }
+
+  void add_progress(const wire::LedgerUpdate& update) {
+    progress_.apply_update(update);
+    progress_updates_[update.key()] = update;
+  }
+
+  [[nodiscard]] std::uint32_t get_sampling_rate() const {
+    return plan_.groups.empty() ? context_.session.sampling_rate()
+                                : plan_.groups.back().descriptor.annotations().sampling_rate();
+  }
+
+  // Gives `descriptor` the pending loss and updates.
+  void add_group(Descriptor descriptor) {
+    wire::FrameAnnotations losses;
+    append_loss(0, std::exchange(loss_, {}), losses);
+    for (const wire::LossEvent& event : descriptor.annotations().losses()) {
+      append_loss(event.valid_offset(), get_event_loss(event), losses);
+    }
+    descriptor.mutable_annotations()->mutable_losses()->Swap(losses.mutable_losses());
+    descriptor.clear_ledger_updates();
+    for (wire::LedgerUpdate& update : ledger_.take_updates()) {
+      *descriptor.add_ledger_updates() = std::move(update);
+    }
+    for (auto& [key, update] : std::exchange(progress_updates_, {})) {
+      *descriptor.add_ledger_updates() = std::move(update);
+    }
+    plan_.groups.push_back({std::move(descriptor), std::exchange(lost_frames_, {})});
+    sequence_.reset();
+  }
+
+  const RecoveryContext& context_;
+  SpoolProgress& progress_;
+  InputLedger& ledger_;
+  FramePlan plan_;
+
+  // After the planned groups. The sequence is unset once one of them is not at its own position.
+  std::optional<std::uint64_t> sequence_;
+  std::set<std::uint64_t> open_streams_;
+  // For the next group.
+  PacketLoss loss_;
+  std::vector<Descriptor> lost_frames_;
+  std::map<std::uint64_t, wire::LedgerUpdate> progress_updates_;
+};
+
+}  // namespace
+
+std::uint64_t get_progress_id(std::uint64_t spool_id, std::uint64_t run) {
+  return run > kMaxVersion1Run ? run : 1 + ((spool_id + run) % kMaxVersion1Run);
+}
+
+bool sends_ambiguous_frames(OverlapPolicy policy) {
+  return policy == OverlapPolicy::kAppend || policy == OverlapPolicy::kReplay;
+}
+
+Result<FramePlan> plan_frame_recovery(std::span<const wire::GroupDescriptor> frames,
+                                      const RecoveryContext& context, SpoolProgress& progress,
+                                      InputLedger& ledger) {
+  FramePlanner planner(context, progress, ledger);
+  while (!frames.empty()) {
+    const auto run = std::ranges::equal_range(frames, frames.front().run(), {}, &Descriptor::run);
+    TRAFMAT_TRY(planner.add_run(run));
+    frames = frames.subspan(run.size());
+  }
+  return planner.take_plan();
+}
+
+StreamResumption find_stream_resumption(std::uint64_t stream_id, const SpoolProgress& progress,
+                                        const InputLedger& ledger) {
+  const wire::SpoolPosition position =
+      progress.find_position(stream_id).value_or(wire::SpoolPosition{});
+  const LedgerEntry* entry = ledger.find_entry(position.entry_id());
+  if (entry == nullptr || entry->chain.record_count < position.entry_end()) {
+    return {position.offset()};
+  }
+  // A copy of a capture can have continued the entry.
+  const std::uint64_t copied_count = entry->chain.record_count - position.entry_end();
+  if (entry->is_hdr && copied_count != 0) {
+    return {position.offset()};
+  }
+  return {position.offset() + copied_count, entry->id};
+}
+
+}  // namespace trafmat
