@@ -4,24 +4,12 @@
 
 #include "capture/input_warnings.h"
 #include "capture/sampling/sflow_port_list.h"
-#include "capture/sampling/sflow_port_list.h"
 #include "cli/diagnostics.h"
 #include "cli/table.h"
 #include "common/process.h"
 
 namespace trafmat {
 namespace {
-
-template <typename T, typename Destination>
-void add_choice_option(CLI::App& command, const std::string& name, Destination& destination,
-                       const std::map<std::string, T>& choices, const std::string& description) {
-  command
-      .add_option_function<std::string>(
-          name,
-          [&destination, choices](const std::string& text) { destination = choices.at(text); },
-          description)
-      ->check(CLI::IsMember(choices));
-}
 
 boost::json::object convert_sample_statistics(InputFormat format, const SampleStatistics& samples) {
   boost::json::object output{{"datagrams", samples.datagram_count},

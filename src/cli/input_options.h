@@ -2,13 +2,25 @@
 
 #include <boost/json/object.hpp>
 #include <cstddef>
-#include <optional>
+#include <map>
+#include <string>
 
 #include "capture/input.h"
 #include "cli/command.h"
 
 // The options and output that `collect` and `analyze` share.
 namespace trafmat {
+
+template <typename T, typename Destination>
+void add_choice_option(CLI::App& command, const std::string& name, Destination& destination,
+                       const std::map<std::string, T>& choices, const std::string& description) {
+  command
+      .add_option_function<std::string>(
+          name,
+          [&destination, choices](const std::string& text) { destination = choices.at(text); },
+          description)
+      ->check(CLI::IsMember(choices));
+}
 
 struct InputOptions {
   InputSettings settings;
