@@ -35,8 +35,6 @@ struct RecordBatch {
   // The period in which an interface captured `headers`. Otherwise 0.
   CaptureTime min_time = 0;
   CaptureTime max_time = 0;
-  // Of an interface or a socket: received after the collector's session opened.
-  bool is_exclusive = false;
   bool is_end = false;  // Set only in a batch without records, which may have a loss.
 };
 

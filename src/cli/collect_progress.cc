@@ -33,10 +33,13 @@ std::vector<std::string> describe_writer_problems(const CollectionStatus& status
     problems.push_back(fmt::format("{} packets were lost while the buffer was full",
                                    status.sink.dropped_header_count));
   }
+  if (status.writer.dropped_record_count > 0) {
+    problems.push_back(fmt::format("{} undecoded records were lost while the buffer was full",
+                                   status.writer.dropped_record_count));
+  }
   if (status.writer.unrecovered_header_count > 0) {
     problems.push_back(fmt::format(
-        "{} spooled packets were lost, because their frames had to move to another position"
-        " of the feed",
+        "{} spooled packets are stated as lost, because another writer has continued the feed",
         status.writer.unrecovered_header_count));
   }
   problems.insert(problems.end(), status.writer.spool_warnings.begin(),

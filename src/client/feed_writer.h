@@ -68,7 +68,7 @@ struct FeedWriterStatus {
   // The wire::StreamExtent of the last acknowledged frame.
   std::uint64_t acknowledged_stream_id = 0;
   std::uint64_t acknowledged_source_end = 0;
-  std::uint64_t dropped_record_count = 0;  // By the RecordQueue of a collector.
+  std::uint64_t dropped_record_count = 0;   // By the RecordQueue of a collector.
   std::uint64_t buffered_header_count = 0;  // Submitted or recovered, but not acknowledged.
   std::uint64_t buffered_bytes = 0;         // Their memory.
   std::uint64_t spooled_header_count = 0;   // Those of them that are in the spool.

@@ -64,9 +64,11 @@ Task<Status> select_spooled_feed(WorkerPool& lookup_thread, WriterState& state, 
 
 }  // namespace
 
-Task<Result<wire::OpenSessionResponse>> request_session(
-    LeaderChannel& channel, wire::OpenSessionRequest request, TimePoint start_time,
-    LeaderChannel::RetryPredicate should_retry, ClockReading& clock) {
+Task<Result<wire::OpenSessionResponse>> request_session(LeaderChannel& channel,
+                                                        wire::OpenSessionRequest request,
+                                                        TimePoint start_time,
+                                                        LeaderChannel::RetryPredicate should_retry,
+                                                        ClockReading& clock) {
   request.set_collector_id(generate_random_id());
   for (int reading_count = 1;; ++reading_count) {
     const TimePoint send_time = Clock::now();
@@ -117,8 +119,9 @@ Task<Result<OpenedSession>> open_session(WriterResources resources, WriterState&
   }
   TRAFMAT_CO_ASSIGN(
       session.response,
-      co_await request_session(*session.channel, std::move(request), *config.start_time,
-                               [&](const Error& cause) { return state.record_retry(cause); }, session.clock));
+      co_await request_session(
+          *session.channel, std::move(request), *config.start_time,
+          [&](const Error& cause) { return state.record_retry(cause); }, session.clock));
   co_return session;
 }
 

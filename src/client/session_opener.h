@@ -21,7 +21,8 @@ struct OpenedSession {
 Task<Result<wire::OpenSessionResponse>> request_session(LeaderChannel& channel,
                                                         wire::OpenSessionRequest request,
                                                         TimePoint start_time,
-                                                        LeaderChannel::RetryPredicate should_retry, ClockReading& clock);
+                                                        LeaderChannel::RetryPredicate should_retry,
+                                                        ClockReading& clock);
 
 // Resolves the feed's name, selects the feed in `spool`, which may be null, and opens a session
 // that fences the collectors that started earlier. Retries for as long as `state` permits.

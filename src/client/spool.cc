@@ -135,7 +135,7 @@ Result<std::unique_ptr<Spool>> Spool::open(SpoolConfig config) {
 }
 
 AesKey Spool::derive_chunk_key(std::uint64_t stream_id) const {
- return derive_key(config_.key, fmt::format("spooled records of stream {}", stream_id));
+  return derive_key(config_.key, fmt::format("spooled records of stream {}", stream_id));
 }
 
 std::uint64_t Spool::get_byte_count() const {

@@ -16,37 +16,8 @@ namespace {
 
 // Reading a source's statistics takes system calls.
 constexpr Duration kStatisticsInterval = std::chrono::milliseconds(200);
-// A pipe whose first packet is newer than this comes from a running capture program.
-constexpr CaptureTime kMaxLivePacketAge = 60 * kMicrosecondsPerSecond;
 // Reading a file again costs less than holding many of its records.
 constexpr std::size_t kMaxHeldFileBytes = std::size_t{32} << 20;
-
-// Lets the caller examine the first read of a source that is not idle.
-class PeekingSource final : public RecordSource {
- public:
-  explicit PeekingSource(RecordSource& source) : source_(source) {}
-
-  // Call it at most once, before read_records().
-  const Result<RecordBatch>& peek_records() {
-    while (true) {
-      const Result<RecordBatch>& batch = first_batch_.emplace(source_.read_records());
-      if (!batch.ok() || !batch->is_idle()) {
-        return batch;
-      }
-    }
-  }
-
-  Result<RecordBatch> read_records() override {
-    std::optional<Result<RecordBatch>> batch = std::exchange(first_batch_, std::nullopt);
-    return batch ? std::move(*batch) : source_.read_records();
-  }
-
-  InputStatistics get_statistics() override { return source_.get_statistics(); }
-
- private:
-  RecordSource& source_;
-  std::optional<Result<RecordBatch>> first_batch_;
-};
 
 Result<Input> open_file_input(Input input) {
   if (input.listed_file) {
@@ -259,19 +230,16 @@ Result<InputOutcome> InputCollector::send_file(const Input& input) {
 }
 
 Result<InputOutcome> InputCollector::send_stream(const StreamDelivery& delivery) {
-  PeekingSource source(delivery.source);
-  bool is_live = delivery.is_live.value_or(false);
-  if (!delivery.is_live) {
-    const Result<RecordBatch>& batch = source.peek_records();
-    is_live = batch.ok() && !batch->packets.empty() &&
-              batch->packets.front().timestamp + kMaxLivePacketAge >= get_capture_time();
-  }
+  RecordSource& source = delivery.source;
   InputSenderConfig config = make_sender_config(delivery.input);
-  config.description.is_live = is_live || delivery.is_recovered;
+  config.description.is_live = delivery.is_live || delivery.is_recovered;
   config.description.has_receive_times = delivery.input.is_live();
   config.description.stream_id = delivery.stream_id;
   config.description.continued_entry_id = delivery.continued_entry_id;
-  config.follows_unobserved_time = is_live;
+  config.follows_unobserved_time = delivery.is_live;
+  if (delivery.is_live) {
+    config.description.clock_offset = delivery.clock_offset;
+  }
   if (delivery.input.is_live() && !delivery.is_recovered) {
     config.session_time = session_time_;
   }

@@ -141,7 +141,7 @@ class LegacyRunImporter {
     if (frame.index() == 0 && frame.annotations().is_live() && last_time != 0) {
       auto& events = *frame.mutable_annotations()->mutable_losses();
       events.Add()->set_unobserved_microseconds(std::max(frame.run(), last_time + 1) - last_time);
-      std::ranges::stable_sort(events, {}, &wire::LossEvent::valid_offset);
+      std::ranges::sort(events, {}, &wire::LossEvent::valid_offset);
     }
   }
 
@@ -177,7 +177,8 @@ Result<std::set<std::string>> import_legacy_runs(Runtime& runtime, SessionWriter
                                   writer.get_spool()->get_directory().string(), run, reason));
     }
   }
-  std::erase_if(frames, [&](const Descriptor& frame) { return retained_runs.contains(frame.run()); });
+  std::erase_if(frames,
+                [&](const Descriptor& frame) { return retained_runs.contains(frame.run()); });
   return warnings;
 }
 

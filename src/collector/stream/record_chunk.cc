@@ -24,6 +24,14 @@ void store_input(const Input& input, wire::RecordChunk& message) {
   message.set_mtu(input.options.mtu);
   message.set_sflow_direction(static_cast<std::uint32_t>(input.options.sflow_direction));
   message.set_ipfix_sampling_rate(input.options.ipfix_sampling_rate);
+  if (input.options.sflow_excluded_ports) {
+    message.set_excludes_sflow_ports(true);
+    for (const auto& [address, interface_index] : *input.options.sflow_excluded_ports) {
+      wire::RecordChunk::SflowPort& port = *message.add_sflow_excluded_ports();
+      port.set_agent_address(&address, sizeof(address));
+      port.set_interface_index(interface_index);
+    }
+  }
 }
 
 // Returns false if a value is out of range.
@@ -41,6 +49,16 @@ bool load_input(const wire::RecordChunk& message, Input& input) {
   input.options.mtu = message.mtu();
   input.options.sflow_direction = static_cast<SflowDirection>(message.sflow_direction());
   input.options.ipfix_sampling_rate = message.ipfix_sampling_rate();
+  std::set<SflowPort> ports;
+  for (const wire::RecordChunk::SflowPort& port : message.sflow_excluded_ports()) {
+    if (port.agent_address().size() != sizeof(IpAddress)) {
+      return false;
+    }
+    ports.emplace(load_unaligned<IpAddress>(port.agent_address().data()), port.interface_index());
+  }
+  if (message.excludes_sflow_ports()) {
+    input.options.sflow_excluded_ports = std::move(ports);
+  }
   return true;
 }
 

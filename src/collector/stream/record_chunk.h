@@ -18,7 +18,7 @@ inline constexpr std::size_t kMaxChunkBytes = std::size_t{32} << 20;
 
 // Consecutive reads of a stream, with all that is needed to decode them.
 struct RecordChunk {
-  Input input;  // Only its name, kind, format and options.
+  Input input;           // Only its name, kind, format and options.
   bool is_live = false;  // See StreamDelivery.
   std::vector<RecordBuffer> batches;
 };

@@ -16,8 +16,6 @@ constexpr Duration kStatisticsInterval = std::chrono::milliseconds(200);
 constexpr Duration kStallTimeout = std::chrono::milliseconds(1500);
 // A pipe whose first packet is newer than this comes from a running capture program.
 constexpr std::chrono::microseconds kMaxLivePacketAge = std::chrono::minutes(1);
-// Exceeds the time that a packet waits in the kernel while the source is being read.
-constexpr Duration kMaxReceiveDelay = std::chrono::seconds(1);
 // How far a pipe is read ahead of a consumer that keeps up.
 constexpr std::uint64_t kPipeReadAheadBytes = std::uint64_t{8} << 20;
 
@@ -80,8 +78,8 @@ void RecordQueue::read_source() {
       // The samples of a datagram are unknown before decoding.
       loss += batch.loss;
       loss.packet_count += batch.headers.size();
-      loss.unknown_loss_count = std::max<std::uint64_t>(loss.unknown_loss_count,
-                                                        batch.packets.empty() ? 0 : 1);
+      loss.unknown_loss_count =
+          std::max<std::uint64_t>(loss.unknown_loss_count, batch.packets.empty() ? 0 : 1);
       const std::lock_guard guard(mutex_);
       status_.dropped_record_count += batch.get_record_count();
       continue;
@@ -160,12 +158,13 @@ std::shared_ptr<RecordQueue::Chunk> RecordQueue::cut_chunk() {
   // A consumer that keeps up makes room sooner than compression.
   const bool is_waiting = !status_.is_consumed || !chunks_.empty();
   const bool is_memory_short =
-      is_reader_blocked_ || batch_bytes_ >= std::min<std::uint64_t>(config_.max_buffered_bytes / 4, kMaxChunkBytes);
+      is_reader_blocked_ ||
+      batch_bytes_ >= std::min<std::uint64_t>(config_.max_buffered_bytes / 4, kMaxChunkBytes);
   if (!is_aborted_ && !(is_waiting && is_memory_short) &&
       Clock::now() < batches_.front().read_time + config_.spool_delay) {
     return nullptr;
   }
-  const auto chunk = std::make_shared<Chunk>(Chunk{.read_time = batches_.front().read_time});
+  const auto chunk = std::make_shared<Chunk>();
   RecordChunk records{.input = config_.input, .is_live = is_live_.value_or(false)};
   const std::uint64_t source_begin = batches_begin_;
   do {
@@ -278,9 +277,7 @@ Status RecordQueue::take_records() {
   current_.reset();
   current_index_ = 0;
   std::unique_lock lock(mutex_);
-  if (!std::exchange(status_.is_consumed, true)) {
-    first_consume_time_ = Clock::now();
-  }
+  status_.is_consumed = true;
   const auto is_empty = [&] { return chunks_.empty() && batches_.empty(); };
   consumer_wakeup_.wait_for(lock, std::chrono::milliseconds(kStopPollMilliseconds),
                             [&] { return !is_empty() || is_source_ended_; });
@@ -297,7 +294,7 @@ Status RecordQueue::take_records() {
     record_count = chunk.descriptor.header_count();
   } else {
     QueuedBatch& batch = batches_.front();
-    chunk = {.raw_bytes = batch.buffer.get_bytes().size(), .read_time = batch.read_time};
+    chunk = {.raw_bytes = batch.buffer.get_bytes().size()};
     RecordChunk records;
     records.batches.push_back(std::move(batch.buffer));
     chunk.records = std::make_shared<const RecordChunk>(std::move(records));
@@ -313,12 +310,10 @@ Status RecordQueue::take_records() {
     status_.buffered_bytes -= chunk.records ? chunk.raw_bytes : chunk.bytes->size();
   }
   // While a backlog shrinks, the pipe is read at half the consumer's speed.
-  max_pipe_bytes_ = std::max(
-      kPipeReadAheadBytes, std::min(max_pipe_bytes_, raw_bytes_) -
-                               std::min({max_pipe_bytes_, raw_bytes_, chunk.raw_bytes / 2}));
+  max_pipe_bytes_ = std::max(kPipeReadAheadBytes,
+                             std::min(max_pipe_bytes_, raw_bytes_) -
+                                 std::min({max_pipe_bytes_, raw_bytes_, chunk.raw_bytes / 2}));
   raw_bytes_ -= chunk.raw_bytes;
-  is_current_exclusive_ =
-      config_.input.is_live() && chunk.read_time >= first_consume_time_ + kMaxReceiveDelay;
   reader_wakeup_.notify_all();
   lock.unlock();
 
@@ -342,9 +337,7 @@ Result<RecordBatch> RecordQueue::read_records() {
   if (!current_) {
     return RecordBatch{};
   }
-  RecordBatch batch = current_->batches.at(current_index_++).expand_records(packets_);
-  batch.is_exclusive = is_current_exclusive_;
-  return batch;
+  return current_->batches.at(current_index_++).expand_records(packets_);
 }
 
 InputStatistics RecordQueue::get_statistics() {

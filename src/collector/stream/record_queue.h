@@ -91,7 +91,6 @@ class RecordQueue final : public RecordSource {
     bool is_spooled = false;
     wire::GroupDescriptor descriptor;
     std::uint64_t raw_bytes = 0;  // The size of `records`.
-    TimePoint read_time;          // Of its first batch.
     bool is_consumed = false;
   };
 
@@ -119,7 +118,6 @@ class RecordQueue final : public RecordSource {
   // Confined to the consumer.
   std::shared_ptr<const RecordChunk> current_;
   std::size_t current_index_ = 0;
-  bool is_current_exclusive_ = false;
   bool has_damaged_chunk_ = false;
   std::vector<CapturedPacket> packets_;
 
@@ -132,15 +130,14 @@ class RecordQueue final : public RecordSource {
   std::deque<QueuedBatch> batches_;
   std::deque<wire::GroupDescriptor> chunk_files_;  // In order, including consumed chunks.
   std::uint64_t chunk_count_ = 0;
-  std::uint64_t batches_begin_ = 0;  // The source offset of batches_.
-  std::uint64_t batch_bytes_ = 0;    // Of batches_.
-  std::uint64_t raw_bytes_ = 0;      // Of the whole queue, before compression.
+  std::uint64_t batches_begin_ = 0;            // The source offset of batches_.
+  std::uint64_t batch_bytes_ = 0;              // Of batches_.
+  std::uint64_t raw_bytes_ = 0;                // Of the whole queue, before compression.
   std::uint64_t max_pipe_bytes_ = UINT64_MAX;  // The limit on raw_bytes_ for a pipe.
   RecordQueueStatus status_;
   InputStatistics statistics_;
   std::optional<bool> is_live_;
   std::optional<Error> source_error_;
-  TimePoint first_consume_time_;
   TimePoint consume_time_ = Clock::now();
   bool may_read_ = false;
   bool is_reader_blocked_ = false;

@@ -16,7 +16,8 @@ enum class Verdict : std::uint8_t { kAbsent, kPresent, kAmbiguous };
 
 // Whether one of the chains can be the beginning of the other.
 bool have_common_prefix(const KeyChain& left, const KeyChain& right) {
-  const auto [left_end, right_end] = std::ranges::mismatch(left.prefix_digests, right.prefix_digests);
+  const auto [left_end, right_end] =
+      std::ranges::mismatch(left.prefix_digests, right.prefix_digests);
   return (left_end == left.prefix_digests.end() || right_end == right.prefix_digests.end()) &&
          (left.record_count != right.record_count || left.digest == right.digest);
 }
@@ -35,10 +36,9 @@ class FramePlanner {
   Status add_run(std::span<const Descriptor> frames) {
     const std::uint64_t run = frames.front().run();
     const std::uint64_t id = get_progress_id(context_.spool_id, run);
-    const bool is_unverifiable =
-        !sends_ambiguous_frames(context_.policy) &&
-        (progress_.may_be_evicted(id) ||
-         std::cmp_less_equal(run, context_.session.lost_ledger_time()));
+    const bool is_unverifiable = !sends_ambiguous_frames(context_.policy) &&
+                                 (progress_.may_be_evicted(id) ||
+                                  std::cmp_less_equal(run, context_.session.lost_ledger_time()));
     for (const Descriptor& frame : frames) {
       const std::optional<wire::SpoolPosition> position = progress_.find_position(id);
       if (position && frame.index() <= position->offset()) {
@@ -59,8 +59,8 @@ class FramePlanner {
       const std::uint32_t sampling_rate = carrier.annotations().sampling_rate();
       carrier.set_form(Descriptor::UNREADABLE);
       carrier.clear_annotations();
-      carrier.mutable_annotations()->set_sampling_rate(
-          sampling_rate != 0 ? sampling_rate : get_sampling_rate());
+      carrier.mutable_annotations()->set_sampling_rate(sampling_rate != 0 ? sampling_rate
+                                                                          : get_sampling_rate());
       carrier.mutable_annotations()->mutable_open_streams()->Add(open_streams_.begin(),
                                                                  open_streams_.end());
       add_group(std::move(carrier));
@@ -86,7 +86,8 @@ class FramePlanner {
       }
     }
     // If the feed ends where the frame begins, no other collector has written since.
-    const bool is_next = frame.form() == Descriptor::FRAME && frame.position().sequence() == sequence_;
+    const bool is_next =
+        frame.form() == Descriptor::FRAME && frame.position().sequence() == sequence_;
     const LedgerEntry* entry = ledger_.find_entry(frame.extent().entry_id());
     Verdict verdict = Verdict::kAbsent;
     if (!is_next && context_.policy != OverlapPolicy::kReplay) {
@@ -122,23 +123,22 @@ class FramePlanner {
     }
     open_streams_ = {annotations.open_streams().begin(), annotations.open_streams().end()};
     add_group(std::move(sent));
-    sequence_ = is_next ? std::optional(frame.position().sequence() + frame.header_count())
-                        : std::nullopt;
+    sequence_ =
+        is_next ? std::optional(frame.position().sequence() + frame.header_count()) : std::nullopt;
     return {};
   }
 
   // `entry` has the id of `extent`, or is null. `updates` are those of the frame.
   Result<Verdict> compare_with_ledger(const wire::StreamExtent& extent, const LedgerEntry* entry,
                                       std::vector<wire::LedgerUpdate> updates) const {
-    if (extent.max_time() == 0) {
+    std::erase_if(updates, [](const auto& update) { return update.value().empty(); });
+    TRAFMAT_ASSIGN(const InputLedger own_ledger,
+                   InputLedger::parse_table(updates, context_.session.cursor_key()));
+    const LedgerEntry* own_entry = own_ledger.find_entry(extent.entry_id());
+    if (extent.max_time() == 0 || (own_entry != nullptr && own_entry->is_hdr)) {
       return Verdict::kAbsent;  // Without capture times, no other input is a copy.
     }
-    const TimeRange period{extent.min_time(), extent.max_time()};
-    if (entry != nullptr && !entry->is_hdr) {
-      std::erase_if(updates, [](const auto& update) { return update.value().empty(); });
-      TRAFMAT_ASSIGN(const InputLedger own_ledger,
-                     InputLedger::parse_table(updates, context_.session.cursor_key()));
-      const LedgerEntry* own_entry = own_ledger.find_entry(entry->id);
+    if (entry != nullptr) {
       if (own_entry == nullptr || !have_common_prefix(own_entry->chain, entry->chain)) {
         return Verdict::kAmbiguous;
       }
@@ -147,9 +147,7 @@ class FramePlanner {
                                                                : Verdict::kAmbiguous;
       }
     }
-    if (entry != nullptr && entry->is_hdr) {
-      return Verdict::kAbsent;
-    }
+    const TimeRange period{extent.min_time(), extent.max_time()};
     return ledger_.overlaps_other_input(extent.entry_id(), period, context_.clock_offset)
                ? Verdict::kAmbiguous
                : Verdict::kAbsent;

@@ -34,7 +34,7 @@ Status StreamCollector::deliver_spool(WriterSink& sink, InputLedger& ledger) {
 Result<InputOutcome> StreamCollector::collect_stream(const Input& input) {
   TRAFMAT_ASSIGN(const std::shared_ptr<RecordQueue> queue,
                  RecordQueue::open([&](const StopFlag& stop) {
-                   return input.open_records(stop, ChecksumOrder::kBeforeHeaders);
+                   return input.open_records(stop, ChecksumOrder::kBeforeRecords);
                  }));
   TRAFMAT_ASSIGN(WriterSink* const sink, callbacks_.start_writer());
   SessionWriter& writer = sink->get_writer();
@@ -159,8 +159,8 @@ void StreamCollector::add_status(FeedWriterStatus& status) const {
     status.spool_error = queue.spool_error;
   }
   // Once the records are being consumed, some are neither in the queue nor in the writer.
-  status.is_spool_pending |=
-      !status.spool_error && (queue.is_spool_pending || (queue.is_consumed && needs_marker_update_));
+  status.is_spool_pending |= !status.spool_error && (queue.is_spool_pending ||
+                                                     (queue.is_consumed && needs_marker_update_));
 }
 
 }  // namespace trafmat
