@@ -7,6 +7,7 @@
 
 #include "collector/follow/directory_lister.h"
 #include "collector/follow/directory_tracker.h"
+#include "collector/input_files.h"
 
 namespace trafmat {
 namespace {
@@ -21,7 +22,7 @@ class DirectoryFollower {
   DirectoryFollower(const std::string& directory, const InputSettings& settings,
                     InputCollector& collector, const StopFlag& stop,
                     const FollowCallbacks& callbacks)
-      : directory_(directory),
+      : watermark_key_(resolve_directory_path(directory)),
         settings_(settings),
         collector_(collector),
         stop_(stop),
@@ -112,17 +113,18 @@ class DirectoryFollower {
     TRAFMAT_ASSIGN(FileStatus status, input->read_status());
     input->has_successor = true;
     input->follows_unobserved_time = follows_unobserved_time;
-    if (entry.head.kind == FileHead::Kind::kRecords && !entry.head.is_compressed) {
-      input->may_grow = [&] {
-        if (const Result<FileStatus> current = input->read_status(); current.ok()) {
-          status = *current;
-        }
-        const std::lock_guard lock(mutex_);
-        return listing_status_.ok() && tracker_.may_grow(Clock::now());
-      };
+    const auto may_grow = [&] {
+      if (const Result<FileStatus> current = input->read_status(); current.ok()) {
+        status = *current;
+      }
+      const std::lock_guard lock(mutex_);
+      return listing_status_.ok() && tracker_.may_grow(Clock::now());
+    };
+    if (entry.head.kind == FileHead::Kind::kRecords && !entry.head.is_compressed && may_grow()) {
+      input->may_grow = may_grow;
     }
     InputLedger& ledger = collector_.get_ledger();
-    ledger.set_watermark(directory_, std::max(watermark, ledger.get_watermark(directory_)));
+    ledger.set_watermark(watermark_key_, std::max(watermark, ledger.get_watermark(watermark_key_)));
     TRAFMAT_ASSIGN(const InputOutcome outcome, collector_.collect_file(*input));
     callbacks_.on_input(*input, outcome);
     const std::lock_guard lock(mutex_);
@@ -130,7 +132,7 @@ class DirectoryFollower {
     return {};
   }
 
-  const std::string& directory_;
+  const std::string watermark_key_;
   const InputSettings& settings_;
   InputCollector& collector_;
   const StopFlag& stop_;
