@@ -9,6 +9,9 @@ namespace {
 
 using RangeMessages = google::protobuf::RepeatedPtrField<wire::LedgerRanges>;
 
+// InputLedger::choose_entry_id() counts up from at most 2^63.
+constexpr EntryId kMaxEntryId = (EntryId{1} << 63) + UINT32_MAX;
+
 Error make_field_error(std::string_view field) {
   return make_error(ErrorCode::kCorrupt, "the input ledger has a value with invalid {}", field);
 }
@@ -135,7 +138,7 @@ void encode_entry(const LedgerEntry& entry, wire::LedgerEntry& message) {
 
 Result<LedgerEntry> decode_entry(const wire::LedgerEntry& message) {
   TRAFMAT_ASSIGN(const std::vector<RecordKey> first_keys, decode_keys(message.first_key()));
-  if (message.id() == 0 || first_keys.size() != 1) {
+  if (message.id() == 0 || message.id() > kMaxEntryId || first_keys.size() != 1) {
     return make_field_error("id or first_key");
   }
   if (message.legacy_time() > INT64_MAX / 1000) {
