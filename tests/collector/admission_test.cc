@@ -427,6 +427,17 @@ TEST(HdrAdmissionTest, RepeatedHeadersOfAnotherInputAreAmbiguous) {
   }
 }
 
+TEST(HdrAdmissionTest, OnlyTheLastFileOfAPathIsResumedByThatPath) {
+  AdmissionDriver driver;
+  driver.write_and_collect("/a/current.hdr", make_hdr_keys(0, 5));
+  driver.rename_file("/a/current.hdr", "/a/0.hdr");
+  driver.write_and_collect("/a/current.hdr", make_hdr_keys(5, 10));
+  driver.rename_file("/a/current.hdr", "/a/1.hdr");
+  ASSERT_EQ(count_sent_records(driver.write_and_collect("/a/0.hdr.gz", make_hdr_keys(0, 5))), 0U);
+
+  EXPECT_TRUE(driver.write_and_collect("/a/current.hdr", make_hdr_keys(0, 5)).is_refused());
+}
+
 TEST(HdrAdmissionTest, PolicyDecidesTheRepeatedHeadersOnce) {
   AdmissionDriver driver;
   driver.write_and_collect("/a/0.hdr", make_hdr_keys(0, 100));

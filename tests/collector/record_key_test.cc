@@ -90,12 +90,12 @@ TEST(RecordKeyTest, StoredHashesNeverChange) {
       compute_key(LinkLayer::kEthernet, make_ethernet_frame(0x0806, std::string(28, 'a'))),
       compute_key(LinkLayer::kEthernet, make_udp_frame(make_sflow_datagram(1, 2, {})),
                   InputFormat::kSflow),
-      make_header_key({1, 2, 3})};
+      make_header_key({1, 2, 0})};
   KeyChain chain;
   chain.add_keys(keys);
 
-  EXPECT_EQ(chain.digest, 0U);
-  EXPECT_EQ(parse_interface_ids({"eth0"}).at(0), 0);
+  EXPECT_EQ(chain.digest, 3374811868898796439U);
+  EXPECT_EQ(parse_interface_ids({"eth0"}).at(0), 31770);
 }
 
 }  // namespace

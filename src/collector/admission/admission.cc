@@ -76,12 +76,12 @@ class KeyQueue {
 class Admission::Implementation {
  public:
   Implementation(InputLedger& ledger, InputDescription description, OverlapPolicy policy)
-      : description_(std::move(description)),
+      : ledger_(ledger),
+        description_(std::move(description)),
         policy_(policy),
         inputs_(ledger, description_),
         writer_(ledger, description_),
-        summary_(!description_.is_hdr),
-        hdr_horizon_(ledger.get_hdr_horizon()) {
+        summary_(!description_.is_hdr) {
     if (const LedgerEntry* entry = ledger.find_entry(description_.continued_entry_id)) {
       summary_ = InputSummary(*entry);
       offset_ = entry->chain.record_count;
@@ -89,7 +89,7 @@ class Admission::Implementation {
       add_contained_entry(*entry, true);
       exclusive_begin_ = description_.is_hdr ? 0 : UINT64_MAX;
     } else if (description_.verified_prefix && policy != OverlapPolicy::kReplay) {
-      begin_verified_prefix(ledger, *description_.verified_prefix);
+      begin_verified_prefix(*description_.verified_prefix);
     }
     exclusive_begin_ = policy == OverlapPolicy::kReplay ? 0 : exclusive_begin_;
   }
@@ -193,10 +193,10 @@ class Admission::Implementation {
     writer_.add_contained_entry(entry, is_prefix);
   }
 
-  void begin_verified_prefix(const InputLedger& ledger, const VerifiedPrefix& prefix) {
+  void begin_verified_prefix(const VerifiedPrefix& prefix) {
     for (const EntryId id : prefix.entry_ids) {
-      const auto entry = ledger.get_entries().find(id);
-      if (entry == ledger.get_entries().end()) {
+      const auto entry = ledger_.get_entries().find(id);
+      if (entry == ledger_.get_entries().end()) {
         continue;
       }
       if (!matcher_ && prefix.record_count > 0) {
@@ -350,8 +350,7 @@ class Admission::Implementation {
     }
     std::vector<ChainMatcher::Candidate> candidates;
     for (const auto& entry : inputs_.find_entries(keys.front())) {
-      const bool is_own = is_same_file(description_.file, *entry) ||
-                          may_be_compressed_copy(description_.file, *entry);
+      const bool is_own = is_same_hdr_file(description_.file, *entry, ledger_);
       const std::uint64_t record_count = entry->chain.record_count;
       candidates.push_back(
           {entry, is_own ? record_count : std::min(record_count, ChainMatcher::kSimilarRecordCount),
@@ -401,8 +400,8 @@ class Admission::Implementation {
       exclusive_begin_ = similar_entry->chain.record_count;
     } else if (description_.has_random_statuses) {
       hdr_ambiguity_ = {Cause::kRandomStatuses};
-    } else if (description_.file && hdr_horizon_ != 0 &&
-               description_.file->status.modification_time <= hdr_horizon_) {
+    } else if (description_.file && ledger_.get_hdr_horizon() != 0 &&
+               description_.file->status.modification_time <= ledger_.get_hdr_horizon()) {
       hdr_ambiguity_ = {Cause::kHdrHorizon};
     } else {
       exclusive_begin_ = 0;
@@ -507,6 +506,7 @@ class Admission::Implementation {
     }
   }
 
+  const InputLedger& ledger_;
   const InputDescription description_;
   const OverlapPolicy policy_;
   EarlierInputs inputs_;
@@ -535,7 +535,6 @@ class Admission::Implementation {
   std::vector<RecordKey> resumed_keys_;  // Its first keys, which an earlier run has decided.
   std::size_t evaluated_record_count_ = 0;
 
-  std::int64_t hdr_horizon_;
   TimeRange hdr_period_;                    // Not yet in summary_.
   std::optional<Ambiguity> hdr_ambiguity_;  // Of the headers before exclusive_begin_.
 };

@@ -77,7 +77,7 @@ void EntryWriter::close_entry(const InputSummary& summary, const std::optional<F
   if (!was_closed) {
     // Their versions are those at which they were opened, which need not have been read.
     for (FileIdentity& opened_file : entry.files) {
-      opened_file.status.change_time = -1;
+      opened_file.status.size = UINT64_MAX;
     }
   }
   if (file) {

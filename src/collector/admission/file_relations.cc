@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <functional>
+#include <utility>
 
 #include "capture/files/decompressor.h"
 
@@ -25,17 +27,34 @@ bool has_equal_part(const std::optional<FileIdentity>& file, const LedgerEntry& 
          });
 }
 
-}  // namespace
-
-bool is_same_file(const FileIdentity& left, const FileIdentity& right) {
-  return left.status.id == right.status.id ||
-         (!left.path.empty() && get_plain_path(left) == get_plain_path(right));
+bool has_same_inode(const std::optional<FileIdentity>& file, const LedgerEntry& entry) {
+  return file && std::ranges::any_of(entry.files, [&](const FileIdentity& other) {
+           return other.status.id == file->status.id;
+         });
 }
 
+// Returns the entry whose file was the last one at the path of `file`, or null.
+const LedgerEntry* find_last_entry_at_path(const FileIdentity& file, const InputLedger& ledger) {
+  const LedgerEntry* last_entry = nullptr;
+  std::pair<std::int64_t, std::uint64_t> last_change;
+  for (const auto& [id, entry] : ledger.get_entries()) {
+    for (const FileIdentity& other : entry->files) {
+      const std::pair change(other.status.change_time, entry->revision);
+      if (!file.path.empty() &&
+          remove_compression_suffix(other.path) == remove_compression_suffix(file.path) &&
+          change > last_change) {
+        last_entry = entry.get();
+        last_change = change;
+      }
+    }
+  }
+  return last_entry;
+}
+
+}  // namespace
+
 bool is_same_file(const std::optional<FileIdentity>& file, const LedgerEntry& entry) {
-  return file && std::ranges::any_of(entry.files, [&](const FileIdentity& other) {
-           return is_same_file(*file, other);
-         });
+  return has_same_inode(file, entry) || has_equal_part(file, entry, std::identity());
 }
 
 bool has_same_name(const std::optional<FileIdentity>& file, const LedgerEntry& entry) {
@@ -46,9 +65,12 @@ bool is_in_same_directory(const std::optional<FileIdentity>& file, const LedgerE
   return has_equal_part(file, entry, [](const auto& path) { return path.parent_path(); });
 }
 
-bool may_be_compressed_copy(const std::optional<FileIdentity>& file, const LedgerEntry& entry) {
-  return is_in_same_directory(file, entry) && is_compressed(*file) &&
-         !is_compressed(entry.files.front());
+bool is_same_hdr_file(const std::optional<FileIdentity>& file, const LedgerEntry& entry,
+                      const InputLedger& ledger) {
+  return file && (has_same_inode(file, entry) ||
+                  (is_in_same_directory(file, entry) && is_compressed(*file) &&
+                   !is_compressed(entry.files.front())) ||
+                  (is_same_file(file, entry) && find_last_entry_at_path(*file, ledger) == &entry));
 }
 
 }  // namespace trafmat

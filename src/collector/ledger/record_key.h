@@ -33,9 +33,11 @@ struct RecordKey {
   return static_cast<std::uint64_t>(product >> 64) ^ static_cast<std::uint64_t>(product);
 }
 
-// For a header of a .hdr input, which has no time.
+// For a header of a .hdr input, which has no time. A spool does not keep the addresses of an
+// invalid header, so they are left out.
 [[nodiscard]] inline RecordKey make_header_key(const PacketHeader& header) {
-  return {.time = std::uint64_t{header.source} << 32 | header.destination, .hash = header.status};
+  const std::uint64_t link = std::uint64_t{header.source} << 32 | header.destination;
+  return {.time = header.status == 0 ? link : 0, .hash = header.status};
 }
 
 // Replaces `keys` by the key of each packet. The hash covers the length, identification, fragment
