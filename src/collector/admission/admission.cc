@@ -19,6 +19,12 @@ using Cause = Ambiguity::Cause;
 // The keys of a longer prefix are not kept while it is matched against an entry.
 constexpr std::size_t kMaxHeldPrefixCount = std::size_t{1} << 16;
 
+// Whether the entry's period is so short that reordering can repeat it in the next file.
+bool is_burst(const LedgerEntry& entry) {
+  const TimeRange period = entry.get_period();
+  return period.end - period.begin <= kMicrosecondsPerSecond / 1000;
+}
+
 // Consecutive records with one decision.
 struct Run {
   Action action = Action::kSend;
@@ -313,32 +319,37 @@ class Admission::Implementation {
   }
 
   std::optional<Action> begin_capture_match(std::span<const RecordKey> keys) {
-    // The chain of a few records of one microsecond proves nothing if the traffic repeats keys.
     const CaptureTime time = keys.front().time;
-    keys = keys.first(std::min(keys.size(), kMaxReorderedRecordCount));
-    const auto lookahead_end = std::ranges::find_if(keys, [&](const RecordKey& key) {
+    const auto lookahead = keys.first(std::min(keys.size(), kMaxReorderedRecordCount));
+    const auto lookahead_end = std::ranges::find_if(lookahead, [&](const RecordKey& key) {
       return std::max(key.time, time) - std::min(key.time, time) > kMaxReorderedTime;
     });
     const bool has_lookahead = is_final_ || (is_idle_ && keys.back().time != time) ||
-                               lookahead_end != keys.end() ||
-                               keys.size() == kMaxReorderedRecordCount;
+                               lookahead_end != lookahead.end() ||
+                               lookahead.size() == kMaxReorderedRecordCount;
     std::vector<ChainMatcher::Candidate> candidates;
     for (const auto& entry : inputs_.find_entries(keys.front())) {
-      if (entry->get_period() == TimeRange{time, time} &&
-          !is_same_file(description_.file, *entry) && !has_same_name(description_.file, *entry)) {
-        if (!has_lookahead) {
-          return Action::kNeedsRecords;
-        }
-        const std::uint64_t cut_width =
-            std::max(inputs_.get_cut_width(), compute_cut_width({keys.begin(), lookahead_end}));
-        if (cut_width > 0 && entry->chain.record_count <= get_max_chance_count(cut_width)) {
-          continue;
-        }
+      const bool is_other_burst = is_burst(*entry) && !is_same_file(description_.file, *entry) &&
+                                  !has_same_name(description_.file, *entry);
+      if (is_other_burst && !has_lookahead) {
+        return Action::kNeedsRecords;
       }
-      candidates.push_back({entry, entry->chain.record_count});
+      if (!is_other_burst || !may_recur(*entry, {lookahead.begin(), lookahead_end}, keys.size())) {
+        candidates.push_back({entry, entry->chain.record_count});
+      }
     }
     matcher_.emplace(std::move(candidates), summary_);
     return std::nullopt;
+  }
+
+  // Whether the next file of a rotation can begin with the keys of a burst, so that its chain
+  // proves nothing. The input has `record_count` records from `first_keys` on.
+  [[nodiscard]] bool may_recur(const LedgerEntry& burst, std::span<const RecordKey> first_keys,
+                               std::size_t record_count) const {
+    const std::uint64_t cut_width =
+        std::max(inputs_.get_cut_width(), compute_cut_width(first_keys));
+    return burst.chain.record_count <= get_max_chance_count(cut_width) &&
+           (cut_width > 0 || (record_count > 1 && is_in_same_directory(description_.file, burst)));
   }
 
   // Without times, only the same file proves that equal headers are the same packets.
