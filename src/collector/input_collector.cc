@@ -10,6 +10,7 @@
 #include "capture/files/hdr_plausibility.h"
 #include "capture/input_list.h"
 #include "collector/input_files.h"
+#include "collector/legacy/legacy_import.h"
 
 namespace trafmat {
 namespace {
@@ -78,7 +79,10 @@ Status InputCollector::wait_for_ledger() {
     ledger_->extend_horizon({0, static_cast<CaptureTime>(time)});
     ledger_->extend_hdr_horizon(time * 1000);
   }
-  return streams_.deliver_spool(*sink_, *ledger_);
+  const PacketLoss legacy_loss = import_legacy_inputs(session, *ledger_);
+  legacy_entries_ = std::make_unique<LegacyEntries>(*ledger_, session.cursor_key());
+  TRAFMAT_TRY(streams_.deliver_spool(*sink_, *ledger_));
+  return legacy_loss.is_empty() ? Status{} : state_loss(legacy_loss);
 }
 
 Result<InputOutcome> InputCollector::collect_file(const Input& input) {
@@ -163,6 +167,22 @@ std::optional<InputOutcome> InputCollector::find_collected_file(const Input& inp
   return is_evicted ? std::optional(outcome) : std::nullopt;
 }
 
+Result<std::optional<VerifiedPrefix>> InputCollector::verify_legacy_prefix(
+    const Input& input, const FileIdentity& file) {
+  Input fixed_input = input;
+  fixed_input.may_grow = nullptr;
+  Result<std::optional<VerifiedPrefix>> prefix = legacy_entries_->verify_file(
+      {.format = input.format,
+       .options = input.options,
+       .open_source =
+           [&] { return fixed_input.open_records(stop_, ChecksumOrder::kAfterRecords); }},
+      file, config_.policy);
+  if (prefix.ok() && prefix->has_value()) {
+    decoders_.erase(input.format);  // The exporter snapshot can have changed.
+  }
+  return prefix;
+}
+
 void InputCollector::advance_watermark(const Input& input, const FileIdentity& file) {
   const std::string directory = get_parent_path(file);
   if (input.listed_content && input.listed_content->watermark > ledger_->get_watermark(directory)) {
@@ -189,12 +209,21 @@ Result<InputOutcome> InputCollector::send_file(const Input& input) {
     }
   }
   TRAFMAT_TRY(wait_for_ledger());
+  legacy_entries_->restore_watermark(get_parent_path(*file), input.format);
   if (std::optional<InputOutcome> outcome = find_collected_file(input, *file)) {
     advance_watermark(input, *file);
     return *outcome;
   }
 
+  Result<std::optional<VerifiedPrefix>> verified_prefix = verify_legacy_prefix(input, *file);
+  if (stop_ && legacy_entries_->has_entries()) {
+    return InputOutcome{};  // The verification may have ended early.
+  }
+  if (!verified_prefix.ok()) {
+    return make_failure(verified_prefix.error());
+  }
   InputSenderConfig config = make_sender_config(input);
+  config.description.verified_prefix = std::move(*verified_prefix);
   const ByteSpan head = as_byte_span(input.listed_file->head);
   config.description.file = *file;
   config.description.has_random_statuses = config.description.is_hdr &&
@@ -230,7 +259,8 @@ Result<InputOutcome> InputCollector::send_file(const Input& input) {
 }
 
 Result<InputOutcome> InputCollector::send_stream(const StreamDelivery& delivery) {
-  RecordSource& source = delivery.source;
+  LegacyStreamGuard source(delivery.source, *legacy_entries_, delivery.input.format,
+                           config_.policy);
   InputSenderConfig config = make_sender_config(delivery.input);
   config.description.is_live = delivery.is_live || delivery.is_recovered;
   config.description.has_receive_times = delivery.input.is_live();

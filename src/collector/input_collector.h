@@ -13,6 +13,7 @@
 #include "client/session_writer.h"
 #include "collector/input_sender.h"
 #include "collector/ledger/input_ledger.h"
+#include "collector/legacy/legacy_entries.h"
 #include "collector/stream/stream_collector.h"
 #include "collector/writer_sink.h"
 
@@ -75,6 +76,8 @@ class InputCollector {
   // Returns the outcome of a file that needs no reading.
   [[nodiscard]] std::optional<InputOutcome> find_collected_file(const Input& input,
                                                                 const FileIdentity& file);
+  Result<std::optional<VerifiedPrefix>> verify_legacy_prefix(const Input& input,
+                                                             const FileIdentity& file);
   void advance_watermark(const Input& input, const FileIdentity& file);
   Result<InputOutcome> send_file(const Input& input);
   Result<InputOutcome> send_stream(const StreamDelivery& delivery);
@@ -89,6 +92,7 @@ class InputCollector {
   const StopFlag& stop_;
   InputCollectorConfig config_;
   std::unique_ptr<InputLedger> ledger_;
+  std::unique_ptr<LegacyEntries> legacy_entries_;
   CaptureTime session_time_ = 0;
   std::map<InputFormat, std::unique_ptr<RecordDecoder>> decoders_;
 

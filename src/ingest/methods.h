@@ -45,10 +45,4 @@ inline constexpr std::uint64_t kLegacyImportKey = 0x6c65'6761'6379'0000;
 // The limit on a feed's open streams, and on each list of stream ids in a request.
 inline constexpr int kMaxStreamCount = 1024;
 
-// Limits of a wire::InputProgress.
-inline constexpr int kMaxInputAliasCount = 4;
-inline constexpr std::size_t kMaxInputCursorBytes = 10240;
-// All captures share an alias, as do the files of one directory.
-inline constexpr std::size_t kMaxCursorsPerAlias = 1024;
-
 }  // namespace trafmat

@@ -1,5 +1,5 @@
-#include "client/input_cursor.h"
 #include "client/packed_headers.h"
+#include "collector/legacy/legacy_cursor.h"
 #include "fuzz/fuzz_target.h"
 
 // What a collector reads back: packed headers from its spool, and cursors from the log.
@@ -23,10 +23,9 @@ std::vector<std::string> make_seed_inputs() {
   }
   std::vector<std::string> seeds = {
       std::string(as_string_view(pack_headers(headers).back().span()))};
-  for (const std::size_t timestamp_count : {std::size_t{0}, kHeaderCount}) {
-    InputCursor cursor({});
-    cursor.advance_past(headers, std::vector<CaptureTime>(timestamp_count, 5));
-    seeds.push_back(cursor.compute_position().serialize());
+  // Cursors of each version whose other fields are all 0.
+  for (const auto& [version, size] : {std::pair(1, 28), {2, 43}, {3, 105}}) {
+    seeds.push_back(static_cast<char>(version) + std::string(size, 0));
   }
   return seeds;
 }
@@ -38,10 +37,10 @@ void test_input(ByteSpan input) {
       unpack_headers({links, SharedBytes::copy_from(input)}, kHeaderCount, &get_crypto_pan());
   TRAFMAT_CHECK(headers.ok() ? headers->size() == kHeaderCount
                              : headers.error().code == ErrorCode::kCorrupt);
-  if (const auto position = InputPosition::parse_bytes(as_string_view(input))) {
-    const auto copy = InputPosition::parse_bytes(position->serialize());
-    TRAFMAT_CHECK(copy && copy->has_same_headers(*position));
-  }
+  wire::InputProgress progress;
+  progress.set_cursor(std::string(as_string_view(input)));
+  const std::optional<ParsedCursor> parsed = parse_legacy_cursor(progress);
+  TRAFMAT_CHECK(!parsed || !parsed->cursor.digest().empty());
 }
 
 }  // namespace trafmat

@@ -32,19 +32,6 @@ enum class SflowDirection : std::uint8_t {
   kBoth,
 };
 
-// The options that decode a capture's records until they have given `header_end` headers. Input
-// cursors store its bytes.
-struct DecodingStep {
-  [[nodiscard]] bool has_same_options(const DecodingStep& other) const {
-    return mtu == other.mtu && decapsulates == other.decapsulates;
-  }
-  bool operator==(const DecodingStep&) const = default;
-
-  std::uint64_t header_end = UINT64_MAX;
-  std::uint32_t mtu = 0;
-  std::uint32_t decapsulates = 0;
-};
-
 using SflowPort = std::pair<IpAddress, std::uint64_t>;  // An agent address and an ifIndex.
 
 struct DecodeOptions {

@@ -93,7 +93,7 @@ struct InputLedger::State {
   }
 
   void evict_entry(EntryId id) {
-    const auto entry = entries.extract(id).mapped();
+    const auto entry = entries.at(id);
     if (entry->is_hdr) {
       hdr_horizon = std::max(hdr_horizon, static_cast<std::int64_t>(entry->legacy_time * 1000));
       for (const FileIdentity& file : entry->files) {
@@ -108,6 +108,11 @@ struct InputLedger::State {
       }
     }
     store_horizon();
+    remove_entry(id);
+  }
+
+  void remove_entry(EntryId id) {
+    entries.erase(id);
     entry_queue.remove_value(id);
     table.delete_value(id);
     remove_boundary_keys(id);
@@ -387,6 +392,8 @@ void InputLedger::put_entry(LedgerEntry entry) {
   state_->store_entry(std::move(entry));
   state_->evict_excess_values();
 }
+
+void InputLedger::remove_entry(EntryId id) { state_->remove_entry(id); }
 
 void InputLedger::put_boundary_keys(EntryId id, BoundaryKeys keys) {
   state_->store_boundary_keys(id, state_->revision + 1, std::move(keys));

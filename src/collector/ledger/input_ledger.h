@@ -66,6 +66,8 @@ class InputLedger {
   [[nodiscard]] EntryId choose_entry_id(const RecordKey& first_key, std::uint64_t salt = 0) const;
   // Adds or replaces an entry. Beyond max_entry_count, the horizon replaces the oldest one.
   void put_entry(LedgerEntry entry);
+  // Leaves the horizon unchanged, so another entry must have all its records.
+  void remove_entry(EntryId id);
 
   // Only those of the last kMaxBoundaryCount calls are kept.
   void put_boundary_keys(EntryId id, BoundaryKeys keys);

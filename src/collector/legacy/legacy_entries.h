@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "collector/admission/input_description.h"
+#include "collector/ledger/input_ledger.h"
+#include "collector/legacy/cursor_verifier.h"
+
+namespace trafmat {
+
+// Recognizes the inputs of a ledger's legacy entries. Admission converts such an entry once its
+// file has been verified. Not thread-safe.
+class LegacyEntries {
+ public:
+  // `ledger` must outlive this object, and must get no further legacy entry.
+  LegacyEntries(InputLedger& ledger, std::string_view cursor_key);
+
+  [[nodiscard]] bool has_entries() const { return !cursors_.empty(); }
+
+  // Returns the first records of `file` that earlier releases sent, if any. Returns kConflict,
+  // unless `policy` is kAppend, if it may have packets of an entry that has no capture times by
+  // which Admission could refuse it. Other errors are the input's. The feed's latest capture of
+  // samples replaces the exporter snapshot.
+  Result<std::optional<VerifiedPrefix>> verify_file(RereadableInput input, const FileIdentity& file,
+                                                    OverlapPolicy policy);
+
+  // Likewise returns kConflict for a stream that begins like a capture of release 0.1.0.
+  Status check_stream(InputFormat format, CaptureTime first_time, const InputStatistics& statistics,
+                      OverlapPolicy policy) const;
+
+  // Raises the watermark of a directory to the one that its follower of release 0.3.0 had reached.
+  void restore_watermark(const std::string& directory, InputFormat format);
+
+ private:
+  InputLedger& ledger_;
+  AnonymizationKey cursor_key_{};
+  std::map<EntryId, wire::LegacyCursor> cursors_;
+  std::map<InputFormat, std::string> decoder_states_;  // After the last verified capture.
+  std::set<std::string> restored_directories_;
+};
+
+// Fails the first read of a stream that LegacyEntries::check_stream() refuses.
+class LegacyStreamGuard final : public RecordSource {
+ public:
+  // The references must outlive this object.
+  LegacyStreamGuard(RecordSource& source, const LegacyEntries& entries, InputFormat format,
+                    OverlapPolicy policy)
+      : source_(source), entries_(entries), format_(format), policy_(policy) {}
+
+  Result<RecordBatch> read_records() override;
+  InputStatistics get_statistics() override { return source_.get_statistics(); }
+
+ private:
+  RecordSource& source_;
+  const LegacyEntries& entries_;
+  InputFormat format_;
+  OverlapPolicy policy_;
+  bool is_checked_ = false;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,161 @@
+"""Files that a release collected count once after the upgrade.
+
+Each test runs on the release's archive and, if build/trafmat-VERSION exists, on a data directory
+that this binary has just written, where the files also keep their inodes.
+"""
+
+import gzip
+import json
+import shutil
+import subprocess
+
+import pytest
+from compatibility import collected_inputs as inputs
+from compatibility.collected_inputs import get_feed_status, write_capture
+from compatibility.test_releases import VERSIONS, extract_fixture
+from harness.collection import run_collect
+from harness.processes import SOURCE_DIRECTORY, wait_until
+
+
+class UpgradedFeed:
+    def __init__(self, version, cluster, feed, directory):
+        self.version, self.cluster, self.feed, self.directory = version, cluster, feed, directory
+        wait_until(lambda: "valid_packets" in get_feed_status(cluster, feed))
+        self.initial_status = get_feed_status(cluster, feed)
+
+    def count_sent_packets(self, *arguments, **options):
+        result = run_collect(self.cluster, *arguments, feed=self.feed, **options)
+        return json.loads(result.stdout)["valid_packets"]
+
+    def check_refusal(self, *arguments, **options):
+        result = run_collect(self.cluster, *arguments, feed=self.feed, check=False, **options)
+        assert result.returncode != 0 and "--overlap" in result.stderr, result.stderr
+
+    def check_totals(self, valid_count):
+        """Also checks that no loss was stated since the upgrade."""
+        status = get_feed_status(self.cluster, self.feed)
+        assert status["valid_packets"] == valid_count
+        for name in ["lost_packets", "unknown_losses"]:
+            assert status[name] == self.initial_status[name]
+
+
+@pytest.fixture(params=[f"{version}-{origin}" for version in VERSIONS
+                        for origin in ["archive", "binary"]])
+def upgrade_feed(request, start_cluster, tmp_path, monkeypatch):
+    version, origin = request.param.split("-")
+    binary = SOURCE_DIRECTORY / "build" / f"trafmat-{version}"
+
+    def upgrade(scenario):
+        if not inputs.supports_scenario(version, scenario):
+            pytest.skip(f"release {version} lacks the feature")
+        if origin == "archive":
+            extract_fixture(f"{version}-inputs", tmp_path)
+        elif binary.exists():
+            with monkeypatch.context() as patch:
+                patch.setattr("harness.processes.BINARY", str(binary))
+                inputs.run_scenarios(tmp_path, [scenario])
+        else:
+            pytest.skip(f"needs {binary}")
+        cluster = start_cluster(node_count=1, feed_count=len(inputs.SCENARIOS))
+        return UpgradedFeed(version, cluster, list(inputs.SCENARIOS).index(scenario),
+                            tmp_path / "inputs" / scenario.__name__)
+
+    return upgrade
+
+
+def compress_file(path):
+    compressed_path = path.with_name(path.name + ".gz")
+    compressed_path.write_bytes(gzip.compress(path.read_bytes()))
+    path.unlink()
+    return compressed_path
+
+
+def test_captures_count_once_and_resume(upgrade_feed):
+    feed = upgrade_feed(inputs.collect_growing_capture)
+    assert feed.count_sent_packets(compress_file(feed.directory / "1.pcap")) == 0
+    path = write_capture(feed.directory / "0.pcap", range(1500))
+    assert feed.count_sent_packets(path) == 500
+    feed.cluster.kill_node(0)
+    feed.cluster.restart_node(0)
+    write_capture(path, range(1600))
+    # Every packet of the earlier release has a cursor, so an older capture is new.
+    write_capture(feed.directory / "21.pcap", range(10), first_second=inputs.FIRST_SECOND - 21)
+    assert feed.count_sent_packets(feed.directory) == 110
+    assert feed.count_sent_packets(feed.directory) == 0
+    feed.check_totals(1810)
+
+
+def test_other_versions_of_a_capture_send_nothing(upgrade_feed):
+    feed = upgrade_feed(inputs.collect_growing_capture)
+    path = feed.directory / "0.pcap"
+    for indexes in [range(700), [*range(900), *range(901, 1100)], [0, *range(2, 1100)]]:
+        feed.check_refusal(write_capture(path, indexes))
+    with subprocess.Popen(["cat", write_capture(path, range(1000))],
+                          stdout=subprocess.PIPE) as producer:
+        feed.check_refusal("-", stdin=producer.stdout)
+    feed.check_totals(1200)
+    assert feed.count_sent_packets(write_capture(path, range(1100))) == 100
+
+
+def test_capture_resumes_although_the_decoder_has_changed(upgrade_feed):
+    feed = upgrade_feed(inputs.collect_ethernet_capture)
+    path = inputs.write_ethernet_capture(feed.directory / "0.pcap", range(1080))
+    run_collect(feed.cluster, path, feed=feed.feed)
+    assert get_feed_status(feed.cluster, feed.feed)["seen_packets"] == 1080
+
+
+def test_capture_resumes_with_other_options(upgrade_feed):
+    feed = upgrade_feed(inputs.collect_tunnel_capture)
+    path = write_capture(feed.directory / "0.pcap", range(150), inputs.make_vxlan_packet)
+    assert feed.count_sent_packets(path) == 50
+    feed.check_totals(150)
+
+
+def test_hdr_file_resumes_and_its_copy_is_refused(upgrade_feed, tmp_path):
+    feed = upgrade_feed(inputs.collect_hdr_file)
+    with inputs.lock_hdr_directory() as directory:
+        path = directory / "0.hdr"
+        path.write_bytes(inputs.make_hdr_content(4000))
+        feed.check_refusal(path)
+        path.write_bytes(inputs.make_hdr_content(5500))
+        feed.check_refusal(shutil.copy(path, tmp_path))
+        assert feed.count_sent_packets(compress_file(path)) == 500
+        path.write_bytes(inputs.make_hdr_content(100, seed=2))
+        assert feed.count_sent_packets(path) == 100
+    feed.check_totals(5600)
+
+
+def test_saved_copy_of_a_pipe_is_not_sent_again(upgrade_feed):
+    feed = upgrade_feed(inputs.collect_piped_capture)
+    if feed.version == "0.1.0":  # It stored no cursor for a pipe.
+        feed.check_refusal(feed.directory / "0.pcap")
+    else:
+        assert feed.count_sent_packets(feed.directory / "0.pcap") == 0
+    older_path = write_capture(feed.directory / "1.pcap", range(10), first_second=1)
+    assert feed.count_sent_packets("--overlap", "append", older_path) == 10
+    feed.check_totals(1010)
+
+
+def test_follower_continues(upgrade_feed):
+    feed = upgrade_feed(inputs.follow_running_capture)
+    first_second = int((feed.directory.parent / "first-second").read_text())
+    (feed.directory / "0.pcap").unlink()
+    compress_file(feed.directory / "1.pcap")
+    write_capture(feed.directory / "2.pcap", range(200, 350), first_second=first_second)
+    write_capture(feed.directory / "3.pcap", range(350, 400), first_second=first_second)
+    inputs.follow_directory(feed.cluster, feed.feed, feed.directory, 1400)
+    write_capture(feed.directory / "4.pcap", range(400, 500), first_second=first_second)
+    inputs.follow_directory(feed.cluster, feed.feed, feed.directory, 1500)
+    feed.check_totals(1500)
+    assert get_feed_status(feed.cluster, feed.feed)["unobserved_seconds"] < 1
+
+
+@pytest.mark.parametrize("input_format", ["sflow", "ipfix"])
+def test_captures_of_samples_count_once_and_resume(upgrade_feed, input_format):
+    feed = upgrade_feed(getattr(inputs, f"collect_{input_format}"))
+    make_packet = getattr(inputs, f"make_{input_format}_packet")
+    write_capture(feed.directory / "1.pcap", range(100, 250), make_packet)
+    write_capture(feed.directory / "2.pcap", range(250, 300), make_packet)
+    assert feed.count_sent_packets("--input-format", input_format, feed.directory) == 100
+    # Release 0.2.0 lost the records of each capture that preceded its first template.
+    feed.check_totals(250 if (feed.version, input_format) == ("0.2.0", "ipfix") else 300)
