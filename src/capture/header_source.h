@@ -27,7 +27,6 @@ struct SampleStatistics {
   std::uint64_t dropped_sample_count = 0;          // By sFlow agents, according to their samples.
   std::uint64_t other_direction_sample_count = 0;  // Excluded by the SflowDirection.
   std::uint64_t ambiguous_sample_count = 0;        // See SflowDirection::kUnspecified.
-  std::uint64_t unknown_port_sample_count = 0;     // Of sFlow agents whose ports were not stored.
   std::uint64_t excluded_port_sample_count = 0;    // See DecodeOptions::sflow_excluded_ports.
   std::uint64_t shared_traffic_sample_count =
       0;  // Counted, although another agent has their traffic.

@@ -34,9 +34,9 @@ void add_sample_warnings(const Input& input, const SampleStatistics& samples, Wa
   list.add_count(samples.ambiguous_sample_count,
                  "{} sFlow samples were not counted, because their agent samples the same traffic "
                  "at ingress and egress; --sflow-direction selects the samples that count");
-  list.add_count(samples.unknown_port_sample_count,
-                 "{} sFlow egress samples are from agents whose ports exceeded the feed's stored "
-                 "state, so some of their traffic may count twice; pass --sflow-direction ingress");
+  list.add_count(samples.shared_traffic_sample_count,
+                 "{} sFlow samples are of traffic that another agent also samples, so it counts "
+                 "twice; add the ports that connect them to --sflow-exclude-ports");
   list.add_count(samples.unknown_template_set_count,
                  "{} IPFIX data sets arrived before their template and were not counted");
   list.add_count(samples.ignored_packet_count, "{} packets were not {} from a permitted sender",

@@ -146,6 +146,24 @@ TEST(PacketDecoderTest, IpWithOptionsAfterLabelsNeedsItsChecksumOrItsLength) {
   EXPECT_NE(decode_bytes(219, rewritten).status, 0);
 }
 
+TEST(PacketDecoderTest, Ipv6AfterLabelsMayBeTruncatedByAMirrorSession) {
+  const auto decode_ipv6 = [](std::size_t source, std::size_t destination, bool decapsulates) {
+    // The payload length is 1,400, and the capture does not state the frame's original size.
+    return decode_bytes(219,
+                        encode_u32({0x140, 0x60000000, 0x05780640, source, 0, 0, 1, destination}) +
+                            std::string(60, 1),
+                        decapsulates);
+  };
+  for (const bool decapsulates : {false, true}) {
+    EXPECT_EQ(decode_ipv6(0x20010DB8, 0x2A000000, decapsulates),
+              make_skipped_header(HeaderStatus::kIpv6));
+    EXPECT_EQ(decode_ipv6(0xFD000000, 0xFF3E0000, decapsulates),
+              make_skipped_header(HeaderStatus::kIpv6));
+  }
+  EXPECT_EQ(decode_ipv6(0x11223344, 0x2A000000, false),
+            make_skipped_header(HeaderStatus::kUnsupportedEncapsulation));
+}
+
 TEST(PacketDecoderTest, DecapsulatesEveryTunnelOnlyOnRequest) {
   const std::string ip = make_ipv4_header(kHeader.source, kHeader.destination);
   const std::string frame = make_ethernet_frame(0x0800, ip);

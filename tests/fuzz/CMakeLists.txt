@@ -15,7 +15,7 @@ foreach(source ${sources})
   set_tests_properties(${name} PROPERTIES LABELS fuzz)
 endforeach()
 
-foreach(name capture_fuzzer ipfix_fuzzer sflow_fuzzer)
+foreach(name capture_fuzzer exporter_snapshot_fuzzer ipfix_fuzzer sflow_fuzzer)
   target_sources(${name} PRIVATE ../support/capture_samples.cc)
   target_link_libraries(${name} PRIVATE trafmat_capture ZLIB::ZLIB)
 endforeach()

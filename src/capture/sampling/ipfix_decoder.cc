@@ -39,7 +39,7 @@ constexpr PacketHeader kUnsupportedHeader{
 struct HeldRecords {
   std::vector<PacketHeader> headers;
   std::uint64_t record_count = 0;  // Includes those that exceeded a limit on `headers`.
-  std::uint64_t stated_count = 0;  // The leading ones, for which an unknown loss has been stated.
+  std::uint64_t stated_count = 0;  // Those for which an unknown loss has been stated.
 };
 
 // The state of a domain at one point of its sequence.
@@ -174,7 +174,10 @@ class IpfixDecoder final : public SampleDecoder {
       return;
     }
     domain.last_use = ++use_count_;
-    select_run(message.sequence, domain, batch);
+    // The rest of a fragmented message repeats its sequence number.
+    if (datagram.decoded_bytes == 0) {
+      select_run(message.sequence, domain, batch);
+    }
     if (std::int64_t{message.export_time} - domain.hold_start_time > kRateTimeoutSeconds) {
       expire_held_records(domain, batch);
     }
@@ -349,10 +352,15 @@ class IpfixDecoder final : public SampleDecoder {
     run.templates.merge(domain.get_run().templates);
     run.rates.merge_from(domain.get_run().rates);
     state_count_ += run.count_elements();
-    domain.get_run().rates = run.rates;
-    release_held_records(domain, batch);
+    target.hold_start_time =
+        target.held_records.empty() ? domain.hold_start_time : target.hold_start_time;
+    for (const auto& [scope, held] : domain.held_records) {
+      HeldRecords& merged = target.held_records[scope];
+      std::ranges::copy(held.headers, std::back_inserter(merged.headers));
+      merged.record_count += held.record_count;
+      merged.stated_count += held.stated_count;
+    }
     release_held_records(target, batch);
-    expire_held_records(domain, batch);
     domains_.replace_state(index, original_index);
     has_configuration_change_ = true;
     return true;
@@ -454,7 +462,7 @@ class IpfixDecoder final : public SampleDecoder {
       append_headers({&header, 1}, rate, domain, batch);
       return;
     }
-    if (domain.held_records.size() == kMaxHeldScopeCount &&
+    if (domain.held_records.size() >= kMaxHeldScopeCount &&
         !domain.held_records.contains(record.scope)) {
       expire_held_records(domain, batch);
     }

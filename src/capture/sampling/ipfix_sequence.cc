@@ -30,10 +30,11 @@ bool IpfixSequence::is_restart(std::uint32_t sequence) const {
   const bool precedes_first_message = message_count_ <= kMaxReorderDistance &&
                                       sequence < first_sequence_ &&
                                       first_sequence_ - sequence <= kMaxLeadingRecordCount;
-  return next_sequence_ && !count_skipped(sequence) && !precedes_first_message &&
-         !fills_open_gap(sequence) && std::ranges::none_of(closed_gaps_, [&](const Gap& gap) {
-           return gap.contains_sequence(sequence);
-         });
+  // A restarted sequence begins at 0.
+  return next_sequence_ && sequence < *next_sequence_ / 2 && !count_skipped(sequence) &&
+         !precedes_first_message && !fills_open_gap(sequence) &&
+         std::ranges::none_of(
+             closed_gaps_, [&](const Gap& gap) { return gap.contains_sequence(sequence); });
 }
 
 void IpfixSequence::track_message(const Message& message, CaptureTime time,
