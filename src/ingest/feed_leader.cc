@@ -70,6 +70,11 @@ FeedLeader::FeedLeader(FeedState state, std::shared_ptr<LogWriter> writer, LogSe
 Task<Result<wire::OpenSessionResponse>> FeedLeader::open_session(
     const wire::OpenSessionRequest& request) {
   TRAFMAT_CO_TRY(check_stream_counts(request.opened_streams_size(), request.closed_streams_size()));
+  if (request.abandoned_stream() != 0) {
+    state_.abandon_stream(request.abandoned_stream());
+    TRAFMAT_CO_TRY(co_await store_session());
+    co_return wire::OpenSessionResponse();
+  }
   const bool is_new = !request.has_continued_session();
   if (is_new && state_.is_request_current(request)) {
     // Before the fence, so that the previous collector continues if the ledger is unavailable.
@@ -101,12 +106,9 @@ Task<Result<wire::OpenSessionResponse>> FeedLeader::open_session(
   }
   state_changed_.notify_all();
 
-  // In this order, so that the next leader reads the store after the write.
-  if (is_new || !request.opened_streams().empty() || !request.closed_streams().empty()) {
-    TRAFMAT_CO_TRY(co_await wait_for_commit());
-    co_await request_session_save();
-  }
-  TRAFMAT_CO_TRY(co_await confirm_end());
+  const bool has_changes =
+      is_new || !request.opened_streams().empty() || !request.closed_streams().empty();
+  TRAFMAT_CO_TRY(co_await (has_changes ? store_session() : confirm_end()));
   co_return response;
 }
 
@@ -115,11 +117,14 @@ UnixMicros FeedLeader::get_clock_time() const {
          ((Clock::now() - takeover_time_) / std::chrono::microseconds(1));
 }
 
-Task<> FeedLeader::request_session_save() {
+Task<Status> FeedLeader::store_session() {
+  TRAFMAT_CO_TRY(co_await wait_for_commit());
   const Future<Status> save = next_save_;
   is_save_requested_ = true;
   save_requested_.notify_all();
   co_await save.wait_for(kSessionSaveTimeout);
+  // In this order, so that the next leader reads the store after the write.
+  co_return co_await confirm_end();
 }
 
 Task<> FeedLeader::save_sessions() {

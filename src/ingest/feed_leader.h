@@ -63,8 +63,9 @@ class FeedLeader {
  private:
   // Monotonic, and equal to the wall clock at the takeover.
   [[nodiscard]] UnixMicros get_clock_time() const;
-  // Waits only briefly for the write, because ingest continues without etcd.
-  Task<> request_session_save();
+  // Saves the session and the streams, then succeeds as confirm_end() does. It waits only briefly
+  // for the write, because ingest continues without etcd.
+  Task<Status> store_session();
   Result<wire::CollectorSession> select_session(const wire::OpenSessionRequest& request);
   // Returns the error for a request that state_ has refused with `refusal`.
   Task<Error> confirm_refusal(Error refusal);

@@ -177,6 +177,13 @@ void FeedState::change_streams(const wire::OpenSessionRequest& request) {
   streams.erase(closed.begin(), closed.end());
 }
 
+void FeedState::abandon_stream(std::uint64_t stream) {
+  if (stream != checkpoint_.abandoned_stream()) {
+    checkpoint_.set_abandoned_stream(stream);
+    open_stream(stream);
+  }
+}
+
 bool FeedState::is_request_current(const wire::OpenSessionRequest& request) const {
   const wire::CollectorSession& newest = checkpoint_.newest_session();
   return request.start().epoch() == epoch_ && (request.newest_session_number() == newest.number() ||

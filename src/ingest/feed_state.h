@@ -43,6 +43,8 @@ class FeedState {
   // Applies the intents and closes of `request`. Idempotent. Beyond kMaxStreamCount open streams,
   // the oldest are dropped, so the next record states that many losses.
   void change_streams(const wire::OpenSessionRequest& request);
+  // See OpenSessionRequest::abandoned_stream. A repeat of the last call has no effect.
+  void abandon_stream(std::uint64_t stream);
 
   // Returns false if open_collector_session() would fence a session that opened after the
   // request's collector read the clock. That collector may have been killed since.

@@ -115,6 +115,17 @@ TEST_F(LedgerSessionTest, IntentWithoutAFrameIsOneLossAfterARestart) {
   EXPECT_EQ(read_totals().loss, PacketLoss{.unknown_loss_count = 1});
 }
 
+TEST_F(LedgerSessionTest, AbandonedStreamIsOneLossAndFencesNoSession) {
+  open_session(make_session_request(1));
+  wire::OpenSessionRequest request;
+  request.set_abandoned_stream(7);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    ASSERT_OK(call_leader(kOpenSessionMethod, request));
+    append_update(0, "value");
+    EXPECT_EQ(read_totals().loss, PacketLoss{.unknown_loss_count = 1});
+  }
+}
+
 TEST_F(LedgerSessionTest, DelayedRequestOpensNeitherASessionNorAStream) {
   wire::OpenSessionRequest delayed = make_session_request(1);
   delayed.add_opened_streams(7);
