@@ -16,13 +16,16 @@ struct BatchFields {
   std::uint64_t unobserved_microseconds = 0;
   CaptureTime min_time = 0;
   CaptureTime max_time = 0;
+  CaptureTime first_timestamp = 0;  // Precedes the first packet.
   std::uint32_t packet_count = 0;
   std::uint32_t header_count = 0;
-  std::uint64_t is_end = 0;
+  std::uint32_t first_interface_id = 0;
+  std::uint32_t is_end = 0;
 };
 
-// A packet is a PacketFields and its bytes, or else kPlainTag, the int32 difference from the
-// previous timestamp, and an IPv4 header from the previous packet's interface.
+// A packet is a PacketFields and its bytes, or else a plain IPv4 header from the previous packet's
+// interface. No LinkLayer equals the first byte of that. Its time to live and its checksum, which
+// nothing reads, are replaced by the difference from the previous timestamp.
 struct [[gnu::packed]] PacketFields {
   LinkLayer link_layer = LinkLayer::kEthernet;
   std::uint16_t interface_id = 0;
@@ -31,8 +34,12 @@ struct [[gnu::packed]] PacketFields {
   CaptureTime timestamp = 0;
 };
 
-constexpr std::uint8_t kPlainTag = 0xFF;
-constexpr std::size_t kPlainRecordBytes = 1 + sizeof(std::int32_t) + kMinIpv4HeaderBytes;
+constexpr std::uint8_t kPlainTag = 0x45;
+static_assert(static_cast<std::uint8_t>(LinkLayer::kMpls) < kPlainTag);
+constexpr std::size_t kPlainRecordBytes = kMinIpv4HeaderBytes;
+// The difference is a signed integer of 24 bits.
+constexpr std::size_t kHighIntervalOffset = 8;
+constexpr std::size_t kLowIntervalOffset = 10;
 
 // Removes the payload of the innermost packet, unless that changes what is found in `packet`.
 CapturedPacket remove_payload(const CapturedPacket& packet, const DecodeOptions& options) {
@@ -89,31 +96,31 @@ RecordBuffer::RecordBuffer(const RecordBatch& batch, InputFormat format,
                            const DecodeOptions& options) {
   const bool keeps_payloads = has_samples(format) || options.decodes_as_first_release;
   const std::size_t max_plain_bytes = keeps_payloads ? 0 : get_max_plain_bytes(options);
+  CaptureTime time = batch.packets.empty() ? 0 : batch.packets.front().timestamp;
+  std::uint16_t interface_id = batch.packets.empty() ? 0 : batch.packets.front().interface;
   std::size_t size = sizeof(BatchFields) + batch.headers.size_bytes();
   // There is always room for the remaining packets as plain ones.
   bytes_.resize(size + (batch.packets.size() * kPlainRecordBytes));
-  store_unaligned(
-      bytes_.data(),
-      BatchFields{batch.loss.packet_count, batch.loss.unknown_loss_count,
-                  batch.loss.unobserved_microseconds, batch.min_time, batch.max_time,
-                  static_cast<std::uint32_t>(batch.packets.size()),
-                  static_cast<std::uint32_t>(batch.headers.size()), batch.is_end ? 1U : 0U});
+  store_unaligned(bytes_.data(),
+                  BatchFields{batch.loss.packet_count, batch.loss.unknown_loss_count,
+                              batch.loss.unobserved_microseconds, batch.min_time, batch.max_time,
+                              time, static_cast<std::uint32_t>(batch.packets.size()),
+                              static_cast<std::uint32_t>(batch.headers.size()), interface_id,
+                              batch.is_end ? 1U : 0U});
   if (!batch.headers.empty()) {
     std::memcpy(&bytes_[sizeof(BatchFields)], batch.headers.data(), batch.headers.size_bytes());
   }
-  CaptureTime time = 0;
-  std::uint16_t interface_id = 0;
   for (const CapturedPacket& packet : batch.packets) {
     const std::uint8_t* ipv4_header =
         packet.get_wire_bytes() <= max_plain_bytes ? find_plain_ipv4_header(packet) : nullptr;
     const auto interval = static_cast<std::int64_t>(packet.timestamp - time);
     time = packet.timestamp;
-    if (ipv4_header != nullptr && std::in_range<std::int32_t>(interval) &&
+    if (ipv4_header != nullptr && std::in_range<std::int8_t>(interval >> 16) &&
         packet.interface == interface_id) [[likely]] {
       char* record = &bytes_[size];
-      store_unaligned(record, kPlainTag);
-      store_unaligned(record + 1, static_cast<std::int32_t>(interval));
-      std::memcpy(record + 1 + sizeof(std::int32_t), ipv4_header, kMinIpv4HeaderBytes);
+      std::memcpy(record, ipv4_header, kMinIpv4HeaderBytes);
+      store_unaligned(record + kHighIntervalOffset, static_cast<std::int8_t>(interval >> 16));
+      store_unaligned(record + kLowIntervalOffset, static_cast<std::uint16_t>(interval));
       size += kPlainRecordBytes;
       continue;
     }
@@ -156,14 +163,16 @@ RecordBatch RecordBuffer::expand_records(std::vector<CapturedPacket>& packets) c
   const std::span headers(reinterpret_cast<const PacketHeader*>(record), fields.header_count);
   record += headers.size_bytes();
   packets.resize(fields.packet_count);
-  CaptureTime time = 0;
-  std::uint16_t interface_id = 0;
+  CaptureTime time = fields.first_timestamp;
+  auto interface_id = static_cast<std::uint16_t>(fields.first_interface_id);
   for (CapturedPacket& packet : packets) {
     if (*record == kPlainTag) [[likely]] {
-      time += static_cast<CaptureTime>(std::int64_t{load_unaligned<std::int32_t>(record + 1)});
+      time += static_cast<CaptureTime>(
+          (std::int64_t{load_unaligned<std::int8_t>(record + kHighIntervalOffset)} << 16) +
+          load_unaligned<std::uint16_t>(record + kLowIntervalOffset));
       packet.link_layer = LinkLayer::kRawIp;
       packet.wire_bytes = 0;
-      packet.bytes = {record + 1 + sizeof(std::int32_t), kMinIpv4HeaderBytes};
+      packet.bytes = {record, kMinIpv4HeaderBytes};
       record += kPlainRecordBytes;
     } else {
       const auto stored = load_unaligned<PacketFields>(record);

@@ -32,10 +32,28 @@ std::string describe_spool(const CollectionStatus& status) {
   return count > 0 ? fmt::format("; {} are in the spool for the next run", count) : "";
 }
 
+std::string describe_undelivered_input(const CollectionStatus& status) {
+  const std::uint64_t count =
+      status.writer.buffered_header_count -
+      std::min(status.writer.buffered_header_count, status.writer.spooled_header_count);
+  return count > 0 && status.current.input.kind != InputKind::kFile
+             ? fmt::format("; {} were read but not delivered", count)
+             : "";
+}
+
+// Samples are decoded only once the session is open.
+std::string_view describe_unit(const CollectionStatus& status) {
+  return has_samples(status.current.input.format) && !status.writer.is_open &&
+                 status.writer.buffered_header_count > 0
+             ? " (each undecoded datagram counts as one)"
+             : "";
+}
+
 // The collecting thread is blocked in a retry loop, so it cannot be joined.
 [[noreturn]] void exit_without_acknowledgement(const CollectionStatus& status) {
-  print_diagnostic("trafmat collect: interrupted with {} headers unacknowledged{}\n",
-                   status.writer.buffered_header_count, describe_spool(status));
+  print_diagnostic("trafmat collect: interrupted with {} headers unacknowledged{}{}\n",
+                   status.writer.buffered_header_count, describe_spool(status),
+                   describe_unit(status));
   std::_Exit(1);
 }
 
@@ -248,10 +266,11 @@ struct CollectCommand {
       status = make_error(ErrorCode::kUnavailable, "interrupted before the end of the input");
     }
     if (!status.ok()) {
-      return make_error(status.error().code, "{}; {} headers were acknowledged{}",
-                        status.error().message,
-                        collector.get_status().writer.acknowledged_header_count,
-                        describe_spool(collector.get_status()));
+      const CollectionStatus last = collector.get_status();
+      return make_error(status.error().code, "{}; {} headers were acknowledged{}{}{}",
+                        status.error().message, last.writer.acknowledged_header_count,
+                        describe_spool(last), describe_undelivered_input(last),
+                        describe_unit(last));
     }
     print_report(inputs, collector.get_status());
     return {};

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <chrono>
 #include <filesystem>
 #include <utility>
@@ -310,15 +311,22 @@ Result<InputOutcome> InputCollector::run_sender(InputSenderConfig config, Record
     decoders_[format] = std::move(decoder);
   }
   InputSender sender(std::move(config), source, *decoders_[format], *ledger_, sink);
+  const StatusCounts initial_counts = sink_->get_statistics().status_counts;
+  const auto get_outcome = [&] {
+    InputOutcome outcome = sender.get_outcome();
+    std::ranges::transform(sink_->get_statistics().status_counts, initial_counts,
+                           outcome.statistics.status_counts.begin(), std::minus{});
+    return outcome;
+  };
   Result<bool> has_more = true;
   for (TimePoint report_time; has_more.ok() && *has_more;) {
     has_more = sender.send_next_batch();
     if (const TimePoint now = Clock::now(); now >= report_time) {
-      update_report(sender.get_outcome());
+      update_report(get_outcome());
       report_time = now + kStatisticsInterval;
     }
   }
-  InputOutcome outcome = sender.get_outcome();
+  InputOutcome outcome = get_outcome();
   update_report(outcome);
   TRAFMAT_TRY(std::move(has_more));
   return outcome;

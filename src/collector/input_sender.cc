@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "capture/input.h"
-#include "capture/status_counts.h"
 #include "common/text.h"
 
 namespace trafmat {
@@ -56,7 +55,8 @@ InputSender::InputSender(InputSenderConfig config, RecordSource& source, RecordD
       ledger_(ledger),
       sink_(sink),
       admission_(ledger, config_.description, config_.policy),
-      window_(config_.format, config_.options) {
+      window_(config_.format, config_.options),
+      had_snapshot_(!ledger.get_exporter_snapshot(config_.format).empty()) {
   if (const LedgerEntry* entry = ledger_.find_entry(config_.description.continued_entry_id)) {
     losses_ = RecordedLosses(entry->totals.recorded_loss);
     header_count_ = entry->totals.header_count;
@@ -89,7 +89,6 @@ Result<bool> InputSender::send_next_batch() {
 InputOutcome InputSender::get_outcome() {
   InputOutcome outcome = outcome_;
   outcome.statistics = source_->get_statistics();
-  outcome.statistics.status_counts = outcome_.statistics.status_counts;
   decoder_.add_statistics(outcome.statistics);
   return outcome;
 }
@@ -206,7 +205,6 @@ Result<bool> InputSender::send_records(const Decision& decision) {
   }
   const std::span<const PacketHeader> headers =
       records.packets.empty() ? records.headers : batch_.headers;
-  add_status_counts(headers, outcome_.statistics.status_counts);
   header_count_ += headers.size();
   processed_end_ += records.get_record_count();
   outcome_.sent_record_count += records.get_record_count();
@@ -406,7 +404,6 @@ Status InputSender::finish_input() {
     batch_ = {};
     return submit_commit(/*has_successor=*/false);
   }
-  add_status_counts(batch_.headers, outcome_.statistics.status_counts);
   header_count_ += batch_.headers.size();
   advance_entry();
   outcome_.is_complete = is_decided && !outcome_.error && !is_interrupted;
@@ -415,8 +412,11 @@ Status InputSender::finish_input() {
   } else if (is_decided && is_file()) {
     admission_.close_entry();  // Its boundary keys let the next file adjoin it.
   }
-  const bool has_whole_stream = outcome_.is_complete && !outcome_.is_shorter_version &&
-                                !is_stopped() && !source_->get_statistics().is_truncated;
+  // A follower never sees the end of its last file, so there the current size counts as the end.
+  const InputStatistics statistics = source_->get_statistics();
+  const bool has_whole_stream = is_decided && !outcome_.error && !outcome_.is_shorter_version &&
+                                !statistics.is_truncated &&
+                                (!is_stopped() || (is_file() && statistics.progress >= 1));
   return submit_commit(/*has_successor=*/false, {}, has_whole_stream);
 }
 
@@ -445,13 +445,16 @@ Status InputSender::submit_commit(bool has_successor, std::span<const PacketHead
   }
   (closes_streams ? commit.closed_streams : commit.open_streams) = resumed_streams_;
   if (has_samples(config_.format) && !has_decoder_failed_ && advanced_end_ == processed_end_) {
-    if (decoder_.has_changed_state()) {
-      ledger_.set_exporter_snapshot(config_.format, decoder_.serialize_state());
-      commit.requires_frame = outcome_.sent_record_count != 0;
-    }
     InputStatistics statistics;
     decoder_.add_statistics(statistics);
     commit.min_sampling_rate = statistics.samples ? statistics.samples->min_sampling_rate : 0;
+    // Until a feed has flow samples, sFlow counters are not worth a carrier header.
+    const bool is_state_needed =
+        config_.format != InputFormat::kSflow || had_snapshot_ || commit.min_sampling_rate != 0;
+    if (decoder_.has_changed_state()) {
+      ledger_.set_exporter_snapshot(config_.format, decoder_.serialize_state());
+      commit.requires_frame = outcome_.sent_record_count != 0 && is_state_needed;
+    }
   }
   if (advanced_end_ == processed_end_) {
     commit.loss.unobserved_microseconds += std::exchange(unobserved_microseconds_, 0);

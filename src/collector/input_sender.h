@@ -63,7 +63,7 @@ struct InputOutcome {
   std::uint64_t resumed_header_count = 0;    // Of the skipped records.
   std::uint64_t ambiguous_record_count = 0;  // Sent, skipped or discarded without proof.
   std::string discard_message;               // Why records of a live input were last discarded.
-  InputStatistics statistics;
+  InputStatistics statistics;                // InputSender leaves status_counts empty.
 };
 
 // Returns the InputTotals::decoder_note of the entries of inputs with this format.
@@ -125,6 +125,7 @@ class InputSender {
   Admission admission_;
   std::unique_ptr<RecordSource> reopened_source_;
   RecordWindow window_;
+  bool had_snapshot_;  // Whether the ledger had exporter state before this input.
   RecordedLosses losses_;
 
   // Offsets in the source: advanced_end_ <= processed_end_ <= admitted_end_.

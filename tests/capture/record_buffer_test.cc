@@ -54,10 +54,10 @@ TEST(RecordBufferTest, CopyHasTheSameKeysAndHeadersWithEveryOption) {
   const std::vector<std::string> frames = make_frames();
   std::vector<CapturedPacket> packets;
   for (const CaptureTime time :
-       {CaptureTime{5}, CaptureTime{4}, UINT64_MAX, CaptureTime{1} << 40}) {
+       std::vector<CaptureTime>{5, 4, 8'000'000, 3, 9'000'000, UINT64_MAX, 1UL << 40}) {
     for (const std::string& frame : frames) {
       packets.emplace_back(LinkLayer::kEthernet, as_byte_span(frame), frame.size(), time);
-      packets.back().interface = packets.size() / 3 % 2;
+      packets.back().interface = packets.size() / 13 % 2;
     }
   }
   for (const InputFormat format : {InputFormat::kPcap, InputFormat::kSflow}) {
