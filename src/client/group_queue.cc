@@ -6,7 +6,6 @@
 
 #include "client/frame_encoder.h"
 #include "client/packed_headers.h"
-#include "client/session_opener.h"
 #include "ingest/methods.h"
 
 namespace trafmat {
@@ -19,6 +18,7 @@ using Fields = WriterState::Fields;
 // window, and as much again that is being loaded.
 constexpr std::uint64_t kMinReadAheadBytes = std::uint64_t{48} << 20;
 constexpr std::uint64_t kMaxStartedGroupCount = 64;
+constexpr Duration kReportTimeout = std::chrono::seconds(3);
 constexpr Duration kIdleLookupInterval = std::chrono::seconds(1);
 
 FeedPosition advance_position(FeedPosition position, const Descriptor& descriptor) {
@@ -94,25 +94,24 @@ void GroupQueue::add_group(std::uint64_t key, QueuedGroup group) {
 }
 
 Task<Status> GroupQueue::start_session(ChannelFactory create_channel) {
-  TRAFMAT_CO_ASSIGN(OpenedSession opened, co_await open_session(resources_, *state_, spool_.get(),
-                                                                std::move(create_channel)));
-  session_ = std::move(opened.response);
+  TRAFMAT_CO_TRY(co_await open_session(resources_, *state_, spool_.get(), std::move(create_channel), session_));
+  const wire::OpenSessionResponse& response = session_.response;
   wire::AppendFrameRequest prototype;
-  prototype.set_feed(opened.feed);
-  prototype.set_committed_sequence(session_.next_sequence());
-  *prototype.mutable_session() = session_.session();
-  sender_ = std::make_shared<FrameSender>(resources_.context, std::move(opened.channel),
-                                          std::move(prototype), session_.window_bytes());
-  read_ahead_bytes_ = std::max(kMinReadAheadBytes, 2 * session_.window_bytes());
-  position_ = {session_.next_sequence(), session_.next_valid_offset()};
+  prototype.set_feed(session_.feed);
+  prototype.set_committed_sequence(response.next_sequence());
+  *prototype.mutable_session() = response.session();
+  sender_ = std::make_shared<FrameSender>(resources_.context, std::move(session_.channel),
+                                          std::move(prototype), response.window_bytes());
+  read_ahead_bytes_ = std::max(kMinReadAheadBytes, 2 * response.window_bytes());
+  position_ = {response.next_sequence(), response.next_valid_offset()};
   state_->update_fields([&](Fields& fields) {
     fields.is_open = true;
-    fields.feed = opened.feed;
-    fields.clock = opened.clock;
-    fields.first_sequence = session_.next_sequence();
-    fields.first_valid_offset = session_.next_valid_offset();
-    fields.open_streams = {session_.open_streams().begin(), session_.open_streams().end()};
-    fields.earlier_sampling_rate = std::max(session_.sampling_rate(), 1U);
+    fields.feed = session_.feed;
+    fields.clock = session_.clock;
+    fields.first_sequence = response.next_sequence();
+    fields.first_valid_offset = response.next_valid_offset();
+    fields.open_streams = {response.open_streams().begin(), response.open_streams().end()};
+    fields.earlier_sampling_rate = std::max(response.sampling_rate(), 1U);
     fields.progress_time = Clock::now();
     fields.retry_cause.reset();
   });
@@ -125,7 +124,7 @@ Task<Result<wire::OpenSessionResponse>> GroupQueue::continue_session(
     fields.progress_time = Clock::now();  // retry_timeout begins now.
     request.set_feed(fields.feed);
   });
-  *request.mutable_continued_session() = session_.session();
+  *request.mutable_continued_session() = session_.response.session();
   request.set_expected_sequence(position_.sequence);
   const auto should_retry = [this](const Error& cause) { return state_->record_retry(cause); };
   const CallOptions options{.timeout = kLeaderCallTimeout};
@@ -143,6 +142,18 @@ Task<Result<wire::OpenSessionResponse>> GroupQueue::continue_session(
     fields.retry_cause.reset();
   });
   co_return std::move(response->message);
+}
+
+Task<Status> GroupQueue::report_abandoned_stream(std::uint64_t stream_id) {
+  wire::OpenSessionRequest request;
+  request.set_feed(session_.feed);
+  request.set_abandoned_stream(stream_id);
+  LeaderChannel& channel = sender_ ? sender_->get_channel() : *session_.channel;
+  const TimePoint deadline = Clock::now() + kReportTimeout;
+  const auto should_retry = [deadline](const Error&) { return Clock::now() < deadline; };
+  const CallOptions options{.timeout = kLeaderCallTimeout};
+  TRAFMAT_CO_TRY(co_await channel.call(kOpenSessionMethod, request, options, should_retry));
+  co_return Status{};
 }
 
 Task<> GroupQueue::spool_remaining_groups() {

@@ -6,6 +6,7 @@
 #include "client/frame_sender.h"
 #include "client/group_spooler.h"
 #include "client/queued_group.h"
+#include "client/session_opener.h"
 #include "client/session_writer.h"
 #include "client/spool.h"
 #include "client/writer_state.h"
@@ -28,6 +29,8 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
 
   // See SessionWriter. Requires that all groups are acknowledged.
   Task<Result<wire::OpenSessionResponse>> continue_session(wire::OpenSessionRequest request);
+  // See SessionWriter.
+  Task<Status> report_abandoned_stream(std::uint64_t stream_id);
   // See SessionWriter::spool_buffered_batches().
   Task<> spool_remaining_groups();
 
@@ -38,7 +41,7 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   [[nodiscard]] PartLayoutPtr get_part_layout() const { return sender_->get_part_layout(); }
 
   // Thread-safe once the session is open.
-  [[nodiscard]] const wire::OpenSessionResponse& get_session() const { return session_; }
+  [[nodiscard]] const wire::OpenSessionResponse& get_session() const { return session_.response; }
   // Thread-safe.
   [[nodiscard]] Spool* get_spool() const { return spool_.get(); }
 
@@ -56,7 +59,7 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   QueuedGroups groups_;
   std::unique_ptr<GroupSpooler> spooler_;  // Null without spool_.
 
-  wire::OpenSessionResponse session_;
+  OpenedSession session_;  // Its channel moves to sender_.
   std::shared_ptr<FrameSender> sender_;
   FeedPosition position_;  // After the groups that were started.
   std::uint64_t loaded_count_ = 0;

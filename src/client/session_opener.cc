@@ -97,10 +97,9 @@ Task<Result<wire::OpenSessionResponse>> request_session(LeaderChannel& channel,
   }
 }
 
-Task<Result<OpenedSession>> open_session(WriterResources resources, WriterState& state,
-                                         Spool* spool, ChannelFactory create_channel) {
+Task<Status> open_session(WriterResources resources, WriterState& state, Spool* spool, ChannelFactory create_channel, OpenedSession& session) {
   const FeedWriterConfig& config = state.get_config();
-  OpenedSession session{.feed = config.feed};
+  session.feed = config.feed;
   if (!config.feed_name.empty()) {
     TRAFMAT_CO_ASSIGN(session.feed,
                       co_await resolve_feed_name(resources.lookup_thread, state, config.feed_name));
@@ -122,7 +121,7 @@ Task<Result<OpenedSession>> open_session(WriterResources resources, WriterState&
       co_await request_session(
           *session.channel, std::move(request), *config.start_time,
           [&](const Error& cause) { return state.record_retry(cause); }, session.clock));
-  co_return session;
+  co_return Status{};
 }
 
 }  // namespace trafmat

@@ -25,8 +25,7 @@ struct RecoveredGroup {
 };
 
 // A FeedWriter of the collector protocol, which opens its session in the background. A process has
-// one for each feed. Only wait_for_session(), get_status(), get_config() and get_spool() may be
-// called before the session is open.
+// one for each feed. Batches and get_session() require the session.
 class SessionWriter : public FeedWriter {
  public:
   // Returns false if the session has not opened by `deadline`, or the permanent failure.
@@ -63,6 +62,10 @@ class SessionWriter : public FeedWriter {
   // Call it after a permanent failure. Moves the unacknowledged batches of streams to the spool,
   // unless a newer collector has taken the feed.
   virtual Task<> spool_buffered_batches() = 0;
+
+  // Requires the failure kFenced. Makes the feed's next frame state the loss of a stream whose intent
+  // has not reached the leader.
+  virtual Task<Status> report_abandoned_stream(std::uint64_t stream_id) = 0;
 
   [[nodiscard]] virtual const FeedWriterConfig& get_config() const = 0;
   // Null without FeedWriterConfig::spool_directory.

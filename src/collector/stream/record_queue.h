@@ -69,8 +69,7 @@ class RecordQueue final : public RecordSource {
   // Whether read_records() has failed because of the spool. For the consumer only.
   [[nodiscard]] bool has_damaged_chunk() const { return has_damaged_chunk_; }
 
-  // Stops the source, and blocks until all queued records are spooled, or a write has failed. The
-  // spool then shows no end of the stream, unless the source had ended already.
+  // Stops the source, and blocks until all queued records are spooled, or a write has failed.
   void spool_remaining_records();
   // Stops the source, and deletes all its chunks from the spool.
   void discard_records();

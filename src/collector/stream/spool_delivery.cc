@@ -19,6 +19,15 @@ std::uint64_t count_submitted_headers(const WriterSink& sink) {
   return std::reduce(counts.begin(), counts.end());
 }
 
+// Whether a file that begins with `first_key` was collected up to its end.
+bool has_complete_file(const InputLedger& ledger, const RecordKey& first_key) {
+  return std::ranges::any_of(ledger.get_entries(), [&](const auto& element) {
+    const LedgerEntry& entry = *element.second;
+    return !entry.is_hdr && entry.first_key.matches(first_key) && !entry.files.empty() &&
+           ledger.find_unchanged_file(entry.files.back().status) != nullptr;
+  });
+}
+
 }  // namespace
 
 Status SpoolDelivery::deliver_spool(WriterSink& sink, InputLedger& ledger) {
@@ -85,6 +94,7 @@ Status SpoolDelivery::deliver_stream(WriterSink& sink, InputLedger& ledger, std:
   if (!has_closed_marker) {
     TRAFMAT_ASSIGN(has_ended, send_chunks(sink, ledger, stream_id, is_open, chunks));
   }
+  has_unclosed_stream_ |= is_open && !has_ended;
   if (has_ended) {
     TRAFMAT_TRY(sink.submit_commit({.closed_streams = {stream_id}}));
   }
@@ -120,10 +130,10 @@ Result<bool> SpoolDelivery::send_chunks(WriterSink& sink, InputLedger& ledger,
   const StreamResumption resumption = find_stream_resumption(stream_id, progress_, ledger);
   SpooledSource source(chunks, resumption.source_offset, read_next_chunk);
   TRAFMAT_TRY(sink.select_stream(stream_id));
-  while (true) {
+  for (bool has_copy = false;;) {
     TRAFMAT_ASSIGN(const std::optional<SpooledSource::Part> part, source.start_next_part());
     if (!part) {
-      return source.has_stream_ended();
+      return source.has_stream_ended() || has_copy;
     }
     StreamSink stream_sink(sink, {stream_id, is_open, /*has_spool=*/true, part->source_begin});
     if (part->follows_gap) {
@@ -139,6 +149,8 @@ Result<bool> SpoolDelivery::send_chunks(WriterSink& sink, InputLedger& ledger,
                                   .is_recovered = true,
                                   .continued_entry_id = part->follows_gap ? 0 : resumption.entry_id,
                                   .clock_offset = get_clock_offset(writer.get_status())}));
+    has_copy = outcome.is_complete && outcome.sent_record_count == 0 &&
+ outcome.ambiguous_record_count == 0 && part->first_key && has_complete_file(ledger, *part->first_key);
     if (outcome.error) {
       TRAFMAT_TRY(source.get_read_status());
       add_warning(fmt::format("spooled records are stated as lost: {}", outcome.error->message));

@@ -27,6 +27,9 @@ class SpoolDelivery {
   // next frame states its loss unless it is from a copy. Requires a spool.
   Status deliver_spool(WriterSink& sink, InputLedger& ledger);
 
+  // Whether deliver_spool() has left such a stream.
+  [[nodiscard]] bool has_unclosed_stream() const { return has_unclosed_stream_; }
+
   void add_status(FeedWriterStatus& status) const;
 
  private:
@@ -35,7 +38,7 @@ class SpoolDelivery {
                                                  std::vector<wire::GroupDescriptor> frames);
   Status deliver_stream(WriterSink& sink, InputLedger& ledger, std::uint64_t stream_id,
                         bool has_closed_marker, std::deque<wire::GroupDescriptor> chunks);
-  // Deletes the files that it is done with from `chunks`. Returns whether the stream has ended.
+  // Deletes the files that it is done with from `chunks`. Returns whether the feed has the stream's end.
   Result<bool> send_chunks(WriterSink& sink, InputLedger& ledger, std::uint64_t stream_id,
                            bool is_open, std::deque<wire::GroupDescriptor>& chunks);
   void add_warning(std::string warning);
@@ -44,6 +47,7 @@ class SpoolDelivery {
   OverlapPolicy policy_;
   RecordSender send_records_;
   SpoolProgress progress_;
+  bool has_unclosed_stream_ = false;
 
   mutable std::mutex mutex_;  // Guards the remaining members.
   std::set<std::string> warnings_;

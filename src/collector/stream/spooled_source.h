@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "capture/record_source.h"
+#include "collector/ledger/record_key.h"
 #include "collector/stream/record_chunk.h"
 
 namespace trafmat {
@@ -27,6 +28,7 @@ class SpooledSource final : public RecordSource {
     bool is_live = false;
     std::uint64_t source_begin = 0;
     bool follows_gap = false;
+    std::optional<RecordKey> first_key;  // Set if the part begins with a capture's first packet.
   };
 
   // Omits the rest of the current part. Returns nullopt after the last one.

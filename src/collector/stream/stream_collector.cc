@@ -108,7 +108,7 @@ Result<InputOutcome> StreamCollector::send_stream(Stream& stream) {
     finish_spooled_stream(stream);
   }
   stream.queue.discard_records();
-  TRAFMAT_TRY(outcome.error ? sink.flush() : sink.state_open_streams());
+  TRAFMAT_TRY(!outcome.error && spool_delivery_.has_unclosed_stream() ? sink.state_open_streams() : sink.flush());
   TRAFMAT_TRY(sink.select_stream(0));
   if (spool != nullptr) {
     static_cast<void>(spool->remove_stream_marker(stream.id));
@@ -129,17 +129,20 @@ void StreamCollector::spool_failed_stream(Stream& stream) {
   SessionWriter& writer = stream.sink.get_writer();
   runtime_.run_blocking(writer.spool_buffered_batches());
   stream.queue.spool_remaining_records();
+  const FeedWriterStatus status = writer.get_status();
+  const bool has_records = stream.queue.get_status().read_record_count != 0;
+  const bool is_fenced = status.failure && status.failure->code == ErrorCode::kFenced;
+  const bool is_stated_by_successor =
+      is_fenced &&
+      (stream.has_leader_intent ||
+       (has_records && runtime_.run_blocking(writer.report_abandoned_stream(stream.id)).ok()));
   Spool* const spool = writer.get_spool();
   if (spool == nullptr) {
     return;
   }
-  const FeedWriterStatus status = writer.get_status();
-  const bool is_fenced = status.failure && status.failure->code == ErrorCode::kFenced;
   if (stream.is_submitted && status.buffered_header_count == status.spooled_header_count) {
     finish_spooled_stream(stream);
-  } else if (stream.has_leader_intent ? is_fenced
-                                      : stream.queue.get_status().read_record_count == 0) {
-    // The successor states the loss, or there is none.
+  } else if (is_stated_by_successor || (!stream.has_leader_intent && !has_records)) {
     static_cast<void>(spool->remove_stream_marker(stream.id));
   }
 }
