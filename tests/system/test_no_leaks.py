@@ -1,9 +1,13 @@
 import base64
 import ipaddress
+import struct
 
 import numpy as np
+import pytest
 from harness.processes import run_trafmat
 from harness.reference import HEADER
+from harness.streams import (
+    PCAP_HEADER, crash_before_session, crash_during_session, deliver_spool, make_records)
 
 ADDRESSES = [ipaddress.IPv4Address(text) for text in ("198.51.100.173", "203.0.113.219")]
 # A fixed key makes the stored bytes repeatable, so no pattern can match by chance.
@@ -54,3 +58,25 @@ def test_no_real_address_or_key_reaches_a_file_or_a_message(start_cluster, tmp_p
     leaks = [(name, pattern) for name, output in outputs.items()
              for pattern in get_forbidden_patterns() if pattern in output]
     assert leaks == []
+
+
+@pytest.mark.parametrize("has_session", [False, True])
+@pytest.mark.parametrize("input_format", ["pcap", "hdr"])
+def test_no_real_address_or_key_reaches_a_spool(start_cluster, tmp_path, input_format, has_session):
+    (tmp_path / "key").write_bytes(KEY)
+    cluster = start_cluster("--key-file", tmp_path / "key", node_count=1)
+    spool_directory, option = tmp_path / "spool", f"--input-format={input_format}"
+    if input_format == "hdr":
+        parts = [struct.pack("<IIB", *map(int, ADDRESSES), 0) * 100] * 2
+    else:
+        packets = [struct.pack(">BxH8xII", 0x45, 20, *map(int, ADDRESSES))] * 100
+        parts = [PCAP_HEADER + make_records(1000, packets), make_records(1001, packets)]
+
+    if has_session:
+        crash_during_session(cluster, spool_directory, parts[0], parts[1:], option)
+    else:
+        crash_before_session(cluster, spool_directory, parts[:1], option)
+
+    assert [(path.name, pattern) for path in spool_directory.iterdir()
+            for pattern in get_forbidden_patterns() if pattern in path.read_bytes()] == []
+    assert deliver_spool(cluster, spool_directory)["recovered_packets"] == 100
