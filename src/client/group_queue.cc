@@ -94,7 +94,8 @@ void GroupQueue::add_group(std::uint64_t key, QueuedGroup group) {
 }
 
 Task<Status> GroupQueue::start_session(ChannelFactory create_channel) {
-  TRAFMAT_CO_TRY(co_await open_session(resources_, *state_, spool_.get(), std::move(create_channel), session_));
+  TRAFMAT_CO_TRY(co_await open_session(resources_, *state_, spool_.get(), std::move(create_channel),
+                                       session_));
   const wire::OpenSessionResponse& response = session_.response;
   wire::AppendFrameRequest prototype;
   prototype.set_feed(session_.feed);

@@ -97,7 +97,8 @@ Task<Result<wire::OpenSessionResponse>> request_session(LeaderChannel& channel,
   }
 }
 
-Task<Status> open_session(WriterResources resources, WriterState& state, Spool* spool, ChannelFactory create_channel, OpenedSession& session) {
+Task<Status> open_session(WriterResources resources, WriterState& state, Spool* spool,
+                          ChannelFactory create_channel, OpenedSession& session) {
   const FeedWriterConfig& config = state.get_config();
   session.feed = config.feed;
   if (!config.feed_name.empty()) {

@@ -27,6 +27,7 @@ Task<Result<wire::OpenSessionResponse>> request_session(LeaderChannel& channel,
 // Resolves the feed's name, selects the feed in `spool`, which may be null, and opens a session
 // that fences the collectors that started earlier. Retries for as long as `state` permits.
 // `session` keeps its feed and its channel after a refusal.
-Task<Status> open_session(WriterResources resources, WriterState& state, Spool* spool, ChannelFactory create_channel, OpenedSession& session);
+Task<Status> open_session(WriterResources resources, WriterState& state, Spool* spool,
+                          ChannelFactory create_channel, OpenedSession& session);
 
 }  // namespace trafmat

@@ -82,8 +82,8 @@ class WriterHandle final : public SessionWriter {
     co_return co_await run_on(executor_, queue_->continue_session(std::move(request)));
   }
   Task<Status> report_abandoned_stream(std::uint64_t stream_id) override {
- return run_on(executor_, queue_->report_abandoned_stream(stream_id));
-}
+    return run_on(executor_, queue_->report_abandoned_stream(stream_id));
+  }
   Task<> spool_buffered_batches() override {
     grouper_->close_open_group();
     return run_on(executor_, queue_->spool_remaining_groups());

@@ -63,8 +63,8 @@ class SessionWriter : public FeedWriter {
   // unless a newer collector has taken the feed.
   virtual Task<> spool_buffered_batches() = 0;
 
-  // Requires the failure kFenced. Makes the feed's next frame state the loss of a stream whose intent
-  // has not reached the leader.
+  // Requires the failure kFenced. Makes the feed's next frame state the loss of a stream whose
+  // intent has not reached the leader.
   virtual Task<Status> report_abandoned_stream(std::uint64_t stream_id) = 0;
 
   [[nodiscard]] virtual const FeedWriterConfig& get_config() const = 0;

@@ -87,7 +87,8 @@ void RecordQueue::read_source() {
     batch.loss += std::exchange(loss, {});
     // The rest of a pipe that is stopped because of a failure is lost, unless a successor has it.
     if (batch.is_end && source_stop_ && !config_.input.is_live()) {
-      if (const std::optional<Error> failure = config_.get_writer_status().failure; failure && failure->code != ErrorCode::kFenced) {
+      if (const std::optional<Error> failure = config_.get_writer_status().failure;
+          failure && failure->code != ErrorCode::kFenced) {
         batch.is_end = false;
         result = *failure;
       }

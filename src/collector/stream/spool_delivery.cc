@@ -150,7 +150,8 @@ Result<bool> SpoolDelivery::send_chunks(WriterSink& sink, InputLedger& ledger,
                                   .continued_entry_id = part->follows_gap ? 0 : resumption.entry_id,
                                   .clock_offset = get_clock_offset(writer.get_status())}));
     has_copy = outcome.is_complete && outcome.sent_record_count == 0 &&
- outcome.ambiguous_record_count == 0 && part->first_key && has_complete_file(ledger, *part->first_key);
+               outcome.ambiguous_record_count == 0 && part->first_key &&
+               has_complete_file(ledger, *part->first_key);
     if (outcome.error) {
       TRAFMAT_TRY(source.get_read_status());
       add_warning(fmt::format("spooled records are stated as lost: {}", outcome.error->message));

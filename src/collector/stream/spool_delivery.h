@@ -38,7 +38,8 @@ class SpoolDelivery {
                                                  std::vector<wire::GroupDescriptor> frames);
   Status deliver_stream(WriterSink& sink, InputLedger& ledger, std::uint64_t stream_id,
                         bool has_closed_marker, std::deque<wire::GroupDescriptor> chunks);
-  // Deletes the files that it is done with from `chunks`. Returns whether the feed has the stream's end.
+  // Deletes the files that it is done with from `chunks`. Returns whether the feed has the stream's
+  // end.
   Result<bool> send_chunks(WriterSink& sink, InputLedger& ledger, std::uint64_t stream_id,
                            bool is_open, std::deque<wire::GroupDescriptor>& chunks);
   void add_warning(std::string warning);

@@ -48,8 +48,8 @@ Result<std::optional<SpooledSource::Part>> SpooledSource::start_next_part() {
   Part part{chunk_->input, chunk_->is_live, next_offset_, follows_gap};
   if (next_offset_ == 0 && !chunk_->batches.empty()) {
     std::vector<RecordKey> keys;
-    compute_record_keys(chunk_->batches.front().expand_records(packets_).packets,
-                        part.input.format, keys);
+    compute_record_keys(chunk_->batches.front().expand_records(packets_).packets, part.input.format,
+                        keys);
     part.first_key = keys.empty() ? std::nullopt : std::optional(keys.front());
   }
   return std::optional(std::move(part));
