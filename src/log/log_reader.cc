@@ -29,7 +29,7 @@ void exclude_cached_last_record(const RecordCache& cache, LogId log, SegmentRead
 }  // namespace
 
 Task<Result<std::vector<LogRecord>>> LogReader::read_records(LogId log, SegmentReadRequest query) {
-  if (query.key != RecordKey::kTime) {
+  if (query.key != RecordQueryKey::kTime) {
     if (query.range.begin >= query.range.end) {
       co_return make_error(ErrorCode::kInvalidArgument, "the range [{}, {}) of log {} is empty",
                            query.range.begin, query.range.end, log);
@@ -92,7 +92,7 @@ Task<Result<std::vector<LogRecord>>> LogReader::confirm_loss(StoredSegment segme
 }
 
 Task<Result<std::vector<RangeLocation>>> LogReader::locate_range(LogId log, OffsetRange valid) {
-  SegmentReadRequest query{.key = RecordKey::kValidOffset, .range = valid};
+  SegmentReadRequest query{.key = RecordQueryKey::kValidOffset, .range = valid};
   std::vector<RangeLocation> locations;
   while (query.range.begin < valid.end) {
     std::vector<StoredSegment> segments = find_known_segments(log, query);
@@ -166,7 +166,7 @@ Task<Result<std::vector<LogRecord>>> LogReader::read_segment(StoredSegment segme
   const bool is_large = record_bytes > memory_.get_limit_bytes() / kLargeRecordDivisor;
   // Scans, which read by valid offset, have reserved their records.
   const MemoryReservation reservation = co_await memory_.reserve_for_job(
-      is_large && query.key != RecordKey::kValidOffset ? record_bytes : 0);
+      is_large && query.key != RecordQueryKey::kValidOffset ? record_bytes : 0);
   TRAFMAT_CO_ASSIGN(std::vector<LogRecord> records,
                     co_await copies_.read_records(segment, query, is_large));
   if (query.with_payload) {

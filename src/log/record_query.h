@@ -11,17 +11,17 @@
 
 namespace trafmat {
 
-using RecordKey = SegmentReadRequest::Key;
+using RecordQueryKey = SegmentReadRequest::Key;
 
 // Selects the record that has the packet at `valid_offset`.
 [[nodiscard]] inline SegmentReadRequest make_packet_query(std::uint64_t valid_offset) {
-  return {.key = RecordKey::kValidOffset, .range = {valid_offset, valid_offset + 1}};
+  return {.key = RecordQueryKey::kValidOffset, .range = {valid_offset, valid_offset + 1}};
 }
 
 // Returns the range of a RecordMetadata or SegmentExtent that query.range is compared with.
 template <typename Ranges>
 [[nodiscard]] OffsetRange select_range(const SegmentReadRequest& query, const Ranges& ranges) {
-  return query.key == RecordKey::kSequence ? ranges.sequences : ranges.valid;
+  return query.key == RecordQueryKey::kSequence ? ranges.sequences : ranges.valid;
 }
 
 // Appends to `matches`, until it has `limit` entries, the elements of the ordered `segments` that
@@ -31,11 +31,11 @@ void match_segments(const Segments& segments, const SegmentReadRequest& query, s
                     std::vector<StoredSegment>& matches) {
   auto position =
       std::partition_point(segments.begin(), segments.end(), [&](const StoredSegment& segment) {
-        return query.key == RecordKey::kTime
+        return query.key == RecordQueryKey::kTime
                    ? segment.extent.first_time <= query.time
                    : select_range(query, segment.extent).end <= query.range.begin;
       });
-  if (query.key == RecordKey::kTime) {
+  if (query.key == RecordQueryKey::kTime) {
     if (position != segments.begin()) {
       matches = {*--position};
     }

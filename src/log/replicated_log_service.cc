@@ -116,14 +116,14 @@ class ReplicatedLogService final : public LogService {
 
   Task<Result<std::vector<LogRecord>>> read_by_valid_offset(LogId log, OffsetRange valid,
                                                             std::size_t max_bytes) override {
-    return read_records(log,
-                        {.key = RecordKey::kValidOffset, .range = valid, .max_bytes = max_bytes});
+    return read_records(
+        log, {.key = RecordQueryKey::kValidOffset, .range = valid, .max_bytes = max_bytes});
   }
 
   Task<Result<std::vector<LogRecord>>> read_by_sequence(LogId log, OffsetRange sequences,
                                                         std::size_t max_bytes) override {
-    return read_records(log,
-                        {.key = RecordKey::kSequence, .range = sequences, .max_bytes = max_bytes});
+    return read_records(
+        log, {.key = RecordQueryKey::kSequence, .range = sequences, .max_bytes = max_bytes});
   }
 
   Task<Result<RecordMetadata>> read_metadata(LogId log, SegmentReadRequest query) override {
@@ -135,7 +135,7 @@ class ReplicatedLogService final : public LogService {
 
   Task<Result<LogRecord>> read_by_time(LogId log, UnixMicros time) override {
     TRAFMAT_CO_ASSIGN(std::vector<LogRecord> records,
-                      co_await read_records(log, {.key = RecordKey::kTime, .time = time}));
+                      co_await read_records(log, {.key = RecordQueryKey::kTime, .time = time}));
     co_return std::move(records.front());
   }
 

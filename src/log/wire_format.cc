@@ -210,7 +210,7 @@ wire::log::ReadRequest to_wire(const SegmentReadRequest& query) {
 }
 
 SegmentReadRequest from_wire(const wire::log::ReadRequest& message) {
-  return {.key = static_cast<RecordKey>(message.key()),
+  return {.key = static_cast<RecordQueryKey>(message.key()),
           .range = from_wire(message.range()),
           .time = message.time(),
           .sequence_limit = message.sequence_limit(),

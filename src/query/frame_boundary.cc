@@ -15,15 +15,15 @@ Task<Result<FrameBoundary>> find_frame_boundary(LogService& logs, FeedId feed, L
     co_return boundary;
   }
   if (auto record =
-          co_await logs.read_metadata(feed, {.key = RecordKey::kTime, .time = time - 1})) {
+          co_await logs.read_metadata(feed, {.key = RecordQueryKey::kTime, .time = time - 1})) {
     boundary.previous = std::move(*record);
   } else if (record.error().code != ErrorCode::kNotFound) {
     co_return record.error();
   }
   const std::uint64_t sequence = boundary.previous.sequences.end;
   TRAFMAT_CO_ASSIGN(const RecordMetadata next,
-                    co_await logs.read_metadata(
-                        feed, {.key = RecordKey::kSequence, .range = {sequence, sequence + 1}}));
+                    co_await logs.read_metadata(feed, {.key = RecordQueryKey::kSequence,
+                                                       .range = {sequence, sequence + 1}}));
   boundary.next_time = next.time;
   boundary.next_has_valid_packet = !next.valid.empty();
   if (*boundary.next_time < time) {

@@ -10,7 +10,7 @@ namespace {
 constexpr RecordPattern kPattern{.valid_count = 10, .payload_bytes = 10'000};
 
 std::size_t count_cached(const RecordCache& cache, LogId log, OffsetRange valid) {
-  return cache.find_records(log, {.key = RecordKey::kValidOffset, .range = valid}).size();
+  return cache.find_records(log, {.key = RecordQueryKey::kValidOffset, .range = valid}).size();
 }
 
 TEST(RecordCacheTest, LookupEndsAtFirstMissingRecord) {

@@ -52,7 +52,7 @@ Task<Result<Boundary>> BoundaryFinder::find_boundary(BoundaryKey key, bool reads
 // Reads the metadata from the packet before the boundary up to `valid_end`.
 Task<Result<Boundary>> BoundaryFinder::read_boundaries(BoundaryKey key, std::uint64_t valid_end) {
   const std::uint64_t offset = key.valid_offset;
-  SegmentReadRequest query{.key = RecordKey::kValidOffset,
+  SegmentReadRequest query{.key = RecordQueryKey::kValidOffset,
                            .range = {offset == 0 ? 0 : offset - 1, valid_end},
                            .with_payload = false};
   BoundaryIndex index;

@@ -173,8 +173,8 @@ Status Leader::check_quorum() const {
 Result<std::vector<StoredSegment>> Leader::find_segments(const SegmentReadRequest& query,
                                                          std::size_t limit) const {
   const LogHead& head = chain_->get_head();
-  if (query.key != RecordKey::kTime) {
-    const bool is_sequence = query.key == RecordKey::kSequence;
+  if (query.key != RecordQueryKey::kTime) {
+    const bool is_sequence = query.key == RecordQueryKey::kSequence;
     const OffsetRange stored{is_sequence ? head.sequence_floor : head.valid_floor,
                              select_range(query, replicator_->get_last_committed()).end};
     // The metadata of the last packet below the floor defines the first window's sequence_begin.
@@ -203,7 +203,7 @@ Result<std::vector<StoredSegment>> Leader::find_segments(const SegmentReadReques
   std::vector<StoredSegment> matches;
   match_segments(chain_->get_closed_segments(), query, limit, matches);
   match_segments(open_segments, query, limit, matches);
-  if (query.key == RecordKey::kTime && matches.empty()) {
+  if (query.key == RecordQueryKey::kTime && matches.empty()) {
     TRAFMAT_TRY(check_chain_loaded());
     return make_error(head.sequence_floor == 0 ? ErrorCode::kNotFound : ErrorCode::kExpired,
                       "log {} has no record at or before {}", format_log_id(context_.log),
