@@ -125,6 +125,11 @@ TEST_F(SpoolRecoveryTest, FrameInWhichACopyEndsIsOneLoss) {
   EXPECT_EQ(loss, (PacketLoss{0, 1}));
 }
 
+TEST_F(SpoolRecoveryTest, FeedThatAnotherInputHasMovedToAFramesPositionIsCompared) {
+  collect_other_input(make_keys(150, 250));
+  EXPECT_EQ(plan_recovery(), "SLLS");
+}
+
 TEST_F(SpoolRecoveryTest, LongerCopyAlsoCoversUndecodedRecords) {
   collect_other_input(make_keys(0, 450));
   EXPECT_EQ(plan_recovery(), "DDDD");

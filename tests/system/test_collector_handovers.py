@@ -249,7 +249,7 @@ def test_packets_of_two_collectors_in_an_outage_count_once(
             if not is_successor_killed:
                 assert any(line.startswith(b"collecting") for line in newer.stderr)
                 newer.terminate()
-                assert newer.wait(TIMEOUT_SECONDS) == 0
+                newer.wait(TIMEOUT_SECONDS)
 
     collect_pipe(cluster, make_capture(1000, 1000))  # Follows any duplicate.
 

@@ -89,11 +89,11 @@ def test_complete_copy_and_spool_count_once_in_either_order(
 
 
 @pytest.mark.parametrize("has_session, copied_count, valid_count, loss_count", [
-    (False, 150, 300, 1), (True, 200, 300, 0), (True, 150, 250, 1)])
+    (False, 150, 300, 1), (True, 200, 300, 1), (True, 150, 250, 2)])
 def test_spool_continues_a_shorter_copy(
         cluster, tmp_path, start_seconds, has_session, copied_count, valid_count,  # noqa: F811
         loss_count):
-    """A frame cannot be divided, so the one in which the copy ends is a loss."""
+    """The crash is one loss. The frame in which the copy ends is another: it cannot be divided."""
     spool_directory, path = tmp_path / "spool", tmp_path / "saved.pcap"
     parts = split_capture(start_seconds, 3)
     if has_session:

@@ -20,11 +20,10 @@ std::uint64_t count_submitted_headers(const WriterSink& sink) {
 }
 
 // Whether a file that begins with `first_key` was collected up to its end.
-bool has_complete_file(const InputLedger& ledger, const RecordKey& first_key) {
+bool has_complete_copy(const InputLedger& ledger, const RecordKey& first_key) {
   return std::ranges::any_of(ledger.get_entries(), [&](const auto& element) {
     const LedgerEntry& entry = *element.second;
-    return !entry.is_hdr && entry.first_key.matches(first_key) && !entry.files.empty() &&
-           ledger.find_unchanged_file(entry.files.back().status) != nullptr;
+    return !entry.is_hdr && entry.first_key.matches(first_key) && has_complete_file(entry);
   });
 }
 
@@ -85,8 +84,16 @@ Status SpoolDelivery::deliver_stream(WriterSink& sink, InputLedger& ledger, std:
                                      bool has_closed_marker, std::deque<Descriptor> chunks) {
   SessionWriter& writer = sink.get_writer();
   bool is_open = writer.get_status().open_streams.contains(stream_id);
+  // A copy that ends before the chunks has closed the stream prematurely.
+  const StreamResumption resumption = find_stream_resumption(stream_id, progress_, ledger);
+  const auto is_new = [&](const Descriptor& chunk) {
+    return chunk.extent().source_end() > resumption.source_offset;
+  };
+  const bool is_closed_prematurely =
+      resumption.follows_complete_copy && std::ranges::any_of(chunks, is_new);
   // A stream that has a position was open once, so the feed has closed it or stated its loss.
-  if (!is_open && !has_closed_marker && !progress_.find_position(stream_id)) {
+  if (!is_open && !has_closed_marker &&
+      (!progress_.find_position(stream_id) || is_closed_prematurely)) {
     TRAFMAT_TRY(sink.open_stream(stream_id));
     is_open = true;
   }
@@ -151,7 +158,7 @@ Result<bool> SpoolDelivery::send_chunks(WriterSink& sink, InputLedger& ledger,
                                   .clock_offset = get_clock_offset(writer.get_status())}));
     has_copy = outcome.is_complete && outcome.sent_record_count == 0 &&
                outcome.ambiguous_record_count == 0 && part->first_key &&
-               has_complete_file(ledger, *part->first_key);
+               has_complete_copy(ledger, *part->first_key);
     if (outcome.error) {
       TRAFMAT_TRY(source.get_read_status());
       add_warning(fmt::format("spooled records are stated as lost: {}", outcome.error->message));

@@ -73,6 +73,7 @@ class FramePlanner {
  private:
   Status add_frame(const Descriptor& frame, bool follows_gap) {
     if (frame.form() == Descriptor::UNREADABLE) {
+      sequence_.reset();
       ++loss_.unknown_loss_count;
       lost_frames_.push_back(frame);
       return {};
@@ -85,9 +86,10 @@ class FramePlanner {
         updates.push_back(update);
       }
     }
-    // If the feed ends where the frame begins, no other collector has written since.
-    const bool is_next =
-        frame.form() == Descriptor::FRAME && frame.position().sequence() == sequence_;
+    // If the feed ends where its run's first missing frame begins, no other collector has written.
+    const bool is_next = frame.form() == Descriptor::FRAME && !follows_gap &&
+                         sequence_ == frame.position().sequence();
+    sequence_.reset();
     const LedgerEntry* entry = ledger_.find_entry(frame.extent().entry_id());
     Verdict verdict = Verdict::kAbsent;
     if (!is_next && context_.policy != OverlapPolicy::kReplay) {
@@ -107,6 +109,10 @@ class FramePlanner {
     if (follows_gap && (entry == nullptr || entry->is_hdr ||
                         entry->chain.record_count < frame.extent().entry_begin())) {
       ++loss_.unknown_loss_count;
+    }
+    // A copy that ends before this frame has closed the stream prematurely.
+    if (entry != nullptr && has_complete_file(*entry)) {
+      open_streams_.insert(frame.extent().stream_id());
     }
     TRAFMAT_TRY(ledger_.merge_updates(updates));
     Descriptor sent = frame;
@@ -179,7 +185,6 @@ class FramePlanner {
       *descriptor.add_ledger_updates() = std::move(update);
     }
     plan_.groups.push_back({std::move(descriptor), std::exchange(lost_frames_, {})});
-    sequence_.reset();
   }
 
   const RecoveryContext& context_;
@@ -200,6 +205,13 @@ class FramePlanner {
 
 std::uint64_t get_progress_id(std::uint64_t spool_id, std::uint64_t run) {
   return run > kMaxVersion1Run ? run : 1 + ((spool_id + run) % kMaxVersion1Run);
+}
+
+bool has_complete_file(const LedgerEntry& entry) {
+  // Closing an entry invalidates the size of a version that was not read completely.
+  return entry.is_closed && std::ranges::any_of(entry.files, [](const FileIdentity& file) {
+           return file.status.size != UINT64_MAX;
+         });
 }
 
 bool sends_ambiguous_frames(OverlapPolicy policy) {
@@ -231,7 +243,7 @@ StreamResumption find_stream_resumption(std::uint64_t stream_id, const SpoolProg
   if (entry->is_hdr && copied_count != 0) {
     return {position.offset()};
   }
-  return {position.offset() + copied_count, entry->id};
+  return {position.offset() + copied_count, entry->id, has_complete_file(*entry)};
 }
 
 }  // namespace trafmat

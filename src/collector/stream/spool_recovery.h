@@ -21,6 +21,9 @@ namespace trafmat {
 // Whether `policy` sends what the feed may have.
 [[nodiscard]] bool sends_ambiguous_frames(OverlapPolicy policy);
 
+// Whether a file that has the records of `entry` was collected up to its end.
+[[nodiscard]] bool has_complete_file(const LedgerEntry& entry);
+
 struct RecoveryContext {
   const wire::OpenSessionResponse& session;  // Its ledger is not used.
   std::uint64_t spool_id = 0;
@@ -48,6 +51,7 @@ Result<FramePlan> plan_frame_recovery(std::span<const wire::GroupDescriptor> fra
 struct StreamResumption {
   std::uint64_t source_offset = 0;  // The feed has the earlier records, or has stated their loss.
   EntryId entry_id = 0;             // If not 0, the entry whose last record precedes that offset.
+  bool follows_complete_copy = false;  // See has_complete_file().
 };
 
 // Call it after plan_frame_recovery().
