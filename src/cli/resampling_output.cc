@@ -13,6 +13,9 @@ void append_resampling_json(const ResamplingStatistics& statistics, boost::json:
     output["lost_packets"] = statistics.loss.packet_count;
     output["unknown_losses"] = statistics.loss.unknown_loss_count;
   }
+  if (statistics.loss.unobserved_microseconds != 0) {
+    output["unobserved_seconds"] = statistics.loss.get_unobserved_seconds();
+  }
   if (statistics.is_sampled) {
     output["sampling_rate"] = statistics.sampling_rate;
     output["represented_packets"] = statistics.represented_packet_count;

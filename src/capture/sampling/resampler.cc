@@ -57,8 +57,8 @@ PacketLoss Resampler::take_loss() {
 ResamplingStatistics Resampler::get_statistics() const {
   ResamplingStatistics statistics = statistics_;
   statistics.sampling_rate = get_rate();
-  statistics.loss = {(wire_loss_.packet_count + get_rate() - 1) / get_rate(),
-                     wire_loss_.unknown_loss_count};
+  statistics.loss = wire_loss_;
+  statistics.loss.packet_count = (wire_loss_.packet_count + get_rate() - 1) / get_rate();
   return statistics;
 }
 
