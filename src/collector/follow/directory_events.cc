@@ -114,6 +114,10 @@ void DirectoryEvents::insert_file(const std::string& path, File file) {
   remove_file(path);
   file.name_serial = serial_;
   file.was_visible |= is_visible(path);
+  if (const auto original = files_.find(std::string(remove_compression_suffix(path)));
+      original != files_.end()) {
+    file.original_id = original->second.listed_id;
+  }
   files_.emplace(path, file);
 }
 
@@ -135,7 +139,8 @@ void DirectoryEvents::record_removal(const std::string& path, const File& file) 
   const bool may_have_link = std::ranges::any_of(files_, [&](const auto& item) {
     return item.second.may_be_link && item.second.name_serial > file.write_serial;
   });
-  removals_.push_back({path, file.listed_id, file.replaces_original, may_have_link});
+  removals_.push_back(
+      {path, file.listed_id, file.original_id, file.replaces_original, may_have_link});
 }
 
 DirectoryEvents::File* DirectoryEvents::find_compressed_copy(const std::string& path,

@@ -50,7 +50,8 @@ struct ListingEntry {
 // A file that was written after its last listing, and then deleted, replaced or moved away.
 struct UnlistedRemoval {
   std::string path;
-  std::optional<FileId> listed_id;  // Unless no listing had it.
+  std::optional<FileId> listed_id;    // Unless no listing had it.
+  std::optional<FileId> original_id;  // The listed file whose name, compressed, it was given.
   // Whether it was the only copy of such a file, which was compressed into it.
   bool replaces_original = false;
   bool may_have_link = false;  // Whether a newer name may be a hard link of it.

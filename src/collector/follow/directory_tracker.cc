@@ -196,8 +196,9 @@ bool DirectoryTracker::apply_removal(const UnlistedRemoval& removal) {
       listed_file = file.get();
     }
     has_related_name |= has_records && remove_compression_suffix(file->entry.path) == stem;
-    has_earlier_original |= has_records && file->entry.path == stem && stem != removal.path &&
-                            file->first_listing != listing_count_;
+    const bool is_original = file->entry.status.id == removal.original_id ||
+                             (file->entry.path == stem && stem != removal.path);
+    has_earlier_original |= has_records && is_original && file->first_listing != listing_count_;
   };
   std::ranges::for_each(removed_files_, inspect_file);
   std::ranges::for_each(files_ | std::views::values, inspect_file);
@@ -378,7 +379,7 @@ DirectoryTracker::Action DirectoryTracker::choose_action(const File& file, TimeP
 bool DirectoryTracker::has_later_capture(const File& file) const {
   return std::ranges::any_of(pending_files_, [&](const FilePtr& other) {
     return other != current_ && other->entry.head.kind == Kind::kRecords &&
-           !other->capture->is_collected &&
+           !other->capture->is_collected && other->first_listing > file.first_listing &&
            std::tie(other->capture->first_time, other->capture->serial) >
                std::tie(file.capture->first_time, file.capture->serial);
   });

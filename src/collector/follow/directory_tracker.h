@@ -113,6 +113,7 @@ class DirectoryTracker {
   // Returns the first pending file, other than the current one, that is not skipped.
   [[nodiscard]] Selection select_file(TimePoint now) const;
   [[nodiscard]] Action choose_action(const File& file, TimePoint now) const;
+  // Returns whether a new capture that follows `file` has appeared after it.
   [[nodiscard]] bool has_later_capture(const File& file) const;
 
   // Each states what the feed may lack of `file`.
