@@ -82,10 +82,10 @@ TEST(ResamplerTest, LossIsConvertedWithoutAccumulatingRoundingErrors) {
   Resampler resampler(100);
   PacketLoss total;
   for (int index = 0; index < 10; ++index) {
-    resampler.add_loss({30, 1});
+    resampler.add_loss({30, 1, 7});
     total += resampler.take_loss();
   }
-  EXPECT_EQ(total, (PacketLoss{3, 10}));
+  EXPECT_EQ(total, (PacketLoss{3, 10, 70}));
 }
 
 TEST(ResamplerTest, SampleWithAnExcessiveRateCountsAsLost) {
