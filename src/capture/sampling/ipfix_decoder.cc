@@ -221,6 +221,8 @@ class IpfixDecoder final : public SampleDecoder {
     open_gap_count_ = 0;
   }
 
+  [[nodiscard]] bool has_held_samples() const override { return held_count_ != 0; }
+
   void discard_held_samples() override {
     for (Domain& domain : domains_.get_states()) {
       domain.held_records.clear();

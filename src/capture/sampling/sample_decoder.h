@@ -58,6 +58,7 @@ class SampleDecoder {
   virtual void finish_stream(HeaderBatch& /*batch*/) { close_gaps(UINT64_MAX); }
   // Forgets sequence numbers and open gaps, without a loss. Keeps templates, rates and ports.
   virtual void reset_sequences() = 0;
+  [[nodiscard]] virtual bool has_held_samples() const { return false; }
   virtual void discard_held_samples() {}
   void discard_recent_datagrams() { recent_datagrams_ = {}; }
 
@@ -68,7 +69,13 @@ class SampleDecoder {
 
   [[nodiscard]] bool has_loss() const { return !loss_.is_empty(); }
   // Returns the loss since the previous call, in packets on the wire.
-  [[nodiscard]] PacketLoss take_loss() { return std::exchange(loss_, {}); }
+  [[nodiscard]] PacketLoss take_loss() {
+    // The caller converts the loss to samples, also if only an earlier process has had any.
+    if (loss_.packet_count != 0 && statistics_.max_sampling_rate == 0) {
+      record_sampling_rate(earlier_min_rate_);
+    }
+    return std::exchange(loss_, {});
+  }
 
   [[nodiscard]] const SampleStatistics& get_statistics() const { return statistics_; }
   void reset_statistics() { statistics_ = {.held_sample_count = statistics_.held_sample_count}; }
@@ -80,12 +87,12 @@ class SampleDecoder {
   }
   [[nodiscard]] virtual std::vector<ExporterUse> list_exporter_uses() const = 0;
   void write_to(SnapshotWriter& writer, const SnapshotExtent& extent) const {
-    writer(use_count_, loss_.packet_count, loss_.unknown_loss_count);
+    writer(use_count_, earlier_min_rate_, loss_.packet_count, loss_.unknown_loss_count);
     recent_datagrams_.write_to(writer, extent.recent_count, write_exporters(writer, extent));
   }
   // Requires a new decoder, which must be discarded unless `reader` is then complete.
   void read_from(SnapshotReader& reader) {
-    reader(use_count_, loss_.packet_count, loss_.unknown_loss_count);
+    reader(use_count_, earlier_min_rate_, loss_.packet_count, loss_.unknown_loss_count);
     recent_datagrams_.read_from(reader, read_exporters(reader));
   }
 
@@ -103,6 +110,7 @@ class SampleDecoder {
       // Subtracting 1 makes the initial 0 the largest value.
       statistics_.min_sampling_rate = std::min(statistics_.min_sampling_rate - 1, rate - 1) + 1;
       statistics_.max_sampling_rate = std::max(statistics_.max_sampling_rate, rate);
+      earlier_min_rate_ = statistics_.min_sampling_rate;
     }
   }
 
@@ -119,8 +127,9 @@ class SampleDecoder {
   RecentDatagrams recent_datagrams_;
   SampleStatistics statistics_;
   PacketLoss loss_;
-  std::size_t open_gap_count_ = 0;  // The exporters that have one.
-  std::uint64_t use_count_ = 0;     // The greatest ExporterUse::last_use.
+  std::size_t open_gap_count_ = 0;      // The exporters that have one.
+  std::uint64_t use_count_ = 0;         // The greatest ExporterUse::last_use.
+  std::uint32_t earlier_min_rate_ = 0;  // Of the last input that had a sample.
   bool has_configuration_change_ = false;
   bool has_final_refusal_ = false;
 };

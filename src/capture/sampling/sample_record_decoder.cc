@@ -319,9 +319,11 @@ class SampleRecordDecoder final : public RecordDecoder {
       batch.loss.unknown_loss_count += state_.is_of_stream ? 0 : 1;
       state_.has_changed = true;
     }
-    if (state_.skipped_stream) {
+    std::optional<DatagramStream> skipped = std::exchange(state_.skipped_stream, std::nullopt);
+    // The next records may fill the open gaps, or state the rate of the held samples.
+    if (skipped && !get_decoder().has_open_gaps() && !get_decoder().has_held_samples()) {
       state_.stream.finish_stream(batch);
-      state_.stream = *std::exchange(state_.skipped_stream, std::nullopt);
+      state_.stream = std::move(*skipped);
       // The feed has the losses of the skipped records.
       get_decoder().discard_held_samples();
       get_decoder().close_gaps(UINT64_MAX);
