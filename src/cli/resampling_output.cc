@@ -9,7 +9,7 @@
 namespace trafmat {
 
 void append_resampling_json(const ResamplingStatistics& statistics, boost::json::object& output) {
-  if (!statistics.loss.is_empty()) {
+  if (statistics.loss.packet_count != 0 || statistics.loss.unknown_loss_count != 0) {
     output["lost_packets"] = statistics.loss.packet_count;
     output["unknown_losses"] = statistics.loss.unknown_loss_count;
   }
