@@ -81,6 +81,24 @@ def write_ethernet_capture(path, indexes):
                          has_nanoseconds=True)
 
 
+def write_capture_with_drops(path, drop_counts):
+    """Writes pcapng. Each count is the total of a statistics block that follows 100 packets."""
+    def make_block(block_type, body):
+        length = struct.pack("<I", len(body) + 12)
+        return struct.pack("<I", block_type) + length + body + length
+
+    blocks = [make_block(0x0A0D0D0A, struct.pack("<IHHq", 0x1A2B3C4D, 1, 0, -1)),
+              make_block(1, struct.pack("<HHI", RAW_IP, 0, 0))]
+    for number, drop_count in enumerate(drop_counts):
+        for index in range(100 * number, 100 * number + 100):
+            timestamp = divmod(FIRST_SECOND * 10**6 + index, 1 << 32)
+            blocks.append(make_block(
+                6, struct.pack("<5I", 0, *timestamp, 20, 20) + make_ip_packet(index)))
+        blocks.append(make_block(5, struct.pack("<3IHHQ", 0, 0, 0, 5, 8, drop_count)))
+    path.write_bytes(b"".join(blocks))
+    return path
+
+
 def make_hdr_content(count, seed=1):
     return make_headers(seed, 6000, invalid_share=0)[:count].tobytes()
 
@@ -89,11 +107,11 @@ def get_feed_status(cluster, feed):
     return cluster.api.get_status()["feeds"][feed]
 
 
-def follow_directory(cluster, feed, directory, valid_count):
+def follow_directory(cluster, feed, directory, valid_count, *options):
     """Stops the follower once the feed has valid_count packets."""
     log_path = directory.with_suffix(".log")
     follower = start_trafmat("collect", "--cluster", cluster.cluster_file, "--feed", feed,
-                             "--follow", directory, log_path=log_path)
+                             *options, "--follow", directory, log_path=log_path)
     try:
         wait_until(lambda: get_feed_status(cluster, feed).get("valid_packets", 0) >= valid_count
                    or follower.poll() is not None)
@@ -173,11 +191,28 @@ def collect_ipfix(cluster, feed, directory):
     collect_samples(cluster, feed, directory, "ipfix", make_ipfix_packet)
 
 
+def collect_capture_with_drops(cluster, feed, directory):
+    run_collect(cluster, write_capture_with_drops(directory / "0.pcap", [5, 12]), feed=feed)
+
+
+def collect_with_changed_options(cluster, feed, directory):
+    for count, options in [(50, ["--decapsulate"]), (100, [])]:
+        path = write_capture(directory / "0.pcap", range(count), make_vxlan_packet)
+        run_collect(cluster, *options, path, feed=feed)
+
+
+def follow_samples_with_an_open_gap(cluster, feed, directory):
+    write_capture(directory / "0.pcap", [*range(90), *range(95, 100)], make_sflow_packet)
+    follow_directory(cluster, feed, directory, 95, "--input-format=sflow")
+
+
 # The first release that can run each scenario. Its index is its feed, so only append to it.
 SCENARIOS = {
     collect_growing_capture: "0.1.0", collect_ethernet_capture: "0.1.0", collect_hdr_file: "0.1.0",
     collect_piped_capture: "0.1.0", collect_tunnel_capture: "0.2.0",
-    follow_running_capture: "0.2.0", collect_sflow: "0.2.0", collect_ipfix: "0.2.0"}
+    follow_running_capture: "0.2.0", collect_sflow: "0.2.0", collect_ipfix: "0.2.0",
+    collect_capture_with_drops: "0.2.0", collect_with_changed_options: "0.3.0",
+    follow_samples_with_an_open_gap: "0.3.0"}
 
 
 def supports_scenario(version, scenario):

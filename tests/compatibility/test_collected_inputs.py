@@ -8,13 +8,14 @@ import gzip
 import json
 import shutil
 import subprocess
+import time
 
 import pytest
 from compatibility import collected_inputs as inputs
 from compatibility.collected_inputs import get_feed_status, write_capture
 from compatibility.test_releases import VERSIONS, extract_fixture
 from harness.collection import run_collect
-from harness.processes import SOURCE_DIRECTORY, wait_until
+from harness.processes import BINARY, SOURCE_DIRECTORY, wait_until
 
 
 class UpgradedFeed:
@@ -104,8 +105,10 @@ def test_capture_resumes_although_the_decoder_has_changed(upgrade_feed):
     assert get_feed_status(feed.cluster, feed.feed)["seen_packets"] == 1080
 
 
-def test_capture_resumes_with_other_options(upgrade_feed):
-    feed = upgrade_feed(inputs.collect_tunnel_capture)
+@pytest.mark.parametrize(
+    "scenario", [inputs.collect_tunnel_capture, inputs.collect_with_changed_options])
+def test_capture_resumes_with_other_options(upgrade_feed, scenario):
+    feed = upgrade_feed(scenario)
     path = write_capture(feed.directory / "0.pcap", range(150), inputs.make_vxlan_packet)
     assert feed.count_sent_packets(path) == 50
     feed.check_totals(150)
@@ -159,3 +162,62 @@ def test_captures_of_samples_count_once_and_resume(upgrade_feed, input_format):
     assert feed.count_sent_packets("--input-format", input_format, feed.directory) == 100
     # Release 0.2.0 lost the records of each capture that preceded its first template.
     feed.check_totals(250 if (feed.version, input_format) == ("0.2.0", "ipfix") else 300)
+
+
+def test_recorded_drops_count_once(upgrade_feed):
+    feed = upgrade_feed(inputs.collect_capture_with_drops)
+    assert feed.initial_status["lost_packets"] == 12
+    path = inputs.write_capture_with_drops(feed.directory / "0.pcap", [5, 12, 20])
+    assert feed.count_sent_packets(path) == 100
+    assert get_feed_status(feed.cluster, feed.feed)["lost_packets"] == 20
+
+
+def test_gap_that_a_follower_left_open_is_stated_once(upgrade_feed):
+    feed = upgrade_feed(inputs.follow_samples_with_an_open_gap)
+    feed.check_totals(95)
+    assert feed.initial_status["lost_packets"] + feed.initial_status["unknown_losses"] == 0
+    for number in (1, 2):
+        write_capture(feed.directory / f"{number}.pcap", range(100 * number, 100 * number + 100),
+                      inputs.make_sflow_packet)
+        assert feed.count_sent_packets("--input-format=sflow", feed.directory) == 100
+        status = get_feed_status(feed.cluster, feed.feed)
+        assert (status["lost_packets"], status["unknown_losses"]) == (0, 1)
+
+
+@pytest.mark.parametrize("is_running", [True, False], ids=["running", "archived"])
+def test_follower_skips_the_files_whose_cursors_have_expired(
+        start_cluster, tmp_path, monkeypatch, is_running):
+    binary = SOURCE_DIRECTORY / "build" / "trafmat-0.3.0"
+    if not binary.exists():
+        pytest.skip(f"needs {binary}")
+    directory = tmp_path / "captures"
+    directory.mkdir()
+
+    def write_captures(numbers):
+        first_second = int(time.time()) if is_running else inputs.FIRST_SECOND
+        for number in numbers:
+            write_capture(directory / f"{number}.pcap", range(30 * number, 30 * number + 30),
+                          first_second=first_second)
+
+    with monkeypatch.context() as patch:
+        patch.setattr("harness.processes.BINARY", str(binary))
+        cluster = start_cluster("--set", "retention_age=1s", "--set", "segment_size=8MiB",
+                                node_count=1)
+        write_captures(range(20))
+        inputs.follow_directory(cluster, 0, directory, 600)
+        with subprocess.Popen([BINARY, "generate", f"--packets={3 << 27}"],
+                              stdout=subprocess.PIPE) as generator:
+            run_collect(cluster, "--input-format=hdr", "-", stdin=generator.stdout)
+        wait_until(lambda: get_feed_status(cluster, 0).get("retention_floor", 0) >= 2**28)
+        valid_count = get_feed_status(cluster, 0)["valid_packets"]
+        write_captures([20])
+        inputs.follow_directory(cluster, 0, directory, valid_count + 30)
+        cluster.stop()
+    cluster.start()
+    feed = UpgradedFeed("0.3.0", cluster, 0, directory)
+
+    write_captures([21])
+    inputs.follow_directory(cluster, 0, directory, valid_count + 60)
+
+    feed.check_totals(valid_count + 60)
+    feed.check_refusal(shutil.copy(directory / "0.pcap", tmp_path))

@@ -1,3 +1,5 @@
+import time
+
 from console.test_console import wait_for_statistic
 from harness.processes import run_trafmat, wait_until
 from harness.reference import make_headers
@@ -29,3 +31,19 @@ def test_loss_and_sampling_are_shown(start_cluster, start_collector, browser):  
     assert browser.read_rows("Top sources") == [] and len(browser.read_rows("Fan-out")) == 10
     table = run_trafmat("query", "--cluster", cluster.cluster_file, "--from=-1h").stdout
     assert "top_sources and the packet totals are withheld" in table and "top_fan_out" in table
+
+
+def test_unobserved_time_is_shown(start_cluster, start_collector, browser):  # noqa: F811
+    cluster = start_cluster(node_count=1)
+    agent = SflowAgent(1)
+    for _ in range(2):
+        collector = start_collector(cluster).wait_for_session()
+        agent.send_headers(collector.port, make_headers(0, 100, invalid_share=0))
+        seconds = wait_for_total(cluster, agent.sample_count)["unobserved_seconds"]
+        collector.stop()
+        time.sleep(1.1)
+
+    browser.open_console(cluster.api.addresses[0], "from=-1h")
+    browser.wait_for_text(f"unobserved: {seconds} s in feed", ".badge")
+    browser.click_control("Health")
+    assert wait_until(lambda: browser.read_rows("Feeds"))[0][7] == f"{seconds} s"

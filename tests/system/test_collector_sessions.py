@@ -59,16 +59,16 @@ def test_exited_collector_does_not_fence_after_a_clock_correction(
         for name, value in machine.environment.items():
             patch.setenv(name, str(value))
         cluster = start_cluster(node_count=1)
-    content = "\1\1\1\1\2\2\2\2\0"
-    run_collect(cluster, *HDR_PIPE, input=content)  # Waits for the takeover.
+    contents = [f"{source}\1\1\1\2\2\2\2\0" for source in "abc"]
+    run_collect(cluster, *HDR_PIPE, input=contents[0])  # Waits for the takeover.
     machine.control.clock_offset_seconds = 0
-    run_collect(cluster, *HDR_PIPE, input=content)
+    run_collect(cluster, *HDR_PIPE, input=contents[1])
     cluster.kill_node(0)
 
     with open_collector(cluster, *HDR_PIPE, first_message=b"retrying") as successor:
         time.sleep(3)
         cluster.restart_node(0)
-        _, messages = successor.communicate(content.encode(), timeout=TIMEOUT_SECONDS)
+        _, messages = successor.communicate(contents[2].encode(), timeout=TIMEOUT_SECONDS)
 
     assert successor.returncode == 0, messages
 

@@ -15,12 +15,12 @@ def test_repeat_of_an_expired_batch_is_refused_as_expired(start_cluster):
         run_trafmat("collect", "--cluster", cluster.cluster_file, "--feed", 0,
                     "--input-format=hdr", "-", stdin=generator.stdout)
     wait_until(lambda: cluster.api.get_status()["feeds"][0].get("retention_floor", 0) >= 2**28)
+    next_sequence = cluster.api.get_status()["feeds"][0]["next_sequence"]
     cluster.kill_node(0)  # Until its restart, the node can still recognize the batch.
     cluster.restart_node(0)
 
     response = cluster.api.post_batch(0, 0, headers)
 
-    next_sequence = 100 + (3 << 27)
     assert (response.status, response.json["error"]) == (410, "expired")
     assert response.json["next_sequence"] == next_sequence
     assert cluster.api.post_batch(0, next_sequence, headers).json == {

@@ -5,6 +5,7 @@ import json
 import re
 import signal
 import subprocess
+import time
 
 import numpy as np
 import pytest
@@ -143,14 +144,55 @@ def test_loss_during_an_outage_is_stated_everywhere(start_cluster, start_collect
     assert cluster.api.request("GET", target).body == body
 
 
-def test_restart_of_a_live_collector_is_a_loss_of_unknown_size(start_cluster, start_collector):
+def test_restart_of_a_live_collector_is_unobserved_time_everywhere(start_cluster, start_collector):
     cluster = start_cluster(node_count=1)
     agent = SflowAgent(1)
-    for restart_count in range(3):
+    collector = start_collector(cluster).wait_for_session()
+    agent.send_headers(collector.port, make_valid_headers(1, WINDOW_SIZE + 10))
+    assert wait_for_total(cluster, agent.sample_count)["unobserved_seconds"] == 0
+    stop_time = time.time()
+    agent.send_headers(collector.port, make_valid_headers(2, 10))
+    collector.stop()
+    time.sleep(1)
+    collector = start_collector(cluster).wait_for_session()
+    agent.send_headers(collector.port, make_valid_headers(3, 2 * WINDOW_SIZE))
+    status = wait_for_total(cluster, agent.sample_count)
+    seconds = status["unobserved_seconds"]
+    assert select_quality(status) == [0, 0, 1] and 1 <= seconds <= time.time() - stop_time
+
+    cluster.kill_node(0)
+    cluster.restart_node(0)
+    windows = cluster.api.get_json("/v1/windows", level=17)["feeds"][0]["windows"]
+    assert [window["unobserved_seconds"] for window in windows] == [0, seconds, 0]
+    assert "unobserved_seconds" not in cluster.api.query(level=17, index=0)
+    assert query_all_packets(cluster)["unobserved_seconds"] == seconds
+    assert cluster.api.query(**{"from": "-1h", "to": "now"})["unobserved_seconds"] == seconds
+    for path, parameters in [("query", {}), ("drill-down", {"address": "1.2.3.4"}),
+                             ("heat-map", {}), ("export", {"format": "json"})]:
+        answer = cluster.api.get_json(f"/v1/{path}", level=17, index=1, **parameters)
+        assert (answer["unobserved_seconds"], answer["windows"]) == (seconds, [windows[1]])
+    point = cluster.api.get_json("/v1/history", level=18)["points"][-1]
+    assert point["unobserved_seconds"] == seconds
+    for command in [["query", "--level", 17, "--index", 1], ["windows", "--level", 17],
+                    ["history", "--level", 18], ["status"]]:
+        output = run_trafmat(*command, "--cluster", cluster.cluster_file).stdout
+        assert "unobserved_seconds" in output and (
+            f"{seconds:.2f}" if command == ["status"] else str(seconds)) in output
+    messages = run_trafmat("export", "--cluster", cluster.cluster_file, "--level", 17, "--index", 1,
+                           "--format", "csv").stderr
+    assert f"unobserved_seconds: {seconds}\n" in messages
+    metrics = cluster.api.request("GET", "/metrics").body.decode()
+    assert float(re.search(r'feed_unobserved_seconds\{feed="0"\} (\S+)', metrics)[1]) == seconds
+
+
+def test_crash_of_a_live_collector_is_a_loss_of_unknown_size(start_cluster, start_collector):
+    cluster = start_cluster(node_count=1)
+    agent = SflowAgent(1)
+    for crash_count in range(3):
         collector = start_collector(cluster).wait_for_session()
         agent.send_headers(collector.port, make_valid_headers(1, 10))
-        assert select_quality(wait_for_total(cluster, agent.sample_count)) == [0, restart_count, 1]
-        collector.stop()
+        assert select_quality(wait_for_total(cluster, agent.sample_count)) == [0, crash_count, 1]
+        collector.process.kill()
 
 
 def test_collector_that_starts_during_an_outage_keeps_every_packet_in_order(
@@ -159,8 +201,8 @@ def test_collector_that_starts_during_an_outage_keeps_every_packet_in_order(
     headers = make_valid_headers(1, 2 * WINDOW_SIZE + 1000)
     cluster.api.send_headers(0, headers, end=777)
     cluster.kill_node(0)
-    # The raw headers would take 2.3 MiB.
-    collector = start_collector(cluster, "--buffer-size", "1536KiB")
+    # The datagrams take 21 MiB, and are compressed until the feed's exporter state is known.
+    collector = start_collector(cluster, "--buffer-size", "6MiB")
     SflowAgent(1).send_headers(collector.port, headers[777:])
     cluster.restart_node(0)
     assert wait_for_total(cluster, len(headers))["lost_packets"] == 0
@@ -168,11 +210,28 @@ def test_collector_that_starts_during_an_outage_keeps_every_packet_in_order(
         check_answer(cluster.api.query(level=17, index=index), cluster.key, {0: headers})
 
 
+def test_datagrams_beyond_the_buffer_of_a_starting_collector_are_stated(
+        start_cluster, start_collector):
+    cluster = start_cluster(node_count=1)
+    cluster.kill_node(0)
+    collector = start_collector(cluster, "--buffer-size", "1536KiB")
+    agent = SflowAgent(1)
+    agent.send_headers(collector.port, make_valid_headers(1, 2 * WINDOW_SIZE))
+    cluster.restart_node(0)
+    wait_until(lambda: get_feed(cluster).get("valid_packets"))
+    agent.send_headers(collector.port, make_valid_headers(2, 10))
+    assert wait_for_total(cluster, agent.sample_count)["lost_packets"] > 0
+
+
 def test_spool_survives_restarts_during_an_outage(start_cluster, start_collector, tmp_path):
     cluster = start_cluster(node_count=1)
     spool = tmp_path / "spool"
     headers = make_valid_headers(1, 2 * WINDOW_SIZE + 1000)
     headers["source"][::3] = 0xC6336407
+
+    def list_spooled_files():
+        return [*spool.glob("*.group"), *spool.glob("*.records")]
+
     agent = SflowAgent(1)
     collector = start_collector(cluster, "--spool-dir", spool).wait_for_session()
     agent.send_headers(collector.port, headers[:1000])
@@ -181,25 +240,29 @@ def test_spool_survives_restarts_during_an_outage(start_cluster, start_collector
     cluster.kill_node(0)
     for end in [100_000, 200_000]:
         agent.send_headers(collector.port, headers[agent.sample_count:end])
-        assert f"{end - 1000} are in the spool" in collector.stop(expected_status=1)
+        assert "are in the spool" in collector.stop(expected_status=1)
         collector = start_collector(cluster, "--spool-dir", spool)
-    stored = {path: path.read_bytes() for path in spool.glob("*.group")}
+    stored = {path: path.read_bytes() for path in list_spooled_files()}
     for byte_order in ["little", "big"]:
         assert not any(0xC6336407.to_bytes(4, byte_order) in data for data in stored.values())
     agent.send_headers(collector.port, headers[200_000:])
     cluster.restart_node(0)
-    assert select_quality(wait_for_total(cluster, len(headers))) == [0, 2, 1]
-    assert collector.stop()["recovered_packets"] == 199_000
-    assert not list(spool.glob("*.group"))
+    assert select_quality(wait_for_total(cluster, len(headers))) == [0, 0, 1]
+    report = collector.stop()
+    assert report["recovered_packets"] == 199_001 and report["unobserved_seconds"] > 0
+    assert not list_spooled_files()
+    # A skipped header carries the first collector's exporter state.
+    headers = np.insert(headers, 100_000, (0, 0, 255))
     for index in range(2):
         check_answer(cluster.api.query(level=17, index=index), cluster.key, {0: headers})
 
     # A crash can leave the files of committed frames.
     for path, data in stored.items():
         path.write_bytes(data)
+    status = get_feed(cluster)
     report = start_collector(cluster, "--spool-dir", spool).wait_for_session().stop()
-    assert (report["recovered_packets"], report["next_sequence"]) == (0, len(headers))
-    assert get_feed(cluster)["lost_packets"] == 0
+    assert (report["recovered_packets"], report["next_sequence"]) == (0, status["next_sequence"])
+    assert select_quality(get_feed(cluster)) == [0, 0, 1]
 
 
 def test_spooled_frames_that_another_writer_displaced_are_delivered(

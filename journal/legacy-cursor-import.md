@@ -1,0 +1,39 @@
+# Importing the input cursors of releases up to 0.3.0
+
+## Problem
+
+The [input ledger](input-ledger-log.md) identifies an input by its captured records. The three releases stored a count and a digest of decoded headers instead, and 0.1.0 stored no capture time. After an upgrade, a follower reads its directory again. An unrecognized file would count twice, permanently; a wrongly recognized one would lose packets.
+
+## Decision
+
+The first session gets the newest 4,096 cursors, and writes each as a ledger entry without a chain. Before a file is sent, `LegacyEntries` decodes it as its release did and compares the digests. Admission then converts the entry in place. [docs/ingest.md](../docs/ingest.md#inputs-of-releases-up-to-030) lists the outcomes.
+
+| Question | Option | Result |
+|---|---|---|
+| Lookup | Keep the leader's search by alias, once per file | Rejected: it keeps the slow search, and the cursors expire with their records. |
+| | Import all cursors once, with their aliases | Chosen. Only old spools still ask by alias. |
+| Verification | Inside Admission | Rejected: Admission would depend on decoding. |
+| | A separate read, one record at a time | Chosen: it gives the exact record offset of a header count. A legacy file is read three times, once in its life (four times for samples). Its speed was not measured. |
+| Packets without a cursor | A horizon up to the last old commit, as the design study proposed | It refuses every follower of a feed that ever had an HTTP batch or retention: on a busy link, some packets were captured before that commit and not yet sent. |
+| | End it before the newest capture, if that was collected within a minute of its last packet | Chosen. With expired cursors, it otherwise ends where 0.3.0 refused, so a backfill continues. |
+| Exporter state | Import none | An IPFIX feed loses every record until the next template. |
+| | Decode the skipped prefix into the feed's decoder | Rejected: records that it holds for their rate would be released later, and count twice. |
+| | Decode it separately, drop held records and open gaps, and keep the state only after the feed's latest capture | Chosen. After any other capture, the next file's sequence numbers would show a false loss. |
+
+## Wrong guesses
+
+- I assumed that 0.2.0 kept templates between the files of one command. With its binary, a second IPFIX file without a template had no cursor. Its cursors are now verified with an empty decoder.
+- I assumed that 0.2.0 stored no cursor for a pipe. It did, unless the capture was running.
+- A file that 0.1.0 collected at 500 and at 1,000 packets has two cursors. A version that differed at packet 900 matched the shorter one, and its rest was sent. `test_other_versions_of_a_capture_send_nothing` found it. Any longer cursor with the same first header now refuses the file.
+- The shorter cursors of a verified file must be removed. Otherwise one of them matches again after the file has grown, and hides the converted entry.
+
+## Limits
+
+- An excerpt of a file of 0.1.0 that begins later than that file counts again, as it did in 0.3.0. A horizon over all of 0.1.0's files would instead refuse each grown file.
+- The shortened horizon admits a saved copy of what an interface or HTTP sender delivered after the start of that newest capture.
+- A cursor that ends within a record, after a crash with `--mtu` or within a datagram, is not verified, so its file is refused.
+- A `.hdr` file whose cursor has expired is refused, also by a follower.
+
+## Tests
+
+`tests/compatibility/test_collected_inputs.py` runs on a committed archive of each release, of about 40 KB, and on each release's binary if `build/trafmat-VERSION` exists. Only the binaries cover inodes, and the watermark after retention.
