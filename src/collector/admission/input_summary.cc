@@ -1,6 +1,7 @@
 #include "collector/admission/input_summary.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace trafmat {
 namespace {
@@ -38,7 +39,7 @@ InputSummary::InputSummary(const LedgerEntry& entry)
       first_key_(entry.first_key),
       chain_(entry.chain) {
   for (const auto& [id, ranges] : entry.ranges) {
-    interfaces_[id].ranges = ranges;
+    interfaces_[id].body_ranges = ranges;
   }
 }
 
@@ -57,14 +58,17 @@ void InputSummary::add_keys(std::span<const RecordKey> keys) {
 }
 
 void InputSummary::add_period(const TimeRange& period, std::uint64_t record_count) {
-  interfaces_[kUnnamedInterface].ranges.add_range(period);
+  interfaces_[kUnnamedInterface].body_ranges.add_range(period);
   chain_.record_count += record_count;
 }
 
 InterfaceRanges InputSummary::get_ranges() const {
   InterfaceRanges ranges;
   for (const auto& [id, interface] : interfaces_) {
-    ranges.emplace(id, interface.ranges);
+    TimeRanges& all_ranges = ranges[id] = interface.body_ranges;
+    for (const TimeRange& range : interface.head_ranges.get_ranges()) {
+      all_ranges.add_range(range);
+    }
   }
   return ranges;
 }
@@ -74,15 +78,17 @@ std::optional<BoundaryKeys> InputSummary::compute_boundary_keys() const {
     return std::nullopt;
   }
   BoundaryKeys boundary{.record_count = chain_.record_count};
-  for (const auto& [id, original] : interfaces_) {
-    Interface interface = original;
-    interface.shorten_tail(kKeysPerEnd);
+  for (const auto& [id, interface] : interfaces_) {
+    const auto last_keys =
+        std::span(interface.tail_keys).last(std::min(kKeysPerEnd, interface.tail_keys.size()));
+    TimeRanges& interior_ranges = boundary.interior_ranges[id] = interface.interior_ranges;
+    interior_ranges.add_times(
+        std::span(interface.tail_keys).first(interface.tail_keys.size() - last_keys.size()));
     const std::size_t begin = boundary.keys.size();
     std::ranges::copy(interface.head_keys, std::back_inserter(boundary.keys));
-    std::ranges::copy(interface.tail_keys, std::back_inserter(boundary.keys));
+    std::ranges::copy(last_keys, std::back_inserter(boundary.keys));
     boundary.cut_width =
         std::max(boundary.cut_width, compute_cut_width(std::span(boundary.keys).subspan(begin)));
-    boundary.interior_ranges.emplace(id, interface.interior_ranges);
   }
   std::ranges::sort(boundary.keys);
   return boundary;
@@ -94,25 +100,28 @@ InputSummary::Interface& InputSummary::get_interface(InterfaceId id) {
 }
 
 void InputSummary::Interface::add_keys(std::span<const RecordKey> keys) {
-  ranges.add_times(keys);
-  const std::size_t head_count = std::min(keys.size(), kKeysPerEnd - head_keys.size());
-  head_keys.insert(head_keys.end(), keys.begin(), keys.first(head_count).end());
-  keys = keys.subspan(head_count);
-  if (keys.size() >= kKeysPerEnd) {
-    shorten_tail(0);
-    interior_ranges.add_times(keys.first(keys.size() - kKeysPerEnd));
-    keys = keys.last(kKeysPerEnd);
-  } else if (tail_keys.size() >= 2 * kKeysPerEnd) {
-    shorten_tail(kKeysPerEnd);
+  if (head_keys.size() < kKeysPerEnd) {
+    const auto first_keys = keys.first(std::min(keys.size(), kKeysPerEnd - head_keys.size()));
+    head_ranges.add_times(first_keys);
+    head_keys.insert(head_keys.end(), first_keys.begin(), first_keys.end());
+    keys = keys.subspan(first_keys.size());
   }
+  std::size_t tail_size = tail_keys.size();
+  for (std::span rest = keys; !rest.empty();) {
+    const std::size_t key_count = std::min(rest.size(), kKeysPerEnd - (tail_size % kKeysPerEnd));
+    body_ranges.add_times(rest.first(key_count));
+    rest = rest.subspan(key_count);
+    tail_size += key_count;
+    if (tail_size % kKeysPerEnd == 0) {
+      std::swap(interior_ranges, block_ranges);
+      block_ranges = body_ranges;
+      tail_size = kKeysPerEnd;
+    }
+  }
+  keys = keys.last(std::min(keys.size(), tail_size));
+  tail_keys.erase(tail_keys.begin(),
+                  tail_keys.end() - static_cast<std::ptrdiff_t>(tail_size - keys.size()));
   tail_keys.insert(tail_keys.end(), keys.begin(), keys.end());
-}
-
-void InputSummary::Interface::shorten_tail(std::size_t key_count) {
-  const auto end =
-      tail_keys.end() - static_cast<std::ptrdiff_t>(std::min(key_count, tail_keys.size()));
-  interior_ranges.add_times({tail_keys.begin(), end});
-  tail_keys.erase(tail_keys.begin(), end);
 }
 
 }  // namespace trafmat

@@ -37,15 +37,18 @@ class InputSummary {
   [[nodiscard]] std::optional<BoundaryKeys> compute_boundary_keys() const;
 
  private:
+  // Its records are blocks of BoundaryKeys::kKeysPerEnd. The first block is the head, and the tail
+  // is the last complete one of the others, with the records after it.
   struct Interface {
     void add_keys(std::span<const RecordKey> keys);
-    // Leaves the last `key_count` of tail_keys.
-    void shorten_tail(std::size_t key_count);
 
-    TimeRanges ranges;
     std::vector<RecordKey> head_keys;
-    TimeRanges interior_ranges;  // Of the records between head_keys and tail_keys.
     std::vector<RecordKey> tail_keys;
+    TimeRanges head_ranges;
+    // Of the records after the head: all, those of complete blocks, and those before the tail.
+    TimeRanges body_ranges;
+    TimeRanges block_ranges;
+    TimeRanges interior_ranges;
   };
 
   Interface& get_interface(InterfaceId id);
