@@ -254,9 +254,10 @@ Result<bool> InputSender::skip_records(const Decision& decision) {
   const bool is_discard = decision.action == Action::kDiscard;
   if (decision.entry) {
     losses_.skip_entry(end, decision.entry->totals.recorded_loss);
-    if (const std::uint64_t stream = decision.entry->stream_id;
-        stream != config_.description.stream_id && config_.open_streams.erase(stream) != 0) {
-      resumed_streams_.push_back(stream);
+    for (const std::uint64_t stream : decision.entry->stream_ids) {
+      if (stream != config_.description.stream_id && config_.open_streams.erase(stream) != 0) {
+        resumed_streams_.push_back(stream);
+      }
     }
   } else {
     losses_.skip_records(end);

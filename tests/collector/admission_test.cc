@@ -186,6 +186,15 @@ TEST(AdmissionTest, SmallFilesOfBurstsCountOnce) {
   }
 }
 
+TEST(AdmissionTest, ConcatenationWithABurstAddsNothing) {
+  const Keys burst(3, make_key(10'000, 0));
+  AdmissionDriver driver;
+  driver.write_and_collect("/a/0", make_keys(0, 100));
+  driver.write_and_collect("/a/1", burst);
+
+  EXPECT_EQ(count_sent_records(driver.write_and_collect("/a/all", make_keys(0, 100) + burst)), 0U);
+}
+
 TEST(AdmissionTest, OverlappingExportsCountOnce) {
   AdmissionDriver driver;
   for (const auto [begin, end, new_count] :
@@ -301,7 +310,8 @@ TEST(AdmissionTest, CopyContinuesAnInterruptedPipeInItsEntry) {
 
   EXPECT_EQ(count_sent_records(copy), 40U);
   EXPECT_EQ(copy.entry_id, pipe.entry_id);
-  EXPECT_EQ(driver.load_ledger().find_entry(copy.entry_id)->stream_id, 7U);
+  EXPECT_EQ(driver.load_ledger().find_entry(copy.entry_id)->stream_ids,
+            std::vector<std::uint64_t>{7});
 }
 
 TEST(AdmissionTest, ContinuedEntryMatchesACopyOfTheWholeInput) {

@@ -226,7 +226,8 @@ class Admission::Implementation {
         (policy_ == OverlapPolicy::kDefault && verdict.ambiguity->cause == Cause::kRotation)) {
       return Action::kSend;
     }
-    return description_.is_live ? Action::kDiscard : Action::kAmbiguous;
+    // A pipe that has ended within an entry is a copy, however recent its packets are.
+    return description_.is_live && shorter_ids_.empty() ? Action::kDiscard : Action::kAmbiguous;
   }
 
   void add_run(const Verdict& verdict, std::uint64_t record_count) {
@@ -327,9 +328,12 @@ class Admission::Implementation {
     const bool has_lookahead = is_final_ || (is_idle_ && keys.back().time != time) ||
                                lookahead_end != lookahead.end() ||
                                lookahead.size() == kMaxReorderedRecordCount;
+    // An input that has only repeated other files so far is no file of their rotation.
+    const bool is_concatenation = offset_ > 0 && writer_.get_entry_id() == 0;
     std::vector<ChainMatcher::Candidate> candidates;
     for (const auto& entry : inputs_.find_entries(keys.front())) {
-      const bool is_other_burst = is_burst(*entry) && !is_same_file(description_.file, *entry) &&
+      const bool is_other_burst = is_burst(*entry) && !is_concatenation &&
+                                  !is_same_file(description_.file, *entry) &&
                                   !has_same_name(description_.file, *entry);
       if (is_other_burst && !has_lookahead) {
         return Action::kNeedsRecords;

@@ -8,25 +8,31 @@
 namespace trafmat {
 namespace {
 
-// Only the last ones can share a period with the records that follow.
-constexpr std::size_t kMaxContainedCount = 16;
 constexpr std::size_t kMaxFileCount = 3;
+
+// Keeps the last 16 different ids. Earlier entries share no period with the records that follow.
+void add_id(std::uint64_t id, std::vector<std::uint64_t>& ids) {
+  constexpr std::size_t kMaxIdCount = 16;
+  if (id != 0 && std::ranges::count(ids, id) == 0) {
+    ids.push_back(id);
+  }
+  if (ids.size() > kMaxIdCount) {
+    ids.erase(ids.begin());
+  }
+}
 
 }  // namespace
 
 void EntryWriter::add_contained_entry(const LedgerEntry& entry, bool is_prefix) {
-  std::ranges::copy(entry.contained_ids, std::back_inserter(contained_ids_));
+  std::ranges::for_each(entry.contained_ids, [&](EntryId id) { add_id(id, contained_ids_); });
+  std::ranges::for_each(entry.stream_ids, [&](std::uint64_t id) { add_id(id, stream_ids_); });
   prefix_id_ = is_prefix ? entry.id : prefix_id_;
   if (is_prefix &&
       (!entry.is_closed || !entry.legacy_cursor.empty() ||
        entry.id == description_.continued_entry_id || is_same_file(description_.file, entry))) {
     entry_id_ = entry.id;
-    stream_id_ = stream_id_ != 0 || entry.is_closed ? stream_id_ : entry.stream_id;
   } else {
-    contained_ids_.push_back(entry.id);
-  }
-  if (contained_ids_.size() > kMaxContainedCount) {
-    contained_ids_.erase(contained_ids_.begin(), contained_ids_.end() - kMaxContainedCount);
+    add_id(entry.id, contained_ids_);
   }
 }
 
@@ -47,18 +53,20 @@ void EntryWriter::update_entry(const InputSummary& summary, const InputTotals& t
   if (entry_id_ == 0) {
     // A pipe and a copy of it get one id, if their keys prove that they are equal.
     const bool has_unique_keys = !description_.is_hdr && !description_.has_receive_times;
-    entry_id_ = ledger_.choose_entry_id(summary.get_first_key(), has_unique_keys ? 0 : stream_id_);
+    entry_id_ = ledger_.choose_entry_id(summary.get_first_key(),
+                                        has_unique_keys ? 0 : description_.stream_id);
   }
   LedgerEntry entry{.id = entry_id_,
                     .is_hdr = description_.is_hdr,
                     .first_key = summary.get_first_key(),
                     .chain = summary.get_chain(),
                     .ranges = summary.get_ranges(),
-                    .stream_id = stream_id_,
+                    .stream_ids = stream_ids_,
                     .clock_offset = description_.clock_offset,
                     .totals = totals,
                     .contained_ids = contained_ids_,
                     .comparison_record_count = comparison_record_count};
+  add_id(description_.stream_id, entry.stream_ids);
   if (description_.file) {
     entry.files.push_back(*description_.file);
   }

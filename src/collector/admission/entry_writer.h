@@ -42,7 +42,7 @@ class EntryWriter {
   bool requires_entry_ = false;
   EntryId entry_id_ = 0;
   EntryId prefix_id_ = 0;
-  std::uint64_t stream_id_ = description_.stream_id;
+  std::vector<std::uint64_t> stream_ids_;  // Of the contained entries.
   std::vector<EntryId> contained_ids_;
 };
 

@@ -119,7 +119,7 @@ void encode_entry(const LedgerEntry& entry, wire::LedgerEntry& message) {
   for (const FileIdentity& file : entry.files) {
     encode_file(file, *message.add_files());
   }
-  message.set_stream_id(entry.stream_id);
+  message.mutable_stream_ids()->Add(entry.stream_ids.begin(), entry.stream_ids.end());
   if (entry.clock_offset) {
     message.mutable_clock_offset()->set_microseconds(entry.clock_offset->microseconds);
     message.mutable_clock_offset()->set_round_trip_microseconds(
@@ -158,7 +158,7 @@ Result<LedgerEntry> decode_entry(const wire::LedgerEntry& message) {
       .chain = {message.record_count(),
                 message.digest(),
                 {message.prefix_digests().begin(), message.prefix_digests().end()}},
-      .stream_id = message.stream_id(),
+      .stream_ids = {message.stream_ids().begin(), message.stream_ids().end()},
       .totals = {message.header_count(),
                  {message.lost_packet_count(), message.unknown_loss_count(),
                   message.unobserved_microseconds()},

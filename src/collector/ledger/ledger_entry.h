@@ -71,7 +71,9 @@ struct LedgerEntry {
   InterfaceRanges ranges;
   // The file that was read, and then its newest complete copies. Empty for a stream.
   std::vector<FileIdentity> files;
-  std::uint64_t stream_id = 0;
+  // The newest streams whose records these are: the input itself, and the pipes that it is a copy
+  // of.
+  std::vector<std::uint64_t> stream_ids;
   std::optional<ClockOffset> clock_offset;  // Of a live input.
   InputTotals totals;
   // The newest entries whose records are among this one's.
