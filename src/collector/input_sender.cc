@@ -139,8 +139,7 @@ void InputSender::admit_records(const RecordBatch& batch) {
     if (records.packets.empty()) {
       admission_.add_headers(records.headers, get_period(records));
     } else {
-      compute_record_keys(records.packets, config_.format, keys_);
-      admission_.add_keys(keys_);
+      admission_.add_packets(records.packets, config_.format);
     }
     admitted_end_ += records.get_record_count();
   }

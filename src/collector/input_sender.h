@@ -145,7 +145,6 @@ class InputSender {
   bool has_output_ = false;       // Whether the decoder has given a header or a loss.
   bool has_held_commit_ = false;  // Whether the last commit had has_successor.
 
-  std::vector<RecordKey> keys_;
   HeaderBatch batch_;
   TimeRange sent_period_;                      // Of a stream's records since the last commit.
   std::uint64_t unobserved_microseconds_ = 0;  // For the next commit.

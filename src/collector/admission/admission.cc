@@ -9,6 +9,7 @@
 #include "collector/admission/entry_writer.h"
 #include "collector/admission/file_relations.h"
 #include "collector/admission/key_comparison.h"
+#include "collector/admission/key_queue.h"
 
 namespace trafmat {
 namespace {
@@ -32,44 +33,6 @@ struct Run {
   std::optional<Ambiguity> ambiguity;
   std::optional<std::uint64_t> comparison_begin;  // The offset of the comparison that has them.
   TimeRange period;                               // Set for the records of an interface.
-};
-
-// The keys at the offsets [begin, end) of an input.
-class KeyQueue {
- public:
-  void restart_at(std::uint64_t offset) {
-    keys_.clear();
-    first_index_ = 0;
-    begin_ = offset;
-  }
-
-  void add_keys(std::span<const RecordKey> keys) {
-    keys_.insert(keys_.end(), keys.begin(), keys.end());
-  }
-
-  void add_headers(std::span<const PacketHeader> headers) {
-    keys_.resize(keys_.size() + headers.size());
-    std::ranges::transform(headers, std::span(keys_).last(headers.size()).begin(), make_header_key);
-  }
-
-  void remove_keys_before(std::uint64_t offset) {
-    first_index_ += offset - std::min(offset, begin_);
-    begin_ = std::max(offset, begin_);
-    if (first_index_ >= keys_.size() - first_index_) {
-      keys_.erase(keys_.begin(), keys_.begin() + static_cast<std::ptrdiff_t>(first_index_));
-      first_index_ = 0;
-    }
-  }
-
-  [[nodiscard]] std::uint64_t get_begin() const { return begin_; }
-  [[nodiscard]] std::span<const RecordKey> get_keys_from(std::uint64_t offset) const {
-    return std::span(keys_).subspan(first_index_ + (offset - begin_));
-  }
-
- private:
-  std::vector<RecordKey> keys_;
-  std::size_t first_index_ = 0;
-  std::uint64_t begin_ = 0;
 };
 
 }  // namespace
@@ -100,9 +63,13 @@ class Admission::Implementation {
     exclusive_begin_ = policy == OverlapPolicy::kReplay ? 0 : exclusive_begin_;
   }
 
-  void add_keys(std::span<const RecordKey> keys) {
-    keys_.add_keys(keys);
-    note_records(keys.size());
+  // Returns the keys of further records, which the caller must set.
+  std::span<RecordKey> append_keys(std::size_t record_count) {
+    if (record_count > 0) {
+      is_idle_ = false;
+      needs_rewind_ = false;
+    }
+    return keys_.append_keys(record_count);
   }
 
   void add_headers(std::span<const PacketHeader> headers, const TimeRange& period) {
@@ -110,9 +77,9 @@ class Admission::Implementation {
       return;
     }
     if (description_.is_hdr) {
-      keys_.add_headers(headers);
+      std::ranges::transform(headers, append_keys(headers.size()).begin(), make_header_key);
       hdr_period_.extend_to(period);
-      note_records(headers.size());
+
       return;
     }
     const Verdict verdict = exclusive_begin_ != UINT64_MAX
@@ -186,13 +153,6 @@ class Admission::Implementation {
  private:
   // The private methods that return an action add to runs_ or change the state, and return nullopt,
   // or else return a request to the caller.
-
-  void note_records(std::size_t record_count) {
-    if (record_count > 0) {
-      is_idle_ = false;
-      needs_rewind_ = false;
-    }
-  }
 
   void add_contained_entry(const LedgerEntry& entry, bool is_prefix) {
     inputs_.exclude_entry(entry);
@@ -559,7 +519,13 @@ Admission::Admission(InputLedger& ledger, InputDescription description, OverlapP
 
 Admission::~Admission() = default;
 
-void Admission::add_keys(std::span<const RecordKey> keys) { implementation_->add_keys(keys); }
+void Admission::add_keys(std::span<const RecordKey> keys) {
+  std::ranges::copy(keys, implementation_->append_keys(keys.size()).begin());
+}
+
+void Admission::add_packets(std::span<const CapturedPacket> packets, InputFormat format) {
+  compute_record_keys(packets, format, implementation_->append_keys(packets.size()));
+}
 
 void Admission::add_headers(std::span<const PacketHeader> headers, const TimeRange& period) {
   implementation_->add_headers(headers, period);

@@ -58,6 +58,7 @@ class Admission {
   ~Admission();
 
   // For a capture or a socket.
+  void add_packets(std::span<const CapturedPacket> packets, InputFormat format);
   void add_keys(std::span<const RecordKey> keys);
   // For a .hdr input or an interface. `period` is when the headers were captured or read.
   void add_headers(std::span<const PacketHeader> headers, const TimeRange& period);

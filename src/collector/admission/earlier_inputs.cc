@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "collector/admission/admission.h"
+#include "collector/ledger/key_kernels.h"
 
 namespace trafmat {
 
@@ -47,14 +48,20 @@ void EarlierInputs::exclude_entry(const LedgerEntry& entry) {
 }
 
 std::size_t EarlierInputs::count_uncovered_keys(std::span<const RecordKey> keys) {
+  constexpr std::size_t kBlockKeyCount = 512;
   std::size_t index = 0;
   while (index < keys.size()) {
     const Interval& interval = find_interval(keys[index].time);
     if (!interval.ranges.empty()) {
       break;
     }
-    const TimeRange times = interval.times;
-    while (index < keys.size() && keys[index].time - times.begin <= times.end - times.begin) {
+    const auto block = keys.subspan(index, std::min(keys.size() - index, kBlockKeyCount));
+    const TimeRange bounds = compute_key_bounds(block).times;
+    if (interval.times.contains(bounds.begin) && interval.times.contains(bounds.end)) {
+      index += block.size();
+      continue;
+    }
+    while (interval.times.contains(keys[index].time)) {
       ++index;
     }
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "collector/ledger/key_kernels.h"
+
 namespace trafmat {
 namespace {
 
@@ -48,10 +50,13 @@ void InputSummary::add_keys(std::span<const RecordKey> keys) {
     first_key_ = keys.front();
   }
   chain_.add_keys(keys);
+  const bool has_one_interface = has_times_ && compute_key_bounds(keys).has_one_interface;
   while (has_times_ && !keys.empty()) {
     const InterfaceId id = keys.front().interface;
     const auto end =
-        std::ranges::find_if(keys, [&](const RecordKey& key) { return key.interface != id; });
+        has_one_interface
+            ? keys.end()
+            : std::ranges::find_if(keys, [&](const RecordKey& key) { return key.interface != id; });
     get_interface(id).add_keys({keys.begin(), end});
     keys = {end, keys.end()};
   }

@@ -3,13 +3,10 @@
 #include <algorithm>
 #include <bit>
 
+#include "collector/ledger/key_kernels.h"
+
 namespace trafmat {
 namespace {
-
-// Of the hexadecimal digits of pi.
-constexpr std::uint64_t kTimeSalt = 0xA4093822299F31D0;
-constexpr std::uint64_t kHashSalt = 0x082EFA98EC4E6C89;
-constexpr std::uint64_t kOffsetFactor = 0x452821E638D01377;
 
 CaptureTime shift_time(CaptureTime time, __int128 shift) {
   return static_cast<CaptureTime>(std::clamp<__int128>(time + shift, 0, UINT64_MAX));
@@ -23,18 +20,11 @@ bool covers_key(const InterfaceRanges& ranges, const RecordKey& key) {
   });
 }
 
-// The digest is a sum of a hash of each key and its offset, so no step waits for a multiplication.
 void KeyChain::add_keys(std::span<const RecordKey> keys) {
   while (!keys.empty()) {
     const std::uint64_t prefix_end = std::bit_ceil(record_count + 1);
     const std::size_t key_count = std::min<std::uint64_t>(keys.size(), prefix_end - record_count);
-    std::uint64_t salt = kHashSalt + (record_count * kOffsetFactor);
-    std::uint64_t sum = digest;
-    for (const RecordKey& key : keys.first(key_count)) {
-      sum += fold_product(key.time ^ kTimeSalt, key.hash ^ salt);
-      salt += kOffsetFactor;
-    }
-    digest = sum;
+    digest += sum_key_hashes(keys.first(key_count), record_count);
     record_count += key_count;
     keys = keys.subspan(key_count);
     if (record_count == prefix_end) {

@@ -20,8 +20,9 @@ constexpr std::size_t kHashedDatagramBytes = 28;
 std::uint32_t hash_ipv4_header(const std::uint8_t* header) {
   // Bytes 2 to 9, without the time to live.
   const std::uint64_t fields = load_unaligned<std::uint64_t>(header + 2) & 0xFF00FFFFFFFFFFFF;
-  const std::uint64_t hash =
-      fold_product(fields ^ kFieldSalt, load_unaligned<std::uint64_t>(header + 12) ^ kAddressSalt);
+  const auto product = static_cast<unsigned __int128>(fields ^ kFieldSalt) *
+                       (load_unaligned<std::uint64_t>(header + 12) ^ kAddressSalt);
+  const auto hash = static_cast<std::uint64_t>(product ^ (product >> 64));
   return static_cast<std::uint32_t>(hash ^ (hash >> 32));
 }
 
@@ -49,15 +50,21 @@ std::uint32_t hash_prefix(ByteSpan bytes, std::size_t max_bytes, std::uint64_t s
 
 void compute_record_keys(std::span<const CapturedPacket> packets, InputFormat format,
                          std::vector<RecordKey>& keys) {
-  const bool has_samples = format == InputFormat::kSflow || format == InputFormat::kIpfix;
   keys.resize(packets.size());
-  RecordKey* key = keys.data();
-  for (const CapturedPacket& packet : packets) {
+  compute_record_keys(packets, format, std::span(keys));
+}
+
+void compute_record_keys(std::span<const CapturedPacket> packets, InputFormat format,
+                         std::span<RecordKey> keys) {
+  TRAFMAT_CHECK(keys.size() == packets.size());
+  const bool has_samples = format == InputFormat::kSflow || format == InputFormat::kIpfix;
+  for (std::size_t index = 0; index < packets.size(); ++index) {
+    const CapturedPacket& packet = packets[index];
     const std::uint8_t* header = has_samples ? nullptr : find_plain_ipv4_header(packet);
-    key->hash = header != nullptr ? hash_ipv4_header(header) : hash_packet(packet, has_samples);
-    key->time = packet.timestamp;
-    key->interface = packet.interface;
-    ++key;
+    RecordKey& key = keys[index];
+    key.time = packet.timestamp;
+    key.interface = packet.interface;
+    key.hash = header != nullptr ? hash_ipv4_header(header) : hash_packet(packet, has_samples);
   }
 }
 

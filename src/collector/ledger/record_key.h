@@ -27,12 +27,6 @@ struct RecordKey {
   InterfaceId interface = kUnnamedInterface;
 };
 
-// Returns the high half of the product, XOR its low half.
-[[nodiscard]] inline std::uint64_t fold_product(std::uint64_t left, std::uint64_t right) {
-  const unsigned __int128 product = static_cast<unsigned __int128>(left) * right;
-  return static_cast<std::uint64_t>(product >> 64) ^ static_cast<std::uint64_t>(product);
-}
-
 // For a header of a .hdr input, which has no time. A spool does not keep the addresses of an
 // invalid header, so they are left out.
 [[nodiscard]] inline RecordKey make_header_key(const PacketHeader& header) {
@@ -46,5 +40,8 @@ struct RecordKey {
 // Ledgers store the results, so the function must never change.
 void compute_record_keys(std::span<const CapturedPacket> packets, InputFormat format,
                          std::vector<RecordKey>& keys);
+// Likewise, for as many `keys` as packets.
+void compute_record_keys(std::span<const CapturedPacket> packets, InputFormat format,
+                         std::span<RecordKey> keys);
 
 }  // namespace trafmat

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "collector/ledger/key_kernels.h"
+
 namespace trafmat {
 
 void TimeRanges::add_range(TimeRange range) {
@@ -24,6 +26,7 @@ void TimeRanges::add_range(TimeRange range) {
 }
 
 void TimeRanges::add_times(std::span<const RecordKey> keys) {
+  const TimeRange bounds = compute_key_bounds(keys).times;
   for (auto key = keys.begin(); key != keys.end();) {
     const CaptureTime time = (key++)->time;
     add_range({time, time});
@@ -32,6 +35,10 @@ void TimeRanges::add_times(std::span<const RecordKey> keys) {
     const CaptureTime limit = next == ranges_.end() ? UINT64_MAX : next->begin - kMinPause - 1;
     TimeRange range = next[-1];
     const CaptureTime max_end = range.end + std::min(kMinPause, limit - range.end);
+    if (range.begin <= bounds.begin && bounds.end <= max_end) {
+      next[-1].end = std::max(range.end, bounds.end);
+      return;
+    }
     for (; key != keys.end() && key->time - range.begin <= max_end - range.begin; ++key) {
       range.end = std::max(range.end, key->time);
     }
