@@ -21,7 +21,8 @@ std::vector<LogRecord> select_records(const std::vector<LogRecord>& records,
       if (request.key == Key::kTime) {
         selected.clear();
       }
-      selected.push_back({metadata, request.with_payload ? payload : SharedBytes()});
+      selected.push_back(request.with_payload ? LogRecord{metadata, payload, ledger}
+                                              : LogRecord{metadata});
     }
   }
   return selected;
