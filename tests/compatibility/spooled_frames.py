@@ -53,7 +53,7 @@ class Scenario:
             write_input(collector, parts[0])
             wait_until(lambda: get_feed_status(self.cluster, self.feed).get("valid_packets"))
             node_pid = (self.cluster.restarted_nodes[0].pid if self.cluster.restarted_nodes
-                       else self.cluster.nodes[0]["pid"])
+                        else self.cluster.nodes[0]["pid"])
             wait_until(lambda: not list(self.spool_directory.glob("*.group")))
             suspend_process(node_pid)
             path = self.spool_part(collector, parts[1])

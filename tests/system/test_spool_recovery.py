@@ -139,7 +139,8 @@ def test_consecutive_pipes_share_a_spool_directory(cluster, tmp_path):  # noqa: 
     wait_for_seen_packets(cluster, 300)
 
 
-def test_spool_of_a_misspelled_feed_name_does_not_block_a_collector(cluster, tmp_path):  # noqa: F811
+def test_spool_of_a_misspelled_feed_name_does_not_block_a_collector(
+        cluster, tmp_path):  # noqa: F811
     spool_directory = tmp_path / "spool"
     crash_before_session(cluster, spool_directory, [HEADER * 100], HDR_OPTION, feed="misspelled")
     paths = list(spool_directory.glob("*.records"))

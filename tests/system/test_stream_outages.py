@@ -94,7 +94,8 @@ def test_payloads_of_a_pipe_take_no_buffer(cluster, start_seconds, has_session):
 def test_pipe_that_ends_during_the_outage_is_delivered(
         cluster, start_seconds, has_session, is_terminated):  # noqa: F811
     """After SIGTERM, the node must restart within kShutdownTimeout."""
-    with ThreadPoolExecutor() as pool, open_collector_in_outage(cluster, has_session, "-") as collector:
+    with (ThreadPoolExecutor() as pool,
+          open_collector_in_outage(cluster, has_session, "-") as collector):
         pool.submit(write_input, collector, make_capture(start_seconds, 100_000)).result(
             TIMEOUT_SECONDS)
         wait_until_read(collector.stdin)
@@ -125,9 +126,12 @@ def test_outage_hides_no_gap_in_the_samples(
     spool_directory, port = tmp_path / "spool", find_free_udp_port()
     agent = SflowAgent(1)
     datagrams = [agent.make_datagram(make_valid_headers(1)) for _ in range(20)]
-    collect_pipe(cluster, make_datagram_capture(datagrams[:10 - missing_count], int(time.time()) - 5), "--input-format=sflow")
-    with open_collector_in_outage(cluster, has_session, "--input-format=sflow", "--spool-dir",
-                         spool_directory, f"udp://:{port}" if is_socket else "-") as collector:
+    collect_pipe(cluster,
+                 make_datagram_capture(datagrams[:10 - missing_count], int(time.time()) - 5),
+                 "--input-format=sflow")
+    with open_collector_in_outage(
+            cluster, has_session, "--input-format=sflow", "--spool-dir", spool_directory,
+            f"udp://:{port}" if is_socket else "-") as collector:
         if is_socket:
             with socket.socket(type=socket.SOCK_DGRAM) as sender:
                 for datagram in datagrams[10:]:
@@ -148,8 +152,9 @@ def test_outage_hides_no_gap_in_the_samples(
 def test_second_fault_hides_no_gap_before_a_pipe_within_an_outage(
         cluster, tmp_path, start_seconds, is_killed, missing_count):  # noqa: F811
     options = ["--input-format=sflow", "--spool-dir", tmp_path / "spool"]
-    captures = [make_sample_capture(make_sflow_packet, indexes, start_seconds + index) for
-                index, indexes in enumerate([range(10 - missing_count), range(10, 20), range(20, 30)])]
+    ranges = [range(10 - missing_count), range(10, 20), range(20, 30)]
+    captures = [make_sample_capture(make_sflow_packet, indexes, start_seconds + index)
+                for index, indexes in enumerate(ranges)]
     collect_pipe(cluster, captures[0], *options)
     with open_collector_in_outage(cluster, False, *options, "-") as collector:
         write_input(collector, captures[1])
@@ -173,8 +178,8 @@ def test_first_packets_of_a_pipe_are_spooled_without_the_feed(
     make_packet = make_ipfix_packet if input_format == "ipfix" else make_sflow_packet
     option = f"--input-format={input_format}"
     collect_pipe(cluster, make_sample_capture(make_packet, range(10), start_seconds), option)
-    crash_before_session(cluster, tmp_path / "spool",
-                         [make_sample_capture(make_packet, range(10, 20), start_seconds + 1)], option)
+    content = make_sample_capture(make_packet, range(10, 20), start_seconds + 1)
+    crash_before_session(cluster, tmp_path / "spool", [content], option)
 
     deliver_spool(cluster, tmp_path / "spool")
 
@@ -189,7 +194,8 @@ def test_stream_that_is_stopped_during_the_outage_is_no_loss(
     port = find_free_udp_port()
     name, send_packets = (request.getfixturevalue("interface") if input_kind == "interface"
                           else ("-" if input_kind == "pipe" else f"udp://:{port}", None))
-    with open_collector_in_outage(cluster, has_session, "--spool-dir", tmp_path / "spool", name) as collector:
+    with open_collector_in_outage(
+            cluster, has_session, "--spool-dir", tmp_path / "spool", name) as collector:
         if input_kind == "pipe":
             write_input(collector, make_capture(start_seconds, 100))
             wait_until_read(collector.stdin)
