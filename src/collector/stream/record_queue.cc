@@ -8,7 +8,9 @@ namespace {
 
 // One thread compresses the headers of a scan more slowly than an interface delivers them.
 constexpr int kCompressionThreadCount = 3;
-constexpr Duration kPollInterval = std::chrono::milliseconds(20);
+constexpr Duration kPollInterval = std::chrono::milliseconds(kStopPollMilliseconds);
+// The writer frees memory without notice.
+constexpr Duration kFullPollInterval = std::chrono::milliseconds(20);
 constexpr Duration kSpoolRetryInterval = std::chrono::seconds(1);
 // Reading a live source's statistics takes system calls.
 constexpr Duration kStatisticsInterval = std::chrono::milliseconds(200);
@@ -104,7 +106,7 @@ void RecordQueue::read_source() {
   lock.lock();
   is_source_ended_ = true;
   consumer_wakeup_.notify_all();
-  background_wakeup_.notify_all();
+  compressor_wakeup_.notify_one();
   lock.unlock();
   source_.reset();
 }
@@ -123,7 +125,7 @@ bool RecordQueue::wait_for_room() {
       return true;
     }
     if (!has_memory) {
-      background_wakeup_.notify_all();
+      compressor_wakeup_.notify_one();
     }
     const bool can_free_memory =
         !batches_.empty() || (config_.spool != nullptr && !status_.spool_error) ||
@@ -131,7 +133,7 @@ bool RecordQueue::wait_for_room() {
     if (is_live && !can_free_memory && Clock::now() >= consume_time_ + kStallTimeout) {
       return false;
     }
-    reader_wakeup_.wait_for(lock, kPollInterval);
+    reader_wakeup_.wait_for(lock, kFullPollInterval);
   }
 }
 
@@ -149,22 +151,25 @@ void RecordQueue::add_batch(const RecordBatch& batch) {
   raw_bytes_ += byte_count;
   batch_bytes_ += byte_count;
   batches_.push_back(std::move(queued));
+  if (Clock::now() >= get_cut_time()) {
+ compressor_wakeup_.notify_one();
+}
   consumer_wakeup_.notify_all();
 }
 
-std::shared_ptr<RecordQueue::Chunk> RecordQueue::cut_chunk() {
+TimePoint RecordQueue::get_cut_time() const {
   if (batches_.empty()) {
-    return nullptr;
+    return TimePoint::max();
   }
   // A consumer that keeps up makes room sooner than compression.
   const bool is_waiting = !status_.is_consumed || !chunks_.empty();
   const bool is_memory_short =
       is_reader_blocked_ ||
       batch_bytes_ >= std::min<std::uint64_t>(config_.max_buffered_bytes / 4, kMaxChunkBytes);
-  if (!is_aborted_ && !(is_waiting && is_memory_short) &&
-      Clock::now() < batches_.front().read_time + config_.spool_delay) {
-    return nullptr;
-  }
+  return is_aborted_ || (is_waiting && is_memory_short) ? TimePoint::min() : batches_.front().read_time + config_.spool_delay;
+}
+
+std::shared_ptr<RecordQueue::Chunk> RecordQueue::cut_chunk() {
   const auto chunk = std::make_shared<Chunk>();
   RecordChunk records{.input = config_.input, .is_live = is_live_.value_or(false)};
   const std::uint64_t source_begin = batches_begin_;
@@ -187,11 +192,12 @@ std::shared_ptr<RecordQueue::Chunk> RecordQueue::cut_chunk() {
 void RecordQueue::compress_chunks() {
   std::unique_lock lock(mutex_);
   while (!is_shut_down_) {
+    if (Clock::now() < get_cut_time()) {
+ compressor_wakeup_.wait(lock);
+ continue;
+}
     const std::shared_ptr<Chunk> chunk = cut_chunk();
-    if (!chunk) {
-      background_wakeup_.wait_for(lock, kPollInterval);
-      continue;
-    }
+    compressor_wakeup_.notify_one();  // Further batches can be due.
     std::shared_ptr<const RecordChunk> records = chunk->records;
     lock.unlock();
     auto bytes = std::make_shared<const std::string>(serialize_chunk(*records));
@@ -200,7 +206,7 @@ void RecordQueue::compress_chunks() {
       status_.buffered_bytes += bytes->size() - chunk->raw_bytes;
       chunk->bytes = std::move(bytes);
       chunk->records.reset();
-      background_wakeup_.notify_all();
+      spooler_wakeup_.notify_all();
       reader_wakeup_.notify_all();
     }
     lock.unlock();
@@ -230,8 +236,14 @@ void RecordQueue::spool_chunks() {
     if (!chunk) {
       status_.spool_error.reset();
     }
-    if (config_.spool == nullptr || !chunk || !chunk->bytes || Clock::now() < write_time) {
-      background_wakeup_.wait_for(lock, kPollInterval);
+    // Only this thread has a timer, because each wake-up costs as much as hundreds of packets.
+    const TimePoint now = Clock::now();
+    const TimePoint cut_time = get_cut_time();
+    if (now >= cut_time) {
+ compressor_wakeup_.notify_one();
+}
+    if (config_.spool == nullptr || !chunk || !chunk->bytes || now < write_time) {
+      spooler_wakeup_.wait_until(lock, now < cut_time ? std::min(cut_time, now + kPollInterval) : now + kPollInterval);
       continue;
     }
     const std::shared_ptr<const std::string> bytes = chunk->bytes;
@@ -351,6 +363,7 @@ void RecordQueue::spool_remaining_records() {
   is_aborted_ = true;
   source_stop_ = true;
   reader_wakeup_.notify_all();
+  compressor_wakeup_.notify_one();
   consumer_wakeup_.wait(lock, [&] {
     return is_source_ended_ && (config_.spool == nullptr || status_.spool_error ||
                                 (batches_.empty() && !find_unspooled_chunk()));
@@ -376,7 +389,8 @@ void RecordQueue::stop_threads() {
     is_shut_down_ = true;
     source_stop_ = true;
     reader_wakeup_.notify_all();
-    background_wakeup_.notify_all();
+    compressor_wakeup_.notify_all();
+    spooler_wakeup_.notify_all();
   }
   threads_.clear();
 }

@@ -100,7 +100,9 @@ class RecordQueue final : public RecordSource {
   bool wait_for_room();
   void add_batch(const RecordBatch& batch);
   void compress_chunks();
-  // Moves the oldest batches to a new chunk if they are due. Requires mutex_.
+  // When the oldest batches are due for compression. Requires mutex_.
+  [[nodiscard]] TimePoint get_cut_time() const;
+  // Moves them to a new chunk. Requires mutex_.
   std::shared_ptr<Chunk> cut_chunk();
   void spool_chunks();
   void remove_acknowledged_chunks();
@@ -123,7 +125,8 @@ class RecordQueue final : public RecordSource {
   mutable std::mutex mutex_;  // Guards the members up to threads_.
   std::condition_variable consumer_wakeup_;
   std::condition_variable reader_wakeup_;
-  std::condition_variable background_wakeup_;
+  std::condition_variable compressor_wakeup_;
+  std::condition_variable spooler_wakeup_;
   // The queue: the chunks precede the batches.
   std::deque<std::shared_ptr<Chunk>> chunks_;
   std::deque<QueuedBatch> batches_;
