@@ -95,6 +95,23 @@ struct SpoolRecoveryTest : testing::Test {
     return verdicts;
   }
 
+  // Requires that the plan's frames have all updates of the ledger.
+  [[nodiscard]] std::vector<wire::LedgerUpdate> collect_table() const {
+    std::map<std::uint64_t, wire::LedgerUpdate> updates;
+    for (const RecoveredGroup& group : plan.groups) {
+      for (const wire::LedgerUpdate& update : group.descriptor.ledger_updates()) {
+        updates[update.key()] = update;
+      }
+    }
+    std::vector<wire::LedgerUpdate> table;
+    for (const auto& [key, update] : updates) {
+      if (!update.value().empty()) {
+        table.push_back(update);
+      }
+    }
+    return table;
+  }
+
   std::vector<Descriptor> frames;
   wire::OpenSessionResponse session;
   SpoolProgress progress;
@@ -128,6 +145,27 @@ TEST_F(SpoolRecoveryTest, FrameInWhichACopyEndsIsOneLoss) {
 TEST_F(SpoolRecoveryTest, FeedThatAnotherInputHasMovedToAFramesPositionIsCompared) {
   collect_other_input(make_keys(150, 250));
   EXPECT_EQ(plan_recovery(), "SLLS");
+}
+
+TEST_F(SpoolRecoveryTest, CompleteCopyFillsTheGapOfALostFrame) {
+  collect_other_input(make_keys(0, 150));
+  ASSERT_EQ(plan_recovery(), "DLSS");
+  ledger = InputLedger::parse_table(collect_table(), kCursorKey).value();
+
+  Admission admission(ledger, {}, OverlapPolicy::kSkip);
+  admission.add_keys(make_keys(0, 450));
+  admission.end_input(/*is_final=*/true);
+  std::uint64_t sent_count = 0;
+  for (Decision decision;
+       (decision = admission.get_decision()).action != Decision::Action::kNeedsRecords;) {
+    if (decision.action == Decision::Action::kNeedsEarlierKeys) {
+      admission.set_earlier_keys_unavailable();
+      continue;
+    }
+    sent_count += decision.action == Decision::Action::kSend ? decision.record_count : 0;
+    admission.advance_entry(decision.record_count);
+  }
+  EXPECT_EQ(sent_count, 100U);
 }
 
 TEST_F(SpoolRecoveryTest, LongerCopyAlsoCoversUndecodedRecords) {

@@ -152,8 +152,8 @@ void RecordQueue::add_batch(const RecordBatch& batch) {
   batch_bytes_ += byte_count;
   batches_.push_back(std::move(queued));
   if (Clock::now() >= get_cut_time()) {
- compressor_wakeup_.notify_one();
-}
+    compressor_wakeup_.notify_one();
+  }
   consumer_wakeup_.notify_all();
 }
 
@@ -166,7 +166,9 @@ TimePoint RecordQueue::get_cut_time() const {
   const bool is_memory_short =
       is_reader_blocked_ ||
       batch_bytes_ >= std::min<std::uint64_t>(config_.max_buffered_bytes / 4, kMaxChunkBytes);
-  return is_aborted_ || (is_waiting && is_memory_short) ? TimePoint::min() : batches_.front().read_time + config_.spool_delay;
+  return is_aborted_ || (is_waiting && is_memory_short)
+             ? TimePoint::min()
+             : batches_.front().read_time + config_.spool_delay;
 }
 
 std::shared_ptr<RecordQueue::Chunk> RecordQueue::cut_chunk() {
@@ -193,9 +195,9 @@ void RecordQueue::compress_chunks() {
   std::unique_lock lock(mutex_);
   while (!is_shut_down_) {
     if (Clock::now() < get_cut_time()) {
- compressor_wakeup_.wait(lock);
- continue;
-}
+      compressor_wakeup_.wait(lock);
+      continue;
+    }
     const std::shared_ptr<Chunk> chunk = cut_chunk();
     compressor_wakeup_.notify_one();  // Further batches can be due.
     std::shared_ptr<const RecordChunk> records = chunk->records;
@@ -240,10 +242,11 @@ void RecordQueue::spool_chunks() {
     const TimePoint now = Clock::now();
     const TimePoint cut_time = get_cut_time();
     if (now >= cut_time) {
- compressor_wakeup_.notify_one();
-}
+      compressor_wakeup_.notify_one();
+    }
     if (config_.spool == nullptr || !chunk || !chunk->bytes || now < write_time) {
-      spooler_wakeup_.wait_until(lock, now < cut_time ? std::min(cut_time, now + kPollInterval) : now + kPollInterval);
+      spooler_wakeup_.wait_until(
+          lock, now < cut_time ? std::min(cut_time, now + kPollInterval) : now + kPollInterval);
       continue;
     }
     const std::shared_ptr<const std::string> bytes = chunk->bytes;

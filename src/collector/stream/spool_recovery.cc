@@ -114,7 +114,13 @@ class FramePlanner {
     if (entry != nullptr && has_complete_file(*entry)) {
       open_streams_.insert(frame.extent().stream_id());
     }
-    TRAFMAT_TRY(ledger_.merge_updates(updates));
+    const bool has_gap = entry != nullptr ? entry->chain.record_count < frame.extent().entry_begin()
+                                          : follows_gap || !lost_frames_.empty();
+    if (!is_next && (has_gap || detached_entries_.contains(frame.extent().entry_id()))) {
+      TRAFMAT_TRY(merge_after_gap(frame.extent(), updates));
+    } else {
+      TRAFMAT_TRY(ledger_.merge_updates(updates));
+    }
     Descriptor sent = frame;
     wire::FrameAnnotations& annotations = *sent.mutable_annotations();
     annotations.clear_is_live();
@@ -134,6 +140,36 @@ class FramePlanner {
     return {};
   }
 
+  // The chain of the frame's entry includes records that the feed lacks, so a copy would be skipped
+  // whole. The frame gets an entry without a chain instead, which has only its period.
+  Status merge_after_gap(const wire::StreamExtent& extent,
+                         std::span<const wire::LedgerUpdate> updates) {
+    const LedgerEntry* entry = ledger_.find_entry(extent.entry_id());
+    const std::optional<LedgerEntry> previous =
+        entry != nullptr ? std::optional(*entry) : std::nullopt;
+    TRAFMAT_TRY(ledger_.merge_updates(updates));
+    entry = ledger_.find_entry(extent.entry_id());
+    if (entry == nullptr || entry->is_hdr) {
+      return {};
+    }
+    const auto [position, is_new] = detached_entries_.try_emplace(extent.entry_id());
+    LedgerEntry& detached = position->second;
+    if (is_new) {
+      detached.id =
+          previous ? ledger_.choose_entry_id(entry->first_key, extent.source_end()) : entry->id;
+      detached.clock_offset = entry->clock_offset;
+    }
+    detached.chain.record_count += extent.entry_end() - extent.entry_begin();
+    if (extent.max_time() != 0) {
+      detached.ranges[kUnnamedInterface].add_range({extent.min_time(), extent.max_time()});
+    }
+    if (previous) {
+      ledger_.put_entry(*previous);
+    }
+    ledger_.put_entry(detached);
+    return {};
+  }
+
   // `entry` has the id of `extent`, or is null. `updates` are those of the frame.
   Result<Verdict> compare_with_ledger(const wire::StreamExtent& extent, const LedgerEntry* entry,
                                       std::vector<wire::LedgerUpdate> updates) const {
@@ -144,7 +180,10 @@ class FramePlanner {
     if (extent.max_time() == 0 || (own_entry != nullptr && own_entry->is_hdr)) {
       return Verdict::kAbsent;  // Without capture times, no other input is a copy.
     }
-    if (entry != nullptr) {
+    const auto detached = detached_entries_.find(extent.entry_id());
+    const EntryId own_id =
+        detached != detached_entries_.end() ? detached->second.id : extent.entry_id();
+    if (entry != nullptr && detached == detached_entries_.end()) {
       if (own_entry == nullptr || !have_common_prefix(own_entry->chain, entry->chain)) {
         return Verdict::kAmbiguous;
       }
@@ -154,9 +193,8 @@ class FramePlanner {
       }
     }
     const TimeRange period{extent.min_time(), extent.max_time()};
-    return ledger_.overlaps_other_input(extent.entry_id(), period, context_.clock_offset)
-               ? Verdict::kAmbiguous
-               : Verdict::kAbsent;
+    return ledger_.overlaps_other_input(own_id, period, context_.clock_offset) ? Verdict::kAmbiguous
+                                                                               : Verdict::kAbsent;
   }
 
   void add_progress(const wire::LedgerUpdate& update) {
@@ -195,6 +233,7 @@ class FramePlanner {
   // After the planned groups. The sequence is unset once one of them is not at its own position.
   std::optional<std::uint64_t> sequence_;
   std::set<std::uint64_t> open_streams_;
+  std::map<EntryId, LedgerEntry> detached_entries_;  // Of merge_after_gap(), by the original id.
   // For the next group.
   PacketLoss loss_;
   std::vector<Descriptor> lost_frames_;

@@ -108,8 +108,9 @@ Result<InputOutcome> StreamCollector::send_stream(Stream& stream) {
     finish_spooled_stream(stream);
   }
   stream.queue.discard_records();
-  TRAFMAT_TRY(!outcome.error && spool_delivery_.has_unclosed_stream() ? sink.state_open_streams()
-                                                                      : sink.flush());
+  TRAFMAT_TRY(!outcome.error && !stop_ && spool_delivery_.has_unclosed_stream()
+                  ? sink.state_open_streams()
+                  : sink.flush());
   TRAFMAT_TRY(sink.select_stream(0));
   if (spool != nullptr) {
     static_cast<void>(spool->remove_stream_marker(stream.id));
