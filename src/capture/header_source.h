@@ -52,9 +52,6 @@ struct InputStatistics {
   std::uint64_t merged_packet_count = 0;  // Each counted once for an unknown number of packets.
   // What most packets carry, if the input's options do not decode it.
   CarriedPayload undecoded_payload = CarriedPayload::kNone;
-  // Set by a collector. Whether the packets were sent although the feed has other input of the same
-  // period.
-  bool shares_period = false;
   std::optional<SampleStatistics> samples;
   StatusCounts status_counts{};  // Of all headers so far. Only Input's sources set it.
   // The fraction of a regular file that has been read.

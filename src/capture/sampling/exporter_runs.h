@@ -30,7 +30,7 @@ class ExporterRuns {
   // Makes the run of the datagram at `position` and `time` the current one. Before a change, calls
   // `suspend_run()`. `make_earlier_run(current)` returns the initial state of a new one.
   void select_run(const auto& position, CaptureTime time, auto suspend_run, auto make_earlier_run) {
-    const bool is_earlier = time + kMaxReorderTime < last_time_;
+    const bool is_earlier = time < last_time_;
     if (is_earlier || !suspended_.empty()) [[unlikely]] {
       if (current_.fills_open_gap(position)) {
         return;
@@ -54,7 +54,7 @@ class ExporterRuns {
         suspended_.emplace_back(last_time_, std::exchange(current_, make_earlier_run(current_)));
       }
       std::erase_if(suspended_,
-                    [&](const Entry& entry) { return entry.first + kMaxReorderTime < time; });
+                    [&](const Entry& entry) { return entry.first + kResumeTimeout < time; });
     }
     last_time_ = time;
   }
@@ -64,8 +64,8 @@ class ExporterRuns {
  private:
   using Entry = std::pair<CaptureTime, Run>;  // With the time of its last datagram.
 
-  // Timestamps from several receive queues are slightly out of order.
-  static constexpr CaptureTime kMaxReorderTime = kMicrosecondsPerSecond / 10;
+  // A suspended run is discarded once the current one has passed its end by this much.
+  static constexpr CaptureTime kResumeTimeout = kMicrosecondsPerSecond / 10;
   static constexpr std::size_t kMaxSuspendedCount = 8;
 
   Run current_;
