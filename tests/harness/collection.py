@@ -1,7 +1,9 @@
 """Runs `collect`, and waits for its packets."""
 
 import contextlib
+import fcntl
 import subprocess
+import termios
 
 from harness.processes import BINARY, run_trafmat, wait_until
 
@@ -25,6 +27,10 @@ def open_collector(cluster, *arguments, feed="0", first_message=b"collecting"):
 def write_input(collector, content):
     collector.stdin.write(content)
     collector.stdin.flush()
+
+
+def is_pipe_empty(pipe):
+    return fcntl.ioctl(pipe, termios.FIONREAD, bytes(4)) == bytes(4)
 
 
 def run_collect(cluster, *arguments, feed=0, **options):

@@ -6,7 +6,7 @@ import subprocess
 import time
 
 import pytest
-from harness.collection import open_collector, run_collect, write_input
+from harness.collection import is_pipe_empty, open_collector, run_collect, write_input
 from harness.processes import TIMEOUT_SECONDS, wait_until
 from system.test_directory_listings import make_sflow_capture, make_udp_record
 from system.test_rotated_files import (  # noqa: F401
@@ -124,15 +124,17 @@ def collect_spooled_pipe(cluster, spool_directory, content):  # noqa: F811
     assert collector.returncode == 0, messages
 
 
-def collect_pipe_during_outage(cluster, spool_directory, content):  # noqa: F811
+def collect_pipe_during_outage(cluster, spool_directory, content,  # noqa: F811
+                               options=IPFIX_OPTIONS):
     """Leaves the samples of `content` in the spool."""
     cluster.kill_node(0)
-    with open_collector(cluster, *IPFIX_OPTIONS, "--spool-dir", spool_directory, "-",
+    with open_collector(cluster, *options, "--spool-dir", spool_directory, "-",
                         first_message=b"retrying") as collector:
         write_input(collector, content)
-        wait_until(lambda: list(spool_directory.glob("*.running")))
+        wait_until(lambda: is_pipe_empty(collector.stdin))
         collector.stdin.close()
-        wait_until(lambda: not list(spool_directory.glob("*.running")))
+        collector.terminate()
+        assert collector.wait(TIMEOUT_SECONDS) == 1
     cluster.restart_node(0)
 
 
@@ -200,11 +202,9 @@ def wait_for_counts(cluster, valid_count):  # noqa: F811
 
 
 @pytest.mark.parametrize("is_piped", [False, True])
-@pytest.mark.parametrize("template_offset, is_cached, lost_count", [
-    (0, False, 0), (5, False, 25), (0, True, 0), (5, True, 0)])
+@pytest.mark.parametrize("template_offset", [0, 5])
 def test_copy_of_a_pipe_that_crashed_during_an_outage_resumes(
-        cluster, directory, tmp_path, is_piped, template_offset, is_cached,  # noqa: F811
-        lost_count):
+        cluster, directory, tmp_path, is_piped, template_offset):  # noqa: F811
     """Exporter 2 repeats its template `template_offset` messages after exporter 1."""
     first_index = (int(time.time()) + 3600 - 1_700_000_000) * 1000
 
@@ -222,11 +222,11 @@ def test_copy_of_a_pipe_that_crashed_during_an_outage_resumes(
 
     spool_directory = tmp_path / "spool"
     options = [*IPFIX_OPTIONS, "--spool-dir", spool_directory]
-    run_collect(cluster, *(options if is_cached else IPFIX_OPTIONS), write_capture(0, 10))
+    run_collect(cluster, *IPFIX_OPTIONS, write_capture(0, 10))
     cluster.kill_node(0)
     with open_collector(cluster, *options, "-", first_message=b"retrying") as collector:
         write_input(collector, write_capture(10, 30).read_bytes())
-        wait_until(lambda: list(spool_directory.glob("*.group")))
+        wait_until(lambda: list(spool_directory.glob("*.records")))
     cluster.restart_node(0)
 
     for end in (50, 60):
@@ -236,6 +236,4 @@ def test_copy_of_a_pipe_that_crashed_during_an_outage_resumes(
             run_collect(cluster, *options, write_capture(10, end))
     run_collect(cluster, *options, write_capture(60, 70))
 
-    counts = wait_for_counts(cluster, 140 - lost_count)
-    assert counts[:2] == [140 - lost_count, lost_count]
-    assert is_piped or counts[2] == 0
+    assert wait_for_counts(cluster, 140) == [140, 0, 0]

@@ -91,7 +91,9 @@ def write_drop_counts(path, samples):
     ([(10 * index, index) for index in range(30)], 29),
     ([(50, 100), (1, 0), (2, 0), (20, 120)], 120),
     ([(1, 0), (100, 50), (2, 0), (101, 50), (3, 0), (120, 55), (4, 0), (121, 55)], 5),
-], ids=["last", "early", "repeated", "always", "after_reset", "second_sampler"])
+    ([(1, 0), (100, 50), (101, 50)], 50),
+], ids=["last", "early", "repeated", "always", "after_reset", "second_sampler",
+        "undecidable_sampler"])
 def test_drops_at_an_unexplained_sequence_jump_are_lost(tmp_path, samples, expected_count):
     report = analyze_file(write_drop_counts(tmp_path / "0.pcap", samples), "--input-format=sflow")
 

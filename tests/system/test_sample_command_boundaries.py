@@ -149,11 +149,10 @@ def collect_port_captures(cluster, directory, agent_count, port_count):  # noqa:
     return valid_count - ingress_count
 
 
-@pytest.mark.parametrize("agent_count, port_count, max_excess_count",
-                         [(2, 48, 0), (1, 12000, 12000)], ids=["stored_ports", "too_many_ports"])
-def test_excess_of_both_sflow_directions_does_not_grow_with_each_command(
-        cluster, directory, agent_count, port_count, max_excess_count):  # noqa: F811
-    assert collect_port_captures(cluster, directory, agent_count, port_count) <= max_excess_count
+@pytest.mark.parametrize("agent_count, port_count", [(2, 48), (40, 96), (1, 1000), (1, 12000)])
+def test_both_sflow_directions_count_once_across_commands(
+        cluster, directory, agent_count, port_count):  # noqa: F811
+    assert collect_port_captures(cluster, directory, agent_count, port_count) == 0
 
 
 @with_formats
@@ -216,7 +215,7 @@ def test_socket_samples_of_a_quiet_source_are_no_loss(cluster, directory):  # no
     collect_capture(second, make_sflow_datagrams([20]))
     collect_capture(second + 1, [make_ingress_datagram(22, 21), make_quiet_datagram(23, 21)])
 
-    assert read_counts(cluster, 22) == [22, RATE, 0, 1]
+    assert read_counts(cluster, 22) == [22, RATE, 1, 0]
 
 
 def upgrade_after_collection(start_cluster, monkeypatch, directory):  # noqa: F811

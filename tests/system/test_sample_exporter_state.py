@@ -8,14 +8,13 @@ from harness.collection import open_collector, query_whole_feed, run_collect
 from harness.processes import TIMEOUT_SECONDS, wait_until
 from system.test_rotated_files import cluster, directory  # noqa: F401
 from system.test_sample_and_segment_counts import collect_from_socket, make_ingress_datagram
-from system.test_sample_continuation import SUB_AGENT_OFFSET, collect_sflow_capture, replace_word
+from system.test_sample_continuation import collect_sflow_capture
 from system.test_sample_rotations import (
     collect_ipfix, make_periodic_messages, make_sflow_datagrams, write_rotated_file)
 from system.test_sampled_captures import (
     RATE, make_ip_packet, make_ipfix_message, make_ipfix_messages, read_counts, write_capture)
 
 LOOPBACK_SENDER = (0x7F000001, 1)
-DOMAIN_OFFSET = 12
 
 
 def test_deleted_sflow_capture_between_two_others_is_no_loss(cluster, directory):  # noqa: F811
@@ -53,7 +52,7 @@ def test_capture_of_only_options_between_two_commands_is_no_loss(cluster, direct
             collect_ipfix(cluster, write_capture(directory / f"{second}.pcap", messages, second))
 
     assert read_counts(cluster, 17) == [17, RATE, 0, 0]
-    # One skipped header carries the cursor of the options.
+    # One skipped header carries the snapshot with the options.
     assert cluster.api.get_status()["feeds"][0]["seen_packets"] == 18
 
 
@@ -93,26 +92,6 @@ def test_stored_rate_does_not_apply_after_a_discontinuity(
 
     assert result.returncode != 0 and "--ipfix-sampling-rate" in result.stderr
     assert read_counts(cluster, 9) == [9, RATE, 0, 0]
-
-
-def test_cursor_of_many_ipfix_domains_is_accepted(cluster, directory):  # noqa: F811
-    collect_ipfix(cluster, write_capture(directory / "0.pcap", [
-        replace_word(message, DOMAIN_OFFSET, domain)
-        for domain in range(300) for message in make_ipfix_messages(range(2))]))
-
-    assert read_counts(cluster, 300) == [300, RATE, 0, 0]
-
-
-def collect_gap_of_first_sub_agent(cluster, directory, sub_agent_count):  # noqa: F811
-    first, later = make_sflow_datagrams([1, 10])
-    collect_sflow_capture(cluster, directory, 0, [
-        replace_word(first, SUB_AGENT_OFFSET, sub_agent) for sub_agent in range(sub_agent_count)])
-    collect_sflow_capture(cluster, directory, 1, [later])
-    return read_counts(cluster, sub_agent_count + 1)
-
-
-def test_gap_between_commands_is_a_loss_beyond_64_sequences(cluster, directory):  # noqa: F811
-    assert collect_gap_of_first_sub_agent(cluster, directory, 256) == [257, RATE, 0, 1]
 
 
 def test_increase_of_drops_between_commands_is_a_loss_with_two_samplers(
@@ -186,7 +165,7 @@ def test_gap_between_a_socket_and_a_capture_is_a_loss(
     run_collect(cluster, "--input-format=sflow", write_loopback_capture(
         directory / "0.pcap", range(10 + missing_count, 20 + missing_count), next_second))
 
-    assert read_counts(cluster, 20) == [20, RATE, 0, min(missing_count, 1)]
+    assert read_counts(cluster, 20) == [20, RATE, missing_count, 0]
 
 
 def test_socket_samples_between_the_captures_of_one_command_are_no_loss(

@@ -71,22 +71,23 @@ def test_restarted_socket_keeps_ipfix_templates_and_rates(
 
         counts = collect_datagrams(cluster, open_listener, messages, "--input-format=ipfix")
 
-        assert counts == [10 * run + 10, 7, 0, run]
+        assert counts == [10 * run + 10, 7, run * missing_count, 0]
 
 
 def test_socket_applies_no_stored_template_to_a_restarted_exporter(
         cluster, open_listener):  # noqa: F811
-    for messages in ([STATE_MESSAGE, *make_data_messages(range(1, 11))], make_data_messages([2])):
+    for run, messages in enumerate([[STATE_MESSAGE, *make_data_messages(range(1, 11))],
+                                    [make_ipfix_message(2, make_ipfix_sample(99))]]):
         counts = collect_datagrams(cluster, open_listener, messages, "--input-format=ipfix")
 
-        assert counts[0] == 10
+        assert counts == [10, 7, 0, run]
 
 
 def test_restarted_socket_counts_both_sflow_directions_once(cluster, open_listener):  # noqa: F811
     for run in range(3):
         counts = collect_datagrams(cluster, open_listener, make_port_datagrams(run, 1, 24))
 
-    assert (counts[0], *counts[2:]) == (3 * 24, 0, 2)
+    assert (counts[0], *counts[2:]) == (3 * 24, 0, 0)
 
 
 @pytest.mark.parametrize("missing_count", [0, 10])
@@ -98,7 +99,7 @@ def test_gap_between_a_capture_and_a_socket_is_a_loss(
 
     counts = collect_datagrams(cluster, open_listener, make_sflow_datagrams(indexes))
 
-    assert (counts[0], *counts[2:]) == (20, 0, min(missing_count, 1))
+    assert (counts[0], *counts[2:]) == (20, missing_count, 0)
 
 
 def test_socket_continues_the_templates_of_spooled_frames(
@@ -122,11 +123,11 @@ def test_pipe_continues_the_templates_and_sequence_of_spooled_frames(
     with open_collector(cluster, *IPFIX_OPTIONS, "--spool-dir", spool_directory, "-") as collector:
         write_input(collector, captures[0])
         wait_for_counts(cluster, 5)
-        wait_until(lambda: list(spool_directory.glob("*.running")))
+        wait_until(lambda: list(spool_directory.glob("*.open")))
         cluster.kill_node(0)
         write_input(collector, captures[1][len(FILE_HEADER):])
         collector.stdin.close()
-        wait_until(lambda: not list(spool_directory.glob("*.running")))
+        wait_until(lambda: list(spool_directory.glob("*.closed")))
     cluster.restart_node(0)
 
     collect_spooled_pipe(cluster, spool_directory, captures[2])
@@ -141,12 +142,12 @@ def test_gap_before_a_socket_that_began_during_an_outage_is_a_loss(
     cluster.kill_node(0)
     with open_listener("--spool-dir", tmp_path / "spool", first_message=b"retrying") as (_, send):
         send(make_sflow_datagrams(range(20, 100)))
-        wait_until(lambda: list((tmp_path / "spool").glob("*.group")))
+        wait_until(lambda: list((tmp_path / "spool").glob("*.records")))
         cluster.restart_node(0)
         wait_for_counts(cluster, 90)
         send(make_sflow_datagrams([100]))
 
-        assert wait_for_counts(cluster, 91) == [91, 0, 1]
+        assert wait_for_counts(cluster, 91) == [91, 10, 0]
 
 
 def test_socket_that_begins_during_an_outage_keeps_the_sampling_rate(
@@ -163,7 +164,7 @@ def test_socket_that_begins_during_an_outage_keeps_the_sampling_rate(
     with open_listener(
             *options, "--ipfix-sampling-rate=100", first_message=b"retrying") as (_, send):
         send([make_ipfix_message(1, TEMPLATE_SET + make_ipfix_sample(1))])
-        wait_until(lambda: list(spool_directory.glob("*.group")))
+        wait_until(lambda: list(spool_directory.glob("*.records")))
         cluster.restart_node(0)
 
         assert read_counts(cluster, 2)[:2] == [11, 10]
@@ -189,9 +190,9 @@ def test_gap_before_a_pipe_that_outlasts_an_outage_is_a_loss(
     with open_collector(cluster, *IPFIX_OPTIONS, "--spool-dir", tmp_path / "spool", "-",
                         first_message=b"retrying") as collector:
         write_input(collector, captures[1])
-        wait_until(lambda: list((tmp_path / "spool").glob("*.group")))
+        wait_until(lambda: list((tmp_path / "spool").glob("*.records")))
         cluster.restart_node(0)
         wait_for_counts(cluster, 100 - missing_count)
         write_input(collector, captures[2][len(FILE_HEADER):])
 
-        assert wait_for_counts(cluster, 101 - missing_count)[1:] == [0, min(missing_count, 1)]
+        assert wait_for_counts(cluster, 101 - missing_count)[1:] == [missing_count, 0]

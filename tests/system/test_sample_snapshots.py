@@ -1,28 +1,51 @@
-"""Commands that continue many exporters, ports, templates or interrupted captures."""
+"""Commands that continue many exporters, templates or interrupted captures, or a clock step."""
 
 import random
 import struct
 
 import pytest
 from harness.collection import run_collect
-from system.test_rotated_files import cluster, directory  # noqa: F401
+from system.test_rotated_files import FILE_HEADER, cluster, directory  # noqa: F401
+from system.test_sample_and_segment_counts import make_ingress_datagram
 from system.test_sample_command_boundaries import (
-    collect_port_captures, collect_separately, interrupt_follower, make_port_datagrams)
+    collect_separately, interrupt_follower, make_datagrams)
 from system.test_sample_continuation import SOURCE_OFFSET, SUB_AGENT_OFFSET, replace_word
-from system.test_sample_exporter_state import DOMAIN_OFFSET, collect_gap_of_first_sub_agent
 from system.test_sample_rotations import make_sflow_datagrams, write_rotated_file
 from system.test_sampled_captures import (
     RATE, make_ipfix_message, make_ipfix_messages, read_counts, write_capture)
 
+DOMAIN_OFFSET = 12
 UPTIME_OFFSET = 20
 
 
-@pytest.mark.parametrize("exporter_count", [257, 512, 600])
-def test_gap_between_commands_is_a_loss_beyond_256_exporters(
+@pytest.mark.parametrize("exporter_count", [256, 600, 5000])
+def test_gap_between_commands_is_measured_among_many_exporters(
         cluster, directory, exporter_count):  # noqa: F811
-    counts = collect_gap_of_first_sub_agent(cluster, directory, exporter_count)
+    first, later = make_sflow_datagrams([1, 10])
 
-    assert counts == [exporter_count + 1, RATE, 0, 1]
+    collect_separately(cluster, directory, "sflow", [
+        [replace_word(first, SUB_AGENT_OFFSET, index) for index in range(exporter_count)], [later]])
+
+    assert read_counts(cluster, exporter_count + 1) == [exporter_count + 1, RATE, 8, 0]
+
+
+def test_exporters_beyond_the_snapshot_size_are_a_loss(cluster, directory):  # noqa: F811
+    first, later = make_sflow_datagrams([1, 10])
+
+    collect_separately(cluster, directory, "sflow", [
+        [replace_word(first, SUB_AGENT_OFFSET, index) for index in range(30_000)], [later]])
+
+    assert read_counts(cluster, 30_001) == [30_001, RATE, 0, 1]
+
+
+def test_increase_of_drops_is_a_loss_among_many_data_sources(cluster, directory):  # noqa: F811
+    first = [replace_word(make_ingress_datagram(index, 0), SOURCE_OFFSET, 10 + index)
+             for index in range(100)]
+    second = [replace_word(make_ingress_datagram(100, 1, drop_count=5), SOURCE_OFFSET, 10)]
+
+    collect_separately(cluster, directory, "sflow", [first, second])
+
+    assert read_counts(cluster, 101) == [101, RATE, 5, 0]
 
 
 @pytest.mark.parametrize("exporter_count, deletes_files", [(512, True), (600, False)])
@@ -48,33 +71,19 @@ def test_gap_across_a_capture_of_many_other_data_sources_is_a_loss(
     collect_separately(cluster, directory, "sflow", [
         make_sflow_datagrams([1]), others, make_sflow_datagrams([2 + missing_count])])
 
-    assert read_counts(cluster, 102) == [102, RATE, 0, min(missing_count, 1)]
+    assert read_counts(cluster, 102) == [102, RATE, missing_count, 0]
 
 
-@pytest.mark.parametrize("agent_count, port_count", [(1, 1000), (40, 96)])
-def test_both_sflow_directions_count_once_with_many_ports(
-        cluster, directory, agent_count, port_count):  # noqa: F811
-    assert collect_port_captures(cluster, directory, agent_count, port_count) == 0
-
-
-def test_sflow_ports_that_were_not_stored_cause_a_warning(cluster, directory):  # noqa: F811
-    for index in range(2):
-        result = run_collect(cluster, "--input-format=sflow", write_capture(
-            directory / f"{index}.pcap", make_port_datagrams(index, 1, 12000), index))
-
-        assert ("may count twice" in result.stderr) == (index == 1)
-
-
-def test_templates_of_256_ipfix_domains_are_stored(cluster, directory):  # noqa: F811
+def test_templates_of_300_ipfix_domains_are_stored(cluster, directory):  # noqa: F811
     collect_separately(cluster, directory, "ipfix", [
         [replace_word(message, DOMAIN_OFFSET, domain)
-         for domain in range(256) for message in make_ipfix_messages(indexes)]
+         for domain in range(300) for message in make_ipfix_messages(indexes)]
         for indexes in ([0, 1], [2])])
 
-    assert read_counts(cluster, 257) == [512, RATE, 0, 0]
+    assert read_counts(cluster, 301) == [600, RATE, 0, 0]
 
 
-def test_records_of_incompressible_templates_count_or_are_a_loss(cluster, directory):  # noqa: F811
+def test_incompressible_templates_are_stored(cluster, directory):  # noqa: F811
     generator = random.Random(1)
     captures = [[], []]
     for domain in range(256):
@@ -85,19 +94,16 @@ def test_records_of_incompressible_templates_count_or_are_a_loss(cluster, direct
 
     collect_separately(cluster, directory, "ipfix", captures)
 
-    # The cursor keeps the templates of 21 domains. Their compressed size depends on the cluster's
-    # key, and rarely exceeds the limit, which leaves 16. Each other domain states one loss.
-    assert read_counts(cluster, 256 + 16) in [
-        [256 + stored_count, RATE, 0, 256 - stored_count] for stored_count in (21, 16)]
+    assert read_counts(cluster, 257) == [512, RATE, 0, 0]
 
 
 @pytest.mark.parametrize("captures, lost_count", [
     ([(100, 0, 900), (50, 20, 901), (60, 30, 911)], 10),
     ([(50, 10, 901), (100, 0, 900), (60, 20, 911)], 0),
-    ([(100, 0, 10), (50, 20, 900)], 0),
+    ([(100, 0, 10), (50, 20, 900)], 10),
     ([(100, 0, 950), (50, 20, 900)], 0),
-], ids=["clock_step", "time_order", "agent_restart", "sequence_reset"])
-def test_sflow_uptime_distinguishes_a_clock_step_from_an_older_capture(
+], ids=["clock_step", "time_order", "short_uptime", "sequence_reset"])
+def test_earlier_sflow_capture_follows_a_gap_if_its_sequence_and_uptime_are_later(
         cluster, directory, captures, lost_count):  # noqa: F811
     for second, sequence, uptime_seconds in 2 * captures:
         collect_separately(cluster, directory, "sflow", [[
@@ -130,6 +136,35 @@ def test_gap_at_a_clock_step_that_a_pending_capture_fills_is_no_loss(
     run_collect(cluster, "--input-format=sflow", directory)
 
     assert read_counts(cluster, 30) == [30, RATE, 0, 0]
+
+
+@pytest.mark.parametrize("input_format", ["sflow", "ipfix"])
+def test_gap_at_a_backward_clock_step_is_a_loss(cluster, directory, input_format):  # noqa: F811
+    collect_separately(cluster, directory, input_format, [
+        make_datagrams(input_format, part) for part in (range(10), range(20, 30))], [100, 50])
+
+    assert read_counts(cluster, 19) == [19, RATE, 10, 0]
+
+
+def test_gap_at_a_clock_step_before_a_pending_capture_is_a_loss(cluster, directory):  # noqa: F811
+    for indexes, second in [(range(10), 100), (range(20, 30), 50)]:
+        write_uptime_capture(directory, indexes, second)
+        run_collect(cluster, "--input-format=sflow", directory)
+
+    assert read_counts(cluster, 20) == [20, RATE, 10, 0]
+
+
+def test_gap_at_a_clock_step_between_overlapping_captures_is_a_loss(
+        cluster, directory):  # noqa: F811
+    first_path = write_uptime_capture(directory, range(5), 100)
+    suffix_path = write_uptime_capture(directory, range(5, 10), 120)
+    first_path.write_bytes(first_path.read_bytes() + suffix_path.read_bytes()[len(FILE_HEADER):])
+    suffix_path.unlink()
+    write_uptime_capture(directory, range(20, 30), 110)
+
+    run_collect(cluster, "--input-format=sflow", directory)
+
+    assert read_counts(cluster, 20) == [20, RATE, 10, 0]
 
 
 def test_follower_states_a_gap_at_a_clock_step(cluster, directory):  # noqa: F811
