@@ -7,14 +7,14 @@ import itertools
 import os
 import signal
 import struct
-from pathlib import Path
+import subprocess
 
 import pytest
 from harness.collection import open_collector, run_collect
 from harness.processes import TIMEOUT_SECONDS, wait_until
 from system.test_rotated_files import (  # noqa: F401
     FILE_HEADER, cluster, directory, get_feed_status, make_capture, make_records, pause_process,
-    wait_for_counts, write_idle_file)
+    wait_for_counts, wait_for_gap, write_idle_file)
 
 MODIFICATION_TIMES = itertools.count(1)
 
@@ -136,7 +136,7 @@ def test_archived_compressed_copy_is_a_loss_only_if_its_original_is(
     assert (status["unknown_losses"] == 0) == is_collected
 
 
-def test_archived_capture_with_the_name_of_an_archived_one_is_a_loss(
+def test_archived_capture_with_the_name_of_an_archived_one_is_a_gap(
         cluster, directory, tmp_path):  # noqa: F811
     write_idle_file(directory / "0.pcap", make_capture(0))
     write_idle_file(directory / "1.pcap", make_capture(1))
@@ -151,9 +151,7 @@ def test_archived_capture_with_the_name_of_an_archived_one_is_a_loss(
             write_idle_file(directory / "3.pcap", make_capture(3))
         wait_until(lambda: get_feed_status(cluster, 300))
         write_idle_file(directory / "4.pcap", make_capture(4))
-        status = wait_until(lambda: get_feed_status(cluster, 400))
-
-    assert status["unknown_losses"] > 0
+        wait_for_gap(cluster, 400, 100)
 
 
 @contextlib.contextmanager
@@ -177,7 +175,7 @@ def block_listing(path):
 
 
 @pytest.mark.parametrize("blocking_name", ["a.pcap", "z.pcap"])  # Before and after ring.pcap.
-def test_name_that_is_reused_twice_during_a_listing_is_a_loss(
+def test_name_that_is_reused_twice_during_a_listing_is_a_gap(
         cluster, directory, blocking_name):  # noqa: F811
     write_idle_file(directory / "ring.pcap", make_capture(0))
     write_idle_file(directory / "1.pcap", make_capture(1))
@@ -186,7 +184,7 @@ def test_name_that_is_reused_twice_during_a_listing_is_a_loss(
         with block_listing(directory / blocking_name):
             for number in (2, 3):
                 write_idle_file(directory / "ring.pcap", make_capture(number))
-        wait_for_counts(cluster, 300, 1)
+        wait_for_gap(cluster, 300, 100)
 
 
 @pytest.mark.parametrize("listed_content", [b"", FILE_HEADER], ids=["empty", "header"])
@@ -216,17 +214,10 @@ def test_file_that_is_listed_without_packets_does_not_precede_older_ones(
     assert (status["valid_packets"], status["lost_packets"]) == (300, 0)
 
 
-def has_open_file(process, path):
-    descriptors = Path(f"/proc/{process.pid}/fd").iterdir()
-    with contextlib.suppress(FileNotFoundError):  # A descriptor was closed meanwhile.
-        return any(descriptor.samefile(path) for descriptor in descriptors)
-    return False
-
-
 @pytest.mark.parametrize("input_format", ["pcap", "sflow"])
 @pytest.mark.parametrize("packet_count, has_new_packet",
                          [(100, False), (9000, False), (9000, True)])
-def test_ring_file_that_is_reused_during_a_restart_is_a_loss_only_with_new_packets(
+def test_ring_file_that_is_reused_during_a_restart_is_no_loss(
         cluster, directory, input_format, packet_count, has_new_packet):  # noqa: F811
     def make_ring_capture(number, count=packet_count):
         return make_sflow_capture(range(packet_count * number + 1,
@@ -242,12 +233,12 @@ def test_ring_file_that_is_reused_during_a_restart_is_a_loss_only_with_new_packe
     cluster.kill_node(0)
     if has_new_packet:
         (directory / "0.pcap").write_bytes(make_ring_capture(0))
-    with open_collector(cluster, *arguments, first_message=b"retrying") as follower:
-        wait_until(lambda: has_open_file(follower, directory / "2.pcap"))
+    with open_collector(cluster, *arguments, first_message=b"retrying"):
         (directory / "0.pcap").write_bytes(make_ring_capture(3))
         cluster.restart_node(0)
-        wait_for_counts(
-            cluster, 4 * packet_count - has_new_packet, int(has_new_packet), missing_sample_count)
+        status = wait_for_counts(
+            cluster, 4 * packet_count - has_new_packet, 0, missing_sample_count)
+    assert status["unobserved_seconds"] >= 0.001 * (3 + has_new_packet)
 
 
 def test_followed_file_keeps_the_input_format_if_its_name_is_unsupported(
@@ -256,3 +247,66 @@ def test_followed_file_keeps_the_input_format_if_its_name_is_unsupported(
     write_idle_file(directory / "1.pcap", make_sflow_capture(range(6, 1003)))
     with open_collector(cluster, "--input-format=sflow", "--follow", directory):
         assert wait_until(lambda: get_feed_status(cluster, 1000))["lost_packets"] == 2
+
+
+@pytest.mark.parametrize("hook_command", [
+    "gzip 0.pcap", "rm 0.pcap", "gzip 0.pcap; mv 0.pcap.gz ..", "gzip 0.pcap; rm 0.pcap.gz",
+    "xz 0.pcap; rm 0.pcap.xz", "mv 0.pcap old.pcap; gzip old.pcap",
+    "mv 0.pcap ..; gzip -c ../0.pcap > 0.pcap.gz; mv 0.pcap.gz ..",
+    "gzip -c 0.pcap > ../copy; mv 0.pcap ..; mv ../copy 0.pcap.gz; mv 0.pcap.gz ..",
+    "gzip -k 0.pcap; mv 0.pcap ..; rm 0.pcap.gz"])
+def test_cleanup_of_a_collected_capture_on_a_quiet_link_raises_no_alert(
+        cluster, directory, hook_command):  # noqa: F811
+    """The alert's threshold is 1 s, and the captures are 100 s apart."""
+    with open_collector(cluster, "--follow", directory) as follower:
+        (directory / "0.pcap").write_bytes(make_capture(0))
+        wait_for_counts(cluster, 100, 0)
+        with block_listing(directory / "empty"):
+            pass
+        with pause_process(follower):
+            subprocess.run(["sh", "-ec", hook_command], cwd=directory, check=True)
+        for number in (1, 2):
+            (directory / f"{number}.pcap").write_bytes(make_capture(10_000 * number))
+            wait_for_gap(cluster, 100 * number + 100, 0)
+
+
+def test_capture_that_is_written_and_compressed_between_listings_raises_no_alert(
+        cluster, directory):  # noqa: F811
+    """As `tcpdump -G -z gzip` does on a quiet link, where it buffers all packets of a file."""
+    with open_collector(cluster, "--follow", directory) as follower:
+        for number in range(3):
+            with open(directory / f"{number}.pcap", "wb") as file:
+                with block_listing(directory / "empty"):
+                    pass
+                with pause_process(follower):
+                    file.write(make_capture(10_000 * number))
+                    file.close()
+                    subprocess.run(["gzip", file.name], check=True)
+            wait_for_gap(cluster, 100 * number + 100, 0)
+
+
+def test_restart_within_a_capture_raises_no_alert(cluster, directory):  # noqa: F811
+    with open(directory / "0.pcap", "wb", buffering=0) as file:
+        file.write(make_capture(0))
+        with open_collector(cluster, "--follow", directory):
+            wait_for_counts(cluster, 100, 0)
+        with open_collector(cluster, "--follow", directory):
+            file.write(make_records(10_000, 10_100))
+            wait_for_counts(cluster, 200, 0)
+            file.close()
+            (directory / "1.pcap").write_bytes(make_capture(10_000))
+            wait_for_gap(cluster, 300, 0)
+
+
+def test_archived_capture_with_the_stem_of_a_collected_one_is_stated(
+        cluster, directory, tmp_path):  # noqa: F811
+    """Nothing distinguishes it from a compressed copy, so it adds the minimum."""
+    with open_collector(cluster, "--follow", directory) as follower:
+        write_idle_file(directory / "0.pcap", make_capture(0))
+        wait_for_counts(cluster, 100, 0)
+        with pause_process(follower):
+            (directory / "0.pcap.gz").write_bytes(gzip.compress(make_capture(1)))
+            (directory / "0.pcap.gz").rename(tmp_path / "archived.pcap.gz")
+            (directory / "0.pcap").unlink()
+            write_idle_file(directory / "2.pcap", make_capture(2))
+        assert wait_for_counts(cluster, 200, 0)["unobserved_seconds"] > 0

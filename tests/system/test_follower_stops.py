@@ -13,7 +13,8 @@ from system.test_directory_listings import block_listing
 from system.test_repeated_inputs import make_hdr_records
 from system.test_replaced_files import wait_for_listing
 from system.test_rotated_files import (  # noqa: F401
-    FILE_HEADER, cluster, directory, make_capture, make_records, wait_for_counts, write_idle_file)
+    FILE_HEADER, cluster, directory, get_feed_status, make_capture, make_records, wait_for_counts,
+    write_idle_file)
 from system.test_sample_rotations import make_sflow_datagrams
 from system.test_sampled_captures import write_capture
 
@@ -67,7 +68,7 @@ def stop_follower_after_deletion(
 @pytest.mark.parametrize("unread_count", [0, 1])
 @pytest.mark.parametrize("suffix, collects_directory", [
     ("pcap", True), ("pcap", False), ("pcap.gz", True), ("hdr", True), ("sflow", True)])
-def test_deleted_last_file_of_an_earlier_run_is_a_loss_at_a_stop_only_if_it_has_grown(
+def test_deleted_last_file_of_an_earlier_run_is_stated_at_a_stop_only_if_it_has_grown(
         cluster, directory, suffix, collects_directory, unread_count):  # noqa: F811
     options = ["--input-format=sflow"] if suffix == "sflow" else []
     paths = [directory / f"{number}.{suffix}" for number in (1, 2, 3)]
@@ -83,10 +84,12 @@ def test_deleted_last_file_of_an_earlier_run_is_a_loss_at_a_stop_only_if_it_has_
 
     write_packets(paths[2], 300, 400)
     run_collect(cluster, *options, paths[2])
-    wait_for_counts(cluster, 300, unread_count)
+    status = wait_until(lambda: get_feed_status(cluster, 300))
+    assert status["valid_packets"] == 300 and status["unknown_losses"] <= unread_count
+    assert (status["unknown_losses"] + status["unobserved_seconds"] > 0) == bool(unread_count)
 
 
-def test_loss_that_is_stated_at_a_stop_is_no_gap_at_the_restart(cluster, directory):  # noqa: F811
+def test_loss_that_is_stated_at_a_stop_is_not_repeated_at_the_restart(cluster, directory):  # noqa: F811
     write_idle_file(directory / "0.pcap", make_capture(0))
     with open_collector(cluster, "--follow", directory) as follower:
         wait_for_counts(cluster, 100, 0)
@@ -103,7 +106,7 @@ def test_loss_that_is_stated_at_a_stop_is_no_gap_at_the_restart(cluster, directo
 
 
 @pytest.mark.parametrize("deletes_next_file", [False, True])
-def test_gap_after_a_stated_loss_counts_only_if_the_next_file_is_gone_too(
+def test_gap_after_stated_losses_includes_a_file_that_is_deleted_later(
         cluster, directory, deletes_next_file):  # noqa: F811
     write_idle_file(directory / "1.pcap", make_capture(1))
     run_collect(cluster, directory)
@@ -114,7 +117,8 @@ def test_gap_after_a_stated_loss_counts_only_if_the_next_file_is_gone_too(
         (directory / "4.pcap").unlink()
 
     with open_collector(cluster, "--follow", directory):
-        wait_for_counts(cluster, *((200, 3) if deletes_next_file else (300, 2)))
+        valid_count, missing_count = (200, 300) if deletes_next_file else (300, 200)
+        wait_for_counts(cluster, valid_count, 2, unobserved_count=missing_count)
 
 
 def test_loss_that_is_stated_at_a_stop_hides_no_later_gap(cluster, directory):  # noqa: F811
@@ -126,7 +130,7 @@ def test_loss_that_is_stated_at_a_stop_hides_no_later_gap(cluster, directory):  
 
     write_idle_file(directory / "4.pcap", make_capture(4))
     with open_collector(cluster, "--follow", directory):
-        wait_for_counts(cluster, 200, 2)
+        wait_for_counts(cluster, 200, 1, unobserved_count=100)
 
 
 def count_open_bytes(process, paths):
@@ -138,19 +142,44 @@ def count_open_bytes(process, paths):
     return sum(sizes.get(str(path.resolve()), 0) for path in paths)
 
 
-def test_deleted_files_retain_under_16_mib_during_an_outage(cluster, directory):  # noqa: F811
+def test_deleted_files_retain_no_disk_space_during_an_outage(cluster, directory):  # noqa: F811
     write_packets(directory / "0.pcap", 0, 100)
     paths = [directory / f"{number}.pcap" for number in range(1, 13)]
     for number, path in enumerate(paths, 1):
         records = make_records(100 * number, 100 * number + 100)
         write_idle_file(path, FILE_HEADER + records * (5 * 2**20 // len(records)))
-    total_bytes = sum(path.stat().st_size for path in paths)
     cluster.kill_node(0)
 
     with open_collector(cluster, "--follow", directory, first_message=None) as follower:
-        wait_until(lambda: count_open_bytes(follower, paths) == total_bytes)
+        wait_for_listing(directory)
         for path in paths:
             path.unlink()
 
-        wait_until(lambda: count_open_bytes(follower, paths) < 16 * 2**20)
+        wait_for_listing(directory)
+        assert count_open_bytes(follower, paths) == 0
         assert follower.poll() is None
+
+
+def test_loss_that_is_stated_before_an_earlier_file_counts_once(cluster, directory):  # noqa: F811
+    for number in (1, 2):
+        write_idle_file(directory / f"{number}.pcap", make_capture(number))
+    stop_follower_after_deletion(cluster, directory, ["2.pcap"])
+    run_collect(cluster, directory)
+    (directory / "1.pcap").unlink()
+
+    write_idle_file(directory / "3.pcap", make_capture(3))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, 200, 1)
+
+
+@pytest.mark.parametrize("cleanup_option", ["truncates_files", "compresses_files"])
+def test_emptied_last_file_of_an_earlier_run_is_no_loss(
+        cluster, directory, cleanup_option):  # noqa: F811
+    write_idle_file(directory / "1.pcap", make_capture(1))
+    run_collect(cluster, directory)
+
+    stop_follower_after_deletion(cluster, directory, ["1.pcap"], **{cleanup_option: True})
+
+    write_idle_file(directory / "2.pcap", make_capture(2))
+    run_collect(cluster, directory / "2.pcap")
+    wait_for_counts(cluster, 200, 0, unobserved_count=0)

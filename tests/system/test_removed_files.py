@@ -17,7 +17,7 @@ from system.test_directory_listings import block_listing
 from system.test_replaced_files import follow_during_outage, wait_for_listing
 from system.test_rotated_files import (  # noqa: F401
     FILE_HEADER, cluster, directory, make_capture, make_record, make_records, wait_for_counts,
-    write_idle_file)
+    wait_for_gap, write_idle_file)
 
 
 def compress_as_two_members(content):
@@ -92,7 +92,7 @@ def test_deleted_file_of_an_earlier_run_is_no_loss_when_the_follower_stops(
 
 @pytest.mark.parametrize("is_closed, listing_count, original_count", [
     (False, 1, 50), (True, 1, 50), (True, 15, 50), (False, 1, 100), (True, 15, 100)])
-def test_deleted_incomplete_upload_that_exceeds_its_original_is_a_loss(
+def test_deleted_incomplete_upload_that_exceeds_its_original_is_a_gap(
         cluster, directory, is_closed, listing_count, original_count):  # noqa: F811
     """Within 15 listings, the follower tries to read the upload."""
     write_idle_file(directory / "0.pcap", FILE_HEADER + make_records(0, original_count))
@@ -106,7 +106,7 @@ def test_deleted_incomplete_upload_that_exceeds_its_original_is_a_loss(
             (directory / "0.pcap.gz").unlink()
             wait_for_listing(directory)
         write_idle_file(directory / "1.pcap", make_capture(1))
-        wait_for_counts(cluster, original_count + 100, int(original_count < 100))
+        wait_for_gap(cluster, original_count + 100, 100 - original_count)
 
 
 @pytest.mark.parametrize("suffix, compress", [
@@ -124,12 +124,12 @@ def test_deleted_unread_copy_of_a_read_file_is_no_loss(
 
 
 @pytest.mark.parametrize("modification_seconds", [1, 2])
-def test_deleted_archive_that_exceeds_a_later_file_is_a_loss(
+def test_deleted_archive_that_exceeds_a_later_file_is_a_gap(
         cluster, directory, modification_seconds):  # noqa: F811
     files = [("1.pcap.bz2", bz2.compress(make_capture(1)), 1.5),
              ("1.pcap", FILE_HEADER + make_records(100, 150), modification_seconds)]
     write_idle_file(directory / "0.pcap", make_capture(0))
-    with follow_during_outage(cluster, directory, 250, 1):
+    with follow_during_outage(cluster, directory, 250, 0, 50):
         for name, content, seconds in files:
             write_idle_file(directory / name, content)
             os.utime(directory / name, (seconds, seconds))
@@ -138,16 +138,15 @@ def test_deleted_archive_that_exceeds_a_later_file_is_a_loss(
         write_idle_file(directory / "2.pcap", make_capture(2))
 
 
-@pytest.mark.parametrize("writes, loss_count", [
-    ([("wb", b"")], 0),
-    ([("ab", make_records(500, 510))], 1),
-    ([("ab", make_records(500, 510)), ("wb", b"")], 1),
-    ([("wb", make_capture(5))], 1)], ids=["truncate", "append", "append_truncate", "reuse"])
-def test_collected_capture_that_is_truncated_and_deleted_is_no_loss(
-        cluster, directory, writes, loss_count):  # noqa: F811
-    for number in range(2):
-        write_idle_file(directory / f"{number}.pcap", make_capture(number))
+@pytest.mark.parametrize("writes", [
+    [("wb", b"")], [("ab", make_records(200, 300))],
+    [("ab", make_records(200, 300)), ("wb", b"")], [("wb", make_capture(2))]],
+    ids=["truncate", "append", "append_truncate", "reuse"])
+def test_collected_capture_that_is_written_and_deleted_between_listings_is_a_gap(
+        cluster, directory, writes):  # noqa: F811
     with open_collector(cluster, "--follow", directory):
+        for number in range(2):
+            write_idle_file(directory / f"{number}.pcap", make_capture(number))
         wait_for_counts(cluster, 200, 0)
         wait_for_listing(directory)
         with block_listing(directory / "empty"):
@@ -156,8 +155,8 @@ def test_collected_capture_that_is_truncated_and_deleted_is_no_loss(
                     file.write(content)
             (directory / "0.pcap").unlink()
         wait_for_listing(directory)
-        write_idle_file(directory / "2.pcap", make_capture(2))
-        wait_for_counts(cluster, 300, loss_count)
+        write_idle_file(directory / "3.pcap", make_capture(3))
+        wait_for_gap(cluster, 300, 100)
 
 
 def test_collected_capture_that_is_shredded_during_several_listings_is_no_loss(
@@ -178,16 +177,16 @@ def test_collected_capture_that_is_shredded_during_several_listings_is_no_loss(
         wait_for_counts(cluster, 300, 0)
 
 
-@pytest.mark.parametrize("indexes, listing_count, loss_count", [
+@pytest.mark.parametrize("indexes, listing_count, missing_count", [
     (range(100, 200), 0, 0), (range(100, 200), 1, 0), (range(100, 199), 0, 1),
     ([*range(100, 199), 198], 0, 1)], ids=["complete", "listed", "shorter", "different"])
 def test_unread_capture_replaced_by_a_copy_without_payloads_is_no_loss(
-        cluster, directory, indexes, listing_count, loss_count):  # noqa: F811
+        cluster, directory, indexes, listing_count, missing_count):  # noqa: F811
     records = (make_record(100 * index, index) for index in range(100, 200))
     write_idle_file(directory / "0.pcap", make_capture(0))
     write_idle_file(directory / "1.pcap", FILE_HEADER + b"".join(
         record[:8] + struct.pack("<2I", 60, 60) + record[16:] + bytes(40) for record in records))
-    with follow_during_outage(cluster, directory, 200 + len(indexes), loss_count):
+    with follow_during_outage(cluster, directory, 200 + len(indexes), 0, missing_count):
         write_idle_file(directory / "1-headers.pcap", FILE_HEADER + b"".join(
             make_record(100 * index, index) for index in indexes))
         if listing_count:
@@ -195,3 +194,21 @@ def test_unread_capture_replaced_by_a_copy_without_payloads_is_no_loss(
         (directory / "1.pcap").unlink()
         wait_for_listing(directory)
         write_idle_file(directory / "2.pcap", make_capture(2))
+
+
+@pytest.mark.parametrize("ending", ["kill", "terminate"])
+def test_deleted_file_is_a_gap_if_the_follower_ends_during_an_outage(
+        cluster, directory, ending):  # noqa: F811
+    for number in range(3):
+        write_idle_file(directory / f"{number}.pcap", make_capture(number))
+    cluster.kill_node(0)
+    with open_collector(cluster, "--follow", directory, first_message=b"retrying") as follower:
+        wait_for_listing(directory)
+        (directory / "1.pcap").unlink()
+        wait_for_listing(directory)
+        getattr(follower, ending)()
+        follower.communicate(timeout=TIMEOUT_SECONDS)
+    cluster.restart_node(0)
+
+    with open_collector(cluster, "--follow", directory):
+        wait_for_gap(cluster, 200, 100)

@@ -8,15 +8,15 @@ import lzma
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 from harness.collection import open_collector, run_collect
-from harness.processes import TIMEOUT_SECONDS, wait_until
+from harness.processes import TIMEOUT_SECONDS
 from system.test_directory_listings import block_listing, make_sflow_capture
 from system.test_repeated_inputs import make_hdr_records
 from system.test_rotated_files import (  # noqa: F401
-    FILE_HEADER, cluster, directory, make_capture, make_records, wait_for_counts, write_idle_file)
+    FILE_HEADER, cluster, directory, make_capture, make_records, wait_for_counts, wait_for_gap,
+    write_idle_file)
 
 
 def wait_for_listing(directory, listing_count=1):  # noqa: F811
@@ -80,21 +80,14 @@ def test_compressed_file_precedes_the_successor_of_its_shorter_original(
     assert names.index("0.pcap.gz") < names.index("1.pcap")
 
 
-def has_descriptor_at_offset(process, offset):
-    with contextlib.suppress(FileNotFoundError):
-        return any(path.read_text().startswith(f"pos:\t{offset}\n")
-                   for path in Path(f"/proc/{process.pid}/fdinfo").iterdir())
-    return False
-
-
 def test_upload_that_is_repeated_from_its_start_is_no_loss(cluster, directory):  # noqa: F811
     content = make_capture(0)
     (directory / "0.pcap").write_bytes(FILE_HEADER + make_records(0, 50))
-    with open_collector(cluster, "--follow", directory) as follower:
+    with open_collector(cluster, "--follow", directory):
         wait_for_counts(cluster, 50, 0)
         with open(directory / "0.pcap", "ab") as file:
             file.truncate(100)
-            wait_until(lambda: has_descriptor_at_offset(follower, 100))
+            wait_for_listing(directory, 2)
             file.write(content[100:])
         wait_for_counts(cluster, 100, 0)
 
@@ -111,19 +104,18 @@ def test_hdr_upload_that_is_repeated_from_its_start_is_no_loss(cluster, director
         wait_for_counts(cluster, 10_000, 0)
 
 
-@pytest.mark.parametrize("link_count, loss_count", [(6000, 0), (2, 1)])
+@pytest.mark.parametrize("link_count", [6000, 2])
 def test_hdr_upload_that_is_repeated_from_an_earlier_offset_is_no_loss(
-        cluster, directory, link_count, loss_count):  # noqa: F811
-    """Another file can begin with the same two links."""
+        cluster, directory, link_count):  # noqa: F811
     content = make_hdr_records(0, link_count) * (6000 // link_count)
     write_idle_file(directory / "0.hdr", content)
-    with open_collector(cluster, "--follow", directory) as follower:
+    with open_collector(cluster, "--follow", directory):
         wait_for_counts(cluster, 6000, 0)
         with open(directory / "0.hdr", "ab") as file:
             file.truncate(18_000)
-            wait_until(lambda: has_descriptor_at_offset(follower, 18_000))
+            wait_for_listing(directory, 2)
             file.write(content[18_000:] + make_hdr_records(6000, 10_000))
-        wait_for_counts(cluster, 10_000, loss_count)
+        wait_for_counts(cluster, 10_000, 0)
 
 
 def test_unfinished_copy_that_a_mirror_replaces_is_no_loss(cluster, directory):  # noqa: F811
@@ -139,9 +131,10 @@ def test_unfinished_copy_that_a_mirror_replaces_is_no_loss(cluster, directory): 
         wait_for_counts(cluster, 200, 0)
 
 
-@pytest.mark.parametrize("archived_numbers, loss_count", [((1, 2), 0), ((2, 1), 0), ((2,), 1)])
+@pytest.mark.parametrize(
+    "archived_numbers, missing_count", [((1, 2), 0), ((2, 1), 0), ((1,), 100)])
 def test_captures_that_were_collected_from_another_directory_are_no_gap(
-        cluster, directory, tmp_path, archived_numbers, loss_count):  # noqa: F811
+        cluster, directory, tmp_path, archived_numbers, missing_count):  # noqa: F811
     write_idle_file(directory / "0.pcap", make_capture(0))
     run_collect(cluster, directory)
     (directory / "0.pcap").unlink()
@@ -151,7 +144,7 @@ def test_captures_that_were_collected_from_another_directory_are_no_gap(
     write_idle_file(directory / "3.pcap", make_capture(3))
 
     with open_collector(cluster, "--follow", directory):
-        wait_for_counts(cluster, 200 + 100 * len(archived_numbers), loss_count)
+        wait_for_gap(cluster, 200 + 100 * len(archived_numbers), missing_count)
 
 
 @pytest.mark.parametrize("input_format", ["pcap", "sflow"])
@@ -221,7 +214,8 @@ def test_partial_file_of_rsync_that_is_completed_is_no_loss(cluster, directory):
 
 
 @contextlib.contextmanager
-def follow_during_outage(cluster, directory, packet_count, loss_count):  # noqa: F811
+def follow_during_outage(cluster, directory, packet_count, loss_count,  # noqa: F811
+                         unobserved_count=None):
     """Runs the block while the follower waits at its first file, and then expects the counts."""
     cluster.kill_node(0)
     with open_collector(cluster, "--follow", directory, first_message=b"retrying"):
@@ -229,18 +223,18 @@ def follow_during_outage(cluster, directory, packet_count, loss_count):  # noqa:
         yield
         wait_for_listing(directory)
         cluster.restart_node(0)
-        wait_for_counts(cluster, packet_count, loss_count)
+        wait_for_counts(cluster, packet_count, loss_count, unobserved_count=unobserved_count)
 
 
 @pytest.mark.parametrize("lists_empty_file", [False, True])
 @pytest.mark.parametrize("is_completed", [False, True])
-def test_shorter_version_of_an_unread_capture_is_a_loss_unless_it_is_completed(
+def test_shorter_version_of_an_unread_capture_is_a_gap_unless_it_is_completed(
         cluster, directory, lists_empty_file, is_completed):  # noqa: F811
     content = make_capture(1)
     partial_size = (len(content) + len(FILE_HEADER)) // 2
     for number in range(3):
         write_idle_file(directory / f"{number}.pcap", make_capture(number))
-    with follow_during_outage(cluster, directory, *((300, 0) if is_completed else (250, 1))):
+    with follow_during_outage(cluster, directory, *((300, 0, 0) if is_completed else (250, 0, 50))):
         with open(directory / "1.pcap", "r+b", buffering=0) as file:
             file.truncate(0 if lists_empty_file else partial_size)
             wait_for_listing(directory)
@@ -262,32 +256,34 @@ def test_deleted_hdr_file_with_a_smaller_name_than_its_predecessor_is_a_loss(
 
 @pytest.mark.parametrize("name, keeps_original", [
     ("0.hdr.gz", False), ("0.pcap.gz", False), ("0.pcap.gz", True), ("0.pcap.xz", False)])
-def test_deleted_compressed_file_that_exceeds_its_original_is_a_loss(
+def test_deleted_compressed_file_that_exceeds_its_original_is_a_gap(
         cluster, directory, name, keeps_original):  # noqa: F811
     copy = directory / name
     partial, complete = (
         make_hdr_records(0, count) if ".hdr" in name else FILE_HEADER + make_records(0, count)
         for count in (50, 100))
     write_idle_file(copy.with_suffix(""), partial)
-    with follow_during_outage(cluster, directory, 150, 1):
+    with follow_during_outage(cluster, directory, 150, 0, None if ".hdr" in name else 50):
         copy.write_bytes((gzip if copy.suffix == ".gz" else lzma).compress(complete))
         wait_for_listing(directory)
         if not keeps_original:
             copy.with_suffix("").unlink()
             wait_for_listing(directory)
         copy.unlink()
-        write_idle_file(directory / "1.pcap", make_capture(1))
+        write_idle_file(*((directory / "1.hdr", make_hdr_records(100, 200)) if ".hdr" in name
+                          else (directory / "1.pcap", make_capture(1))))
+    assert cluster.api.get_status()["feeds"][0]["unobserved_seconds"] > 0
 
 
 @pytest.mark.parametrize("is_decompressed", [False, True])
-def test_file_with_the_truncated_time_of_a_deleted_archive_replaces_it_only_if_written_later(
+def test_shorter_version_of_a_deleted_archive_leaves_a_gap(
         cluster, directory, is_decompressed):  # noqa: F811
     """`bzip2 -d` gives its output the modification time of the archive in whole seconds."""
-    packet_count = 200 if is_decompressed else 150
+    packet_count = 200, 200 - packet_count50
     files = [("1.pcap.bz2", bz2.compress(make_capture(1)), 1_500_000_000),
              ("1.pcap", FILE_HEADER + make_records(100, packet_count), 1_000_000_000)]
     write_idle_file(directory / "0.pcap", make_capture(0))
-    with follow_during_outage(cluster, directory, packet_count + 100, 0 if is_decompressed else 1):
+    with follow_during_outage(cluster, directory, packet_count + 100, 0, 200 - packet_count):
         for name, content, modification_time in files if is_decompressed else reversed(files):
             (directory / ".partial").write_bytes(content)
             os.utime(directory / ".partial", ns=(modification_time, modification_time))
@@ -310,11 +306,11 @@ def test_capture_that_gets_its_packets_and_is_removed_between_listings_is_a_loss
         write_idle_file(directory / "2.pcap", make_capture(2))
 
 
-def test_capture_that_is_closed_and_truncated_between_listings_is_a_loss(
+def test_capture_that_is_closed_and_truncated_between_listings_is_a_gap(
         cluster, directory):  # noqa: F811
     write_idle_file(directory / "0.pcap", make_capture(0))
     (directory / "1.pcap").touch()
-    with follow_during_outage(cluster, directory, 200, 2):
+    with follow_during_outage(cluster, directory, 200, 0, 200):
         for number in (1, 2):
             with block_listing(directory / "empty"):
                 (directory / "1.pcap").write_bytes(make_capture(number))

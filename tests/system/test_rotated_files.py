@@ -17,6 +17,8 @@ from harness.collection import (
 from harness.processes import BINARY, TIMEOUT_SECONDS, run_trafmat, wait_until
 
 FILE_HEADER = struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 101)
+EVICTING_FILE_COUNT = 4200
+HORIZON_MESSAGE = "--overlap"
 
 
 def make_record(microseconds, source):
@@ -44,10 +46,27 @@ def get_feed_status(cluster, min_valid_count):
     return status if status.get("valid_packets", 0) >= min_valid_count else None
 
 
-def wait_for_counts(cluster, valid_count, loss_count, lost_packet_count=0):
+def wait_for_counts(cluster, valid_count, loss_count, lost_packet_count=0, unobserved_count=None):
+    """With `unobserved_count`, expects the period of that many packets of make_records() as
+    unobserved time. Each unobserved file boundary adds the period of one more."""
     status = wait_until(lambda: get_feed_status(cluster, valid_count))
     assert (status["valid_packets"], status["unknown_losses"]) == (valid_count, loss_count)
     assert status["lost_packets"] == lost_packet_count
+    if unobserved_count is not None:
+        assert 0 <= round(status["unobserved_seconds"] * 10**4) - unobserved_count < 10
+    return status
+
+
+def wait_for_gap(cluster, valid_count, missing_count):
+    return wait_for_counts(cluster, valid_count, 0, unobserved_count=missing_count)
+
+
+def write_evicted_captures(directory):
+    """Writes more captures than the ledger has entries, of three packets each."""
+    for number in range(EVICTING_FILE_COUNT):
+        write_idle_file(directory / f"{number}.pcap",
+                        FILE_HEADER + make_records(3 * number, 3 * number + 3))
+    return 3 * EVICTING_FILE_COUNT
 
 
 @pytest.fixture
@@ -75,6 +94,11 @@ def test_random_rotations_are_accepted_whole_and_once(
         assert json.loads(run_collect(cluster, directory).stdout)["valid_packets"] == expected
 
 
+def make_pcapng_block(block_type, body):
+    size = struct.pack("<I", len(body) + 12)
+    return struct.pack("<I", block_type) + size + body + size
+
+
 @pytest.mark.parametrize("seed, max_step", [(1, 4), (2, 8), (3, 40)])
 def test_rotated_flood_of_two_interfaces_is_accepted_whole_and_once(
         cluster, directory, seed, max_step):
@@ -83,11 +107,17 @@ def test_rotated_flood_of_two_interfaces_is_accepted_whole_and_once(
     for block_index in range(30):
         for _ in range(generator.randint(1000, 2000)):
             interface_times[block_index % 2] += generator.randint(1, max_step)
-            records.append(make_record(interface_times[block_index % 2], 1))
+            packet = make_record(0, 1)[16:]
+            time_words = divmod(1_700_000_000 * 10**6 + interface_times[block_index % 2], 2**32)
+            records.append(make_pcapng_block(
+                6, struct.pack("<5I", block_index % 2, *time_words, 20, 20) + packet))
+    header = make_pcapng_block(0x0A0D0D0A, struct.pack("<IHHq", 0x1A2B3C4D, 1, 0, -1)) + b"".join(
+        make_pcapng_block(1, struct.pack("<HHIHH4sI", 101, 0, 0, 2, 4, name, 0))
+        for name in (b"eth0", b"eth1"))
     paths = []
     for begin in range(0, len(records), 1100):
-        paths.append(directory / f"{begin}.pcap")
-        paths[-1].write_bytes(FILE_HEADER + b"".join(records[begin:begin + 1100]))
+        paths.append(directory / f"{begin}.pcapng")
+        paths[-1].write_bytes(header + b"".join(records[begin:begin + 1100]))
     for expected in (len(records), 0):
         assert json.loads(run_collect(cluster, *paths).stdout)["valid_packets"] == expected
 
@@ -116,7 +146,7 @@ def test_files_keep_their_order_and_identity_during_an_outage(cluster, directory
         wait_for_counts(cluster, 400, 1)
         follower.terminate()
         report = json.loads(follower.communicate(timeout=TIMEOUT_SECONDS)[0])
-    assert [entry["name"][-1] for entry in report["inputs"]] == ["3", "3", "1", "1", "0"]
+    assert [entry["name"][-1] for entry in report["inputs"]] == ["4", "3", "1", "0"]
 
 
 def test_file_without_packets_does_not_precede_the_backlog(cluster, directory):
@@ -156,13 +186,30 @@ def test_damaged_file_is_one_loss_after_renaming_and_compression(cluster, direct
         (directory / name).unlink()
 
 
-@pytest.mark.parametrize("next_number, loss_count", [(1, 0), (2, 1)])
-def test_file_that_was_deleted_while_stopped_is_a_loss(cluster, directory, next_number, loss_count):
-    for number, counts in [(0, (100, 0)), (next_number, (200, loss_count))]:
+@pytest.mark.parametrize("keeps_predecessor", [False, True])
+@pytest.mark.parametrize("next_number", [1, 2])
+def test_file_that_was_deleted_while_stopped_is_unobserved(
+        cluster, directory, next_number, keeps_predecessor):
+    for number, counts in [(0, (100, 0)), (next_number, (200, 100 * next_number - 100))]:
         write_idle_file(directory / f"{number}.pcap", make_capture(number))
         with open_collector(cluster, "--follow", directory):
-            wait_for_counts(cluster, *counts)
-        (directory / f"{number}.pcap").unlink()
+            wait_for_gap(cluster, *counts)
+        if not keeps_predecessor:
+            (directory / f"{number}.pcap").unlink()
+
+
+def test_hdr_file_that_was_deleted_while_stopped_is_unobserved(cluster, directory):
+    write_idle_file(directory / "0.hdr", make_hdr_file(0))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_gap(cluster, 100, 0)
+    stop_time = time.monotonic()
+    for number in (1, 2):
+        write_idle_file(directory / f"{number}.hdr", make_hdr_file(number))
+        (directory / f"{number - 1}.hdr").unlink()
+    downtime = time.monotonic() - stop_time
+
+    with open_collector(cluster, "--follow", directory):
+        assert wait_for_counts(cluster, 200, 0)["unobserved_seconds"] >= downtime
 
 
 def test_renamed_and_compressed_hdr_file_counts_once(cluster, directory):
@@ -175,70 +222,70 @@ def test_renamed_and_compressed_hdr_file_counts_once(cluster, directory):
     wait_for_seen_packets(cluster, 100)
 
 
-def test_directory_of_more_captures_than_are_compared_counts_once(cluster, directory, tmp_path):
-    for number in range(1030):
-        (directory / f"{number}.pcap").write_bytes(
-            FILE_HEADER + make_records(3 * number, 3 * number + 3))
-    run_collect(cluster, directory)
+def test_directory_of_more_captures_than_ledger_entries_counts_once(cluster, directory, tmp_path):
+    packet_count = write_evicted_captures(directory)
+    for expected in (packet_count, 0):
+        assert json.loads(run_collect(cluster, directory).stdout)["valid_packets"] == expected
     (tmp_path / "overlap.pcap").write_bytes(FILE_HEADER + make_records(1, 6))
-    result = run_collect(cluster, tmp_path / "overlap.pcap", check=False)
-    assert "1024 later captures" in result.stderr
-    wait_for_seen_packets(cluster, 3090)
+    assert HORIZON_MESSAGE in run_collect(cluster, tmp_path / "overlap.pcap", check=False).stderr
+    wait_for_counts(cluster, packet_count, 0)
 
 
-def test_restarted_follower_reads_a_bounded_number_of_collected_captures(cluster, directory):
-    """It still finds the loss of 2.pcap.gz, and the packet that 3.pcap has gained."""
-    file_count = 1200
-    write_idle_file(directory / "2.pcap.gz", gzip.compress(FILE_HEADER + make_records(4, 5))[:-4])
+def count_read_bytes(process):
+    return int(Path(f"/proc/{process.pid}/io").read_text().split()[1])
+
+
+def test_restarted_follower_does_not_read_collected_captures(cluster, directory):
+    """It still finds the packet that 3.pcap has gained."""
+    file_count, packet_count = 8, 200_000
     for number in range(file_count + 1):
         if number == file_count:
             run_collect(cluster, directory)
-        write_idle_file(
-            directory / f"{number}.pcap", FILE_HEADER + make_records(2 * number, 2 * number + 1))
-    (directory / "2.pcap").unlink()
-    write_idle_file(directory / "3.pcap", FILE_HEADER + make_records(6, 8))
+        write_idle_file(directory / f"{number}.pcap", FILE_HEADER + make_records(
+            packet_count * number, packet_count * (number + 1) - (number == 3)))
+    with open(directory / "3.pcap", "ab") as file:
+        file.write(make_records(4 * packet_count - 1, 4 * packet_count))
 
-    with open_collector(cluster, "--follow", "--format=json", directory) as follower:
-        wait_for_counts(cluster, file_count + 2, 1)
-        follower.terminate()
-        report = json.loads(follower.communicate(timeout=TIMEOUT_SECONDS)[0])
+    with open_collector(cluster, "--follow", directory) as follower:
+        wait_for_gap(cluster, (file_count + 1) * packet_count, 0)
+        assert count_read_bytes(follower) < 6 * (directory / "0.pcap").stat().st_size
 
-    assert report["resumed_packets"] <= 1100
+
+def test_follower_resumes_after_more_captures_than_ledger_entries(cluster, directory):
+    packet_count = write_evicted_captures(directory)
+    for new_count in (3, 6):
+        write_idle_file(directory / f"new-{new_count}.pcap", FILE_HEADER + make_records(
+            packet_count + new_count - 3, packet_count + new_count))
+        with open_collector(cluster, "--follow", directory):
+            wait_for_counts(cluster, packet_count + new_count, 0)
 
 
 @pytest.mark.parametrize("error", [7200 * 10**6, 20 * 365 * 86400 * 10**6])
-def test_clock_error_and_link_after_more_captures_than_are_compared(
+def test_clock_error_and_link_after_more_captures_than_ledger_entries(
         cluster, directory, tmp_path, error):
-    for number in range(1032):
+    for number in range(EVICTING_FILE_COUNT):
         records = [make_record(100 * index + (error if index == 4 else 0), index)
                    for index in range(3 * number, 3 * number + 3)]
-        ((tmp_path if number in (2, 1020) else directory) / f"{number}.pcap").write_bytes(
+        ((tmp_path if number in (2, 4190) else directory) / f"{number}.pcap").write_bytes(
             FILE_HEADER + b"".join(records))
     run_collect(cluster, directory)
-    (directory / "1020.pcap").symlink_to(tmp_path / "1020.pcap")
+    (directory / "4190.pcap").symlink_to(tmp_path / "4190.pcap")
     assert json.loads(run_collect(cluster, directory).stdout)["valid_packets"] == 3
     (directory / "2.pcap").symlink_to(tmp_path / "2.pcap")
-    assert "1024 later captures" in run_collect(cluster, directory, check=False).stderr
+    assert HORIZON_MESSAGE in run_collect(cluster, directory, check=False).stderr
 
 
-def test_compressed_copy_of_a_capture_that_is_no_longer_compared_is_no_loss(cluster, directory):
-    def make_content(number):
-        return FILE_HEADER + make_records(3 * number, 3 * number + 3)
-
-    for number in range(1030):
-        write_idle_file(directory / f"{number}.pcap", make_content(number))
-    # These packets are in the feed, but no cursor begins at their first timestamp.
-    write_idle_file(directory / "part.pcap", FILE_HEADER + make_records(1, 3))
+def test_compressed_copy_of_an_evicted_capture_is_no_loss(cluster, directory):
+    count = write_evicted_captures(directory)
     with open_collector(cluster, "--follow", directory):
-        wait_for_counts(cluster, 3090, 0)
-        write_idle_file(directory / "part.pcap.gz", gzip.compress(FILE_HEADER + make_records(1, 3)))
-        (directory / "part.pcap").unlink()
-        write_idle_file(directory / "1030.pcap", make_content(1030))
-        wait_for_counts(cluster, 3093, 0)
+        wait_for_counts(cluster, count, 0)
+        compress_file(directory / "0.pcap")
+        write_idle_file(directory / "new.pcap", FILE_HEADER + make_records(count, count + 3))
+        wait_for_counts(cluster, count + 3, 0)
 
 
 @pytest.mark.parametrize("recreates_directory", [False, True])
-def test_gap_is_a_loss_after_an_older_capture_or_in_a_new_directory(
+def test_gap_is_unobserved_after_an_older_capture_or_in_a_new_directory(
         cluster, directory, recreates_directory):
     for number in range(2):
         write_idle_file(directory / f"{number}.pcap", make_capture(number))
@@ -248,10 +295,10 @@ def test_gap_is_a_loss_after_an_older_capture_or_in_a_new_directory(
     if recreates_directory:
         directory.rename(directory.with_name("old"))
         directory.mkdir()
-    for number in (3, 5):  # A pause between two remaining files is no gap.
+    for number in (3, 5):
         write_idle_file(directory / f"{number}.pcap", make_capture(number))
     with open_collector(cluster, "--follow", directory):
-        wait_for_counts(cluster, 400, 1)
+        wait_for_gap(cluster, 400, 200)
 
 
 def test_deleted_files_without_new_packets_are_no_loss(cluster, directory):
@@ -297,26 +344,27 @@ def test_unreadable_copy_beside_its_original_does_not_stop_the_follower(cluster,
             follower.kill()
 
 
-def test_file_within_the_period_of_its_neighbor_is_refused_only_as_an_excerpt(cluster, directory):
+def test_file_within_the_period_of_its_neighbor_is_sent_unless_it_is_an_excerpt(cluster, directory):
     (directory / "0.pcap").write_bytes(make_capture(0))
     (directory / "1.pcap").write_bytes(FILE_HEADER + b"".join(
         make_record(100 * index, 1000 + index) for index in range(10, 50)))
     for expected in (140, 0):
         assert json.loads(run_collect(cluster, directory).stdout)["valid_packets"] == expected
     (directory / "2.pcap").write_bytes(FILE_HEADER + make_records(20, 30))
-    assert "as an excerpt" in run_collect(cluster, directory, check=False).stderr
+    assert json.loads(run_collect(cluster, directory).stdout)["valid_packets"] == 0
     wait_for_counts(cluster, 140, 0)
 
 
 @pytest.mark.parametrize("rounding_error", [-1, 0, 1])
-def test_excerpt_of_a_reordered_flood_is_refused(cluster, directory, rounding_error):
+def test_excerpt_of_a_reordered_flood_adds_no_packets(cluster, directory, rounding_error):
     times = [10 * index + offset for index in range(1000) for offset in (1, 2, 0)]
     (directory / "0.pcap").write_bytes(FILE_HEADER + b"".join(
         make_record(microseconds, 2) for microseconds in times))
     run_collect(cluster, directory)
     (directory / "1.pcap").write_bytes(FILE_HEADER + b"".join(
         make_record(microseconds + rounding_error, 2) for microseconds in times[300:900]))
-    assert "as an excerpt" in run_collect(cluster, directory, check=False).stderr
+    result = run_collect(cluster, directory, check=False)
+    assert "--overlap" in result.stderr if rounding_error else result.returncode == 0
     wait_for_counts(cluster, len(times), 0)
 
 
@@ -480,14 +528,18 @@ def test_followed_preallocated_files_are_no_loss(cluster, directory, suffix, is_
     assert query_whole_feed(cluster, 400)["unique_destinations"] == 1
 
 
-@pytest.mark.parametrize("content, valid_count", [
-    (make_capture(0) + bytes(1 << 20) + make_records(100, 101), 200), (bytes(1 << 20), 100)],
-    ids=["within", "whole"])
-def test_zeros_that_packets_follow_are_a_loss(cluster, directory, content, valid_count):
-    write_idle_file(directory / "0.pcap", content)
+def test_zeros_that_packets_follow_are_a_loss(cluster, directory):
+    write_idle_file(directory / "0.pcap", make_capture(0) + bytes(1 << 20) + make_records(100, 101))
     write_idle_file(directory / "1.pcap", make_capture(2))
     with open_collector(cluster, "--follow", directory):
-        wait_for_counts(cluster, valid_count, 1)
+        wait_for_counts(cluster, 200, 1)
+
+
+def test_period_of_a_file_of_zeros_is_unobserved(cluster, directory):
+    for number, content in enumerate([make_capture(0), bytes(1 << 20), make_capture(2)]):
+        write_idle_file(directory / f"{number}.pcap", content)
+    with open_collector(cluster, "--follow", directory):
+        wait_for_gap(cluster, 200, 100)
 
 
 def test_only_the_padding_of_a_hdr_file_is_refused(cluster, tmp_path):
@@ -505,28 +557,22 @@ def test_only_the_padding_of_a_hdr_file_is_refused(cluster, tmp_path):
     assert json.loads(run_collect(cluster, path).stdout)["valid_packets"] == 63
 
 
-def test_renamed_capture_that_is_no_longer_compared_is_left_out(cluster, directory, tmp_path):
-    for number in range(1030):
-        (directory / f"{number}.pcap").write_bytes(
-            FILE_HEADER + make_records(3 * number, 3 * number + 3))
-    # These packets are in the feed, but no cursor begins at their first timestamp.
-    (directory / "part.pcap").write_bytes(FILE_HEADER + make_records(1, 3))
+def test_file_with_the_period_of_an_evicted_capture_is_refused(cluster, directory, tmp_path):
+    count = write_evicted_captures(directory)
     (tmp_path / "other.pcap").write_bytes(FILE_HEADER + make_record(150, 9999))
-    write_idle_file(directory / "1030.pcap", FILE_HEADER + make_records(3090, 3093))
     run_collect(cluster, directory)
-    (directory / "part.pcap").rename(directory / "renamed.pcap")
-    write_idle_file(directory / "1031.pcap", FILE_HEADER + make_records(3093, 3096))
+    (directory / "0.pcap").rename(directory / "renamed.pcap")
 
-    assert json.loads(run_collect(cluster, directory).stdout)["valid_packets"] == 3
-
+    assert HORIZON_MESSAGE in run_collect(cluster, directory, check=False).stderr
     (tmp_path / "other.pcap").rename(directory / "renamed.pcap")
-    assert "1024 later captures" in run_collect(cluster, directory, check=False).stderr
+    assert HORIZON_MESSAGE in run_collect(cluster, directory, check=False).stderr
+    wait_for_counts(cluster, count, 0)
 
 
 @pytest.mark.parametrize("command", [
     'gzip -f "$0"', 'gzip -c "$0" > "$0.gz" && rm "$0"',
     'gzip -c "$0" > .partial && mv .partial "$0.gz" && rm "$0"'])
-def test_overwritten_files_of_a_compressed_ring_are_losses(cluster, directory, command):
+def test_overwritten_files_of_a_compressed_ring_are_unobserved(cluster, directory, command):
     def write_ring_file(number):
         path = directory / f"ring{number % 2}"
         path.write_bytes(make_capture(number))
@@ -540,7 +586,7 @@ def test_overwritten_files_of_a_compressed_ring_are_losses(cluster, directory, c
         with pause_process(follower):
             for number in range(3, 9):
                 write_ring_file(number)
-        wait_for_counts(cluster, 500, 4)
+        wait_for_gap(cluster, 500, 400)
 
 
 def test_links_decompression_and_replaced_versions_are_no_loss(cluster, directory):
@@ -562,7 +608,7 @@ def test_links_decompression_and_replaced_versions_are_no_loss(cluster, director
 
 
 @pytest.mark.parametrize("is_written", [False, True])
-def test_new_file_is_not_taken_for_a_link_of_a_deleted_one(cluster, directory, is_written):
+def test_deleted_file_that_may_have_a_link_is_unobserved(cluster, directory, is_written):
     write_idle_file(directory / "0.pcap", make_capture(0))
     with (open_collector(cluster, "--follow", directory) as follower,
           contextlib.ExitStack() as stack):
@@ -574,7 +620,7 @@ def test_new_file_is_not_taken_for_a_link_of_a_deleted_one(cluster, directory, i
             if is_written:
                 file.write(make_capture(2))
             write_idle_file(directory / "3.pcap", make_capture(3))
-        wait_for_counts(cluster, 300 if is_written else 200, 1)
+        wait_for_gap(cluster, *((300, 100) if is_written else (200, 200)))
 
 
 @pytest.mark.parametrize("ending, valid_count, loss_count", [
@@ -613,20 +659,16 @@ def test_file_without_packets_is_no_copy_of_a_deleted_one(cluster, directory):
         wait_for_counts(cluster, 200, 1)
 
 
-def test_capture_that_changes_while_it_is_followed_is_no_loss_after_a_restart(
-        cluster, directory, tmp_path):
-    for number in range(1030):
-        (directory / f"{number}.pcap").write_bytes(
-            FILE_HEADER + make_records(3 * number, 3 * number + 3))
-    # These packets are in the feed, but no cursor begins at their first timestamp.
-    (directory / "part.pcap").write_bytes(FILE_HEADER + make_records(1, 3))
-    with open(directory / "1030.pcap", "wb", buffering=0) as file:
-        file.write(FILE_HEADER + make_records(3090, 3100))
+def test_evicted_capture_that_is_renamed_while_followed_is_skipped_after_a_restart(
+        cluster, directory):
+    count = write_evicted_captures(directory)
+    with open(directory / "current.pcap", "wb", buffering=0) as file:
+        file.write(FILE_HEADER + make_records(count, count + 10))
         with open_collector(cluster, "--follow", directory):
-            wait_for_counts(cluster, 3100, 0)
-            (directory / "part.pcap").rename(directory / "renamed.pcap")
+            wait_for_counts(cluster, count + 10, 0)
+            (directory / "0.pcap").rename(directory / "renamed.pcap")
             (directory / "5.pcap").unlink()
-            for index in range(3100, 3105):
+            for index in range(count + 10, count + 15):
                 time.sleep(0.3)  # Includes a listing.
                 file.write(make_records(index, index + 1))
                 wait_for_counts(cluster, index + 1, 0)
@@ -634,9 +676,8 @@ def test_capture_that_changes_while_it_is_followed_is_no_loss_after_a_restart(
     assert json.loads(run_collect(cluster, directory).stdout)["valid_packets"] == 0
 
 
-@pytest.mark.parametrize("next_seconds, loss_count", [(130, 0), (600, 1)])
-def test_gap_after_a_single_packet_is_compared_with_the_pause_before_it(
-        cluster, directory, next_seconds, loss_count):
+@pytest.mark.parametrize("next_seconds", [130, 600])
+def test_restart_states_the_time_between_two_captures(cluster, directory, next_seconds):
     def write_packet(seconds):
         write_idle_file(directory / f"{seconds}.pcap",
                         FILE_HEADER + make_record(seconds * 10**6, seconds))
@@ -647,7 +688,7 @@ def test_gap_after_a_single_packet_is_compared_with_the_pause_before_it(
     (directory / "60.pcap").unlink()
     write_packet(next_seconds)
     with open_collector(cluster, "--follow", directory):
-        wait_for_counts(cluster, 3, loss_count)
+        assert wait_for_counts(cluster, 3, 0)["unobserved_seconds"] == next_seconds - 60
 
 
 @pytest.mark.parametrize("change", ["compression", "incomplete_copy", "deletion"])

@@ -68,28 +68,28 @@ def test_hdr_file_that_is_overwritten_with_records_is_read(cluster, directory, m
             wait_for_counts(cluster, 3 * RECORD_COUNT, 0)
 
 
-def test_shredded_followed_hdr_file_adds_no_packets(cluster, directory):  # noqa: F811
+def test_shredded_followed_hdr_file_adds_no_packets_and_no_loss(cluster, directory):  # noqa: F811
     write_hdr_files(directory, [0])
     with open_collector(cluster, "--follow", directory):
         wait_for_counts(cluster, RECORD_COUNT, 0)
         shred_file(directory / "0.hdr")
         write_hdr_files(directory, [1])
-        wait_for_counts(cluster, 2 * RECORD_COUNT, 1)
+        assert wait_for_counts(cluster, 2 * RECORD_COUNT, 0)["unobserved_seconds"] > 0
 
 
-def test_shredded_hdr_file_that_remains_adds_no_packets(cluster, directory):  # noqa: F811
+def test_shredded_hdr_file_that_remains_adds_no_packets_and_no_loss(cluster, directory):  # noqa: F811
     write_hdr_files(directory, range(2))
     with open_collector(cluster, "--follow", directory):
         wait_for_counts(cluster, 2 * RECORD_COUNT, 0)
         shred_file(directory / "0.hdr", removes_file=False)
         write_hdr_files(directory, [2])
-        wait_for_counts(cluster, 3 * RECORD_COUNT, 1)
+        wait_for_counts(cluster, 3 * RECORD_COUNT, 0)
 
     write_hdr_files(directory, [3])
     with open_collector(cluster, "--follow", directory):
-        wait_for_counts(cluster, 4 * RECORD_COUNT, 1)
-    assert "as by shred" in run_collect(cluster, directory / "0.hdr", check=False).stderr
-    wait_for_counts(cluster, 4 * RECORD_COUNT, 1)
+        wait_for_counts(cluster, 4 * RECORD_COUNT, 0)
+    assert "--overlap" in run_collect(cluster, directory / "0.hdr", check=False).stderr
+    wait_for_counts(cluster, 4 * RECORD_COUNT, 0)
 
 
 def test_reused_hdr_file_with_undefined_statuses_is_accepted(cluster, directory):  # noqa: F811
@@ -102,3 +102,9 @@ def test_reused_hdr_file_with_undefined_statuses_is_accepted(cluster, directory)
     run_collect(cluster, directory)
 
     wait_for_counts(cluster, RECORD_COUNT + RECORD_COUNT // 2, 0)
+
+
+def test_shredded_hdr_file_that_the_feed_lacks_is_refused(cluster, directory):  # noqa: F811
+    write_idle_file(directory / "0.hdr", random.Random(1).randbytes(90 * RECORD_COUNT))
+
+    assert "; 0 headers were acknowledged" in run_collect(cluster, directory, check=False).stderr

@@ -77,7 +77,6 @@ class DirectoryFollower {
     std::unique_lock lock(mutex_);
     TRAFMAT_TRY(Status(listing_status_));
     const FollowStep step = tracker_.take_step(collector_.get_ledger(), Clock::now(), is_stopping);
-    const std::int64_t watermark = tracker_.compute_watermark();
     lock.unlock();
 
     for (const std::string& warning : step.warnings) {
@@ -93,14 +92,13 @@ class DirectoryFollower {
       return *step.error;
     }
     if (step.file) {
-      return collect_file(*step.file, step.follows_unobserved_time, watermark);
+      return collect_file(*step.file, step.follows_unobserved_time);
     }
     std::this_thread::sleep_for(kPollInterval);
     return {};
   }
 
-  Status collect_file(const ListingEntry& entry, bool follows_unobserved_time,
-                      std::int64_t watermark) {
+  Status collect_file(const ListingEntry& entry, bool follows_unobserved_time) {
     std::optional<Input> input = open_listing_entry(entry, settings_);
     if (!input) {
       {
@@ -118,18 +116,26 @@ class DirectoryFollower {
         status = *current;
       }
       const std::lock_guard lock(mutex_);
+      advance_watermark();
       return listing_status_.ok() && tracker_.may_grow(Clock::now());
     };
-    if (entry.head.kind == FileHead::Kind::kRecords && !entry.head.is_compressed && may_grow()) {
+    if (may_grow() && entry.head.kind == FileHead::Kind::kRecords && !entry.head.is_compressed) {
       input->may_grow = may_grow;
     }
-    InputLedger& ledger = collector_.get_ledger();
-    ledger.set_watermark(watermark_key_, std::max(watermark, ledger.get_watermark(watermark_key_)));
     TRAFMAT_ASSIGN(const InputOutcome outcome, collector_.collect_file(*input));
     callbacks_.on_input(*input, outcome);
     const std::lock_guard lock(mutex_);
     tracker_.finish_file(outcome, status);
     return {};
+  }
+
+  // It commits with the next records, after those of all resolved files. Requires mutex_.
+  void advance_watermark() {
+    InputLedger& ledger = collector_.get_ledger();
+    if (const std::int64_t watermark = tracker_.compute_watermark();
+        watermark > ledger.get_watermark(watermark_key_)) {
+      ledger.set_watermark(watermark_key_, watermark);
+    }
   }
 
   const std::string watermark_key_;

@@ -247,6 +247,8 @@ FollowStep DirectoryTracker::take_step(InputLedger& ledger, TimePoint now, bool 
         resolve_file(*file, ledger);
       }
     }
+    // No capture follows that could measure the gap, and the next run may not follow the directory.
+    step_.loss.unobserved_microseconds += has_gap_before_next_read_ ? 1 : 0;
     return std::exchange(step_, {});
   }
   Selection selection = select_file(now);
