@@ -241,7 +241,7 @@ struct CollectCommand {
     if (!client.token_path.empty()) {
       TRAFMAT_ASSIGN(token, read_text_file(client.token_path));
     }
-    CollectProgress progress;
+    CollectProgress progress(follows ? input_names.front() : "");
     TRAFMAT_ASSIGN(FeedWriterConfig writer_config, make_writer_config(inputs));
     writer_config.on_retry = [&](const Error& cause) { progress.report_retry(cause); };
     const auto start_writer = [&] {

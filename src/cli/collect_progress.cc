@@ -61,15 +61,18 @@ void print_problems(const Input& input, const std::vector<std::string>& problems
 
 }  // namespace
 
-CollectProgress::CollectProgress() : is_terminal_(isatty(STDERR_FILENO) != 0) {}
+CollectProgress::CollectProgress(std::string followed_directory)
+    : followed_directory_(std::move(followed_directory)),
+      is_terminal_(isatty(STDERR_FILENO) != 0) {}
 
 void CollectProgress::report_status(const CollectionStatus& status) {
   print_retry_cause();
   const Input& input = status.current.input;
   const InputStatistics& statistics = status.current.outcome.statistics;
-  if (status.writer.is_open && (input.kind != InputKind::kFile || input.may_grow) &&
+  if (status.writer.is_open && (input.kind != InputKind::kFile || !followed_directory_.empty()) &&
       !std::exchange(is_start_reported_, true)) {
-    print_diagnostic("collecting {} from sequence {}\n", input.get_display_name(),
+    print_diagnostic("collecting {} from sequence {}\n",
+                     followed_directory_.empty() ? input.get_display_name() : followed_directory_,
                      status.writer.first_sequence);
   }
   const TimePoint now = Clock::now();

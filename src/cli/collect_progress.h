@@ -14,7 +14,8 @@ namespace trafmat {
 // a terminal, and as occasional lines otherwise.
 class CollectProgress {
  public:
-  CollectProgress();
+  // `followed_directory` is empty without --follow.
+  explicit CollectProgress(std::string followed_directory);
 
   void report_status(const CollectionStatus& status);
   // Thread-safe and non-blocking: the next report_status() prints it.
@@ -28,6 +29,7 @@ class CollectProgress {
  private:
   void print_retry_cause();
 
+  std::string followed_directory_;
   const bool is_terminal_;
 
   std::mutex mutex_;  // Guards retry_message_.
