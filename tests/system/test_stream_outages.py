@@ -28,8 +28,10 @@ def make_sample_capture(make_packet, indexes, seconds):
 
 
 def make_datagram_capture(datagrams, seconds):
+    """The sender is 127.0.0.1, so that a socket has the same exporter."""
+    packets = (make_udp_packet(6343, datagram) for datagram in datagrams)
     return PCAP_HEADER + make_records(
-        seconds, (make_udp_packet(6343, datagram) for datagram in datagrams))
+        seconds, (packet[:12] + socket.inet_aton("127.0.0.1") + packet[16:] for packet in packets))
 
 
 @contextlib.contextmanager
