@@ -55,3 +55,5 @@ seconds:
 |---|---|---|
 | File | 1.06 to 1.25 | 1.12 to 1.17 |
 | Pipe | 1.04 to 1.23 | 1.10 to 1.20 |
+
+The packed form, the run markers and the cursors in the log were later replaced; see [stream-spool.md](stream-spool.md).
