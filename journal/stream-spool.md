@@ -5,7 +5,7 @@
 Up to 0.3.0, a collector decoded a stream at once, and spooled only frames. Decoding needs the feed: its cursors tell
 which packets are new, and its exporter state has the IPFIX templates. During an outage the collector therefore guessed, and
 repaired the guess later, with deferred cursors, an exporter cache, run markers, a presence socket and three kinds of
-lookups with their own timeouts. `group_queue.cc` had 1,092 lines. Ten known issues came from it: first packets that waited
+lookups with their own timeouts. `group_queue.cc` had 1,092 lines. Seven known issues came from it, such as first packets that waited
 unspooled, duplicates from a replaced collector's spool, and `.hdr` pipes that crashed silently.
 
 Now nothing is decoded before the ledger is loaded. Until then, and whenever the consumer falls 500 ms behind, a
