@@ -252,7 +252,8 @@ struct CollectCommand {
                              {.start_writer = start_writer,
                               .policy = overlap_policy,
                               .sampling_rate = sampling_rate,
-                              .candidate_paths = inputs.list_file_paths()});
+                              .candidate_paths = inputs.list_file_paths(),
+                              .options = input_options.settings.options});
     std::future<Status> result =
         std::async(std::launch::async, [&] { return inputs.collect_inputs(collector, stop); });
     monitor_collection(collector, result, progress, stop);

@@ -277,6 +277,12 @@ Result<InputOutcome> InputCollector::send_stream(const StreamDelivery& delivery)
   if (!delivery.is_recovered) {
     return run_sender(std::move(config), source, delivery.sink);
   }
+  if (!config.options.sflow_excluded_ports) {
+    config.options.sflow_excluded_ports = config_.options.sflow_excluded_ports;
+  }
+  if (config.options.ipfix_sampling_rate == 0) {
+    config.options.ipfix_sampling_rate = config_.options.ipfix_sampling_rate;
+  }
   const Input current = get_status().current.input;
   begin_report(delivery.input);
   Result<InputOutcome> outcome = run_sender(std::move(config), source, delivery.sink);

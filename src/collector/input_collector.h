@@ -41,6 +41,8 @@ struct InputCollectorConfig {
   // Files that may have the records of an earlier input, besides those that the ledger names and
   // those of the current input's directory.
   std::vector<std::string> candidate_paths;
+  // Its sFlow ports and IPFIX rate also apply to spooled records that were read without them.
+  DecodeOptions options;
 };
 
 // Sends inputs to one feed, one after another, without the packets that the feed already has. An

@@ -88,6 +88,7 @@ Result<bool> InputSender::send_next_batch() {
 
 InputOutcome InputSender::get_outcome() {
   InputOutcome outcome = outcome_;
+  outcome.needs_option = has_decoder_failed_;
   outcome.statistics = source_->get_statistics();
   decoder_.add_statistics(outcome.statistics);
   return outcome;

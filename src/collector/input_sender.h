@@ -56,7 +56,8 @@ struct InputOutcome {
   // The input's own: a refusal (kConflict), damage (kInvalidArgument, kTooLarge), or a file that
   // was deleted or rewritten (kNotFound). Its message begins with the input's name.
   std::optional<Error> error;
-  bool is_complete = false;         // Read to its end, and every record was decided.
+  bool needs_option = false;  // Whether `error` is the decoder's, which a decoding option resolves.
+  bool is_complete = false;   // Read to its end, and every record was decided.
   bool is_shorter_version = false;  // It ended within the records of an entry with its first key.
   std::uint64_t record_count = 0;   // Read, or skipped unread.
   std::uint64_t sent_record_count = 0;

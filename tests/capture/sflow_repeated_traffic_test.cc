@@ -159,6 +159,7 @@ TEST(SflowRepeatedTrafficTest, ParsesPortsOfBothAddressFamilies) {
   const std::set<SflowPort> ports =
       parse_sflow_ports("192.0.2.2:49,[2001:db8::1]:7,2001:db8::1:7").value();
   std::vector<std::string> texts;
+  texts.reserve(ports.size());
   for (const auto& [agent, index] : ports) {
     texts.push_back(fmt::format("{}:{}", format_ip_address(agent), index));
   }

@@ -5,10 +5,13 @@ import struct
 
 import pytest
 from harness.collection import query_whole_feed, run_collect
-from harness.processes import SOURCE_DIRECTORY, run_trafmat
+from harness.processes import SOURCE_DIRECTORY, TIMEOUT_SECONDS, run_trafmat
+from system.test_piped_samples import collect_pipe_during_outage
 from system.test_rotated_files import cluster, directory  # noqa: F401
 from system.test_sample_and_segment_counts import analyze_file, collect_from_socket
+from system.test_sample_rotations import write_rotated_file
 from system.test_sampled_captures import RATE, make_ip_packet, read_counts, write_capture
+from system.test_socket_restarts import open_listener  # noqa: F401
 
 VOLUME_DIRECTORY = SOURCE_DIRECTORY.parent / "shared" / "volume-inputs"
 INTERNAL_INTERFACE = 0x3FFFFFFF
@@ -105,3 +108,37 @@ def test_volume_inputs_give_their_packet_counts(start_cluster):
         if case["ipv4_packets"]:
             answer = query_whole_feed(volume_cluster, summary["next_sequence"], feed)
             assert answer["unique_links"] == report["unique_links"] == case["ipv4_unique_links"]
+
+
+def test_refused_spool_counts_once_with_the_option(cluster, directory):  # noqa: F811
+    spool_directory = directory.parent / "spool"
+    content = write_capture(directory / "0.pcap", make_two_switch_datagrams(range(50))).read_bytes()
+    collect_pipe_during_outage(cluster, spool_directory, content, ["--input-format=sflow"])
+    options = ["--input-format=sflow", "--spool-dir", spool_directory,
+               write_capture(directory / "1.pcap", make_two_switch_datagrams([50])[:1], 1)]
+    result = run_collect(cluster, *options, check=False)
+    assert result.returncode != 0 and "--sflow-exclude-ports" in result.stderr
+
+    run_collect(cluster, "--sflow-exclude-ports=192.0.2.2:49", *options)
+
+    assert read_counts(cluster, 51) == [51, RATE, 0, 0]
+
+
+def test_follower_that_refuses_two_switches_loses_nothing(cluster, directory):  # noqa: F811
+    datagrams = make_two_switch_datagrams(range(50))
+    for index in range(4):
+        write_rotated_file(directory, datagrams, index)
+    result = run_collect(cluster, "--input-format=sflow", "--follow", directory, check=False)
+    assert result.returncode != 0 and "--sflow-exclude-ports" in result.stderr
+
+    run_collect(cluster, "--input-format=sflow", "--sflow-exclude-ports=192.0.2.2:49", directory)
+
+    assert read_counts(cluster, 50) == [50, RATE, 0, 0]
+
+
+def test_socket_refuses_two_switches(cluster, open_listener):  # noqa: F811
+    with open_listener() as (collector, send_datagrams):
+        send_datagrams(make_two_switch_datagrams(range(5)))
+        _, messages = collector.communicate(timeout=TIMEOUT_SECONDS)
+
+    assert collector.returncode != 0 and b"--sflow-exclude-ports" in messages

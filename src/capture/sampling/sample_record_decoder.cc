@@ -336,7 +336,7 @@ class SampleRecordDecoder final : public RecordDecoder {
 
   // The caller discards the batch of a refusal, so the state returns to the last snapshot.
   Status check_refusal() {
-    const Status status = get_decoder().take_refusal();
+    Status status = get_decoder().take_refusal();
     if (!status.ok()) {
       TRAFMAT_TRY(restore_snapshot(std::move(snapshot_)));
     }

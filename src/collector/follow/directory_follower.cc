@@ -123,6 +123,9 @@ class DirectoryFollower {
       input->may_grow = may_grow;
     }
     TRAFMAT_ASSIGN(const InputOutcome outcome, collector_.collect_file(*input));
+    if (outcome.error && outcome.needs_option) {
+      return *outcome.error;  // The later files would be refused too.
+    }
     callbacks_.on_input(*input, outcome);
     const std::lock_guard lock(mutex_);
     tracker_.finish_file(outcome, status);

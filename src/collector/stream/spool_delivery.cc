@@ -161,6 +161,11 @@ Result<bool> SpoolDelivery::send_chunks(WriterSink& sink, InputLedger& ledger,
                has_complete_copy(ledger, *part->first_key);
     if (outcome.error) {
       TRAFMAT_TRY(source.get_read_status());
+      if (outcome.needs_option) {
+        TRAFMAT_TRY(sink.flush());
+        return make_error(outcome.error->code, "the spool keeps its records of {}",
+                          outcome.error->message);
+      }
       add_warning(fmt::format("spooled records are stated as lost: {}", outcome.error->message));
       TRAFMAT_TRY(stream_sink.submit_commit({.loss = {.unknown_loss_count = 1}}));
     }
