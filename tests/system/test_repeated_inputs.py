@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import struct
 import subprocess
 import time
@@ -9,7 +10,9 @@ import time
 import pytest
 from harness.collection import open_collector, run_collect, wait_for_seen_packets, write_input
 from harness.processes import BINARY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, wait_until
-from system.test_rotated_files import FILE_HEADER, get_feed_status, make_capture, make_record
+from system.test_piped_samples import IPFIX_OPTIONS, make_ipfix_capture
+from system.test_rotated_files import (
+    FILE_HEADER, get_feed_status, make_capture, make_record, write_idle_file)
 
 FIRST_RELEASE_BINARY = SOURCE_DIRECTORY / "build" / "trafmat-0.1.0"
 needs_first_release = pytest.mark.skipif(
@@ -65,25 +68,87 @@ def test_saved_copy_of_a_buffered_pipe_counts_once(start_cluster, tmp_path, has_
     wait_for_seen_packets(cluster, 150)
 
 
-def test_hdr_file_counts_once_after_retention(start_cluster, tmp_path):
+def test_files_count_once_after_retention(start_cluster, tmp_path):
     cluster = start_cluster("--set", "retention_age=1s", "--set", "segment_size=8MiB", node_count=1)
+    directory = tmp_path / "captures"
+    directory.mkdir()
+    for number in range(40):
+        (directory / f"{number}.pcap").write_bytes(make_capture(number))
     paths = [tmp_path / f"{number}.hdr" for number in range(21)]
-    for number, path in enumerate(paths):  # Every checkpoint has the cursors of up to 16 files.
+    for number, path in enumerate(paths):
         path.write_bytes(make_hdr_records(100 * number, 100 * number + 100))
         os.utime(path, (1 + number, 1 + number))
-    run_collect(cluster, *paths[:20])
+    run_collect(cluster, directory, *paths[:20])
     expire_first_window(cluster)
+    cluster.kill_node(0)
+    cluster.restart_node(0)
 
-    def get_refusal():
-        """The file is recognized until its segment is deleted."""
-        result = run_collect(cluster, paths[0], check=False)
-        assert result.returncode != 0 or json.loads(result.stdout)["valid_packets"] == 0
-        return result.stderr if result.returncode != 0 else None
-
-    assert "because of retention" in wait_until(get_refusal)
-    assert count_sent_packets(cluster, paths[19], paths[20]) == 100
+    assert count_sent_packets(cluster, *paths) == 100
+    paths[1].write_bytes(make_hdr_records(100, 250))
+    assert count_sent_packets(cluster, paths[1]) == 50
     assert count_sent_packets(cluster, "--replay", paths[0]) == 100
     assert count_sent_packets(cluster, paths[0]) == 0
+    (directory / "0.pcap").rename(directory / "renamed.pcap")
+    assert count_sent_packets(cluster, directory) == 0
+    (directory / "2.pcap").rename(directory / "renamed-too.pcap")
+    (directory / "1.pcap").unlink()
+    assert count_sent_packets(cluster, directory) == 0
+
+
+def test_copied_directory_of_ipfix_captures_counts_once_after_retention(start_cluster, tmp_path):
+    cluster = start_cluster("--set", "retention_age=1s", "--set", "segment_size=8MiB", node_count=1)
+    directory = tmp_path / "captures"
+    directory.mkdir()
+    captures = [make_ipfix_capture(range(begin, begin + 1000)) for begin in range(0, 13000, 1000)]
+    for number, capture in enumerate(captures[:-1]):
+        (directory / f"{number}.pcap").write_bytes(capture)
+    run_collect(cluster, *IPFIX_OPTIONS, directory)
+    expire_first_window(cluster)
+    copied_directory = shutil.copytree(directory, tmp_path / "copy")
+    (copied_directory / "12.pcap").write_bytes(captures[-1])
+
+    assert count_sent_packets(cluster, *IPFIX_OPTIONS, copied_directory) == 1000
+
+
+def test_file_beyond_the_ledger_is_refused(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    directory = tmp_path / "captures"
+    directory.mkdir()
+    for number in range(4097):
+        (directory / f"{number}.pcap").write_bytes(FILE_HEADER + make_record(number, number))
+    assert count_sent_packets(cluster, directory) == 4097
+    copies = [shutil.copy(directory / f"{number}.pcap", tmp_path) for number in range(2)]
+
+    result = run_collect(cluster, copies[0], check=False)
+
+    assert result.returncode == 1 and "inputs that the feed no longer lists" in result.stderr
+    assert count_sent_packets(cluster, copies[1]) == 0
+    assert count_sent_packets(cluster, "--overlap", "append", copies[0]) == 1
+
+
+@pytest.mark.parametrize("suffix, deleted_numbers", [("hdr", [0, 1]), ("pcap", [1])])
+def test_file_deleted_while_no_follower_runs_is_unobserved_time(
+        start_cluster, tmp_path, suffix, deleted_numbers):
+    def write_file(number):
+        write_idle_file(directory / f"{number}.{suffix}", make_capture(number) if suffix == "pcap"
+                        else make_hdr_records(100 * number, 100 * number + 100))
+
+    cluster = start_cluster(node_count=1)
+    directory = tmp_path / "captures"
+    directory.mkdir()
+    write_file(0)
+    with open_collector(cluster, "--follow", directory):
+        assert wait_for_seen_packets(cluster, 100)["unobserved_seconds"] == 0
+    write_file(1)
+    write_file(2)
+    for number in deleted_numbers:
+        (directory / f"{number}.{suffix}").unlink()
+
+    with open_collector(cluster, "--follow", directory):
+        seconds = wait_for_seen_packets(cluster, 200)["unobserved_seconds"]
+
+    assert seconds > 0
+    assert suffix == "hdr" or seconds == pytest.approx(0.0101)
 
 
 def upgrade_from_first_release(start_cluster, monkeypatch, send_input, binary=FIRST_RELEASE_BINARY):
@@ -118,26 +183,10 @@ def test_capture_of_release_0_1_0_resumes_only_if_unchanged(start_cluster, monke
         lambda cluster: collect_file(cluster, path, make_ethernet_capture(range(1000))))
 
     changed = make_ethernet_capture([*range(900), *range(1000, 1200)])
-    assert "but they differ" in collect_file(cluster, path, changed, check=False).stderr
+    assert "--overlap append" in collect_file(cluster, path, changed, check=False).stderr
     path.write_bytes(make_ethernet_capture(range(1200)))
     assert json.loads(run_collect(cluster, path).stdout)["resumed_packets"] == 1000
     wait_for_seen_packets(cluster, 1200)
-
-
-def test_filtered_copy_beside_its_original_is_refused(start_cluster, tmp_path):
-    def make_content(indexes, first_source=0):
-        return FILE_HEADER + b"".join(
-            make_record(100 * index, first_source + index) for index in indexes)
-
-    cluster = start_cluster(node_count=1)
-    collect_file(cluster, tmp_path / "original.pcap", make_content(range(100)))
-
-    result = collect_file(
-        cluster, tmp_path / "filtered.pcap", make_content(range(10, 200, 2)), check=False)
-
-    assert result.returncode == 1 and "as a filtered copy" in result.stderr
-    collect_file(cluster, tmp_path / "second-tap.pcap", make_content(range(10, 200, 2), 1000))
-    wait_for_seen_packets(cluster, 195)
 
 
 def test_buffered_pipe_of_collected_packets_counts_once(start_cluster, tmp_path):
@@ -169,7 +218,7 @@ def test_capture_that_is_piped_again_after_it_was_spooled_counts_once(start_clus
 
 
 @pytest.mark.parametrize("has_spool", [False, True])
-def test_pipe_of_collected_packets_is_refused_after_an_outage(start_cluster, tmp_path, has_spool):
+def test_pipe_of_collected_packets_counts_once_after_an_outage(start_cluster, tmp_path, has_spool):
     cluster = start_cluster(node_count=1)
     options = ["--spool-dir", tmp_path / "spool"] if has_spool else []
     content = FILE_HEADER + b"".join(make_recent_records(100))
@@ -182,7 +231,7 @@ def test_pipe_of_collected_packets_is_refused_after_an_outage(start_cluster, tmp
         cluster.restart_node(0)
         _, messages = collector.communicate(timeout=TIMEOUT_SECONDS)
 
-    assert collector.returncode == 1 and b"buffered during an outage" in messages
+    assert collector.returncode == 0, messages
     run_collect(cluster, *options, "--input-format=hdr", "-", input="")
     assert wait_for_seen_packets(cluster, 100)["unknown_losses"] == 0
 
@@ -215,16 +264,19 @@ def test_complete_copy_replaces_a_partly_committed_frame(
     collect_file(cluster, path, b"".join(records[:100]))
     path.write_bytes(b"".join(records))
 
+    options = ["--spool-dir", spool_directory]
     if is_piped:
-        collect_pipe(cluster, ["cat", path], "--spool-dir", spool_directory)
+        collect_pipe(cluster, ["cat", path], *options, "--overlap", "skip")
     else:
-        run_collect(cluster, "--spool-dir", spool_directory, path)
+        assert "--overlap skip" in run_collect(cluster, *options, path, check=False).stderr
+        run_collect(cluster, *options, "--overlap", "skip", path)
 
     assert [entry.name for entry in spool_directory.iterdir()] == ["state"]
-    status = wait_until(lambda: (feed := cluster.api.get_status()["feeds"][0]).get(
-        "valid_packets", 0) >= 200 and feed)
-    assert status["unknown_losses"] == 0
-    wait_for_seen_packets(cluster, 300)
+    status = wait_until(lambda: get_feed_status(cluster, 300))
+    # The frame is discarded before the copy is read. Without an acknowledged packet, nothing shows
+    # that the first file is a copy of the crashed pipe.
+    assert (status["valid_packets"], status["unknown_losses"]) == (
+        300, 1 if acknowledged_count else 2)
 
 
 def make_recent_tunnel_capture():
@@ -242,15 +294,14 @@ def test_spool_with_other_decoding_than_its_copy_is_not_sent(start_cluster, tmp_
     spool_crashed_pipe(cluster, tmp_path / "spool", [path.read_bytes()])
     run_collect(cluster, "--decapsulate", path)
 
-    result = run_collect(
-        cluster, "--spool-dir", tmp_path / "spool", "--input-format=hdr", "-", input="")
+    run_collect(cluster, "--spool-dir", tmp_path / "spool", "--input-format=hdr", "-", input="")
 
-    assert "other values of --decapsulate" in result.stderr
-    assert list((tmp_path / "spool").glob("*.group"))
-    wait_for_seen_packets(cluster, 100)
+    assert not list((tmp_path / "spool").glob("*.group"))
+    collect_file(cluster, tmp_path / "later.hdr", make_hdr_records(1, 11))
+    assert wait_until(lambda: get_feed_status(cluster, 110))["valid_packets"] == 110
 
 
-def test_buffered_pipe_with_other_decoding_is_refused(start_cluster, tmp_path):
+def test_buffered_pipe_with_other_decoding_counts_once(start_cluster, tmp_path):
     cluster = start_cluster(node_count=1)
     content = make_recent_tunnel_capture()
     collect_file(cluster, tmp_path / "live.pcap", content)
@@ -262,13 +313,13 @@ def test_buffered_pipe_with_other_decoding_is_refused(start_cluster, tmp_path):
         cluster.restart_node(0)
         _, messages = collector.communicate(timeout=TIMEOUT_SECONDS)
 
-    assert collector.returncode == 1 and b"other values of --decapsulate" in messages
-    wait_for_seen_packets(cluster, 100)
+    assert collector.returncode == 0, messages
+    assert wait_for_seen_packets(cluster, 100)["unknown_losses"] == 0
 
 
 @pytest.mark.parametrize("copy_count, shares_spool, valid_count, loss_count", [
     (200, True, 200, 0), (250, True, 250, 0), (200, False, 200, 0), (250, False, 250, 0),
-    (150, False, 150, 2), (150, True, 200, 1)])
+    (150, False, 150, 1), (150, True, 200, 1)])
 def test_saved_copy_of_a_crashed_pipe_with_a_spool_counts_once(
         start_cluster, tmp_path, copy_count, shares_spool, valid_count, loss_count):
     """The feed has 100 packets of the pipe, and the spool has 100 more."""
@@ -294,11 +345,10 @@ def test_saved_copy_of_a_crashed_pipe_with_a_spool_counts_once(
 
 
 def kill_spooling_collector(cluster, spool_directory, records):
-    """Pipes `records`, and kills the collector once the feed has them and its run is marked."""
+    """Pipes `records`, and kills the collector once the feed has them."""
     with open_collector(cluster, "--spool-dir", spool_directory, "-") as collector:
         write_input(collector, FILE_HEADER + b"".join(records))
         wait_for_seen_packets(cluster, len(records))
-        wait_until(lambda: any(path.stat().st_size for path in spool_directory.glob("*.running")))
 
 
 @pytest.mark.parametrize("copy_count, loss_count", [(100, 0), (50, 1)])
@@ -322,7 +372,7 @@ def test_saved_copy_without_the_spool_directory_is_no_loss(
         run_collect(cluster, *options, "--input-format=hdr", "-", input="")
         collect_file(cluster, tmp_path / "later.hdr", make_hdr_records(1, 11))
 
-    status = wait_for_seen_packets(cluster, 110 + loss_count)
+    status = wait_until(lambda: get_feed_status(cluster, 110))
     assert [status[name] for name in ("valid_packets", "lost_packets", "unknown_losses")] == [
         110, 0, loss_count]
 
@@ -370,7 +420,9 @@ def test_crash_without_a_spool_is_a_loss_until_a_failed_copy_is_completed(
 
     valid_count = 10 + (200 if is_completed else max(copy_count, 100))
     status = wait_until(lambda: get_feed_status(cluster, valid_count))
-    assert status["unknown_losses"] == (0 if is_completed else 1)
+    unclosed_pipe_count = 2 if is_piped and copy_count > 100 else 1
+    assert (status["valid_packets"], status["unknown_losses"]) == (
+        valid_count, 0 if is_completed else unclosed_pipe_count)
 
 
 @pytest.mark.parametrize("is_completed", [False, True])
@@ -411,16 +463,3 @@ def test_saved_copy_is_no_loss_after_another_pipe(start_cluster, tmp_path):
     collect_file(cluster, tmp_path / "later.hdr", make_hdr_records(1, 11))  # Follows any loss.
 
     assert wait_for_seen_packets(cluster, 210)["unknown_losses"] == 0
-
-
-def test_renamed_capture_counts_once_after_retention(start_cluster, tmp_path):
-    cluster = start_cluster("--set", "retention_age=1s", "--set", "segment_size=8MiB", node_count=1)
-    directory = tmp_path / "captures"
-    directory.mkdir()
-    for number in range(40):
-        (directory / f"{number}.pcap").write_bytes(make_capture(number))
-    run_collect(cluster, directory)
-    expire_first_window(cluster)
-    (directory / "0.pcap").rename(directory / "renamed.pcap")
-
-    assert count_sent_packets(cluster, directory) == 0
