@@ -469,6 +469,7 @@ class Admission::Implementation {
 
   void finish_match(ChainMatcher::Match match) {
     summary_ = std::move(match.summary);
+    inputs_.ignore_clock_offsets();
     for (const auto& entry : matched_entries_) {
       add_contained_entry(*entry, entry == match.entry && match.record_count == offset_);
     }

@@ -31,7 +31,7 @@ EarlierInputs::EarlierInputs(const InputLedger& ledger, const InputDescription& 
         ranges_.push_back({range, interface, &inputs_.back()});
         if (const TimeRange converted = entry->convert_range(range, description.clock_offset);
             converted != range) {
-          ranges_.push_back({converted, interface, &inputs_.back()});
+          ranges_.push_back({converted, interface, &inputs_.back(), true});
         }
       }
     }
@@ -44,6 +44,11 @@ EarlierInputs::EarlierInputs(const InputLedger& ledger, const InputDescription& 
 void EarlierInputs::exclude_entry(const LedgerEntry& entry) {
   excluded_ids_.insert(entry.id);
   excluded_ids_.insert(entry.contained_ids.begin(), entry.contained_ids.end());
+  intervals_.clear();
+}
+
+void EarlierInputs::ignore_clock_offsets() {
+  std::erase_if(ranges_, [](const Range& range) { return range.is_converted; });
   intervals_.clear();
 }
 
@@ -70,7 +75,7 @@ std::size_t EarlierInputs::count_uncovered_keys(std::span<const RecordKey> keys)
 
 KeyLookup EarlierInputs::look_up_key(const RecordKey& key) {
   KeyLookup lookup;
-  for (const auto& [times, interface, input] : find_interval(key.time).ranges) {
+  for (const auto& [times, interface, input, is_converted] : find_interval(key.time).ranges) {
     if (!may_be_same_interface(interface, key.interface)) {
       continue;
     }

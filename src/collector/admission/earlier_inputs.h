@@ -40,6 +40,9 @@ class EarlierInputs {
   // other offsets.
   void exclude_entry(const LedgerEntry& entry);
 
+  // The input repeats an entry, so its times are not those of the collector's clock.
+  void ignore_clock_offsets();
+
   // Returns the number of leading keys whose times no entry has on any interface, nor the horizon.
   [[nodiscard]] std::size_t count_uncovered_keys(std::span<const RecordKey> keys);
   [[nodiscard]] KeyLookup look_up_key(const RecordKey& key);
@@ -60,6 +63,7 @@ class EarlierInputs {
     TimeRange times;
     InterfaceId interface = kUnnamedInterface;
     EarlierInput* input = nullptr;  // Null for the horizon.
+    bool is_converted = false;      // To the clock of this host.
   };
 
   // A longest interval that every range either contains or does not intersect.
