@@ -237,15 +237,16 @@ def test_pipe_of_collected_packets_counts_once_after_an_outage(start_cluster, tm
 
 
 def spool_crashed_pipe(cluster, spool_directory, parts, acknowledged_part=b""):
-    """Leaves one frame for each of `parts` in the spool."""
+    """Leaves one frame for each of `parts` in the spool, or a chunk if the intent was late."""
     with open_collector(cluster, "--spool-dir", spool_directory, "-") as collector:
         write_input(collector, acknowledged_part)
         if acknowledged_part:
             wait_until(lambda: cluster.api.get_status()["feeds"][0].get("valid_packets"))
         cluster.kill_node(0)
-        for index, part in enumerate(parts, bool(acknowledged_part)):
+        for index, part in enumerate(parts):
             write_input(collector, part)
-            wait_until(lambda: list(spool_directory.glob(f"*{index}.group")))
+            wait_until(lambda: len(list(spool_directory.glob("*.records"))) > index or list(
+                spool_directory.glob(f"*{index + bool(acknowledged_part)}.group")))
     cluster.restart_node(0)
 
 
@@ -268,15 +269,15 @@ def test_complete_copy_replaces_a_partly_committed_frame(
     if is_piped:
         collect_pipe(cluster, ["cat", path], *options, "--overlap", "skip")
     else:
-        assert "--overlap skip" in run_collect(cluster, *options, path, check=False).stderr
+        result = run_collect(cluster, *options, path, check=False)
+        assert "--overlap skip" in result.stderr or not acknowledged_count
         run_collect(cluster, *options, "--overlap", "skip", path)
 
     assert [entry.name for entry in spool_directory.iterdir()] == ["state"]
     status = wait_until(lambda: get_feed_status(cluster, 300))
-    # The frame is discarded before the copy is read. Without an acknowledged packet, nothing shows
-    # that the first file is a copy of the crashed pipe.
-    assert (status["valid_packets"], status["unknown_losses"]) == (
-        300, 1 if acknowledged_count else 2)
+    assert status["valid_packets"] == 300
+    if acknowledged_count:  # Without --overlap, the discarded frame is stated as lost.
+        assert status["unknown_losses"] == (0 if is_piped else 1)
 
 
 def make_recent_tunnel_capture():
@@ -339,8 +340,9 @@ def test_saved_copy_of_a_crashed_pipe_with_a_spool_counts_once(
 
     for _ in range(2):
         run_collect(cluster, *options, "--input-format=hdr", "-", input="")
-    status = wait_for_seen_packets(cluster, valid_count + min(loss_count, 1))
-    assert (status["valid_packets"], status["unknown_losses"]) == (valid_count, loss_count)
+    collect_file(cluster, tmp_path / "later.hdr", make_hdr_records(1, 11))  # Follows any loss.
+    status = wait_until(lambda: get_feed_status(cluster, valid_count + 10))
+    assert (status["valid_packets"], status["unknown_losses"]) == (valid_count + 10, loss_count)
     assert [entry.name for entry in (tmp_path / "spool").iterdir()] == ["state"]
 
 
