@@ -263,6 +263,7 @@ def test_deleted_compressed_file_that_exceeds_its_original_is_a_gap(
         make_hdr_records(0, count) if ".hdr" in name else FILE_HEADER + make_records(0, count)
         for count in (50, 100))
     write_idle_file(copy.with_suffix(""), partial)
+    run_collect(cluster, directory)
     with follow_during_outage(cluster, directory, 150, 0, None if ".hdr" in name else 50):
         copy.write_bytes((gzip if copy.suffix == ".gz" else lzma).compress(complete))
         wait_for_listing(directory)
@@ -279,7 +280,7 @@ def test_deleted_compressed_file_that_exceeds_its_original_is_a_gap(
 def test_shorter_version_of_a_deleted_archive_leaves_a_gap(
         cluster, directory, is_decompressed):  # noqa: F811
     """`bzip2 -d` gives its output the modification time of the archive in whole seconds."""
-    packet_count = 200, 200 - packet_count50
+    packet_count = 200 if is_decompressed else 150
     files = [("1.pcap.bz2", bz2.compress(make_capture(1)), 1_500_000_000),
              ("1.pcap", FILE_HEADER + make_records(100, packet_count), 1_000_000_000)]
     write_idle_file(directory / "0.pcap", make_capture(0))

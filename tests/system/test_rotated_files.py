@@ -623,28 +623,35 @@ def test_deleted_file_that_may_have_a_link_is_unobserved(cluster, directory, is_
         wait_for_gap(cluster, *((300, 100) if is_written else (200, 200)))
 
 
-@pytest.mark.parametrize("ending, valid_count, loss_count", [
-    ("deletion", 400, 0), ("compression", 400, 0), ("truncation", 300, 1)])
-def test_packets_appended_during_the_flush_of_a_file_are_not_omitted(
-        cluster, directory, ending, valid_count, loss_count):
+def has_open_file(process, path):
+    descriptors = Path(f"/proc/{process.pid}/fd").iterdir()
+    with contextlib.suppress(FileNotFoundError):  # A descriptor was closed meanwhile.
+        return any(descriptor.samefile(path) for descriptor in descriptors)
+    return False
+
+
+@pytest.mark.parametrize("ending", ["deletion", "compression", "truncation"])
+def test_packets_appended_to_an_earlier_file_during_an_outage_are_sent(cluster, directory, ending):
     path = directory / "0.pcap"
     write_idle_file(path, make_capture(0))
-    with open_collector(cluster, "--follow", directory):
+    with open_collector(cluster, "--follow", directory) as follower:
         wait_for_counts(cluster, 100, 0)
         cluster.kill_node(0)
         with open(path, "ab", buffering=0) as file:
             file.write(make_records(100, 200))
             write_idle_file(directory / "1.pcap", make_capture(3))
-            time.sleep(2)  # The follower ends the idle file, and waits for the acknowledgement.
+            wait_until(lambda: not has_open_file(follower, path))
             file.write(make_records(200, 300))
+            wait_until(lambda: has_open_file(follower, path))
         time.sleep(1)
         if ending == "truncation":
             path.write_bytes(b"")
         else:
             (compress_file(path) if ending == "compression" else path).unlink()
-        time.sleep(1)
         cluster.restart_node(0)
-        wait_for_counts(cluster, valid_count, loss_count)
+        if ending == "truncation":  # Packets can have been written directly before it.
+            wait_until(lambda: cluster.api.get_status()["feeds"][0].get("unknown_losses"))
+        wait_for_counts(cluster, 400, int(ending == "truncation"))
 
 
 def test_file_without_packets_is_no_copy_of_a_deleted_one(cluster, directory):

@@ -80,7 +80,7 @@ class DirectoryFollower {
     lock.unlock();
 
     for (const std::string& warning : step.warnings) {
-      callbacks_.on_warning(warning + "; recording a loss of unknown size");
+      callbacks_.on_warning(warning);
     }
     if (!step.loss.is_empty()) {
       TRAFMAT_TRY(collector_.state_loss(step.loss));

@@ -82,6 +82,12 @@ void DirectoryTracker::apply_listing(const DirectoryListing& listing, TimePoint 
     has_gap |= apply_removal(removal);
   }
 
+  if (initial_capture_ && std::ranges::any_of(initial_capture_->listed_files, [](const File* file) {
+        return file->first_listing == 1 && file->entry.activity.was_written &&
+               !file->entry.head.is_compressed;
+      })) {
+    has_initial_gap_ = false;
+  }
   const bool has_earlier_gap = has_gap_before_next_capture_ || has_initial_gap_;
   for (const FilePtr& file : new_files) {
     assign_capture(*file, has_gap || has_earlier_gap);
@@ -91,12 +97,6 @@ void DirectoryTracker::apply_listing(const DirectoryListing& listing, TimePoint 
     }
   }
   has_gap_before_next_capture_ |= has_gap;
-  if (initial_capture_ && std::ranges::any_of(initial_capture_->listed_files, [](const File* file) {
-        return file->first_listing == 1 && file->entry.activity.was_written &&
-               !file->entry.head.is_compressed;
-      })) {
-    has_initial_gap_ = false;
-  }
   update_pending_files(now);
 }
 
@@ -151,6 +151,7 @@ DirectoryTracker::FilePtr DirectoryTracker::update_file(const ListingEntry& entr
 
 void DirectoryTracker::remove_file(const FilePtr& file, TimePoint now) {
   file->is_removed = true;
+  file->was_removed_first = !file->capture->is_collected;
   file->change_time = now;
   std::erase(file->capture->listed_files, file.get());
   removed_files_.push_back(file);
@@ -419,6 +420,8 @@ void DirectoryTracker::resolve_failure(File& file, InputLedger& ledger) {
     has_gap_before_next_read_ = true;
   } else if (is_first_failure) {
     add_unknown_loss(file.failure->message);
+  } else {
+    step_.warnings.push_back(file.failure->message + "; the feed has that loss");
   }
   capture.is_lost = true;
   has_gap_before_next_read_ |= capture.follows_unobserved_time || head.kind == Kind::kRecords;
@@ -459,14 +462,15 @@ void DirectoryTracker::resolve_unread_copy(const File& file) {
     has_gap_before_next_read_ = true;
   } else if (is_compressed ? !file.is_removed || file.max_content_size != file.capture->read_bytes
                            : !file.max_content_size && !file.is_superseded()) {
-    // Nothing shows that it had more records, or that it had none.
+    // Its size is unknown. Compressing a collected file must not raise an alert on a quiet link.
+    has_gap_before_next_read_ |= file.was_removed_first;
     ++step_.loss.unobserved_microseconds;
   }
 }
 
-void DirectoryTracker::add_unknown_loss(std::string warning) {
+void DirectoryTracker::add_unknown_loss(const std::string& warning) {
   ++step_.loss.unknown_loss_count;
-  step_.warnings.push_back(std::move(warning));
+  step_.warnings.push_back(warning + "; recording a loss of unknown size");
 }
 
 }  // namespace trafmat

@@ -19,8 +19,8 @@ namespace trafmat {
 
 // What a follower does next. At most one of `file` and `error` is set.
 struct FollowStep {
-  PacketLoss loss;                    // To be stated first.
-  std::vector<std::string> warnings;  // The cause of each unknown loss.
+  PacketLoss loss;  // To be stated first.
+  std::vector<std::string> warnings;
   std::optional<ListingEntry> file;
   bool follows_unobserved_time = false;  // Of `file`. See Input.
   std::optional<Error> error;            // Ends the follower.
@@ -82,7 +82,8 @@ class DirectoryTracker {
     TimePoint change_time;        // When a listing showed its last change, or its removal.
     bool is_unannounced = false;  // No event preceded it, so its predecessor can be missing.
     bool is_removed = false;
-    bool is_overwritten = false;  // Its inode has a new capture, or is empty.
+    bool was_removed_first = false;  // Before its capture was collected.
+    bool is_overwritten = false;     // Its inode has a new capture, or is empty.
     bool overwrites_capture = false;
 
     std::optional<FileStatus> read_status;
@@ -121,7 +122,7 @@ class DirectoryTracker {
   void resolve_failure(File& file, InputLedger& ledger);
   void resolve_removal(File& file, InputLedger& ledger);
   void resolve_unread_copy(const File& file);
-  void add_unknown_loss(std::string warning);
+  void add_unknown_loss(const std::string& warning);
 
   std::map<FileId, FilePtr> files_;
   std::deque<FilePtr> removed_files_;   // In the order of removal: the recent and the pending ones.
