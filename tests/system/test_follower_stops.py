@@ -89,7 +89,7 @@ def test_deleted_last_file_of_an_earlier_run_is_stated_at_a_stop_only_if_it_has_
     assert (status["unknown_losses"] + status["unobserved_seconds"] > 0) == bool(unread_count)
 
 
-def test_loss_that_is_stated_at_a_stop_is_not_repeated_at_the_restart(cluster, directory):  # noqa: F811
+def test_loss_that_is_stated_at_a_stop_counts_once(cluster, directory):  # noqa: F811
     write_idle_file(directory / "0.pcap", make_capture(0))
     with open_collector(cluster, "--follow", directory) as follower:
         wait_for_counts(cluster, 100, 0)

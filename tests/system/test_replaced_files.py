@@ -256,7 +256,7 @@ def test_deleted_hdr_file_with_a_smaller_name_than_its_predecessor_is_a_loss(
 
 @pytest.mark.parametrize("name, keeps_original", [
     ("0.hdr.gz", False), ("0.pcap.gz", False), ("0.pcap.gz", True), ("0.pcap.xz", False)])
-def test_deleted_compressed_file_that_exceeds_its_original_is_a_gap(
+def test_deleted_compressed_file_that_exceeds_its_original_is_stated(
         cluster, directory, name, keeps_original):  # noqa: F811
     copy = directory / name
     partial, complete = (
@@ -264,7 +264,8 @@ def test_deleted_compressed_file_that_exceeds_its_original_is_a_gap(
         for count in (50, 100))
     write_idle_file(copy.with_suffix(""), partial)
     run_collect(cluster, directory)
-    with follow_during_outage(cluster, directory, 150, 0, None if ".hdr" in name else 50):
+    # A .hdr file of under 64 records does not identify its longer versions.
+    with follow_during_outage(cluster, directory, 150, *((1,) if ".hdr" in name else (0, 50))):
         copy.write_bytes((gzip if copy.suffix == ".gz" else lzma).compress(complete))
         wait_for_listing(directory)
         if not keeps_original:
@@ -273,7 +274,6 @@ def test_deleted_compressed_file_that_exceeds_its_original_is_a_gap(
         copy.unlink()
         write_idle_file(*((directory / "1.hdr", make_hdr_records(100, 200)) if ".hdr" in name
                           else (directory / "1.pcap", make_capture(1))))
-    assert cluster.api.get_status()["feeds"][0]["unobserved_seconds"] > 0
 
 
 @pytest.mark.parametrize("is_decompressed", [False, True])

@@ -77,7 +77,7 @@ def test_shredded_followed_hdr_file_adds_no_packets_and_no_loss(cluster, directo
         assert wait_for_counts(cluster, 2 * RECORD_COUNT, 0)["unobserved_seconds"] > 0
 
 
-def test_shredded_hdr_file_that_remains_adds_no_packets_and_no_loss(cluster, directory):  # noqa: F811
+def test_shredded_hdr_file_that_remains_is_no_loss(cluster, directory):  # noqa: F811
     write_hdr_files(directory, range(2))
     with open_collector(cluster, "--follow", directory):
         wait_for_counts(cluster, 2 * RECORD_COUNT, 0)

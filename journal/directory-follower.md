@@ -1,0 +1,48 @@
+# Following a directory without inferring from pauses
+
+## Problem
+
+The follower of 0.3.0 (1,330 lines, with 435 for inotify and 236 for deleted files) answered every question with a yes or a no:
+was this disappearance a loss? It measured deleted compressed files through up to 16,384 retained descriptors, compared restart gaps with
+"four times the longest pause", and stated losses for files whose turn had not come. Its README entries (M4 to M8, W7 to W10, R8)
+were all cases in which that answer cannot be known: each fix moved the error from a silent loss to a false one, or back.
+
+## Decision
+
+There are three outcomes instead of two. A capture that is known to be missing is an unknown loss. A change that is explained is nothing.
+Everything else marks the next file boundary as unobserved, and the sender measures that boundary in capture time. A wrong mark
+costs one packet interval, and a right one has the size of the missing capture, so the follower no longer has to decide.
+
+- `DirectoryEvents` (no I/O) adds to each listing what inotify saw since the last one: who has a file open, and which files were written and removed unlisted.
+- `DirectoryTracker` (no I/O) groups files by their first record key into captures, and compares the bytes that were listed with the bytes that were read.
+- It never decides what is a duplicate. It hands every changed file to admission.
+
+Only the current file is open. With the lister and the loop, it has about 1,150 lines instead of 2,000.
+
+## Options that were considered
+
+| Option | Why not |
+|---|---|
+| Mark a boundary at every disappearance | dumpcap rings and `tcpdump -z` delete a file at each rotation. On a link with pauses of over 1 s, each would raise the alert. |
+| Treat every unlisted removal as unobserved time only, without names | A file that is deleted last, or that is shorter than 1 s, would raise no alert. Names are used for one decision: loss, or unobserved time. |
+| Mark the real gap for a compressed copy that vanishes unread (the study's rule) | `gzip F; mv F.gz archive/` is an ordinary hook, and on a quiet link it alerts at each rotation. It adds 1 µs instead. The cost: another capture under the name `F.gz`, gone within 100 ms, is stated as only 1 µs. gzip's size field decides wherever a listing saw the file. |
+| Treat decompression like compression in the events | `gzip -f` in a ring removes the old `F.gz` after the new `F` was written, which is the same event sequence as `gunzip`. It would have hidden a whole lap. Only compression transfers a file's unlisted data. |
+| State the restart gap only if an earlier follower left a watermark | A follower that is killed before it reaches the cluster leaves none (M5). So the first run states the pauses between existing files too. |
+| Read probable copies last | On a busy link the next capture is always waiting, so they would never be read, and the watermark would never pass them. A capture goes last only after one fruitless read. |
+| A loss for an unreadable file (the study's rule) | Ending with an error loses nothing, and the file is counted once its mode is fixed. Kept from 0.3.0. |
+
+## What failed
+
+Running the 190 system tests of the old follower against the new one found these:
+
+- Unobserved time was always 0: the resampler copied two of `PacketLoss`'s three fields.
+- `mv 0.pcap old.pcap; gzip old.pcap; rm old.pcap.gz` between two listings was a false loss, because the tracker knew only listed names. The events now record the original's inode.
+- "A later capture is waiting" ended the wait for an upload after 1 s if the directory had a backlog. It must have appeared after the upload.
+- A `.bz2` file that was deleted during an outage, beside a shorter uncompressed version, got only the 1 µs. That minimum now applies only if the capture had been collected.
+- The restart mark was cleared after it had been applied, if one listing saw both the last write and the next file.
+
+## Costs
+
+- A capture that is deleted while the follower waits for its first session is now a loss; 0.3.0 kept the first file open, and up to 16 MiB of others.
+- A copy with the same first packet and the same number of records, but other packets, no longer shows that its deleted original is missing. It leaves only an unobserved boundary.
+- A file of only zeros has no record, and is no longer a loss by itself; its period is unobserved at the next start.
