@@ -2,9 +2,17 @@
 
 #include <absl/time/time.h>
 
+#include <ctime>
+
 #include "common/text.h"
 
 namespace trafmat {
+
+BootTime get_boot_time() {
+  timespec time{};
+  TRAFMAT_CHECK(clock_gettime(CLOCK_BOOTTIME, &time) == 0);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 
 UnixMicros get_unix_micros() {
   return std::chrono::duration_cast<std::chrono::microseconds>(

@@ -9,10 +9,15 @@
 
 namespace trafmat {
 
-// Timeouts and intervals use the monotonic clock.
+// Timeouts and intervals use the monotonic clock, which stops while the host is suspended.
 using Clock = std::chrono::steady_clock;
 using Duration = Clock::duration;
 using TimePoint = Clock::time_point;
+
+// The time since the host's boot, including suspended time (CLOCK_BOOTTIME). Leases use it.
+using BootTime = Duration;
+
+[[nodiscard]] BootTime get_boot_time();
 
 // Wall-clock time in microseconds since the Unix epoch.
 using UnixMicros = std::int64_t;

@@ -25,6 +25,8 @@ constexpr auto kErrorTraits = std::to_array<ErrorTraits>({
     {ErrorCode::kConflict, "conflict", 409},
     {ErrorCode::kFenced, "fenced", 409},
     {ErrorCode::kExpired, "expired", 410},
+    {ErrorCode::kPreconditionFailed, "precondition_failed", 412},
+    {ErrorCode::kPreconditionRequired, "precondition_required", 428},
     {ErrorCode::kTooLarge, "too_large", 413},
     {ErrorCode::kOverloaded, "overloaded", 429},
     {ErrorCode::kUnavailable, "unavailable", 503},

@@ -16,26 +16,28 @@ namespace trafmat {
 
 // The numeric values are part of the wire format. Comments give the HTTP status.
 enum class ErrorCode : std::uint8_t {
-  kInvalidArgument = 1,   // 400
-  kUnauthenticated = 2,   // 401
-  kPermissionDenied = 3,  // 403
-  kNotFound = 4,          // 404
-  kNotSealed = 5,         // 404
-  kGap = 6,               // 409
-  kOverlap = 7,           // 409
-  kConflict = 8,          // 409
-  kFenced = 9,            // 409: a newer epoch or collector session exists.
-  kExpired = 10,          // 410
-  kTooLarge = 11,         // 413
-  kOverloaded = 12,       // 429
-  kUnavailable = 13,      // 503
-  kTimeout = 14,          // 503: the outcome is unknown.
-  kNotLeader = 15,        // 503
-  kDiskFull = 16,         // 503
-  kCorrupt = 17,          // 503: stored data failed validation.
-  kIoError = 18,          // 503
-  kInternal = 19,         // 500
-  kDataLoss = 20,         // 500: every copy of the data is damaged or missing.
+  kInvalidArgument = 1,        // 400
+  kUnauthenticated = 2,        // 401
+  kPermissionDenied = 3,       // 403
+  kNotFound = 4,               // 404
+  kNotSealed = 5,              // 404
+  kGap = 6,                    // 409
+  kOverlap = 7,                // 409
+  kConflict = 8,               // 409
+  kFenced = 9,                 // 409: a newer epoch or collector session exists.
+  kExpired = 10,               // 410
+  kTooLarge = 11,              // 413
+  kOverloaded = 12,            // 429
+  kUnavailable = 13,           // 503
+  kTimeout = 14,               // 503: the outcome is unknown.
+  kNotLeader = 15,             // 503
+  kDiskFull = 16,              // 503
+  kCorrupt = 17,               // 503: stored data failed validation.
+  kIoError = 18,               // 503
+  kInternal = 19,              // 500
+  kDataLoss = 20,              // 500: every copy of the data is damaged or missing.
+  kPreconditionFailed = 21,    // 412
+  kPreconditionRequired = 22,  // 428
 };
 
 // Returns the snake_case name used in HTTP error bodies, such as "not_sealed".
