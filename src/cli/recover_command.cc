@@ -8,6 +8,7 @@
 
 #include "anonymize/key.h"
 #include "cli/command.h"
+#include "cli/restored_backup.h"
 #include "cli/table.h"
 #include "cluster/etcd/etcd_members.h"
 #include "common/future.h"
@@ -43,6 +44,7 @@ Result<DiskInventory> scan_node(const NodeConfig& config) {
   TRAFMAT_ASSIGN(DiskInventory inventory,
                  scan_disk(config.cluster.node_id, directory.get_segment_directory(),
                            directory.get_membership_file(), compute_key_fingerprint(key)));
+  inventory.is_copied = is_copied_directory(directory, inventory.copies);
   inventory.tables =
       read_saved_tables(directory.get_credentials_file(), directory.get_feed_names_file());
   return inventory;
@@ -208,6 +210,8 @@ struct RecoverCommand {
   std::vector<Path> inventory_paths;
   Path output_path;
   std::vector<std::string> forced_logs;
+  RestoredCredentials restored_credentials;
+  bool is_restore = false;
   bool accepts_data_loss = false;
   bool is_dry_run = false;
 
@@ -221,12 +225,28 @@ struct RecoverCommand {
     CLI::App& mode = *command.add_option_group("Mode")->require_option(0, 1);
     mode.add_option("--inventory", inventory_paths, "Inventories of the nodes on other machines")
         ->check(CLI::ExistingFile);
-    mode.add_option("--write-inventory", output_path, "Only list one node's segments in a file")
-        ->type_name("FILE");
+    CLI::Option* write =
+        mode.add_option("--write-inventory", output_path, "Only list one node's segments in a file")
+            ->type_name("FILE");
     CLI::Option* force = mode.add_option(
         "--force-takeover", forced_logs,
         "Resume these feeds, or `publisher`, of a running cluster without their lost disks");
     force->type_name("LOG");
+    CLI::Option* restore =
+        command.add_flag("--restore", is_restore, "The data directories are from a backup")
+            ->excludes(force, write);
+    CLI::Option* credentials =
+        command
+            .add_option("--credentials", restored_credentials.table_file,
+                        "A node's credentials.json from after the last revocation")
+            ->check(CLI::ExistingFile)
+            ->needs(restore);
+    command
+        .add_option("--new-operator-token", restored_credentials.token_file,
+                    "Revoke all credentials, and write a token for `operator` to this new file")
+        ->check(CLI::NonexistentPath)
+        ->needs(restore)
+        ->excludes(credentials);
     command.add_flag("--accept-data-loss", accepts_data_loss,
                      "Continue even if acknowledged batches may be missing");
     command.add_flag("--dry-run", is_dry_run, "Print the recovered logs and leave etcd unchanged")
@@ -234,6 +254,11 @@ struct RecoverCommand {
   }
 
   Status run() {
+    if (is_restore && !is_dry_run && restored_credentials.empty()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "a backup lacks later revocations, so --restore needs --credentials with "
+                        "a current credentials.json, or --new-operator-token");
+    }
     std::unique_ptr<LocalCluster> local_cluster;
     if (!cluster_directory.empty()) {
       if (LocalCluster::list_node_configs(cluster_directory).empty()) {
@@ -287,10 +312,15 @@ struct RecoverCommand {
     for (const NodeConfig& config : configs) {
       TRAFMAT_ASSIGN(inventories.emplace_back(), scan_node(config));
     }
-    TRAFMAT_ASSIGN(RecoveryPlan plan, plan_recovery(inventories, {cluster.initial_node_count,
-                                                                  cluster.initial_feed_count}));
+    TRAFMAT_ASSIGN(
+        RecoveryPlan plan,
+        plan_recovery(inventories, {cluster.initial_node_count, cluster.initial_feed_count},
+                      is_restore ? DiskOrigin::kBackup : DiskOrigin::kCurrent));
     std::vector<TableSnapshot> snapshots(inventories.size());
     std::ranges::transform(inventories, snapshots.begin(), &DiskInventory::tables);
+    if (!restored_credentials.empty()) {
+      TRAFMAT_TRY(restored_credentials.replace_tables(snapshots));
+    }
     plan.tables = merge_saved_tables(snapshots);
     print_plan(plan);
     if (is_dry_run) {
@@ -304,6 +334,8 @@ struct RecoverCommand {
     if (cluster_directory.empty()) {
       TRAFMAT_TRY(run_with_etcd(cluster, remove_absent_members));
     }
+    TRAFMAT_TRY(run_with_etcd(cluster, check_etcd_is_empty));
+    TRAFMAT_TRY(restored_credentials.save_token());
     TRAFMAT_TRY(
         run_with_etcd(cluster, [&](EtcdClient& etcd) { return apply_recovery(etcd, plan); }));
     fmt::print("etcd is rebuilt. Start the {} nodes.\n", plan.cluster.placement.nodes.size());
@@ -324,6 +356,7 @@ struct RecoverCommand {
 const CommandRegistration kRegistration(
     "recover", {"Rebuild etcd from the disks, or resume a log without its lost disks",
                 "  trafmat recover --data-dir cluster\n"
+                "  trafmat recover --data-dir cluster --restore --new-operator-token new.token\n"
                 "  trafmat recover --config node.toml --write-inventory node-7.inventory\n"
                 "  trafmat recover --config node.toml --inventory *.inventory\n"
                 "  trafmat recover --config node.toml --force-takeover 3 --accept-data-loss",

@@ -34,7 +34,8 @@ def test_data_directory_keeps_its_answers_and_continues(
     for directory in tmp_path.glob(f"cluster/{lost_directories}") if lost_directories else []:
         shutil.rmtree(directory)
     if lost_directories == "etcd-*":
-        run_trafmat("recover", "--data-dir", tmp_path / "cluster")
+        run_trafmat("recover", "--data-dir", tmp_path / "cluster", "--restore",
+                    "--credentials", tmp_path / "cluster/node-0/credentials.json")
     cluster = start_cluster(node_count=node_count, feed_count=2)
     api = cluster.api
     api.headers = {"Authorization": f"Bearer {cluster.read_token('fixture')}"}

@@ -46,6 +46,14 @@ def use_revoked_credential(time):
     return modify
 
 
+def expire_time(time):
+    """etcd is lost at 20, and the cluster has recovered at 25."""
+    return set_fields(
+        etcd_loss={"type": "fault", "begin": 20, "end": 23, "name": "etcd_data_loss"},
+        recovery={"type": "recovery", "begin": 23, "end": 25, "names": ["etcd_data_loss"]},
+        expired=make_query(28, {"error": "expired"}, 410, at=format_time(time)))
+
+
 def omit_retired_feed(acknowledgement_time, included_time=None):
     """Feed 4 is retired in [6, 6.5], and only an answer at included_time has its window 0."""
     def modify(events):
@@ -187,6 +195,8 @@ MODIFICATIONS = {
     },
     "retention": {
         "expired_without_retention": set_fields("not_sealed", status=410),
+        "time_before_a_recovery_expires": expire_time(12),
+        "time_after_a_recovery_expires": expire_time(27),
         "floor_without_retention": set_fields("status", "feeds", 0, retention_floor=1 << 27),
     },
     "feed_names": {
@@ -235,6 +245,10 @@ def test_correct_history_has_no_violations(named_events):
 
 def test_concurrent_answers_may_have_either_order(named_events):
     assert not find_violated_promises(named_events, move_event("lagging_now", 12.4))
+
+
+def test_time_during_a_recovery_may_expire(named_events):
+    assert not find_violated_promises(named_events, expire_time(22))
 
 
 def test_credentials_may_be_stale_for_three_seconds_after_a_fault(named_events):

@@ -119,11 +119,7 @@ ReconstructedLog StorageChecker::reconstruct_without(NodeId missing_node) const 
       }
     }
   }
-  ReconstructedLog log = reconstruct_log(copies);
-  cluster_.simulator.check_condition(!log.lacks_newest_segment,
-                                     "storage: segment {} is closed, but no disk has a later one",
-                                     format_segment_id(log.metadata.head.newest_segment));
-  return log;
+  return reconstruct_log(copies);
 }
 
 void StorageChecker::check_discarded_records(const ReconstructedLog& log) {

@@ -204,7 +204,8 @@ def recover_from_disk(cluster, path):
                       *(node["data_directory"] for node in cluster.nodes)]:
         shutil.rmtree(directory)
     shutil.copytree(path, cluster.nodes[0]["data_directory"])
-    run_trafmat("recover", "--data-dir", cluster.directory, "--accept-data-loss")
+    run_trafmat("recover", "--data-dir", cluster.directory, "--accept-data-loss", "--restore",
+                "--credentials", path / "credentials.json")
     cluster.start()
 
 

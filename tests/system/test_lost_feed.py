@@ -13,6 +13,10 @@ def rebuild_etcd(cluster, *options, check=True):
     return run_trafmat("recover", "--data-dir", cluster.directory, *options, check=check)
 
 
+def list_restore_options(disk):
+    return ["--restore", "--credentials", f"{disk}/credentials.json"]
+
+
 def wait_until_healthy(cluster):
     wait_until(lambda: cluster.api.get_status()["healthy"])
 
@@ -37,7 +41,7 @@ def lose_feed(cluster, tmp_path):
     for disk in disks[:2]:
         shutil.rmtree(disk)
     shutil.move(tmp_path / "old_disk", disks[0])
-    rebuild_etcd(cluster, "--accept-data-loss")
+    rebuild_etcd(cluster, "--accept-data-loss", *list_restore_options(disks[0]))
     cluster.start()  # The logs begin new epochs before the missing disk returns.
     wait_until_healthy(cluster)
     cluster.stop()
@@ -77,8 +81,8 @@ def test_disk_that_never_rejoined_restores_no_lost_feed(start_cluster, tmp_path)
     cluster = start_cluster(feed_count=1)
     disks = [node["data_directory"] for node in cluster.nodes]
 
-    def recover_feed_count():
-        rebuild_etcd(cluster, "--accept-data-loss")
+    def recover_feed_count(*options):
+        rebuild_etcd(cluster, "--accept-data-loss", *options)
         cluster.start()
         wait_until(lambda: cluster.api.get_status()["healthy"])
         feed_count = len(cluster.api.get_status()["feeds"])
@@ -95,7 +99,7 @@ def test_disk_that_never_rejoined_restores_no_lost_feed(start_cluster, tmp_path)
     for disk in disks[:2]:
         shutil.rmtree(disk)
     shutil.move(tmp_path / "old_disk", disks[0])
-    assert recover_feed_count() == 1
+    assert recover_feed_count(*list_restore_options(disks[0])) == 1
     shutil.rmtree(disks[2])
     shutil.move(tmp_path / "missing_disk", disks[2])
 

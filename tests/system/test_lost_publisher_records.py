@@ -1,5 +1,6 @@
 """Every copy of the publisher's records is lost."""
 
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
@@ -157,29 +158,34 @@ def query_time_after_window(cluster: Cluster, index: int) -> tuple[str, list[dic
 
 
 @pytest.mark.parametrize("node_count", [1, 3])
-@pytest.mark.parametrize("loses_segments", [False, True])
-def test_recover_refuses_past_times_only_if_the_newest_segments_are_lost(
-        start_cluster: Callable[..., Cluster], node_count: int, loses_segments: bool) -> None:
+@pytest.mark.parametrize("damage", [None, "lost_segments", "old_copies"])
+def test_recover_keeps_or_refuses_each_answered_time(
+        start_cluster: Callable[..., Cluster], node_count: int, damage: str | None) -> None:
     def list_paths() -> set[Path]:
         return {path for node in cluster.nodes for path in list_segments(node, PUBLISHER_LOG)}
 
     cluster = start_cluster(node_count=node_count, feed_count=1)
     older_target, older_windows = query_time_after_window(cluster, 0)
     cluster.stop()
-    older_paths = list_paths()
+    older_contents = {path: path.read_bytes() for path in list_paths()}
     cluster.start()
     wait_until(lambda: cluster.api.get_status()["healthy"])
     target, windows = query_time_after_window(cluster, 1)
     delete_etcd(cluster)
+    time.sleep(0.5)  # The time of a record can be 0.4 s ahead.
     outage_target = format_current_time_query()
-    for path in list_paths() - older_paths if loses_segments else []:
+    for path in list_paths() - older_contents.keys() if damage else []:
         path.unlink()
+    for path, content in older_contents.items() if damage == "old_copies" else []:
+        path.write_bytes(content)
 
     run_trafmat("recover", "--data-dir", cluster.directory)
     cluster.start()
 
     assert cluster.api.request("GET", older_target).json["windows"] == older_windows
-    for later_target in (target, outage_target):
-        response = cluster.api.request("GET", later_target)
-        assert (response.status, response.json.get("windows")) == (
-            (410, None) if loses_segments else (200, windows))
+    response = cluster.api.request("GET", target)
+    assert (response.status, response.json.get("windows")) == (
+        (410, None) if damage else (200, windows))
+    assert cluster.api.request("GET", outage_target).status == 410
+    wait_until(lambda: cluster.api.request(
+        "GET", format_current_time_query()).json.get("windows") == windows)

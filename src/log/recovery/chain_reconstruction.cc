@@ -240,8 +240,6 @@ ReconstructedLog reconstruct_log(const SegmentCopies& copies) {
   if (!copies.empty()) {
     head.newest_segment = copies.rbegin()->first;
     head.epoch = head.newest_segment.epoch;
-    // A leader closes a segment only after it has created the next one.
-    result.lacks_newest_segment = find_sequence_limit(copies.rbegin()->second) != UINT64_MAX;
   }
   const std::uint64_t marked_floor = find_marked_floor(copies);
   const std::vector<Run> segments = list_unexpired_segments(copies, marked_floor);

@@ -17,8 +17,6 @@ void splice_segment(std::vector<StoredSegment>& chain, StoredSegment segment);
 struct ReconstructedLog {
   LogMetadata metadata;              // All of its segments are closed.
   std::vector<OffsetRange> omitted;  // Unexpired sequence numbers that are cut off from the log.
-  // Every copy of its newest segment is lost, with an unknown number of records.
-  bool lacks_newest_segment = false;
 };
 
 // Derives a log's metadata from the disks alone. With all disks, or all but one, the result has

@@ -20,7 +20,7 @@ namespace trafmat {
 
 namespace {
 
-constexpr std::uint32_t kInventoryVersion = 5;
+constexpr std::uint32_t kInventoryVersion = 6;
 constexpr std::size_t kMaxInventoryBytes = std::size_t{1} << 30;
 constexpr std::chrono::microseconds kForcedTakeoverTimeout = std::chrono::seconds(60);
 // Leaders compare the deadline with their own clocks, so the command enforces the timeout itself.
@@ -301,6 +301,27 @@ std::set<NodeId> list_missing_disks(const Placement& placement,
   return nodes;
 }
 
+// Only a disk that a node left as it is shows that the cluster did not continue past the copies.
+Status check_disks_are_current(const std::vector<DiskInventory>& inventories,
+                               const std::set<NodeId>& missing) {
+  std::set<NodeId> copied_nodes;
+  for (const DiskInventory& inventory : inventories) {
+    if (inventory.is_copied) {
+      copied_nodes.insert(inventory.node);
+    } else if (has_records(inventory) && !missing.contains(inventory.node)) {
+      return {};
+    }
+  }
+  if (copied_nodes.empty()) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "the data directories of nodes {} are copies, as from a backup, so they can "
+                    "lack batches and revocations; add --restore. If they were only moved, pass "
+                    "their own credentials.json with the highest revision as --credentials",
+                    fmt::join(copied_nodes, ", "));
+}
+
 EtcdHistory restore_history(const Placement& placement,
                             const std::vector<DiskInventory>& inventories) {
   std::vector<EtcdHistory> disk_histories;
@@ -372,6 +393,7 @@ Status write_inventory(const std::filesystem::path& path, const DiskInventory& i
   }
   message.mutable_part_floors()->insert(inventory.part_floors.begin(), inventory.part_floors.end());
   message.mutable_tables()->insert(inventory.tables.begin(), inventory.tables.end());
+  message.set_is_copied(inventory.is_copied);
   message.set_copy_count(inventory.copies.size());
   return write_file_atomically(path, message.SerializeAsString());
 }
@@ -387,6 +409,7 @@ Result<DiskInventory> read_inventory(const std::filesystem::path& path) {
   }
   DiskInventory inventory{message.node(), {message.cluster_id(), message.key_fingerprint()}};
   inventory.is_from_file = true;
+  inventory.is_copied = message.is_copied();
   for (const wire::log::CopyState& copy : message.copies()) {
     inventory.copies.push_back(from_wire(copy));
   }
@@ -402,7 +425,7 @@ Result<DiskInventory> read_inventory(const std::filesystem::path& path) {
 }
 
 Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories,
-                                   InitialClusterSize initial_size) {
+                                   InitialClusterSize initial_size, DiskOrigin origin) {
   Placement placement = create_initial_placement(initial_size.node_count, initial_size.feed_count);
   TRAFMAT_ASSIGN(const StoreIdentity identity, find_identity(inventories));
   TRAFMAT_TRY(check_files_are_current(inventories));
@@ -413,6 +436,9 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
   RecoveryPlan plan{.cluster = {identity.cluster_id, identity.key_fingerprint, placement}};
   plan.history = restore_history(placement, inventories);
   const std::set<NodeId> missing = list_missing_disks(placement, inventories);
+  if (origin == DiskOrigin::kCurrent) {
+    TRAFMAT_TRY(check_disks_are_current(inventories, missing));
+  }
   if (missing.size() > 1) {
     plan.risks.push_back(fmt::format(
         "only {} of {} nodes supplied their disks; those of nodes {} are missing or erased, or are "
@@ -427,7 +453,8 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
       }
     }
   }
-  std::set<LogId> truncated_logs;
+  // The publisher writes no record while nothing changes, so an old copy of its log looks complete.
+  std::set<LogId> truncated_logs = {kPublisherLog};
   for (const auto& [log, log_copies] : copies) {
     ReconstructedLog reconstructed = reconstruct_log(log_copies);
     for (const OffsetRange range : reconstructed.omitted) {
@@ -438,25 +465,16 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
         truncated_logs.insert(log);
       }
     }
-    if (log == kPublisherLog && reconstructed.lacks_newest_segment) {
-      truncated_logs.insert(log);
-    }
     plan.logs[log] = std::move(reconstructed.metadata);
   }
   // An added feed accepts no frame before a record of the publisher lists it. In 0.2.0, which saved
-  // no addition, it did, so there the loss is only possible.
+  // no addition, it did.
   for (const FeedInfo& feed : placement.feeds) {
-    if (!feed.is_initial && plan.logs[feed.id].head.last_closed_record.sequences.end != 0 &&
-        !is_feed_published(feed.id, inventories)) {
-      if (has_saved_addition(feed.id, inventories)) {
-        plan.risks.push_back(
-            fmt::format("the publisher's records that list feed={} are missing", feed.id));
-      }
-      truncated_logs.insert(kPublisherLog);
+    if (has_saved_addition(feed.id, inventories) && !is_feed_published(feed.id, inventories) &&
+        plan.logs[feed.id].head.last_closed_record.sequences.end != 0) {
+      plan.risks.push_back(
+          fmt::format("the publisher's records that list feed={} are missing", feed.id));
     }
-  }
-  if (plan.logs[kPublisherLog].head.last_closed_record.sequences.end == 0) {
-    truncated_logs.insert(kPublisherLog);
   }
   const UnixMicros now = get_unix_micros();
   // A feed that is added later may have existed on the missing disks, or before an earlier
@@ -476,7 +494,7 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
   for (const LogId log : list_logs(placement)) {
     LogHead& head = plan.logs[log].head;
     head.epoch = select_recovered_epoch(head.epoch, now);
-    if (missing.size() > 1 || truncated_logs.contains(log)) {
+    if (origin == DiskOrigin::kBackup || missing.size() > 1 || truncated_logs.contains(log)) {
       head.record_truncation();
     }
   }

@@ -26,6 +26,7 @@ struct DiskInventory {
   std::map<std::string, std::string> tables;  // The saved credentials and feed names, by etcd key.
   bool is_from_file = false;                  // The disk may have changed since.
   std::vector<FeedId> published_feeds;        // All feeds of the record that retired_feeds is from.
+  bool is_copied = false;  // A program such as tar has created its files from those of a node.
 };
 
 // Returns kConflict if the node is running or its files were written with another key.
@@ -52,10 +53,16 @@ struct RecoveryPlan {
   std::vector<std::string> risks;             // Reasons why acknowledged records may be missing.
 };
 
-// Returns kConflict if the disks belong to different clusters or to different histories of one, or
-// if an inventory file is outdated.
+enum class DiskOrigin : std::uint8_t {
+  kCurrent,  // As the nodes left them.
+  kBackup,   // Every log may have had later records.
+};
+
+// Returns kConflict if the disks belong to different clusters or to different histories of one, if
+// an inventory file is outdated, or if `origin` is kCurrent although the disks are copies.
 Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories,
-                                   InitialClusterSize initial_size);
+                                   InitialClusterSize initial_size,
+                                   DiskOrigin origin = DiskOrigin::kCurrent);
 
 // Returns kConflict if `etcd` holds a cluster.
 Task<Status> check_etcd_is_empty(EtcdClient& etcd);

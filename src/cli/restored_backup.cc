@@ -1,0 +1,86 @@
+#include "cli/restored_backup.h"
+
+#include <algorithm>
+
+#include "capture/files/file_status.h"
+#include "common/file.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::int64_t kNanosPerMicro = 1000;
+
+CredentialTable find_newest_table(const std::vector<TableSnapshot>& snapshots) {
+  CredentialTable newest;
+  for (const TableSnapshot& snapshot : snapshots) {
+    if (const auto entry = snapshot.find(get_table_key(kCredentialTableName));
+        entry != snapshot.end()) {
+      if (const Result<CredentialTable> table = CredentialTable::parse(entry->second);
+          table && table->get_revision() > newest.get_revision()) {
+        newest = *table;
+      }
+    }
+  }
+  return newest;
+}
+
+Result<CredentialTable> read_current_table(const std::filesystem::path& path,
+                                           const CredentialTable& backup) {
+  TRAFMAT_ASSIGN(const std::string text, read_text_file(path));
+  Result<CredentialTable> table = CredentialTable::parse(text);
+  if (!table) {
+    return make_error(ErrorCode::kInvalidArgument, "--credentials={}: {}", path.string(),
+                      table.error().message);
+  }
+  if (table->get_revision() < backup.get_revision()) {
+    return make_error(ErrorCode::kConflict,
+                      "--credentials={} has revision={}, so it is older than the backup with "
+                      "revision={}; pass a current file, or --new-operator-token",
+                      path.string(), table->get_revision(), backup.get_revision());
+  }
+  return table;
+}
+
+Result<CredentialTable> replace_credentials(CredentialTable table, const std::string& token) {
+  for (const Principal& principal : table.list_principals()) {
+    TRAFMAT_TRY(table.remove_credential(principal.name));
+  }
+  TRAFMAT_TRY(table.add_credential(
+      {.name = "operator", .roles = {std::string(kAnalystRole), std::string(kOperatorRole)}},
+      token));
+  return table;
+}
+
+}  // namespace
+
+bool is_copied_directory(const DataDirectory& directory, const std::vector<CopyState>& copies) {
+  // A program that preserves modification times creates each file after that time.
+  if (const Result<FileStatus> file = read_file_status(directory.get_membership_file());
+      file && file->id.get_birth_time() > file->modification_time) {
+    return true;
+  }
+  // Any other one creates the directory after its last record.
+  UnixMicros last_time = 0;
+  for (const CopyState& copy : copies) {
+    last_time = std::max(last_time, copy.extent.last_time);
+  }
+  const Result<FileStatus> segments = read_file_status(directory.get_segment_directory());
+  return last_time != 0 && segments && segments->id.get_birth_time() / kNanosPerMicro > last_time;
+}
+
+Status RestoredCredentials::replace_tables(std::vector<TableSnapshot>& snapshots) const {
+  const CredentialTable backup = find_newest_table(snapshots);
+  TRAFMAT_ASSIGN(const CredentialTable table, table_file.empty()
+                                                  ? replace_credentials(backup, token)
+                                                  : read_current_table(table_file, backup));
+  for (TableSnapshot& snapshot : snapshots) {
+    snapshot[get_table_key(kCredentialTableName)] = table.serialize();
+  }
+  return {};
+}
+
+Status RestoredCredentials::save_token() const {
+  return token_file.empty() ? Status() : write_file_atomically(token_file, token + "\n");
+}
+
+}  // namespace trafmat

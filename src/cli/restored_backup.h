@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "log/replica/replica_messages.h"
+#include "server/credential_table.h"
+#include "server/data_directory.h"
+#include "server/table_snapshot.h"
+
+// What `trafmat recover` does about data directories that come from a backup.
+namespace trafmat {
+
+// Whether `directory`, which holds `copies`, was created by copying files. Returns false for a
+// block-level copy, and on a file system without birth times.
+[[nodiscard]] bool is_copied_directory(const DataDirectory& directory,
+                                       const std::vector<CopyState>& copies);
+
+// The credentials that replace those of a backup. At most one of the two paths is set.
+struct RestoredCredentials {
+  std::filesystem::path table_file;  // A current table.
+  std::filesystem::path token_file;  // Receives `token`, which is then the only valid one.
+  std::string token = generate_token();
+
+  [[nodiscard]] bool empty() const { return table_file.empty() && token_file.empty(); }
+
+  // Replaces the credential table in each of `snapshots`. Returns kConflict if table_file is older
+  // than one of them.
+  Status replace_tables(std::vector<TableSnapshot>& snapshots) const;
+
+  // Does nothing without a token_file.
+  Status save_token() const;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,141 @@
+"""Clients that have seen more than a restored backup has."""
+
+import shutil
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+from harness.api import Api
+from harness.cluster import Cluster
+from harness.processes import run_trafmat
+from system.test_forced_takeover import (
+    check_cursor_is_rewound, format_current_time, list_followed_indexes, send_windows)
+from system.test_recover import delete_etcd
+
+
+def run_admin(cluster, *arguments):
+    return run_trafmat("admin", *arguments, "--cluster", cluster.cluster_file, "--token-file",
+                       cluster.directory / "tokens" / "operator.token").stdout.strip()
+
+
+def request_status(cluster, token, target="/v1/status"):
+    return Api(cluster.api.addresses, token).request("GET", target).status
+
+
+def query_current_time(cluster):
+    """Returns an at=TIME query and its body."""
+    target = f"/v1/query?level=17&at={format_current_time()}"
+    response = cluster.api.request("GET", target)
+    assert response.status == 200
+    return target, response.body
+
+
+@dataclass
+class RestoredCluster:
+    """Stopped. The backup has window 0, and lacks window 1 and the revocation."""
+    cluster: Cluster
+    kept_query: tuple[str, bytes]
+    kept_cursor: str
+    lost_target: str
+    lost_cursor: str
+    revoked_token: str
+    current_credentials: Path
+
+    def run_recover(self, *options, check=True):
+        return run_trafmat("recover", "--data-dir", self.cluster.directory, *options, check=check)
+
+
+def restore_backup(cluster, tmp_path, copy_function=shutil.copy2):
+    token = run_admin(cluster, "add-credential", "ana", "--roles", "analyst")
+    kept_cursor = send_windows(cluster, 0, range(1))
+    kept_query = query_current_time(cluster)
+    cluster.stop()
+    directories = [Path(node["data_directory"]) for node in cluster.nodes]
+    for directory in directories:
+        shutil.copytree(directory, tmp_path / "backup" / directory.name)
+    cluster.start()
+    lost_cursor = send_windows(cluster, 0, range(1, 2))
+    lost_target, _ = query_current_time(cluster)
+    assert request_status(cluster, token) == 200
+    run_admin(cluster, "remove-credential", "ana")
+    delete_etcd(cluster)
+    credentials = tmp_path / "credentials.json"
+    credentials.write_text(next(
+        text for directory in directories
+        if '"ana"' not in (text := (directory / "credentials.json").read_text())))
+    for directory in directories:
+        shutil.rmtree(directory)
+        shutil.copytree(tmp_path / "backup" / directory.name, directory,
+                        copy_function=copy_function)
+    return RestoredCluster(
+        cluster, kept_query, kept_cursor, lost_target, lost_cursor, token, credentials)
+
+
+@pytest.mark.parametrize("keeps_credentials", [True, False])
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_restore_changes_no_time_skips_no_window_and_revives_no_token(
+        start_cluster, tmp_path, node_count, keeps_credentials):
+    restored = restore_backup(start_cluster(node_count=node_count), tmp_path)
+    cluster, token_path = restored.cluster, tmp_path / "new.token"
+
+    restored.run_recover("--restore", *(
+        ["--credentials", restored.current_credentials] if keeps_credentials
+        else ["--new-operator-token", token_path]))
+    cluster.start()
+    send_windows(cluster, 1, range(1, 3))
+
+    assert cluster.api.request("GET", restored.lost_target).status == 410
+    assert cluster.api.request("GET", restored.kept_query[0]).body == restored.kept_query[1]
+    for cursor in (restored.lost_cursor, "17,0:2"):
+        check_cursor_is_rewound(cluster, cursor, [1, 2])
+    assert list_followed_indexes(cluster, restored.kept_cursor) == [1, 2]
+    assert request_status(cluster, restored.revoked_token) == 401
+    assert request_status(cluster, cluster.read_token("operator")) == (
+        200 if keeps_credentials else 401)
+    if not keeps_credentials:
+        assert token_path.stat().st_mode & 0o777 == 0o600
+        assert request_status(cluster, token_path.read_text().strip(), "/v1/credentials") == 200
+
+
+@pytest.mark.parametrize("copy_function", [shutil.copy2, shutil.copy])
+def test_recover_refuses_a_backup_without_restore_or_current_credentials(
+        start_cluster, tmp_path, copy_function):
+    restored = restore_backup(start_cluster(), tmp_path, copy_function)
+    cluster = restored.cluster
+    configs = [node["config_path"] for node in cluster.nodes]
+    inventories = [tmp_path / f"{node}.inventory" for node in (1, 2)]
+    for config, inventory in zip(configs[1:], inventories):
+        run_trafmat("recover", "--config", config, "--write-inventory", inventory)
+
+    def check_refusal(message, *options):
+        result = restored.run_recover(*options, check=False)
+        assert result.returncode != 0 and message in result.stderr, result.stderr
+
+    check_refusal("nodes 0, 1, 2 are copies")
+    check_refusal("add --restore", "--accept-data-loss")
+    assert "nodes 0, 1, 2 are copies" in run_trafmat(
+        "recover", "--config", configs[0], "--inventory", *inventories, check=False).stderr
+    check_refusal("needs --credentials", "--restore")
+    check_refusal("older than the backup", "--restore", "--credentials",
+                  cluster.directory / "config" / "credentials.json")
+    check_refusal("not a credential table", "--restore", "--credentials", configs[0])
+    check_refusal("exists", "--restore", "--new-operator-token",
+                  cluster.directory / "tokens" / "operator.token")
+
+    restored.run_recover("--restore", "--credentials", restored.current_credentials)
+    cluster.start()
+    assert request_status(cluster, restored.revoked_token) == 401
+
+
+def test_one_copied_disk_needs_no_restore(start_cluster, tmp_path):
+    cluster = start_cluster()
+    cursor = send_windows(cluster, 0, range(1))
+    delete_etcd(cluster)
+    directory = Path(cluster.nodes[0]["data_directory"])
+    shutil.copytree(directory.rename(tmp_path / "old_disk"), directory)
+
+    run_trafmat("recover", "--data-dir", cluster.directory)
+    cluster.start()
+    send_windows(cluster, 0, range(1, 2))
+
+    assert list_followed_indexes(cluster, cursor) == [1]
