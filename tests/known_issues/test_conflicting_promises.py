@@ -13,26 +13,9 @@ from harness.cluster import Cluster
 from harness.collection import open_collector, run_collect, wait_for_seen_packets, write_input
 from harness.processes import BINARY, is_sanitizer_build, wait_until
 from harness.reference import make_headers
-from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
+from known_issues.expected_failures import check_promise, expect_slow_failure
 from promises.machine import Machine, build_shim
 from system.test_repeated_inputs import make_hdr_records
-
-
-@expect_failure("index=latest selects the newest index that every selected feed has sealed")
-def test_latest_is_not_behind_an_earlier_answer_to_now(
-        start_cluster: Callable[..., Cluster]) -> None:
-    def list_indexes(selector: str) -> list[int]:
-        answer = api.request("GET", f"/v1/query?level=17&{selector}").json
-        return [window["index"] for window in answer.get("windows", [])]
-
-    api = start_cluster(node_count=1, feed_count=2).api
-    headers = make_headers(0, 2**18, invalid_share=0)
-    api.send_headers(0, headers)
-    api.send_headers(1, headers, end=2**17)
-    wait_until(lambda: list_indexes("at=now") == [1, 0])
-
-    indexes = list_indexes("index=latest")
-    check_promise(indexes[0] >= 1, indexes)
 
 
 @expect_slow_failure("an interval in which a feed's sampling rate changed has no packet counts")

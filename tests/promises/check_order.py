@@ -24,6 +24,10 @@ def select_intervals(queries, *selectors):
 
 
 def check_monotonicity(queries, model):
+    """Each selector applies to prefixes that include all earlier answers to both of them.
+
+    index=latest takes the slowest feed's index, so it may precede an earlier at=now.
+    """
     intervals = select_intervals(queries, "now", "latest")
     for query, valid_ends in find_regressions(intervals, model.feeds):
         yield Violation("monotonic_prefixes", f"answers had reached {valid_ends}", query.event)

@@ -141,6 +141,8 @@ MODIFICATIONS = {
     },
     "monotonic_prefixes": {
         "now_is_behind_latest": move_event("lagging_now", 13),
+        "now_moves_backward": add_event(make_query(11.6, make_sealed_answer(6), at="now")),
+        "latest_moves_backward": add_event(make_query(13, make_sealed_answer(7), index="latest")),
         "open_moves_backward": move_event("lagging_open", 13),
         "open_is_behind_an_index": add_event(make_query(10.4, make_sealed_answer(8), index="8")),
         "other_level_is_behind": add_event(make_query(13, NOT_SEALED, 404, at="now", level=20)),
@@ -245,6 +247,10 @@ def test_correct_history_has_no_violations(named_events):
 
 def test_concurrent_answers_may_have_either_order(named_events):
     assert not find_violated_promises(named_events, move_event("lagging_now", 12.4))
+
+
+def test_latest_may_precede_an_earlier_now_of_uneven_feeds(named_events):
+    assert not find_violated_promises(named_events, set_fields("all_latest", begin=5.6, end=5.9))
 
 
 def test_time_during_a_recovery_may_expire(named_events):
