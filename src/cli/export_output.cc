@@ -29,6 +29,17 @@ constexpr int kMaxLinkCount = 40;
 
 std::array<std::atomic<ExportDestination*>, 2> open_destinations;
 
+// No row may follow kIncompleteLine, so a thread that is writing rows handles the signal itself,
+// and none begins to write after it.
+std::atomic<pid_t> writing_thread_id = 0;
+std::atomic<bool> is_terminating = false;
+
+void block_if_terminating() {
+  while (is_terminating) {
+    ::pause();
+  }
+}
+
 bool is_descriptor_path(const std::filesystem::path& path) {
   std::error_code ignored;
   return std::filesystem::equivalent(path.parent_path(), "/proc/self/fd", ignored);
@@ -80,7 +91,12 @@ Status ExportOutput::write_bytes(ByteSpan bytes) {
     next_progress_time_ = Clock::now() + kProgressInterval;
     print_progress();
   }
-  return write_all(descriptor_, bytes);
+  writing_thread_id = ::gettid();
+  block_if_terminating();
+  Status status = write_all(descriptor_, bytes);
+  writing_thread_id = 0;
+  block_if_terminating();
+  return status;
 }
 
 void ExportOutput::print_progress() const {
@@ -210,20 +226,15 @@ void ExportDestination::discard_output() {
 
 void ExportDestination::handle_signal(int signal_number) {
   ::alarm(1);  // Ends the process if a full pipe blocks the last line.
+  is_terminating = true;
+  if (const pid_t thread_id = writing_thread_id; thread_id != 0 && thread_id != ::gettid()) {
+    ::tgkill(::getpid(), thread_id, signal_number);
+    return;
+  }
   for (ExportDestination* destination : open_destinations) {
-    if (destination == nullptr) {
-      continue;
+    if (destination != nullptr) {
+      destination->discard_output();
     }
-    // Another thread may still be writing, so it loses its descriptor first.
-    if (const int descriptor = destination->direct_descriptor_; descriptor >= 0) {
-      destination->direct_descriptor_ = ::dup(descriptor);
-      // Unlike close(), this prevents the reuse of the number. Writes fail with EBADF either way.
-      if (const int read_only = ::open("/dev/null", O_RDONLY | O_CLOEXEC);
-          read_only < 0 || ::dup2(read_only, descriptor) < 0) {
-        ::close(descriptor);
-      }
-    }
-    destination->discard_output();
   }
   std::signal(signal_number, SIG_DFL);
   std::raise(signal_number);

@@ -2,9 +2,12 @@ import contextlib
 import hashlib
 import ipaddress
 import json
+import os
 import resource
+import signal
 import socket
 import subprocess
+import time
 from urllib.parse import urlencode
 
 import numpy as np
@@ -170,6 +173,31 @@ def test_failed_export_never_looks_complete(start_cluster, tmp_path):
         cluster.kill_node(0)
         assert process.stdout.read().endswith(INCOMPLETE_MARKER)
         assert process.wait(TIMEOUT_SECONDS) == 1
+
+
+def read_interrupted_export(cluster):
+    """Reads more slowly than `export` writes, and sends SIGTERM after 100,000 bytes."""
+    content, needs_signal = bytearray(), True
+    with subprocess.Popen([BINARY, "export", "--cluster", cluster.cluster_file, "--level=18",
+                           "--index=0", "--format=csv"], stdout=subprocess.PIPE) as process:
+        while block := os.read(process.stdout.fileno(), 16384):
+            content += block
+            time.sleep(0.002)
+            if needs_signal and len(content) > 100_000:
+                needs_signal = False
+                process.terminate()
+                time.sleep(0.002)
+        assert process.wait(TIMEOUT_SECONDS) == -signal.SIGTERM
+    return content
+
+
+def test_marker_is_the_last_line_of_an_interrupted_export(start_cluster):
+    cluster = start_cluster(node_count=1)
+    load_scan(cluster)
+
+    for _ in range(20):
+        _, marker, suffix = read_interrupted_export(cluster).partition(INCOMPLETE_MARKER)
+        assert marker and not suffix
 
 
 def test_analyze_writes_the_same_formats(tmp_path):
