@@ -1,10 +1,14 @@
 #pragma once
 
 #include <boost/beast/http/parser.hpp>
+#include <boost/version.hpp>
 #include <cstddef>
 #include <cstdint>
 
 namespace trafmat {
+
+static_assert(BOOST_VERSION < 109000,
+              "from Boost 1.90, trailers bypass on_field_impl(), which must discard them");
 
 // Of the start line and the fields. An export's header lists a range for each feed.
 inline constexpr std::uint32_t kMaxHttpHeaderBytes = 64 << 10;

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <boost/asio/ip/address.hpp>
 #include <cstring>
 #include <utility>
 
@@ -57,6 +58,12 @@ std::unique_ptr<TlsSession> TlsSession::create_client(const TlsContext& context,
   SSL_set_verify(session->ssl_, SSL_VERIFY_PEER, nullptr);
   // OpenSSL 3 matches an IP address literal against the certificate's IP addresses.
   TRAFMAT_CHECK(SSL_set1_host(session->ssl_, host.c_str()) == 1, "{}", take_openssl_error());
+  // Proxies route by the server name, which must not be an address (RFC 6066, section 3).
+  boost::system::error_code address_error;
+  boost::asio::ip::make_address(host, address_error);
+  if (address_error) {
+    SSL_set_tlsext_host_name(session->ssl_, host.c_str());
+  }
   return session;
 }
 

@@ -12,10 +12,10 @@ namespace {
 
 Status write_vectors(int descriptor, std::span<iovec> vectors, std::uint64_t offset) {
   while (!vectors.empty()) {
-    const ssize_t written =
+    const ssize_t written = TEMP_FAILURE_RETRY(
         ::pwritev(descriptor, vectors.data(),
                   static_cast<int>(std::min<std::size_t>(vectors.size(), IOV_MAX)),
-                  static_cast<off_t>(offset));
+                  static_cast<off_t>(offset)));
     if (written < 0) {
       return make_system_error(errno, "pwritev");
     }
@@ -74,8 +74,8 @@ Status DirectReader::verify_readable(std::uint64_t offset) {
 Status DirectReader::fill_buffer(std::uint64_t begin, std::uint64_t end) {
   const std::uint64_t offset = begin - begin % kPageSize;
   ByteBuffer buffer(round_up(end, kPageSize) - offset);
-  const ssize_t count =
-      ::pread(descriptor_, buffer.data(), buffer.size(), static_cast<off_t>(offset));
+  const ssize_t count = TEMP_FAILURE_RETRY(
+      ::pread(descriptor_, buffer.data(), buffer.size(), static_cast<off_t>(offset)));
   if (count < 0) {
     return classify_read_error(make_system_error(errno, "pread"));
   }

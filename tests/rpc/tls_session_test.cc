@@ -94,6 +94,16 @@ TEST_F(TlsSessionTest, HostMustEqualANameOrAddressOfTheCertificate) {
   }
 }
 
+TEST_F(TlsSessionTest, ClientSendsAHostNameButNoAddressAsTheServerName) {
+  for (const auto& [host, is_sent] :
+       {std::pair("a.example", true), {"127.0.0.1", false}, {"2001:db8::1", false}}) {
+    const auto client = TlsSession::create_client(client_context_, host);
+    EXPECT_EQ(client->advance_handshake(), Progress::kNeedsInput);
+    EXPECT_EQ(as_string_view(client->get_output()).find(host) != std::string_view::npos, is_sent)
+        << host;
+  }
+}
+
 TEST_F(TlsSessionTest, EachSideRefusesAnExpiredCertificate) {
   const std::time_t expired_time =
       std::time(nullptr) + std::chrono::seconds(std::chrono::years(11)).count();
