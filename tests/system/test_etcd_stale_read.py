@@ -14,6 +14,7 @@ from system.test_etcd_loss import FIRST_COUNT, site  # noqa: F401
 
 RECORD_KEY = b"/trafmat/cluster/record"
 VERSION_KEY = b"/trafmat/cluster/version"
+BRANCH_PREFIX = b"/trafmat/history/branches/"
 TABLE_POLL_KEY = b"/"
 
 
@@ -45,6 +46,7 @@ class StaleReadProxy(ThreadingHTTPServer):
         self.fault = None
         self.range_fault = None
         self.poll_count = 0
+        self.read_keys = set()
         self.confirmation_statuses = []
 
     def call_etcd(self, path, request):
@@ -62,6 +64,7 @@ class StaleReadProxy(ThreadingHTTPServer):
         if "request_range" in operations[0]:
             key = base64.b64decode(operations[0]["request_range"]["key"])
             with self.lock:
+                self.read_keys.add(key)
                 self.poll_count += key == VERSION_KEY
                 if not all("request_range" in operation for operation in operations):
                     self.confirmation_statuses.append(status)
@@ -91,6 +94,7 @@ def start_proxy(site):  # noqa: F811
                           + re.sub(r"(?m)^etcd_.*\n", "", config.read_text()))
         site.start_nodes([0])
         site.wait_until_healthy()
+        proxy.confirmation_statuses.clear()  # Of the reads of the start.
         yield proxy
         proxy.shutdown()
 
@@ -144,4 +148,29 @@ def test_node_survives_a_response_older_than_its_placement(site, proxy):  # noqa
         return key == RECORD_KEY
 
     check_node_survives(site, proxy, return_first_placement)
+    site.check_feed(FIRST_COUNT)
+
+
+def test_node_starts_despite_stale_reads(site, proxy):  # noqa: F811
+    """Makes every unguarded read of a branch stale, unless it uses the raft log."""
+    def return_revision_before_branch(key, request, page):
+        if key.startswith(BRANCH_PREFIX):
+            revision = int(page["kvs"][0]["create_revision"]) - 1
+            page.clear()
+            page.update(proxy.call_etcd("/v3/kv/range", request | {"revision": revision})[1])
+
+    site.stop_processes("node-0")
+    log_path = site.directory / "node-0.log"
+    log_path.write_text("")
+    proxy.read_keys.clear()
+    proxy.range_fault = return_revision_before_branch
+    proxy.fault = lambda key, request, response: return_revision_before_branch(
+        key, request["success"][0]["request_range"], response["responses"][0]["response_range"])
+
+    site.start_nodes([0])
+
+    node = site.running["node-0"]
+    wait_until(lambda: node.poll() is not None or "joined cluster" in log_path.read_text())
+    assert node.poll() is None, log_path.read_text()
+    assert any(key.startswith(BRANCH_PREFIX) for key in proxy.read_keys)
     site.check_feed(FIRST_COUNT)

@@ -181,13 +181,10 @@ Task<Result<json::value>> send_transaction(EtcdGateway& gateway,
 
 Task<EtcdGateway::Response> read_page(EtcdGateway& gateway, HistoryGuard* guard, EtcdReadMode mode,
                                       json::object request) {
-  if (guard == nullptr && mode == EtcdReadMode::kReadIndex) {
-    co_return co_await gateway.send_read("/v3/kv/range", request);
-  }
   json::object transaction;
   transaction["compare"].emplace_array();
   append_read(transaction["success"].emplace_array(), std::move(request));
-  if (mode == EtcdReadMode::kRaftLog) {
+  if (guard == nullptr || mode == EtcdReadMode::kRaftLog) {
     append_noop_delete(transaction);
   }
   TRAFMAT_CO_ASSIGN(

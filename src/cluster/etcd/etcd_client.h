@@ -82,7 +82,8 @@ class HistoryGuard;
 // and it may still be applied later. Any failure moves later requests to the next endpoint.
 //
 // With `guard`, a request has no effect and fails with kUnavailable unless etcd still has every
-// write that the guard has seen.
+// write that the guard has seen. Without one, nothing would detect a stale read, so every read uses
+// kRaftLog.
 class EtcdClient {
  public:
   EtcdClient(Executor executor, EtcdConfig config, HistoryGuard* guard = nullptr);
