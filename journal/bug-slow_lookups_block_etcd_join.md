@@ -1,4 +1,4 @@
-# A new etcd member cannot join while each host name lookup takes 5 s (open)
+# A new etcd member cannot join while each host name lookup takes 5 s
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** with the primary name server down, every start exits with "no member that answers lists URL".
@@ -7,3 +7,4 @@
   run, plain etcd did not join within 45 s either.
 - **Tests:** `EtcdStartupTest.FailedJoinReportsTheLookupTimeout`, and the expected failure
   `test_new_etcd_member_starts_despite_slow_lookups`, which covers `trafmat etcd` but not etcd itself.
+- **Fixed later:** see [host-name-lookups.md](host-name-lookups.md).

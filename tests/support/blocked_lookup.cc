@@ -19,6 +19,7 @@ constexpr const char* kHostSuffix = ".blocked.invalid";  // Follows the generati
 std::atomic<std::size_t> blocked_generation = 0;
 std::atomic<std::size_t> started_count = 0;
 std::atomic<std::size_t> finished_count = 0;
+std::atomic<const char*> resolved_address = nullptr;
 
 void block_lookup(std::size_t generation) {
   const auto deadline = std::chrono::steady_clock::now() + 60s;
@@ -37,9 +38,12 @@ void block_lookup(std::size_t generation) {
 BlockedLookup::BlockedLookup() : host_(std::to_string(blocked_generation) + kHostSuffix) {
   started_count = 0;
   finished_count = 0;
+  resolved_address = nullptr;
 }
 
 BlockedLookup::~BlockedLookup() { ++blocked_generation; }
+
+void BlockedLookup::set_address(const char* address) { resolved_address = address; }
 
 std::size_t BlockedLookup::get_started_count() { return started_count; }
 
@@ -51,8 +55,12 @@ std::size_t BlockedLookup::get_finished_count() { return finished_count; }
 extern "C" int getaddrinfo(const char* host, const char* service, const addrinfo* hints,
                            addrinfo** result) {
   if (host != nullptr && std::string_view(host).ends_with(trafmat::kHostSuffix)) {
-    trafmat::block_lookup(std::strtoul(host, nullptr, 10));
-    return EAI_NONAME;
+    const std::size_t generation = std::strtoul(host, nullptr, 10);
+    host = trafmat::resolved_address;
+    if (host == nullptr) {
+      trafmat::block_lookup(generation);
+      return EAI_NONAME;
+    }
   }
   return reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"))(host, service,
                                                                                    hints, result);

@@ -3,6 +3,7 @@
 #include "cluster/cluster_methods.h"
 #include "cluster/relay/call_relay.h"
 #include "common/future.h"
+#include "rpc/host_resolver.h"
 
 namespace trafmat {
 namespace {
@@ -37,6 +38,10 @@ PeerTransport::PeerTransport(Runtime& runtime, NodeId node_id, PlacementCache& p
       runtime.get_control_executor(),
       [this, previous = placements_.get_placement()](PlacementPtr current) mutable {
         close_obsolete_connections(*previous, *current);
+        // Connections open on first use, which must not wait for a slow name server.
+        for (const NodeInfo& node : current->nodes) {
+          prefetch_address(node.rpc_address);
+        }
         previous = std::move(current);
       });
 }
