@@ -1,6 +1,7 @@
 #include "cli/command.h"
 #include "common/identifiers.h"
 #include "server/deployment/deployment.h"
+#include "server/deployment/etcd_directory.h"
 #include "server/deployment/port_layout.h"
 
 namespace trafmat {
@@ -70,12 +71,14 @@ struct InitCommand {
     }
     fmt::print(
         "Wrote {}:\n"
-        "  etcd-N/     copy to etcd member N and run there: set -a; . ./etcd.env; trafmat etcd\n"
+        "  etcd-N/     copy to etcd member N and run there: set -a; . ./etcd.env\n"
+        "              then once: trafmat etcd --format {}\n"
+        "              and for each start: trafmat etcd\n"
         "  node-N/     copy to node N and run there: trafmat node --config node.toml\n"
         "  collector/  copy to each collector, with its file from tokens/\n"
         "  client/     give to each analyst, with their file from tokens/\n"
         "  authority/  keep private and backed up: it holds the key and signs new nodes\n",
-        options.output_directory.string());
+        options.output_directory.string(), generate_cluster_token());
     return {};
   }
 };

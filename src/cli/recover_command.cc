@@ -88,8 +88,7 @@ Status run_with_etcd(const ClusterConfig& config,
   Status status = version ? runtime.run_blocking(operation(etcd))
                           : make_error(version.error().code,
                                        "{}; start a majority of etcd's members or, if their data "
-                                       "is lost, follow \"Rebuilding "
-                                       "etcd\" in docs/replication.md",
+                                       "is lost, follow \"Rebuild etcd\" in the runbook",
                                        version.error().message);
   runtime.stop();
   return status;
@@ -127,9 +126,8 @@ Task<Status> wait_for_write_quorum(EtcdClient& etcd, Duration timeout) {
   for (;; co_await sleep_for(kPollInterval)) {
     TRAFMAT_CO_ASSIGN(const auto record, co_await read_cluster_record(etcd));
     if (!record) {
-      co_return make_error(
-          ErrorCode::kNotFound,
-          "etcd holds no cluster; follow \"Rebuilding etcd\" in docs/replication.md");
+      co_return make_error(ErrorCode::kNotFound,
+                           "etcd holds no cluster; follow \"Rebuild etcd\" in the runbook");
     }
     const Placement& placement = record->placement;
     const std::size_t up_count = placement.get_up_nodes().size();

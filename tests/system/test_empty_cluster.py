@@ -25,8 +25,9 @@ def test_empty_cluster_keeps_revocations_and_omits_removed_nodes(site):  # noqa:
     for node in range(3):
         shutil.copy(newest_path, site.site / f"node-{node}")
     shutil.rmtree(site.data)
-    for path in [*site.site.glob("*/node.toml.cluster-id"), *site.site.glob("*/etcd.env.state")]:
+    for path in site.site.glob("*/node.toml.cluster-id"):
         path.unlink()
+    site.prepare_etcd(0, "--format", "second")
     site.start_processes("etcd-0")
     site.start_nodes(range(3))
     site.get_status()

@@ -2,12 +2,13 @@
 
 import json
 import os
+import secrets
 import shutil
 import signal
 import subprocess
 
 import pytest
-from harness.processes import BASE_PORT, run_trafmat, wait_until
+from harness.processes import BASE_PORT, BINARY, run_trafmat, wait_until
 from harness.reference import check_answer, make_headers
 from system.test_secure_deployment import Deployment
 
@@ -55,6 +56,7 @@ class Site(Deployment):
     def replace_etcd(self):
         self.stop_processes("etcd-0")
         self.erase_data("etcd-0")
+        self.prepare_etcd(0, "--format", secrets.token_hex(8))
         self.start_processes("etcd-0")
 
     def get_config(self, node):
@@ -69,6 +71,11 @@ class Site(Deployment):
     def recover_etcd(self, inventories, check=True):
         return run_trafmat(
             "recover", "--config", self.get_config(0), "--inventory", *inventories, check=check)
+
+    def recover_backup(self, inventories):
+        """The credentials have not changed since the backup."""
+        run_trafmat("recover", "--config", self.get_config(0), "--inventory", *inventories,
+                    "--restore", "--credentials", self.data / "node-0" / "credentials.json")
 
     def run_etcdctl(self, *arguments):
         variables = {"ETCDCTL_ENDPOINTS": f"https://127.0.0.1:{BASE_PORT}",
@@ -174,6 +181,7 @@ def test_outdated_inventories_are_refused_by_recover_or_else_by_the_nodes(site, 
 @pytest.mark.parametrize("change, expected_retirements", [
     (["retire-feed", 1], [False, True]), (["add-feed", 2], [False] * 3)])
 def test_snapshot_before_a_feed_change_is_refused(site, tmp_path, change, expected_retirements):
+    site.etcd_command = ["etcd"]  # `trafmat etcd` would refuse the restored snapshot.
     site.create_cluster()
     assert site.run_etcdctl("snapshot", "save", tmp_path / "snapshot").returncode == 0
     site.run_as("operator", "admin", *change)
@@ -214,6 +222,7 @@ def test_process_that_missed_a_recovery_exits_and_rejoins_after_a_restart(site):
 
 
 def test_node_that_was_added_after_a_backup_is_refused_after_the_restore(site, tmp_path):
+    site.etcd_command = ["etcd"]  # As after a rollback of all disks, which nothing detects.
     site.create_cluster()
     site.stop_processes()
     subprocess.run(["cp", "-a", site.data, tmp_path / "backup"], check=True)
@@ -257,8 +266,8 @@ def test_etcd_member_that_missed_a_recovery_cannot_return_with_its_data(site):
     wait_until(lambda: site.run_etcdctl(
         "member", "add", "etcd-2", "--peer-urls",
         f"https://127.0.0.1:{BASE_PORT + 5}").returncode == 0)
-    with open(site.site / "etcd-2" / "etcd.env", "a") as environment:
-        environment.write("ETCD_INITIAL_CLUSTER_STATE=existing\n")
+    site.prepare_etcd(2, "--join")
+    site.etcd_command = [BINARY, "etcd"]
     site.start_processes("etcd-2")
     wait_until(lambda: not site.get_status()["warnings"])
 

@@ -1,5 +1,6 @@
 """The procedures of docs/runbook.md, on a cluster with TLS."""
 
+import json
 import os
 import shutil
 import ssl
@@ -105,8 +106,7 @@ def test_lost_etcd_member_is_reported_and_moved(operator):
                       ["add", "etcd-0", "--peer-urls", f"https://localhost:{BASE_PORT + 1}"]]:
         wait_until(lambda: operator.run_etcdctl("member", *arguments).returncode == 0)
     shutil.rmtree(operator.deployment.directory / "data" / "etcd-0")
-    with open(operator.site / "etcd-0" / "etcd.env", "a") as environment:
-        environment.write("ETCD_INITIAL_CLUSTER_STATE=existing\n")
+    operator.deployment.prepare_etcd(0, "--join")
     operator.start_process("etcd-0")
     operator.restart_one_at_a_time(["node-0", "node-1", "node-2"], allows_warnings=True)
     operator.wait_until_healthy()
@@ -124,19 +124,54 @@ def test_full_etcd_is_reported(operator):
     wait_until(lambda: "space exceeded" in operator.run_etcdctl("put", "a", "b").stderr)
     wait_until(lambda: any("NOSPACE" in warning for warning in operator.get_status()["warnings"]))
 
+    with open(operator.site / "etcd-1" / "etcd.env", "a") as environment:
+        environment.write("ETCD_QUOTA_BACKEND_BYTES=8589934592\n")
+    for name in ["etcd-1", "etcd-0", "etcd-2"]:
+        operator.stop_process(name)
+        assert operator.run_etcdctl(
+            "defrag", "--data-dir", operator.deployment.directory / "data" / name).returncode == 0
+        operator.start_process(name)
+    wait_until(lambda: operator.run_etcdctl("alarm", "disarm").returncode == 0)
+    operator.wait_until_healthy()
+    operator.check_window()
+
 
 def test_copy_of_the_stopped_nodes_restores_the_cluster(operator, tmp_path):
     data_directory = operator.deployment.directory / "data"
+    node_names = [f"node-{node}" for node in range(3)]
+    for name in node_names:
+        operator.stop_process(name)
+    subprocess.run(["tar", "--exclude", "./etcd-*", "-cSf", tmp_path / "backup.tar", "."],
+                   cwd=data_directory, check=True)
+    for name in node_names:
+        operator.start_process(name)
+    operator.deployment.connect_as("feed-0").send_headers(
+        0, make_headers(1, 150_000), begin=140_000)
+    operator.deployment.run_as("operator", "admin", "remove-credential", "feed-1")
+    credentials = tmp_path / "credentials.json"
+    credentials.write_text(max(
+        (path.read_text() for path in data_directory.glob("node-*/credentials.json")),
+        key=lambda text: json.loads(text)["revision"]))
+
     for name in operator.processes:
         operator.stop_process(name)
-    subprocess.run(["tar", "-cSf", tmp_path / "backup.tar", "."], cwd=data_directory, check=True)
     shutil.rmtree(data_directory)
     data_directory.mkdir()
     subprocess.run(["tar", "-xf", tmp_path / "backup.tar"], cwd=data_directory, check=True)
     (tmp_path / "backup.tar").unlink()
-    for name in operator.processes:
+    for index in range(3):
+        operator.deployment.prepare_etcd(index, "--format", "second")
+        operator.start_process(f"etcd-{index}")
+    for name in node_names:
+        run_trafmat("recover", "--config", operator.site / name / "node.toml",
+                    "--write-inventory", tmp_path / f"{name}.inventory")
+    run_trafmat("recover", "--config", operator.site / "node-0" / "node.toml", "--inventory",
+                *tmp_path.glob("*.inventory"), "--restore", "--credentials", credentials)
+    for name in node_names:
         operator.start_process(name)
+
     operator.check_window()
+    assert operator.deployment.connect_as("feed-1").request("GET", "/v1/feeds").status == 401
     collector = operator.deployment.connect_as("feed-0")
     collector.send_headers(0, make_headers(0, 150_000), begin=140_000)
     operator.wait_until_healthy()

@@ -14,6 +14,7 @@ from harness.processes import (
 from harness.reference import check_answer, make_headers
 
 BATCH_TARGET = "/v1/feeds/1/batches?first_sequence=0"
+ENVIRONMENT_COMMAND = ["sh", "-c", 'set -a; . ./etcd.env; exec "$@"', "sh"]
 
 
 class Deployment:
@@ -24,6 +25,7 @@ class Deployment:
         self.site = directory / "site"
         self.processes = []
         self.etcd_command = [BINARY, "etcd"]
+        self.prepared_members = set()
 
     def write_files(self, node_count, *options):
         run_trafmat(
@@ -31,10 +33,23 @@ class Deployment:
             "--listen-address", "127.0.0.1", "--base-port", BASE_PORT, "--feeds", 2,
             "--analysts", "ana", "--data-dir", self.directory / "data", *options)
 
+    def prepare_etcd(self, index, *options, check=True):
+        """Runs `trafmat etcd` with `options`, which are --format TOKEN or --join."""
+        self.prepared_members.add(int(index))
+        result = subprocess.run(
+            [*ENVIRONMENT_COMMAND, BINARY, "etcd", *options], cwd=self.site / f"etcd-{index}",
+            text=True, capture_output=True, timeout=TIMEOUT_SECONDS)
+        assert result.returncode == 0 or not check, result.stderr
+        return result
+
     def start_etcd(self, index):
+        """Formats the member before its first start through `trafmat etcd`."""
+        if int(index) not in self.prepared_members and self.etcd_command == [BINARY, "etcd"]:
+            self.prepare_etcd(index, "--format", "first")
+        self.prepared_members.add(int(index))
         with open(self.directory / f"etcd-{index}.log", "ab") as log:
             self.processes.append(subprocess.Popen(
-                ["sh", "-c", 'set -a; . ./etcd.env; exec "$@"', "sh", *self.etcd_command],
+                [*ENVIRONMENT_COMMAND, *self.etcd_command],
                 cwd=self.site / f"etcd-{index}", stderr=log))
 
     def start_node(self, node_id):

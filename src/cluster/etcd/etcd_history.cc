@@ -45,8 +45,9 @@ std::vector<EtcdTransaction::Put> list_puts(const wire::EtcdHistory& message) {
 Error make_ahead_error(std::string_view evidence) {
   return make_error(ErrorCode::kConflict,
                     "this node is ahead of etcd: {}. If etcd lost data, was restored from a "
-                    "snapshot or was rebuilt without this disk's latest inventory, stop all nodes, "
-                    "empty etcd and run `trafmat recover`. If the other hosts were restored from a "
+                    "snapshot or was rebuilt without this disk's latest inventory, rebuild it with "
+                    "`trafmat recover` (\"Rebuild etcd\" in the runbook). If the other hosts were "
+                    "restored from a "
                     "backup, erase this node's data_directory",
                     evidence);
 }

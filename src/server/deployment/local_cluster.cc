@@ -115,9 +115,7 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(LocalClusterOptions op
   TRAFMAT_TRY(cluster->prepare_key());
   TRAFMAT_TRY(cluster->assign_addresses());
   TRAFMAT_TRY(cluster->write_node_configs());
-  for (std::size_t member = 0; member < cluster->etcd_.size(); ++member) {
-    TRAFMAT_TRY(cluster->start_etcd(member));
-  }
+  TRAFMAT_TRY(cluster->start_etcd());
   if (!cluster->options_.starts_nodes) {
     return cluster;
   }
@@ -149,6 +147,10 @@ Path LocalCluster::get_cluster_file_path() const { return options_.directory / "
 
 Path LocalCluster::get_node_log_path(NodeId node) const {
   return options_.directory / "logs" / fmt::format("node-{}.log", node);
+}
+
+EtcdDirectory LocalCluster::get_etcd_directory(std::size_t member) const {
+  return {options_.directory / fmt::format("etcd-{}", member)};
 }
 
 Path LocalCluster::get_etcd_log_path(std::size_t member) const {
@@ -264,8 +266,8 @@ Status LocalCluster::assign_addresses() {
   TRAFMAT_TRY(layout.check_capacity(options_.node_count));
   const auto format_loopback = [](std::size_t port) { return fmt::format("127.0.0.1:{}", port); };
   std::vector<std::string> endpoints;
-  etcd_.resize(get_etcd_member_count(node_configs_.front().cluster.initial_node_count));
-  for (std::size_t member = 0; member < etcd_.size(); ++member) {
+  const std::size_t member_count = get_etcd_member_count(get_cluster_config().initial_node_count);
+  for (std::size_t member = 0; member < member_count; ++member) {
     endpoints.push_back(format_loopback(layout.get_etcd_client_port(member)));
     cluster_file_.etcd.push_back({.client_address = endpoints.back()});
   }
@@ -303,16 +305,48 @@ Status LocalCluster::start_node(ClusterFileNode& entry) {
   return {};
 }
 
-Status LocalCluster::start_etcd(std::size_t member) {
+// All members are copied or moved together, so unlike `trafmat etcd` this accepts a copy.
+Status LocalCluster::start_etcd() {
+  const std::size_t member_count = cluster_file_.etcd.size();
+  bool has_data = false;
+  for (std::size_t member = 0; member < member_count && !has_data; ++member) {
+    TRAFMAT_ASSIGN(has_data, has_write_ahead_log(get_etcd_directory(member)));
+  }
+  const EtcdBootstrap new_etcd{generate_cluster_token()};
+  for (std::size_t member = 0; member < member_count && !has_data; ++member) {
+    TRAFMAT_TRY(prepare_etcd_directory(get_etcd_directory(member), new_etcd));
+  }
+  std::string problems;
+  for (std::size_t member = 0; member < member_count; ++member) {
+    if (const auto bootstrap = read_etcd_bootstrap(get_etcd_directory(member))) {
+      TRAFMAT_TRY(start_etcd_member(member, *bootstrap));
+    } else {
+      problems += bootstrap.error().message + "; ";
+    }
+  }
+  const std::string message = fmt::format(
+      "{}to rebuild etcd, stop the cluster, delete {} and run `trafmat recover --data-dir {}`",
+      problems, (options_.directory / "etcd-*").string(), options_.directory.string());
+  if (2 * etcd_.size() <= member_count) {
+    return Error{ErrorCode::kConflict, message};
+  }
+  if (!problems.empty()) {
+    spdlog::warn("etcd runs with {} of {} members: {}", etcd_.size(), member_count, message);
+  }
+  return {};
+}
+
+Status LocalCluster::start_etcd_member(std::size_t member,
+                                       const std::optional<EtcdBootstrap>& bootstrap) {
   ClusterFileEtcdMember& entry = cluster_file_.etcd.at(member);
   EtcdMember settings{.index = member,
-                      .data_directory = options_.directory / fmt::format("etcd-{}", member),
+                      .data_directory = get_etcd_directory(member).data_directory,
                       .client_url = "https://" + entry.client_address,
                       .listen_client_url = "https://" + entry.client_address,
                       .tls = node_configs_.front().cluster.etcd_tls};
   // etcd stores its peer URLs. Unix sockets, which it creates in its working directory, stay valid
   // when the cluster reopens on other ports.
-  for (std::size_t index = 0; index < etcd_.size(); ++index) {
+  for (std::size_t index = 0; index < cluster_file_.etcd.size(); ++index) {
     settings.peer_urls.push_back(fmt::format("unix://localhost:{}", index + 1));
   }
   settings.listen_peer_url = settings.peer_urls[member];
@@ -322,6 +356,9 @@ Status LocalCluster::start_etcd(std::size_t member) {
   for (const auto& [flag, value] : get_etcd_flags(settings)) {
     arguments.push_back(fmt::format("--{}={}", flag, value));
   }
+  if (bootstrap) {
+    arguments.push_back("--initial-cluster-token=" + bootstrap->cluster_token);
+  }
   // Ctrl-C must not reach etcd, because the nodes store their commit ends in it before they exit.
   TRAFMAT_ASSIGN(etcd_[member], ChildProcess::start(arguments, get_etcd_log_path(member), {},
                                                     /*creates_process_group=*/true));
@@ -330,8 +367,8 @@ Status LocalCluster::start_etcd(std::size_t member) {
 }
 
 Status LocalCluster::check_processes_running() {
-  for (std::size_t member = 0; member < etcd_.size(); ++member) {
-    TRAFMAT_TRY(check_running(etcd_[member], get_etcd_log_path(member)));
+  for (auto& [member, process] : etcd_) {
+    TRAFMAT_TRY(check_running(process, get_etcd_log_path(member)));
   }
   for (auto& [node, process] : nodes_) {
     TRAFMAT_TRY(check_running(process, get_node_log_path(node)));

@@ -12,6 +12,7 @@
 #include "common/cluster_file.h"
 #include "common/port_range.h"
 #include "common/process.h"
+#include "server/deployment/etcd_directory.h"
 #include "server/node_config.h"
 
 namespace trafmat {
@@ -64,6 +65,7 @@ class LocalCluster {
 
  private:
   [[nodiscard]] std::filesystem::path get_config_path(NodeId node) const;
+  [[nodiscard]] EtcdDirectory get_etcd_directory(std::size_t member) const;
   [[nodiscard]] std::filesystem::path get_etcd_log_path(std::size_t member) const;
 
   Status lock_directory();
@@ -73,7 +75,8 @@ class LocalCluster {
   Status assign_addresses();
   Status write_node_configs() const;
   Status start_node(ClusterFileNode& entry);
-  Status start_etcd(std::size_t member);
+  Status start_etcd();
+  Status start_etcd_member(std::size_t member, const std::optional<EtcdBootstrap>& bootstrap);
   Status check_processes_running();
   Status wait_until_serving();
   Status report_pending_takeover(const std::string& problem) const;
@@ -85,7 +88,7 @@ class LocalCluster {
   std::vector<NodeConfig> node_configs_;  // Without removed nodes, like cluster_file_.nodes.
   PortRange ports_;
   ClusterFile cluster_file_;
-  std::vector<ChildProcess> etcd_;
+  std::map<std::size_t, ChildProcess> etcd_;  // Without members that have lost their data.
   std::map<NodeId, ChildProcess> nodes_;
 };
 
