@@ -335,6 +335,13 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/FeedList"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin:
+    get:
+      operationId: getAdminEtag
+      summary: The ETag that the next admin change needs. Needs the role operator.
+      responses:
+        "200": {$ref: "#/components/responses/AdminEtag"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/feeds/{feed}/name:
     put:
       operationId: nameFeed
@@ -342,23 +349,27 @@ paths:
       parameters:
         - $ref: "#/components/parameters/feed"
         - {name: name, in: query, required: true, schema: {$ref: "#/components/schemas/FeedName"}, example: amsterdam}
+        - $ref: "#/components/parameters/if_match"
+        - $ref: "#/components/parameters/idempotency_key"
       responses:
-        "200": {$ref: "#/components/responses/Done"}
+        "200": {$ref: "#/components/responses/AdminEtag"}
         default: {$ref: "#/components/responses/Error"}
   /v1/feeds/{feed}:
     parameters:
       - $ref: "#/components/parameters/feed"
+      - $ref: "#/components/parameters/if_match"
+      - $ref: "#/components/parameters/idempotency_key"
     put:
       operationId: addFeed
       summary: Add a feed. Needs the role operator.
       responses:
-        "200": {$ref: "#/components/responses/Done"}
+        "200": {$ref: "#/components/responses/AdminEtag"}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: retireFeed
       summary: Retire a feed permanently. Needs the role operator.
       responses:
-        "200": {$ref: "#/components/responses/Done"}
+        "200": {$ref: "#/components/responses/AdminEtag"}
         default: {$ref: "#/components/responses/Error"}
   /v1/nodes:
     get:
@@ -386,26 +397,35 @@ paths:
   /v1/nodes/{node}/drain:
     parameters:
       - $ref: "#/components/parameters/node"
+      - $ref: "#/components/parameters/if_match"
+      - $ref: "#/components/parameters/idempotency_key"
     put:
       operationId: startDrain
       summary: Start moving a node's data and roles to other nodes. Needs the role operator.
       responses:
-        "200": {$ref: "#/components/responses/Done"}
+        "200": {$ref: "#/components/responses/AdminEtag"}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: cancelDrain
       summary: Cancel draining. Needs the role operator.
       responses:
-        "200": {$ref: "#/components/responses/Done"}
+        "200": {$ref: "#/components/responses/AdminEtag"}
         default: {$ref: "#/components/responses/Error"}
   /v1/nodes/{node}:
     parameters:
       - $ref: "#/components/parameters/node"
+      - $ref: "#/components/parameters/if_match"
+      - $ref: "#/components/parameters/idempotency_key"
     delete:
       operationId: removeNode
       summary: Remove a drained, stopped node. Needs the role operator.
+      parameters:
+        - name: confirm_stopped
+          in: query
+          description: States that the node's process has ended, so that revocations no longer wait for it
+          schema: {type: boolean, default: false}
       responses:
-        "200": {$ref: "#/components/responses/Done"}
+        "200": {$ref: "#/components/responses/AdminEtag"}
         default: {$ref: "#/components/responses/Error"}
   /v1/credentials:
     get:
@@ -421,6 +441,8 @@ paths:
   /v1/credentials/{name}:
     parameters:
       - {name: name, in: path, required: true, schema: {type: string}, example: ana}
+      - $ref: "#/components/parameters/if_match"
+      - $ref: "#/components/parameters/idempotency_key"
     post:
       operationId: addCredential
       summary: Create a credential. Needs the role operator.
@@ -433,7 +455,7 @@ paths:
           example: analyst,reveal
         - {name: feeds, in: query, description: The feeds that it may write, schema: {type: string}, example: 0-3}
       requestBody:
-        description: The token, as 48 random hexadecimal digits. With it, the request can be repeated. Without it, the node chooses one. A revoked token gets 409.
+        description: The token, as 48 random hexadecimal digits. Without it, the node chooses one, and a repeat gets 409. A revoked token gets 409.
         content:
           text/plain: {schema: {type: string, pattern: "^[0-9a-fA-F]{48}$"}}
       responses:
@@ -447,7 +469,7 @@ paths:
       summary: Revoke another credential. Needs the role operator.
       security: [token: []]
       responses:
-        "200": {$ref: "#/components/responses/Done"}
+        "200": {$ref: "#/components/responses/AdminEtag"}
         default: {$ref: "#/components/responses/Error"}
   /:
     get:
@@ -487,6 +509,18 @@ components:
   parameters:
     feed: {name: feed, in: path, required: true, schema: {oneOf: [{$ref: "#/components/schemas/Id"}, {$ref: "#/components/schemas/FeedName"}]}, example: 0}
     node: {name: node, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}, example: 3}
+    if_match:
+      name: If-Match
+      in: header
+      required: true
+      description: The ETag of GET /v1/admin. If another change has replaced it, the status is 412.
+      schema: {type: string}
+    idempotency_key:
+      name: Idempotency-Key
+      in: header
+      required: true
+      description: A random request id. A repeat with the same two headers does not apply the change again.
+      schema: {type: string}
     level: {name: level, in: query, required: true, schema: {$ref: "#/components/schemas/Level"}, example: 17}
     cut_level:
       name: level
@@ -549,17 +583,20 @@ components:
     exclude_destinations: {name: exclude_destinations, in: query, schema: {$ref: "#/components/schemas/PrefixList"}, example: 12.0.3.77}
 
   responses:
-    Done:
-      description: The change is durable.
+    AdminEtag:
+      description: The admin ETag. For a change, which is then durable, it is the one that the change has set.
+      headers:
+        ETag: {required: true, schema: {type: string}}
       content:
-        application/json: {schema: {type: object}}
+        application/json:
+          schema: {type: object, required: [etag], properties: {etag: {type: string}}}
     Probe:
       description: The condition holds. Otherwise the status is 503.
       content:
         application/json:
           schema: {type: object, required: [status], properties: {status: {type: string, enum: [ok]}}}
     Error:
-      description: A refusal with the status 400, 401, 403, 404, 409, 410, 413, 429, 500 or 503
+      description: A refusal with the status 400, 401, 403, 404, 409, 410, 412, 413, 428, 429, 500 or 503
       headers:
         Retry-After: {description: Present with 429 and 503, schema: {$ref: "#/components/schemas/Count"}}
       content:
@@ -587,7 +624,7 @@ components:
       type: string
       enum: [invalid_argument, unauthenticated, permission_denied, not_found, not_sealed, gap, overlap, conflict,
              expired, too_large, overloaded, internal, data_loss, unavailable, timeout, not_leader,
-             disk_full, corrupt, io_error]
+             disk_full, corrupt, io_error, precondition_failed, precondition_required]
     Error:
       type: object
       required: [error, message]
@@ -869,8 +906,9 @@ components:
         credentials: {type: array, items: {$ref: "#/components/schemas/Credential"}}
     Token:
       type: object
-      required: [token]
+      required: [token, etag]
       properties:
+        etag: {type: string}
         token: {type: string}
     NodeReport:
       type: object

@@ -58,6 +58,10 @@ struct AdminCommand {
         ->add_option_function<std::string>(
             "NAME", [this](const std::string& name) { request.parameters["name"] = name; })
         ->required();
+    command.get_subcommand("remove-node")
+        ->add_flag_callback(
+            "--confirm-stopped", [this] { request.parameters["confirm_stopped"] = "true"; },
+            "State that its process has ended, so that revocations no longer wait for it");
     CLI::App& add_credential = *command.get_subcommand("add-credential");
     add_parameter_option(add_credential, request.parameters, "roles",
                          "Any of analyst,operator,reveal");
@@ -65,29 +69,15 @@ struct AdminCommand {
                          "Feeds that it may write, such as 0-3,7");
   }
 
-  // After a lost response, the retry finds nothing to remove. Listing the credentials first tells
-  // that from a mistyped name.
-  Status remove_credential() const {
-    TRAFMAT_ASSIGN(const std::string body, client.send_request({.path = "/v1/credentials"}));
-    const boost::json::value listing = boost::json::parse(body);
-    const bool existed = std::ranges::any_of(
-        listing.at("credentials").as_array(),
-        [&](const auto& entry) { return format_cell(entry.at("name")) == argument; });
-    const Result<std::string> response = client.send_request(request);
-    return response || (existed && response.error().code == ErrorCode::kNotFound)
-               ? Status()
-               : response.error();
-  }
-
   Status run() {
-    if (request.method == "DELETE" && request.path.starts_with("/v1/credentials/")) {
-      return remove_credential();
-    }
     if (request.method == "POST") {  // Its token is returned only once.
       TRAFMAT_TRY(restrict_standard_output());
-      request.body = generate_token();  // Makes a retry a repeat.
+      request.body = generate_token();  // A retry cannot obtain a token that a node chose.
     }
-    TRAFMAT_ASSIGN(const std::string body, client.send_request(request));
+    TRAFMAT_ASSIGN(const auto api, client.create_client());
+    TRAFMAT_ASSIGN(const std::string body, request.method == "GET"
+                                               ? api->send_request(request)
+                                               : api->send_admin_change(request));
     const boost::json::object response = boost::json::parse(body).as_object();
     if (const auto* token = response.if_contains("token")) {
       fmt::print("{}\n", format_cell(*token));

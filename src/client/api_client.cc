@@ -9,6 +9,7 @@
 #include <random>
 #include <thread>
 
+#include "cluster/etcd/cluster_record.h"
 #include "rpc/host_resolver.h"
 
 namespace trafmat {
@@ -77,6 +78,18 @@ Result<std::string> ApiClient::send_request(const ApiRequest& request) {
   return body;
 }
 
+Result<std::string> ApiClient::send_admin_change(ApiRequest request) {
+  request.headers["Idempotency-Key"] = fmt::format("{:016x}", generate_random_id());
+  while (true) {
+    TRAFMAT_ASSIGN(const std::string body, send_request({.path = "/v1/admin"}));
+    request.headers["If-Match"] = boost::json::serialize(boost::json::parse(body).at("etag"));
+    Result<std::string> response = send_request(request);
+    if (response || response.error().code != ErrorCode::kPreconditionFailed || has_retried_) {
+      return response;
+    }
+  }
+}
+
 Status ApiClient::stream_response(const ApiRequest& request, const BodyConsumer& consumer) {
   bool has_consumed = false;
   const BodyConsumer tracking_consumer = [&](const HttpClientResponse& header,
@@ -91,7 +104,7 @@ Status ApiClient::call_nodes(const ApiRequest& request, const BodyConsumer& cons
                              const std::function<bool()>& prepare_retry) {
   const TimePoint start_time = Clock::now();
   std::map<std::string, NodeResponse> responses;
-  while (true) {
+  for (has_retried_ = false;; has_retried_ = true) {
     Status status = runtime_.run_blocking(
         call_node(addresses_.front(), request, consumer, responses[addresses_.front()]));
     if (status || !is_retryable(status.error().code) || !prepare_retry()) {
@@ -126,6 +139,7 @@ Task<Status> ApiClient::call_node(const std::string& address, const ApiRequest& 
   node_response = {};
   HttpClientRequest message{.method = request.method,
                             .target = encode_target(request),
+                            .headers = request.headers,
                             .body = SharedBytes::from_string(request.body)};
   if (!token_.empty()) {
     message.headers["Authorization"] = "Bearer " + token_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -18,6 +19,7 @@ struct ApiRequest {
   std::string path;
   Parameters parameters;
   std::string body;
+  std::map<std::string, std::string> headers;
 };
 
 // A blocking client of the HTTP API. After a retryable error it tries the next node, until
@@ -34,6 +36,11 @@ class ApiClient {
 
   // Returns the response body. Also retries after a truncated one.
   Result<std::string> send_request(const ApiRequest& request);
+
+  // As send_request, for a change that requires the admin ETag. It applies at most once, and not
+  // after any later change. Returns kPreconditionFailed only if a concurrent change follows an
+  // attempt with an unknown outcome.
+  Result<std::string> send_admin_change(ApiRequest request);
 
   // Does not retry once `consumer` has been called.
   Status stream_response(const ApiRequest& request, const BodyConsumer& consumer);
@@ -57,6 +64,7 @@ class ApiClient {
   TlsContext tls_;
   std::string token_;
   Duration retry_timeout_{};
+  bool has_retried_ = false;  // In the last call of call_nodes.
 };
 
 }  // namespace trafmat

@@ -81,9 +81,12 @@ struct ClusterView::State {
     });
   }
 
-  Task<Status> commit_change(PlacementReplicator::Change change) {
-    TRAFMAT_CO_TRY(
-        co_await run_on(executor, get_member().replicator.commit_change(std::move(change))));
+  Task<Status> commit_change(PlacementReplicator::Change change,
+                             std::optional<AdminRequest> request) {
+    TRAFMAT_CO_TRY(co_await run_on(
+        executor,
+        get_member().replicator.commit_change(
+            std::move(change), PlacementReplicator::kDefaultAttemptCount, std::move(request))));
     // A node that fails to answer saves the change after its next poll.
     std::vector<Task<RpcResult<wire::SaveMembership>>> calls;
     for (const NodeId node : placements.get_placement()->get_up_nodes()) {
@@ -301,21 +304,26 @@ Task<Status> ClusterView::refresh_placement() {
   return run_on(state_->executor, state_->get_member().replicator.refresh_placement());
 }
 
-Task<Status> ClusterView::add_feed(FeedId feed) {
-  return state_->commit_change([=](Placement& next) { return apply_feed_addition(next, feed); });
+Task<Status> ClusterView::add_feed(FeedId feed, std::optional<AdminRequest> request) {
+  return state_->commit_change([=](Placement& next) { return apply_feed_addition(next, feed); },
+                               std::move(request));
 }
 
-Task<Status> ClusterView::retire_feed(FeedId feed) {
-  return state_->commit_change([=](Placement& next) { return apply_feed_retirement(next, feed); });
+Task<Status> ClusterView::retire_feed(FeedId feed, std::optional<AdminRequest> request) {
+  return state_->commit_change([=](Placement& next) { return apply_feed_retirement(next, feed); },
+                               std::move(request));
 }
 
-Task<Status> ClusterView::set_node_draining(NodeId node, bool is_draining) {
+Task<Status> ClusterView::set_node_draining(NodeId node, bool is_draining,
+                                            std::optional<AdminRequest> request) {
   return state_->commit_change(
-      [=](Placement& next) { return apply_node_draining(next, node, is_draining); });
+      [=](Placement& next) { return apply_node_draining(next, node, is_draining); },
+      std::move(request));
 }
 
-Task<Status> ClusterView::remove_node(NodeId node) {
-  return state_->commit_change([=](Placement& next) { return apply_node_removal(next, node); });
+Task<Status> ClusterView::remove_node(NodeId node, std::optional<AdminRequest> request) {
+  return state_->commit_change([=](Placement& next) { return apply_node_removal(next, node); },
+                               std::move(request));
 }
 
 }  // namespace trafmat

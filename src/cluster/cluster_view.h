@@ -4,9 +4,11 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string_view>
 #include <vector>
 
+#include "cluster/admin_request.h"
 #include "cluster/cluster_config.h"
 #include "cluster/etcd/etcd_client.h"
 #include "cluster/placement/placement.h"
@@ -134,14 +136,15 @@ class ClusterView {
   void set_prepared_tiles(const TileSet& tiles);
 
   // Operator commands. Each is idempotent and returns once get_placement() reflects it, and the
-  // responsive nodes have saved it.
+  // responsive nodes have saved it. See prepare_admin_change for `request`.
   // Starting a node with a new id adds that node.
-  Task<Status> add_feed(FeedId feed);
-  Task<Status> retire_feed(FeedId feed);
+  Task<Status> add_feed(FeedId feed, std::optional<AdminRequest> request = {});
+  Task<Status> retire_feed(FeedId feed, std::optional<AdminRequest> request = {});
   // Returns kConflict if fewer nodes than one replica group would remain.
-  Task<Status> set_node_draining(NodeId node, bool is_draining);
+  Task<Status> set_node_draining(NodeId node, bool is_draining,
+                                 std::optional<AdminRequest> request = {});
   // Deletes a node from the placement. Returns kConflict unless it is draining and down.
-  Task<Status> remove_node(NodeId node);
+  Task<Status> remove_node(NodeId node, std::optional<AdminRequest> request = {});
 
  private:
   struct State;

@@ -75,6 +75,20 @@ Result<std::vector<std::uint32_t>> parse_id_list(std::string_view name, std::str
   return ids;
 }
 
+std::string format_id_list(const std::vector<std::uint32_t>& ids) {
+  std::string text;
+  for (std::size_t first = 0, last = 0; first < ids.size(); first = ++last) {
+    while (last + 1 < ids.size() && ids[last + 1] == ids[last] + 1) {
+      ++last;
+    }
+    text += (first == 0 ? "" : ",") + std::to_string(ids[first]);
+    if (last > first) {
+      text += "-" + std::to_string(ids[last]);
+    }
+  }
+  return text;
+}
+
 Result<std::uint64_t> parse_byte_size(std::string_view name, std::string_view text) {
   static constexpr auto kUnits = std::to_array<Unit>({{"", 1},
                                                       {"B", 1},

@@ -21,6 +21,9 @@ Result<std::uint64_t> parse_integer(std::string_view name, std::string_view text
 Result<std::vector<std::uint32_t>> parse_id_list(std::string_view name, std::string_view text,
                                                  std::uint32_t maximum);
 
+// The inverse of parse_id_list. `ids` must be sorted and distinct.
+[[nodiscard]] std::string format_id_list(const std::vector<std::uint32_t>& ids);
+
 // Accepts a number with an optional unit: B, KiB, MiB, GiB, TiB, KB, MB, GB or TB.
 Result<std::uint64_t> parse_byte_size(std::string_view name, std::string_view text);
 [[nodiscard]] std::string format_byte_size(std::uint64_t byte_count);

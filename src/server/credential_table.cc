@@ -31,11 +31,20 @@ Status validate_principal(const Principal& principal) {
       return make_error(ErrorCode::kInvalidArgument, "role={} must be one of {}", role,
                         fmt::join(kRoles, ", "));
     }
+    if (std::ranges::count(principal.roles, role) > 1) {
+      return make_error(ErrorCode::kInvalidArgument, "role={} is given more than once", role);
+    }
   }
   if (principal.roles.empty() && principal.feeds.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "credential={} needs roles or feeds", name);
   }
   return {};
+}
+
+std::size_t get_max_stored_bytes(const Principal& principal) {
+  // The field names, the token's hash, the longest name and all roles.
+  constexpr std::size_t kFixedBytes = 220;
+  return kFixedBytes + format_id_list(principal.feeds).size();
 }
 
 }  // namespace
@@ -50,12 +59,16 @@ Result<CredentialTable> CredentialTable::parse(const std::string& text) {
   TRAFMAT_ASSIGN(const auto message,
                  parse_table_message<wire::CredentialTable>(text, "credential table"));
   CredentialTable table;
-  table.revision_ = message.revision();
+  TRAFMAT_ASSIGN(table.header, decode_table_header(message));
   for (const wire::Credential& credential : message.credentials()) {
-    table.principals_[credential.token_sha256()] = {
+    Principal& principal = table.principals_[credential.token_sha256()] = {
         .name = credential.name(),
         .roles = {credential.roles().begin(), credential.roles().end()},
         .feeds = {credential.feeds().begin(), credential.feeds().end()}};
+    if (!credential.feed_list().empty()) {
+      TRAFMAT_ASSIGN(principal.feeds,
+                     parse_id_list("feed_list", credential.feed_list(), kMaxFeedCount - 1));
+    }
   }
   table.revoked_token_hashes_.assign(message.revoked_token_sha256().begin(),
                                      message.revoked_token_sha256().end());
@@ -64,13 +77,13 @@ Result<CredentialTable> CredentialTable::parse(const std::string& text) {
 
 std::string CredentialTable::serialize() const {
   wire::CredentialTable message;
-  message.set_revision(revision_);
+  encode_table_header(header, message);
   for (const auto& [token_hash, principal] : principals_) {
     wire::Credential* credential = message.add_credentials();
     credential->set_name(principal.name);
     credential->set_token_sha256(token_hash);
     credential->mutable_roles()->Add(principal.roles.begin(), principal.roles.end());
-    credential->mutable_feeds()->Add(principal.feeds.begin(), principal.feeds.end());
+    credential->set_feed_list(format_id_list(principal.feeds));
   }
   message.mutable_revoked_token_sha256()->Add(revoked_token_hashes_.begin(),
                                               revoked_token_hashes_.end());
@@ -103,8 +116,18 @@ Status CredentialTable::add_credential(const Principal& principal, std::string_v
     return make_error(ErrorCode::kTooLarge, "a cluster has at most {} credentials",
                       kMaxCredentialCount);
   }
+  std::size_t credential_bytes = get_max_stored_bytes(principal);
+  for (const auto& [token_hash, other] : principals_) {
+    credential_bytes += get_max_stored_bytes(other);
+  }
+  if (credential_bytes > kMaxCredentialBytes) {
+    return make_error(ErrorCode::kTooLarge,
+                      "with credential={}, the credentials would take {} bytes, and the limit is "
+                      "{}; remove some, or give them fewer ranges of feeds",
+                      principal.name, credential_bytes, kMaxCredentialBytes);
+  }
   principals_[compute_sha256(token)] = principal;
-  ++revision_;
+  ++header.revision;
   return {};
 }
 
@@ -119,7 +142,7 @@ Status CredentialTable::remove_credential(std::string_view name) {
   }
   revoked_token_hashes_.push_back(removed->first);
   principals_.erase(removed);
-  ++revision_;
+  ++header.revision;
   return {};
 }
 

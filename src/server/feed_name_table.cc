@@ -43,7 +43,7 @@ Result<FeedNameTable> FeedNameTable::parse(const std::string& text) {
   TRAFMAT_ASSIGN(const auto message,
                  parse_table_message<wire::FeedNameTable>(text, "feed name table"));
   FeedNameTable table;
-  table.revision_ = message.revision();
+  TRAFMAT_ASSIGN(table.header, decode_table_header(message));
   for (const wire::FeedName& entry : message.names()) {
     table.feeds_[entry.name()] = entry.feed();
     if (!entry.is_former()) {
@@ -55,7 +55,7 @@ Result<FeedNameTable> FeedNameTable::parse(const std::string& text) {
 
 std::string FeedNameTable::serialize() const {
   wire::FeedNameTable message;
-  message.set_revision(revision_);
+  encode_table_header(header, message);
   for (const auto& [name, feed] : feeds_) {
     wire::FeedName& entry = *message.add_names();
     entry.set_name(name);
@@ -70,7 +70,7 @@ Result<FeedNameTable> FeedNameTable::create_initial(const std::vector<std::strin
   for (FeedId feed = 0; feed < names.size(); ++feed) {
     TRAFMAT_TRY(table.set_name(feed, names[feed]));
   }
-  table.revision_ = names.empty() ? 0 : 1;  // Any change in a running cluster supersedes it.
+  table.header.revision = names.empty() ? 0 : 1;  // Any change in a running cluster supersedes it.
   return table;
 }
 
@@ -120,7 +120,7 @@ Status FeedNameTable::set_name(FeedId feed, const std::string& name) {
   }
   feeds_[name] = feed;
   current_names_[feed] = name;
-  ++revision_;
+  ++header.revision;
   return {};
 }
 

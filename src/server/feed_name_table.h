@@ -9,6 +9,7 @@
 
 #include "common/identifiers.h"
 #include "common/result.h"
+#include "server/table_header.h"
 
 namespace trafmat {
 
@@ -28,8 +29,10 @@ class FeedNameTable {
   // Adds `name` and `former_names` to the description of `feed`, unless it has none.
   void append_names_json(FeedId feed, boost::json::object& output) const;
 
-  // Increases with every change.
-  [[nodiscard]] std::uint32_t get_revision() const { return revision_; }
+  [[nodiscard]] std::uint32_t get_revision() const { return header.revision; }
+
+  // Whether it has never had an entry.
+  [[nodiscard]] bool is_empty() const { return feeds_.empty(); }
 
   // Returns kConflict if `name` is the current name of another feed.
   Status set_name(FeedId feed, const std::string& name);
@@ -41,8 +44,9 @@ class FeedNameTable {
   // The error for an unknown name refers to the parameter `parameter_name`.
   Result<std::string> resolve_names(std::string_view parameter_name, std::string_view list) const;
 
+  TableHeader header;
+
  private:
-  std::uint32_t revision_ = 0;
   std::map<std::string, FeedId, std::less<>> feeds_;  // By current and former names.
   std::map<FeedId, std::string> current_names_;
 };

@@ -188,7 +188,6 @@ class Node::Services {
       TRAFMAT_TRY(
           retry_until_etcd_answers([this] { return feed_names_->synchronize_after_join(); }));
     }
-    TRAFMAT_TRY(retry_until_etcd_answers([this] { return store_voters(); }));
     add_routes();
     spdlog::info("node={} serves http_address={} (version " TRAFMAT_VERSION ")",
                  config_.cluster.node_id, config_.cluster.http_address);
@@ -312,22 +311,10 @@ class Node::Services {
                                   find_certificate_expiry(config_), config_.memory_limit_bytes});
   }
 
-  Task<Status> store_voters() {
-    TRAFMAT_CO_TRY(co_await credentials_->store_voters());
-    co_return co_await feed_names_->store_voters();
-  }
-
-  // A node may be stopped as soon as the command that drains it has returned.
-  Task<Status> save_membership_and_voters() {
-    const Status status = co_await membership_->save_membership();
-    TRAFMAT_CO_TRY(co_await store_voters());
-    co_return status;
-  }
-
   // The disk records this start before it stores a record. A full disk must not prevent the start.
   void record_membership() {
     std::ignore = context_.runtime.run_blocking(membership_->save_membership());
-    cluster_->set_callbacks({.save_membership = [this] { return save_membership_and_voters(); },
+    cluster_->set_callbacks({.save_membership = [this] { return membership_->save_membership(); },
                              .on_superseded = exit_superseded_process});
     const std::filesystem::path& path = config_.cluster.cluster_id_file;
     const std::string text = fmt::format("{:016x}\n", cluster_->get_cluster_id());
@@ -357,7 +344,8 @@ class Node::Services {
     add_explore_routes(router_, *explore_, compute_key_fingerprint(key_));
     add_reveal_routes(router_, key_, context_.workers, *audit_);
     add_status_routes(router_, *status_);
-    add_membership_routes(router_, *cluster_, *logs_, *queries_, *status_);
+    add_membership_routes(router_,
+                          {*cluster_, *logs_, *queries_, *status_, *credentials_, *feed_names_});
     add_credential_routes(router_, *credentials_);
     add_feed_name_routes(router_, *cluster_, *feed_names_);
     add_console_routes(router_);

@@ -9,15 +9,16 @@
 
 #include "common/text.h"
 #include "protocol/server.pb.h"
+#include "server/table_header.h"
 
 // The stored form of a table: the JSON of a message that has the fields format_version and sha256.
 namespace trafmat {
 
 // The version that is written. Earlier ones only lack fields.
 template <typename Message>
-inline constexpr std::uint32_t kTableFormatVersion = 1;
+inline constexpr std::uint32_t kTableFormatVersion = 2;
 template <>
-inline constexpr std::uint32_t kTableFormatVersion<wire::CredentialTable> = 2;
+inline constexpr std::uint32_t kTableFormatVersion<wire::CredentialTable> = 3;
 
 [[nodiscard]] inline std::string compute_sha256(std::string_view text) {
   std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
@@ -26,7 +27,33 @@ inline constexpr std::uint32_t kTableFormatVersion<wire::CredentialTable> = 2;
 }
 
 template <typename Message>
+void encode_table_header(const TableHeader& header, Message& message) {
+  message.set_revision(header.revision);
+  if (header.voters.sets.empty()) {
+    return;
+  }
+  wire::VoterConfiguration& voters = *message.mutable_voters();
+  voters.set_generation_id(header.voters.generation_id);
+  voters.set_placement_version(header.voters.placement_version);
+  for (const VoterSet& nodes : header.voters.sets) {
+    voters.add_sets(format_id_list({nodes.begin(), nodes.end()}));
+  }
+}
+
+template <typename Message>
+Result<TableHeader> decode_table_header(const Message& message) {
+  const wire::VoterConfiguration& voters = message.voters();
+  TableHeader header{message.revision(), {voters.generation_id(), voters.placement_version()}};
+  for (const std::string& list : voters.sets()) {
+    TRAFMAT_ASSIGN(const auto nodes, parse_id_list("voters", list, kMaxNodeCount - 1));
+    header.voters.sets.emplace_back(nodes.begin(), nodes.end());
+  }
+  return header;
+}
+
+template <typename Message>
 [[nodiscard]] std::string serialize_table_message(Message message) {
+  message.clear_sha256();
   message.set_format_version(kTableFormatVersion<Message>);
   message.set_sha256(compute_sha256(message.SerializeAsString()));
   google::protobuf::util::JsonPrintOptions options;

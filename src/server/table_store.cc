@@ -7,6 +7,7 @@
 #include "cluster/relay/relay_groups.h"
 #include "common/file.h"
 #include "common/future.h"
+#include "common/text.h"
 #include "protocol/server.pb.h"
 #include "server/credential_table.h"
 #include "server/feed_name_table.h"
@@ -44,11 +45,10 @@ TableStore<Table>::TableStore(ServiceContext& context, ClusterView& cluster,
     : context_(context),
       cluster_(cluster),
       etcd_(cluster.get_etcd()),
+      generation_id_(cluster.get_etcd_history().generation_id),
       disk_thread_(disk_thread),
       name_(name),
-      saved_file_(std::move(saved_file)),
-      voters_(cluster, context.runtime.get_next_executor(), name,
-              [this] { return synchronize_table(); }) {
+      saved_file_(std::move(saved_file)) {
   cluster.get_rpc_server().register_handler(
       AdoptMethod{adopt_method_name_},
       [this](auto request) -> Task<RpcResult<wire::AdoptTableResponse>> {
@@ -62,9 +62,9 @@ TableStore<Table>::TableStore(ServiceContext& context, ClusterView& cluster,
       ReadMethod{read_method_name_},
       [this](auto request) -> Task<RpcResult<wire::ReadTableResponse>> {
         wire::ReadTableResponse response;
-        const TimePoint confirmation_time = confirmation_time_.load();  // Before the table is read.
+        // The age is read before the table, for which it then holds too.
         response.set_confirmation_age_ms(
-            std::chrono::ceil<std::chrono::milliseconds>(Clock::now() - confirmation_time).count());
+            std::chrono::ceil<std::chrono::milliseconds>(get_confirmation_age()).count());
         if (const auto table = get_table();
             table->get_revision() > request.message.known_revision()) {
           response.set_table_json(table->serialize());
@@ -76,14 +76,19 @@ TableStore<Table>::TableStore(ServiceContext& context, ClusterView& cluster,
 template <typename Table>
 Task<Status> TableStore<Table>::initialize(Table initial_table) {
   // The saved file is absent on an empty disk, and etcd replaces a damaged one.
-  if (const Result<std::string> text = read_text_file(saved_file_)) {
-    if (Result<Table> saved = Table::parse(*text)) {
-      adopt_if_newer(std::move(*saved));
-    }
-  }
+  const Result<std::string> text = read_text_file(saved_file_);
+  const Result<Table> saved = text ? Table::parse(*text) : text.error();
   co_return co_await commit_change([&](Table& table) {
-    if (table.get_revision() == 0) {
-      table = initial_table;
+    const auto replace_entries = [&](Table replacement) {
+      replacement.header = {std::max(replacement.get_revision(), table.get_revision() + 1),
+                            table.header.voters};
+      table = std::move(replacement);
+    };
+    if (saved && saved->get_revision() > table.get_revision()) {
+      replace_entries(*saved);
+    }
+    if (table.is_empty() && !initial_table.is_empty()) {
+      replace_entries(initial_table);
     }
     return Status();
   });
@@ -105,7 +110,8 @@ Task<Status> TableStore<Table>::synchronize_after_join() {
 
 template <typename Table>
 Task<Status> TableStore<Table>::synchronize_table() {
-  return commit_change([](Table&) { return Status(); });
+  TRAFMAT_CO_TRY(co_await read_table());
+  co_return Status();
 }
 
 template <typename Table>
@@ -136,8 +142,14 @@ Status TableStore<Table>::check_is_current() const {
 }
 
 template <typename Table>
+Duration TableStore<Table>::get_confirmation_age() const {
+  const BootTime confirmation_time = confirmation_time_;
+  return get_boot_time() - confirmation_time;
+}
+
+template <typename Table>
 Status TableStore<Table>::check_confirmation_age(Duration max_age) const {
-  if (const Duration age = Clock::now() - confirmation_time_.load(); age > max_age) {
+  if (const Duration age = get_confirmation_age(); age > max_age) {
     return make_error(
         ErrorCode::kUnavailable,
         "neither etcd nor half of the nodes have confirmed this node's {} for {:.0f} s", name_,
@@ -147,21 +159,17 @@ Status TableStore<Table>::check_confirmation_age(Duration max_age) const {
 }
 
 template <typename Table>
-void TableStore<Table>::record_confirmation(TimePoint request_time) {
+void TableStore<Table>::record_confirmation(BootTime request_time) {
   const std::lock_guard lock(table_mutex_);
   confirmation_time_ = std::max(confirmation_time_.load(), request_time);
 }
 
-// A complete change is on a majority of this node's voters, so any half includes one of them. A
-// peer's own confirmation also holds for a node that has adopted its table.
 template <typename Table>
 Task<> TableStore<Table>::confirm_with_peers() {
-  const TimePoint request_time = Clock::now();
+  const auto round = std::make_shared<ConfirmationRound>(get_boot_time());
   const PlacementPtr placement = cluster_.get_placement();
   wire::ReadTableRequest request;
   request.set_known_revision(get_table()->get_revision());
-  const auto voter_sets = std::make_shared<const std::set<VoterSet>>(voters_.get_voter_sets());
-  const auto responders = std::make_shared<std::set<NodeId>>();
   const Executor executor = co_await asio::this_coro::executor;
   const std::vector<NodeId> delegates = get_delegates(*placement);
   const auto is_delegate = [&](NodeId node) { return std::ranges::count(delegates, node) > 0; };
@@ -171,26 +179,24 @@ Task<> TableStore<Table>::confirm_with_peers() {
     if (!asks_all_nodes && !is_delegate(node.id)) {
       continue;
     }
-    spawn_task(
-        executor,
-        [this, node_id = node.id, request, request_time, voter_sets, responders]() -> Task<> {
-          const auto response = co_await cluster_.call(
-              node_id, ReadMethod{read_method_name_}, request,
-              {.timeout = get_lease_duration() / 2, .allows_down_node = true});
-          if (!response) {
-            co_return;
-          }
-          if (Result<Table> table = Table::parse(response->message.table_json())) {
-            adopt_if_newer(std::move(*table));
-          }
-          responders->insert(node_id);
-          if (has_read_quorum(*responders, *voter_sets)) {
-            record_confirmation(request_time);
-          } else if (response->message.has_confirmation_age_ms()) {
-            record_confirmation(request_time -
-                                std::chrono::milliseconds(response->message.confirmation_age_ms()));
-          }
-        });
+    spawn_task(executor, [this, node_id = node.id, request, round]() -> Task<> {
+      const auto response =
+          co_await cluster_.call(node_id, ReadMethod{read_method_name_}, request,
+                                 {.timeout = get_lease_duration() / 2, .allows_down_node = true});
+      if (!response) {
+        co_return;
+      }
+      if (!response->message.table_json().empty()) {
+        Result<Table> table = Table::parse(response->message.table_json());
+        if (!table) {
+          co_return;
+        }
+        adopt_if_newer(std::move(*table));
+      }
+      record_confirmation(round->add_response(
+          node_id, std::chrono::milliseconds(response->message.confirmation_age_ms()),
+          get_table()->header.voters));
+    });
   }
 }
 
@@ -202,30 +208,69 @@ Task<> TableStore<Table>::poll_for_changes() {
     disk_thread_.post(Priority::kIngest,
                       [this] { std::ignore = save_table(); });  // Retries a failed save.
     // A poll that was lost in a partition must not delay the next one until it times out.
-    spawn_task(executor, synchronize_if_changed());
-    if (Clock::now() - etcd_response_time_.load() > get_poll_interval() + kPollDuration / 2) {
+    spawn_task(executor, poll_etcd());
+    if (get_boot_time() - etcd_response_time_.load() > get_poll_interval() + kPollDuration / 2) {
       co_await confirm_with_peers();
     }
   }
 }
 
 template <typename Table>
-Task<> TableStore<Table>::synchronize_if_changed() {
-  const TimePoint request_time = Clock::now();
-  // A transaction without operations tests the revision without transferring the table.
-  const auto unchanged =
-      co_await etcd_.commit_transaction({.conditions = {{etcd_key_, known_revision_}}});
-  if (unchanged && unchanged->succeeded) {
+Task<> TableStore<Table>::poll_etcd() {
+  const BootTime request_time = get_boot_time();
+  // A stale read would renew the lease of an outdated table.
+  const auto entry = co_await etcd_.get_entry(revision_key_, EtcdReadMode::kRaftLog);
+  if (!entry) {
+    co_return;
+  }
+  if (*entry && (*entry)->value == std::to_string(get_table()->get_revision())) {
     etcd_response_time_ = request_time;
     record_confirmation(request_time);
-  } else if (unchanged) {
-    if (const Status status = co_await synchronize_table(); !status) {
-      spdlog::warn("cannot read the {}: {}", name_, status.error().message);
-    }
+  } else if (const Status status = co_await synchronize_table(); !status) {
+    spdlog::warn("cannot read the {}: {}", name_, status.error().message);
   }
-  if (unchanged) {
-    std::ignore = co_await store_voters();
+  if (must_reconfigure_voters() && !is_reconfiguring_.exchange(true)) {
+    std::ignore = co_await reconfigure_voters();  // The next poll repeats it.
+    is_reconfiguring_ = false;
   }
+}
+
+template <typename Table>
+VoterConfiguration TableStore<Table>::follow_placement(VoterConfiguration voters) const {
+  voters.follow_placement(generation_id_, *cluster_.get_placement());
+  return voters;
+}
+
+template <typename Table>
+bool TableStore<Table>::must_reconfigure_voters() const {
+  const PlacementPtr placement = cluster_.get_placement();
+  const auto first_node = std::ranges::find_if(
+      placement->nodes, [](const NodeInfo& node) { return node.is_up && node.reaches_etcd; });
+  return first_node != placement->nodes.end() &&
+         first_node->incarnation == cluster_.get_incarnation() &&
+         follow_placement(get_table()->header.voters).sets.size() > 1;
+}
+
+template <typename Table>
+Task<Status> TableStore<Table>::reconfigure_voters() {
+  TRAFMAT_CO_TRY(co_await commit_change([](Table&) { return Status(); }));
+  if (get_table()->header.voters.sets.size() == 1) {
+    co_return Status();
+  }
+  const Broadcast broadcast = co_await broadcast_table();
+  co_return co_await commit_change([&](Table& table) {
+    table.header.voters.drop_old_sets(broadcast.voters, broadcast.saved_nodes);
+    return Status();
+  });
+}
+
+template <typename Table>
+Task<Status> TableStore<Table>::confirm_node_stopped(NodeId node, AdminRequest request) {
+  const auto change = [node](Table& table) {
+    table.header.voters.remove_stopped_node(node);
+    return Status();
+  };
+  return commit_change(change, std::move(request), /*replaces_etag=*/false);
 }
 
 template <typename Table>
@@ -235,95 +280,129 @@ std::shared_ptr<const Table> TableStore<Table>::get_table() const {
 }
 
 template <typename Table>
-Task<Status> TableStore<Table>::update_table(std::function<Status(Table&)> change,
+Task<Status> TableStore<Table>::update_table(AdminRequest request, Change change,
                                              TableConfirmation confirmation) {
-  const Status status = co_await commit_change(std::move(change));
-  // `change` may fail because an earlier attempt, whose response from etcd was lost, has applied
-  // it.
-  if (status || !is_retryable(status.error().code)) {
-    const Status broadcast = co_await broadcast_table(confirmation);
-    if (!broadcast && (status || status.error().code == ErrorCode::kNotFound)) {
-      co_return broadcast;
-    }
+  const Status status = co_await commit_change(std::move(change), std::move(request));
+  if (status || status.error().code == ErrorCode::kNotFound) {
+    TRAFMAT_CO_TRY(co_await confirm_change(confirmation));
   }
   co_return status;
 }
 
 template <typename Table>
-Task<Status> TableStore<Table>::broadcast_table(TableConfirmation confirmation) {
+Task<Status> TableStore<Table>::confirm_change(TableConfirmation confirmation) {
   // A node that this misses joins later, and then reads the change from etcd.
   const Status refresh = co_await cluster_.refresh_placement();
-  Result<VotersByNode> voters = VotersByNode();
-  if (!refresh) {
-    voters = refresh.error();
-  } else if (confirmation != TableConfirmation::kOneNode) {
-    voters = co_await voters_.load_all_voters();
+  // By this time, a node that reaches etcd has polled it.
+  TimePoint deadline = Clock::now() + get_broadcast_timeout();
+  const Broadcast broadcast = co_await broadcast_table();
+  const VoterSet& saved_nodes = broadcast.saved_nodes;
+  const VoterSet* voters = confirmation == TableConfirmation::kOneNode && !saved_nodes.empty()
+                               ? nullptr
+                               : broadcast.voters.find_set_without_majority(saved_nodes);
+  if (confirmation == TableConfirmation::kMajorityAndLeases && voters == nullptr) {
+    // Peers can renew the lease of the old table until a majority has the new one.
+    deadline = broadcast.last_save_time + get_lease_duration();
   }
-  const AdoptMethod method{adopt_method_name_};
-  wire::AdoptTableRequest request;
-  request.set_table_json(get_table()->serialize());
-  const RpcPayload payload = serialize_payload(request, {});
-  std::vector<Task<Result<RpcPayload>>> calls;
-  const Duration timeout = get_broadcast_timeout();
-  const TimePoint deadline =
-      Clock::now() +
-      (confirmation == TableConfirmation::kMajorityAndLeases ? get_lease_duration() : timeout);
-  // A node that is marked down may still serve clients.
-  const PlacementPtr placement = cluster_.get_placement();
-  for (const NodeInfo& node : placement->nodes) {
-    calls.push_back(cluster_.send_request(node.id, method.name, method.traffic_class, payload,
-                                          {.timeout = timeout, .allows_down_node = true}));
-  }
-  const auto responses = co_await gather_results(std::move(calls));
-  if (!refresh || !std::ranges::all_of(responses, &Result<RpcPayload>::ok)) {
-    // By the deadline, a node that reaches etcd has polled it.
+  if (!refresh || broadcast.failure) {
     co_await sleep_for(deadline - Clock::now());
   }
-  std::set<NodeId> saved_nodes;
-  std::string cause;
-  for (std::size_t index = 0; index < responses.size(); ++index) {
-    if (!responses[index]) {
-      cause = responses[index].error().message;
-    } else {
-      saved_nodes.insert(placement->nodes[index].id);
-    }
+  if (voters == nullptr) {
+    co_return Status();
   }
-  if (!voters && confirmation != TableConfirmation::kOneNode) {
-    co_return voters.error();
-  }
-  if (confirmation == TableConfirmation::kOneNode
-          ? saved_nodes.empty()
-          : !has_write_quorum(saved_nodes, *placement, *voters)) {
-    co_return make_error(ErrorCode::kUnavailable,
-                         "the change of the {} is in etcd, but only {} of {} nodes have saved it; "
-                         "start the others, or `admin remove-node` the drained ones, and repeat it "
-                         "to confirm it: {}",
-                         name_, saved_nodes.size(), responses.size(), cause);
-  }
-  co_return Status{};
+  std::vector<NodeId> silent_nodes;
+  std::ranges::set_difference(*voters, saved_nodes, std::back_inserter(silent_nodes));
+  co_return make_error(
+      ErrorCode::kUnavailable,
+      "the change of the {} is in etcd, but only {} of {} nodes have saved it; start nodes={}, or "
+      "stop and drain them and run `admin remove-node --confirm-stopped`, and repeat the change to "
+      "confirm it: {}",
+      name_, voters->size() - silent_nodes.size(), voters->size(), format_id_list(silent_nodes),
+      broadcast.failure ? broadcast.failure->message : "a removed node may still be running");
 }
 
 template <typename Table>
-Task<Status> TableStore<Table>::commit_change(std::function<Status(Table&)> change) {
-  while (true) {
-    const TimePoint request_time = Clock::now();
-    TRAFMAT_CO_ASSIGN(const std::optional<EtcdEntry> entry, co_await etcd_.get_entry(etcd_key_));
-    const EtcdRevision mod_revision = entry ? entry->mod_revision : 0;
-    Table stored;
-    if (entry) {
-      TRAFMAT_CO_ASSIGN(stored, Table::parse(entry->value));
+auto TableStore<Table>::broadcast_table() -> Task<Broadcast> {
+  const std::shared_ptr<const Table> table = get_table();
+  Broadcast broadcast{.voters = table->header.voters};
+  const AdoptMethod method{adopt_method_name_};
+  wire::AdoptTableRequest request;
+  request.set_table_json(table->serialize());
+  const RpcPayload payload = serialize_payload(request, {});
+  const auto send_table = [&](NodeId node) -> Task<Result<TimePoint>> {
+    // A node that is marked down may still serve clients.
+    TRAFMAT_CO_TRY(co_await cluster_.send_request(
+        node, method.name, method.traffic_class, payload,
+        {.timeout = get_broadcast_timeout(), .allows_down_node = true}));
+    co_return Clock::now();
+  };
+  const PlacementPtr placement = cluster_.get_placement();
+  std::vector<Task<Result<TimePoint>>> calls;
+  for (const NodeInfo& node : placement->nodes) {
+    calls.push_back(send_table(node.id));
+  }
+  const auto save_times = co_await gather_results(std::move(calls));
+  for (std::size_t index = 0; index < save_times.size(); ++index) {
+    if (save_times[index]) {
+      broadcast.saved_nodes.insert(placement->nodes[index].id);
+      broadcast.last_save_time = std::max(broadcast.last_save_time, *save_times[index]);
+    } else {
+      broadcast.failure = save_times[index].error();
     }
-    adopt_if_newer(stored);
-    etcd_response_time_ = request_time;
-    record_confirmation(request_time);
-    Table table = *get_table();
+  }
+  co_return broadcast;
+}
+
+template <typename Table>
+auto TableStore<Table>::read_table() -> Task<Result<StoredTable>> {
+  const BootTime request_time = get_boot_time();
+  TRAFMAT_CO_ASSIGN(const auto entry, co_await etcd_.get_entry(etcd_key_, EtcdReadMode::kRaftLog));
+  StoredTable stored;
+  if (entry) {
+    TRAFMAT_CO_ASSIGN(stored.table, Table::parse(entry->value));
+    stored.mod_revision = entry->mod_revision;
+  }
+  adopt_if_newer(stored.table);
+  etcd_response_time_ = request_time;
+  record_confirmation(request_time);
+  co_return stored;
+}
+
+template <typename Table>
+Task<Status> TableStore<Table>::commit_change(Change change, std::optional<AdminRequest> request,
+                                              bool replaces_etag) {
+  while (true) {
+    TRAFMAT_CO_ASSIGN(StoredTable stored, co_await read_table());
+    EtcdTransaction transaction;
+    if (request) {
+      // After the table, so that `change` never sees the effect of another attempt.
+      TRAFMAT_CO_ASSIGN(auto prepared,
+                        co_await prepare_admin_change(etcd_, generation_id_, *request));
+      if (!prepared) {
+        co_return co_await synchronize_table();
+      }
+      transaction = std::move(*prepared);
+      if (!replaces_etag) {
+        transaction.puts.clear();
+      }
+    }
+    Table& table = stored.table;
+    const TableHeader old_header = table.header;
+    table.header.voters = follow_placement(old_header.voters);
     TRAFMAT_CO_TRY(change(table));
-    if (table.get_revision() == stored.get_revision()) {
-      known_revision_ = mod_revision;
+    if (table.header != old_header) {
+      table.header.revision = std::max(table.get_revision(), old_header.revision + 1);
+      transaction.puts.push_back({etcd_key_, table.serialize()});
+      transaction.puts.push_back({revision_key_, std::to_string(table.get_revision())});
+    }
+    if (old_header.voters.sets.empty()) {
+      // Release 0.3.0 stored each node's voters here.
+      transaction.deletes.push_back(EtcdKeyRange::from_prefix("/trafmat/voters/" + name_ + "/"));
+    }
+    if (transaction.puts.empty()) {
       co_return Status();
     }
-    EtcdTransaction transaction{.conditions = {{etcd_key_, mod_revision}},
-                                .puts = {{etcd_key_, table.serialize()}}};
+    transaction.conditions.push_back({etcd_key_, stored.mod_revision});
     TRAFMAT_CO_ASSIGN(const auto result, co_await etcd_.commit_transaction(std::move(transaction)));
     if (result.succeeded) {
       adopt_if_newer(std::move(table));

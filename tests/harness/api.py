@@ -2,11 +2,22 @@ import contextlib
 import http.client
 import json
 import random
+import secrets
 import time
 from dataclasses import dataclass
 from urllib.parse import urlencode
 
 from harness.processes import TIMEOUT_SECONDS
+
+
+def is_admin_change(method, target):
+    return method in ("PUT", "DELETE") or (
+        method == "POST" and target.startswith("/v1/credentials/"))
+
+
+def make_admin_headers(etag):
+    """Returns the headers of one new admin change. `etag` is that of GET /v1/admin."""
+    return {"If-Match": f'"{etag}"', "Idempotency-Key": secrets.token_hex(16)}
 
 
 @dataclass
@@ -35,19 +46,33 @@ class Api:
             return http.client.HTTPSConnection(address, timeout=90, context=self.tls_context)
         return http.client.HTTPConnection(address, timeout=90)
 
-    def request_once(self, method, target, body=None, headers=None):
-        with contextlib.closing(self.open_connection()) as connection:
-            connection.request(method, target, body, self.headers | (headers or {}))
-            response = connection.getresponse()
-            return Response(response.status, response.headers, response.read())
+    def send_request(self, connection, method, target, body=None, headers=None):
+        connection.request(method, target, body, self.headers | (headers or {}))
+        response = connection.getresponse()
+        return Response(response.status, response.headers, response.read())
 
-    def request(self, method, target, body=None):
-        """Retries after connection errors, 429 and 503."""
+    def request_once(self, method, target, body=None, headers=None):
+        """Without `headers`, an admin change gets those of a new request at the current ETag."""
+        with contextlib.closing(self.open_connection()) as connection:
+            if headers is None and is_admin_change(method, target):
+                state = self.send_request(connection, "GET", "/v1/admin")
+                if state.status in (429, 503):
+                    return state
+                if state.status == 200:  # Otherwise the change gets its own 401 or 403.
+                    headers = make_admin_headers(state.json["etag"])
+            return self.send_request(connection, method, target, body, headers)
+
+    def get_admin_headers(self):
+        return make_admin_headers(self.get_json("/v1/admin")["etag"])
+
+    def request(self, method, target, body=None, headers=None):
+        """Retries after connection errors, 429 and 503, and without `headers` after 412."""
+        retried_statuses = (429, 503, 412) if headers is None else (429, 503)
         deadline = time.monotonic() + TIMEOUT_SECONDS
         while True:
             try:
-                outcome = self.request_once(method, target, body)
-                if outcome.status not in (429, 503):
+                outcome = self.request_once(method, target, body, headers)
+                if outcome.status not in retried_statuses:
                     return outcome
             except (OSError, http.client.HTTPException) as error:
                 outcome = error

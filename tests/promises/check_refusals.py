@@ -4,10 +4,12 @@ import json
 
 from promises.model import Violation
 
-# Statuses besides 429 and 503. A retry finds the effect of an attempt whose response was lost.
+# Statuses besides 429 and 503. The operators run concurrently, so each change can get 412. A retry
+# does not get the token of an addition whose response was lost.
 OPERATOR_STATUSES = {
-    "add_feed": [], "retire_feed": [], "add_credential": [409], "remove_credential": [404],
-    "audit": [], "name_feed": [409], "use_name": [400]}
+    "add_feed": [412], "retire_feed": [412], "add_credential": [409, 412],
+    "remove_credential": [412], "name_feed": [409, 412], "admin_etag": [], "audit": [],
+    "use_name": [400]}
 
 
 def check_refusal(event, allowed_statuses):

@@ -77,11 +77,12 @@ class Connection:
             self.socket.close()
             self.socket = None
 
-    def encode_request(self, method, target, body):
+    def encode_request(self, method, target, body, headers=None):
+        extra_lines = "".join(f"{name}: {value}\r\n" for name, value in (headers or {}).items())
         return (
             f"{method} {target} HTTP/1.1\r\n"
             f"Host: {self.site.addresses[self.node]}\r\n"
-            f"Authorization: Bearer {self.token}\r\n"
+            f"Authorization: Bearer {self.token}\r\n{extra_lines}"
             f"Content-Length: {len(body)}\r\n\r\n").encode() + body
 
     def read_response(self):
@@ -105,5 +106,5 @@ class Connection:
             self.close()
             yield from [Response(0, repr(error).encode())] * (len(requests) - response_count)
 
-    def get_response(self, target, method="GET", body=b""):
-        return next(self.exchange_requests([(method, target, body)]))
+    def get_response(self, target, method="GET", body=b"", headers=None):
+        return next(self.exchange_requests([(method, target, body, headers)]))

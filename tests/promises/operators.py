@@ -6,6 +6,7 @@ import itertools
 import json
 import time
 
+from harness.api import is_admin_change, make_admin_headers
 from promises.client import OPERATOR_CREDENTIAL
 from promises.connection import Connection
 from promises.senders import BatchSender
@@ -26,9 +27,10 @@ class Operator:
     def connect_to(self, node, token):
         return contextlib.closing(Connection(self.context.site, node, token, timeout=5))
 
-    def send_request(self, connection, event_type, method, target, body=b"", **fields):
+    def send_request(self, connection, event_type, method, target, body=b"", headers=None,
+                     **fields):
         begin = self.context.history.get_time()
-        response = connection.get_response(target, method, body)
+        response = connection.get_response(target, method, body, headers)
         recorded = response.get_event_fields()
         if event_type == "add_credential" and response.status == 200:
             recorded["body"] = "{}"  # Omits the token.
@@ -38,12 +40,23 @@ class Operator:
 
     def retry_request(self, event_type, method, target, **fields):
         """Tries random nodes until the outcome is known."""
+        headers = None
         while True:
             with self.connect_to(self.random.choice(self.context.site.nodes), self.token) as node:
-                response = self.send_request(node, event_type, method, target, **fields)
-            if not response.is_retryable():
+                if headers is None and is_admin_change(method, target):
+                    state = self.send_request(node, "admin_etag", "GET", "/v1/admin")
+                    if state.is_retryable():
+                        time.sleep(0.2)
+                        continue
+                    headers = make_admin_headers(json.loads(state.body)["etag"])
+                response = self.send_request(
+                    node, event_type, method, target, headers=headers, **fields)
+            if response.status == 412:  # Another operator came first.
+                headers = None
+            elif response.is_retryable():
+                time.sleep(0.2)
+            else:
                 return response
-            time.sleep(0.2)
 
     def add_credential(self, rights):
         """Returns (name, token). The token is lost if an attempt without a response succeeded."""

@@ -7,6 +7,7 @@ from urllib.parse import urlencode
 
 import jsonschema
 import yaml
+from harness.api import is_admin_change, make_admin_headers
 from harness.processes import SOURCE_DIRECTORY, wait_until
 from harness.reference import make_headers
 
@@ -84,6 +85,8 @@ class OperationCaller:
         path, body = operation["path"], None
         for parameter in operation["parameters"]:
             name = parameter["name"]
+            if parameter["in"] == "header":  # Api adds them.
+                continue
             if parameter.get("required") or (name == "level" and "from" not in values):
                 values.setdefault(name, parameter["example"])
             if parameter["in"] == "path":
@@ -141,6 +144,10 @@ def test_server_implements_exactly_the_documented_operations(start_cluster):
     for operation_id, operation in OPERATIONS.items():
         if operation.get("security"):
             caller.check_status(401, operation_id)
+        required_headers = {parameter["name"] for parameter in operation["parameters"]
+                            if parameter["in"] == "header"}
+        is_change = is_admin_change(operation["method"], operation["path"])
+        assert required_headers == (make_admin_headers("").keys() if is_change else set())
     for path, item in PATHS.items():
         for method in METHODS - item.keys():
             assert cluster.api.request(method.upper(), re.sub(r"{\w+}", "0", path)).status == 404

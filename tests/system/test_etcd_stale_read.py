@@ -15,7 +15,7 @@ from system.test_etcd_loss import FIRST_COUNT, site  # noqa: F401
 RECORD_KEY = b"/trafmat/cluster/record"
 VERSION_KEY = b"/trafmat/cluster/version"
 BRANCH_PREFIX = b"/trafmat/history/branches/"
-TABLE_POLL_KEY = b"/"
+TABLE_POLL_PREFIX = b"/trafmat/table_revisions/"
 
 
 class ProxyHandler(BaseHTTPRequestHandler):
@@ -67,7 +67,8 @@ class StaleReadProxy(ThreadingHTTPServer):
                 self.read_keys.add(key)
                 self.poll_count += key == VERSION_KEY
                 if not all("request_range" in operation for operation in operations):
-                    self.confirmation_statuses.append(status)
+                    if not key.startswith(TABLE_POLL_PREFIX):  # These always use the raft log.
+                        self.confirmation_statuses.append(status)
                 elif self.fault and response.get("succeeded") and self.fault(
                         key, request, response):
                     self.fault = None
@@ -123,8 +124,7 @@ def create_guard_fault(proxy, read_key, is_empty=False):
     return fail_comparison
 
 
-@pytest.mark.parametrize(
-    "read_key, is_empty", [(VERSION_KEY, False), (TABLE_POLL_KEY, False), (VERSION_KEY, True)])
+@pytest.mark.parametrize("read_key, is_empty", [(VERSION_KEY, False), (VERSION_KEY, True)])
 def test_node_survives_a_response_older_than_its_history(
         site, proxy, read_key, is_empty):  # noqa: F811
     check_node_survives(site, proxy, create_guard_fault(proxy, read_key, is_empty))

@@ -96,6 +96,8 @@ def test_collector_credential_can_resolve_but_not_change_a_name(named_deployment
 def test_names_are_saved_once_the_disk_accepts_them(start_cluster):
     cluster = start_cluster(node_count=1)
     path = cluster.directory / "node-0" / "feed-names.json"
+    wait_until(path.exists)
+    path.unlink()
     path.mkdir()
     refusal = cluster.api.request_once("PUT", "/v1/feeds/0/name?name=ams")
     assert refusal.status == 503 and "only 0 of 1 nodes have saved it" in refusal.json["message"]

@@ -78,15 +78,16 @@ Task<Result<std::optional<ClusterRecord>>> read_cluster_record(EtcdClient& etcd,
                           entry->mod_revision};
 }
 
-Task<Result<bool>> replace_cluster_record(EtcdClient& etcd, ClusterRecord record) {
+Task<Result<bool>> replace_cluster_record(EtcdClient& etcd, ClusterRecord record,
+                                          EtcdTransaction transaction) {
   wire::ClusterRecord message;
   message.set_format_version(kFormatVersion);
   message.set_cluster_id(record.cluster_id);
   message.set_key_fingerprint(record.key_fingerprint);
   *message.mutable_placement() = encode_placement(record.placement);
-  EtcdTransaction transaction{.conditions = {{kRecordKey, record.revision}},
-                              .puts = {{kRecordKey, message.SerializeAsString()},
-                                       {kVersionKey, std::to_string(record.placement.version)}}};
+  transaction.conditions.push_back({kRecordKey, record.revision});
+  transaction.puts.push_back({kRecordKey, message.SerializeAsString()});
+  transaction.puts.push_back({kVersionKey, std::to_string(record.placement.version)});
   TRAFMAT_CO_ASSIGN(const auto outcome, co_await etcd.commit_transaction(std::move(transaction)));
   co_return outcome.succeeded;
 }

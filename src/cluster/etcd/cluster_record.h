@@ -21,7 +21,9 @@ Task<Result<std::optional<ClusterRecord>>> read_cluster_record(
     EtcdClient& etcd, EtcdReadMode mode = EtcdReadMode::kReadIndex);
 
 // Stores `record` if the stored one still has record.revision, and returns whether it did.
-Task<Result<bool>> replace_cluster_record(EtcdClient& etcd, ClusterRecord record);
+// `transaction` commits atomically with it.
+Task<Result<bool>> replace_cluster_record(EtcdClient& etcd, ClusterRecord record,
+                                          EtcdTransaction transaction = {});
 
 // Returns the stored placement's version, or 0, by reading a few bytes.
 Task<Result<std::uint64_t>> read_placement_version(EtcdClient& etcd);

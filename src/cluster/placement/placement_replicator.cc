@@ -58,9 +58,10 @@ Task<Result<ClusterRecord>> PlacementReplicator::load_record() {
   co_return std::move(*record);
 }
 
-Task<Status> PlacementReplicator::commit_change(Change change, int max_attempt_count) {
+Task<Status> PlacementReplicator::commit_change(Change change, int max_attempt_count,
+                                                std::optional<AdminRequest> request) {
   for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
-    TRAFMAT_CO_ASSIGN(const bool is_committed, co_await try_commit_change(&change));
+    TRAFMAT_CO_ASSIGN(const bool is_committed, co_await try_commit_change(&change, request));
     if (is_committed) {
       co_return Status{};
     }
@@ -71,14 +72,24 @@ Task<Status> PlacementReplicator::commit_change(Change change, int max_attempt_c
                        max_attempt_count);
 }
 
-Task<Result<bool>> PlacementReplicator::try_commit_change(const Change* change) {
+Task<Result<bool>> PlacementReplicator::try_commit_change(const Change* change,
+                                                          std::optional<AdminRequest> request) {
+  std::optional<EtcdTransaction> transaction = EtcdTransaction();
+  if (request) {
+    const std::uint64_t generation_id = context_.history_guard.get_history().generation_id;
+    TRAFMAT_CO_ASSIGN(transaction,
+                      co_await prepare_admin_change(context_.etcd, generation_id, *request));
+  }
   TRAFMAT_CO_ASSIGN(ClusterRecord record, co_await load_record());
+  if (!transaction) {
+    co_return true;  // Another attempt of `request` has committed it.
+  }
   // The cache is ahead of `record` after a concurrent commit, in which case the swap fails.
   const PlacementPtr current = context_.placements.get_placement();
   Placement& next = record.placement = *current;
   TRAFMAT_CO_TRY((*change)(next));
   assign_roles(next);
-  if (next == *current) {
+  if (next == *current && !request) {
     co_return true;
   }
   if (is_stopped_) {
@@ -87,8 +98,8 @@ Task<Result<bool>> PlacementReplicator::try_commit_change(const Change* change) 
   ++next.version;
   next.writer = context_.config.node_id;
 
-  TRAFMAT_CO_ASSIGN(const bool is_committed,
-                    co_await replace_cluster_record(context_.etcd, record));
+  TRAFMAT_CO_ASSIGN(const bool is_committed, co_await replace_cluster_record(
+                                                 context_.etcd, record, std::move(*transaction)));
   if (is_committed) {
     commit_count_.Increment();
     context_.placements.install_placement(next);

@@ -4,8 +4,10 @@
 
 #include <atomic>
 #include <functional>
+#include <optional>
 #include <span>
 
+#include "cluster/admin_request.h"
 #include "cluster/cluster_methods.h"
 #include "cluster/etcd/cluster_record.h"
 #include "cluster/member_context.h"
@@ -20,14 +22,17 @@ class PlacementReplicator {
   // Edits a copy of the newest placement. It is called again after each conflict.
   using Change = std::function<Status(Placement&)>;
 
+  static constexpr int kDefaultAttemptCount = 8;
+
   explicit PlacementReplicator(const MemberContext& context);
 
   // Starts polling. `on_poll` receives whether etcd answered.
   void start(std::function<void(bool)> on_poll);
 
   // Applies `change` and assign_roles() by compare-and-swap, unless they alter nothing. Returns
-  // kUnavailable after `max_attempt_count` conflicts.
-  Task<Status> commit_change(Change change, int max_attempt_count = 8);
+  // kUnavailable after `max_attempt_count` conflicts. See prepare_admin_change for `request`.
+  Task<Status> commit_change(Change change, int max_attempt_count = kDefaultAttemptCount,
+                             std::optional<AdminRequest> request = std::nullopt);
 
   // Installs the placement that etcd holds now.
   Task<Status> refresh_placement();
@@ -42,7 +47,7 @@ class PlacementReplicator {
   void stop_commits() { is_stopped_ = true; }
 
  private:
-  Task<Result<bool>> try_commit_change(const Change* change);
+  Task<Result<bool>> try_commit_change(const Change* change, std::optional<AdminRequest> request);
   void push_placement(wire::ClusterPlacement placement, std::span<const NodeId> receivers);
   Task<RpcResult<wire::PlacementPushResponse>> handle_push(wire::PlacementPushRequest request);
   Task<Result<ClusterRecord>> load_record();

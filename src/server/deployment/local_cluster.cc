@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "anonymize/key.h"
+#include "cluster/etcd/cluster_record.h"
 #include "common/runtime.h"
 #include "log/recovery/saved_membership.h"
 #include "rpc/http_connection.h"
@@ -406,6 +407,16 @@ Status LocalCluster::retry_request(const ClusterFileNode& node, const std::strin
                                    const std::string& target, bool requires_success) {
   const auto send_request = [&](HttpClientRequest request) -> Task<Result<HttpClientResponse>> {
     HttpConnection connection(node.http_address);
+    if (request.method == "PUT") {
+      HttpClientRequest etag_request{.target = "/v1/admin"};
+      TRAFMAT_CO_ASSIGN(HttpClientResponse state,
+                        co_await connection.execute_request(std::move(etag_request), 5s));
+      if (state.status != 200) {
+        co_return state;
+      }
+      request.headers = {{"If-Match", state.headers["etag"]},
+                         {"Idempotency-Key", std::to_string(generate_random_id())}};
+    }
     co_return co_await connection.execute_request(std::move(request), 5s);
   };
   Runtime runtime(1);
@@ -414,7 +425,8 @@ Status LocalCluster::retry_request(const ClusterFileNode& node, const std::strin
   while (true) {
     const Result<HttpClientResponse> response =
         runtime.run_blocking(send_request({.method = method, .target = target}));
-    if (response &&
+    // After 412, an earlier attempt may have applied. Each PUT is idempotent.
+    if (response && response->status != 412 &&
         (response->status < 500 || (method == "GET" && reports_full_disks(*response)))) {
       return response->status == 200 || !requires_success
                  ? Status()

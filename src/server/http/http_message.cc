@@ -9,6 +9,13 @@ HttpResponse make_json_response(const boost::json::object& document) {
   return {.body = SharedBytes::from_string(boost::json::serialize(document) + "\n")};
 }
 
+HttpResponse make_admin_response(const std::string& etag, boost::json::object document) {
+  document["etag"] = etag;
+  HttpResponse response = make_json_response(document);
+  response.headers["ETag"] = '"' + etag + '"';
+  return response;
+}
+
 HttpResponse make_error_response(const Error& error, const boost::json::object& details) {
   // A message may quote request bytes that are not UTF-8, which JSON cannot represent.
   std::string message = error.message;

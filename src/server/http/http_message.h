@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 
+#include "cluster/admin_request.h"
 #include "common/async.h"
 #include "common/bytes.h"
 #include "common/parameters.h"
@@ -21,8 +22,7 @@ struct HttpRequest {
   SharedBytes body;
   // Shared by the requests of one connection, whose handlers start in request order.
   std::shared_ptr<std::any> connection_state;
-  // Set if the route has `requires_client`. Fails if the client may have abandoned the request.
-  std::function<Status()> check_client;
+  AdminRequest admin;  // Set if the route has `is_admin_change`.
 };
 
 struct HttpResponse {
@@ -44,6 +44,10 @@ struct HttpResponse {
 using HttpResult = Result<HttpResponse>;
 
 [[nodiscard]] HttpResponse make_json_response(const boost::json::object& document);
+
+// As make_json_response, with the header ETag and the field "etag".
+[[nodiscard]] HttpResponse make_admin_response(const std::string& etag,
+                                               boost::json::object document = {});
 
 // The body is {"error", "message"} followed by `details`.
 [[nodiscard]] HttpResponse make_error_response(const Error& error,

@@ -7,6 +7,7 @@
 #include "common/summary.h"
 #include "common/text.h"
 #include "rpc/address.h"
+#include "server/table_format.h"
 
 namespace trafmat {
 namespace {
@@ -49,6 +50,21 @@ bool is_loopback_host(std::string_view host) {
   return address.ok() && address->is_loopback();
 }
 
+Result<AdminRequest> parse_admin_request(const HttpRequestHead& head) {
+  constexpr std::size_t kEtagLength = 32;
+  if (head.if_match.empty() || head.idempotency_key.empty()) {
+    return make_error(ErrorCode::kPreconditionRequired,
+                      "this endpoint requires the headers If-Match, with the etag of GET "
+                      "/v1/admin, and Idempotency-Key, with a random request id");
+  }
+  std::string expected_etag(head.if_match);
+  std::erase(expected_etag, '"');
+  // A request id that is used again for another change must not make that count as a repeat.
+  const std::string identity =
+      fmt::format("{}\n{}\n{}\n{}", head.idempotency_key, expected_etag, head.method, head.target);
+  return AdminRequest{expected_etag, compute_sha256(identity).substr(0, kEtagLength)};
+}
+
 }  // namespace
 
 std::size_t estimate_ranking_response(const Parameters& parameters) {
@@ -87,6 +103,9 @@ Result<RoutedRequest> HttpRouter::route_request(const HttpRequestHead& head) con
     TRAFMAT_ASSIGN(request.parameters, decode_parameters(*url));
     if (rewriter_ && route.authentication != Authentication::kNever) {
       TRAFMAT_TRY(rewriter_(route, request));
+    }
+    if (route.is_admin_change) {
+      TRAFMAT_ASSIGN(request.admin, parse_admin_request(head));
     }
     if (route.check_head) {
       TRAFMAT_TRY(route.check_head(request));

@@ -34,9 +34,8 @@ struct HttpRoute {
   std::size_t (*estimate_response_memory)(const Parameters&) = estimate_ranking_response;
   // Then the work of a GET is cancelled. Until then it outlives a 503, so that a retry finds it.
   std::optional<Duration> timeout = std::chrono::seconds(60);
-  // For a change that must not undo what its client did after abandoning it. The handler calls
-  // HttpRequest::check_client after reading the state to change, and may run again if that fails.
-  bool requires_client = false;
+  // Requires the headers If-Match and Idempotency-Key, from which it sets HttpRequest::admin.
+  bool is_admin_change = false;
   // Runs before the body is read. After an Error, no later request of the connection starts,
   // unless there is no body.
   std::function<Status(const HttpRequest&)> check_head;
@@ -52,6 +51,8 @@ struct HttpRequestHead {
   std::string_view origin;
   std::string_view fetch_site;  // Sec-Fetch-Site
   std::string_view authorization;
+  std::string_view if_match;
+  std::string_view idempotency_key;
   std::string_view peer_address;
 };
 

@@ -23,8 +23,6 @@ constexpr std::size_t kMaxPipelinedBytes = std::size_t{64} << 20;
 constexpr Duration kAdmissionTimeout = 5s;
 constexpr Duration kLingerTimeout = 5s;
 constexpr Duration kDisconnectPollInterval = 50ms;
-// A client that has disconnected answers a probe with a reset within this time.
-constexpr Duration kProbeTimeout = 1s;
 
 std::string get_peer_address(Stream& stream) {
   boost::system::error_code ignored;
@@ -64,9 +62,6 @@ struct Exchange {
   FairSemaphore::Permit response_permit;
   MemoryReservation response_reservation;
   std::unique_ptr<ExchangeCharge> charge;
-  bool requires_client = false;
-  bool has_input_ended = false;  // By a disconnect or a half-close.
-  bool is_disconnected = false;
 };
 
 using ExchangePtr = std::shared_ptr<Exchange>;
@@ -82,32 +77,11 @@ Task<Result<T>> catch_exception(Task<Result<T>> task) {
   co_return make_error(ErrorCode::kInternal, "the request failed; see the log of this node");
 }
 
-// The end of the input counts as a disconnect until the probe has shown a half-close.
-Task<HttpResult> run_while_connected(RoutedRequest routed, ExchangePtr exchange) {
-  bool was_refused = false;
-  bool is_probe_complete = false;
-  routed.request.check_client = [&]() -> Status {
-    was_refused = exchange->is_disconnected || (exchange->has_input_ended && !is_probe_complete);
-    return was_refused ? make_error(ErrorCode::kUnavailable, "the client has closed the connection")
-                       : Status();
-  };
-  HttpResult result = co_await routed.route->handler(routed.request);
-  if (!was_refused) {
-    co_return result;
-  }
-  co_await sleep_for(kProbeTimeout);
-  is_probe_complete = true;
-  co_return co_await routed.route->handler(routed.request);
-}
-
 // A handler can outlive its session.
 Task<> run_handler(RoutedRequest routed, HttpRequestBody body, ExchangePtr exchange,
                    MemoryBudget* budget, std::shared_ptr<Notifier> changed) {
   routed.request.body = std::move(body.bytes);
-  Task<HttpResult> task = exchange->requires_client
-                              ? run_while_connected(std::move(routed), exchange)
-                              : routed.route->handler(std::move(routed.request));
-  HttpResult result = co_await catch_exception(std::move(task));
+  HttpResult result = co_await catch_exception(routed.route->handler(std::move(routed.request)));
   const HttpResponse& response =
       exchange->response.emplace(result ? std::move(*result) : make_error_response(result.error()));
   if (!response.body_stream) {
@@ -155,9 +129,6 @@ class HttpSession {
   // The writer then sends a probe, which tells a disconnect from a half-close.
   void record_end_of_input() {
     has_input_ended_ = true;
-    for (const ExchangePtr& exchange : exchanges_) {
-      exchange->has_input_ended = true;
-    }
     changed_->notify_all();
   }
 
@@ -191,9 +162,6 @@ class HttpSession {
       framing.keep_alive &= framing.allows_chunks;
       keep_alive = framing.keep_alive;
       add_exchange(exchange);
-      if (exchange->requires_client) {
-        poll_for_disconnect();
-      }
     }
   }
 
@@ -230,6 +198,8 @@ class HttpSession {
                                          .origin = header[http::field::origin],
                                          .fetch_site = header["Sec-Fetch-Site"],
                                          .authorization = header[http::field::authorization],
+                                         .if_match = header[http::field::if_match],
+                                         .idempotency_key = header["Idempotency-Key"],
                                          .peer_address = peer_address_}));
     if (const Status status = check_body_encoding(parser); !status) {
       exchange->framing.keep_alive = false;  // The end of the body may be unknown.
@@ -243,7 +213,6 @@ class HttpSession {
     exchange->framing.keep_alive = parser.keep_alive();
     exchange->request_bytes = body.bytes.size();
     exchange->read_context = routed.route->method == "GET" ? context : nullptr;
-    exchange->requires_client = routed.route->requires_client;
     spawn_task(bind_work_context(stream_.get_executor(), context),
                run_handler(std::move(routed), std::move(body), exchange, &resources_.context.memory,
                            changed_));
@@ -302,7 +271,6 @@ class HttpSession {
 
   void cancel_reads() {
     for (const ExchangePtr& exchange : exchanges_) {
-      exchange->is_disconnected = true;
       if (exchange->read_context) {
         exchange->read_context->cancel();
       }
@@ -341,8 +309,7 @@ class HttpSession {
     connection_.idle_time =
         exchange->read_context ? Clock::now() + kHttpIdleTimeout : TimePoint::max();
     while (!exchange->response) {
-      if (has_input_ended_ && (read_count_ > 0 || exchange->requires_client) &&
-          !writer_.has_written_probe()) {
+      if (has_input_ended_ && read_count_ > 0 && !writer_.has_written_probe()) {
         co_await writer_.write_probe();
       } else {
         co_await changed_->wait();

@@ -40,12 +40,16 @@ Task<HttpResult> add_credential(CredentialStore* store, HttpRequest request) {
                                 : std::string(absl::StripAsciiWhitespace(
                                       std::string(as_string_view(request.body.span()))));
   TRAFMAT_CO_TRY(co_await store->update_table(
-      [&](CredentialTable& table) -> Status {
-        TRAFMAT_TRY(request.check_client());
-        return table.add_credential(principal, token);
-      },
+      request.admin, [&](CredentialTable& table) { return table.add_credential(principal, token); },
       TableConfirmation::kOneNode));
-  co_return make_json_response({{"token", token}});
+  if (const Result<Principal> owner = store->get_table()->authenticate_token(token);
+      !owner || owner->name != principal.name) {
+    co_return make_error(ErrorCode::kConflict,
+                         "this request has already added credential={}, but with another token or "
+                         "one that is now revoked; remove it and add it again",
+                         principal.name);
+  }
+  co_return make_admin_response(request.admin.new_etag, {{"token", token}});
 }
 
 Task<HttpResult> remove_credential(CredentialStore* store, HttpRequest request) {
@@ -54,11 +58,10 @@ Task<HttpResult> remove_credential(CredentialStore* store, HttpRequest request) 
                          "credential={} cannot remove itself; use another operator credential",
                          request.principal.name);
   }
-  TRAFMAT_CO_TRY(co_await store->update_table([&](CredentialTable& table) -> Status {
-    TRAFMAT_TRY(request.check_client());
+  TRAFMAT_CO_TRY(co_await store->update_table(request.admin, [&](CredentialTable& table) {
     return table.remove_credential(request.path_argument);
   }));
-  co_return make_json_response({});
+  co_return make_admin_response(request.admin.new_etag);
 }
 
 }  // namespace
@@ -70,7 +73,7 @@ void add_credential_routes(HttpRouter& router, CredentialStore& credentials) {
                       .authentication = Authentication::kAlways,
                       .role = kOperatorRole,
                       .max_body_bytes = 2 * kTokenLength,
-                      .requires_client = std::string_view(method) != "GET",
+                      .is_admin_change = std::string_view(method) != "GET",
                       .handler = std::bind_front(handler, &credentials)});
   };
   add_route("GET", "/v1/credentials", list_credentials);

@@ -33,16 +33,14 @@ Task<HttpResult> name_feed(ClusterView* cluster, FeedNameStore* store, HttpReque
   if (cluster->get_placement()->find_feed(feed) == nullptr) {
     co_return co_await explain_unknown_feed(*cluster, feed);
   }
+  TRAFMAT_CO_TRY(co_await store->synchronize_table());
   // A cut-off node must stop selecting another feed by this name before the change is complete.
   // If `feed` is the holder, an earlier attempt may have moved the name and not finished waiting.
   const Result<std::string> holder = store->get_table()->resolve_names("name", name);
   TRAFMAT_CO_TRY(co_await store->update_table(
-      [&](FeedNameTable& table) -> Status {
-        TRAFMAT_TRY(request.check_client());
-        return table.set_name(feed, std::string(name));
-      },
+      request.admin, [&](FeedNameTable& table) { return table.set_name(feed, std::string(name)); },
       holder ? TableConfirmation::kMajorityAndLeases : TableConfirmation::kMajority));
-  co_return make_json_response({});
+  co_return make_admin_response(request.admin.new_etag);
 }
 
 Result<std::string> resolve_list(const FeedNameStore& store, std::string_view parameter_name,
@@ -79,7 +77,7 @@ void add_feed_name_routes(HttpRouter& router, ClusterView& cluster, FeedNameStor
   router.add_route({.method = "PUT",
                     .path = "/v1/feeds/*/name",
                     .role = kOperatorRole,
-                    .requires_client = true,
+                    .is_admin_change = true,
                     .handler = std::bind_front(name_feed, &cluster, &names)});
 }
 

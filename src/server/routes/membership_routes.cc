@@ -1,53 +1,87 @@
 #include "cluster/cluster_view.h"
+#include "cluster/placement/placement_changes.h"
+#include "common/future.h"
 #include "common/text.h"
 #include "log/log_service.h"
 #include "query/query_service.h"
+#include "server/credential_table.h"
+#include "server/feed_name_table.h"
 #include "server/routes/routes.h"
 #include "server/status/cluster_status.h"
 #include "server/status/status_service.h"
+#include "server/table_store.h"
 
 namespace trafmat {
 namespace {
 
-using Operation = std::function<Task<Status>(std::uint32_t id)>;
-
-Task<HttpResult> run_operation(const Operation& operation, std::uint32_t id_count,
-                               HttpRequest request) {
+Task<HttpResult> get_admin_etag(ClusterView* cluster, HttpRequest request) {
   TRAFMAT_CO_TRY(check_parameter_names(request.parameters, {}));
-  TRAFMAT_CO_ASSIGN(const std::uint32_t id,
-                    parse_integer("id", request.path_argument, 0, id_count - 1));
-  TRAFMAT_CO_TRY(co_await operation(id));
-  co_return make_json_response({});
+  const std::uint64_t generation_id = cluster->get_etcd_history().generation_id;
+  TRAFMAT_CO_ASSIGN(const std::string etag,
+                    co_await read_admin_etag(cluster->get_etcd(), generation_id));
+  co_return make_admin_response(etag);
 }
 
-Task<Status> change_feeds(Task<Status> change, QueryService* queries, FeedId feed) {
-  TRAFMAT_CO_TRY(co_await std::move(change));
-  co_return co_await queries->wait_for_feed_change(feed);
+Result<std::uint64_t> parse_id(const HttpRequest& request, std::uint32_t id_count) {
+  return parse_integer("id", request.path_argument, 0, id_count - 1);
 }
 
-Task<Status> add_feed(ClusterView* cluster, QueryService* queries, FeedId feed) {
-  // A new publisher that finds the feed unlisted bounds its frames by the last record's time.
-  TRAFMAT_CO_TRY(co_await queries->settle_current_time());
-  co_return co_await change_feeds(cluster->add_feed(feed), queries, feed);
+Task<HttpResult> change_feed(MembershipServices services, bool is_added, HttpRequest request) {
+  TRAFMAT_CO_TRY(check_parameter_names(request.parameters, {}));
+  TRAFMAT_CO_ASSIGN(const FeedId feed, parse_id(request, kMaxFeedCount));
+  if (is_added) {
+    // A new publisher that finds the feed unlisted bounds its frames by the last record's time.
+    TRAFMAT_CO_TRY(co_await services.queries.settle_current_time());
+    TRAFMAT_CO_TRY(co_await services.cluster.add_feed(feed, request.admin));
+  } else {
+    TRAFMAT_CO_TRY(co_await services.cluster.retire_feed(feed, request.admin));
+  }
+  TRAFMAT_CO_TRY(co_await services.queries.wait_for_feed_change(feed));
+  co_return make_admin_response(request.admin.new_etag);
 }
 
-Task<HttpResult> set_node_draining(ClusterView* cluster, bool is_draining, HttpRequest request) {
-  const Operation operation = [&](NodeId node) -> Task<Status> {
-    TRAFMAT_CO_TRY(co_await cluster->refresh_placement());  // Any wait for etcd precedes the check.
-    TRAFMAT_CO_TRY(request.check_client());
-    co_return co_await cluster->set_node_draining(node, is_draining);
-  };
-  co_return co_await run_operation(operation, kMaxNodeCount, request);
+Task<HttpResult> set_node_draining(MembershipServices services, bool is_draining,
+                                   HttpRequest request) {
+  TRAFMAT_CO_TRY(check_parameter_names(request.parameters, {}));
+  TRAFMAT_CO_ASSIGN(const NodeId node, parse_id(request, kMaxNodeCount));
+  TRAFMAT_CO_TRY(co_await services.cluster.set_node_draining(node, is_draining, request.admin));
+  // The node may be stopped as soon as this returns, and can then no longer help to drop the voter
+  // sets that it belongs to. After a failure, the polls continue the reconfiguration.
+  std::vector<Task<Status>> reconfigurations;
+  reconfigurations.push_back(services.credentials.reconfigure_voters());
+  reconfigurations.push_back(services.feed_names.reconfigure_voters());
+  co_await gather_results(std::move(reconfigurations));
+  co_return make_admin_response(request.admin.new_etag);
 }
 
-Task<Status> remove_drained_node(ClusterView* cluster, LogService* logs, StatusService* status,
-                                 NodeId node) {
-  if (may_store_segments(co_await logs->get_log_statuses(), node)) {
+Task<Status> confirm_node_stopped(MembershipServices services, NodeId node, AdminRequest request) {
+  TRAFMAT_CO_TRY(co_await services.cluster.refresh_placement());
+  Placement placement = *services.cluster.get_placement();
+  TRAFMAT_CO_TRY(apply_node_removal(placement, node));  // Refuses a node that is up.
+  TRAFMAT_CO_TRY(co_await services.credentials.confirm_node_stopped(node, request));
+  co_return co_await services.feed_names.confirm_node_stopped(node, request);
+}
+
+Task<HttpResult> remove_drained_node(MembershipServices services, HttpRequest request) {
+  TRAFMAT_CO_TRY(check_parameter_names(request.parameters, {"confirm_stopped"}));
+  TRAFMAT_CO_ASSIGN(const NodeId node, parse_id(request, kMaxNodeCount));
+  const std::string& confirmation =
+      request.parameters.try_emplace("confirm_stopped", "false").first->second;
+  if (confirmation != "true" && confirmation != "false") {
+    co_return make_error(ErrorCode::kInvalidArgument, "confirm_stopped={} must be true or false",
+                         confirmation);
+  }
+  if (may_store_segments(co_await services.logs.get_log_statuses(), node)) {
     co_return make_error(ErrorCode::kConflict, "node={} still stores segments; drain it first",
                          node);
   }
-  TRAFMAT_CO_TRY(co_await status->check_audit_copies());
-  co_return co_await cluster->remove_node(node);
+  TRAFMAT_CO_TRY(co_await services.status.check_audit_copies());
+  // The removal comes last, because it replaces the ETag and so ends all other attempts.
+  if (confirmation == "true") {
+    TRAFMAT_CO_TRY(co_await confirm_node_stopped(services, node, request.admin));
+  }
+  TRAFMAT_CO_TRY(co_await services.cluster.remove_node(node, request.admin));
+  co_return make_admin_response(request.admin.new_etag);
 }
 
 Task<HttpResult> list_nodes(ClusterView* cluster, HttpRequest request) {
@@ -68,31 +102,24 @@ Task<HttpResult> list_nodes(ClusterView* cluster, HttpRequest request) {
 
 }  // namespace
 
-void add_membership_routes(HttpRouter& router, ClusterView& cluster, LogService& logs,
-                           QueryService& queries, StatusService& status) {
+void add_membership_routes(HttpRouter& router, const MembershipServices& services) {
   router.add_route(
-      {.path = "/v1/nodes", .role = "", .handler = std::bind_front(list_nodes, &cluster)});
-  const auto add_operation = [&](const char* method, const char* path, std::uint32_t id_count,
-                                 Operation operation) {
+      {.path = "/v1/nodes", .role = "", .handler = std::bind_front(list_nodes, &services.cluster)});
+  router.add_route({.path = "/v1/admin",
+                    .role = kOperatorRole,
+                    .handler = std::bind_front(get_admin_etag, &services.cluster)});
+  const auto add_change = [&](const char* method, const char* path, auto handler) {
     router.add_route({.method = method,
                       .path = path,
                       .role = kOperatorRole,
-                      .handler = std::bind_front(run_operation, std::move(operation), id_count)});
+                      .is_admin_change = true,
+                      .handler = std::move(handler)});
   };
-  add_operation("PUT", "/v1/feeds/*", kMaxFeedCount,
-                [&](FeedId feed) { return add_feed(&cluster, &queries, feed); });
-  add_operation("DELETE", "/v1/feeds/*", kMaxFeedCount, [&](FeedId feed) {
-    return change_feeds(cluster.retire_feed(feed), &queries, feed);
-  });
-  for (const bool is_draining : {true, false}) {
-    router.add_route({.method = is_draining ? "PUT" : "DELETE",
-                      .path = "/v1/nodes/*/drain",
-                      .role = kOperatorRole,
-                      .requires_client = true,
-                      .handler = std::bind_front(set_node_draining, &cluster, is_draining)});
-  }
-  add_operation("DELETE", "/v1/nodes/*", kMaxNodeCount,
-                std::bind_front(remove_drained_node, &cluster, &logs, &status));
+  add_change("PUT", "/v1/feeds/*", std::bind_front(change_feed, services, true));
+  add_change("DELETE", "/v1/feeds/*", std::bind_front(change_feed, services, false));
+  add_change("PUT", "/v1/nodes/*/drain", std::bind_front(set_node_draining, services, true));
+  add_change("DELETE", "/v1/nodes/*/drain", std::bind_front(set_node_draining, services, false));
+  add_change("DELETE", "/v1/nodes/*", std::bind_front(remove_drained_node, services));
 }
 
 }  // namespace trafmat

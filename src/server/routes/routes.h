@@ -22,14 +22,22 @@ class WorkerPool;
 using CredentialStore = TableStore<CredentialTable>;
 using FeedNameStore = TableStore<FeedNameTable>;
 
+struct MembershipServices {
+  ClusterView& cluster;
+  LogService& logs;
+  QueryService& queries;
+  StatusService& status;
+  CredentialStore& credentials;
+  FeedNameStore& feed_names;
+};
+
 void add_batch_routes(HttpRouter& router, IngestService& ingest);
 void add_query_routes(HttpRouter& router, QueryService& queries);
 void add_explore_routes(HttpRouter& router, ExploreService& explore, std::uint64_t key_fingerprint);
 void add_reveal_routes(HttpRouter& router, const AnonymizationKey& key, WorkerPool& workers,
                        AuditLog& audit);
 void add_status_routes(HttpRouter& router, StatusService& status);
-void add_membership_routes(HttpRouter& router, ClusterView& cluster, LogService& logs,
-                           QueryService& queries, StatusService& status);
+void add_membership_routes(HttpRouter& router, const MembershipServices& services);
 void add_credential_routes(HttpRouter& router, CredentialStore& credentials);
 // Also makes every endpoint accept a name wherever it accepts a feed's id.
 void add_feed_name_routes(HttpRouter& router, ClusterView& cluster, FeedNameStore& names);

@@ -1,7 +1,8 @@
-"""Revocations while nodes with outdated or missing stored voters are unreachable."""
+"""Revocations while earlier voters of the credential table are unreachable."""
+
+import json
 
 from harness.processes import wait_until
-from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
 from system.test_credential_faults import connect_to_node, pause_processes
 from system.test_etcd_loss import site  # noqa: F401
 
@@ -24,7 +25,6 @@ def remove_node(api, node):
     wait_until(lambda: api.request("DELETE", f"/v1/nodes/{node}").status == 200)
 
 
-@expect_slow_failure("a removed node is assumed to be stopped")
 def test_removal_of_cut_off_nodes_completes_no_revocation_that_they_lack(site):  # noqa: F811
     """Paused nodes look like cut-off ones, which confirm each other's table."""
     site.create_cluster(node_count=4)
@@ -37,10 +37,32 @@ def test_removal_of_cut_off_nodes_completes_no_revocation_that_they_lack(site): 
         for node in (2, 3):
             remove_node(api, node)
         response = api.request_once("DELETE", "/v1/credentials/ana")
-    check_promise(response.status == 503, response.body)
+        assert response.status == 503 and "nodes=2-3" in response.json["message"], response.body
+
+        site.running["node-3"].kill()
+        site.run_as("operator", "admin", "remove-node", 3, "--confirm-stopped")
+        assert api.request_once("DELETE", "/v1/credentials/ana").status == 404
+        assert api.request_once("PUT", "/v1/feeds/0/name?name=uplink").status == 200
 
 
-@expect_failure("a failed node's stored voters include a removed node", strict=False)
+def test_node_that_is_up_cannot_be_confirmed_as_stopped(site):  # noqa: F811
+    site.create_cluster(node_count=4)
+    api = connect_to_node(site, "operator", 0)
+    drain_nodes(api, [3])
+
+    assert api.request("DELETE", "/v1/nodes/3?confirm_stopped=true").status == 409
+    assert api.request("DELETE", "/v1/nodes/3?confirm_stopped=yes").status == 400
+
+
+def test_voters_follow_an_added_node_without_an_admin_change(site):  # noqa: F811
+    site.create_cluster()
+    add_nodes(site, [3])
+
+    for name in ("credentials.json", "feed-names.json"):
+        path = site.data / "node-0" / name
+        wait_until(lambda: json.loads(path.read_text())["voters"]["sets"] == ["0-3"])
+
+
 def test_revocation_succeeds_after_two_of_three_nodes_are_replaced(site):  # noqa: F811
     site.create_cluster()
     api = connect_to_node(site, "operator", 0)
@@ -51,10 +73,9 @@ def test_revocation_succeeds_after_two_of_three_nodes_are_replaced(site):  # noq
     remove_node(api, 1)
 
     response = api.request_once("DELETE", "/v1/credentials/ana")
-    check_promise(response.status == 200, response.body)
+    assert response.status == 200, response.body
 
 
-@expect_failure("a rebuilt etcd has no voters of a stopped node")
 def test_revocation_succeeds_after_recover_with_half_of_the_nodes_drained(site):  # noqa: F811
     site.create_cluster(node_count=6)
     api = connect_to_node(site, "operator", 0)
@@ -66,4 +87,4 @@ def test_revocation_succeeds_after_recover_with_half_of_the_nodes_drained(site):
     wait_until(lambda: api.get_status()["healthy"])
 
     response = api.request_once("DELETE", "/v1/credentials/ana")
-    check_promise(response.status == 200, response.body)
+    assert response.status == 200, response.body
