@@ -84,7 +84,9 @@ class ConfiguredMember {
                         "member\" in the runbook, or \"Rebuild etcd\" if no majority has its data",
                         bootstrap.error().message);
     }
-    TRAFMAT_TRY(bootstrap);
+    if (!bootstrap) {
+      return bootstrap.error();
+    }
     TRAFMAT_TRY(record_.check_directory_is_current());
     TRAFMAT_TRY(*bootstrap ? set_bootstrap_variables(**bootstrap) : Status());
     record_start(bootstrap->value_or(EtcdBootstrap()).cluster_token);
