@@ -1,13 +1,11 @@
 #include "server/deployment/etcd_start_record.h"
 
 #include <absl/strings/str_split.h>
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/stat.h>
 
-#include <cerrno>
 #include <vector>
 
+#include "capture/files/file_status.h"
 #include "common/file.h"
 #include "common/text.h"
 
@@ -57,15 +55,11 @@ Path get_identity_file(const EtcdDirectory& directory) {
   return directory.get_member_directory() / "trafmat-identity";
 }
 
-// The birth time is 0 on a file system that stores none.
+// The birth time is 0 on a file system that stores none. Device numbers can change at a boot.
 Result<std::string> read_identity(const EtcdDirectory& directory) {
-  const Path path = directory.get_member_directory();
-  struct statx attributes{};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &attributes) != 0) {
-    return make_system_error(errno, "cannot read the attributes of " + path.string());
-  }
-  return fmt::format("inode={} birth_time={}.{:09}", attributes.stx_ino,
-                     attributes.stx_btime.tv_sec, attributes.stx_btime.tv_nsec);
+  TRAFMAT_ASSIGN(const FileStatus status, read_file_status(directory.get_member_directory()));
+  return fmt::format("inode={} birth_time={}.{:09}", status.id.inode, status.id.birth_seconds,
+                     status.id.birth_nanoseconds);
 }
 
 }  // namespace
