@@ -19,12 +19,21 @@ constexpr std::size_t kCursorBytesPerFeed = 32;
 // Shorter responses let more followers catch up at once.
 constexpr std::size_t kMaxShareDivisor = 16;
 
+FrontierName get_frontier_name(const Frontier& frontier) { return {frontier.time, frontier.id}; }
+
+// Returns how many of the windows that `feed` had sealed in `past` are published in `current`.
+std::uint64_t count_kept_windows(const Frontier& current, const Frontier& past, FeedId feed,
+                                 int level) {
+  return std::min(current.count_intact_windows(past, feed, level),
+                  current.count_sealed_windows(feed, level));
+}
+
 // Moves `cursor` back to the first window that each new rollback has discarded, and returns the
 // feeds that it has moved. An index beyond the discarded range can only postdate the rollback.
 std::set<FeedId> apply_rollbacks(const Frontier& frontier, int level, FollowCursor& cursor) {
   // An epoch that the feed's log has not reached belongs to a discarded history. It occurs if the
   // clock of a recovery was behind that of an earlier one.
-  for (auto& [feed, position] : cursor) {
+  for (auto& [feed, position] : cursor.positions) {
     if (const FeedFrontier* entry = frontier.find_feed(feed);
         entry != nullptr && !entry->watermark.is_lower_bound &&
         position.rollback_version > entry->watermark.epoch) {
@@ -33,7 +42,7 @@ std::set<FeedId> apply_rollbacks(const Frontier& frontier, int level, FollowCurs
   }
   std::set<FeedId> moved_feeds;
   // A recovery can lose a whole feed, together with the publisher's records that listed it.
-  for (auto& [feed, position] : cursor) {
+  for (auto& [feed, position] : cursor.positions) {
     if (position.index > 0 && frontier.find_feed(feed) == nullptr &&
         !frontier.truncation_versions.empty()) {
       position = {};
@@ -41,8 +50,8 @@ std::set<FeedId> apply_rollbacks(const Frontier& frontier, int level, FollowCurs
     }
   }
   for (const FeedRollback& rollback : frontier.rollbacks) {
-    const auto entry = cursor.find(rollback.feed);
-    if (entry == cursor.end() || entry->second.rollback_version >= rollback.epoch) {
+    const auto entry = cursor.positions.find(rollback.feed);
+    if (entry == cursor.positions.end() || entry->second.rollback_version >= rollback.epoch) {
       continue;
     }
     FollowPosition& position = entry->second;
@@ -57,14 +66,16 @@ std::set<FeedId> apply_rollbacks(const Frontier& frontier, int level, FollowCurs
   return moved_feeds;
 }
 
-// Adds the selected feeds that `cursor` lacks, and returns all selected feeds.
+// Adds the selected feeds that `cursor` lacks, makes it name `frontier`, and returns all selected
+// feeds.
 Result<std::vector<FeedId>> extend_cursor(const Selector& selector, const Frontier& frontier,
                                           FollowCursor& cursor) {
+  cursor.frontier = get_frontier_name(frontier);
   std::vector<FeedId> feeds;
   for (const FeedFrontier& entry : frontier.feeds) {
     if (!selector.feeds || std::ranges::binary_search(*selector.feeds, entry.feed)) {
       feeds.push_back(entry.feed);
-      cursor.try_emplace(entry.feed);
+      cursor.positions.try_emplace(entry.feed);
     }
   }
   if (const auto moved_feeds = apply_rollbacks(frontier, selector.level, cursor);
@@ -74,7 +85,7 @@ Result<std::vector<FeedId>> extend_cursor(const Selector& selector, const Fronti
                       "precede cursor; their replacements follow cursor={}",
                       fmt::join(moved_feeds, ","), format_cursor(selector.level, cursor));
   }
-  for (const auto& [feed, position] : cursor) {
+  for (const auto& [feed, position] : cursor.positions) {
     if (const std::uint64_t count = frontier.count_sealed_windows(feed, selector.level);
         position.index > count) {
       // After the publisher's log was cut back, the frontier can be behind an issued cursor.
@@ -104,7 +115,7 @@ std::vector<FeedRange> select_windows(const FollowRequest& request, const Fronti
                       : request.limit;
   const auto erase_finished_feeds = [&] {
     std::erase_if(feeds, [&](FeedId feed) {
-      return cursor.at(feed).index == frontier.count_sealed_windows(feed, level);
+      return cursor.positions.at(feed).index == frontier.count_sealed_windows(feed, level);
     });
   };
   erase_finished_feeds();
@@ -112,7 +123,7 @@ std::vector<FeedRange> select_windows(const FollowRequest& request, const Fronti
     return {};
   }
   std::uint64_t index_sum = 0;
-  for (const auto& [feed, position] : cursor) {
+  for (const auto& [feed, position] : cursor.positions) {
     index_sum += position.index;
   }
   std::ranges::rotate(feeds, feeds.begin() + static_cast<std::ptrdiff_t>(index_sum % feeds.size()));
@@ -120,7 +131,7 @@ std::vector<FeedRange> select_windows(const FollowRequest& request, const Fronti
   for (; !feeds.empty() && windows.size() < limit; erase_finished_feeds()) {
     for (const FeedId feed :
          std::span(feeds).first(std::min(feeds.size(), limit - windows.size()))) {
-      windows.push_back({feed, get_window_range(level, cursor.at(feed).index++)});
+      windows.push_back({feed, get_window_range(level, cursor.positions.at(feed).index++)});
     }
   }
   return windows;
@@ -145,7 +156,7 @@ Task<Result<FollowedWindows>> WindowFollower::follow_windows(FollowRequest reque
     if (!windows.empty()) {
       const std::size_t answer_bytes =
           estimate_answer_bytes(1, request.options ? request.options->top_count : 0) +
-          (followed.cursor.size() * kCursorBytesPerFeed);
+          ((followed.cursor.positions.size() + 1) * kCursorBytesPerFeed);
       const std::size_t max_bytes = memory_.get_max_bytes() / kMaxShareDivisor;
       windows.resize(std::clamp<std::size_t>(max_bytes / answer_bytes, 1, windows.size()));
       TRAFMAT_CO_ASSIGN(followed.grant,
@@ -166,6 +177,7 @@ Task<Result<FollowedWindows>> WindowFollower::follow_windows(FollowRequest reque
 Task<Result<FollowCursor>> WindowFollower::find_start(const FollowRequest& request,
                                                       const FrontierView& view) {
   if (request.cursor) {
+    TRAFMAT_CO_TRY(co_await check_cursor_frontier(request.selector.level, *request.cursor, view));
     co_return *request.cursor;
   }
   FrontierPtr start = view.frontier;
@@ -176,11 +188,44 @@ Task<Result<FollowCursor>> WindowFollower::find_start(const FollowRequest& reque
   TRAFMAT_CO_ASSIGN(const std::vector<FeedId> feeds,
                     extend_cursor(request.selector, *view.frontier, cursor));
   for (const FeedId feed : feeds) {
-    cursor[feed].index =
-        std::min(view.frontier->count_intact_windows(*start, feed, request.selector.level),
-                 view.frontier->count_sealed_windows(feed, request.selector.level));
+    cursor.positions[feed].index =
+        count_kept_windows(*view.frontier, *start, feed, request.selector.level);
   }
   co_return cursor;
+}
+
+Task<Status> WindowFollower::check_cursor_frontier(int level, FollowCursor cursor,
+                                                   const FrontierView& view) {
+  const std::optional<FrontierName> name = std::exchange(cursor.frontier, std::nullopt);
+  if (!name) {
+    co_return Status{};
+  }
+  const Result<FrontierPtr> past = co_await resolver_.find_stored_frontier(name->time, view);
+  if (!past &&
+      (past.error().code == ErrorCode::kExpired || past.error().code == ErrorCode::kDataLoss)) {
+    co_return make_error(ErrorCode::kExpired,
+                         "cursor cannot be checked, because the publisher's record of time={} is "
+                         "beyond the summary retention or lost; unless a backup was restored "
+                         "since, continue with cursor={}",
+                         format_time(name->time), format_cursor(level, cursor));
+  }
+  if (!past) {
+    co_return past.error();
+  }
+  if (get_frontier_name(**past) == *name) {
+    co_return Status{};
+  }
+  // `past` is the last frontier that both histories share.
+  for (auto& [feed, position] : cursor.positions) {
+    position = {std::min(position.index, count_kept_windows(*view.frontier, **past, feed, level))};
+  }
+  apply_rollbacks(*view.frontier, level, cursor);
+  cursor.frontier = get_frontier_name(*view.frontier);
+  co_return make_error(ErrorCode::kExpired,
+                       "cursor is from time={} in a history that a restore, a recovery or a forced "
+                       "takeover has discarded, or from another cluster; the windows that may "
+                       "differ follow cursor={}",
+                       format_time(name->time), format_cursor(level, cursor));
 }
 
 Task<Result<std::vector<CutSummaryPtr>>> WindowFollower::describe_windows(
@@ -215,7 +260,7 @@ std::string serialize_followed_windows(const FollowRequest& request,
   const int level = request.selector.level;
   FollowCursor last_cursor = followed.cursor;
   for (const CutSummaryPtr& entry : followed.windows) {
-    ++last_cursor.at(entry->windows.front().feed).index;
+    ++last_cursor.positions.at(entry->windows.front().feed).index;
   }
   FollowCursor cursor = followed.cursor;
   const auto make_answer = [&](std::size_t index) {
@@ -227,7 +272,7 @@ std::string serialize_followed_windows(const FollowRequest& request,
     } else {
       append_cut_json(cut, answer);
     }
-    ++cursor.at(entry.windows.front().feed).index;
+    ++cursor.positions.at(entry.windows.front().feed).index;
     answer["cursor"] = format_cursor(level, cursor);
     return answer;
   };

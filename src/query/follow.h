@@ -36,6 +36,8 @@ class WindowFollower {
 
  private:
   Task<Result<FollowCursor>> find_start(const FollowRequest& request, const FrontierView& view);
+  // Returns kExpired unless the publisher's log has the frontier that `cursor` names, if any.
+  Task<Status> check_cursor_frontier(int level, FollowCursor cursor, const FrontierView& view);
   Task<Result<std::vector<CutSummaryPtr>>> describe_windows(const FollowRequest& request,
                                                             const std::vector<FeedRange>& windows);
 

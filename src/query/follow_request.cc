@@ -11,14 +11,23 @@ namespace trafmat {
 namespace {
 
 constexpr std::size_t kMaxLimit = 256;
+constexpr std::uint64_t kMaxTime = std::uint64_t{1} << 62;
 constexpr Duration kMaxWaitTimeout = std::chrono::seconds(30);
 
 Result<FollowCursor> parse_cursor(const std::string& text, int level) {
   const std::vector<std::string> items = absl::StrSplit(text, ',');
-  if (items.front() != std::to_string(level)) {
+  const std::vector<std::string> head = absl::StrSplit(items.front(), absl::MaxSplits('@', 1));
+  if (head.front() != std::to_string(level)) {
     return make_error(ErrorCode::kInvalidArgument, "cursor must begin with level={}", level);
   }
   FollowCursor cursor;
+  if (head.size() > 1) {
+    const std::pair<std::string, std::string> fields =
+        absl::StrSplit(head[1], absl::MaxSplits('-', 1));
+    FrontierName& frontier = cursor.frontier.emplace();
+    TRAFMAT_ASSIGN(frontier.time, parse_integer("the time of cursor", fields.first, 0, kMaxTime));
+    TRAFMAT_ASSIGN(frontier.id, parse_integer("the id of cursor", fields.second));
+  }
   for (const std::string& item : std::span(items).subspan(1)) {
     const std::pair<std::string, std::string> fields =
         absl::StrSplit(item, absl::MaxSplits(':', 1));
@@ -30,7 +39,7 @@ Result<FollowCursor> parse_cursor(const std::string& text, int level) {
     if (numbers.size() > 1) {
       TRAFMAT_ASSIGN(position.rollback_version, parse_integer("a version of cursor", numbers[1]));
     }
-    if (!cursor.emplace(feed, position).second) {
+    if (!cursor.positions.emplace(feed, position).second) {
       return make_error(ErrorCode::kInvalidArgument, "cursor names feed={} twice", feed);
     }
   }
@@ -56,7 +65,10 @@ Result<std::optional<QueryOptions>> parse_follow_options(Parameters parameters) 
 
 std::string format_cursor(int level, const FollowCursor& cursor) {
   std::string text = std::to_string(level);
-  for (const auto& [feed, position] : cursor) {
+  if (cursor.frontier) {
+    fmt::format_to(std::back_inserter(text), "@{}-{}", cursor.frontier->time, cursor.frontier->id);
+  }
+  for (const auto& [feed, position] : cursor.positions) {
     fmt::format_to(std::back_inserter(text), ",{}:{}", feed, position.index);
     if (position.index != 0 && position.rollback_version != 0) {
       fmt::format_to(std::back_inserter(text), ":{}", position.rollback_version);

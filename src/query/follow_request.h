@@ -16,10 +16,25 @@ struct FollowPosition {
   bool operator==(const FollowPosition&) const = default;
 };
 
-// A feed that it omits continues at index 0.
-using FollowCursor = std::map<FeedId, FollowPosition>;
+// Identifies a frontier in every history of the cluster.
+struct FrontierName {
+  UnixMicros time = 0;
+  std::uint64_t id = 0;
 
-// Returns "LEVEL,FEED:INDEX,FEED:INDEX:ROLLBACK_VERSION,...". Omits version 0 and that of index 0.
+  bool operator==(const FrontierName&) const = default;
+};
+
+struct FollowCursor {
+  std::map<FeedId, FollowPosition> positions;  // A feed that it omits continues at index 0.
+  // Has every window that precedes `positions`. Absent if a program or a release before 0.4.0 built
+  // the cursor.
+  std::optional<FrontierName> frontier;
+
+  bool operator==(const FollowCursor&) const = default;
+};
+
+// Returns "LEVEL@TIME-ID,FEED:INDEX,FEED:INDEX:ROLLBACK_VERSION,...". Omits version 0 and that of
+// index 0.
 [[nodiscard]] std::string format_cursor(int level, const FollowCursor& cursor);
 
 struct FollowRequest {

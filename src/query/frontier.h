@@ -116,6 +116,8 @@ struct Frontier {
   std::vector<FeedRollback> rollbacks;   // Oldest first.
   // A forced takeover or a recovery may have discarded records that followed each of these.
   std::vector<std::uint64_t> truncation_versions;
+  // Random, because a restored backup uses `version` again. 0 before format version 3.
+  std::uint64_t id = 0;
 
   // Return null for an unknown feed.
   [[nodiscard]] const FeedFrontier* find_feed(FeedId feed) const;

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "common/random_id.h"
 #include "common/retry.h"
 #include "query/frontier_migration.h"
 #include "query/peak_recorder.h"
@@ -62,7 +63,7 @@ struct Publisher::Session {
   Session(std::shared_ptr<LogWriter> log_writer, const PublisherConfig& config,
           FrontierPtr published, bool is_migrated)
       : writer(std::move(log_writer)),
-        state(config, std::move(published), read_clocks(), is_migrated) {}
+        state(config, std::move(published), read_clocks(), is_migrated, generate_random_id()) {}
 
   [[nodiscard]] bool has_ended() const { return writer->get_loss().is_ready(); }
 

@@ -38,9 +38,10 @@ std::uint64_t get_max_join_offset(const Frontier& committed) {
 }  // namespace
 
 PublisherState::PublisherState(const PublisherConfig& config, FrontierPtr published,
-                               PublisherTime now, bool is_migrated)
+                               PublisherTime now, bool is_migrated, std::uint64_t seed)
     : config_(config),
       now_(now),
+      random_(seed),
       published_(std::move(published)),
       needs_record_(is_migrated || published_->version == 0 ||
                     published_->was_truncated_after(published_->version)),
@@ -229,6 +230,7 @@ std::optional<PublisherRecord> PublisherState::build_record() {
     return std::nullopt;
   }
 
+  next.id = random_();
   for (const auto& [feed, tail] : tracker_.get_tails()) {
     next.find_feed(feed)->watermark = tail.watermark;
   }

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <random>
 #include <utility>
 #include <vector>
 
@@ -38,9 +39,10 @@ struct PublisherActions {
 class PublisherState {
  public:
   // `published` is the frontier of the log's last record, or a default one for an empty log.
-  // `is_migrated` says that it has fields which that record lacks.
+  // `is_migrated` says that it has fields which that record lacks. `seed` determines the frontiers'
+  // ids.
   PublisherState(const PublisherConfig& config, FrontierPtr published, PublisherTime now,
-                 bool is_migrated = false);
+                 bool is_migrated = false, std::uint64_t seed = 0);
 
   // Call before each of the other methods.
   void advance_time(PublisherTime now);
@@ -102,6 +104,7 @@ class PublisherState {
 
   PublisherConfig config_;
   PublisherTime now_;  // Neither clock decreases.
+  std::mt19937_64 random_;
   FrontierPtr published_;
   bool needs_record_;                 // Even if nothing has changed.
   std::uint64_t first_view_version_;  // A frontier that no record has is not served.

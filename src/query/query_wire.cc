@@ -9,7 +9,7 @@
 namespace trafmat {
 namespace {
 
-constexpr std::uint32_t kRecordFormatVersion = 2;
+constexpr std::uint32_t kRecordFormatVersion = 3;
 
 void encode_ranking(const Ranking& ranking, wire::QueryRanking& message) {
   for (const RankedAddress& entry : ranking) {
@@ -92,6 +92,7 @@ wire::Frontier to_wire(const Frontier& frontier) {
   wire::Frontier message;
   message.set_version(frontier.version);
   message.set_time(frontier.time);
+  message.set_id(frontier.id);
   message.set_peak_index_version(frontier.peak_index_version);
   for (const FeedFrontier& feed : frontier.feeds) {
     wire::FeedFrontier& entry = *message.add_feeds();
@@ -146,7 +147,8 @@ FrontierPtr from_wire(const wire::Frontier& message) {
                     .time = message.time(),
                     .archived_window_counts = decode_level_values(message.archived_window_counts()),
                     .now_summary_versions = decode_level_values(message.now_summary_versions()),
-                    .peak_index_version = message.peak_index_version()};
+                    .peak_index_version = message.peak_index_version(),
+                    .id = message.id()};
   frontier.feeds.reserve(message.feeds_size());
   for (const wire::FeedFrontier& entry : message.feeds()) {
     frontier.feeds.push_back(

@@ -98,7 +98,24 @@ Task<Result<Selection>> SelectorResolver::resolve_selector(Selector selector) {
 
 Task<Result<FrontierPtr>> SelectorResolver::resolve_time(UnixMicros time) {
   TRAFMAT_CO_ASSIGN(const FrontierView view, co_await settle_time(time));
-  co_return co_await retry_attempt(timeout_, [&](TimePoint) { return find_frontier(time, view); });
+  TRAFMAT_CO_ASSIGN(const FrontierPtr frontier, co_await find_stored_frontier(time, view));
+  if (frontier->time < time && view.frontier->was_truncated_after(frontier->version)) {
+    co_return make_error(ErrorCode::kExpired,
+                         "a forced takeover or a recovery may have discarded the publisher's "
+                         "records of time={}; select windows by index, or another time",
+                         format_time(time));
+  }
+  co_return frontier;
+}
+
+Task<Result<FrontierPtr>> SelectorResolver::find_stored_frontier(UnixMicros time,
+                                                                 const FrontierView& view) {
+  if (view.frontier->time <= time || view.frontier->version == 0) {
+    co_return view.frontier;
+  }
+  co_return co_await retry_attempt(timeout_, [&](TimePoint) {
+    return publisher_log_.find_frontier(time, view.frontier->version);
+  });
 }
 
 Task<Result<FrontierPtr>> SelectorResolver::resolve_time_bound(UnixMicros time,
@@ -267,22 +284,6 @@ Task<Result<Selection>> SelectorResolver::resolve_past(const Selector& selector)
                          format_time(selector.time));
   }
   co_return Selection{selector, std::move(cut), std::move(frontier)};
-}
-
-Task<Result<FrontierPtr>> SelectorResolver::find_frontier(UnixMicros time,
-                                                          const FrontierView& view) {
-  if (view.frontier->time <= time || view.frontier->version == 0) {
-    co_return view.frontier;
-  }
-  TRAFMAT_CO_ASSIGN(const FrontierPtr frontier,
-                    co_await publisher_log_.find_frontier(time, view.frontier->version));
-  if (frontier->time < time && view.frontier->was_truncated_after(frontier->version)) {
-    co_return make_error(ErrorCode::kExpired,
-                         "a forced takeover or a recovery may have discarded the publisher's "
-                         "records of time={}; select windows by index, or another time",
-                         format_time(time));
-  }
-  co_return frontier;
 }
 
 Task<Result<Selection>> SelectorResolver::resolve_merged_index(const Selector& selector,

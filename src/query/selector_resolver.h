@@ -34,6 +34,10 @@ class SelectorResolver {
   Task<Result<FrontierPtr>> resolve_time_bound(UnixMicros time, const FrontierView& view,
                                                bool needs_settling = true);
 
+  // Returns the last frontier up to that of `view` that is not later than `time`. Unlike
+  // resolve_time, it ignores that the log may have lost a later one.
+  Task<Result<FrontierPtr>> find_stored_frontier(UnixMicros time, const FrontierView& view);
+
   // Returns a view whose frontier is not earlier than `time`, so that no publisher can still change
   // what was in effect then. Returns kInvalidArgument for a future time.
   Task<Result<FrontierView>> settle_time(UnixMicros time);
@@ -54,7 +58,6 @@ class SelectorResolver {
   Task<Error> explain_missing_window(const Selector& selector, FrontierPtr frontier,
                                      TimePoint deadline);
   Task<Result<Selection>> resolve_past(const Selector& selector);
-  Task<Result<FrontierPtr>> find_frontier(UnixMicros time, const FrontierView& view);
   Task<Result<Selection>> resolve_merged_index(const Selector& selector, TimePoint deadline);
   Task<Result<Selection>> resolve_feed_indexes(const Selector& selector, TimePoint deadline);
   Task<Status> check_sealed(int level, Cut cut);

@@ -6,6 +6,7 @@ import re
 import shutil
 import tarfile
 import tomllib
+from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
@@ -46,6 +47,13 @@ def test_data_directory_keeps_its_answers_and_continues(
         assert {name: answer.get(name) for name in fields} == fields, target
     for target, digest in expected["sha256"].items():
         assert hashlib.sha256(api.request("GET", target).body).hexdigest() == digest, target
+
+    cursor = "17,0:1"  # As the releases issued it. The next one can name a frontier of theirs.
+    for index in (1, 2):
+        page = api.get_json("/v1/follow", level=17, feeds=0, limit=1, metrics="none", cursor=cursor)
+        assert [answer["windows"][0]["index"] for answer in page["answers"]] == [index]
+        cursor = page["cursor"]
+        api.query(level=17, at=datetime.now(UTC).isoformat())  # Publishes another frontier.
 
     api.headers = {}
     batch = (cluster.directory / "first-batch-of-feed-1.hdr").read_bytes()

@@ -25,7 +25,7 @@ std::vector<std::string> make_seed_inputs() {
           "level=27&at=2027-01-08T12:00:00.5+01:00&sources=1.2.3.0/24,5.6.7.8",
           "from=-5m&to=now&exclude_destinations=0.0.0.0/1",
           "level=17&from=2027-01-08T12:00:00Z&to=-7d&step=10s&peaks=windows",
-          "level=23&cursor=23,0:13,1:40&wait=20s&limit=256&metrics=none"};
+          "level=23&cursor=23@1799-77,0:13,1:40&wait=20s&limit=256&metrics=none"};
 }
 
 void test_input(ByteSpan input) {

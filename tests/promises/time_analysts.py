@@ -129,4 +129,4 @@ class Follower(TimeClient):
         level = self.parameters["level"]
         expected = [f"{feed['feed']}:{feed['valid_packets'] >> level}" for feed in feed_statuses]
         self.request_windows()
-        return self.parameters.get("cursor") == ",".join([str(level), *expected])
+        return self.parameters.get("cursor", "").split(",")[1:] == expected

@@ -114,6 +114,13 @@ def test_follower_sends_iterators_with_every_request(server):
         (["1.0.0.0/8,2.0.0.0/8"], ["now"])] * 3
 
 
+def test_follower_takes_the_cursor_of_an_empty_response(server):
+    server.responses = [[format_response(b'{"cursor": "b", "answers": []}')],
+                        [format_response(b'{"cursor": "c", "answers": [{"cursor": "c"}]}')]]
+    next(trafmat.Client(server.url).follow_windows(level=17, cursor="a"))
+    assert [query["cursor"] for _, query in server.requests] == [["a"], ["b"]]
+
+
 def test_follow_command_repeats_a_truncated_response(server, path):
     response = format_response(b'{"cursor": "b", "answers": [{"cursor": "b"}]}')
     server.responses = [[response[:-5]], [response]]

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "protocol/ingest.pb.h"
+#include "query/follow_request.h"
 #include "query/frontier.h"
 #include "query/query_cluster.h"
 #include "query/query_request.h"
@@ -684,6 +685,7 @@ TEST(QueryServiceTest, TimeBeyondTheSummaryRetentionNamesTheSetting) {
     return cluster.wait_for_windows("query?level=17", fmt::format("0:{}", window_count++));
   };
   ASSERT_TRUE(seal_window());
+  const std::string cursor(cluster.get_answer("follow?level=17").at("cursor").as_string());
   const std::string target = "query?level=17&at=" + format_current_time();
   ASSERT_TRUE(wait_until([&] {
     cluster.nodes.stop_node(0);  // Empties the cache of frontiers.
@@ -692,6 +694,9 @@ TEST(QueryServiceTest, TimeBeyondTheSummaryRetentionNamesTheSetting) {
   }));
   EXPECT_NE(cluster.retry_request(target).error().message.find("summary_retention_age"),
             std::string::npos);
+  const Error refusal = cluster.retry_request("follow?level=17&cursor=" + cursor).error();
+  EXPECT_EQ(refusal.code, ErrorCode::kExpired);
+  EXPECT_THAT(refusal.message, testing::EndsWith("continue with cursor=17,0:1"));
 }
 
 TEST(QueryServiceTest, PeaksCoverEveryPacketOnceAcrossAPublisherFailover) {
@@ -987,12 +992,36 @@ TEST(QueryServiceTest, HistoryHasAtMost500Steps) {
             500U);
 }
 
+TEST(QueryServiceTest, CursorIsAcceptedOnlyWithTheTimeAndIdOfAFrontier) {
+  QueryCluster cluster({.node_count = 1});
+  cluster.append_packets(0, kWindow);
+  ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:0"));
+  const std::string text(cluster.get_answer("follow?level=17").at("cursor").as_string());
+  const FollowCursor issued = *parse_follow_request({{"level", "17"}, {"cursor", text}}, 0)->cursor;
+  const auto follow_from = [&](FrontierName frontier) {
+    const Result<std::string> response = cluster.retry_request(
+        "follow?level=17&wait=0s&cursor=" + format_cursor(17, {issued.positions, frontier}));
+    return response ? "ok" : std::string(get_error_name(response.error().code));
+  };
+  const auto [time, id] = *issued.frontier;
+  for (int index = 1; index < 4; ++index) {
+    EXPECT_EQ(follow_from({time, id}), "ok");
+    EXPECT_EQ(follow_from({time, id + 1}), "expired");
+    EXPECT_EQ(follow_from({time + 1, id}), "expired");
+    EXPECT_EQ(follow_from({0, id}), "expired");
+    cluster.nodes.stop_node(0);
+    cluster.nodes.start_node(0);
+    cluster.append_packets(0, kWindow);
+    ASSERT_TRUE(cluster.wait_for_windows("query?level=17", fmt::format("0:{}", index)));
+  }
+}
+
 TEST(QueryServiceTest, FollowerGetsEveryWindowOnceAndNoFeedStarves) {
   QueryCluster cluster({.feed_count = 2});
   cluster.append_packets(0, kWindow);
   ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:0"));
   std::string cursor(cluster.get_answer("follow?level=17").at("cursor").as_string());
-  EXPECT_EQ(cursor, "17,0:1,1:0");
+  EXPECT_THAT(cursor, testing::MatchesRegex("17@[0-9]+-[0-9]+,0:1,1:0"));
   const auto follow_window = [&] {
     json::value response;
     do {
@@ -1014,8 +1043,9 @@ TEST(QueryServiceTest, FollowerGetsEveryWindowOnceAndNoFeedStarves) {
   for (const char* expected : {"0:1", "2:0", "0:2", "2:1", "0:3"}) {
     EXPECT_EQ(follow_window(), expected);
   }
-  for (const char* suffix : {"cursor=18", "cursor=17,0:11", "cursor=17,0", "cursor=17,0:1,0:2",
-                             "cursor=", "wait=31s", "top=101", "at=now"}) {
+  for (const char* suffix :
+       {"cursor=18", "cursor=17,0:11", "cursor=17,0", "cursor=17,0:1,0:2", "cursor=", "cursor=17@",
+        "cursor=17@1", "cursor=17@-1-1", "cursor=17@1-2-3", "wait=31s", "top=101", "at=now"}) {
     EXPECT_EQ(cluster.get_windows(std::string("follow?level=17&") + suffix), "invalid_argument");
   }
 }

@@ -4,6 +4,7 @@ import base64
 import datetime
 import json
 import os
+import re
 import shutil
 from pathlib import Path
 
@@ -34,6 +35,11 @@ def get_peak_links(api):
 
 def format_current_time():
     return datetime.datetime.now(datetime.UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+
+def strip_frontier(cursor):
+    """Returns the cursor as a program or release 0.3.0 builds it."""
+    return re.sub(r"@\d+-\d+", "", cursor)
 
 
 def discard_feed_log(cluster, feed, kept_paths=(), next_sequence=0):
@@ -84,7 +90,7 @@ def test_summaries_frontier_and_peaks_of_discarded_frames_are_not_served(start_c
         return [window["index"] for window in listing["feeds"][0]["windows"]]
 
     cursor = api.get_json("/v1/follow", level=24, **{"from": past_time})["cursor"]
-    assert (cursor, list_indexes("from"), list_indexes("to")) == ("24,0:0", [0], [])
+    assert (strip_frontier(cursor), list_indexes("from"), list_indexes("to")) == ("24,0:0", [0], [])
 
 
 def test_peaks_from_before_the_addition_of_a_discarded_feed_are_kept(start_cluster):
@@ -132,7 +138,7 @@ def send_windows(cluster, seed, indexes):
 
 
 def list_followed_indexes(cluster, cursor):
-    page = cluster.api.get_json("/v1/follow", level=17, cursor=cursor)
+    page = cluster.api.get_json("/v1/follow", level=17, cursor=cursor, wait="1ms")
     return [answer["windows"][0]["index"] for answer in page["answers"]]
 
 
@@ -178,10 +184,12 @@ def test_takeover_that_cuts_back_the_publishers_log(start_cluster, is_feed_cut_b
     cluster.start()
     last_cursor = send_windows(cluster, 1, range(1 if is_feed_cut_back else 3, 4))
 
+    check_cursor_is_rewound(cluster, cursor, [1, 2, 3])
     if is_feed_cut_back:
-        check_cursor_is_rewound(cluster, cursor, [1, 2, 3])
+        check_cursor_is_rewound(cluster, strip_frontier(cursor), [1, 2, 3])
     else:
-        assert (list_followed_indexes(cluster, cursor), last_cursor) == ([3], "17,0:4")
+        assert list_followed_indexes(cluster, strip_frontier(cursor)) == [3]
+        assert strip_frontier(last_cursor) == "17,0:4"
     assert list_followed_indexes(cluster, kept_cursor) == [1, 2, 3]
     assert cluster.api.request("GET", f"/v1/query?level=17&at={lost_time}").status == 410
     assert cluster.api.query(level=17, at=kept_time) == kept_answer
@@ -228,7 +236,8 @@ def test_recovery_from_an_old_disk_rewinds_a_cursor_of_a_lost_rollback(start_clu
     recover_from_disk(cluster, tmp_path / "old_disk")
     send_windows(cluster, 2, range(1, 4))
 
-    check_cursor_is_rewound(cluster, cursor, [1, 2, 3])
+    for old_cursor in (cursor, strip_frontier(cursor)):
+        check_cursor_is_rewound(cluster, old_cursor, [1, 2, 3])
 
 
 def test_second_recovery_from_the_same_disk_rewinds_a_cursor(start_cluster, tmp_path):
@@ -241,7 +250,8 @@ def test_second_recovery_from_the_same_disk_rewinds_a_cursor(start_cluster, tmp_
     recover_from_disk(cluster, tmp_path / "old_disk")
     new_cursor = send_windows(cluster, 2, range(1, 4))
 
-    check_cursor_is_rewound(cluster, cursor, [1, 2, 3])
+    for old_cursor in (cursor, strip_frontier(cursor)):
+        check_cursor_is_rewound(cluster, old_cursor, [1, 2, 3])
     # The version of a first recovery whose clock was ahead.
     check_cursor_is_rewound(cluster, f"17,0:3:{2**53}", [1, 2, 3])
     send_windows(cluster, 2, range(4, 5))
@@ -261,17 +271,19 @@ def test_recovery_rewinds_a_cursor_of_a_lost_feed_that_is_added_again(start_clus
     save_first_disk(cluster, tmp_path / "old_disk")
     cluster.start()
     cursor = add_feed(1, 2)
-    assert cursor == "17,0:1,1:2"
+    assert strip_frontier(cursor) == "17,0:1,1:2"
 
     for window_count in (3, 4):  # The second cursor has a version.
         recover_from_disk(cluster, tmp_path / "old_disk")
         cluster.api.query(level=17, at=format_current_time())  # Publishes a record without feed 1.
-        check_cursor_is_rewound(cluster, cursor, [])
+        for old_cursor in (cursor, strip_frontier(cursor)):
+            check_cursor_is_rewound(cluster, old_cursor, [])
         new_cursor = add_feed(window_count, window_count)
 
-        check_cursor_is_rewound(cluster, cursor, list(range(window_count)))
+        for old_cursor in (cursor, strip_frontier(cursor)):
+            check_cursor_is_rewound(cluster, old_cursor, list(range(window_count)))
         page = cluster.api.get_json("/v1/follow", level=17, cursor=new_cursor, wait="1ms")
-        assert page["cursor"] == new_cursor
+        assert strip_frontier(page["cursor"]) == strip_frontier(new_cursor)
         cursor = new_cursor
 
 

@@ -1,15 +1,18 @@
 """Clients that have seen more than a restored backup has."""
 
+import json
 import shutil
 from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
+import trafmat
 from harness.api import Api
 from harness.cluster import Cluster
 from harness.processes import run_trafmat
 from system.test_forced_takeover import (
-    check_cursor_is_rewound, format_current_time, list_followed_indexes, send_windows)
+    check_cursor_is_rewound, format_current_time, list_followed_indexes, send_windows,
+    strip_frontier)
 from system.test_recover import delete_etcd
 
 
@@ -86,7 +89,7 @@ def test_restore_changes_no_time_skips_no_window_and_revives_no_token(
 
     assert cluster.api.request("GET", restored.lost_target).status == 410
     assert cluster.api.request("GET", restored.kept_query[0]).body == restored.kept_query[1]
-    for cursor in (restored.lost_cursor, "17,0:2"):
+    for cursor in (restored.lost_cursor, strip_frontier(restored.lost_cursor)):
         check_cursor_is_rewound(cluster, cursor, [1, 2])
     assert list_followed_indexes(cluster, restored.kept_cursor) == [1, 2]
     assert request_status(cluster, restored.revoked_token) == 401
@@ -139,3 +142,35 @@ def test_one_copied_disk_needs_no_restore(start_cluster, tmp_path):
     send_windows(cluster, 0, range(1, 2))
 
     assert list_followed_indexes(cluster, cursor) == [1]
+
+
+def test_cursor_from_after_an_undetected_rollback_skips_no_window(start_cluster, tmp_path):
+    """All files, with etcd's, return to earlier contents, so the nodes see only a restart."""
+    cluster = start_cluster(node_count=1)
+    kept_cursor = send_windows(cluster, 0, range(1))
+    cluster.stop()
+    shutil.copytree(cluster.directory, tmp_path / "snapshot")
+    cluster.start()
+    cursor = send_windows(cluster, 0, range(1, 2))
+    cluster.stop()
+    for path in list(cluster.directory.rglob("*")):
+        if path.is_file():
+            path.unlink()
+    shutil.copytree(tmp_path / "snapshot", cluster.directory, dirs_exist_ok=True)
+    cluster.start()
+
+    check_cursor_is_rewound(cluster, cursor, [])  # It is ahead of the frontier.
+    send_windows(cluster, 1, range(1, 3))
+    check_cursor_is_rewound(cluster, cursor, [1, 2])
+    assert list_followed_indexes(cluster, kept_cursor) == [1, 2]
+
+    cursor_path = tmp_path / "cursor"
+    cursor_path.write_text(cursor)
+    command = ["follow", "--cluster", cluster.cluster_file, "--level=17", "--count=1"]
+    result = run_trafmat(*command, "--cursor-file", cursor_path, check=False)
+    assert (result.returncode, result.stdout, cursor_path.read_text()) == (1, "", cursor)
+    output = run_trafmat(*command, "--cursor", result.stderr.split("cursor=")[1].strip()).stdout
+    assert json.loads(output)["windows"][0]["index"] == 1
+    client = trafmat.Client.from_cluster_file(cluster.cluster_file)
+    with pytest.raises(trafmat.ExpiredError):
+        next(client.follow_windows(level=17, cursor=cursor))

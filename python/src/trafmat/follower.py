@@ -31,5 +31,7 @@ class WindowFollower:
             response = self._transport.request_json(
                 "/v1/follow", {**self._parameters, "cursor": self.cursor})
             self._answers.extend(response["answers"])
+            if not self._answers:  # The summary retention would expire the old cursor.
+                self.cursor = response["cursor"]
         self.cursor = self._answers[0]["cursor"]
         return self._answers.popleft()

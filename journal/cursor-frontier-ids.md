@@ -1,0 +1,29 @@
+# A follow cursor names its frontier
+
+## Problem
+
+After every disk returned to earlier bytes, a cursor from the abandoned history [got 200](bug-cursor-after-restored-backup.md) and skipped the replacing windows. The
+cluster has no evidence of such a rollback. Only the client can hold some.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A counter of restores | It is restored too. |
+| A digest of each feed's last window | One more field and one log read per feed, and the window may have expired |
+| A random id per publisher epoch, with a list of epochs in the frontier | Needs no read, but every record grows with every failover, or the list needs a limit. |
+| The frontier's version and a random id | One read, and my first choice. But a mismatch says nothing about where the histories part. |
+| **The frontier's time and a random id** | Chosen. The search by time finds the same frontier, or else the last one that both histories share. |
+
+The last point decided it. The old advice was to restart with `from` at the time of the backup, and
+[every recovery](recovery-truncations.md) now makes that time 410. So the refusal has to supply the cursor. That cursor is right if the new history's
+records are later than the old cursor. The refusal itself depends on no clock.
+
+`@TIME-ID` follows the level, so programs that skip the first item and split the others at `:` keep working.
+
+## Cost
+
+- 9 bytes per record and about 37 per cursor. A cursor of the current frontier needs no read; an older one needs the cached search of `at=TIME`.
+- A forced takeover that cuts back only the publisher's log refuses a cursor that used to continue. Its replacement repeats windows.
+- A cursor older than the summary retention cannot be checked and gets 410. The Python follower therefore takes the cursor of empty responses, as the command did.
+- Cursors without a frontier stay unchecked, so the epochs of [rollbacks](bug-follow-cursor-after-rollback.md) remain.
