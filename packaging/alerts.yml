@@ -118,10 +118,9 @@ groups:
           summary: "More than 1% of requests are refused"
       - alert: TrafmatPeaksSkipped
         expr: max(trafmat_traffic_skipped_intervals) > 0
-        for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "The cluster skips intervals, so the traffic alerts can miss an incident"
+          summary: "Intervals are not evaluated yet, so the traffic alerts are late"
   # Each gauge is a peak over the 5-second intervals of the last minute, so scrape at least once a
   # minute. An incident is 4 times the median of the last day, or half of all links.
   - name: trafmat-traffic

@@ -118,6 +118,11 @@ struct Frontier {
   std::vector<std::uint64_t> truncation_versions;
   // Random, because a restored backup uses `version` again. 0 before format version 3.
   std::uint64_t id = 0;
+  std::uint64_t late_index_version = 0;  // The last record with a late PeakIndex, or 0.
+  // The queue of the skipped intervals that remain to be evaluated. Interval N is in the first
+  // record in which the end exceeds N.
+  OffsetRange deferred_intervals;
+  TrafficGauges gauges;
 
   // Return null for an unknown feed.
   [[nodiscard]] const FeedFrontier* find_feed(FeedId feed) const;
@@ -167,6 +172,12 @@ struct PublisherRecord {
   // Both are empty unless frontier->peak_index_version is this record's.
   PeakIndex peak_index;
   PeakCursors peak_cursors;
+  PeakIndex late_index;  // Empty unless frontier->late_index_version is this record's.
+  std::vector<IntervalCut> deferred_intervals;  // Those that it adds to the queue.
+
+  [[nodiscard]] PeakIndex& get_index(PeakIndexKind kind) {
+    return kind == PeakIndexKind::kLate ? late_index : peak_index;
+  }
 };
 
 // The publisher's reply to a query that needs the current frontier.

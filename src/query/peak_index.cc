@@ -16,11 +16,10 @@ bool is_overlapping(TimeRange left, TimeRange right) {
 class StepCollector {
  public:
   StepCollector(PeakIndexReader read_index, std::vector<UnixMicros> times,
-                std::vector<TimeRange> discarded_times, bool omits_old_clocks)
+                std::vector<TimeRange> discarded_times)
       : read_index_(std::move(read_index)),
         times_(std::move(times)),
         discarded_times_(std::move(discarded_times)),
-        omits_old_clocks_(omits_old_clocks),
         result_{.steps = std::vector<Peaks>(times_.size() - 1)} {}
 
   Task<Result<StepPeaks>> collect_peaks(std::uint64_t version) {
@@ -50,12 +49,7 @@ class StepCollector {
       extend_recorded_range(**index);
     }
     std::vector<Task<Status>> descents;
-    std::span<const PeakSpan> roots = **index;
-    if (omits_old_clocks_ && roots.size() > 1 && roots[0].height == kLinkHeight &&
-        roots[1].time.from < times_.front()) {
-      roots = roots.subspan(1);
-    }
-    for (const PeakSpan& span : roots) {
+    for (const PeakSpan& span : **index) {
       const bool is_selected =
           takes_all_roots || (span.height != kLinkHeight && parent->time.from <= span.time.from &&
                               span.time.to <= parent->time.to);
@@ -99,7 +93,6 @@ class StepCollector {
   PeakIndexReader read_index_;
   std::vector<UnixMicros> times_;
   std::vector<TimeRange> discarded_times_;
-  bool omits_old_clocks_;
   UnixMicros expired_end_ = 0;
   StepPeaks result_;
 };
@@ -144,10 +137,8 @@ PeakIndex append_peak_intervals(PeakIndex index, std::uint64_t version,
 
 Task<Result<StepPeaks>> collect_step_peaks(PeakIndexReader read_index, std::uint64_t version,
                                            std::vector<UnixMicros> times,
-                                           std::vector<TimeRange> discarded_times,
-                                           bool omits_old_clocks) {
-  StepCollector collector(std::move(read_index), std::move(times), std::move(discarded_times),
-                          omits_old_clocks);
+                                           std::vector<TimeRange> discarded_times) {
+  StepCollector collector(std::move(read_index), std::move(times), std::move(discarded_times));
   co_return co_await collector.collect_peaks(version);
 }
 

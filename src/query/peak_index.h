@@ -36,6 +36,21 @@ struct PeakSpan {
 using PeakIndex = std::vector<PeakSpan>;
 using PeakIndexPtr = std::shared_ptr<const PeakIndex>;
 
+enum class PeakIndexKind : std::uint8_t {
+  kMain,  // Every interval, evaluated or skipped.
+  kLate,  // The skipped intervals that were evaluated later.
+};
+
+// The packets of one interval.
+struct IntervalCut {
+  TimeRange time;
+  UnixMicros earliest_time = 0;        // Before time.from if a feed's earlier frames are included.
+  std::uint64_t rollback_version = 0;  // Of the last FeedRollback that `windows` reflect.
+  std::vector<Window> windows;         // Sorted by feed. None is empty.
+
+  bool operator==(const IntervalCut&) const = default;
+};
+
 // How far the intervals cover one feed.
 struct PeakCursor {
   std::optional<std::uint64_t> valid_end;  // Absent until it was found by pending_time.
@@ -62,11 +77,9 @@ using PeakIndexReader = std::function<Task<Result<PeakIndexPtr>>(std::uint64_t v
 
 // Step i is [times[i], times[i + 1]), and has the intervals that begin in it. The first step also
 // has the interval that contains times[0]. Reads O(steps * log intervals) records at most.
-// An interval that overlaps one of `discarded_times` counts as skipped. `omits_old_clocks` omits
-// what was recorded before a clock correction that precedes times[0], whatever its time.
+// An interval that overlaps one of `discarded_times` counts as skipped.
 Task<Result<StepPeaks>> collect_step_peaks(PeakIndexReader read_index, std::uint64_t version,
                                            std::vector<UnixMicros> times,
-                                           std::vector<TimeRange> discarded_times = {},
-                                           bool omits_old_clocks = false);
+                                           std::vector<TimeRange> discarded_times = {});
 
 }  // namespace trafmat

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "common/retry.h"
-#include "query/cut_quality.h"
+#include "query/peak_evaluation.h"
 #include "query/window_archiver.h"
 
 namespace trafmat {
@@ -43,12 +43,12 @@ void PeakRecorder::apply_rollbacks(const std::vector<FeedRollback>& rollbacks) {
   }
 }
 
-Task<std::optional<PeakSpan>> PeakRecorder::evaluate_next_interval() {
+Task<std::optional<RecordedInterval>> PeakRecorder::evaluate_next_interval() {
   // A clock that was ahead has been corrected.
   if (const UnixMicros now = get_unix_micros(); next_time_ > now + interval_micros_) {
     next_time_ = now - (now % interval_micros_);
-    // An empty interval records the time of the correction, even if no packet follows.
-    co_return PeakSpan{.time = {next_time_, next_time_}};
+    // An empty interval lets a successor continue from the corrected time.
+    co_return RecordedInterval{.span = {.time = {next_time_, next_time_}}, .cursors = cursors_};
   }
   const TimeRange time{next_time_, next_time_ + interval_micros_};
   const UnixMicros settled_time = get_unix_micros() - (interval_micros_ / kDelayDivisor);
@@ -57,7 +57,7 @@ Task<std::optional<PeakSpan>> PeakRecorder::evaluate_next_interval() {
     co_return std::nullopt;
   }
 
-  Interval interval{.time = time, .earliest_time = time.from, .next_frame_time = settled_time};
+  Interval interval{.cut = {time, time.from, rollback_version_}, .next_frame_time = settled_time};
   std::vector<FeedId> remaining_feeds;
   const PeakCursor added_feed_cursor{
       .valid_end = cursors_.empty() ? std::nullopt : std::optional<std::uint64_t>(0),
@@ -74,23 +74,30 @@ Task<std::optional<PeakSpan>> PeakRecorder::evaluate_next_interval() {
       interval_ / 2, [&](TimePoint) { return add_feeds(remaining_feeds, interval); });
   next_time_ =
       std::max(time.to, interval.next_frame_time - (interval.next_frame_time % interval_micros_));
-  if (interval.windows.empty() && !interval.has_expired_packets) {
+  if (interval.cut.windows.empty() && !interval.has_expired_packets) {
     co_return std::nullopt;
   }
-  std::ranges::sort(interval.windows, {}, &Window::feed);
+  std::ranges::sort(interval.cut.windows, {}, &Window::feed);
 
-  // Reading every packet from the log would only add to the load that has delayed the recorder.
-  const bool is_late = settled_time >= time.to + interval_micros_;
-  PeakSpan span{.time = time, .peaks = {.skipped_cut_count = 1}};
-  if (!interval.has_expired_packets && !(is_late && interval.is_overtaken)) {
-    if (const Result<Peaks> peaks = co_await evaluate_interval(interval)) {
-      span.peaks = *peaks;
-    } else {
-      spdlog::info("skipped the peaks of the interval from={}: {}", format_time(time.from),
-                   peaks.error().message);
-    }
+  RecordedInterval recorded{.span = {.time = time, .peaks = {.skipped_cut_count = 1}},
+                            .cursors = cursors_};
+  if (interval.has_expired_packets) {
+    co_return recorded;
   }
-  co_return span;
+  // Reading every packet from the log would only add to the load that has delayed the recorder.
+  if (const bool is_late = settled_time >= time.to + interval_micros_;
+      !is_late || !interval.is_overtaken) {
+    const Result<Peaks> peaks =
+        co_await evaluate_interval_peaks(logs_, summaries_, interval.cut, 2 * interval_);
+    if (peaks) {
+      recorded.span.peaks = *peaks;
+      co_return recorded;
+    }
+    spdlog::info("deferred the peaks of the interval from={}: {}", format_time(time.from),
+                 peaks.error().message);
+  }
+  recorded.deferred = std::move(interval.cut);
+  co_return recorded;
 }
 
 Task<Status> PeakRecorder::add_feeds(std::vector<FeedId>& remaining_feeds, Interval& interval) {
@@ -109,7 +116,7 @@ Task<Status> PeakRecorder::add_feeds(std::vector<FeedId>& remaining_feeds, Inter
     }
     if (outcomes[index].error().code == ErrorCode::kExpired) {
       interval.has_expired_packets = true;
-      interval.next_frame_time = interval.time.to;  // The time of its next frame is unknown.
+      interval.next_frame_time = interval.cut.time.to;  // The time of its next frame is unknown.
       cursors_[feeds[index]] = {.rollback_version = rollback_version_};
     } else {
       remaining_feeds.push_back(feeds[index]);
@@ -124,7 +131,7 @@ Task<Status> PeakRecorder::add_feed(FeedId feed, Result<LogTail> tail, Interval&
     co_return tail.error();
   }
   PeakCursor& cursor = cursors_.at(feed);
-  const UnixMicros begin_time = cursor.pending_time.value_or(interval.time.from);
+  const UnixMicros begin_time = cursor.pending_time.value_or(interval.cut.time.from);
   if (!cursor.valid_end) {
     TRAFMAT_CO_ASSIGN(const FrameBoundary boundary,
                       co_await find_frame_boundary(logs_, feed, *tail, begin_time));
@@ -135,13 +142,13 @@ Task<Status> PeakRecorder::add_feed(FeedId feed, Result<LogTail> tail, Interval&
   // frames arrived. The current interval then takes all of them.
   const UnixMicros now = get_unix_micros();
   const bool takes_tail =
-      tail->time > now + interval_micros_ && interval.time.to + (2 * interval_micros_) > now;
-  const UnixMicros end_time = takes_tail ? tail->time + 1 : interval.time.to;
+      tail->time > now + interval_micros_ && interval.cut.time.to + (2 * interval_micros_) > now;
+  const UnixMicros end_time = takes_tail ? tail->time + 1 : interval.cut.time.to;
   TRAFMAT_CO_ASSIGN(const FrameBoundary end,
                     co_await find_frame_boundary(logs_, feed, *tail, end_time));
   if (end.previous.valid.end > begin.previous.valid.end) {
-    interval.windows.push_back(make_window(feed, begin, end));
-    interval.earliest_time = std::min(interval.earliest_time, begin_time);
+    interval.cut.windows.push_back(make_window(feed, begin, end));
+    interval.cut.earliest_time = std::min(interval.cut.earliest_time, begin_time);
     interval.is_overtaken |=
         tail->valid_end > end.previous.valid.end + WindowArchiver::kMaxLeadPackets;
   }
@@ -150,44 +157,6 @@ Task<Status> PeakRecorder::add_feed(FeedId feed, Result<LogTail> tail, Interval&
   cursor = {.valid_end = std::max(begin.previous.valid.end, end.previous.valid.end),
             .rollback_version = rollback_version_};
   co_return Status{};
-}
-
-Task<Result<Peaks>> PeakRecorder::evaluate_interval(const Interval& interval) {
-  const Peak location{.time = {interval.earliest_time, interval.time.to}};
-  TRAFMAT_CO_ASSIGN(const CutSummaryPtr merged,
-                    co_await summarize_cut(make_cut(interval.windows), 1));
-  Peaks peaks = make_peaks(interval.windows, merged->summary, location);
-  if (find_common_sampling_rate(interval.windows)) {
-    co_return peaks;
-  }
-  // The merged cut adds samples to packets, so the feeds of each rate are evaluated again.
-  std::map<std::uint32_t, Cut> cuts_by_rate;
-  bool has_rate_change = false;
-  for (const Window& window : interval.windows) {
-    if (const std::optional<std::uint32_t> rate = find_common_sampling_rate({&window, 1})) {
-      cuts_by_rate[*rate].push_back({window.feed, window.valid});
-    } else {
-      has_rate_change = true;
-    }
-  }
-  std::map<std::uint32_t, Summary> summaries;
-  for (const auto& [rate, cut] : cuts_by_rate) {
-    TRAFMAT_CO_ASSIGN(const CutSummaryPtr part, co_await summarize_cut(cut, kStoredTopCount));
-    summaries[rate] = part->summary;
-  }
-  peaks += make_mixed_packet_peaks(summaries, location);
-  if (!has_rate_change) {
-    peaks.cut_count = std::exchange(peaks.skipped_cut_count, 0);
-  }
-  co_return peaks;
-}
-
-Task<Result<CutSummaryPtr>> PeakRecorder::summarize_cut(Cut cut, std::uint32_t top_count) {
-  const CutSummaryRequest request{.cut = std::move(cut),
-                                  .options = {.top_count = top_count},
-                                  .requester = Requester::kPublisher};
-  co_return co_await retry_attempt(2 * interval_,
-                                   [&](TimePoint) { return summaries_.get_summary(request); });
 }
 
 }  // namespace trafmat

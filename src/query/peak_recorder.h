@@ -5,7 +5,7 @@
 
 #include "cluster/cluster_view.h"
 #include "query/frame_boundary.h"
-#include "query/peak_index.h"
+#include "query/peak_writer.h"
 #include "query/summary_provider.h"
 
 namespace trafmat {
@@ -20,31 +20,26 @@ class PeakRecorder {
   PeakRecorder(Duration interval, UnixMicros start_time, PeakCursors cursors, ClusterView& cluster,
                LogService& logs, SummaryProvider& summaries);
 
-  // Waits until the next interval has ended and returns its leaf, or nullopt if it has no valid
+  // Waits until the next interval has ended and returns it, or nullopt if it has no valid
   // packet. Also returns nullopt after it has waited for the length of an interval.
-  Task<std::optional<PeakSpan>> evaluate_next_interval();
+  Task<std::optional<RecordedInterval>> evaluate_next_interval();
 
   // Moves the cursors back to the `rollbacks` that they do not reflect yet.
   void apply_rollbacks(const std::vector<FeedRollback>& rollbacks);
 
   // The start of the next interval.
   [[nodiscard]] UnixMicros get_next_time() const { return next_time_; }
-  [[nodiscard]] const PeakCursors& get_cursors() const { return cursors_; }
 
  private:
   struct Interval {
-    TimeRange time;
-    UnixMicros earliest_time = 0;  // Before time.from if a feed's earlier frames are included.
+    IntervalCut cut;
     UnixMicros next_frame_time = 0;
-    std::vector<Window> windows;
     bool has_expired_packets = false;
     bool is_overtaken = false;  // Its layers may have been evicted.
   };
 
   Task<Status> add_feeds(std::vector<FeedId>& remaining_feeds, Interval& interval);
   Task<Status> add_feed(FeedId feed, Result<LogTail> tail, Interval& interval);
-  Task<Result<Peaks>> evaluate_interval(const Interval& interval);
-  Task<Result<CutSummaryPtr>> summarize_cut(Cut cut, std::uint32_t top_count);
 
   Duration interval_;
   UnixMicros interval_micros_;

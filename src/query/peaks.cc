@@ -71,7 +71,7 @@ Peaks make_peaks(std::span<const Window> windows, const Summary& summary, const 
   return peaks;
 }
 
-Peaks make_mixed_packet_peaks(const std::map<std::uint32_t, Summary>& summaries,
+Peaks make_mixed_packet_peaks(const std::multimap<std::uint32_t, Summary>& summaries,
                               const Peak& location) {
   Peaks peaks;
   for (std::size_t index = 0; index < kPeakMetrics.size(); ++index) {

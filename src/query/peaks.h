@@ -61,15 +61,22 @@ struct Peaks {
   bool operator==(const Peaks&) const = default;
 };
 
+struct TrafficGauges {
+  std::array<std::uint64_t, kPeakMetrics.size()> values = {};  // Represented values of peaks.
+  std::uint64_t abandoned_interval_count = 0;                  // They can no longer be evaluated.
+
+  bool operator==(const TrafficGauges&) const = default;
+};
+
 // Returns the peaks of one cut, located as `location` is. Unless `windows` have a common
 // sampling rate, they have no packet counts, and the cut counts as skipped.
 [[nodiscard]] Peaks make_peaks(std::span<const Window> windows, const Summary& summary,
                                const Peak& location);
 
-// Returns the packet counts of a cut from the summaries of its feeds of each sampling rate, without
-// counting the cut. The value of a link or an address omits the rates in whose summaries it is not
+// Returns the packet counts of a cut from the summaries of its parts, each of one sampling rate,
+// without counting the cut. The value of a link or an address omits the parts in which it is not
 // ranked, so it is a lower bound.
-[[nodiscard]] Peaks make_mixed_packet_peaks(const std::map<std::uint32_t, Summary>& summaries,
+[[nodiscard]] Peaks make_mixed_packet_peaks(const std::multimap<std::uint32_t, Summary>& summaries,
                                             const Peak& location);
 
 // Returns an object with one field per metric, which is null for a value of 0.

@@ -7,6 +7,7 @@
 
 #include "common/random_id.h"
 #include "common/retry.h"
+#include "query/deferred_peaks.h"
 #include "query/frontier_migration.h"
 #include "query/peak_recorder.h"
 #include "query/query_wire.h"
@@ -181,6 +182,10 @@ Task<> Publisher::run_epoch(std::shared_ptr<LogWriter> writer) {
   session_ = session;
   spawn_task(bind_work_context(executor_, create_archive_context()),
              record_peaks(session, published));
+  // With the same principal, it would take the share of the recorder.
+  spawn_task(bind_work_context(
+                 executor_, WorkContext::create({.principal = get_analyst_principal("/deferred")})),
+             evaluate_deferred_peaks(session, published));
   while (!session->has_ended()) {
     const std::uint64_t input_version = session->input_received.get_version();
     PublisherState& state = session->get_current_state();
@@ -316,16 +321,22 @@ Task<> Publisher::evaluate_window(SessionPtr session, ArchiveEvaluation evaluati
   session->prepare_input().complete_archive_evaluation(evaluation.level, result);
 }
 
-Task<> Publisher::record_peaks(SessionPtr session, FrontierPtr published) {
-  Result<PublisherRecord> stored = PublisherRecord();
-  if (published->peak_index_version != 0) {
-    const TimePoint deadline = Clock::now() + kLostRecordTimeout;
-    stored = co_await retry_with_backoff(
-        kCommitWaitTimeout,
-        [&] { return publisher_log_.read_record(published->peak_index_version, true); },
-        [&](const Error&, Duration) { return !session->has_ended() && Clock::now() < deadline; },
-        is_retryable_or_data_loss);
+// Returns an empty record for version 0.
+Task<Result<PublisherRecord>> Publisher::read_index_record(SessionPtr session,
+                                                           std::uint64_t version) {
+  if (version == 0) {
+    co_return PublisherRecord();
   }
+  const TimePoint deadline = Clock::now() + kLostRecordTimeout;
+  co_return co_await retry_with_backoff(
+      kCommitWaitTimeout, [&] { return publisher_log_.read_record(version, true); },
+      [&](const Error&, Duration) { return !session->has_ended() && Clock::now() < deadline; },
+      is_retryable_or_data_loss);
+}
+
+Task<> Publisher::record_peaks(SessionPtr session, FrontierPtr published) {
+  Result<PublisherRecord> stored =
+      co_await read_index_record(session, published->peak_index_version);
   // The index starts anew once retention has deleted it.
   PublisherRecord last = stored ? std::move(*stored) : PublisherRecord();
   UnixMicros start_time = published->version == 0 ? get_unix_micros() : published->time;
@@ -338,15 +349,41 @@ Task<> Publisher::record_peaks(SessionPtr session, FrontierPtr published) {
     start_time =
         last.peak_index.empty() ? start_time - kUnindexedMicros : last.peak_index.back().time.to;
   }
-  session->state.set_peak_index(std::move(last.peak_index));
+  session->state.get_peak_writer().set_index(PeakIndexKind::kMain, std::move(last.peak_index));
   PeakRecorder recorder(config_.peak_interval, start_time, std::move(last.peak_cursors), cluster_,
                         logs_, summaries_);
   while (!session->has_ended()) {
     session->peak_time =
         Clock::now() - std::chrono::microseconds(get_unix_micros() - recorder.get_next_time());
     recorder.apply_rollbacks(session->state.get_published_frontier()->rollbacks);
-    if (const std::optional<PeakSpan> interval = co_await recorder.evaluate_next_interval()) {
-      session->prepare_input().add_peak_interval(*interval, recorder.get_cursors());
+    if (std::optional<RecordedInterval> interval = co_await recorder.evaluate_next_interval()) {
+      session->prepare_input().get_peak_writer().add_interval(std::move(*interval));
+    }
+  }
+}
+
+Task<> Publisher::evaluate_deferred_peaks(SessionPtr session, FrontierPtr published) {
+  Result<PublisherRecord> stored =
+      co_await read_index_record(session, published->late_index_version);
+  PeakIndex index = stored ? std::move(stored->late_index) : PeakIndex();
+  if (!stored && is_retryable_or_data_loss(stored.error().code)) {
+    index = {make_index_link(published->late_index_version, {0, published->time})};
+  }
+  session->state.get_peak_writer().set_index(PeakIndexKind::kLate, std::move(index));
+  DeferredPeakEvaluator evaluator(2 * config_.peak_interval, logs_, publisher_log_, summaries_);
+  for (std::uint64_t queue_begin = published->deferred_intervals.begin; !session->has_ended();
+       co_await sleep_for(kRetryDelay)) {
+    published = session->state.get_published_frontier();
+    // The newest intervals come first: they are cheaper, and have the current incidents.
+    const bool is_recorder_late = Clock::now() - session->peak_time >= 2 * config_.peak_interval;
+    if (published->deferred_intervals.empty() ||
+        published->deferred_intervals.begin != queue_begin || is_recorder_late) {
+      continue;
+    }
+    if (std::optional<DeferredOutcome> outcome =
+            co_await evaluator.evaluate_first_interval(published)) {
+      queue_begin = outcome->queue_begin;
+      session->prepare_input().get_peak_writer().add_outcome(std::move(*outcome));
     }
   }
 }

@@ -37,7 +37,9 @@ class Publisher {
   Task<> complete_poll_of_new_epoch(SessionPtr session, FeedId feed, FeedWatermark watermark);
   Task<> evaluate_round(SessionPtr session, EvaluationRound round);
   Task<> evaluate_window(SessionPtr session, ArchiveEvaluation evaluation);
+  Task<Result<PublisherRecord>> read_index_record(SessionPtr session, std::uint64_t version);
   Task<> record_peaks(SessionPtr session, FrontierPtr published);
+  Task<> evaluate_deferred_peaks(SessionPtr session, FrontierPtr published);
   Task<> append_record(SessionPtr session, PublisherRecord record);
 
   Executor executor_;

@@ -71,27 +71,46 @@ Task<Result<CutSummaryPtr>> PublisherLogReader::find_summary(Cut cut, StoredSumm
   co_return co_await read_summary(version, std::move(cut));
 }
 
-Task<Result<PeakIndexPtr>> PublisherLogReader::read_peak_index(std::uint64_t version) {
+Task<Result<PeakIndexPtr>> PublisherLogReader::read_peak_index(PeakIndexKind kind,
+                                                               std::uint64_t version) {
   if (version == 0) {
     co_return std::make_shared<const PeakIndex>();
   }
-  if (PeakIndexPtr cached = peak_indexes_.find_value(version)) {
+  if (PeakIndexPtr cached = peak_indexes_.find_value({kind, version})) {
     co_return cached;
   }
-  TRAFMAT_CO_ASSIGN(PublisherRecord record, co_await read_record(version, true));
-  const auto index = std::make_shared<const PeakIndex>(std::move(record.peak_index));
-  peak_indexes_.insert_value(version, index, index->capacity() * sizeof(PeakSpan));
+  Result<PublisherRecord> record = co_await read_record(version, true);
+  if (!record) {
+    // Without a late index, the main one still states that its intervals are skipped.
+    const bool is_optional =
+        kind == PeakIndexKind::kLate && record.error().code == ErrorCode::kDataLoss;
+    co_return is_optional ? Error{ErrorCode::kExpired, record.error().message} : record.error();
+  }
+  const auto index = std::make_shared<const PeakIndex>(std::move(record->get_index(kind)));
+  peak_indexes_.insert_value({kind, version}, index, index->capacity() * sizeof(PeakSpan));
   co_return index;
 }
 
 Task<Result<StepPeaks>> PublisherLogReader::read_step_peaks(const Frontier& frontier,
-                                                            std::vector<UnixMicros> times,
-                                                            bool omits_old_clocks) {
+                                                            std::vector<UnixMicros> times) {
   std::vector<TimeRange> discarded_times(frontier.rollbacks.size());
   std::ranges::transform(frontier.rollbacks, discarded_times.begin(), &FeedRollback::time);
-  return collect_step_peaks(std::bind_front(&PublisherLogReader::read_peak_index, this),
-                            frontier.peak_index_version, std::move(times),
-                            std::move(discarded_times), omits_old_clocks);
+  const auto collect_peaks = [&](PeakIndexKind kind, std::uint64_t version) {
+    return collect_step_peaks(std::bind_front(&PublisherLogReader::read_peak_index, this, kind),
+                              version, times, discarded_times);
+  };
+  TRAFMAT_CO_ASSIGN(StepPeaks peaks,
+                    co_await collect_peaks(PeakIndexKind::kMain, frontier.peak_index_version));
+  TRAFMAT_CO_ASSIGN(StepPeaks late,
+                    co_await collect_peaks(PeakIndexKind::kLate, frontier.late_index_version));
+  for (std::size_t index = 0; index < peaks.steps.size(); ++index) {
+    // The main index counts each late interval as skipped, also one that a rollback has discarded.
+    Peaks& step = peaks.steps[index];
+    step.skipped_cut_count -= std::min(step.skipped_cut_count, late.steps[index].cut_count);
+    late.steps[index].skipped_cut_count = 0;
+    step += late.steps[index];
+  }
+  co_return peaks;
 }
 
 Task<Result<CutSummaryPtr>> PublisherLogReader::read_summary(std::uint64_t version, Cut cut) {

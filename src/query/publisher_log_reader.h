@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <utility>
 
 #include "log/log_service.h"
 #include "query/frontier.h"
@@ -37,24 +38,22 @@ class PublisherLogReader {
   // Returns null if no summary of `cut` is stored where `hint` says.
   Task<Result<CutSummaryPtr>> find_summary(Cut cut, StoredSummaryHint hint);
 
-  // `version` is a peak_index_version or a children_version. The index of 0 is empty.
-  Task<Result<PeakIndexPtr>> read_peak_index(std::uint64_t version);
-
-  // As collect_step_peaks, for the intervals that `frontier` has. `frontier` need not outlive it.
-  Task<Result<StepPeaks>> read_step_peaks(const Frontier& frontier, std::vector<UnixMicros> times,
-                                          bool omits_old_clocks = false);
+  // As collect_step_peaks, for the intervals of both indexes of `frontier`.
+  Task<Result<StepPeaks>> read_step_peaks(const Frontier& frontier, std::vector<UnixMicros> times);
 
   // `version` must be committed and not 0. Bypasses the cache.
   Task<Result<PublisherRecord>> read_record(std::uint64_t version, bool is_complete);
 
  private:
+  // `version` is the index's version in a frontier, or a children_version. The index of 0 is empty.
+  Task<Result<PeakIndexPtr>> read_peak_index(PeakIndexKind kind, std::uint64_t version);
   Task<Result<CutSummaryPtr>> read_summary(std::uint64_t version, Cut cut);
   Task<Result<FrontierPtr>> search_frontier(UnixMicros time, std::uint64_t later_version);
   Task<Result<std::uint64_t>> find_archive_version(Cut cut);
 
   LogService& logs_;
   LruCache<std::uint64_t, FrontierPtr> frontiers_;
-  LruCache<std::uint64_t, PeakIndexPtr> peak_indexes_;
+  LruCache<std::pair<PeakIndexKind, std::uint64_t>, PeakIndexPtr> peak_indexes_;
 };
 
 }  // namespace trafmat

@@ -52,7 +52,8 @@ PublisherState::PublisherState(const PublisherConfig& config, FrontierPtr publis
       tracker_(config),
       sealed_pacer_(FrontierKind::kSealed, config),
       open_pacer_(FrontierKind::kOpen, config),
-      archiver_(*published_) {
+      archiver_(*published_),
+      peak_writer_(published_->gauges, now.monotonic) {
   if (has_new_retirement_or_rollback(*published_)) {
     sealed_pacer_.request_candidate();
   }
@@ -216,8 +217,8 @@ std::optional<PublisherRecord> PublisherState::build_record() {
   decide_membership(next);
   // Summaries, peaks and silence share the sealed frontier's next record if there will be one.
   if (is_needed || !sealed_pacer_.is_lagging()) {
-    is_needed |= archiver_.has_summaries() || !new_peak_intervals_.empty();
-    write_peak_intervals(next, record);
+    is_needed |= archiver_.has_summaries();
+    is_needed |= peak_writer_.write_peaks(now_.monotonic, next, record);
     archiver_.write_summaries(next, summaries);
     update_silence(next);
   }
@@ -239,23 +240,6 @@ std::optional<PublisherRecord> PublisherState::build_record() {
                            .activation_time = get_activation_time(time, now_)};
   record.frontier = pending_->frontier;
   return record;
-}
-
-void PublisherState::write_peak_intervals(Frontier& next, PublisherRecord& record) {
-  if (new_peak_intervals_.empty()) {
-    return;
-  }
-  // The index of one record is in order of time, so an interval after a clock correction waits.
-  std::vector<PeakSpan> intervals;
-  do {
-    intervals.push_back(new_peak_intervals_.front().first);
-    record.peak_cursors = std::move(new_peak_intervals_.front().second);
-    new_peak_intervals_.pop_front();
-  } while (!new_peak_intervals_.empty() &&
-           new_peak_intervals_.front().first.time.from >= intervals.back().time.to);
-  peak_index_ = append_peak_intervals(
-      std::move(peak_index_), std::exchange(next.peak_index_version, next.version), intervals);
-  record.peak_index = peak_index_;
 }
 
 void PublisherState::write_rollbacks(Frontier& next) {

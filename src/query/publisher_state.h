@@ -2,7 +2,6 @@
 
 #include <array>
 #include <cstdint>
-#include <deque>
 #include <map>
 #include <optional>
 #include <random>
@@ -12,6 +11,7 @@
 #include "cluster/placement/placement.h"
 #include "query/frontier.h"
 #include "query/frontier_pacer.h"
+#include "query/peak_writer.h"
 #include "query/tail_tracker.h"
 #include "query/window_archiver.h"
 
@@ -61,12 +61,8 @@ class PublisherState {
   void complete_archive_evaluation(int level, const Result<CutSummaryPtr>& result);
   void confirm_commit();
 
-  // `index` is that of the published frontier. Call it once, before add_peak_interval.
-  void set_peak_index(PeakIndex index) { peak_index_ = std::move(index); }
-  // Stores `interval`, and the `cursors` that follow it, in a coming record.
-  void add_peak_interval(const PeakSpan& interval, PeakCursors cursors) {
-    new_peak_intervals_.emplace_back(interval, std::move(cursors));
-  }
+  // Its inputs are stored in a coming record.
+  [[nodiscard]] PeakWriter& get_peak_writer() { return peak_writer_; }
 
   // Call after any input, and at get_wakeup_time().
   [[nodiscard]] PublisherActions take_actions();
@@ -96,7 +92,6 @@ class PublisherState {
   void activate_due_record();
   void update_lag();
   [[nodiscard]] std::optional<PublisherRecord> build_record();
-  void write_peak_intervals(Frontier& next, PublisherRecord& record);
   void write_rollbacks(Frontier& next);
   void decide_membership(Frontier& next) const;
   void announce_membership(Frontier& next);
@@ -124,8 +119,7 @@ class PublisherState {
   FrontierPacer sealed_pacer_;
   FrontierPacer open_pacer_;
   WindowArchiver archiver_;
-  PeakIndex peak_index_;
-  std::deque<std::pair<PeakSpan, PeakCursors>> new_peak_intervals_;
+  PeakWriter peak_writer_;
   std::vector<FeedRollback> new_rollbacks_;
 };
 

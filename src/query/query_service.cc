@@ -145,7 +145,6 @@ class QueryService::State {
   ResponseMemory response_memory;
   PublisherLogReader publisher_log;
   FrontierClient frontiers;
-  TrafficMetricsExporter traffic_metrics{frontiers, publisher_log};
   SelectorResolver resolver;
   TimeRangeResolver time_ranges;
   SummaryProvider summaries;
@@ -256,7 +255,7 @@ Task<QueryStatus> QueryService::get_status() {
 }
 
 Task<> QueryService::export_metrics(Metrics& metrics) {
-  return run_on(state_->executor, state_->traffic_metrics.export_metrics(metrics));
+  return run_on(state_->executor, export_traffic_metrics(state_->frontiers, metrics));
 }
 
 }  // namespace trafmat

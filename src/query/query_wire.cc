@@ -27,10 +27,11 @@ Ranking decode_ranking(const wire::QueryRanking& message) {
   return ranking;
 }
 
-std::array<std::uint64_t, kStoredLevelCount> decode_level_values(
+template <int kSize>
+std::array<std::uint64_t, kSize> decode_array(
     const google::protobuf::RepeatedField<std::uint64_t>& field) {
-  std::array<std::uint64_t, kStoredLevelCount> values = {};
-  std::copy_n(field.begin(), std::min(field.size(), kStoredLevelCount), values.begin());
+  std::array<std::uint64_t, kSize> values = {};
+  std::copy_n(field.begin(), std::min(field.size(), kSize), values.begin());
   return values;
 }
 
@@ -77,6 +78,19 @@ Error make_format_error(std::uint64_t version) {
                     version - 1, kRecordFormatVersion);
 }
 
+Result<PeakIndex> decode_peak_index(const google::protobuf::RepeatedPtrField<std::string>& field,
+                                    std::uint64_t version) {
+  PeakIndex index;
+  for (const std::string& bytes : field) {
+    wire::PeakSpan span;
+    if (!span.ParseFromString(bytes)) {
+      return make_format_error(version);
+    }
+    index.push_back(decode_peak_span(span));
+  }
+  return index;
+}
+
 Result<wire::PublisherRecord> parse_record(std::string_view bytes, std::uint64_t version) {
   wire::PublisherRecord message;
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
@@ -93,6 +107,11 @@ wire::Frontier to_wire(const Frontier& frontier) {
   message.set_version(frontier.version);
   message.set_time(frontier.time);
   message.set_id(frontier.id);
+  message.set_late_index_version(frontier.late_index_version);
+  *message.mutable_deferred_intervals() = to_wire(frontier.deferred_intervals);
+  message.mutable_gauge_values()->Assign(frontier.gauges.values.begin(),
+                                         frontier.gauges.values.end());
+  message.set_abandoned_interval_count(frontier.gauges.abandoned_interval_count);
   message.set_peak_index_version(frontier.peak_index_version);
   for (const FeedFrontier& feed : frontier.feeds) {
     wire::FeedFrontier& entry = *message.add_feeds();
@@ -143,12 +162,17 @@ wire::Frontier to_wire(const Frontier& frontier) {
 }
 
 FrontierPtr from_wire(const wire::Frontier& message) {
-  Frontier frontier{.version = message.version(),
-                    .time = message.time(),
-                    .archived_window_counts = decode_level_values(message.archived_window_counts()),
-                    .now_summary_versions = decode_level_values(message.now_summary_versions()),
-                    .peak_index_version = message.peak_index_version(),
-                    .id = message.id()};
+  Frontier frontier{
+      .version = message.version(),
+      .time = message.time(),
+      .archived_window_counts = decode_array<kStoredLevelCount>(message.archived_window_counts()),
+      .now_summary_versions = decode_array<kStoredLevelCount>(message.now_summary_versions()),
+      .peak_index_version = message.peak_index_version(),
+      .id = message.id(),
+      .late_index_version = message.late_index_version(),
+      .deferred_intervals = from_wire(message.deferred_intervals()),
+      .gauges = {decode_array<kPeakMetrics.size()>(message.gauge_values()),
+                 message.abandoned_interval_count()}};
   frontier.feeds.reserve(message.feeds_size());
   for (const wire::FeedFrontier& entry : message.feeds()) {
     frontier.feeds.push_back(
@@ -279,6 +303,17 @@ LogRecord encode_publisher_record(const PublisherRecord& record) {
   for (const PeakSpan& span : record.peak_index) {
     message.add_peak_index(encode_peak_span(span));
   }
+  for (const PeakSpan& span : record.late_index) {
+    message.add_late_index(encode_peak_span(span));
+  }
+  for (const IntervalCut& cut : record.deferred_intervals) {
+    wire::IntervalCut& entry = *message.add_deferred_intervals();
+    entry.set_from(cut.time.from);
+    entry.set_to(cut.time.to);
+    entry.set_earliest_time(cut.earliest_time);
+    entry.set_rollback_version(cut.rollback_version);
+    *entry.mutable_cut() = to_wire(CutSummary{.windows = cut.windows});
+  }
   for (const auto& [feed, cursor] : record.peak_cursors) {
     wire::PeakCursor& entry = *message.add_peak_cursors();
     entry.set_feed(feed);
@@ -317,12 +352,13 @@ Result<PublisherRecord> decode_publisher_record(const LogRecord& record, bool is
       }
       decoded.summaries.push_back(from_wire(summary));
     }
-    for (const std::string& bytes : message.peak_index()) {
-      wire::PeakSpan span;
-      if (!span.ParseFromString(bytes)) {
-        return make_format_error(version);
-      }
-      decoded.peak_index.push_back(decode_peak_span(span));
+    TRAFMAT_ASSIGN(decoded.peak_index, decode_peak_index(message.peak_index(), version));
+    TRAFMAT_ASSIGN(decoded.late_index, decode_peak_index(message.late_index(), version));
+    for (const wire::IntervalCut& entry : message.deferred_intervals()) {
+      decoded.deferred_intervals.push_back({{entry.from(), entry.to()},
+                                            entry.earliest_time(),
+                                            entry.rollback_version(),
+                                            from_wire(entry.cut())->windows});
     }
     for (const wire::PeakCursor& entry : message.peak_cursors()) {
       decoded.peak_cursors[entry.feed()] = {

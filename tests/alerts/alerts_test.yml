@@ -184,3 +184,14 @@ tests:
           - exp_labels: { feed: "2", severity: critical }
             exp_annotations: { summary: Feed 2 lost packets in the last 10 minutes }
       - { eval_time: 15m, alertname: TrafmatPacketsLost, exp_alerts: [] }
+  - name: One skipped interval raises an alert
+    interval: 1m
+    input_series:
+      - { series: trafmat_traffic_skipped_intervals, values: 0 0 1 0 }
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: TrafmatPeaksSkipped
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: "Intervals are not evaluated yet, so the traffic alerts are late" }
+      - { eval_time: 3m, alertname: TrafmatPeaksSkipped, exp_alerts: [] }

@@ -2,7 +2,6 @@
 
 import gzip
 import os
-import re
 import subprocess
 import time
 from collections.abc import Callable
@@ -10,31 +9,12 @@ from pathlib import Path
 
 import pytest
 from harness.cluster import Cluster
-from harness.collection import open_collector, run_collect, wait_for_seen_packets, write_input
+from harness.collection import open_collector, wait_for_seen_packets, write_input
 from harness.processes import BINARY, is_sanitizer_build, wait_until
 from harness.reference import make_headers
 from known_issues.expected_failures import check_promise, expect_slow_failure
 from promises.machine import Machine, build_shim
 from system.test_repeated_inputs import make_hdr_records
-
-
-@expect_slow_failure("an interval in which a feed's sampling rate changed has no packet counts")
-def test_gauges_include_an_interval_in_which_the_sampling_rate_changed(
-        start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
-    def read_gauge(name: str) -> float:
-        text = cluster.api.request("GET", "/metrics").body.decode()
-        return sum(map(float, re.findall(f"^trafmat_traffic_{name} (.*)", text, re.MULTILINE)))
-
-    cluster = start_cluster(node_count=1, feed_count=1)
-    time.sleep(5.1 - time.time() % 5)  # Both files must be in one interval.
-    for rate in (1, 2):
-        path = tmp_path / f"{rate}.hdr"
-        path.write_bytes(make_hdr_records(1000 * rate, 1000 * (rate + 1)))
-        run_collect(cluster, "--sampling-rate", rate, path)
-    wait_until(lambda: read_gauge("unique_links"))
-
-    packet_count = read_gauge("max_destination_packets")
-    check_promise(packet_count >= 1000, packet_count)
 
 
 @expect_slow_failure("a compressed member is sent only after its checksum is verified")

@@ -65,14 +65,21 @@ def check_interval_coverage(steps, last_event, model):
     covered_count = sum(
         step["peaks"]["valid_packets"]["value"] for step in steps if step["peak_cuts"])
     valid_count = sum(content.count_valid_before(content.length) for content in model.contents)
-    is_complete = not any(step["skipped_peak_cuts"] for step in steps) and all(
+    may_skip = model.has_retention and any(step["skipped_peak_cuts"] for step in steps)
+    is_complete = not may_skip and all(
         end + offset < last_event["end"] for _, end, offset in model.clock.skews)
     if covered_count > valid_count or is_complete and covered_count < valid_count:
         yield Violation("peaks", f"intervals have {covered_count=} of {valid_count=}", last_event)
 
 
+def is_evaluated_late(earlier, later):
+    """Tells whether the steps differ by skipped intervals that were evaluated between them."""
+    late_count = later["peak_cuts"] - earlier["peak_cuts"]
+    return 0 < late_count == earlier["skipped_peak_cuts"] - later["skipped_peak_cuts"]
+
+
 def check_interval_peaks(events, model):
-    """An interval never changes, and equals the range that has its times and its packet count."""
+    """An evaluated interval never changes, and equals the range of its times and packet count."""
     ranges = {
         (answer["from"], answer["to"], answer["valid_packets"]): answer
         for event in select_events(events, "range", endpoint="query", status=200)
@@ -83,7 +90,11 @@ def check_interval_peaks(events, model):
         for step in (point["step"] for point in json.loads(event["body"])["points"]):
             if not step["peak_cuts"] + step["skipped_peak_cuts"]:
                 continue
-            if steps.setdefault(step["from"], step) != step:
+            earlier, first_end = steps.setdefault(step["from"], (step, event["end"]))
+            if is_evaluated_late(earlier, step):
+                steps[step["from"]] = step, event["end"]
+            elif earlier != step and not (
+                    event["begin"] < first_end and is_evaluated_late(step, earlier)):
                 yield Violation("peaks", f"the interval from={step['from']} has changed", event)
             total = step["peaks"]["valid_packets"]
             answer = total and ranges.get((total["from"], total["to"], total["value"]))
@@ -91,7 +102,8 @@ def check_interval_peaks(events, model):
                                   for name, peak in step["peaks"].items()):
                 yield Violation("peaks", f"{step} differs from its time range", event)
     if responses and select_events(events, "final"):
-        yield from check_interval_coverage(list(steps.values()), responses[-1], model)
+        yield from check_interval_coverage(
+            [step for step, _ in steps.values()], responses[-1], model)
 
 
 def check_peaks(events, model, oracle):

@@ -54,6 +54,14 @@ def expire_time(time):
         expired=make_query(28, {"error": "expired"}, 410, at=format_time(time)))
 
 
+def make_skipped_intervals(events, time):
+    """Returns a history at `time` in which the second interval is skipped."""
+    event = copy.deepcopy(events["interval_peaks"]) | {"begin": time, "end": time + 0.5}
+    step = event["body"]["points"][1]["step"]
+    step.update(peak_cuts=0, skipped_peak_cuts=1, peaks=dict.fromkeys(step["peaks"]))
+    return event
+
+
 def omit_retired_feed(acknowledgement_time, included_time=None):
     """Feed 4 is retired in [6, 6.5], and only an answer at included_time has its window 0."""
     def modify(events):
@@ -184,6 +192,11 @@ MODIFICATIONS = {
         "intervals_omit_a_packet": add_to_field(
             "interval_peaks", "body", "points", 1, "step", "peaks", "valid_packets", "value",
             amount=-1),
+        "interval_stays_skipped": lambda events: events.update(
+            interval_peaks=make_skipped_intervals(events, 20)),
+        "evaluated_interval_becomes_skipped": lambda events: events.update(
+            skipped=make_skipped_intervals(events, 21),
+            evaluated=events["interval_peaks"] | {"begin": 22, "end": 23}),
         "skipped_window_is_not_stated": set_fields(
             "window_peaks", "body", "points", 1, "step", skipped_windows=0),
         "window_peak_is_too_low": add_to_field(
@@ -251,6 +264,14 @@ def test_concurrent_answers_may_have_either_order(named_events):
 
 def test_latest_may_precede_an_earlier_now_of_uneven_feeds(named_events):
     assert not find_violated_promises(named_events, set_fields("all_latest", begin=5.6, end=5.9))
+
+
+def test_skipped_interval_may_be_evaluated_later(named_events):
+    def modify(events):
+        events["skipped"] = make_skipped_intervals(events, 19)
+        events["evaluated"] = events.pop("interval_peaks")
+
+    assert not find_violated_promises(named_events, modify)
 
 
 def test_time_during_a_recovery_may_expire(named_events):

@@ -86,7 +86,7 @@ class RangeAnalyst(TimeClient):
                 self.query_interval_and_its_range])()
 
     def has_every_interval(self, feed_statuses):
-        """Tells whether the intervals have every packet, or state that they omit some.
+        """Tells whether the intervals have every packet, or state that they omit expired ones.
 
         After a clock was far ahead, the remaining intervals are too distant to wait for.
         """
@@ -103,7 +103,9 @@ class RangeAnalyst(TimeClient):
         if max(times) > format_time(history.unix_origin + history.get_time() + MAX_WAIT_SECONDS):
             return True
         valid_count = sum(feed["valid_packets"] for feed in feed_statuses)
-        return any(step["skipped_peak_cuts"] for step in steps) or valid_count <= sum(
+        if any(step["skipped_peak_cuts"] for step in steps):
+            return any(feed.get("retention_floor") for feed in feed_statuses)
+        return valid_count <= sum(
             step["peaks"]["valid_packets"]["value"] for step in steps if step["peak_cuts"])
 
 

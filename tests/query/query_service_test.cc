@@ -834,6 +834,134 @@ TEST(QueryServiceTest, GaugesCountTheIntervalsThatAreOverdue) {
   cluster.evaluator.is_paused = false;
 }
 
+// Returns -1 if the gauge trafmat_traffic_`name` is absent.
+double read_traffic_gauge(QueryCluster& cluster, NodeId node, const std::string& name) {
+  Metrics metrics;
+  cluster.nodes.get_node(node).run_blocking(cluster.get_service(node).export_metrics(metrics));
+  const std::string text = metrics.serialize_text();
+  const std::string prefix = "\ntrafmat_traffic_" + name + " ";
+  const std::size_t offset = text.find(prefix);
+  return offset == std::string::npos ? -1 : std::stod(text.substr(offset + prefix.size()));
+}
+
+struct IntervalTotals {
+  std::int64_t cut_count = 0;
+  std::int64_t skipped_count = 0;
+  std::int64_t packet_count = 0;  // Over the steps' peaks.
+};
+
+IntervalTotals sum_intervals(QueryCluster& cluster, const std::string& step = "200ms") {
+  IntervalTotals totals;
+  const json::value history = cluster.get_answer("history?from=-95s&step=" + step);
+  for (const json::value& point : history.at("points").as_array()) {
+    totals.cut_count += point.at_pointer("/step/peak_cuts").as_int64();
+    totals.skipped_count += point.at_pointer("/step/skipped_peak_cuts").as_int64();
+    if (const json::value& peak = point.at_pointer("/step/peaks/valid_packets"); !peak.is_null()) {
+      totals.packet_count += peak.at("value").as_int64();
+    }
+  }
+  return totals;
+}
+
+// Appends a frame to feed 0, and waits until its interval is skipped.
+void append_skipped_interval(QueryCluster& cluster, std::uint64_t packet_count) {
+  const std::int64_t skipped_count = sum_intervals(cluster).skipped_count;
+  cluster.append_packets(0, packet_count);
+  ASSERT_TRUE(wait_until([&] { return sum_intervals(cluster).skipped_count > skipped_count; }));
+}
+
+TEST(QueryServiceTest, FailedIntervalsAreEvaluatedLaterByTheNextPublisher) {
+  QueryCluster cluster({}, {.publisher = {.peak_interval = 200ms}});
+  cluster.evaluator.is_failing = true;
+  for (const std::uint64_t packet_count : {1000, 7000, 2000}) {
+    append_skipped_interval(cluster, packet_count);
+  }
+  const NodeId publisher = cluster.nodes.wait_until_converged()->publisher;
+  const NodeId node = (publisher + 1) % 3;
+  EXPECT_TRUE(
+      wait_until([&] { return read_traffic_gauge(cluster, node, "skipped_intervals") == 3; }));
+  cluster.nodes.stop_node(publisher);
+  cluster.evaluator.is_failing = false;
+
+  ASSERT_TRUE(wait_until([&] { return sum_intervals(cluster).skipped_count == 0; }));
+  EXPECT_EQ(sum_intervals(cluster).packet_count, 10'000);
+  EXPECT_EQ(sum_intervals(cluster, "1h").cut_count, 3);
+  EXPECT_TRUE(
+      wait_until([&] { return read_traffic_gauge(cluster, node, "skipped_intervals") == 0; }));
+  EXPECT_TRUE(
+      wait_until([&] { return read_traffic_gauge(cluster, node, "valid_packets") == 7000; }));
+}
+
+TEST(QueryServiceTest, LateIntervalsSurviveARestart) {
+  QueryCluster cluster({.node_count = 1}, {.publisher = {.peak_interval = 200ms}});
+  for (int round = 1; round <= 2; ++round) {
+    cluster.evaluator.is_failing = true;
+    append_skipped_interval(cluster, 1000);
+    cluster.evaluator.is_failing = false;
+    ASSERT_TRUE(wait_until([&] { return sum_intervals(cluster).skipped_count == 0; }));
+    cluster.nodes.stop_node(0);
+    cluster.nodes.start_node(0);
+    EXPECT_EQ(sum_intervals(cluster).packet_count, round * 1000);
+  }
+}
+
+TEST(QueryServiceTest, IntervalsThatIngestOvertookAreEvaluatedLater) {
+  QueryCluster cluster({.node_count = 1}, {.publisher = {.peak_interval = 200ms}});
+  cluster.evaluator.is_paused = true;  // Blocks the recorder in the first frame's interval.
+  constexpr std::int64_t kFrameCount = 8;
+  constexpr auto kFrameSize = static_cast<std::int64_t>(get_window_size(kMaxLevel));
+  for (int index = 0; index < kFrameCount; ++index) {
+    cluster.append_packets(0, kFrameSize);
+    std::this_thread::sleep_for(200ms);  // Each frame has its own interval.
+  }
+  cluster.evaluator.is_paused = false;
+
+  EXPECT_TRUE(
+      wait_until([&] { return sum_intervals(cluster).packet_count == kFrameCount * kFrameSize; }));
+  EXPECT_EQ(sum_intervals(cluster).skipped_count, 0);
+}
+
+TEST(QueryServiceTest, DeferredIntervalWhosePacketsExpireStaysSkippedAndBlocksNoOther) {
+  QueryCluster cluster(
+      {.node_count = 1,
+       .log = {.feed_retention = {.max_bytes = 1}, .retention_delay = 0s, .segment_bytes = 1}},
+      {.publisher = {.peak_interval = 200ms}});
+  cluster.evaluator.is_failing = true;
+  append_skipped_interval(cluster, get_window_size(kMaxLevel));
+  ASSERT_TRUE(wait_until([&] {
+    append_skipped_interval(cluster, get_window_size(kMaxLevel));
+    return cluster.wait_for_writer(0)->get_tail().valid_floor > 0;
+  }));
+  append_skipped_interval(cluster, 1000);
+  cluster.evaluator.is_failing = false;
+
+  EXPECT_TRUE(wait_until([&] { return sum_intervals(cluster).packet_count % kWindow == 1000; }));
+  EXPECT_GE(sum_intervals(cluster).skipped_count, 1);
+  EXPECT_TRUE(wait_until([&] { return read_traffic_gauge(cluster, 0, "skipped_intervals") >= 1; }));
+}
+
+TEST(QueryServiceTest, IntervalInWhichASamplingRateChangesHasPacketPeaks) {
+  QueryCluster cluster({.node_count = 1}, {.publisher = {.peak_interval = 200ms}});
+  cluster.evaluator.is_paused = true;  // The next frames wait for one interval.
+  cluster.append_packets(0, 1);
+  const UnixMicros time = get_unix_micros() + 200'000;
+  std::uint64_t valid_end = 1;
+  for (const auto& [rate, packet_count] : {std::pair(10, 3), {1000, 5}, {10, 7}}) {
+    wire::FeedCheckpoint checkpoint;
+    checkpoint.mutable_totals()->set_sampling_rate(rate);
+    checkpoint.mutable_totals()->set_sampling_begin(
+        std::exchange(valid_end, valid_end + packet_count));
+    cluster.append_packets(0, packet_count, time, checkpoint.SerializeAsString());
+  }
+  cluster.evaluator.is_paused = false;
+
+  ASSERT_TRUE(wait_until([&] { return sum_intervals(cluster).packet_count == 5101; }));
+  EXPECT_EQ(sum_intervals(cluster).skipped_count, 0);
+  EXPECT_EQ(get_recent_peak(cluster, "valid_packets").at("mixed_rates"), true);
+  // FakeEvaluator ranks one destination with 2 packets in every cut.
+  EXPECT_EQ(get_recent_peak(cluster, "max_destination_packets").at("value"), 2 * (10 + 1000 + 10));
+}
+
 TEST(QueryServiceTest, IntervalOfMixedSamplingRatesHasPacketPeaks) {
   QueryCluster cluster({.node_count = 1, .feed_count = 2}, {.publisher = {.peak_interval = 1s}});
   wire::FeedCheckpoint sampled;

@@ -2,9 +2,11 @@ import csv
 import io
 import ipaddress
 import re
+import time
 
 import numpy as np
 import trafmat
+from harness.collection import run_collect
 from harness.processes import run_trafmat, wait_until
 from harness.reference import anonymize_addresses, compute_metrics, make_headers
 
@@ -71,3 +73,36 @@ def test_short_scan_is_found_later_through_every_interface(start_cluster):
         assert [row["peak_fan_out_address"] for row in rows if row["peak_fan_out"]] == [scanner]
     for parameters in ("feeds=0", "group=24", "peaks=windows", "level=17&peaks=intervals&feeds=0"):
         assert cluster.api.request("GET", f"/v1/history?{parameters}").status == 400
+
+
+def test_gauges_include_an_interval_in_which_the_sampling_rate_changed(start_cluster, tmp_path):
+    def read_gauges():
+        text = cluster.api.request("GET", "/metrics").body.decode()
+        return {name: float(value) for name, value
+                in re.findall(r"^trafmat_traffic_(\w+) (.*)", text, re.MULTILINE)}
+
+    def collect_files(attempt):
+        """Returns whether both files are in one interval, which a stalled host can prevent."""
+        time.sleep(5.1 - time.time() % 5)
+        start_time = time.time()
+        for rate in (1, 2):
+            headers = make_headers(2 * attempt + rate, 1000 << 2 * attempt, invalid_share=0)
+            headers["destination"] = 1
+            path = tmp_path / f"{attempt}-{rate}.hdr"
+            path.write_bytes(headers.tobytes())
+            run_collect(cluster, "--sampling-rate", rate, path)
+        return time.time() // 5 == start_time // 5
+
+    cluster = start_cluster(node_count=1, feed_count=1)
+    attempt = next(attempt for attempt in range(5) if collect_files(attempt))
+
+    # The second file is sampled, so the total is between those of the first and of both.
+    file_size = 1000 << 2 * attempt
+    gauges = wait_until(
+        lambda: (gauges := read_gauges()).get("valid_packets", 0) > file_size and gauges)
+    assert gauges["max_destination_packets"] == gauges["valid_packets"]
+    assert gauges["skipped_intervals"] == 0
+    points = cluster.api.get_json("/v1/history", **{"from": "-1m", "step": "5s"})["points"]
+    peak = find_highest_peak(points, "valid_packets")
+    assert (peak["value"], peak["mixed_rates"]) == (gauges["valid_packets"], True)
+    assert not any(point["step"]["skipped_peak_cuts"] for point in points)
