@@ -22,6 +22,9 @@ only times that nobody has asked for get 410.
 
 **Cost:** those times include the idle time before the stop, and a follower's `from` or a listing's bound in them gets 410 too.
 
+**Missed at first:** a truncation of the publisher's log made every feed that is added later count as cut back to 0, since a lost feed may have had its number. After an
+ordinary loss of etcd, such a feed would have refused the cursors that programs build. The promise check showed it. Only a recovery that can lose a feed now has that effect.
+
 ## Credentials
 
 A revocation after the backup is on no restored disk. `--restore` therefore takes a current table or revokes everything. It refuses a table with a lower

@@ -9,7 +9,8 @@ import pytest
 import trafmat
 from harness.api import Api
 from harness.cluster import Cluster
-from harness.processes import run_trafmat
+from harness.processes import run_trafmat, wait_until
+from harness.reference import make_headers
 from system.test_forced_takeover import (
     check_cursor_is_rewound, format_current_time, list_followed_indexes, send_windows,
     strip_frontier)
@@ -142,6 +143,25 @@ def test_one_copied_disk_needs_no_restore(start_cluster, tmp_path):
     send_windows(cluster, 0, range(1, 2))
 
     assert list_followed_indexes(cluster, cursor) == [1]
+
+
+@pytest.mark.parametrize("is_restore", [False, True])
+def test_feed_added_after_recoveries_counts_as_lost_only_after_a_restore(start_cluster, is_restore):
+    cluster = start_cluster(node_count=1)
+    credentials = Path(cluster.nodes[0]["data_directory"], "credentials.json")
+    for options in (["--restore", "--credentials", credentials] * is_restore, []):
+        delete_etcd(cluster)
+        run_trafmat("recover", "--data-dir", cluster.directory, *options)
+        cluster.start()
+
+    assert cluster.api.request("PUT", "/v1/feeds/1").status == 200
+    cluster.api.send_headers(1, make_headers(0, 2 << 17, invalid_share=0))
+    wait_until(lambda: cluster.api.request("GET", "/v1/query?level=18&feeds=1").status == 200)
+
+    if is_restore:
+        check_cursor_is_rewound(cluster, "17,1:1", [0, 1])
+    else:
+        assert list_followed_indexes(cluster, "17,1:1") == [1]
 
 
 def test_cursor_from_after_an_undetected_rollback_skips_no_window(start_cluster, tmp_path):

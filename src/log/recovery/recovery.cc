@@ -477,24 +477,24 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
     }
   }
   const UnixMicros now = get_unix_micros();
-  // A feed that is added later may have existed on the missing disks, or before an earlier
-  // recovery.
+  const bool may_lose_feeds = origin == DiskOrigin::kBackup || missing.size() > 1;
   plan.initial_head.epoch = select_recovered_epoch(0, now);
-  plan.initial_head.record_truncation();
   plan.history.added_feed_epoch = plan.initial_head.epoch;
   // The first takeover of an added feed discards its segments from before an accepted loss. Any
   // other segment with records still proves that its disk is ahead of etcd.
   // loss_epoch never decreases, even if the clock does, because it orders the disks' histories.
-  const Epoch loss_epoch = std::max(missing.size() > 1 ? plan.initial_head.epoch : 0,
-                                    find_accepted_loss_epoch(inventories));
+  const Epoch loss_epoch =
+      std::max(may_lose_feeds ? plan.initial_head.epoch : 0, find_accepted_loss_epoch(inventories));
   plan.history.accepted_loss_epoch = loss_epoch;
   if (loss_epoch != 0) {
+    // A feed that is added later may have existed before that loss.
+    plan.initial_head.record_truncation();
     plan.initial_head.newest_segment.epoch = std::min(loss_epoch, plan.initial_head.epoch) - 1;
   }
   for (const LogId log : list_logs(placement)) {
     LogHead& head = plan.logs[log].head;
     head.epoch = select_recovered_epoch(head.epoch, now);
-    if (origin == DiskOrigin::kBackup || missing.size() > 1 || truncated_logs.contains(log)) {
+    if (may_lose_feeds || truncated_logs.contains(log)) {
       head.record_truncation();
     }
   }
