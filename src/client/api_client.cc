@@ -40,16 +40,6 @@ Error parse_error_body(unsigned status, std::string_view body) {
   }
 }
 
-// Does not wait for the results. Lookups that exceed kConnectTimeout then run concurrently, instead
-// of each starting with the attempt on its node.
-Task<Status> start_lookups(std::vector<std::string> addresses) {
-  for (const std::string& address : addresses) {
-    TRAFMAT_CO_ASSIGN(const HostPort host_port, parse_host_port(address));
-    std::ignore = co_await resolve_address(host_port, Clock::now());
-  }
-  co_return Status();
-}
-
 }  // namespace
 
 Result<std::unique_ptr<ApiClient>> ApiClient::create(const ClusterFile& cluster, std::string token,
@@ -111,7 +101,9 @@ Status ApiClient::call_nodes(const ApiRequest& request, const BodyConsumer& cons
       return status;
     }
     if (status.error().code == ErrorCode::kTimeout) {
-      std::ignore = runtime_.run_blocking(start_lookups(addresses_));
+      // Lookups that exceed kConnectTimeout then run concurrently, instead of each starting with
+      // the attempt on its node.
+      std::ranges::for_each(addresses_, prefetch_address);
     }
     const bool is_refused = responses[addresses_.front()].refusal.has_value();
     const TimePoint now = Clock::now();

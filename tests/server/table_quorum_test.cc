@@ -135,7 +135,7 @@ class TableSimulation {
 
   // A message is lost if `receiver` has restarted, because its connection has ended.
   void send_message(NodeId sender, NodeId receiver, int start_count,
-                    std::function<void()> handler) {
+                    const std::function<void()>& handler) {
     if (nodes_[sender].side != nodes_[receiver].side || (has_message_loss_ && draw_below(8) == 0)) {
       return;
     }
@@ -148,7 +148,8 @@ class TableSimulation {
   }
 
   // `handler` runs on `peer`, and returns what `caller` does with the response.
-  void call_node(NodeId caller, NodeId peer, std::function<std::function<void()>()> handler) {
+  void call_node(NodeId caller, NodeId peer,
+                 const std::function<std::function<void()>()>& handler) {
     const int caller_start_count = nodes_[caller].start_count;
     send_message(caller, peer, nodes_[peer].start_count,
                  [=, this] { send_message(peer, caller, caller_start_count, handler()); });
