@@ -35,10 +35,11 @@ revision than the backup's, because the likeliest wrong file is the one that `in
 | Option | Verdict |
 |---|---|
 | Require `--restore` or its opposite | Breaks every documented command, and an operator who forgets the backup's age picks the wrong one. |
-| Record a directory's birth time in it | Misses the backups of earlier releases, and `rsync` into the existing directory. |
-| **Compare birth times with times that are already stored** | Chosen. No format changes but the inventory's. |
+| Compare the birth time of `segments/` with its last record's time | Built first, because it needs no new field. Wrong: an added node of an idle cluster has only repaired records, so `recover` refused it. `test_node_that_lost_its_disk_and_etcd_creates_no_second_cluster` showed that. |
+| **Save the birth time of `segments/` in `membership`, and compare that file's birth and modification times** | Chosen |
 
-`tar`, `cp -a` and `rsync -a` create `membership` after its modification time. `cp -r` creates `segments/` after its last record. `recover` refuses
+The first comparison finds any copy into a new directory. The second finds `tar`, `cp -a` and `rsync -a` also for the backups of earlier releases, and `rsync` into
+the existing directory. `recover` refuses
 if no present disk is an original. One copy among originals is the ordinary old disk. A
 [discarded attempt](bug-cursor-after-restored-backup.md) used birth times at each takeover, and punished every moved directory. Here a false positive costs one option on one command.
 

@@ -44,7 +44,8 @@ Result<DiskInventory> scan_node(const NodeConfig& config) {
   TRAFMAT_ASSIGN(DiskInventory inventory,
                  scan_disk(config.cluster.node_id, directory.get_segment_directory(),
                            directory.get_membership_file(), compute_key_fingerprint(key)));
-  inventory.is_copied = is_copied_directory(directory, inventory.copies);
+  inventory.is_copied =
+      inventory.membership && is_copied_directory(directory, *inventory.membership);
   inventory.tables =
       read_saved_tables(directory.get_credentials_file(), directory.get_feed_names_file());
   return inventory;

@@ -1,14 +1,10 @@
 #include "cli/restored_backup.h"
 
-#include <algorithm>
-
 #include "capture/files/file_status.h"
 #include "common/file.h"
 
 namespace trafmat {
 namespace {
-
-constexpr std::int64_t kNanosPerMicro = 1000;
 
 CredentialTable find_newest_table(const std::vector<TableSnapshot>& snapshots) {
   CredentialTable newest;
@@ -53,19 +49,16 @@ Result<CredentialTable> replace_credentials(CredentialTable table, const std::st
 
 }  // namespace
 
-bool is_copied_directory(const DataDirectory& directory, const std::vector<CopyState>& copies) {
+bool is_copied_directory(const DataDirectory& directory, const SavedMembership& membership) {
   // A program that preserves modification times creates each file after that time.
   if (const Result<FileStatus> file = read_file_status(directory.get_membership_file());
       file && file->id.get_birth_time() > file->modification_time) {
     return true;
   }
-  // Any other one creates the directory after its last record.
-  UnixMicros last_time = 0;
-  for (const CopyState& copy : copies) {
-    last_time = std::max(last_time, copy.extent.last_time);
-  }
+  // Any program but an update in place creates another directory.
   const Result<FileStatus> segments = read_file_status(directory.get_segment_directory());
-  return last_time != 0 && segments && segments->id.get_birth_time() / kNanosPerMicro > last_time;
+  return segments && membership.directory_birth_time != 0 &&
+         segments->id.get_birth_time() != membership.directory_birth_time;
 }
 
 Status RestoredCredentials::replace_tables(std::vector<TableSnapshot>& snapshots) const {

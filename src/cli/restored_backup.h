@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "log/replica/replica_messages.h"
+#include "log/recovery/saved_membership.h"
 #include "server/credential_table.h"
 #include "server/data_directory.h"
 #include "server/table_snapshot.h"
@@ -12,10 +12,10 @@
 // What `trafmat recover` does about data directories that come from a backup.
 namespace trafmat {
 
-// Whether `directory`, which holds `copies`, was created by copying files. Returns false for a
+// Whether `directory`, which holds `membership`, was created by copying files. Returns false for a
 // block-level copy, and on a file system without birth times.
 [[nodiscard]] bool is_copied_directory(const DataDirectory& directory,
-                                       const std::vector<CopyState>& copies);
+                                       const SavedMembership& membership);
 
 // The credentials that replace those of a backup. At most one of the two paths is set.
 struct RestoredCredentials {

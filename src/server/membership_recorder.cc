@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "capture/files/file_status.h"
 #include "server/status/cluster_status.h"
 
 namespace trafmat {
@@ -25,6 +26,12 @@ SavedMembership list_nodes(const Placement& placement) {
     }
   }
   return membership;
+}
+
+// Returns 0 if it is unknown.
+std::int64_t read_birth_time(const std::filesystem::path& path) {
+  const Result<FileStatus> status = read_file_status(path);
+  return status ? status->id.get_birth_time() : 0;
 }
 
 // Whether an earlier disk of this node may have had copies that this one lacks.
@@ -52,6 +59,7 @@ MembershipRecorder::MembershipRecorder(ClusterView& cluster, LogService& logs,
       store_(store),
       disk_thread_(disk_thread),
       path_(std::move(path)),
+      directory_birth_time_(read_birth_time(store.get_config().directory)),
       is_repair_pending_(may_lack_copies(cluster, store, previous)),
       was_member_(previous && previous->has_node(cluster.get_node_id())) {}
 
@@ -78,6 +86,7 @@ Status MembershipRecorder::write_if_changed() {
   current.is_repair_pending = is_repair_pending_;
   current.history = cluster_.get_etcd_history();
   current.incarnation = cluster_.get_incarnation();
+  current.directory_birth_time = directory_birth_time_;
   for (const NodeInfo& node : placement->nodes) {
     if (node.incarnation != 0) {
       current.node_incarnations[node.id] = node.incarnation;

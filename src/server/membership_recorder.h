@@ -39,6 +39,7 @@ class MembershipRecorder {
   const SegmentStore& store_;
   WorkerPool& disk_thread_;
   std::filesystem::path path_;
+  std::int64_t directory_birth_time_;
   std::atomic<bool> is_repair_pending_;
   std::atomic<bool> is_repair_unrecorded_ = is_repair_pending_.load();
   // These three are confined to disk_thread_.

@@ -42,6 +42,7 @@ wire::log::SavedMembership to_wire(const SavedMembership& membership) {
   message.set_incarnation(membership.incarnation);
   message.mutable_node_incarnations()->insert(membership.node_incarnations.begin(),
                                               membership.node_incarnations.end());
+  message.set_directory_birth_time(membership.directory_birth_time);
   for (const FeedInfo& feed : membership.feeds) {
     wire::log::SavedFeed& entry = *message.add_feeds();
     entry.set_id(feed.id);
@@ -66,7 +67,8 @@ SavedMembership from_wire(const wire::log::SavedMembership& message) {
       .history = decode_history(message.history()),
       .incarnation = message.incarnation(),
       .node_incarnations = {message.node_incarnations().begin(), message.node_incarnations().end()},
-      .feeds = std::move(feeds)};
+      .feeds = std::move(feeds),
+      .directory_birth_time = message.directory_birth_time()};
 }
 
 Status write_membership(const std::filesystem::path& path, const SavedMembership& membership) {

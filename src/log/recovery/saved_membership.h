@@ -27,6 +27,8 @@ struct SavedMembership {
   Incarnation incarnation = 0;                      // Of the process that saved this.
   std::map<NodeId, Incarnation> node_incarnations;  // Of the nodes that have joined.
   std::vector<FeedInfo> feeds;  // Only their ids, is_initial and is_retired are set.
+  // Of the segment directory, in nanoseconds since 1970. 0 if it is unknown, as before 0.4.0.
+  std::int64_t directory_birth_time = 0;
 
   [[nodiscard]] bool has_node(NodeId node) const;
 
