@@ -18,7 +18,8 @@ struct InitCommand {
         ->delimiter(',')
         ->required();
     command
-        .add_option("--etcd-hosts", options.etcd_hosts, "etcd members (default: the first 3 hosts)")
+        .add_option("--etcd-hosts", options.etcd_hosts,
+                    "etcd members (default: the first 3 distinct hosts)")
         ->delimiter(',');
     command.add_option("--feeds", options.feed_count, "Number of feeds; each gets a credential")
         ->check(CLI::Range(1U, kMaxFeedCount))

@@ -1,1 +1,2 @@
-trafmat_add_library(cluster trafmat_rpc trafmat_protocol absl::random_random absl::strings)
+trafmat_add_library(cluster trafmat_rpc trafmat_protocol absl::flat_hash_map absl::flat_hash_set
+                    absl::random_random absl::strings)

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "cluster/cluster_view.h"
+#include "cluster/placement/failure_domains.h"
 #include "common/future.h"
 #include "protocol/explore.pb.h"
 
@@ -75,13 +76,22 @@ RpcResult<wire::AuditCompareResponse> compare_local_records(
   return response;
 }
 
-// Returns the first eligible nodes in cyclic id order from `origin`, which created the record: its
-// replicas, and then the spare ones.
-std::vector<NodeId> select_replicas(const Placement& placement, NodeId origin) {
+// Returns the replicas of a record that `origin` created, and then the spare ones. They are the
+// first eligible nodes in cyclic id order from `origin`, beginning with one of each failure domain.
+std::vector<NodeId> select_replicas(const Placement& placement, const FailureDomains& domains,
+                                    NodeId origin) {
   std::vector<NodeId> nodes = placement.get_eligible_nodes();
   std::ranges::rotate(nodes, std::ranges::lower_bound(nodes, origin));
-  nodes.resize(std::min(nodes.size(), placement.get_replica_count() + kSpareReplicaCount));
-  return nodes;
+  const std::size_t limit =
+      std::min(nodes.size(), placement.get_replica_count() + kSpareReplicaCount);
+  std::vector<NodeId> replicas = domains.select_one_per_domain(nodes);
+  replicas.resize(std::min(replicas.size(), limit));
+  for (auto node = nodes.begin(); replicas.size() < limit; ++node) {
+    if (std::ranges::count(replicas, *node) == 0) {
+      replicas.push_back(*node);
+    }
+  }
+  return replicas;
 }
 
 Status check_copy_count(std::size_t copy_count, std::size_t required_count,
@@ -161,20 +171,25 @@ Task<Status> AuditLog::confirm_copies(PlacementPtr placement) {
                       has_records_ = !result || !result->empty();
                       return result;
                     }));
+  const FailureDomains domains(*placement);
   Status status;
   for (const auto& [origin, digest] : digests) {
-    const std::vector<NodeId> replicas = select_replicas(*placement, origin);
-    const std::size_t required_count = std::max(
-        std::min(replicas.size(), placement->get_replica_count()), placement->get_write_quorum());
-    std::size_t copy_count = 0;
-    for (auto replica = replicas.begin(); replica != replicas.end() && copy_count < required_count;
-         ++replica) {
+    const std::vector<NodeId> replicas = select_replicas(*placement, domains, origin);
+    const std::size_t required_count =
+        std::max(std::min(domains.count_domains(replicas), placement->get_replica_count()),
+                 placement->get_write_quorum());
+    std::vector<NodeId> holders;
+    for (auto replica = replicas.begin();
+         replica != replicas.end() && holders.size() < required_count; ++replica) {
+      if (domains.shares_domain(holders, *replica)) {
+        continue;
+      }
       if (*replica == cluster_.get_node_id() ||
           co_await complete_replica(*replica, origin, digest)) {
-        ++copy_count;
+        holders.push_back(*replica);
       }
     }
-    status = status ? check_copy_count(copy_count, required_count, "") : status;
+    status = status ? check_copy_count(holders.size(), required_count, "") : status;
   }
   co_return status;
 }
@@ -227,25 +242,30 @@ Task<Status> AuditLog::append_event(boost::json::object event) {
   request.set_record(encode_audit_record(record));
 
   const PlacementPtr placement = cluster_.get_placement();
-  const std::vector<NodeId> replicas = select_replicas(*placement, cluster_.get_node_id());
+  const FailureDomains domains(*placement);
+  std::vector<NodeId> candidates = select_replicas(*placement, domains, cluster_.get_node_id());
   const std::size_t quorum = placement->get_write_quorum();
-  std::size_t copy_count = 0;
+  std::vector<NodeId> holders;
   std::string cause;
-  for (auto replica = replicas.begin(); replica != replicas.end() && copy_count < quorum;) {
+  while (!candidates.empty() && holders.size() < quorum) {
+    std::vector<NodeId> targets = domains.select_one_per_domain(candidates);
+    targets.resize(std::min(targets.size(), placement->get_replica_count() - holders.size()));
     std::vector<Task<RpcResult<wire::AuditAppendResponse>>> calls;
-    while (replica != replicas.end() &&
-           copy_count + calls.size() < std::max(placement->get_replica_count(), quorum)) {
-      calls.push_back(cluster_.call(*replica++, kAppendAuditMethod, request));
+    for (const NodeId target : targets) {
+      calls.push_back(cluster_.call(target, kAppendAuditMethod, request));
+      std::erase(candidates, target);
     }
-    for (const auto& response : co_await gather_results(std::move(calls))) {
-      if (response) {
-        ++copy_count;
+    const auto responses = co_await gather_results(std::move(calls));
+    for (std::size_t index = 0; index < targets.size(); ++index) {
+      if (responses[index]) {
+        holders.push_back(targets[index]);
       } else {
-        cause = response.error().message;
+        cause = responses[index].error().message;
       }
     }
+    std::erase_if(candidates, [&](NodeId node) { return domains.shares_domain(holders, node); });
   }
-  co_return check_copy_count(copy_count, quorum, cause);
+  co_return check_copy_count(holders.size(), quorum, cause);
 }
 
 Task<AuditPage> AuditLog::read_page(AuditCursor& cursor) {

@@ -72,7 +72,8 @@ Task<RpcResult<wire::BatchDecision>> FrameAppender::append_frame(
       co_return response;
     }
     frame.request.clear_receipts();
-    const Error error{ErrorCode::kUnavailable, "the holder of a part has restarted or is draining"};
+    const Error error{ErrorCode::kUnavailable,
+                      "the holder of a part has restarted, is draining or has changed its host"};
     if (!should_retry(error)) {
       co_return error;
     }

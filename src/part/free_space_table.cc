@@ -48,7 +48,9 @@ PartLayoutPtr FreeSpaceTable::adjust_weights(PartLayoutPtr layout, TimePoint now
     return layout;
   }
 
-  PartLayout adjusted{.placement_version = layout->placement_version, .nodes = layout->nodes};
+  PartLayout adjusted{.placement_version = layout->placement_version,
+                      .nodes = layout->nodes,
+                      .domains = layout->domains};
   std::size_t node_count =
       std::ranges::count_if(adjusted.nodes, [](const PartNode& node) { return node.weight > 0; });
   for (const auto& [usable_bytes, id] : spaces) {

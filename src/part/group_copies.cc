@@ -28,6 +28,14 @@ GroupCopies::PartMask GroupCopies::get_parts(NodeId node) const {
   return holding == holdings_.end() ? 0 : holding->parts;
 }
 
+GroupCopies::PartMask GroupCopies::get_domain_parts(NodeId node) const {
+  PartMask parts = 0;
+  for (const Holding& holding : holdings_) {
+    parts |= domains_->get_domain(holding.node) == domains_->get_domain(node) ? holding.parts : 0;
+  }
+  return parts;
+}
+
 GroupCopies::PartMask GroupCopies::get_remaining_parts(
     const std::vector<NodeId>& lost_nodes) const {
   PartMask parts = 0;
@@ -44,6 +52,14 @@ bool GroupCopies::survives_loss(const std::vector<NodeId>& lost_nodes) const {
 std::vector<NodeId> GroupCopies::list_nodes() const {
   std::vector<NodeId> nodes(holdings_.size());
   std::ranges::transform(holdings_, nodes.begin(), &Holding::node);
+  return nodes;
+}
+
+std::vector<NodeId> GroupCopies::list_domain_nodes(NodeId node) const {
+  std::vector<NodeId> nodes = list_nodes();
+  std::erase_if(nodes, [&](NodeId other) {
+    return domains_->get_domain(other) != domains_->get_domain(node);
+  });
   return nodes;
 }
 
@@ -65,12 +81,19 @@ std::optional<std::vector<NodeId>> GroupCopies::find_fatal_loss(int max_count) c
       }
     }
   }
+  if (max_count >= 2 && domains_->has_shared_domain()) {
+    for (const Holding& holding : holdings_) {
+      if (lost_nodes = list_domain_nodes(holding.node); !survives_loss(lost_nodes)) {
+        return lost_nodes;
+      }
+    }
+  }
   return std::nullopt;
 }
 
 int GroupCopies::get_tolerance() const {
   const auto lost_nodes = find_fatal_loss(2);
-  return lost_nodes ? static_cast<int>(lost_nodes->size()) - 1 : 2;
+  return lost_nodes ? std::min(static_cast<int>(lost_nodes->size()) - 1, 1) : 2;
 }
 
 }  // namespace trafmat

@@ -33,7 +33,9 @@ HolderTable::HolderTable(FeedId feed, Epoch epoch, const LogConfig& config,
 
 void HolderTable::set_placement(PlacementPtr placement) {
   const PlacementPtr previous = std::exchange(placement_, std::move(placement));
-  if (previous && previous->get_replica_count() < placement_->get_replica_count()) {
+  const FailureDomains previous_domains = std::exchange(domains_, FailureDomains(*placement_));
+  if (previous && (previous->get_replica_count() < placement_->get_replica_count() ||
+                   previous_domains != domains_)) {
     report_change(/*affects_settled=*/true);
   }
   for (const NodeInfo& node : placement_->nodes) {
@@ -310,8 +312,9 @@ std::uint64_t HolderTable::hash_conditions(const std::vector<NodeId>& nodes) con
   std::vector<std::uint64_t> fields{static_cast<std::uint64_t>(get_required_tolerance())};
   for (const NodeId node : nodes) {
     const Condition& condition = holders_.at(node).condition;
-    fields.insert(fields.end(), {node, condition.incarnation, condition.corrupt_count,
-                                 condition.has_failed_disk, condition.is_draining});
+    fields.insert(fields.end(),
+                  {node, domains_.get_domain(node), condition.incarnation, condition.corrupt_count,
+                   condition.has_failed_disk, condition.is_draining});
   }
   return XXH3_64bits(fields.data(), fields.size() * sizeof(std::uint64_t));
 }

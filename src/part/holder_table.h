@@ -34,6 +34,7 @@ class HolderTable {
 
   void set_placement(PlacementPtr placement);
   [[nodiscard]] const Placement& get_placement() const { return *placement_; }
+  [[nodiscard]] const FailureDomains& get_domains() const { return domains_; }
   [[nodiscard]] int get_required_tolerance() const;
 
   // Call it periodically. It notices lost nodes, and with `should_poll` asks the nodes that have
@@ -104,6 +105,7 @@ class HolderTable {
   Callbacks callbacks_;
   RequestStamp stamp_;
   PlacementPtr placement_;
+  FailureDomains domains_;            // Of placement_.
   std::map<NodeId, Holder> holders_;  // Keeps the nodes that have left the placement.
   bool sends_checkpoints_ = false;
 };

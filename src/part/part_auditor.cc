@@ -224,7 +224,8 @@ void PartAuditor::handle_listings(ManifestBatch batch,
   const std::uint64_t floor = environment_.get_extent().floor;
   std::erase_if(batch.manifests,
                 [&](const ManifestPtr& manifest) { return manifest->valid.end <= floor; });
-  RepairPlan plan = plan_repairs(batch.manifests, listings, holders_.get_required_tolerance());
+  RepairPlan plan = plan_repairs(batch.manifests, listings, holders_.get_domains(),
+                                 holders_.get_required_tolerance());
   const bool has_postponed_repair = postpone_failing_repairs(plan.repairs);
 
   ledger_.clear_range(range);

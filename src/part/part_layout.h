@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/placement/failure_domains.h"
 #include "cluster/placement/placement.h"
 #include "common/clock.h"
 #include "common/result.h"
@@ -33,7 +34,7 @@ struct PartNode {
 };
 
 // How to split frames, and where to send their parts. Any layout is safe: an outdated one only
-// makes holders forward tiles that they do not own. Immutable.
+// makes holders forward tiles that they do not own, or the leader ask for other parts. Immutable.
 struct PartLayout {
   // Returns kInvalidArgument unless the tiles of message.nodes() are disjoint and complete.
   static Result<std::shared_ptr<const PartLayout>> parse(const wire::PartLayout& message);
@@ -43,6 +44,7 @@ struct PartLayout {
 
   std::uint64_t placement_version = 0;
   std::vector<PartNode> nodes;
+  FailureDomains domains;
   std::optional<TileSplitter> splitter;  // One tile set per node that has tiles.
   std::size_t min_split_bytes = 0;       // A smaller frame stays whole.
 };

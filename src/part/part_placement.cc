@@ -1,6 +1,7 @@
 #include "part/part_placement.h"
 
 #include <algorithm>
+#include <numeric>
 #include <optional>
 #include <utility>
 
@@ -11,9 +12,10 @@ namespace trafmat {
 namespace {
 
 // A group leaves one node unused, which takes a part that is late.
-PartGrouping choose_grouping(std::size_t data_part_count, std::size_t node_count) {
-  const std::size_t width =
-      std::clamp<std::size_t>(node_count - kParityPartCount - 1, 1, kMaxGroupDataPartCount);
+PartGrouping choose_grouping(std::size_t data_part_count, std::size_t node_count,
+                             std::size_t group_capacity) {
+  const std::size_t width = std::clamp<std::size_t>(
+      std::min(node_count - 1, group_capacity) - kParityPartCount, 1, kMaxGroupDataPartCount);
   return {static_cast<std::uint32_t>(data_part_count),
           static_cast<std::uint32_t>((data_part_count + width - 1) / width)};
 }
@@ -38,17 +40,52 @@ std::optional<std::size_t> find_owner(const TileSet& tiles,
 
 }  // namespace
 
+std::size_t get_group_capacity(std::span<const PartNode* const> nodes,
+                               const FailureDomains& domains) {
+  std::vector<NodeId> ids(nodes.size());
+  std::ranges::transform(nodes, ids.begin(), &PartNode::id);
+  return domains.count_selectable_nodes(ids, kParityPartCount);
+}
+
+std::vector<std::size_t> order_parts_by_domain(std::span<const TileSet> part_tiles,
+                                               const PartLayout& layout) {
+  std::vector<std::size_t> order(part_tiles.size());
+  std::iota(order.begin(), order.end(), 0);
+  if (!layout.domains.has_shared_domain()) {
+    return order;
+  }
+  std::vector<const PartNode*> nodes(layout.nodes.size());
+  std::ranges::transform(layout.nodes, nodes.begin(), [](const PartNode& node) { return &node; });
+  std::map<DomainId, std::size_t> first_indexes;
+  std::vector<std::size_t> ranks = order;
+  for (const std::size_t index : order) {
+    if (const std::optional<std::size_t> owner = find_owner(part_tiles[index], nodes)) {
+      ranks[index] = first_indexes.try_emplace(layout.domains.get_domain(nodes[*owner]->id), index)
+                         .first->second;
+    }
+  }
+  std::ranges::sort(order, {}, [&](std::size_t index) { return std::pair(ranks[index], index); });
+  return order;
+}
+
 PartPlacement::PartPlacement(std::span<const TileSet> part_tiles,
-                             std::vector<const PartNode*> nodes, std::uint64_t seed)
+                             std::vector<const PartNode*> nodes, const FailureDomains& domains,
+                             std::uint64_t seed)
     : nodes_(std::move(nodes)), random_(seed) {
-  TRAFMAT_CHECK(nodes_.size() >= kMinGroupNodeCount && !part_tiles.empty());
-  grouping_ = choose_grouping(part_tiles.size(), nodes_.size());
+  const std::size_t group_capacity = get_group_capacity(nodes_, domains);
+  TRAFMAT_CHECK(group_capacity >= kMinGroupNodeCount && !part_tiles.empty());
+  grouping_ = choose_grouping(part_tiles.size(), nodes_.size(), group_capacity);
+  if (domains.has_shared_domain()) {
+    for (const PartNode* node : nodes_) {
+      node_domains_.push_back(domains.get_domain(node->id));
+    }
+  }
   first_nodes_.resize(grouping_.get_part_count());
   is_claimed_.resize(grouping_.group_count * nodes_.size());
   for (std::uint32_t index = 0; index < grouping_.data_part_count; ++index) {
     const std::optional<std::size_t> owner = find_owner(part_tiles[index], nodes_);
-    if (owner && claim_node(grouping_.get_group(index), *owner)) {
-      first_nodes_[index] = nodes_[*owner];
+    if (owner && is_available(grouping_.get_group(index), index, *owner)) {
+      first_nodes_[index] = claim_node(index, *owner);
     }
   }
   for (std::uint32_t index = 0; index < first_nodes_.size(); ++index) {
@@ -61,7 +98,7 @@ PartPlacement::PartPlacement(std::span<const TileSet> part_tiles,
 const PartNode* PartPlacement::choose_next_node(std::uint32_t index) {
   const std::uint32_t group = grouping_.get_group(index);
   const auto get_weight = [&](std::size_t node_index) {
-    return is_claimed_[(group * nodes_.size()) + node_index] ? 0 : nodes_[node_index]->weight;
+    return is_available(group, index, node_index) ? nodes_[node_index]->weight : 0;
   };
   std::size_t total_weight = 0;
   for (std::size_t node_index = 0; node_index < nodes_.size(); ++node_index) {
@@ -74,15 +111,30 @@ const PartNode* PartPlacement::choose_next_node(std::uint32_t index) {
   for (std::size_t draw = random_() % total_weight; draw >= get_weight(node_index);) {
     draw -= get_weight(node_index++);
   }
-  claim_node(group, node_index);
-  return nodes_[node_index];
+  return claim_node(index, node_index);
 }
 
-bool PartPlacement::claim_node(std::uint32_t group, std::size_t node_index) {
-  const std::size_t index = (group * nodes_.size()) + node_index;
-  const bool was_claimed = is_claimed_[index];
-  is_claimed_[index] = true;
-  return !was_claimed;
+// A manifest names one node per part, so a late part may move within a domain that is at its limit.
+bool PartPlacement::is_available(std::uint32_t group, std::uint32_t index,
+                                 std::size_t node_index) const {
+  if (is_claimed_[(group * nodes_.size()) + node_index]) {
+    return false;
+  }
+  if (node_domains_.empty()) {
+    return true;
+  }
+  const auto parts = domain_parts_.find({group, node_domains_[node_index]});
+  return parts == domain_parts_.end() || parts->second.size() < kParityPartCount ||
+         parts->second.contains(index);
+}
+
+const PartNode* PartPlacement::claim_node(std::uint32_t index, std::size_t node_index) {
+  const std::uint32_t group = grouping_.get_group(index);
+  is_claimed_[(group * nodes_.size()) + node_index] = true;
+  if (!node_domains_.empty()) {
+    domain_parts_[{group, node_domains_[node_index]}].insert(index);
+  }
+  return nodes_[node_index];
 }
 
 }  // namespace trafmat

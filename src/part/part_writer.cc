@@ -231,14 +231,20 @@ Task<Result<wire::FrameReceipts>> PartWriter::write_parts(
     PartLayoutPtr layout, std::span<const SharedBytes> split_parts) {
   // The order decides the groups. With a fixed one, the few nodes that share a group with a failed
   // node would serve all reads of its rebuild.
-  Attachments data_parts(split_parts.begin(), split_parts.end());
-  std::ranges::shuffle(data_parts, random_);
-  std::vector<TileSet> part_tiles;
+  Attachments shuffled_parts(split_parts.begin(), split_parts.end());
+  std::ranges::shuffle(shuffled_parts, random_);
+  std::vector<TileSet> shuffled_tiles;
   OffsetRange valid;
-  for (const SharedBytes& bytes : data_parts) {
+  for (const SharedBytes& bytes : shuffled_parts) {
     TRAFMAT_CO_ASSIGN(const PartView part, PartView::parse(bytes.span()));
-    part_tiles.push_back(part.tiles);
+    shuffled_tiles.push_back(part.tiles);
     valid = part.valid;
+  }
+  Attachments data_parts;
+  std::vector<TileSet> part_tiles;
+  for (const std::size_t index : order_parts_by_domain(shuffled_tiles, *layout)) {
+    data_parts.push_back(std::move(shuffled_parts[index]));
+    part_tiles.push_back(shuffled_tiles[index]);
   }
   layout = state_->free_space.adjust_weights(std::move(layout), Clock::now());
   // A failed attempt excludes a node from the next one, whose groups are therefore narrower.
@@ -248,12 +254,12 @@ Task<Result<wire::FrameReceipts>> PartWriter::write_parts(
   }
   for (std::string cause = "none";;) {
     std::erase_if(nodes, [&](const PartNode* node) { return !state_->is_usable(*node); });
-    if (nodes.size() < kMinGroupNodeCount) {
+    if (get_group_capacity(nodes, layout->domains) < kMinGroupNodeCount) {
       co_return make_error(ErrorCode::kUnavailable, "only {} nodes accept parts; last error: {}",
                            nodes.size(), cause);
     }
     const std::uint64_t number = random_();
-    PartPlacement placement(part_tiles, nodes, number);
+    PartPlacement placement(part_tiles, nodes, layout->domains, number);
     Attachments parts = co_await workers_.run(
         Priority::kIngest, [&] { return append_parity(data_parts, placement.get_grouping()); });
     const auto attempt = std::make_shared<Attempt>(state_, layout, std::move(placement), valid,

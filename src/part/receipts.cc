@@ -8,6 +8,7 @@
 
 #include "anonymize/key.h"
 #include "block/parity.h"
+#include "cluster/placement/failure_domains.h"
 #include "common/tile_runs.h"
 
 namespace trafmat {
@@ -78,14 +79,33 @@ Status check_group(const PartGrouping& grouping, std::uint32_t group,
   return {};
 }
 
+PartGrouping get_grouping(const wire::FrameReceipts& receipts) {
+  return {static_cast<std::uint32_t>(receipts.receipts_size() -
+                                     (kParityPartCount * receipts.group_count())),
+          receipts.group_count()};
+}
+
+bool survives_domain_loss(const wire::FrameReceipts& receipts, const FailureDomains& domains) {
+  const PartGrouping grouping = get_grouping(receipts);
+  for (std::uint32_t group = 0; domains.has_shared_domain() && group < grouping.group_count;
+       ++group) {
+    std::vector<NodeId> nodes;
+    for (const std::uint32_t index : grouping.list_members(group)) {
+      nodes.push_back(receipts.receipts(static_cast<int>(index)).node());
+    }
+    if (domains.count_selectable_nodes(nodes, kParityPartCount) < nodes.size()) {
+      return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 Result<Manifest> build_manifest(FeedId feed, const FrameView& tables,
                                 const wire::FrameReceipts& receipts) {
   const auto part_count = static_cast<std::uint32_t>(receipts.receipts_size());
-  const PartGrouping grouping{
-      static_cast<std::uint32_t>(part_count - (kParityPartCount * receipts.group_count())),
-      receipts.group_count()};
+  const PartGrouping grouping = get_grouping(receipts);
   if (tables.valid.empty() || !grouping.is_valid() || grouping.get_part_count() != part_count) {
     return make_error(ErrorCode::kInvalidArgument,
                       "part_count={} and group_count={} cannot hold packet_count={}", part_count,
@@ -130,7 +150,8 @@ bool are_receipts_current(FeedId feed, OffsetRange valid, const wire::FrameRecei
     }
     ++id.index;
   }
-  return true;
+  return !get_grouping(receipts).is_valid() ||
+         survives_domain_loss(receipts, FailureDomains(placement));
 }
 
 }  // namespace trafmat

@@ -22,7 +22,8 @@ void sign_receipt(const PartId& id, std::uint64_t valid_end, Incarnation incarna
 
 // Whether each receipt was signed for the frame at `valid` by the process of its node that
 // `placement` lists, and no node is draining. One that has restarted since may have an old disk,
-// and a drained one may be removed at once.
+// and a drained one may be removed at once. Also false if a failure domain of `placement` has more
+// than kParityPartCount parts of a group.
 [[nodiscard]] bool are_receipts_current(FeedId feed, OffsetRange valid,
                                         const wire::FrameReceipts& receipts,
                                         const Placement& placement);

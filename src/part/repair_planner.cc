@@ -29,17 +29,20 @@ using PartCopies = absl::InlinedVector<Copy, 2>;
 class GroupPlanner {
  public:
   GroupPlanner(const ManifestPtr& manifest, std::uint32_t group, std::span<const PartCopies> copies,
-               const Holders& holders, int required_tolerance, RepairPlan& plan)
+               const Holders& holders, const FailureDomains& domains, int required_tolerance,
+               RepairPlan& plan)
       : manifest_(manifest),
         members_(manifest->grouping.list_members(group)),
         copies_(copies),
         holders_(holders),
+        domains_(domains),
         required_tolerance_(required_tolerance),
         plan_(plan) {}
 
   void plan_group() {
     if (std::ranges::all_of(members_,
-                            [this](std::uint32_t index) { return is_unchanged(index); })) {
+                            [this](std::uint32_t index) { return is_unchanged(index); }) &&
+        is_within_domain_limit()) {
       for (const std::uint32_t index : members_) {
         plan_.settled_nodes.insert(manifest_->parts[index].node);
       }
@@ -73,8 +76,17 @@ class GroupPlanner {
            copies[0].role == HolderRole::kPermanent;
   }
 
+  // False for a manifest from before the nodes formed their current domains.
+  [[nodiscard]] bool is_within_domain_limit() const {
+    absl::InlinedVector<NodeId, kMaxGroupDataPartCount + kParityPartCount> nodes;
+    for (const std::uint32_t index : members_) {
+      nodes.push_back(manifest_->parts[index].node);
+    }
+    return domains_.count_selectable_nodes(nodes, kParityPartCount) == nodes.size();
+  }
+
   [[nodiscard]] GroupCopies collect_copies(HolderRole worst_role) const {
-    GroupCopies result(members_.size() - kParityPartCount);
+    GroupCopies result(members_.size() - kParityPartCount, domains_);
     for (std::size_t position = 0; position < members_.size(); ++position) {
       for (const Copy& copy : copies_[members_[position]]) {
         if (copy.is_findable && copy.role <= worst_role) {
@@ -133,8 +145,8 @@ class GroupPlanner {
         planned.add_copy(home, position);
       }
     }
-    const auto add_repair = [&](std::size_t position, const std::vector<NodeId>& excluded_nodes) {
-      const std::optional<NodeId> target = select_target(planned, position, excluded_nodes);
+    const auto add_repair = [&](std::size_t position, const std::vector<NodeId>& lost_nodes) {
+      const std::optional<NodeId> target = select_target(planned, position, lost_nodes);
       if (target) {
         planned.add_copy(*target, position);
         const std::uint64_t source_count =
@@ -153,7 +165,7 @@ class GroupPlanner {
         }
       }
     }
-    // Only a cluster that is narrower than the group needs further copies.
+    // A group needs further copies only if it is too wide for the nodes or for their domains.
     while (const auto lost_nodes = planned.find_fatal_loss(required_tolerance_)) {
       if (!add_repair(std::countr_one(planned.get_remaining_parts(*lost_nodes)), *lost_nodes)) {
         break;
@@ -161,15 +173,23 @@ class GroupPlanner {
     }
   }
 
-  // Prefers the nodes with the fewest parts of the group, and among those the manifest's node.
-  [[nodiscard]] std::optional<NodeId> select_target(
-      const GroupCopies& planned, std::size_t position,
-      const std::vector<NodeId>& excluded_nodes) const {
-    std::optional<std::tuple<int, bool, double, NodeId>> best;
+  // Prefers the domains below their limit, then the nodes with the fewest parts of the group, then
+  // the manifest's node.
+  [[nodiscard]] std::optional<NodeId> select_target(const GroupCopies& planned,
+                                                    std::size_t position,
+                                                    const std::vector<NodeId>& lost_nodes) const {
+    // More than two nodes are lost only with their domain.
+    const auto is_lost = [&](NodeId node) {
+      return std::cmp_greater(lost_nodes.size(), kFullTolerance)
+                 ? domains_.shares_domain(lost_nodes, node)
+                 : std::ranges::count(lost_nodes, node) > 0;
+    };
+    std::optional<std::tuple<bool, int, bool, double, NodeId>> best;
     for (const auto& [node, holder] : holders_) {
-      if (holder.target != nullptr && std::ranges::count(excluded_nodes, node) == 0) {
+      if (holder.target != nullptr && !is_lost(node)) {
         const std::array<std::uint64_t, 3> key = {manifest_->attempt, members_[position], node};
         const std::tuple rank{
+            std::cmp_greater_equal(std::popcount(planned.get_domain_parts(node)), kParityPartCount),
             std::popcount(planned.get_parts(node)), node != get_entry(position).node,
             holder.target->compute_rendezvous_cost(XXH3_64bits(key.data(), sizeof(key))), node};
         best = std::min(best.value_or(rank), rank);
@@ -182,6 +202,7 @@ class GroupPlanner {
   const std::vector<std::uint32_t> members_;
   const std::span<const PartCopies> copies_;
   const Holders& holders_;
+  const FailureDomains& domains_;
   const int required_tolerance_;
   RepairPlan& plan_;
 };
@@ -189,7 +210,7 @@ class GroupPlanner {
 }  // namespace
 
 RepairPlan plan_repairs(std::span<const ManifestPtr> manifests, const Holders& holders,
-                        int required_tolerance) {
+                        const FailureDomains& domains, int required_tolerance) {
   RepairPlan plan;
   std::vector<std::vector<PartCopies>> copies;
   for (const ManifestPtr& manifest : manifests) {
@@ -212,7 +233,8 @@ RepairPlan plan_repairs(std::span<const ManifestPtr> manifests, const Holders& h
   }
   for (std::size_t position = 0; position < manifests.size(); ++position) {
     for (std::uint32_t group = 0; group < manifests[position]->grouping.group_count; ++group) {
-      GroupPlanner(manifests[position], group, copies[position], holders, required_tolerance, plan)
+      GroupPlanner(manifests[position], group, copies[position], holders, domains,
+                   required_tolerance, plan)
           .plan_group();
     }
   }

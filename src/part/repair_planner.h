@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "cluster/placement/failure_domains.h"
 #include "cluster/placement/placement.h"
 #include "part/manifest.h"
 
@@ -42,7 +43,8 @@ struct PartRepair {
 };
 
 // The state of the groups that are not settled. A group is settled if each of its parts is on a
-// permanent node, and those nodes alone give it the required tolerance.
+// permanent node, and those nodes alone give it the required tolerance, which includes the loss of
+// one failure domain.
 struct GroupHealth {
   bool is_settled = true;
   int tolerance = kFullTolerance;  // The lowest; -1 if a group has too few trusted parts.
@@ -64,6 +66,6 @@ struct RepairPlan {
 // list the parts that intersect that range; a node that is not among them is lost.
 [[nodiscard]] RepairPlan plan_repairs(std::span<const ManifestPtr> manifests,
                                       const std::map<NodeId, HolderListing>& holders,
-                                      int required_tolerance);
+                                      const FailureDomains& domains, int required_tolerance);
 
 }  // namespace trafmat

@@ -30,6 +30,14 @@ Placement make_placement(std::uint32_t node_count) {
   return placement;
 }
 
+// Node i is on host i mod `host_count`.
+Placement assign_hosts(Placement placement, std::uint32_t host_count) {
+  for (NodeInfo& node : placement.nodes) {
+    node.rpc_address = fmt::format("host{}:{}", node.id % host_count, node.id);
+  }
+  return placement;
+}
+
 PartLayoutPtr make_layout(const Placement& placement) {
   return PartLayout::parse(make_part_layout(placement)).value();
 }
@@ -220,6 +228,54 @@ TEST_F(PartWriterTest, ReceiptsAreCurrentOnlyUnchangedAndForTheirFrameAndProcess
   EXPECT_FALSE(is_current(receipts));
 }
 
+TEST_F(PartWriterTest, ReceiptsAreNotCurrentIfAHostHasThreePartsOfAGroup) {
+  const wire::FrameReceipts receipts = write_frame().value();
+  Placement placement = placement_;
+  for (NodeInfo& node : placement.nodes) {
+    node.rpc_address = fmt::format("host{}:1", node.id);
+  }
+  const PartGrouping grouping = build_manifest(0, tables_, receipts)->grouping;
+  for (std::size_t count = 1; count <= 3; ++count) {
+    const auto index = static_cast<int>(grouping.list_members(0)[count - 1]);
+    placement.find_node(receipts.receipts(index).node())->rpc_address = "shared:1";
+    EXPECT_EQ(are_receipts_current(0, tables_.valid, receipts, placement), count < 3);
+  }
+}
+
+TEST(PartPlacementTest, EqualHostsKeepEachDataPartOnItsOwnerAndNoChoiceGivesOneThreeParts) {
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    std::mt19937 random(seed);
+    const std::uint32_t host_count = 3 + (random() % 5);
+    const PartLayoutPtr layout =
+        make_layout(assign_hosts(make_placement(host_count * (2 + (random() % 6))), host_count));
+    std::vector<const PartNode*> nodes;
+    for (const PartNode& node : layout->nodes) {
+      nodes.push_back(&node);
+    }
+    std::ranges::shuffle(nodes, random);
+    std::vector<TileSet> shuffled_tiles(nodes.size());
+    std::ranges::transform(nodes, shuffled_tiles.begin(), &PartNode::tiles);
+    std::vector<TileSet> part_tiles;
+    for (const std::size_t index : order_parts_by_domain(shuffled_tiles, *layout)) {
+      part_tiles.push_back(shuffled_tiles[index]);
+    }
+    PartPlacement placement(part_tiles, nodes, layout->domains, seed);
+    const PartGrouping grouping = placement.get_grouping();
+    for (std::uint32_t group = 0; group < grouping.group_count; ++group) {
+      std::map<NodeId, std::set<std::uint32_t>> parts_by_host;
+      for (const std::uint32_t index : grouping.list_members(group)) {
+        const PartNode* node = &placement.get_first_node(index);
+        EXPECT_TRUE(grouping.is_parity(index) || node->tiles == part_tiles[index]) << seed;
+        for (; node != nullptr; node = placement.choose_next_node(index)) {
+          std::set<std::uint32_t>& parts = parts_by_host[node->id % host_count];
+          parts.insert(index);
+          EXPECT_LE(parts.size(), kParityPartCount) << seed;
+        }
+      }
+    }
+  }
+}
+
 TEST(PartPlacementTest, NoChoiceGivesANodeTwoPartsOfOneGroup) {
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
     std::mt19937 random(seed);
@@ -235,7 +291,7 @@ TEST(PartPlacementTest, NoChoiceGivesANodeTwoPartsOfOneGroup) {
         nodes.push_back(&node);
       }
     }
-    PartPlacement placement(part_tiles, nodes, seed);
+    PartPlacement placement(part_tiles, nodes, layout->domains, seed);
     const PartGrouping grouping = placement.get_grouping();
     ASSERT_TRUE(grouping.is_valid());
     for (std::uint32_t group = 0; group < grouping.group_count; ++group) {

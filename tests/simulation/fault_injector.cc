@@ -44,7 +44,12 @@ void FaultInjector::stop_faults() {
   cluster_.publish_placement();
 }
 
-void FaultInjector::fail_node_permanently(NodeId node) {
+void FaultInjector::fail_host_permanently(NodeId node) {
+  for (NodeId other = 0; other < cluster_.scenario.node_count; ++other) {
+    if (other != node && cluster_.scenario.get_host(other) == cluster_.scenario.get_host(node)) {
+      cluster_.crash_node(other);
+    }
+  }
   using Self = FaultInjector;
   const auto [fault, is_detected] =
       simulator_.draw_element<std::pair<Fault, bool>>({{&Self::crash_node, true},

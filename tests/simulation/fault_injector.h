@@ -18,7 +18,8 @@ class FaultInjector {
   void stop_faults();
 
   // Crashes or pauses `node`, or makes its disk fail or stall, which no placement shows.
-  void fail_node_permanently(NodeId node);
+  // The other nodes of its host crash.
+  void fail_host_permanently(NodeId node);
 
  private:
   using Fault = void (FaultInjector::*)(NodeId node, Duration duration);

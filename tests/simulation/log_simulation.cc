@@ -18,8 +18,10 @@ using Problem = std::optional<std::string>;
 
 class LogSimulation {
  public:
-  LogSimulation(std::uint64_t seed, Defect defect, bool is_tracing)
-      : simulator_(seed, is_tracing), scenario_(draw_scenario(simulator_, defect)) {}
+  LogSimulation(std::uint64_t seed, Defect defect, bool is_tracing, bool shares_hosts = false)
+      : simulator_(seed, is_tracing),
+        scenario_(shares_hosts ? draw_shared_host_scenario(simulator_)
+                               : draw_scenario(simulator_, defect)) {}
 
   SimulationResult run_phases() {
     simulator_.trace_event("node_count={} segment_bytes={}", scenario_.node_count,
@@ -38,7 +40,7 @@ class LogSimulation {
     wait_until_solved(kRepairTimeout, [this] { return storage_.find_obsolete_copy(); });
     wait_for_acknowledgement();
     if (scenario_.node_count >= 3) {
-      fail_one_node();
+      fail_one_host();
     }
     storage_.check_reconstruction();
     return {simulator_.get_violation(), simulator_.get_coverage(), simulator_.get_schedule_hash()};
@@ -250,15 +252,15 @@ class LogSimulation {
     });
   }
 
-  // The log must serve although one node never returns. With full disks it must still serve reads.
-  void fail_one_node() {
+  // The log must serve although one host never returns. With full disks it must still serve reads.
+  void fail_one_host() {
     const bool fills_disks = simulator_.draw_boolean(0.3);
     for (NodeId node = 0; fills_disks && node < scenario_.node_count; ++node) {
       cluster_.get_disk(node).fill_for(kRepairTimeout);
       collector_.set_enabled(true);
       run_interval();
     }
-    faults_.fail_node_permanently(cluster_.draw_node());
+    faults_.fail_host_permanently(cluster_.draw_node());
     if (!fills_disks) {
       wait_for_acknowledgement();
     }
@@ -310,6 +312,10 @@ SimulationResult run_metadata_loss_simulation(std::uint64_t seed, bool keeps_nod
 
 SimulationResult run_incident_simulation(std::uint64_t seed, Incident incident, bool is_tracing) {
   return LogSimulation(seed, Defect::kNone, is_tracing).run_incident(incident);
+}
+
+SimulationResult run_shared_host_simulation(std::uint64_t seed, bool is_tracing) {
+  return LogSimulation(seed, Defect::kNone, is_tracing, /*shares_hosts=*/true).run_phases();
 }
 
 SimulationResult run_log_simulation(std::uint64_t seed, Defect defect, bool is_tracing) {

@@ -35,4 +35,7 @@ enum class Incident : std::uint8_t {
 SimulationResult run_incident_simulation(std::uint64_t seed, Incident incident,
                                          bool is_tracing = false);
 
+// As run_log_simulation, with several nodes per host.
+[[nodiscard]] SimulationResult run_shared_host_simulation(std::uint64_t seed, bool is_tracing);
+
 }  // namespace trafmat::simulation

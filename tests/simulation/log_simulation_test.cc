@@ -41,6 +41,16 @@ void expect_recovery(Incident incident, std::string_view situation) {
   EXPECT_TRUE(has_reached_situation) << situation;
 }
 
+TEST(LogSimulationTest, EveryQuorumSpansTwoHostsAndTheLogOutlastsOne) {
+  std::signal(SIGABRT, print_current_seed);
+  for (const std::uint64_t seed : list_seeds(200)) {
+    current_seed = seed;
+    EXPECT_EQ(run_shared_host_simulation(seed, std::getenv("TRAFMAT_TRACE") != nullptr).violation,
+              "")
+        << "seed=" << seed;
+  }
+}
+
 TEST(LogSimulationTest, CopiesThatAreCorruptInDifferentRecordsAreRepaired) {
   expect_recovery(Incident::kDisjointCorruption, "copy replaced in place");
 }

@@ -1,6 +1,7 @@
 #include "simulation/part_checker.h"
 
 #include <algorithm>
+#include <map>
 
 #include "block/parity.h"
 #include "storage/part_store.h"
@@ -39,6 +40,22 @@ void visit_groups(const PartCluster& cluster,
   }
 }
 
+// Returns the nodes of each host, or nothing if the cluster need not survive the loss of one.
+std::map<NodeId, std::uint32_t> list_host_nodes(const PartCluster& cluster) {
+  std::map<NodeId, std::uint32_t> nodes_by_host;
+  std::set<NodeId> permanent_hosts;
+  for (NodeId node = 0; node < cluster.nodes.size(); ++node) {
+    nodes_by_host[cluster.scenario.get_host(node)] |= 1U << node;
+    if (!cluster.draining_nodes.contains(node)) {
+      permanent_hosts.insert(cluster.scenario.get_host(node));
+    }
+  }
+  if (!cluster.has_addresses || permanent_hosts.size() < 3) {
+    nodes_by_host.clear();
+  }
+  return nodes_by_host;
+}
+
 }  // namespace
 
 void check_durability(const PartCluster& cluster) {
@@ -54,10 +71,16 @@ void check_status(const PartCluster& cluster, const LogStatus& status) {
   const std::uint32_t unlisted_nodes = ~make_mask(status.storing_nodes);
   const std::uint32_t critical_nodes = make_mask(status.critical_nodes);
   const auto node_count = static_cast<NodeId>(cluster.nodes.size());
+  const std::map<NodeId, std::uint32_t> nodes_by_host = list_host_nodes(cluster);
   visit_groups(cluster, [&](const Group& group, std::uint64_t offset) {
     const std::uint32_t drained_nodes = unlisted_nodes & make_mask(cluster.draining_nodes);
     simulator.check_condition(survives_loss(group, drained_nodes),
                               "the frame at {} needs a drained node", offset);
+    for (const auto& [host, nodes] : nodes_by_host) {
+      simulator.check_condition(status.degraded_segment_count > 0 ||
+                                    survives_loss(group, down_nodes | drained_nodes | nodes),
+                                "healthy, but the frame at {} needs host {}", offset, host);
+    }
     for (NodeId first = 0; first < node_count; ++first) {
       simulator.check_condition((critical_nodes >> first & 1) != 0 ||
                                     !survives_loss(group, down_nodes) ||

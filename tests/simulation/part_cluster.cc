@@ -48,12 +48,13 @@ void PartNodeState::remove_parts(std::span<const PartId> ids) {
   }
 }
 
-PartCluster::PartCluster(Simulator& run, PartDefect planted_defect)
+PartCluster::PartCluster(Simulator& run, PartDefect planted_defect, bool shares_hosts)
     : simulator(run),
       defect(planted_defect),
-      scenario(draw_scenario(run, Defect::kNone)),
+      scenario(shares_hosts ? draw_shared_host_scenario(run) : draw_scenario(run, Defect::kNone)),
       network(run, scenario),
-      nodes(run.draw_element({5, 5, 6, 7, 12})) {
+      nodes(shares_hosts ? scenario.node_count : run.draw_element<NodeId>({5, 5, 6, 7, 12})),
+      has_addresses(!shares_hosts || run.draw_boolean(0.5)) {
   for (PartNodeState& node : nodes) {
     node.start_process(1);
   }
@@ -64,6 +65,7 @@ void PartCluster::publish_placement() {
   Placement next{.version = placement->version + 1};
   for (NodeId id = 0; id < nodes.size(); ++id) {
     next.nodes.push_back({.id = id,
+                          .rpc_address = has_addresses ? scenario.get_rpc_address(id) : "",
                           .incarnation = nodes[id].incarnation,
                           .is_up = nodes[id].holder.has_value(),
                           .is_draining = draining_nodes.contains(id)});

@@ -56,7 +56,7 @@ struct SimulatedRecord {
 };
 
 struct PartCluster {
-  PartCluster(Simulator& run, PartDefect planted_defect);
+  PartCluster(Simulator& run, PartDefect planted_defect, bool shares_hosts);
 
   // Makes the placement state the truth.
   void publish_placement();
@@ -78,6 +78,7 @@ struct PartCluster {
   FreeSpaceTable free_space;  // Shared by the writers.
   PlacementPtr placement = std::make_shared<Placement>();
   bool is_placement_current = false;
+  bool has_addresses;                    // Without them, the placement shows no hosts.
   std::vector<SimulatedRecord> records;  // The committed ones.
   std::uint64_t floor = 0;
   std::uint64_t read_manifest_count = 0;  // By leaders that were not replaced yet.

@@ -19,8 +19,8 @@ constexpr std::size_t kMaxDamagedCount = 2;
 
 class PartSimulation {
  public:
-  PartSimulation(Simulator& simulator, PartDefect defect)
-      : simulator_(simulator), cluster_(simulator, defect) {
+  PartSimulation(Simulator& simulator, PartDefect defect, bool shares_hosts)
+      : simulator_(simulator), cluster_(simulator, defect, shares_hosts) {
     start_leader();
   }
 
@@ -28,6 +28,12 @@ class PartSimulation {
     repeat_action(cluster_.scenario.batch_interval * 3, [this] { write_frame(); });
     repeat_action(cluster_.scenario.fault_interval, [this] { inject_fault(); });
     repeat_action(4s, [this] { request_audits(); });
+    if (!cluster_.has_addresses) {
+      simulator_.schedule_event(kFaultPeriod / 2, [this] {
+        cluster_.has_addresses = true;
+        update_placement();
+      });
+    }
     for (Duration time{}; time < kFaultPeriod; time += 500ms) {
       simulator_.run_for(500ms);
       check_cluster();
@@ -283,9 +289,10 @@ class PartSimulation {
 
 }  // namespace
 
-SimulationResult run_part_simulation(std::uint64_t seed, PartDefect defect, bool is_tracing) {
+SimulationResult run_part_simulation(std::uint64_t seed, PartDefect defect, bool is_tracing,
+                                     bool shares_hosts) {
   Simulator simulator(seed, is_tracing);
-  PartSimulation(simulator, defect).run();
+  PartSimulation(simulator, defect, shares_hosts).run();
   return {.violation = simulator.get_violation(),
           .coverage = simulator.get_coverage(),
           .schedule_hash = simulator.get_schedule_hash()};

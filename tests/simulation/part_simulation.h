@@ -11,6 +11,7 @@ namespace trafmat::simulation {
 // is healthy again. Then the faults stop, and every group must become complete.
 [[nodiscard]] SimulationResult run_part_simulation(std::uint64_t seed,
                                                    PartDefect defect = PartDefect::kNone,
-                                                   bool is_tracing = false);
+                                                   bool is_tracing = false,
+                                                   bool shares_hosts = false);
 
 }  // namespace trafmat::simulation

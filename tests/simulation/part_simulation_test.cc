@@ -28,6 +28,16 @@ TEST(PartSimulationTest, GuaranteesHoldUnderRandomFaultsAndEveryGroupRecovers) {
   }
 }
 
+TEST(PartSimulationTest, HealthyGroupsSurviveTheLossOfAHost) {
+  const bool is_tracing = std::getenv("TRAFMAT_TRACE") != nullptr;
+  for (const std::uint64_t seed : list_seeds(200)) {
+    EXPECT_EQ(
+        run_part_simulation(seed, PartDefect::kNone, is_tracing, /*shares_hosts=*/true).violation,
+        "")
+        << "seed=" << seed;
+  }
+}
+
 TEST(PartSimulationTest, DownDrainingNodeWithRelocatedPartsIsNotDrained) {
   for (const std::uint64_t seed : {20776, 51094, 99285}) {
     EXPECT_EQ(run_part_simulation(seed).violation, "") << "seed=" << seed;

@@ -40,11 +40,12 @@ class FrameWrite : public std::enable_shared_from_this<FrameWrite> {
                       : simulator.count_situation("disk avoided for lack of space");
       part_tiles_.push_back(node.tiles);
     }
-    if (nodes.size() < kMinGroupNodeCount) {
+    const FailureDomains domains(*cluster_.placement);
+    if (get_group_capacity(nodes, domains) < kMinGroupNodeCount) {
       return submit_frame();
     }
     receipts_.set_attempt(simulator.draw_integer(1, UINT32_MAX));
-    placement_.emplace(part_tiles_, nodes, receipts_.attempt());
+    placement_.emplace(part_tiles_, nodes, domains, receipts_.attempt());
     receipts_.set_group_count(placement_->get_grouping().group_count);
     missing_count_ = placement_->get_grouping().get_part_count();
     for (std::uint32_t index = 0; index < placement_->get_grouping().get_part_count(); ++index) {

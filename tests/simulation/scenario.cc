@@ -36,4 +36,11 @@ Scenario draw_scenario(Simulator& simulator, Defect defect) {
           .triggered_fault_probability = simulator.draw_element({0.0, 0.03, 0.2})};
 }
 
+Scenario draw_shared_host_scenario(Simulator& simulator) {
+  Scenario scenario = draw_scenario(simulator, Defect::kNone);
+  scenario.node_count = simulator.draw_element<NodeId>({5, 6, 6, 7, 9, 12});
+  scenario.host_count = scenario.node_count == 5 ? 4 : simulator.draw_element<NodeId>({3, 3, 4});
+  return scenario;
+}
+
 }  // namespace trafmat::simulation

@@ -17,6 +17,9 @@ SimulatedCluster::SimulatedCluster(Simulator& run_simulator, const Scenario& run
     history.add_metadata_update(previous, update);
   });
   Placement placement = create_initial_placement(scenario.node_count, 0);
+  for (NodeInfo& node : placement.nodes) {
+    node.rpc_address = scenario.get_rpc_address(node.id);
+  }
   placement.publisher = 0;
   if (scenario.log != kPublisherLog) {
     placement.feeds = {{.id = scenario.log, .leader = 0}};

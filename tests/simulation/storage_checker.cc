@@ -3,8 +3,20 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <bit>
 
 namespace trafmat::simulation {
+namespace {
+
+std::size_t count_hosts(const Scenario& scenario, const std::vector<NodeId>& nodes) {
+  std::uint32_t hosts = 0;
+  for (const NodeId node : nodes) {
+    hosts |= 1U << scenario.get_host(node);
+  }
+  return std::popcount(hosts);
+}
+
+}  // namespace
 
 StorageChecker::StorageChecker(SimulatedCluster& cluster)
     : cluster_(cluster), is_enabled_(cluster.scenario.defect == Defect::kNone) {
@@ -82,7 +94,8 @@ std::optional<std::string> StorageChecker::find_incomplete_segment() const {
     std::vector<NodeId> nodes = segment.nodes;
     std::erase_if(
         nodes, [&](NodeId node) { return !has_copy(node, segment.id, segment.extent.sequences); });
-    if (nodes != segment.nodes || nodes.size() < cluster_.get_placement()->get_replica_count()) {
+    if (nodes != segment.nodes ||
+        count_hosts(cluster_.scenario, nodes) < cluster_.get_placement()->get_replica_count()) {
       return fmt::format("segment {} is listed on nodes {} and complete on {}",
                          format_segment_id(segment.id), segment.nodes, nodes);
     }
@@ -185,9 +198,12 @@ bool StorageChecker::has_quorum(const std::vector<NodeId>& nodes, SegmentId id,
   if (is_beyond_fault_model_) {
     return has_every_record(nodes, id, sequences);
   }
-  const std::size_t copy_count = std::ranges::count_if(
-      nodes, [&](NodeId node) { return node == damaged_node_ || has_copy(node, id, sequences); });
-  return copy_count >= std::min<std::size_t>(2, cluster_.scenario.node_count);
+  std::vector<NodeId> holders = nodes;
+  std::erase_if(holders, [&](NodeId node) {
+    return node != damaged_node_ && !has_copy(node, id, sequences);
+  });
+  return count_hosts(cluster_.scenario, holders) >=
+         std::min<std::size_t>(2, cluster_.scenario.node_count);
 }
 
 bool StorageChecker::has_every_record(const std::vector<NodeId>& nodes, SegmentId id,

@@ -34,6 +34,13 @@ def test_added_node_inherits_every_setting(site):
         "data_directory": "/srv/tm/node-3"}
 
 
+@pytest.mark.parametrize("hosts, expected_members", [
+    ("a,a,b,b,c,d", ["a:7400", "b:7400", "c:7400"]), ("a,a,b", ["a:7400", "a:7402", "b:7400"])])
+def test_etcd_members_get_distinct_hosts_if_there_are_three(tmp_path, hosts, expected_members):
+    run_init(tmp_path, hosts)
+    assert read_config(tmp_path, 0)["etcd_endpoints"] == expected_members
+
+
 def test_corrected_run_changes_only_the_nodes_added_last(site):
     run_init(site, "a,b,c,d")
     run_init(site, "a,b,c,d,e,f", "--data-dir", "/wrong", "--set", "weight=7")

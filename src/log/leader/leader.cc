@@ -103,14 +103,15 @@ LogStatus Leader::get_status() const {
     status.problem = quorum.error().message;
     status.waits_for_disk_space = quorum.error().code == ErrorCode::kDiskFull;
   } else if (const Placement& placement = context_.get_placement();
-             placement.get_up_nodes().size() < placement.get_write_quorum()) {
+             context_.count_up_domains() < placement.get_write_quorum()) {
     // An idle log has no append that could stall.
-    status.problem = fmt::format("log {} has no write quorum: fewer than {} nodes are up",
-                                 format_log_id(context_.log), placement.get_write_quorum());
+    status.problem = fmt::format("log {} has no write quorum: fewer than {} {} are up",
+                                 format_log_id(context_.log), placement.get_write_quorum(),
+                                 context_.get_domains().has_shared_domain() ? "hosts" : "nodes");
   }
   for (const SegmentProgress& segment : replicator_->get_segments()) {
     std::vector<NodeId> working;  // Healthy, or full: a takeover can use the disk reserve.
-    std::size_t healthy_count = 0;
+    GroupNodes healthy_nodes;
     status.members.clear();
     for (const MemberProgress& progress : segment.members) {
       const NodeId node = progress.member.node;
@@ -120,14 +121,17 @@ LogStatus Leader::get_status() const {
       if (!context_.get_placement().is_process_up(node, progress.member.incarnation)) {
         continue;
       }
-      healthy_count += progress.is_healthy() ? 1 : 0;
+      if (progress.is_healthy()) {
+        healthy_nodes.push_back(node);
+      }
       if (!progress.is_dropped &&
           (!progress.error || progress.error->code == ErrorCode::kDiskFull)) {
         working.push_back(node);
       }
     }
     ++status.segment_count;
-    status.degraded_segment_count += healthy_count < context_.get_group_size() ? 1 : 0;
+    status.degraded_segment_count +=
+        context_.get_domains().count_domains(healthy_nodes) < context_.get_group_size() ? 1 : 0;
     // A takeover needs a member of each quorum. Full disks leave a segment with only two members,
     // and another node can then replace either.
     const std::size_t quorum_size = get_quorum_size(segment.members.size());

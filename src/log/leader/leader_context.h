@@ -63,7 +63,11 @@ struct LeaderContext {
 
   [[nodiscard]] Epoch get_epoch() const { return stamp.epoch; }
   [[nodiscard]] const Placement& get_placement() const { return selector.get_placement(); }
+  [[nodiscard]] const FailureDomains& get_domains() const { return selector.get_domains(); }
   [[nodiscard]] std::size_t get_group_size() const { return get_placement().get_replica_count(); }
+  [[nodiscard]] std::size_t count_up_domains() const {
+    return get_domains().count_domains(get_placement().get_up_nodes());
+  }
   [[nodiscard]] bool is_preferred(NodeId node) const {
     return selector.is_preferred(node, environment.get_time());
   }

@@ -34,6 +34,7 @@ PlacementPtr NodeSelector::exchange_placement(PlacementPtr placement) {
     return previous == nullptr || current == nullptr ||
            previous->incarnation != current->incarnation || (current->is_up && !previous->is_up);
   });
+  domains_ = FailureDomains(*placement);
   return std::exchange(placement_, std::move(placement));
 }
 
@@ -45,13 +46,16 @@ bool NodeSelector::is_preferred(NodeId node, TimePoint now) const {
 }
 
 std::size_t NodeSelector::get_preferred_group_size(TimePoint now) const {
-  std::size_t group_size = 0;
+  GroupNodes group;
   for (const NodeInfo& node : placement_->nodes) {
-    if (is_preferred(node.id, now) && ++group_size == placement_->get_replica_count()) {
-      break;
+    if (is_preferred(node.id, now) && !domains_.shares_domain(group, node.id)) {
+      group.push_back(node.id);
+      if (group.size() == placement_->get_replica_count()) {
+        break;
+      }
     }
   }
-  return group_size;
+  return group.size();
 }
 
 std::vector<NodeId> NodeSelector::rank_nodes(SegmentId segment, TimePoint now) const {

@@ -46,14 +46,16 @@ void SegmentCreation::start_creation() {
 // A node that is not preferred joins only to complete a quorum, and then even with a full disk.
 void SegmentCreation::request_copies() {
   const std::size_t group_size = context_.get_group_size();
-  while (!candidates_.empty()) {
-    const NodeId node = candidates_.front();
+  for (auto candidate = find_candidate(); candidate != candidates_.end();
+       candidate = find_candidate()) {
+    const NodeId node = *candidate;
     const std::size_t limit =
         context_.is_preferred(node) ? group_size : get_quorum_size(group_size);
     if (segment_.members.size() + pending_nodes_.size() >= limit) {
       break;
     }
-    candidates_.pop_front();
+    candidates_.erase(candidate);
+    const std::uint64_t min_free_bytes = get_min_free_bytes(node);
     pending_nodes_.push_back(node);
     environment_.call_replica(
         node,
@@ -63,7 +65,7 @@ void SegmentCreation::request_copies() {
          .is_urgent = !context_.is_preferred(node),
 
          .header = header_,
-         .min_free_bytes = get_min_free_bytes(node)},
+         .min_free_bytes = min_free_bytes},
         context_.get_placement().is_node_up(node) ? kDiskTimeout : kControlTimeout,
         [this, node](const Result<ReplicaResponse>& response) { handle_response(node, response); });
   }
@@ -72,10 +74,21 @@ void SegmentCreation::request_copies() {
   }
 }
 
-// Returns 0 unless a preferred node that has not been asked yet can replace `node`.
+std::deque<NodeId>::const_iterator SegmentCreation::find_candidate() const {
+  std::vector<NodeId> selected = segment_.get_nodes();
+  selected.insert(selected.end(), pending_nodes_.begin(), pending_nodes_.end());
+  return std::ranges::find_if_not(candidates_, [&](NodeId node) {
+    return context_.get_domains().shares_domain(selected, node);
+  });
+}
+
+// Returns 0 unless a preferred node that has not been asked yet can replace `node`, which is
+// neither a candidate nor pending.
 std::uint64_t SegmentCreation::get_min_free_bytes(NodeId node) const {
-  const bool has_alternative = !candidates_.empty() && context_.is_preferred(candidates_.front()) &&
-                               !contains_node(declined_nodes_, candidates_.front());
+  const auto alternative = find_candidate();
+  const bool has_alternative = alternative != candidates_.end() &&
+                               context_.is_preferred(*alternative) &&
+                               !contains_node(declined_nodes_, *alternative);
   return !is_urgent_ && has_alternative && declined_nodes_.size() < kMaxDeclinedCount
              ? context_.space_tracker.draw_min_free_bytes(segment_.id, node)
              : 0;

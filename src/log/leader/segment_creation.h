@@ -10,6 +10,7 @@ namespace trafmat {
 
 // Forms a replica group by creating an empty copy of a segment on each member, trying other nodes
 // after failures. Copies exist before etcd lists the segment, so a member without one has lost it.
+// The members are in different failure domains, and so is every write quorum.
 class SegmentCreation {
  public:
   using Callback = std::function<void(Result<OpenSegment>)>;
@@ -23,6 +24,8 @@ class SegmentCreation {
  private:
   void start_creation();
   void request_copies();
+  // Returns the first candidate whose domain has neither a member nor a pending node.
+  [[nodiscard]] std::deque<NodeId>::const_iterator find_candidate() const;
   [[nodiscard]] std::uint64_t get_min_free_bytes(NodeId node) const;
   void handle_response(NodeId node, const Result<ReplicaResponse>& response);
   // Tries `node` again after the remaining preferred candidates.

@@ -87,7 +87,7 @@ bool SegmentRoller::should_roll() const {
 // segment if a member fails.
 bool SegmentRoller::exceeds_pair_limit(const SegmentProgress& segment) const {
   return segment.members.size() == 2 && segment.committed.byte_count >= kMinEarlyRollBytes &&
-         context_.get_placement().get_up_nodes().size() > 2;
+         context_.count_up_domains() > 2;
 }
 
 // Retention deletes whole segments, so a segment of useful size ends at an eighth of a limit.
@@ -109,20 +109,22 @@ bool SegmentRoller::has_dead_member(const SegmentProgress& segment) const {
   return std::ranges::any_of(segment.members, [&](const MemberProgress& progress) {
     return progress.is_dropped ||
            (!placement.is_node_up(progress.member.node) &&
-            placement.get_up_nodes().size() >= get_quorum_size(context_.get_group_size()));
+            context_.count_up_domains() >= get_quorum_size(context_.get_group_size()));
   });
 }
 
 bool SegmentRoller::can_improve_group(const SegmentProgress& segment) const {
-  const auto preferred_count =
-      std::ranges::count_if(segment.members, [this](const MemberProgress& progress) {
-        return context_.is_preferred(progress.member.node);
-      });
+  GroupNodes preferred_nodes;
+  for (const MemberProgress& progress : segment.members) {
+    if (context_.is_preferred(progress.member.node)) {
+      preferred_nodes.push_back(progress.member.node);
+    }
+  }
   // A dead member could block takeovers and confirmed reads, so even a smaller group, or one of
   // full disks, is better.
   return has_dead_member(segment) ||
-         std::cmp_less(preferred_count,
-                       context_.selector.get_preferred_group_size(context_.environment.get_time()));
+         context_.get_domains().count_domains(preferred_nodes) <
+             context_.selector.get_preferred_group_size(context_.environment.get_time());
 }
 
 bool SegmentRoller::is_roll_optional() const {

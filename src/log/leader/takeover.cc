@@ -266,7 +266,8 @@ void Takeover::start_transfer(std::size_t index) {
       targets.push_back(node);
     }
   }
-  if (complete_nodes.size() >= get_quorum_size(context_.get_group_size())) {
+  const FailureDomains& domains = context_.get_domains();
+  if (domains.count_domains(complete_nodes) >= get_quorum_size(context_.get_group_size())) {
     return replicate_segment(index + 1);
   }
   std::size_t down_count = 0;
@@ -285,7 +286,7 @@ void Takeover::start_transfer(std::size_t index) {
   // A member needs only the tail; any other node needs the whole segment.
   std::ranges::copy(context_.rank_nodes(segment.id), std::back_inserter(targets));
   std::erase_if(targets, [&](NodeId node) {
-    return contains_node(complete_nodes, node) || transfers_.contains(node);
+    return domains.shares_domain(complete_nodes, node) || transfers_.contains(node);
   });
   if (targets.empty() && has_running_transfer()) {
     return;

@@ -86,7 +86,7 @@ std::vector<NodeId> CopyAuditor::find_permanent_copies(const StoredSegment& segm
     return info == nullptr || info->is_draining ||
            get_health(segment.id, node) != CopyHealth::kComplete;
   });
-  return nodes;
+  return context_.get_domains().select_one_per_domain(std::move(nodes));
 }
 
 bool CopyAuditor::is_settled(const StoredSegment& segment) const {

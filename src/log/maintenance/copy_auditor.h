@@ -43,7 +43,8 @@ class CopyAuditor {
   [[nodiscard]] std::vector<NodeId> find_copies(const StoredSegment& segment,
                                                 CopyHealth health) const;
 
-  // Returns the nodes of `segment` that have a complete copy and are not draining.
+  // Returns the nodes of `segment` that have a complete copy and are not draining: the first one of
+  // each failure domain.
   [[nodiscard]] std::vector<NodeId> find_permanent_copies(const StoredSegment& segment) const;
 
   // Whether `segment` lists exactly g copies, all of them permanent.

@@ -1,6 +1,7 @@
 #include "log/maintenance/repairer.h"
 
 #include <algorithm>
+#include <iterator>
 #include <set>
 #include <tuple>
 #include <utility>
@@ -65,11 +66,13 @@ bool Repairer::try_add_status(LogStatus& status) const {
 
 std::optional<NodeId> Repairer::select_target(const StoredSegment& segment) const {
   const std::vector<NodeId> damaged = auditor_.find_copies(segment, CopyHealth::kDamaged);
-  const std::size_t expected_count = auditor_.find_permanent_copies(segment).size() +
-                                     auditor_.find_copies(segment, CopyHealth::kUnconfirmed).size();
+  const FailureDomains& domains = context_.get_domains();
+  std::vector<NodeId> expected_nodes = auditor_.find_permanent_copies(segment);
+  std::ranges::copy(auditor_.find_copies(segment, CopyHealth::kUnconfirmed),
+                    std::back_inserter(expected_nodes));
   const bool has_source =
       !damaged.empty() || !auditor_.find_copies(segment, CopyHealth::kComplete).empty();
-  if (expected_count >= context_.get_group_size() || !has_source) {
+  if (domains.count_domains(expected_nodes) >= context_.get_group_size() || !has_source) {
     return std::nullopt;
   }
   // The leader is last: it already gets a copy of every new segment.
@@ -79,7 +82,9 @@ std::optional<NodeId> Repairer::select_target(const StoredSegment& segment) cons
   std::erase_if(candidates, [&](NodeId node) { return contains_node(segment.nodes, node); });
   // A damaged copy usually lacks only its tail.
   candidates.insert(candidates.begin(), damaged.begin(), damaged.end());
-  std::erase_if(candidates, [this](NodeId node) { return !context_.is_preferred(node); });
+  std::erase_if(candidates, [&](NodeId node) {
+    return !context_.is_preferred(node) || domains.shares_domain(expected_nodes, node);
+  });
   // A node's exclusion can expire between passes although its disk still fails.
   const auto target = std::ranges::min_element(candidates, {}, [&](NodeId node) {
     const auto failure = transfer_failure_times_.find(node);

@@ -13,9 +13,9 @@
 
 namespace trafmat {
 
-// Keeps each closed segment of a log at g complete copies on nodes that are not draining, one
-// segment at a time, those with the fewest copies first. A copy is unlisted only once g others are
-// complete, and deleted only after etcd has recorded that.
+// Keeps each closed segment of a log at g complete copies in different failure domains, on nodes
+// that are not draining. It repairs one segment at a time, those with the fewest copies first. A
+// copy is unlisted only once g others are complete, and deleted only after etcd has recorded that.
 class Repairer {
  public:
   Repairer(LeaderContext& context, SegmentChain& chain, LeadershipProbe& probe);

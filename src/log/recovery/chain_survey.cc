@@ -66,11 +66,12 @@ void ChainSurvey::add_segment(const StoredSegment& segment, ChainHealth& health)
   }
   const std::size_t group_size = context_.get_group_size();
   const std::size_t permanent_count = auditor_.find_permanent_copies(segment).size();
-  health.degraded_segment_count += complete.size() < group_size ? 1 : 0;
+  const std::size_t domain_count = context_.get_domains().count_domains(complete);
+  health.degraded_segment_count += domain_count < group_size ? 1 : 0;
   health.unavailable_segment_count += complete.empty() ? 1 : 0;
   health.repair_pending_bytes +=
       segment.extent.byte_count * (group_size - std::min(group_size, permanent_count));
-  const std::size_t priority = complete.empty() ? 3 : std::min<std::size_t>(complete.size() - 1, 2);
+  const std::size_t priority = complete.empty() ? 3 : std::min<std::size_t>(domain_count - 1, 2);
   health.unsettled_segments[priority].push_back(segment.id);
 }
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "anonymize/key.h"
+#include "cluster/placement/failure_domains.h"
 #include "common/cluster_file.h"
 #include "common/file.h"
 #include "common/text.h"
@@ -40,6 +41,21 @@ Status validate_hosts(const HostList& hosts) {
 // Returns how many earlier entries have the same host.
 std::size_t get_index_on_host(const HostList& hosts, std::size_t index) {
   return std::count(hosts.begin(), hosts.begin() + index, hosts[index]);
+}
+
+HostList select_etcd_hosts(const HostList& hosts) {
+  Placement placement;
+  for (NodeId id = 0; id < hosts.size(); ++id) {
+    placement.nodes.push_back(
+        {.id = id, .rpc_address = format_host_port({hosts[id]}), .is_up = true});
+  }
+  const std::vector<NodeId> nodes =
+      FailureDomains(placement).select_one_per_domain(placement.get_up_nodes());
+  HostList etcd_hosts(get_etcd_member_count(hosts.size()));
+  for (std::size_t index = 0; index < etcd_hosts.size(); ++index) {
+    etcd_hosts[index] = hosts[nodes[index]];
+  }
+  return etcd_hosts;
 }
 
 Status copy_to_directory(const Path& source, const Path& directory) {
@@ -97,8 +113,7 @@ class DeploymentWriter {
     TRAFMAT_TRY(create_secrets(config.cluster.initial_feed_count));
 
     if (options_.etcd_hosts.empty()) {
-      options_.etcd_hosts = options_.hosts;
-      options_.etcd_hosts.resize(get_etcd_member_count(options_.hosts.size()));
+      options_.etcd_hosts = select_etcd_hosts(options_.hosts);
     }
     for (std::size_t index = 0; index < options_.etcd_hosts.size(); ++index) {
       const std::size_t port =

@@ -17,8 +17,9 @@ inline constexpr const char* kDefaultListenAddress = "0.0.0.0";
 // An absent or empty option has its default in a new deployment, and otherwise the existing value.
 struct DeploymentOptions {
   std::filesystem::path output_directory;
-  std::vector<std::string> hosts;       // One node per entry, in id order. A host may repeat.
-  std::vector<std::string> etcd_hosts;  // By default, the first one or three of `hosts`.
+  std::vector<std::string> hosts;  // One node per entry, in id order. A host may repeat.
+  std::vector<std::string>
+      etcd_hosts;  // By default, one or three of `hosts`, distinct if possible.
   std::optional<std::uint32_t> feed_count;
   std::vector<std::string> feed_names;  // Of the feeds 0, 1 and so on.
   std::vector<std::string> analysts;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/json/value_from.hpp>
 
+#include "cluster/placement/failure_domains.h"
 #include "common/packet_header.h"
 #include "ingest/feed_checkpoint.h"
 #include "protocol/checkpoint_totals.h"
@@ -68,17 +69,19 @@ bool are_leaders_current(const std::vector<LogStatus>& logs, const NodeReports& 
 // worst full, because they use the reserve. Ingest needs a quorum with space, unless it has none
 // now.
 bool is_safe_to_stop(const NodeInfo& node, const Placement& placement,
-                     const std::vector<LogStatus>& logs, const NodeReports& reports,
-                     bool is_etcd_usable) {
+                     const FailureDomains& domains, const std::vector<LogStatus>& logs,
+                     const NodeReports& reports, bool is_etcd_usable) {
   if (may_list_node(logs, &LogStatus::critical_nodes, node.id)) {
     return false;
   }
   const auto has_quorum = [&](NodeId excluded_node, auto predicate) {
-    const std::size_t count = std::ranges::count_if(reports, [&](const auto& entry) {
-      return entry.first != excluded_node && placement.find_node(entry.first)->is_eligible() &&
-             predicate(entry.second);
-    });
-    return count >= placement.get_write_quorum();
+    std::vector<NodeId> nodes;
+    for (const auto& [id, report] : reports) {
+      if (id != excluded_node && placement.find_node(id)->is_eligible() && predicate(report)) {
+        nodes.push_back(id);
+      }
+    }
+    return domains.count_domains(nodes) >= placement.get_write_quorum();
   };
   return !node.is_up ||
          (is_etcd_usable && are_leaders_current(logs, reports, node.id) &&
@@ -129,13 +132,13 @@ void append_packet_counts(const LogTail& tail, json::object& output) {
 }
 
 json::object describe_node(const NodeInfo& node, const Placement& placement,
-                           const std::vector<LogStatus>& logs, const NodeReports& reports,
-                           bool is_etcd_usable) {
+                           const FailureDomains& domains, const std::vector<LogStatus>& logs,
+                           const NodeReports& reports, bool is_etcd_usable) {
   json::object output{
       {"id", node.id},
       {"http_address", node.http_address},
       {"state", get_node_state(node, placement, logs, reports)},
-      {"safe_to_stop", is_safe_to_stop(node, placement, logs, reports, is_etcd_usable)},
+      {"safe_to_stop", is_safe_to_stop(node, placement, domains, logs, reports, is_etcd_usable)},
       {"weight", node.weight},
       {"capacity_percent", node.capacity_percent}};
   if (const auto report = reports.find(node.id); report != reports.end()) {
@@ -210,10 +213,11 @@ json::object describe_feed(const FeedInfo& feed, const LogStatus& log, const Nod
 json::object describe_cluster(std::uint64_t cluster_id, const Placement& placement,
                               const std::vector<LogStatus>& logs, const NodeReports& reports,
                               bool is_etcd_usable) {
+  const FailureDomains domains(placement);
   bool is_healthy = true;
   json::array nodes;
   for (const NodeInfo& node : placement.nodes) {
-    json::object status = describe_node(node, placement, logs, reports, is_etcd_usable);
+    json::object status = describe_node(node, placement, domains, logs, reports, is_etcd_usable);
     is_healthy &= status["state"] == "drained" ||
                   (node.is_up && status["problem"].is_null() && !may_lack_audit_copies(status));
     is_healthy &= !status.contains(kRepairPendingField);

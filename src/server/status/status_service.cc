@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "cluster/cluster_view.h"
+#include "cluster/placement/failure_domains.h"
 #include "cluster/relay/relay_groups.h"
 #include "common/future.h"
 #include "common/process.h"
@@ -280,14 +281,21 @@ Task<Status> StatusService::check_disks_have_space() {
     const json::value* field = report.if_contains("disk_full");
     return field != nullptr && *field == true;
   };
-  std::size_t writable_count = 0;
+  const FailureDomains domains(*placement);
+  std::vector<NodeId> writable_nodes;
+  std::size_t writable_count = 0;  // Of domains.
   bool has_full_disk = false;
   for (auto begin = nodes.begin();
        begin != nodes.end() && writable_count < placement->get_write_quorum();) {
     const auto end = begin + std::min(kNodesPerRound, nodes.end() - begin);
     const NodeReports reports =
         co_await collect_node_reports(placement, {std::exchange(begin, end), end});
-    writable_count += std::ranges::count_if(reports | std::views::values, has_disk_space);
+    for (const auto& [node, report] : reports) {
+      if (has_disk_space(report)) {
+        writable_nodes.push_back(node);
+      }
+    }
+    writable_count = domains.count_domains(writable_nodes);
     has_full_disk |= std::ranges::any_of(reports | std::views::values, is_full);
   }
   if (writable_count < placement->get_write_quorum()) {
