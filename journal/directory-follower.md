@@ -17,7 +17,7 @@ costs one packet interval, and a right one has the size of the missing capture, 
 - `DirectoryTracker` (no I/O) groups files by their first record key into captures, and compares the bytes that were listed with the bytes that were read.
 - It never decides what is a duplicate. It hands every changed file to admission.
 
-Only the current file is open. With the lister and the loop, it has about 1,150 lines instead of 2,000.
+Only the current file is open. With the lister and the loop, it has about 1,370 lines instead of 2,000.
 
 ## Options that were considered
 

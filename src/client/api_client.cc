@@ -9,6 +9,7 @@
 #include <random>
 #include <thread>
 
+#include "cluster/etcd/cluster_record.h"
 #include "rpc/host_resolver.h"
 
 namespace trafmat {
@@ -39,16 +40,6 @@ Error parse_error_body(unsigned status, std::string_view body) {
   }
 }
 
-// Does not wait for the results. Lookups that exceed kConnectTimeout then run concurrently, instead
-// of each starting with the attempt on its node.
-Task<Status> start_lookups(std::vector<std::string> addresses) {
-  for (const std::string& address : addresses) {
-    TRAFMAT_CO_ASSIGN(const HostPort host_port, parse_host_port(address));
-    std::ignore = co_await resolve_address(host_port, Clock::now());
-  }
-  co_return Status();
-}
-
 }  // namespace
 
 Result<std::unique_ptr<ApiClient>> ApiClient::create(const ClusterFile& cluster, std::string token,
@@ -77,6 +68,18 @@ Result<std::string> ApiClient::send_request(const ApiRequest& request) {
   return body;
 }
 
+Result<std::string> ApiClient::send_admin_change(ApiRequest request) {
+  request.headers["Idempotency-Key"] = fmt::format("{:016x}", generate_random_id());
+  while (true) {
+    TRAFMAT_ASSIGN(const std::string body, send_request({.path = "/v1/admin"}));
+    request.headers["If-Match"] = boost::json::serialize(boost::json::parse(body).at("etag"));
+    Result<std::string> response = send_request(request);
+    if (response || response.error().code != ErrorCode::kPreconditionFailed || has_retried_) {
+      return response;
+    }
+  }
+}
+
 Status ApiClient::stream_response(const ApiRequest& request, const BodyConsumer& consumer) {
   bool has_consumed = false;
   const BodyConsumer tracking_consumer = [&](const HttpClientResponse& header,
@@ -91,14 +94,16 @@ Status ApiClient::call_nodes(const ApiRequest& request, const BodyConsumer& cons
                              const std::function<bool()>& prepare_retry) {
   const TimePoint start_time = Clock::now();
   std::map<std::string, NodeResponse> responses;
-  while (true) {
+  for (has_retried_ = false;; has_retried_ = true) {
     Status status = runtime_.run_blocking(
         call_node(addresses_.front(), request, consumer, responses[addresses_.front()]));
     if (status || !is_retryable(status.error().code) || !prepare_retry()) {
       return status;
     }
     if (status.error().code == ErrorCode::kTimeout) {
-      std::ignore = runtime_.run_blocking(start_lookups(addresses_));
+      // Lookups that exceed kConnectTimeout then run concurrently, instead of each starting with
+      // the attempt on its node.
+      std::ranges::for_each(addresses_, prefetch_address);
     }
     const bool is_refused = responses[addresses_.front()].refusal.has_value();
     const TimePoint now = Clock::now();
@@ -126,6 +131,7 @@ Task<Status> ApiClient::call_node(const std::string& address, const ApiRequest& 
   node_response = {};
   HttpClientRequest message{.method = request.method,
                             .target = encode_target(request),
+                            .headers = request.headers,
                             .body = SharedBytes::from_string(request.body)};
   if (!token_.empty()) {
     message.headers["Authorization"] = "Bearer " + token_;

@@ -38,9 +38,10 @@ std::uint64_t get_max_join_offset(const Frontier& committed) {
 }  // namespace
 
 PublisherState::PublisherState(const PublisherConfig& config, FrontierPtr published,
-                               PublisherTime now, bool is_migrated)
+                               PublisherTime now, bool is_migrated, std::uint64_t seed)
     : config_(config),
       now_(now),
+      random_(seed),
       published_(std::move(published)),
       needs_record_(is_migrated || published_->version == 0 ||
                     published_->was_truncated_after(published_->version)),
@@ -51,7 +52,8 @@ PublisherState::PublisherState(const PublisherConfig& config, FrontierPtr publis
       tracker_(config),
       sealed_pacer_(FrontierKind::kSealed, config),
       open_pacer_(FrontierKind::kOpen, config),
-      archiver_(*published_) {
+      archiver_(*published_),
+      peak_writer_(published_->gauges, now.monotonic) {
   if (has_new_retirement_or_rollback(*published_)) {
     sealed_pacer_.request_candidate();
   }
@@ -215,8 +217,8 @@ std::optional<PublisherRecord> PublisherState::build_record() {
   decide_membership(next);
   // Summaries, peaks and silence share the sealed frontier's next record if there will be one.
   if (is_needed || !sealed_pacer_.is_lagging()) {
-    is_needed |= archiver_.has_summaries() || !new_peak_intervals_.empty();
-    write_peak_intervals(next, record);
+    is_needed |= archiver_.has_summaries();
+    is_needed |= peak_writer_.write_peaks(now_.monotonic, next, record);
     archiver_.write_summaries(next, summaries);
     update_silence(next);
   }
@@ -229,6 +231,7 @@ std::optional<PublisherRecord> PublisherState::build_record() {
     return std::nullopt;
   }
 
+  next.id = random_();
   for (const auto& [feed, tail] : tracker_.get_tails()) {
     next.find_feed(feed)->watermark = tail.watermark;
   }
@@ -237,23 +240,6 @@ std::optional<PublisherRecord> PublisherState::build_record() {
                            .activation_time = get_activation_time(time, now_)};
   record.frontier = pending_->frontier;
   return record;
-}
-
-void PublisherState::write_peak_intervals(Frontier& next, PublisherRecord& record) {
-  if (new_peak_intervals_.empty()) {
-    return;
-  }
-  // The index of one record is in order of time, so an interval after a clock correction waits.
-  std::vector<PeakSpan> intervals;
-  do {
-    intervals.push_back(new_peak_intervals_.front().first);
-    record.peak_cursors = std::move(new_peak_intervals_.front().second);
-    new_peak_intervals_.pop_front();
-  } while (!new_peak_intervals_.empty() &&
-           new_peak_intervals_.front().first.time.from >= intervals.back().time.to);
-  peak_index_ = append_peak_intervals(
-      std::move(peak_index_), std::exchange(next.peak_index_version, next.version), intervals);
-  record.peak_index = peak_index_;
 }
 
 void PublisherState::write_rollbacks(Frontier& next) {

@@ -46,6 +46,22 @@ def use_revoked_credential(time):
     return modify
 
 
+def expire_time(time):
+    """etcd is lost at 20, and the cluster has recovered at 25."""
+    return set_fields(
+        etcd_loss={"type": "fault", "begin": 20, "end": 23, "name": "etcd_data_loss"},
+        recovery={"type": "recovery", "begin": 23, "end": 25, "names": ["etcd_data_loss"]},
+        expired=make_query(28, {"error": "expired"}, 410, at=format_time(time)))
+
+
+def make_skipped_intervals(events, time):
+    """Returns a history at `time` in which the second interval is skipped."""
+    event = copy.deepcopy(events["interval_peaks"]) | {"begin": time, "end": time + 0.5}
+    step = event["body"]["points"][1]["step"]
+    step.update(peak_cuts=0, skipped_peak_cuts=1, peaks=dict.fromkeys(step["peaks"]))
+    return event
+
+
 def omit_retired_feed(acknowledgement_time, included_time=None):
     """Feed 4 is retired in [6, 6.5], and only an answer at included_time has its window 0."""
     def modify(events):
@@ -133,6 +149,8 @@ MODIFICATIONS = {
     },
     "monotonic_prefixes": {
         "now_is_behind_latest": move_event("lagging_now", 13),
+        "now_moves_backward": add_event(make_query(11.6, make_sealed_answer(6), at="now")),
+        "latest_moves_backward": add_event(make_query(13, make_sealed_answer(7), index="latest")),
         "open_moves_backward": move_event("lagging_open", 13),
         "open_is_behind_an_index": add_event(make_query(10.4, make_sealed_answer(8), index="8")),
         "other_level_is_behind": add_event(make_query(13, NOT_SEALED, 404, at="now", level=20)),
@@ -174,6 +192,11 @@ MODIFICATIONS = {
         "intervals_omit_a_packet": add_to_field(
             "interval_peaks", "body", "points", 1, "step", "peaks", "valid_packets", "value",
             amount=-1),
+        "interval_stays_skipped": lambda events: events.update(
+            interval_peaks=make_skipped_intervals(events, 20)),
+        "evaluated_interval_becomes_skipped": lambda events: events.update(
+            skipped=make_skipped_intervals(events, 21),
+            evaluated=events["interval_peaks"] | {"begin": 22, "end": 23}),
         "skipped_window_is_not_stated": set_fields(
             "window_peaks", "body", "points", 1, "step", skipped_windows=0),
         "window_peak_is_too_low": add_to_field(
@@ -187,6 +210,8 @@ MODIFICATIONS = {
     },
     "retention": {
         "expired_without_retention": set_fields("not_sealed", status=410),
+        "time_before_a_recovery_expires": expire_time(12),
+        "time_after_a_recovery_expires": expire_time(27),
         "floor_without_retention": set_fields("status", "feeds", 0, retention_floor=1 << 27),
     },
     "feed_names": {
@@ -235,6 +260,22 @@ def test_correct_history_has_no_violations(named_events):
 
 def test_concurrent_answers_may_have_either_order(named_events):
     assert not find_violated_promises(named_events, move_event("lagging_now", 12.4))
+
+
+def test_latest_may_precede_an_earlier_now_of_uneven_feeds(named_events):
+    assert not find_violated_promises(named_events, set_fields("all_latest", begin=5.6, end=5.9))
+
+
+def test_skipped_interval_may_be_evaluated_later(named_events):
+    def modify(events):
+        events["skipped"] = make_skipped_intervals(events, 19)
+        events["evaluated"] = events.pop("interval_peaks")
+
+    assert not find_violated_promises(named_events, modify)
+
+
+def test_time_during_a_recovery_may_expire(named_events):
+    assert not find_violated_promises(named_events, expire_time(22))
 
 
 def test_credentials_may_be_stale_for_three_seconds_after_a_fault(named_events):

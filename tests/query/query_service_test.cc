@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "protocol/ingest.pb.h"
+#include "query/follow_request.h"
 #include "query/frontier.h"
 #include "query/query_cluster.h"
 #include "query/query_request.h"
@@ -684,6 +685,7 @@ TEST(QueryServiceTest, TimeBeyondTheSummaryRetentionNamesTheSetting) {
     return cluster.wait_for_windows("query?level=17", fmt::format("0:{}", window_count++));
   };
   ASSERT_TRUE(seal_window());
+  const std::string cursor(cluster.get_answer("follow?level=17").at("cursor").as_string());
   const std::string target = "query?level=17&at=" + format_current_time();
   ASSERT_TRUE(wait_until([&] {
     cluster.nodes.stop_node(0);  // Empties the cache of frontiers.
@@ -692,6 +694,9 @@ TEST(QueryServiceTest, TimeBeyondTheSummaryRetentionNamesTheSetting) {
   }));
   EXPECT_NE(cluster.retry_request(target).error().message.find("summary_retention_age"),
             std::string::npos);
+  const Error refusal = cluster.retry_request("follow?level=17&cursor=" + cursor).error();
+  EXPECT_EQ(refusal.code, ErrorCode::kExpired);
+  EXPECT_THAT(refusal.message, testing::EndsWith("continue with cursor=17,0:1"));
 }
 
 TEST(QueryServiceTest, PeaksCoverEveryPacketOnceAcrossAPublisherFailover) {
@@ -827,6 +832,134 @@ TEST(QueryServiceTest, GaugesCountTheIntervalsThatAreOverdue) {
                           testing::ContainsRegex("\ntrafmat_traffic_skipped_intervals [1-9]"));
   }));
   cluster.evaluator.is_paused = false;
+}
+
+// Returns -1 if the gauge trafmat_traffic_`name` is absent.
+double read_traffic_gauge(QueryCluster& cluster, NodeId node, const std::string& name) {
+  Metrics metrics;
+  cluster.nodes.get_node(node).run_blocking(cluster.get_service(node).export_metrics(metrics));
+  const std::string text = metrics.serialize_text();
+  const std::string prefix = "\ntrafmat_traffic_" + name + " ";
+  const std::size_t offset = text.find(prefix);
+  return offset == std::string::npos ? -1 : std::stod(text.substr(offset + prefix.size()));
+}
+
+struct IntervalTotals {
+  std::int64_t cut_count = 0;
+  std::int64_t skipped_count = 0;
+  std::int64_t packet_count = 0;  // Over the steps' peaks.
+};
+
+IntervalTotals sum_intervals(QueryCluster& cluster, const std::string& step = "200ms") {
+  IntervalTotals totals;
+  const json::value history = cluster.get_answer("history?from=-95s&step=" + step);
+  for (const json::value& point : history.at("points").as_array()) {
+    totals.cut_count += point.at_pointer("/step/peak_cuts").as_int64();
+    totals.skipped_count += point.at_pointer("/step/skipped_peak_cuts").as_int64();
+    if (const json::value& peak = point.at_pointer("/step/peaks/valid_packets"); !peak.is_null()) {
+      totals.packet_count += peak.at("value").as_int64();
+    }
+  }
+  return totals;
+}
+
+// Appends a frame to feed 0, and waits until its interval is skipped.
+void append_skipped_interval(QueryCluster& cluster, std::uint64_t packet_count) {
+  const std::int64_t skipped_count = sum_intervals(cluster).skipped_count;
+  cluster.append_packets(0, packet_count);
+  ASSERT_TRUE(wait_until([&] { return sum_intervals(cluster).skipped_count > skipped_count; }));
+}
+
+TEST(QueryServiceTest, FailedIntervalsAreEvaluatedLaterByTheNextPublisher) {
+  QueryCluster cluster({}, {.publisher = {.peak_interval = 200ms}});
+  cluster.evaluator.is_failing = true;
+  for (const std::uint64_t packet_count : {1000, 7000, 2000}) {
+    append_skipped_interval(cluster, packet_count);
+  }
+  const NodeId publisher = cluster.nodes.wait_until_converged()->publisher;
+  const NodeId node = (publisher + 1) % 3;
+  EXPECT_TRUE(
+      wait_until([&] { return read_traffic_gauge(cluster, node, "skipped_intervals") == 3; }));
+  cluster.nodes.stop_node(publisher);
+  cluster.evaluator.is_failing = false;
+
+  ASSERT_TRUE(wait_until([&] { return sum_intervals(cluster).skipped_count == 0; }));
+  EXPECT_EQ(sum_intervals(cluster).packet_count, 10'000);
+  EXPECT_EQ(sum_intervals(cluster, "1h").cut_count, 3);
+  EXPECT_TRUE(
+      wait_until([&] { return read_traffic_gauge(cluster, node, "skipped_intervals") == 0; }));
+  EXPECT_TRUE(
+      wait_until([&] { return read_traffic_gauge(cluster, node, "valid_packets") == 7000; }));
+}
+
+TEST(QueryServiceTest, LateIntervalsSurviveARestart) {
+  QueryCluster cluster({.node_count = 1}, {.publisher = {.peak_interval = 200ms}});
+  for (int round = 1; round <= 2; ++round) {
+    cluster.evaluator.is_failing = true;
+    append_skipped_interval(cluster, 1000);
+    cluster.evaluator.is_failing = false;
+    ASSERT_TRUE(wait_until([&] { return sum_intervals(cluster).skipped_count == 0; }));
+    cluster.nodes.stop_node(0);
+    cluster.nodes.start_node(0);
+    EXPECT_EQ(sum_intervals(cluster).packet_count, round * 1000);
+  }
+}
+
+TEST(QueryServiceTest, IntervalsThatIngestOvertookAreEvaluatedLater) {
+  QueryCluster cluster({.node_count = 1}, {.publisher = {.peak_interval = 200ms}});
+  cluster.evaluator.is_paused = true;  // Blocks the recorder in the first frame's interval.
+  constexpr std::int64_t kFrameCount = 8;
+  constexpr auto kFrameSize = static_cast<std::int64_t>(get_window_size(kMaxLevel));
+  for (int index = 0; index < kFrameCount; ++index) {
+    cluster.append_packets(0, kFrameSize);
+    std::this_thread::sleep_for(200ms);  // Each frame has its own interval.
+  }
+  cluster.evaluator.is_paused = false;
+
+  EXPECT_TRUE(
+      wait_until([&] { return sum_intervals(cluster).packet_count == kFrameCount * kFrameSize; }));
+  EXPECT_EQ(sum_intervals(cluster).skipped_count, 0);
+}
+
+TEST(QueryServiceTest, DeferredIntervalWhosePacketsExpireStaysSkippedAndBlocksNoOther) {
+  QueryCluster cluster(
+      {.node_count = 1,
+       .log = {.feed_retention = {.max_bytes = 1}, .retention_delay = 0s, .segment_bytes = 1}},
+      {.publisher = {.peak_interval = 200ms}});
+  cluster.evaluator.is_failing = true;
+  append_skipped_interval(cluster, get_window_size(kMaxLevel));
+  ASSERT_TRUE(wait_until([&] {
+    append_skipped_interval(cluster, get_window_size(kMaxLevel));
+    return cluster.wait_for_writer(0)->get_tail().valid_floor > 0;
+  }));
+  append_skipped_interval(cluster, 1000);
+  cluster.evaluator.is_failing = false;
+
+  EXPECT_TRUE(wait_until([&] { return sum_intervals(cluster).packet_count % kWindow == 1000; }));
+  EXPECT_GE(sum_intervals(cluster).skipped_count, 1);
+  EXPECT_TRUE(wait_until([&] { return read_traffic_gauge(cluster, 0, "skipped_intervals") >= 1; }));
+}
+
+TEST(QueryServiceTest, IntervalInWhichASamplingRateChangesHasPacketPeaks) {
+  QueryCluster cluster({.node_count = 1}, {.publisher = {.peak_interval = 200ms}});
+  cluster.evaluator.is_paused = true;  // The next frames wait for one interval.
+  cluster.append_packets(0, 1);
+  const UnixMicros time = get_unix_micros() + 200'000;
+  std::uint64_t valid_end = 1;
+  for (const auto& [rate, packet_count] : {std::pair(10, 3), {1000, 5}, {10, 7}}) {
+    wire::FeedCheckpoint checkpoint;
+    checkpoint.mutable_totals()->set_sampling_rate(rate);
+    checkpoint.mutable_totals()->set_sampling_begin(
+        std::exchange(valid_end, valid_end + packet_count));
+    cluster.append_packets(0, packet_count, time, checkpoint.SerializeAsString());
+  }
+  cluster.evaluator.is_paused = false;
+
+  ASSERT_TRUE(wait_until([&] { return sum_intervals(cluster).packet_count == 5101; }));
+  EXPECT_EQ(sum_intervals(cluster).skipped_count, 0);
+  EXPECT_EQ(get_recent_peak(cluster, "valid_packets").at("mixed_rates"), true);
+  // FakeEvaluator ranks one destination with 2 packets in every cut.
+  EXPECT_EQ(get_recent_peak(cluster, "max_destination_packets").at("value"), 2 * (10 + 1000 + 10));
 }
 
 TEST(QueryServiceTest, IntervalOfMixedSamplingRatesHasPacketPeaks) {
@@ -987,12 +1120,36 @@ TEST(QueryServiceTest, HistoryHasAtMost500Steps) {
             500U);
 }
 
+TEST(QueryServiceTest, CursorIsAcceptedOnlyWithTheTimeAndIdOfAFrontier) {
+  QueryCluster cluster({.node_count = 1});
+  cluster.append_packets(0, kWindow);
+  ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:0"));
+  const std::string text(cluster.get_answer("follow?level=17").at("cursor").as_string());
+  const FollowCursor issued = *parse_follow_request({{"level", "17"}, {"cursor", text}}, 0)->cursor;
+  const auto follow_from = [&](FrontierName frontier) {
+    const Result<std::string> response = cluster.retry_request(
+        "follow?level=17&wait=0s&cursor=" + format_cursor(17, {issued.positions, frontier}));
+    return response ? "ok" : std::string(get_error_name(response.error().code));
+  };
+  const auto [time, id] = *issued.frontier;
+  for (int index = 1; index < 4; ++index) {
+    EXPECT_EQ(follow_from({time, id}), "ok");
+    EXPECT_EQ(follow_from({time, id + 1}), "expired");
+    EXPECT_EQ(follow_from({time + 1, id}), "expired");
+    EXPECT_EQ(follow_from({0, id}), "expired");
+    cluster.nodes.stop_node(0);
+    cluster.nodes.start_node(0);
+    cluster.append_packets(0, kWindow);
+    ASSERT_TRUE(cluster.wait_for_windows("query?level=17", fmt::format("0:{}", index)));
+  }
+}
+
 TEST(QueryServiceTest, FollowerGetsEveryWindowOnceAndNoFeedStarves) {
   QueryCluster cluster({.feed_count = 2});
   cluster.append_packets(0, kWindow);
   ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:0"));
   std::string cursor(cluster.get_answer("follow?level=17").at("cursor").as_string());
-  EXPECT_EQ(cursor, "17,0:1,1:0");
+  EXPECT_THAT(cursor, testing::MatchesRegex("17@[0-9]+-[0-9]+,0:1,1:0"));
   const auto follow_window = [&] {
     json::value response;
     do {
@@ -1014,8 +1171,9 @@ TEST(QueryServiceTest, FollowerGetsEveryWindowOnceAndNoFeedStarves) {
   for (const char* expected : {"0:1", "2:0", "0:2", "2:1", "0:3"}) {
     EXPECT_EQ(follow_window(), expected);
   }
-  for (const char* suffix : {"cursor=18", "cursor=17,0:11", "cursor=17,0", "cursor=17,0:1,0:2",
-                             "cursor=", "wait=31s", "top=101", "at=now"}) {
+  for (const char* suffix :
+       {"cursor=18", "cursor=17,0:11", "cursor=17,0", "cursor=17,0:1,0:2", "cursor=", "cursor=17@",
+        "cursor=17@1", "cursor=17@-1-1", "cursor=17@1-2-3", "wait=31s", "top=101", "at=now"}) {
     EXPECT_EQ(cluster.get_windows(std::string("follow?level=17&") + suffix), "invalid_argument");
   }
 }
