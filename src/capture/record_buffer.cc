@@ -154,12 +154,13 @@ Result<RecordBuffer> RecordBuffer::parse_bytes(std::string bytes) {
   return make_error(ErrorCode::kCorrupt, "{} bytes are no valid record buffer", bytes.size());
 }
 
-RecordBatch RecordBuffer::expand_records(std::vector<CapturedPacket>& packets) const {
-  if (bytes_.empty()) {
+RecordBatch RecordBuffer::expand_bytes(std::string_view bytes,
+                                       std::vector<CapturedPacket>& packets) {
+  if (bytes.empty()) {
     return {};
   }
-  const auto fields = load_unaligned<BatchFields>(bytes_.data());
-  const std::uint8_t* record = as_byte_span(bytes_).data() + sizeof(BatchFields);
+  const auto fields = load_unaligned<BatchFields>(bytes.data());
+  const std::uint8_t* record = as_byte_span(bytes).data() + sizeof(BatchFields);
   const std::span headers(reinterpret_cast<const PacketHeader*>(record), fields.header_count);
   record += headers.size_bytes();
   packets.resize(fields.packet_count);

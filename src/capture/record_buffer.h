@@ -24,7 +24,12 @@ class RecordBuffer {
   [[nodiscard]] std::string_view get_bytes() const { return bytes_; }
 
   // The result refers to this object and to `packets`, whose content it replaces.
-  [[nodiscard]] RecordBatch expand_records(std::vector<CapturedPacket>& packets) const;
+  [[nodiscard]] RecordBatch expand_records(std::vector<CapturedPacket>& packets) const {
+    return expand_bytes(bytes_, packets);
+  }
+  // The same for a copy of get_bytes().
+  [[nodiscard]] static RecordBatch expand_bytes(std::string_view bytes,
+                                                std::vector<CapturedPacket>& packets);
 
  private:
   std::string bytes_;

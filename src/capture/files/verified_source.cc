@@ -1,5 +1,7 @@
 #include "capture/files/verified_source.h"
 
+#include <algorithm>
+#include <memory_resource>
 #include <vector>
 
 #include "capture/record_buffer.h"
@@ -46,10 +48,7 @@ class VerifiedSource final : public RecordSource {
     if (stop_) {
       return RecordBatch{.is_end = true};
     }
-    if (next_index_ != 0) {
-      cache_[next_index_ - 1] = {};
-    }
-    return cache_[next_index_++].expand_records(packets_);
+    return RecordBuffer::expand_bytes(cache_[next_index_++], packets_);
   }
 
   InputStatistics get_statistics() override {
@@ -77,10 +76,14 @@ class VerifiedSource final : public RecordSource {
       return start_second_pass();
     }
     if (cached_bytes_ <= max_cached_bytes_) {
-      cached_bytes_ += cache_.emplace_back(*batch, format_, options_).get_bytes().size();
+      const RecordBuffer buffer(*batch, format_, options_);
+      const std::string_view bytes = buffer.get_bytes();
+      auto* copy = static_cast<char*>(arena_.allocate(bytes.size(), 1));
+      cache_.emplace_back(copy, std::ranges::copy(bytes, copy).out);
+      cached_bytes_ += bytes.size();
     }
     if (cached_bytes_ > max_cached_bytes_) {
-      cache_.clear();
+      clear_cache();
       return batch->is_end ? start_second_pass() : Status{};
     }
     if (batch->is_end) {
@@ -89,8 +92,13 @@ class VerifiedSource final : public RecordSource {
     return {};
   }
 
-  Status start_second_pass() {
+  void clear_cache() {
     cache_.clear();
+    arena_.release();
+  }
+
+  Status start_second_pass() {
+    clear_cache();
     phase_ = Phase::kReadingFile;
     return open_source();
   }
@@ -104,7 +112,9 @@ class VerifiedSource final : public RecordSource {
 
   Phase phase_ = Phase::kDetecting;
   std::unique_ptr<RecordSource> source_;
-  std::vector<RecordBuffer> cache_;
+  // Page faults dominate the cost of the cache, and malloc would round each batch up by a quarter.
+  std::pmr::monotonic_buffer_resource arena_;
+  std::vector<std::string_view> cache_;  // Bytes of RecordBuffers, in arena_.
   std::uint64_t cached_bytes_ = 0;
   std::size_t next_index_ = 0;  // In cache_.
   std::vector<CapturedPacket> packets_;
