@@ -1,7 +1,7 @@
 #include "capture/files/verified_source.h"
 
 #include <algorithm>
-#include <memory_resource>
+#include <future>
 #include <vector>
 
 #include "capture/record_buffer.h"
@@ -9,6 +9,47 @@
 
 namespace trafmat {
 namespace {
+
+// Keeps copies of strings. Page faults cost more than the copying, so the strings are packed into
+// large blocks, and another thread faults in the next block.
+class StringArena {
+ public:
+  // The result is valid until this object is destroyed or replaced.
+  std::string_view add_string(std::string_view text) {
+    if (text.size() > free_bytes_.size()) {
+      add_block(text.size());
+    }
+    const std::span copy = free_bytes_.first(text.size());
+    std::ranges::copy(as_byte_span(text), copy.begin());
+    free_bytes_ = free_bytes_.subspan(text.size());
+    return as_string_view(copy);
+  }
+
+ private:
+  static constexpr std::size_t kBlockBytes = std::size_t{8} << 20;
+  static constexpr std::size_t kFirstBlockBytes = std::size_t{1} << 20;
+
+  void add_block(std::size_t min_bytes) {
+    const bool is_prepared = next_block_.valid() && min_bytes <= kBlockBytes;
+    free_bytes_ = blocks_
+                      .emplace_back(is_prepared ? next_block_.get()
+                                                : ByteBuffer(std::max(min_bytes, kFirstBlockBytes)))
+                      .span();
+    if (blocks_.size() > 1 && !next_block_.valid()) {
+      next_block_ = std::async(std::launch::async, [] {
+        ByteBuffer block(kBlockBytes);
+        for (std::size_t offset = 0; offset < kBlockBytes; offset += kPageSize) {
+          block.data()[offset] = 0;
+        }
+        return block;
+      });
+    }
+  }
+
+  std::vector<ByteBuffer> blocks_;
+  std::span<std::uint8_t> free_bytes_;  // Of the last block.
+  std::future<ByteBuffer> next_block_;
+};
 
 class VerifiedSource final : public RecordSource {
  public:
@@ -77,10 +118,7 @@ class VerifiedSource final : public RecordSource {
     }
     if (cached_bytes_ <= max_cached_bytes_) {
       const RecordBuffer buffer(*batch, format_, options_);
-      const std::string_view bytes = buffer.get_bytes();
-      auto* copy = static_cast<char*>(arena_.allocate(bytes.size(), 1));
-      cache_.emplace_back(copy, std::ranges::copy(bytes, copy).out);
-      cached_bytes_ += bytes.size();
+      cached_bytes_ += cache_.emplace_back(arena_.add_string(buffer.get_bytes())).size();
     }
     if (cached_bytes_ > max_cached_bytes_) {
       clear_cache();
@@ -94,7 +132,7 @@ class VerifiedSource final : public RecordSource {
 
   void clear_cache() {
     cache_.clear();
-    arena_.release();
+    arena_ = {};
   }
 
   Status start_second_pass() {
@@ -112,8 +150,7 @@ class VerifiedSource final : public RecordSource {
 
   Phase phase_ = Phase::kDetecting;
   std::unique_ptr<RecordSource> source_;
-  // Page faults dominate the cost of the cache, and malloc would round each batch up by a quarter.
-  std::pmr::monotonic_buffer_resource arena_;
+  StringArena arena_;
   std::vector<std::string_view> cache_;  // Bytes of RecordBuffers, in arena_.
   std::uint64_t cached_bytes_ = 0;
   std::size_t next_index_ = 0;  // In cache_.
