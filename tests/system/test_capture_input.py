@@ -62,8 +62,8 @@ def send_capture(start_cluster, tmp_path):
     """Returns a function that collects bytes, and returns the number of new packets or an error."""
     cluster = start_cluster(node_count=1)
 
-    def send(content, *options, is_piped=False):
-        path = tmp_path / "capture"
+    def send(content, *options, is_piped=False, name="capture"):
+        path = tmp_path / name
         path.write_bytes(content)
         with subprocess.Popen(["cat", path], stdout=subprocess.PIPE) as pipe:
             result = run_collect(cluster, *options, "-" if is_piped else path, stdin=pipe.stdout,
@@ -83,39 +83,93 @@ def test_packets_are_recognized_in_any_container(send_capture, is_piped):
                  lzma.compress(make_pcapng(packets, drop_count=9))):
         assert send_capture(copy, is_piped=is_piped) == 0
     assert send_capture(make_pcap(packets), "--replay", is_piped=is_piped) == 20_000
-    seen_count = 40_000 + is_piped  # A loss at the end of a pipe takes a skipped packet.
-    answer = query_whole_feed(send_capture.cluster, seen_count)
+    wait_until(lambda: read_feed_status(send_capture.cluster).get("valid_packets") == 40_000)
+    status = read_feed_status(send_capture.cluster)
+    # A loss takes a skipped packet if the last frame of a pipe has been sent before it.
+    assert status["seen_packets"] in (40_000, 40_000 + is_piped)
+    answer = query_whole_feed(send_capture.cluster, status["seen_packets"])
     assert (answer["unique_links"], answer["max_link_packets"]) == (20_000, 2)
-    assert wait_for_seen_packets(send_capture.cluster, seen_count)["lost_packets"] == 9
+    assert (status["valid_packets"], status["lost_packets"]) == (40_000, 9)
 
 
 @pytest.mark.parametrize("is_piped", [False, True])
 def test_overlapping_captures_add_only_their_new_packets(send_capture, is_piped):
     for begin, end, expected in [(1000, 2000, 1000), (2000, 3001, 1001), (2500, 4000, 999),
-                                 (3995, 4100, 100), (9000, 9500, 500), (0, 10_000, 6400),
-                                 (5000, 10_000, 0)]:
-        assert send_capture(make_pcap(range(begin, end)), is_piped=is_piped) == expected, begin
+                                 (3995, 4100, 100), (9000, 9500, 500), (0, 10_000, 6400)]:
+        content = make_pcap(range(begin, end))
+        assert send_capture(content, is_piped=is_piped, name=str(begin)) == expected, begin
+    # The ledger has only the first and last keys of an input, and a pipe cannot be read again.
+    excerpt = make_pcap(range(5000, 10_000))
+    if is_piped:
+        assert "--overlap skip" in send_capture(excerpt, is_piped=True)
+    assert send_capture(excerpt, *["--overlap=skip"] * is_piped, is_piped=is_piped) == 0
     answer = query_whole_feed(send_capture.cluster, 10_000)
     assert (answer["unique_links"], answer["max_link_packets"]) == (10_000, 1)
 
 
-def test_other_traffic_of_the_same_period_is_appended(send_capture, tmp_path):
-    assert send_capture(make_pcap(range(3000))) == 3000
-    assert send_capture(make_pcap(range(2000), network=11)) == 2000
-    assert send_capture(make_pcap(range(10, 3010), network=12)) == 3000
-    for begin, has_warning in [(20, True), (3020, False)]:
-        (tmp_path / "other").write_bytes(make_pcap(range(begin, begin + 3000), network=13))
-        errors = run_collect(send_capture.cluster, tmp_path / "other").stderr
-        assert ("same period" in errors) == has_warning
+def test_other_traffic_of_the_same_period_is_appended(send_capture):
+    for network, indexes in [(10, range(3000)), (11, range(2000)), (12, range(10, 3010)),
+                             (13, range(20, 3020)), (14, range(3020, 6020))]:
+        assert send_capture(make_pcap(indexes, network), name=str(network)) == len(indexes)
+    assert query_whole_feed(send_capture.cluster, 14_000)["max_link_packets"] == 1
 
 
-def test_excerpt_that_cannot_be_verified_is_refused(send_capture):
+def test_other_traffic_that_cannot_be_compared_needs_an_option(send_capture):
     assert send_capture(make_pcap(range(3000))) == 3000
-    for indexes, cause in [(range(1000, 2000), "time range"), (range(0, 3000, 2), "filtered"),
-                           (range(1000), "shrunk")]:
-        message = send_capture(make_pcap(indexes))
-        assert cause in message and "--replay" in message
+    other_tap = make_pcap(range(1500, 1600), network=11)
+    assert "--overlap append" in send_capture(other_tap)
     wait_for_seen_packets(send_capture.cluster, 3000)
+    assert [send_capture(other_tap, "--overlap=append") for _ in range(2)] == [100, 0]
+
+
+@pytest.mark.parametrize("has_original", [False, True])
+def test_excerpt_is_skipped_only_if_it_can_be_verified(send_capture, tmp_path, has_original):
+    assert send_capture(make_pcap(range(6000)), name="original") == 6000
+    original = tmp_path / "original"
+    if has_original:
+        (tmp_path / "renamed.gz").write_bytes(gzip.compress(original.read_bytes()))
+    original.unlink()
+    assert "--overlap skip" in send_capture(make_pcap(range(0, 6000, 2)))
+    for indexes in (range(2000, 4000), range(3000)):
+        result = send_capture(make_pcap(indexes))
+        assert result == 0 if has_original else "--overlap skip" in result
+    wait_for_seen_packets(send_capture.cluster, 6000)
+
+
+def test_summary_counts_the_packets_that_an_option_decided(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    (tmp_path / "0.pcap").write_bytes(make_pcap(range(900)))
+    (tmp_path / "1.pcap").write_bytes(make_pcap([*range(0, 900, 2), *range(900, 1000)]))
+    assert json.loads(run_collect(cluster, tmp_path / "0.pcap").stdout)["ambiguous_packets"] == 0
+    report = json.loads(run_collect(cluster, "--overlap=skip", tmp_path / "1.pcap").stdout)
+    assert [report[f"{name}_packets"] for name in ("total", "resumed", "ambiguous")] == [
+        100, 450, 450]
+
+
+def test_drops_that_are_written_at_the_close_of_a_file_count_once(send_capture):
+    for drop_count, expected in [(0, 3000), (7, 0), (7, 0), (9, 0)]:
+        assert send_capture(make_pcapng(range(3000), drop_count)) == expected
+    wait_until(lambda: read_feed_status(send_capture.cluster)["lost_packets"] >= 9)
+    status = wait_for_seen_packets(send_capture.cluster, 3002)  # Each loss takes a skipped packet.
+    assert (status["valid_packets"], status["lost_packets"]) == (3000, 9)
+
+
+def test_rerun_of_a_directory_beyond_the_size_of_the_ledger_sends_only_new_files(
+        start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    directory = tmp_path / "archive"
+    directory.mkdir()
+    # The change times are in the opposite order of the timestamps.
+    for index in reversed(range(4200)):
+        (directory / f"{index}.pcap").write_bytes(make_pcap(range(3 * index, 3 * index + 3)))
+    assert json.loads(run_collect(cluster, directory).stdout)["total_packets"] == 12_600
+    (directory / "new.pcap").write_bytes(make_pcap(range(12_600, 12_700)))
+    for expected in (100, 0):
+        assert json.loads(run_collect(cluster, directory).stdout)["total_packets"] == expected
+
+    (directory / "copy.pcap").write_bytes(make_pcap(range(3)))
+    assert "--overlap skip" in run_collect(cluster, directory, check=False).stderr
+    assert query_whole_feed(cluster, 12_700)["max_link_packets"] == 1
 
 
 @pytest.mark.parametrize("suffix", COMPRESSORS)
@@ -182,10 +236,11 @@ def test_follower_records_each_unreadable_file_as_one_loss(start_cluster, tmp_pa
     (directory / "0.pcap").write_bytes(bytes(100))
     (directory / "1.pcap").write_bytes(make_pcap(range(100)) + b"\xFF" * 100)
     (directory / "2.pcap.gz").write_bytes(gzip.compress(make_pcap(range(100, 150)))[:-20])
-    os.utime(directory / "2.pcap.gz", (FIRST_SECOND, FIRST_SECOND))
+    for path in directory.iterdir():
+        os.utime(path, (FIRST_SECOND, FIRST_SECOND))
     for run in (1, 2):  # The second run reads the same files again.
         (directory / f"intact-{run}.pcap").write_bytes(make_pcap(range(run * 200, run * 200 + 10)))
-        with open_collector(cluster, "--follow", directory, first_message=b"warning"):
+        with open_collector(cluster, "--follow", directory, first_message=None):
             wait_until(lambda: read_feed_status(cluster).get("valid_packets") == 100 + 10 * run)
         assert read_feed_status(cluster)["unknown_losses"] == 3
 

@@ -2,6 +2,7 @@
 
 import json
 import struct
+import subprocess
 
 import pytest
 from harness.collection import (
@@ -61,19 +62,18 @@ def test_follower_that_restarts_with_another_mtu_counts_once(cluster, directory)
 
 @pytest.mark.parametrize("begin, is_piped", [(100, True), (0, False), (150, False)],
                          ids=["pipe", "concatenation", "overlap"])
-def test_input_that_cannot_be_decoded_as_before_is_refused(
+def test_any_copy_is_recognized_with_other_options(
         cluster, tmp_path, begin, is_piped):  # noqa: F811
     path = tmp_path / "0.pcap"
     path.write_bytes(make_content(make_vxlan_record, 100, 200))
     run_collect(cluster, path)
     path.write_bytes(make_content(make_vxlan_record, begin, 300))
 
-    with open(path, "rb") as file:
-        result = run_collect(
-            cluster, "--decapsulate", "-" if is_piped else path, stdin=file, check=False)
+    with subprocess.Popen(["cat", path], stdout=subprocess.PIPE) as pipe:
+        run_collect(cluster, "--decapsulate", "-" if is_piped else path, stdin=pipe.stdout)
 
-    assert "other values of --decapsulate or --mtu" in result.stderr
-    wait_for_seen_packets(cluster, 200 if begin == 0 else 100)
+    new_count = 200 if begin == 0 else 100
+    assert query_whole_feed(cluster, 100 + new_count)["unique_sources"] == 1 + new_count
 
 
 def test_neighbor_with_other_packets_of_the_same_period_is_appended(

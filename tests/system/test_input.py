@@ -4,6 +4,7 @@ import contextlib
 import gzip
 import json
 import os
+import re
 import signal
 import socket
 import struct
@@ -130,7 +131,7 @@ def test_export_does_not_replace_its_input_or_key(tmp_path):
         assert (tmp_path / name).read_bytes() == content
 
 
-def test_same_file_resumes_and_other_inputs_append(start_cluster, tmp_path):
+def test_same_hdr_file_resumes_and_repeated_headers_need_an_option(start_cluster, tmp_path):
     cluster = start_cluster()
     headers, other_headers = make_headers(1, 300_000), make_headers(2, 400_000)
     path, copy, renamed = (tmp_path / name for name in ("a.hdr", "copy.hdr", "renamed.hdr"))
@@ -143,23 +144,27 @@ def test_same_file_resumes_and_other_inputs_append(start_cluster, tmp_path):
     path.write_bytes(headers.tobytes())
     assert count_sent_packets(path) == 200_000
     copy.write_bytes(headers.tobytes())
-    assert count_sent_packets(copy) == 300_000
+    assert "--overlap append" in run_collect(cluster, copy, check=False).stderr
+    assert count_sent_packets("--overlap=append", copy) == 300_000
+    assert count_sent_packets("--overlap=append", copy) == 0
     with path.open("rb") as stream:
-        assert count_sent_packets("--input-format", "hdr", "-", stdin=stream) == 300_000
+        assert count_sent_packets("--input-format", "hdr", "-", stdin=stream) == 0
     assert count_sent_packets(path) == 0
     assert count_sent_packets(path.rename(renamed)) == 0
 
     other_headers[:299_999] = headers[:299_999]
     other_headers["source"][299_999] = ~headers["source"][299_999]
+    other_headers["status"][299_999] = 0
     copy.write_bytes(other_headers.tobytes())
-    assert count_sent_packets(copy) == 400_000
-    check_feed(cluster, np.concatenate([headers, headers, headers, other_headers]))
+    assert "--overlap append" in run_collect(cluster, copy, check=False).stderr
+    assert count_sent_packets("--overlap=append", copy) == 400_000
+    check_feed(cluster, np.concatenate([headers, headers, other_headers]))
 
 
 def test_compressed_file_resumes_beside_its_rotated_successor(start_cluster, tmp_path):
     cluster = start_cluster(node_count=1)
     headers, other_headers = make_headers(1, 100_000), make_headers(2, 200_000)
-    other_headers[:60_000] = headers[:60_000]
+    other_headers[:4000] = headers[:4000]
     path, compressed = tmp_path / "a.hdr", tmp_path / "a.hdr.gz"
     path.write_bytes(headers[:90_000].tobytes())
     run_collect(cluster, path)
@@ -180,8 +185,13 @@ def test_capture_is_recognized_under_any_name(reference_captures, start_cluster,
         copy = tmp_path / f"{path.name}.{input_format}.copy"
         copy.write_bytes((gzip.decompress if path.suffix == ".gz" else gzip.compress)(content))
         for name, expected_count in [(path, expected["total_packets"]), (copy, 0)]:
-            report = json.loads(run_collect(cluster, "--input-format", input_format, name).stdout)
-            assert report["total_packets"] == expected_count, name
+            arguments = ["--input-format", input_format, name]
+            result = run_collect(cluster, *arguments, check=name == path)
+            if result.returncode != 0:
+                # The packets of a single microsecond could be others with equal keys.
+                assert re.search(r"from (\S+) to \1 may repeat .* too few", result.stderr)
+                result = run_collect(cluster, "--overlap=skip", *arguments)
+            assert json.loads(result.stdout)["total_packets"] == expected_count, name
 
 
 def test_equal_packets_captured_at_another_time_are_appended(start_cluster, tmp_path):
@@ -192,12 +202,15 @@ def test_equal_packets_captured_at_another_time_are_appended(start_cluster, tmp_
         assert json.loads(run_collect(cluster, path).stdout)["total_packets"] == 1
 
 
-def test_rotated_hdr_file_may_equal_an_older_one(start_cluster, tmp_path):
+def test_rotated_hdr_file_that_equals_an_older_one_is_not_skipped(start_cluster, tmp_path):
     cluster = start_cluster(node_count=1)
     path = tmp_path / "a.hdr"
     for index, seed in enumerate([1, 2, 1]):
         make_headers(seed, 5).tofile(path)
-        assert json.loads(run_collect(cluster, path).stdout)["total_packets"] == 5
+        if index == 2:
+            assert "--overlap append" in run_collect(cluster, path, check=False).stderr
+        result = run_collect(cluster, *["--overlap=append"] * (index == 2), path)
+        assert json.loads(result.stdout)["total_packets"] == 5
         path.rename(tmp_path / f"{index}.hdr")
 
 
@@ -221,7 +234,7 @@ def test_corrupt_gzip_file_sends_nothing(start_cluster, tmp_path):
                 result = run_collect(cluster, "--input-format", "hdr", name, stdin=stream,
                                      check=not is_corrupt)
                 assert ("checksum mismatch" in result.stderr) == is_corrupt
-    check_feed(cluster, np.concatenate([headers, headers]))
+    check_feed(cluster, headers)
 
 
 @pytest.mark.parametrize("size, cause", [(None, b"checksum mismatch"), (-100, b"`gzip -dc`")])
@@ -250,7 +263,7 @@ def test_shrunk_file_is_refused_and_rotated_file_is_appended(start_cluster, tmp_
         os.truncate(path, count * headers.itemsize)
         result = run_collect(cluster, path, check=False)
         assert result.returncode == 1
-        assert f"has shrunk to {count} of the 200000 packets" in result.stderr
+        assert "is shorter" in result.stderr and "; 0 headers were" in result.stderr
 
     other_headers[:100] = headers[:100]
     for content in (headers[:0], headers, other_headers):
