@@ -191,7 +191,11 @@ def test_capture_is_recognized_under_any_name(reference_captures, start_cluster,
                 # The packets of a single microsecond could be others with equal keys.
                 assert re.search(r"from (\S+) to \1 may repeat .* too few", result.stderr)
                 result = run_collect(cluster, "--overlap=skip", *arguments)
-            assert json.loads(result.stdout)["total_packets"] == expected_count, name
+            # A skipped packet carries the sequence numbers of a capture without flow samples.
+            carrier_count = name == path and input_format == "sflow" and expected_count == 0
+            report = json.loads(result.stdout)
+            assert report["total_packets"] == expected_count + carrier_count, name
+            assert report["valid_packets"] == (expected["valid_packets"] if name == path else 0)
 
 
 def test_equal_packets_captured_at_another_time_are_appended(start_cluster, tmp_path):

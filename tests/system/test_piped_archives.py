@@ -1,20 +1,14 @@
 """Archives that are piped as .hdr input."""
 
-import fcntl
 import io
 import json
-import termios
 import zipfile
 
-from harness.collection import open_collector, run_collect, write_input
+from harness.collection import is_pipe_empty, open_collector, run_collect, write_input
 from harness.processes import TIMEOUT_SECONDS, wait_until
 from system.test_repeated_inputs import make_hdr_records
 from system.test_rotated_files import cluster  # noqa: F401
 from system.test_spool_recovery import HDR_PIPE
-
-
-def is_pipe_empty(pipe):
-    return fcntl.ioctl(pipe, termios.FIONREAD, bytes(4)) == bytes(4)
 
 
 def test_piped_archive_with_a_short_first_read_adds_no_packets(cluster):  # noqa: F811
