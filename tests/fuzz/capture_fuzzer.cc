@@ -4,6 +4,8 @@
 #include <zstd.h>
 
 #include "capture/decoding/packet_decoder.h"
+#include "capture/record_buffer.h"
+#include "collector/ledger/record_key.h"
 #include "fuzz/fuzz_target.h"
 #include "support/capture_samples.h"
 
@@ -59,6 +61,22 @@ void test_input(ByteSpan input) {
     const PacketHeader header = decode_packet(packet);
     TRAFMAT_CHECK(header.status == 0 || (header.source == 0 && header.destination == 0));
     TRAFMAT_CHECK(find_counted_packet(packet, true).bytes.size() <= input.size());
+    for (const bool decapsulates : {false, true}) {
+      const RecordBuffer buffer({.packets = {&packet, 1}}, InputFormat::kPcap, {decapsulates});
+      std::vector<CapturedPacket> copies;
+      TRAFMAT_CHECK(decode_packet(buffer.expand_records(copies).packets.front(), decapsulates) ==
+                    decode_packet(packet, decapsulates));
+      std::vector<RecordKey> expected_keys;
+      std::vector<RecordKey> keys;
+      compute_record_keys({&packet, 1}, InputFormat::kPcap, expected_keys);
+      compute_record_keys(copies, InputFormat::kPcap, keys);
+      TRAFMAT_CHECK(keys == expected_keys);
+    }
+  }
+  if (const auto buffer = RecordBuffer::parse_bytes(std::string(as_string_view(input)));
+      buffer.ok()) {
+    std::vector<CapturedPacket> packets;
+    TRAFMAT_CHECK(buffer->expand_records(packets).get_record_count() <= input.size());
   }
   for (const InputFormat format :
        {InputFormat::kHdr, InputFormat::kPcap, InputFormat::kSflow, InputFormat::kIpfix}) {
