@@ -20,6 +20,9 @@ using Cause = Ambiguity::Cause;
 // The keys of a longer prefix are not kept while it is matched against an entry.
 constexpr std::size_t kMaxHeldPrefixCount = std::size_t{1} << 16;
 
+// Bounds the memory of a comparison whose decisions alternate.
+constexpr std::size_t kMaxRunCount = 1024;
+
 // Whether the entry's period is so short that reordering can repeat it in the next file.
 bool is_burst(const LedgerEntry& entry) {
   const TimeRange period = entry.get_period();
@@ -368,7 +371,9 @@ class Admission::Implementation {
   void classify_hdr_input(const LedgerEntry* similar_entry, const LedgerEntry* longer_entry) {
     if (match_) {
       exclusive_begin_ = 0;
-    } else if (longer_entry != nullptr) {
+      return;
+    }
+    if (longer_entry != nullptr) {
       hdr_ambiguity_ = {Cause::kShorterVersion, longer_entry};
     } else if (similar_entry != nullptr) {
       hdr_ambiguity_ = {Cause::kRepeatedHeaders, similar_entry};
@@ -411,8 +416,8 @@ class Admission::Implementation {
     const std::size_t record_count = comparison.get_record_count();
     const bool has_ended = comparison.has_ended() || is_final_;
     // A growing file must not wait for later records to send those that follow a rotation.
-    if (has_ended ||
-        (is_idle_ && comparison.is_outside_period() && evaluated_record_count_ < record_count)) {
+    if (evaluated_record_count_ < record_count &&
+        (has_ended || (is_idle_ && comparison.is_outside_period()))) {
       if (auto* input = comparison.evaluate_matches(description_.file, inputs_.get_cut_width(),
                                                     shorter_ids_)) {
         return request_file(input);
@@ -420,6 +425,9 @@ class Admission::Implementation {
       evaluated_record_count_ = record_count;
     }
     for (std::size_t index = offset_ - comparison_begin_; index < record_count; ++index) {
+      if (runs_.size() >= kMaxRunCount) {
+        return std::nullopt;
+      }
       const bool is_provisional = !has_ended && comparison.has_matching_key(index);
       if (is_provisional && evaluated_record_count_ < record_count) {
         break;
