@@ -1,0 +1,85 @@
+# Admission: deciding which records a feed lacks
+
+## Problem
+
+Release 0.3.0 recognized inputs by timestamps, pauses, tail digests and anchors. Its known issues listed eight ways to count
+a copy twice and several to omit or refuse rotated files, and each fix had added another case. A design study (by a model)
+proposed one rule, and modelled it for whole files: skip a record only if it is proven present, send it only if it is proven absent,
+and refuse everything else, except a few equal keys between files of one directory.
+
+The collector cannot decide whole files. A followed file grows, a pipe has no end, a large file must be read once, and a crash can
+commit any prefix. This entry is about making that rule streaming. `input-ledger-log.md` covers the storage.
+
+## Design
+
+The oldest undecided record is decided by the first step that applies.
+
+1. It has an entry's first key: compare the chain (a digest of all keys, with short digests at each power of two).
+2. An earlier input has its key: open a comparison, and hold records until the capture has left that input's period.
+3. An earlier input has its time, and its keys are unavailable: ambiguous.
+4. Send it.
+
+Where it differs from the model, and why:
+
+| Question | Options | Choice |
+|---|---|---|
+| When does a comparison begin? | At the first record in a common period, as in the model; at the first equal key | The first equal key. A record whose key the entry lacks is proven absent by itself. Holding it would stall a growing file after most rotations of a busy link, and a second tap for its whole length. |
+| When does it end? | At the end of the file; when the input leaves the period | After 1,024 records outside the period, or one that is 1 s outside. Waiting for the end would read every such rotated file twice. An idle input that is outside the period is evaluated provisionally, and only for verdicts that refuse nothing. |
+| A crash within a comparison | Commit a comparison atomically; store its plan; store its length | Its length. The next run reads those keys anyway to verify the chain, and rebuilds the comparison. Without that, the remainder of a large overlap looks like a rotation and counts twice. A plan is unbounded for interleaved interfaces. |
+| Keys of a long prefix | Keep them in case the chain differs; read again | Read again after 65,536 keys. Keeping them costs 16 bytes per packet on every resume, for a rare case. |
+| Where can a chain match? | At offset 0 and after a match; anywhere | Anywhere. A resumed input is "after a match" at an arbitrary offset, so the narrower rule made counts depend on the crash. It also recognizes a deleted file within a concatenation. |
+| Interface names in a match | Ignored; compared on the first key | Compared. In a quiet `dumpcap -i lo -i any` ring, a file can hold only `lo` and the next begin with the same keys on `any`, which the model skips. The cost: a copy with renamed interfaces counts again. |
+| Boundary keys | The 1,024 earliest and latest by time; by position, for each interface | By position. It needs no heap, and a lagging interface keeps its own tail. |
+| `--overlap skip` | All of the common period; only equal keys, if they are known | Only equal keys, so that filtered and merged copies count exactly. It also omits a new packet that is identical to a collected one. |
+
+The horizon has 64 ranges instead of one interval. With one, a single corrupt timestamp in an evicted file would refuse all future input.
+
+## What the tests found
+
+`admission_property_test.cc` generates distinct, rarely repeated, mirrored and identical traffic at 20 to 10 million packets/s with up to
+30 µs of reordering. It requires that random reads, commits and crashes send exactly the records of one whole read.
+
+- 25 seeds passed at once, which proved little. With 1,500, small rotated files lost packets twice. My guess had been that only an entry of one
+  timestamp can recur at the beginning of the next file; with reordering, one of several can. And a file of one packet was taken for the prefix of its
+  successor when no capture had shown a repeated key yet. Now the chain of a burst (up to 1 ms and 2w+1 keys) is no proof in those cases.
+- That rule then refused the concatenation of collected files whose last had three packets (`test_capture_tools.py`). An input that has only repeated other
+  files is no rotated file, so it is exempt.
+- A `.hdr` file that equalled an older file of the same path was skipped silently. Only the last file of a path now claims it.
+- A pipe that resumed a crashed pipe replaced its stream id, so a complete copy left a false loss. An entry now lists its streams.
+
+After these fixes, 3,000 seeds of each kind of traffic passed. Every rotated file of over 1,100 records was exact. The 84,000 derived copies (overlaps, excerpts, filters, merges,
+sorts and concatenations, half of them with the earlier files deleted) gave:
+
+| Traffic | Exact | Refused | With excess packets, all reported as ambiguous |
+|---|---|---|---|
+| Distinct | 9,813 | 11,091 | 96 |
+| Rarely repeated | 9,518 | 11,263 | 219 |
+| Mirrored | 5,238 | 15,539 | 223 |
+| Identical | 7,747 | 12,541 | 712 |
+
+The excess is at most 3 packets, except in floods of identical ones. Followers of real `tcpdump -C -z gzip`, `tcpdump -G -i any`, two `dumpcap -i lo -i any` rings and an rsync mirror, under four
+senders of identical UDP packets, each counted exactly what `analyze` did (46,620 to 680,029 packets; one run).
+
+A growing file can be decided before its end. Its result may therefore differ from that of one whole read, within the few keys that count as a rotation.
+
+## Speed
+
+`collect` of 40 million 60-byte packets from tmpfs, on 4 cores of a busy Zen 5 machine, alternating with 0.3.0. The reading thread is the bottleneck.
+
+| Step | Share of the process's CPU time in admission | Median wall time, 0.3.0 and new |
+|---|---|---|
+| First version: scalar passes for the period, the interface, two sets of ranges and a 128-bit multiply chain | 15.9% | 1.41 and 1.48 s (7 runs) |
+| One pass for both sets of ranges, with a snapshot every 1,024 records | 15.7%, of which ranges 2.4% instead of 3.7% | 1.27 and 1.56 s (9 runs) |
+| Vectorized bounds and NH chain; keys computed in place | 10.7%, of which keys 8.6% | 1.34 and 1.43 s (9 runs) |
+| Without a prefetch in the key loop | | 1.38 and 1.41 s (21 runs; the means differ by 7%, and the CPU times by 7%) |
+
+The same packets as a `.hdr` file took 0.41 and 0.47 s (21 runs), with 2.5% more CPU time: each header becomes a 16-byte key. An overlap of 15 million packets with a file of 16 million
+took 12 s and 2.2 GiB.
+
+
+Single runs vary by 25%, so the first row was luck. In a microbenchmark, a key costs 2.3 ns. Prefetching the packet made that 2.5 ns, and unrolling by four changed nothing.
+A branch for untagged frames gave 1.5 ns, but it would be mispredicted on mixed VLAN traffic (not measured), so I kept the shared branchless lookup. Decoding the addresses in the same pass could save most of
+the decoder's 6%; it would tie keys to decoding options.
+
+The NH chain accepts a wrong sequence with a probability of about 2^-32 instead of 2^-64, and only after its first key and prefix digests matched. Its salts are mixed, because
+salts in arithmetic progression cancel for the counters of synthetic `.hdr` data.
