@@ -1,5 +1,7 @@
 #include "capture/files/verified_source.h"
 
+#include <algorithm>
+#include <future>
 #include <vector>
 
 #include "capture/record_buffer.h"
@@ -7,6 +9,47 @@
 
 namespace trafmat {
 namespace {
+
+// Keeps copies of strings. Page faults cost more than the copying, so the strings are packed into
+// large blocks, and another thread faults in the next block.
+class StringArena {
+ public:
+  // The result is valid until this object is destroyed or replaced.
+  std::string_view add_string(std::string_view text) {
+    if (text.size() > free_bytes_.size()) {
+      add_block(text.size());
+    }
+    const std::span copy = free_bytes_.first(text.size());
+    std::ranges::copy(as_byte_span(text), copy.begin());
+    free_bytes_ = free_bytes_.subspan(text.size());
+    return as_string_view(copy);
+  }
+
+ private:
+  static constexpr std::size_t kBlockBytes = std::size_t{8} << 20;
+  static constexpr std::size_t kFirstBlockBytes = std::size_t{1} << 20;
+
+  void add_block(std::size_t min_bytes) {
+    const bool is_prepared = next_block_.valid() && min_bytes <= kBlockBytes;
+    free_bytes_ = blocks_
+                      .emplace_back(is_prepared ? next_block_.get()
+                                                : ByteBuffer(std::max(min_bytes, kFirstBlockBytes)))
+                      .span();
+    if (blocks_.size() > 1 && !next_block_.valid()) {
+      next_block_ = std::async(std::launch::async, [] {
+        ByteBuffer block(kBlockBytes);
+        for (std::size_t offset = 0; offset < kBlockBytes; offset += kPageSize) {
+          block.data()[offset] = 0;
+        }
+        return block;
+      });
+    }
+  }
+
+  std::vector<ByteBuffer> blocks_;
+  std::span<std::uint8_t> free_bytes_;  // Of the last block.
+  std::future<ByteBuffer> next_block_;
+};
 
 class VerifiedSource final : public RecordSource {
  public:
@@ -46,10 +89,7 @@ class VerifiedSource final : public RecordSource {
     if (stop_) {
       return RecordBatch{.is_end = true};
     }
-    if (next_index_ != 0) {
-      cache_[next_index_ - 1] = {};
-    }
-    return cache_[next_index_++].expand_records(packets_);
+    return RecordBuffer::expand_bytes(cache_[next_index_++], packets_);
   }
 
   InputStatistics get_statistics() override {
@@ -77,10 +117,11 @@ class VerifiedSource final : public RecordSource {
       return start_second_pass();
     }
     if (cached_bytes_ <= max_cached_bytes_) {
-      cached_bytes_ += cache_.emplace_back(*batch, format_, options_).get_bytes().size();
+      const RecordBuffer buffer(*batch, format_, options_);
+      cached_bytes_ += cache_.emplace_back(arena_.add_string(buffer.get_bytes())).size();
     }
     if (cached_bytes_ > max_cached_bytes_) {
-      cache_.clear();
+      clear_cache();
       return batch->is_end ? start_second_pass() : Status{};
     }
     if (batch->is_end) {
@@ -89,8 +130,13 @@ class VerifiedSource final : public RecordSource {
     return {};
   }
 
-  Status start_second_pass() {
+  void clear_cache() {
     cache_.clear();
+    arena_ = {};
+  }
+
+  Status start_second_pass() {
+    clear_cache();
     phase_ = Phase::kReadingFile;
     return open_source();
   }
@@ -104,7 +150,8 @@ class VerifiedSource final : public RecordSource {
 
   Phase phase_ = Phase::kDetecting;
   std::unique_ptr<RecordSource> source_;
-  std::vector<RecordBuffer> cache_;
+  StringArena arena_;
+  std::vector<std::string_view> cache_;  // Bytes of RecordBuffers, in arena_.
   std::uint64_t cached_bytes_ = 0;
   std::size_t next_index_ = 0;  // In cache_.
   std::vector<CapturedPacket> packets_;
