@@ -120,7 +120,8 @@ def test_step_with_only_skipped_intervals_has_a_point(start_cluster, browser):
     browser.change_answers("v1/history", "answer.points = []")
     browser.driver.execute_script("location.hash = 'from=-6m'")
     browser.wait_for_text("No peaks in this time range")
-    browser.change_answers("v1/history", """answer.points = [{ step: {
+    # The page also requests the history of a level, whose points are cuts.
+    browser.change_answers("v1/history", """if (!url.includes('level=')) answer.points = [{ step: {
         from: answer.from, to: answer.to, peak_cuts: 0, skipped_peak_cuts: 1, peaks: {} } }]""")
     browser.driver.execute_script("location.hash = 'from=-7m'")
     browser.wait_for_text("Each point is the highest")
