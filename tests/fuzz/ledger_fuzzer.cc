@@ -19,6 +19,10 @@ void admit_records(InputLedger& ledger, bool is_hdr, std::uint32_t begin, std::u
   admission.end_input(true);
   for (Decision decision = admission.get_decision();
        decision.action != Decision::Action::kNeedsRecords; decision = admission.get_decision()) {
+    if (decision.action == Decision::Action::kAmbiguous) {
+      TRAFMAT_CHECK(admission.is_shorter_version());
+      return;
+    }
     if (decision.action == Decision::Action::kNeedsEarlierKeys) {
       admission.set_earlier_keys_unavailable();
     } else {
