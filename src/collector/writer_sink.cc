@@ -18,7 +18,9 @@ static_assert(kMinFileBatchHeaderCount + Resampler::kMaxOutputCount <= kMaxBatch
 // is buffered; afterward it is drained, because only this process counts drops exactly.
 constexpr Duration kStallTimeout = std::chrono::seconds(1);
 
-BatchMetadata make_metadata(const FeedCommit& commit, std::uint64_t stream_id) {
+}  // namespace
+
+BatchMetadata make_batch_metadata(const FeedCommit& commit, std::uint64_t stream_id) {
   BatchMetadata metadata{
       .open_streams = {commit.open_streams.begin(), commit.open_streams.end()},
       .closed_streams = {commit.closed_streams.begin(), commit.closed_streams.end()}};
@@ -38,8 +40,6 @@ BatchMetadata make_metadata(const FeedCommit& commit, std::uint64_t stream_id) {
   return metadata;
 }
 
-}  // namespace
-
 WriterSink::WriterSink(Runtime& runtime, SessionWriter& writer, std::uint32_t sampling_rate)
     : runtime_(runtime), writer_(writer), resampler_(sampling_rate, std::random_device()()) {
   statistics_.resampling = resampler_.get_statistics();
@@ -54,7 +54,7 @@ Status WriterSink::submit_commit(const FeedCommit& commit) {
   if (!headers.empty()) {
     choose_sampling_rate(rates);
   }
-  BatchMetadata metadata = make_metadata(commit, stream_id_);
+  BatchMetadata metadata = make_batch_metadata(commit, stream_id_);
   const bool may_hold = commit.has_successor && stream_id_ == 0;
   // Repeated samples can exceed a frame. The first part then has the updates, and a stream that is
   // open until the last part states the loss of the others after a crash.

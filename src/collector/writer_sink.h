@@ -18,6 +18,9 @@ struct SinkStatistics {
   ResamplingStatistics resampling;
 };
 
+// `stream_id` is 0 for a commit of a file.
+[[nodiscard]] BatchMetadata make_batch_metadata(const FeedCommit& commit, std::uint64_t stream_id);
+
 // Converts commits to the feed's sampling rate, and submits them to a writer. Commits require its
 // open session.
 class WriterSink final : public FeedSink {

@@ -19,14 +19,6 @@ std::uint64_t count_submitted_headers(const WriterSink& sink) {
   return std::reduce(counts.begin(), counts.end());
 }
 
-// Whether a file that begins with `first_key` was collected up to its end.
-bool has_complete_copy(const InputLedger& ledger, const RecordKey& first_key) {
-  return std::ranges::any_of(ledger.get_entries(), [&](const auto& element) {
-    const LedgerEntry& entry = *element.second;
-    return !entry.is_hdr && entry.first_key.matches(first_key) && has_complete_file(entry);
-  });
-}
-
 }  // namespace
 
 Status SpoolDelivery::deliver_spool(WriterSink& sink, InputLedger& ledger) {

@@ -253,6 +253,13 @@ bool has_complete_file(const LedgerEntry& entry) {
          });
 }
 
+bool has_complete_copy(const InputLedger& ledger, const RecordKey& first_key) {
+  return std::ranges::any_of(ledger.get_entries(), [&](const auto& element) {
+    const LedgerEntry& entry = *element.second;
+    return !entry.is_hdr && entry.first_key.matches(first_key) && has_complete_file(entry);
+  });
+}
+
 bool sends_ambiguous_frames(OverlapPolicy policy) {
   return policy == OverlapPolicy::kAppend || policy == OverlapPolicy::kReplay;
 }

@@ -23,6 +23,8 @@ namespace trafmat {
 
 // Whether a file that has the records of `entry` was collected up to its end.
 [[nodiscard]] bool has_complete_file(const LedgerEntry& entry);
+// Whether a file that begins with `first_key` was collected up to its end.
+[[nodiscard]] bool has_complete_copy(const InputLedger& ledger, const RecordKey& first_key);
 
 struct RecoveryContext {
   const wire::OpenSessionResponse& session;  // Its ledger is not used.
