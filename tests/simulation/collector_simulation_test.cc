@@ -1,0 +1,83 @@
+#include "simulation/collector_simulation.h"
+
+#include <gmock/gmock.h>
+
+#include <cstdlib>
+
+#include "support/seeds.h"
+
+namespace trafmat::simulation {
+namespace {
+
+// Expects that some seed reports `symptom`, and passes without the defect.
+void expect_detection(CollectorDefect defect, std::string_view symptom) {
+  for (std::uint64_t seed = 0; seed < 3000; ++seed) {
+    if (run_collector_simulation(seed, defect).violation.find(symptom) != std::string::npos) {
+      fmt::print("seed={} reports: {}\n", seed, symptom);
+      EXPECT_EQ(run_collector_simulation(seed).violation, "");
+      return;
+    }
+  }
+  ADD_FAILURE() << "no seed reports: " << symptom;
+}
+
+TEST(CollectorSimulationTest, EachPacketIsCountedOnceOrItsLossIsStated) {
+  const bool is_tracing = std::getenv("TRAFMAT_TRACE") != nullptr;
+  Coverage seed_counts;
+  for (const std::uint64_t seed : list_seeds(1000)) {
+    const CollectorRunResult result =
+        run_collector_simulation(seed, CollectorDefect::kNone, is_tracing);
+    if (!result.violation.empty()) {
+      ADD_FAILURE() << "seed=" << seed << ": " << result.violation;
+    }
+    for (const auto& [situation, count] : result.coverage) {
+      ++seed_counts[situation];
+    }
+  }
+  for (const auto& [situation, count] : seed_counts) {
+    fmt::print("{:7} seeds: {}\n", count, situation);
+  }
+}
+
+TEST(CollectorSimulationTest, SeedDeterminesTheSchedule) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    EXPECT_EQ(run_collector_simulation(seed).schedule_hash,
+              run_collector_simulation(seed).schedule_hash);
+  }
+  EXPECT_NE(run_collector_simulation(1).schedule_hash, run_collector_simulation(2).schedule_hash);
+}
+
+TEST(CollectorSimulationTest, DetectsLedgerUpdatesThatCommitAfterTheirPackets) {
+  expect_detection(CollectorDefect::kLateLedgerUpdates, "counted twice");
+}
+
+TEST(CollectorSimulationTest, DetectsFramesOfAFencedCollector) {
+  expect_detection(CollectorDefect::kNoFencing, "counted twice");
+}
+
+TEST(CollectorSimulationTest, DetectsAnUnstatedLossOfAStream) {
+  expect_detection(CollectorDefect::kUnstatedStreamLoss, "missing silently");
+}
+
+TEST(CollectorSimulationTest, DetectsAFileThatNoListingHas) {
+  expect_detection(CollectorDefect::kIgnoredRemovals, "missing silently");
+}
+
+TEST(CollectorSimulationTest, DetectsUnobservedTimeThatIsShorterThanItsGap) {
+  expect_detection(CollectorDefect::kShortUnobservedTime, "missing silently");
+}
+
+TEST(CollectorSimulationTest, DetectsARepeatedSpooledFrame) {
+  expect_detection(CollectorDefect::kUncheckedSpool, "counted twice");
+}
+
+TEST(CollectorSimulationTest, DetectsOneOmittedPacket) {
+  expect_detection(CollectorDefect::kOmittedRecord, "missing silently");
+}
+
+TEST(CollectorSimulationTest, DetectsALossOfACollectedFile) {
+  expect_detection(CollectorDefect::kLossAtEveryRemovedFile, "false loss");
+}
+
+}  // namespace
+}  // namespace trafmat::simulation
