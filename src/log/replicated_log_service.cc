@@ -165,8 +165,7 @@ class ReplicatedLogService final : public LogService {
   Task<ReplicaStatus> get_replica_status() override {
     return call_on(executor_, [this] {
       const Replica& replica = replica_.get_replica();
-      Status health = store_.check_health();
-      health = health ? store_.check_progress() : health;
+      Status health = store_.check_progress();
       health = health ? store_.check_readable() : health;
       return ReplicaStatus{.problem = !health            ? health.error().message
                                       : store_.is_full() ? kFullDiskProblem

@@ -216,7 +216,6 @@ void HolderTable::record_response(NodeId node, const AuditResponse& response) {
   holder.is_full = summary.is_full;
   Condition condition = holder.condition;
   condition.corrupt_count = std::max(condition.corrupt_count, summary.corrupt_count);
-  condition.has_failed_disk |= summary.has_failed_disk;
   update_holder(node, condition);
   callbacks_.on_stray_parts(summary.oldest_written_offset);
   // The checkpoint may still show that the node's parts need no visit.
@@ -286,9 +285,6 @@ HolderRole HolderTable::get_role(NodeId node) const {
   if (holder->second.absent_since) {
     return HolderRole::kAbsent;
   }
-  if (holder->second.condition.has_failed_disk) {
-    return HolderRole::kFailed;
-  }
   return holder->second.condition.is_draining ? HolderRole::kDraining : HolderRole::kPermanent;
 }
 
@@ -312,9 +308,8 @@ std::uint64_t HolderTable::hash_conditions(const std::vector<NodeId>& nodes) con
   std::vector<std::uint64_t> fields{static_cast<std::uint64_t>(get_required_tolerance())};
   for (const NodeId node : nodes) {
     const Condition& condition = holders_.at(node).condition;
-    fields.insert(fields.end(),
-                  {node, domains_.get_domain(node), condition.incarnation, condition.corrupt_count,
-                   condition.has_failed_disk, condition.is_draining});
+    fields.insert(fields.end(), {node, domains_.get_domain(node), condition.incarnation,
+                                 condition.corrupt_count, condition.is_draining});
   }
   return XXH3_64bits(fields.data(), fields.size() * sizeof(std::uint64_t));
 }

@@ -64,7 +64,6 @@ class HolderTable {
   struct Condition {
     Incarnation incarnation = 0;
     std::uint64_t corrupt_count = 0;
-    bool has_failed_disk = false;
     bool is_draining = false;
     bool is_lost = false;
 

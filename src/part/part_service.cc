@@ -132,7 +132,7 @@ class PartService::State {
       co_await sleep_for(kStallReportInterval);
       const Duration duration = store.get_stall_duration();
       cluster.set_disk_delay(duration >= kMinReportedStall ? duration : Duration::zero());
-      cluster.set_disk_writable(duration < kMinReportedStall && store.check_health().ok() &&
+      cluster.set_disk_writable(duration < kMinReportedStall &&
                                 store.get_free_space().usable_bytes > 0);
     }
   }

@@ -81,7 +81,6 @@ wire::AuditPartsResponse to_wire(const AuditResponse& response) {
     entry.set_is_relocated(part.is_relocated);
   }
   message.set_corrupt_count(response.summary.corrupt_count);
-  message.set_has_failed_disk(response.summary.has_failed_disk);
   message.set_is_full(response.summary.is_full);
   message.set_oldest_offset(response.summary.oldest_offset);
   message.set_oldest_written_offset(response.summary.oldest_written_offset);
@@ -93,7 +92,6 @@ wire::AuditPartsResponse to_wire(const AuditResponse& response) {
 
 AuditResponse from_wire(const wire::AuditPartsResponse& message) {
   AuditResponse response{.summary = {.corrupt_count = message.corrupt_count(),
-                                     .has_failed_disk = message.has_failed_disk(),
                                      .is_full = message.is_full(),
                                      .oldest_offset = message.oldest_offset(),
                                      .oldest_written_offset = message.oldest_written_offset()}};

@@ -52,8 +52,8 @@ class GroupPlanner {
     if (is_settled(permanent)) {
       return remove_surplus_copies(permanent);
     }
-    const GroupCopies readable = collect_copies(HolderRole::kFailed);
-    const int tolerance = collect_copies(HolderRole::kDraining).get_tolerance();
+    const GroupCopies readable = collect_copies(HolderRole::kDraining);
+    const int tolerance = readable.get_tolerance();
     add_health(permanent, readable, tolerance);
     if (readable.survives_loss({})) {
       add_repairs(permanent, readable, tolerance);

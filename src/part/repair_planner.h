@@ -22,7 +22,6 @@ inline constexpr int kFullTolerance = 2;
 enum class HolderRole : std::uint8_t {
   kPermanent,
   kDraining,
-  kFailed,  // Its disk is readable, but no longer trusted.
   kAbsent,  // It has not answered for less than repair_delay.
   kLost,
 };
@@ -47,7 +46,7 @@ struct PartRepair {
 // one failure domain.
 struct GroupHealth {
   bool is_settled = true;
-  int tolerance = kFullTolerance;  // The lowest; -1 if a group has too few trusted parts.
+  int tolerance = kFullTolerance;  // The lowest; -1 if a group has too few readable parts.
   bool is_unavailable = false;
   std::uint64_t missing_bytes = 0;
   std::set<NodeId> storing_nodes;   // They hold, or should hold, a part.

@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <unistd.h>
 
 #include <boost/crc.hpp>
+#include <cerrno>
 #include <sstream>
 
 namespace trafmat {
@@ -48,6 +50,24 @@ Result<DataDirectory> DataDirectory::open(const std::filesystem::path& path, Nod
   }
   directory.cluster_id_ = cluster_id;
   return directory;
+}
+
+Status DataDirectory::probe_disk() const {
+  const std::filesystem::path path = path_ / "probe";
+  const Result<FileDescriptor> file = open_file(path, O_WRONLY | O_CREAT);
+  Status status =
+      file ? write_all(file->get(), as_byte_span(std::string_view("probe"))) : file.error();
+  if (status && ::fdatasync(file->get()) != 0) {
+    status = make_system_error(errno, "fdatasync");
+  }
+  ::unlink(path.c_str());
+  if (!status && status.error().code == ErrorCode::kIoError) {
+    return make_error(ErrorCode::kIoError,
+                      "data_directory={} is not writable; repair its disk, or follow \"Replace a "
+                      "disk\" in the runbook: {}",
+                      path_.string(), status.error().message);
+  }
+  return {};
 }
 
 Status DataDirectory::set_cluster_id(std::uint64_t cluster_id) {

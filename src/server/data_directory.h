@@ -33,6 +33,9 @@ class DataDirectory {
     return path_ / "credentials.json";
   }
 
+  // Writes and syncs a temporary file. A full disk is no error.
+  Status probe_disk() const;
+
  private:
   std::filesystem::path path_;
   FileDescriptor lock_;

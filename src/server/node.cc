@@ -167,6 +167,8 @@ class Node::Services {
     TRAFMAT_ASSIGN(key_, load_key_file(config_.key_file));
     TRAFMAT_ASSIGN(directory_,
                    DataDirectory::open(config_.data_directory, config_.cluster.node_id));
+    // Otherwise a failed disk's node would join at each restart, which postpones repair.
+    TRAFMAT_TRY(directory_.probe_disk());
     TRAFMAT_ASSIGN(TlsContext tls, create_tls_context(config_.tls));
     http_server_.emplace(context_, router_, std::move(tls));
     TRAFMAT_TRY(http_server_->listen(get_listen_address(config_, config_.cluster.http_address)));

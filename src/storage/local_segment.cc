@@ -136,7 +136,6 @@ Status LocalSegment::run_write(const std::function<Status()>& write) {
 }
 
 Status LocalSegment::check_appendable() const {
-  TRAFMAT_TRY(directory_.check_health());
   if (!index_) {
     return make_unknown_segment_error(id_);
   }
@@ -163,7 +162,6 @@ Status LocalSegment::write_records(const std::vector<LogRecord>& records, bool u
 }
 
 Status LocalSegment::execute_operation(const SegmentOperation& operation) {
-  TRAFMAT_TRY(directory_.check_health());
   if (operation.kind == Kind::kCreate) {
     return run_write([&] { return create_file(operation); });
   }
@@ -235,7 +233,8 @@ Status LocalSegment::write_replacement(const SegmentOperation& operation) {
       const std::lock_guard lock(mutex_);
       index_ = std::exchange(replacement_index_, std::nullopt);
     }
-    return directory_.sync_names();
+    directory_.sync_names();
+    return {};
   };
   status = status ? run_write(write_file) : status;
   if (!status) {

@@ -96,11 +96,8 @@ void PartAppender::finish_write(const Status& status) {
   Status result = status;
   const bool lacks_file = !status && status.error().code == ErrorCode::kNotFound;
   if (lacks_file) {
-    result = store_.check_health();
-    if (result) {
-      result = make_error(store_.is_full() ? ErrorCode::kDiskFull : ErrorCode::kOverloaded,
-                          "cannot create a part file");
-    }
+    result = make_error(store_.is_full() ? ErrorCode::kDiskFull : ErrorCode::kOverloaded,
+                        "cannot create a part file");
   }
   std::uint64_t written_bytes = 0;
   for (const Write& write : running_) {

@@ -12,7 +12,6 @@ namespace trafmat {
 // What a node tells a feed's leader about its disk.
 struct InventorySummary {
   std::uint64_t corrupt_count = 0;  // Of the feed's parts, since the process started.
-  bool has_failed_disk = false;
   bool is_full = false;
   // The lowest valid_begin of the feed's parts, and of those that writers, not repair, have added
   // since the previous summary.

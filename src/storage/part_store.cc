@@ -152,7 +152,7 @@ Status PartStore::check_writable(const PartInfo& info, const SharedBytes& bytes)
   if (info.is_relocated && segments_.is_full()) {
     return make_error(ErrorCode::kDiskFull, "the disk is full");
   }
-  return check_health();
+  return {};
 }
 
 Future<Status> PartStore::write_part(const PartInfo& info, SharedBytes bytes) {
@@ -433,7 +433,6 @@ InventorySummary PartStore::take_summary(FeedId feed) {
   const std::lock_guard lock(mutex_);
   InventorySummary& summary = summaries_[feed];
   return {.corrupt_count = summary.corrupt_count,
-          .has_failed_disk = !disk.failure.empty(),
           .is_full = disk.is_full || is_index_full(),
           .oldest_offset = index_.get_oldest_offset(feed),
           .oldest_written_offset = std::exchange(summary.oldest_written_offset, UINT64_MAX)};
@@ -530,7 +529,7 @@ Task<> PartStore::reclaim_space_continuously() {
     const std::optional<PartFileNumber> damaged = select_damaged_file(files);
     // Freeing space comes first, because the copies of a damaged file's parts need it.
     const std::optional<PartFileNumber> file = unused ? unused : damaged;
-    if (file && check_health() && co_await copy_live_parts(*file) && co_await remove_dead_files()) {
+    if (file && co_await copy_live_parts(*file) && co_await remove_dead_files()) {
       continue;
     }
     if (has_damaged_floor_file_) {

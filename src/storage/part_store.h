@@ -61,7 +61,7 @@ class PartStore final : public PartInventory {
 
   // Succeeds once the part is durable. Concurrent writes of all feeds share one sequential write
   // and one fdatasync. Idempotent, but fails with kConflict if the id names other bytes. Also fails
-  // with kInvalidArgument, kExpired below the floor, kDiskFull, kIoError, or kOverloaded if too
+  // with kInvalidArgument, kExpired below the floor, kDiskFull, or kOverloaded if too
   // much is queued, or too much is ahead of the logs.
   Future<Status> write_part(const PartInfo& info, SharedBytes bytes);
 
@@ -99,7 +99,6 @@ class PartStore final : public PartInventory {
   // `degraded_feeds`.
   void release_damage(TimePoint time, const std::set<FeedId>& degraded_feeds);
 
-  Status check_health() const { return segments_.check_health(); }
   Status check_progress() const { return segments_.check_progress(); }
   [[nodiscard]] Duration get_stall_duration() const { return segments_.get_stall_duration(); }
   [[nodiscard]] Duration get_read_stall_duration() const {

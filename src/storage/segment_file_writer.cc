@@ -66,7 +66,7 @@ Result<SegmentIndex> SegmentFileWriter::initialize_file(const std::string& log_h
   index.records_end = output.get_end_offset();
   TRAFMAT_TRY(output.write_to(file_->get()));
   set_file_size(std::max(file_bytes_, index.records_end));
-  TRAFMAT_TRY(directory_.sync_file(file_->get(), index.records_end));
+  directory_.sync_file(id_, file_->get(), index.records_end);
   // A disk that accepts writes but fails reads must not get copies that count as complete.
   DirectReader input(file_->get(), index.records_end, index.records_end);
   if (const Result<DecodedFileHeader> header = read_file_header(id_, input); !header) {
@@ -76,7 +76,7 @@ Result<SegmentIndex> SegmentFileWriter::initialize_file(const std::string& log_h
   if (spare && ::rename(spare->path.c_str(), get_path().c_str()) != 0) {
     return make_system_error(errno, "rename");
   }
-  TRAFMAT_TRY(directory_.sync_names());
+  directory_.sync_names();
   return index;
 }
 
@@ -100,7 +100,7 @@ Result<std::vector<std::uint64_t>> SegmentFileWriter::append_records(
           ? std::min({kMaxZeroBytes, write_end, (file_bytes_ - write_end) / kPageSize * kPageSize})
           : 0;
   TRAFMAT_ASSIGN(partial_page_, output.write_to(file_->get(), zero_bytes));
-  TRAFMAT_TRY(directory_.sync_file(file_->get(), write_end + zero_bytes - write_begin));
+  directory_.sync_file(id_, file_->get(), write_end + zero_bytes - write_begin);
   initialized_end_ = std::max(initialized_end_, write_end + zero_bytes);
   if (writes_sync_markers_) {
     TRAFMAT_TRY(write_sync_marker(index.get_file_key(), record_ends.back()));
@@ -129,7 +129,7 @@ Status SegmentFileWriter::close_file(const SegmentIndex& index) {
     return make_system_error(errno, "ftruncate");
   }
   set_file_size(output.get_end_offset());
-  TRAFMAT_TRY(directory_.sync_file(file_->get(), file_bytes_ - footer_offset));
+  directory_.sync_file(id_, file_->get(), file_bytes_ - footer_offset);
   file_.reset();
   partial_page_ = {};
   return {};

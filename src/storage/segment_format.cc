@@ -84,13 +84,15 @@ Result<PayloadLocation> read_entry(SegmentFileKey key, std::initializer_list<Ent
   const auto matches_checksum = [&](EntryKind kind) {
     return compute_entry_checksum(key.id, kind, offset, entry.span()) == prefix.checksum;
   };
-  if (std::ranges::none_of(kinds, matches_checksum) ||
-      !message.ParseFromArray(entry.data() + sizeof(prefix),
-                              static_cast<int>(prefix.message_bytes))) {
+  const auto* const kind = std::ranges::find_if(kinds, matches_checksum);
+  if (kind == kinds.end() || !message.ParseFromArray(entry.data() + sizeof(prefix),
+                                                     static_cast<int>(prefix.message_bytes))) {
     return make_error(ErrorCode::kCorrupt, "entry checksum mismatch at offset={}", offset);
   }
   const std::uint64_t begin = get_payload_offset(offset + entry.size(), prefix.payload_bytes);
-  return PayloadLocation{{begin, begin + prefix.payload_bytes}, prefix.payload_checksum};
+  return PayloadLocation{{begin, begin + prefix.payload_bytes},
+                         prefix.payload_checksum,
+                         *kind == EntryKind::kLeadingRecord};
 }
 
 wire::SegmentFileRecord encode_metadata(const RecordMetadata& metadata) {

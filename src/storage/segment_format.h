@@ -32,6 +32,7 @@ Result<DecodedFileHeader> read_file_header(SegmentId id, DirectReader& input);
 struct PayloadLocation {
   OffsetRange file_range;  // The next record starts at its end.
   std::uint64_t checksum = 0;
+  bool is_leading = false;  // See write_record.
 };
 
 struct DecodedRecordHeader {

@@ -18,6 +18,7 @@ constexpr std::size_t kPayloadReadAheadBytes = 64 << 10;
 constexpr std::size_t kMaxReadAheadBytes = 8 << 20;
 constexpr std::size_t kMetadataReadAheadBytes = 8 << 10;
 constexpr std::size_t kTailReadBytes = 2 << 20;
+constexpr std::uint64_t kRewriteBytes = 512 << 10;
 
 // Returns whether `result` has a value. Only kCorrupt says anything about the file.
 template <typename T>
@@ -28,8 +29,9 @@ Result<bool> check_intact(const Result<T>& result) {
   return result.ok();
 }
 
-// Adds the record at `offset` to `index`. Returns kCorrupt if it is invalid or out of order.
-Status load_record(std::uint64_t offset, DirectReader& input, SegmentIndex& index) {
+// Adds the record at `offset` to `segment`. Returns kCorrupt if it is invalid or out of order.
+Status load_record(std::uint64_t offset, DirectReader& input, LoadedSegment& segment) {
+  SegmentIndex& index = segment.index;
   TRAFMAT_ASSIGN(const DecodedRecordHeader header,
                  read_record_header(index.get_file_key(), offset, input));
   const bool follows_gap = offset != index.records_end;
@@ -41,22 +43,26 @@ Status load_record(std::uint64_t offset, DirectReader& input, SegmentIndex& inde
   TRAFMAT_TRY(read_record_payload(header.payload, input));
   index.info.byte_count += offset - std::exchange(index.records_end, offset);
   index.add_record(header.metadata, header.payload.file_range.end, follows_gap);
+  if (header.payload.is_leading) {
+    segment.last_write_offset = offset;
+  }
   return {};
 }
 
-// Adds the valid records to `index`. A log's copy ends at the first invalid one. The records of a
+// Adds the valid records to `segment`. A log's copy ends at the first invalid one. The records of a
 // part file are independent, so its scan continues.
-Status scan_records(std::uint64_t file_bytes, DirectReader& input, SegmentIndex& index) {
+Status scan_records(DirectReader& input, LoadedSegment& segment) {
+  SegmentIndex& index = segment.index;
   const bool is_part_file = index.info.id.log == kPartLog;
   for (std::uint64_t offset = index.records_end;;) {
-    TRAFMAT_ASSIGN(const bool is_valid, check_intact(load_record(offset, input, index)));
+    TRAFMAT_ASSIGN(const bool is_valid, check_intact(load_record(offset, input, segment)));
     if (is_valid) {
       offset = index.records_end;
       continue;
     }
     // Only the last write can be torn, so an invalid record before another write is corruption.
     TRAFMAT_ASSIGN(const RecordSearch next,
-                   find_record(index.get_file_key(), {offset + 1, file_bytes},
+                   find_record(index.get_file_key(), {offset + 1, segment.file_bytes},
                                /*must_be_leading=*/!is_part_file, input));
     index.info.is_damaged |= next.offset || next.has_read_error;
     if (!is_part_file || !next.offset) {
@@ -64,6 +70,23 @@ Status scan_records(std::uint64_t file_bytes, DirectReader& input, SegmentIndex&
     }
     offset = *next.offset;
   }
+}
+
+// Writes the pages of the last write again, unchanged.
+Status repeat_last_write(const std::filesystem::path& path, const LoadedSegment& segment) {
+  TRAFMAT_ASSIGN(const FileDescriptor file, open_file(path, O_RDWR | O_DIRECT));
+  const std::uint64_t end =
+      std::min(round_up(segment.index.records_end, kPageSize), segment.file_bytes);
+  DirectReader input(file.get(), end, 0);
+  for (std::uint64_t offset = segment.last_write_offset / kPageSize * kPageSize; offset < end;
+       offset += kRewriteBytes) {
+    TRAFMAT_ASSIGN(SharedBytes bytes,
+                   input.read_range(offset, std::min(kRewriteBytes, end - offset)));
+    DirectWrite output(offset);
+    output.add_bytes(offset, std::move(bytes));
+    TRAFMAT_TRY(output.write_to(file.get()));
+  }
+  return {};
 }
 
 Result<std::uint64_t> read_file_size(int descriptor) {
@@ -199,7 +222,8 @@ class RecordScanner {
 
 }  // namespace
 
-Result<LoadedSegment> load_segment_file(const std::filesystem::path& path, SegmentId id) {
+Result<LoadedSegment> load_segment_file(const std::filesystem::path& path, SegmentId id,
+                                        bool repeats_last_write) {
   LoadedSegment segment{.index = {.info = {.id = id}}};
   SegmentIndex& index = segment.index;
   const Result<FileDescriptor> opened = open_for_loading(path);
@@ -237,7 +261,16 @@ Result<LoadedSegment> load_segment_file(const std::filesystem::path& path, Segme
                  check_intact(read_footer(segment.file_bytes, metadata_input, index)));
   if (!has_footer) {
     DirectReader record_input(file.get(), segment.file_bytes, kPayloadReadAheadBytes);
-    TRAFMAT_TRY(scan_records(segment.file_bytes, record_input, index));
+    TRAFMAT_TRY(scan_records(record_input, segment));
+    // Repair rewrites a damaged file. An overwrite needs space only on a copy-on-write file system,
+    // where a full disk must not prevent the start.
+    if (repeats_last_write && !index.info.is_damaged) {
+      if (const Status status = repeat_last_write(path, segment);
+          status || status.error().code != ErrorCode::kDiskFull) {
+        TRAFMAT_ASSIGN(const bool is_readable, check_intact(status));
+        index.info.is_damaged = !is_readable;
+      }
+    }
     if (::fdatasync(file.get()) != 0) {
       return make_system_error(errno, "fdatasync");
     }

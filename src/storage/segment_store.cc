@@ -59,7 +59,7 @@ Result<std::vector<SegmentId>> list_segment_files(const SegmentStoreConfig& conf
   return ids;
 }
 
-std::vector<Result<LoadedSegment>> load_segment_files(const std::filesystem::path& directory,
+std::vector<Result<LoadedSegment>> load_segment_files(const SegmentStoreConfig& config,
                                                       const std::vector<SegmentId>& ids) {
   std::vector<Result<LoadedSegment>> segments(ids.size());
   std::atomic<std::size_t> next_index = 0;
@@ -68,7 +68,8 @@ std::vector<Result<LoadedSegment>> load_segment_files(const std::filesystem::pat
     threads.emplace_back([&] {
       for (std::size_t index = next_index++; index < ids.size(); index = next_index++) {
         segments[index] =
-            load_segment_file(directory / format_segment_name(ids[index]), ids[index]);
+            load_segment_file(config.directory / format_segment_name(ids[index]), ids[index],
+                              /*repeats_last_write=*/!config.keeps_temporary_files);
         if (segments[index] && ids[index].log == kPartLog &&
             segments[index]->index.info.is_closed) {
           segments[index]->index.release_entries();
@@ -165,7 +166,7 @@ class SegmentStore::State {
 Result<std::unique_ptr<SegmentStore>> SegmentStore::open(SegmentStoreConfig config) {
   TRAFMAT_ASSIGN(FileDescriptor lock, lock_directory(config.directory));
   TRAFMAT_ASSIGN(const std::vector<SegmentId> ids, list_segment_files(config));
-  std::vector<Result<LoadedSegment>> loaded = load_segment_files(config.directory, ids);
+  std::vector<Result<LoadedSegment>> loaded = load_segment_files(config, ids);
   for (std::size_t index = 0; index < ids.size(); ++index) {
     const Status status =
         loaded[index] ? check_identity(*loaded[index], config.identity) : loaded[index].error();
@@ -344,8 +345,6 @@ const SegmentStoreConfig& SegmentStore::get_config() const {
 }
 
 bool SegmentStore::is_nearly_full() const { return state_->directory.is_nearly_full(); }
-
-Status SegmentStore::check_health() const { return state_->directory.check_health(); }
 
 Status SegmentStore::check_readable() const { return state_->directory.check_readable(); }
 

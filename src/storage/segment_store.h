@@ -28,8 +28,8 @@ struct SegmentStoreConfig {
   std::uint64_t quota_bytes = UINT64_MAX;
   // How long the file of a removed segment is kept for a new segment to overwrite.
   Duration spare_lifetime = std::chrono::seconds(30);
-  // Leaves the spare files and unfinished replacements of an earlier process, for a mere
-  // inspection.
+  // Leaves the spare files and unfinished replacements of an earlier process, and writes
+  // nothing while loading, for a mere inspection.
   bool keeps_temporary_files = false;
   // The disk counts as stalled while one read or write has been running for this long.
   Duration stall_timeout = std::chrono::seconds(5);
@@ -46,7 +46,6 @@ struct SegmentStoreStatus {
   std::uint64_t written_bytes = 0;    // This and sync_count are totals since open().
   std::uint64_t sync_count = 0;
   bool is_full = false;
-  std::string failure;  // Why writes have stopped; empty if they have not.
 };
 
 // One node's segment files (docs/segment-format.md). Thread-safe; only open(), stop() and the
@@ -55,8 +54,8 @@ struct SegmentStoreStatus {
 // The five write operations are queued when called and run in call order per segment, so an append
 // need not wait for create_segment or an earlier append. The caller bounds the queued bytes. Each
 // succeeds only once its effect is durable. kDiskFull, kOverloaded (no descriptor or memory) and
-// kCorrupt (a failed read) leave the segment as it was. After any other write or sync error, all
-// writes fail with kIoError until restart; reads continue.
+// kCorrupt (a failed read) leave the segment as it was. Any other write error, and any sync error,
+// ends the process with exit code 1.
 //
 // To install a copy of a segment: create, append, close. A crash leaves a valid prefix, not closed.
 class SegmentStore {
@@ -65,8 +64,9 @@ class SegmentStore {
   using AppendCallback = std::function<void(Status)>;
 
   // Loads the existing segments and deletes none. One without a valid footer is scanned up to
-  // its last valid record, synced, and accepts appends. Returns kConflict if a file has another
-  // identity or an unknown format version, or if another store has the directory open.
+  // its last valid record, has its last write repeated, and accepts appends. Returns kConflict if a
+  // file has another identity or an unknown format version, or if another store has the directory
+  // open.
   static Result<std::unique_ptr<SegmentStore>> open(SegmentStoreConfig config);
   ~SegmentStore();
 
@@ -129,8 +129,6 @@ class SegmentStore {
   [[nodiscard]] const SegmentStoreConfig& get_config() const;
   [[nodiscard]] bool is_full() const;         // One statvfs call.
   [[nodiscard]] bool is_nearly_full() const;  // See StoreDirectory::is_nearly_full.
-  // Returns the error that stopped writes, if any.
-  Status check_health() const;
   // Fails from when a new file could not be read back until probe_disk() succeeds.
   Status check_readable() const;
   // While check_readable() fails, writes and reads a temporary file. Otherwise does nothing.

@@ -35,7 +35,7 @@ Status SpareFiles::release_file(const std::filesystem::path& path, std::uint64_t
         path.parent_path() / fmt::format("{:08}{}", next_number_++, kSpareExtension);
     if (::rename(path.c_str(), spare_path.c_str()) == 0) {
       // Otherwise a power loss could leave the old name on a file with new contents.
-      TRAFMAT_TRY(directory_.sync_names());
+      directory_.sync_names();
       add_file({spare_path, byte_count, Clock::now() + directory_.get_config().spare_lifetime});
       return {};
     }
@@ -44,7 +44,8 @@ Status SpareFiles::release_file(const std::filesystem::path& path, std::uint64_t
     return make_system_error(errno, "unlink");
   }
   directory_.record_file_size(byte_count, 0);
-  return directory_.sync_names();
+  directory_.sync_names();
+  return {};
 }
 
 std::optional<SpareFile> SpareFiles::take_file(std::uint64_t expected_bytes) {

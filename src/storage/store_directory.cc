@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cstdlib>
 
 #include "storage/segment_format.h"
 
@@ -38,6 +39,12 @@ FileSystemSpace read_file_system_space(const SegmentStoreConfig& config) {
           reserve_bytes};
 }
 
+// A new process trusts only what it has read from the disk and written again.
+[[noreturn]] void exit_after_disk_failure(const std::filesystem::path& path, const Error& error) {
+  spdlog::error("exiting after a disk failure: {}: {}", path.string(), error.message);
+  std::_Exit(1);
+}
+
 }  // namespace
 
 std::filesystem::path StoreDirectory::get_path(SegmentId id) const {
@@ -54,9 +61,6 @@ SegmentStoreStatus StoreDirectory::get_status() const {
                space.available_bytes - std::min(space.available_bytes, space.reserve_bytes));
   status.is_full =
       status.file_bytes >= config_.quota_bytes || space.available_bytes < space.reserve_bytes;
-  if (const Status health = check_health(); !health) {
-    status.failure = health.error().message;
-  }
   return status;
 }
 
@@ -64,11 +68,6 @@ bool StoreDirectory::is_nearly_full() const {
   const FileSystemSpace space = read_file_system_space(config_);
   return file_bytes_ >= config_.quota_bytes / 8 * 7 ||
          space.available_bytes / 2 < space.reserve_bytes;
-}
-
-Status StoreDirectory::check_health() const {
-  const std::lock_guard lock(mutex_);
-  return health_;
 }
 
 Status StoreDirectory::check_readable() const {
@@ -112,34 +111,27 @@ Status StoreDirectory::record_write_result(SegmentId id, const Status& status) {
   if (status.error().code == ErrorCode::kDiskFull) {
     spare_files_.expire_files();
   }
-  const std::string message = fmt::format("{}: {}", get_path(id).string(), status.error().message);
-  if (const ErrorCode code = status.error().code; code == ErrorCode::kDiskFull ||
-                                                  code == ErrorCode::kOverloaded ||
-                                                  code == ErrorCode::kCorrupt) {
-    return Error{code, message};
+  const ErrorCode code = status.error().code;
+  if (code != ErrorCode::kDiskFull && code != ErrorCode::kOverloaded &&
+      code != ErrorCode::kCorrupt) {
+    exit_after_disk_failure(get_path(id), status.error());
   }
-  const std::lock_guard lock(mutex_);
-  if (health_) {
-    health_ = make_error(ErrorCode::kIoError, "writes are refused until restart: {}", message);
-    spdlog::error("{}", health_.error().message);
-  }
-  return health_;
+  return make_error(code, "{}: {}", get_path(id).string(), status.error().message);
 }
 
-Status StoreDirectory::sync_file(int descriptor, std::uint64_t byte_count) {
+void StoreDirectory::sync_file(SegmentId id, int descriptor, std::uint64_t byte_count) {
   written_bytes_ += byte_count;
   ++sync_count_;
   if (config_.sync_file(descriptor) != 0) {
-    return Error{ErrorCode::kIoError, make_system_error(errno, "fdatasync").message};
+    const Error error = make_system_error(errno, "fdatasync");
+    exit_after_disk_failure(get_path(id), error);
   }
-  return {};
 }
 
-Status StoreDirectory::sync_names() {
+void StoreDirectory::sync_names() {
   if (::fsync(descriptor_.get()) != 0) {
-    return Error{ErrorCode::kIoError, make_system_error(errno, "fsync of the directory").message};
+    exit_after_disk_failure(config_.directory, make_system_error(errno, "fsync"));
   }
-  return {};
 }
 
 }  // namespace trafmat

@@ -12,8 +12,8 @@
 
 namespace trafmat {
 
-// The state that all files of a store share: its space, its counters and whether its disk has
-// failed. Thread-safe.
+// The state that all files of a store share: its space, its counters and whether its disk is
+// readable. Thread-safe.
 class StoreDirectory {
  public:
   // `descriptor` refers to config.directory.
@@ -31,24 +31,22 @@ class StoreDirectory {
   // Whether the store is within one more reserve, or an eighth of its quota, of being full.
   [[nodiscard]] bool is_nearly_full() const;
 
-  // Returns the error that stopped writes, if any.
-  Status check_health() const;
-
   // See SegmentStore::check_readable and SegmentStore::probe_disk. The latter blocks.
   Status check_readable() const;
   void probe_disk();
   // Call it if a new file could not be read back.
   void record_read_failure(const Error& error);
 
-  // Returns `status` with the segment's path in its message. Any error stops writes, except a lack
-  // of space, descriptors or memory, and a failed read.
+  // Returns `status` with the segment's path in its message. Any error ends the process, except a
+  // lack of space, descriptors or memory, and a failed read.
   Status record_write_result(SegmentId id, const Status& status);
 
-  // Call after writing `byte_count` bytes. Never returns kDiskFull, because the kernel may have
-  // discarded the data of a failed sync.
-  Status sync_file(int descriptor, std::uint64_t byte_count);
-  // Makes the files' names durable. Needs no new descriptor, and fails only with kIoError.
-  Status sync_names();
+  // These end the process after any error, even a lack of space: the kernel may have discarded the
+  // data of a failed sync, and reports that only once.
+  // Call it after writing `byte_count` bytes to a file of segment `id`.
+  void sync_file(SegmentId id, int descriptor, std::uint64_t byte_count);
+  // Makes the files' names durable. Needs no new descriptor.
+  void sync_names();
 
   void record_file_size(std::uint64_t old_size, std::uint64_t new_size) {
     file_bytes_ += new_size - old_size;
@@ -64,7 +62,6 @@ class StoreDirectory {
   std::atomic<std::uint64_t> written_bytes_ = 0;
   std::atomic<std::uint64_t> sync_count_ = 0;
   mutable std::mutex mutex_;
-  Status health_;
   Status readability_;
   SpareFiles spare_files_{*this};
 };

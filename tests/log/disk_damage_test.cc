@@ -1,5 +1,3 @@
-#include <atomic>
-#include <cerrno>
 #include <fstream>
 
 #include "log/log_fixture.h"
@@ -11,21 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-class DiskDamageTest : public LogFixture {
- protected:
-  DiskDamageTest() {
-    options_.adjust_store = [this](NodeId node, SegmentStoreConfig& config) {
-      config.sync_file = [this, node](int descriptor) {
-        errno = EIO;
-        return failing_node_ == node ? -1 : ::fdatasync(descriptor);
-      };
-    };
-  }
-
-  ~DiskDamageTest() override { cluster_.reset(); }
-
-  std::atomic<NodeId> failing_node_ = kNoNode;
-};
+class DiskDamageTest : public LogFixture {};
 
 TEST_F(DiskDamageTest, ScrubberRepairsACorruptFileHeader) {
   options_.log.scrub_interval = 100ms;
@@ -105,28 +89,6 @@ TEST_F(DiskDamageTest, TwoCopiesThatAreCorruptInDifferentRecordsAreRepaired) {
     cluster_->start_node(node);
     EXPECT_TRUE(stores_all_records(node, 40));
   }
-}
-
-TEST_F(DiskDamageTest, TailIsConfirmedAlthoughAFailedSyncLeavesNoWriteQuorum) {
-  start_cluster(2);
-  append_until(5);
-  const std::shared_ptr<LogWriter> writer = cluster_->wait_for_writer(0);
-  const NodeId leader = cluster_->wait_for_leader(0);
-
-  failing_node_ = 1 - leader;
-  ASSERT_OK(writer->append(pattern_.make_record(5)));
-  ASSERT_TRUE(wait_until([&] {
-    return !call_logs(leader, [](LogService& logs) { return logs.get_log_statuses(); })[0]
-                .problem.empty();
-  }));
-
-  const Result<LogTail> tail = call_until_available([&] {
-    return call_logs(leader,
-                     [](LogService& logs) { return logs.get_tails({0}, Consistency::kConfirmed); })
-        .front();
-  });
-  ASSERT_OK(tail);
-  EXPECT_EQ(tail->sequence_end, pattern_.get_sequence(5));
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 using testing::HasSubstr;
 
-enum class SyncMode : std::uint8_t { kNormal, kBlocked, kFailing };
+enum class SyncMode : std::uint8_t { kNormal, kBlocked };
 
 class LogFaultTest : public LogFixture {
  protected:
@@ -24,8 +24,7 @@ class LogFaultTest : public LogFixture {
         while (mode == SyncMode::kBlocked) {
           std::this_thread::sleep_for(1ms);
         }
-        errno = EIO;
-        return mode == SyncMode::kFailing ? -1 : ::fdatasync(descriptor);
+        return ::fdatasync(descriptor);
       };
     };
   }
@@ -168,44 +167,21 @@ TEST_F(LogFaultTest, TakeoverCopiesTheTailAroundAStalledMember) {
   expect_records(follower, 0, 10);
 }
 
-TEST_F(LogFaultTest, LeaderWithFailedSyncKeepsCommittingOnOtherDisks) {
-  start_cluster(4);
-  append_until(5);
-  const NodeId leader = cluster_->wait_for_leader(0);
-
-  sync_modes_[leader] = SyncMode::kFailing;
-  append_until(40);
-
-  EXPECT_TRUE(wait_until([&] { return !contains_node(get_status().storing_nodes, leader); }));
-  EXPECT_THAT(call_logs(leader, [](LogService& logs) { return logs.get_replica_status(); }).problem,
-              HasSubstr("Input/output error"));
-  expect_records(find_follower(), 0, 40);
-}
-
-TEST_F(LogFaultTest, CompleteCopiesMoveOffADiskWithFailedSync) {
-  start_cluster(4);
-  append_until(40);
-  ASSERT_TRUE(wait_until([&] { return get_status().segment_count > 1; }));
-  ASSERT_TRUE(wait_until_repaired());
-  const NodeId leader = cluster_->wait_for_leader(0);
-
-  sync_modes_[leader] = SyncMode::kFailing;
-  append_until(45);
-
-  EXPECT_TRUE(wait_until([&] { return !contains_node(get_status().storing_nodes, leader); }));
-  expect_records(find_follower(), 0, 45);
-}
-
 TEST_F(LogFaultTest, PendingRecordsMoveToNewGroupWhenBothFollowersFail) {
   start_cluster(5);
   append_until(5);
   ASSERT_TRUE(wait_until_repaired());
   const LogStatus before = get_status();
+  std::vector<NodeId> followers = before.members;
+  std::erase(followers, before.leader);
 
-  for (const NodeId node : before.members) {
-    sync_modes_[node] = node == before.leader ? SyncMode::kNormal : SyncMode::kFailing;
+  for (const NodeId node : followers) {
+    stop_node(node);
   }
   append_until(12);
+  for (const NodeId node : followers) {
+    cluster_->start_node(node);
+  }
 
   for (NodeId node = 0; node < 5; ++node) {
     expect_records(node, 0, 12);

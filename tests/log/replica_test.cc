@@ -158,13 +158,10 @@ TEST_F(ReplicaTest, RestartFencesEveryCopyButAllowsRestore) {
   EXPECT_OK(execute_request(make_append(1, 2, kRestore)));
 }
 
-TEST_F(ReplicaTest, FullDiskIsTemporaryAndFailedSyncIsPermanent) {
+TEST_F(ReplicaTest, FullDiskIsTemporary) {
   EXPECT_FALSE(execute_request(make_append(0, 1), Error{ErrorCode::kDiskFull}).ok());
   EXPECT_OK(execute_request(make_append(0, 1)));
 
-  EXPECT_FALSE(execute_request(make_append(1, 2), Error{ErrorCode::kIoError}).ok());
-  EXPECT_FALSE(execute_request(make_append(1, 2)).ok());
-  EXPECT_TRUE(execute_request({.operation = kProbe})->copies.at(0).is_corrupt);
   EXPECT_EQ(execute_request({.operation = kFence})->copies.at(0).extent.sequences.end,
             kPattern.get_sequence(1));
   EXPECT_EQ(execute_request({.operation = kProbe}).error().code, ErrorCode::kFenced);

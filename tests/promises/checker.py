@@ -26,16 +26,18 @@ PROMISES = [
 MAX_SEAL_LATENCY_SECONDS = 5
 
 
-def is_refusal_to_start(crash, events):
-    """A node that is started while its fsync calls fail may exit with that error."""
-    return crash["exit_code"] == 1 and crash["log"].endswith("Input/output error\n") and any(
-        crash["host"] == f"node-{fault['node']}" and fault["begin"] < crash["begin"] < fault["end"]
-        for fault in select_events(events, "fault", name="failed_fsync", transient=False))
+def is_exit_after_failed_fsync(crash, events):
+    """A node may exit with that error, if it ran while its fsync calls failed."""
+    return crash["exit_code"] == 1 and "Input/output error\n" in crash["log"] and any(
+        crash["host"] == f"node-{fault['node']}" and fault.get("failed_syncs", 1) > 0
+        and fault["begin"] < crash["end"] <= fault["end"]
+        and crash["begin"] < fault.get("failure_end", fault["end"])
+        for fault in select_events(events, "fault", name="failed_fsync"))
 
 
 def check_liveness(events):
     for event in select_events(events, "crash"):
-        if not is_refusal_to_start(event, events):
+        if not is_exit_after_failed_fsync(event, events):
             yield Violation("no_crashes", f"{event['host']} exited by itself", event)
     for event in select_events(events, "client_error"):
         yield Violation("no_crashes", "a recorded client raised an exception", event)

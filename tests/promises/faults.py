@@ -514,15 +514,22 @@ def damage_running_node(context, method):
 def fail_fsync(context):
     node = context.select_node(context.random.choice(["leader", "follower", "publisher"]))
     control = context.cluster.machines[node].control
-    control.failed_sync_count = 0
+    initial_count = control.failed_sync_count
     control.sync_fails = 1
     time.sleep(1.5)
     # After a transient error, a node that retried the call would see it succeed.
-    control.sync_fails = control.failed_sync_count == 0 or context.random.random() < 0.5
+    control.sync_fails = control.failed_sync_count == initial_count or context.random.random() < 0.5
     details = {"node": node, "transient": not control.sync_fails}
+    if not control.sync_fails:
+        details["failure_end"] = context.workload.history.get_time()
+    # As its supervisor would. With a permanent error, the node refuses to start.
+    if context.cluster.nodes[node].has_exited():
+        details["restarted"] = True
+        context.cluster.cut_power([node], context.random)
+        context.cluster.nodes[node].start_process()
     yield details
     details["unsynced_operations"] = context.cluster.cut_power([node], context.random)
-    details["failed_syncs"] = control.failed_sync_count
+    details["failed_syncs"] = control.failed_sync_count - initial_count
     control.sync_fails = 0
     context.cluster.nodes[node].start_process()
 

@@ -37,14 +37,18 @@ class Server:
         self.pause_count = 0
         self.may_exit = False
 
+    def has_exited(self):
+        """Whether the process has exited by itself, and check_process has not noticed yet."""
+        return self.process is not None and self.process.poll() is not None
+
     def check_process(self):
         """Records a crash if the process has exited by itself."""
-        if self.process and self.process.poll() is not None:
+        if self.has_exited():
             if not self.may_exit or self.process.returncode < 0:
+                log = self.log_path.read_bytes()[self.log_offset:].decode(errors="replace")
                 self.history.record_event(
                     "crash", begin=self.start_time, host=self.host,
-                    exit_code=self.process.returncode,
-                    log=self.log_path.read_text(errors="replace")[-600:])
+                    exit_code=self.process.returncode, log=log[-600:])
             self.process = None
 
     @contextlib.contextmanager
@@ -60,6 +64,7 @@ class Server:
         if not self.process:
             self.start_time = self.history.get_time()
             with open(self.log_path, "ab") as log:
+                self.log_offset = log.tell()
                 # In the shell's session, job control would send SIGHUP to a paused server.
                 self.process = subprocess.Popen(
                     self.command, stdout=log, stderr=log, start_new_session=True)

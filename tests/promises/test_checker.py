@@ -232,7 +232,11 @@ MODIFICATIONS = {
     },
     "no_crashes": {
         "node_aborts": set_fields("failed_start", exit_code=-6),
-        "running_node_exits": set_fields("failed_start", begin=0),
+        "node_exits_before_the_fault": set_fields("failed_start", begin=0, end=29),
+        "node_exits_after_the_fault": set_fields("failed_start", end=36),
+        "node_exits_without_a_failed_call": set_fields("failed_fsync", failed_syncs=0),
+        "node_refuses_a_working_disk": set_fields("failed_fsync", failure_end=30.5),
+        "node_exits_for_another_reason": set_fields("failed_start", log="error\n"),
         "node_without_fault_exits": set_fields("failed_start", host="node-2"),
     },
     "bounded_memory": {"peak_above_limit": set_fields("status", memory=[[1, 2], [3, 2]])},

@@ -195,7 +195,11 @@ void FaultInjector::fill_disks(NodeId node, Duration duration) {
 void FaultInjector::fail_disk(NodeId node, Duration duration) {
   if (cluster_.find_process(node) != nullptr) {
     simulator_.trace_event("fail disk {}", node);
-    cluster_.get_disk(node).fail_syncs();
+    cluster_.get_disk(node).fail_syncs([this, node] {
+      simulator_.count_situation("exit after a failed fsync");
+      cluster_.crash_node(node);
+      is_stopped_ ? cluster_.publish_placement() : schedule_detection();
+    });
     schedule_action(duration, [this, node] { crash_node(node, {}); });
   }
 }

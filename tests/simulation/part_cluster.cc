@@ -12,7 +12,7 @@ void PartNodeState::start_process(Incarnation next_incarnation) {
 }
 
 Status PartNodeState::store_part(const PartInfo& info) {
-  if (summary.has_failed_disk || summary.is_full) {
+  if (summary.is_full) {
     return Error{ErrorCode::kDiskFull, "the disk refuses writes"};
   }
   index.add_part({info});

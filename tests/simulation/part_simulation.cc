@@ -186,7 +186,7 @@ class PartSimulation {
 
   void fail_disk(NodeId node) {
     simulator_.count_situation("failed disk");
-    cluster_.nodes[node].summary.has_failed_disk = true;
+    crash_node(node);
   }
 
   void fill_disk(NodeId node) {
@@ -245,9 +245,6 @@ class PartSimulation {
     has_faults_ = false;
     cluster_.network.stop_faults();
     for (NodeId node = 0; node < cluster_.nodes.size(); ++node) {
-      if (cluster_.nodes[node].summary.has_failed_disk) {
-        crash_node(node);
-      }
       start_node(node);
     }
   }

@@ -7,8 +7,6 @@
 namespace trafmat::simulation {
 namespace {
 
-const Error kSyncError{ErrorCode::kIoError, "fsync failed"};
-
 Result<std::vector<LogRecord>> read_file(const SimulatedFile* file,
                                          const SegmentReadRequest& query) {
   if (file == nullptr) {
@@ -85,8 +83,8 @@ void SimulatedDisk::append_records(SegmentId id, std::vector<LogRecord> records,
     }
   };
   schedule_completion([this, sync_file, done = std::move(done)] {
-    if (is_failing_) {
-      return complete_write(done, kSyncError);
+    if (is_failing()) {
+      return std::exchange(exit_process_, nullptr)();
     }
     if (scenario_.defect == Defect::kAcknowledgementBeforeFsync) {
       schedule_completion(sync_file);
@@ -147,7 +145,7 @@ void SimulatedDisk::read_records(SegmentId id, SegmentReadRequest query, ReadCal
 
 void SimulatedDisk::interrupt_operations() {
   ++crash_count_;
-  is_failing_ = false;
+  exit_process_ = nullptr;
   for (const auto& [number, change] : std::exchange(unsynced_changes_, {})) {
     if (simulator_.draw_boolean(0.5)) {
       change();
@@ -207,8 +205,8 @@ void SimulatedDisk::schedule_completion(std::function<void()> action) {
 void SimulatedDisk::change_atomically(std::function<void()> change, Callback done) {
   unsynced_changes_[++change_count_] = std::move(change);
   schedule_completion([this, number = change_count_, done = std::move(done)] {
-    if (is_failing_) {
-      return complete_write(done, kSyncError);
+    if (is_failing()) {
+      return std::exchange(exit_process_, nullptr)();
     }
     unsynced_changes_.extract(number).mapped()();
     complete_write(done, {});

@@ -53,8 +53,8 @@ class SimulatedDisk final : public ReplicaDisk {
 
   void fill_for(Duration duration) { full_until_ = simulator_.get_time() + duration; }
   void stall_for(Duration duration) { stalled_until_ = simulator_.get_time() + duration; }
-  // Every fsync fails until the process ends.
-  void fail_syncs() { is_failing_ = true; }
+  // The next fsync of the running process fails, and calls `exit_process`.
+  void fail_syncs(std::function<void()> exit_process) { exit_process_ = std::move(exit_process); }
   void fail_reads_for(Duration duration) { unreadable_until_ = simulator_.get_time() + duration; }
   void corrupt_random_record();
   void corrupt_record(SegmentId id, std::size_t index) {
@@ -62,7 +62,7 @@ class SimulatedDisk final : public ReplicaDisk {
   }
   void replace_files(SimulatedFiles files) { files_ = std::move(files); }
 
-  [[nodiscard]] bool is_failing() const { return is_failing_; }
+  [[nodiscard]] bool is_failing() const { return exit_process_ != nullptr; }
   [[nodiscard]] bool have_read_errors_passed() const {
     return unreadable_until_ && simulator_.get_time() >= *unreadable_until_;
   }
@@ -85,7 +85,7 @@ class SimulatedDisk final : public ReplicaDisk {
   TimePoint full_until_;
   TimePoint stalled_until_;
   std::optional<TimePoint> unreadable_until_;
-  bool is_failing_ = false;
+  std::function<void()> exit_process_;
 };
 
 }  // namespace trafmat::simulation

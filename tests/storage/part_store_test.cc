@@ -548,13 +548,18 @@ TEST_F(PartStoreTest, UncommittedPartsOfAllFeedsLeaveHalfOfTheFreeSpace) {
   EXPECT_OK(write_part(make_info(0, count)));
 }
 
-TEST_F(PartStoreTest, FailedSyncStopsTheWritesOfPartsAndSegments) {
+TEST_F(PartStoreTest, FailedSyncEndsTheProcessAndKeepsEarlierParts) {
   write_frames(1, {0, 2});
-  fails_sync_ = true;
-  EXPECT_EQ(write_part(make_info(0, 2)).error().code, ErrorCode::kIoError);
-  fails_sync_ = false;
-  EXPECT_EQ(write_part(make_info(0, 3)).error().code, ErrorCode::kIoError);
-  EXPECT_FALSE(runtime_->run_blocking(segments_->create_segment({0, 1, 0}, "").wait()));
+  close_store();  // The child of the death test has no other thread.
+  runtime_.reset();
+  EXPECT_EXIT(
+      {
+        fails_sync_ = true;
+        reopen_store();
+        std::ignore = write_part(make_info(0, 2));
+      },
+      testing::ExitedWithCode(1), "");
+  reopen_store();
   EXPECT_EQ(verify_parts(0), 2U);
 }
 

@@ -1,7 +1,11 @@
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include <atomic>
 #include <cerrno>
 #include <latch>
 
+#include "common/file.h"
 #include "storage/segment_store_fixture.h"
 
 namespace trafmat {
@@ -137,7 +141,6 @@ TEST_F(SegmentStoreTest, InvalidOperationsAreRefusedAndChangeNothing) {
   ASSERT_OK(wait_for_result(store_->close_segment(kSegment)));
   EXPECT_EQ(append_record(10).error().code, ErrorCode::kConflict);
   expect_records(read_records(), std::span(records_).first(1));
-  EXPECT_EQ(store_->get_status().failure, "");
 }
 
 TEST_F(SegmentStoreTest, RemovedSegmentCanBeReplacedByAnEqualCopy) {
@@ -211,18 +214,43 @@ TEST_F(SegmentStoreTest, OpenReplacementUsesTheReserveAndAcceptsAppends) {
   expect_records(read_records(), records_);
 }
 
-TEST_F(SegmentStoreTest, FailedSyncStopsAllWritesButNotReads) {
+TEST_F(SegmentStoreTest, FailedSyncEndsTheProcess) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
   ASSERT_OK(append_record(10));
-  config_.sync_file = [has_failed = false](int descriptor) mutable {
+  config_.sync_file = [this](int) {
+    std::filesystem::remove_all(directory_.get_path());  // The child runs no destructor.
     errno = ENOSPC;
-    return std::exchange(has_failed, true) ? ::fdatasync(descriptor) : -1;
+    return -1;
   };
-  reopen_store();
-  EXPECT_EQ(append_record(10).error().code, ErrorCode::kIoError);
-  EXPECT_NE(store_->get_status().failure, "");
-  EXPECT_EQ(wait_for_result(start_append({records_[1]})).error().code, ErrorCode::kIoError);
-  EXPECT_EQ(wait_for_result(store_->create_segment({}, "")).error().code, ErrorCode::kIoError);
-  expect_records(read_records(), std::span(records_).first(1));
+  EXPECT_EXIT(
+      {
+        spdlog::set_default_logger(spdlog::stderr_logger_st("child"));
+        reopen_store();
+        std::ignore = append_record(10);
+      },
+      testing::ExitedWithCode(1), "exiting after a disk failure.*fdatasync: No space left");
+}
+
+TEST_F(SegmentStoreTest, OpeningRepeatsOnlyTheLastWriteOfAnUnclosedFile) {
+  constexpr std::size_t kRecordBytes = 1 << 20;
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_OK(append_record(kRecordBytes));
+  }
+  const auto count_reopening_writes = [this] {
+    const auto get_written_bytes = [] {
+      const std::string text = read_file("/proc/self/io").value();
+      return std::stoull(text.substr(text.find("wchar:") + 6));
+    };
+    const std::uint64_t begin = get_written_bytes();
+    reopen_store();
+    return get_written_bytes() - begin;
+  };
+  const std::string content = read_file(get_path()).value();
+  EXPECT_EQ(count_reopening_writes() / kRecordBytes, 1);
+  EXPECT_TRUE(read_file(get_path()).value() == content);
+
+  ASSERT_OK(wait_for_result(store_->close_segment(kSegment)));
+  EXPECT_LT(count_reopening_writes(), kPageSize);
 }
 
 }  // namespace

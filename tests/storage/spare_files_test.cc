@@ -54,7 +54,8 @@ TEST_F(SpareFilesTest, SmallSegmentDoesNotOccupyALargeFile) {
 TEST_F(SpareFilesTest, FailedCreationDeletesTheFileThatItTook) {
   const auto should_fail = std::make_shared<std::atomic<bool>>();
   config_.sync_file = [should_fail](int descriptor) {
-    return ::fdatasync(*should_fail ? -1 : descriptor);
+    // The header then cannot be read back.
+    return *should_fail ? ::ftruncate(descriptor, 0) : ::fdatasync(descriptor);
   };
   reopen_store();
   const std::uint64_t file_bytes = remove_large_segment();

@@ -97,19 +97,6 @@ def test_full_disks_allow_a_rolling_restart(start_cluster, node_count):
     wait_until(lambda: cluster.api.get_status()["healthy"])
 
 
-def test_failed_disk_limits_safe_to_stop(start_cluster, tmp_path, monkeypatch):
-    cluster = start_cluster()
-    machine = restart_with_shim(cluster, 1, tmp_path, monkeypatch)
-    wait_until(lambda: cluster.api.get_status()["healthy"])
-
-    machine.control.sync_fails = 1
-    cluster.api.send_headers(0, make_headers(0, 1000))
-    status = wait_until(lambda: (status := cluster.api.get_status())["nodes"][1].get("problem")
-                        and 1 in list_safe_nodes(status) and status)
-    assert list_safe_nodes(status) == [1]
-    assert [node["disk_writable"] for node in status["nodes"]] == [True, False, True]
-
-
 def test_expiring_certificate_of_an_etcd_member_is_reported(site):  # noqa: F811
     site.create_cluster(node_count=1)
     assert site.get_status()["warnings"] == []

@@ -10,7 +10,7 @@ namespace trafmat {
 namespace {
 
 constexpr Duration kCheckInterval = std::chrono::milliseconds(250);
-// Probing an idle log reveals a fence, a restarted member or a failed disk.
+// Probing an idle log reveals a fence or a restarted member.
 constexpr Duration kProbeInterval = std::chrono::seconds(2);
 // Each log stores its commit end at most once per second, and all feeds together ten times.
 constexpr Duration kMinCommitEndInterval = std::chrono::seconds(1);

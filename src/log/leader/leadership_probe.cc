@@ -69,9 +69,6 @@ void LeadershipProbe::send_probe(Member member) {
       [this, member, id = segment_, round = round_](const Result<ReplicaResponse>& response) {
         if (!response.ok()) {
           replicator_.handle_probe_error(id, member.node, response.error());
-        } else if (!response->copies.empty()) {
-          replicator_.handle_probe_error(id, member.node,
-                                         {ErrorCode::kNotFound, "the disk failed"});
         }
         if (round == round_ && missing_success_count_ != 0) {
           count_response(member.node, response.ok() ? Status{} : response.error());

@@ -41,7 +41,7 @@ void Repairer::add_closed_segment(const SegmentProgress& segment) {
         segment.id, progress.member,
         !progress.is_dropped && progress.acknowledged_end >= segment.sequences.end);
     if (progress.is_dropped || !context_.is_preferred(progress.member.node)) {
-      auditor_.request_audit(progress.member.node);  // Its whole disk may have failed.
+      auditor_.request_audit(progress.member.node);  // It may have lost other copies too.
     }
   }
   if (const StoredSegment* closed = chain_.find_closed_segment(segment.id)) {

@@ -78,9 +78,8 @@ void expire_copies(LeaderContext& context, ScopedEnvironment& environment, NodeI
       for (const SegmentId segment : segments) {
         context.remove_copy(node, segment);
       }
-    } else if (response.error().code != ErrorCode::kIoError &&
-               context.get_placement().is_node_up(node)) {
-      // In the other cases, the node is audited when it restarts or rejoins.
+    } else if (context.get_placement().is_node_up(node)) {
+      // A node that is down is audited when it rejoins.
       environment.schedule_callback(kRetryDelay, [&context, &environment, node, floor, segments] {
         expire_copies(context, environment, node, floor, segments);
       });

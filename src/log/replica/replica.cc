@@ -43,7 +43,6 @@ void Replica::handle_request(ReplicaRequest request, ReplicaCallback respond) {
       std::vector<CopyState> copies = list_copies(request.segment, request.copy_limit);
       std::erase_if(copies,
                     [&](const CopyState& copy) { return copy.id.log != request.segment.log; });
-      mark_corrupt_after_disk_failure(copies);
       return respond(ReplicaResponse{.incarnation = incarnation_, .copies = std::move(copies)});
     }
     case ReplicaOperation::kProbe:
@@ -109,13 +108,6 @@ Status Replica::check_not_ahead(const ReplicaRequest& request) const {
   return {};
 }
 
-Status Replica::check_appendable(const ReplicaRequest& request) const {
-  if (failure_) {
-    return make_error(ErrorCode::kNotFound, "the disk failed: {}", failure_->message);
-  }
-  return check_not_fenced(request);
-}
-
 Status Replica::check_not_fenced(const ReplicaRequest& request) const {
   const auto entry = copies_.find(request.segment);
   if (request.incarnation != incarnation_ || entry == copies_.end() ||
@@ -141,14 +133,9 @@ Status Replica::check_not_outdated(const ReplicaRequest& request, const Copy& co
   return {};
 }
 
-// A fence needs no disk, so a replica whose disk has failed can still confirm that it has none.
 Result<ReplicaResponse> Replica::probe_copy(const ReplicaRequest& request) const {
   TRAFMAT_TRY(check_not_fenced(request));
-  ReplicaResponse response{.incarnation = incarnation_};
-  if (failure_) {
-    response.copies.push_back({.id = request.segment, .is_corrupt = true});
-  }
-  return response;
+  return ReplicaResponse{.incarnation = incarnation_};
 }
 
 // Does not wait for a disk write in progress: finish_append withholds its acknowledgement.
@@ -175,18 +162,7 @@ Result<ReplicaResponse> Replica::fence_copy(const ReplicaRequest& request) {
     return response;
   }
   response.copies.push_back(copy.state);
-  if (!expects_open) {
-    mark_corrupt_after_disk_failure(response.copies);
-  }
   return response;
-}
-
-// A disk with a failed fdatasync is still read, but repair must neither rely on its copies nor
-// complete a transfer to it by having nothing to write.
-void Replica::mark_corrupt_after_disk_failure(std::vector<CopyState>& copies) const {
-  for (CopyState& copy : copies) {
-    copy.is_corrupt |= failure_.has_value();
-  }
 }
 
 Result<Replica::Copy*> Replica::admit_write(const ReplicaRequest& request) {
@@ -195,10 +171,7 @@ Result<Replica::Copy*> Replica::admit_write(const ReplicaRequest& request) {
     return make_error(ErrorCode::kInvalidArgument, "an append must have records");
   }
   if (request.operation == ReplicaOperation::kAppend) {
-    TRAFMAT_TRY(check_appendable(request));
-  }
-  if (failure_) {
-    return *failure_;
+    TRAFMAT_TRY(check_not_fenced(request));
   }
   // A full disk refuses kReplace itself, because it must also discard the unfinished file.
   const bool adds_copy = request.operation == ReplicaOperation::kCreate ||
@@ -305,9 +278,7 @@ void Replica::read_records(SegmentId id, SegmentReadRequest query, const Replica
 void Replica::start_writes(Copy& copy) {
   while (!copy.is_writing && !copy.queue.empty()) {
     const ReplicaRequest& request = copy.queue.front().request;
-    if (failure_) {
-      complete_first_write(copy, *failure_);
-    } else if (!copy.has_file) {
+    if (!copy.has_file) {
       disk_.create_segment(
           copy.state.id, copy.state.header,
           begin_disk_write(copy, [&copy](const Status& status) { copy.has_file = status.ok(); }));
@@ -368,7 +339,7 @@ void Replica::finish_append(Copy& copy, std::size_t write_count, const Status& s
     const ReplicaRequest& request = copy.queue.front().request;
     Status result = status;
     if (result.ok() && request.operation == ReplicaOperation::kAppend) {
-      result = check_appendable(request);
+      result = check_not_fenced(request);
     }
     if (result.ok() && !copy.state.covers(request.records.back().metadata.sequences.end)) {
       result = make_error(ErrorCode::kGap, "sequence {} does not continue the copy of segment {}",
@@ -469,9 +440,6 @@ ReplicaDisk::Callback Replica::begin_disk_write(Copy& copy,
                                                 std::function<void(const Status&)> finish) {
   copy.is_writing = true;
   return [this, &copy, finish = std::move(finish)](const Status& status) {
-    if (!status.ok() && status.error().code == ErrorCode::kIoError) {
-      failure_ = status.error();
-    }
     finish(status);
     copy.is_writing = false;
     if (copy.has_file) {

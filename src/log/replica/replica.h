@@ -25,7 +25,7 @@ class ReplicaDisk {
   [[nodiscard]] virtual bool is_full() const { return false; }
   [[nodiscard]] virtual DiskSpace get_space() const { return {}; }
 
-  // Success means durable. After any error but kIoError, the segment is unchanged.
+  // Success means durable. After an error, the segment is unchanged.
   virtual void create_segment(SegmentId id, SegmentHeader header, Callback done) = 0;
   virtual void append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,
                               Callback done) = 0;
@@ -84,12 +84,10 @@ class Replica {
   };
 
   Status check_not_ahead(const ReplicaRequest& request) const;
-  Status check_appendable(const ReplicaRequest& request) const;
   Status check_not_fenced(const ReplicaRequest& request) const;
   Status check_not_outdated(const ReplicaRequest& request, const Copy& copy) const;
   Result<ReplicaResponse> probe_copy(const ReplicaRequest& request) const;
   Result<ReplicaResponse> fence_copy(const ReplicaRequest& request);
-  void mark_corrupt_after_disk_failure(std::vector<CopyState>& copies) const;
   Result<Copy*> admit_write(const ReplicaRequest& request);
   Result<Copy*> admit_creation(const ReplicaRequest& request);
   Copy& find_or_add_copy(SegmentId id);
@@ -114,8 +112,6 @@ class Replica {
   std::set<SegmentId> corrupt_copies_;
   // The lowest index that kCreate still accepts.
   std::map<std::pair<LogId, Epoch>, std::uint64_t> next_indexes_;
-  // The disk error, such as a failed fsync, after which this replica only serves reads.
-  std::optional<Error> failure_;
 };
 
 }  // namespace trafmat

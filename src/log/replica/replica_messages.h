@@ -23,7 +23,7 @@ enum class ReplicaOperation : std::uint8_t {
   kCreate = 1,
   // Answers, with durable_end, once `records` are durable.
   kAppend = 2,
-  // Succeeds if the copy is not fenced. After a disk failure, it lists the copy as corrupt.
+  // Succeeds if the copy is not fenced.
   kProbe = 3,
   // Makes the copy refuse kAppend, including those in progress, and returns its state, if any.
   kFence = 4,
@@ -129,7 +129,7 @@ struct ReplicaResponse {
 };
 
 // kAppend and kProbe fail with kFenced after a fence, and with kNotFound if the copy will never
-// accept records again for another reason: a restart, corruption or, for kAppend, a failed disk.
+// accept records again for another reason: a restart or corruption.
 using ReplicaCallback = std::function<void(Result<ReplicaResponse>)>;
 
 }  // namespace trafmat
