@@ -1,11 +1,14 @@
 """Checks that each response of /v1/follow continues its cursor without a gap."""
 
 import json
+import re
 
 from promises.check_refusals import check_refusal
 from promises.history import select_events
 from promises.model import Violation
 from promises.query import Query
+
+FRACTION = re.compile(r'(?<="unobserved_seconds":)[^,}]+')
 
 
 def parse_cursor(text):
@@ -17,12 +20,16 @@ def parse_cursor(text):
 def parse_followed_queries(events, model):
     """Yields each followed answer that has metrics as a query for its window."""
     for event in select_events(events, "follow", status=200):
+        # The body must keep the server's notation of fractions.
+        fractions = {repr(float(text)): text for text in FRACTION.findall(event["body"])}
         for answer in json.loads(event["body"])["answers"]:
             [window] = answer["windows"]
             del answer["cursor"]
             if event["parameters"]["metrics"] != "none":
+                body = FRACTION.sub(lambda match: fractions.get(match[0], match[0]),
+                                    json.dumps(answer, separators=(",", ":")))
                 yield Query(event | {
-                    "endpoint": "query", "body": json.dumps(answer, separators=(",", ":")),
+                    "endpoint": "query", "body": body,
                     "parameters": {"level": event["parameters"]["level"],
                                    "feeds": str(window["feed"]), "index": str(window["index"])}
                 }, model)

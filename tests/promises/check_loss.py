@@ -1,4 +1,4 @@
-"""Checks the loss that windows and status reports state against the drops in the captures."""
+"""Checks the loss that windows and status reports state against recorded drops and failed pipes."""
 
 import json
 from dataclasses import dataclass
@@ -48,11 +48,20 @@ def find_cuts(value):
                 yield from find_cuts(element)
 
 
-def check_stated_loss(values, packet_count, event):
-    expected = {"lost_packets": packet_count, "unknown_losses": 0, "sampling_rate": 1}
-    if not expected.items() <= values.items():
-        stated = {name: values.get(name) for name in ["feed", "index", *expected]}
-        yield Violation("stated_loss", f"{stated}, expected {expected}", event)
+def bound_unknown_losses(streams, sequence_begin, sequence_end):
+    """Returns the possible counts of unknown losses before the headers of that range."""
+    return range(
+        sum(stream.is_certain and sequence_begin <= stream.min_sequence
+            and stream.max_sequence < sequence_end for stream in streams),
+        sum(sequence_begin <= stream.max_sequence and stream.min_sequence < sequence_end
+            for stream in streams) + 1)
+
+
+def check_stated_loss(values, packet_count, unknown_counts, event):
+    expected = {"lost_packets": packet_count, "sampling_rate": 1}
+    if not expected.items() <= values.items() or values["unknown_losses"] not in unknown_counts:
+        stated = {name: values.get(name) for name in ["feed", "index", "unknown_losses", *expected]}
+        yield Violation("stated_loss", f"{stated}, expected {expected} and {unknown_counts}", event)
 
 
 def check_cut(cut, event, losses, model):
@@ -60,12 +69,15 @@ def check_cut(cut, event, losses, model):
     if not all(is_content_known(window, model) for window in windows):
         return
     for window in windows:
-        yield from check_stated_loss(window, sum(
-            loss.packet_count for loss in losses[window["feed"]]
-            if is_in_window(loss, window, cut.get("state") != "open")), event)
-    total = sum(window.get("lost_packets", 0) for window in windows)
-    if "state" in cut and (total or "lost_packets" in cut):
-        yield from check_stated_loss(cut, total, event)
+        packet_count = sum(loss.packet_count for loss in losses[window["feed"]]
+                           if is_in_window(loss, window, cut.get("state") != "open"))
+        unknown_counts = bound_unknown_losses(model.unclosed_streams[window["feed"]],
+                                              window["sequence_begin"], window["sequence_end"])
+        yield from check_stated_loss(window, packet_count, unknown_counts, event)
+    total, unknown_total = (sum(window.get(name, 0) for window in windows)
+                            for name in ["lost_packets", "unknown_losses"])
+    if "state" in cut and (total or unknown_total or "lost_packets" in cut):
+        yield from check_stated_loss(cut, total, [unknown_total], event)
 
 
 def check_loss(events, model):
@@ -78,6 +90,8 @@ def check_loss(events, model):
         for feed in event["feeds"]:
             sequence = feed.get("next_sequence")
             if sequence is not None and sequence <= model.contents[feed["feed"]].length:
-                yield from check_stated_loss(feed, sum(
-                    loss.packet_count for loss in losses[feed["feed"]]
-                    if loss.sequence_end <= sequence), event)
+                packet_count = sum(loss.packet_count for loss in losses[feed["feed"]]
+                                   if loss.sequence_end <= sequence)
+                unknown_counts = bound_unknown_losses(
+                    model.unclosed_streams[feed["feed"]], 0, sequence)
+                yield from check_stated_loss(feed, packet_count, unknown_counts, event)

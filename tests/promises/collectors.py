@@ -219,6 +219,11 @@ class StdinCollectorDriver(CollectorDriver):
     a killed collector also delivers its spool, which must extend the same prefix of its input.
     """
 
+    def __init__(self, context, feed, rate):
+        super().__init__(context, feed, rate)
+        # `collect` refuses a .hdr pipe that begins like an earlier one.
+        self.run_offsets = itertools.count(RUN_OFFSET_STEP, RUN_OFFSET_STEP)
+
     def write_input(self, collector, finished):
         rate_limiter = RateLimiter(self.context, self.rate)
         with contextlib.suppress(BrokenPipeError), collector.process.stdin as pipe:
@@ -231,7 +236,7 @@ class StdinCollectorDriver(CollectorDriver):
     @contextlib.contextmanager
     def supply_collector(self, spool_directory=None):
         with tempfile.TemporaryDirectory() as directory:
-            offset = self.random.randrange(100) * RUN_OFFSET_STEP
+            offset = next(self.run_offsets)
             collector = self.start_process("-", offset, 0, spool_directory or directory)
             finished = threading.Event()
             threading.Thread(

@@ -54,6 +54,16 @@ def list_sent_positions(batch):
     return [] if is_gap else [(batch["feed"], batch["first"] + batch["count"])]
 
 
+@dataclass(frozen=True)
+class UnclosedStream:
+    """A failed pipe. Its unknown loss precedes one header between the two sequence numbers."""
+
+    min_sequence: int
+    max_sequence: int
+    # Otherwise its collector may have failed before it opened the stream.
+    is_certain: bool
+
+
 class Model:
     """`violations` lists acknowledgements that contradict each other."""
 
@@ -69,6 +79,7 @@ class Model:
         self.contents = [FeedContent() for _ in self.feeds]
         # Maps (feed, first, count) of each acknowledged HTTP batch to its stream.
         self.batch_streams = {}
+        self.unclosed_streams = [[] for _ in self.feeds]
         self.violations = [
             *self.add_batches(select_events(events, "batch", status=200)),
             *self.add_files(select_events(events, "collector", input="file", exit_code=0)),
@@ -143,6 +154,10 @@ class Model:
                 return
             if missing_count:
                 content.append_headers(stream, predecessors[0]["offset"], missing_count)
+            self.unclosed_streams[run["feed"]] += [
+                UnclosedStream(run["summary"]["first_sequence"], content.length,
+                               is_certain=index == 0 and missing_count > 0)
+                for index in range(len(predecessors))]
             content.append_headers(stream, run["offset"], run["count"])
             if run["summary"]["next_sequence"] != content.length:
                 yield Violation("exactly_once", f"the input must end at {content.length}", run)

@@ -48,8 +48,8 @@ def get_acceptance_time(feed, valid_end):
     return [10.2 if valid_end > 300_000 else 1.2, 3.2, 2.2, 2.2, 1.2][feed]
 
 
-def make_quality(lost_count):
-    return {"lost_packets": lost_count, "unknown_losses": 0, "sampling_rate": 1}
+def make_quality(lost_count, unknown_count=0):
+    return {"lost_packets": lost_count, "unknown_losses": unknown_count, "sampling_rate": 1}
 
 
 def count_lost_packets(feed, begin, end):
@@ -69,10 +69,12 @@ def make_cut(ranges, state="sealed"):
             "sequence_begin": sequences[begin - 1] + 1 if begin else 0,
             "sequence_end": sequences[end - 1] + 1,
             "time_end": format_time(get_acceptance_time(feed, end)),
-            **make_quality(count_lost_packets(feed, begin, end))})
+            # Feed 3 begins with a pipe whose collector was killed.
+            **make_quality(count_lost_packets(feed, begin, end), int(feed == 3 and begin == 0))})
+    unknown_count = sum(window["unknown_losses"] for window in windows)
     lost_count = sum(window["lost_packets"] for window in windows)
     return {"state": state, "level": LEVEL, "windows": windows, "missing_feeds": [],
-            **(make_quality(lost_count) if lost_count else {})}
+            **(make_quality(lost_count, unknown_count) if lost_count or unknown_count else {})}
 
 
 def make_answer(ranges, state="sealed"):

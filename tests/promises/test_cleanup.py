@@ -20,7 +20,7 @@ def test_timeout_stops_collectors_and_deletes_their_spools(
     def spool_until_timeout(workload: Workload) -> None:
         for collector in workload.collectors:
             collector.start_collectors()
-        wait_until(lambda: any(temporary_directory.glob("*/*.group")))
+        wait_until(lambda: any(temporary_directory.glob("*/*.records")))
         raise RecoveryTimeout("no node runs")
 
     monkeypatch.setattr(tempfile, "tempdir", str(temporary_directory))
