@@ -249,10 +249,11 @@ def test_spool_survives_restarts_during_an_outage(start_cluster, start_collector
     cluster.restart_node(0)
     assert select_quality(wait_for_total(cluster, len(headers))) == [0, 0, 1]
     report = collector.stop()
-    assert report["recovered_packets"] == 199_001 and report["unobserved_seconds"] > 0
-    assert not list_spooled_files()
-    # A skipped header carries the first collector's exporter state.
-    headers = np.insert(headers, 100_000, (0, 0, 255))
+    assert report["unobserved_seconds"] > 0 and not list_spooled_files()
+    # A skipped header can have carried the first collector's exporter state.
+    carrier_count = report["recovered_packets"] - 199_000
+    assert carrier_count in (0, 1)
+    headers = np.insert(headers, [100_000] * carrier_count, (0, 0, 255))
     for index in range(2):
         check_answer(cluster.api.query(level=17, index=index), cluster.key, {0: headers})
 
@@ -284,7 +285,8 @@ def test_spooled_frames_that_another_writer_displaced_are_delivered(
     agent.send_headers(collector.port, make_valid_headers(3, 3))
     assert wait_for_total(cluster, 5010)["lost_packets"] == 0
     report = collector.stop()
-    assert report["recovered_packets"] == 5000 and "lost_packets" not in report
+    # A skipped header can have carried the first collector's exporter state.
+    assert report["recovered_packets"] in (5000, 5001) and "lost_packets" not in report
 
 
 def test_samples_of_different_rates_are_never_added_as_equals(start_cluster, start_collector):
