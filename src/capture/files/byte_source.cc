@@ -1,5 +1,6 @@
 #include "capture/files/byte_source.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -13,6 +14,7 @@
 namespace trafmat {
 namespace {
 
+constexpr int kMinPipeBytes = 1 << 20;
 constexpr std::size_t kComparedBytes = 4096;
 // More than a full-size packet of zeros.
 constexpr std::size_t kMinPaddingBytes = 2048;
@@ -50,7 +52,12 @@ class DescriptorSource final : public ByteSource {
         may_grow_(std::move(may_grow)),
         offset_(find_file_offset(descriptor_.get())),
         end_offset_(end_offset),
-        head_(std::move(head)) {}
+        head_(std::move(head)) {
+    // The wake-ups for each 64 KiB cost more than parsing them. This fails except for a pipe.
+    if (offset_ < 0 && fcntl(descriptor_.get(), F_GETPIPE_SZ) < kMinPipeBytes) {
+      fcntl(descriptor_.get(), F_SETPIPE_SZ, kMinPipeBytes);
+    }
+  }
 
   Result<std::size_t> read_bytes(std::span<std::uint8_t> output) override {
     if (end_offset_) {
