@@ -1,0 +1,65 @@
+# From an input's bytes to a commit
+
+## Problem
+
+In 0.3.0 an input opened as a stream of decoded headers, and its cursor counted headers. Identity therefore depended on
+`--decapsulate` and `--mtu`. Cursors stored "decoding steps", a pipe needed a rewinder to be decoded twice, and a
+concatenation or an overlap under other options was refused. A sample capture was decoded before the feed's exporter
+state was known, and needed a history to undo that. Each file also had a session of its own, so a directory cost a few
+round trips and syncs per file.
+
+## Decision
+
+An input opens as a `RecordSource`. Offsets count its records. `InputSender` passes their keys to `Admission`, and only
+then decodes the records that are sent. `analyze` uses the same sources and decoders. The rewinder, the read-ahead buffer
+and the decoding steps are deleted.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How does a growing file return control? | The byte source fails with a retryable code, which becomes an idle batch. Every layer above it had to become restartable. | A callback from inside the read: the sender would be re-entered, and a simulation could not step it. |
+| Where do undecided records wait? | Compact copies, up to 32 MiB for a file and 256 MiB for a stream. Beyond that the oldest are dropped. A skip by an entry's chain needs no records, because the entry has their totals. Otherwise a file is opened again, and a stream is refused. | A second reader that always lags: it would decompress every resumed file twice. |
+| How do recorded drops count once? | The entry stores their sum. A resumed input states only the excess, and that credit ends at the entry's last record. | One running total per input: the drops of an earlier capture would cancel those of a later one in a concatenation. |
+| Where is the loss of a merged packet? | Before it, in the same commit. | After it, as in 0.3.0: that needs a second commit, and a crash between the two loses the loss. |
+| When does a sample file get its entry? | With its first header or loss. | At its first record: a file that is refused for a missing `--ipfix-sampling-rate` would be skipped by the rerun that has the option. |
+| Is an unchanged file always skipped? | Only with the same `--input-format`. | By identity alone: sFlow that was first collected as plain packets could never be collected as samples. |
+| What is a directory's watermark while it is collected? | Just below the least change time of the files that remain, committed with each file's last frame. | The listing time, at the end: a crash would lose it, and a last commit without packets needs a carrier header. |
+
+## Speed
+
+The target was at most 10% slower than 0.3.0. All runs: four cores shared with a one-node cluster, files in tmpfs,
+64-byte packets, a fresh feed per run, old and new alternating. The machine had a load average of 18 to 38 on 32
+cores, so single runs vary by up to half. Seconds are the median, and the range of wall time.
+
+| Input | Runs | 0.3.0 wall | CPU | Ledger wall | CPU |
+|---|---|---|---|---|---|
+| pcap, 2^25 packets | 7 | 1.42 (1.25 to 1.60) | 1.72 | 1.50 (1.40 to 1.55) | 1.80 |
+| gzip, 2^24 | 7 | 2.64 (2.45 to 2.89) | 2.80 | 2.52 (2.30 to 2.91) | 3.19 |
+| zstd, 2^24 | 7 | 1.58 (1.50 to 2.39) | 1.75 | 1.56 (1.32 to 1.75) | 2.46 |
+| `.hdr`, 2^26 | 7 | 0.72 (0.64 to 0.91) | 1.35 | 0.76 (0.71 to 0.80) | 1.25 |
+| pcap through a pipe, 2^25 | 5 | 2.86 (2.81 to 3.00) | 2.81 | 2.01 (1.93 to 2.23) | 3.05 |
+| 4,000 files of 1,000 packets | 3 | 28.8 (24.3 to 33.7) | 15.3 | 2.28 (2.24 to 2.65) | 2.39 |
+| Their rerun | 3 | 23.8 (23.4 to 30.2) | 11.8 | 0.71 (0.67 to 0.78) | 0.70 |
+| Rerun of the pcap | 3 | 1.20 (1.10 to 1.29) | 1.19 | 0.05 (0.04 to 0.06) | 0.04 |
+
+Wall time meets the target. CPU time of compressed files misses it: 14% more for gzip and 41% for zstd in these runs,
+and 17% and 3% in an earlier series of seven.
+
+A compressed file must be verified before anything is sent, so its records are cached. 0.3.0 cached 17 bytes per packet: the
+header and the timestamp. The cache now has to hold undecoded records.
+
+| Step, on the zstd file | Peak memory (0.3.0: 405 MiB) | Median wall time against 0.3.0 |
+|---|---|---|
+| 25 bytes per plain packet: a tag, a time difference and the IPv4 header | 601 MiB | +48% |
+| 20 bytes: the time difference replaces the time to live and the checksum | 518 MiB | +31% |
+| One arena. A batch was 65,584 bytes, which jemalloc rounds up to 80 KiB. | 441 MiB | +10% |
+| A thread faults in the arena's next block, and `Admission`'s loops are vectorized | 445 MiB | -1% |
+
+I expected the extra passes over the records to dominate. The profile showed the clearing of fresh pages instead: 6% to
+29% of all samples, differing between runs, in 0.3.0 too. The thread hides that time but does not save it, and the CPU
+figures suggest that it adds some. The passes themselves (copy, expansion, keys, ranges, chain) took about 13% more samples than 0.3.0's, relative to zstd's.
+Not built: caching keys and headers instead of records, which would save about half of that, but needs a second
+kind of batch for merged packets and samples.
+
+A pipe was first 25% slower, with 40% more CPU time. The reader thread and the sender each woke up for every 64 KiB.
+Enlarging the pipe to 1 MiB made it 30% faster than 0.3.0. The cost: a collector that is behind its producer leaves up to 1 MiB
+unread when it ends, instead of 64 KiB.
