@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "capture/header_source.h"
+#include "capture/input_statistics.h"
 
 namespace trafmat {
 

@@ -9,7 +9,7 @@
 #include "capture/decoding/captured_packet.h"
 #include "capture/decoding/decode_options.h"
 #include "capture/header_batch.h"
-#include "capture/header_source.h"
+#include "capture/input_statistics.h"
 #include "common/result.h"
 
 namespace trafmat {

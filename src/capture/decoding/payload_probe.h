@@ -5,7 +5,7 @@
 #include <span>
 
 #include "capture/decoding/captured_packet.h"
-#include "capture/header_source.h"
+#include "capture/input_statistics.h"
 
 namespace trafmat {
 

@@ -9,7 +9,7 @@
 #include <string>
 #include <string_view>
 
-#include "capture/header_source.h"
+#include "capture/input_statistics.h"
 #include "common/bytes.h"
 #include "common/file.h"
 #include "common/result.h"

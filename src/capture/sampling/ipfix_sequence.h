@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "capture/header_source.h"
+#include "capture/input_statistics.h"
 
 namespace trafmat {
 

@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "capture/header_source.h"
+#include "capture/input_statistics.h"
 #include "common/packet_header.h"
 #include "common/packet_loss.h"
 

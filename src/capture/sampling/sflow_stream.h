@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "capture/header_source.h"
+#include "capture/input_statistics.h"
 #include "capture/sampling/sflow_drop_counters.h"
 
 namespace trafmat {

@@ -53,7 +53,7 @@ struct InputStatistics {
   // What most packets carry, if the input's options do not decode it.
   CarriedPayload undecoded_payload = CarriedPayload::kNone;
   std::optional<SampleStatistics> samples;
-  StatusCounts status_counts{};  // Of all headers so far. Only Input's sources set it.
+  StatusCounts status_counts{};  // Of the headers so far. Set by whoever decodes.
   // The fraction of a regular file that has been read.
   std::optional<double> progress;
   // The bits of the timestamp of a capture's first packet, or 0 if it has none. Release 0.1.0
