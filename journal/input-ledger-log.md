@@ -30,7 +30,7 @@ The leader keeps one opaque table per feed (`FeedLedger`), and one set of open s
 
 ## Costs
 
-- A feed without ledger updates stores no ledger field. Its checkpoint has 2 more bytes, for the unobserved time.
+- A feed without ledger updates stores no ledger field. Its checkpoint has 2 more bytes, for the unobserved time. `bench smoke --seed 1 --rate 8M --duration 8s`, alternately on four cores of a loaded host, took 18.2, 18.6 and 18.6 CPU seconds with 0.3.0, and 18.4, 19.4 and 18.9 with all changes since.
 - A frame that needs a snapshot waits for the load, also an HTTP batch. If every copy of a linked record is unreachable, the feed stalls at the next multiple of 2^27 packets. Continuing would let retention delete the only snapshot.
 - A lost or expired link ends the load. Older links are ignored, because their values may be outdated.
 - A session without a ledger, as of `bench`, still receives the table.
@@ -47,3 +47,7 @@ Adding the third member to `PacketLoss` changed the cursors of 0.3.0, which stor
 ## The repeat of an expired batch
 
 Recognizing N expired batches needs N bits, so bounded storage cannot. 409 `overlap` claimed that the batch differs from a committed one. It is now 410 `expired`, with `next_sequence`. The Python client still raises `BatchRefusedError`, so existing senders keep working.
+
+## What failed
+
+Every unit test of unobserved time passed while no collector stated any: the resampler rebuilt each loss from its two counts. `test_restart_of_a_live_collector_is_unobserved_time_everywhere` found it.
