@@ -26,6 +26,7 @@
 #include "server/credential_table.h"
 #include "server/data_directory.h"
 #include "server/deployment/certificate_authority.h"
+#include "server/etcd_reserve.h"
 #include "server/feed_name_table.h"
 #include "server/http/http_server.h"
 #include "server/membership_recorder.h"
@@ -267,6 +268,7 @@ class Node::Services {
   Status open_store() {
     SegmentStoreConfig store_config = config_.store;
     store_config.directory = directory_.get_segment_directory();
+    store_config.get_external_bytes = [this] { return etcd_reserve_.get_reserved_bytes(); };
     store_config.identity = {cluster_->get_cluster_id(), compute_key_fingerprint(key_)};
     const std::size_t worker_count = config_.worker_thread_count;
     store_config.write_thread_count = std::min(store_config.write_thread_count, 2 * worker_count);
@@ -289,7 +291,8 @@ class Node::Services {
     parts_.emplace(context_, config_.log, *cluster_, *logs_, *part_store_);
     tiles_.emplace(context_,
                    TileConfig{.spill_directory = directory_.get_spill_directory(),
-                              .disk_reserve_bytes = config_.store.reserve_bytes,
+                              .get_min_free_disk_bytes =
+                                  [this] { return store_->get_status().get_spill_floor_bytes(); },
                               .on_spill_failure = [this] { cluster_->record_spill_failure(); }},
                    *cluster_, *logs_, *parts_);
     ingest_.emplace(
@@ -371,6 +374,7 @@ class Node::Services {
   NodeConfig config_;
   AnonymizationKey key_;
   DataDirectory directory_;
+  EtcdReserve etcd_reserve_{config_.data_directory};
   std::optional<SavedMembership> saved_membership_;  // As found at the start.
   ServiceContext context_;
   // For the credentials, audit log and membership: an fsync must not occupy the workers.

@@ -180,15 +180,16 @@ Status SegmentFileWriter::preallocate_space(std::uint64_t required_bytes, bool u
     return {};
   }
   const SegmentStoreStatus status = directory_.get_status();
-  if (status.is_full && !use_reserve) {
-    return make_error(ErrorCode::kDiskFull, "the disk is full: available_bytes={} file_bytes={}",
-                      status.available_bytes, status.file_bytes);
-  }
   // Steps shrink with the free space, so that concurrently growing files leave the reserve intact.
   const std::uint64_t growth_bytes = std::clamp(std::min(file_bytes_, status.available_bytes / 256),
                                                 kMinGrowthBytes, kMaxGrowthBytes);
   const std::uint64_t new_size =
       std::max(required_bytes, round_up(file_bytes_ + growth_bytes, kPageSize));
+  if ((status.is_full && !use_reserve) ||
+      (status.external_bytes > 0 && status.available_bytes < new_size - file_bytes_)) {
+    return make_error(ErrorCode::kDiskFull, "the disk is full: available_bytes={} file_bytes={}",
+                      status.available_bytes, status.file_bytes);
+  }
   if (::fallocate(file_->get(), 0, static_cast<off_t>(file_bytes_),
                   static_cast<off_t>(new_size - file_bytes_)) != 0) {
     return make_system_error(errno, "fallocate");

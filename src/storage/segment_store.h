@@ -24,6 +24,9 @@ struct SegmentStoreConfig {
   // The store is full while its file system has less free space than this, or than 1/8 of its
   // capacity if that is less.
   std::uint64_t reserve_bytes = std::uint64_t{1} << 30;
+  // Returns the free space that another program needs. No file grows into it, and as much again is
+  // added to the reserve, so that the program can grow after the store is full.
+  std::function<std::uint64_t()> get_external_bytes = [] { return 0; };
   // The store is also full while its files occupy this many bytes or more.
   std::uint64_t quota_bytes = UINT64_MAX;
   // How long the file of a removed segment is kept for a new segment to overwrite.
@@ -41,11 +44,19 @@ struct SegmentStoreConfig {
 struct SegmentStoreStatus {
   std::uint64_t segment_count = 0;    // Including part files.
   std::uint64_t file_bytes = 0;       // Including preallocated space and spare files.
-  std::uint64_t available_bytes = 0;  // Free on the file system.
-  std::uint64_t usable_bytes = 0;     // What the files can grow by until the store is full.
-  std::uint64_t written_bytes = 0;    // This and sync_count are totals since open().
+  std::uint64_t available_bytes = 0;  // Free on the file system, without external_bytes.
+  std::uint64_t external_bytes = 0;
+  std::uint64_t reserve_bytes = 0;  // The end of available_bytes, which only urgent writes use.
+  std::uint64_t usable_bytes = 0;   // What the files can grow by until the store is full.
+  std::uint64_t written_bytes = 0;  // This and sync_count are totals since open().
   std::uint64_t sync_count = 0;
   bool is_full = false;
+
+  // The free space of the file system that spill files leave. They get half of the reserve, so that
+  // queries continue on a full disk, and takeovers get the rest.
+  [[nodiscard]] std::uint64_t get_spill_floor_bytes() const {
+    return external_bytes + (reserve_bytes / 2);
+  }
 };
 
 // One node's segment files (docs/segment-format.md). Thread-safe; only open(), stop() and the

@@ -20,6 +20,7 @@ constexpr std::uint64_t kBytesPerReservedInode = 128 << 10;
 struct FileSystemSpace {
   std::uint64_t available_bytes = 0;
   std::uint64_t reserve_bytes = 0;
+  std::uint64_t external_bytes = 0;
 };
 
 FileSystemSpace read_file_system_space(const SegmentStoreConfig& config) {
@@ -30,13 +31,15 @@ FileSystemSpace read_file_system_space(const SegmentStoreConfig& config) {
   // f_files is 0 on a file system without an inode limit.
   const bool lacks_inodes =
       space.f_favail < std::min<std::uint64_t>(kReservedInodeCount, space.f_files / 8);
-  const std::uint64_t free_bytes = space.f_bavail * space.f_frsize;
+  const std::uint64_t external_bytes = config.get_external_bytes();
+  const auto free_bytes =
+      std::max<std::uint64_t>(space.f_bavail * space.f_frsize, external_bytes) - external_bytes;
   const auto reserve_bytes =
       std::min<std::uint64_t>(config.reserve_bytes, space.f_blocks * space.f_frsize / 8);
   return {lacks_inodes
               ? std::min({free_bytes, reserve_bytes / 2, space.f_favail * kBytesPerReservedInode})
               : free_bytes,
-          reserve_bytes};
+          reserve_bytes + external_bytes, external_bytes};
 }
 
 // A new process trusts only what it has read from the disk and written again.
@@ -56,6 +59,8 @@ SegmentStoreStatus StoreDirectory::get_status() const {
       .file_bytes = file_bytes_, .written_bytes = written_bytes_, .sync_count = sync_count_};
   const FileSystemSpace space = read_file_system_space(config_);
   status.available_bytes = space.available_bytes;
+  status.external_bytes = space.external_bytes;
+  status.reserve_bytes = space.reserve_bytes;
   status.usable_bytes =
       std::min(config_.quota_bytes - std::min(config_.quota_bytes, status.file_bytes),
                space.available_bytes - std::min(space.available_bytes, space.reserve_bytes));

@@ -17,8 +17,9 @@ inline constexpr int kSplitLevel = 20;
 struct TileConfig {
   // Holds unnamed spill files. Created on first use. If empty, layers that do not fit are dropped.
   std::filesystem::path spill_directory;
-  std::uint64_t disk_reserve_bytes = 0;    // As in SegmentStoreConfig.
-  std::function<void()> on_spill_failure;  // As in SpillDirectory.
+  // The next two are as in SpillDirectory.
+  std::function<std::uint64_t()> get_min_free_disk_bytes;
+  std::function<void()> on_spill_failure;
 
   // The levels above kSplitLevel at which an owner sums its layers, in increasing order.
   // journal/cascade-levels.md compares the alternatives.

@@ -165,7 +165,7 @@ struct TileService::Components {
   MovePreparer preparer{executor, cluster, store, owner, handoff_client};
   PlacementHistory history{config.previous_owner_timeout};
   // Apart from the compactor's, because a file lasts as long as any of its contents.
-  SpillDirectory evaluation_spills{config.spill_directory, config.disk_reserve_bytes,
+  SpillDirectory evaluation_spills{config.spill_directory, config.get_min_free_disk_bytes,
                                    config.on_spill_failure};
   bool was_rebuilding = false;  // At the previous maintenance.
 };

@@ -214,6 +214,30 @@ TEST_F(SegmentStoreTest, OpenReplacementUsesTheReserveAndAcceptsAppends) {
   expect_records(read_records(), records_);
 }
 
+TEST_F(SegmentStoreTest, NoAppendUsesTheExternalBytes) {
+  ASSERT_OK(append_record(10));
+  const auto append_large_record = [this](bool use_reserve) {
+    const Future<Status> result;
+    LogRecord record = records_.back();
+    record.metadata.sequences = {record.metadata.sequences.end, record.metadata.sequences.end + 1};
+    record.metadata.valid = {record.metadata.valid.end, record.metadata.valid.end};
+    record.payload = SharedBytes::copy_from(std::vector<std::uint8_t>(1 << 20));
+    store_->append_records(kSegment, {record}, use_reserve,
+                           [result](Status status) { result.set_value(std::move(status)); });
+    return wait_for_result(result);
+  };
+  const std::uint64_t free_bytes = store_->get_status().available_bytes;
+
+  config_.get_external_bytes = [=] { return 2 * free_bytes; };
+  reopen_store();
+  EXPECT_EQ(append_large_record(/*use_reserve=*/true).error().code, ErrorCode::kDiskFull);
+
+  config_.get_external_bytes = [=] { return free_bytes / 4 * 3; };
+  reopen_store();
+  EXPECT_EQ(append_large_record(/*use_reserve=*/false).error().code, ErrorCode::kDiskFull);
+  EXPECT_OK(append_large_record(/*use_reserve=*/true));
+}
+
 TEST_F(SegmentStoreTest, FailedSyncEndsTheProcess) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   ASSERT_OK(append_record(10));

@@ -40,5 +40,16 @@ TEST(StoreDirectoryTest, FileSystemWithoutFreeInodesIsFull) {
   }).join();
 }
 
+TEST(StoreDirectoryTest, SpillsLeaveHalfOfTheReserveAndTheExternalBytes) {
+  std::uint64_t external_bytes = 0;
+  const StoreDirectory directory({.directory = std::filesystem::temp_directory_path(),
+                                  .reserve_bytes = 1000,
+                                  .get_external_bytes = [&] { return external_bytes; }},
+                                 FileDescriptor());
+  EXPECT_EQ(directory.get_status().get_spill_floor_bytes(), 500U);
+  external_bytes = 200;
+  EXPECT_EQ(directory.get_status().get_spill_floor_bytes(), 800U);
+}
+
 }  // namespace
 }  // namespace trafmat

@@ -77,12 +77,12 @@ class Site(Deployment):
         run_trafmat("recover", "--config", self.get_config(0), "--inventory", *inventories,
                     "--restore", "--credentials", self.data / "node-0" / "credentials.json")
 
-    def run_etcdctl(self, *arguments):
+    def run_etcdctl(self, *arguments, **options):
         variables = {"ETCDCTL_ENDPOINTS": f"https://127.0.0.1:{BASE_PORT}",
                      "ETCDCTL_CACERT": "ca.pem", "ETCDCTL_CERT": "node.pem",
                      "ETCDCTL_KEY": "node-key.pem"}
         return subprocess.run(["etcdctl", *map(str, arguments)], cwd=self.site / "etcd-0",
-                              env=os.environ | variables, text=True, capture_output=True)
+                              env=os.environ | variables, text=True, capture_output=True, **options)
 
     def check_refusal(self, node, expected_text):
         """Starts `node`, which must exit without serving."""

@@ -61,8 +61,8 @@ TEST_F(SpillDirectoryTest, SpilledLayerIsEqualInEveryRangeAndLeavesNoFile) {
   EXPECT_EQ(spills_.get_spilled_bytes(), 0U);
 }
 
-TEST(SpillReserveTest, SpillsLeaveHalfOfTheDiskReserve) {
-  constexpr std::uint64_t kReserveBytes = 512 << 10;
+TEST(SpillReserveTest, SpillsLeaveTheMinimumFreeSpace) {
+  constexpr std::uint64_t kMinFreeBytes = 256 << 10;
   const TemporaryDirectory directory;
   // The mount disappears with this thread's namespace.
   std::jthread([&] {
@@ -71,13 +71,13 @@ TEST(SpillReserveTest, SpillsLeaveHalfOfTheDiskReserve) {
         mount("tmpfs", directory.get_path().c_str(), "tmpfs", 0, "size=4m") != 0) {
       GTEST_SKIP() << "mounting a file system needs root";
     }
-    SpillDirectory spills(directory.get_path(), kReserveBytes);
+    SpillDirectory spills(directory.get_path(), [] { return kMinFreeBytes; });
     const std::vector<std::uint8_t> bytes(64 << 10);
     std::vector<SpillDirectory::BytesReader> readers;
     while (Result<SpillDirectory::BytesReader> reader = spills.spill_bytes(bytes)) {
       readers.push_back(std::move(*reader));
     }
-    EXPECT_EQ(std::filesystem::space(directory.get_path()).available, kReserveBytes / 2);
+    EXPECT_EQ(std::filesystem::space(directory.get_path()).available, kMinFreeBytes);
   }).join();
 }
 

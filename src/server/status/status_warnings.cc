@@ -37,30 +37,6 @@ void check_etcd_members(const json::array& members, json::array& warnings) {
   }
 }
 
-std::string_view get_host(const json::value& address) {
-  const std::string_view text = address.as_string();
-  return text.substr(0, text.rfind(':'));
-}
-
-// Defragmentation writes a second copy of the database, and etcd exits if its disk is full.
-void check_etcd_disk_space(const json::object& member, const json::array& nodes,
-                           json::array& warnings) {
-  const json::value* database_bytes = member.if_contains("database_bytes");
-  for (const json::value& node : nodes) {
-    const json::value* available_bytes = node.as_object().if_contains("disk_available_bytes");
-    if (database_bytes != nullptr && available_bytes != nullptr &&
-        get_host(node.at("http_address")) == get_host(member.at("etcd_address")) &&
-        available_bytes->to_number<double>() < 2 * database_bytes->to_number<double>()) {
-      warnings.emplace_back(fmt::format(
-          "node={} has disk_available_bytes={}, less than twice the database_bytes={} of etcd "
-          "member {} on its host; if they share a file system, free space and raise disk_reserve",
-          node.at("id").to_number<std::int64_t>(), available_bytes->to_number<std::uint64_t>(),
-          database_bytes->to_number<std::uint64_t>(),
-          member.at("etcd_address").as_string().c_str()));
-    }
-  }
-}
-
 void check_nodes(const json::array& nodes, json::array& warnings) {
   std::set<std::string> versions;
   std::vector<std::int64_t> expiring_nodes;
@@ -100,9 +76,6 @@ void append_status_warnings(json::object& status) {
         unreported_count));
   }
   check_etcd_members(status.at("etcd").as_array(), warnings);
-  for (const json::value& member : status.at("etcd").as_array()) {
-    check_etcd_disk_space(member.as_object(), status.at("nodes").as_array(), warnings);
-  }
   check_nodes(status.at("nodes").as_array(), warnings);
   status["unreported_logs"] = unreported_count;
   status["warnings"] = std::move(warnings);

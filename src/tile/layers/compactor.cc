@@ -47,7 +47,7 @@ Compactor::Compactor(ServiceContext& context, const TileConfig& config, Executor
     : context_(context),
       executor_(std::move(executor)),
       store_(store),
-      spills_(config.spill_directory, config.disk_reserve_bytes, config.on_spill_failure),
+      spills_(config.spill_directory, config.get_min_free_disk_bytes, config.on_spill_failure),
       merge_slots_(kLinksPerMergeSlot *
                    std::clamp<std::uint64_t>(context.workers.get_thread_count() / 2, 2,
                                              kMaxConcurrentMerges)),

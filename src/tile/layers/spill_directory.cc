@@ -30,20 +30,17 @@ Result<FileDescriptor> create_unnamed_file(const std::filesystem::path& director
   return descriptor;
 }
 
-Status check_free_space(int descriptor, std::size_t byte_count, std::uint64_t disk_reserve_bytes) {
+Status check_free_space(int descriptor, std::size_t byte_count, std::uint64_t min_free_bytes) {
   struct statvfs space{};
   if (fstatvfs(descriptor, &space) != 0) {
     return make_system_error(errno, "read the free space for a spill file");
   }
-  // The reserve is at most an eighth of the file system.
-  const std::uint64_t min_free_bytes =
-      std::min<std::uint64_t>(disk_reserve_bytes, space.f_blocks * space.f_frsize / 8) / 2;
   if (const std::uint64_t free_bytes = space.f_bavail * space.f_frsize;
       free_bytes < min_free_bytes + byte_count) {
     return make_error(ErrorCode::kDiskFull,
-                      "a spill of byte_count={} would leave less than half of disk_reserve: "
+                      "a spill of byte_count={} would leave less than min_free_bytes={}: "
                       "available_bytes={}",
-                      byte_count, free_bytes);
+                      byte_count, min_free_bytes, free_bytes);
   }
   return {};
 }
@@ -76,10 +73,10 @@ struct Extent {
 
 class SpillDirectory::File {
  public:
-  File(FileDescriptor descriptor, std::uint64_t disk_reserve_bytes,
+  File(FileDescriptor descriptor, std::function<std::uint64_t()> get_min_free_bytes,
        std::shared_ptr<std::atomic<std::uint64_t>> spilled_bytes)
       : descriptor_(std::move(descriptor)),
-        disk_reserve_bytes_(disk_reserve_bytes),
+        get_min_free_bytes_(std::move(get_min_free_bytes)),
         spilled_bytes_(std::move(spilled_bytes)) {}
   ~File() { *spilled_bytes_ -= size_; }
 
@@ -87,7 +84,8 @@ class SpillDirectory::File {
 
   Result<Extent> append_bytes(ByteSpan bytes) {
     const std::lock_guard lock(append_mutex_);
-    TRAFMAT_TRY(check_free_space(descriptor_.get(), bytes.size(), disk_reserve_bytes_));
+    TRAFMAT_TRY(check_free_space(descriptor_.get(), bytes.size(),
+                                 get_min_free_bytes_ ? get_min_free_bytes_() : 0));
     // A failed append may have moved the file position.
     if (lseek(descriptor_.get(), static_cast<off_t>(size_), SEEK_SET) < 0) {
       return make_system_error(errno, "seek in a spill file");
@@ -119,7 +117,7 @@ class SpillDirectory::File {
 
  private:
   const FileDescriptor descriptor_;
-  const std::uint64_t disk_reserve_bytes_;
+  const std::function<std::uint64_t()> get_min_free_bytes_;
   const std::shared_ptr<std::atomic<std::uint64_t>> spilled_bytes_;
   std::mutex append_mutex_;
   std::atomic<std::size_t> size_ = 0;
@@ -132,7 +130,7 @@ Result<std::shared_ptr<SpillDirectory::File>> SpillDirectory::get_writable_file(
   if (!file || file->get_size() >= kTargetFileBytes) {
     TRAFMAT_ASSIGN(FileDescriptor descriptor,
                    report_failure(create_unnamed_file(path_), on_failure_));
-    file = std::make_shared<File>(std::move(descriptor), disk_reserve_bytes_, spilled_bytes_);
+    file = std::make_shared<File>(std::move(descriptor), get_min_free_bytes_, spilled_bytes_);
     newest_file_ = file;
   }
   return file;

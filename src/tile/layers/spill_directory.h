@@ -18,13 +18,13 @@ namespace trafmat {
 // or the process ends. Thread-safe.
 class SpillDirectory {
  public:
-  // Writes fail with kDiskFull rather than leave less than half of `disk_reserve_bytes` free. The
-  // log needs that for takeovers, and the first half lets queries continue on a full disk.
-  // The optional `on_failure` runs on any thread when the disk fails a write or a read.
-  explicit SpillDirectory(std::filesystem::path path, std::uint64_t disk_reserve_bytes = 0,
+  // Writes fail with kDiskFull rather than leave less free than the optional `get_min_free_bytes`
+  // returns. The optional `on_failure` runs on any thread when the disk fails a write or a read.
+  explicit SpillDirectory(std::filesystem::path path,
+                          std::function<std::uint64_t()> get_min_free_bytes = {},
                           std::function<void()> on_failure = {})
       : path_(std::move(path)),
-        disk_reserve_bytes_(disk_reserve_bytes),
+        get_min_free_bytes_(std::move(get_min_free_bytes)),
         on_failure_(std::move(on_failure)) {}
 
   // Returns a packed layer equal to `layer` whose blocks are read from a file, and verified, on
@@ -45,7 +45,7 @@ class SpillDirectory {
   Result<std::shared_ptr<File>> get_writable_file();
 
   const std::filesystem::path path_;
-  const std::uint64_t disk_reserve_bytes_;
+  const std::function<std::uint64_t()> get_min_free_bytes_;
   const std::function<void()> on_failure_;
   std::mutex mutex_;
   std::weak_ptr<File> newest_file_;
