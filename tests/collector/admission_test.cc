@@ -195,6 +195,15 @@ TEST(AdmissionTest, ConcatenationWithABurstAddsNothing) {
   EXPECT_EQ(count_sent_records(driver.write_and_collect("/a/all", make_keys(0, 100) + burst)), 0U);
 }
 
+TEST(AdmissionTest, FileThatGrowsAfterItsConcatenationCountsOnce) {
+  AdmissionDriver driver;
+  driver.write_and_collect("/a/growing", make_keys(100, 200));
+  EXPECT_EQ(count_sent_records(driver.write_and_collect("/b/first", make_keys(50, 250))), 100U);
+  EXPECT_EQ(count_sent_records(driver.write_and_collect("/a/growing", make_keys(100, 300))), 50U);
+
+  EXPECT_EQ(count_sent_records(driver.write_and_collect("/b/second", make_keys(50, 400))), 100U);
+}
+
 TEST(AdmissionTest, OverlappingExportsCountOnce) {
   AdmissionDriver driver;
   for (const auto [begin, end, new_count] :

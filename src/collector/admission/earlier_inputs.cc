@@ -43,7 +43,11 @@ EarlierInputs::EarlierInputs(const InputLedger& ledger, const InputDescription& 
 
 void EarlierInputs::exclude_entry(const LedgerEntry& entry) {
   excluded_ids_.insert(entry.id);
-  excluded_ids_.insert(entry.contained_ids.begin(), entry.contained_ids.end());
+  for (const EarlierInput& input : inputs_) {
+    if (entry.contains_entry(*input.entry)) {
+      excluded_ids_.insert(input.entry->id);
+    }
+  }
   intervals_.clear();
 }
 

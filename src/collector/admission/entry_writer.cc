@@ -11,9 +11,10 @@ namespace {
 constexpr std::size_t kMaxFileCount = 3;
 
 // Keeps the last 16 different ids. Earlier entries share no period with the records that follow.
-void add_id(std::uint64_t id, std::vector<std::uint64_t>& ids) {
+template <typename Id>
+void add_id(const Id& id, std::vector<Id>& ids) {
   constexpr std::size_t kMaxIdCount = 16;
-  if (id != 0 && std::ranges::count(ids, id) == 0) {
+  if (id != Id{} && std::ranges::count(ids, id) == 0) {
     ids.push_back(id);
   }
   if (ids.size() > kMaxIdCount) {
@@ -24,7 +25,8 @@ void add_id(std::uint64_t id, std::vector<std::uint64_t>& ids) {
 }  // namespace
 
 void EntryWriter::add_contained_entry(const LedgerEntry& entry, bool is_prefix) {
-  std::ranges::for_each(entry.contained_ids, [&](EntryId id) { add_id(id, contained_ids_); });
+  std::ranges::for_each(entry.contained_entries,
+                        [&](const ContainedEntry& other) { add_id(other, contained_entries_); });
   std::ranges::for_each(entry.stream_ids, [&](std::uint64_t id) { add_id(id, stream_ids_); });
   prefix_id_ = is_prefix ? entry.id : prefix_id_;
   if (is_prefix &&
@@ -32,7 +34,7 @@ void EntryWriter::add_contained_entry(const LedgerEntry& entry, bool is_prefix) 
        entry.id == description_.continued_entry_id || is_same_file(description_.file, entry))) {
     entry_id_ = entry.id;
   } else {
-    add_id(entry.id, contained_ids_);
+    add_id({entry.id, entry.chain.record_count}, contained_entries_);
   }
 }
 
@@ -64,7 +66,7 @@ void EntryWriter::update_entry(const InputSummary& summary, const InputTotals& t
                     .stream_ids = stream_ids_,
                     .clock_offset = description_.clock_offset,
                     .totals = totals,
-                    .contained_ids = contained_ids_,
+                    .contained_entries = contained_entries_,
                     .comparison_record_count = comparison_record_count};
   add_id(description_.stream_id, entry.stream_ids);
   if (description_.file) {

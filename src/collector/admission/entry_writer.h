@@ -43,7 +43,7 @@ class EntryWriter {
   EntryId entry_id_ = 0;
   EntryId prefix_id_ = 0;
   std::vector<std::uint64_t> stream_ids_;  // Of the contained entries.
-  std::vector<EntryId> contained_ids_;
+  std::vector<ContainedEntry> contained_entries_;
 };
 
 }  // namespace trafmat

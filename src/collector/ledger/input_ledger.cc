@@ -344,7 +344,7 @@ bool InputLedger::overlaps_other_input(EntryId id, const TimeRange& period,
   const LedgerEntry* own_entry = find_entry(id);
   for (const auto& [other_id, entry] : state_->entries) {
     if (other_id == id || entry->is_hdr ||
-        (own_entry != nullptr && std::ranges::count(own_entry->contained_ids, other_id) != 0)) {
+        (own_entry != nullptr && own_entry->contains_entry(*entry))) {
       continue;
     }
     for (const auto& [interface, ranges] : entry->ranges) {

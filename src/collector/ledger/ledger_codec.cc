@@ -130,7 +130,10 @@ void encode_entry(const LedgerEntry& entry, wire::LedgerEntry& message) {
   message.set_unknown_loss_count(entry.totals.recorded_loss.unknown_loss_count);
   message.set_unobserved_microseconds(entry.totals.recorded_loss.unobserved_microseconds);
   message.set_decoder_note(entry.totals.decoder_note);
-  message.mutable_contained_ids()->Add(entry.contained_ids.begin(), entry.contained_ids.end());
+  for (const ContainedEntry& contained : entry.contained_entries) {
+    message.add_contained_ids(contained.id);
+    message.add_contained_record_counts(contained.record_count);
+  }
   message.set_comparison_record_count(entry.comparison_record_count);
   message.set_legacy_cursor(entry.legacy_cursor);
   message.set_legacy_time(entry.legacy_time);
@@ -149,24 +152,28 @@ Result<LedgerEntry> decode_entry(const wire::LedgerEntry& message) {
       std::cmp_greater(message.prefix_digests_size(), std::bit_width(message.record_count()))) {
     return make_field_error("record_count");
   }
-  LedgerEntry entry{
-      .id = message.id(),
-      .revision = message.revision(),
-      .is_hdr = message.is_hdr(),
-      .is_closed = message.is_closed(),
-      .first_key = first_keys.front(),
-      .chain = {message.record_count(),
-                message.digest(),
-                {message.prefix_digests().begin(), message.prefix_digests().end()}},
-      .stream_ids = {message.stream_ids().begin(), message.stream_ids().end()},
-      .totals = {message.header_count(),
-                 {message.lost_packet_count(), message.unknown_loss_count(),
-                  message.unobserved_microseconds()},
-                 message.decoder_note()},
-      .contained_ids = {message.contained_ids().begin(), message.contained_ids().end()},
-      .comparison_record_count = message.comparison_record_count(),
-      .legacy_cursor = message.legacy_cursor(),
-      .legacy_time = message.legacy_time()};
+  LedgerEntry entry{.id = message.id(),
+                    .revision = message.revision(),
+                    .is_hdr = message.is_hdr(),
+                    .is_closed = message.is_closed(),
+                    .first_key = first_keys.front(),
+                    .chain = {message.record_count(),
+                              message.digest(),
+                              {message.prefix_digests().begin(), message.prefix_digests().end()}},
+                    .stream_ids = {message.stream_ids().begin(), message.stream_ids().end()},
+                    .totals = {message.header_count(),
+                               {message.lost_packet_count(), message.unknown_loss_count(),
+                                message.unobserved_microseconds()},
+                               message.decoder_note()},
+                    .comparison_record_count = message.comparison_record_count(),
+                    .legacy_cursor = message.legacy_cursor(),
+                    .legacy_time = message.legacy_time()};
+  for (int index = 0;
+       index < std::min(message.contained_ids_size(), message.contained_record_counts_size());
+       ++index) {
+    entry.contained_entries.push_back(
+        {message.contained_ids(index), message.contained_record_counts(index)});
+  }
   TRAFMAT_ASSIGN(entry.ranges, decode_interface_ranges(message.ranges()));
   std::ranges::transform(message.files(), std::back_inserter(entry.files), decode_file);
   if (message.has_clock_offset()) {

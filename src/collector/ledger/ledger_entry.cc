@@ -55,4 +55,9 @@ TimeRange LedgerEntry::convert_range(const TimeRange& range,
   return {shift_time(range.begin, shift - error), shift_time(range.end, shift + error)};
 }
 
+bool LedgerEntry::contains_entry(const LedgerEntry& other) const {
+  return std::ranges::count(contained_entries,
+                            ContainedEntry{other.id, other.chain.record_count}) != 0;
+}
+
 }  // namespace trafmat

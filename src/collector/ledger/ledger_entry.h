@@ -54,6 +54,14 @@ struct KeyChain {
   std::vector<std::uint32_t> prefix_digests;
 };
 
+// An entry as it was when another input repeated it. It can have grown since.
+struct ContainedEntry {
+  bool operator==(const ContainedEntry&) const = default;
+
+  EntryId id = 0;
+  std::uint64_t record_count = 0;
+};
+
 // States that the feed has the first chain.record_count records of an input.
 struct LedgerEntry {
   // From the least to the greatest time of `ranges`.
@@ -61,6 +69,8 @@ struct LedgerEntry {
   // Converts one of `ranges` to the clock that has `offset`, if both offsets are known.
   [[nodiscard]] TimeRange convert_range(const TimeRange& range,
                                         const std::optional<ClockOffset>& offset) const;
+  // Whether contained_entries shows that this entry has all records that `other` has now.
+  [[nodiscard]] bool contains_entry(const LedgerEntry& other) const;
 
   EntryId id = 0;
   std::uint64_t revision = 0;  // Set by the ledger. The entry with the least is evicted first.
@@ -77,7 +87,7 @@ struct LedgerEntry {
   std::optional<ClockOffset> clock_offset;  // Of a live input.
   InputTotals totals;
   // The newest entries whose records are among this one's.
-  std::vector<EntryId> contained_ids;
+  std::vector<ContainedEntry> contained_entries;
   // The number of last records that belong to an unfinished comparison of keys.
   std::uint64_t comparison_record_count = 0;
   // Not empty for an input of release 0.3.0 or earlier, which has no first_key and no chain.
