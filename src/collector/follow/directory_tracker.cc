@@ -50,6 +50,10 @@ bool DirectoryTracker::File::is_pending() const {
   return entry.head.kind != Kind::kEmpty && (is_unread() || failure);
 }
 
+bool DirectoryTracker::File::is_refused() const {
+  return failure && failure->code == ErrorCode::kConflict;
+}
+
 bool DirectoryTracker::File::has_usable_copy() const {
   return std::ranges::any_of(capture->listed_files, [&](const File* other) {
     return other != this && other->entry.head.kind == Kind::kRecords &&
@@ -290,7 +294,7 @@ void DirectoryTracker::finish_file(const InputOutcome& outcome, const FileStatus
 
   if (!capture.is_collected) {
     repeated_serials_.clear();
-  } else if (outcome.sent_record_count == 0) {
+  } else if (outcome.sent_record_count == 0 && !file->is_refused()) {
     repeated_serials_.insert(capture.serial);
   }
   const bool is_new_capture =
@@ -358,6 +362,13 @@ DirectoryTracker::Action DirectoryTracker::choose_action(const File& file, TimeP
   const bool is_awaited =
       head.is_compressed && !file.capture->is_collected && !file.has_usable_copy();
   const bool is_idle = writer == WriterState::kClosed || idle_duration >= kIdleTimeout;
+  // No restart can tell that packets are missing before a later file, so the loss must precede it.
+  if (file.is_refused()) {
+    if (!is_idle) {
+      return Action::kWait;
+    }
+    return file.is_unread() ? Action::kRead : Action::kResolve;
+  }
   if (file.is_unread()) {
     // Only an intact, uncompressed capture can be read while it is written.
     if (is_idle || (head.kind == Kind::kRecords && !head.is_compressed && !file.failure)) {
@@ -402,7 +413,7 @@ void DirectoryTracker::resolve_file(File& file, InputLedger& ledger) {
 void DirectoryTracker::resolve_failure(File& file, InputLedger& ledger) {
   Capture& capture = *file.capture;
   const FileHead& head = file.entry.head;
-  const bool is_refused = file.failure->code == ErrorCode::kConflict;
+  const bool is_refused = file.is_refused();
   const bool is_in_ledger =
       head.kind == Kind::kRecords && !head.is_hdr && ledger.has_first_key(head.first_key);
   // A refused copy of a collected capture has outlived its entry in the ledger.

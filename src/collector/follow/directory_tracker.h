@@ -69,6 +69,7 @@ class DirectoryTracker {
     // Whether its listed version has been neither read nor refused.
     [[nodiscard]] bool is_unread() const;
     [[nodiscard]] bool is_pending() const;
+    [[nodiscard]] bool is_refused() const;
     // Whether another version of its capture has been read to its end since this one was read.
     [[nodiscard]] bool is_superseded() const { return capture->read_count > capture_read_count; }
     // Whether another listed file has its capture, and is unread or was read without an error.
