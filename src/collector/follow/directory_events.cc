@@ -100,7 +100,14 @@ void DirectoryEvents::end_listing(DirectoryListing& listing) {
            std::max(file.name_serial, file.event_serial) <= previous_begin_serial_;
   });
   previous_begin_serial_ = begin_serial_;
-  listing.removals = std::exchange(removals_, {});
+  // A file that was replaced after the names were read is reported with its replacement.
+  for (UnlistedRemoval& removal : std::exchange(removals_, {})) {
+    const auto successor = files_.find(removal.path);
+    const bool is_deferred = successor != files_.end() &&
+                             successor->second.name_serial > begin_serial_ &&
+                             is_visible(removal.path) && !listed_paths.contains(removal.path);
+    (is_deferred ? removals_ : listing.removals).push_back(std::move(removal));
+  }
   listing.has_missed_events = std::exchange(has_missed_events_, false);
 }
 
