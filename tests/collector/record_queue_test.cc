@@ -158,6 +158,16 @@ TEST_F(RecordQueueTest, ChunkIsDeletedOnlyAfterItsAcknowledgement) {
   EXPECT_GT(spool->get_byte_count(), byte_count * 4 / 10);
 }
 
+TEST_F(RecordQueueTest, BacklogIsRecoverableUntilItsEndIsConsumed) {
+  const auto spool = open_spool();
+  const auto queue = start_queue(10, spool.get(), 1);
+  ASSERT_TRUE(wait_until([&] { return queue->get_status().is_recoverable; }));
+  ASSERT_OK(queue->read_records());
+  EXPECT_TRUE(queue->get_status().is_recoverable);
+  read_all_records(*queue);
+  EXPECT_FALSE(queue->get_status().is_recoverable);
+}
+
 TEST_F(RecordQueueTest, SuccessorResumesAtEveryOffset) {
   const auto chunks = spool_stream(3);
   for (const std::uint32_t offset : {0, 1, 999, 1000, 2500, 3000, 4000}) {

@@ -320,9 +320,11 @@ Status RecordQueue::take_records() {
     batches_.pop_front();
   }
   status_.queued_record_count -= record_count;
+  consumed_end_ += record_count;
   if (chunk.is_spooled) {
     status_.spooled_record_count -= record_count;
   } else {
+    unspooled_end_ = consumed_end_;
     status_.buffered_bytes -= chunk.records ? chunk.raw_bytes : chunk.bytes->size();
   }
   // While a backlog shrinks, the pipe is read at half the consumer's speed.
@@ -399,10 +401,15 @@ void RecordQueue::stop_threads() {
 }
 
 RecordQueueStatus RecordQueue::get_status() const {
+  const FeedWriterStatus writer = config_.get_writer_status();
+  const std::uint64_t acknowledged_end =
+      writer.acknowledged_stream_id == config_.stream_id ? writer.acknowledged_source_end : 0;
   const std::lock_guard lock(mutex_);
   RecordQueueStatus status = status_;
   status.is_spool_pending = config_.spool != nullptr && !status_.spool_error && !is_shut_down_ &&
                             (!is_source_ended_ || !batches_.empty() || find_unspooled_chunk());
+  status.is_recoverable = is_source_ended_ && batches_.empty() && !chunks_.empty() &&
+                          !find_unspooled_chunk() && unspooled_end_ <= acknowledged_end;
   return status;
 }
 

@@ -39,6 +39,9 @@ struct RecordQueueStatus {
   std::uint64_t buffered_bytes = 0;
   bool is_consumed = false;       // Whether read_records() has been called.
   bool is_spool_pending = false;  // Whether records that can be spooled are in memory, or unread.
+  // Whether a later process could continue from the spool alone: all records that the feed has not
+  // acknowledged, and the end of the stream, are in chunks there.
+  bool is_recoverable = false;
   std::optional<Error> spool_error;
 };
 
@@ -132,9 +135,11 @@ class RecordQueue final : public RecordSource {
   std::deque<QueuedBatch> batches_;
   std::deque<wire::GroupDescriptor> chunk_files_;  // In order, including consumed chunks.
   std::uint64_t chunk_count_ = 0;
-  std::uint64_t batches_begin_ = 0;            // The source offset of batches_.
-  std::uint64_t batch_bytes_ = 0;              // Of batches_.
-  std::uint64_t raw_bytes_ = 0;                // Of the whole queue, before compression.
+  std::uint64_t batches_begin_ = 0;  // The source offset of batches_.
+  std::uint64_t consumed_end_ = 0;
+  std::uint64_t unspooled_end_ = 0;  // After the last consumed record that is in no chunk file.
+  std::uint64_t batch_bytes_ = 0;    // Of batches_.
+  std::uint64_t raw_bytes_ = 0;      // Of the whole queue, before compression.
   std::uint64_t max_pipe_bytes_ = UINT64_MAX;  // The limit on raw_bytes_ for a pipe.
   RecordQueueStatus status_;
   InputStatistics statistics_;

@@ -176,6 +176,8 @@ void SpoolDelivery::add_status(FeedWriterStatus& status) const {
   status.spool_warnings.insert(warnings_.begin(), warnings_.end());
   status.buffered_header_count += unread_record_count_;
   status.spooled_header_count += unread_record_count_;
+  // The frames that are being built need not be spooled, because their chunks still are.
+  status.is_spool_pending &= unread_record_count_ == 0;
   status.recovered_header_count += sent_header_count_;
 }
 

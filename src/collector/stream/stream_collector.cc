@@ -163,9 +163,13 @@ void StreamCollector::add_status(FeedWriterStatus& status) const {
   if (!status.spool_error) {
     status.spool_error = queue.spool_error;
   }
-  // Once the records are being consumed, some are neither in the queue nor in the writer.
-  status.is_spool_pending |= !status.spool_error && (queue.is_spool_pending ||
-                                                     (queue.is_consumed && needs_marker_update_));
+  if (queue.is_consumed && queue.is_recoverable) {
+    status.is_spool_pending = false;
+  } else if (!status.spool_error) {
+    // Once the records are being consumed, some are neither in the queue nor in the writer.
+    status.is_spool_pending |=
+        queue.is_spool_pending || (queue.is_consumed && needs_marker_update_);
+  }
 }
 
 }  // namespace trafmat
