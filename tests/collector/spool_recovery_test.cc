@@ -147,6 +147,12 @@ TEST_F(SpoolRecoveryTest, FeedThatAnotherInputHasMovedToAFramesPositionIsCompare
   EXPECT_EQ(plan_recovery(), "SLLS");
 }
 
+TEST_F(SpoolRecoveryTest, SkipPolicyHidesNoProvenLoss) {
+  collect_other_input(make_keys(0, 150));
+  EXPECT_EQ(plan_recovery(OverlapPolicy::kSkip), "DLSS");
+  EXPECT_EQ(loss, (PacketLoss{0, 1}));
+}
+
 TEST_F(SpoolRecoveryTest, CompleteCopyFillsTheGapOfALostFrame) {
   collect_other_input(make_keys(0, 150));
   ASSERT_EQ(plan_recovery(), "DLSS");

@@ -276,8 +276,8 @@ def test_complete_copy_replaces_a_partly_committed_frame(
     assert [entry.name for entry in spool_directory.iterdir()] == ["state"]
     status = wait_until(lambda: get_feed_status(cluster, 300))
     assert status["valid_packets"] == 300
-    if acknowledged_count:  # Without --overlap, the discarded frame is stated as lost.
-        assert status["unknown_losses"] == (0 if is_piped else 1)
+    if acknowledged_count:  # The discarded frame is stated as lost.
+        assert status["unknown_losses"] == 1
 
 
 def make_recent_tunnel_capture():

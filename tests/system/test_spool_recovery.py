@@ -9,8 +9,10 @@ import termios
 import time
 
 import pytest
-from harness.collection import run_collect, wait_for_seen_packets
+from harness.collection import open_collector, run_collect, wait_for_seen_packets
 from harness.processes import BINARY, TIMEOUT_SECONDS, wait_until
+from harness.reference import make_headers
+from harness.sflow import SflowAgent, find_free_udp_port
 from harness.streams import (
     HDR_PIPE, collect_pipe, crash_before_session, crash_during_session, deliver_spool,
     list_spool_files, make_hdr_content, wait_for_totals)
@@ -164,6 +166,24 @@ def test_restored_spool_is_delivered_once_after_a_later_run(
 
     assert [deliver_spool(cluster, copy)["recovered_packets"] for copy in copies] == [100, 0]
     assert wait_for_totals(cluster, valid_count)[:2] == [valid_count, 0]
+
+
+def test_restored_empty_spool_marks_no_new_sample_as_committed(cluster, tmp_path):  # noqa: F811
+    spool_directory, port = tmp_path / "spool", find_free_udp_port()
+    collect_headers(cluster, spool_directory, 10)
+    copy = shutil.copytree(spool_directory, tmp_path / "copy")
+    for _ in range(2):
+        collect_headers(cluster, spool_directory, 10)
+    cluster.kill_node(0)
+    with open_collector(cluster, "--spool-dir", copy, f"udp://:{port}",
+                        first_message=b"retrying") as collector:
+        SflowAgent(1).send_headers(port, make_headers(1, 2000, invalid_share=0))
+        collector.terminate()
+        assert b"4 are in the spool" in collector.stderr.read()
+    cluster.restart_node(0)
+
+    assert collect_headers(cluster, copy, 10)["recovered_packets"] == 2000
+    assert wait_for_totals(cluster, 2040) == [2040, 0, 0]
 
 
 @pytest.mark.parametrize("has_session", [False, True])

@@ -12,7 +12,7 @@ namespace {
 
 using Descriptor = wire::GroupDescriptor;
 
-enum class Verdict : std::uint8_t { kAbsent, kPresent, kAmbiguous };
+enum class Verdict : std::uint8_t { kAbsent, kPresent, kPartlyPresent, kAmbiguous };
 
 // Whether one of the chains can be the beginning of the other.
 bool have_common_prefix(const KeyChain& left, const KeyChain& right) {
@@ -100,7 +100,7 @@ class FramePlanner {
       plan_.obsolete_files.push_back(frame);
       return {};
     }
-    if (verdict == Verdict::kAmbiguous && !sends_ambiguous_frames(context_.policy)) {
+    if (verdict != Verdict::kAbsent && !sends_ambiguous_frames(context_.policy)) {
       loss_.unknown_loss_count = std::max<std::uint64_t>(loss_.unknown_loss_count, 1);
       lost_frames_.push_back(frame);
       return {};
@@ -189,7 +189,7 @@ class FramePlanner {
       }
       if (entry->chain.record_count > extent.entry_begin()) {
         return entry->chain.record_count >= extent.entry_end() ? Verdict::kPresent
-                                                               : Verdict::kAmbiguous;
+                                                               : Verdict::kPartlyPresent;
       }
     }
     const TimeRange period{extent.min_time(), extent.max_time()};
