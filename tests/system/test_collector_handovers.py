@@ -165,6 +165,21 @@ def test_interface_collector_that_is_fenced_before_its_session_is_a_loss(
             assert wait_for_totals(cluster, 100) == [100, 0, 1]
 
 
+def test_interface_collector_spools_nothing_after_its_fence(
+        interface, cluster, tmp_path):  # noqa: F811
+    name, send_packets = interface
+    with open_collector(cluster, FENCED_OPTION, "--spool-dir", tmp_path / "spool", name) as older:
+        send_packets(100)
+        wait_for_totals(cluster, 100)
+        with open_collector(cluster, name):
+            while older.poll() is None:
+                send_packets(10)
+                time.sleep(0.001)
+
+    assert older.returncode == 3
+    assert not list(tmp_path.glob("spool/*.records"))
+
+
 def test_socket_whose_first_datagram_finds_it_fenced_is_a_loss(cluster):
     port = find_free_udp_port()
     cluster.kill_node(0)

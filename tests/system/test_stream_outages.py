@@ -235,3 +235,21 @@ def test_interface_beyond_its_buffer_is_counted_as_lost(interface, cluster):  # 
     assert lost_count > 0 and unknown_count == 0
     # The kernel adds a few IPv6 packets of its own.
     assert 0 <= valid_count + lost_count - sent_count < 20
+
+
+def test_repeated_samples_beyond_one_frame_count_once(
+        cluster, tmp_path, start_seconds):  # noqa: F811
+    """One datagram yields 10 million headers, so its commit is divided."""
+    content = make_datagram_capture(
+        [SflowAgent(20_000).make_datagram(make_valid_headers(500))], start_seconds)
+    options = ["--input-format=sflow", "--sampling-rate=1", "--spool-dir", tmp_path / "spool"]
+    with open_collector_in_outage(cluster, True, *options, "-") as collector:
+        write_input(collector, content)
+        collector.stdin.close()
+        wait_for_spool_files(tmp_path / "spool", "*.closed")
+    cluster.restart_node(0)
+
+    collect_pipe(cluster, content, *options)
+    collect_pipe(cluster, make_capture(1000, 100))
+
+    assert wait_for_totals(cluster, 10_000_100) == [10_000_100, 0, 0]

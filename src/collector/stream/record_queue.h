@@ -74,6 +74,8 @@ class RecordQueue final : public RecordSource {
 
   // Stops the source, and blocks until all queued records are spooled, or a write has failed.
   void spool_remaining_records();
+  // Stops the source, and spools nothing more.
+  void stop_threads();
   // Stops the source, and deletes all its chunks from the spool.
   void discard_records();
 
@@ -113,7 +115,6 @@ class RecordQueue final : public RecordSource {
   [[nodiscard]] std::shared_ptr<Chunk> find_unspooled_chunk() const;
   // Moves the oldest records to current_, unless the queue stays empty.
   Status take_records();
-  void stop_threads();
 
   RecordQueueConfig config_;
   StopFlag source_stop_ = false;

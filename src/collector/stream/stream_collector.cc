@@ -130,10 +130,14 @@ void StreamCollector::finish_spooled_stream(Stream& stream) {
 void StreamCollector::spool_failed_stream(Stream& stream) {
   SessionWriter& writer = stream.sink.get_writer();
   runtime_.run_blocking(writer.spool_buffered_batches());
-  stream.queue.spool_remaining_records();
   const FeedWriterStatus status = writer.get_status();
-  const bool has_records = stream.queue.get_status().read_record_count != 0;
   const bool is_fenced = status.failure && status.failure->code == ErrorCode::kFenced;
+  if (is_fenced && stream.has_leader_intent) {
+    stream.queue.stop_threads();  // The newest records are of the successor's period.
+  } else {
+    stream.queue.spool_remaining_records();
+  }
+  const bool has_records = stream.queue.get_status().read_record_count != 0;
   const bool is_stated_by_successor =
       is_fenced &&
       (stream.has_leader_intent ||
