@@ -69,7 +69,8 @@ void CollectProgress::report_status(const CollectionStatus& status) {
   print_retry_cause();
   const Input& input = status.current.input;
   const InputStatistics& statistics = status.current.outcome.statistics;
-  if (status.writer.is_open && (input.kind != InputKind::kFile || !followed_directory_.empty()) &&
+  if (status.writer.is_open && !status.writer.is_intent_pending &&
+      (input.kind != InputKind::kFile || !followed_directory_.empty()) &&
       !std::exchange(is_start_reported_, true)) {
     print_diagnostic("collecting {} from sequence {}\n",
                      followed_directory_.empty() ? input.get_display_name() : followed_directory_,

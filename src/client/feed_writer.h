@@ -68,7 +68,6 @@ struct FeedWriterStatus {
   // The wire::StreamExtent of the last acknowledged frame.
   std::uint64_t acknowledged_stream_id = 0;
   std::uint64_t acknowledged_source_end = 0;
-  std::uint64_t dropped_record_count = 0;   // By the RecordQueue of a collector.
   std::uint64_t buffered_header_count = 0;  // Submitted or recovered, but not acknowledged.
   std::uint64_t buffered_bytes = 0;         // Their memory.
   std::uint64_t spooled_header_count = 0;   // Those of them that are in the spool.
@@ -77,7 +76,7 @@ struct FeedWriterStatus {
   // see frame_relocation.h.
   std::uint64_t recovered_header_count = 0;
   std::uint64_t unrecovered_header_count = 0;
-  // Why files of earlier writers stay in the spool without being sent.
+  // Why files of earlier writers stay in the spool without being sent, or a stream stays open.
   std::set<std::string> spool_warnings;
   bool is_spool_pending = false;     // Whether the spool has writes left that can succeed.
   std::optional<Error> spool_error;  // Set while the spool is full or cannot be written.
@@ -85,6 +84,10 @@ struct FeedWriterStatus {
   std::uint64_t retry_count = 0;
   std::optional<Error> retry_cause;  // Set from a retry until the next acknowledgement.
   std::optional<Error> failure;      // Permanent, such as kFenced.
+
+  // Set by StreamCollector::add_status().
+  std::uint64_t dropped_record_count = 0;
+  bool is_intent_pending = false;  // Whether the leader has yet to record the stream as open.
 };
 
 // One collector session on one feed. It numbers the submitted batches consecutively and retries

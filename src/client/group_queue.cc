@@ -133,6 +133,15 @@ Task<Result<wire::OpenSessionResponse>> GroupQueue::continue_session(
       co_await sender_->get_channel().call(kOpenSessionMethod, request, options, should_retry);
   if (!response) {
     const Error failure = make_send_error(response.error(), state_->get_config().retry_timeout);
+    if (failure.code == ErrorCode::kTimeout && request.closed_streams_size() != 0) {
+      state_->access_fields([&](Fields& fields) {
+        fields.spool_warnings.insert(fmt::format(
+            "all packets are acknowledged, but the end of the capture is not, so the feed may "
+            "state a loss: {}",
+            failure.message));
+      });
+      co_return wire::OpenSessionResponse{};
+    }
     state_->record_failure(failure);
     co_return failure;
   }

@@ -35,7 +35,8 @@ class SessionWriter : public FeedWriter {
   [[nodiscard]] virtual const wire::OpenSessionResponse& get_session() const = 0;
 
   // Flushes, and sends `request` with the feed, the session and the expected sequence filled in.
-  // Retries as for a frame. An error is a permanent failure.
+  // Retries as for a frame. An error is a permanent failure. The timeout of a request that closes
+  // streams is only a warning, because no packet is missing; the response is then empty.
   virtual Task<Result<wire::OpenSessionResponse>> continue_session(
       wire::OpenSessionRequest request) = 0;
 

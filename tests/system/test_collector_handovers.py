@@ -171,13 +171,14 @@ def test_interface_collector_spools_nothing_after_its_fence(
     with open_collector(cluster, FENCED_OPTION, "--spool-dir", tmp_path / "spool", name) as older:
         send_packets(100)
         wait_for_totals(cluster, 100)
+        earlier_paths = set(tmp_path.glob("spool/*.records"))  # Of a slow start.
         with open_collector(cluster, name):
             while older.poll() is None:
                 send_packets(10)
                 time.sleep(0.001)
 
     assert older.returncode == 3
-    assert not list(tmp_path.glob("spool/*.records"))
+    assert set(tmp_path.glob("spool/*.records")) <= earlier_paths
 
 
 def test_socket_whose_first_datagram_finds_it_fenced_is_a_loss(cluster):

@@ -99,6 +99,9 @@ Status SpoolDelivery::deliver_stream(WriterSink& sink, InputLedger& ledger, std:
   }
   TRAFMAT_TRY(sink.flush());
   TRAFMAT_TRY(sink.select_stream(0));
+  if (has_ended && writer.get_status().open_streams.contains(stream_id)) {
+    return {};  // The close has timed out, so the next run repeats it.
+  }
   // In this order, so that a crash leaves no marker without the end of its stream.
   static_cast<void>(writer.get_spool()->remove_stream_marker(stream_id));
   for (const Descriptor& chunk : chunks) {

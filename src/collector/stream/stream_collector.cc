@@ -36,6 +36,7 @@ Result<InputOutcome> StreamCollector::collect_stream(const Input& input) {
                  RecordQueue::open([&](const StopFlag& stop) {
                    return input.open_records(stop, ChecksumOrder::kBeforeRecords);
                  }));
+  is_intent_pending_ = true;
   TRAFMAT_ASSIGN(WriterSink* const sink, callbacks_.start_writer());
   SessionWriter& writer = sink->get_writer();
   Spool* const spool = writer.get_spool();
@@ -76,6 +77,7 @@ Result<InputOutcome> StreamCollector::send_stream(Stream& stream) {
   TRAFMAT_TRY(callbacks_.wait_for_ledger());
   TRAFMAT_TRY(sink.open_stream(stream.id));
   stream.has_leader_intent = true;
+  is_intent_pending_ = false;
   stream.queue.start_reading();
 
   TRAFMAT_TRY(sink.select_stream(stream.id, /*may_drop=*/stream.input.is_live()));
@@ -112,7 +114,9 @@ Result<InputOutcome> StreamCollector::send_stream(Stream& stream) {
                   ? sink.state_open_streams()
                   : sink.flush());
   TRAFMAT_TRY(sink.select_stream(0));
-  if (spool != nullptr) {
+  // If the close has timed out, the next run repeats it.
+  if (spool != nullptr &&
+      !(stream.is_closed && writer.get_status().open_streams.contains(stream.id))) {
     static_cast<void>(spool->remove_stream_marker(stream.id));
   }
   return outcome;
@@ -155,6 +159,7 @@ void StreamCollector::spool_failed_stream(Stream& stream) {
 
 void StreamCollector::add_status(FeedWriterStatus& status) const {
   spool_delivery_.add_status(status);
+  status.is_intent_pending = is_intent_pending_;
   const std::lock_guard lock(mutex_);
   if (!queue_) {
     return;

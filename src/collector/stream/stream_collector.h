@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -65,6 +66,8 @@ class StreamCollector {
   const StopFlag& stop_;
   Callbacks callbacks_;
   SpoolDelivery spool_delivery_;
+
+  std::atomic<bool> is_intent_pending_ = false;
 
   mutable std::mutex mutex_;            // Guards the remaining members.
   std::shared_ptr<RecordQueue> queue_;  // Of the newest stream.
