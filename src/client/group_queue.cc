@@ -46,11 +46,15 @@ void build_frame(const FrameBuilder& builder, const PartLayoutPtr& layout, Heade
 Task<> refresh_nodes_while_idle(std::shared_ptr<WriterState> state,
                                 std::shared_ptr<FrameSender> sender) {
   const auto is_ready = [] { return false; };
-  while ((co_await state->wait_until(is_ready, Clock::now() + kIdleLookupInterval)).ok()) {
-    if (state->access_fields([](const Fields& fields) {
-          return Clock::now() >= fields.progress_time + kIdleLookupInterval;
-        })) {
+  const auto get_due_time = [&] {
+    return state->access_fields(
+        [](const Fields& fields) { return fields.progress_time + kIdleLookupInterval; });
+  };
+  for (TimePoint next_time;
+       (co_await state->wait_until(is_ready, std::max(next_time, get_due_time()))).ok();) {
+    if (Clock::now() >= get_due_time()) {
       static_cast<void>(co_await sender->get_channel().refresh_leader());
+      next_time = Clock::now() + kIdleLookupInterval;
     }
   }
 }
