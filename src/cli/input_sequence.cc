@@ -58,7 +58,7 @@ Status InputSequence::collect_inputs(InputCollector& collector, const StopFlag& 
         {.on_warning = [](const std::string& text) { print_diagnostic("warning: {}\n", text); },
          .on_input = std::bind_front(&InputSequence::add_report, this)});
   }
-  const Status status = collect_list(collector, stop);
+  Status status = collect_list(collector, stop);
   // The packets before an input's error count. A failure of the writer takes precedence.
   TRAFMAT_TRY(collector.flush());
   return status;
