@@ -1,7 +1,6 @@
 #include "collector/follow/directory_events.h"
 
 #include <algorithm>
-#include <set>
 #include <string_view>
 #include <utility>
 
@@ -66,6 +65,11 @@ void DirectoryEvents::apply_event(const DirectoryEvent& event) {
   }
 }
 
+void DirectoryEvents::begin_listing() {
+  begin_serial_ = serial_;
+  deleted_paths_.clear();
+}
+
 void DirectoryEvents::end_listing(DirectoryListing& listing) {
   // The kMoveTo of a rename within the directory directly follows its kMoveFrom.
   std::erase_if(moved_files_, [&](const auto& item) {
@@ -80,7 +84,8 @@ void DirectoryEvents::end_listing(DirectoryListing& listing) {
   for (ListingEntry& entry : listing.entries) {
     listed_paths.insert(entry.path);
     File& file = get_file(entry.path);
-    entry.activity.was_written = file.event_serial > file.listing_serial;
+    entry.activity.was_written =
+        file.event_serial > file.listing_serial || deleted_paths_.contains(entry.path);
     entry.activity.was_reopened = file.reopen_serial > file.listing_serial;
     // Otherwise the entry can be that of the file that had the name before.
     const bool has_stable_name = file.name_serial <= begin_serial_;
@@ -130,6 +135,9 @@ void DirectoryEvents::insert_file(const std::string& path, File file) {
 
 void DirectoryEvents::remove_file(const std::string& path) {
   if (const auto node = files_.extract(path)) {
+    if (node.mapped().event_serial > node.mapped().listing_serial) {
+      deleted_paths_.insert(path);
+    }
     record_removal(path, node.mapped());
   }
 }

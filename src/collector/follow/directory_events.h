@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -33,7 +34,7 @@ class DirectoryEvents {
   void apply_event(const DirectoryEvent& event);
 
   // Call it after all pending events, and before the directory is read.
-  void begin_listing() { begin_serial_ = serial_; }
+  void begin_listing();
   // Call it after the events that occurred while listing.entries were read. Sets their activity,
   // and the listing's removals and has_missed_events.
   void end_listing(DirectoryListing& listing);
@@ -72,6 +73,8 @@ class DirectoryEvents {
   std::map<std::string, File> files_;
   std::map<std::uint32_t, MovedFile> moved_files_;  // By cookie, until kMoveTo.
   std::vector<UnlistedRemoval> removals_;
+  // Of the files that were written, and have been deleted since begin_listing().
+  std::set<std::string> deleted_paths_;
   std::uint64_t serial_ = 0;
   std::uint64_t begin_serial_ = 0;
   std::uint64_t previous_begin_serial_ = 0;
