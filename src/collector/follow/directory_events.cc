@@ -29,6 +29,7 @@ void DirectoryEvents::apply_event(const DirectoryEvent& event) {
       }
       file.write_serial = file.event_serial = serial_;
       file.writer = WriterState::kOpen;
+      exclude_link(file);
       file.may_be_link = false;
       break;
     }
@@ -36,6 +37,7 @@ void DirectoryEvents::apply_event(const DirectoryEvent& event) {
       File& file = get_file(event.path);
       file.event_serial = serial_;
       file.writer = WriterState::kClosed;
+      exclude_link(file);
       file.may_be_link = false;
       break;
     }
@@ -94,6 +96,9 @@ void DirectoryEvents::end_listing(DirectoryListing& listing) {
       file.listed_id = entry.status.id;
       file.may_be_link &= entry.head.kind == FileHead::Kind::kEmpty;
       file.replaces_original = false;
+      if (entry.status.size == 0) {
+        exclude_link(file);
+      }
     }
     entry.activity.writer =
         has_stable_name && !file.has_unlisted_write() ? file.writer : WriterState::kOpen;
@@ -106,12 +111,16 @@ void DirectoryEvents::end_listing(DirectoryListing& listing) {
   });
   previous_begin_serial_ = begin_serial_;
   // A file that was replaced after the names were read is reported with its replacement.
-  for (UnlistedRemoval& removal : std::exchange(removals_, {})) {
-    const auto successor = files_.find(removal.path);
-    const bool is_deferred = successor != files_.end() &&
-                             successor->second.name_serial > begin_serial_ &&
-                             is_visible(removal.path) && !listed_paths.contains(removal.path);
-    (is_deferred ? removals_ : listing.removals).push_back(std::move(removal));
+  for (Removal& removal : std::exchange(removals_, {})) {
+    const std::string& path = removal.report.path;
+    if (const auto successor = files_.find(path);
+        successor != files_.end() && successor->second.name_serial > begin_serial_ &&
+        is_visible(path) && !listed_paths.contains(path)) {
+      removals_.push_back(std::move(removal));
+    } else {
+      removal.report.may_have_link = !removal.link_serials.empty();
+      listing.removals.push_back(std::move(removal.report));
+    }
   }
   listing.has_missed_events = std::exchange(has_missed_events_, false);
 }
@@ -151,11 +160,21 @@ void DirectoryEvents::record_removal(const std::string& path, const File& file) 
     copy->replaces_original = true;
     return;
   }
-  const bool may_have_link = std::ranges::any_of(files_, [&](const auto& item) {
-    return item.second.may_be_link && item.second.name_serial > file.write_serial;
-  });
-  removals_.push_back(
-      {path, file.listed_id, file.original_id, file.replaces_original, may_have_link});
+  Removal removal{{path, file.listed_id, file.original_id, file.replaces_original}};
+  for (const auto& [other_path, other] : files_) {
+    if (other.may_be_link && other.name_serial > file.write_serial) {
+      removal.link_serials.insert(other.name_serial);
+    }
+  }
+  removals_.push_back(std::move(removal));
+}
+
+void DirectoryEvents::exclude_link(const File& file) {
+  if (file.may_be_link) {
+    for (Removal& removal : removals_) {
+      removal.link_serials.erase(file.name_serial);
+    }
+  }
 }
 
 DirectoryEvents::File* DirectoryEvents::find_compressed_copy(const std::string& path,

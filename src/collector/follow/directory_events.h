@@ -62,17 +62,24 @@ class DirectoryEvents {
     File file;
   };
 
+  struct Removal {
+    UnlistedRemoval report;
+    std::set<std::uint64_t> link_serials;  // The name_serial of each file that may be its link.
+  };
+
   File& get_file(const std::string& path);
   // Removes any other file that has `path`.
   void insert_file(const std::string& path, File file);
   void remove_file(const std::string& path);
   void record_removal(const std::string& path, const File& file);
+  // A file that is written or is empty is no hard link of a removed one.
+  void exclude_link(const File& file);
   // Returns the compressed file with the stem `path` that was written after `original`, or null.
   File* find_compressed_copy(const std::string& path, const File& original);
 
   std::map<std::string, File> files_;
   std::map<std::uint32_t, MovedFile> moved_files_;  // By cookie, until kMoveTo.
-  std::vector<UnlistedRemoval> removals_;
+  std::vector<Removal> removals_;
   // Of the files that were written, and have been deleted since begin_listing().
   std::set<std::string> deleted_paths_;
   std::uint64_t serial_ = 0;
