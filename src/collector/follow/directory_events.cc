@@ -48,6 +48,7 @@ void DirectoryEvents::apply_event(const DirectoryEvent& event) {
       File file = get_file(event.path);
       file.name_serial = serial_;
       files_.erase(event.path);
+      record_former_path(event.path, file);
       moved_files_[event.cookie] = {event.path, file};
       break;
     }
@@ -69,7 +70,7 @@ void DirectoryEvents::apply_event(const DirectoryEvent& event) {
 
 void DirectoryEvents::begin_listing() {
   begin_serial_ = serial_;
-  deleted_paths_.clear();
+  former_paths_.clear();
 }
 
 void DirectoryEvents::end_listing(DirectoryListing& listing) {
@@ -87,7 +88,7 @@ void DirectoryEvents::end_listing(DirectoryListing& listing) {
     listed_paths.insert(entry.path);
     File& file = get_file(entry.path);
     entry.activity.was_written =
-        file.event_serial > file.listing_serial || deleted_paths_.contains(entry.path);
+        file.event_serial > file.listing_serial || former_paths_.contains(entry.path);
     entry.activity.was_reopened = file.reopen_serial > file.listing_serial;
     // Otherwise the entry can be that of the file that had the name before.
     const bool has_stable_name = file.name_serial <= begin_serial_;
@@ -144,10 +145,14 @@ void DirectoryEvents::insert_file(const std::string& path, File file) {
 
 void DirectoryEvents::remove_file(const std::string& path) {
   if (const auto node = files_.extract(path)) {
-    if (node.mapped().event_serial > node.mapped().listing_serial) {
-      deleted_paths_.insert(path);
-    }
+    record_former_path(path, node.mapped());
     record_removal(path, node.mapped());
+  }
+}
+
+void DirectoryEvents::record_former_path(const std::string& path, const File& file) {
+  if (file.event_serial > file.listing_serial) {
+    former_paths_.insert(path);
   }
 }
 

@@ -71,6 +71,7 @@ class DirectoryEvents {
   // Removes any other file that has `path`.
   void insert_file(const std::string& path, File file);
   void remove_file(const std::string& path);
+  void record_former_path(const std::string& path, const File& file);
   void record_removal(const std::string& path, const File& file);
   // A file that is written or is empty is no hard link of a removed one.
   void exclude_link(const File& file);
@@ -80,8 +81,8 @@ class DirectoryEvents {
   std::map<std::string, File> files_;
   std::map<std::uint32_t, MovedFile> moved_files_;  // By cookie, until kMoveTo.
   std::vector<Removal> removals_;
-  // Of the files that were written, and have been deleted since begin_listing().
-  std::set<std::string> deleted_paths_;
+  // Of the files that were written, and have been deleted or renamed since begin_listing().
+  std::set<std::string> former_paths_;
   std::uint64_t serial_ = 0;
   std::uint64_t begin_serial_ = 0;
   std::uint64_t previous_begin_serial_ = 0;
