@@ -608,7 +608,7 @@ def test_links_decompression_and_replaced_versions_are_no_loss(cluster, director
 
 
 @pytest.mark.parametrize("is_written", [False, True])
-def test_deleted_file_that_may_have_a_link_is_unobserved(cluster, directory, is_written):
+def test_file_deleted_after_its_successor_is_created_is_a_loss(cluster, directory, is_written):
     write_idle_file(directory / "0.pcap", make_capture(0))
     with (open_collector(cluster, "--follow", directory) as follower,
           contextlib.ExitStack() as stack):
@@ -620,7 +620,8 @@ def test_deleted_file_that_may_have_a_link_is_unobserved(cluster, directory, is_
             if is_written:
                 file.write(make_capture(2))
             write_idle_file(directory / "3.pcap", make_capture(3))
-        wait_for_gap(cluster, *((300, 100) if is_written else (200, 200)))
+        wait_for_counts(cluster, 300 if is_written else 200, 1,
+                        unobserved_count=100 if is_written else 200)
 
 
 def has_open_file(process, path):
