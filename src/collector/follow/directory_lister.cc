@@ -72,6 +72,7 @@ void read_first_records(Input input, FileHead& head) {
     head.fingerprint = fmt::format("{}:{:08x}", head.first_key.time, head.first_key.hash);
   } else if (!batch->headers.empty()) {
     head.kind = Kind::kRecords;
+    head.first_key = make_header_key(batch->headers.front());
     head.fingerprint = as_string_view(get_first_bytes(batch->headers, kMaxFingerprintBytes));
   }
 }
