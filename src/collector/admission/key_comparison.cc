@@ -82,6 +82,16 @@ bool intersect_ranges(const InterfaceRanges& left, const InterfaceRanges& right)
   return false;
 }
 
+// Returns the number of keys of the interface that has the most. A rotation cuts each interface.
+std::uint64_t count_interface_keys(std::span<const RecordKey> keys) {
+  std::map<InterfaceId, std::uint64_t> counts;
+  std::uint64_t max_count = 0;
+  for (const RecordKey& key : keys) {
+    max_count = std::max(max_count, ++counts[key.interface]);
+  }
+  return max_count;
+}
+
 // Orders the verdicts of several inputs on one record.
 int get_precedence(const Verdict& verdict) {
   if (!verdict.ambiguity) {
@@ -137,22 +147,25 @@ EarlierInput* KeyComparison::evaluate_matches(const std::optional<FileIdentity>&
   const std::uint64_t max_chance_count = get_max_chance_count(cut_width);
 
   std::map<EarlierInput*, CommonPeriod> periods;
-  std::vector<RecordKey> all_shared_keys;  // Up to one more than max_chance_count.
+  std::vector<RecordKey> all_shared_keys;
+  bool has_few_matches = true;
   for (const auto& [input, verdict] : verdicts_) {
     const CommonPeriod& period = periods[input] = find_common_period(keys_, ranges, *input);
-    std::vector<RecordKey> merged_keys;
-    std::ranges::set_union(all_shared_keys, period.shared_keys, std::back_inserter(merged_keys));
-    merged_keys.resize(std::min<std::size_t>(merged_keys.size(), max_chance_count + 1));
-    all_shared_keys = std::move(merged_keys);
+    if (has_few_matches) {
+      std::vector<RecordKey> merged_keys;
+      std::ranges::set_union(all_shared_keys, period.shared_keys, std::back_inserter(merged_keys));
+      all_shared_keys = std::move(merged_keys);
+      has_few_matches = count_interface_keys(all_shared_keys) <= max_chance_count;
+    }
   }
-  const bool has_few_matches = all_shared_keys.size() <= max_chance_count;
 
   for (auto& [input, verdict] : verdicts_) {
     const CommonPeriod& period = periods[input];
     const LedgerEntry& entry = *input->entry;
     const bool is_shorter = shorter_ids.contains(entry.id);
     const bool may_be_chance =
-        (has_few_matches || (cut_width > 0 && period.shared_keys.size() <= max_chance_count)) &&
+        (has_few_matches ||
+         (cut_width > 0 && count_interface_keys(period.shared_keys) <= max_chance_count)) &&
         !(is_shorter && is_same_file(file, entry));
     std::optional<Cause> cause;
     if (may_be_chance) {
