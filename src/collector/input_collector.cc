@@ -157,7 +157,8 @@ std::optional<InputOutcome> InputCollector::find_collected_file(const Input& inp
         has_samples(input.format) ? 0 : entry->totals.recorded_loss.packet_count;
     return outcome;
   }
-  if (file.status.change_time > ledger_->get_watermark(get_parent_path(file))) {
+  if (file.status.change_time > ledger_->get_watermark(make_watermark_key(get_parent_path(file))) ||
+      ledger_->is_refused_file(file.status)) {
     return std::nullopt;
   }
   const bool is_evicted = input.format == InputFormat::kHdr
@@ -185,7 +186,8 @@ Result<std::optional<VerifiedPrefix>> InputCollector::verify_legacy_prefix(
 }
 
 void InputCollector::advance_watermark(const Input& input, const FileIdentity& file) {
-  const std::string directory = get_parent_path(file);
+  ledger_->record_accepted_file(file.status);
+  const std::string directory = make_watermark_key(get_parent_path(file));
   if (input.listed_content && input.listed_content->watermark > ledger_->get_watermark(directory)) {
     ledger_->set_watermark(directory, input.listed_content->watermark);
   }

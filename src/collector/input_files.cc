@@ -13,12 +13,19 @@ std::string get_directory(const std::string& path) {
   return std::filesystem::path(path).remove_filename() / ".";
 }
 
-}  // namespace
-
 std::string resolve_directory_path(const std::string& directory) {
   std::error_code error;
   const std::filesystem::path path = std::filesystem::canonical(directory, error);
   return error ? std::filesystem::absolute(directory, error).lexically_normal() : path;
+}
+
+}  // namespace
+
+std::string make_watermark_key(const std::string& directory) {
+  const std::string path = resolve_directory_path(directory);
+  const Result<FileStatus> status = read_file_status(path);
+  const FileId id = status.ok() ? status->id : FileId{};
+  return fmt::format("{} {} {}", id.inode, id.get_birth_time(), path);
 }
 
 Result<FileIdentity> read_file_identity(const Input& input) {

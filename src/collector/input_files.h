@@ -9,8 +9,9 @@
 // How the ledger's paths relate to the file system.
 namespace trafmat {
 
-// Returns the name of a directory in InputLedger's watermarks: absolute, without symbolic links.
-[[nodiscard]] std::string resolve_directory_path(const std::string& directory);
+// Returns the name of a directory in InputLedger's watermarks. It differs for another directory
+// that takes its path, whose files can have any change time.
+[[nodiscard]] std::string make_watermark_key(const std::string& directory);
 
 // Requires Input::listed_file.
 Result<FileIdentity> read_file_identity(const Input& input);

@@ -377,7 +377,10 @@ Status InputSender::handle_idle_input() {
   } else if (!has_held_commit_) {
     return {};
   }
-  return submit_commit(/*has_successor=*/false);
+  // No record may follow the drops that end a followed file.
+  const bool needs_flush = is_file() && !batch_.loss.is_empty();
+  TRAFMAT_TRY(submit_commit(/*has_successor=*/false));
+  return needs_flush ? sink_.flush() : Status{};
 }
 
 Status InputSender::finish_input() {

@@ -73,7 +73,7 @@ struct InputOutcome {
 // Sends the records of one input that the feed lacks:
 //   RecordSource -> keys -> Admission -> RecordDecoder -> FeedSink
 // Each commit has the headers, the losses, the ledger entry and the decoder's state of the same
-// record offset. It never calls FeedSink::flush(). Synchronous, and not thread-safe.
+// record offset. Synchronous, and not thread-safe.
 class InputSender {
  public:
   // The references must outlive this object. `decoder` has the feed's exporter state.

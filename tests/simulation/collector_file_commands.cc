@@ -51,6 +51,7 @@ class Follower final : public CollectorProcess {
       lister_.begin_listing();
     }
     DirectoryListing listing = lister_.end_listing();
+    listing.directory_key = SimulatedFiles::kDirectory;
     if (world_.defect == CollectorDefect::kIgnoredRemovals) {
       listing.removals.clear();
     }
@@ -101,9 +102,7 @@ class Follower final : public CollectorProcess {
     FileStatus status;
     const auto may_grow = [&] {
       status = file->status;
-      const std::string directory(SimulatedFiles::kDirectory);
-      ledger_->set_watermark(
-          directory, std::max(tracker_.compute_watermark(), ledger_->get_watermark(directory)));
+      tracker_.advance_watermark(*ledger_);
       return tracker_.may_grow(simulator_.get_time());
     };
     FileInput input{entry.path, file, nullptr, /*is_followed=*/true, follows_unobserved_time};

@@ -3,6 +3,7 @@
 import bz2
 import contextlib
 import gzip
+import itertools
 import json
 import lzma
 import os
@@ -11,12 +12,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness.collection import open_collector, run_collect
-from harness.processes import TIMEOUT_SECONDS
+from harness.processes import TIMEOUT_SECONDS, wait_until
+from system.test_capture_input import make_pcapng
 from system.test_directory_listings import block_listing, make_sflow_capture
 from system.test_repeated_inputs import make_hdr_records
 from system.test_rotated_files import (  # noqa: F401
-    FILE_HEADER, cluster, directory, make_capture, make_records, wait_for_counts, wait_for_gap,
-    write_idle_file)
+    FILE_HEADER, cluster, directory, get_feed_status, make_capture, make_records, wait_for_counts,
+    wait_for_gap, write_idle_file)
 
 
 def wait_for_listing(directory, listing_count=1):  # noqa: F811
@@ -264,8 +266,7 @@ def test_deleted_compressed_file_that_exceeds_its_original_is_stated(
         for count in (50, 100))
     write_idle_file(copy.with_suffix(""), partial)
     run_collect(cluster, directory)
-    # A .hdr file of under 64 records does not identify its longer versions.
-    with follow_during_outage(cluster, directory, 150, *((1,) if ".hdr" in name else (0, 50))):
+    with follow_during_outage(cluster, directory, 150, 0, None if ".hdr" in name else 50):
         copy.write_bytes((gzip if copy.suffix == ".gz" else lzma).compress(complete))
         wait_for_listing(directory)
         if not keeps_original:
@@ -274,6 +275,7 @@ def test_deleted_compressed_file_that_exceeds_its_original_is_stated(
         copy.unlink()
         write_idle_file(*((directory / "1.hdr", make_hdr_records(100, 200)) if ".hdr" in name
                           else (directory / "1.pcap", make_capture(1))))
+    assert cluster.api.get_status()["feeds"][0]["unobserved_seconds"] > 0
 
 
 @pytest.mark.parametrize("is_decompressed", [False, True])
@@ -350,3 +352,70 @@ def test_compressed_file_that_is_never_idle_does_not_block_later_files(
         finally:
             stop.set()
         mirror.result()
+
+
+@pytest.mark.parametrize("restarts_follower", [False, True])
+def test_ring_file_that_is_overwritten_in_place_is_read_once_it_is_complete(
+        cluster, directory, restarts_follower):  # noqa: F811
+    """As by `rsync --inplace`, which leaves the earlier content after its write offset."""
+    content = make_capture(2)
+    offset = len(content) // 2 + 18  # Within a record.
+    for number in range(2):
+        write_idle_file(directory / f"{number}.pcap", make_capture(number))
+    with contextlib.ExitStack() as stack, open(directory / "0.pcap", "r+b", buffering=0) as upload:
+        stack.enter_context(open_collector(cluster, "--follow", directory))
+        wait_for_counts(cluster, 200, 0)
+        if restarts_follower:
+            stack.close()
+        upload.write(content[:offset])
+        if restarts_follower:
+            cluster.kill_node(0)
+            stack.enter_context(
+                open_collector(cluster, "--follow", directory, first_message=b"retrying"))
+            upload.write(content[offset:offset + 1])
+            offset += 1
+            cluster.restart_node(0)
+            wait_for_counts(cluster, 200, 0)
+        wait_for_listing(directory, 10)
+        upload.write(content[offset:])
+        upload.close()
+        assert wait_for_counts(cluster, 300, 0)["seen_packets"] == 300
+
+
+@pytest.mark.parametrize("deletes_files", [False, True])
+def test_follower_catches_up_with_a_ring_that_has_overtaken_it(
+        cluster, directory, deletes_files):  # noqa: F811
+    ring_size = 5
+
+    def rotate_ring(number):
+        name = f"{number if deletes_files else number % ring_size}.pcap"
+        (directory / name).write_bytes(make_capture(number))
+        if deletes_files:
+            (directory / f"{number - ring_size}.pcap").unlink(missing_ok=True)
+        wait_for_listing(directory, 0)
+
+    cluster.kill_node(0)
+    with open_collector(cluster, "--follow", directory, first_message=b"retrying"):
+        for number in range(ring_size + 1):
+            rotate_ring(number)
+        stop = threading.Event()
+        numbers = itertools.takewhile(lambda _: not stop.is_set(), itertools.count(ring_size + 1))
+        with ThreadPoolExecutor(1) as executor:
+            writer = executor.submit(lambda: list(map(rotate_ring, numbers)))
+            try:
+                cluster.restart_node(0)
+                wait_until(lambda: get_feed_status(cluster, 300 * ring_size))
+            finally:
+                stop.set()
+            writer.result()
+
+
+@pytest.mark.parametrize("packet_count", [0, 100])
+def test_drops_that_end_a_followed_file_are_stated_without_a_further_packet(
+        cluster, directory, packet_count):  # noqa: F811
+    with open_collector(cluster, "--follow", directory):
+        (directory / "0.pcapng").write_bytes(make_pcapng(range(packet_count)))
+        wait_for_listing(directory, 3)
+        with open(directory / "0.pcapng", "ab") as file:
+            file.write(make_pcapng([], 777)[-36:])
+        wait_until(lambda: cluster.api.get_status()["feeds"][0].get("lost_packets") == 777)

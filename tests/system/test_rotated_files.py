@@ -801,3 +801,46 @@ def test_upload_that_began_before_the_follower_is_no_loss(cluster, directory, na
                 wait_for_counts(cluster, 10_000, 0)
             finally:
                 collector.kill()
+
+
+@pytest.mark.parametrize("change", ["compression", "rename"])
+def test_change_of_an_evicted_capture_is_recorded_without_a_further_packet(
+        cluster, directory, change):
+    count = write_evicted_captures(directory)
+    with open_collector(cluster, "--follow", directory):
+        unobserved_seconds = wait_for_counts(cluster, count, 0)["unobserved_seconds"]
+        if change == "compression":
+            compress_file(directory / "0.pcap")
+        else:
+            (directory / "0.pcap").rename(directory / "renamed.pcap")
+        wait_until(lambda: get_feed_status(cluster, count)["unobserved_seconds"]
+                   > unobserved_seconds + (1.5e-6 if change == "compression" else 0))
+
+    assert json.loads(run_collect(cluster, directory).stdout)["valid_packets"] == 0
+
+
+def test_refused_file_below_the_watermark_can_be_appended(cluster, directory):
+    count = write_evicted_captures(directory)
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, count, 0)
+        write_idle_file(directory / "other.pcap", FILE_HEADER + make_record(150, 9999))
+        wait_until(lambda: get_feed_status(cluster, count)["unknown_losses"])
+        time.sleep(0.5)  # Includes a listing.
+        write_idle_file(directory / "new.pcap", FILE_HEADER + make_records(count, count + 1))
+        wait_for_counts(cluster, count + 1, 1)
+
+    for expected in (1, 0):
+        result = run_collect(cluster, "--overlap=append", directory / "other.pcap")
+        assert json.loads(result.stdout)["valid_packets"] == expected
+
+
+def test_watermark_does_not_apply_to_another_directory_with_the_same_path(
+        cluster, directory, tmp_path):
+    (tmp_path / "staging").mkdir()
+    (tmp_path / "staging" / "other.pcap").write_bytes(FILE_HEADER + make_record(150, 9999))
+    write_evicted_captures(directory)
+    run_collect(cluster, directory)
+    directory.rename(tmp_path / "old")
+    (tmp_path / "staging").rename(directory)
+
+    assert HORIZON_MESSAGE in run_collect(cluster, directory, check=False).stderr

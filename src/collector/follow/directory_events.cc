@@ -111,6 +111,11 @@ void DirectoryEvents::end_listing(DirectoryListing& listing) {
            std::max(file.name_serial, file.event_serial) <= previous_begin_serial_;
   });
   previous_begin_serial_ = begin_serial_;
+  listing.is_incomplete =
+      !moved_files_.empty() || std::ranges::any_of(files_, [&](const auto& item) {
+        const auto& [path, file] = item;
+        return file.name_serial > begin_serial_ && is_visible(path) && !listed_paths.contains(path);
+      });
   // A file that was replaced after the names were read is reported with its replacement.
   for (Removal& removal : std::exchange(removals_, {})) {
     const std::string& path = removal.report.path;

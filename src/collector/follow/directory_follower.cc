@@ -7,7 +7,6 @@
 
 #include "collector/follow/directory_lister.h"
 #include "collector/follow/directory_tracker.h"
-#include "collector/input_files.h"
 
 namespace trafmat {
 namespace {
@@ -22,8 +21,7 @@ class DirectoryFollower {
   DirectoryFollower(const std::string& directory, const InputSettings& settings,
                     InputCollector& collector, const StopFlag& stop,
                     const FollowCallbacks& callbacks)
-      : watermark_key_(resolve_directory_path(directory)),
-        settings_(settings),
+      : settings_(settings),
         collector_(collector),
         stop_(stop),
         callbacks_(callbacks),
@@ -76,6 +74,7 @@ class DirectoryFollower {
   Status run_step(bool is_stopping) {
     std::unique_lock lock(mutex_);
     TRAFMAT_TRY(Status(listing_status_));
+    tracker_.advance_watermark(collector_.get_ledger());
     const FollowStep step = tracker_.take_step(collector_.get_ledger(), Clock::now(), is_stopping);
     lock.unlock();
 
@@ -85,9 +84,11 @@ class DirectoryFollower {
     if (!step.loss.is_empty()) {
       TRAFMAT_TRY(collector_.state_loss(step.loss));
     }
-    if (step.loss.unknown_loss_count != 0) {
+    // A file can end with a count of drops, which no later record may carry.
+    if (step.needs_flush || (!step.file && has_read_file_)) {
       TRAFMAT_TRY(collector_.flush());
     }
+    has_read_file_ = step.file.has_value();
     if (step.error) {
       return *step.error;
     }
@@ -116,7 +117,7 @@ class DirectoryFollower {
         status = *current;
       }
       const std::lock_guard lock(mutex_);
-      advance_watermark();
+      tracker_.advance_watermark(collector_.get_ledger());
       return listing_status_.ok() && tracker_.may_grow(Clock::now());
     };
     if (may_grow() && entry.head.kind == FileHead::Kind::kRecords && !entry.head.is_compressed) {
@@ -132,21 +133,12 @@ class DirectoryFollower {
     return {};
   }
 
-  // It commits with the next records, after those of all resolved files. Requires mutex_.
-  void advance_watermark() {
-    InputLedger& ledger = collector_.get_ledger();
-    if (const std::int64_t watermark = tracker_.compute_watermark();
-        watermark > ledger.get_watermark(watermark_key_)) {
-      ledger.set_watermark(watermark_key_, watermark);
-    }
-  }
-
-  const std::string watermark_key_;
   const InputSettings& settings_;
   InputCollector& collector_;
   const StopFlag& stop_;
   const FollowCallbacks& callbacks_;
-  DirectoryLister lister_;  // Only the listing thread uses it while that runs.
+  DirectoryLister lister_;      // Only the listing thread uses it while that runs.
+  bool has_read_file_ = false;  // In the previous step.
 
   std::mutex mutex_;  // Guards the next members.
   DirectoryTracker tracker_;

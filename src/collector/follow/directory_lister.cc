@@ -13,6 +13,7 @@
 #include "capture/files/decompressor.h"
 #include "capture/files/hdr_plausibility.h"
 #include "capture/input_list.h"
+#include "collector/input_files.h"
 #include "common/clock.h"
 
 namespace trafmat {
@@ -57,11 +58,13 @@ void read_first_records(Input input, FileHead& head) {
   const StopFlag stop = false;
   const auto source = input.open_records(stop, ChecksumOrder::kAfterRecords);
   Result<RecordBatch> batch = source.ok() ? (*source)->read_records() : source.error();
-  while (batch.ok() && batch->get_record_count() == 0 && !batch->is_end &&
-         !batch->loss.is_empty()) {
-    batch = (*source)->read_records();
+  bool has_drops = false;
+  while (batch.ok() && batch->get_record_count() == 0 && !batch->loss.is_empty()) {
+    has_drops = true;
+    batch = batch->is_end ? RecordBatch{} : (*source)->read_records();
   }
-  if (!batch.ok() || is_shredded_content(get_first_bytes(batch->headers, kProbeBytes))) {
+  if (!batch.ok() || (has_drops && batch->get_record_count() == 0) ||
+      is_shredded_content(get_first_bytes(batch->headers, kProbeBytes))) {
     head.kind = Kind::kInvalid;
     head.fingerprint = input.listed_file->head;
   } else if (!batch->packets.empty()) {
@@ -151,7 +154,8 @@ void DirectoryLister::read_events() {
 }
 
 Result<DirectoryListing> DirectoryLister::list_files() {
-  DirectoryListing listing{.begin_time = get_unix_micros() * 1000};
+  DirectoryListing listing{.directory_key = make_watermark_key(directory_),
+                           .begin_time = get_unix_micros() * 1000};
   read_events();
   std::ignore = watch_directory();
   events_.begin_listing();

@@ -15,7 +15,9 @@ struct FileHead {
   enum class Kind : std::uint8_t {
     kEmpty,  // No record yet.
     kRecords,
-    kInvalid,     // In no input format, or compressed and too short to have a record.
+    // No record to identify it by: it is in no input format, is compressed and too short, or has
+    // only a count of drops.
+    kInvalid,
     kUnreadable,  // It cannot be opened.
   };
 
@@ -59,9 +61,12 @@ struct UnlistedRemoval {
 
 // The visible regular files of a directory, and what happened since the previous listing.
 struct DirectoryListing {
+  std::string directory_key;          // Of make_watermark_key().
   std::vector<ListingEntry> entries;  // In the natural order of their names.
   std::vector<UnlistedRemoval> removals;
   bool has_missed_events = false;
+  // A name appeared while the directory was read, so a renamed or compressed file can be absent.
+  bool is_incomplete = false;
   std::int64_t begin_time = 0;  // By the clock of FileStatus.
 };
 

@@ -15,8 +15,8 @@ namespace {
 
 using Kind = FileHead::Kind;
 
-// A file without changes for this long is read even if its writer may continue it, and a removed
-// one has no replacement.
+// A file without changes for this long is read even if its writer may continue it, and an emptied
+// one is not being uploaded again.
 constexpr Duration kIdleTimeout = std::chrono::seconds(1);
 // gzip creates its output without read permission.
 constexpr Duration kPermissionTimeout = std::chrono::seconds(5);
@@ -64,6 +64,8 @@ bool DirectoryTracker::File::has_usable_copy() const {
 void DirectoryTracker::apply_listing(const DirectoryListing& listing, TimePoint now) {
   ++listing_count_;
   listing_time_ = listing.begin_time;
+  directory_key_ = listing.directory_key;
+  is_listing_incomplete_ = listing.is_incomplete;
   bool has_gap = listing.has_missed_events;
   std::vector<FilePtr> new_files;
   for (const ListingEntry& entry : listing.entries) {
@@ -122,11 +124,13 @@ DirectoryTracker::FilePtr DirectoryTracker::update_file(const ListingEntry& entr
   }
   const bool is_new = !file || is_replaced;
   if (is_new) {
+    const auto overwritten_size = file ? std::optional(file->entry.status.size) : std::nullopt;
     file = std::make_shared<File>(
         File{.first_listing = listing_count_,
              .change_time = now,
              .is_unannounced = listing_count_ == 1 || !entry.activity.was_written,
-             .overwrites_capture = is_replaced});
+             .overwrites_capture = is_replaced,
+             .overwritten_size = overwritten_size});
     if (listing_count_ == 1) {
       file->change_time -= std::chrono::nanoseconds(
           std::clamp<std::int64_t>(listing.begin_time - entry.status.modification_time, 0,
@@ -135,6 +139,10 @@ DirectoryTracker::FilePtr DirectoryTracker::update_file(const ListingEntry& entr
   } else if (!file->entry.status.has_same_version(entry.status)) {
     file->change_time = now;
   }
+  if (listing_count_ > 1 && file != current_ && entry.head.kind == Kind::kRecords &&
+      entry.status.change_time != file->entry.status.change_time) {
+    changed_files_.emplace_back(entry.status.change_time, entry.head.first_key.time);
+  }
   const FileHead earlier_head = std::exchange(file->entry, entry).head;
   file->last_listing = listing_count_;
   const bool is_new_content = is_new || earlier_head.kind != entry.head.kind;
@@ -142,6 +150,7 @@ DirectoryTracker::FilePtr DirectoryTracker::update_file(const ListingEntry& entr
     file->max_content_size.reset();
   } else if (entry.head.kind == Kind::kRecords &&
              earlier_head.fingerprint != entry.head.fingerprint) {
+    captures_.erase(earlier_head.fingerprint);
     captures_[entry.head.fingerprint] = file->capture;
   }
   // The size in an unfinished compressed file is arbitrary.
@@ -155,6 +164,7 @@ DirectoryTracker::FilePtr DirectoryTracker::update_file(const ListingEntry& entr
 
 void DirectoryTracker::remove_file(const FilePtr& file, TimePoint now) {
   file->is_removed = true;
+  file->last_listing = listing_count_;
   file->was_removed_first = !file->capture->is_collected;
   file->change_time = now;
   std::erase(file->capture->listed_files, file.get());
@@ -169,13 +179,24 @@ void DirectoryTracker::assign_capture(File& file, bool has_gap) {
   }
   if (head.kind == Kind::kRecords) {
     file.capture = captures_[head.fingerprint].lock();
-  } else if (const std::string_view stem = remove_compression_suffix(file.entry.path);
-             head.kind != Kind::kEmpty && stem != file.entry.path) {
-    for (const FilePtr& other : files_ | std::views::values) {
-      if (other->entry.path == stem && other->entry.head.kind == Kind::kRecords) {
-        file.capture = other->capture;
-      }
+  }
+  // A short .hdr file and an unfinished compressed one are identified by their names too.
+  const std::string_view stem = remove_compression_suffix(file.entry.path);
+  const auto adopt_capture = [&](const FilePtr& other) {
+    const FileHead& other_head = other->entry.head;
+    if (other->capture && other_head.kind == Kind::kRecords &&
+        remove_compression_suffix(other->entry.path) == stem &&
+        (head.kind == Kind::kRecords ? head.fingerprint.starts_with(other_head.fingerprint) ||
+                                           other_head.fingerprint.starts_with(head.fingerprint)
+                                     : other->entry.path == stem && !other->is_removed)) {
+      file.capture = other->capture;
     }
+  };
+  if (!file.capture &&
+      (head.kind == Kind::kRecords ? head.is_hdr && listing_count_ > 1
+                                   : head.kind != Kind::kEmpty && stem != file.entry.path)) {
+    std::ranges::for_each(removed_files_, adopt_capture);
+    std::ranges::for_each(files_ | std::views::values, adopt_capture);
   }
   if (!file.capture) {
     file.capture = std::make_shared<Capture>(Capture{.serial = ++capture_count_});
@@ -256,6 +277,9 @@ FollowStep DirectoryTracker::take_step(InputLedger& ledger, TimePoint now, bool 
     step_.loss.unobserved_microseconds += has_gap_before_next_read_ ? 1 : 0;
     return std::exchange(step_, {});
   }
+  if (!std::exchange(has_taken_step_, true)) {
+    find_overwritten_files(ledger);
+  }
   Selection selection = select_file(now);
   for (; selection.action == Action::kResolve; selection = select_file(now)) {
     resolve_file(*selection.file, ledger);
@@ -266,17 +290,32 @@ FollowStep DirectoryTracker::take_step(InputLedger& ledger, TimePoint now, bool 
   } else if (selection.action == Action::kRead) {
     current_ = selection.file;
     step_.file = current_->entry;
-    step_.follows_unobserved_time =
-        has_gap_before_next_read_ || current_->capture->follows_unobserved_time;
+    const bool follows_removed_file = std::any_of(
+        pending_files_.begin(), std::ranges::find(pending_files_, current_),
+        [](const FilePtr& file) { return file->is_removed && !file->has_usable_copy(); });
+    step_.follows_unobserved_time = has_gap_before_next_read_ || follows_removed_file ||
+                                    current_->capture->follows_unobserved_time;
   }
   return std::exchange(step_, {});
+}
+
+void DirectoryTracker::find_overwritten_files(const InputLedger& ledger) {
+  for (const auto& entry : ledger.get_entries() | std::views::values) {
+    for (const FileIdentity& earlier : entry->files) {
+      const auto file = files_.find(earlier.status.id);
+      if (file != files_.end() && !entry->is_hdr && !file->second->overwritten_size &&
+          !file->second->entry.head.first_key.matches(entry->first_key)) {
+        file->second->overwritten_size = earlier.status.size;
+      }
+    }
+  }
 }
 
 bool DirectoryTracker::may_grow(TimePoint now) const {
   const bool is_idle = current_->entry.activity.writer == WriterState::kClosed ||
                        now - current_->change_time >= kIdleTimeout;
   return !is_idle ||
-         (step_.loss.unknown_loss_count == 0 && select_file(now).action == Action::kWait);
+         (!step_.needs_flush && !has_evicted_change_ && select_file(now).action == Action::kWait);
 }
 
 void DirectoryTracker::finish_file(const InputOutcome& outcome, const FileStatus& status) {
@@ -320,12 +359,23 @@ void DirectoryTracker::finish_file(const InputOutcome& outcome, const FileStatus
   }
 }
 
-std::int64_t DirectoryTracker::compute_watermark() const {
+void DirectoryTracker::advance_watermark(InputLedger& ledger) {
   std::int64_t watermark = listing_time_ - kFileTimeResolution.count();
   for (const FilePtr& file : pending_files_) {
     watermark = std::min(watermark, file->entry.status.change_time - 1);
   }
-  return watermark;
+  if (watermark > ledger.get_watermark(directory_key_)) {
+    ledger.set_watermark(directory_key_, watermark);
+  }
+  // A restart would refuse an evicted file above the watermark, so that needs a frame of its own.
+  std::erase_if(changed_files_,
+                [&](const auto& item) { return !ledger.is_within_horizon(item.second); });
+  if (std::erase_if(changed_files_, [&](const auto& item) { return item.first <= watermark; }) !=
+      0) {
+    ++step_.loss.unobserved_microseconds;
+    step_.needs_flush = true;
+  }
+  has_evicted_change_ = !changed_files_.empty();
 }
 
 DirectoryTracker::Selection DirectoryTracker::select_file(TimePoint now) const {
@@ -350,7 +400,15 @@ DirectoryTracker::Action DirectoryTracker::choose_action(const File& file, TimeP
     if (std::ranges::any_of(file.capture->listed_files, &File::is_pending)) {
       return Action::kSkip;
     }
-    return file.is_superseded() || idle_duration >= kIdleTimeout ? Action::kResolve : Action::kWait;
+    if (is_listing_incomplete_ && file.last_listing == listing_count_) {
+      return Action::kWait;
+    }
+    // No later file waits for a repeated upload, because a ring would overwrite that one meanwhile.
+    const auto successor = files_.find(file.entry.status.id);
+    const bool may_be_rewritten = successor != files_.end() &&
+                                  successor->second->entry.head.kind == Kind::kEmpty &&
+                                  idle_duration < kIdleTimeout;
+    return may_be_rewritten ? Action::kSkip : Action::kResolve;
   }
   if (head.kind == Kind::kUnreadable) {
     if (file.has_usable_copy()) {
@@ -370,6 +428,10 @@ DirectoryTracker::Action DirectoryTracker::choose_action(const File& file, TimeP
     return file.is_unread() ? Action::kRead : Action::kResolve;
   }
   if (file.is_unread()) {
+    if (file.overwritten_size == file.entry.status.size && writer != WriterState::kClosed &&
+        idle_duration < (writer == WriterState::kOpen ? kUploadTimeout : kIdleTimeout)) {
+      return Action::kWait;
+    }
     // Only an intact, uncompressed capture can be read while it is written.
     if (is_idle || (head.kind == Kind::kRecords && !head.is_compressed && !file.failure)) {
       return Action::kRead;
@@ -424,6 +486,7 @@ void DirectoryTracker::resolve_failure(File& file, InputLedger& ledger) {
     resolve_unread_copy(file);
     return;
   }
+  ledger.record_refused_file(file.entry.status);
   const bool is_first_failure = ledger.record_refusal(XXH3_64bits_withSeed(
       head.fingerprint.data(), head.fingerprint.size(), is_refused ? 0 : file.record_count));
   // As `shred` does, something other than a capture program has overwritten it.
@@ -481,6 +544,7 @@ void DirectoryTracker::resolve_unread_copy(const File& file) {
 
 void DirectoryTracker::add_unknown_loss(const std::string& warning) {
   ++step_.loss.unknown_loss_count;
+  step_.needs_flush = true;
   step_.warnings.push_back(warning + "; recording a loss of unknown size");
 }
 

@@ -7,6 +7,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "collector/follow/directory_listing.h"
@@ -21,6 +22,7 @@ namespace trafmat {
 struct FollowStep {
   PacketLoss loss;  // To be stated first.
   std::vector<std::string> warnings;
+  bool needs_flush = false;  // Whether that must not wait for the next records.
   std::optional<ListingEntry> file;
   bool follows_unobserved_time = false;  // Of `file`. See Input.
   std::optional<Error> error;            // Ends the follower.
@@ -46,8 +48,9 @@ class DirectoryTracker {
   // For a current file that was not read, because its path has another content now.
   void abandon_file() { current_ = nullptr; }
 
-  // Every file with at most this change time is collected, or has its loss stated.
-  [[nodiscard]] std::int64_t compute_watermark() const;
+  // Records up to which change time every file is collected, or has its loss stated. The caller
+  // must have submitted the records and losses of all earlier steps.
+  void advance_watermark(InputLedger& ledger);
 
  private:
   struct File;
@@ -86,6 +89,8 @@ class DirectoryTracker {
     bool was_removed_first = false;  // Before its capture was collected.
     bool is_overwritten = false;     // Its inode has a new capture, or is empty.
     bool overwrites_capture = false;
+    // The size of that capture. While the file has it, its end can be that of the earlier content.
+    std::optional<std::uint64_t> overwritten_size;
 
     std::optional<FileStatus> read_status;
     std::uint64_t read_bytes = 0;
@@ -111,6 +116,9 @@ class DirectoryTracker {
   // Returns whether files can be missing since the previous listing.
   bool apply_removal(const UnlistedRemoval& removal);
   void update_pending_files(TimePoint now);
+
+  // Sets File::overwritten_size for the files that an earlier run has read with other content.
+  void find_overwritten_files(const InputLedger& ledger);
 
   // Returns the first pending file, other than the current one, that is not skipped.
   [[nodiscard]] Selection select_file(TimePoint now) const;
@@ -138,7 +146,12 @@ class DirectoryTracker {
   std::uint64_t listing_count_ = 0;
   std::uint64_t capture_count_ = 0;
   std::int64_t listing_time_ = 0;
-  CaptureTime max_first_time_ = 0;  // Of the captures that were read.
+  std::string directory_key_;
+  bool is_listing_incomplete_ = false;
+  // The change time and first time of each file that has changed above the watermark.
+  std::vector<std::pair<std::int64_t, CaptureTime>> changed_files_;
+  bool has_evicted_change_ = false;  // If so, an idle file must not hold back the watermark.
+  CaptureTime max_first_time_ = 0;   // Of the captures that were read.
   // Unobserved time precedes the next capture that is read, or listed.
   bool has_gap_before_next_read_ = false;
   bool has_gap_before_next_capture_ = false;
@@ -146,6 +159,7 @@ class DirectoryTracker {
   // been deleted before that listing.
   std::shared_ptr<Capture> initial_capture_;
   bool has_initial_gap_ = true;
+  bool has_taken_step_ = false;
 };
 
 }  // namespace trafmat

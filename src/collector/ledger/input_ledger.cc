@@ -165,6 +165,12 @@ struct InputLedger::State {
     table.put_value(table.compute_key("watermarks"), std::move(value));
   }
 
+  [[nodiscard]] std::uint64_t compute_file_mark(std::string_view kind,
+                                                const FileStatus& status) const {
+    return table.compute_key(
+        fmt::format("{} {} {} {}", kind, status.id.inode, status.size, status.modification_time));
+  }
+
   // Returns whether any of them is new.
   bool add_refusals(std::span<const std::uint64_t> ids) {
     auto& list = *refusals.mutable_ids();
@@ -467,6 +473,23 @@ void InputLedger::set_exporter_snapshot(InputFormat format, std::string snapshot
 }
 
 bool InputLedger::record_refusal(std::uint64_t id) { return state_->add_refusals({&id, 1}); }
+
+void InputLedger::record_refused_file(const FileStatus& status) {
+  std::ignore = record_refusal(state_->compute_file_mark("refused", status));
+}
+
+void InputLedger::record_accepted_file(const FileStatus& status) {
+  if (is_refused_file(status)) {
+    std::ignore = record_refusal(state_->compute_file_mark("accepted", status));
+  }
+}
+
+bool InputLedger::is_refused_file(const FileStatus& status) const {
+  const auto has_mark = [&](std::string_view kind) {
+    return std::ranges::count(state_->refusals.ids(), state_->compute_file_mark(kind, status)) != 0;
+  };
+  return !state_->refusals.ids().empty() && has_mark("refused") && !has_mark("accepted");
+}
 
 bool InputLedger::has_imported_legacy_inputs() const { return state_->has_imported_legacy_inputs; }
 

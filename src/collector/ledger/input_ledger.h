@@ -97,6 +97,12 @@ class InputLedger {
   // Returns true unless `id` is among the last 4,096 that were recorded.
   [[nodiscard]] bool record_refusal(std::uint64_t id);
 
+  // A version of a file that was refused, and not accepted since, is not collected although it can
+  // be below its directory's watermark.
+  void record_refused_file(const FileStatus& status);
+  void record_accepted_file(const FileStatus& status);
+  [[nodiscard]] bool is_refused_file(const FileStatus& status) const;
+
   // Whether the inputs of release 0.3.0 and earlier have been imported.
   [[nodiscard]] bool has_imported_legacy_inputs() const;
   void mark_legacy_inputs_imported();

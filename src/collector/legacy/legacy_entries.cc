@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "capture/files/decompressor.h"
+#include "collector/input_files.h"
 
 namespace trafmat {
 namespace {
@@ -232,10 +233,11 @@ void LegacyEntries::restore_watermark(const std::string& directory, InputFormat 
       newest = &cursor;
     }
   }
+  const std::string key = make_watermark_key(directory);
   // The follower had resolved only the listed files that begin before that one.
-  if (newest != nullptr && newest->listing_change_time() > ledger_.get_watermark(directory) &&
+  if (newest != nullptr && newest->listing_change_time() > ledger_.get_watermark(key) &&
       !ledger_.get_horizon().intersects({newest->first_time(), UINT64_MAX})) {
-    ledger_.set_watermark(directory, newest->listing_change_time());
+    ledger_.set_watermark(key, newest->listing_change_time());
   }
 }
 
