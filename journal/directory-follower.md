@@ -41,6 +41,16 @@ Running the 190 system tests of the old follower against the new one found these
 - A `.bz2` file that was deleted during an outage, beside a shorter uncompressed version, got only the 1 µs. That minimum now applies only if the capture had been collected.
 - The restart mark was cleared after it had been applied, if one listing saw both the last write and the next file.
 
+An independent tester (a model) then found these, with real tcpdump, dumpcap and rsync:
+
+| Find | Cause | Fix |
+|---|---|---|
+| After a 2 s outage, the follower of a ring with two rotations per second never sent a packet again | A removed file held back all later ones for 1 s, in case it came back. The ring overwrote the next one meanwhile. I had judged that wait harmless. | Nothing waits for a removed file, unless a name appeared during that very listing. Bounding the wait per read was rejected on paper: it fails again at a higher rate. |
+| `rsync --inplace` onto a ring file: a record spliced from two captures was committed, and the finished file refused | The reader assumed that a file only grows | While an overwritten file has its earlier size, it waits for its writer. After a restart, the ledger's file identities give that size. |
+| A refused file, or a file of another directory moved to the same path, was skipped silently | The watermark was keyed by path, and passed refusals | It is keyed by the directory's inode too, and the ledger marks refused files |
+| Compressing an evicted file, followed by a restart, was a false loss | The watermark committed only with the next records | Such a change gets a frame of its own |
+| Drops at the end of the newest file were stated only with the next packet | No carrier header | A flush when the file is idle |
+
 ## Costs
 
 - A capture that is deleted while the follower waits for its first session is now a loss; 0.3.0 kept the first file open, and up to 16 MiB of others.

@@ -505,6 +505,8 @@ void DirectoryTracker::resolve_removal(File& file, InputLedger& ledger) {
   Capture& capture = *file.capture;
   const FileHead& head = file.entry.head;
   if (ledger.find_unchanged_file(file.entry.status) != nullptr) {
+    capture.is_collected = true;
+    capture.read_bytes = std::max(capture.read_bytes, file.max_content_size.value_or(0));
     return;
   }
   // The first headers of different .hdr files can be equal, so only a restart relies on the ledger.
