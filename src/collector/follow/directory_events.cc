@@ -114,7 +114,7 @@ void DirectoryEvents::end_listing(DirectoryListing& listing) {
   listing.is_incomplete =
       !moved_files_.empty() || std::ranges::any_of(files_, [&](const auto& item) {
         const auto& [path, file] = item;
-        return file.name_serial > begin_serial_ && is_visible(path) && !listed_paths.contains(path);
+        return file.name_serial > begin_serial_ && is_visible(path);
       });
   // A file that was replaced after the names were read is reported with its replacement.
   for (Removal& removal : std::exchange(removals_, {})) {

@@ -95,8 +95,12 @@ void DirectoryTracker::apply_listing(const DirectoryListing& listing, TimePoint 
     has_initial_gap_ = false;
   }
   const bool has_earlier_gap = has_gap_before_next_capture_ || has_initial_gap_;
+  std::string_view previous_path;
   for (const FilePtr& file : new_files) {
-    assign_capture(*file, has_gap || has_earlier_gap);
+    // In the first listing, a search for each file's other versions would take quadratic time.
+    const bool follows_original = remove_compression_suffix(file->entry.path) == previous_path;
+    previous_path = file->entry.path;
+    assign_capture(*file, has_gap || has_earlier_gap, listing_count_ > 1 || follows_original);
     if (listing_count_ == 1 && file->entry.head.kind == Kind::kRecords &&
         (!initial_capture_ || file->capture->first_time >= initial_capture_->first_time)) {
       initial_capture_ = file->capture;
@@ -171,7 +175,7 @@ void DirectoryTracker::remove_file(const FilePtr& file, TimePoint now) {
   removed_files_.push_back(file);
 }
 
-void DirectoryTracker::assign_capture(File& file, bool has_gap) {
+void DirectoryTracker::assign_capture(File& file, bool has_gap, bool may_have_versions) {
   const FileHead& head = file.entry.head;
   if (file.capture) {
     std::erase(file.capture->listed_files, &file);
@@ -180,12 +184,13 @@ void DirectoryTracker::assign_capture(File& file, bool has_gap) {
   if (head.kind == Kind::kRecords) {
     file.capture = captures_[head.fingerprint].lock();
   }
-  // A short .hdr file and an unfinished compressed one are identified by their names too.
+  // A short .hdr file and an unfinished compressed one are identified by their names or inodes too.
   const std::string_view stem = remove_compression_suffix(file.entry.path);
   const auto adopt_capture = [&](const FilePtr& other) {
     const FileHead& other_head = other->entry.head;
     if (other->capture && other_head.kind == Kind::kRecords &&
-        remove_compression_suffix(other->entry.path) == stem &&
+        (remove_compression_suffix(other->entry.path) == stem ||
+         other->entry.status.id == file.entry.status.id) &&
         (head.kind == Kind::kRecords ? head.fingerprint.starts_with(other_head.fingerprint) ||
                                            other_head.fingerprint.starts_with(head.fingerprint)
                                      : other->entry.path == stem && !other->is_removed)) {
@@ -193,7 +198,7 @@ void DirectoryTracker::assign_capture(File& file, bool has_gap) {
     }
   };
   if (!file.capture &&
-      (head.kind == Kind::kRecords ? head.is_hdr && listing_count_ > 1
+      (head.kind == Kind::kRecords ? head.is_hdr && may_have_versions
                                    : head.kind != Kind::kEmpty && stem != file.entry.path)) {
     std::ranges::for_each(removed_files_, adopt_capture);
     std::ranges::for_each(files_ | std::views::values, adopt_capture);

@@ -112,7 +112,7 @@ class DirectoryTracker {
   // Returns the File of `entry` if its content is new.
   FilePtr update_file(const ListingEntry& entry, const DirectoryListing& listing, TimePoint now);
   void remove_file(const FilePtr& file, TimePoint now);
-  void assign_capture(File& file, bool has_gap);
+  void assign_capture(File& file, bool has_gap, bool may_have_versions);
   // Returns whether files can be missing since the previous listing.
   bool apply_removal(const UnlistedRemoval& removal);
   void update_pending_files(TimePoint now);
