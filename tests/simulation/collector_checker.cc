@@ -44,12 +44,20 @@ void PacketChecker::require_packets(OffsetRange packets) {
   }
 }
 
-void PacketChecker::record_refusal(OffsetRange packets) {
+void PacketChecker::require_stream(std::uint64_t stream_id, OffsetRange packets,
+                                   PacketIndex spooled_end) {
+  streams_[stream_id] = packets;
+  require_packets({packets.begin, spooled_end});
+}
+
+void PacketChecker::record_stream_copy(std::uint64_t stream_id, PacketIndex end) {
+  simulator_.count_situation("stream closed by a copy");
+  copy_ends_[stream_id] = std::max(copy_ends_[stream_id], end);
+}
+
+void PacketChecker::record_refusal() {
   simulator_.count_situation("refusal");
   has_refusal_ = true;
-  for (PacketIndex index = packets.begin; index < packets.end; ++index) {
-    packets_[index].is_covered = true;
-  }
 }
 
 void PacketChecker::record_harmful_fault(std::string_view cause) {
@@ -67,12 +75,16 @@ void PacketChecker::record_frame(const wire::FrameAnnotations& annotations,
     simulator_.count_situation("unknown loss");
     unused_losses_.push_back({name, contents_[name].size()});
   }
+  for (const auto& [index, duration] : content.lost_unobserved_times) {
+    cover_unobserved_time(index, duration);
+  }
   auto event = annotations.losses().begin();
   for (std::size_t offset = 0; offset <= content.packets.size(); ++offset) {
     for (; event != annotations.losses().end() && event->valid_offset() == offset; ++event) {
       const std::uint64_t duration = event->unobserved_microseconds();
       unobserved_microseconds_ += allows_long_pauses_ && duration > 100'000 ? 0 : duration;
       trailing_unobserved_microseconds_ += duration;
+      drop_count_ += event->packet_count();
     }
     if (offset < content.packets.size()) {
       count_packet(content.packets[offset]);
@@ -83,24 +95,31 @@ void PacketChecker::record_frame(const wire::FrameAnnotations& annotations,
 void PacketChecker::count_packet(const SentPacket& packet) {
   if (const std::uint64_t duration = std::exchange(trailing_unobserved_microseconds_, 0)) {
     simulator_.trace_event("feed: {} us are unobserved before packet {}", duration, packet.index);
-    const CaptureTime time = traffic_.get_packet(packet.index).time;
-    const std::uint64_t reordering = traffic_.get_config().max_reordering_microseconds;
-    // The collector measures up to the least time of a batch, and from the greatest one before it.
-    cover_period(time - duration - (2 * reordering), time + reordering);
+    cover_unobserved_time(packet.index, duration);
   }
   PacketState& state = packets_[packet.index];
   first_packet_ = first_packet_.value_or(packet.index);
   state.input_id = packet.input_id;
-  state.is_from_command = packet.is_from_command;
+  state.has_unstated_start |= packet.has_unstated_start;
   if (++state.count > 1) {
     simulator_.check_condition(packet.is_ambiguous, "packet {} is counted twice", packet.index);
     simulator_.count_situation("ambiguous duplicate");
   }
 }
 
-void PacketChecker::cover_period(CaptureTime begin, CaptureTime end) {
-  const std::uint64_t margin =
-      (2 * traffic_.get_config().max_reordering_microseconds) + kMaxUnmeasuredMicroseconds;
+void PacketChecker::cover_unobserved_time(PacketIndex next_index, std::uint64_t duration) {
+  if (traffic_.get_config().is_hdr) {
+    // The duration is that between two reads, so only its position is checked.
+    for (PacketIndex index = next_index; index != 0 && packets_[index - 1].count == 0;) {
+      packets_[--index].is_covered = true;
+    }
+    return;
+  }
+  // The collector measures up to the least time of a batch, and from the greatest one before it.
+  const std::uint64_t reordering = traffic_.get_config().max_reordering_microseconds;
+  const CaptureTime end = traffic_.get_packet(next_index).time + reordering;
+  const CaptureTime begin = end - duration - (3 * reordering);
+  const std::uint64_t margin = (2 * reordering) + kMaxUnmeasuredMicroseconds;
   for (PacketIndex index = 0; index < packets_.size(); ++index) {
     const CaptureTime time = traffic_.get_packet(index).time;
     packets_[index].is_covered |= begin <= time && time <= end;
@@ -118,14 +137,28 @@ bool PacketChecker::is_collected(OffsetRange packets) const {
          are_counted({packets.begin, std::min(packets.end + 1, packets_.size())});
 }
 
+void PacketChecker::check_drops() {
+  std::uint64_t expected_count = 0;
+  for (PacketIndex index = 0; index < packets_.size(); ++index) {
+    expected_count += packets_[index].count * traffic_.get_packet(index).drop_count;
+  }
+  simulator_.check_condition(
+      drop_count_ == expected_count || (has_harmful_fault_ && drop_count_ < expected_count),
+      "the feed states {} drops instead of {}", drop_count_, expected_count);
+}
+
 void PacketChecker::apply_continuity() {
-  const auto first = packets_.begin() + static_cast<std::ptrdiff_t>(first_packet_.value_or(0));
-  // A command that names files states nothing about the time before them.
-  bool precedes_command = !requires_remaining_packets_;
-  for (auto packet = packets_.end(); packet != first;) {
-    --packet;
-    precedes_command = packet->count != 0 ? packet->is_from_command : precedes_command;
-    packet->is_required |= !precedes_command;
+  // Whether the next counted packet, in the order of either arrival or time, has_unstated_start.
+  bool is_unstated = !requires_remaining_packets_;
+  CaptureTime unstated_time = UINT64_MAX;
+  for (PacketIndex index = packets_.size(); index-- > first_packet_.value_or(0);) {
+    PacketState& state = packets_[index];
+    const CaptureTime time = traffic_.get_packet(index).time;
+    if (state.has_unstated_start) {
+      unstated_time = std::min(unstated_time, time);
+    }
+    is_unstated = state.count != 0 ? unstated_time <= time : is_unstated;
+    state.is_required |= !is_unstated;
   }
 }
 
@@ -160,7 +193,14 @@ bool PacketChecker::use_unknown_loss(PacketIndex index) {
 }
 
 void PacketChecker::check_accounting() {
+  check_drops();
   apply_continuity();
+  for (const auto& [stream_id, packets] : streams_) {
+    const auto copy_end = copy_ends_.find(stream_id);
+    require_packets({packets.begin, copy_end == copy_ends_.end()
+                                        ? packets.end
+                                        : std::min(packets.end, copy_end->second)});
+  }
   if (!has_harmful_fault_) {
     simulator_.count_situation("no harmful fault");
     simulator_.check_condition(unused_losses_.empty(), "false loss of {}",
@@ -170,12 +210,25 @@ void PacketChecker::check_accounting() {
         allows_unobserved_pauses_ || unobserved_microseconds_ < kMicrosecondsPerSecond,
         "false unobserved time of {} us", unobserved_microseconds_);
   }
+  // A sequence of n identical packets has a cut whose sides share w = n / 2, and the limit is 2w
+  // + 1.
+  const std::uint64_t max_duplicate_count =
+      has_harmful_fault_ || allows_duplicates_
+          ? (traffic_.get_max_identical_count() + 1) *
+                (traffic_.get_config().has_two_interfaces ? 2 : 1)
+          : 0;
+  std::uint64_t duplicate_count = 0;
   for (PacketIndex index = 0; index < packets_.size(); ++index) {
     const PacketState& state = packets_[index];
-    simulator_.check_condition(has_harmful_fault_ || state.count <= 1,
-                               "packet {} is an ambiguous duplicate without a cause", index);
-    simulator_.check_condition(has_harmful_fault_ || !state.is_unobserved,
+    const bool has_same_input = index != 0 && packets_[index - 1].input_id == state.input_id;
+    duplicate_count = state.count <= 1 ? 0 : has_same_input ? duplicate_count + 1 : 1;
+    simulator_.check_condition(duplicate_count <= max_duplicate_count,
+                               "packet {} is one of {} ambiguous duplicates", index,
+                               duplicate_count);
+    simulator_.check_condition(has_harmful_fault_ || allows_late_packets_ || !state.is_unobserved,
                                "false unobserved time around packet {}", index);
+    simulator_.check_condition(index < recovery_end_ || state.count != 0,
+                               "packet {} is missing long after the last fault", index);
     if (state.is_required && state.count == 0 && !is_undecidable(index) &&
         !(has_harmful_fault_ && (state.is_covered || use_unknown_loss(index)))) {
       const auto next = std::find_if(packets_.begin() + static_cast<std::ptrdiff_t>(index),

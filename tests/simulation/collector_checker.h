@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "protocol/ingest.pb.h"
@@ -14,14 +16,17 @@ namespace trafmat::simulation {
 struct SentPacket {
   PacketIndex index = 0;
   std::size_t input_id = 0;
-  bool is_ambiguous = false;     // Whether the collector has reported it in ambiguous_record_count.
-  bool is_from_command = false;  // From an input that claims no continuity with the previous one.
+  bool is_ambiguous = false;  // Whether the collector has reported it in ambiguous_record_count.
+  // Whether its input states no time before it: a command, or a stream that began on an empty feed.
+  bool has_unstated_start = false;
 };
 
 // What the checker knows about a frame, and the feed does not.
 struct FrameContent {
   std::vector<SentPacket> packets;
   std::vector<std::string> lost_inputs;  // For each unknown loss, the input that it is about.
+  // Unobserved time that lost frames had, with their first packets. Their loss covers it.
+  std::vector<std::pair<PacketIndex, std::uint64_t>> lost_unobserved_times;
 };
 
 [[nodiscard]] std::string format_stream_name(std::uint64_t stream_id);
@@ -32,9 +37,10 @@ struct FrameContent {
 // - It is counted at most once, except as a reported ambiguous packet.
 // - A packet is required if a command is responsible for it, or if it lies between the first one
 //   of the feed and one from a follower, a running capture or an interface.
-// - A required packet is counted, or is in a refused input, or has a time within stated unobserved
-//   time, or is covered by an unknown loss. Such a loss covers one content of the input that it
-//   names, and only up to the next packet that this input has sent.
+// - A required packet is counted, or has a time within stated unobserved time, or is covered by an
+// unknown loss. Such a loss covers one content of the input that it names, and only up to the next
+// packet that this input has sent.
+// - Without a harmful fault, nothing is missing, lost or refused, and under 1 s is unobserved.
 class PacketChecker {
  public:
   PacketChecker(Simulator& simulator, const Traffic& traffic);
@@ -42,11 +48,21 @@ class PacketChecker {
   // The input `name`, a path or a stream, has these packets now.
   void record_content(const std::string& name, OffsetRange packets);
   void require_packets(OffsetRange packets);
+  // As require_packets(). Those before `spooled_end` are required even after record_stream_copy().
+  void require_stream(std::uint64_t stream_id, OffsetRange packets, PacketIndex spooled_end);
+  // A copy that ends at `end` has closed the stream. Nothing shows whether the pipe had more.
+  void record_stream_copy(std::uint64_t stream_id, PacketIndex end);
+  // A follower has seen the directory since this packet was written, and has stopped in order.
+  void require_continuity_from(PacketIndex index) {
+    first_packet_ = std::min(first_packet_.value_or(index), index);
+  }
   // For a follower that has outlasted the traffic. Otherwise nothing can state the packets after
   // the last counted one.
   void require_remaining_packets() { requires_remaining_packets_ = true; }
-  // A command has failed with an error that tells its user to decide about these packets.
-  void record_refusal(OffsetRange packets);
+  // The faults have ended long before this packet, so no statement covers it or a later one.
+  void forbid_losses_from(PacketIndex index) { recovery_end_ = index; }
+  // A command has failed with an error, so that it is not responsible for that input.
+  void record_refusal();
   // An input had only this packet when it ended. docs/input.md defines that an identical packet in
   // another input is then taken for its copy.
   void record_single_packet(PacketIndex index) { single_packets_.push_back(index); }
@@ -56,6 +72,10 @@ class PacketChecker {
   void allow_unobserved_pauses() { allows_unobserved_pauses_ = true; }
   // Likewise, but only those of over 100 ms are exempt from the limit of 1 s.
   void allow_long_pauses() { allows_long_pauses_ = true; }
+  // A file can arrive after its successor, and so within unobserved time.
+  void allow_late_packets() { allows_late_packets_ = allows_unobserved_pauses_ = true; }
+  // A file can lose both its name and its inode, so that its first packets may be a rotation's.
+  void allow_ambiguous_duplicates() { allows_duplicates_ = true; }
 
   void record_frame(const wire::FrameAnnotations& annotations, const FrameContent& content);
 
@@ -71,7 +91,7 @@ class PacketChecker {
   struct PacketState {
     std::uint32_t count = 0;
     std::size_t input_id = 0;
-    bool is_from_command = false;
+    bool has_unstated_start = false;
     bool is_required = false;
     bool is_covered = false;
     bool is_unobserved = false;  // Whether its time is well within unobserved time.
@@ -83,7 +103,8 @@ class PacketChecker {
   };
 
   void count_packet(const SentPacket& packet);
-  void cover_period(CaptureTime begin, CaptureTime end);
+  void cover_unobserved_time(PacketIndex next_index, std::uint64_t duration);
+  void check_drops();
   void apply_continuity();
   [[nodiscard]] bool is_undecidable(PacketIndex index) const;
   // Returns false if no unused loss covers the missing packet at `index`.
@@ -93,15 +114,21 @@ class PacketChecker {
   const Traffic& traffic_;
   std::vector<PacketState> packets_;
   std::map<std::string, std::vector<OffsetRange>> contents_;  // By name without compression suffix.
-  std::optional<PacketIndex> first_packet_;                   // Of the feed.
+  std::optional<PacketIndex> first_packet_;  // Of the feed, or of require_continuity_from().
+  PacketIndex recovery_end_ = UINT64_MAX;
   std::vector<UnknownLoss> unused_losses_;
+  std::uint64_t drop_count_ = 0;
   std::uint64_t unobserved_microseconds_ = 0;
   std::uint64_t trailing_unobserved_microseconds_ = 0;  // Since the last counted packet.
   std::vector<PacketIndex> single_packets_;
+  std::map<std::uint64_t, OffsetRange> streams_;
+  std::map<std::uint64_t, PacketIndex> copy_ends_;  // By stream.
   bool has_refusal_ = false;
   bool has_harmful_fault_ = false;
   bool allows_unobserved_pauses_ = false;
   bool allows_long_pauses_ = false;
+  bool allows_late_packets_ = false;
+  bool allows_duplicates_ = false;
   bool requires_remaining_packets_ = false;
 };
 

@@ -53,9 +53,15 @@ class FileSource final : public RecordSource {
     if (end == offset_) {
       return RecordBatch{.is_end = !may_grow_ || !may_grow_()};
     }
-    records_ = traffic_.make_records(
-        {packets.begin + std::exchange(offset_, end), packets.begin + end}, file_->is_converted);
-    return RecordBatch{.packets = records_};
+    OffsetRange range{packets.begin + offset_, packets.begin + end};
+    range.end = traffic_.find_batch_end(range);
+    offset_ += range.size();
+    if (traffic_.get_config().is_hdr) {
+      headers_ = traffic_.make_headers(range);
+      return RecordBatch{.headers = headers_};
+    }
+    records_ = traffic_.make_records(range, file_->is_converted);
+    return RecordBatch{.packets = records_, .loss = {traffic_.get_packet(range.begin).drop_count}};
   }
 
   InputStatistics get_statistics() override {
@@ -73,6 +79,7 @@ class FileSource final : public RecordSource {
   std::uint64_t max_batch_size_;
   std::uint64_t offset_ = 0;
   std::vector<CapturedPacket> records_;
+  std::vector<PacketHeader> headers_;
 };
 
 }  // namespace
@@ -151,12 +158,19 @@ std::vector<std::string> SimulatedFiles::list_paths() const {
 }
 
 FileHead SimulatedFiles::read_head(const Inode& file) const {
-  FileHead head{.is_compressed = file.is_compressed};
+  FileHead head{.is_compressed = file.is_compressed, .is_hdr = traffic_.get_config().is_hdr};
   if (file.status.size == 0) {
     return head;
   }
-  if (!file.packets.empty()) {
-    const PacketIndex first = file.packets.begin;
+  const PacketIndex first = file.packets.begin;
+  if (!file.packets.empty() && head.is_hdr) {
+    const std::vector<PacketHeader> headers =
+        traffic_.make_headers({first, std::min(first + 64, file.packets.end)});
+    head.kind = FileHead::Kind::kRecords;
+    head.first_key = make_header_key(headers.front());
+    head.fingerprint.assign(reinterpret_cast<const char*>(headers.data()),
+                            std::span(headers).size_bytes());
+  } else if (!file.packets.empty()) {
     compute_record_keys(traffic_.make_records({first, first + 1}, file.is_converted),
                         InputFormat::kPcap, std::span(&head.first_key, 1));
     head.kind = FileHead::Kind::kRecords;

@@ -16,6 +16,15 @@ class Follower final : public CollectorProcess {
       : CollectorProcess(world, nullptr), lister_(simulator_, world.files, max_event_count) {
     trace_event("follows the directory");
     update_listing();
+    // On an empty feed, only an unknown loss can state a missing file, and that requires its
+    // events.
+    for (const std::string& path : world.files.list_paths()) {
+      if (max_event_count < 1000) {
+        break;
+      }
+      first_packet_ =
+          std::max(first_packet_.value_or(0), world.files.find_file(path)->packets.begin);
+    }
   }
 
  private:
@@ -29,7 +38,11 @@ class Follower final : public CollectorProcess {
     }
     update_listing();
     TRAFMAT_CO_TRY(co_await run_follow_step(/*is_stopping=*/true));
-    co_return co_await flush_ledger();
+    TRAFMAT_CO_TRY(co_await flush_ledger());
+    if (first_packet_ && has_sent_records_) {
+      world_.checker.require_continuity_from(*first_packet_);
+    }
+    co_return Status{};
   }
 
   void advance_threads() override {
@@ -58,6 +71,10 @@ class Follower final : public CollectorProcess {
     for (const UnlistedRemoval& removal : listing.removals) {
       simulator_.count_situation("removal between listings");
       trace_event("unlisted removal of {}", removal.path);
+      // Another collector can have had it, but nothing shows what it had.
+      if (!removal.listed_id && !world_.files.find_file(removal.path)) {
+        world_.checker.record_harmful_fault("file deleted before its first listing");
+      }
     }
     tracker_.apply_listing(listing, simulator_.get_time());
     listing_time_ = simulator_.get_time() + kListingInterval;
@@ -68,6 +85,7 @@ class Follower final : public CollectorProcess {
   }
 
   Task<Status> run_follow_step(bool is_stopping) {
+    tracker_.advance_watermark(*ledger_);
     FollowStep step = tracker_.take_step(*ledger_, simulator_.get_time(), is_stopping);
     std::erase_if(step.warnings,
                   [](const std::string& warning) { return !warning.ends_with("unknown size"); });
@@ -80,7 +98,8 @@ class Follower final : public CollectorProcess {
     if (const std::uint64_t duration = step.loss.unobserved_microseconds; duration != 0) {
       state_loss({.unobserved_microseconds = duration}, "");
     }
-    if (!step.warnings.empty()) {
+    const bool had_file = std::exchange(has_read_file_, step.file.has_value());
+    if (step.needs_flush || (had_file && !step.file)) {
       TRAFMAT_CO_TRY(co_await flush_ledger());
     }
     TRAFMAT_CO_TRY(co_await yield_step());
@@ -94,7 +113,7 @@ class Follower final : public CollectorProcess {
     const InodePtr file = world_.files.find_file(entry.path);
     const FileHead head = file ? world_.files.read_head(*file) : FileHead{};
     if (!file || file->status.id != entry.status.id || head.kind != entry.head.kind ||
-        head.fingerprint != entry.head.fingerprint) {
+        !head.fingerprint.starts_with(entry.head.fingerprint)) {
       tracker_.abandon_file();
       co_return Status{};
     }
@@ -115,6 +134,7 @@ class Follower final : public CollectorProcess {
         file->packets.begin != first_packet) {
       world_.checker.record_harmful_fault("file reused while it is read");
     }
+    has_sent_records_ |= outcome.sent_record_count != 0;
     tracker_.finish_file(outcome, status);
     co_return Status{};
   }
@@ -122,6 +142,9 @@ class Follower final : public CollectorProcess {
   SimulatedLister lister_;
   DirectoryTracker tracker_;
   TimePoint listing_time_;
+  std::optional<PacketIndex> first_packet_;  // Of the newest file of the first listing.
+  bool has_read_file_ = false;               // In the previous step.
+  bool has_sent_records_ = false;
   // Of CollectorDefect::kLossAtEveryRemovedFile.
   std::size_t file_count_ = 0;
   std::size_t false_loss_count_ = 0;
@@ -149,7 +172,7 @@ class FileCommand final : public CollectorProcess {
         collected_ranges.push_back(packets);
       } else if (outcome.error && outcome.error->code == ErrorCode::kConflict &&
                  !outcome.is_shorter_version) {
-        world_.checker.record_refusal({packets.begin, packets.begin + outcome.record_count});
+        world_.checker.record_refusal();
       }
     }
     TRAFMAT_CO_TRY(co_await flush_ledger());

@@ -149,7 +149,10 @@ std::optional<InputOutcome> CollectorProcess::find_collected_file(const FileInpu
   }
   if (file.status.change_time <=
           ledger_->get_watermark(std::filesystem::path(input.path).parent_path()) &&
-      ledger_->is_within_horizon(world_.files.read_head(file).first_key.time)) {
+      !ledger_->is_refused_file(file.status) &&
+      (world_.traffic.get_config().is_hdr
+           ? file.status.modification_time <= ledger_->get_hdr_horizon()
+           : ledger_->is_within_horizon(world_.files.read_head(file).first_key.time))) {
     simulator_.count_situation("file below the watermark");
     return InputOutcome{.is_complete = true};
   }
@@ -162,6 +165,7 @@ Task<Result<InputOutcome>> CollectorProcess::collect_file(const FileInput& input
               input.may_grow ? ", growing" : "",
               input.follows_unobserved_time ? ", after unobserved time" : "");
   if (const std::optional<InputOutcome> outcome = find_collected_file(input)) {
+    ledger_->record_accepted_file(input.file->status);
     co_return *outcome;
   }
   FileIdentity identity{input.path, input.file->status};
@@ -175,13 +179,18 @@ Task<Result<InputOutcome>> CollectorProcess::collect_file(const FileInput& input
   const auto open_source = [&] {
     return world_.files.open_records(input.file, packets, may_grow, [this] { return is_stopped_; });
   };
+  const bool is_hdr = world_.traffic.get_config().is_hdr;
   InputSenderConfig config{.name = input.path,
-                           .description = {.file = identity},
+                           .format = is_hdr ? InputFormat::kHdr : InputFormat::kPcap,
+                           .description = {.is_hdr = is_hdr, .file = identity},
                            .follows_unobserved_time = input.follows_unobserved_time,
                            .has_successor = input.is_followed,
                            .max_held_bytes = simulator_.draw_element<std::size_t>({1000, 32 << 20}),
                            .reopen_source = open_source,
-                           .complete_input = [&] { return identity; }};
+                           .complete_input = [&] {
+                             ledger_->record_accepted_file(identity.status);
+                             return identity;
+                           }};
   SentInput sent{input.path, packets.begin, !input.is_followed};
   const std::unique_ptr<RecordSource> source = open_source();
   co_return co_await run_sender(std::move(config), std::move(sent), *source, writer_);
@@ -201,7 +210,8 @@ Task<Result<InputOutcome>> CollectorProcess::send_stream(const StreamInput& inpu
   if (input.is_interface && !input.is_recovered) {
     config.session_time = session_time_;
   }
-  SentInput sent{config.name, input.first_packet, !input.is_live};
+  SentInput sent{config.name, input.first_packet,
+                 !input.is_live || ledger_->get_max_capture_time() == 0};
   co_return co_await run_sender(std::move(config), std::move(sent), source, sink);
 }
 
@@ -256,10 +266,17 @@ Task<Status> CollectorProcess::deliver_spool() {
   for (const auto& [stream_id, index] : spool_->chunks | std::views::keys) {
     streams.try_emplace(stream_id, false);
   }
-  streams.erase(run_);
+  streams.erase(stream_id_);
   std::vector<wire::GroupDescriptor> frames;
-  for (const SimulatedFrame& frame : spool_->frames | std::views::values) {
-    frames.push_back(frame.descriptor);
+  for (const auto& [key, frame] : spool_->frames) {
+    wire::GroupDescriptor& descriptor = frames.emplace_back();
+    if (spool_->damaged_frames.contains(key)) {
+      descriptor.set_form(wire::GroupDescriptor::UNREADABLE);
+      descriptor.set_run(key.first);
+      descriptor.set_index(key.second);
+    } else {
+      descriptor = frame.descriptor;
+    }
   }
   const RecoveryContext context{
       session, 1, is_checked ? OverlapPolicy::kDefault : OverlapPolicy::kReplay, ClockOffset{}};
@@ -343,6 +360,9 @@ Task<Result<bool>> CollectorProcess::send_chunks(std::uint64_t stream_id, bool i
     has_copy = outcome.is_complete && outcome.sent_record_count == 0 &&
                outcome.ambiguous_record_count == 0 && part->first_key &&
                has_complete_copy(*ledger_, *part->first_key);
+    if (has_copy) {
+      world_.checker.record_stream_copy(stream_id, input.first_packet + outcome.record_count);
+    }
     if (outcome.error) {
       state_stream_loss();
     }

@@ -83,7 +83,8 @@ class CollectorProcess {
   Simulator& simulator_;
   SimulatedSpool* const spool_;
   const std::uint64_t number_;
-  const std::uint64_t run_;  // Also the id of its stream.
+  const std::uint64_t run_;
+  const std::uint64_t stream_id_ = run_ + 1000;
   SimulatedWriter writer_;
   std::optional<InputLedger> ledger_;
   bool is_stopped_ = false;

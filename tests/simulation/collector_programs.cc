@@ -4,8 +4,14 @@
 #include <utility>
 
 namespace trafmat::simulation {
+namespace {
 
-CapturePrograms::CapturePrograms(CollectorWorld& world, bool may_destroy_packets)
+constexpr const char* kCurrentPath = "/captures/current.pcap";
+
+}  // namespace
+
+CapturePrograms::CapturePrograms(CollectorWorld& world, bool may_destroy_packets,
+                                 bool has_fast_ring)
     : world_(world),
       simulator_(world.simulator),
       files_(world.files),
@@ -14,8 +20,13 @@ CapturePrograms::CapturePrograms(CollectorWorld& world, bool may_destroy_packets
           simulator_.draw_boolean(0.65)
               ? Upload::kNone
               : simulator_.draw_element({Upload::kRename, Upload::kAppend, Upload::kOverwrite})),
+      // The loss of a file that is uploaded after its successor cannot be located.
+      has_ordered_uploads_(may_destroy_packets || simulator_.draw_boolean(0.5)),
       compresses_(simulator_.draw_boolean(0.35)),
       ring_size_(upload_ == Upload::kNone ? simulator_.draw_element({0, 0, 0, 2, 3, 6}) : 0),
+      // A short .hdr file that loses its name and its inode is a false loss.
+      renames_(upload_ == Upload::kNone && !(compresses_ && world.traffic.get_config().is_hdr) &&
+               simulator_.draw_boolean(0.2)),
       max_packet_count_(simulator_.draw_boolean(0.5) ? UINT64_MAX
                                                      : 8 + (world.traffic.get_packet_count() /
                                                             simulator_.draw_integer(3, 30))),
@@ -25,11 +36,26 @@ CapturePrograms::CapturePrograms(CollectorWorld& world, bool may_destroy_packets
       max_write_interval_(simulator_.draw_element<Duration>({60ms, 500ms})),
       max_copy_interval_(simulator_.draw_element<Duration>({2ms, 100ms, 1500ms})),
       retained_file_count_(simulator_.draw_element({0, 1, 3, 8})) {
+  if (has_fast_ring) {
+    upload_ = Upload::kNone;
+    compresses_ = renames_ = false;
+    ring_size_ = 8;
+    max_packet_count_ = UINT64_MAX;
+    rotation_interval_ = 400ms;
+    max_write_interval_ = 60ms;
+  }
   simulator_.trace_event("programs: upload={} compresses={} ring_size={}",
                          static_cast<int>(upload_), compresses_, ring_size_);
   // A listing can miss a version of these files, and then states the pause before the next one.
   if (upload_ != Upload::kNone || ring_size_ != 0) {
     world.checker.allow_long_pauses();
+  }
+  if (upload_ != Upload::kNone && !has_ordered_uploads_) {
+    world.checker.allow_late_packets();
+    retained_file_count_ = UINT64_MAX;  // A late file is compared with its successor.
+  }
+  if (renames_ && compresses_) {
+    world.checker.allow_ambiguous_duplicates();
   }
   rotate_file();
   write_traffic();
@@ -45,8 +71,10 @@ void CapturePrograms::write_traffic() {
   const PacketIndex end = world_.traffic.count_arrived_packets();
   // As tcpdump does, it rotates only when it has a packet to write.
   while (packets_.end < end) {
+    // The last packet has a file of its own, so that the follower ends all others.
+    const bool is_last = packets_.end + 1 == world_.traffic.get_packet_count();
     if (packets_.size() >= max_packet_count_ ||
-        (!packets_.empty() && simulator_.get_time() >= rotation_time_)) {
+        (!packets_.empty() && (is_last || simulator_.get_time() >= rotation_time_))) {
       close_current_file();
       rotate_file();
     }
@@ -75,7 +103,7 @@ void CapturePrograms::rotate_file() {
   packets_.begin = packets_.end;
   rotation_time_ = simulator_.get_time() + rotation_interval_;
   if (upload_ == Upload::kNone) {
-    file_ = files_.open_for_writing(path_, packets_.begin);
+    file_ = files_.open_for_writing(renames_ ? kCurrentPath : path_, packets_.begin);
   } else {
     uploads_.push_back({path_, packets_, false, packets_.begin});
   }
@@ -87,6 +115,10 @@ void CapturePrograms::close_current_file() {
     return;
   }
   files_.close_file(file_);
+  if (renames_) {
+    simulator_.count_situation("rotation by rename");
+    files_.rename_file(kCurrentPath, path_);
+  }
   if (compresses_) {
     compress_file(path_);
   } else {
@@ -131,16 +163,19 @@ void CapturePrograms::upload_files() {
   if (uploads_.empty()) {
     return;
   }
-  RemoteFile& remote = uploads_.front();
+  const auto position = std::next(
+      uploads_.begin(),
+      has_ordered_uploads_ ? 0 : static_cast<int>(simulator_.draw_integer(0, uploads_.size() - 1)));
+  RemoteFile& remote = *position;
   if (remote.is_closed && remote.uploaded_end == remote.packets.end) {
     finished_paths_.push_back(remote.path);
-    uploads_.pop_front();
+    uploads_.erase(position);
     continue_after({});
     return;
   }
   // A compressed file is uploaded once it is complete.
   if (remote.uploaded_end == remote.packets.end || (compresses_ && !remote.is_closed)) {
-    continue_after(simulator_.draw_duration(2s) + 50ms);
+    continue_after(simulator_.draw_duration(uploads_.size() > 1 ? 1ms : 2s) + 50ms);
     return;
   }
   simulator_.count_situation(upload_ == Upload::kRename ? "upload by rename" : "upload in place");

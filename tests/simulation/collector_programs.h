@@ -2,7 +2,8 @@
 
 #include <cstdint>
 #include <deque>
-#include <memory>
+#include <functional>
+#include <list>
 #include <string>
 
 #include "simulation/collector_world.h"
@@ -14,7 +15,8 @@ namespace trafmat::simulation {
 class CapturePrograms {
  public:
   // Unless `may_destroy_packets`, a file is deleted or reused only once the feed has its packets.
-  CapturePrograms(CollectorWorld& world, bool may_destroy_packets);
+  // With `has_fast_ring`, the options are those of a ring that rotates every 400 ms.
+  CapturePrograms(CollectorWorld& world, bool may_destroy_packets, bool has_fast_ring);
 
   // No file is deleted or reused from now on, unless the feed has its packets.
   void end_faults() { may_destroy_packets_ = false; }
@@ -58,8 +60,11 @@ class CapturePrograms {
   bool may_destroy_packets_;
 
   Upload upload_;
+  bool has_ordered_uploads_;
   bool compresses_;
-  std::uint64_t ring_size_;         // 0 if each file has a new name.
+  std::uint64_t ring_size_;  // 0 if each file has a new name.
+  bool renames_;  // Whether each file is written as kCurrentPath, and gets its name when it is
+                  // closed.
   std::uint64_t max_packet_count_;  // Of a file.
   Duration rotation_interval_;
   Duration max_write_interval_;
@@ -72,7 +77,7 @@ class CapturePrograms {
   OffsetRange packets_;
   TimePoint rotation_time_;
   bool has_capture_ended_ = false;
-  std::deque<RemoteFile> uploads_;
+  std::list<RemoteFile> uploads_;
   std::deque<std::string> finished_paths_;  // Oldest first.
   std::uint64_t job_count_ = 0;             // Running compressors.
 };

@@ -13,27 +13,35 @@ namespace {
 constexpr Duration kFaultDuration = 10s;
 // The traffic after the faults, whose frames carry the pending statements.
 constexpr Duration kRecoveryDuration = 3s;
+// The longest outage or pause, and then the time in which a follower must catch up with a ring.
+constexpr Duration kCatchUpDuration = 8s + 6s;
 constexpr Duration kProgressTimeout = 300s;
 
-enum class Workload : std::uint8_t { kFollower, kFileCommands, kPipe, kInterface };
+enum class Workload : std::uint8_t { kFollower, kFileCommands, kPipe, kInterface, kMixed };
 
 // How the feed's collector is deployed.
 Workload draw_workload(Simulator& simulator) {
   return simulator.draw_element({Workload::kFollower, Workload::kFollower, Workload::kFollower,
                                  Workload::kFollower, Workload::kFileCommands, Workload::kPipe,
-                                 Workload::kPipe, Workload::kInterface});
+                                 Workload::kPipe, Workload::kInterface, Workload::kMixed});
 }
 
-TrafficConfig draw_traffic_config(Simulator& simulator, Workload workload) {
+TrafficConfig draw_traffic_config(Simulator& simulator, Workload workload, bool has_fast_ring) {
   TrafficConfig config{
-      .duration = kFaultDuration + kRecoveryDuration,
+      .duration = kFaultDuration + kRecoveryDuration + (has_fast_ring ? kCatchUpDuration : 0s),
       .max_pause = simulator.draw_element<Duration>({60ms, 60ms, 60ms, 300ms, 2500ms}),
       // More than both ends of BoundaryKeys have.
       .max_burst_size = simulator.draw_boolean(0.02) ? 3000U : 30U,
-      .identical_probability = simulator.draw_element({0.0, 0.0, 0.05, 0.5})};
-  if (workload != Workload::kInterface) {
+      .identical_probability = simulator.draw_element({0.0, 0.0, 0.05, 0.5}),
+      .drop_probability = simulator.draw_element({0.0, 0.0, 0.02})};
+  if (workload < Workload::kPipe && simulator.draw_boolean(0.2)) {
+    simulator.count_situation(".hdr files");
+    config.is_hdr = true;
+    config.identical_probability = config.drop_probability = 0;
+  } else if (workload < Workload::kInterface) {
     config.has_two_interfaces = simulator.draw_boolean(0.3);
-    config.max_reordering_microseconds = simulator.draw_element({0, 0, 30, 2000});
+    config.max_reordering_microseconds =
+        simulator.draw_element({0, 0, 30, config.max_burst_size > 1000 ? 30 : 2000});
   }
   return config;
 }
@@ -44,14 +52,18 @@ class Supervisor {
   Supervisor(Simulator& simulator, CollectorDefect defect)
       : simulator_(simulator),
         workload_(draw_workload(simulator)),
-        world_(simulator, draw_traffic_config(simulator, workload_), defect),
-        may_lose_packets_(simulator.draw_boolean(0.65)),
+        has_fast_ring_(workload_ == Workload::kFollower && simulator.draw_boolean(0.06)),
+        world_(simulator, draw_traffic_config(simulator, workload_, has_fast_ring_), defect),
+        may_lose_packets_(workload_ == Workload::kMixed || has_fast_ring_ ||
+                          simulator.draw_boolean(0.7)),
         has_spool_(simulator.draw_boolean(0.7)),
-        max_fault_interval_(simulator.draw_element<Duration>({1s, 3s, 8s, 1h})) {
-    simulator.trace_event("workload={} packet_count={} may_lose_packets={}",
-                          static_cast<int>(workload_), world_.traffic.get_packet_count(),
-                          may_lose_packets_);
-    if (may_lose_packets_ && simulator.draw_boolean(0.3)) {
+        max_fault_interval_(simulator.draw_element<Duration>({600ms, 1500ms, 1500ms, 4s, 4s, 1h})) {
+    simulator.trace_event("workload={} is_hdr={} packet_count={} may_lose_packets={}",
+                          static_cast<int>(workload_), world_.traffic.get_config().is_hdr,
+                          world_.traffic.get_packet_count(), may_lose_packets_);
+    // Without its entry, nothing identifies a .hdr file that is modified or copied afterward.
+    if (may_lose_packets_ && !world_.traffic.get_config().is_hdr && !has_fast_ring_ &&
+        simulator.draw_boolean(0.3)) {
       world_.max_entry_count = simulator.draw_integer(2, 6);
       world_.checker.record_harmful_fault("small ledger");
     }
@@ -59,7 +71,7 @@ class Supervisor {
       max_event_count_ = simulator.draw_boolean(0.5) ? std::optional(6) : std::nullopt;
     }
     if (has_files()) {
-      programs_.emplace(world_, may_lose_packets_);
+      programs_.emplace(world_, may_lose_packets_, has_fast_ring_);
     }
   }
 
@@ -72,7 +84,11 @@ class Supervisor {
     simulator_.run_for(kFaultDuration);
     simulator_.trace_event("the faults end");
     has_faults_ = false;
-    if (programs_) {
+    if (has_fast_ring_) {
+      simulator_.count_situation("fast ring");
+      simulator_.run_for(kCatchUpDuration);
+      world_.checker.forbid_losses_from(world_.traffic.count_arrived_packets());
+    } else if (programs_) {
       programs_->end_faults();
     }
     wait_until("the capture ends", [&] {
@@ -85,7 +101,10 @@ class Supervisor {
   }
 
  private:
-  [[nodiscard]] bool has_files() const { return workload_ <= Workload::kFileCommands; }
+  [[nodiscard]] bool has_files() const {
+    return workload_ != Workload::kPipe && workload_ != Workload::kInterface;
+  }
+  [[nodiscard]] bool has_streams() const { return workload_ >= Workload::kPipe; }
 
   void wait_until(std::string_view description, const std::function<bool()>& condition) {
     const TimePoint deadline = simulator_.get_time() + kProgressTimeout;
@@ -120,13 +139,12 @@ class Supervisor {
       world_.checker.require_remaining_packets();
     }
     for (SimulatedSpool& spool : spools_) {
-      if (!has_files() &&
-          (!spool.markers.empty() || !spool.frames.empty() || !spool.chunks.empty())) {
+      if ((!spool.markers.empty() || !spool.frames.empty() || !spool.chunks.empty())) {
         start_process(make_file_command(world_, &spool, {}));
         wait_for_exits();
       }
     }
-    if (!has_files() && simulator_.draw_boolean(0.5)) {
+    if (has_streams() && simulator_.draw_boolean(0.5)) {
       start_copy_command();
       wait_for_exits();
     }
@@ -155,18 +173,25 @@ class Supervisor {
   }
 
   void start_collector() {
-    if (workload_ == Workload::kFollower) {
+    const Workload workload =
+        workload_ != Workload::kMixed
+            ? workload_
+            : simulator_.draw_element({Workload::kFollower, Workload::kPipe, Workload::kInterface});
+    if (workload_ == Workload::kMixed) {
+      world_.checker.record_harmful_fault("mixed inputs");
+    }
+    if (workload == Workload::kFollower) {
       // The first listing cannot show what has been deleted between its files.
       if (!processes_.empty() || !max_event_count_ ||
-          (world_.traffic.get_config().max_pause > 60ms &&
+          ((world_.traffic.get_config().max_pause > 60ms || world_.traffic.get_config().is_hdr) &&
            world_.traffic.count_arrived_packets() != 0)) {
         world_.checker.allow_unobserved_pauses();
       }
       start_process(make_follower(world_, max_event_count_));
-    } else if (workload_ == Workload::kFileCommands) {
+    } else if (workload == Workload::kFileCommands) {
       start_directory_command();
     } else {
-      StreamConfig config{.is_interface = workload_ == Workload::kInterface};
+      StreamConfig config{.is_interface = workload == Workload::kInterface};
       if (!config.is_interface && simulator_.draw_boolean(0.6)) {
         config.copy_path = fmt::format("/copies/{:03}.pcap", processes_.size() + 1);
       }
@@ -199,11 +224,19 @@ class Supervisor {
       const InodePtr copy = world_.files.open_for_writing(
           path = fmt::format("/copies/{:03}.pcap", processes_.size() + 1), file->packets.begin);
       copy->is_converted = simulator_.draw_boolean(0.5);
-      world_.files.write_packets(copy, file->packets);
+      // An export can also have a part of the file, and of its neighbors.
+      OffsetRange packets = file->packets;
+      if (!world_.traffic.get_config().is_hdr && simulator_.draw_boolean(0.4)) {
+        packets.end =
+            simulator_.draw_integer(packets.begin, world_.traffic.count_arrived_packets());
+        packets.begin = simulator_.draw_integer(
+            packets.begin - std::min<PacketIndex>(packets.begin, 100), packets.end);
+      }
+      world_.files.write_packets(copy, packets);
       world_.checker.record_harmful_fault("copy in another directory");
     }
     simulator_.count_situation(has_files() ? "copy of a file" : "copy of a pipe");
-    if (has_files() || simulator_.draw_boolean(0.7)) {
+    if (!has_streams() || simulator_.draw_boolean(0.7)) {
       start_process(make_file_command(world_, choose_spool(), {path}));
     } else {
       start_process(make_stream_command(
@@ -214,7 +247,7 @@ class Supervisor {
 
   // Returns null, or one that no process has locked. Each is on another host.
   SimulatedSpool* choose_spool() {
-    if (!has_spool_ || has_files()) {
+    if (!has_spool_ || !has_streams()) {
       return nullptr;
     }
     for (SimulatedSpool& spool : spools_) {
@@ -240,7 +273,8 @@ class Supervisor {
 
   void inject_fault() {
     // Without a loss, a stream survives only outages and pauses.
-    const std::uint64_t kind = simulator_.draw_integer(0, has_files() || may_lose_packets_ ? 9 : 2);
+    const std::uint64_t kind =
+        simulator_.draw_integer(0, has_files() || may_lose_packets_ ? 12 : 2);
     if (kind <= 1) {
       simulator_.count_situation("outage");
       world_.feed.begin_outage(simulator_.draw_duration(8s));
@@ -265,13 +299,45 @@ class Supervisor {
       start_collector();
     } else if (has_files() && kind == 8) {
       start_directory_command();
+    } else if (kind == 9 || kind == 10) {
+      // It dies with all that it has buffered.
+      const Duration duration = simulator_.draw_duration(2s) + 600ms;
+      world_.feed.begin_outage(duration);
+      simulator_.schedule_event(duration, [this, &process] {
+        if (has_faults_) {
+          process.kill_process();
+          damage_spool();
+        }
+      });
     } else if (may_lose_packets_) {
       start_copy_command();
     }
   }
 
+  void damage_spool() {
+    SimulatedSpool* const spool = choose_spool();
+    if (spool == nullptr || !simulator_.draw_boolean(0.3)) {
+      return;
+    }
+    for (const SimulatedSpool::Key& key : spool->frames | std::views::keys) {
+      if (simulator_.draw_boolean(0.2)) {
+        simulator_.count_situation("damaged frame");
+        simulator_.trace_event("damaged frame {}", key.second);
+        spool->damaged_frames.insert(key);
+      }
+    }
+    for (auto& [key, chunk] : spool->chunks) {
+      if (simulator_.draw_boolean(0.3)) {
+        simulator_.count_situation("damaged chunk");
+        simulator_.trace_event("damaged chunk {}", key.second);
+        chunk.records = make_error(ErrorCode::kCorrupt, "damaged chunk");
+      }
+    }
+  }
+
   Simulator& simulator_;
   const Workload workload_;
+  const bool has_fast_ring_;  // It goes on overwriting files after the faults.
   CollectorWorld world_;
   const bool may_lose_packets_;
   const bool has_spool_;

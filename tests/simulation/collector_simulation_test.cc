@@ -39,6 +39,42 @@ TEST(CollectorSimulationTest, EachPacketIsCountedOnceOrItsLossIsStated) {
   }
 }
 
+TEST(CollectorSimulationTest, SeedsReachEveryCriticalSituation) {
+  std::vector<std::string_view> missing = {".hdr files",
+                                           "abandoned stream",
+                                           "ambiguous duplicate",
+                                           "competing collectors",
+                                           "compression",
+                                           "damaged chunk",
+                                           "damaged frame",
+                                           "discarded records",
+                                           "earlier file read",
+                                           "evicted entry",
+                                           "fast ring",
+                                           "file below the watermark",
+                                           "file reused while it is read",
+                                           "inotify overflow",
+                                           "mixed inputs",
+                                           "no harmful fault",
+                                           "refusal",
+                                           "removal between listings",
+                                           "ring",
+                                           "rotation by rename",
+                                           "spooled chunk",
+                                           "spooled frame lost",
+                                           "spooled frame obsolete",
+                                           "spooled frame sent",
+                                           "stream closed by a copy",
+                                           "uncollected file destroyed",
+                                           "upload by rename",
+                                           "upload in place"};
+  for (std::uint64_t seed = 0; seed < 1000 && !missing.empty(); ++seed) {
+    const Coverage coverage = run_collector_simulation(seed).coverage;
+    std::erase_if(missing, [&](std::string_view name) { return coverage.contains(name); });
+  }
+  EXPECT_THAT(missing, testing::IsEmpty());
+}
+
 TEST(CollectorSimulationTest, SeedDeterminesTheSchedule) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     EXPECT_EQ(run_collector_simulation(seed).schedule_hash,

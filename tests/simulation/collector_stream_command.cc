@@ -16,7 +16,7 @@ class StreamCommand final : public CollectorProcess, private RecordSource {
   StreamCommand(CollectorWorld& world, SimulatedSpool* spool, StreamConfig config)
       : CollectorProcess(world, spool),
         config_(std::move(config)),
-        name_(format_stream_name(run_)),
+        name_(format_stream_name(stream_id_)),
         input_{.kind = config_.is_interface ? InputKind::kInterface : InputKind::kStream},
         first_packet_(config_.replayed_packets ? config_.replayed_packets->begin
                                                : world.traffic.count_arrived_packets()),
@@ -31,8 +31,8 @@ class StreamCommand final : public CollectorProcess, private RecordSource {
                 first_packet_, spool != nullptr ? " with a spool" : "");
     world.checker.record_content(name_, {first_packet_, first_packet_ + 1});
     if (spool != nullptr) {
-      spool->markers[run_] = false;
-      spool->first_packets[run_] = first_packet_;
+      spool->markers[stream_id_] = false;
+      spool->first_packets[stream_id_] = first_packet_;
     }
   }
 
@@ -52,20 +52,20 @@ class StreamCommand final : public CollectorProcess, private RecordSource {
 
   Task<Status> collect_stream() {
     TRAFMAT_CO_TRY(co_await wait_for_ledger());
-    TRAFMAT_CO_TRY(co_await open_stream(run_));
+    TRAFMAT_CO_TRY(co_await open_stream(stream_id_));
     has_leader_intent_ = true;
     read_time_ = {};
-    writer_.select_stream(run_);
-    StreamSink sink(writer_, {.stream_id = run_, .has_spool = spool_ != nullptr});
-    const StreamInput input{run_, first_packet_, config_.is_interface, config_.is_live};
+    writer_.select_stream(stream_id_);
+    StreamSink sink(writer_, {.stream_id = stream_id_, .has_spool = spool_ != nullptr});
+    const StreamInput input{stream_id_, first_packet_, config_.is_interface, config_.is_live};
     TRAFMAT_CO_ASSIGN(const InputOutcome outcome, co_await send_stream(input, *this, sink));
     if (outcome.error) {
       simulator_.check_condition(outcome.error->code == ErrorCode::kConflict, "{}",
                                  outcome.error->message);
-      has_ended_ = true;
-      world_.checker.record_refusal({first_packet_, read_end_});
+      has_ended_ = is_refused_ = true;
+      world_.checker.record_refusal();
     }
-    close_stream(run_);
+    close_stream(stream_id_);
     TRAFMAT_CO_TRY(writer_.flush());
     is_submitted_ = true;
     if (spool_ != nullptr) {
@@ -79,28 +79,32 @@ class StreamCommand final : public CollectorProcess, private RecordSource {
     }
     writer_.select_stream(0);
     if (spool_ != nullptr) {
-      spool_->markers.erase(run_);
+      spool_->markers.erase(stream_id_);
     }
     co_return co_await flush_ledger();
   }
 
   void finish_spooled_stream() {
-    spool_->markers[run_] = true;
+    spool_->markers[stream_id_] = true;
     batches_.clear();
-    std::erase_if(spool_->chunks, [&](const auto& item) { return item.first.first == run_; });
+    std::erase_if(spool_->chunks, [&](const auto& item) { return item.first.first == stream_id_; });
   }
 
   // As StreamCollector::spool_failed_stream().
   Task<> handle_fence() {
     world_.checker.record_harmful_fault("fenced stream");
     read_source(/*is_ending=*/true);
+    if (has_leader_intent_) {
+      batches_.clear();
+      spooled_count_ = 0;
+    }
     spool_batches();
     std::ignore = co_await yield_step();
     const bool has_records = read_end_ != first_packet_;
     if (!has_leader_intent_ && has_records && world_.feed.is_available()) {
       simulator_.count_situation("abandoned stream");
       wire::OpenSessionRequest request;
-      request.set_abandoned_stream(run_);
+      request.set_abandoned_stream(stream_id_);
       has_leader_intent_ = world_.feed.open_session(request).ok();
     }
     if (spool_ == nullptr) {
@@ -109,7 +113,7 @@ class StreamCommand final : public CollectorProcess, private RecordSource {
     if (is_submitted_ && writer_.is_durable()) {
       finish_spooled_stream();
     } else if (has_leader_intent_ || !has_records) {
-      spool_->markers.erase(run_);
+      spool_->markers.erase(stream_id_);
     }
   }
 
@@ -122,9 +126,9 @@ class StreamCommand final : public CollectorProcess, private RecordSource {
       spool_batches();
     }
     if (const wire::StreamExtent& extent = writer_.get_acknowledged_extent();
-        spool_ != nullptr && extent.stream_id() == run_) {
+        spool_ != nullptr && extent.stream_id() == stream_id_) {
       std::erase_if(spool_->chunks, [&](const auto& item) {
-        return item.first.first == run_ &&
+        return item.first.first == stream_id_ &&
                item.second.descriptor.extent().source_end() < extent.source_end();
       });
     }
@@ -135,15 +139,18 @@ class StreamCommand final : public CollectorProcess, private RecordSource {
     if (!has_succeeded()) {
       world_.checker.record_harmful_fault("unclosed stream");
     }
-    // Otherwise nothing shows that the process has run, or only a spool that may not be delivered.
-    if (has_leader_intent_) {
-      world_.checker.require_packets({first_packet_, read_end_});
+    // Otherwise nothing shows that the process has run.
+    if (!is_refused_ && (has_leader_intent_ || spool_ != nullptr)) {
+      world_.checker.require_stream(
+          stream_id_, {first_packet_, read_end_},
+          first_packet_ + (spool_ != nullptr ? spool_->count_records(stream_id_) : 0));
     }
     if (!config_.copy_path.empty()) {
       // `tee` writes to the file and the pipe one after another, and ends with the pipe.
-      const std::uint64_t margin = has_succeeded() ? 0 : simulator_.draw_element({0, 0, 5});
-      const PacketIndex end =
-          std::min(simulator_.draw_integer(read_end_, read_end_ + margin), get_source_end());
+      const std::uint64_t margin = has_succeeded() ? 0 : simulator_.draw_element({0, 0, 5, 50});
+      const PacketIndex end = std::clamp(
+          simulator_.draw_integer(read_end_ - std::min(read_end_, margin), read_end_ + margin),
+          first_packet_, get_source_end());
       world_.files.write_packets(world_.files.open_for_writing(config_.copy_path, first_packet_),
                                  {first_packet_, end});
     }
@@ -160,7 +167,8 @@ class StreamCommand final : public CollectorProcess, private RecordSource {
     }
     const PacketIndex source_end = get_source_end();
     while (read_end_ < source_end && simulator_.get_time() >= read_time_) {
-      const PacketIndex end = std::min(source_end, read_end_ + kMaxBatchSize);
+      const PacketIndex end = world_.traffic.find_batch_end(
+          {read_end_, std::min(source_end, read_end_ + kMaxBatchSize)});
       batches_.push_back({{std::exchange(read_end_, end), end}, simulator_.get_time()});
       if (config_.replayed_packets) {
         break;
@@ -186,8 +194,9 @@ class StreamCommand final : public CollectorProcess, private RecordSource {
     }
     const std::uint64_t source_end = read_end_ - first_packet_;
     const wire::GroupDescriptor descriptor =
-        make_chunk_descriptor(run_, chunk_count_++, source_end - record_count, source_end);
-    spool_->chunks[SimulatedSpool::get_key(descriptor)] = {descriptor, std::move(chunk)};
+        make_chunk_descriptor(stream_id_, chunk_count_++, source_end - record_count, source_end);
+    spool_->chunks.emplace(SimulatedSpool::get_key(descriptor),
+                           SimulatedSpool::Chunk{descriptor, std::move(chunk)});
   }
 
   // The result is valid until the next call.
@@ -195,15 +204,14 @@ class StreamCommand final : public CollectorProcess, private RecordSource {
     if (packets.empty()) {
       return {.is_end = true};
     }
+    const PacketLoss loss{world_.traffic.get_packet(packets.begin).drop_count};
     if (!config_.is_interface) {
       records_ = world_.traffic.make_records(packets);
-      return {.packets = records_};
+      return {.packets = records_, .loss = loss};
     }
-    headers_.clear();
-    for (PacketIndex index = packets.begin; index < packets.end; ++index) {
-      headers_.push_back(world_.traffic.get_packet(index).header);
-    }
+    headers_ = world_.traffic.make_headers(packets);
     return {.headers = headers_,
+            .loss = loss,
             .min_time = world_.traffic.get_packet(packets.begin).time,
             .max_time = world_.traffic.get_packet(packets.end - 1).time};
   }
@@ -231,6 +239,7 @@ class StreamCommand final : public CollectorProcess, private RecordSource {
   PacketIndex read_end_;
   TimePoint read_time_;  // A pipe is not read before it, unless the leader has its intent.
   bool has_ended_ = false;
+  bool is_refused_ = false;
   bool has_leader_intent_ = false;
   bool is_submitted_ = false;
 

@@ -13,6 +13,19 @@ constexpr Duration kSpoolDelay = 500ms;
 
 }  // namespace
 
+std::uint64_t SimulatedSpool::count_records(std::uint64_t stream_id) const {
+  std::uint64_t count = 0;
+  const auto add_file = [&](const auto& item) {
+    const wire::GroupDescriptor& descriptor = item.second.descriptor;
+    if (descriptor.run() == stream_id || descriptor.extent().stream_id() == stream_id) {
+      count = std::max(count, descriptor.extent().source_end());
+    }
+  };
+  std::ranges::for_each(frames, add_file);
+  std::ranges::for_each(chunks, add_file);
+  return count;
+}
+
 SimulatedWriter::SimulatedWriter(CollectorWorld& world, SimulatedSpool* spool, std::uint64_t run)
     : world_(world),
       spool_(spool),
@@ -101,6 +114,9 @@ Status SimulatedWriter::submit_commit(const FeedCommit& commit) {
   }
   if (input_.get_ambiguous_count) {
     ambiguous_count_ = input_.get_ambiguous_count();
+    for (const std::uint64_t stream : commit.closed_streams) {
+      world_.checker.record_stream_copy(stream, input_.first_packet + commit.extent.source_end);
+    }
   }
   requires_frame_ |= commit.requires_frame && !pending_.metadata.ledger_updates.empty();
   if (world_.simulator.draw_boolean(close_probability_)) {
@@ -132,17 +148,31 @@ void SimulatedWriter::submit_recovered_groups(std::vector<RecoveredGroup> groups
   for (auto& [descriptor, lost_groups] : groups) {
     SimulatedFrame frame{descriptor,
                          spool_->frames.at(SimulatedSpool::get_key(descriptor)).content};
+    std::vector<wire::GroupDescriptor> lost_frames = lost_groups;
     if (descriptor.form() == wire::GroupDescriptor::UNREADABLE) {
+      lost_frames.push_back(descriptor);
       frame.descriptor.set_header_count(1);
       frame.descriptor.set_valid_count(0);
       frame.content = {};
+    }
+    for (const wire::GroupDescriptor& lost_frame : lost_frames) {
+      const auto& [original, content] = spool_->frames.at(SimulatedSpool::get_key(lost_frame));
+      for (const wire::LossEvent& event : original.annotations().losses()) {
+        if (event.valid_offset() < content.packets.size()) {
+          frame.content.lost_unobserved_times.emplace_back(
+              content.packets[event.valid_offset()].index, event.unobserved_microseconds());
+        }
+      }
     }
     std::uint64_t loss_count = 0;
     for (const wire::LossEvent& event : descriptor.annotations().losses()) {
       loss_count += event.unknown_loss_count();
     }
     const wire::GroupDescriptor& lost = lost_groups.empty() ? descriptor : lost_groups.front();
-    frame.content.lost_inputs.resize(loss_count, format_stream_name(lost.extent().stream_id()));
+    frame.content.lost_inputs.resize(
+        loss_count,
+        format_stream_name(
+            spool_->frames.at(SimulatedSpool::get_key(lost)).descriptor.extent().stream_id()));
     world_.simulator.count_situation(frame.content.packets.empty() ? "spooled frame lost"
                                                                    : "spooled frame sent");
     enqueue_frame({std::move(frame), {}, /*is_spooled=*/true, std::move(lost_groups)});
@@ -180,7 +210,8 @@ std::vector<SentPacket> SimulatedWriter::identify_packets(const FeedCommit& comm
     world_.simulator.check_condition(header == world_.traffic.get_packet(index).header,
                                      "{} has sent another header for packet {}", input_.name,
                                      index);
-    packets.push_back({index++, get_input_id(input_.name), is_ambiguous, input_.is_from_command});
+    packets.push_back(
+        {index++, get_input_id(input_.name), is_ambiguous, input_.has_unstated_start});
   }
   if (world_.defect == CollectorDefect::kOmittedRecord && world_.simulator.draw_boolean(0.002)) {
     packets.erase(packets.begin());

@@ -22,15 +22,19 @@ struct SimulatedSpool {
 
   struct Chunk {
     wire::GroupDescriptor descriptor;
-    RecordChunk records;
+    Result<RecordChunk> records;  // kCorrupt if the file is damaged.
   };
 
   [[nodiscard]] static Key get_key(const wire::GroupDescriptor& descriptor) {
     return {descriptor.run(), descriptor.index()};
   }
 
+  // Returns the greatest source_end of the files of a stream.
+  [[nodiscard]] std::uint64_t count_records(std::uint64_t stream_id) const;
+
   std::map<Key, SimulatedFrame> frames;
   std::map<Key, Chunk> chunks;
+  std::set<Key> damaged_frames;
   std::map<std::uint64_t, bool> markers;               // As SpoolContents::streams.
   std::map<std::uint64_t, PacketIndex> first_packets;  // By stream. Only for the checker.
 };
@@ -39,7 +43,7 @@ struct SimulatedSpool {
 struct SentInput {
   std::string name;
   PacketIndex first_packet = 0;
-  bool is_from_command = false;
+  bool has_unstated_start = false;
   std::function<std::uint64_t()> get_ambiguous_count;
 };
 
