@@ -163,9 +163,12 @@ void CapturePrograms::upload_files() {
   if (uploads_.empty()) {
     return;
   }
+  // The file of the last packet arrives last, so that the follower ends all others.
+  const std::size_t candidate_count =
+      uploads_.size() - (has_capture_ended_ && uploads_.size() > 1 ? 1 : 0);
   const auto position = std::next(
       uploads_.begin(),
-      has_ordered_uploads_ ? 0 : static_cast<int>(simulator_.draw_integer(0, uploads_.size() - 1)));
+      has_ordered_uploads_ ? 0 : static_cast<int>(simulator_.draw_integer(0, candidate_count - 1)));
   RemoteFile& remote = *position;
   if (remote.is_closed && remote.uploaded_end == remote.packets.end) {
     finished_paths_.push_back(remote.path);

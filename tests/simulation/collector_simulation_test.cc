@@ -9,9 +9,16 @@
 namespace trafmat::simulation {
 namespace {
 
+// A change of the model's random draws gives these seeds other schedules.
+void expect_no_violation(std::initializer_list<std::uint64_t> seeds) {
+  for (const std::uint64_t seed : seeds) {
+    EXPECT_EQ(run_collector_simulation(seed).violation, "") << "seed=" << seed;
+  }
+}
+
 // Expects that some seed reports `symptom`, and passes without the defect.
 void expect_detection(CollectorDefect defect, std::string_view symptom) {
-  for (std::uint64_t seed = 0; seed < 3000; ++seed) {
+  for (std::uint64_t seed = 0; seed < 20000; ++seed) {
     if (run_collector_simulation(seed, defect).violation.find(symptom) != std::string::npos) {
       fmt::print("seed={} reports: {}\n", seed, symptom);
       EXPECT_EQ(run_collector_simulation(seed).violation, "");
@@ -38,6 +45,28 @@ TEST(CollectorSimulationTest, EachPacketIsCountedOnceOrItsLossIsStated) {
     fmt::print("{:7} seeds: {}\n", count, situation);
   }
 }
+
+TEST(CollectorSimulationTest, EntryThatGrowsAfterAnotherInputContainedItCountsOnce) {
+  expect_no_violation({29595});
+}
+
+TEST(CollectorSimulationTest, RefusedFileIsStatedBeforeALaterOneIsSent) {
+  expect_no_violation({16930, 17791});
+}
+
+TEST(CollectorSimulationTest, RotationWithinIdenticalPacketsOfTwoInterfacesOmitsNone) {
+  expect_no_violation({762});
+}
+
+TEST(CollectorSimulationTest, FileThatChangesItsNameDuringAListingIsNoLoss) {
+  expect_no_violation({9243, 14419, 14874, 16944});
+}
+
+TEST(CollectorSimulationTest, ShortHdrFileThatIsCompressedDuringTheFirstListingIsNoLoss) {
+  expect_no_violation({4208});
+}
+
+TEST(CollectorSimulationTest, FollowerCatchesUpWithAFastRing) { expect_no_violation({101, 305}); }
 
 TEST(CollectorSimulationTest, SeedsReachEveryCriticalSituation) {
   std::vector<std::string_view> missing = {".hdr files",
