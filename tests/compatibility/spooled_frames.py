@@ -82,6 +82,22 @@ def stop_socket_before_session(scenario):
     scenario.cluster.restart_node(0)
 
 
+def restart_socket_during_outage(scenario):
+    """The feed gets 100 samples of the first run. The spool has 150 of each of the two runs."""
+    port, agent = find_free_udp_port(), SflowAgent(1)
+    for run, first_message in enumerate([b"collecting", b"retrying"]):
+        with scenario.open_collector(f"udp://:{port}", first_message=first_message) as collector:
+            if run == 0:
+                agent.send_headers(port, make_headers(2, 100, invalid_share=0))
+                wait_until(lambda: get_feed_status(
+                    scenario.cluster, scenario.feed).get("valid_packets"))
+                scenario.cluster.kill_node(0)
+            agent.send_headers(port, make_headers(run, 150, invalid_share=0))
+            collector.terminate()
+            collector.wait(TIMEOUT_SECONDS)
+    scenario.cluster.restart_node(0)
+
+
 def crash_running_capture(scenario):
     first_second = int(time.time()) - 5
     parts = [make_capture(first_second + part, 100)[len(PCAP_HEADER) * (part != 0):]
@@ -98,7 +114,8 @@ def collect_copy_without_spool(scenario):
 
 # The first release that can run each scenario. Its index is its feed, so only append to it.
 SCENARIOS = {crash_hdr_pipe: "0.2.0", stop_socket_before_session: "0.2.0",
-             crash_running_capture: "0.2.0", collect_copy_without_spool: "0.3.0"}
+             crash_running_capture: "0.2.0", collect_copy_without_spool: "0.3.0",
+             restart_socket_during_outage: "0.2.0"}
 
 
 def supports_scenario(version, scenario):

@@ -57,6 +57,11 @@ def test_packed_headers_of_a_socket_are_delivered_once(upgrade_scenario):
     check_single_delivery(scenario, 400, 0)
 
 
+def test_second_run_of_a_socket_is_no_copy_of_the_first(upgrade_scenario):
+    _, scenario = upgrade_scenario(spools.restart_socket_during_outage)
+    check_single_delivery(scenario, 300, 0)
+
+
 def test_saved_copy_of_a_delivered_capture_is_refused(upgrade_scenario):
     version, scenario = upgrade_scenario(spools.crash_running_capture)
     loss_count = int(version != "0.2.0")  # That release had no run marker.

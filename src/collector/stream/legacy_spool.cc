@@ -17,6 +17,8 @@ using Descriptor = wire::GroupDescriptor;
 // The aliases of a running capture: of all captures, of its first timestamp, and of this run only.
 constexpr int kCaptureAliasIndex = 1;
 constexpr int kOwnAliasIndex = 2;
+// What all sockets have at kCaptureAliasIndex. No file is a copy of one.
+constexpr std::uint64_t kSocketAlias = 0;
 // A running capture can begin this long before its collector.
 constexpr CaptureTime kMaxPacketAge = 60 * kMicrosecondsPerSecond;
 
@@ -121,7 +123,7 @@ class LegacyRunImporter {
 
   Result<bool> has_copy(const Descriptor& frame, const std::optional<TimeRange>& period) {
     const auto& aliases = frame.annotations().stream_input().aliases();
-    if (aliases.size() > kOwnAliasIndex) {
+    if (aliases.size() > kOwnAliasIndex && aliases[kCaptureAliasIndex] != kSocketAlias) {
       TRAFMAT_ASSIGN(const Lookup capture, fetch_newest_cursor(aliases[kCaptureAliasIndex]));
       TRAFMAT_ASSIGN(const Lookup own, fetch_newest_cursor(aliases[kOwnAliasIndex]));
       if (capture.cursor != own.cursor) {
