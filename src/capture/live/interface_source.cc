@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <future>
 #include <thread>
 #include <vector>
 
@@ -211,12 +212,16 @@ Result<std::unique_ptr<RecordSource>> open_interface_source(const std::string& n
                                                             const DecodeOptions& options,
                                                             RingLayout layout) {
   TRAFMAT_ASSIGN(NetworkInterface interface, NetworkInterface::open_for_capture(name));
+  // As with closing, the kernel waits for an RCU grace period for each ring.
+  std::vector<std::future<Result<PacketRing>>> futures(layout.ring_count);
+  for (auto& future : futures) {
+    future = std::async(std::launch::async, PacketRing::open_socket, interface.get_index(),
+                        layout.ring_bytes / PacketRing::kBlockBytes);
+  }
   std::vector<PacketRing> rings;
   std::optional<std::uint16_t> group_id;
-  while (rings.size() < layout.ring_count) {
-    TRAFMAT_ASSIGN(PacketRing ring,
-                   PacketRing::open_socket(interface.get_index(),
-                                           layout.ring_bytes / PacketRing::kBlockBytes));
+  for (auto& future : futures) {
+    TRAFMAT_ASSIGN(PacketRing ring, future.get());
     TRAFMAT_ASSIGN(group_id, ring.join_group(group_id));
     rings.push_back(std::move(ring));
   }
