@@ -6,11 +6,14 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <chrono>
+#include <utility>
 
 #include "capture/files/verified_source.h"
 #include "capture/live/interface_source.h"
 #include "capture/live/network_interface.h"
 #include "capture/sampling/udp_listener.h"
+#include "common/clock.h"
 #include "common/process.h"
 
 namespace trafmat {
@@ -102,6 +105,11 @@ Result<std::unique_ptr<RecordSource>> open_unnamed_source(const Input& input, co
 }
 
 }  // namespace
+
+bool is_recent_capture_time(CaptureTime time) {
+  constexpr std::chrono::microseconds kMaxAge = std::chrono::minutes(1);
+  return time != 0 && std::cmp_greater_equal(time, get_unix_micros() - kMaxAge.count());
+}
 
 Error prefix_input_error(const std::string& name, const Error& error) {
   return error.message.starts_with(name + ": ")

@@ -52,6 +52,9 @@ struct ListedContent {
   std::int64_t max_watermark = 0;  // That of the listing's last input.
 };
 
+// Returns whether a packet is so new that its capture program is presumed to be running.
+[[nodiscard]] bool is_recent_capture_time(CaptureTime time);
+
 // Makes the message begin with `name`, unless it does.
 [[nodiscard]] Error prefix_input_error(const std::string& name, const Error& error);
 
@@ -99,6 +102,8 @@ struct Input {
   // Whether packets may be missing before this input. The first record that is sent, unless it
   // continues the input's own ledger entry, then states the time since the feed's last packet.
   bool follows_unobserved_time = false;
+  // Of a followed file. Its ambiguous records are then a stated loss, and the others are sent.
+  bool is_running_capture = false;
 };
 
 }  // namespace trafmat

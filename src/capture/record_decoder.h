@@ -17,6 +17,8 @@ namespace trafmat {
 struct DecodedInputTraits {
   bool is_socket = false;
   bool is_stream = false;  // Anything but a regular file.
+  // Whether it is the rest of a spooled stream, which then states no loss of its own.
+  bool continues_stream = false;
   bool is_replay = false;  // Whether records that equal earlier ones count again.
 };
 

@@ -157,6 +157,9 @@ std::optional<InputOutcome> InputCollector::find_collected_file(const Input& inp
         has_samples(input.format) ? 0 : entry->totals.recorded_loss.packet_count;
     return outcome;
   }
+  if (ledger_->is_contained_file(file.status)) {
+    return outcome;
+  }
   if (file.status.change_time > ledger_->get_watermark(make_watermark_key(get_parent_path(file))) ||
       ledger_->is_refused_file(file.status)) {
     return std::nullopt;
@@ -229,6 +232,7 @@ Result<InputOutcome> InputCollector::send_file(const Input& input) {
   config.description.verified_prefix = std::move(*verified_prefix);
   const ByteSpan head = as_byte_span(input.listed_file->head);
   config.description.file = *file;
+  config.description.is_live = input.is_running_capture;
   config.description.has_random_statuses = config.description.is_hdr &&
                                            find_compression_by_signature(head) == nullptr &&
                                            is_shredded_content(head);
@@ -272,6 +276,9 @@ Result<InputOutcome> InputCollector::send_stream(const StreamDelivery& delivery)
   config.follows_unobserved_time = delivery.is_live;
   if (delivery.is_live) {
     config.description.clock_offset = delivery.clock_offset;
+  }
+  if (!delivery.is_recovered) {
+    config.description.session_time = session_time_;
   }
   if (delivery.input.is_live() && !delivery.is_recovered) {
     config.session_time = session_time_;

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "capture/input.h"
@@ -65,6 +66,7 @@ InputSender::InputSender(InputSenderConfig config, RecordSource& source, RecordD
   entry_end_ = admission_.get_record_count();
   decoder_.begin_input({.is_socket = config_.description.has_receive_times,
                         .is_stream = !is_file(),
+                        .continues_stream = config_.description.continued_entry_id != 0,
                         .is_replay = config_.policy == OverlapPolicy::kReplay ||
                                      config_.policy == OverlapPolicy::kAppend});
 }
@@ -131,7 +133,8 @@ void InputSender::admit_records(const RecordBatch& batch) {
   // After a backward step of the clock, the records' times no longer show when they were received.
   if (config_.session_time &&
       (batch.is_idle() || config_.get_time() < *config_.session_time ||
-       (batch.get_record_count() != 0 && get_period(batch).begin >= *config_.session_time))) {
+       (batch.get_record_count() != 0 &&
+        get_period(batch).begin >= *config_.session_time + kMaxArrivalDelay))) {
     admission_.begin_exclusive_period();
     config_.session_time.reset();
   }
@@ -334,11 +337,21 @@ void InputSender::limit_window() {
 
 std::uint64_t InputSender::measure_unobserved_time(CaptureTime first_time) const {
   const CaptureTime previous_time = ledger_.get_max_capture_time(first_time);
-  if (previous_time != 0) {
-    return std::max<CaptureTime>(first_time - previous_time, 1);
+  if (ledger_.get_max_capture_time() == 0) {
+    return 0;
   }
-  // The feed is empty, or the clock was set back.
-  return ledger_.get_max_capture_time() != 0 ? 1 : 0;
+  CaptureTime duration = previous_time != 0 ? first_time - previous_time : 0;
+  // The previous collector can have had another clock. Either measure can be too short.
+  const auto entries = ledger_.get_entries() | std::views::values;
+  if (const auto newest = std::ranges::max_element(entries, {}, &LedgerEntry::revision);
+      newest != entries.end()) {
+    const CaptureTime end =
+        (*newest)->convert_range((*newest)->get_period(), config_.description.clock_offset).end;
+    if (config_.description.clock_offset && (*newest)->clock_offset && end < first_time) {
+      duration = std::max(duration, first_time - end);
+    }
+  }
+  return std::max<CaptureTime>(duration, 1);
 }
 
 void InputSender::add_trailing_loss() {

@@ -374,6 +374,28 @@ TEST_P(SampleStreamTest, CrashWhoseRecordsAreGoneStatesNoFalseNumber) {
   }
 }
 
+TEST_P(SampleStreamTest, SpooledRestOfAStreamStatesTheLossOfItsDecoderState) {
+  ASSERT_OK(feed_.read_records(make_records(0, 100, 0), kPipe, 0, 1));
+  feed_.restart_process();
+  ASSERT_OK(
+      feed_.read_records(make_records(110, 200, 1), {.is_stream = true, .continues_stream = true}));
+  EXPECT_EQ(feed_.loss, (PacketLoss{0, 1}));
+}
+
+TEST(IpfixStreamTest, ReplacementDoesNotSendTheHeldRecordsOfAnUnclosedStream) {
+  const auto make_record = [](std::uint32_t sequence, const std::string& sets) {
+    return std::vector<Record>{
+        {make_udp_packet(make_ipfix_message(sequence, sets)), kStartTime + sequence}};
+  };
+  const std::string data = make_ipfix_set(256, "x" + make_ipv4_header(1, 9));
+  Feed feed(InputFormat::kIpfix);
+  ASSERT_OK(feed.read_records(
+      make_record(0, make_ipfix_set(2, encode_u16({256, 2, 82, 1, 313, 20})) + data), kSocket));
+  feed.restart_process();
+  ASSERT_OK(feed.read_records(make_record(1, make_ipfix_configuration(kRate) + data), kSocket));
+  EXPECT_EQ(feed.samples.size(), 1U);
+}
+
 TEST_P(SampleStreamTest, SteadyStreamAndRerunWriteNoSnapshot) {
   const std::vector<Record> records = make_records(0, 1000, 0);
   ASSERT_OK(feed_.read_records(records, kPipe, 0, 1));

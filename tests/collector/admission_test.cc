@@ -366,11 +366,52 @@ TEST(AdmissionTest, InterfaceDiscardsOnlyThePeriodOfAnotherHostBeforeItsSession)
   description.clock_offset = {5000, 20};
   Admission second(ledger, description);
 
-  EXPECT_EQ(decide_period(second, 5120), Action::kDiscard);
-  EXPECT_EQ(decide_period(second, 5121), Action::kSend);
+  EXPECT_EQ(decide_period(second, 5120 + kMaxArrivalDelay), Action::kDiscard);
+  EXPECT_EQ(decide_period(second, 5121 + kMaxArrivalDelay), Action::kSend);
   second.begin_exclusive_period();
   EXPECT_EQ(decide_period(second, 5000), Action::kSend);
   EXPECT_EQ(ledger.find_entry(second.get_entry_id())->chain.record_count, 30U);
+}
+
+// Returns the number of records that are sent.
+std::uint64_t admit_whole_stream(InputLedger& ledger, const InputDescription& description,
+                                 const Keys& keys) {
+  Admission admission(ledger, description);
+  admission.add_keys(keys);
+  admission.end_input(true);
+  std::uint64_t sent_count = 0;
+  for (Decision decision = admission.get_decision(); decision.action != Action::kNeedsRecords;
+       decision = admission.get_decision()) {
+    if (decision.action == Action::kNeedsEarlierKeys) {
+      admission.set_earlier_keys_unavailable();
+      continue;
+    }
+    sent_count += decision.action == Action::kSend ? decision.record_count : 0;
+    admission.advance_entry(decision.record_count);
+  }
+  admission.close_entry();
+  return sent_count;
+}
+
+TEST(AdmissionTest, SecondRunningCaptureWithOtherTimestampsAddsNoDuplicate) {
+  InputLedger ledger(AdmissionDriver::kCursorKey);
+  const InputDescription description{.is_live = true, .clock_offset = ClockOffset{0, 20}};
+  ASSERT_EQ(admit_whole_stream(ledger, description, make_keys(0, 1000)), 1000U);
+  const Keys later_keys = generate_keys(
+      500, 1500, 1, [](std::size_t index) { return make_key((100 * index) + 3, index); });
+
+  EXPECT_EQ(admit_whole_stream(ledger, description, later_keys), 500U);
+}
+
+TEST(AdmissionTest, SkewOfTwoLeadersNeitherHidesAnOverlapNorDiscardsLaterPackets) {
+  InputLedger ledger(AdmissionDriver::kCursorKey);
+  InputDescription description{.is_live = true, .clock_offset = ClockOffset{-150'000, 20}};
+  ASSERT_EQ(admit_whole_stream(ledger, description, make_keys(0, 1000)), 1000U);
+  description.clock_offset = {0, 20};
+  description.session_time = kEpoch + 100'000;
+
+  EXPECT_TRUE(ledger.overlaps_other_input(1, {kEpoch, kEpoch + 100}, description.clock_offset));
+  EXPECT_EQ(admit_whole_stream(ledger, description, make_keys(1001, 3000)), 1999U);
 }
 
 TEST(AdmissionTest, VerifiedPrefixReplacesItsLegacyEntry) {

@@ -263,6 +263,15 @@ TEST_F(InputSenderTest, UnobservedTimeIsStatedUnlessTheInputContinuesItsEntry) {
   EXPECT_EQ(feed_.loss, (PacketLoss{.unobserved_microseconds = 501 * kPacketInterval}));
 }
 
+TEST_F(InputSenderTest, UnobservedTimeIncludesTheOffsetOfAClockThatIsBehind) {
+  InputSenderConfig config{.description = {.is_live = true, .clock_offset = ClockOffset{}},
+                           .follows_unobserved_time = true};
+  ASSERT_OK(send_stream(Capture::make_range(1000, 1100), config));
+  config.description.clock_offset = {-2000 * std::int64_t{kPacketInterval}};
+  ASSERT_OK(send_stream(Capture::make_range(0, 100), config));
+  EXPECT_EQ(feed_.loss, (PacketLoss{.unobserved_microseconds = 901 * kPacketInterval}));
+}
+
 TEST_F(InputSenderTest, LiveInputDiscardsAmbiguousRecordsWithOneLoss) {
   ASSERT_OK(send_stream(Capture::make_range(0, 9000)));
   const InputOutcome outcome =

@@ -8,13 +8,14 @@ import os
 import signal
 import struct
 import subprocess
+import time
 
 import pytest
 from harness.collection import open_collector, run_collect
 from harness.processes import TIMEOUT_SECONDS, wait_until
 from system.test_rotated_files import (  # noqa: F401
-    FILE_HEADER, cluster, directory, get_feed_status, make_capture, make_records, pause_process,
-    wait_for_counts, wait_for_gap, write_idle_file)
+    FILE_HEADER, cluster, directory, get_feed_status, make_capture, make_record, make_records,
+    pause_process, wait_for_counts, wait_for_gap, write_idle_file)
 
 MODIFICATION_TIMES = itertools.count(1)
 
@@ -310,3 +311,50 @@ def test_archived_capture_with_the_stem_of_a_collected_one_is_stated(
             (directory / "0.pcap").unlink()
             write_idle_file(directory / "2.pcap", make_capture(2))
         assert wait_for_counts(cluster, 200, 0)["unobserved_seconds"] > 0
+
+
+def test_partial_upload_beside_its_compressed_version_blocks_no_later_file(
+        cluster, directory):  # noqa: F811
+    """A packet after the cut has an earlier timestamp, so no comparison could prove the prefix."""
+    records = [make_record(100 * index - (250 if index == 2000 else 0), index)
+               for index in range(4000)]
+    write_idle_file(directory / "0.pcap", FILE_HEADER + b"".join(records[:2000]))
+    run_collect(cluster, directory)
+    write_idle_file(directory / "0.pcap.gz", gzip.compress(FILE_HEADER + b"".join(records)))
+    run_collect(cluster, directory)
+    write_idle_file(directory / "1.pcap", make_capture(40))
+
+    run_collect(cluster, directory)
+
+    wait_for_counts(cluster, 4100, 0)
+
+
+def test_running_capture_that_overlaps_a_pipe_loses_only_the_common_period(
+        cluster, directory):  # noqa: F811
+    start_time = int((time.time() - 1_700_000_000 - 10) * 10**6)
+
+    def make_running_capture(indexes, delay):
+        return FILE_HEADER + b"".join(
+            make_record(start_time + 10_000 * index - delay, index) for index in indexes)
+
+    with open_collector(cluster, "-") as collector:
+        collector.communicate(make_running_capture(range(100), 0), timeout=TIMEOUT_SECONDS)
+    with open_collector(cluster, "--follow", directory):
+        (directory / "0.pcap").write_bytes(make_running_capture(range(50, 200), 3))
+        wait_for_counts(cluster, 200, 1)
+
+
+def test_refused_file_is_a_loss_while_it_keeps_growing(cluster, directory, tmp_path):  # noqa: F811
+    (tmp_path / "first.pcap").write_bytes(FILE_HEADER + make_records(0, 5000))
+    run_collect(cluster, tmp_path / "first.pcap")
+    (tmp_path / "first.pcap").unlink()
+    indexes = itertools.count(6000)
+    with (open_collector(cluster, "--follow", directory),
+          open(directory / "0.pcap", "wb", buffering=0) as file):
+        file.write(FILE_HEADER + make_records(2000, 6000))
+
+        def append_record_and_get_losses():
+            file.write(make_record(100 * (index := next(indexes)), index))
+            return get_feed_status(cluster, 5000)["unknown_losses"]
+
+        assert wait_until(append_record_and_get_losses) == 1

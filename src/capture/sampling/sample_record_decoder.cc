@@ -24,6 +24,7 @@ constexpr std::size_t kFinalRecentCount = 4096;
 constexpr CaptureTime kExporterTimeout = kMicrosecondsPerSecond * 24 * 3600;
 // How long a socket waits for the datagrams that would fill a gap, or show the size of a drop.
 constexpr CaptureTime kGapTimeout = kMicrosecondsPerSecond / 10;
+constexpr CaptureTime kTimeoutCheckInterval = kGapTimeout / 10;
 
 // Identifies a captured record in every file format and at every snapshot length.
 struct RecordIdentity {
@@ -153,7 +154,8 @@ class SampleRecordDecoder final : public RecordDecoder {
     do {
       input_.ignored_packet_count += state_.stream.decode_record(packets[count++], batch) ? 0 : 1;
     } while (count < packets.size() && !decoder.has_loss() && !decoder.has_final_refusal() &&
-             !(traits_.is_socket && packets[count].timestamp != packets.front().timestamp));
+             !(traits_.is_socket &&
+               packets[count].timestamp - packets.front().timestamp >= kTimeoutCheckInterval));
     if (decoder.has_final_refusal()) {
       TRAFMAT_TRY(check_refusal());
     }
@@ -194,7 +196,7 @@ class SampleRecordDecoder final : public RecordDecoder {
 
   Status advance_time(CaptureTime now, HeaderBatch& batch) override {
     // The unsigned difference is large after a backward clock step.
-    if (!traits_.is_socket || now - input_.check_time < kGapTimeout / 10) {
+    if (!traits_.is_socket || now - input_.check_time < kTimeoutCheckInterval) {
       return {};
     }
     input_.check_time = now;
@@ -316,7 +318,10 @@ class SampleRecordDecoder final : public RecordDecoder {
       state_.stream.reassembler = {};
       // A pending loss is in the commit that followed the snapshot, or else lies within this one.
       std::ignore = get_decoder().take_loss();
-      batch.loss.unknown_loss_count += state_.is_of_stream ? 0 : 1;
+      // The feed or a spool can have the held samples, so they are part of that loss.
+      get_decoder().discard_held_samples();
+      // An unclosed stream states the loss itself.
+      batch.loss.unknown_loss_count += state_.is_of_stream && !traits_.continues_stream ? 0 : 1;
       state_.has_changed = true;
     }
     std::optional<DatagramStream> skipped = std::exchange(state_.skipped_stream, std::nullopt);

@@ -11,7 +11,6 @@
 #include <utility>
 
 #include "capture/decoding/ip_packet.h"
-#include "common/clock.h"
 #include "common/text.h"
 
 namespace trafmat {
@@ -93,18 +92,26 @@ class UdpListener final : public RecordSource {
   Status receive_datagrams() {
     packets_.clear();
     is_drained_ = false;
-    const CaptureTime time = get_unix_micros();
     std::size_t offset = 0;
     for (last_read_count_ = 0; last_read_count_ < kMaxDatagramsPerRead && offset < kBatchBytes;
          ++last_read_count_) {
       SocketAddress source{};
-      socklen_t source_size = sizeof(source);
-      const ssize_t size = recvfrom(socket_.get(), &buffer_[offset + kHeaderBytes],
-                                    kMaxDatagramBytes, MSG_DONTWAIT, &source.generic, &source_size);
+      iovec payload{&buffer_[offset + kHeaderBytes], kMaxDatagramBytes};
+      alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(timeval))> control{};
+      msghdr message{.msg_name = &source,
+                     .msg_namelen = sizeof(source),
+                     .msg_iov = &payload,
+                     .msg_iovlen = 1,
+                     .msg_control = control.data(),
+                     .msg_controllen = control.size()};
+      const ssize_t size = recvmsg(socket_.get(), &message, MSG_DONTWAIT);
       if (size < 0) {
         is_drained_ = true;
-        return errno == EAGAIN ? Status{} : make_system_error(errno, "recvfrom");
+        return errno == EAGAIN ? Status{} : make_system_error(errno, "recvmsg");
       }
+      // The time of arrival, not of this read, shows whether another collector can have it too.
+      const auto arrival = load_unaligned<timeval>(control.data() + CMSG_LEN(0));
+      const CaptureTime time = (arrival.tv_sec * kMicrosecondsPerSecond) + arrival.tv_usec;
       const IpAddress sender = source.get_ip_address();
       if (senders_.empty() || std::ranges::any_of(senders_, [&](const IpNetwork& network) {
             return network.contains_address(sender);
@@ -185,6 +192,7 @@ Result<std::unique_ptr<RecordSource>> open_udp_listener(std::string_view address
     return setsockopt(descriptor.get(), level, name, &value, sizeof(value)) == 0;
   };
   if (descriptor.get() < 0 || !set_option(SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes) ||
+      !set_option(SOL_SOCKET, SO_TIMESTAMP, 1) ||
       (local.generic.sa_family == AF_INET6 && !set_option(IPPROTO_IPV6, IPV6_V6ONLY, 0)) ||
       bind(descriptor.get(), &local.generic, sizeof(local)) != 0) {
     return make_system_error(errno, "cannot listen");

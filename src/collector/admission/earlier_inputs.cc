@@ -17,20 +17,28 @@ std::span<const RecordKey> EarlierInput::find_equal_keys(const RecordKey& key) c
 EarlierInputs::EarlierInputs(const InputLedger& ledger, const InputDescription& description)
     : is_hdr_(description.is_hdr), cut_width_(ledger.get_cut_width()) {
   inputs_.reserve(ledger.get_entries().size());
-  const bool compares_keys = !description.has_receive_times;
   for (const auto& [id, entry] : ledger.get_entries()) {
     if (entry->is_hdr != is_hdr_) {
       continue;
     }
+    // Two running captures give one packet different times, so unequal keys prove nothing.
+    const bool is_concurrent = description.is_live && entry->clock_offset.has_value();
+    const bool compares_keys = !description.has_receive_times && !is_concurrent;
     inputs_.push_back({entry, compares_keys ? ledger.find_boundary_keys(id) : nullptr,
                        compares_keys && !entry->chain.prefix_digests.empty() &&
                            entry->chain.record_count <= Admission::kMaxComparedKeyCount});
+    const CaptureTime period_end = entry->get_period().end;
     for (const auto& [interface, ranges] : entry->ranges) {
-      for (const TimeRange& range : ranges.get_ranges()) {
-        // A pipe's times can be those of either clock.
+      for (TimeRange range : ranges.get_ranges()) {
+        if (is_concurrent && description.has_receive_times &&
+            (!entry->is_closed || range.end < period_end)) {
+          range.end += kMaxArrivalDelay;
+        }
+        // A pipe's times can be those of either clock, and the leaders' clocks can differ.
         ranges_.push_back({range, interface, &inputs_.back()});
-        if (const TimeRange converted = entry->convert_range(range, description.clock_offset);
-            converted != range) {
+        TimeRange converted = entry->convert_range(range, description.clock_offset);
+        converted.end = std::min(converted.end, description.session_time);
+        if (!converted.is_empty() && converted != range) {
           ranges_.push_back({converted, interface, &inputs_.back(), true});
         }
       }

@@ -58,6 +58,15 @@ void EntryWriter::update_entry(const InputSummary& summary, const InputTotals& t
     entry_id_ = ledger_.choose_entry_id(summary.get_first_key(),
                                         has_unique_keys ? 0 : description_.stream_id);
   }
+  if (const LedgerEntry* shorter = ledger_.find_entry(entry_id_);
+      shorter != nullptr && shorter->is_closed && description_.file) {
+    for (const FileIdentity& file : shorter->files) {
+      if (file.path != description_.file->path && file.status.id != description_.file->status.id &&
+          file.status.size != UINT64_MAX) {
+        ledger_.record_contained_file(file.status);
+      }
+    }
+  }
   LedgerEntry entry{.id = entry_id_,
                     .is_hdr = description_.is_hdr,
                     .first_key = summary.get_first_key(),

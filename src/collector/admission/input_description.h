@@ -8,6 +8,9 @@
 
 namespace trafmat {
 
+// One collector can receive a packet this much later than another.
+inline constexpr CaptureTime kMaxArrivalDelay = kMicrosecondsPerSecond / 20;
+
 // What happens to records that are proven neither present nor absent.
 enum class OverlapPolicy : std::uint8_t {
   kDefault,  // Refused, except the few that adjoining files of one directory share: those are sent.
@@ -26,7 +29,8 @@ struct VerifiedPrefix {
 struct InputDescription {
   bool is_hdr = false;
   // Whether the records cannot be read again later, so that ambiguous ones are discarded instead of
-  // refused: an interface, a socket, a live pipe, or chunks from a spool.
+  // refused: an interface, a socket, a live pipe, chunks from a spool, or the followed file of a
+  // running capture, which must not wait for a decision of its operator.
   bool is_live = false;
   // Whether the collector took the times itself, so that keys identify no packet in another input:
   // an interface or a socket.
@@ -34,6 +38,8 @@ struct InputDescription {
   bool has_random_statuses = false;  // Of a .hdr file: is_shredded_content() of its first bytes.
   std::optional<FileIdentity> file;  // When it was opened. Absent for a stream.
   std::uint64_t stream_id = 0;       // Stored in the entry.
+  // When this collector fenced the others, by its own clock. They committed no later packet.
+  CaptureTime session_time = UINT64_MAX;
   std::optional<ClockOffset> clock_offset;  // Of a live input's host.
   // If the ledger has this entry, the first record directly follows the entry's last one.
   EntryId continued_entry_id = 0;

@@ -111,6 +111,8 @@ class DirectoryFollower {
     }
     TRAFMAT_ASSIGN(FileStatus status, input->read_status());
     input->has_successor = true;
+    input->is_running_capture =
+        !entry.head.is_hdr && is_recent_capture_time(entry.head.first_key.time);
     input->follows_unobserved_time = follows_unobserved_time;
     const auto may_grow = [&] {
       if (const Result<FileStatus> current = input->read_status(); current.ok()) {

@@ -274,7 +274,8 @@ void DirectoryTracker::update_pending_files(TimePoint now) {
 FollowStep DirectoryTracker::take_step(InputLedger& ledger, TimePoint now, bool is_stopping) {
   if (is_stopping) {
     for (const FilePtr& file : pending_files_) {
-      if (file->is_removed && file->is_pending() && !file->has_usable_copy()) {
+      if (file->is_refused() ||
+          (file->is_removed && file->is_pending() && !file->has_usable_copy())) {
         resolve_file(*file, ledger);
       }
     }
@@ -294,6 +295,7 @@ FollowStep DirectoryTracker::take_step(InputLedger& ledger, TimePoint now, bool 
     step_.error = Error{ErrorCode::kInvalidArgument, selection.file->entry.head.fingerprint};
   } else if (selection.action == Action::kRead) {
     current_ = selection.file;
+    current_->selection_time = now;
     step_.file = current_->entry;
     const bool follows_removed_file = std::any_of(
         pending_files_.begin(), std::ranges::find(pending_files_, current_),
@@ -428,9 +430,12 @@ DirectoryTracker::Action DirectoryTracker::choose_action(const File& file, TimeP
   // No restart can tell that packets are missing before a later file, so the loss must precede it.
   if (file.is_refused()) {
     if (!is_idle) {
-      return Action::kWait;
+      return now - file.selection_time >= kIdleTimeout ? Action::kResolve : Action::kWait;
     }
     return file.is_unread() ? Action::kRead : Action::kResolve;
+  }
+  if (file.has_stated_refusal && !is_idle) {
+    return Action::kSkip;
   }
   if (file.is_unread()) {
     if (file.overwritten_size == file.entry.status.size && writer != WriterState::kClosed &&
@@ -467,7 +472,8 @@ bool DirectoryTracker::has_later_capture(const File& file) const {
 }
 
 void DirectoryTracker::resolve_file(File& file, InputLedger& ledger) {
-  if (file.is_unread()) {
+  file.has_stated_refusal = file.is_refused();
+  if (file.is_unread() && !file.is_refused()) {
     resolve_removal(file, ledger);
   } else {
     resolve_failure(file, ledger);

@@ -83,7 +83,9 @@ class DirectoryTracker {
     std::uint64_t first_listing = 0;
     std::uint64_t last_listing = 0;
     std::optional<std::uint64_t> max_content_size;
-    TimePoint change_time;        // When a listing showed its last change, or its removal.
+    TimePoint change_time;     // When a listing showed its last change, or its removal.
+    TimePoint selection_time;  // Of its last read.
+    bool has_stated_refusal = false;
     bool is_unannounced = false;  // No event preceded it, so its predecessor can be missing.
     bool is_removed = false;
     bool was_removed_first = false;  // Before its capture was collected.

@@ -167,8 +167,14 @@ struct InputLedger::State {
 
   [[nodiscard]] std::uint64_t compute_file_mark(std::string_view kind,
                                                 const FileStatus& status) const {
-    return table.compute_key(
-        fmt::format("{} {} {} {}", kind, status.id.inode, status.size, status.modification_time));
+    return table.compute_key(fmt::format("{} {} {} {} {}", kind, status.id.inode,
+                                         status.id.get_birth_time(), status.size,
+                                         status.modification_time));
+  }
+
+  [[nodiscard]] bool has_file_mark(std::string_view kind, const FileStatus& status) const {
+    return !refusals.ids().empty() &&
+           std::ranges::count(refusals.ids(), compute_file_mark(kind, status)) != 0;
   }
 
   // Returns whether any of them is new.
@@ -355,7 +361,8 @@ bool InputLedger::overlaps_other_input(EntryId id, const TimeRange& period,
     }
     for (const auto& [interface, ranges] : entry->ranges) {
       for (const TimeRange& range : ranges.get_ranges()) {
-        if (entry->convert_range(range, offset).intersects(period)) {
+        // The offsets can be those to two leaders with different clocks.
+        if (range.intersects(period) || entry->convert_range(range, offset).intersects(period)) {
           return true;
         }
       }
@@ -485,10 +492,15 @@ void InputLedger::record_accepted_file(const FileStatus& status) {
 }
 
 bool InputLedger::is_refused_file(const FileStatus& status) const {
-  const auto has_mark = [&](std::string_view kind) {
-    return std::ranges::count(state_->refusals.ids(), state_->compute_file_mark(kind, status)) != 0;
-  };
-  return !state_->refusals.ids().empty() && has_mark("refused") && !has_mark("accepted");
+  return state_->has_file_mark("refused", status) && !state_->has_file_mark("accepted", status);
+}
+
+void InputLedger::record_contained_file(const FileStatus& status) {
+  std::ignore = record_refusal(state_->compute_file_mark("contained", status));
+}
+
+bool InputLedger::is_contained_file(const FileStatus& status) const {
+  return state_->has_file_mark("contained", status);
 }
 
 bool InputLedger::has_imported_legacy_inputs() const { return state_->has_imported_legacy_inputs; }

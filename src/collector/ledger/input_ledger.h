@@ -103,6 +103,10 @@ class InputLedger {
   void record_accepted_file(const FileStatus& status);
   [[nodiscard]] bool is_refused_file(const FileStatus& status) const;
 
+  // A version of a file whose entry another file has continued, such as the rest of an upload.
+  void record_contained_file(const FileStatus& status);
+  [[nodiscard]] bool is_contained_file(const FileStatus& status) const;
+
   // Whether the inputs of release 0.3.0 and earlier have been imported.
   [[nodiscard]] bool has_imported_legacy_inputs() const;
   void mark_legacy_inputs_imported();

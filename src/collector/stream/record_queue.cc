@@ -16,14 +16,8 @@ constexpr Duration kSpoolRetryInterval = std::chrono::seconds(1);
 constexpr Duration kStatisticsInterval = std::chrono::milliseconds(200);
 // Longer than the writer's, which can count the samples that it drops.
 constexpr Duration kStallTimeout = std::chrono::milliseconds(1500);
-// A pipe whose first packet is newer than this comes from a running capture program.
-constexpr std::chrono::microseconds kMaxLivePacketAge = std::chrono::minutes(1);
 // How far a pipe is read ahead of a consumer that keeps up.
 constexpr std::uint64_t kPipeReadAheadBytes = std::uint64_t{8} << 20;
-
-bool is_recent(CaptureTime time) {
-  return time != 0 && std::cmp_greater_equal(time, get_unix_micros() - kMaxLivePacketAge.count());
-}
 
 }  // namespace
 
@@ -143,7 +137,9 @@ void RecordQueue::add_batch(const RecordBatch& batch) {
   const std::uint64_t byte_count = queued.buffer.get_bytes().size();
   const std::lock_guard lock(mutex_);
   if (!is_live_ && queued.record_count != 0) {
-    is_live_ = !batch.packets.empty() && is_recent(batch.packets.front().timestamp);
+    // On a quiet link, the first packet can have waited in the capture program's buffer.
+    is_live_ = !batch.packets.empty() && (is_recent_capture_time(batch.packets.front().timestamp) ||
+                                          is_recent_capture_time(batch.packets.back().timestamp));
   }
   status_.read_record_count += queued.record_count;
   status_.queued_record_count += queued.record_count;
