@@ -85,3 +85,22 @@ A script ran 30 random sequences of four piped captures each, at up to 750,000 p
 collector, SIGKILL for the node at random times, buffers of 2 or 576 MiB, and spools of 3 MiB or 16 GiB. In all 30, the feed
 had one unknown loss for each killed collector, no packet was missing without a kill, and collecting the saved copies
 afterward gave exactly the packets that were written.
+
+## What an independent tester (a model) found
+
+| Symptom | Cause | Change | Before | After |
+|---|---|---|---|---|
+| A refusal of the decoder deleted the spool | Only the delivery of an earlier run's chunks knew `needs_option`. | The stream stays open, and its chunks stay. | 1,510 of 7,001 samples | 7,001 |
+| The same for IPFIX without a rate | Records advance the position while the decoder holds their samples, and a refusal drops those. | A refusal discards the updates that no frame has taken, as a crash would. | 1,010 of 7,000 | 7,000 |
+| Spooled sFlow thinned the next interface | One `Resampler` served all inputs, and a chunk lacked `--sampling-rate`. | The chunk has the option, and each spooled stream resets the rate. | 5 of 4,820 packets | 4,810 of 4,810 |
+| A blocked `tcpdump` dropped packets silently | Nothing recorded the pause. | It is unobserved time. | 0 s | 13.1 s in an outage of 15 s |
+| The second run of a 0.3.0 socket was taken for a copy | All sockets had the capture alias 0. | That alias identifies no copy. | 150 of 300 samples | 300 |
+| A restart on an interface raised the alert | Each of 32 rings waited for its own RCU grace period. | The rings open concurrently. | 1.07 to 1.17 s | 0.15 to 0.30 s |
+
+A refusal keeps the spool only if the stream has a chunk file. Otherwise a healthy collector would spool the arbitrary part of a
+pipe that it had read ahead, after a gap, and the saved copy could no longer resume it.
+
+The tester proposed the liveness of a pipe, a first packet of the last minute, as the condition for stating its pauses. Then
+`cat` of a large capture that was just saved would raise the alert, because the cluster is slower than `cat`. The condition is a
+packet from after the collector's start, which no saved capture has. A capture host whose clock is behind only delays the
+statement, unless the pipe ends within that offset of its start. The pause is an upper bound, because the capture's own buffer covers its beginning.

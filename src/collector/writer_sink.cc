@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <random>
+#include <tuple>
 #include <utility>
 
 #include "capture/status_counts.h"
@@ -41,7 +42,10 @@ BatchMetadata make_batch_metadata(const FeedCommit& commit, std::uint64_t stream
 }
 
 WriterSink::WriterSink(Runtime& runtime, SessionWriter& writer, std::uint32_t sampling_rate)
-    : runtime_(runtime), writer_(writer), resampler_(sampling_rate, std::random_device()()) {
+    : runtime_(runtime),
+      writer_(writer),
+      configured_rate_(sampling_rate),
+      resampler_(sampling_rate, std::random_device()()) {
   statistics_.resampling = resampler_.get_statistics();
 }
 
@@ -85,7 +89,7 @@ Status WriterSink::submit_commit(const FeedCommit& commit) {
 
 Status WriterSink::add_headers(std::span<const PacketHeader> headers, const BatchMetadata& metadata,
                                bool may_hold) {
-  const PacketLoss loss = has_unconverted_loss() ? PacketLoss{} : resampler_.take_loss();
+  const PacketLoss loss = resampler_.has_unconverted_loss() ? PacketLoss{} : resampler_.take_loss();
   if (!headers.empty() && (!loss.is_empty() || !pending_.following_loss.is_empty() ||
                            held_headers_.size() >= kMinFileBatchHeaderCount ||
                            !pending_.metadata.can_merge(metadata, /*has_later_headers=*/true))) {
@@ -102,14 +106,14 @@ Status WriterSink::add_headers(std::span<const PacketHeader> headers, const Batc
     return may_hold ? Status{} : submit_held_headers();
   }
   pending_.sampling_rate = get_sampling_rate();
-  if (!has_unconverted_loss() && writer_.try_amend_frame(pending_)) {
+  if (!resampler_.has_unconverted_loss() && writer_.try_amend_frame(pending_)) {
     clear_pending();
   }
   return {};
 }
 
 Status WriterSink::submit_pending() {
-  if (has_unconverted_loss()) {
+  if (resampler_.has_unconverted_loss()) {
     choose_sampling_rate(std::span(&min_sampling_rate_, min_sampling_rate_ != 0 ? 1 : 0));
     const std::lock_guard lock(mutex_);
     statistics_.resampling = resampler_.get_statistics();
@@ -145,6 +149,20 @@ Status WriterSink::state_open_streams() {
   return flush();
 }
 
+void WriterSink::discard_pending() {
+  clear_pending();
+  std::ignore = resampler_.take_loss();
+}
+
+Status WriterSink::reset_sampling_rate(std::uint32_t sampling_rate) {
+  TRAFMAT_TRY(submit_pending());
+  resampler_.reset_rate(sampling_rate != 0 ? sampling_rate : configured_rate_);
+  min_sampling_rate_ = 0;
+  const std::lock_guard lock(mutex_);
+  statistics_.resampling = resampler_.get_statistics();
+  return {};
+}
+
 Status WriterSink::select_stream(std::uint64_t stream_id, bool may_drop) {
   TRAFMAT_TRY(submit_held_headers());
   stream_id_ = stream_id;
@@ -169,17 +187,15 @@ SinkStatistics WriterSink::get_statistics() const {
 
 void WriterSink::choose_sampling_rate(std::span<const std::uint32_t> rates) {
   if (!resampler_.has_rate()) {
-    resampler_.choose_rate(rates, writer_.get_status().earlier_sampling_rate);
+    resampler_.choose_rate(rates, get_sampling_rate());
   }
 }
 
-bool WriterSink::has_unconverted_loss() const {
-  return !resampler_.has_rate() && resampler_.get_statistics().loss.packet_count != 0;
-}
-
 std::uint32_t WriterSink::get_sampling_rate() const {
-  return resampler_.has_rate() ? resampler_.get_statistics().sampling_rate
-                               : writer_.get_status().earlier_sampling_rate;
+  if (resampler_.has_rate()) {
+    return resampler_.get_statistics().sampling_rate;
+  }
+  return earlier_rate_ != 0 ? earlier_rate_ : writer_.get_status().earlier_sampling_rate;
 }
 
 Status WriterSink::submit_held_headers() {
@@ -192,7 +208,7 @@ Status WriterSink::submit_batch(std::span<const PacketHeader> headers) {
   AnnotatedBatch batch = std::move(pending_);
   clear_pending();
   batch.headers = headers;
-  batch.sampling_rate = get_sampling_rate();
+  batch.sampling_rate = earlier_rate_ = get_sampling_rate();
   const Duration stall_timeout = may_drop_ ? kStallTimeout : Duration::max();
   for (Status status; !(status = writer_.try_submit_annotated_batch(batch));) {
     if (status.error().code != ErrorCode::kOverloaded) {

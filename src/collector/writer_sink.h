@@ -36,6 +36,16 @@ class WriterSink final : public FeedSink {
   // Flushes, with a carrier header if that turns an open stream into a loss.
   Status state_open_streams();
 
+  // Forgets the losses and ledger updates that no frame has taken, as a crash would. The caller's
+  // ledger is then ahead of the feed's, so no further input may be sent.
+  void discard_pending();
+
+  // Submits what is pending. The commits that follow are converted to `sampling_rate` or, if it is
+  // 0, as by a new sink.
+  Status reset_sampling_rate(std::uint32_t sampling_rate = 0);
+  // That of the constructor.
+  [[nodiscard]] std::uint32_t get_configured_rate() const { return configured_rate_; }
+
   // The commits that follow are from the stream `stream_id`, so their frames can be spooled, or
   // from files if it is 0. If `may_drop` is set, they are dropped, and counted as lost, while the
   // buffer is full and the cluster acknowledges nothing.
@@ -53,7 +63,6 @@ class WriterSink final : public FeedSink {
   Status add_headers(std::span<const PacketHeader> headers, const BatchMetadata& metadata,
                      bool may_hold);
   void choose_sampling_rate(std::span<const std::uint32_t> rates);
-  [[nodiscard]] bool has_unconverted_loss() const;
   [[nodiscard]] std::uint32_t get_sampling_rate() const;
   Status submit_held_headers();
   Status submit_batch(std::span<const PacketHeader> headers);
@@ -61,7 +70,9 @@ class WriterSink final : public FeedSink {
 
   Runtime& runtime_;
   SessionWriter& writer_;
+  std::uint32_t configured_rate_;
   Resampler resampler_;
+  std::uint32_t earlier_rate_ = 0;  // If not 0, that of the last submitted batch.
   std::uint64_t stream_id_ = 0;
   bool may_drop_ = false;
 

@@ -12,6 +12,13 @@ void Resampler::choose_rate(std::span<const std::uint32_t> rates, std::uint32_t 
   }
 }
 
+void Resampler::reset_rate(std::uint32_t rate) {
+  statistics_.sampling_rate = get_statistics().sampling_rate;
+  statistics_.loss = taken_loss_;
+  wire_loss_ = {};
+  rate_ = rate;
+}
+
 Resampler::Step Resampler::resample(std::span<const PacketHeader> headers,
                                     std::span<const std::uint32_t> rates) {
   choose_rate(rates);
@@ -20,8 +27,9 @@ Resampler::Step Resampler::resample(std::span<const PacketHeader> headers,
     return {headers.size(), headers};
   }
   statistics_.is_sampled = true;
-  if (!rates.empty() &&
-      std::ranges::count(rates.first(headers.size()), rate_) == std::ssize(headers)) {
+  if (rates.empty()
+          ? rate_ == 1
+          : std::ranges::count(rates.first(headers.size()), rate_) == std::ssize(headers)) {
     statistics_.represented_packet_count +=
         std::uint64_t{rate_} *
         static_cast<std::uint64_t>(std::ranges::count_if(
@@ -56,9 +64,10 @@ PacketLoss Resampler::take_loss() {
 
 ResamplingStatistics Resampler::get_statistics() const {
   ResamplingStatistics statistics = statistics_;
-  statistics.sampling_rate = get_rate();
-  statistics.loss = wire_loss_;
-  statistics.loss.packet_count = (wire_loss_.packet_count + get_rate() - 1) / get_rate();
+  statistics.sampling_rate = has_rate() ? rate_ : statistics_.sampling_rate;
+  PacketLoss loss = wire_loss_;
+  loss.packet_count = (loss.packet_count + get_rate() - 1) / get_rate();
+  statistics.loss += loss;
   return statistics;
 }
 

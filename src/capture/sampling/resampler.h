@@ -45,12 +45,20 @@ class Resampler {
   // but above 1. No sample seen so far is then discarded, and a restart keeps a feed's rate.
   void choose_rate(std::span<const std::uint32_t> rates, std::uint32_t earlier_rate = 1);
 
+  // Continues as if constructed with `rate`, but keeps the statistics. A loss that take_loss() has
+  // not returned is discarded.
+  void reset_rate(std::uint32_t rate);
+
   // Converts a prefix of the non-empty `headers` to at most kMaxOutputCount headers. `rates` is as
   // HeaderBatch::sampling_rates. Unsampled headers are not copied.
   Step resample(std::span<const PacketHeader> headers, std::span<const std::uint32_t> rates);
 
   // `loss` is in packets on the wire.
   void add_loss(PacketLoss loss) { wire_loss_ += loss; }
+  // Whether packets are lost, but no rate converts them yet.
+  [[nodiscard]] bool has_unconverted_loss() const {
+    return !has_rate() && wire_loss_.packet_count != 0;
+  }
   // Returns the loss since the previous call in output headers. The total is rounded up.
   [[nodiscard]] PacketLoss take_loss();
 
@@ -63,7 +71,7 @@ class Resampler {
   std::uint32_t rate_;
   std::mt19937_64 random_;
   std::vector<PacketHeader> output_;
-  PacketLoss wire_loss_;
+  PacketLoss wire_loss_;  // Since the last reset_rate(). statistics_ has the earlier loss.
   PacketLoss taken_loss_;
   ResamplingStatistics statistics_;
 };

@@ -68,6 +68,7 @@ std::string serialize_chunk(const RecordChunk& chunk) {
   wire::RecordChunk message;
   store_input(chunk.input, message);
   message.set_is_live(chunk.is_live);
+  message.set_sampling_rate(chunk.sampling_rate);
   std::string batches;
   std::vector<PacketHeader> headers;
   std::vector<CapturedPacket> packets;
@@ -109,6 +110,7 @@ Result<RecordChunk> parse_chunk(std::string_view bytes) {
     return corrupt;
   }
   chunk.is_live = message.is_live();
+  chunk.sampling_rate = message.sampling_rate();
   const auto compute_sum = [](const auto& values) {
     return std::accumulate(values.begin(), values.end(), std::uint64_t{0});
   };

@@ -18,8 +18,9 @@ inline constexpr std::size_t kMaxChunkBytes = std::size_t{32} << 20;
 
 // Consecutive reads of a stream, with all that is needed to decode them.
 struct RecordChunk {
-  Input input;           // Only its name, kind, format and options.
-  bool is_live = false;  // See StreamDelivery.
+  Input input;                      // Only its name, kind, format and options.
+  bool is_live = false;             // See StreamDelivery.
+  std::uint32_t sampling_rate = 0;  // Of the command that read the records, as for Resampler.
   std::vector<RecordBuffer> batches;
 };
 

@@ -81,10 +81,10 @@ void RecordQueue::read_source() {
       continue;
     }
     batch.loss += std::exchange(loss, {});
+    batch.loss.unobserved_microseconds += take_unobserved_time(batch);
     // The rest of a pipe that is stopped because of a failure is lost, unless a successor has it.
     if (batch.is_end && source_stop_ && !config_.input.is_live()) {
-      if (const std::optional<Error> failure = config_.get_writer_status().failure;
-          failure && failure->code != ErrorCode::kFenced) {
+      if (const std::optional<Error> failure = find_stop_cause()) {
         batch.is_end = false;
         result = *failure;
       }
@@ -103,6 +103,14 @@ void RecordQueue::read_source() {
   compressor_wakeup_.notify_one();
   lock.unlock();
   source_.reset();
+}
+
+std::optional<Error> RecordQueue::find_stop_cause() const {
+  if (std::optional<Error> failure = config_.get_writer_status().failure) {
+    return failure->code != ErrorCode::kFenced ? failure : std::nullopt;
+  }
+  const std::lock_guard lock(mutex_);
+  return refusal_;
 }
 
 bool RecordQueue::wait_for_room() {
@@ -127,8 +135,19 @@ bool RecordQueue::wait_for_room() {
     if (is_live && !can_free_memory && Clock::now() >= consume_time_ + kStallTimeout) {
       return false;
     }
+    const TimePoint pause_time = Clock::now();
     reader_wakeup_.wait_for(lock, kFullPollInterval);
+    pause_duration_ += Clock::now() - pause_time;
   }
+}
+
+// A capture program drops packets while its pipe is blocked, and reports that only on its own
+// standard error. The writer of a saved capture merely waits.
+std::uint64_t RecordQueue::take_unobserved_time(const RecordBatch& batch) {
+  is_capture_running_ |= !config_.input.is_live() && !batch.packets.empty() &&
+                         batch.packets.back().timestamp >= open_time_;
+  return is_capture_running_ ? std::exchange(pause_duration_, {}) / std::chrono::microseconds(1)
+                             : 0;
 }
 
 void RecordQueue::add_batch(const RecordBatch& batch) {
@@ -169,7 +188,9 @@ TimePoint RecordQueue::get_cut_time() const {
 
 std::shared_ptr<RecordQueue::Chunk> RecordQueue::cut_chunk() {
   const auto chunk = std::make_shared<Chunk>();
-  RecordChunk records{.input = config_.input, .is_live = is_live_.value_or(false)};
+  RecordChunk records{.input = config_.input,
+                      .is_live = is_live_.value_or(false),
+                      .sampling_rate = config_.sampling_rate};
   const std::uint64_t source_begin = batches_begin_;
   do {
     QueuedBatch& batch = batches_.front();
@@ -351,7 +372,9 @@ Result<RecordBatch> RecordQueue::read_records() {
   if (!current_) {
     return RecordBatch{};
   }
-  return current_->batches.at(current_index_++).expand_records(packets_);
+  const RecordBatch batch = current_->batches.at(current_index_++).expand_records(packets_);
+  is_end_consumed_ = batch.is_end;
+  return batch;
 }
 
 InputStatistics RecordQueue::get_statistics() {
@@ -371,6 +394,16 @@ void RecordQueue::spool_remaining_records() {
   });
   lock.unlock();
   stop_threads();
+}
+
+void RecordQueue::spool_refused_records(const Error& refusal) {
+  if (is_end_consumed_) {
+    add_batch({.is_end = true});
+  } else if (!config_.is_stopped()) {
+    const std::lock_guard lock(mutex_);
+    refusal_ = refusal;
+  }
+  spool_remaining_records();
 }
 
 void RecordQueue::discard_records() {
@@ -402,6 +435,7 @@ RecordQueueStatus RecordQueue::get_status() const {
       writer.acknowledged_stream_id == config_.stream_id ? writer.acknowledged_source_end : 0;
   const std::lock_guard lock(mutex_);
   RecordQueueStatus status = status_;
+  status.has_chunk_files = !chunk_files_.empty();
   status.is_spool_pending = config_.spool != nullptr && !status_.spool_error && !is_shut_down_ &&
                             (!is_source_ended_ || !batches_.empty() || find_unspooled_chunk());
   status.is_recoverable = is_source_ended_ && batches_.empty() && !chunks_.empty() &&

@@ -19,6 +19,7 @@ namespace trafmat {
 
 struct RecordQueueConfig {
   Input input;
+  std::uint32_t sampling_rate = 0;  // See RecordChunk.
   std::uint64_t stream_id = 0;
   Spool* spool = nullptr;  // If set, it must outlive the queue.
   // The limit on the memory of the queue and the writer together. An empty queue takes any batch.
@@ -37,6 +38,7 @@ struct RecordQueueStatus {
   std::uint64_t spooled_record_count = 0;  // Of those.
   std::uint64_t dropped_record_count = 0;
   std::uint64_t buffered_bytes = 0;
+  bool has_chunk_files = false;   // Including consumed ones that are not acknowledged.
   bool is_consumed = false;       // Whether read_records() has been called.
   bool is_spool_pending = false;  // Whether records that can be spooled are in memory, or unread.
   // Whether a later process could continue from the spool alone: all records that the feed has not
@@ -47,7 +49,8 @@ struct RecordQueueStatus {
 
 // Reads a stream on a thread of its own, so that it is durable before the feed's ledger permits
 // decoding it. While the queue is full, a pipe pauses, and an interface or a socket is dropped and
-// counted as lost. The methods of RecordSource have one caller; the others are thread-safe.
+// counted as lost. The pauses of a running capture's pipe are unobserved time. The methods of
+// RecordSource have one caller; the others are thread-safe.
 class RecordQueue final : public RecordSource {
  public:
   using SourceFactory = std::function<Result<std::unique_ptr<RecordSource>>(const StopFlag&)>;
@@ -72,6 +75,10 @@ class RecordQueue final : public RecordSource {
   // Whether read_records() has failed because of the spool. For the consumer only.
   [[nodiscard]] bool has_damaged_chunk() const { return has_damaged_chunk_; }
 
+  // As spool_remaining_records(), after the decoder has failed with `refusal`. The spool gets the
+  // end of the stream even if it was consumed, but none for a pipe that this call cuts off. For the
+  // consumer only.
+  void spool_refused_records(const Error& refusal);
   // Stops the source, and blocks until all queued records are spooled, or a write has failed.
   void spool_remaining_records();
   // Stops the source, and spools nothing more.
@@ -101,8 +108,12 @@ class RecordQueue final : public RecordSource {
   RecordQueue() = default;
 
   void read_source();
+  // Returns the error for which the source was stopped, unless a successor has its rest.
+  [[nodiscard]] std::optional<Error> find_stop_cause() const;
   // Blocks while the queue is full. Returns false if the next batch must be dropped.
   bool wait_for_room();
+  // Returns the pauses that are to be stated before `batch`, in microseconds.
+  std::uint64_t take_unobserved_time(const RecordBatch& batch);
   void add_batch(const RecordBatch& batch);
   void compress_chunks();
   // When the oldest batches are due for compression. Requires mutex_.
@@ -118,12 +129,18 @@ class RecordQueue final : public RecordSource {
 
   RecordQueueConfig config_;
   StopFlag source_stop_ = false;
-  std::unique_ptr<RecordSource> source_;  // Confined to the reading thread.
+
+  // Confined to the reading thread.
+  std::unique_ptr<RecordSource> source_;
+  CaptureTime open_time_ = get_capture_time();
+  bool is_capture_running_ = false;  // Whether a pipe had a packet from after open_time_.
+  Duration pause_duration_{};        // Of the waits for room that are not stated.
 
   // Confined to the consumer.
   std::shared_ptr<const RecordChunk> current_;
   std::size_t current_index_ = 0;
   bool has_damaged_chunk_ = false;
+  bool is_end_consumed_ = false;
   std::vector<CapturedPacket> packets_;
 
   mutable std::mutex mutex_;  // Guards the members up to threads_.
@@ -146,6 +163,7 @@ class RecordQueue final : public RecordSource {
   InputStatistics statistics_;
   std::optional<bool> is_live_;
   std::optional<Error> source_error_;
+  std::optional<Error> refusal_;  // If it, and no stop request, has stopped the source.
   TimePoint consume_time_ = Clock::now();
   bool may_read_ = false;
   bool is_reader_blocked_ = false;

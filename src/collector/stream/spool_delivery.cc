@@ -99,6 +99,7 @@ Status SpoolDelivery::deliver_stream(WriterSink& sink, InputLedger& ledger, std:
   }
   TRAFMAT_TRY(sink.flush());
   TRAFMAT_TRY(sink.select_stream(0));
+  TRAFMAT_TRY(sink.reset_sampling_rate());
   if (has_ended && writer.get_status().open_streams.contains(stream_id)) {
     return {};  // The close has timed out, so the next run repeats it.
   }
@@ -137,6 +138,7 @@ Result<bool> SpoolDelivery::send_chunks(WriterSink& sink, InputLedger& ledger,
     if (!part) {
       return source.has_stream_ended() || has_copy;
     }
+    TRAFMAT_TRY(sink.reset_sampling_rate(part->sampling_rate));
     StreamSink stream_sink(sink, {stream_id, is_open, /*has_spool=*/true, part->source_begin});
     if (part->follows_gap) {
       TRAFMAT_TRY(stream_sink.submit_commit({.loss = {.unknown_loss_count = 1}}));
@@ -157,6 +159,7 @@ Result<bool> SpoolDelivery::send_chunks(WriterSink& sink, InputLedger& ledger,
     if (outcome.error) {
       TRAFMAT_TRY(source.get_read_status());
       if (outcome.needs_option) {
+        sink.discard_pending();
         TRAFMAT_TRY(sink.flush());
         return make_error(outcome.error->code, "the spool keeps its records of {}",
                           outcome.error->message);

@@ -26,6 +26,7 @@ class SpooledSource final : public RecordSource {
   struct Part {
     Input input;
     bool is_live = false;
+    std::uint32_t sampling_rate = 0;  // See RecordChunk.
     std::uint64_t source_begin = 0;
     bool follows_gap = false;
     std::optional<RecordKey> first_key;  // Set if the part begins with a capture's first packet.

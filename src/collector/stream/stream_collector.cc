@@ -48,6 +48,7 @@ Result<InputOutcome> StreamCollector::collect_stream(const Input& input) {
   const bool has_marker = spool != nullptr && spool->mark_stream_open(stream.id).ok();
   const Duration intent_timeout = has_marker ? kSpooledIntentTimeout : kIntentTimeout;
   queue->start_threads({.input = input,
+                        .sampling_rate = sink->get_configured_rate(),
                         .stream_id = stream.id,
                         .spool = spool,
                         .max_buffered_bytes = writer.get_config().max_buffered_bytes,
@@ -95,6 +96,15 @@ Result<InputOutcome> StreamCollector::send_stream(Stream& stream) {
   if (outcome.error && stream.queue.has_damaged_chunk()) {
     TRAFMAT_TRY(sink.flush());
     return *outcome.error;  // The next run sends the other chunks.
+  }
+  if (outcome.needs_option) {
+    // The decoder has dropped the samples that it held, so their records must not count as sent.
+    sink.discard_pending();
+    if (stream.queue.get_status().has_chunk_files) {
+      stream.queue.spool_refused_records(*outcome.error);
+      TRAFMAT_TRY(sink.flush());
+      return outcome;  // The stream stays open, and the next run resumes it from the spool.
+    }
   }
   // The rest of a damaged pipe is lost, unless a copy follows. That of a refused one is not
   // collected, and the time after the end of an interface is unobserved.
