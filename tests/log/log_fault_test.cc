@@ -11,7 +11,6 @@ namespace trafmat {
 namespace {
 
 using namespace std::chrono_literals;
-using testing::HasSubstr;
 
 enum class SyncMode : std::uint8_t { kNormal, kBlocked };
 

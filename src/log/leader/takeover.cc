@@ -87,10 +87,19 @@ void Takeover::fence_segments() {
 }
 
 // A new or recovered log has no member that could object to an outdated head. Nodes that know a
-// later state of etcd do not start, so half of the nodes must run, and those must not object.
+// later state of etcd do not start, so half of the nodes must run, and those must not object. All
+// but one failure domain also suffice, because each commit is in two.
 void Takeover::survey_disks() {
   const Placement& placement = context_.get_placement();
-  if (placement.compare_up_nodes_with_half() < 0) {
+  std::vector<NodeId> down_nodes;
+  for (const NodeInfo& node : placement.nodes) {
+    if (!node.is_up && !node.is_draining) {
+      down_nodes.push_back(node.id);
+    }
+  }
+  if (placement.compare_up_nodes_with_half() < 0 &&
+      (!context_.get_domains().has_shared_domain() ||
+       context_.get_domains().count_domains(down_nodes) > 1)) {
     return finish_step(make_error(ErrorCode::kUnavailable,
                                   "a new or recovered log needs half of the nodes to be up"));
   }
