@@ -40,6 +40,18 @@ appear only after 20 s. Both passed 3,000 seeds.
 - A change of the domains makes each leader read its manifests once.
 - The leader derives the domains for each split frame: one hash per node, beside one signature per node. Not measured.
 
+## Found afterward
+
+An independent tester (a model) found two cases that I had missed.
+
+- A new log needed half of the *nodes*, so `add-feed` while a host with three of five nodes was down made queries of all feeds get 503.
+  All domains but one now suffice too, because every commit is in two.
+- After `recover --accept-data-loss` without two of three hosts, the manifests survived and their parts did not. The auditor waited for
+  them for good, so the cluster never became healthy and no node could be stopped or drained. It now takes the log's last truncation, which
+  every lossy procedure records, as the operator's acceptance. The group must also have been unreadable while every node answered: otherwise three
+  stopped draining nodes would count as drained. Cutting the log in `recover` would also remove the 500s, but needs every manifest and
+  part listing in the inventories, and is not built. The cost: a later loss of frames below that truncation shows only in `unavailable_segments`.
+
 ## Not covered
 
 A cluster whose third host has not joined yet, also just after `recover`, which keeps no addresses, places by node until it does.

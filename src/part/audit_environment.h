@@ -17,6 +17,9 @@ struct LogExtent {
   std::uint64_t floor = 0;
   std::uint64_t committed_end = 0;
   std::uint64_t appended_end = 0;  // Includes the records that may still commit in this epoch.
+  // Where the last recovery or forced takeover that an operator allowed to lose data ended the log.
+  // It is outside that order.
+  std::uint64_t accepted_loss_end = 0;
 };
 
 // All manifests that intersect `range`, in order.

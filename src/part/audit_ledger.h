@@ -11,6 +11,9 @@
 
 namespace trafmat {
 
+using OffsetSet = boost::icl::interval_set<std::uint64_t, std::less,
+                                           boost::icl::right_open_interval<std::uint64_t>>;
+
 // Records which valid offsets of a feed an audit still has to visit. All others hold only settled
 // groups, or new frames, which were complete when they committed. Performs no I/O.
 class AuditLedger {
@@ -47,9 +50,6 @@ class AuditLedger {
   }
 
  private:
-  using OffsetSet = boost::icl::interval_set<std::uint64_t, std::less,
-                                             boost::icl::right_open_interval<std::uint64_t>>;
-
   OffsetSet due_;
   OffsetSet unverified_;
   std::map<std::uint64_t, UnsettledRange> unsettled_;  // Disjoint, by their begin.

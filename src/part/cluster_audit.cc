@@ -140,7 +140,8 @@ class ClusterAudit::FeedAudit final : public LeaderExtension, private AuditEnvir
 
   [[nodiscard]] LogExtent get_extent() const override {
     const LogTail tail = access_.leader.get_tail();
-    return {tail.valid_floor, tail.valid_end, access_.writer.get_appended_end()};
+    return {tail.valid_floor, tail.valid_end, access_.writer.get_appended_end(),
+            tail.truncations.empty() ? 0 : tail.truncations.back().valid_end};
   }
 
   void read_manifests(OffsetRange range, std::function<void(Result<ManifestBatch>)> done) override {

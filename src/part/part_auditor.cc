@@ -81,6 +81,7 @@ void PartAuditor::add_status(LogStatus& status) const {
   std::set<NodeId> critical_nodes;
   std::set<std::uint64_t> degraded_segments;
   std::set<std::uint64_t> unavailable_segments;
+  bool awaits_parts = false;
   for (const auto& [begin, range] : ledger_.get_unsettled_ranges()) {
     const GroupHealth& health = range.health;
     storing_nodes.insert(health.storing_nodes.begin(), health.storing_nodes.end());
@@ -89,7 +90,8 @@ void PartAuditor::add_status(LogStatus& status) const {
     if (health.tolerance < holders_.get_required_tolerance()) {
       degraded_segments.insert(range.segment_begins.begin(), range.segment_begins.end());
     }
-    if (health.is_unavailable) {
+    awaits_parts |= health.is_unavailable;
+    if (health.is_unavailable || health.has_accepted_loss) {
       unavailable_segments.insert(range.segment_begins.begin(), range.segment_begins.end());
     }
   }
@@ -105,7 +107,7 @@ void PartAuditor::add_status(LogStatus& status) const {
     // Readers may find the missing parts on a node that this leader cannot reach or has yet to
     // list. Records that wait for disk space must not block the restarts that provide it.
     if ((status.waits_for_disk_space ? ledger_.has_unverified_range() : is_unknown) ||
-        !unavailable_segments.empty()) {
+        awaits_parts) {
       critical_nodes.insert(node.id);
     }
   }
@@ -224,8 +226,9 @@ void PartAuditor::handle_listings(ManifestBatch batch,
   const std::uint64_t floor = environment_.get_extent().floor;
   std::erase_if(batch.manifests,
                 [&](const ManifestPtr& manifest) { return manifest->valid.end <= floor; });
-  RepairPlan plan = plan_repairs(batch.manifests, listings, holders_.get_domains(),
-                                 holders_.get_required_tolerance());
+  RepairPlan plan = plan_repairs(
+      batch.manifests, listings, holders_.get_domains(), holders_.get_required_tolerance(),
+      [&](const Manifest& manifest) { return try_accept_loss(manifest, listings); });
   const bool has_postponed_repair = postpone_failing_repairs(plan.repairs);
 
   ledger_.clear_range(range);
@@ -263,6 +266,19 @@ void PartAuditor::handle_listings(ManifestBatch batch,
     }
   }
   finish_operation();
+}
+
+bool PartAuditor::try_accept_loss(const Manifest& manifest,
+                                  const std::map<NodeId, HolderListing>& listings) {
+  const auto has_answered = [&](const NodeInfo& node) {
+    const auto listing = listings.find(node.id);
+    return listing != listings.end() && listing->second.role < HolderRole::kAbsent;
+  };
+  if (manifest.valid.end <= environment_.get_extent().accepted_loss_end &&
+      std::ranges::all_of(holders_.get_placement().nodes, has_answered)) {
+    lost_frames_.add({manifest.valid.begin, manifest.valid.end});
+  }
+  return boost::icl::contains(lost_frames_, manifest.valid.begin);
 }
 
 bool PartAuditor::postpone_failing_repairs(std::vector<PartRepair>& repairs) const {

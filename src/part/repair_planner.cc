@@ -39,7 +39,7 @@ class GroupPlanner {
         required_tolerance_(required_tolerance),
         plan_(plan) {}
 
-  void plan_group() {
+  void plan_group(const LossPredicate& is_loss_accepted) {
     if (std::ranges::all_of(members_,
                             [this](std::uint32_t index) { return is_unchanged(index); }) &&
         is_within_domain_limit()) {
@@ -53,6 +53,12 @@ class GroupPlanner {
       return remove_surplus_copies(permanent);
     }
     const GroupCopies readable = collect_copies(HolderRole::kDraining);
+    // Its remaining parts are kept, and it is repaired if enough others return.
+    if (!readable.survives_loss({}) && is_loss_accepted(*manifest_)) {
+      plan_.health.is_settled = false;
+      plan_.health.has_accepted_loss = true;
+      return;
+    }
     const int tolerance = readable.get_tolerance();
     add_health(permanent, readable, tolerance);
     if (readable.survives_loss({})) {
@@ -210,7 +216,8 @@ class GroupPlanner {
 }  // namespace
 
 RepairPlan plan_repairs(std::span<const ManifestPtr> manifests, const Holders& holders,
-                        const FailureDomains& domains, int required_tolerance) {
+                        const FailureDomains& domains, int required_tolerance,
+                        const LossPredicate& is_loss_accepted) {
   RepairPlan plan;
   std::vector<std::vector<PartCopies>> copies;
   for (const ManifestPtr& manifest : manifests) {
@@ -235,7 +242,7 @@ RepairPlan plan_repairs(std::span<const ManifestPtr> manifests, const Holders& h
     for (std::uint32_t group = 0; group < manifests[position]->grouping.group_count; ++group) {
       GroupPlanner(manifests[position], group, copies[position], holders, domains,
                    required_tolerance, plan)
-          .plan_group();
+          .plan_group(is_loss_accepted);
     }
   }
   return plan;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -15,6 +16,8 @@
 namespace trafmat {
 
 using ManifestPtr = std::shared_ptr<const Manifest>;
+
+using LossPredicate = std::function<bool(const Manifest&)>;
 
 // The number of further nodes that a complete group can lose.
 inline constexpr int kFullTolerance = 2;
@@ -48,6 +51,8 @@ struct GroupHealth {
   bool is_settled = true;
   int tolerance = kFullTolerance;  // The lowest; -1 if a group has too few readable parts.
   bool is_unavailable = false;
+  // An unreadable group whose loss is accepted sets only this and is_settled.
+  bool has_accepted_loss = false;
   std::uint64_t missing_bytes = 0;
   std::set<NodeId> storing_nodes;   // They hold, or should hold, a part.
   std::set<NodeId> critical_nodes;  // Stopping one makes a group unreadable.
@@ -63,8 +68,10 @@ struct RepairPlan {
 
 // `manifests` are all committed manifests that intersect some committed range, in order. `holders`
 // list the parts that intersect that range; a node that is not among them is lost.
+// `is_loss_accepted` is called for the manifest of each unreadable group.
 [[nodiscard]] RepairPlan plan_repairs(std::span<const ManifestPtr> manifests,
                                       const std::map<NodeId, HolderListing>& holders,
-                                      const FailureDomains& domains, int required_tolerance);
+                                      const FailureDomains& domains, int required_tolerance,
+                                      const LossPredicate& is_loss_accepted);
 
 }  // namespace trafmat

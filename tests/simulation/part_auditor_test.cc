@@ -33,7 +33,7 @@ class PartAuditorTest : public testing::Test, public AuditEnvironment {
     simulator_.schedule_event(delay, std::move(callback));
   }
   [[nodiscard]] LogExtent get_extent() const override {
-    return {0, 2 * kFramePacketCount, 2 * kFramePacketCount};
+    return {0, 2 * kFramePacketCount, 2 * kFramePacketCount, accepted_loss_end_};
   }
   void read_manifests(OffsetRange, std::function<void(Result<ManifestBatch>)> done) override {
     schedule_callback(
@@ -60,6 +60,7 @@ class PartAuditorTest : public testing::Test, public AuditEnvironment {
   std::vector<ManifestPtr> manifests_;
   std::map<NodeId, std::vector<PartInfo>> parts_;
   bool has_repaired_second_frame_ = false;
+  std::uint64_t accepted_loss_end_ = 0;
 };
 
 TEST_F(PartAuditorTest, RepairThatAlwaysFailsStarvesNoOtherGroup) {
@@ -72,6 +73,32 @@ TEST_F(PartAuditorTest, RepairThatAlwaysFailsStarvesNoOtherGroup) {
   simulator_.run_for(60s);
 
   EXPECT_TRUE(has_repaired_second_frame_);
+}
+
+TEST_F(PartAuditorTest, LossIsAcceptedOnlyBelowTheTruncationAndOnceEveryNodeHasAnswered) {
+  for (NodeId node = 0; node < 3; ++node) {
+    parts_[node].erase(parts_[node].begin());
+  }
+  const LogConfig config;
+  RateLimiter limiter(config.repair_bytes_per_second);
+  PartAuditor auditor(0, 1, config, placement_, *this, limiter);
+  const auto count_degraded_segments = [&](bool is_first_node_up) {
+    const auto next = std::make_shared<Placement>(*placement_);
+    next->nodes[0].is_up = is_first_node_up;
+    next->nodes[0].incarnation = ++placement_->nodes[0].incarnation;
+    auditor.set_placement(next);
+    simulator_.run_for(60s);
+    LogStatus status;
+    auditor.add_status(status);
+    EXPECT_EQ(status.unavailable_segment_count, 1);
+    return status.degraded_segment_count;
+  };
+
+  accepted_loss_end_ = kFramePacketCount - 1;
+  EXPECT_EQ(count_degraded_segments(/*is_first_node_up=*/true), 1);
+  accepted_loss_end_ = kFramePacketCount;
+  EXPECT_EQ(count_degraded_segments(/*is_first_node_up=*/false), 1);
+  EXPECT_EQ(count_degraded_segments(/*is_first_node_up=*/true), 0);
 }
 
 }  // namespace

@@ -118,3 +118,48 @@ def test_audit_record_has_one_copy_on_each_host(site):
     assert response.status == 200, response.body
     holders = [node for node in range(6) if (site.data / f"node-{node}" / "audit.jsonl").exists()]
     assert Counter(site.hosts[node] for node in holders) == {1: 1, 2: 1, 3: 1}
+
+
+def test_feed_can_be_added_while_the_host_of_most_nodes_is_down(site):
+    site.start_cluster([1, 1, 1, 2, 3])
+    site.send_windows(0, 1)
+    site.stop_processes("node-0", "node-1", "node-2")
+    site.send_windows(1, 2)
+
+    site.run_as("operator", "admin", "add-feed", 2)
+
+    answer = site.connect_as("ana").query(level=LEVEL, index="open")
+    assert answer["windows"]
+    wait_until(lambda: "next_sequence" in site.get_status()["feeds"][2])
+
+
+def recover_without_two_hosts(site):
+    """Feed 0 keeps its manifests, and too few parts of its first two windows."""
+    site.start_cluster([1, 1, 2, 2, 3, 3])
+    site.send_windows(0, 2)
+    site.wait_until_healthy()
+    site.stop_processes(*(f"node-{node}" for node in range(6)))
+    site.erase_data("node-2", "node-3", "node-4", "node-5")
+    site.replace_etcd()
+    run_trafmat("recover", "--config", site.get_config(0), site.get_config(1), "--accept-data-loss")
+    site.start_nodes(range(6))
+
+
+def test_cluster_becomes_healthy_after_an_accepted_loss_of_parts(site):
+    recover_without_two_hosts(site)
+    site.wait_until_healthy()
+    feed = site.get_status()["feeds"][0]
+    assert feed["unavailable_segments"] > 0
+    response = site.connect_as("ana").request(
+        "GET", f"/v1/query?level={LEVEL}&index=0&feeds=0&metrics=all")
+    assert (response.status, response.json["error"]) == (500, "data_loss")
+    wait_until(lambda: all(node["safe_to_stop"] and not node.get("disk_repair_pending")
+                           for node in site.get_status()["nodes"]))
+
+    site.run_as("operator", "admin", "drain-node", 0)
+    operator = site.connect_as("operator")
+    # No log needs the node then. Its tiles would wait for the rebuild of the lost windows.
+    wait_until(lambda: b"drained and stopped" in operator.request("DELETE", "/v1/nodes/0").body)
+    site.stop_processes("node-0")
+    wait_until(lambda: operator.request("DELETE", "/v1/nodes/0").status == 200)
+    site.wait_until_healthy()
