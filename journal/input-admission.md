@@ -83,3 +83,20 @@ the decoder's 6%; it would tie keys to decoding options.
 
 The NH chain accepts a wrong sequence with a probability of about 2^-32 instead of 2^-64, and only after its first key and prefix digests matched. Its salts are mixed, because
 salts in arithmetic progression cancel for the counters of synthetic `.hdr` data.
+
+## Overlapping running captures
+
+An independent tester (a model) replaced one `tcpdump | collect -` by another with 0.7 s of overlap: 611 to 712 packets counted twice, with 38 to 88 unknown losses.
+The study had measured equal keys for two tcpdump processes on loopback, and wrongly generalized that: on a veth pair, most timestamps differ by microseconds.
+Unequal keys then passed for a second tap. Two live inputs are now compared by period alone (0 duplicates in 3 runs, one stated loss each). Matching keys within a tolerance
+was not tried: in a flood of equal packets it would prove nothing either.
+
+| Other find | Cause | Fix |
+|---|---|---|
+| A paused socket collector counted about 1,770 samples again | Datagrams had the time of their read | `SO_TIMESTAMP` |
+| 1 to 4 datagrams counted twice with 5 ms more latency | The margin was the round trip to the leader | 50 ms after an unclosed live input and around its pauses. A longer path difference still counts twice. |
+| After a failover from a leader with 20 s of skew, a spool counted twice, and a restarted pipe discarded 16 s | Offsets to two leaders were subtracted | Both the raw and the converted period count, and the converted one ends at the session's start |
+| A successor with a clock 12 s behind stated 1 µs for a 9 s gap | Unobserved time used raw times | The greater of the raw and the converted gap. A skewed leader can overstate it. |
+| A follower that replaced a pipe with 2 s of overlap counted nothing for as long as the file grew | The whole file was refused, and the loss waited for its end | A recent followed file discards only the common period, and a refusal is stated after 1 s. Discarding in every followed file was rejected: a refused file can still be sent with `--overlap`. |
+| A stale partial upload blocked its directory | The entry forgot that file when its compressed version continued it | The ledger marks the contained version |
+| 500 IPFIX records that waited for their rate counted twice; 311,590 others vanished at a stop | A snapshot was shared by a spool and a replacement, or assumed that an open stream states the loss | Such records are discarded with a stated loss. I first wrote a stream's snapshot in every commit, which is exact only below 4 KiB, and took 1,001 snapshots instead of 2. |

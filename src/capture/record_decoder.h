@@ -19,6 +19,8 @@ struct DecodedInputTraits {
   bool is_stream = false;  // Anything but a regular file.
   // Whether it is the rest of a spooled stream, which then states no loss of its own.
   bool continues_stream = false;
+  // Whether another collector can have decoded later records from the same state, into its spool.
+  bool follows_unclosed_stream = false;
   bool is_replay = false;  // Whether records that equal earlier ones count again.
 };
 

@@ -64,11 +64,15 @@ InputSender::InputSender(InputSenderConfig config, RecordSource& source, RecordD
     config_.follows_unobserved_time = false;
   }
   entry_end_ = admission_.get_record_count();
-  decoder_.begin_input({.is_socket = config_.description.has_receive_times,
-                        .is_stream = !is_file(),
-                        .continues_stream = config_.description.continued_entry_id != 0,
-                        .is_replay = config_.policy == OverlapPolicy::kReplay ||
-                                     config_.policy == OverlapPolicy::kAppend});
+  decoder_.begin_input(
+      {.is_socket = config_.description.has_receive_times,
+       .is_stream = !is_file(),
+       .continues_stream = config_.description.continued_entry_id != 0,
+       .follows_unclosed_stream =
+           config_.description.is_live && config_.description.continued_entry_id == 0 &&
+           config_.open_streams.size() > config_.open_streams.count(config_.description.stream_id),
+       .is_replay =
+           config_.policy == OverlapPolicy::kReplay || config_.policy == OverlapPolicy::kAppend});
 }
 
 Result<bool> InputSender::send_next_batch() {

@@ -388,12 +388,20 @@ TEST(IpfixStreamTest, ReplacementDoesNotSendTheHeldRecordsOfAnUnclosedStream) {
         {make_udp_packet(make_ipfix_message(sequence, sets)), kStartTime + sequence}};
   };
   const std::string data = make_ipfix_set(256, "x" + make_ipv4_header(1, 9));
-  Feed feed(InputFormat::kIpfix);
-  ASSERT_OK(feed.read_records(
-      make_record(0, make_ipfix_set(2, encode_u16({256, 2, 82, 1, 313, 20})) + data), kSocket));
-  feed.restart_process();
-  ASSERT_OK(feed.read_records(make_record(1, make_ipfix_configuration(kRate) + data), kSocket));
-  EXPECT_EQ(feed.samples.size(), 1U);
+  // If the first stream is finished, the unclosed one is a successor that has committed nothing.
+  for (const bool is_finished : {false, true}) {
+    Feed feed(InputFormat::kIpfix);
+    ASSERT_OK(feed.read_records(
+        make_record(0, make_ipfix_set(2, encode_u16({256, 2, 82, 1, 313, 20})) + data), kSocket));
+    if (is_finished) {
+      ASSERT_OK(feed.finish_input(true));
+    }
+    feed.restart_process();
+    ASSERT_OK(
+        feed.read_records(make_record(1, make_ipfix_configuration(kRate) + data),
+                          {.is_socket = true, .is_stream = true, .follows_unclosed_stream = true}));
+    EXPECT_EQ(feed.samples.size(), 1U);
+  }
 }
 
 TEST_P(SampleStreamTest, SteadyStreamAndRerunWriteNoSnapshot) {

@@ -23,7 +23,8 @@ void decode_datagrams(RecordDecoder& decoder, std::uint32_t first_sequence, Capt
     };
     frames.push_back(make_udp_frame(make_sflow_datagram(
         1, sequence, {make_sample(4, 4), make_sample(5, 4), make_sample(5, 0)})));
-    frames.push_back(make_udp_frame(make_ipfix_message(sequence, records + sets + records)));
+    frames.push_back(
+        make_udp_frame(make_ipfix_message(sequence, fmt::format("{0}{1}{0}", records, sets))));
   }
   frames.push_back(
       make_ethernet_frame(0x0800, make_ipv4_packet(1, 2, 17, frames[0].substr(34, 96), 0x2000)));

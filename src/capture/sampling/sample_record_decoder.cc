@@ -168,6 +168,7 @@ class SampleRecordDecoder final : public RecordDecoder {
 
   std::size_t skip_records(std::span<const CapturedPacket> packets) override {
     HeaderBatch batch;
+    traits_.follows_unclosed_stream &= traits_.is_socket;  // Otherwise it is a copy of that stream.
     for (const CapturedPacket& packet : packets) {
       if (state_.is_replaying) {
         std::ignore = get_decoder().take_loss();
@@ -322,6 +323,11 @@ class SampleRecordDecoder final : public RecordDecoder {
       get_decoder().discard_held_samples();
       // An unclosed stream states the loss itself.
       batch.loss.unknown_loss_count += state_.is_of_stream && !traits_.continues_stream ? 0 : 1;
+      state_.has_changed = true;
+    }
+    if (std::exchange(traits_.follows_unclosed_stream, false) && get_decoder().has_held_samples()) {
+      get_decoder().discard_held_samples();
+      ++batch.loss.unknown_loss_count;
       state_.has_changed = true;
     }
     std::optional<DatagramStream> skipped = std::exchange(state_.skipped_stream, std::nullopt);
