@@ -88,6 +88,21 @@ TEST(ResamplerTest, LossIsConvertedWithoutAccumulatingRoundingErrors) {
   EXPECT_EQ(total, (PacketLoss{3, 10, 70}));
 }
 
+TEST(ResamplerTest, ResetConvertsOnlyLaterLossToTheNewRate) {
+  Resampler resampler(100);
+  resampler.add_loss({300});
+  EXPECT_EQ(resampler.take_loss().packet_count, 3u);
+
+  resampler.reset_rate(0);
+
+  EXPECT_FALSE(resampler.has_unconverted_loss());
+  resampler.add_loss({50});
+  EXPECT_TRUE(resampler.has_unconverted_loss());
+  resampler.choose_rate(std::vector<std::uint32_t>{10});
+  EXPECT_EQ(resampler.take_loss().packet_count, 5u);
+  EXPECT_EQ(resampler.get_statistics().loss.packet_count, 8u);
+}
+
 TEST(ResamplerTest, SampleWithAnExcessiveRateCountsAsLost) {
   Samples samples;
   samples.add(1, UINT32_MAX, 1);
