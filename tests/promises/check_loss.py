@@ -80,13 +80,24 @@ def check_cut(cut, event, losses, model):
         yield from check_stated_loss(cut, total, [unknown_total], event)
 
 
+def check_unobserved_time(feed_values, capture_feeds, event):
+    """HTTP batches, and .hdr inputs that a command names, add no unobserved time."""
+    for values in feed_values:
+        if values["feed"] not in capture_feeds and values.get("unobserved_seconds"):
+            stated = {name: values.get(name) for name in ["feed", "index", "unobserved_seconds"]}
+            yield Violation("stated_loss", f"{stated}, expected unobserved_seconds=0", event)
+
+
 def check_loss(events, model):
     losses = list_losses(events, model)
+    capture_feeds = {run["feed"] for run in select_events(events, "collector", has_drops=True)}
     for event_type in ["query", "range", "follow"]:
         for event in select_events(events, event_type, status=200):
             for cut in find_cuts(json.loads(event["body"])):
                 yield from check_cut(cut, event, losses, model)
+                yield from check_unobserved_time(cut["windows"], capture_feeds, event)
     for event in model.statuses:
+        yield from check_unobserved_time(event["feeds"], capture_feeds, event)
         for feed in event["feeds"]:
             sequence = feed.get("next_sequence")
             if sequence is not None and sequence <= model.contents[feed["feed"]].length:

@@ -140,6 +140,7 @@ MODIFICATIONS = {
             "range", "body", "windows", 2, "lost_packets", amount=1000),
         "cut_omits_its_loss": lambda events: events["all_latest"]["body"].pop("lost_packets"),
         "loss_is_invented": set_fields("status", "feeds", 0, unknown_losses=1),
+        "unobserved_time_is_invented": set_fields("status", "feeds", 0, unobserved_seconds=1e-6),
         "followed_window_is_sampled": set_fields(
             "follow", "body", "answers", 0, "windows", 0, sampling_rate=2),
     },

@@ -12,7 +12,7 @@ from harness.collection import open_collector, run_collect, wait_for_seen_packet
 from harness.processes import BINARY, TIMEOUT_SECONDS, wait_until
 from harness.reference import make_headers
 from harness.sflow import SflowAgent, find_free_udp_port, get_queued_bytes
-from harness.streams import PCAP_HEADER, make_capture  # noqa: F401
+from harness.streams import PCAP_HEADER, deliver_spool, make_capture, wait_for_totals  # noqa: F401
 
 
 def make_valid_headers(count):
@@ -131,6 +131,10 @@ def test_termination_waits_for_a_slow_spool(start_cluster, start_collector, tmp_
     with open(f"/proc/{tracer.pid}/task/{tracer.pid}/children") as children:
         os.kill(int(children.read()), signal.SIGTERM)
     assert b"1 are in the spool" in tracer.communicate(timeout=TIMEOUT_SECONDS)[1]
+
+    cluster.restart_node(0)
+    deliver_spool(cluster, tmp_path / "spool")
+    assert wait_for_totals(cluster, 500) == [500, 0, 0]
 
 
 @pytest.mark.skipif(shutil.which("strace") is None, reason="needs strace")

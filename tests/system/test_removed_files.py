@@ -186,7 +186,9 @@ def test_unread_capture_replaced_by_a_copy_without_payloads_is_no_loss(
     write_idle_file(directory / "0.pcap", make_capture(0))
     write_idle_file(directory / "1.pcap", FILE_HEADER + b"".join(
         record[:8] + struct.pack("<2I", 60, 60) + record[16:] + bytes(40) for record in records))
-    with follow_during_outage(cluster, directory, 200 + len(indexes), 0, missing_count):
+    # The two file boundaries of a first run add the period of one packet each.
+    with follow_during_outage(cluster, directory, 200 + len(indexes), 0,
+                              2 + missing_count if missing_count else 0):
         write_idle_file(directory / "1-headers.pcap", FILE_HEADER + b"".join(
             make_record(100 * index, index) for index in indexes))
         if listing_count:

@@ -278,6 +278,22 @@ def test_deleted_compressed_file_that_exceeds_its_original_is_stated(
     assert cluster.api.get_status()["feeds"][0]["unobserved_seconds"] > 0
 
 
+@pytest.mark.parametrize("name", ["0.hdr.gz", "0.pcap.gz", "0.pcap.xz"])
+def test_unread_file_that_is_deleted_with_its_longer_compressed_version_is_one_loss(
+        cluster, directory, name):  # noqa: F811
+    copy = directory / name
+    partial, complete = (
+        make_hdr_records(0, count) if ".hdr" in name else FILE_HEADER + make_records(0, count)
+        for count in (50, 100))
+    write_idle_file(copy.with_suffix(""), partial)
+    with follow_during_outage(cluster, directory, 100, 1):
+        copy.write_bytes((gzip if copy.suffix == ".gz" else lzma).compress(complete))
+        for path in (copy.with_suffix(""), copy):
+            wait_for_listing(directory)
+            path.unlink()
+        write_idle_file(directory / "1.pcap", make_capture(1))
+
+
 @pytest.mark.parametrize("is_decompressed", [False, True])
 def test_shorter_version_of_a_deleted_archive_leaves_a_gap(
         cluster, directory, is_decompressed):  # noqa: F811
