@@ -20,6 +20,25 @@ The first session gets the newest 4,096 cursors, and writes each as a ledger ent
 | | Decode the skipped prefix into the feed's decoder | Rejected: records that it holds for their rate would be released later, and count twice. |
 | | Decode it separately, drop held records and open gaps, and keep the state only after the feed's latest capture | Chosen. After any other capture, the next file's sequence numbers would show a false loss. |
 
+## Packets of unknown times
+
+An independent tester (a model) collected two dumpcap files with 0.1.0. After the upgrade, a copy by `editcap -F pcap`, a concatenation and a merge each gave 9,000 of 6,000 packets without a warning. The import looked only at a file's start, and the alias of a nanosecond timestamp cannot be rebuilt from microseconds.
+
+The rule is now that a cursor of 0.1.0 covers all times up to the last old commit until its file is verified. It then covers that file's period. Admission gets this as one more range, so `--overlap` works as elsewhere.
+
+| Option | Result |
+|---|---|
+| Try all 1,000 nanosecond values of the first timestamp, in both formats | Chosen, so that a converted copy resumes instead of being refused. It takes 2,003 hashes per file while legacy entries remain. |
+| Look for a start alias at every record | Rejected: it finds concatenations, but no excerpt. |
+| Recover the first timestamp from the alias, which is not keyed | Rejected: a day has 8.64e13 nanoseconds, and the end stays unknown. |
+| A permanent horizon up to the last commit | Rejected: it refuses each grown file, each backfill and the next file of every rotation. |
+| Verify only the files that are given | Rejected: `collect NEXT` would be refused although the earlier files are beside it. The collector verifies the directory once instead, which reads each file of 0.1.0 once more. |
+| The commit time of each cursor as its bound | Not built: a checkpoint lists 16 cursors with one time, so the leader would have to read the whole log. |
+
+The next file of a rotation begins before the last commit, so two kinds of evidence exempt a file: the last collected file is verified in its directory, by path or inode, or its birth time shows that a capture program created it. The manual lists what each default can count twice. If the feed went through 0.2.0 or 0.3.0, the cursors of 0.1.0 end with the horizon, because their files are usually long deleted.
+
+The horizon was shortened whenever the newest capture was recent, even if HTTP batches or an interface followed it. The last checkpoint's `is_from_input` shows that case, and the horizon then ends at the last commit.
+
 ## Wrong guesses
 
 - I assumed that 0.2.0 kept templates between the files of one command. With its binary, a second IPFIX file without a template had no cursor. Its cursors are now verified with an empty decoder.
@@ -29,11 +48,11 @@ The first session gets the newest 4,096 cursors, and writes each as a ledger ent
 
 ## Limits
 
-- An excerpt of a file of 0.1.0 that begins later than that file counts again, as it did in 0.3.0. A horizon over all of 0.1.0's files would instead refuse each grown file.
-- The shortened horizon admits a saved copy of what an interface or HTTP sender delivered after the start of that newest capture.
+- If all files of 0.1.0 were deleted, an uploaded file from before the last commit is refused: it may be an excerpt.
+- The shortened horizon admits a saved copy of what an interface or HTTP sender delivered between the start of the newest capture and that capture's last record.
 - A cursor that ends within a record, after a crash with `--mtu` or within a datagram, is not verified, so its file is refused.
 - A `.hdr` file whose cursor has expired is refused, also by a follower.
 
 ## Tests
 
-`tests/compatibility/test_collected_inputs.py` runs on a committed archive of each release, of about 40 KB, and on each release's binary if `build/trafmat-VERSION` exists. Only the binaries cover inodes, and the watermark after retention.
+`tests/compatibility/test_collected_inputs.py` runs on a committed archive of each release, of about 40 KB, and on each release's binary if `build/trafmat-VERSION` exists. Only the binaries cover inodes, birth times, a batch after the newest capture, and the watermark after retention.

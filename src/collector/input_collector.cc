@@ -174,14 +174,8 @@ std::optional<InputOutcome> InputCollector::find_collected_file(const Input& inp
 
 Result<std::optional<VerifiedPrefix>> InputCollector::verify_legacy_prefix(
     const Input& input, const FileIdentity& file) {
-  Input fixed_input = input;
-  fixed_input.may_grow = nullptr;
-  Result<std::optional<VerifiedPrefix>> prefix = legacy_entries_->verify_file(
-      {.format = input.format,
-       .options = input.options,
-       .open_source =
-           [&] { return fixed_input.open_records(stop_, ChecksumOrder::kAfterRecords); }},
-      file, config_.policy);
+  Result<std::optional<VerifiedPrefix>> prefix =
+      legacy_entries_->verify_file(make_rereadable_input(input, stop_), file, config_.policy);
   if (prefix.ok() && prefix->has_value()) {
     decoders_.erase(input.format);  // The exporter snapshot can have changed.
   }
@@ -222,6 +216,9 @@ Result<InputOutcome> InputCollector::send_file(const Input& input) {
   }
 
   Result<std::optional<VerifiedPrefix>> verified_prefix = verify_legacy_prefix(input, *file);
+  const std::optional<UntimedEntry> untimed_entry =
+      verified_prefix.ok() ? legacy_entries_->find_untimed_entry(input, *file, stop_)
+                           : std::nullopt;
   if (stop_ && legacy_entries_->has_entries()) {
     return InputOutcome{};  // The verification may have ended early.
   }
@@ -230,6 +227,7 @@ Result<InputOutcome> InputCollector::send_file(const Input& input) {
   }
   InputSenderConfig config = make_sender_config(input);
   config.description.verified_prefix = std::move(*verified_prefix);
+  config.description.untimed_entry = untimed_entry;
   const ByteSpan head = as_byte_span(input.listed_file->head);
   config.description.file = *file;
   config.description.is_live = input.is_running_capture;
@@ -271,6 +269,9 @@ Result<InputOutcome> InputCollector::send_stream(const StreamDelivery& delivery)
   InputSenderConfig config = make_sender_config(delivery.input);
   config.description.is_live = delivery.is_live || delivery.is_recovered;
   config.description.has_receive_times = delivery.input.is_live();
+  if (!delivery.input.is_live()) {
+    config.description.untimed_entry = legacy_entries_->find_untimed_entry();
+  }
   config.description.stream_id = delivery.stream_id;
   config.description.continued_entry_id = delivery.continued_entry_id;
   config.follows_unobserved_time = delivery.is_live;

@@ -219,6 +219,11 @@ def supports_scenario(version, scenario):
     return list(map(int, version.split("."))) >= list(map(int, SCENARIOS[scenario].split(".")))
 
 
+def get_scenario_feed(scenario):
+    """A scenario that is in no archive uses feed 0."""
+    return list(SCENARIOS).index(scenario) if scenario in SCENARIOS else 0
+
+
 def run_scenarios(directory, scenarios):
     """Leaves `cluster` and `inputs` in the directory. Uses the binary of harness.processes."""
     cluster = Cluster(directory / "cluster")
@@ -227,7 +232,7 @@ def run_scenarios(directory, scenarios):
         for scenario in scenarios:
             input_directory = directory / "inputs" / scenario.__name__
             input_directory.mkdir(parents=True)
-            scenario(cluster, list(SCENARIOS).index(scenario), input_directory)
+            scenario(cluster, get_scenario_feed(scenario), input_directory)
     finally:
         cluster.stop()
 

@@ -16,6 +16,7 @@ from compatibility.collected_inputs import get_feed_status, write_capture
 from compatibility.test_releases import VERSIONS, extract_fixture
 from harness.collection import run_collect
 from harness.processes import BINARY, SOURCE_DIRECTORY, wait_until
+from harness.reference import make_headers
 
 
 class UpgradedFeed:
@@ -47,7 +48,7 @@ def upgrade_feed(request, start_cluster, tmp_path, monkeypatch):
     binary = SOURCE_DIRECTORY / "build" / f"trafmat-{version}"
 
     def upgrade(scenario):
-        if not inputs.supports_scenario(version, scenario):
+        if scenario in inputs.SCENARIOS and not inputs.supports_scenario(version, scenario):
             pytest.skip(f"release {version} lacks the feature")
         if origin == "archive":
             extract_fixture(f"{version}-inputs", tmp_path)
@@ -58,10 +59,16 @@ def upgrade_feed(request, start_cluster, tmp_path, monkeypatch):
         else:
             pytest.skip(f"needs {binary}")
         cluster = start_cluster(node_count=1, feed_count=len(inputs.SCENARIOS))
-        return UpgradedFeed(version, cluster, list(inputs.SCENARIOS).index(scenario),
+        return UpgradedFeed(version, cluster, inputs.get_scenario_feed(scenario),
                             tmp_path / "inputs" / scenario.__name__)
 
     return upgrade
+
+
+def use_binaries(*versions):
+    """For a test whose scenario needs the current time, or the files' paths and inodes."""
+    return pytest.mark.parametrize(
+        "upgrade_feed", [f"{version}-binary" for version in versions], indirect=True)
 
 
 def compress_file(path):
@@ -103,6 +110,106 @@ def test_capture_resumes_although_the_decoder_has_changed(upgrade_feed):
     path = inputs.write_ethernet_capture(feed.directory / "0.pcap", range(1080))
     run_collect(feed.cluster, path, feed=feed.feed)
     assert get_feed_status(feed.cluster, feed.feed)["seen_packets"] == 1080
+
+
+def test_capture_that_lost_its_nanoseconds_resumes(upgrade_feed, tmp_path):
+    feed = upgrade_feed(inputs.collect_ethernet_capture)
+    path = write_capture(tmp_path / "converted.pcap", range(1000), inputs.make_ethernet_frame,
+                         link_type=inputs.ETHERNET)
+    assert feed.count_sent_packets(path) == 0
+    assert get_feed_status(feed.cluster, feed.feed)["seen_packets"] == 1000
+
+
+@pytest.mark.parametrize("has_originals", [True, False], ids=["retained", "deleted"])
+def test_concatenation_and_excerpt_send_nothing(upgrade_feed, has_originals):
+    feed = upgrade_feed(inputs.collect_growing_capture)
+    first, second = [(feed.directory / name).read_bytes() for name in ["2.pcap", "1.pcap"]]
+    if not has_originals:
+        for path in list(feed.directory.iterdir()):
+            path.unlink()
+    concatenation = feed.directory / "concatenation.pcap"
+    concatenation.write_bytes(first + second[24:])
+    feed.check_refusal(concatenation)
+    excerpt = write_capture(feed.directory / "excerpt.pcap", range(300, 600))
+    feed.check_refusal(excerpt)
+    assert feed.count_sent_packets("--overlap", "skip", excerpt) == 0
+    feed.check_totals(1200)
+
+
+@use_binaries("0.1.0")
+def test_rotation_continues_after_the_last_collected_file(upgrade_feed, tmp_path):
+    def collect_rotation(cluster, feed, directory):
+        for number in range(2):
+            path = write_capture(directory / f"{number}.pcap",
+                                 range(300 * number, 300 * number + 300))
+            run_collect(cluster, path, feed=feed)
+
+    feed = upgrade_feed(collect_rotation)
+    (feed.directory / "0.pcap").unlink()
+    feed.check_refusal(write_capture(feed.directory / "excerpt", range(30, 90)))
+    (feed.directory / "excerpt").unlink()
+    assert feed.count_sent_packets(write_capture(feed.directory / "1.pcap", range(300, 700))) == 100
+    write_capture(feed.directory / "2.pcap", range(700, 900))
+    inputs.follow_directory(feed.cluster, feed.feed, feed.directory, 900)
+    (feed.directory / "1.pcap").unlink()
+    assert feed.count_sent_packets(write_capture(feed.directory / "3.pcap", range(900, 990))) == 90
+    feed.check_refusal(write_capture(tmp_path / "elsewhere.pcap", range(9000, 9090)))
+    feed.check_totals(990)
+
+
+@use_binaries("0.1.0")
+def test_running_capture_continues_after_its_collected_files_were_deleted(upgrade_feed):
+    def collect_and_delete(cluster, feed, directory):
+        first_second = int(time.time())
+        write_capture(directory / "1.pcap", range(100), first_second=first_second)
+        path = write_capture(directory / "0.pcap", range(100), first_second=first_second - 10)
+        run_collect(cluster, path, feed=feed)
+        write_capture(directory.parent / "excerpt", range(30, 90), first_second=first_second - 10)
+        path.unlink()
+
+    feed = upgrade_feed(collect_and_delete)
+    feed.check_refusal(feed.directory.parent / "excerpt")
+    inputs.follow_directory(feed.cluster, feed.feed, feed.directory, 200)
+    feed.check_totals(200)
+
+
+@use_binaries("0.1.0")
+def test_follower_continues_after_two_upgrades(upgrade_feed, monkeypatch):
+    binary = SOURCE_DIRECTORY / "build" / "trafmat-0.3.0"
+    if not binary.exists():
+        pytest.skip(f"needs {binary}")
+    first_second = int(time.time()) - 10
+
+    def collect_with_two_releases(cluster, feed, directory):
+        run_collect(cluster, write_capture(directory / "0.pcap", range(100)), feed=feed)
+        (directory / "0.pcap").unlink()
+        cluster.stop()
+        with monkeypatch.context() as patch:
+            patch.setattr("harness.processes.BINARY", str(binary))
+            cluster.start()
+            write_capture(directory / "1.pcap", range(300), first_second=first_second)
+            inputs.follow_directory(cluster, feed, directory, 400)
+        (directory / "1.pcap").unlink()
+
+    feed = upgrade_feed(collect_with_two_releases)
+    write_capture(feed.directory / "2.pcap", range(300, 400), first_second=first_second)
+    inputs.follow_directory(feed.cluster, feed.feed, feed.directory, 500)
+    feed.check_refusal(write_capture(feed.directory / "excerpt", range(30, 90)))
+    feed.check_totals(500)
+
+
+@use_binaries("0.2.0", "0.3.0")
+def test_saved_copy_of_a_batch_after_the_newest_capture_is_refused(upgrade_feed):
+    def collect_capture_and_batch(cluster, feed, directory):
+        first_second = int(time.time())
+        path = write_capture(directory / "0.pcap", range(100), first_second=first_second - 10)
+        run_collect(cluster, path, feed=feed)
+        write_capture(directory / "saved.pcap", range(1000), first_second=first_second - 2)
+        cluster.api.send_headers(feed, make_headers(2, 1100, invalid_share=0), begin=100)
+
+    feed = upgrade_feed(collect_capture_and_batch)
+    feed.check_refusal(feed.directory / "saved.pcap")
+    feed.check_totals(1100)
 
 
 @pytest.mark.parametrize(

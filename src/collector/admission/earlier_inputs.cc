@@ -28,6 +28,11 @@ EarlierInputs::EarlierInputs(const InputLedger& ledger, const InputDescription& 
                        compares_keys && !entry->chain.prefix_digests.empty() &&
                            entry->chain.record_count <= Admission::kMaxComparedKeyCount});
     const CaptureTime period_end = entry->get_period().end;
+    if (description.untimed_entry && description.untimed_entry->id == id) {
+      // A record without a timestamp has the time 0.
+      ranges_.push_back(
+          {{1, description.untimed_entry->max_time}, kUnnamedInterface, &inputs_.back()});
+    }
     for (const auto& [interface, ranges] : entry->ranges) {
       for (TimeRange range : ranges.get_ranges()) {
         if (is_concurrent && description.has_receive_times &&

@@ -26,6 +26,12 @@ struct VerifiedPrefix {
   std::vector<EntryId> entry_ids;  // The input's own entry replaces the first.
 };
 
+// An entry without capture times. It may have any record of the input up to max_time.
+struct UntimedEntry {
+  EntryId id = 0;
+  CaptureTime max_time = 0;
+};
+
 struct InputDescription {
   bool is_hdr = false;
   // Whether the records cannot be read again later, so that ambiguous ones are discarded instead of
@@ -44,6 +50,7 @@ struct InputDescription {
   // If the ledger has this entry, the first record directly follows the entry's last one.
   EntryId continued_entry_id = 0;
   std::optional<VerifiedPrefix> verified_prefix;
+  std::optional<UntimedEntry> untimed_entry;
 };
 
 }  // namespace trafmat

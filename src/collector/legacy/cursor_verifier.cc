@@ -110,6 +110,7 @@ class HeaderComparison {
 
   void add_record(std::span<const PacketHeader> headers, CaptureTime time) {
     ++record_count_;
+    period_.extend_to({time, time});
     if (header_count_ == 0 && !headers.empty()) {
       std::erase_if(undecided_, [&](const CursorMatch* match) {
         return match->cursor->has_first_time() && match->cursor->first_time() != time;
@@ -128,6 +129,7 @@ class HeaderComparison {
       if (match.cursor->header_count() == header_count_ &&
           as_string_view(compute_digest()).starts_with(match.cursor->digest())) {
         match.record_count = record_count_;
+        match.period = period_;
       }
     }
   }
@@ -165,6 +167,7 @@ class HeaderComparison {
                                                                   XXH3_freeState};
   std::uint64_t record_count_ = 0;
   std::uint64_t header_count_ = 0;
+  TimeRange period_;
   int prefix_index_ = 0;
   std::uint64_t prefix_count_ = 1;
 };

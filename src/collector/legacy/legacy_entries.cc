@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "capture/files/decompressor.h"
+#include "capture/input_list.h"
 #include "collector/input_files.h"
 
 namespace trafmat {
@@ -17,12 +18,17 @@ namespace {
 // So many equal first headers of two .hdr inputs are no coincidence.
 constexpr std::uint64_t kMinRepeatedHeaderCount = 4096;
 
+// A capture program creates a file this long before its first packet at most, or this long after.
+constexpr CaptureTime kMaxIdleTime = 60 * kMicrosecondsPerSecond;
+constexpr CaptureTime kMaxBufferTime = 2 * kMicrosecondsPerSecond;
+
 // The start of a file, and the aliases that earlier releases gave it.
 struct FileAliases {
   CaptureTime first_time = 0;
-  std::uint64_t capture = 0;         // Of all captures of its format, since release 0.2.0.
-  std::vector<std::uint64_t> file;   // Of a file without timestamps.
-  std::vector<std::uint64_t> start;  // Of its first timestamp in release 0.1.0.
+  std::uint64_t capture = 0;            // Of all captures of its format, since release 0.2.0.
+  std::vector<std::uint64_t> file;      // Of a file without timestamps.
+  std::vector<std::uint64_t> start;     // Of its first timestamp in release 0.1.0.
+  std::vector<std::uint64_t> original;  // Of that timestamp with its path and with its inode.
 };
 
 std::uint64_t hash_alias(InputFormat format, std::string_view text) {
@@ -34,17 +40,39 @@ Result<std::uint64_t> compute_directory_alias(const std::string& directory, Inpu
   return hash_alias(format, status.id.format_text());
 }
 
+Result<std::uint64_t> compute_parent_alias(const FileIdentity& file) {
+  if (file.path.empty()) {
+    return make_error(ErrorCode::kNotFound, "standard input has no directory");
+  }
+  return compute_directory_alias(std::filesystem::path(file.path).parent_path(),
+                                 InputFormat::kPcap);
+}
+
+// Whether the file was created with its first packet and no later than `max_time`, so that it is
+// not derived from a file that had been collected by then.
+bool is_original_capture(const FileStatus& status, CaptureTime first_time, CaptureTime max_time) {
+  const auto birth_time = static_cast<CaptureTime>(status.id.get_birth_time() / 1000);
+  return birth_time <= std::min(max_time, first_time + kMaxBufferTime) &&
+         first_time <= birth_time + kMaxIdleTime && birth_time != 0;
+}
+
 // Release 0.1.0 hashed the timestamp's bits, which depend on the file's format. These are the
-// input's own, and those of pcap and pcapng with microseconds and with nanoseconds.
+// input's own, and those of pcap and pcapng with microseconds and with any nanoseconds, which a
+// conversion may have truncated. The result is sorted.
 std::vector<std::uint64_t> compute_start_aliases(InputFormat format, CaptureTime time,
                                                  const InputStatistics& statistics) {
+  constexpr std::uint64_t kNanosecondsPerMicrosecond = 1000;
   const std::uint64_t pcap_seconds = time / kMicrosecondsPerSecond << 32;
   const std::uint64_t microseconds = time % kMicrosecondsPerSecond;
-  std::vector<std::uint64_t> aliases;
-  for (const std::uint64_t bits : {statistics.first_timestamp, pcap_seconds | microseconds,
-                                   pcap_seconds | microseconds * 1000, time, time * 1000}) {
-    aliases.push_back(hash_alias(format, fmt::format("{}@*", bits)));
+  std::vector<std::uint64_t> aliases{statistics.first_timestamp, pcap_seconds | microseconds, time};
+  for (std::uint64_t nanoseconds = 0; nanoseconds < kNanosecondsPerMicrosecond; ++nanoseconds) {
+    aliases.push_back(pcap_seconds | ((microseconds * kNanosecondsPerMicrosecond) + nanoseconds));
+    aliases.push_back((time * kNanosecondsPerMicrosecond) + nanoseconds);
   }
+  for (std::uint64_t& bits : aliases) {
+    bits = hash_alias(format, fmt::format("{}@*", bits));
+  }
+  std::ranges::sort(aliases);
   return aliases;
 }
 
@@ -64,11 +92,13 @@ Result<FileAliases> compute_aliases(const RereadableInput& input, const FileIden
   FileAliases aliases{.first_time = time,
                       .capture = hash_alias(input.format, "capture"),
                       .start = compute_start_aliases(input.format, time, statistics)};
+  std::error_code ignored;
+  const std::string path = std::filesystem::weakly_canonical(file.path, ignored);
+  const std::string prefix = time == 0 ? "" : fmt::format("{}@", statistics.first_timestamp);
+  (time == 0 ? aliases.file : aliases.original) = {
+      hash_alias(input.format, prefix + std::string(remove_compression_suffix(path))),
+      hash_alias(input.format, prefix + file.status.id.format_text())};
   if (time == 0) {
-    std::error_code ignored;
-    const std::string path = std::filesystem::weakly_canonical(file.path, ignored);
-    aliases.file = {hash_alias(input.format, remove_compression_suffix(path)),
-                    hash_alias(input.format, file.status.id.format_text())};
     // The original of a compressed file may have been renamed first.
     const Result<std::uint64_t> directory =
         compute_directory_alias(std::filesystem::path(file.path).parent_path(), input.format);
@@ -76,11 +106,16 @@ Result<FileAliases> compute_aliases(const RereadableInput& input, const FileIden
       aliases.file.push_back(*directory);
     }
   }
+  std::ranges::sort(aliases.file);
+  std::ranges::sort(aliases.original);
   return aliases;
 }
 
+// `aliases` is sorted.
 bool has_any_alias(const wire::LegacyCursor& cursor, std::span<const std::uint64_t> aliases) {
-  return std::ranges::find_first_of(cursor.aliases(), aliases) != cursor.aliases().end();
+  return std::ranges::any_of(cursor.aliases(), [&](std::uint64_t alias) {
+    return std::ranges::binary_search(aliases, alias);
+  });
 }
 
 // Returns the first_time of the cursors that may be of this file. A capture of samples can begin
@@ -125,6 +160,13 @@ bool is_ambiguous(const CursorMatch& match, const FileAliases& aliases,
 
 }  // namespace
 
+RereadableInput make_rereadable_input(Input input, const StopFlag& stop) {
+  input.may_grow = nullptr;
+  return {.format = input.format, .options = input.options, .open_source = [input, &stop] {
+            return input.open_records(stop, ChecksumOrder::kAfterRecords);
+          }};
+}
+
 LegacyEntries::LegacyEntries(InputLedger& ledger, std::string_view cursor_key) : ledger_(ledger) {
   std::ranges::copy(as_byte_span(cursor_key.substr(0, cursor_key_.bytes.size())),
                     cursor_key_.bytes.begin());
@@ -134,6 +176,132 @@ LegacyEntries::LegacyEntries(InputLedger& ledger, std::string_view cursor_key) :
       TRAFMAT_CHECK(cursors_[id].ParseFromString(entry->legacy_cursor));
     }
   }
+}
+
+struct LegacyEntries::FileComparison {
+  FileAliases aliases;
+  std::vector<CursorMatch> matches;
+  std::vector<EntryId> ids;  // Of `matches`.
+  // The indexes of the file's own verified cursors, by record count.
+  std::multimap<std::uint64_t, std::size_t, std::greater<>> verified;
+};
+
+bool LegacyEntries::is_untimed(EntryId id) const {
+  const LedgerEntry* entry = ledger_.find_entry(id);
+  return entry != nullptr && !entry->legacy_cursor.empty() && !entry->is_hdr &&
+         entry->ranges.empty() && cursors_.at(id).version() == 1;
+}
+
+Result<LegacyEntries::FileComparison> LegacyEntries::compare_file(const RereadableInput& input,
+                                                                  const FileIdentity& file,
+                                                                  bool compares_only_untimed) {
+  FileComparison comparison;
+  TRAFMAT_ASSIGN(comparison.aliases, compute_aliases(input, file));
+  const FileAliases& aliases = comparison.aliases;
+  const CaptureTime header_time = find_first_header_time(cursors_, input.format, aliases);
+  const auto is_own_cursor = [&](const wire::LegacyCursor& cursor) {
+    if (!cursor.has_first_time()) {
+      return has_any_alias(cursor, aliases.start) || has_any_alias(cursor, aliases.file);
+    }
+    return cursor.aliases(0) == aliases.capture &&
+           (cursor.first_time() == header_time ||
+            (cursor.record_count() != 0 && cursor.first_record_time() == aliases.first_time));
+  };
+  for (const auto& [id, cursor] : cursors_) {
+    if ((!compares_only_untimed || is_untimed(id)) &&
+        (is_own_cursor(cursor) ||
+         (input.format == InputFormat::kHdr && ledger_.find_entry(id)->is_hdr))) {
+      comparison.matches.push_back({.cursor = &cursor});
+      comparison.ids.push_back(id);
+    }
+  }
+  TRAFMAT_TRY(verify_cursors(cursor_key_, input, comparison.matches));
+
+  for (std::size_t index = 0; index < comparison.matches.size(); ++index) {
+    const CursorMatch& match = comparison.matches[index];
+    if (!match.record_count || !is_own_cursor(*match.cursor)) {
+      continue;
+    }
+    comparison.verified.emplace(*match.record_count, index);
+    if (is_untimed(comparison.ids[index])) {
+      LedgerEntry entry = *ledger_.find_entry(comparison.ids[index]);
+      // A corrupt timestamp must not extend the period into the future.
+      const auto [begin, end] = match.period;
+      entry.ranges[kUnnamedInterface].add_range({begin, std::clamp(entry.legacy_time, begin, end)});
+      ledger_.put_entry(std::move(entry));
+    }
+    if (match.cursor->is_newest() && aliases.first_time != 0 &&
+        (match.cursor->has_first_time() || has_any_alias(*match.cursor, aliases.original))) {
+      record_continuation(file, aliases.first_time);
+    }
+  }
+  return comparison;
+}
+
+void LegacyEntries::record_continuation(const FileIdentity& file, CaptureTime first_time) {
+  const Result<std::uint64_t> directory = compute_parent_alias(file);
+  for (auto& [id, cursor] : cursors_) {
+    if (directory && cursor.continued_time() == 0 && is_untimed(id)) {
+      cursor.set_continued_directory(*directory);
+      cursor.set_continued_time(first_time);
+      LedgerEntry entry = *ledger_.find_entry(id);
+      entry.legacy_cursor = cursor.SerializeAsString();
+      ledger_.put_entry(std::move(entry));
+    }
+  }
+}
+
+void LegacyEntries::verify_directory(const Input& input, const FileIdentity& file,
+                                     const StopFlag& stop) {
+  const std::string directory = std::filesystem::path(file.path).parent_path();
+  if (directory.empty() || !verified_directories_.insert(directory).second) {
+    return;
+  }
+  const Result<std::vector<std::string>> paths = list_regular_files(directory);
+  for (const std::string& path : paths ? *paths : std::vector<std::string>()) {
+    const Result<FileStatus> status = read_file_status(path);
+    if (stop || path == file.path || !status) {
+      continue;
+    }
+    const Input other{.name = path, .format = input.format, .options = input.options};
+    // The entry of an unreadable file stays untimed.
+    std::ignore = compare_file(make_rereadable_input(other, stop), {path, *status},
+                               /*compares_only_untimed=*/true);
+  }
+}
+
+std::optional<UntimedEntry> LegacyEntries::find_untimed_entry() const {
+  // All untimed entries have the same legacy_time and continuation.
+  for (const EntryId id : cursors_ | std::views::keys) {
+    if (is_untimed(id)) {
+      return UntimedEntry{id, ledger_.find_entry(id)->legacy_time};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<UntimedEntry> LegacyEntries::find_untimed_entry(const Input& input,
+                                                              const FileIdentity& file,
+                                                              const StopFlag& stop) {
+  std::optional<UntimedEntry> entry = find_untimed_entry();
+  if (!entry || input.format == InputFormat::kHdr) {
+    return std::nullopt;
+  }
+  const CaptureTime first_time = read_first_timestamp(input).value_or(0);
+  if (is_original_capture(file.status, first_time, entry->max_time)) {
+    return std::nullopt;
+  }
+  if (first_time <= entry->max_time) {
+    verify_directory(input, file, stop);
+    entry = find_untimed_entry();
+  }
+  if (const Result<std::uint64_t> directory = compute_parent_alias(file); entry && directory) {
+    const wire::LegacyCursor& cursor = cursors_.at(entry->id);
+    if (cursor.continued_time() != 0 && cursor.continued_directory() == *directory) {
+      entry->max_time = std::min(entry->max_time, cursor.continued_time() - 1);
+    }
+  }
+  return entry;
 }
 
 Result<std::optional<VerifiedPrefix>> LegacyEntries::verify_file(RereadableInput input,
@@ -146,34 +314,10 @@ Result<std::optional<VerifiedPrefix>> LegacyEntries::verify_file(RereadableInput
   if (cursors_.empty() || policy == OverlapPolicy::kReplay) {
     return std::optional<VerifiedPrefix>();
   }
-  TRAFMAT_ASSIGN(const FileAliases aliases, compute_aliases(input, file));
-  const CaptureTime header_time = find_first_header_time(cursors_, input.format, aliases);
-  const auto is_own_cursor = [&](const wire::LegacyCursor& cursor) {
-    if (!cursor.has_first_time()) {
-      return has_any_alias(cursor, aliases.start) || has_any_alias(cursor, aliases.file);
-    }
-    return cursor.aliases(0) == aliases.capture &&
-           (cursor.first_time() == header_time ||
-            (cursor.record_count() != 0 && cursor.first_record_time() == aliases.first_time));
-  };
-  std::vector<CursorMatch> matches;
-  std::vector<EntryId> ids;
-  for (const auto& [id, cursor] : cursors_) {
-    if (is_own_cursor(cursor) ||
-        (input.format == InputFormat::kHdr && ledger_.find_entry(id)->is_hdr)) {
-      matches.push_back({.cursor = &cursor});
-      ids.push_back(id);
-    }
-  }
   input.decoder_state = decoder_states_[input.format];
-  TRAFMAT_TRY(verify_cursors(cursor_key_, input, matches));
-
-  std::multimap<std::uint64_t, std::size_t, std::greater<>> verified;  // Indexes by record count.
-  for (std::size_t index = 0; index < matches.size(); ++index) {
-    if (matches[index].record_count && is_own_cursor(*matches[index].cursor)) {
-      verified.emplace(*matches[index].record_count, index);
-    }
-  }
+  TRAFMAT_ASSIGN(const FileComparison comparison,
+                 compare_file(input, file, /*compares_only_untimed=*/false));
+  const auto& [aliases, matches, ids, verified] = comparison;
   const std::uint64_t verified_header_count =
       verified.empty() ? 0 : matches[verified.begin()->second].cursor->header_count();
   for (const CursorMatch& match : matches) {

@@ -6,11 +6,15 @@
 #include <string>
 #include <string_view>
 
+#include "capture/input.h"
 #include "collector/admission/input_description.h"
 #include "collector/ledger/input_ledger.h"
 #include "collector/legacy/cursor_verifier.h"
 
 namespace trafmat {
+
+// A growing file ends at its current size. `stop` must outlive the result.
+[[nodiscard]] RereadableInput make_rereadable_input(Input input, const StopFlag& stop);
 
 // Recognizes the inputs of a ledger's legacy entries. Admission converts such an entry once its
 // file has been verified. Not thread-safe.
@@ -28,7 +32,16 @@ class LegacyEntries {
   Result<std::optional<VerifiedPrefix>> verify_file(RereadableInput input, const FileIdentity& file,
                                                     OverlapPolicy policy);
 
-  // Likewise returns kConflict for a stream that begins like a capture of release 0.1.0.
+  // An entry of release 0.1.0 is untimed until its file has been verified. Returns any of them.
+  [[nodiscard]] std::optional<UntimedEntry> find_untimed_entry() const;
+
+  // Likewise, with the greatest time at which `file` may repeat an untimed entry. If necessary, it
+  // first verifies the other files of that directory, once. Call it after verify_file().
+  [[nodiscard]] std::optional<UntimedEntry> find_untimed_entry(const Input& input,
+                                                               const FileIdentity& file,
+                                                               const StopFlag& stop);
+
+  // Like verify_file(), returns kConflict for a stream that begins like a capture of 0.1.0.
   Status check_stream(InputFormat format, CaptureTime first_time, const InputStatistics& statistics,
                       OverlapPolicy policy) const;
 
@@ -36,11 +49,22 @@ class LegacyEntries {
   void restore_watermark(const std::string& directory, InputFormat format);
 
  private:
+  struct FileComparison;
+
+  // Compares a file with the cursors that may be its own, and records what that proves.
+  Result<FileComparison> compare_file(const RereadableInput& input, const FileIdentity& file,
+                                      bool compares_only_untimed);
+  void verify_directory(const Input& input, const FileIdentity& file, const StopFlag& stop);
+  // Records in the untimed entries that `file` is the last one that the feed collected.
+  void record_continuation(const FileIdentity& file, CaptureTime first_time);
+  [[nodiscard]] bool is_untimed(EntryId id) const;
+
   InputLedger& ledger_;
   AnonymizationKey cursor_key_{};
   std::map<EntryId, wire::LegacyCursor> cursors_;
   std::map<InputFormat, std::string> decoder_states_;  // After the last verified capture.
   std::set<std::string> restored_directories_;
+  std::set<std::string> verified_directories_;
 };
 
 // Fails the first read of a stream that LegacyEntries::check_stream() refuses.

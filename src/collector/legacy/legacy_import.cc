@@ -36,15 +36,17 @@ std::uint64_t count_described_headers(const std::vector<ParsedCursor>& cursors) 
   return header_count;
 }
 
-// Returns the greatest capture time of the packets without a cursor that a later input may repeat.
+// Returns the greatest capture time of the packets of unknown times that a later input may repeat.
 // It assumes that no capture host's clock was ahead of the leader's.
 CaptureTime choose_horizon_end(const wire::OpenSessionResponse& session,
                                const std::vector<ParsedCursor>& cursors) {
   const auto commit_time = static_cast<CaptureTime>(session.legacy_records().time());
+  const wire::LegacyInputs& inputs = session.legacy_inputs();
   auto captures = cursors | std::views::filter([](const ParsedCursor& parsed) {
                     return !parsed.ranges.get_ranges().empty();
                   });
-  if (captures.empty()) {
+  // Only a capture that wrote the last record can continue. A spool's cursor has no times.
+  if (captures.empty() || inputs.ends_without_cursor() || !parse_legacy_cursor(inputs.inputs(0))) {
     return commit_time;
   }
   // The capture continues with packets from just before the last commit, which the feed lacks.
@@ -53,7 +55,7 @@ CaptureTime choose_horizon_end(const wire::OpenSessionResponse& session,
     return std::min(commit_time, std::max<CaptureTime>(newest.front().begin, 1) - 1);
   }
   const CaptureTime earlier_time = captures.back().earlier_max_time;
-  const bool has_omitted_inputs = session.legacy_inputs().omitted_time() != 0;
+  const bool has_omitted_inputs = inputs.omitted_time() != 0;
   return has_omitted_inputs && earlier_time != 0 ? std::min(commit_time, earlier_time)
                                                  : commit_time;
 }
@@ -77,21 +79,29 @@ PacketLoss import_legacy_inputs(const wire::OpenSessionResponse& session, InputL
     }
   }
 
+  if (!cursors.empty()) {
+    cursors.front().cursor.set_is_newest(true);
+  }
+
+  const CaptureTime horizon_end = choose_horizon_end(session, cursors);
   // Each input can have added one header to carry a loss.
   const std::uint64_t described_count = count_described_headers(cursors) + inputs.inputs_size();
-  if (inputs.omitted_time() != 0 || described_count < session.legacy_records().sequence_end()) {
-    ledger.extend_horizon({0, choose_horizon_end(session, cursors)});
+  if (inputs.omitted_time() != 0 || inputs.ends_without_cursor() ||
+      described_count < session.legacy_records().sequence_end()) {
+    ledger.extend_horizon({0, horizon_end});
   }
   if (inputs.omitted_time() != 0) {
     ledger.extend_hdr_horizon(inputs.omitted_time() * 1000);
   }
   std::uint64_t salt = 0;
   for (const ParsedCursor& parsed : std::views::reverse(cursors)) {
+    const bool is_hdr = is_hdr_cursor(parsed);
+    const auto commit_time = static_cast<CaptureTime>(session.legacy_records().time());
     LedgerEntry entry{.id = ledger.choose_entry_id({}, ++salt),
-                      .is_hdr = is_hdr_cursor(parsed),
+                      .is_hdr = is_hdr,
                       .totals = {.header_count = parsed.cursor.header_count()},
                       .legacy_cursor = parsed.cursor.SerializeAsString(),
-                      .legacy_time = static_cast<CaptureTime>(session.legacy_records().time())};
+                      .legacy_time = is_hdr ? commit_time : horizon_end};
     if (!parsed.ranges.get_ranges().empty()) {
       entry.ranges.emplace(kUnnamedInterface, parsed.ranges);
     }
