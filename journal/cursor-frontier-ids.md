@@ -27,3 +27,12 @@ records are later than the old cursor. The refusal itself depends on no clock.
 - A forced takeover that cuts back only the publisher's log refuses a cursor that used to continue. Its replacement repeats windows.
 - A cursor older than the summary retention cannot be checked and gets 410. The Python follower therefore takes the cursor of empty responses, as the command did.
 - Cursors without a frontier stay unchecked, so the epochs of [rollbacks](bug-follow-cursor-after-rollback.md) remain.
+
+## Two restores
+
+"The last one that both histories share" was wrong. An independent tester (a model) restored an older backup, followed, and restored the newer one. The last frontier before
+the cursor's time was then on the other branch, and the replacement skipped three windows.
+
+The cursor already holds the evidence: every restore adds a rollback to each feed, and the cursor has the epoch of the last. The frontier that the search finds counts as shared only if
+the rollbacks agree; otherwise the feed repeats from index 0. A lineage in the frontier's id would prove the same with a new format. Carrying the point of divergence
+would repeat less, but lengthens every cursor for a rare case. Two rollbacks without `recover` leave no such evidence.

@@ -1,8 +1,10 @@
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <set>
 
 #include "cli/command.h"
+#include "cli/restored_backup.h"
 #include "cli/termination_signals.h"
 #include "common/text.h"
 #include "server/deployment/local_cluster.h"
@@ -10,6 +12,28 @@
 
 namespace trafmat {
 namespace {
+
+// A move across file systems and the restore of a backup leave the same files, so both start.
+void warn_of_copied_cluster(const std::filesystem::path& directory) {
+  const auto configs = LocalCluster::list_node_configs(directory);
+  const auto is_copied = [&](const auto& entry) {
+    const std::filesystem::path path = directory / entry.second.stem();
+    if (!std::filesystem::exists(path)) {
+      return false;
+    }
+    const Result<DataDirectory> node_directory = DataDirectory::open(path, entry.first);
+    const auto membership =
+        node_directory ? read_membership(node_directory->get_membership_file()) : std::nullopt;
+    return membership && is_copied_directory(*node_directory, *membership);
+  };
+  if (!configs.empty() && std::ranges::all_of(configs, is_copied)) {
+    spdlog::warn(
+        "--data-dir={0} is a copy. If the original ran after it was copied, later batches and "
+        "revocations are missing: stop this cluster, delete {0}/etcd-* and run `trafmat recover "
+        "--data-dir {0} --restore`",
+        directory.string());
+  }
+}
 
 struct UpCommand {
   LocalClusterOptions options{.base_port = kDefaultBasePort};
@@ -49,6 +73,7 @@ struct UpCommand {
     if (!memory_limit.empty()) {
       TRAFMAT_ASSIGN(options.memory_limit_bytes, parse_byte_size("--memory-limit", memory_limit));
     }
+    warn_of_copied_cluster(options.directory);
     block_termination_signals();
     options.is_cancelled = [] { return wait_for_termination_signal(Duration::zero()); };
     TRAFMAT_ASSIGN(const auto cluster, LocalCluster::start(options));

@@ -28,6 +28,20 @@ std::uint64_t count_kept_windows(const Frontier& current, const Frontier& past, 
                   current.count_sealed_windows(feed, level));
 }
 
+// Whether `position` reflects the rollbacks of `feed` in `past`, and none that `current` lacks.
+// Every restore adds a rollback, so a cursor with other rollbacks may have diverged at any index.
+bool has_same_rollbacks(const Frontier& current, const Frontier& past, FeedId feed,
+                        const FollowPosition& position) {
+  const auto is_missed = [&](const FeedRollback& rollback) {
+    return rollback.feed == feed && rollback.epoch > position.rollback_version;
+  };
+  const auto is_reflected = [&](const FeedRollback& rollback) {
+    return rollback.feed == feed && rollback.epoch == position.rollback_version;
+  };
+  return std::ranges::none_of(past.rollbacks, is_missed) &&
+         (position.rollback_version == 0 || std::ranges::any_of(current.rollbacks, is_reflected));
+}
+
 // Moves `cursor` back to the first window that each new rollback has discarded, and returns the
 // feeds that it has moved. An index beyond the discarded range can only postdate the rollback.
 std::set<FeedId> apply_rollbacks(const Frontier& frontier, int level, FollowCursor& cursor) {
@@ -215,9 +229,11 @@ Task<Status> WindowFollower::check_cursor_frontier(int level, FollowCursor curso
   if (get_frontier_name(**past) == *name) {
     co_return Status{};
   }
-  // `past` is the last frontier that both histories share.
   for (auto& [feed, position] : cursor.positions) {
-    position = {std::min(position.index, count_kept_windows(*view.frontier, **past, feed, level))};
+    const std::uint64_t shared_count = has_same_rollbacks(*view.frontier, **past, feed, position)
+                                           ? count_kept_windows(*view.frontier, **past, feed, level)
+                                           : 0;
+    position = {std::min(position.index, shared_count)};
   }
   apply_rollbacks(*view.frontier, level, cursor);
   cursor.frontier = get_frontier_name(*view.frontier);

@@ -208,8 +208,13 @@ Task<Status> HistoryReader::add_interval_peaks(const Frontier& frontier, History
                     co_await admission_.admit_evaluation(times.size() * kCostPacketsPerStep));
   TRAFMAT_CO_ASSIGN(const StepPeaks peaks,
                     co_await publisher_log_.read_step_peaks(frontier, std::move(times)));
+  const std::vector<TimeRange> lost_periods = time_ranges_.list_lost_periods();
   for (std::size_t index = 0; index < history.points.size(); ++index) {
-    history.points[index].peaks = peaks.steps[index + 1];
+    HistoryPoint& point = history.points[index];
+    point.peaks = peaks.steps[index + 1];
+    // The index has no intervals for such a period.
+    point.peaks.skipped_cut_count += std::ranges::count_if(
+        lost_periods, [&](TimeRange period) { return is_overlapping(period, point.step); });
   }
   history.recorded_peaks = peaks.recorded;
   co_return Status{};

@@ -9,10 +9,6 @@ namespace {
 
 constexpr std::uint32_t kLinkHeight = UINT32_MAX;
 
-bool is_overlapping(TimeRange left, TimeRange right) {
-  return left.from < right.to && right.from < left.to;
-}
-
 class StepCollector {
  public:
   StepCollector(PeakIndexReader read_index, std::vector<UnixMicros> times,

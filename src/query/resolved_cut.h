@@ -42,6 +42,10 @@ struct TimeRange {
   bool operator==(const TimeRange&) const = default;
 };
 
+[[nodiscard]] inline bool is_overlapping(TimeRange left, TimeRange right) {
+  return left.from < right.to && right.from < left.to;
+}
+
 // What a selector resolved to.
 struct ResolvedCut {
   int level = kMinLevel;  // Unused if time_range is set.

@@ -82,6 +82,15 @@ Result<TimeRangeSelector> parse_time_range_selector(const Parameters& parameters
 }
 
 Task<Result<ResolvedCut>> TimeRangeResolver::resolve_range(TimeRangeSelector selector) {
+  for (const TimeRange period : list_lost_periods()) {
+    if (is_overlapping(period, selector.range)) {
+      co_return make_error(
+          ErrorCode::kExpired,
+          "the restore of a backup has discarded any packets from {} to {}; select "
+          "a time range before or after that period",
+          format_time(period.from), format_time(period.to));
+    }
+  }
   std::optional<FrontierView> view;
   if (selector.feeds) {
     TRAFMAT_CO_TRY(co_await resolver_.check_feeds_exist({.feeds = selector.feeds}));
@@ -100,6 +109,16 @@ Task<Result<ResolvedCut>> TimeRangeResolver::resolve_range(TimeRangeSelector sel
   cut.is_open |= is_unsettled();
   TRAFMAT_CO_TRY(check_packet_limit(count_packets(cut.get_cut())));
   co_return cut;
+}
+
+std::vector<TimeRange> TimeRangeResolver::list_lost_periods() const {
+  const EtcdHistory history = cluster_.get_etcd_history();
+  std::vector<TimeRange> periods;
+  periods.reserve(history.lost_periods.size());
+  for (const LostPeriod& period : history.lost_periods) {
+    periods.push_back({period.from, period.to});
+  }
+  return periods;
 }
 
 Status TimeRangeResolver::check_packet_limit(std::uint64_t packet_count) const {

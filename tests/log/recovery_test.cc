@@ -349,6 +349,46 @@ TEST(RecoveryPlanTest, MissingDiskRestoresItsFeedOnlyUntilTheRecoveredClusterSto
   EXPECT_FALSE(plan_recovery({present, missing}, {3, 1}).value().logs.contains(1));
 }
 
+TEST(RecoveryPlanTest, DiskThatMissedAnAcceptedLossSetsNoFloorAndRetiresNoFeed) {
+  SavedMembership saved{
+      .cluster_id = 5, .nodes = {0, 1, 2}, .incarnation = 1, .feeds = {{.id = 0}}};
+  DiskInventory present{0, {5, 6}, {make_copy(1, 0, {0, 9}, true)}, {}, saved};
+  saved.feeds[0].is_retired = true;
+  const DiskInventory missing{2, {5, 6}, {}, /*retired_feeds=*/{0}, saved, {{0, 11}}};
+  const RecoveryPlan lossy = plan_recovery({present}, {3, 1}).value();
+  present.membership->history = lossy.history;
+  present.copies.push_back(make_copy(lossy.logs.at(0).head.epoch + 1, 0, {9, 12}));
+
+  const RecoveryPlan plan = plan_recovery({present, missing}, {3, 1}).value();
+
+  EXPECT_FALSE(plan.cluster.placement.find_feed(0)->is_retired);
+  EXPECT_EQ(plan.logs.at(0).head.valid_floor, 0u);
+}
+
+TEST(RecoveryPlanTest, RestoreExcludesOnlyDisksThatItsBackupLacks) {
+  const auto make_disk = [](NodeId node, const EtcdHistory& history) {
+    const SavedMembership saved{
+        .cluster_id = 5, .nodes = {0, 1, 2}, .history = history, .feeds = {{.id = 0}}};
+    return DiskInventory{node, {5, 6}, {make_copy(1, 0, {0, 9})}, {}, from_wire(to_wire(saved))};
+  };
+  const EtcdHistory backup{.branches = {{1, 2}}, .revision = 7};
+  const EtcdHistory restored =
+      plan_recovery({make_disk(0, backup), make_disk(1, backup)}, {3, 1}, DiskOrigin::kBackup)
+          ->history;
+  const EtcdHistory rebuilt = plan_recovery({make_disk(0, restored)}, {3, 1})->history;
+
+  for (const EtcdHistory& current : {restored, rebuilt}) {
+    EXPECT_TRUE(plan_recovery({make_disk(0, current), make_disk(2, backup)}, {3, 1}).ok());
+    for (const EtcdHistory& abandoned :
+         {EtcdHistory{.branches = {{1, 2}}, .revision = 8},
+          EtcdHistory{.recovery_count = 3, .branches = {{1, 2}, {2, 8}}, .revision = 3}}) {
+      const auto plan = plan_recovery({make_disk(0, current), make_disk(2, abandoned)}, {3, 1});
+      ASSERT_FALSE(plan.ok());
+      EXPECT_THAT(plan.error().message, HasSubstr("nodes 2 missed the restore"));
+    }
+  }
+}
+
 TEST(RecoveryPlanTest, RecoveredLogsReuseNoEpochOfAMissingDisk) {
   const RecoveryPlan plan = plan_recovery({{0, {5, 6}, {make_copy(4, 0, {0, 9})}}}, {3, 2}).value();
 

@@ -184,3 +184,41 @@ def test_node_that_was_added_after_a_backup_is_refused_after_its_recovery(site):
     site.check_refusal(3, "erase this node's data_directory")
 
     site.check_feed(FIRST_COUNT)
+
+
+@pytest.mark.parametrize("is_rebuilt_before_restore", [False, True])
+def test_disk_that_missed_a_restore_is_refused_until_it_is_erased(
+        site, is_rebuilt_before_restore):  # noqa: F811
+    nodes = ["node-0", "node-1", "node-2"]
+
+    def rebuild_etcd(inventory_nodes, check=True):
+        site.replace_etcd()
+        return site.recover_etcd(site.write_inventories(inventory_nodes), check)
+
+    site.create_cluster()
+    create_backup(site)
+    site.start_processes("etcd-0")
+    site.start_nodes(range(3))
+    if is_rebuilt_before_restore:
+        site.wait_until_healthy()
+        site.stop_processes(*nodes)
+        rebuild_etcd(range(3))
+        site.start_nodes(range(3))
+    site.send_headers(begin=FIRST_COUNT)
+    site.wait_until_healthy()
+    site.stop_processes(*nodes)
+    restore_backup(site, nodes[:2])
+    site.replace_etcd()
+    site.recover_backup(site.write_inventories(range(2)))
+    site.start_nodes(range(2))
+    wait_until(lambda: site.get_status()["feeds"][0].get("next_sequence") == FIRST_COUNT)
+
+    site.check_refusal(2, "erase this node's data_directory")
+    site.stop_processes(*nodes[:2])
+    assert "nodes 2 missed the restore" in rebuild_etcd(range(3), check=False).stderr
+    rebuild_etcd(range(2))
+    site.check_refusal(2, "erase this node's data_directory")
+
+    site.erase_data("node-2")
+    site.start_nodes(range(3))
+    site.check_feed(FIRST_COUNT)

@@ -4,6 +4,7 @@ import json
 import shutil
 from dataclasses import dataclass
 from pathlib import Path
+from urllib.parse import urlencode
 
 import pytest
 import trafmat
@@ -162,6 +163,87 @@ def test_feed_added_after_recoveries_counts_as_lost_only_after_a_restore(start_c
         check_cursor_is_rewound(cluster, "17,1:1", [0, 1])
     else:
         assert list_followed_indexes(cluster, "17,1:1") == [1]
+
+
+def copy_node_directories(cluster, source, destination):
+    for node in cluster.nodes:
+        name = Path(node["data_directory"]).name
+        shutil.rmtree(destination / name, ignore_errors=True)
+        shutil.copytree(source / name, destination / name)
+
+
+def restore_directories(cluster, backup_directory):
+    """The credentials have not changed since the backup."""
+    delete_etcd(cluster)
+    credentials = shutil.copy(cluster.directory / "node-0" / "credentials.json", backup_directory)
+    copy_node_directories(cluster, backup_directory, cluster.directory)
+    run_trafmat(
+        "recover", "--data-dir", cluster.directory, "--restore", "--credentials", credentials)
+    cluster.start()
+
+
+def create_backup(cluster, backup_directory):
+    cluster.stop()
+    copy_node_directories(cluster, cluster.directory, backup_directory)
+    cluster.start()
+
+
+def test_cursor_between_two_restores_skips_no_window(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    send_windows(cluster, 0, range(1))
+    create_backup(cluster, tmp_path / "older")
+    send_windows(cluster, 0, range(1, 3))
+    create_backup(cluster, tmp_path / "newer")
+    restore_directories(cluster, tmp_path / "older")
+    cursor = send_windows(cluster, 1, range(1, 3))
+
+    restore_directories(cluster, tmp_path / "newer")
+    send_windows(cluster, 0, range(3, 4))
+
+    check_cursor_is_rewound(cluster, cursor, [0, 1, 2, 3])
+
+
+def test_period_that_a_restore_lost_is_not_answered_as_empty(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    kept_range = {"from": format_current_time()}
+    send_windows(cluster, 0, range(1))
+    kept_range["to"] = format_current_time()
+    send_windows(cluster, 0, range(1, 2))
+    kept_answer = cluster.api.query(**kept_range)
+    create_backup(cluster, tmp_path / "backup")
+    lost_range = {"from": format_current_time()}
+    send_windows(cluster, 0, range(2, 3))
+    lost_range["to"] = format_current_time()
+
+    restore_directories(cluster, tmp_path / "backup")
+    restore_time = format_current_time()
+    send_windows(cluster, 1, range(2, 4))
+
+    def count_skipped_cuts():
+        history = cluster.api.get_json("/v1/history", step="1h", **lost_range)
+        return sum(point["step"]["skipped_peak_cuts"] for point in history["points"])
+
+    for feeds in ("all", "0"):
+        target = "/v1/query?" + urlencode(lost_range | {"feeds": feeds})
+        assert cluster.api.request("GET", target).status == 410
+    assert cluster.api.query(**kept_range) == kept_answer
+    assert cluster.api.query(**{"from": restore_time})["valid_packets"] == 2 << 17
+    wait_until(count_skipped_cuts)
+
+
+def test_up_warns_once_of_a_copied_directory(start_cluster, tmp_path):
+    cluster = start_cluster()
+    cursor = send_windows(cluster, 0, range(1))
+    cluster.stop()
+    shutil.copytree(cluster.directory.rename(tmp_path / "original"), cluster.directory)
+
+    cluster.start()
+    cluster.stop()
+    cluster.start()
+
+    assert cluster.directory.with_suffix(".log").read_text().count("is a copy") == 1
+    send_windows(cluster, 0, range(1, 2))
+    assert list_followed_indexes(cluster, cursor) == [1]
 
 
 def test_cursor_from_after_an_undetected_rollback_skips_no_window(start_cluster, tmp_path):

@@ -68,6 +68,14 @@ bool EtcdHistory::continues_history(const EtcdHistory& earlier) const {
                            : earlier.branch_count + branches.size() <= branch_count;
 }
 
+bool EtcdHistory::shares_restore(const EtcdHistory& disk) const {
+  if (disk.restore_epoch == restore_epoch || disk.branches.empty()) {
+    return true;
+  }
+  const auto restored = restored_revisions.find(disk.branches.back().id);
+  return restored != restored_revisions.end() && disk.revision <= restored->second;
+}
+
 std::string format_branch_key(std::uint64_t branch_id) {
   return fmt::format("/trafmat/history/branches/{:016x}", branch_id);
 }
@@ -87,6 +95,14 @@ wire::EtcdHistory encode_history(const EtcdHistory& history) {
   message.mutable_missing_nodes()->Add(history.missing_nodes.begin(), history.missing_nodes.end());
   message.set_added_feed_epoch(history.added_feed_epoch);
   message.set_accepted_loss_epoch(history.accepted_loss_epoch);
+  message.set_restore_epoch(history.restore_epoch);
+  message.mutable_restored_revisions()->insert(history.restored_revisions.begin(),
+                                               history.restored_revisions.end());
+  for (const LostPeriod& period : history.lost_periods) {
+    wire::LostPeriod& entry = *message.add_lost_periods();
+    entry.set_from(period.from);
+    entry.set_to(period.to);
+  }
   return message;
 }
 
@@ -98,7 +114,13 @@ EtcdHistory decode_history(const wire::EtcdHistory& message) {
       .revision = message.revision(),
       .missing_nodes = {message.missing_nodes().begin(), message.missing_nodes().end()},
       .added_feed_epoch = message.added_feed_epoch(),
-      .accepted_loss_epoch = message.accepted_loss_epoch()};
+      .accepted_loss_epoch = message.accepted_loss_epoch(),
+      .restore_epoch = message.restore_epoch(),
+      .restored_revisions = {message.restored_revisions().begin(),
+                             message.restored_revisions().end()}};
+  for (const wire::LostPeriod& entry : message.lost_periods()) {
+    history.lost_periods.push_back({entry.from(), entry.to()});
+  }
   for (const wire::HistoryBranch& entry : message.branches()) {
     history.branches.push_back(
         {entry.id(), entry.has_begin_revision() ? entry.begin_revision() : message.revision()});
@@ -181,8 +203,14 @@ Task<Status> verify_history(EtcdClient& etcd, NodeId node, EtcdHistory known) {
   }
   TRAFMAT_CO_ASSIGN(const StoredHistory stored, co_await read_history(etcd));
   const EtcdHistory& history = stored.history;
+  if (history.restore_epoch > known.restore_epoch && !history.shares_restore(known)) {
+    co_return make_error(ErrorCode::kConflict,
+                         "this node is ahead of etcd: the cluster was restored from a backup that "
+                         "does not have this disk's state; erase this node's data_directory");
+  }
   // A missing disk may have a branch that began just before etcd was lost.
   const bool was_missing = std::ranges::count(history.missing_nodes, node) != 0 &&
+                           history.shares_restore(known) &&
                            !are_histories_conflicting(history, known);
   if (history.recovery_count > known.recovery_count &&
       (history.continues_history(known) || was_missing)) {

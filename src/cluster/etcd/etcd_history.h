@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
 #include "cluster/etcd/etcd_client.h"
+#include "common/clock.h"
 #include "common/identifiers.h"
 #include "protocol/history.pb.h"
 
@@ -24,6 +26,14 @@ struct HistoryBranch {
   bool operator==(const HistoryBranch&) const = default;
 };
 
+// The time [from, to) between the newest record of a backup and its restore.
+struct LostPeriod {
+  UnixMicros from = 0;
+  UnixMicros to = 0;
+
+  bool operator==(const LostPeriod&) const = default;
+};
+
 // A state of etcd, and the branches that led to it.
 struct EtcdHistory {
   std::uint64_t generation_id = 0;  // Random, and changed by each recovery.
@@ -36,12 +46,21 @@ struct EtcdHistory {
   std::uint64_t added_feed_epoch = 0;
   // The added_feed_epoch of the latest recovery that lacked several disks, or 0.
   std::uint64_t accepted_loss_epoch = 0;
+  // The added_feed_epoch of the latest restore of a backup, or 0.
+  std::uint64_t restore_epoch = 0;
+  // The highest revision on the disks of that backup, by the id of their last branch.
+  std::map<std::uint64_t, EtcdRevision> restored_revisions;
+  std::vector<LostPeriod> lost_periods;  // Of all restores, oldest first.
 
   [[nodiscard]] const HistoryBranch* find_branch(std::uint64_t id) const;
 
   // Whether this history has the last branch of `earlier` and a later one, or is so much longer
   // that it has dropped that branch.
   [[nodiscard]] bool continues_history(const EtcdHistory& earlier) const;
+
+  // Whether a disk with the history `disk` has joined since the latest restore, or is in a state of
+  // its backup. Any other disk may hold records, floors and tables that the restore has undone.
+  [[nodiscard]] bool shares_restore(const EtcdHistory& disk) const;
 
   bool operator==(const EtcdHistory&) const = default;
 };

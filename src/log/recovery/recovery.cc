@@ -105,6 +105,32 @@ bool has_records(const DiskInventory& inventory) {
                              [](const CopyState& copy) { return !copy.extent.empty(); });
 }
 
+// Fails unless every disk is consistent with the latest restore that any of them has seen.
+Status check_restores(const std::vector<DiskInventory>& inventories) {
+  const EtcdHistory* restored = nullptr;
+  for (const DiskInventory& inventory : inventories) {
+    if (inventory.membership &&
+        (restored == nullptr ||
+         inventory.membership->history.restore_epoch > restored->restore_epoch)) {
+      restored = &inventory.membership->history;
+    }
+  }
+  std::set<NodeId> abandoned_nodes;
+  for (const DiskInventory& inventory : inventories) {
+    if (inventory.membership && !restored->shares_restore(inventory.membership->history)) {
+      abandoned_nodes.insert(inventory.node);
+    }
+  }
+  if (abandoned_nodes.empty()) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "the disks of nodes {} missed the restore of a backup at time={}, and continue "
+                    "different histories of the cluster; leave them out, and erase them",
+                    fmt::join(abandoned_nodes, ", "),
+                    format_time(static_cast<UnixMicros>(restored->restore_epoch)));
+}
+
 Status check_histories(const std::vector<DiskInventory>& inventories) {
   std::map<std::uint64_t, const DiskInventory*> disks_by_branch;
   for (const DiskInventory& inventory : inventories) {
@@ -217,28 +243,25 @@ Epoch get_min_added_epoch(const DiskInventory& inventory, Epoch loss_epoch) {
   return inventory.membership ? inventory.membership->history.added_feed_epoch : 0;
 }
 
-// Replaces the configured feeds by those that any disk has saved. Both addition and retirement are
-// permanent.
+// Replaces the configured feeds by those that any disk has saved since the latest accepted loss.
+// Only such a loss undoes an addition or a retirement.
 void restore_saved_feeds(Placement& placement, const std::vector<DiskInventory>& inventories) {
   std::map<FeedId, FeedInfo> feeds;
-  std::set<FeedId> current_feeds;
   bool has_saved_feeds = false;
   const Epoch loss_epoch = find_feed_loss_epoch(inventories);
   for (const DiskInventory& inventory : inventories) {
-    if (inventory.membership && inventory.membership->incarnation != 0) {
+    if (inventory.membership && inventory.membership->incarnation != 0 &&
+        !predates_feed_loss(inventory, loss_epoch)) {
       has_saved_feeds = true;
       for (const FeedInfo& feed : inventory.membership->feeds) {
-        if (!predates_feed_loss(inventory, loss_epoch)) {
-          current_feeds.insert(feed.id);
-        }
         feeds.try_emplace(feed.id, feed).first->second.is_retired |= feed.is_retired;
       }
     }
   }
   if (has_saved_feeds) {
     placement.feeds.clear();
-    for (const FeedId id : current_feeds) {
-      placement.feeds.push_back(feeds.at(id));
+    for (const auto& [id, feed] : feeds) {
+      placement.feeds.push_back(feed);
     }
   }
 }
@@ -268,11 +291,11 @@ Status restore_feeds(Placement& placement, const std::vector<DiskInventory>& inv
     }
   }
   for (const DiskInventory& inventory : inventories) {
+    if (has_discarded_publisher_record(inventory, loss_epoch)) {
+      continue;
+    }
     for (const FeedId feed : inventory.retired_feeds) {
       if (placement.find_feed(feed) == nullptr) {
-        if (has_discarded_publisher_record(inventory, loss_epoch)) {
-          continue;
-        }
         TRAFMAT_TRY(apply_feed_addition(placement, feed));
       }
       TRAFMAT_TRY(apply_feed_retirement(placement, feed));
@@ -339,6 +362,27 @@ EtcdHistory restore_history(const Placement& placement,
     }
   }
   return history;
+}
+
+void record_restore(RecoveryPlan& plan, const std::vector<DiskInventory>& inventories,
+                    UnixMicros now) {
+  EtcdHistory& history = plan.history;
+  LostPeriod period{.to = now};
+  for (const auto& [log, metadata] : plan.logs) {
+    period.from = std::max(period.from, metadata.head.last_closed_record.time + 1);
+  }
+  if (period.from < period.to) {
+    history.lost_periods.push_back(period);
+  }
+  history.restore_epoch = std::max(history.added_feed_epoch, history.restore_epoch + 1);
+  history.restored_revisions.clear();
+  for (const DiskInventory& inventory : inventories) {
+    if (inventory.membership && !inventory.membership->history.branches.empty()) {
+      const EtcdHistory& disk = inventory.membership->history;
+      EtcdRevision& revision = history.restored_revisions[disk.branches.back().id];
+      revision = std::max(revision, disk.revision);
+    }
+  }
 }
 
 Error make_occupied_error() {
@@ -428,6 +472,7 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
                                    InitialClusterSize initial_size, DiskOrigin origin) {
   Placement placement = create_initial_placement(initial_size.node_count, initial_size.feed_count);
   TRAFMAT_ASSIGN(const StoreIdentity identity, find_identity(inventories));
+  TRAFMAT_TRY(check_restores(inventories));
   TRAFMAT_TRY(check_files_are_current(inventories));
   TRAFMAT_TRY(check_histories(inventories));
   restore_nodes(placement, inventories);
@@ -445,9 +490,14 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
         "old copies",
         placement.nodes.size() - missing.size(), placement.nodes.size(), fmt::join(missing, ", ")));
   }
+  // Records since an accepted loss can lie below the floors of a disk that missed it.
+  const Epoch earlier_loss_epoch = find_feed_loss_epoch(inventories);
   std::map<LogId, SegmentCopies> copies;
   for (const DiskInventory& inventory : inventories) {
     for (const CopyState& copy : inventory.copies) {
+      if (is_floor_marker(copy.id) && predates_feed_loss(inventory, earlier_loss_epoch)) {
+        continue;
+      }
       if (copy.id.log == kPublisherLog || placement.find_feed(copy.id.log) != nullptr) {
         copies[copy.id.log][copy.id][inventory.node] = copy;
       }
@@ -480,6 +530,9 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
   const bool may_lose_feeds = origin == DiskOrigin::kBackup || missing.size() > 1;
   plan.initial_head.epoch = select_recovered_epoch(0, now);
   plan.history.added_feed_epoch = plan.initial_head.epoch;
+  if (origin == DiskOrigin::kBackup) {
+    record_restore(plan, inventories, now);
+  }
   // The first takeover of an added feed discards its segments from before an accepted loss. Any
   // other segment with records still proves that its disk is ahead of etcd.
   // loss_epoch never decreases, even if the clock does, because it orders the disks' histories.
@@ -500,6 +553,9 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
   }
   // Parts are deleted at the valid floor, which can be past the start of the oldest segment.
   for (const DiskInventory& inventory : inventories) {
+    if (predates_feed_loss(inventory, earlier_loss_epoch)) {
+      continue;
+    }
     for (const auto& [feed, floor] : inventory.part_floors) {
       if (const auto log = plan.logs.find(feed); log != plan.logs.end()) {
         LogHead& head = log->second.head;
