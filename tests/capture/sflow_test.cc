@@ -357,6 +357,26 @@ TEST(SflowListenerTest, ReportsEveryKernelDrop) {
   EXPECT_EQ(input.total_loss, (PacketLoss{0, 1}));
 }
 
+TEST(SflowListenerTest, DropsFollowTheDatagramsThatWereQueuedBeforeThem) {
+  constexpr std::uint64_t kDatagramCount = 20'000;
+  const PortRange ports = reserve_port_range(1).value();
+  const StopFlag stop = false;
+  const auto source = open_udp_listener(fmt::format(":{}", ports.first_port), {}, stop).value();
+  ASSERT_TRUE(source->read_records()->is_idle());
+  const FileDescriptor sender = connect_sender(ports.first_port);
+  for (std::uint64_t index = 0; index < kDatagramCount; ++index) {
+    EXPECT_OK(write_all(sender.get(), as_byte_span(std::string(8000, 0))));
+  }
+
+  std::uint64_t received_count = 0;
+  RecordBatch batch;
+  while ((batch = source->read_records().value()).loss.is_empty()) {
+    received_count += batch.get_record_count();
+  }
+
+  EXPECT_EQ(received_count + batch.loss.packet_count, kDatagramCount);
+}
+
 TEST(SflowListenerTest, SenderPrefixesOfBothFamiliesMatchBitByBit) {
   const auto contains = [](std::string_view network, std::string_view address) {
     return IpNetwork::parse_text("network", network)

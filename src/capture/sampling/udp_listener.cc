@@ -61,11 +61,9 @@ class UdpListener final : public RecordSource {
   Result<RecordBatch> read_records() override {
     // The drops follow the datagrams that were queued, so they precede the next batch.
     RecordBatch batch;
-    if (is_drained_ || is_at_end_) {
-      const std::uint64_t drop_count = read_drop_count();
-      batch.loss.packet_count =
-          static_cast<std::uint32_t>(drop_count - std::exchange(reported_drop_count_, drop_count));
-    }
+    const std::uint64_t drop_count = is_at_end_ ? read_drop_count() : drained_drop_count_;
+    batch.loss.packet_count =
+        static_cast<std::uint32_t>(drop_count - std::exchange(reported_drop_count_, drop_count));
     if (is_at_end_) {
       batch.is_end = true;
       return batch;
@@ -75,7 +73,9 @@ class UdpListener final : public RecordSource {
       poll(&request, 1, kStopPollMilliseconds);
     }
     const bool is_stopped = stop_;
+    const std::uint64_t earlier_drop_count = read_drop_count();
     TRAFMAT_TRY(receive_datagrams());
+    drained_drop_count_ = is_drained_ ? earlier_drop_count : drained_drop_count_;
     // The limit ends the input even if a sender keeps the socket from being drained.
     stopped_read_count_ += is_stopped ? last_read_count_ : 0;
     is_at_end_ = is_stopped && (is_drained_ || stopped_read_count_ >= kMaxQueuedDatagramCount);
@@ -147,6 +147,7 @@ class UdpListener final : public RecordSource {
   int last_read_count_ = 0;
   int stopped_read_count_ = 0;
   std::uint64_t refused_count_ = 0;
+  std::uint64_t drained_drop_count_ = 0;  // Before the last read that drained the socket.
   std::uint64_t reported_drop_count_ = 0;
 };
 
