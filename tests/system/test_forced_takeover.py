@@ -236,8 +236,8 @@ def test_recovery_from_an_old_disk_rewinds_a_cursor_of_a_lost_rollback(start_clu
     recover_from_disk(cluster, tmp_path / "old_disk")
     send_windows(cluster, 2, range(1, 4))
 
-    for old_cursor in (cursor, strip_frontier(cursor)):
-        check_cursor_is_rewound(cluster, old_cursor, [1, 2, 3])
+    check_cursor_is_rewound(cluster, cursor, [0, 1, 2, 3])  # Its rollback is unknown.
+    check_cursor_is_rewound(cluster, strip_frontier(cursor), [1, 2, 3])
 
 
 def test_second_recovery_from_the_same_disk_rewinds_a_cursor(start_cluster, tmp_path):
@@ -250,8 +250,8 @@ def test_second_recovery_from_the_same_disk_rewinds_a_cursor(start_cluster, tmp_
     recover_from_disk(cluster, tmp_path / "old_disk")
     new_cursor = send_windows(cluster, 2, range(1, 4))
 
-    for old_cursor in (cursor, strip_frontier(cursor)):
-        check_cursor_is_rewound(cluster, old_cursor, [1, 2, 3])
+    check_cursor_is_rewound(cluster, cursor, [0, 1, 2, 3])  # Its rollback is unknown.
+    check_cursor_is_rewound(cluster, strip_frontier(cursor), [1, 2, 3])
     # The version of a first recovery whose clock was ahead.
     check_cursor_is_rewound(cluster, f"17,0:3:{2**53}", [1, 2, 3])
     send_windows(cluster, 2, range(4, 5))
@@ -276,12 +276,14 @@ def test_recovery_rewinds_a_cursor_of_a_lost_feed_that_is_added_again(start_clus
     for window_count in (3, 4):  # The second cursor has a version.
         recover_from_disk(cluster, tmp_path / "old_disk")
         cluster.api.query(level=17, at=format_current_time())  # Publishes a record without feed 1.
-        for old_cursor in (cursor, strip_frontier(cursor)):
-            check_cursor_is_rewound(cluster, old_cursor, [])
+        # Feed 0 repeats its window if the cursor has an unknown rollback.
+        cases = [(cursor, [0] * (window_count == 4)), (strip_frontier(cursor), [])]
+        for old_cursor, repeated_indexes in cases:
+            check_cursor_is_rewound(cluster, old_cursor, repeated_indexes)
         new_cursor = add_feed(window_count, window_count)
 
-        for old_cursor in (cursor, strip_frontier(cursor)):
-            check_cursor_is_rewound(cluster, old_cursor, list(range(window_count)))
+        for old_cursor, repeated_indexes in cases:
+            check_cursor_is_rewound(cluster, old_cursor, [*repeated_indexes, *range(window_count)])
         page = cluster.api.get_json("/v1/follow", level=17, cursor=new_cursor, wait="1ms")
         assert strip_frontier(page["cursor"]) == strip_frontier(new_cursor)
         cursor = new_cursor

@@ -13,8 +13,13 @@ def rebuild_etcd(cluster, *options, check=True):
     return run_trafmat("recover", "--data-dir", cluster.directory, *options, check=check)
 
 
-def list_restore_options(disk):
-    return ["--restore", "--credentials", f"{disk}/credentials.json"]
+def remove_first_disk(cluster, path):
+    """Moves the disk of node 0 to `path`, and leaves a copy. The original needs no --restore."""
+    disk = cluster.nodes[0]["data_directory"]
+    copy_path = path.with_suffix(".copy")
+    save_first_disk(cluster, copy_path)
+    shutil.move(disk, path)
+    shutil.move(copy_path, disk)
 
 
 def wait_until_healthy(cluster):
@@ -31,7 +36,7 @@ def recover_from_all_disks(cluster):
 def lose_feed(cluster, tmp_path):
     """Leaves the cluster running without feed 1, whose segments are on node 2."""
     disks = [node["data_directory"] for node in cluster.nodes]
-    save_first_disk(cluster, tmp_path / "old_disk")
+    remove_first_disk(cluster, tmp_path / "old_disk")
     cluster.start()
     assert cluster.api.request("PUT", "/v1/feeds/1").status == 200
     cluster.api.send_headers(1, make_headers(1, 1000))
@@ -41,7 +46,7 @@ def lose_feed(cluster, tmp_path):
     for disk in disks[:2]:
         shutil.rmtree(disk)
     shutil.move(tmp_path / "old_disk", disks[0])
-    rebuild_etcd(cluster, "--accept-data-loss", *list_restore_options(disks[0]))
+    rebuild_etcd(cluster, "--accept-data-loss")
     cluster.start()  # The logs begin new epochs before the missing disk returns.
     wait_until_healthy(cluster)
     cluster.stop()
@@ -81,15 +86,15 @@ def test_disk_that_never_rejoined_restores_no_lost_feed(start_cluster, tmp_path)
     cluster = start_cluster(feed_count=1)
     disks = [node["data_directory"] for node in cluster.nodes]
 
-    def recover_feed_count(*options):
-        rebuild_etcd(cluster, "--accept-data-loss", *options)
+    def recover_feed_count():
+        rebuild_etcd(cluster, "--accept-data-loss")
         cluster.start()
         wait_until(lambda: cluster.api.get_status()["healthy"])
         feed_count = len(cluster.api.get_status()["feeds"])
         cluster.stop()
         return feed_count
 
-    save_first_disk(cluster, tmp_path / "old_disk")
+    remove_first_disk(cluster, tmp_path / "old_disk")
     cluster.start()
     assert cluster.api.request("PUT", "/v1/feeds/1").status == 200
     cluster.api.send_headers(1, make_headers(1, 1000))
@@ -99,7 +104,7 @@ def test_disk_that_never_rejoined_restores_no_lost_feed(start_cluster, tmp_path)
     for disk in disks[:2]:
         shutil.rmtree(disk)
     shutil.move(tmp_path / "old_disk", disks[0])
-    assert recover_feed_count(*list_restore_options(disks[0])) == 1
+    assert recover_feed_count() == 1
     shutil.rmtree(disks[2])
     shutil.move(tmp_path / "missing_disk", disks[2])
 
