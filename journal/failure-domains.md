@@ -46,11 +46,7 @@ An independent tester (a model) found two cases that I had missed.
 
 - A new log needed half of the *nodes*, so `add-feed` while a host with three of five nodes was down made queries of all feeds get 503.
   All domains but one now suffice too, because every commit is in two.
-- After `recover --accept-data-loss` without two of three hosts, the manifests survived and their parts did not. The auditor waited for
-  them for good, so the cluster never became healthy and no node could be stopped or drained. It now takes the log's last truncation, which
-  every lossy procedure records, as the operator's acceptance. The group must also have been unreadable while every node answered: otherwise three
-  stopped draining nodes would count as drained. Cutting the log in `recover` would also remove the 500s, but needs every manifest and
-  part listing in the inventories, and is not built. The cost: a later loss of frames below that truncation shows only in `unavailable_segments`.
+- A recovery without two of three hosts kept manifests whose parts were gone; see [lost-parts.md](lost-parts.md).
 
 ## Not covered
 

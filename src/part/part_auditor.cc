@@ -226,9 +226,7 @@ void PartAuditor::handle_listings(ManifestBatch batch,
   const std::uint64_t floor = environment_.get_extent().floor;
   std::erase_if(batch.manifests,
                 [&](const ManifestPtr& manifest) { return manifest->valid.end <= floor; });
-  RepairPlan plan = plan_repairs(
-      batch.manifests, listings, holders_.get_domains(), holders_.get_required_tolerance(),
-      [&](const Manifest& manifest) { return try_accept_loss(manifest, listings); });
+  RepairPlan plan = plan_batch(batch, listings);
   const bool has_postponed_repair = postpone_failing_repairs(plan.repairs);
 
   ledger_.clear_range(range);
@@ -268,17 +266,26 @@ void PartAuditor::handle_listings(ManifestBatch batch,
   finish_operation();
 }
 
-bool PartAuditor::try_accept_loss(const Manifest& manifest,
-                                  const std::map<NodeId, HolderListing>& listings) {
-  const auto has_answered = [&](const NodeInfo& node) {
-    const auto listing = listings.find(node.id);
-    return listing != listings.end() && listing->second.role < HolderRole::kAbsent;
-  };
-  if (manifest.valid.end <= environment_.get_extent().accepted_loss_end &&
-      std::ranges::all_of(holders_.get_placement().nodes, has_answered)) {
-    lost_frames_.add({manifest.valid.begin, manifest.valid.end});
+RepairPlan PartAuditor::plan_batch(const ManifestBatch& batch,
+                                   const std::map<NodeId, HolderListing>& listings) {
+  const bool has_all_listings =
+      std::ranges::all_of(holders_.get_placement().nodes, [&](const NodeInfo& node) {
+        const auto listing = listings.find(node.id);
+        return listing != listings.end() && listing->second.role < HolderRole::kAbsent;
+      });
+  if (has_all_listings) {
+    for (const ManifestPtr& manifest : batch.manifests) {
+      lost_frames_.subtract({manifest->valid.begin, manifest->valid.end});
+    }
   }
-  return boost::icl::contains(lost_frames_, manifest.valid.begin);
+  const auto try_accept_loss = [&](const Manifest& manifest) {
+    if (has_all_listings && manifest.valid.end <= environment_.get_extent().accepted_loss_end) {
+      lost_frames_.add({manifest.valid.begin, manifest.valid.end});
+    }
+    return boost::icl::contains(lost_frames_, manifest.valid.begin);
+  };
+  return plan_repairs(batch.manifests, listings, holders_.get_domains(),
+                      holders_.get_required_tolerance(), try_accept_loss);
 }
 
 bool PartAuditor::postpone_failing_repairs(std::vector<PartRepair>& repairs) const {

@@ -61,9 +61,9 @@ class PartAuditor {
   void start_visit();
   void handle_batch(ManifestBatch batch);
   void handle_listings(ManifestBatch batch, const std::map<NodeId, HolderListing>& listings);
-  // Whether an unreadable group of `manifest` precedes an accepted loss, and has been unreadable
-  // while every node answered.
-  bool try_accept_loss(const Manifest& manifest, const std::map<NodeId, HolderListing>& listings);
+  // Also updates lost_frames_.
+  RepairPlan plan_batch(const ManifestBatch& batch,
+                        const std::map<NodeId, HolderListing>& listings);
   // Removes the repairs that have failed repeatedly and recently. Returns whether there were any.
   bool postpone_failing_repairs(std::vector<PartRepair>& repairs) const;
   void start_repair();
@@ -74,7 +74,8 @@ class PartAuditor {
   RateLimiter& repair_limiter_;
   AuditLedger ledger_;
   HolderTable holders_;
-  OffsetSet lost_frames_;  // Those for which try_accept_loss has succeeded.
+  // The frames below accepted_loss_end that had an unreadable group when every node last answered.
+  OffsetSet lost_frames_;
   Phase phase_ = Phase::kDormant;
   // The frames from here on have never been due. They become due one poll interval after their
   // commit, when the parts that were written twice have arrived too.

@@ -53,11 +53,8 @@ class GroupPlanner {
       return remove_surplus_copies(permanent);
     }
     const GroupCopies readable = collect_copies(HolderRole::kDraining);
-    // Its remaining parts are kept, and it is repaired if enough others return.
     if (!readable.survives_loss({}) && is_loss_accepted(*manifest_)) {
-      plan_.health.is_settled = false;
-      plan_.health.has_accepted_loss = true;
-      return;
+      return keep_remaining_parts(permanent, readable);
     }
     const int tolerance = readable.get_tolerance();
     add_health(permanent, readable, tolerance);
@@ -125,6 +122,22 @@ class GroupPlanner {
     }
   }
 
+  // The group is repaired if enough other parts return, so a drain copies these first.
+  void keep_remaining_parts(GroupCopies planned, const GroupCopies& readable) {
+    GroupHealth& health = plan_.health;
+    health.is_settled = false;
+    health.has_accepted_loss = true;
+    for (std::size_t position = 0; position < members_.size(); ++position) {
+      if (readable.has_part(position) && !planned.has_part(position)) {
+        health.missing_bytes += get_entry(position).byte_count;
+        for (const Copy& copy : copies_[members_[position]]) {
+          health.storing_nodes.insert(copy.node);
+        }
+        try_add_repair(planned, readable, kFullTolerance, position, {});
+      }
+    }
+  }
+
   void add_health(const GroupCopies& permanent, const GroupCopies& readable, int tolerance) {
     GroupHealth& health = plan_.health;
     health.is_settled = false;
@@ -144,6 +157,20 @@ class GroupPlanner {
     }
   }
 
+  // Adds a copy of the part at `position` to `planned`. Returns false if no node can store it.
+  bool try_add_repair(GroupCopies& planned, const GroupCopies& readable, int tolerance,
+                      std::size_t position, const std::vector<NodeId>& lost_nodes) {
+    const std::optional<NodeId> target = select_target(planned, position, lost_nodes);
+    if (target) {
+      planned.add_copy(*target, position);
+      const std::uint64_t source_count =
+          readable.has_part(position) ? 1 : members_.size() - kParityPartCount;
+      plan_.repairs.push_back({manifest_, members_[position], *target, tolerance,
+                               source_count * get_entry(position).byte_count});
+    }
+    return target.has_value();
+  }
+
   void add_repairs(GroupCopies planned, const GroupCopies& readable, int tolerance) {
     for (std::size_t position = 0; position < members_.size(); ++position) {
       const NodeId home = get_entry(position).node;
@@ -151,29 +178,19 @@ class GroupPlanner {
         planned.add_copy(home, position);
       }
     }
-    const auto add_repair = [&](std::size_t position, const std::vector<NodeId>& lost_nodes) {
-      const std::optional<NodeId> target = select_target(planned, position, lost_nodes);
-      if (target) {
-        planned.add_copy(*target, position);
-        const std::uint64_t source_count =
-            readable.has_part(position) ? 1 : members_.size() - kParityPartCount;
-        plan_.repairs.push_back({manifest_, members_[position], *target, tolerance,
-                                 source_count * get_entry(position).byte_count});
-      }
-      return target.has_value();
-    };
     // Parts that can return to their nodes go first, so that no other part takes their place.
     for (const bool is_home_usable : {true, false}) {
       for (std::size_t position = 0; position < members_.size(); ++position) {
         if (!planned.has_part(position) &&
             (get_role(get_entry(position).node) == HolderRole::kPermanent) == is_home_usable) {
-          add_repair(position, {});
+          try_add_repair(planned, readable, tolerance, position, {});
         }
       }
     }
     // A group needs further copies only if it is too wide for the nodes or for their domains.
     while (const auto lost_nodes = planned.find_fatal_loss(required_tolerance_)) {
-      if (!add_repair(std::countr_one(planned.get_remaining_parts(*lost_nodes)), *lost_nodes)) {
+      const std::size_t position = std::countr_one(planned.get_remaining_parts(*lost_nodes));
+      if (!try_add_repair(planned, readable, tolerance, position, *lost_nodes)) {
         break;
       }
     }

@@ -51,7 +51,8 @@ struct GroupHealth {
   bool is_settled = true;
   int tolerance = kFullTolerance;  // The lowest; -1 if a group has too few readable parts.
   bool is_unavailable = false;
-  // An unreadable group whose loss is accepted sets only this and is_settled.
+  // An unreadable group whose loss is accepted sets this instead of `tolerance` and is_unavailable.
+  // Only its parts on draining nodes count in missing_bytes and storing_nodes.
   bool has_accepted_loss = false;
   std::uint64_t missing_bytes = 0;
   std::set<NodeId> storing_nodes;   // They hold, or should hold, a part.

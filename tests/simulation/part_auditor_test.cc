@@ -45,14 +45,31 @@ class PartAuditorTest : public testing::Test, public AuditEnvironment {
   }
   void repair_part(const PartRepair& repair, std::function<void(Status)> done) override {
     Status status = Error{ErrorCode::kUnavailable, "the part is neither readable nor computable"};
-    if (repair.manifest == manifests_[1]) {
+    if (repair.manifest == manifests_[1] || !fails_first_frame_repairs_) {
       status = {};
       parts_[repair.target].push_back({.id = repair.manifest->get_part_id(repair.index),
                                        .valid_end = repair.manifest->valid.end,
                                        .is_relocated = true});
-      has_repaired_second_frame_ = true;
+      has_repaired_second_frame_ |= repair.manifest == manifests_[1];
     }
     schedule_callback(1ms, [done, status] { done(status); });
+  }
+
+  // Returns the status 60 s after `auditor` has got placement_.
+  LogStatus audit_placement(PartAuditor& auditor) {
+    auditor.set_placement(std::make_shared<const Placement>(*placement_));
+    simulator_.run_for(60s);
+    LogStatus status;
+    auditor.add_status(status);
+    return status;
+  }
+
+  // Leaves the first frame's parts only on nodes 3 and 4.
+  void accept_loss_of_first_frame() {
+    for (NodeId node = 0; node < 3; ++node) {
+      parts_[node].erase(parts_[node].begin());
+    }
+    accepted_loss_end_ = kFramePacketCount;
   }
 
   Simulator simulator_{0, false};
@@ -60,6 +77,7 @@ class PartAuditorTest : public testing::Test, public AuditEnvironment {
   std::vector<ManifestPtr> manifests_;
   std::map<NodeId, std::vector<PartInfo>> parts_;
   bool has_repaired_second_frame_ = false;
+  bool fails_first_frame_repairs_ = true;
   std::uint64_t accepted_loss_end_ = 0;
 };
 
@@ -99,6 +117,38 @@ TEST_F(PartAuditorTest, LossIsAcceptedOnlyBelowTheTruncationAndOnceEveryNodeHasA
   accepted_loss_end_ = kFramePacketCount;
   EXPECT_EQ(count_degraded_segments(/*is_first_node_up=*/false), 1);
   EXPECT_EQ(count_degraded_segments(/*is_first_node_up=*/true), 0);
+}
+
+TEST_F(PartAuditorTest, DrainWaitsForTheRemainingPartsOfALostGroup) {
+  accept_loss_of_first_frame();
+  const LogConfig config;
+  RateLimiter limiter(config.repair_bytes_per_second);
+  PartAuditor auditor(0, 1, config, std::make_shared<const Placement>(*placement_), *this, limiter);
+
+  placement_->nodes[4].is_draining = true;
+  EXPECT_EQ(std::ranges::count(audit_placement(auditor).storing_nodes, 4), 1);
+  fails_first_frame_repairs_ = false;
+  EXPECT_EQ(std::ranges::count(audit_placement(auditor).storing_nodes, 4), 0);
+}
+
+TEST_F(PartAuditorTest, GroupWhosePartsHaveReturnedIsProtectedAgain) {
+  const auto all_parts = parts_;
+  accept_loss_of_first_frame();
+  const LogConfig config;
+  RateLimiter limiter(config.repair_bytes_per_second);
+  PartAuditor auditor(0, 1, config, std::make_shared<const Placement>(*placement_), *this, limiter);
+  EXPECT_EQ(audit_placement(auditor).unavailable_segment_count, 1);
+  parts_ = all_parts;
+  ++placement_->nodes[0].incarnation;
+  EXPECT_EQ(audit_placement(auditor).unavailable_segment_count, 0);
+
+  accepted_loss_end_ = 2 * kFramePacketCount;
+  for (NodeId node = 0; node < 3; ++node) {
+    placement_->nodes[node].is_up = false;
+  }
+
+  // Each of the 2 frames awaits 3 parts of 1 byte.
+  EXPECT_EQ(audit_placement(auditor).repair_pending_bytes, 6);
 }
 
 }  // namespace

@@ -155,11 +155,14 @@ def test_cluster_becomes_healthy_after_an_accepted_loss_of_parts(site):
     assert (response.status, response.json["error"]) == (500, "data_loss")
     wait_until(lambda: all(node["safe_to_stop"] and not node.get("disk_repair_pending")
                            for node in site.get_status()["nodes"]))
+    wait_until(lambda: not any(node["rebuilding_tiles"] for node in site.get_status()["nodes"]))
+    part_count = sum(node["parts"] for node in site.get_status()["nodes"])
 
     site.run_as("operator", "admin", "drain-node", 0)
-    operator = site.connect_as("operator")
-    # No log needs the node then. Its tiles would wait for the rebuild of the lost windows.
-    wait_until(lambda: b"drained and stopped" in operator.request("DELETE", "/v1/nodes/0").body)
+
+    wait_until(lambda: site.get_status()["nodes"][0]["state"] == "drained")
+    assert sum(node["parts"] for node in site.get_status()["nodes"][1:]) >= part_count
     site.stop_processes("node-0")
+    operator = site.connect_as("operator")
     wait_until(lambda: operator.request("DELETE", "/v1/nodes/0").status == 200)
     site.wait_until_healthy()

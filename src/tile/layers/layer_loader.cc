@@ -1,10 +1,13 @@
 #include "tile/layers/layer_loader.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <bit>
 #include <chrono>
 #include <iterator>
 #include <map>
+#include <optional>
 #include <utility>
 
 #include "block/layer_codec.h"
@@ -48,6 +51,7 @@ struct LayerLoader::Load {
   std::vector<LayerPtr> layers;
   std::size_t index_bytes = 0;            // Of the spilled layers that its steps have added.
   std::vector<LayerKey> missing_windows;  // The split windows among the scans.
+  std::optional<Error> data_loss;         // Of the last step that a prefetch has skipped.
 
   // A step restricts its layer to its key or, if the layer is null, decodes a cached delivery or
   // scans the log.
@@ -127,7 +131,11 @@ Task<Status> LayerLoader::prefetch_layers(std::vector<LayerKey> keys, KeyPredica
   for (const LayerKey& gap : store_.find_gaps(keys)) {
     plan_scans(gap, load);
   }
-  co_return co_await run_load(load);
+  const Status status = co_await run_load(load);
+  if (load.data_loss) {
+    spdlog::info("tile rebuild skipped lost windows: {}", load.data_loss->message);
+  }
+  co_return status;
 }
 
 LayerLoader::Load LayerLoader::plan_load(const std::vector<LayerKey>& keys, Priority priority) {
@@ -232,7 +240,9 @@ Task<Status> LayerLoader::run_steps(Load& load) {
                            get_max_index_bytes(context_.memory));
       }
     }
-    if (!layer.ok()) {
+    if (!layer.ok() && layer.error().code == ErrorCode::kDataLoss && !load.keeps_layers) {
+      load.data_loss = layer.error();
+    } else if (!layer.ok()) {
       status = layer.error();
       // A prefetch continues with the other feeds.
       for (auto& [id, other] : load.feeds) {

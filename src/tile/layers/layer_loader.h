@@ -27,7 +27,8 @@ class LayerLoader {
                                                   Future<bool> cancellation);
 
   // Stores the missing parts of `keys`, which consist of split windows, without pinning them.
-  // Skips a scan unless `is_needed` still holds when its turn comes.
+  // Skips a scan unless `is_needed` still holds when its turn comes. A scan that fails with
+  // kDataLoss is no error: its windows stay missing, so each query of them reads the log again.
   Task<Status> prefetch_layers(std::vector<LayerKey> keys, KeyPredicate is_needed);
 
  private:

@@ -1,0 +1,48 @@
+# Manifests whose parts are lost
+
+## Problem
+
+`recover` reads only segments. A manifest has three copies, and a group needs k of k+2 parts, so a log can survive without its parts.
+An independent tester (a model) showed this with two procedures of the runbook. Both still reproduced after host-aware placement:
+
+| Procedure | Result |
+|---|---|
+| `--accept-data-loss` without two of three hosts, two nodes each | Degraded with 19.3 MiB left to repair, no node safe to stop, a node still draining after 60 s |
+| `--restore` of five volume snapshots taken 0.7 s apart | Exit code 0, 500 for 5 of the 17 restored windows, degraded with 11.8 MiB left to repair |
+
+## Decision
+
+A lost frame is treated like a record that is corrupt in all copies: its windows get 500 `data_loss`, and nothing is deleted.
+Background work stops waiting for it.
+
+| Who waited | Now |
+|---|---|
+| The auditor, and through it `healthy`, `safe_to_stop` and `drained` | Every lossy procedure records a truncation, which counts as the operator's acceptance for the frames below it. A group must also have been unreadable while every node answered: otherwise three stopped draining nodes would count as drained. Each such visit decides anew. |
+| The tile rebuild, which retried `kDataLoss` without end | It skips that scan and continues with the older ones. A query of the skipped windows reads the log again, so a read error that passes costs only time. |
+
+The first version changed only the auditor, and had three defects. A test showed each:
+
+- Nodes reported a running rebuild for good. That delays every planned tile move, and so a drain, by 3.5 minutes (`kPreparationTimeout` plus
+  `kRecoveryTimeout`), and it suspends load balancing and overload detection. With the skip, the whole system test, including recovery and drain, takes 11 s.
+- A node counted as drained while it held the remaining parts of a lost group. Removing it would have lost a group that a returning disk can still complete. They are now copied first.
+- A group stayed accepted after its parts had returned, so a later outage of three holders went unreported.
+
+## Rejected, by reasoning
+
+| Option | Why not |
+|---|---|
+| Raise the floor past the last lost frame, as after a gap between segments | It turns 500 into 410, but nodes delete the parts below a floor. One lost frame at the end of a restored log would delete the whole history. |
+| Cut the log before the first lost frame | Right for staggered snapshots, where the loss is a suffix. After the loss of two hosts it discards every whole frame behind the first split one. |
+| Accept a loss without the answers of dead, draining nodes, if the group is unreadable even with the parts that its manifest names on them | Repair may have relocated other parts to them, so `drained` could be wrong. |
+
+## Costs, and what remains
+
+- A later loss of frames below a truncation shows only in `unavailable_segments`, not in `healthy`.
+- The lost frames are known only in the leader's memory. A new leader needs every node's answer again, so a dead node is not drained
+  until it runs, if only on an empty disk. I would store the lost ranges under their own etcd keys, beside the closed segments. They do not fit
+  into the head or an audit checkpoint: after the loss of 3 of 100 disks, lost and intact frames alternate, so their number has no bound.
+- `recover` does not report lost frames, and the open level-27 window gets 500 until the feed has passed it. I would add each
+  disk's part ids and manifests, with their record metadata, to its inventory (about 1/1000 of the data). `plan_recovery` can then list the
+  unreadable frames as a risk that needs `--accept-data-loss`, and end the log before a suffix in which every frame is unreadable, which discards nothing readable.
+
+`tests/known_issues/test_lost_parts.py` has a test for each of the last two.
