@@ -51,8 +51,21 @@ An independent tester (a model) then found these, with real tcpdump, dumpcap and
 | Compressing an evicted file, followed by a restart, was a false loss | The watermark committed only with the next records | Such a change gets a frame of its own |
 | Drops at the end of the newest file were stated only with the next packet | No carrier header | A flush when the file is idle |
 
+A second round of the testers and the simulation left these. Each regression test in `test_follower_gaps.py` and `test_reused_files.py` has one row.
+
+| Find | Cause | Fix, and what was rejected |
+|---|---|---|
+| A damaged file that kept growing was never stated, also at SIGTERM. Nor was one whose first record was damaged. | A failure was resolved only when the file was idle | Refusals and damage of uncompressed files share one path: a second read after 1 s, and a loss if it fails at the same record. Stating it at the first failure would be false if the writer corrects the bytes. |
+| An evicted `.hdr` file that grew counted twice | Only its modification time was compared with the horizon | Its birth time is compared too, unless the ledger has the inode, as for a ring. Digests of evicted files were rejected on paper: at about 20 bytes each, the table's spare 256 KiB would only move the limit from 4,096 to about 12,000 inputs. So a copy with new times is still a known issue. |
+| A capture that was deleted before a file collected by name was not stated | Unobserved time began at the feed's latest packet | It includes the gaps before files of other directories since the directory's last capture. Streams state their own. |
+| A first file of only zeros was not stated | An empty feed has no time to measure from | A loss, if it precedes the first capture by name and age; a preallocated successor does not |
+| A restart stated 30 s although `1.pcap.gz` had them | The compressed file was not idle yet, and was passed over | Later files wait, for at most 1 s, if its writer is unknown, it has not changed, and its size is not the collected one. Waiting for every compressed version would delay each rotation of `tcpdump -z`. |
+| `collect DIRECTORY` committed a spliced record during `rsync --inplace` | Only the follower waited | It waits while an inode with another capture in the ledger changes at a constant size. The ledger's size is not used: it is outdated if the last run saw a partial file. |
+| SIGTERM warned of a truncated input | The stop ended a read within a record | A stopped input is not truncated |
+
 ## Costs
 
 - A capture that is deleted while the follower waits for its first session is now a loss; 0.3.0 kept the first file open, and up to 16 MiB of others.
 - A copy with the same first packet and the same number of records, but other packets, no longer shows that its deleted original is missing. It leaves only an unobserved boundary.
-- A file of only zeros has no record, and is no longer a loss by itself; its period is unobserved at the next start.
+- A file of only zeros has no record, and is a loss only before a feed's first capture; otherwise its period is unobserved at the next start.
+- A ring of `.hdr` files that reuses inodes which the ledger lacks (over 4,096 files, or a lost ledger) is refused until one lap is collected with `--overlap append`.

@@ -12,6 +12,7 @@
 #include "capture/input_list.h"
 #include "collector/input_files.h"
 #include "collector/legacy/legacy_import.h"
+#include "collector/overwritten_file.h"
 
 namespace trafmat {
 namespace {
@@ -213,6 +214,14 @@ Result<InputOutcome> InputCollector::send_file(const Input& input) {
   if (std::optional<InputOutcome> outcome = find_collected_file(input, *file)) {
     advance_watermark(input, *file);
     return *outcome;
+  }
+  // The follower, which alone allows padding, waits before it opens a file.
+  if (!input.options.allows_padding) {
+    const Result<FileStatus> status = wait_for_overwritten_file(input, *ledger_, stop_);
+    if (!status.ok()) {
+      return make_failure(status.error());
+    }
+    file->status = *status;
   }
 
   Result<std::optional<VerifiedPrefix>> verified_prefix = verify_legacy_prefix(input, *file);

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "capture/input.h"
+#include "collector/admission/file_relations.h"
 #include "common/text.h"
 
 namespace trafmat {
@@ -96,6 +97,7 @@ InputOutcome InputSender::get_outcome() {
   InputOutcome outcome = outcome_;
   outcome.needs_option = has_decoder_failed_;
   outcome.statistics = source_->get_statistics();
+  outcome.statistics.is_truncated &= !is_stopped();  // A stop can end a read within a record.
   decoder_.add_statistics(outcome.statistics);
   return outcome;
 }
@@ -355,6 +357,7 @@ std::uint64_t InputSender::measure_unobserved_time(CaptureTime first_time) const
       duration = std::max(duration, first_time - end);
     }
   }
+  duration += measure_gaps_outside_directory(config_.description.file, first_time, ledger_);
   return std::max<CaptureTime>(duration, 1);
 }
 

@@ -380,8 +380,7 @@ class Admission::Implementation {
       exclusive_begin_ = similar_entry->chain.record_count;
     } else if (description_.has_random_statuses) {
       hdr_ambiguity_ = {Cause::kRandomStatuses};
-    } else if (description_.file && ledger_.get_hdr_horizon() != 0 &&
-               description_.file->status.modification_time <= ledger_.get_hdr_horizon()) {
+    } else if (may_be_evicted_hdr_file(description_.file, ledger_)) {
       hdr_ambiguity_ = {Cause::kHdrHorizon};
     } else {
       exclusive_begin_ = 0;

@@ -42,7 +42,8 @@ std::string_view get_explanation(Ambiguity::Cause cause) {
     case Ambiguity::Cause::kRepeatedHeaders:
       return "it begins with the same headers, and has no timestamps";
     case Ambiguity::Cause::kHdrHorizon:
-      return "it was last modified no later than they were, and has no timestamps";
+      return "it was created or last modified no later than they were modified, and has no "
+             "timestamps";
     case Ambiguity::Cause::kRandomStatuses:
       break;
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <utility>
 
 #include "capture/files/decompressor.h"
@@ -71,6 +72,51 @@ bool is_same_hdr_file(const std::optional<FileIdentity>& file, const LedgerEntry
                   (is_in_same_directory(file, entry) && is_compressed(*file) &&
                    !is_compressed(entry.files.front())) ||
                   (is_same_file(file, entry) && find_last_entry_at_path(*file, ledger) == &entry));
+}
+
+bool may_be_evicted_hdr_file(const std::optional<FileIdentity>& file, const InputLedger& ledger) {
+  const std::int64_t horizon = ledger.get_hdr_horizon();
+  if (!file || horizon == 0) {
+    return false;
+  }
+  const std::int64_t birth_time = file->status.id.get_birth_time();
+  // A ring reuses its inodes. The entry of an inode's last content is evicted after the others.
+  return file->status.modification_time <= horizon ||
+         (birth_time != 0 && birth_time <= horizon &&
+          std::ranges::none_of(ledger.get_entries(), [&](const auto& item) {
+            return has_same_inode(file, *item.second);
+          }));
+}
+
+CaptureTime measure_gaps_outside_directory(const std::optional<FileIdentity>& file,
+                                           CaptureTime end_time, const InputLedger& ledger) {
+  // The end of each period by its beginning, and whether the gap before it is not stated yet.
+  std::multimap<CaptureTime, std::pair<CaptureTime, bool>> periods;
+  CaptureTime covered_end = 0;
+  for (const auto& [id, entry] : ledger.get_entries()) {
+    const auto period = entry->get_period();
+    if (entry->is_hdr || period.is_empty() || period.begin >= end_time) {
+      continue;
+    }
+    if (is_in_same_directory(file, *entry)) {
+      covered_end = std::max(covered_end, period.end);
+    } else {
+      periods.emplace(period.begin, std::pair(period.end, !entry->files.empty()));
+    }
+  }
+  if (covered_end == 0) {
+    return 0;
+  }
+  for (const auto& range : ledger.get_horizon().get_ranges()) {
+    periods.emplace(range.begin, std::pair(range.end, false));
+  }
+  CaptureTime duration = 0;
+  for (const auto& [begin, period] : periods) {
+    const auto [end, is_unstated] = period;
+    duration += is_unstated && begin > covered_end ? begin - covered_end : 0;
+    covered_end = std::max(covered_end, end);
+  }
+  return duration;
 }
 
 }  // namespace trafmat

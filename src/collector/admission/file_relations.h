@@ -21,4 +21,14 @@ namespace trafmat {
 [[nodiscard]] bool is_same_hdr_file(const std::optional<FileIdentity>& file,
                                     const LedgerEntry& entry, const InputLedger& ledger);
 
+// Whether `file` existed when an evicted .hdr file was last modified, so that it can be that file.
+[[nodiscard]] bool may_be_evicted_hdr_file(const std::optional<FileIdentity>& file,
+                                           const InputLedger& ledger);
+
+// Returns the total of the gaps that precede files of other directories, between the last capture
+// of the directory of `file` and `end_time`. Returns 0 if the ledger has no such capture.
+[[nodiscard]] CaptureTime measure_gaps_outside_directory(const std::optional<FileIdentity>& file,
+                                                         CaptureTime end_time,
+                                                         const InputLedger& ledger);
+
 }  // namespace trafmat

@@ -88,6 +88,7 @@ FileHead read_head(const Input& input, std::uint64_t file_size) {
   if (file_size == 0) {
     return head;
   }
+  head.begins_with_zeros = file.head.empty();
   read_first_records(input, head);
   if (head.is_compressed) {
     head.content_size = read_gzip_content_size(file, file_size);

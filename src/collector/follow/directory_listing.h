@@ -28,6 +28,7 @@ struct FileHead {
   RecordKey first_key{};  // Only with kRecords.
   bool is_compressed = false;
   bool is_hdr = false;
+  bool begins_with_zeros = false;  // It is not empty, and read_file_head() is.
   // The size after decompression, if the file states it and has no padding.
   std::optional<std::uint64_t> content_size;
 };

@@ -54,6 +54,10 @@ bool DirectoryTracker::File::is_refused() const {
   return failure && failure->code == ErrorCode::kConflict;
 }
 
+bool DirectoryTracker::File::has_definite_failure() const {
+  return is_refused() || (failure && !entry.head.is_compressed);
+}
+
 bool DirectoryTracker::File::has_usable_copy() const {
   return std::ranges::any_of(capture->listed_files, [&](const File* other) {
     return other != this && other->entry.head.kind == Kind::kRecords &&
@@ -107,6 +111,9 @@ void DirectoryTracker::apply_listing(const DirectoryListing& listing, TimePoint 
     }
   }
   has_gap_before_next_capture_ |= has_gap;
+  if (listing_count_ == 1) {
+    find_leading_zeros(listing);
+  }
   update_pending_files(now);
 }
 
@@ -132,6 +139,7 @@ DirectoryTracker::FilePtr DirectoryTracker::update_file(const ListingEntry& entr
     file = std::make_shared<File>(
         File{.first_listing = listing_count_,
              .change_time = now,
+             .read_time = now,
              .is_unannounced = listing_count_ == 1 || !entry.activity.was_written,
              .overwrites_capture = is_replaced,
              .overwritten_size = overwritten_size});
@@ -142,6 +150,7 @@ DirectoryTracker::FilePtr DirectoryTracker::update_file(const ListingEntry& entr
     }
   } else if (!file->entry.status.has_same_version(entry.status)) {
     file->change_time = now;
+    file->has_changed = true;
   }
   if (listing_count_ > 1 && file != current_ && entry.head.kind == Kind::kRecords &&
       entry.status.change_time != file->entry.status.change_time) {
@@ -274,7 +283,7 @@ void DirectoryTracker::update_pending_files(TimePoint now) {
 FollowStep DirectoryTracker::take_step(InputLedger& ledger, TimePoint now, bool is_stopping) {
   if (is_stopping) {
     for (const FilePtr& file : pending_files_) {
-      if (file->is_refused() ||
+      if (file->has_definite_failure() ||
           (file->is_removed && file->is_pending() && !file->has_usable_copy())) {
         resolve_file(*file, ledger);
       }
@@ -285,6 +294,10 @@ FollowStep DirectoryTracker::take_step(InputLedger& ledger, TimePoint now, bool 
   }
   if (!std::exchange(has_taken_step_, true)) {
     find_overwritten_files(ledger);
+    // In any other feed, unobserved time covers the period of that file.
+    if (leading_zeros_path_ && ledger.get_max_capture_time() == 0) {
+      add_unknown_loss(*leading_zeros_path_ + ": the file has zeros instead of a capture");
+    }
   }
   Selection selection = select_file(now);
   for (; selection.action == Action::kResolve; selection = select_file(now)) {
@@ -295,7 +308,7 @@ FollowStep DirectoryTracker::take_step(InputLedger& ledger, TimePoint now, bool 
     step_.error = Error{ErrorCode::kInvalidArgument, selection.file->entry.head.fingerprint};
   } else if (selection.action == Action::kRead) {
     current_ = selection.file;
-    current_->selection_time = now;
+    current_->read_time = now;
     step_.file = current_->entry;
     const bool follows_removed_file = std::any_of(
         pending_files_.begin(), std::ranges::find(pending_files_, current_),
@@ -304,6 +317,20 @@ FollowStep DirectoryTracker::take_step(InputLedger& ledger, TimePoint now, bool 
                                     current_->capture->follows_unobserved_time;
   }
   return std::exchange(step_, {});
+}
+
+void DirectoryTracker::find_leading_zeros(const DirectoryListing& listing) {
+  const auto capture = std::ranges::find(listing.entries, Kind::kRecords,
+                                         [](const ListingEntry& entry) { return entry.head.kind; });
+  if (capture == listing.entries.end()) {
+    return;
+  }
+  for (const ListingEntry& entry : std::ranges::subrange(listing.entries.begin(), capture)) {
+    if (entry.head.kind == Kind::kEmpty && entry.head.begins_with_zeros &&
+        entry.status.modification_time <= capture->status.modification_time) {
+      leading_zeros_path_ = entry.path;
+    }
+  }
 }
 
 void DirectoryTracker::find_overwritten_files(const InputLedger& ledger) {
@@ -333,6 +360,9 @@ void DirectoryTracker::finish_file(const InputOutcome& outcome, const FileStatus
   file->read_status = status;
   file->read_bytes = std::max(outcome.statistics.content_byte_count,
                               has_reached_end && !file->entry.head.is_compressed ? status.size : 0);
+  file->read_time = std::max(file->read_time, file->change_time);
+  file->has_repeated_failure = file->failure && file->record_count == outcome.record_count;
+  file->has_stated_failure = false;
   file->record_count = outcome.record_count;
   file->failure = is_rewritten || has_reached_end ? std::nullopt : outcome.error;
   file->is_interrupted = !has_reached_end && !file->failure;
@@ -427,14 +457,19 @@ DirectoryTracker::Action DirectoryTracker::choose_action(const File& file, TimeP
   const bool is_awaited =
       head.is_compressed && !file.capture->is_collected && !file.has_usable_copy();
   const bool is_idle = writer == WriterState::kClosed || idle_duration >= kIdleTimeout;
+  const bool is_overdue = now - file.read_time >= kIdleTimeout;
   // No restart can tell that packets are missing before a later file, so the loss must precede it.
-  if (file.is_refused()) {
-    if (!is_idle) {
-      return now - file.selection_time >= kIdleTimeout ? Action::kResolve : Action::kWait;
+  if (file.has_definite_failure()) {
+    if (is_idle) {
+      return file.is_unread() ? Action::kRead : Action::kResolve;
     }
-    return file.is_unread() ? Action::kRead : Action::kResolve;
+    if (file.has_repeated_failure) {
+      return Action::kResolve;
+    }
+    // The second read fails too, unless the writer has corrected those bytes.
+    return is_overdue ? Action::kRead : Action::kWait;
   }
-  if (file.has_stated_refusal && !is_idle) {
+  if (file.has_stated_failure && !is_idle) {
     return Action::kSkip;
   }
   if (file.is_unread()) {
@@ -442,16 +477,17 @@ DirectoryTracker::Action DirectoryTracker::choose_action(const File& file, TimeP
         idle_duration < (writer == WriterState::kOpen ? kUploadTimeout : kIdleTimeout)) {
       return Action::kWait;
     }
-    // Only an intact, uncompressed capture can be read while it is written.
-    if (is_idle || (head.kind == Kind::kRecords && !head.is_compressed && !file.failure)) {
+    // Only an uncompressed file can be read while it is written.
+    if (is_idle || (!head.is_compressed && (head.kind == Kind::kRecords || is_overdue))) {
       return Action::kRead;
     }
-    return is_awaited ? Action::kWait : Action::kSkip;
+    // Its further packets would otherwise lie in the unobserved time before the next capture.
+    const bool may_be_longer_version = head.is_compressed && writer == WriterState::kUnknown &&
+                                       !file.has_changed &&
+                                       file.max_content_size != file.capture->read_bytes;
+    return is_awaited || may_be_longer_version ? Action::kWait : Action::kSkip;
   }
-  // It has failed, and may yet be completed.
-  if (!head.is_compressed) {
-    return is_idle ? Action::kResolve : Action::kSkip;
-  }
+  // A compressed file has failed, and may yet be completed.
   const bool is_abandoned =
       idle_duration >= (writer == WriterState::kClosed ? kUploadTimeout : kOpenUploadTimeout) ||
       (is_awaited && writer != WriterState::kOpen && idle_duration >= kIdleTimeout &&
@@ -472,8 +508,8 @@ bool DirectoryTracker::has_later_capture(const File& file) const {
 }
 
 void DirectoryTracker::resolve_file(File& file, InputLedger& ledger) {
-  file.has_stated_refusal = file.is_refused();
-  if (file.is_unread() && !file.is_refused()) {
+  file.has_stated_failure = file.has_definite_failure();
+  if (file.is_unread() && !file.has_stated_failure) {
     resolve_removal(file, ledger);
   } else {
     resolve_failure(file, ledger);

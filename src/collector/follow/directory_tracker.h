@@ -73,6 +73,8 @@ class DirectoryTracker {
     [[nodiscard]] bool is_unread() const;
     [[nodiscard]] bool is_pending() const;
     [[nodiscard]] bool is_refused() const;
+    // Whether its last read ended with an error that appended bytes cannot resolve.
+    [[nodiscard]] bool has_definite_failure() const;
     // Whether another version of its capture has been read to its end since this one was read.
     [[nodiscard]] bool is_superseded() const { return capture->read_count > capture_read_count; }
     // Whether another listed file has its capture, and is unread or was read without an error.
@@ -83,9 +85,9 @@ class DirectoryTracker {
     std::uint64_t first_listing = 0;
     std::uint64_t last_listing = 0;
     std::optional<std::uint64_t> max_content_size;
-    TimePoint change_time;     // When a listing showed its last change, or its removal.
-    TimePoint selection_time;  // Of its last read.
-    bool has_stated_refusal = false;
+    TimePoint change_time;        // When a listing showed its last change, or its removal.
+    TimePoint read_time;          // Of its last read, or else of its first listing.
+    bool has_changed = false;     // Since its first listing.
     bool is_unannounced = false;  // No event preceded it, so its predecessor can be missing.
     bool is_removed = false;
     bool was_removed_first = false;  // Before its capture was collected.
@@ -99,6 +101,8 @@ class DirectoryTracker {
     std::uint64_t record_count = 0;
     std::uint64_t capture_read_count = 0;  // Capture::read_count after its last read.
     std::optional<Error> failure;          // Of its last read, until it is resolved.
+    bool has_repeated_failure = false;     // The read before it failed at the same record.
+    bool has_stated_failure = false;       // Of has_definite_failure(), since that read.
     bool is_interrupted = false;           // That read ended early, at a stop or a rewrite.
     bool was_read_after_removal = false;
   };
@@ -119,6 +123,7 @@ class DirectoryTracker {
   bool apply_removal(const UnlistedRemoval& removal);
   void update_pending_files(TimePoint now);
 
+  void find_leading_zeros(const DirectoryListing& listing);
   // Sets File::overwritten_size for the files that an earlier run has read with other content.
   void find_overwritten_files(const InputLedger& ledger);
 
@@ -162,6 +167,8 @@ class DirectoryTracker {
   std::shared_ptr<Capture> initial_capture_;
   bool has_initial_gap_ = true;
   bool has_taken_step_ = false;
+  // A file of zeros that precedes all captures of the first listing, by name and by age.
+  std::optional<std::string> leading_zeros_path_;
 };
 
 }  // namespace trafmat
