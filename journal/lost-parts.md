@@ -44,5 +44,6 @@ The first version changed only the auditor, and had three defects. A test showed
 - `recover` does not report lost frames, and the open level-27 window gets 500 until the feed has passed it. I would add each
   disk's part ids and manifests, with their record metadata, to its inventory (about 1/1000 of the data). `plan_recovery` can then list the
   unreadable frames as a risk that needs `--accept-data-loss`, and end the log before a suffix in which every frame is unreadable, which discards nothing readable.
+  An inventory is one message of at most 1 GiB, which that would exceed at about 1 TB per disk, so it needs a streamed format first.
 
 `tests/known_issues/test_lost_parts.py` has a test for each of the last two.

@@ -166,3 +166,20 @@ def test_cluster_becomes_healthy_after_an_accepted_loss_of_parts(site):
     operator = site.connect_as("operator")
     wait_until(lambda: operator.request("DELETE", "/v1/nodes/0").status == 200)
     site.wait_until_healthy()
+
+
+def test_forced_takeover_accepts_the_loss_of_parts(site):
+    site.start_cluster([1, 1, 2, 2, 3, 3])
+    site.send_windows(0, 2)
+    site.wait_until_healthy()
+    site.stop_processes(*(f"node-{node}" for node in range(6)))
+    site.erase_data("node-2", "node-3", "node-4", "node-5")
+    site.start_nodes(range(6))
+    wait_until(lambda: all("lost its copy" in feed.get("problem", "")
+                           for feed in site.get_status()["feeds"]))
+
+    run_trafmat("recover", "--config", site.get_config(0), "--force-takeover", 0, 1, "publisher",
+                "--accept-data-loss")
+
+    site.wait_until_healthy()
+    assert site.get_status()["feeds"][0]["unavailable_segments"] > 0
