@@ -34,5 +34,5 @@ records are later than the old cursor. The refusal itself depends on no clock.
 the cursor's time was then on the other branch, and the replacement skipped three windows.
 
 The cursor already holds the evidence: every restore adds a rollback to each feed, and the cursor has the epoch of the last. The frontier that the search finds counts as shared only if
-the rollbacks agree; otherwise the feed repeats from index 0. A lineage in the frontier's id would prove the same with a new format. Carrying the point of divergence
+the rollbacks agree; otherwise the feed repeats from its retention floor. My first version used index 0, whose deletion would have blocked the replacement. A lineage in the frontier's id would prove the same with a new format. Carrying the point of divergence
 would repeat less, but lengthens every cursor for a rare case. Two rollbacks without `recover` leave no such evidence.

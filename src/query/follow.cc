@@ -229,6 +229,7 @@ Task<Status> WindowFollower::check_cursor_frontier(int level, FollowCursor curso
   if (get_frontier_name(**past) == *name) {
     co_return Status{};
   }
+  const std::map<FeedId, FollowPosition> old_positions = cursor.positions;
   for (auto& [feed, position] : cursor.positions) {
     const std::uint64_t shared_count = has_same_rollbacks(*view.frontier, **past, feed, position)
                                            ? count_kept_windows(*view.frontier, **past, feed, level)
@@ -236,6 +237,26 @@ Task<Status> WindowFollower::check_cursor_frontier(int level, FollowCursor curso
     position = {std::min(position.index, shared_count)};
   }
   apply_rollbacks(*view.frontier, level, cursor);
+  // A window that retention has deleted cannot be repeated, and would block the later ones.
+  std::vector<FeedId> moved_feeds;
+  for (const auto& [feed, position] : cursor.positions) {
+    if (position.index < old_positions.at(feed).index &&
+        view.frontier->find_feed(feed) != nullptr) {
+      moved_feeds.push_back(feed);
+    }
+  }
+  const std::vector<Result<LogTail>> tails =
+      co_await logs_.get_tails(moved_feeds, Consistency::kCommitted);
+  for (std::size_t index = 0; index < tails.size(); ++index) {
+    const FeedId feed = moved_feeds[index];
+    if (!tails[index]) {
+      co_return make_tail_error(feed, tails[index].error());
+    }
+    const std::uint64_t floor_index =
+        round_up(tails[index]->valid_floor, get_window_size(level)) >> level;
+    FollowPosition& position = cursor.positions.at(feed);
+    position.index = std::max(position.index, std::min(floor_index, old_positions.at(feed).index));
+  }
   cursor.frontier = get_frontier_name(*view.frontier);
   co_return make_error(ErrorCode::kExpired,
                        "cursor is from time={} in a history that a restore, a recovery or a forced "

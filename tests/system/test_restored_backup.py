@@ -15,7 +15,7 @@ from harness.reference import make_headers
 from system.test_forced_takeover import (
     check_cursor_is_rewound, format_current_time, list_followed_indexes, send_windows,
     strip_frontier)
-from system.test_recover import delete_etcd
+from system.test_recover import FEED_LOG, delete_etcd, list_segments
 
 
 def run_admin(cluster, *arguments):
@@ -201,6 +201,30 @@ def test_cursor_between_two_restores_skips_no_window(start_cluster, tmp_path):
     send_windows(cluster, 0, range(3, 4))
 
     check_cursor_is_rewound(cluster, cursor, [0, 1, 2, 3])
+
+
+def test_replacement_cursor_begins_at_the_retention_floor(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    send_windows(cluster, 0, range(1))
+    cluster.stop()
+    lost_paths = list_segments(cluster.nodes[0], FEED_LOG)
+    cluster.start()  # Closes the segments.
+    send_windows(cluster, 0, range(1, 3))
+    delete_etcd(cluster)
+    for path in lost_paths:  # An accepted gap sets a floor, as retention does after 2^27 packets.
+        path.unlink(missing_ok=True)
+    run_trafmat("recover", "--data-dir", cluster.directory, "--accept-data-loss")
+    cluster.start()
+    create_backup(cluster, tmp_path / "backup")
+    restore_directories(cluster, tmp_path / "backup")
+    cursor = send_windows(cluster, 1, range(3, 4))
+
+    restore_directories(cluster, tmp_path / "backup")
+    send_windows(cluster, 2, range(3, 5))
+
+    first_index = cluster.api.get_json("/v1/windows", level=17)["feeds"][0]["index_begin"]
+    assert 0 < first_index < 3
+    check_cursor_is_rewound(cluster, cursor, list(range(first_index, 5)))
 
 
 def test_period_that_a_restore_lost_is_not_answered_as_empty(start_cluster, tmp_path):
