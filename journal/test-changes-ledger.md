@@ -1,0 +1,79 @@
+# Review of the test changes for the input ledger and the metadata procedures
+
+The input ledger and the metadata mechanisms removed 188 of the 1,770 test names of 0.3.0 (a80318c), most by renaming.
+A reviewer (a model) who wrote none of those changes checked that their replacements are as strict about counts.
+
+## Method
+
+1. I read `git diff a80318c 624f9c3f` for the changed system tests, the known issues, `tests/promises`, `docs/guarantees.md`,
+   and the C++ tests of the resumer, spool, feed writer, log and simulation checkers. Of the other changed unit tests I read
+   the removed lines, and of `test_etcd_startup.py` only the former expected failures. I did not review new tests that replace none,
+   or the fuzzers.
+2. I ran 283 cases of 0.3.0's own tests against the new binary, with a timeout of 20 s and the new admin headers, and explained
+   each of the 99 failures. **This was the most useful step.** A diff shows a renamed test with a plausible new assertion;
+   the old test shows what its scenario gives now. The authors' lists did not name the dropped case 1 below.
+3. I ran all 109 scripts of `../shared/bugs`.
+
+Every test that the known issues of 0.3.0 cite has a successor, or is still listed. Those that now accept less are under "Weaker, and accepted".
+
+## Weaker, and restored
+
+| | Test | What had changed | Now |
+|---|---|---|---|
+| 1 | `test_captures_that_were_collected_from_another_directory_are_no_gap` | The case "capture 1 is missing, and capture 2 is collected by name" was replaced by another. It gives no loss and 0.0001 s of unobserved time for 100 missing packets; 0.3.0 stated a loss. | Expected failure in `test_unstated_gaps.py` |
+| 2 | `test_zeros_that_packets_follow_are_a_loss[whole]` | The file of zeros moved between two captures. As a feed's first file, it is not stated at all; 0.3.0 stated a loss. | Expected failure in `test_unstated_gaps.py` |
+| 3 | `InputResumerTest`: seven tests of reordered rotations, clock errors and truncated copies | Deleted in favour of a property test that does not have these inputs | `test_reordered_rotations.py`, with exact counts |
+| 4 | `test_deleted_compressed_file_that_exceeds_its_original_is_a_loss` | It now collects the original first, so the case of two unread files was gone. | `test_unread_file_that_is_deleted_with_its_longer_compressed_version_is_one_loss`: 100 packets and one loss. 0.3.0 kept the deleted original open, and had 150. |
+| 5 | `test_unread_capture_replaced_by_a_copy_without_payloads_is_no_loss` | One missing packet passed with the unobserved time of none. | It requires more. |
+| 6 | `test_termination_waits_for_a_slow_spool` | "500 are in the spool" became one datagram, and nothing counted its packets. | It delivers the spool, and requires 500. |
+| 7 | Promise `stated_loss` | The checker ignored `unobserved_seconds`, although it replaces checked losses. | It must be 0 in feeds without captures. Its size in the other feeds is still unchecked. |
+
+Both expected failures pass with the binary of 0.3.0.
+
+## Weaker, and accepted
+
+The design orders each of these. The first three change counts without a refusal or a stated loss, and are in the manual's undecidable cases.
+
+| Input | 0.3.0 | Now |
+|---|---|---|
+| Rotations of two unnamed interfaces with equal packets, in classic pcap | 400 of 400 packets, in three tests | 300, 200 and 300. With named interfaces, 400. `test_reordered_rotations.py` has both. |
+| An export that overlaps a flood by two packets | 230 new packets | 232, with `ambiguous_packets` |
+| The known issue of `-i lo -i any`, in classic pcap as its test was written | 300 packets omitted | The same. Its successor uses pcapng. |
+| Partly equal packets of two unnamed interfaces; a second tap or an excerpt beyond the boundary keys, without the earlier file; repeated `.hdr` content; a copy of a capture of one microsecond | Counted right | Refused; exact with `--overlap` |
+| A pipe that crashes or is fenced before its first frame, followed by its copy; a copy that ends within a spooled frame | No loss | One unknown loss, with the same packets |
+| An earlier sFlow capture with a later sequence number and uptime | No loss | `lost_packets`, which may be false |
+| Copies that fill the gaps between spooled IPFIX pipes | Refused, or a false loss | Accepted, but no loss is retracted: the tests expect 17 lost packets where 3 are missing, and 68 where 27 are, besides unknown losses. |
+| A file that is deleted unseen, or while no follower runs | An unknown loss, in some cases | Unobserved time: 1 µs if no follower reads a later capture, or for an unseen `F.gz` beside `F` |
+| A start during an outage | 1.5 MiB buffered the test's sFlow | The test has 6 MiB. The excess is stated. |
+
+Without a test now:
+
+- A later run of a version 1 spool covers an earlier one.
+- The 750 ms until the spool's first write, and the 10 s in which a follower of 4,000 files resumes. Tests assert no timing.
+  I ran the old tests of the pipe's 750 ms and of both followers once, and they passed.
+- Restored etcd members that are started with plain `etcd`.
+
+`test_hdr_file_that_is_overwritten_with_records_is_read` is unchanged, but takes 20 s in both cases.
+
+## Promises
+
+No limit or seed of `tests/promises` has changed. The workload has two changes: each `.hdr` pipe begins at another offset, because
+repeated content is refused, and a node that exits after a failed `fsync` is restarted.
+
+The checker newly allows 410 for an expired batch, 410 for the times of a recovery, 412, the exit after a failed `fsync`, one unknown loss for each failed
+pipe, and the late evaluation of a skipped interval. The designs order each. It no longer allows `overlap` for an expired batch, 404 for a repeated
+revocation, or a skipped interval without retention. `no_crashes` also excepts a failed write of a segment or part file, while the issue names only `fsync`.
+
+## Scripts of `../shared/bugs`
+
+I ran a copy whose three support files send `If-Match` and `Idempotency-Key`; without them, admin changes get 428.
+At 624f9c3f, with 2 processors each on a loaded machine, 105 of 109 held.
+
+| Script | Result | Reason | Replacement |
+|---|---|---|---|
+| `collectors/restored_spool_state` | Set-up fails | It expects "2000 are in the spool", but the spool has 200 undecoded datagrams. With that text corrected, it holds with all 2,040 packets. | `test_restored_empty_spool_marks_no_new_sample_as_committed`, with exact totals |
+| `storage/failed_sync_blocks_reads` | Bug | It expects reads without a restart. The node now exits, and one node of two cannot confirm the tail. | `test_cluster_becomes_healthy_after_a_transient_fsync_error[1,2,3]`: the same windows, exact, after one restart |
+| `history/k4_seal_latency_small_nodes` | Bug: 5.7 s | I gave it 2 processors instead of the default 4. With 4, at 94ab020f, it holds: 2.6 s, in one run. | None needed |
+| `history/k6_overload_seal_latency` | Set-up fails | It needs 3 processors. With 4, at 94ab020f, it holds. | None needed |
+
+At 94ab020f, all 30 scripts of `collectors` held, with that one text corrected.
