@@ -19,7 +19,7 @@ void LegacyInputReader::add_record(const RecordMetadata& metadata) {
   }
   if (inputs_.inputs().empty()) {
     // A single invalid header only carries a loss.
-    const bool has_packets = metadata.sequences.size() > 1 || metadata.valid.size() > 0;
+    const bool has_packets = metadata.sequences.size() > 1 || !metadata.valid.empty();
     inputs_.set_ends_without_cursor(has_packets && !checkpoint.is_from_input());
   }
   for (const wire::InputProgress& input : std::views::reverse(checkpoint.inputs())) {
