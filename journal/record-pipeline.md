@@ -41,8 +41,8 @@ cores, so single runs vary by up to half. Seconds are the median, and the range 
 | Their rerun | 3 | 23.8 (23.4 to 30.2) | 11.8 | 0.71 (0.67 to 0.78) | 0.70 |
 | Rerun of the pcap | 3 | 1.20 (1.10 to 1.29) | 1.19 | 0.05 (0.04 to 0.06) | 0.04 |
 
-Wall time meets the target. CPU time of compressed files misses it: 14% more for gzip and 41% for zstd in these runs,
-and 17% and 3% in an earlier series of seven.
+Wall time met the target. CPU time of compressed files missed it: 14% more for gzip and 41% for zstd in these runs,
+and 17% and 3% in an earlier series of seven. Removing a thread fixed that, as described below.
 
 A compressed file must be verified before anything is sent, so its records are cached. 0.3.0 cached 17 bytes per packet: the
 header and the timestamp. The cache now has to hold undecoded records.
@@ -59,6 +59,23 @@ I expected the extra passes over the records to dominate. The profile showed the
 figures suggest that it adds some. The passes themselves (copy, expansion, keys, ranges, chain) took about 13% more samples than 0.3.0's, relative to zstd's.
 Not built: caching keys and headers instead of records, which would save about half of that, but needs a second
 kind of batch for merged packets and samples.
+
+The thread was later removed. These are medians of 16 runs in rotating order, with 2^24 packets:
+
+| Input | Version | CPU (range) | System time | Wall |
+|---|---|---|---|---|
+| gzip | 0.3.0 | 2.07 (1.56 to 2.45) | 0.40 | 1.91 |
+| | With the thread | 2.43 (1.89 to 2.87) | 0.65 | 1.86 |
+| | Without | 2.10 (1.76 to 2.76) | 0.40 | 1.93 |
+| zstd | 0.3.0 | 2.03 (1.43 to 2.44) | 0.48 | 1.87 |
+| | With the thread | 2.18 (1.46 to 2.85) | 0.57 | 1.74 |
+| | Without | 2.12 (1.58 to 2.67) | 0.46 | 1.91 |
+
+The thread saved 4 to 9% of the wall time, and cost 3 to 16% of the CPU time. A second series of 16 without it gave 2.06 s of CPU time
+against 0.3.0's 2.36 for gzip, and 1.50 against 1.58 for zstd. One series of 11 at a load average of 40 disagreed for zstd: 1.94 without
+the thread, 1.76 with it, and 1.57 for 0.3.0. User time varies less, and was 2 to 9% above 0.3.0's in the two longer series.
+Prefetching in the expansion, `memcpy` into the arena and a local pointer in the copy loop gained nothing together: user-space samples
+were 1.71 times those of libzstd, against 1.69 without them and 1.62 for 0.3.0 (medians of 7). They were not kept.
 
 A pipe was first 25% slower, with 40% more CPU time. The reader thread and the sender each woke up for every 64 KiB.
 Enlarging the pipe to 1 MiB made it 30% faster than 0.3.0. The cost: a collector that is behind its producer leaves up to 1 MiB

@@ -1,7 +1,6 @@
 #include "capture/files/verified_source.h"
 
 #include <algorithm>
-#include <future>
 #include <vector>
 
 #include "capture/record_buffer.h"
@@ -11,7 +10,7 @@ namespace trafmat {
 namespace {
 
 // Keeps copies of strings. Page faults cost more than the copying, so the strings are packed into
-// large blocks, and another thread faults in the next block.
+// large blocks.
 class StringArena {
  public:
   // The result is valid until this object is destroyed or replaced.
@@ -30,25 +29,12 @@ class StringArena {
   static constexpr std::size_t kFirstBlockBytes = std::size_t{1} << 20;
 
   void add_block(std::size_t min_bytes) {
-    const bool is_prepared = next_block_.valid() && min_bytes <= kBlockBytes;
-    free_bytes_ = blocks_
-                      .emplace_back(is_prepared ? next_block_.get()
-                                                : ByteBuffer(std::max(min_bytes, kFirstBlockBytes)))
-                      .span();
-    if (blocks_.size() > 1 && !next_block_.valid()) {
-      next_block_ = std::async(std::launch::async, [] {
-        ByteBuffer block(kBlockBytes);
-        for (std::size_t offset = 0; offset < kBlockBytes; offset += kPageSize) {
-          block.data()[offset] = 0;
-        }
-        return block;
-      });
-    }
+    const std::size_t block_bytes = blocks_.empty() ? kFirstBlockBytes : kBlockBytes;
+    free_bytes_ = blocks_.emplace_back(std::max(min_bytes, block_bytes)).span();
   }
 
   std::vector<ByteBuffer> blocks_;
   std::span<std::uint8_t> free_bytes_;  // Of the last block.
-  std::future<ByteBuffer> next_block_;
 };
 
 class VerifiedSource final : public RecordSource {
