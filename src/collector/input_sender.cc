@@ -15,9 +15,9 @@ namespace {
 
 using Action = Decision::Action;
 
-TimeRange get_period(const RecordBatch& batch) {
-  TimeRange period =
-      batch.packets.empty() ? TimeRange{batch.min_time, batch.max_time} : TimeRange{};
+CaptureRange get_period(const RecordBatch& batch) {
+  CaptureRange period =
+      batch.packets.empty() ? CaptureRange{batch.min_time, batch.max_time} : CaptureRange{};
   for (const CapturedPacket& packet : batch.packets) {
     period.extend_to({packet.timestamp, packet.timestamp});
   }
@@ -463,7 +463,7 @@ Status InputSender::submit_commit(bool has_successor, std::span<const PacketHead
                                .source_end = advanced_end_},
                     .has_successor = has_successor};
   entry_end_ = commit.extent.entry_end;
-  if (const TimeRange period = std::exchange(sent_period_, {}); !period.is_empty()) {
+  if (const CaptureRange period = std::exchange(sent_period_, {}); !period.is_empty()) {
     commit.extent.min_time = period.begin;
     commit.extent.max_time = period.end;
   }

@@ -147,7 +147,7 @@ class InputSender {
   bool has_held_commit_ = false;  // Whether the last commit had has_successor.
 
   HeaderBatch batch_;
-  TimeRange sent_period_;                      // Of a stream's records since the last commit.
+  CaptureRange sent_period_;                   // Of a stream's records since the last commit.
   std::uint64_t unobserved_microseconds_ = 0;  // For the next commit.
   std::uint64_t entry_end_ = 0;                // Of the last commit.
   std::uint64_t header_count_ = 0;

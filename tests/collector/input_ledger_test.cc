@@ -28,13 +28,13 @@ TEST(TimeRangesTest, ContainEveryTimeHoweverTheCallsAreDivided) {
   for (std::uint64_t seed = 0; seed < 200; ++seed) {
     std::mt19937_64 random(seed);
     Keys keys;
-    TimeRanges single_ranges;
+    CaptureRanges single_ranges;
     for (CaptureTime time = seed % 2 == 0 ? 0 : UINT64_MAX; keys.size() < 300;) {
       time += (random() % (CaptureTime{1} << (random() % 22))) * (random() % 3 == 0 ? -1 : 1);
       keys.push_back({time});
       single_ranges.add_range({time, time});
     }
-    TimeRanges ranges;
+    CaptureRanges ranges;
     ranges.add_times(keys);
 
     ASSERT_EQ(ranges, single_ranges) << seed;

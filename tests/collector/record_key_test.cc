@@ -67,7 +67,7 @@ TEST_P(KeyKernelTest, EqualsTheResultsOfSingleKeys) {
   std::mt19937_64 random(1);
   for (std::size_t size = 0; size < 100; ++size) {
     std::vector<RecordKey> keys;
-    TimeRange times;
+    CaptureRange times;
     std::uint64_t sum = 0;
     const std::uint64_t first_offset = random();
     while (keys.size() < size) {

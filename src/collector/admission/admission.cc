@@ -25,7 +25,7 @@ constexpr std::size_t kMaxRunCount = 1024;
 
 // Whether the entry's period is so short that reordering can repeat it in the next file.
 bool is_burst(const LedgerEntry& entry) {
-  const TimeRange period = entry.get_period();
+  const CaptureRange period = entry.get_period();
   return period.end - period.begin <= kMicrosecondsPerSecond / 1000;
 }
 
@@ -35,7 +35,7 @@ struct Run {
   std::uint64_t record_count = 0;
   std::optional<Ambiguity> ambiguity;
   std::optional<std::uint64_t> comparison_begin;  // The offset of the comparison that has them.
-  TimeRange period;                               // Set for the records of an interface.
+  CaptureRange period;                            // Set for the records of an interface.
 };
 
 }  // namespace
@@ -75,7 +75,7 @@ class Admission::Implementation {
     return keys_.append_keys(record_count);
   }
 
-  void add_headers(std::span<const PacketHeader> headers, const TimeRange& period) {
+  void add_headers(std::span<const PacketHeader> headers, const CaptureRange& period) {
     if (headers.empty()) {
       return;
     }
@@ -518,7 +518,7 @@ class Admission::Implementation {
   std::vector<RecordKey> resumed_keys_;  // Its first keys, which an earlier run has decided.
   std::size_t evaluated_record_count_ = 0;
 
-  TimeRange hdr_period_;                    // Not yet in summary_.
+  CaptureRange hdr_period_;                 // Not yet in summary_.
   std::optional<Ambiguity> hdr_ambiguity_;  // Of the headers before exclusive_begin_.
 };
 
@@ -535,7 +535,7 @@ void Admission::add_packets(std::span<const CapturedPacket> packets, InputFormat
   compute_record_keys(packets, format, implementation_->append_keys(packets.size()));
 }
 
-void Admission::add_headers(std::span<const PacketHeader> headers, const TimeRange& period) {
+void Admission::add_headers(std::span<const PacketHeader> headers, const CaptureRange& period) {
   implementation_->add_headers(headers, period);
 }
 

@@ -61,7 +61,7 @@ class Admission {
   void add_packets(std::span<const CapturedPacket> packets, InputFormat format);
   void add_keys(std::span<const RecordKey> keys);
   // For a .hdr input or an interface. `period` is when the headers were captured or read.
-  void add_headers(std::span<const PacketHeader> headers, const TimeRange& period);
+  void add_headers(std::span<const PacketHeader> headers, const CaptureRange& period);
 
   // All records so far have been added. Unless `is_final`, more may follow: a growing file or an
   // idle pipe. After a final end, only kNeedsRewind allows further records.

@@ -26,7 +26,7 @@ struct Ambiguity {
 
   Cause cause = Cause::kHorizon;
   const LedgerEntry* entry = nullptr;
-  TimeRange period;
+  CaptureRange period;
 };
 
 }  // namespace trafmat

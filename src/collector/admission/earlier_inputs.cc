@@ -34,14 +34,14 @@ EarlierInputs::EarlierInputs(const InputLedger& ledger, const InputDescription& 
           {{1, description.untimed_entry->max_time}, kUnnamedInterface, &inputs_.back()});
     }
     for (const auto& [interface, ranges] : entry->ranges) {
-      for (TimeRange range : ranges.get_ranges()) {
+      for (CaptureRange range : ranges.get_ranges()) {
         if (is_concurrent && description.has_receive_times &&
             (!entry->is_closed || range.end < period_end)) {
           range.end += kMaxArrivalDelay;
         }
         // A pipe's times can be those of either clock, and the leaders' clocks can differ.
         ranges_.push_back({range, interface, &inputs_.back()});
-        TimeRange converted = entry->convert_range(range, description.clock_offset);
+        CaptureRange converted = entry->convert_range(range, description.clock_offset);
         converted.end = std::min(converted.end, description.session_time);
         if (!converted.is_empty() && converted != range) {
           ranges_.push_back({converted, interface, &inputs_.back(), true});
@@ -49,7 +49,7 @@ EarlierInputs::EarlierInputs(const InputLedger& ledger, const InputDescription& 
       }
     }
   }
-  for (const TimeRange& range : ledger.get_horizon().get_ranges()) {
+  for (const CaptureRange& range : ledger.get_horizon().get_ranges()) {
     ranges_.push_back({range});
   }
 }
@@ -78,7 +78,7 @@ std::size_t EarlierInputs::count_uncovered_keys(std::span<const RecordKey> keys)
       break;
     }
     const auto block = keys.subspan(index, std::min(keys.size() - index, kBlockKeyCount));
-    const TimeRange bounds = compute_key_bounds(block).times;
+    const CaptureRange bounds = compute_key_bounds(block).times;
     if (interval.times.contains(bounds.begin) && interval.times.contains(bounds.end)) {
       index += block.size();
       continue;
@@ -108,7 +108,7 @@ KeyLookup EarlierInputs::look_up_key(const RecordKey& key) {
   return lookup;
 }
 
-KeyLookup EarlierInputs::look_up_period(const TimeRange& period) {
+KeyLookup EarlierInputs::look_up_period(const CaptureRange& period) {
   KeyLookup lookup;
   for (const Range& range : ranges_) {
     if (!range.times.intersects(period) || is_excluded(range.input)) {
@@ -175,7 +175,7 @@ const EarlierInputs::Interval& EarlierInputs::find_interval(CaptureTime time) {
     if (is_excluded(range.input)) {
       continue;
     }
-    TimeRange bounds = range.times;
+    CaptureRange bounds = range.times;
     if (time < range.times.begin) {
       bounds = {0, range.times.begin - 1};
     } else if (time > range.times.end) {

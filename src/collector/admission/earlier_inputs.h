@@ -27,7 +27,7 @@ struct EarlierInput {
 struct KeyLookup {
   std::vector<EarlierInput*> matching_inputs;  // They have its key.
   EarlierInput* unknown_input = nullptr;       // Has its time, and its keys are unavailable.
-  TimeRange horizon_range;                     // The one that has its time.
+  CaptureRange horizon_range;                  // The one that has its time.
   EarlierInput* unread_input = nullptr;        // If set, nothing is known until its file is read.
 };
 
@@ -47,7 +47,7 @@ class EarlierInputs {
   [[nodiscard]] std::size_t count_uncovered_keys(std::span<const RecordKey> keys);
   [[nodiscard]] KeyLookup look_up_key(const RecordKey& key);
   // For records without keys. The result has no matching_inputs.
-  [[nodiscard]] KeyLookup look_up_period(const TimeRange& period);
+  [[nodiscard]] KeyLookup look_up_period(const CaptureRange& period);
   // Returns the entries whose first key matches `key`.
   [[nodiscard]] std::vector<std::shared_ptr<const LedgerEntry>> find_entries(const RecordKey& key);
 
@@ -60,7 +60,7 @@ class EarlierInputs {
 
  private:
   struct Range {
-    TimeRange times;
+    CaptureRange times;
     InterfaceId interface = kUnnamedInterface;
     EarlierInput* input = nullptr;  // Null for the horizon.
     bool is_converted = false;      // To the clock of this host.
@@ -68,7 +68,7 @@ class EarlierInputs {
 
   // A longest interval that every range either contains or does not intersect.
   struct Interval {
-    TimeRange times;
+    CaptureRange times;
     std::vector<Range> ranges;  // Those that contain it.
   };
 

@@ -62,7 +62,7 @@ void InputSummary::add_keys(std::span<const RecordKey> keys) {
   }
 }
 
-void InputSummary::add_period(const TimeRange& period, std::uint64_t record_count) {
+void InputSummary::add_period(const CaptureRange& period, std::uint64_t record_count) {
   interfaces_[kUnnamedInterface].body_ranges.add_range(period);
   chain_.record_count += record_count;
 }
@@ -70,8 +70,8 @@ void InputSummary::add_period(const TimeRange& period, std::uint64_t record_coun
 InterfaceRanges InputSummary::get_ranges() const {
   InterfaceRanges ranges;
   for (const auto& [id, interface] : interfaces_) {
-    TimeRanges& all_ranges = ranges[id] = interface.body_ranges;
-    for (const TimeRange& range : interface.head_ranges.get_ranges()) {
+    CaptureRanges& all_ranges = ranges[id] = interface.body_ranges;
+    for (const CaptureRange& range : interface.head_ranges.get_ranges()) {
       all_ranges.add_range(range);
     }
   }
@@ -86,7 +86,7 @@ std::optional<BoundaryKeys> InputSummary::compute_boundary_keys() const {
   for (const auto& [id, interface] : interfaces_) {
     const auto last_keys =
         std::span(interface.tail_keys).last(std::min(kKeysPerEnd, interface.tail_keys.size()));
-    TimeRanges& interior_ranges = boundary.interior_ranges[id] = interface.interior_ranges;
+    CaptureRanges& interior_ranges = boundary.interior_ranges[id] = interface.interior_ranges;
     interior_ranges.add_times(
         std::span(interface.tail_keys).first(interface.tail_keys.size() - last_keys.size()));
     const std::size_t begin = boundary.keys.size();

@@ -28,7 +28,7 @@ class InputSummary {
 
   void add_keys(std::span<const RecordKey> keys);
   // Adds a time range, and records that have no keys.
-  void add_period(const TimeRange& period, std::uint64_t record_count = 0);
+  void add_period(const CaptureRange& period, std::uint64_t record_count = 0);
 
   [[nodiscard]] std::uint64_t get_record_count() const { return chain_.record_count; }
   [[nodiscard]] const RecordKey& get_first_key() const { return first_key_; }
@@ -44,11 +44,11 @@ class InputSummary {
 
     std::vector<RecordKey> head_keys;
     std::vector<RecordKey> tail_keys;
-    TimeRanges head_ranges;
+    CaptureRanges head_ranges;
     // Of the records after the head: all, those of complete blocks, and those before the tail.
-    TimeRanges body_ranges;
-    TimeRanges block_ranges;
-    TimeRanges interior_ranges;
+    CaptureRanges body_ranges;
+    CaptureRanges block_ranges;
+    CaptureRanges interior_ranges;
   };
 
   Interface& get_interface(InterfaceId id);

@@ -13,8 +13,8 @@ using Cause = Ambiguity::Cause;
 
 // The records of both sides within the period that they have in common. Each is ascending.
 struct CommonPeriod {
-  [[nodiscard]] TimeRange get_times() const {
-    TimeRange times;
+  [[nodiscard]] CaptureRange get_times() const {
+    CaptureRange times;
     for (const auto* keys : {&own_keys, &earlier_keys}) {
       if (!keys->empty()) {
         times.extend_to({keys->front().time, keys->back().time});
@@ -29,7 +29,7 @@ struct CommonPeriod {
     std::vector<RecordKey> unshared_keys;
     std::ranges::set_symmetric_difference(own_keys, earlier_keys,
                                           std::back_inserter(unshared_keys));
-    const TimeRange times = get_times();
+    const CaptureRange times = get_times();
     return std::ranges::all_of(unshared_keys, [&](const RecordKey& key) {
       return key.time != 0 && (key.time == times.begin || key.time == times.end) &&
              !std::ranges::binary_search(shared_keys, key);
@@ -72,7 +72,7 @@ bool intersect_ranges(const InterfaceRanges& left, const InterfaceRanges& right)
   for (const auto& [left_interface, left_ranges] : left) {
     for (const auto& [right_interface, right_ranges] : right) {
       if (may_be_same_interface(left_interface, right_interface) &&
-          std::ranges::any_of(left_ranges.get_ranges(), [&](const TimeRange& range) {
+          std::ranges::any_of(left_ranges.get_ranges(), [&](const CaptureRange& range) {
             return right_ranges.intersects(range);
           })) {
         return true;
@@ -102,10 +102,10 @@ int get_precedence(const Verdict& verdict) {
 
 }  // namespace
 
-Verdict get_unmatched_verdict(const KeyLookup& lookup, const TimeRange& times) {
+Verdict get_unmatched_verdict(const KeyLookup& lookup, const CaptureRange& times) {
   if (lookup.unknown_input != nullptr) {
     const LedgerEntry& entry = *lookup.unknown_input->entry;
-    const TimeRange period{times.begin, std::max(times.begin, entry.get_period().end)};
+    const CaptureRange period{times.begin, std::max(times.begin, entry.get_period().end)};
     return {.ambiguity = Ambiguity{Cause::kUnavailableKeys, &entry, period}};
   }
   if (!lookup.horizon_range.is_empty()) {

@@ -29,7 +29,7 @@ struct Verdict {
 };
 
 // Ignores the matching inputs of `lookup`. `times` are those of the records that were looked up.
-[[nodiscard]] Verdict get_unmatched_verdict(const KeyLookup& lookup, const TimeRange& times);
+[[nodiscard]] Verdict get_unmatched_verdict(const KeyLookup& lookup, const CaptureRange& times);
 
 // Compares consecutive records with earlier inputs: from one whose key such an input has, until the
 // capture has left the periods of all inputs that have one of its keys.
@@ -60,7 +60,7 @@ class KeyComparison {
   std::vector<RecordKey> keys_;
   std::vector<bool> has_matching_key_;
   std::map<EarlierInput*, Verdict> verdicts_;  // On the records whose key each input has.
-  TimeRange period_;                           // Of those inputs.
+  CaptureRange period_;                        // Of those inputs.
   std::size_t outside_count_ = 0;
   bool has_ended_ = false;
 };

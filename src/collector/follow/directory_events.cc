@@ -20,15 +20,15 @@ void DirectoryEvents::apply_event(const DirectoryEvent& event) {
   switch (event.kind) {
     case DirectoryEvent::Kind::kCreate:
       insert_file(event.path,
-                  {.event_serial = serial_, .writer = WriterState::kOpen, .may_be_link = true});
+                  {.event_serial = serial_, .writer = FileWriterState::kOpen, .may_be_link = true});
       break;
     case DirectoryEvent::Kind::kModify: {
       File& file = get_file(event.path);
-      if (file.writer != WriterState::kOpen && file.has_unlisted_write()) {
+      if (file.writer != FileWriterState::kOpen && file.has_unlisted_write()) {
         file.reopen_serial = serial_;
       }
       file.write_serial = file.event_serial = serial_;
-      file.writer = WriterState::kOpen;
+      file.writer = FileWriterState::kOpen;
       exclude_link(file);
       file.may_be_link = false;
       break;
@@ -36,7 +36,7 @@ void DirectoryEvents::apply_event(const DirectoryEvent& event) {
     case DirectoryEvent::Kind::kCloseWrite: {
       File& file = get_file(event.path);
       file.event_serial = serial_;
-      file.writer = WriterState::kClosed;
+      file.writer = FileWriterState::kClosed;
       exclude_link(file);
       file.may_be_link = false;
       break;
@@ -57,7 +57,7 @@ void DirectoryEvents::apply_event(const DirectoryEvent& event) {
       insert_file(event.path, moved ? moved.mapped().file
                                     : File{.write_serial = serial_,
                                            .event_serial = serial_,
-                                           .writer = WriterState::kClosed});
+                                           .writer = FileWriterState::kClosed});
       break;
     }
     case DirectoryEvent::Kind::kOverflow:
@@ -102,7 +102,7 @@ void DirectoryEvents::end_listing(DirectoryListing& listing) {
       }
     }
     entry.activity.writer =
-        has_stable_name && !file.has_unlisted_write() ? file.writer : WriterState::kOpen;
+        has_stable_name && !file.has_unlisted_write() ? file.writer : FileWriterState::kOpen;
   }
   // Another host of a network file system removes files without an event.
   std::erase_if(files_, [&](const auto& item) {

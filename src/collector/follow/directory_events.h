@@ -51,7 +51,7 @@ class DirectoryEvents {
     std::uint64_t listing_serial = 0;  // Its last listing reflects all events up to this one.
     std::optional<FileId> listed_id;
     std::optional<FileId> original_id;  // As in UnlistedRemoval.
-    WriterState writer = WriterState::kUnknown;
+    FileWriterState writer = FileWriterState::kUnknown;
     bool was_visible = false;
     bool may_be_link = false;  // It was created, and neither modified nor closed.
     bool replaces_original = false;

@@ -33,11 +33,11 @@ struct FileHead {
   std::optional<std::uint64_t> content_size;
 };
 
-enum class WriterState : std::uint8_t { kUnknown, kOpen, kClosed };
+enum class FileWriterState : std::uint8_t { kUnknown, kOpen, kClosed };
 
 // What change notifications show about a file.
 struct FileActivity {
-  WriterState writer = WriterState::kUnknown;
+  FileWriterState writer = FileWriterState::kUnknown;
   bool was_written = false;  // Created, modified or closed since the previous listing.
   // Modified after an earlier writer had closed content that no listing had seen.
   bool was_reopened = false;

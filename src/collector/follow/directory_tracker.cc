@@ -75,7 +75,7 @@ void DirectoryTracker::apply_listing(const DirectoryListing& listing, TimePoint 
   for (const ListingEntry& entry : listing.entries) {
     const auto earlier = files_.find(entry.status.id);
     const bool had_writer = earlier != files_.end() &&
-                            earlier->second->entry.activity.writer == WriterState::kOpen &&
+                            earlier->second->entry.activity.writer == FileWriterState::kOpen &&
                             earlier->second->entry.head.kind == Kind::kRecords;
     if (FilePtr file = update_file(entry, listing, now)) {
       has_gap |= entry.activity.was_reopened || had_writer;
@@ -346,7 +346,7 @@ void DirectoryTracker::find_overwritten_files(const InputLedger& ledger) {
 }
 
 bool DirectoryTracker::may_grow(TimePoint now) const {
-  const bool is_idle = current_->entry.activity.writer == WriterState::kClosed ||
+  const bool is_idle = current_->entry.activity.writer == FileWriterState::kClosed ||
                        now - current_->change_time >= kIdleTimeout;
   return !is_idle ||
          (!step_.needs_flush && !has_evicted_change_ && select_file(now).action == Action::kWait);
@@ -432,7 +432,7 @@ DirectoryTracker::Selection DirectoryTracker::select_file(TimePoint now) const {
 DirectoryTracker::Action DirectoryTracker::choose_action(const File& file, TimePoint now) const {
   const Duration idle_duration = now - file.change_time;
   const FileHead& head = file.entry.head;
-  const WriterState writer = file.entry.activity.writer;
+  const FileWriterState writer = file.entry.activity.writer;
   if (file.is_removed) {
     if (std::ranges::any_of(file.capture->listed_files, &File::is_pending)) {
       return Action::kSkip;
@@ -456,7 +456,7 @@ DirectoryTracker::Action DirectoryTracker::choose_action(const File& file, TimeP
   // Later files wait for the only version of a new capture, because they must follow it.
   const bool is_awaited =
       head.is_compressed && !file.capture->is_collected && !file.has_usable_copy();
-  const bool is_idle = writer == WriterState::kClosed || idle_duration >= kIdleTimeout;
+  const bool is_idle = writer == FileWriterState::kClosed || idle_duration >= kIdleTimeout;
   const bool is_overdue = now - file.read_time >= kIdleTimeout;
   // No restart can tell that packets are missing before a later file, so the loss must precede it.
   if (file.has_definite_failure()) {
@@ -473,8 +473,8 @@ DirectoryTracker::Action DirectoryTracker::choose_action(const File& file, TimeP
     return Action::kSkip;
   }
   if (file.is_unread()) {
-    if (file.overwritten_size == file.entry.status.size && writer != WriterState::kClosed &&
-        idle_duration < (writer == WriterState::kOpen ? kUploadTimeout : kIdleTimeout)) {
+    if (file.overwritten_size == file.entry.status.size && writer != FileWriterState::kClosed &&
+        idle_duration < (writer == FileWriterState::kOpen ? kUploadTimeout : kIdleTimeout)) {
       return Action::kWait;
     }
     // Only an uncompressed file can be read while it is written.
@@ -482,15 +482,15 @@ DirectoryTracker::Action DirectoryTracker::choose_action(const File& file, TimeP
       return Action::kRead;
     }
     // Its further packets would otherwise lie in the unobserved time before the next capture.
-    const bool may_be_longer_version = head.is_compressed && writer == WriterState::kUnknown &&
+    const bool may_be_longer_version = head.is_compressed && writer == FileWriterState::kUnknown &&
                                        !file.has_changed &&
                                        file.max_content_size != file.capture->read_bytes;
     return is_awaited || may_be_longer_version ? Action::kWait : Action::kSkip;
   }
   // A compressed file has failed, and may yet be completed.
   const bool is_abandoned =
-      idle_duration >= (writer == WriterState::kClosed ? kUploadTimeout : kOpenUploadTimeout) ||
-      (is_awaited && writer != WriterState::kOpen && idle_duration >= kIdleTimeout &&
+      idle_duration >= (writer == FileWriterState::kClosed ? kUploadTimeout : kOpenUploadTimeout) ||
+      (is_awaited && writer != FileWriterState::kOpen && idle_duration >= kIdleTimeout &&
        has_later_capture(file));
   if (is_abandoned) {
     return Action::kResolve;
@@ -580,7 +580,7 @@ void DirectoryTracker::resolve_removal(File& file, InputLedger& ledger) {
 
 void DirectoryTracker::resolve_unread_copy(const File& file) {
   const bool is_compressed = file.entry.head.is_compressed;
-  const bool is_unfinished = is_compressed && file.entry.activity.writer == WriterState::kOpen;
+  const bool is_unfinished = is_compressed && file.entry.activity.writer == FileWriterState::kOpen;
   if (file.max_content_size > file.capture->read_bytes && !is_unfinished) {
     has_gap_before_next_read_ = true;
   } else if (is_compressed ? !file.is_removed || file.max_content_size != file.capture->read_bytes

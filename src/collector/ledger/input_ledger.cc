@@ -104,7 +104,7 @@ struct InputLedger::State {
     } else {
       for (const auto& [interface, ranges] : entry->ranges) {
         std::ranges::for_each(ranges.get_ranges(),
-                              [&](TimeRange range) { horizon.add_range(range); });
+                              [&](CaptureRange range) { horizon.add_range(range); });
       }
     }
     store_horizon();
@@ -293,7 +293,7 @@ struct InputLedger::State {
   EvictionQueue entry_queue;
   std::map<EntryId, std::shared_ptr<const BoundaryKeys>> boundaries;
   EvictionQueue boundary_queue;
-  TimeRanges horizon{kHorizonRangeCount};
+  CaptureRanges horizon{kHorizonRangeCount};
   std::int64_t hdr_horizon = 0;
   bool has_imported_legacy_inputs = false;
   wire::LedgerWatermarks watermarks;
@@ -351,7 +351,7 @@ bool InputLedger::has_first_key(const RecordKey& key) const {
       state_->entries, [&](const auto& element) { return element.second->first_key.matches(key); });
 }
 
-bool InputLedger::overlaps_other_input(EntryId id, const TimeRange& period,
+bool InputLedger::overlaps_other_input(EntryId id, const CaptureRange& period,
                                        const std::optional<ClockOffset>& offset) const {
   const LedgerEntry* own_entry = find_entry(id);
   for (const auto& [other_id, entry] : state_->entries) {
@@ -360,7 +360,7 @@ bool InputLedger::overlaps_other_input(EntryId id, const TimeRange& period,
       continue;
     }
     for (const auto& [interface, ranges] : entry->ranges) {
-      for (const TimeRange& range : ranges.get_ranges()) {
+      for (const CaptureRange& range : ranges.get_ranges()) {
         // The offsets can be those to two leaders with different clocks.
         if (range.intersects(period) || entry->convert_range(range, offset).intersects(period)) {
           return true;
@@ -373,8 +373,8 @@ bool InputLedger::overlaps_other_input(EntryId id, const TimeRange& period,
 
 CaptureTime InputLedger::get_max_capture_time(CaptureTime limit) const {
   CaptureTime max_time = 0;
-  const auto include_ranges = [&](const TimeRanges& ranges) {
-    for (const TimeRange& range : ranges.get_ranges()) {
+  const auto include_ranges = [&](const CaptureRanges& ranges) {
+    for (const CaptureRange& range : ranges.get_ranges()) {
       if (range.begin <= limit) {
         max_time = std::max(max_time, std::min(range.end, limit));
       }
@@ -429,10 +429,10 @@ std::uint64_t InputLedger::get_cut_width() const {
   return cut_width;
 }
 
-const TimeRanges& InputLedger::get_horizon() const { return state_->horizon; }
+const CaptureRanges& InputLedger::get_horizon() const { return state_->horizon; }
 
-void InputLedger::extend_horizon(const TimeRange& range) {
-  const TimeRanges earlier_horizon = state_->horizon;
+void InputLedger::extend_horizon(const CaptureRange& range) {
+  const CaptureRanges earlier_horizon = state_->horizon;
   state_->horizon.add_range(range);
   if (state_->horizon != earlier_horizon) {
     state_->store_horizon();

@@ -57,7 +57,7 @@ class InputLedger {
   [[nodiscard]] bool has_first_key(const RecordKey& key) const;
   // Whether the horizon, or any interface of a capture other than `id` and those that it contains,
   // has a time of `period`. With an offset, live entries are converted to that host's clock.
-  [[nodiscard]] bool overlaps_other_input(EntryId id, const TimeRange& period,
+  [[nodiscard]] bool overlaps_other_input(EntryId id, const CaptureRange& period,
                                           const std::optional<ClockOffset>& offset = {}) const;
   // Returns the greatest time up to `limit` that an entry or the horizon has, or 0.
   [[nodiscard]] CaptureTime get_max_capture_time(CaptureTime limit = UINT64_MAX) const;
@@ -77,11 +77,11 @@ class InputLedger {
   [[nodiscard]] std::uint64_t get_cut_width() const;
 
   // The horizon has the capture times of packets that the feed may have, but no entry describes.
-  [[nodiscard]] const TimeRanges& get_horizon() const;
+  [[nodiscard]] const CaptureRanges& get_horizon() const;
   [[nodiscard]] bool is_within_horizon(CaptureTime time) const {
     return get_horizon().contains(time);
   }
-  void extend_horizon(const TimeRange& range);
+  void extend_horizon(const CaptureRange& range);
   // Likewise the greatest modification time of such a .hdr file, in nanoseconds since 1970, or 0.
   [[nodiscard]] std::int64_t get_hdr_horizon() const;
   void extend_hdr_horizon(std::int64_t modification_time);

@@ -3,14 +3,14 @@
 #include <cstdint>
 #include <span>
 
+#include "collector/ledger/capture_ranges.h"
 #include "collector/ledger/record_key.h"
-#include "collector/ledger/time_ranges.h"
 
 // Vectorized passes over keys. Each takes O(keys.size()) time, and gives one result on all targets.
 namespace trafmat {
 
 struct KeyBounds {
-  TimeRange times;
+  CaptureRange times;
   bool has_one_interface = true;
 };
 

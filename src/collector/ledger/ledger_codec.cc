@@ -82,19 +82,19 @@ FileIdentity decode_file(const wire::LedgerFile& message) {
 
 }  // namespace
 
-void encode_ranges(const TimeRanges& ranges, wire::LedgerRanges& message) {
+void encode_ranges(const CaptureRanges& ranges, wire::LedgerRanges& message) {
   CaptureTime previous_end = 0;
-  for (const TimeRange& range : ranges.get_ranges()) {
+  for (const CaptureRange& range : ranges.get_ranges()) {
     message.add_bounds(range.begin - std::exchange(previous_end, range.end));
     message.add_bounds(range.end - range.begin);
   }
 }
 
-Status decode_ranges(const wire::LedgerRanges& message, TimeRanges& ranges) {
+Status decode_ranges(const wire::LedgerRanges& message, CaptureRanges& ranges) {
   if (message.bounds_size() % 2 != 0) {
     return make_field_error("ranges");
   }
-  TimeRange range;
+  CaptureRange range;
   for (int index = 0; index < message.bounds_size(); index += 2) {
     if (__builtin_add_overflow(range.end, message.bounds(index), &range.begin) ||
         __builtin_add_overflow(range.begin, message.bounds(index + 1), &range.end)) {

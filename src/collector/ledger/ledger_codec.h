@@ -7,9 +7,9 @@
 // Conversions of the ledger's types to messages and back. Errors are kCorrupt.
 namespace trafmat {
 
-void encode_ranges(const TimeRanges& ranges, wire::LedgerRanges& message);
+void encode_ranges(const CaptureRanges& ranges, wire::LedgerRanges& message);
 // Adds to `ranges`.
-Status decode_ranges(const wire::LedgerRanges& message, TimeRanges& ranges);
+Status decode_ranges(const wire::LedgerRanges& message, CaptureRanges& ranges);
 
 void encode_entry(const LedgerEntry& entry, wire::LedgerEntry& message);
 Result<LedgerEntry> decode_entry(const wire::LedgerEntry& message);

@@ -33,18 +33,18 @@ void KeyChain::add_keys(std::span<const RecordKey> keys) {
   }
 }
 
-TimeRange LedgerEntry::get_period() const {
-  TimeRange period;
+CaptureRange LedgerEntry::get_period() const {
+  CaptureRange period;
   for (const auto& [interface, interface_ranges] : ranges) {
-    for (const TimeRange& range : interface_ranges.get_ranges()) {
+    for (const CaptureRange& range : interface_ranges.get_ranges()) {
       period.extend_to(range);
     }
   }
   return period;
 }
 
-TimeRange LedgerEntry::convert_range(const TimeRange& range,
-                                     const std::optional<ClockOffset>& offset) const {
+CaptureRange LedgerEntry::convert_range(const CaptureRange& range,
+                                        const std::optional<ClockOffset>& offset) const {
   if (!offset || !clock_offset) {
     return range;
   }

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "capture/files/file_status.h"
+#include "collector/ledger/capture_ranges.h"
 #include "collector/ledger/record_key.h"
-#include "collector/ledger/time_ranges.h"
 #include "common/packet_loss.h"
 
 namespace trafmat {
@@ -38,7 +38,7 @@ struct InputTotals {
   std::string decoder_note;        // At most a few bytes.
 };
 
-using InterfaceRanges = std::map<InterfaceId, TimeRanges>;
+using InterfaceRanges = std::map<InterfaceId, CaptureRanges>;
 
 // Whether `key` lies in a range of an interface that can be its own.
 [[nodiscard]] bool covers_key(const InterfaceRanges& ranges, const RecordKey& key);
@@ -65,10 +65,10 @@ struct ContainedEntry {
 // States that the feed has the first chain.record_count records of an input.
 struct LedgerEntry {
   // From the least to the greatest time of `ranges`.
-  [[nodiscard]] TimeRange get_period() const;
+  [[nodiscard]] CaptureRange get_period() const;
   // Converts one of `ranges` to the clock that has `offset`, if both offsets are known.
-  [[nodiscard]] TimeRange convert_range(const TimeRange& range,
-                                        const std::optional<ClockOffset>& offset) const;
+  [[nodiscard]] CaptureRange convert_range(const CaptureRange& range,
+                                           const std::optional<ClockOffset>& offset) const;
   // Whether contained_entries shows that this entry has all records that `other` has now.
   [[nodiscard]] bool contains_entry(const LedgerEntry& other) const;
 

@@ -167,7 +167,7 @@ class HeaderComparison {
                                                                   XXH3_freeState};
   std::uint64_t record_count_ = 0;
   std::uint64_t header_count_ = 0;
-  TimeRange period_;
+  CaptureRange period_;
   int prefix_index_ = 0;
   std::uint64_t prefix_count_ = 1;
 };

@@ -10,7 +10,7 @@
 #include "anonymize/key.h"
 #include "capture/decoding/decode_options.h"
 #include "capture/record_source.h"
-#include "collector/ledger/time_ranges.h"
+#include "collector/ledger/capture_ranges.h"
 #include "protocol/legacy.pb.h"
 
 namespace trafmat {
@@ -29,7 +29,7 @@ struct CursorMatch {
   const wire::LegacyCursor* cursor = nullptr;
   // If set, so many first records give exactly the cursor's headers.
   std::optional<std::uint64_t> record_count;
-  TimeRange period;  // Of those records. Empty if only their record_digest was compared.
+  CaptureRange period;  // Of those records. Empty if only their record_digest was compared.
   // The longest prefix whose digest is the cursor's.
   std::uint64_t equal_header_count = 0;
   // Whether the input may be a shorter version: it ends early, and no digest differs.

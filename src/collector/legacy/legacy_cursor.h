@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "collector/ledger/time_ranges.h"
+#include "collector/ledger/capture_ranges.h"
 #include "protocol/ingest.pb.h"
 #include "protocol/legacy.pb.h"
 
@@ -11,7 +11,7 @@ namespace trafmat {
 // An input cursor that release 0.1.0, 0.2.0 or 0.3.0 stored in a checkpoint.
 struct ParsedCursor {
   wire::LegacyCursor cursor;
-  TimeRanges ranges;  // Of its capture times. Empty for release 0.1.0 and for a .hdr file.
+  CaptureRanges ranges;  // Of its capture times. Empty for release 0.1.0 and for a .hdr file.
   // The greatest capture time of the feed's earlier captures, or 0 if it is unknown.
   CaptureTime earlier_max_time = 0;
   // Whether its collector had held samples or open sequence gaps, which the feed does not state.

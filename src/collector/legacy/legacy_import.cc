@@ -50,7 +50,7 @@ CaptureTime choose_horizon_end(const wire::OpenSessionResponse& session,
     return commit_time;
   }
   // The capture continues with packets from just before the last commit, which the feed lacks.
-  const std::vector<TimeRange>& newest = captures.front().ranges.get_ranges();
+  const std::vector<CaptureRange>& newest = captures.front().ranges.get_ranges();
   if (newest.back().end + kMaxFollowerLag >= commit_time) {
     return std::min(commit_time, std::max<CaptureTime>(newest.front().begin, 1) - 1);
   }

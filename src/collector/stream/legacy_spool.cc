@@ -65,7 +65,7 @@ class LegacyRunImporter {
       return frame.form() != Descriptor::UNREADABLE && (!last_index || frame.index() > *last_index);
     });
     if (pending != frames.end()) {
-      const std::optional<TimeRange> period = estimate_period(*pending, frames.back());
+      const std::optional<CaptureRange> period = estimate_period(*pending, frames.back());
       TRAFMAT_ASSIGN(const bool is_copied, has_copy(*pending, period));
       if (is_copied && policy_ == OverlapPolicy::kSkip) {
         progress_.apply_update(SpoolProgress::make_run_update(id, UINT64_MAX));
@@ -107,21 +107,22 @@ class LegacyRunImporter {
   }
 
   // Returns the capture times of a run, unless it is known to be from a .hdr pipe.
-  [[nodiscard]] std::optional<TimeRange> estimate_period(const Descriptor& frame,
-                                                         const Descriptor& last_frame) const {
+  [[nodiscard]] std::optional<CaptureRange> estimate_period(const Descriptor& frame,
+                                                            const Descriptor& last_frame) const {
     const auto end = static_cast<CaptureTime>(
         std::max(spool_.read_write_time(frame), spool_.read_write_time(last_frame)));
     const wire::FrameAnnotations& annotations = frame.annotations();
     if (frame.run() <= kMaxVersion1Run) {
-      return TimeRange{0, end};
+      return CaptureRange{0, end};
     }
     if (!annotations.is_live() && !annotations.has_stream_input()) {
       return std::nullopt;
     }
-    return TimeRange{std::min(end, frame.run() - (annotations.is_live() ? 0 : kMaxPacketAge)), end};
+    return CaptureRange{std::min(end, frame.run() - (annotations.is_live() ? 0 : kMaxPacketAge)),
+                        end};
   }
 
-  Result<bool> has_copy(const Descriptor& frame, const std::optional<TimeRange>& period) {
+  Result<bool> has_copy(const Descriptor& frame, const std::optional<CaptureRange>& period) {
     const auto& aliases = frame.annotations().stream_input().aliases();
     if (aliases.size() > kOwnAliasIndex && aliases[kCaptureAliasIndex] != kSocketAlias) {
       TRAFMAT_ASSIGN(const Lookup capture, fetch_newest_cursor(aliases[kCaptureAliasIndex]));

@@ -192,7 +192,7 @@ class FramePlanner {
                                                                : Verdict::kPartlyPresent;
       }
     }
-    const TimeRange period{extent.min_time(), extent.max_time()};
+    const CaptureRange period{extent.min_time(), extent.max_time()};
     return ledger_.overlaps_other_input(own_id, period, context_.clock_offset) ? Verdict::kAmbiguous
                                                                                : Verdict::kAbsent;
   }

@@ -1,4 +1,4 @@
-#include "collector/ledger/time_ranges.h"
+#include "collector/ledger/capture_ranges.h"
 
 #include <ranges>
 
@@ -6,11 +6,11 @@
 
 namespace trafmat {
 
-void TimeRanges::add_range(TimeRange range) {
+void CaptureRanges::add_range(CaptureRange range) {
   if (range.is_empty()) {
     return;
   }
-  ranges_.insert(std::ranges::upper_bound(ranges_, range.begin, {}, &TimeRange::begin), range);
+  ranges_.insert(std::ranges::upper_bound(ranges_, range.begin, {}, &CaptureRange::begin), range);
   const auto get_pause = [&](std::size_t index) {
     return ranges_[index].begin - std::min(ranges_[index].begin, ranges_[index - 1].end);
   };
@@ -25,15 +25,15 @@ void TimeRanges::add_range(TimeRange range) {
   }
 }
 
-void TimeRanges::add_times(std::span<const RecordKey> keys) {
-  const TimeRange bounds = compute_key_bounds(keys).times;
+void CaptureRanges::add_times(std::span<const RecordKey> keys) {
+  const CaptureRange bounds = compute_key_bounds(keys).times;
   for (auto key = keys.begin(); key != keys.end();) {
     const CaptureTime time = (key++)->time;
     add_range({time, time});
     // The following times that only extend the same range need no search.
-    const auto next = std::ranges::upper_bound(ranges_, time, {}, &TimeRange::begin);
+    const auto next = std::ranges::upper_bound(ranges_, time, {}, &CaptureRange::begin);
     const CaptureTime limit = next == ranges_.end() ? UINT64_MAX : next->begin - kMinPause - 1;
-    TimeRange range = next[-1];
+    CaptureRange range = next[-1];
     const CaptureTime max_end = range.end + std::min(kMinPause, limit - range.end);
     if (range.begin <= bounds.begin && bounds.end <= max_end) {
       next[-1].end = std::max(range.end, bounds.end);
@@ -46,8 +46,9 @@ void TimeRanges::add_times(std::span<const RecordKey> keys) {
   }
 }
 
-bool TimeRanges::intersects(const TimeRange& range) const {
-  return std::ranges::any_of(ranges_, [&](const TimeRange& own) { return own.intersects(range); });
+bool CaptureRanges::intersects(const CaptureRange& range) const {
+  return std::ranges::any_of(ranges_,
+                             [&](const CaptureRange& own) { return own.intersects(range); });
 }
 
 }  // namespace trafmat

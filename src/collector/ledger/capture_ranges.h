@@ -10,17 +10,17 @@
 namespace trafmat {
 
 // Includes both ends. The default is empty.
-struct TimeRange {
+struct CaptureRange {
   [[nodiscard]] bool is_empty() const { return begin > end; }
   [[nodiscard]] bool contains(CaptureTime time) const { return begin <= time && time <= end; }
-  [[nodiscard]] bool intersects(const TimeRange& other) const {
+  [[nodiscard]] bool intersects(const CaptureRange& other) const {
     return std::max(begin, other.begin) <= std::min(end, other.end);
   }
-  void extend_to(const TimeRange& other) {
+  void extend_to(const CaptureRange& other) {
     begin = std::min(begin, other.begin);
     end = std::max(end, other.end);
   }
-  bool operator==(const TimeRange&) const = default;
+  bool operator==(const CaptureRange&) const = default;
 
   CaptureTime begin = UINT64_MAX;
   CaptureTime end = 0;
@@ -28,26 +28,26 @@ struct TimeRange {
 
 // A superset of the times that were added, as a few ranges that exclude the longest pauses. The
 // result depends only on the sequence of times, not on its division among calls.
-class TimeRanges {
+class CaptureRanges {
  public:
   // A shorter pause never divides a range.
   static constexpr CaptureTime kMinPause = kMicrosecondsPerSecond / 10;
 
-  explicit TimeRanges(std::size_t max_range_count = 4) : max_range_count_(max_range_count) {}
+  explicit CaptureRanges(std::size_t max_range_count = 4) : max_range_count_(max_range_count) {}
 
-  void add_range(TimeRange range);
+  void add_range(CaptureRange range);
   void add_times(std::span<const RecordKey> keys);
 
-  [[nodiscard]] bool intersects(const TimeRange& range) const;
+  [[nodiscard]] bool intersects(const CaptureRange& range) const;
   [[nodiscard]] bool contains(CaptureTime time) const { return intersects({time, time}); }
   // Disjoint and ascending.
-  [[nodiscard]] const std::vector<TimeRange>& get_ranges() const { return ranges_; }
+  [[nodiscard]] const std::vector<CaptureRange>& get_ranges() const { return ranges_; }
 
-  bool operator==(const TimeRanges&) const = default;
+  bool operator==(const CaptureRanges&) const = default;
 
  private:
   std::size_t max_range_count_;
-  std::vector<TimeRange> ranges_;
+  std::vector<CaptureRange> ranges_;
 };
 
 }  // namespace trafmat
