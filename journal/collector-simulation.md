@@ -104,3 +104,8 @@ to its run, and an end that did not wait for held packets.
 - A short `.hdr` file that is renamed and then compressed between two listings is a false loss. The seeds omit that combination.
 - A start beside `.hdr` files that are compressed can state over 1 s, because the wall-clock time includes the follower's idle timeout.
 - Packets at the end of a followed file that equal those of an already collected file wait until another file appears.
+
+## After the testers' fixes
+
+Seed 9169 failed once live inputs had a margin of 50 ms: an interface that restarted within it discarded its first packets, and the discard cancelled the unobserved time before them.
+That time now runs until the first packet that is sent. Seeds 0 to 99,999 pass again with that fix. They do not cover clock offsets, or two captures that give a packet different times.

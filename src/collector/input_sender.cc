@@ -224,6 +224,9 @@ Result<bool> InputSender::send_records(const Decision& decision) {
   if (std::exchange(config_.follows_unobserved_time, false)) {
     unobserved_microseconds_ = measure_unobserved_time(get_period(records).begin);
   }
+  if (const std::optional<CaptureTime> time = std::exchange(discard_time_, std::nullopt)) {
+    unobserved_microseconds_ += std::max(get_period(records).begin, *time) - *time;
+  }
   is_loss_foreign_ = false;
   is_discarding_ = false;
   // A file without any output may still be refused for its options, and must then have no entry.
@@ -239,6 +242,15 @@ Result<bool> InputSender::skip_records(const Decision& decision) {
   const std::uint64_t end = advanced_end_ + decision.record_count;
   const bool has_totals = decision.entry && decision.entry->legacy_cursor.empty();
   is_skipping_ = true;
+  // Discarded records can lie in the margin after another input, and so follow a gap.
+  if (decision.action == Action::kDiscard && config_.follows_unobserved_time &&
+      processed_end_ >= std::max(window_.get_begin(), evicted_end_)) {
+    const CaptureTime time = get_period(window_.get_records(processed_end_, end)).begin;
+    if (const std::uint64_t duration = measure_unobserved_time(time); duration > 1) {
+      unobserved_microseconds_ = duration;
+      discard_time_ = time;
+    }
+  }
   if (evicted_end_ > end && has_samples(config_.format)) {
     return find_record(processed_end_);  // Fails, because the decoder has skipped new records.
   }

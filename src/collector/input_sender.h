@@ -149,7 +149,9 @@ class InputSender {
   HeaderBatch batch_;
   CaptureRange sent_period_;                   // Of a stream's records since the last commit.
   std::uint64_t unobserved_microseconds_ = 0;  // For the next commit.
-  std::uint64_t entry_end_ = 0;                // Of the last commit.
+  // Of the first record, if it follows a gap and is discarded. The gap lasts until one is sent.
+  std::optional<CaptureTime> discard_time_;
+  std::uint64_t entry_end_ = 0;  // Of the last commit.
   std::uint64_t header_count_ = 0;
   std::uint64_t skipped_header_count_ = 0;  // Of the processed records of an unfinished skip.
   std::vector<std::uint64_t> resumed_streams_;

@@ -66,6 +66,10 @@ TEST(CollectorSimulationTest, ShortHdrFileThatIsCompressedDuringTheFirstListingI
   expect_no_violation({4208});
 }
 
+TEST(CollectorSimulationTest, GapBeforeDiscardedPacketsIsUnobserved) {
+  expect_no_violation({9169});
+}
+
 TEST(CollectorSimulationTest, FollowerCatchesUpWithAFastRing) { expect_no_violation({101, 305}); }
 
 TEST(CollectorSimulationTest, SeedsReachEveryCriticalSituation) {

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
-#include "capture/files/byte_reader.h"
+#include "capture/files/packet_reader.h"
 
 namespace trafmat {
 namespace {
 
 // Returns the total length.
-std::size_t read_ipv4_header(ByteReader& reader, IpPayload& payload) {
+std::size_t read_ipv4_header(PacketReader& reader, IpPayload& payload) {
   const std::size_t header_bytes = get_ipv4_header_bytes(reader.read_bytes(2));
   const std::size_t total_bytes = reader.read_u16();
   payload.fragment_id = reader.read_u16();
@@ -23,7 +23,7 @@ std::size_t read_ipv4_header(ByteReader& reader, IpPayload& payload) {
 }
 
 // Returns the total length, or 0 if the payload length is 0.
-std::size_t read_ipv6_headers(ByteReader& reader, IpPayload& payload) {
+std::size_t read_ipv6_headers(PacketReader& reader, IpPayload& payload) {
   constexpr std::uint8_t kHopByHop = 0;
   constexpr std::uint8_t kRouting = 43;
   constexpr std::uint8_t kFragment = 44;
@@ -54,7 +54,7 @@ std::optional<IpPayload> find_ip_payload(const NetworkPacket& packet) {
   if (packet.status != HeaderStatus::kValid && packet.status != HeaderStatus::kIpv6) {
     return std::nullopt;
   }
-  ByteReader reader(packet.bytes);
+  PacketReader reader(packet.bytes);
   IpPayload payload;
   std::size_t total_bytes = packet.status == HeaderStatus::kValid
                                 ? read_ipv4_header(reader, payload)
@@ -72,7 +72,7 @@ std::optional<IpPayload> find_ip_payload(const NetworkPacket& packet) {
 }
 
 std::optional<UdpDatagram> find_udp_datagram(const IpPayload& payload) {
-  ByteReader reader(payload.bytes);
+  PacketReader reader(payload.bytes);
   const std::uint16_t source_port = reader.read_u16();
   const std::uint16_t destination_port = reader.read_u16();
   const std::size_t datagram_bytes = reader.read_u32() >> 16;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "capture/files/byte_reader.h"
+#include "capture/files/packet_reader.h"
 
 namespace trafmat {
 namespace {
@@ -41,7 +41,7 @@ constexpr EtherType kOtherProtocol = 0xFFFF;
 constexpr std::size_t kMacAddressPairBytes = 12;
 
 // For links that identify the protocol only by the IP version field.
-EtherType peek_ip_version(const ByteReader& reader, EtherType fallback) {
+EtherType peek_ip_version(const PacketReader& reader, EtherType fallback) {
   const ByteSpan bytes = reader.get_remaining();
   if (bytes.empty() || bytes[0] >> 4 == 4) {
     return kIpv4;
@@ -51,7 +51,7 @@ EtherType peek_ip_version(const ByteReader& reader, EtherType fallback) {
 
 // IEEE 802.2 carries an EtherType only in a SNAP header with an organization code of 0 (RFC 1042)
 // or 0xF8 (IEEE 802.1H).
-EtherType read_llc(ByteReader& reader) {
+EtherType read_llc(PacketReader& reader) {
   if (reader.read_u16() != 0xAAAA) {
     return kOtherProtocol;
   }
@@ -61,12 +61,12 @@ EtherType read_llc(ByteReader& reader) {
   return has_ether_type ? reader.read_u16() : kOtherProtocol;
 }
 
-EtherType read_type_or_length(ByteReader& reader) {
+EtherType read_type_or_length(PacketReader& reader) {
   const EtherType type = reader.read_u16();
   return type >= kMinEtherType ? type : read_llc(reader);
 }
 
-EtherType read_linux_cooked(ByteReader& reader, std::size_t protocol_offset,
+EtherType read_linux_cooked(PacketReader& reader, std::size_t protocol_offset,
                             std::size_t header_bytes) {
   constexpr EtherType kLinuxLlc = 0x0004;
   reader.skip_bytes(protocol_offset);
@@ -76,12 +76,12 @@ EtherType read_linux_cooked(ByteReader& reader, std::size_t protocol_offset,
 }
 
 // Reads a small 32-bit value in either byte order.
-std::uint32_t read_host_order_code(ByteReader& reader) {
+std::uint32_t read_host_order_code(PacketReader& reader) {
   const std::uint32_t code = reader.read_u32();
   return std::min(code, boost::endian::endian_reverse(code));
 }
 
-EtherType read_bsd_loopback(ByteReader& reader) {
+EtherType read_bsd_loopback(PacketReader& reader) {
   switch (read_host_order_code(reader)) {
     case 2:
       return kIpv4;
@@ -94,14 +94,14 @@ EtherType read_bsd_loopback(ByteReader& reader) {
   }
 }
 
-EtherType read_tag(ByteReader& reader, std::size_t tag_bytes) {
+EtherType read_tag(PacketReader& reader, std::size_t tag_bytes) {
   reader.skip_bytes(tag_bytes);
   return read_type_or_length(reader);
 }
 
-EtherType read_ethernet(ByteReader& reader) { return read_tag(reader, kMacAddressPairBytes); }
+EtherType read_ethernet(PacketReader& reader) { return read_tag(reader, kMacAddressPairBytes); }
 
-EtherType read_ppp(ByteReader& reader) {
+EtherType read_ppp(PacketReader& reader) {
   if (as_string_view(reader.get_remaining()).starts_with('\xff')) {
     reader.skip_bytes(2);  // The optional address and control fields.
   }
@@ -123,15 +123,15 @@ EtherType read_ppp(ByteReader& reader) {
 }
 
 // Captures of serial links mix up PPP and Cisco HDLC, which their address fields tell apart.
-EtherType read_serial(ByteReader& reader, bool is_cisco_by_default) {
-  const std::uint8_t address = ByteReader(reader).read_u8();
+EtherType read_serial(PacketReader& reader, bool is_cisco_by_default) {
+  const std::uint8_t address = PacketReader(reader).read_u8();
   if (address == 0x0F || address == 0x8F || (is_cisco_by_default && address != 0xFF)) {
     return static_cast<EtherType>(reader.read_u32());
   }
   return read_ppp(reader);
 }
 
-EtherType read_juniper(ByteReader& reader, bool is_ethernet) {
+EtherType read_juniper(PacketReader& reader, bool is_ethernet) {
   constexpr std::uint32_t kMagic = 0x4D4743;
   constexpr std::uint32_t kHasExtensions = 0x80;
   constexpr std::uint32_t kLacksLinkHeader = 0x02;
@@ -161,7 +161,7 @@ EtherType read_juniper(ByteReader& reader, bool is_ethernet) {
   }
 }
 
-EtherType read_arista_header(ByteReader& reader) {
+EtherType read_arista_header(PacketReader& reader) {
   constexpr std::uint16_t kTimestampSubtype = 1;
   if (reader.read_u16() != kTimestampSubtype) {
     return kOpaquePayload;
@@ -176,7 +176,7 @@ EtherType read_arista_header(ByteReader& reader) {
   }
 }
 
-EtherType read_macsec(ByteReader& reader) {
+EtherType read_macsec(PacketReader& reader) {
   constexpr std::uint8_t kHasChannelId = 0x20;
   constexpr std::uint8_t kEncrypted = 0x08;
   const std::uint8_t control = reader.read_u8();
@@ -186,7 +186,7 @@ EtherType read_macsec(ByteReader& reader) {
   return read_tag(reader, (control & kHasChannelId) != 0 ? 13 : 5);
 }
 
-EtherType read_service_header(ByteReader& reader) {
+EtherType read_service_header(PacketReader& reader) {
   const std::uint32_t base = reader.read_u32();
   const std::size_t word_count = std::max<std::size_t>(base >> 16 & 0x3F, 1);
   reader.skip_bytes(4 * (word_count - 1));
@@ -206,7 +206,7 @@ EtherType read_service_header(ByteReader& reader) {
 
 // Returns whether `bytes` is an Ethernet frame with an intact IPv4 header after any VLAN tags.
 bool is_ethernet_with_ipv4(ByteSpan bytes) {
-  ByteReader reader(bytes);
+  PacketReader reader(bytes);
   EtherType type = read_ethernet(reader);
   while (type == kVlan || type == kServiceVlan) {
     type = read_tag(reader, 2);
@@ -236,7 +236,7 @@ bool is_truncated_ipv6(ByteSpan bytes, std::size_t wire_bytes) {
 // Labels do not name their payload, and a pseudowire without a control word begins with a MAC
 // address, whose first digit can be an IP version. Returns kBridgedEthernet for anything but IP.
 EtherType identify_mpls_payload(ByteSpan bytes, std::size_t uncaptured_bytes) {
-  const EtherType type = peek_ip_version(ByteReader(bytes), kBridgedEthernet);
+  const EtherType type = peek_ip_version(PacketReader(bytes), kBridgedEthernet);
   if (bytes.size() < kMinIpv4HeaderBytes || type == kBridgedEthernet) {
     return type;
   }
@@ -254,7 +254,7 @@ EtherType identify_mpls_payload(ByteSpan bytes, std::size_t uncaptured_bytes) {
 }
 
 // A control word (RFC 4385) begins with the digit 0, as many MAC addresses do.
-EtherType read_pseudowire(ByteReader& reader) {
+EtherType read_pseudowire(PacketReader& reader) {
   constexpr std::size_t kControlWordBytes = 4;
   const ByteSpan bytes = reader.get_remaining();
   const bool may_have_control_word =
@@ -267,7 +267,7 @@ EtherType read_pseudowire(ByteReader& reader) {
   return kBridgedEthernet;
 }
 
-EtherType read_mpls_stack(ByteReader& reader, std::size_t uncaptured_bytes, bool decapsulates) {
+EtherType read_mpls_stack(PacketReader& reader, std::size_t uncaptured_bytes, bool decapsulates) {
   constexpr std::uint32_t kBottomOfStack = 0x100;
   while ((reader.read_u32() & kBottomOfStack) == 0 && !reader.is_overrun()) {
   }
@@ -275,7 +275,7 @@ EtherType read_mpls_stack(ByteReader& reader, std::size_t uncaptured_bytes, bool
   return type == kBridgedEthernet && decapsulates ? read_pseudowire(reader) : type;
 }
 
-EtherType read_link_header(LinkLayer link_layer, ByteReader& reader) {
+EtherType read_link_header(LinkLayer link_layer, PacketReader& reader) {
   switch (link_layer) {
     [[likely]] case LinkLayer::kEthernet:
       return read_ethernet(reader);
@@ -310,7 +310,7 @@ EtherType read_link_header(LinkLayer link_layer, ByteReader& reader) {
 }
 
 // Returns nullopt unless `type` is a header that precedes the network header.
-std::optional<EtherType> read_encapsulation(EtherType type, ByteReader& reader,
+std::optional<EtherType> read_encapsulation(EtherType type, PacketReader& reader,
                                             std::size_t uncaptured_bytes, bool decapsulates) {
   switch (type) {
     case kVlan:
@@ -373,7 +373,7 @@ HeaderStatus classify_payload(EtherType type, ByteSpan bytes) {
   }
 }
 
-EtherType read_first_release_link_header(LinkLayer link_layer, ByteReader& reader) {
+EtherType read_first_release_link_header(LinkLayer link_layer, PacketReader& reader) {
   if (link_layer == LinkLayer::kCiscoHdlc) {
     return static_cast<EtherType>(reader.read_u32());
   }
@@ -383,7 +383,7 @@ EtherType read_first_release_link_header(LinkLayer link_layer, ByteReader& reade
 }  // namespace
 
 NetworkPacket find_first_release_packet(const CapturedPacket& packet) {
-  ByteReader reader(packet.bytes);
+  PacketReader reader(packet.bytes);
   EtherType type = read_first_release_link_header(packet.link_layer, reader);
   // An overrun yields kOtherProtocol.
   while (type == kVlan || type == kServiceVlan || type == kLegacyServiceVlan1 ||
@@ -402,11 +402,11 @@ NetworkPacket find_first_release_packet(const CapturedPacket& packet) {
           packet.get_uncaptured_bytes()};
 }
 
-// Flattened so that the ByteReader stays in registers.
+// Flattened so that the PacketReader stays in registers.
 [[gnu::flatten]] NetworkPacket find_network_packet(const CapturedPacket& packet,
                                                    bool decapsulates) {
   const std::size_t uncaptured_bytes = packet.get_uncaptured_bytes();
-  ByteReader reader(packet.bytes);
+  PacketReader reader(packet.bytes);
   EtherType type = read_link_header(packet.link_layer, reader);
   // Every iteration consumes bytes or yields kOpaquePayload, so the loop terminates.
   while (type != kIpv4 && !reader.is_overrun()) {
@@ -423,7 +423,7 @@ NetworkPacket find_first_release_packet(const CapturedPacket& packet) {
 }
 
 std::size_t count_mtu_overhead_bytes(const CapturedPacket& packet) {
-  ByteReader reader(packet.bytes);
+  PacketReader reader(packet.bytes);
   std::size_t overhead_bytes = 0;
   for (std::optional type = read_link_header(packet.link_layer, reader);
        type && !reader.is_overrun();) {

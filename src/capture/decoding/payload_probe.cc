@@ -5,7 +5,7 @@
 
 #include "capture/decoding/link_decoder.h"
 #include "capture/decoding/tunnel_decoder.h"
-#include "capture/files/byte_reader.h"
+#include "capture/files/packet_reader.h"
 
 namespace trafmat {
 namespace {
@@ -17,7 +17,7 @@ CarriedPayload identify_payload(const IpPayload& payload) {
     return CarriedPayload::kTunnel;
   }
   const std::optional<UdpDatagram> datagram = find_udp_datagram(payload);
-  ByteReader reader(datagram ? datagram->payload : ByteSpan());
+  PacketReader reader(datagram ? datagram->payload : ByteSpan());
   const std::uint32_t first_word = reader.read_u32();
   // The version and the type of the agent's address.
   if (first_word == 5 && reader.read_u32() <= 2 && !reader.is_overrun()) {

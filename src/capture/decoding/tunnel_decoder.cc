@@ -1,6 +1,6 @@
 #include "capture/decoding/tunnel_decoder.h"
 
-#include "capture/files/byte_reader.h"
+#include "capture/files/packet_reader.h"
 
 namespace trafmat {
 namespace {
@@ -8,7 +8,7 @@ namespace {
 // Each read_ function consumes a tunnel's header and returns the first header of its payload.
 using Payload = std::optional<LinkLayer>;
 
-Payload read_erspan_type_3(ByteReader& reader) {
+Payload read_erspan_type_3(PacketReader& reader) {
   reader.skip_bytes(10);
   const std::uint16_t flags = reader.read_u16();
   reader.skip_bytes((flags & 1) != 0 ? 8 : 0);  // The platform's subheader.
@@ -22,7 +22,7 @@ Payload read_erspan_type_3(ByteReader& reader) {
   }
 }
 
-Payload read_gre(ByteReader& reader) {
+Payload read_gre(PacketReader& reader) {
   constexpr std::uint16_t kHasChecksum = 0x8000;
   constexpr std::uint16_t kHasKey = 0x2000;
   constexpr std::uint16_t kHasSequence = 0x1000;
@@ -46,7 +46,7 @@ Payload read_gre(ByteReader& reader) {
   }
 }
 
-Payload read_vxlan(ByteReader& reader) {
+Payload read_vxlan(PacketReader& reader) {
   constexpr std::uint32_t kHasNetworkId = 0x08000000;
   constexpr std::uint32_t kHasNextProtocol = 0x04000000;  // The Generic Protocol Extension.
   const std::uint32_t flags = reader.read_u32();
@@ -67,14 +67,14 @@ Payload read_vxlan(ByteReader& reader) {
   }
 }
 
-Payload read_geneve(ByteReader& reader) {
+Payload read_geneve(PacketReader& reader) {
   const std::uint32_t word = reader.read_u32();
   reader.skip_bytes(4 + std::size_t{word >> 24 & 0x3F} * 4);
   return word >> 30 == 0 ? find_link_layer_of_ether_type(static_cast<std::uint16_t>(word))
                          : std::nullopt;
 }
 
-Payload read_gtp(ByteReader& reader) {
+Payload read_gtp(PacketReader& reader) {
   constexpr std::uint16_t kHasExtension = 0x0400;
   constexpr std::uint16_t kHasOptionalFields = 0x0700;
   const std::uint16_t flags_and_type = reader.read_u16();
@@ -91,7 +91,7 @@ Payload read_gtp(ByteReader& reader) {
   return LinkLayer::kRawIp;
 }
 
-Payload read_tzsp(ByteReader& reader) {
+Payload read_tzsp(PacketReader& reader) {
   constexpr std::uint8_t kPaddingTag = 0;
   constexpr std::uint8_t kEndTag = 1;
   // Version 1, a received or transmitted packet, and Ethernet.
@@ -105,7 +105,7 @@ Payload read_tzsp(ByteReader& reader) {
   return LinkLayer::kEthernet;
 }
 
-Payload read_udp_tunnel(ByteReader& reader) {
+Payload read_udp_tunnel(PacketReader& reader) {
   const auto destination_port = static_cast<std::uint16_t>(reader.read_u32());
   reader.skip_bytes(4);
   switch (destination_port) {
@@ -128,7 +128,7 @@ Payload read_udp_tunnel(ByteReader& reader) {
   }
 }
 
-Payload read_tunnel(std::uint8_t protocol, ByteReader& reader) {
+Payload read_tunnel(std::uint8_t protocol, PacketReader& reader) {
   switch (protocol) {
     case 4:
       return LinkLayer::kIpv4;
@@ -153,7 +153,7 @@ Payload read_tunnel(std::uint8_t protocol, ByteReader& reader) {
 }  // namespace
 
 std::optional<CapturedPacket> find_tunneled_packet(const IpPayload& payload) {
-  ByteReader reader(payload.bytes);
+  PacketReader reader(payload.bytes);
   const Payload link_layer = read_tunnel(payload.protocol, reader);
   if (!link_layer || payload.fragment_offset != 0) {
     return std::nullopt;

@@ -19,7 +19,7 @@ std::optional<RecordRun> match_leading_records(ByteSpan bytes, int max_record_co
   for (; run.record_count < max_record_count &&
          run.end_offset + ErfHeader::kFixedBytes <= bytes.size();
        ++run.record_count) {
-    ByteReader reader(bytes.subspan(run.end_offset));
+    PacketReader reader(bytes.subspan(run.end_offset));
     const ErfHeader header = ErfHeader::read_from(reader);
     const CaptureTime time = header.link_layer ? header.timestamp : first_time;
     first_time = first_time == 0 ? time : first_time;
@@ -55,7 +55,7 @@ class ErfParser final : public CaptureParser {
 }  // namespace
 
 void CaptureParser::append_erf_record(ByteSpan record, std::vector<CapturedPacket>& packets) {
-  ByteReader reader(record);
+  PacketReader reader(record);
   const ErfHeader header = ErfHeader::read_from(reader);
   add_loss({header.lost_packet_count, header.lost_packet_count == UINT16_MAX ? 1U : 0U}, packets);
   if (!header.is_metadata) {

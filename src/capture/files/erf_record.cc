@@ -42,7 +42,7 @@ std::optional<LinkLayer> find_link_layer(std::uint8_t type) {
 
 }  // namespace
 
-ErfHeader ErfHeader::read_from(ByteReader& reader) {
+ErfHeader ErfHeader::read_from(PacketReader& reader) {
   // Little-endian fixed point. Rounding to nanoseconds first undoes a converter's rounding.
   const std::uint64_t fraction = boost::endian::endian_reverse(reader.read_u32());
   const std::uint64_t seconds = boost::endian::endian_reverse(reader.read_u32());

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "capture/decoding/captured_packet.h"
-#include "capture/files/byte_reader.h"
+#include "capture/files/packet_reader.h"
 
 namespace trafmat {
 
@@ -14,7 +14,7 @@ struct ErfHeader {
   static constexpr std::size_t kFixedBytes = 16;
 
   // Consumes the header, its extensions and any padding before the packet.
-  static ErfHeader read_from(ByteReader& reader);
+  static ErfHeader read_from(PacketReader& reader);
 
   CaptureTime timestamp = 0;
   std::uint8_t type = 0;

@@ -112,10 +112,10 @@ using StoredRecords =
 // Calls `visit(set_id, set)` for each set, up to a malformed one. Returns whether there is none.
 template <typename Visitor>
 bool visit_sets(ByteSpan sets, Visitor visit) {
-  for (ByteReader reader(sets); !reader.get_remaining().empty();) {
+  for (PacketReader reader(sets); !reader.get_remaining().empty();) {
     const std::uint16_t set_id = reader.read_u16();
     const std::size_t set_bytes = reader.read_u16();
-    ByteReader set(reader.read_bytes(std::max(set_bytes, kSetHeaderBytes) - kSetHeaderBytes));
+    PacketReader set(reader.read_bytes(std::max(set_bytes, kSetHeaderBytes) - kSetHeaderBytes));
     visit(set_id, set);
     if (set_bytes < kSetHeaderBytes || reader.is_overrun() || set.is_overrun()) {
       return false;
@@ -126,7 +126,7 @@ bool visit_sets(ByteSpan sets, Visitor visit) {
 
 bool has_packet_records(ByteSpan sets, const Domain& domain) {
   bool has_records = false;
-  visit_sets(sets, [&](std::uint16_t set_id, const ByteReader&) {
+  visit_sets(sets, [&](std::uint16_t set_id, const PacketReader&) {
     const auto layout = domain.get_run().templates.find(set_id);
     has_records |= layout != domain.get_run().templates.end() && !layout->second.is_options;
   });
@@ -145,7 +145,7 @@ class IpfixDecoder final : public SampleDecoder {
   }
 
   void decode_datagram(const SampleDatagram& datagram, HeaderBatch& batch) override {
-    ByteReader reader(datagram.bytes);
+    PacketReader reader(datagram.bytes);
     const std::uint16_t version = reader.read_u16();
     const std::size_t message_bytes = reader.read_u16();
     IpfixSequence::Message message{.export_time = reader.read_u32(), .sequence = reader.read_u32()};
@@ -379,7 +379,7 @@ class IpfixDecoder final : public SampleDecoder {
   // well formed.
   bool decode_sets(ByteSpan sets, ByteSpan decoded_part, Domain& domain,
                    IpfixSequence::Message& message, HeaderBatch& batch) {
-    return visit_sets(sets, [&](std::uint16_t set_id, ByteReader& set) {
+    return visit_sets(sets, [&](std::uint16_t set_id, PacketReader& set) {
       if (set_id == kTemplateSet || set_id == kOptionsTemplateSet) {
         read_templates(set, set_id == kOptionsTemplateSet, domain);
       } else if (const auto layout = domain.get_run().templates.find(set_id);
@@ -392,7 +392,7 @@ class IpfixDecoder final : public SampleDecoder {
     });
   }
 
-  void read_templates(ByteReader& set, bool is_options, Domain& domain) {
+  void read_templates(PacketReader& set, bool is_options, Domain& domain) {
     while (set.get_remaining().size() >= 4) {
       const std::uint16_t id = set.read_u16();
       const std::size_t field_count = set.read_u16();
@@ -414,7 +414,7 @@ class IpfixDecoder final : public SampleDecoder {
     }
   }
 
-  void read_records(ByteReader& set, const std::pair<const std::uint16_t, IpfixTemplate>& entry,
+  void read_records(PacketReader& set, const std::pair<const std::uint16_t, IpfixTemplate>& entry,
                     ByteSpan decoded_part, Domain& domain, IpfixSequence::Message& message,
                     HeaderBatch& batch) {
     const auto& [template_id, layout] = entry;

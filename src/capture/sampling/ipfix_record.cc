@@ -40,7 +40,7 @@ constexpr std::array<Element, IpfixScope().size()> kScopeElements = {
     kSelectorId,      kSelectionSequenceId, kTemplateId, kIngressInterface,
     kEgressInterface, kObservationPointId,  kLineCardId, kMeteringProcessId};
 
-ByteSpan read_field(ByteReader& reader, std::size_t length) {
+ByteSpan read_field(PacketReader& reader, std::size_t length) {
   if (length == kVariableLength) {
     length = reader.read_u8();
     length = length == UINT8_MAX ? reader.read_u16() : length;
@@ -82,7 +82,7 @@ struct SamplingParameters {
 
 }  // namespace
 
-IpfixTemplate IpfixTemplate::read_from(ByteReader& reader, std::size_t field_count,
+IpfixTemplate IpfixTemplate::read_from(PacketReader& reader, std::size_t field_count,
                                        bool is_options) {
   constexpr std::uint16_t kHasEnterprise = 0x8000;
   IpfixTemplate layout{.is_options = is_options};
@@ -108,7 +108,7 @@ void IpfixTemplate::measure_record() {
   }
 }
 
-IpfixRecord IpfixRecord::read_from(ByteReader& reader, const IpfixTemplate& layout) {
+IpfixRecord IpfixRecord::read_from(PacketReader& reader, const IpfixTemplate& layout) {
   IpfixRecord record;
   SamplingParameters sampling;
   std::size_t wire_bytes = 0;

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "capture/decoding/captured_packet.h"
-#include "capture/files/byte_reader.h"
+#include "capture/files/packet_reader.h"
 
 // Templates and data records of IPFIX (RFC 7011), with the elements of packet sampling (RFC 5477)
 // and of link-layer sections (RFC 7133).
@@ -14,7 +14,7 @@ namespace trafmat {
 
 struct IpfixTemplate {
   // Consumes the part of a template record after its id and `field_count`.
-  static IpfixTemplate read_from(ByteReader& reader, std::size_t field_count, bool is_options);
+  static IpfixTemplate read_from(PacketReader& reader, std::size_t field_count, bool is_options);
 
   void visit_fields(auto& archive) { archive(fields, is_options, change_time); }
   // Sets min_record_bytes.
@@ -40,7 +40,7 @@ enum IpfixScopeIndex : std::uint8_t { kSelectorScope, kSelectionSequenceScope, k
 
 struct IpfixRecord {
   // The result is meaningless if `reader` is then overrun.
-  static IpfixRecord read_from(ByteReader& reader, const IpfixTemplate& layout);
+  static IpfixRecord read_from(PacketReader& reader, const IpfixTemplate& layout);
 
   std::optional<CapturedPacket> packet;
   // False if `packet` does not begin with its first header, or is a frame other than Ethernet.

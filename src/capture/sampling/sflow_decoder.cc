@@ -56,7 +56,7 @@ class SflowDecoder final : public SampleDecoder {
   }
 
   void decode_datagram(const SampleDatagram& datagram, HeaderBatch& batch) override {
-    ByteReader reader(datagram.bytes);
+    PacketReader reader(datagram.bytes);
     const auto [version, address_type] = reader.read_words<2>();
     if (version != kVersion || address_type >= kAddressBytes.size()) {
       ++statistics_.ignored_packet_count;
@@ -205,7 +205,7 @@ class SflowDecoder final : public SampleDecoder {
   }
 
   // The next three return whether their bytes are well formed. `reader` is at the samples.
-  bool decode_samples(const SampleDatagram& datagram, ByteReader reader, Exporter& exporter,
+  bool decode_samples(const SampleDatagram& datagram, PacketReader reader, Exporter& exporter,
                       HeaderBatch& batch) {
     const std::uint8_t* decoded_end = datagram.bytes.data() + datagram.decoded_bytes;
     const bool is_well_formed =
@@ -221,7 +221,7 @@ class SflowDecoder final : public SampleDecoder {
 
   bool decode_flow_sample(ByteSpan bytes, bool is_expanded, Exporter& exporter,
                           HeaderBatch& batch) {
-    ByteReader reader(bytes);
+    PacketReader reader(bytes);
     FlowSampleHeader sample = is_expanded ? FlowSampleHeader::read_expanded(reader)
                                           : FlowSampleHeader::read_compact(reader);
     if (reader.is_overrun()) {
@@ -258,7 +258,7 @@ class SflowDecoder final : public SampleDecoder {
     return is_well_formed;
   }
 
-  [[gnu::always_inline]] bool decode_records(ByteReader& reader, std::uint32_t weight,
+  [[gnu::always_inline]] bool decode_records(PacketReader& reader, std::uint32_t weight,
                                              HeaderBatch& batch) const {
     const std::size_t initial_count = batch.headers.size();
     const auto append_header = [&](PacketHeader header) {
@@ -268,7 +268,7 @@ class SflowDecoder final : public SampleDecoder {
     std::optional<PacketHeader> decoded_fields;  // The fallback if there is no raw header.
     const bool is_well_formed = visit_sflow_elements(reader, [&](std::uint32_t format,
                                                                  ByteSpan data) {
-      ByteReader record(data);
+      PacketReader record(data);
       if (format == kSflowRawHeaderRecord) [[likely]] {
         const auto [protocol, frame_bytes, stripped_bytes, header_bytes] = record.read_words<4>();
         // A sample is one packet, however many records describe it.
@@ -304,7 +304,7 @@ class SflowDecoder final : public SampleDecoder {
   }
 
   // `reader` is at the records of `sample`, here and below.
-  void check_shared_traffic(const FlowSampleHeader& sample, const ByteReader& reader,
+  void check_shared_traffic(const FlowSampleHeader& sample, const PacketReader& reader,
                             const IpAddress& agent) {
     if (excluded_ports_ && excluded_ports_->empty()) {
       return;
@@ -319,7 +319,7 @@ class SflowDecoder final : public SampleDecoder {
   }
 
   // Returns whether the sample counts.
-  bool check_direction(const FlowSampleHeader& sample, const ByteReader& reader,
+  bool check_direction(const FlowSampleHeader& sample, const PacketReader& reader,
                        const Exporter& exporter) {
     if (sample.is_ingress() == sample.is_egress()) {
       return true;  // The sample does not show its direction.
@@ -351,7 +351,7 @@ class SflowDecoder final : public SampleDecoder {
   }
 
   // For a sample with an input port. Returns whether the other direction stands for its packets.
-  bool check_repetition(const FlowSampleHeader& sample, const ByteReader& reader,
+  bool check_repetition(const FlowSampleHeader& sample, const PacketReader& reader,
                         IngressPorts& ports) const {
     // At rate 1, every packet of the port has an ingress sample.
     const bool is_checked = direction_ == SflowDirection::kUnspecified &&
@@ -370,7 +370,7 @@ class SflowDecoder final : public SampleDecoder {
 
   // No packet that a device originates has the addresses of one that it receives. An egress sample
   // without an input port that has them shows that its output port forwards sampled traffic.
-  void compare_links(const FlowSampleHeader& sample, const ByteReader& reader,
+  void compare_links(const FlowSampleHeader& sample, const PacketReader& reader,
                      const Exporter& exporter, IngressPorts& ports) {
     const bool is_ingress = sample.is_ingress();
     if (is_ingress

@@ -24,7 +24,7 @@ void hash_flow(ByteSpan addresses, std::uint32_t protocol, std::uint32_t ports,
   }
 }
 
-SampledPacketHashes hash_raw_header(ByteReader record) {
+SampledPacketHashes hash_raw_header(PacketReader record) {
   const auto [protocol, frame_bytes, stripped_bytes, header_bytes] = record.read_words<4>();
   const ByteSpan header = record.read_bytes(header_bytes);
   const std::optional<LinkLayer> link_layer = find_sflow_link_layer(protocol);
@@ -46,12 +46,12 @@ SampledPacketHashes hash_raw_header(ByteReader record) {
       .has_raw_header = true};
   const bool has_ports = (payload->protocol == kTcpProtocol || payload->protocol == kUdpProtocol) &&
                          payload->fragment_offset == 0;
-  hash_flow(payload->addresses, payload->protocol, has_ports ? ByteReader(transport).read_u32() : 0,
-            hashes);
+  hash_flow(payload->addresses, payload->protocol,
+            has_ports ? PacketReader(transport).read_u32() : 0, hashes);
   return hashes;
 }
 
-SampledPacketHashes hash_ip_record(ByteReader record, std::size_t address_bytes) {
+SampledPacketHashes hash_ip_record(PacketReader record, std::size_t address_bytes) {
   SampledPacketHashes hashes{.packet = hash_bytes(record.get_remaining())};
   const auto [length, protocol] = record.read_words<2>();
   const ByteSpan addresses = record.read_bytes(2 * address_bytes);
@@ -64,16 +64,16 @@ SampledPacketHashes hash_ip_record(ByteReader record, std::size_t address_bytes)
 
 }  // namespace
 
-SampledPacketHashes SampledPacketHashes::compute_from(ByteReader reader) {
+SampledPacketHashes SampledPacketHashes::compute_from(PacketReader reader) {
   SampledPacketHashes hashes;
   visit_sflow_elements(reader, [&](std::uint32_t format, ByteSpan data) {
     if (hashes.has_raw_header) {
       return true;
     }
     if (format == kSflowRawHeaderRecord) {
-      hashes = hash_raw_header(ByteReader(data));
+      hashes = hash_raw_header(PacketReader(data));
     } else if (format == kSflowIpv4Record || format == kSflowIpv6Record) {
-      hashes = hash_ip_record(ByteReader(data), format == kSflowIpv4Record ? 4 : 16);
+      hashes = hash_ip_record(PacketReader(data), format == kSflowIpv4Record ? 4 : 16);
     }
     return true;
   });

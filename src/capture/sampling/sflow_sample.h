@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "capture/decoding/captured_packet.h"
-#include "capture/files/byte_reader.h"
+#include "capture/files/packet_reader.h"
 #include "capture/sampling/sflow_stream.h"
 
 // The flow samples of sFlow version 5.
@@ -21,7 +21,7 @@ inline constexpr std::size_t kSflowWordBytes = 4;
 // Calls `visit(format, data)` for each element of a counted list of (format, length, data).
 // Returns whether the list is complete and every call returned true.
 template <typename Visitor>
-[[gnu::always_inline]] inline bool visit_sflow_elements(ByteReader& reader, Visitor visit) {
+[[gnu::always_inline]] inline bool visit_sflow_elements(PacketReader& reader, Visitor visit) {
   bool is_well_formed = true;
   for (std::uint32_t count = reader.read_u32(); count > 0 && !reader.is_overrun(); --count) {
     const auto [format, length] = reader.read_words<2>();
@@ -58,7 +58,7 @@ struct FlowSampleHeader {
   // The packet begins or ends in the device. Some agents also use it for an unknown interface.
   static constexpr std::uint64_t kInternalInterface = 0x3FFFFFFF;
 
-  [[gnu::always_inline]] static FlowSampleHeader read_compact(ByteReader& reader) {
+  [[gnu::always_inline]] static FlowSampleHeader read_compact(PacketReader& reader) {
     const auto expand_id = [](std::uint64_t word, int index_bits) {
       return word >> index_bits << 32 | (word & ((1U << index_bits) - 1));
     };
@@ -69,7 +69,7 @@ struct FlowSampleHeader {
             expand_id(output, 30)};
   }
 
-  [[gnu::always_inline]] static FlowSampleHeader read_expanded(ByteReader& reader) {
+  [[gnu::always_inline]] static FlowSampleHeader read_expanded(PacketReader& reader) {
     const std::array words = reader.read_words<10>();
     const auto join_id = [&](std::size_t index) {
       return std::uint64_t{words[index]} << 32 | words[index + 1];
@@ -98,7 +98,7 @@ struct FlowSampleHeader {
 // Hashes of the fields of a sampled packet that forwarding leaves unchanged.
 struct SampledPacketHashes {
   // `reader` is at the sample's records.
-  static SampledPacketHashes compute_from(ByteReader reader);
+  static SampledPacketHashes compute_from(PacketReader reader);
 
   std::uint64_t packet = 0;
   // The others are 0 unless the packet is unicast IP, whose addresses have a single origin.

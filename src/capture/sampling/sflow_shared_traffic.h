@@ -28,7 +28,7 @@ class SharedTrafficDetector {
 
   // Returns the other agent's observation if this one shows shared traffic. `reader` is at the
   // sample's records.
-  std::optional<Observation> record_sample(const Observation& observation, ByteReader reader) {
+  std::optional<Observation> record_sample(const Observation& observation, PacketReader reader) {
     // While there is one agent, only its first samples are hashed.
     has_several_agents_ |= sample_count_ != 0 && observation.agent != first_agent_;
     if (!has_several_agents_ && sample_count_ >= kLeadingSampleCount) [[likely]] {

@@ -12,7 +12,7 @@
 #include <type_traits>
 #include <utility>
 
-#include "capture/files/byte_reader.h"
+#include "capture/files/packet_reader.h"
 
 // The encoding of exporter snapshots. A class lists its stored members once, for both directions:
 //
@@ -129,7 +129,7 @@ class SnapshotReader {
     }
   }
 
-  ByteReader reader_;
+  PacketReader reader_;
   bool is_valid_ = true;
 };
 

@@ -119,9 +119,13 @@ void DirectoryEvents::end_listing(DirectoryListing& listing) {
   // A file that was replaced after the names were read is reported with its replacement.
   for (Removal& removal : std::exchange(removals_, {})) {
     const std::string& path = removal.report.path;
-    if (const auto successor = files_.find(path);
-        successor != files_.end() && successor->second.name_serial > begin_serial_ &&
-        is_visible(path) && !listed_paths.contains(path)) {
+    const auto successor = files_.find(path);
+    const bool has_unlisted_successor = successor != files_.end() &&
+                                        successor->second.name_serial > begin_serial_ &&
+                                        is_visible(path) && !listed_paths.contains(path);
+    // Likewise, only the next listing shows whether such a new name is a link.
+    if (has_unlisted_successor ||
+        removal.link_serials.upper_bound(begin_serial_) != removal.link_serials.end()) {
       removals_.push_back(std::move(removal));
     } else {
       removal.report.may_have_link = !removal.link_serials.empty();

@@ -11,9 +11,9 @@ namespace trafmat {
 
 // Reads big-endian fields from untrusted bytes. A read past the end yields zeros or a shortened
 // span and sets is_overrun(), so that a sequence of reads needs one check.
-class ByteReader {
+class PacketReader {
  public:
-  explicit ByteReader(ByteSpan bytes) : bytes_(bytes) {}
+  explicit PacketReader(ByteSpan bytes) : bytes_(bytes) {}
 
   [[nodiscard]] ByteSpan get_remaining() const { return bytes_; }
   [[nodiscard]] bool is_overrun() const { return is_overrun_; }
