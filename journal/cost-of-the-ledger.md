@@ -14,7 +14,7 @@ other load hid the difference. [record-pipeline.md](record-pipeline.md) has the 
 
 ## Size
 
-The study expected about 6,000 fewer lines. The collector grew by over 2,000 instead: it deleted about 7,500 lines from `client/` and `capture/`, and `collector/` has about 10,000.
+The study expected about 6,000 fewer lines. The collector grew by about 3,000 instead: it deleted about 7,500 lines from `client/` and `capture/`, and `collector/` has about 10,400.
 The study had estimated 500 lines for admission and keys, 300 for the ledger, 250 for the record queue and 350 for old cursors; they took about 2,000, 1,400, 2,100 (with recovery) and 1,000.
 Its model decided whole files. Deciding a stream in one pass, equally after any crash, is most of the difference.
 
