@@ -20,15 +20,15 @@ Every test that the known issues of 0.3.0 cite has a successor, or is still list
 
 | | Test | What had changed | Now |
 |---|---|---|---|
-| 1 | `test_captures_that_were_collected_from_another_directory_are_no_gap` | The case "capture 1 is missing, and capture 2 is collected by name" was replaced by another. It gives no loss and 0.0001 s of unobserved time for 100 missing packets; 0.3.0 stated a loss. | Expected failure in `test_unstated_gaps.py` |
-| 2 | `test_zeros_that_packets_follow_are_a_loss[whole]` | The file of zeros moved between two captures. As a feed's first file, it is not stated at all; 0.3.0 stated a loss. | Expected failure in `test_unstated_gaps.py` |
+| 1 | `test_captures_that_were_collected_from_another_directory_are_no_gap` | The case "capture 1 is missing, and capture 2 is collected by name" was replaced by another. It gives no loss and 0.0001 s of unobserved time for 100 missing packets; 0.3.0 stated a loss. | Fixed by d048e5fd: `test_gap_before_a_capture_from_another_directory_is_stated_once`, with the exact period |
+| 2 | `test_zeros_that_packets_follow_are_a_loss[whole]` | The file of zeros moved between two captures. As a feed's first file, it is not stated at all; 0.3.0 stated a loss. | Fixed by d048e5fd: `test_file_of_zeros_is_a_loss_only_before_the_first_capture_of_a_feed`, with exactly one loss |
 | 3 | `InputResumerTest`: seven tests of reordered rotations, clock errors and truncated copies | Deleted in favour of a property test that does not have these inputs | `test_reordered_rotations.py`, with exact counts |
 | 4 | `test_deleted_compressed_file_that_exceeds_its_original_is_a_loss` | It now collects the original first, so the case of two unread files was gone. | `test_unread_file_that_is_deleted_with_its_longer_compressed_version_is_one_loss`: 100 packets and one loss. 0.3.0 kept the deleted original open, and had 150. |
 | 5 | `test_unread_capture_replaced_by_a_copy_without_payloads_is_no_loss` | One missing packet passed with the unobserved time of none. | It requires more. |
 | 6 | `test_termination_waits_for_a_slow_spool` | "500 are in the spool" became one datagram, and nothing counted its packets. | It delivers the spool, and requires 500. |
 | 7 | Promise `stated_loss` | The checker ignored `unobserved_seconds`, although it replaces checked losses. | It must be 0 in feeds without captures. Its size in the other feeds is still unchecked. |
 
-Both expected failures pass with the binary of 0.3.0.
+Cases 1 and 2 were first expected failures, which passed with the binary of 0.3.0. Their tests are now in `tests/system/test_follower_gaps.py`.
 
 ## Weaker, and accepted
 
@@ -77,3 +77,31 @@ At 624f9c3f, with 2 processors each on a loaded machine, 105 of 109 held.
 | `history/k6_overload_seal_latency` | Set-up fails | It needs 3 processors. With 4, at 94ab020f, it holds. | None needed |
 
 At 94ab020f, all 30 scripts of `collectors` held, with that one text corrected.
+
+## Second review: 624f9c3f to e3337cc3
+
+Another reviewer (a model), who wrote none of these changes, read every changed or deleted line under `tests`. No test of 624f9c3f was deleted,
+and no packet count was relaxed. `tests/promises` only gained a check.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Collector simulation, unordered uploads (e09d548a) | The file of the last packet now always arrives last. | **Narrower workload, and in no author's list.** It avoids the delay below. |
+| Collector simulation, `expect_detection` (e09d548a) | It searches 20,000 seeds for an injected defect, instead of 3,000. | **Weaker, and in no author's list.** A regular run no longer has to be as sensitive. `collector-simulation.md` gives 1,154 as the highest first seed, which would fit the old limit. |
+| Three cursor tests of `test_forced_takeover.py` | A cursor with an unknown rollback also repeats window 0. | Still exact, and nothing is skipped. Followers get more repeats, which the manual states. |
+| Three tests of `test_lost_feed.py` | They keep the original disk, and omit `--restore`. | Same assertions. The old set-up is now refused, which `test_disk_that_missed_a_restore_is_refused_until_it_is_erased` tests. |
+| `InterfaceDiscardsOnlyThePeriodOfAnotherHostBeforeItsSession` | The boundary is 50 ms later. | Still exact on both sides, but the product discards 50 ms more. |
+| `test_termination_waits_for_a_slow_spool`, `test_unread_capture_replaced_by_a_copy_without_payloads_is_no_loss`, the successors of `test_unstated_gaps.py` | More or exact assertions | Stricter |
+| Compatibility fixtures, `PartAuditorTest`'s fixture, one fuzzer, renamed types | Set-up only | Equal |
+
+I ran the six changed recovery tests as they were at 624f9c3f against the new binary. All fail for the stated reasons: three repeat window 0, and three
+have a disk that missed a restore. Their new versions pass, as do the stricter system tests. I ran no C++ test, and did not inspect the two regenerated spool archives.
+
+**The delay that the simulation now avoids** is real. A follower had packets 100 to 199, and then got a file with packets 0 to 100. Its last packet was
+still unsent after 23 s, and was sent, as a rotation, once another file appeared. With 2 or 20 shared packets, the count was exact without another file.
+It has no test and no known issue.
+
+## Time ranges after an accepted loss
+
+`--accept-data-loss` and forced takeovers store no lost period. After either, a sealed range of 131,072 packets is answered with 200 as sealed and empty,
+with no stated loss (3 of 3 runs each). Two lost disks are outside the fault model, and the manual warns that answers can change after a forced takeover.
+But it also says without exception that a sealed range never changes, and a restore answers the same case with 410. So I count it as a bug: `tests/known_issues/test_recovery.py`.
