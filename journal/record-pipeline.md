@@ -80,3 +80,53 @@ were 1.71 times those of libzstd, against 1.69 without them and 1.62 for 0.3.0 (
 A pipe was first 25% slower, with 40% more CPU time. The reader thread and the sender each woke up for every 64 KiB.
 Enlarging the pipe to 1 MiB made it 30% faster than 0.3.0. The cost: a collector that is behind its producer leaves up to 1 MiB
 unread when it ends, instead of 64 KiB.
+
+### The reading thread on an uncompressed pcap
+
+An idle machine showed that the target was missed. For 2^25 raw-IP packets of 64 bytes (4 per microsecond, Zipf links), `collect` took
+1.00 s of wall time and 1.44 s of CPU time, against 0.3.0's 0.85 s and 1.24 s (medians of nine runs each, in three alternating rounds).
+That is about 5 ns per packet, on the reading thread.
+
+The other figures are for 2^24 packets, at a load average of up to 40 on 32 cores. One profile of each version, in ns per packet:
+
+| Function | 0.3.0 | Ledger |
+|---|---|---|
+| The kernel's copy | 4.8 | 6.6 |
+| `parse_plain_records` | 4.9 | 6.6 |
+| `decode_packets` | 3.5 | 3.7 |
+| `compute_record_keys` | | 4.4 |
+| `sum_hashes`, `compute_bounds`, the copy of the last keys | | 1.0, 0.9, 0.4 |
+| Initializing the header vector in `resize` | below 0.3 | 1.5 |
+| `submit_batch` (now with the status counts) | 0.6 | 1.2 |
+| `add_timestamps`, `read_headers` | 1.0, 0.6 | |
+
+The first two rows are probably noise: later profiles of one binary gave 4.7 to 6.5 for the parser. I suspected `WriterSink`'s copy of
+held headers, but all of `memmove` was 0.5 ns in both versions. Three changes were built together; each one's gain is that of its own
+function, as the median of three alternating profiles:
+
+| Change | Function | Raw IP | Ethernet |
+|---|---|---|---|
+| `InputSender` passes the previous header vector to the decoder, instead of an empty one | `resize` | 1.2 to 0 | 0.9 to 0 |
+| One loop per link layer, without a call in it (`visit_plain_packets`) | Keys | 4.4 to 3.5 | 4.6 to 4.2 |
+| | Decoder | 3.5 to 2.9 | 3.8 to 3.6 |
+| The status count loop is unrolled by 8 | Status counts | 0.6 to 0.3 | 0.5 to 0.3 |
+
+The sums are 3.0 and 1.7 ns. An earlier raw-IP series, during a build, showed no gain in the keys or the decoder.
+Whole runs show less for raw IP. Seconds are medians of 30 runs in alternating order:
+
+| Input | Version | User time (range) | CPU | Wall |
+|---|---|---|---|---|
+| Raw IP | 0.3.0 | 0.36 (0.21 to 0.49) | 0.53 | 0.48 |
+| | Before | 0.44 (0.32 to 0.53) | 0.59 | 0.49 |
+| | After | 0.41 (0.29 to 0.51) | 0.58 | 0.45 |
+| Ethernet | 0.3.0 | 0.37 (0.24 to 0.50) | 0.59 | 0.52 |
+| | Before | 0.50 (0.41 to 0.59) | 0.65 | 0.54 |
+| | After | 0.45 (0.39 to 0.56) | 0.59 | 0.47 |
+
+The paired gain in user time was 1.5 ns per packet for raw IP and 3.0 for Ethernet, with standard errors of 0.6 and 0.8. Shorter series
+on four cores were worse: in 15 runs, user time went from 0.43 to 0.42 for raw IP and from 0.46 to 0.48 for Ethernet (0.3.0: 0.42 for both),
+and in 7 runs from 0.45 to 0.47 for Ethernet. The idle-machine comparison has not been repeated, so the target is not shown to be met.
+
+The cost: `decode_records` of a format without samples must replace the batch's headers, and each packet that is not plain has a few more
+comparisons (not measured). Not tried: `InputSummary` computes each key's bounds twice (about 0.4 ns), and computing the keys in the
+parser's loop would save one pass over the packets.

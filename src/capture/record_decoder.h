@@ -28,8 +28,9 @@ struct DecodedInputTraits {
 // clock. Not thread-safe.
 //
 // For each input, the calls are begin_input(), then the others in any order, then finish_input().
-// Each `batch` has no headers when it is passed. A method adds to its loss, which precedes its
-// headers. After an error, the caller discards the batch, and ends the input.
+// Each `batch` has no headers when it is passed, except that decode_records() of a format without
+// samples replaces any. A method adds to its loss, which precedes its headers. After an error, the
+// caller discards the batch, and ends the input.
 class RecordDecoder {
  public:
   // `state` is a result of serialize_state(), or empty.

@@ -204,6 +204,9 @@ Result<bool> InputSender::send_records(const Decision& decision) {
   RecordBatch records = window_.get_records(processed_end_, end);
   decoder_.add_loss(losses_.take_loss(processed_end_), batch_);
   if (!records.packets.empty()) {
+    if (!has_samples(config_.format)) {
+      batch_.headers.swap(submitted_headers_);
+    }
     const Result<std::size_t> count = decoder_.decode_records(records.packets, batch_);
     if (!count.ok()) {
       has_decoder_failed_ = true;
@@ -498,6 +501,9 @@ Status InputSender::submit_commit(bool has_successor, std::span<const PacketHead
   commit.ledger_updates = ledger_.take_updates();
   has_held_commit_ = has_successor;
   Status status = sink_.submit_commit(commit);
+  if (!batch_.headers.empty()) {
+    batch_.headers.swap(submitted_headers_);
+  }
   batch_.clear_headers();
   batch_.loss = {};
   return status;

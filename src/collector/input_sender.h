@@ -146,6 +146,9 @@ class InputSender {
   bool has_output_ = false;       // Whether the decoder has given a header or a loss.
   bool has_held_commit_ = false;  // Whether the last commit had has_successor.
 
+  // The previous headers of batch_. CaptureDecoder overwrites them, which saves initializing an
+  // empty vector's new elements for each batch.
+  std::vector<PacketHeader> submitted_headers_;
   HeaderBatch batch_;
   CaptureRange sent_period_;                   // Of a stream's records since the last commit.
   std::uint64_t unobserved_microseconds_ = 0;  // For the next commit.

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
+#include <type_traits>
 
 #include "capture/decoding/captured_packet.h"
 #include "capture/decoding/ip_packet.h"
@@ -28,6 +30,29 @@ namespace trafmat {
   const bool is_plain = packet.link_layer == LinkLayer::kRawIp &&
                         bytes.size() >= kMinIpv4HeaderBytes && bytes[0] == 0x45;
   return is_plain ? bytes.data() : nullptr;
+}
+
+// Calls `visit(packet, ipv4_header)` for the leading packets of find_plain_ipv4_header() until it
+// returns false, and returns the number of calls that returned true.
+template <typename Visitor>
+[[nodiscard, gnu::always_inline]] inline std::size_t visit_plain_packets(
+    std::span<const CapturedPacket> packets, Visitor visit) {
+  auto packet = packets.begin();
+  // With a constant `link_layer`, each loop compiles to the instructions of that link layer only.
+  const auto visit_link_layer = [&](auto link_layer) {
+    const auto first_packet = packet;
+    for (; packet != packets.end() && packet->link_layer == link_layer; ++packet) {
+      const std::uint8_t* ipv4_header = find_plain_ipv4_header(*packet);
+      if (ipv4_header == nullptr || !visit(*packet, ipv4_header)) [[unlikely]] {
+        break;
+      }
+    }
+    return packet != first_packet;
+  };
+  do {
+    visit_link_layer(std::integral_constant<LinkLayer, LinkLayer::kEthernet>{});
+  } while (visit_link_layer(std::integral_constant<LinkLayer, LinkLayer::kRawIp>{}));
+  return static_cast<std::size_t>(packet - packets.begin());
 }
 
 // Returns the addresses of find_counted_packet(). If that is not IPv4, they are 0 and the status

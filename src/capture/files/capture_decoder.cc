@@ -13,15 +13,14 @@ namespace {
 // returns their number.
 std::size_t decode_plain_packets(std::span<const CapturedPacket> packets,
                                  std::size_t max_wire_bytes, PacketHeader* headers) {
-  const PacketHeader* const first_header = headers;
-  for (const CapturedPacket& packet : packets) {
-    const std::uint8_t* ipv4_header = find_plain_ipv4_header(packet);
-    if (ipv4_header == nullptr || packet.get_wire_bytes() > max_wire_bytes) [[unlikely]] {
-      break;
-    }
-    *headers++ = read_ipv4_addresses(ipv4_header);
-  }
-  return static_cast<std::size_t>(headers - first_header);
+  return visit_plain_packets(packets,
+                             [&](const CapturedPacket& packet, const std::uint8_t* ipv4_header) {
+                               if (packet.get_wire_bytes() > max_wire_bytes) [[unlikely]] {
+                                 return false;
+                               }
+                               *headers++ = read_ipv4_addresses(ipv4_header);
+                               return true;
+                             });
 }
 
 }  // namespace

@@ -58,13 +58,25 @@ void compute_record_keys(std::span<const CapturedPacket> packets, InputFormat fo
                          std::span<RecordKey> keys) {
   TRAFMAT_CHECK(keys.size() == packets.size());
   const bool has_samples = format == InputFormat::kSflow || format == InputFormat::kIpfix;
-  for (std::size_t index = 0; index < packets.size(); ++index) {
-    const CapturedPacket& packet = packets[index];
-    const std::uint8_t* header = has_samples ? nullptr : find_plain_ipv4_header(packet);
-    RecordKey& key = keys[index];
-    key.time = packet.timestamp;
-    key.interface = packet.interface;
-    key.hash = header != nullptr ? hash_ipv4_header(header) : hash_packet(packet, has_samples);
+  auto key = keys.begin();
+  const auto add_key = [&](const CapturedPacket& packet, std::uint32_t hash) {
+    key->time = packet.timestamp;
+    key->interface = packet.interface;
+    key->hash = hash;
+    ++key;
+  };
+  while (!packets.empty()) {
+    if (!has_samples) {
+      packets = packets.subspan(visit_plain_packets(
+          packets, [&](const CapturedPacket& packet, const std::uint8_t* ipv4_header) {
+            add_key(packet, hash_ipv4_header(ipv4_header));
+            return true;
+          }));
+    }
+    if (!packets.empty()) {
+      add_key(packets.front(), hash_packet(packets.front(), has_samples));
+      packets = packets.subspan(1);
+    }
   }
 }
 
