@@ -7,7 +7,7 @@ import time
 
 from harness.collection import open_collector, run_collect
 from harness.processes import TIMEOUT_SECONDS, wait_until
-from known_issues.expected_failures import check_promise, expect_failure
+from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
 from system.test_reused_files import collect_evicting_hdr_files, make_header
 from system.test_rotated_files import (
     FILE_HEADER, compress_file, get_feed_status, make_record, make_records,
@@ -96,3 +96,15 @@ def test_short_hdr_file_that_is_renamed_and_compressed_is_no_loss(cluster, direc
         _, messages = collector.communicate(timeout=TIMEOUT_SECONDS)
 
     check_promise(b"recording a loss" not in messages, messages)
+
+
+@expect_slow_failure("a packet that equals a later file's first one waits for the end of its file")
+def test_last_packet_of_a_late_upload_is_sent_without_another_file(cluster, directory):
+    with open_collector(cluster, "--follow", directory):
+        write_idle_file(directory / "1.pcap", FILE_HEADER + make_records(100, 200))
+        wait_until(lambda: get_feed_status(cluster, 100))
+        write_idle_file(directory / "0.pcap", FILE_HEADER + make_records(0, 101))
+        wait_until(lambda: get_feed_status(cluster, 200))
+        time.sleep(5)
+
+        check_promise(get_feed_status(cluster, 201), "the last packet is not sent after 5 s")

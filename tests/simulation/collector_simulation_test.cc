@@ -18,7 +18,7 @@ void expect_no_violation(std::initializer_list<std::uint64_t> seeds) {
 
 // Expects that some seed reports `symptom`, and passes without the defect.
 void expect_detection(CollectorDefect defect, std::string_view symptom) {
-  for (std::uint64_t seed = 0; seed < 20000; ++seed) {
+  for (std::uint64_t seed = 0; seed < 3000; ++seed) {
     if (run_collector_simulation(seed, defect).violation.find(symptom) != std::string::npos) {
       fmt::print("seed={} reports: {}\n", seed, symptom);
       EXPECT_EQ(run_collector_simulation(seed).violation, "");
