@@ -408,10 +408,11 @@ void RecordQueue::spool_refused_records(const Error& refusal) {
 
 void RecordQueue::discard_records() {
   stop_threads();
-  for (const wire::GroupDescriptor& descriptor : std::exchange(chunk_files_, {})) {
+  for (const wire::GroupDescriptor& descriptor : chunk_files_) {
     config_.spool->remove_group(descriptor);
   }
   const std::lock_guard lock(mutex_);
+  chunk_files_.clear();
   status_.queued_record_count = 0;
   status_.spooled_record_count = 0;
 }
