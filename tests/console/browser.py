@@ -16,6 +16,8 @@ CHROMIUM_FLAGS = [
     "--disable-background-networking", "--disable-component-update", "--disable-dev-shm-usage",
     "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--window-size=1440,1200",
 ]
+# Chromium cancels its pending requests when the host's interfaces or its own verifier change.
+LOAD_ERRORS = ["ERR_NETWORK_CHANGED", "ERR_CERT_VERIFIER_CHANGED"]
 
 
 class Browser:
@@ -32,10 +34,17 @@ class Browser:
         service = Service(shutil.which("chromedriver"))
         self.driver = webdriver.Chrome(service=service, options=options)
         self.driver.implicitly_wait(TIMEOUT_SECONDS)
+        self.log_entries = []
 
     def open_console(self, address, fragment="", scheme="http"):
-        self.driver.get("about:blank")
-        self.driver.get(f"{scheme}://{address}/#{fragment}")
+        def load_script():
+            self.driver.get("about:blank")
+            self.driver.get(f"{scheme}://{address}/#{fragment}")
+            entries = self.driver.get_log("browser")
+            self.log_entries += entries
+            return not any(error in entry["message"] for entry in entries for error in LOAD_ERRORS)
+
+        wait_until(load_script)
 
     def get_view(self):
         return dict(parse_qsl(urlsplit(self.driver.current_url).fragment))
@@ -125,5 +134,6 @@ class Browser:
 
     def check_log(self):
         """Fails after an uncaught exception or a violation of the Content-Security-Policy."""
-        entries = self.driver.get_log("browser")
+        entries = self.log_entries + self.driver.get_log("browser")
+        print(*entries, sep="\n")
         assert [entry for entry in entries if entry["source"] != "network"] == []

@@ -355,6 +355,7 @@ def test_refused_file_is_a_loss_while_it_keeps_growing(cluster, directory, tmp_p
 
         def append_record_and_get_losses():
             file.write(make_record(100 * (index := next(indexes)), index))
+            assert index < 7000, "the loss waits for the file to fill a read"
             return get_feed_status(cluster, 5000)["unknown_losses"]
 
         assert wait_until(append_record_and_get_losses) == 1

@@ -361,7 +361,10 @@ void DirectoryTracker::finish_file(const InputOutcome& outcome, const FileStatus
   file->read_bytes = std::max(outcome.statistics.content_byte_count,
                               has_reached_end && !file->entry.head.is_compressed ? status.size : 0);
   file->read_time = std::max(file->read_time, file->change_time);
-  file->has_repeated_failure = file->failure && file->record_count == outcome.record_count;
+  // A refused read counts the records of its whole last batch, which grows with the file.
+  file->has_repeated_failure = file->is_refused()
+                                   ? outcome.sent_record_count == 0
+                                   : file->failure && file->record_count == outcome.record_count;
   file->has_stated_failure = false;
   file->record_count = outcome.record_count;
   file->failure = is_rewritten || has_reached_end ? std::nullopt : outcome.error;
