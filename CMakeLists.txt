@@ -21,10 +21,12 @@ include(cmake/dependencies.cmake)
 include(cmake/library.cmake)
 
 # Each library depends only on earlier ones.
-foreach(directory common matrix anonymize capture block protocol rpc cluster storage log part ingest
-                  tile evaluate query explore server client collector workload cli)
+foreach(directory common matrix anonymize capture block protocol rpc control storage feed_protocol
+                  ingest layers query server client collector)
   add_subdirectory(src/${directory})
 endforeach()
+add_subdirectory(bench/workload)
+add_subdirectory(src/cli)
 
 add_subdirectory(web)
 

@@ -3,7 +3,8 @@
 
 Start it on every host with the same arguments except --host. The hosts agree on the seed and the
 start time, and exchange their results, through the cluster's etcd. The analyst host ends with all
-results in its output directory, and prints a summary. docs/benchmarking.md has an example.
+results in its output directory, and prints a summary. docs/reference/benchmarking.md has an
+example.
 """
 
 import argparse

@@ -50,7 +50,7 @@ The first pair of runs was the slowest for both commits.
 
 A refusal counts as infinite latency. The median CPU time per packet rose by 67%.
 
-The invalid runs were [a bug](bug-open-cuts-overload-scanner.md), which is partly fixed. Later runs, by the same method:
+The invalid runs were [a bug](bugs/bug-open-cuts-overload-scanner.md), which is partly fixed. Later runs, by the same method:
 
 | | 0.2.0 | `4d9349e` | 0.2.0, on a slower host | `dd63e1c`, on that host |
 |---|---|---|---|---|

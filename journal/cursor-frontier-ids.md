@@ -2,7 +2,7 @@
 
 ## Problem
 
-After every disk returned to earlier bytes, a cursor from the abandoned history [got 200](bug-cursor-after-restored-backup.md) and skipped the replacing windows. The
+After every disk returned to earlier bytes, a cursor from the abandoned history [got 200](bugs/bug-cursor-after-restored-backup.md) and skipped the replacing windows. The
 cluster has no evidence of such a rollback. Only the client can hold some.
 
 ## Options
@@ -26,7 +26,7 @@ records are later than the old cursor. The refusal itself depends on no clock.
 - 9 bytes per record and about 37 per cursor. A cursor of the current frontier needs no read; an older one needs the cached search of `at=TIME`.
 - A forced takeover that cuts back only the publisher's log refuses a cursor that used to continue. Its replacement repeats windows.
 - A cursor older than the summary retention cannot be checked and gets 410. The Python follower therefore takes the cursor of empty responses, as the command did.
-- Cursors without a frontier stay unchecked, so the epochs of [rollbacks](bug-follow-cursor-after-rollback.md) remain.
+- Cursors without a frontier stay unchecked, so the epochs of [rollbacks](bugs/bug-follow-cursor-after-rollback.md) remain.
 
 ## Two restores
 

@@ -14,7 +14,7 @@ A review (a model) listed 18. Another compared each with the current code; "run"
 | 8 | The packaged unit without a key | It warns, spools nothing and collects (run) | Both pages corrected |
 | 9 | Who anonymizes | The receiving node | input.md corrected |
 | 10 | RPC with 0.1.0 | Refused | Already consistent |
-| 11 | `drained` while needed | [Fixed](bug-k1-drained-while-needed.md) (run) | Already consistent |
+| 11 | `drained` while needed | [Fixed](bugs/bug-k1-drained-while-needed.md) (run) | Already consistent |
 | 12 | Every repeat is a duplicate | After retention and a restart it gets 409, and counts once (run) | New known issue |
 | 13 | `index=latest` against `at=now` | Both select from one monotonic prefix; `latest` takes the slowest selected feed's index (run) | `monotonic_prefixes` states the rule that the checker applies |
 | 14 | Peaks cover every packet | A skipped interval is counted, so the answer is not marked complete | Stated beside both claims |

@@ -1,6 +1,6 @@
 # etcd is formatted explicitly, and never restored
 
-This replaces the launcher checks of `bug-k19-emptied-etcd-member-votes.md` and the entries that followed it.
+This replaces the launcher checks of `bugs/bug-k19-emptied-etcd-member-votes.md` and the entries that followed it.
 
 ## The problem
 
@@ -15,7 +15,7 @@ failures remained: three overwritten restores, and two cases in which the checks
 
 | Option | Result |
 |---|---|
-| Infer a restore and rewrite the cluster id (a211464) | Five regressions (`bug-inferred-restore-splits-etcd.md`). The members inferred separately, and disagreed. |
+| Infer a restore and rewrite the cluster id (a211464) | Five regressions (`bugs/bug-inferred-restore-splits-etcd.md`). The members inferred separately, and disagreed. |
 | Let added members wait for a confirmation (0.3.0) | Cannot cover a paused or left-out member, and blocks two legitimate starts |
 | `init` writes a random token into `etcd.env` | No extra step, but a reinstalled host gets the same file and bootstraps again |
 | **The operator formats with a new token, and a restored directory is refused** | Chosen. The members' data is always their own, so Raft's assumptions hold and nothing needs to wait. |
@@ -49,7 +49,7 @@ Letting `--join` itself remove and add the member was considered and not built: 
 
 ## Other assumptions about etcd
 
-- **Stale reads.** A client without a `HistoryGuard` reads through the Raft log (`bug-stale-etcd-read-ends-node.md`). That is about six
+- **Stale reads.** A client without a `HistoryGuard` reads through the Raft log (`bugs/bug-stale-etcd-read-ends-node.md`). That is about six
   log entries per node start, and none afterward.
 - **Disk space.** The quota is 8 GiB and `disk_reserve` 1 GiB. A reserve of 17 GiB from `init` was rejected: it would refuse ingest on
   a shared disk with less free space, for a database that needs days at the full rate to reach 1 GiB. The documentation gives the rule, and `status` warns.

@@ -4,7 +4,7 @@
 
 After a failed `fdatasync`, a node refused all writes until an operator restarted it, and kept serving reads. One transient
 error therefore left the cluster unhealthy for good. The state also needed its own case in the store, the replica, the leadership
-probe, the part holders and the repair planner, and had caused bugs in them (failed-disk-repair.md, bug-failed-sync-blocks-reads.md).
+probe, the part holders and the repair planner, and had caused bugs in them (failed-disk-repair.md, bugs/bug-failed-sync-blocks-reads.md).
 
 ## Decision
 

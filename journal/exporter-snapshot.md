@@ -16,7 +16,7 @@ so the spool needs no exporter state.
 
 | Option | Result |
 |---|---|
-| In every commit | Exact, but about 100 bytes per exporter, and more per data source, in every log record. 0.3.0 had already filled logs that way ([journal](bug-sample-cursors-fill-log.md)). Rejected. |
+| In every commit | Exact, but about 100 bytes per exporter, and more per data source, in every log record. 0.3.0 had already filled logs that way ([journal](bugs/bug-sample-cursors-fill-log.md)). Rejected. |
 | At each close and configuration change; a resumed input decodes its whole prefix again (the design study) | A snapshot from the middle of an input would see that prefix twice. After a crash, the next input would state the committed records as `lost_packets`, because the stored sequence numbers are behind. Rejected on paper. |
 | The snapshot names its last record, and says whether the feed may have later ones | Chosen. |
 

@@ -1,7 +1,7 @@
 # Slow host name lookups
 
 With its primary name server down, glibc takes 5 s per lookup, and connection timeouts are 3 s. Two known issues followed
-(`bug-slow_lookups_fail_query.md`, `bug-slow_lookups_block_etcd_join.md`).
+(`bugs/bug-slow_lookups_fail_query.md`, `bugs/bug-slow_lookups_block_etcd_join.md`).
 
 ## trafmat's own connections
 

@@ -5,14 +5,14 @@
 Up to 0.3.0, each record's checkpoint listed the cursors of the last 16 inputs and linked to the record with the previous ones. The leader searched that chain by alias, once per file. The known issues showed three faults of this design:
 
 - Retention deleted the cursors with the packets, so a collected file was later refused or counted again.
-- A cold search read up to 7,000 records serially ([4 to 6 s](bug-cold-cursor-lookup.md)).
+- A cold search read up to 7,000 records serially ([4 to 6 s](bugs/bug-cold-cursor-lookup.md)).
 - Every tail repeats the checkpoint, which limited a cursor, and with it the exporter state, to 10 KiB.
 
 The end of a piped capture had four special fields in etcd and three in the checkpoint.
 
 ## Decision
 
-The leader keeps one opaque table per feed (`FeedLedger`), and one set of open streams. [docs/ingest.md](../docs/ingest.md#the-input-ledger) has the rules.
+The leader keeps one opaque table per feed (`FeedLedger`), and one set of open streams. [docs/ingest.md](../docs/reference/ingest.md#the-input-ledger) has the rules.
 
 | Question | Option | Result |
 |---|---|---|

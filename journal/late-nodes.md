@@ -88,7 +88,7 @@ rebuild of 36 s. My time limit ended the run before the nodes' logs were gathere
 
 ## What remains
 
-In the final runs ([performance.md](../docs/performance.md)), every cluster recovered, but each overload at 2 billion packets/s cost 3 to 7 s. The reads of a rebuild
+In the final runs ([performance.md](../docs/reference/performance.md)), every cluster recovered, but each overload at 2 billion packets/s cost 3 to 7 s. The reads of a rebuild
 ended after 2 to 3.5 s. The workers were then 70 to 90% busy for 4 s more, against 35% before. My guess, not profiled: the feeds of the overloaded leader lag, so
 each large level is evaluated for several cuts, from unmerged layers of two tile sets. With 21 nodes, an overload also leaves 20 owners, so all of
 them receive tiles instead of ten.

@@ -6,7 +6,7 @@ The [input ledger](input-ledger-log.md) identifies an input by its captured reco
 
 ## Decision
 
-The first session gets the newest 4,096 cursors, and writes each as a ledger entry without a chain. Before a file is sent, `LegacyEntries` decodes it as its release did and compares the digests. Admission then converts the entry in place. [docs/ingest.md](../docs/ingest.md#inputs-of-releases-up-to-030) lists the outcomes.
+The first session gets the newest 4,096 cursors, and writes each as a ledger entry without a chain. Before a file is sent, `LegacyEntries` decodes it as its release did and compares the digests. Admission then converts the entry in place. [docs/ingest.md](../docs/reference/ingest.md#inputs-of-releases-up-to-030) lists the outcomes.
 
 | Question | Option | Result |
 |---|---|---|

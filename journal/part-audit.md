@@ -60,4 +60,4 @@ with the cluster. The cost is that a leader learns of a corrupt part later.
 ## 100,000 seeds
 
 On `3d4ce7f`, five of twenty shares stopped at a failing seed, so about 85,000 seeds ran. Three showed
-[a needed node as drained](bug-k1-drained-while-needed.md), and two [surplus manifest reads](bug-k22-surplus-manifest-reads.md).
+[a needed node as drained](bugs/bug-k1-drained-while-needed.md), and two [surplus manifest reads](bugs/bug-k22-surplus-manifest-reads.md).

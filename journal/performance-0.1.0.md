@@ -6,7 +6,7 @@ On 256 cores of separate machines,
 `exchange` was valid at **2 billion packets/s** in two of four runs; [scaling-0.1.0.md](scaling-0.1.0.md) has the
 table and the plot.
 
-Figures come from `trafmat bench` ([benchmarking.md](../docs/benchmarking.md)), with three copies on one disk,
+Figures come from `trafmat bench` ([benchmarking.md](../docs/reference/benchmarking.md)), with three copies on one disk,
 fsync and anonymization. CPU time covers every process. Unless stated, they are single runs of commit
 `1e5f14f` on the Zen 5 machine. Both machines are virtual, have 32 AMD EPYC vCPUs, and share their hosts
 with other tenants.
@@ -151,7 +151,7 @@ Only a feed's leader and its followers can split its windows, so that step is th
 
 The first run is valid, but the scenario is not reliably so. Four runs shortly before it took 14.7 to 17.9
 bytes per link and 3.7 to 6.5 s, with a query p99 of 0.2 to 2.5 s. Every cut needs a
-[full exchange](../docs/evaluation.md), and large exchanges take turns to bound memory. Layers are about 5 of
+[full exchange](../docs/design/evaluation.md), and large exchanges take turns to bound memory. Layers are about 5 of
 the 15 bytes. Under the limit, an exchange has smaller rounds, and each reads the spill files again.
 
 ## A crash
@@ -203,7 +203,7 @@ In a level-27 `scan` window, with the machine ten times oversubscribed, the scan
   20 cores busy.
 - **The first use of memory.** The caches grow by about 3.5 bytes per packet until retention or `memory_limit`
   stops them. A background thread faults the pages in, which hides the delay but still takes the CPU time.
-- **Windows that hold only a scan** need a [full exchange](../docs/evaluation.md) for every answer, and levels
+- **Windows that hold only a scan** need a [full exchange](../docs/design/evaluation.md) for every answer, and levels
   24 to 27 are evaluated together when level 27 seals.
 
 ## Collectors
@@ -217,7 +217,7 @@ cores and caches, the same work takes about 1.5 times as long.
 
 | Traffic | ns per packet | Frame bytes per packet |
 |---|---|---|
-| `backbone` | 10.1 to 10.6 | 0.70, or 0.64 with [paired parts](../docs/frame-format.md#block) |
+| `backbone` | 10.1 to 10.6 | 0.70, or 0.64 with [paired parts](../docs/design/frame-format.md#block) |
 | `backbone` with every source in one /8 | 14 to 16 | 0.63 |
 | `backbone` in bursts of about 8 packets | 5.9 to 6.3 | 0.20 |
 | `churn` | 28 to 33 | 2.3 |
@@ -247,7 +247,7 @@ gzip by decompression.
 ## Peers
 
 `bench/peers/compare.py --rate 320M`, one run of commit `5fa0f89` with conda-forge's GraphBLAS
-([method](../docs/benchmarking.md#peers)). The answers were equal, and the trafmat run was valid.
+([method](../docs/reference/benchmarking.md#peers)). The answers were equal, and the trafmat run was valid.
 
 | CPU per packet, levels 17 to 27 | User time | With system time | Ratio to trafmat's total |
 |---|---|---|---|

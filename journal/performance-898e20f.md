@@ -5,7 +5,7 @@ time per packet. Runs at 320 and 400 million failed when the machine's disk slow
 Compared with release 0.1.0, the CPU time per packet is the same and the disk writes are a third smaller.
 [scaling-898e20f.md](scaling-898e20f.md) covers separate machines.
 
-Figures come from `trafmat bench` ([benchmarking.md](../docs/benchmarking.md)), with six nodes on one disk, fsync,
+Figures come from `trafmat bench` ([benchmarking.md](../docs/reference/benchmarking.md)), with six nodes on one disk, fsync,
 anonymization and 300 analysts. CPU time covers every process. Unless stated, they are of commit `898e20f`
 on otherwise idle virtual machines with 32 AMD EPYC vCPUs (AVX2), whose hosts have other tenants.
 
@@ -88,7 +88,7 @@ with preallocated memory. No request took over 0.42 s.
 | Drill-down of an address | 0.18 to 0.20 | 3.6 to 3.9 | 3.3 to 3.4 |
 
 A read from disk takes about 1 byte per packet from the tile owners' own disks, so each disk of 1 GB/s supplies
-about a billion packets/s. [tiles.md](../docs/tiles.md) says which windows stay cached.
+about a billion packets/s. [tiles.md](../docs/design/tiles.md) says which windows stay cached.
 
 ## Limits
 

@@ -16,7 +16,7 @@ The disks of a backup are byte for byte those of a stopped cluster, so no rule o
 | Truncate every log in every recovery | Not built. Each feed would get a rollback, which disables the stored summaries of its next 2^24 packets and refuses the cursors that programs build. |
 | **Always truncate the publisher's log; every log with `--restore`** | Chosen |
 
-An [earlier entry](bug-recover-without-publisher-records-changes-past-times.md) rejected the last option because it expires times after a fault
+An [earlier entry](bugs/bug-recover-without-publisher-records-changes-past-times.md) rejected the last option because it expires times after a fault
 within the fault model. That overlooked that `at=TIME` is answered only once a record of that time or later has committed. With an intact log,
 only times that nobody has asked for get 410.
 
@@ -41,6 +41,6 @@ revision than the backup's, because the likeliest wrong file is the one that `in
 The first comparison finds any copy into a new directory. The second finds `tar`, `cp -a` and `rsync -a` also for the backups of earlier releases, and `rsync` into
 the existing directory. `recover` refuses
 if no present disk is an original. One copy among originals is the ordinary old disk. A
-[discarded attempt](bug-cursor-after-restored-backup.md) used birth times at each takeover, and punished every moved directory. Here a false positive costs one option on one command.
+[discarded attempt](bugs/bug-cursor-after-restored-backup.md) used birth times at each takeover, and punished every moved directory. Here a false positive costs one option on one command.
 
 Not detected: block snapshots, and file systems without birth times. There `at=TIME` and [cursors](cursor-frontier-ids.md) are still safe, but later revocations are lost.

@@ -1,6 +1,6 @@
 # Release 0.1.0 on separate machines
 
-On 32 unselected machines of 8 cores, the [`exchange` scenario](../docs/benchmarking.md) was valid at its full
+On 32 unselected machines of 8 cores, the [`exchange` scenario](../docs/reference/benchmarking.md) was valid at its full
 **2 billion packets/s in two of four runs**, with 64 feeds, 300 analysts, three copies and TLS: 51 to
 52 ns of CPU time per packet and a query p99 of at most 0.54 s. In the other two, the scan feed fell more
 than 2 s behind.
@@ -114,7 +114,7 @@ bench/scale.py --nodes 8,32,128,400 --idle-seconds 2 -- reference --rate 16M --d
 
 One run each of commit `2b08ca7` on 32 Zen 5 cores, with 64 feeds, 300 analysts, 192 MiB per node and
 default settings. At this low rate, queries and idle work are most of the CPU time per packet. Above
-48 nodes, calls go through [relay groups](../docs/membership.md#relay-groups).
+48 nodes, calls go through [relay groups](../docs/design/membership.md#relay-groups).
 
 | Nodes | 8 | 32 | 128 | 400 |
 |---|---|---|---|---|

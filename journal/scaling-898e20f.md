@@ -3,7 +3,7 @@
 **The full 2 billion packets/s is reachable but not reliable.** With default settings and collectors on their own machines,
 `attack` was valid on 320 cores in one of five runs, and `exchange` in none of seven. Ingest carried at least 96% of the rate
 in every run, and no checked answer was wrong. Most failures were [query outages](#limits).
-[sizing.md](../docs/sizing.md) derives requirements from these runs. The [runs of release 0.1.0](scaling-0.1.0.md)
+[sizing.md](../docs/operators/sizing.md) derives requirements from these runs. The [runs of release 0.1.0](scaling-0.1.0.md)
 cover 16 to 477 cores.
 
 ## Setup
@@ -13,7 +13,7 @@ cover 16 to 477 cores.
 - Nodes have 8 cores. Collectors have their own machines, with three or four feeds each. Core counts include collectors,
   etcd and analysts. CPU time per packet excludes the tunnel, which takes another 40 to 50 cores.
 - 64 feeds, 300 analysts, TLS, and default settings except `retention_age=25s`.
-- [benchmarking.md](../docs/benchmarking.md) has the scenarios' conditions and the commands.
+- [benchmarking.md](../docs/reference/benchmarking.md) has the scenarios' conditions and the commands.
 
 ## The full rate
 
@@ -44,7 +44,7 @@ Release 0.1.0 with defaults on 32 + 16 machines acknowledged 1.71 billion packet
 ## Limits
 
 - **At the full rate, queries may not recover from a slow node.** In all ten runs above in which a node was marked
-  [overloaded](../docs/membership.md), queries took 15 s or more and over a hundred were refused, often until the end.
+  [overloaded](../docs/design/membership.md), queries took 15 s or more and over a hundred were refused, often until the end.
   Rebuilding that node's tiles reads eight times its bytes over links that are already half full, and late parts and dropped
   deliveries add more traffic. One run with `balance_interval=0s` had such an outage too, so that setting is no remedy.
   In the [runs with faults](#faults), at 70% to 80% of the rate, queries recovered within seconds.

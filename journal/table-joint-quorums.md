@@ -4,8 +4,8 @@
 
 Without etcd, a node trusts its table while half of "the nodes" confirm it, and a revocation is complete on a
 majority. The two quorums must intersect while the nodes change. Four fixes in a row
-([lease](bug-k18-revoked-token.md), [draining](bug-draining-node-defeats-revocation.md),
-[added node](bug-added-node-defeats-revocation.md), [replaced hosts](bug-replaced-hosts-block-revocation.md)) ended with one
+([lease](bugs/bug-k18-revoked-token.md), [draining](bugs/bug-draining-node-defeats-revocation.md),
+[added node](bugs/bug-added-node-defeats-revocation.md), [replaced hosts](bugs/bug-replaced-hosts-block-revocation.md)) ended with one
 voter set per node in etcd, and three expected failures remained: removed nodes that still ran accepted a revoked token,
 and a dead node's outdated set blocked revocations after a replacement or a recovery. The cause was that nobody could
 change the set of a node that did not run.

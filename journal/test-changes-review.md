@@ -25,7 +25,7 @@ Checked up to 80917e4.
 
 | Test | Change | Verdict | Now |
 |---|---|---|---|
-| `ReplicaTest.FullDiskIsTemporaryAndFailedSyncIsPermanent` | A probe succeeds after a failed sync. | As strict: the old expectation was [the bug](bug-failed-sync-blocks-reads.md). Appends must still fail, the copy must be corrupt, and a fence must stop probes. | |
+| `ReplicaTest.FullDiskIsTemporaryAndFailedSyncIsPermanent` | A probe succeeds after a failed sync. | As strict: the old expectation was [the bug](bugs/bug-failed-sync-blocks-reads.md). Appends must still fail, the copy must be corrupt, and a fence must stop probes. | |
 | `test_every_interface_selects_the_same_range` | It no longer pins its open range. | Weaker: no test pinned a time range successfully. | `test_pin_selects_a_sealed_range_again` |
 | `test_selectors_choose_the_cut_and_urls_restore_it` | Anything could follow `~` in the pin. | Weaker | The whole pin is compared. Only feed 0's silence, which depends on time, may vary. |
 | `test_peak_of_a_short_scan_opens_its_time_range` | The URL also has `resume`. | As strict | Its value is checked too. |
@@ -68,7 +68,7 @@ A reviewer who did not write them decoded sflow-flow-samples.pcap with a separat
 - `SflowTest.UnknownAndMalformedElementsDoNotHideTheirNeighbors`: right, since a flow sample is one packet. Its assertions are
   the same, but no malformed record followed a counted header any more. `MalformedRecordAfterTheCountedHeaderIsReported` restores that.
 
-This review also found that [a busy cluster did not settle](bug-busy-cluster-never-settles.md).
+This review also found that [a busy cluster did not settle](bugs/bug-busy-cluster-never-settles.md).
 
 ## Repeated inputs and files between two listings
 

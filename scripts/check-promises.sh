@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks the guarantees of docs/guarantees.md under faults. Requires a finished build.
+# Checks the guarantees of docs/reference/guarantees.md under faults. Requires a finished build.
 set -euo pipefail
 PYTHONPATH="$(realpath "$(dirname "$0")/../tests")${PYTHONPATH:+:$PYTHONPATH}"
 export PYTHONPATH

@@ -2,7 +2,8 @@ find_package(GTest REQUIRED)
 find_library(RAPIDCHECK_LIBRARY rapidcheck REQUIRED)
 include(GoogleTest)
 
-# Each directory builds DIRECTORY_test from its *.cc files and tests/support.
+# Each directory builds one executable from its *.cc files and tests/support: unit/storage/log
+# builds storage_log_test.
 get_property(libraries GLOBAL PROPERTY TRAFMAT_LIBRARIES)
 file(GLOB support_sources CONFIGURE_DEPENDS support/*.cc)
 add_library(test_support STATIC ${support_sources})
@@ -14,15 +15,17 @@ target_compile_definitions(test_support PUBLIC
                            TRAFMAT_SHARED_DIRECTORY="${PROJECT_SOURCE_DIR}/../shared"
                            TRAFMAT_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 
-file(GLOB directories CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*_test.cc)
-list(TRANSFORM directories REPLACE "/.*" "")
+file(GLOB_RECURSE directories CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_test.cc)
+list(TRANSFORM directories REPLACE "/[^/]*$" "")
 list(REMOVE_DUPLICATES directories)
 foreach(directory ${directories})
+  string(REGEX REPLACE "^unit/" "" name ${directory})
+  string(REPLACE "/" "_" name ${name})
   file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cc)
-  add_executable(${directory}_test ${sources})
-  target_link_libraries(${directory}_test PRIVATE test_support GTest::gmock_main)
-  gtest_discover_tests(${directory}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       NO_PRETTY_VALUES PROPERTIES TIMEOUT 900 LABELS ${directory})
+  add_executable(${name}_test ${sources})
+  target_link_libraries(${name}_test PRIVATE test_support GTest::gmock_main)
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       NO_PRETTY_VALUES PROPERTIES TIMEOUT 900 LABELS ${name})
 endforeach()
 
 if(TRAFMAT_FUZZ)

@@ -7,13 +7,13 @@
 #include <random>
 #include <vector>
 
-#include "block/frame_builder.h"
-#include "block/frame_encoder.h"
-#include "block/frame_part.h"
-#include "block/layer_codec.h"
-#include "block/link_extraction.h"
-#include "block/link_table.h"
-#include "block/parity.h"
+#include "block/aggregation/link_table.h"
+#include "block/codec/layer_codec.h"
+#include "block/extraction/link_extraction.h"
+#include "block/frame/frame_builder.h"
+#include "block/frame/frame_encoder.h"
+#include "block/frame/frame_part.h"
+#include "block/frame/parity.h"
 #include "workload/traffic_generator.h"
 
 namespace trafmat {

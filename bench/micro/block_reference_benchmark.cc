@@ -8,9 +8,9 @@
 
 #include <vector>
 
-#include "block/frame_builder.h"
-#include "block/group_codec.h"
-#include "block/layer_codec.h"
+#include "block/codec/group_codec.h"
+#include "block/codec/layer_codec.h"
+#include "block/frame/frame_builder.h"
 #include "common/cpu_time.h"
 #include "matrix/layer_sum.h"
 #include "workload/traffic_generator.h"

@@ -5,15 +5,15 @@
 #include <numeric>
 #include <ranges>
 
-#include "block/frame_builder.h"
+#include "block/frame/frame_builder.h"
 #include "common/cut.h"
 #include "common/process.h"
 #include "common/service_context.h"
-#include "evaluate/simulated_shard_group.h"
 #include "matrix/layer_sum.h"
 #include "matrix/link_sum.h"
 #include "matrix/packed_builder.h"
 #include "matrix/tile_split.h"
+#include "unit/query/execute/simulated_shard_group.h"
 #include "workload/traffic_generator.h"
 
 namespace trafmat {

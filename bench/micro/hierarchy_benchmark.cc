@@ -13,17 +13,17 @@
 #include <numeric>
 #include <random>
 
-#include "block/frame_builder.h"
-#include "block/layer_codec.h"
+#include "block/codec/layer_codec.h"
+#include "block/frame/frame_builder.h"
 #include "common/process.h"
 #include "common/service_context.h"
-#include "evaluate/summarize_layers.h"
+#include "layers/cascade/layer_key.h"
 #include "matrix/hierarchy.h"
 #include "matrix/key_range.h"
 #include "matrix/layer_sum.h"
 #include "matrix/packed_builder.h"
 #include "matrix/tile_split.h"
-#include "tile/layers/layer_key.h"
+#include "query/execute/summarize_layers.h"
 #include "workload/traffic_generator.h"
 
 namespace trafmat {

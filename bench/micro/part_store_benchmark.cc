@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "common/runtime.h"
-#include "storage/part_store.h"
+#include "storage/files/part_store.h"
 
 namespace trafmat {
 namespace {

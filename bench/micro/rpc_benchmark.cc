@@ -103,7 +103,7 @@ BENCHMARK_CAPTURE(measure_calls, alone, run_calls)
     ->MeasureProcessCPUTime()
     ->UseRealTime();
 
-// Run it on a slow link (docs/rpc.md).
+// Run it on a slow link (docs/design/rpc.md).
 BENCHMARK_CAPTURE(measure_calls, beside_bulk_data, run_calls_beside_bulk_data)
     ->ArgNames({"tls", "connections"})
     ->ArgsProduct({{1}, {4, 32, 96}})

@@ -7,7 +7,7 @@
 #include <random>
 
 #include "common/runtime.h"
-#include "storage/segment_store.h"
+#include "storage/files/segment_store.h"
 
 namespace trafmat {
 namespace {

@@ -5,14 +5,14 @@
 #include <map>
 #include <vector>
 
-#include "block/frame_builder.h"
-#include "block/layer_codec.h"
+#include "block/codec/layer_codec.h"
+#include "block/frame/frame_builder.h"
+#include "layers/reading/frame_sum.h"
+#include "layers/tile_config.h"
 #include "matrix/key_range.h"
 #include "matrix/layer_sum.h"
 #include "matrix/packed_builder.h"
 #include "matrix/tile_split.h"
-#include "tile/reading/frame_sum.h"
-#include "tile/tile_config.h"
 #include "workload/traffic_generator.h"
 
 namespace trafmat {

@@ -8,10 +8,10 @@
 #include "cli/input_options.h"
 #include "cli/resampling_output.h"
 #include "cli/secret_files.h"
-#include "client/input_matrix.h"
+#include "collector/input_matrix.h"
 #include "common/service_context.h"
 #include "common/summary_json.h"
-#include "evaluate/summarize_layers.h"
+#include "query/execute/summarize_layers.h"
 #include "query/query_request.h"
 
 namespace trafmat {

@@ -14,7 +14,7 @@
 #include "cli/input_sequence.h"
 #include "cli/resampling_output.h"
 #include "cli/termination_signals.h"
-#include "client/collector_client.h"
+#include "collector/writer/collector_client.h"
 #include "common/list_text.h"
 #include "common/text.h"
 #include "server/feed_name_table.h"

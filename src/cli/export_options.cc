@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "cli/client_options.h"
-#include "explore/export_format.h"
+#include "query/explore/export_format.h"
 
 namespace trafmat {
 namespace {

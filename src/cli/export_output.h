@@ -42,7 +42,7 @@ using ExportWriter = std::function<Status(ExportOutput&)>;
 
 // A file, device or inherited descriptor that receives an export. Unless commit() succeeds, the
 // destructor, SIGHUP, SIGINT and SIGTERM leave nothing that can be mistaken for a complete export:
-// see docs/export.md. At most two may be open at a time, on the main thread.
+// see docs/analysts/export.md. At most two may be open at a time, on the main thread.
 class ExportDestination {
  public:
   ExportDestination() = default;

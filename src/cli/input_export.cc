@@ -5,15 +5,15 @@
 #include <deque>
 #include <future>
 
-#include "block/frame_builder.h"
+#include "block/frame/frame_builder.h"
 #include "capture/input_reader.h"
 #include "cli/input_options.h"
 #include "cli/resampling_output.h"
-#include "client/input_matrix.h"
+#include "collector/input_matrix.h"
 #include "common/service_context.h"
-#include "explore/archive_export.h"
-#include "explore/layer_link_reader.h"
-#include "explore/matrix_export.h"
+#include "query/explore/archive_export.h"
+#include "query/explore/layer_link_reader.h"
+#include "query/explore/matrix_export.h"
 
 namespace trafmat {
 namespace {

@@ -6,7 +6,7 @@
 #include "anonymize/crypto_pan.h"
 #include "capture/input.h"
 #include "cli/export_output.h"
-#include "explore/export_format.h"
+#include "query/explore/export_format.h"
 
 namespace trafmat {
 

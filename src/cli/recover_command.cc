@@ -10,17 +10,17 @@
 #include "cli/command.h"
 #include "cli/restored_backup.h"
 #include "cli/table.h"
-#include "cluster/etcd/etcd_members.h"
 #include "common/future.h"
 #include "common/runtime.h"
 #include "common/text.h"
-#include "log/recovery/recovery.h"
+#include "control/metadata/etcd_members.h"
 #include "rpc/http_connection.h"
 #include "server/data_directory.h"
 #include "server/deployment/local_cluster.h"
 #include "server/feed_name_table.h"
 #include "server/node_config.h"
 #include "server/table_snapshot.h"
+#include "storage/log/recovery/recovery.h"
 
 namespace trafmat {
 namespace {

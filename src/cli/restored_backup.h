@@ -4,10 +4,10 @@
 #include <string>
 #include <vector>
 
-#include "log/recovery/saved_membership.h"
 #include "server/credential_table.h"
 #include "server/data_directory.h"
 #include "server/table_snapshot.h"
+#include "storage/log/recovery/saved_membership.h"
 
 // What `trafmat recover` does about data directories that come from a backup.
 namespace trafmat {

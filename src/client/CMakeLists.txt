@@ -1,2 +1,1 @@
-trafmat_add_library(client trafmat_capture trafmat_ingest trafmat_rpc Boost::url PkgConfig::xxhash
-                    PkgConfig::zstd)
+trafmat_add_library(client trafmat_control trafmat_rpc Boost::url)

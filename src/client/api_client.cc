@@ -9,7 +9,7 @@
 #include <random>
 #include <thread>
 
-#include "cluster/etcd/cluster_record.h"
+#include "control/metadata/cluster_record.h"
 #include "rpc/host_resolver.h"
 
 namespace trafmat {

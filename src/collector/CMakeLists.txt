@@ -1,1 +1,2 @@
-trafmat_add_library(collector trafmat_client)
+trafmat_add_library(collector trafmat_capture trafmat_feed_protocol PkgConfig::xxhash
+                    PkgConfig::zstd)

@@ -10,11 +10,11 @@
 #include <vector>
 
 #include "capture/input.h"
-#include "client/session_writer.h"
 #include "collector/input_sender.h"
 #include "collector/ledger/input_ledger.h"
 #include "collector/legacy/legacy_entries.h"
 #include "collector/stream/stream_collector.h"
+#include "collector/writer/session_writer.h"
 #include "collector/writer_sink.h"
 
 namespace trafmat {

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "capture/sampling/resampler.h"
-#include "client/session_writer.h"
 #include "collector/feed_sink.h"
+#include "collector/writer/session_writer.h"
 #include "common/runtime.h"
 
 namespace trafmat {

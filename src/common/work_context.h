@@ -12,13 +12,13 @@
 #include "common/result.h"
 
 // Says whom work is for, so that processors, memory and links are shared fairly and abandoned work
-// stops (docs/scheduling.md).
+// stops (docs/design/scheduling.md).
 namespace trafmat {
 
 // The class of work, in decreasing order of urgency. The values are part of the wire format.
 enum class Priority : std::uint8_t {
   kIngest = 0,
-  kSeal = 1,
+  kMerge = 1,
   kUrgentQuery = 2,  // In the class of kQuery, but ahead of its principal's other jobs.
   kQuery = 3,
   kBackgroundQuery = 4,

@@ -1,1 +1,1 @@
-trafmat_add_library(ingest trafmat_block trafmat_capture trafmat_cluster trafmat_log trafmat_part trafmat_protocol)
+trafmat_add_library(ingest trafmat_capture trafmat_feed_protocol)

@@ -3,8 +3,8 @@
 #include <map>
 
 #include "capture/files/hdr_plausibility.h"
-#include "cluster/unknown_feed.h"
-#include "ingest/batch_rules.h"
+#include "control/unknown_feed.h"
+#include "feed_protocol/batch_rules.h"
 #include "ingest/raw_batch_queue.h"
 
 namespace trafmat {

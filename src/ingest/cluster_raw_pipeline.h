@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "block/frame_builder.h"
-#include "cluster/cluster_view.h"
+#include "block/frame/frame_builder.h"
+#include "control/cluster_view.h"
 #include "ingest/placement_channel.h"
 #include "ingest/raw_batch_pipeline.h"
 

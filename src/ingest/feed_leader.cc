@@ -7,12 +7,12 @@
 #include <cstdlib>
 #include <utility>
 
-#include "ingest/batch_rules.h"
+#include "feed_protocol/batch_rules.h"
+#include "feed_protocol/methods.h"
 #include "ingest/feed_checkpoint.h"
-#include "ingest/methods.h"
 #include "ingest/session_store.h"
-#include "part/manifest.h"
-#include "part/receipts.h"
+#include "storage/parts/manifest.h"
+#include "storage/parts/receipts.h"
 
 namespace trafmat {
 namespace {

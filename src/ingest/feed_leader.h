@@ -6,16 +6,16 @@
 #include <string>
 #include <vector>
 
-#include "cluster/cluster_view.h"
 #include "common/future.h"
 #include "common/memory_budget.h"
 #include "common/metrics.h"
 #include "common/notifier.h"
-#include "ingest/batch_rules.h"
+#include "control/cluster_view.h"
+#include "feed_protocol/batch_rules.h"
 #include "ingest/feed_state.h"
 #include "ingest/ingest_throttle.h"
 #include "ingest/legacy_input_reader.h"
-#include "log/log_service.h"
+#include "storage/log/log_service.h"
 
 namespace trafmat {
 

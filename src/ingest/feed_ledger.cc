@@ -5,7 +5,7 @@
 #include <string_view>
 #include <utility>
 
-#include "ingest/methods.h"
+#include "feed_protocol/methods.h"
 
 namespace trafmat {
 namespace {

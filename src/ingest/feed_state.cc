@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "feed_protocol/methods.h"
 #include "ingest/feed_checkpoint.h"
-#include "ingest/methods.h"
 #include "protocol/checkpoint_totals.h"
 
 namespace trafmat {

@@ -3,13 +3,13 @@
 #include <cstdint>
 #include <optional>
 
-#include "block/frame.h"
-#include "block/frame_builder.h"
+#include "block/frame/frame.h"
+#include "block/frame/frame_builder.h"
 #include "common/log_record.h"
 #include "common/result.h"
 #include "ingest/feed_ledger.h"
-#include "log/log_types.h"
 #include "protocol/ingest.pb.h"
+#include "storage/log/log_types.h"
 
 namespace trafmat {
 

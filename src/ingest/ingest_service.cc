@@ -3,14 +3,14 @@
 #include <chrono>
 #include <functional>
 
-#include "cluster/unknown_feed.h"
 #include "common/retry.h"
-#include "ingest/batch_rules.h"
+#include "control/unknown_feed.h"
+#include "feed_protocol/batch_rules.h"
+#include "feed_protocol/raw_frame.h"
 #include "ingest/cluster_raw_pipeline.h"
 #include "ingest/feed_leader.h"
-#include "ingest/raw_frame.h"
 #include "ingest/session_store.h"
-#include "part/receipts.h"
+#include "storage/parts/receipts.h"
 
 namespace trafmat {
 namespace {

@@ -5,15 +5,15 @@
 #include <memory>
 
 #include "anonymize/key.h"
-#include "block/frame_builder.h"
-#include "cluster/cluster_view.h"
+#include "block/frame/frame_builder.h"
 #include "common/service_context.h"
-#include "ingest/frame_appender.h"
+#include "control/cluster_view.h"
+#include "feed_protocol/frame_appender.h"
+#include "feed_protocol/methods.h"
 #include "ingest/ingest_throttle.h"
-#include "ingest/methods.h"
 #include "ingest/placement_channel.h"
 #include "ingest/raw_batch_pipeline.h"
-#include "log/log_service.h"
+#include "storage/log/log_service.h"
 
 namespace trafmat {
 

@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <mutex>
 
-#include "cluster/cluster_view.h"
-#include "ingest/leader_channel.h"
+#include "control/cluster_view.h"
+#include "feed_protocol/leader_channel.h"
 
 namespace trafmat {
 

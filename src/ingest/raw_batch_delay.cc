@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "block/frame_builder.h"
+#include "block/frame/frame_builder.h"
 
 namespace trafmat {
 namespace {

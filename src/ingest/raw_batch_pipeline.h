@@ -6,7 +6,7 @@
 #include "common/future.h"
 #include "common/identifiers.h"
 #include "common/result.h"
-#include "ingest/batch_outcome.h"
+#include "feed_protocol/batch_outcome.h"
 
 namespace trafmat {
 

@@ -5,8 +5,8 @@
 #include <functional>
 
 #include "common/random_id.h"
-#include "ingest/methods.h"
-#include "ingest/raw_frame.h"
+#include "feed_protocol/methods.h"
+#include "feed_protocol/raw_frame.h"
 
 namespace trafmat {
 namespace {

@@ -6,12 +6,12 @@
 #include <optional>
 #include <vector>
 
-#include "block/frame_builder.h"
+#include "block/frame/frame_builder.h"
 #include "common/future.h"
 #include "common/notifier.h"
 #include "common/service_context.h"
-#include "ingest/batch_outcome.h"
-#include "ingest/frame_appender.h"
+#include "feed_protocol/batch_outcome.h"
+#include "feed_protocol/frame_appender.h"
 #include "ingest/raw_batch_delay.h"
 #include "protocol/ingest.pb.h"
 

@@ -2,8 +2,8 @@
 
 #include <string>
 
-#include "cluster/etcd/etcd_client.h"
 #include "common/identifiers.h"
+#include "control/metadata/etcd_client.h"
 #include "protocol/ingest.pb.h"
 
 namespace trafmat {

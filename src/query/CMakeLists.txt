@@ -1,1 +1,1 @@
-trafmat_add_library(query trafmat_evaluate trafmat_log PkgConfig::xxhash)
+trafmat_add_library(query trafmat_layers absl::flat_hash_map PkgConfig::xxhash PkgConfig::zstd)

@@ -5,7 +5,7 @@
 #include <boost/json/value.hpp>
 
 #include "common/summary_json.h"
-#include "query/cut_quality.h"
+#include "query/select/cut_quality.h"
 
 namespace trafmat {
 

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "common/summary.h"
-#include "query/resolved_cut.h"
+#include "query/select/resolved_cut.h"
 
 namespace trafmat {
 

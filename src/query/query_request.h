@@ -9,7 +9,7 @@
 #include "common/cut.h"
 #include "common/parameters.h"
 #include "common/summary.h"
-#include "query/resolved_cut.h"
+#include "query/select/resolved_cut.h"
 
 // Parses the parameters of the query API. Each function ignores the parameters that it does not
 // name, and returns kInvalidArgument for a bad value.

@@ -5,17 +5,17 @@
 #include <variant>
 
 #include "query/answer_json.h"
-#include "query/cut_quality.h"
-#include "query/follow.h"
-#include "query/history.h"
-#include "query/publisher.h"
-#include "query/selected_summary.h"
-#include "query/selector_resolver.h"
-#include "query/summary_provider.h"
-#include "query/time_range.h"
-#include "query/traffic_metrics.h"
-#include "query/window_list.h"
-#include "query/window_lookup.h"
+#include "query/history/follow.h"
+#include "query/history/history.h"
+#include "query/history/window_list.h"
+#include "query/publish/publisher.h"
+#include "query/publish/traffic_metrics.h"
+#include "query/select/cut_quality.h"
+#include "query/select/selected_summary.h"
+#include "query/select/selector_resolver.h"
+#include "query/select/time_range.h"
+#include "query/select/window_lookup.h"
+#include "query/summary/summary_provider.h"
 
 namespace trafmat {
 namespace {

@@ -9,7 +9,7 @@
 #include "common/result.h"
 #include "common/service_context.h"
 #include "query/query_config.h"
-#include "query/resolved_cut.h"
+#include "query/select/resolved_cut.h"
 
 namespace trafmat {
 
@@ -24,8 +24,8 @@ struct QueryStatus {
   std::uint64_t cached_summary_bytes = 0;
 };
 
-// Answers analysts' queries on any node (docs/queries.md), and runs the publisher while this node
-// leads kPublisherLog. Callable from any thread.
+// Answers analysts' queries on any node (docs/analysts/queries.md), and runs the publisher while
+// this node leads kPublisherLog. Callable from any thread.
 class QueryService {
  public:
   // Construct it before logs.start(). The references must outlive the service.
@@ -60,7 +60,7 @@ class QueryService {
 
   Task<QueryStatus> get_status();
 
-  // See query/traffic_metrics.h.
+  // See query/publish/traffic_metrics.h.
   Task<> export_metrics(Metrics& metrics);
 
  private:

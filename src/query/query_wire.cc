@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "evaluate/wire_format.h"
 #include "protocol/checkpoint_totals.h"
 #include "protocol/conversions.h"
+#include "query/execute/wire_format.h"
 
 namespace trafmat {
 namespace {

@@ -3,8 +3,8 @@
 #include "common/log_record.h"
 #include "common/result.h"
 #include "protocol/query.pb.h"
-#include "query/cut_summary.h"
-#include "query/frontier.h"
+#include "query/publish/frontier.h"
+#include "query/summary/cut_summary.h"
 #include "rpc/method.h"
 
 // The query service's RPC methods, and conversions between its types and their messages.

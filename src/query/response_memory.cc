@@ -3,7 +3,7 @@
 #include <memory>
 #include <utility>
 
-#include "query/cut_summary.h"
+#include "query/summary/cut_summary.h"
 
 namespace trafmat {
 namespace {

@@ -13,7 +13,7 @@ namespace trafmat {
 
 // The envelopes of one lane are sent in order. All work but reads shares the default lane.
 struct SendLane {
-  Priority priority = Priority::kSeal;
+  Priority priority = Priority::kMerge;
   PrincipalId principal = kSharedPrincipal;
 };
 

@@ -8,7 +8,7 @@
 #include "common/work_context.h"
 #include "rpc/method.h"
 
-// The byte layouts of an RPC connection, as described in docs/rpc.md.
+// The byte layouts of an RPC connection, as described in docs/design/rpc.md.
 namespace trafmat {
 
 static_assert(std::endian::native == std::endian::little);

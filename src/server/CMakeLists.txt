@@ -1,2 +1,2 @@
-trafmat_add_library(server trafmat_part trafmat_ingest trafmat_explore Boost::url
+trafmat_add_library(server trafmat_ingest trafmat_query Boost::url
                     PkgConfig::toml trafmat_console_assets)

@@ -4,10 +4,10 @@
 #include <filesystem>
 #include <optional>
 
-#include "cluster/cluster_view.h"
-#include "log/log_service.h"
-#include "log/recovery/saved_membership.h"
-#include "storage/segment_store.h"
+#include "control/cluster_view.h"
+#include "storage/files/segment_store.h"
+#include "storage/log/log_service.h"
+#include "storage/log/recovery/saved_membership.h"
 
 namespace trafmat {
 

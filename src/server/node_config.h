@@ -7,18 +7,18 @@
 #include <string_view>
 #include <vector>
 
-#include "cluster/cluster_config.h"
 #include "common/result.h"
 #include "common/tls_files.h"
-#include "log/log_config.h"
-#include "storage/segment_store.h"
+#include "control/cluster_config.h"
+#include "storage/files/segment_store.h"
+#include "storage/log/log_config.h"
 
 namespace trafmat {
 
 // Code, one largest batch and the running jobs need this much, and none of them can spill.
 inline constexpr std::uint64_t kMinMemoryLimitBytes = std::uint64_t{192} << 20;
 
-// The contents of a node's TOML file. docs/configuration.md describes each setting.
+// The contents of a node's TOML file. docs/reference/configuration.md describes each setting.
 struct NodeConfig {
   std::filesystem::path data_directory;
   std::filesystem::path key_file;

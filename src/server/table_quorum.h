@@ -4,8 +4,8 @@
 #include <set>
 #include <vector>
 
-#include "cluster/placement/placement.h"
 #include "common/clock.h"
+#include "control/placement/placement.h"
 
 // The quorums that let a node trust its copy of a table without etcd. Performs no I/O.
 //

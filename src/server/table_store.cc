@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
-#include "cluster/relay/relay_groups.h"
 #include "common/file.h"
 #include "common/future.h"
 #include "common/text.h"
+#include "control/relay/relay_groups.h"
 #include "protocol/server.pb.h"
 #include "server/credential_table.h"
 #include "server/feed_name_table.h"

@@ -9,9 +9,9 @@
 #include <optional>
 #include <string>
 
-#include "cluster/admin_request.h"
-#include "cluster/cluster_view.h"
 #include "common/service_context.h"
+#include "control/admin_request.h"
+#include "control/cluster_view.h"
 #include "server/table_quorum.h"
 #include "server/table_snapshot.h"
 

@@ -4,8 +4,8 @@ import shutil
 
 import pytest
 from harness.processes import BINARY, SOURCE_DIRECTORY, run_trafmat, wait_until
-from system.test_etcd_loss import FIRST_COUNT, site  # noqa: F401
-from system.test_etcd_restore import create_backup, restore_backup
+from system.metadata.test_etcd_loss import FIRST_COUNT, site  # noqa: F401
+from system.metadata.test_etcd_restore import create_backup, restore_backup
 
 RELEASE_BINARY = SOURCE_DIRECTORY / "build" / "trafmat-0.3.0"
 NODES = ["node-0", "node-1", "node-2"]

@@ -12,7 +12,7 @@ from console.test_navigation import REAL_ADDRESS, make_scan, publish_window
 from harness.processes import wait_until
 from harness.reference import compute_metrics, make_headers
 from selenium.webdriver.common.keys import Keys
-from system.test_time_range import format_current_time
+from system.queries.test_time_range import format_current_time
 
 SEARCH = "Address or prefix"
 UNIQUE_LINKS = 'dl[aria-label="Unique links"]'

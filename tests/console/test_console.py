@@ -4,7 +4,7 @@ from urllib.parse import quote, urlsplit
 import numpy as np
 from harness.processes import wait_until
 from harness.reference import compute_links, compute_metrics, make_headers
-from system.test_secure_deployment import deployment  # noqa: F401
+from system.security.test_secure_deployment import deployment  # noqa: F401
 
 WINDOW_SIZE = 1 << 17
 RANKING_TITLES = {"top_sources": "Top sources", "top_destinations": "Top destinations",

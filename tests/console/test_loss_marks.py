@@ -4,7 +4,7 @@ from console.test_console import wait_for_statistic
 from harness.processes import run_trafmat, wait_until
 from harness.reference import make_headers
 from harness.sflow import SflowAgent
-from system.test_loss import start_collector, wait_for_total  # noqa: F401
+from system.collector_streams.test_loss import start_collector, wait_for_total  # noqa: F401
 
 
 def test_loss_and_sampling_are_shown(start_cluster, start_collector, browser):  # noqa: F811

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "block/frame_assembler.h"
+#include "block/frame/frame_assembler.h"
 #include "fuzz/layer_samples.h"
 
 namespace trafmat {

@@ -1,5 +1,5 @@
-#include "block/frame_builder.h"
-#include "block/layer_codec.h"
+#include "block/codec/layer_codec.h"
+#include "block/frame/frame_builder.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/layer_samples.h"
 

@@ -1,9 +1,9 @@
 #include <array>
 
-#include "block/frame_part.h"
+#include "block/frame/frame_part.h"
 #include "fuzz/frame_samples.h"
 #include "fuzz/fuzz_target.h"
-#include "part/manifest.h"
+#include "storage/parts/manifest.h"
 
 namespace trafmat {
 

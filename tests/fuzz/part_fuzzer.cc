@@ -1,6 +1,6 @@
 #include <array>
 
-#include "block/frame_part.h"
+#include "block/frame/frame_part.h"
 #include "fuzz/frame_samples.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/layer_samples.h"

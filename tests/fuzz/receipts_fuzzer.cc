@@ -1,7 +1,7 @@
-#include "block/parity.h"
+#include "block/frame/parity.h"
 #include "common/tile_runs.h"
 #include "fuzz/fuzz_target.h"
-#include "part/receipts.h"
+#include "storage/parts/receipts.h"
 
 namespace trafmat {
 namespace {

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "fuzz/fuzz_target.h"
-#include "query/follow_request.h"
-#include "query/history_request.h"
-#include "query/time_range.h"
+#include "query/history/follow_request.h"
+#include "query/history/history_request.h"
+#include "query/select/time_range.h"
 
 namespace trafmat {
 namespace {

@@ -5,9 +5,9 @@
 #include "common/file.h"
 #include "common/runtime.h"
 #include "fuzz/fuzz_target.h"
-#include "storage/segment_format.h"
-#include "storage/segment_reader.h"
-#include "storage/segment_store.h"
+#include "storage/files/segment_format.h"
+#include "storage/files/segment_reader.h"
+#include "storage/files/segment_store.h"
 #include "support/test_utilities.h"
 
 // These replace the shared libraries' functions. With constant checksums, mutated bytes reach the

@@ -1,5 +1,5 @@
-#include "client/packed_headers.h"
 #include "collector/legacy/legacy_cursor.h"
+#include "collector/writer/packed_headers.h"
 #include "fuzz/fuzz_target.h"
 
 // What a collector reads back: packed headers from its spool, and cursors from the log.

@@ -1,7 +1,7 @@
 #include <numeric>
 
-#include "evaluate/totals_message.h"
 #include "fuzz/fuzz_target.h"
+#include "query/execute/totals_message.h"
 
 namespace trafmat {
 

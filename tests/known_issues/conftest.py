@@ -1,7 +1,7 @@
 import pytest
-from system.test_etcd_loss import site  # noqa: F401
-from system.test_rotated_files import cluster, directory  # noqa: F401
-from system.test_socket_restarts import open_listener  # noqa: F401
+from system.metadata.test_etcd_loss import site  # noqa: F401
+from system.collector_files.test_rotated_files import cluster, directory  # noqa: F401
+from system.collector_streams.test_socket_restarts import open_listener  # noqa: F401
 
 
 def pytest_runtest_setup(item):

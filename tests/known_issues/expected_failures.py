@@ -1,4 +1,4 @@
-"""Marks and checks for the tests of the README's known issues."""
+"""Marks and checks for the tests of docs/known-issues.md."""
 
 import os
 

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from harness.cluster import Cluster
 from harness.collection import open_collector, wait_for_seen_packets, write_input
 from known_issues.expected_failures import check_promise, expect_slow_failure
-from system.test_repeated_inputs import make_hdr_records
+from system.collector_files.test_repeated_inputs import make_hdr_records
 
 
 @expect_slow_failure("a compressed member is sent only after its checksum is verified")

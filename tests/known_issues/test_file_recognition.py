@@ -8,8 +8,8 @@ import time
 from harness.collection import open_collector, run_collect
 from harness.processes import TIMEOUT_SECONDS, wait_until
 from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
-from system.test_reused_files import collect_evicting_hdr_files, make_header
-from system.test_rotated_files import (
+from system.collector_files.test_reused_files import collect_evicting_hdr_files, make_header
+from system.collector_files.test_rotated_files import (
     FILE_HEADER, compress_file, get_feed_status, make_record, make_records,
     write_evicted_captures, write_idle_file)
 

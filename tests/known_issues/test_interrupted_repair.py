@@ -3,7 +3,7 @@
 import time
 
 from known_issues.expected_failures import check_promise, expect_slow_failure
-from system.test_corruption_on_full_disks import get_file_size, interrupt_repair
+from system.storage.test_corruption_on_full_disks import get_file_size, interrupt_repair
 
 
 @expect_slow_failure("only the new file records that repair has deleted its predecessor")

@@ -4,7 +4,7 @@ import time
 
 from harness.processes import wait_until
 from known_issues.expected_failures import check_promise, expect_failure
-from system.test_host_loss import recover_without_two_hosts, site  # noqa: F401
+from system.recovery.test_host_loss import recover_without_two_hosts, site  # noqa: F401
 
 
 @expect_failure("recover keeps the manifests of frames whose parts are lost")
@@ -31,7 +31,7 @@ def test_dead_leader_is_drained_after_an_accepted_loss_of_parts(site):  # noqa: 
     wait_until(lambda: is_drained() or time.monotonic() > deadline)
     was_drained = is_drained()
 
-    site.erase_data(f"node-{leader}")  # The README's workaround.
+    site.erase_data(f"node-{leader}")  # The documented workaround.
     site.start_nodes([leader])
     wait_until(is_drained)
     check_promise(was_drained, f"node={leader} was drained only after it had started again")

@@ -3,7 +3,7 @@
 import time
 
 from known_issues.expected_failures import check_promise, expect_slow_failure
-from system.test_socket_restarts import (  # noqa: F401
+from system.collector_streams.test_socket_restarts import (  # noqa: F401
     STATE_MESSAGE, collect_datagrams, make_data_messages, open_listener)
 
 

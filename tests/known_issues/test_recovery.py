@@ -5,9 +5,9 @@ from urllib.parse import urlencode
 
 from harness.processes import run_trafmat
 from known_issues.expected_failures import check_promise, expect_failure
-from system.test_forced_takeover import discard_feed_log, format_current_time, send_windows
-from system.test_lost_feed import remove_first_disk
-from system.test_recover import delete_etcd
+from system.recovery.test_forced_takeover import discard_feed_log, format_current_time, send_windows
+from system.recovery.test_lost_feed import remove_first_disk
+from system.recovery.test_recover import delete_etcd
 
 
 def send_sealed_range(cluster, index):

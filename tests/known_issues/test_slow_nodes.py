@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from harness.cluster import Cluster
 from known_issues.expected_failures import check_promise, expect_slow_failure
-from system.test_starved_node import repeat_in_background
+from system.failover.test_starved_node import repeat_in_background
 
 TILE_COUNT = 4096
 

@@ -1,1 +1,1 @@
-"""Records clients of a cluster under faults and checks the record. See docs/guarantees.md."""
+"""Checks what clients record under faults against docs/reference/guarantees.md."""

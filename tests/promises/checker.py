@@ -1,4 +1,4 @@
-"""Checks a history against every promise of docs/guarantees.md."""
+"""Checks a history against every promise of docs/reference/guarantees.md."""
 
 from promises.check_access import check_access
 from promises.check_answers import check_answers

@@ -18,7 +18,7 @@ import pytest
 import trafmat
 from harness.processes import BINARY, TIMEOUT_SECONDS, run_trafmat, wait_until
 from harness.reference import make_headers
-from system.test_secure_deployment import deployment  # noqa: F401
+from system.security.test_secure_deployment import deployment  # noqa: F401
 
 EXPORT_HEADER = (b"HTTP/1.1 200 OK\r\nTrafmat-State: sealed\r\nTrafmat-Level: 17\r\n"
                  b"Trafmat-Cut: 0:0-131072\r\nTrafmat-Key-Fingerprint: 00\r\n")

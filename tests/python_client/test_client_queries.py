@@ -11,7 +11,7 @@ import trafmat
 from harness.matrix_files import READERS
 from harness.processes import SOURCE_DIRECTORY, wait_until
 from harness.reference import check_answer, compute_links, make_headers, select_cut
-from system.test_secure_deployment import deployment  # noqa: F401
+from system.security.test_secure_deployment import deployment  # noqa: F401
 from trafmat.links import parse_links
 
 HEADERS = {feed: make_headers(feed, 300_000) for feed in range(2)}

@@ -63,8 +63,8 @@ class PacketChecker {
   void forbid_losses_from(PacketIndex index) { recovery_end_ = index; }
   // A command has failed with an error, so that it is not responsible for that input.
   void record_refusal();
-  // An input had only this packet when it ended. docs/input.md defines that an identical packet in
-  // another input is then taken for its copy.
+  // An input had only this packet when it ended. docs/operators/input.md defines that an identical
+  // packet in another input is then taken for its copy.
   void record_single_packet(PacketIndex index) { single_packets_.push_back(index); }
   // After this, the feed may state losses. `cause` must be a literal.
   void record_harmful_fault(std::string_view cause);

@@ -6,8 +6,8 @@
 #include <optional>
 #include <string>
 
-#include "client/spool_progress.h"
 #include "collector/input_sender.h"
+#include "collector/writer/spool_progress.h"
 #include "common/async.h"
 #include "simulation/collector_writer.h"
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/spool_progress.h"
+#include "collector/writer/spool_progress.h"
 #include "collector/writer_sink.h"
 #include "protocol/checkpoint_totals.h"
 

@@ -9,9 +9,9 @@
 #include <utility>
 #include <vector>
 
-#include "client/session_writer.h"
 #include "collector/feed_sink.h"
 #include "collector/stream/record_chunk.h"
+#include "collector/writer/session_writer.h"
 #include "simulation/collector_world.h"
 
 namespace trafmat::simulation {

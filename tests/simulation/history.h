@@ -4,9 +4,9 @@
 #include <map>
 #include <utility>
 
-#include "block/frame.h"
-#include "log/metadata/metadata.h"
+#include "block/frame/frame.h"
 #include "simulation/scenario.h"
+#include "storage/log/metadata/metadata.h"
 
 namespace trafmat::simulation {
 

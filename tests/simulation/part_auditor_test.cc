@@ -1,4 +1,4 @@
-#include "part/part_auditor.h"
+#include "storage/parts/part_auditor.h"
 
 #include <gtest/gtest.h>
 

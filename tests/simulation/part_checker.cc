@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <map>
 
-#include "block/parity.h"
-#include "storage/part_store.h"
+#include "block/frame/parity.h"
+#include "storage/files/part_store.h"
 
 namespace trafmat::simulation {
 namespace {

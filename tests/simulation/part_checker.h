@@ -1,7 +1,7 @@
 #pragma once
 
-#include "log/log_types.h"
 #include "simulation/part_cluster.h"
+#include "storage/log/log_types.h"
 
 // Compares the disks with the committed manifests, without the production planner. A failed check
 // becomes the run's violation.

@@ -5,11 +5,11 @@
 #include <set>
 #include <vector>
 
-#include "part/free_space_table.h"
-#include "part/part_holder.h"
-#include "part/repair_planner.h"
 #include "simulation/simulated_network.h"
-#include "storage/part_index.h"
+#include "storage/files/part_index.h"
+#include "storage/parts/free_space_table.h"
+#include "storage/parts/part_holder.h"
+#include "storage/parts/repair_planner.h"
 
 // The nodes and the log of the simulation of parts. The log is a correct one, since its own
 // simulation covers it.

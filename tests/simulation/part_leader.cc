@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "block/parity.h"
-#include "part/receipts.h"
+#include "block/frame/parity.h"
+#include "storage/parts/receipts.h"
 
 namespace trafmat::simulation {
 namespace {

@@ -3,9 +3,9 @@
 #include <deque>
 #include <memory>
 
-#include "part/part_auditor.h"
 #include "protocol/part.pb.h"
 #include "simulation/part_cluster.h"
+#include "storage/parts/part_auditor.h"
 
 namespace trafmat::simulation {
 

@@ -3,10 +3,10 @@
 #include <memory>
 #include <utility>
 
-#include "block/parity.h"
+#include "block/frame/parity.h"
 #include "common/tile_runs.h"
-#include "part/part_placement.h"
-#include "part/receipts.h"
+#include "storage/parts/part_placement.h"
+#include "storage/parts/receipts.h"
 
 namespace trafmat::simulation {
 namespace {

@@ -4,8 +4,8 @@
 #include <string>
 
 #include "common/identifiers.h"
-#include "log/log_config.h"
 #include "simulation/simulator.h"
+#include "storage/log/log_config.h"
 
 namespace trafmat::simulation {
 

@@ -3,10 +3,10 @@
 #include <deque>
 #include <set>
 
-#include "log/leader/segment_roller.h"
-#include "log/leader/takeover.h"
-#include "log/replica/segment_transfer.h"
 #include "simulation/simulator.h"
+#include "storage/log/leader/segment_roller.h"
+#include "storage/log/leader/takeover.h"
+#include "storage/log/replica/segment_transfer.h"
 
 namespace trafmat::simulation {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include "cluster/placement/placement_changes.h"
+#include "control/placement/placement_changes.h"
 
 namespace trafmat::simulation {
 

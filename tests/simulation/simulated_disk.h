@@ -6,8 +6,8 @@
 #include <set>
 #include <vector>
 
-#include "log/replica/replica.h"
 #include "simulation/scenario.h"
+#include "storage/log/replica/replica.h"
 
 namespace trafmat::simulation {
 
@@ -27,7 +27,7 @@ struct SimulatedFile {
 
 using SimulatedFiles = std::map<SegmentId, SimulatedFile>;
 
-// Models the contract of SegmentStore and the loading rules of docs/segment-format.md.
+// Models the contract of SegmentStore and the loading rules of docs/design/segment-format.md.
 class SimulatedDisk final : public ReplicaDisk {
  public:
   // `deliver` runs a completion in the node's process.

@@ -4,8 +4,8 @@
 #include <map>
 #include <vector>
 
-#include "log/leader/leader_environment.h"
 #include "simulation/simulated_network.h"
+#include "storage/log/leader/leader_environment.h"
 
 namespace trafmat::simulation {
 

@@ -1,6 +1,6 @@
 #include "simulation/simulated_ingest.h"
 
-#include "ingest/batch_rules.h"
+#include "feed_protocol/batch_rules.h"
 
 namespace trafmat::simulation {
 namespace {

@@ -5,9 +5,9 @@
 #include <optional>
 
 #include "ingest/feed_state.h"
-#include "log/leader/leader.h"
 #include "simulation/history.h"
 #include "simulation/simulated_network.h"
+#include "storage/log/leader/leader.h"
 
 namespace trafmat::simulation {
 

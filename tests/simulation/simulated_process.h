@@ -3,9 +3,9 @@
 #include <memory>
 #include <optional>
 
-#include "log/leader/leader.h"
-#include "log/replica/replica.h"
 #include "simulation/simulated_ingest.h"
+#include "storage/log/leader/leader.h"
+#include "storage/log/replica/replica.h"
 
 namespace trafmat::simulation {
 

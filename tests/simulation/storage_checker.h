@@ -3,8 +3,8 @@
 #include <optional>
 #include <string>
 
-#include "log/recovery/chain_reconstruction.h"
 #include "simulation/simulated_cluster.h"
+#include "storage/log/recovery/chain_reconstruction.h"
 
 namespace trafmat::simulation {
 

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "log/replica/replica_messages.h"
+#include "storage/log/replica/replica_messages.h"
 
 // One-line descriptions for the trace of a run.
 namespace trafmat::simulation {

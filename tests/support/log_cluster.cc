@@ -1,6 +1,6 @@
 #include "support/log_cluster.h"
 
-#include "log/replicated_log_service.h"
+#include "storage/log/replicated_log_service.h"
 #include "support/test_utilities.h"
 
 namespace trafmat {

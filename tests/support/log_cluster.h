@@ -5,9 +5,9 @@
 #include <functional>
 #include <memory>
 
-#include "log/log_service.h"
-#include "part/part_service.h"
-#include "storage/segment_store.h"
+#include "storage/files/segment_store.h"
+#include "storage/log/log_service.h"
+#include "storage/parts/part_service.h"
 #include "support/test_cluster.h"
 
 namespace trafmat {

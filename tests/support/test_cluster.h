@@ -8,7 +8,7 @@
 #include <memory>
 #include <string>
 
-#include "cluster/cluster_view.h"
+#include "control/cluster_view.h"
 
 namespace trafmat {
 

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "cluster/etcd/etcd_client.h"
 #include "common/runtime.h"
+#include "control/metadata/etcd_client.h"
 
 namespace trafmat {
 

@@ -5,7 +5,7 @@
 
 #include "collector/ledger/ledger_codec.h"
 #include "collector/ledger/ledger_table.h"
-#include "ingest/methods.h"
+#include "feed_protocol/methods.h"
 
 namespace trafmat {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "anonymize/authenticated_cipher.h"
 #include "common/bytes.h"
-#include "ingest/methods.h"
+#include "feed_protocol/methods.h"
 
 namespace trafmat {
 

@@ -6,8 +6,8 @@
 #include <span>
 #include <utility>
 
-#include "client/spool.h"
 #include "collector/stream/spool_recovery.h"
+#include "collector/writer/spool.h"
 
 namespace trafmat {
 namespace {

@@ -5,10 +5,10 @@
 #include <string>
 #include <vector>
 
-#include "client/session_writer.h"
-#include "client/spool_progress.h"
 #include "collector/admission/input_description.h"
 #include "collector/ledger/input_ledger.h"
+#include "collector/writer/session_writer.h"
+#include "collector/writer/spool_progress.h"
 #include "common/runtime.h"
 
 namespace trafmat {

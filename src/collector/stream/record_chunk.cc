@@ -6,8 +6,8 @@
 #include <utility>
 
 #include "anonymize/authenticated_cipher.h"
-#include "block/frame.h"
-#include "client/packed_headers.h"
+#include "block/frame/frame.h"
+#include "collector/writer/packed_headers.h"
 
 namespace trafmat {
 namespace {

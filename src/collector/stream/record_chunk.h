@@ -8,7 +8,7 @@
 
 #include "capture/input.h"
 #include "capture/record_buffer.h"
-#include "client/spool.h"
+#include "collector/writer/spool.h"
 
 namespace trafmat {
 

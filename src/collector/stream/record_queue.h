@@ -12,8 +12,8 @@
 #include <vector>
 
 #include "capture/record_source.h"
-#include "client/feed_writer.h"
 #include "collector/stream/record_chunk.h"
+#include "collector/writer/feed_writer.h"
 
 namespace trafmat {
 

@@ -8,9 +8,9 @@
 #include <set>
 #include <string>
 
-#include "client/spool.h"
-#include "client/spool_progress.h"
 #include "collector/stream/stream_delivery.h"
+#include "collector/writer/spool.h"
+#include "collector/writer/spool_progress.h"
 #include "collector/writer_sink.h"
 
 namespace trafmat {

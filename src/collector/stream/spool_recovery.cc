@@ -4,7 +4,7 @@
 #include <map>
 #include <utility>
 
-#include "client/spool.h"
+#include "collector/writer/spool.h"
 #include "protocol/checkpoint_totals.h"
 
 namespace trafmat {

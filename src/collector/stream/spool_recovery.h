@@ -7,10 +7,10 @@
 #include <string>
 #include <vector>
 
-#include "client/session_writer.h"
-#include "client/spool_progress.h"
 #include "collector/admission/input_description.h"
 #include "collector/ledger/input_ledger.h"
+#include "collector/writer/session_writer.h"
+#include "collector/writer/spool_progress.h"
 
 // Decides what becomes of the files that earlier processes have left in a spool. Performs no I/O.
 namespace trafmat {

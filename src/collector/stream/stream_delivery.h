@@ -6,9 +6,9 @@
 
 #include "capture/input.h"
 #include "capture/record_source.h"
-#include "client/feed_writer.h"
 #include "collector/feed_sink.h"
 #include "collector/input_sender.h"
+#include "collector/writer/feed_writer.h"
 
 namespace trafmat {
 

@@ -1,6 +1,6 @@
 #include "collector/stream/stream_sink.h"
 
-#include "client/spool_progress.h"
+#include "collector/writer/spool_progress.h"
 
 namespace trafmat {
 

@@ -6,10 +6,10 @@
 #include <algorithm>
 
 #include "anonymize/key.h"
-#include "cluster/placement/failure_domains.h"
 #include "common/cluster_file.h"
 #include "common/file.h"
 #include "common/text.h"
+#include "control/placement/failure_domains.h"
 #include "rpc/address.h"
 #include "server/credential_table.h"
 #include "server/deployment/certificate_authority.h"

@@ -37,7 +37,7 @@ struct DeploymentChanges {
 };
 
 // Writes the configuration, certificates and credentials of a cluster on several machines, in the
-// layout of docs/deployment.md.
+// layout of docs/operators/deployment.md.
 //
 // If output_directory already holds a deployment, `hosts` must start with its hosts, and the others
 // are added as nodes. One entry of `etcd_hosts` may differ, which moves that member. With neither

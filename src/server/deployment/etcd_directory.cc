@@ -1,7 +1,7 @@
 #include "server/deployment/etcd_directory.h"
 
-#include "cluster/etcd/cluster_record.h"
 #include "common/file.h"
+#include "control/metadata/cluster_record.h"
 
 namespace trafmat {
 namespace {

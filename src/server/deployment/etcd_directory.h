@@ -6,7 +6,7 @@
 
 #include "common/result.h"
 
-// Keeps an etcd member that has lost its data from starting without it (docs/replication.md,
+// Keeps an etcd member that has lost its data from starting without it (docs/design/replication.md,
 // "Starting etcd").
 namespace trafmat {
 

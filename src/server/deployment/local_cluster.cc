@@ -9,9 +9,8 @@
 #include <thread>
 
 #include "anonymize/key.h"
-#include "cluster/etcd/cluster_record.h"
 #include "common/runtime.h"
-#include "log/recovery/saved_membership.h"
+#include "control/metadata/cluster_record.h"
 #include "rpc/http_connection.h"
 #include "server/data_directory.h"
 #include "server/deployment/certificate_authority.h"
@@ -19,6 +18,7 @@
 #include "server/deployment/initial_secrets.h"
 #include "server/deployment/port_layout.h"
 #include "server/feed_name_table.h"
+#include "storage/log/recovery/saved_membership.h"
 
 namespace trafmat {
 namespace {

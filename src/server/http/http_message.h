@@ -7,10 +7,10 @@
 #include <memory>
 #include <string>
 
-#include "cluster/admin_request.h"
 #include "common/async.h"
 #include "common/bytes.h"
 #include "common/parameters.h"
+#include "control/admin_request.h"
 #include "server/principal.h"
 
 namespace trafmat {

@@ -1,7 +1,7 @@
 #include <absl/strings/str_join.h>
 
-#include "explore/explore_service.h"
-#include "query/cut_quality.h"
+#include "query/explore/explore_service.h"
+#include "query/select/cut_quality.h"
 #include "server/routes/routes.h"
 
 namespace trafmat {

@@ -1,6 +1,6 @@
-#include "cluster/unknown_feed.h"
 #include "common/list_text.h"
 #include "common/text.h"
+#include "control/unknown_feed.h"
 #include "server/feed_name_table.h"
 #include "server/routes/routes.h"
 #include "server/table_store.h"

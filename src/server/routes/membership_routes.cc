@@ -1,8 +1,7 @@
-#include "cluster/cluster_view.h"
-#include "cluster/placement/placement_changes.h"
 #include "common/future.h"
 #include "common/text.h"
-#include "log/log_service.h"
+#include "control/cluster_view.h"
+#include "control/placement/placement_changes.h"
 #include "query/query_service.h"
 #include "server/credential_table.h"
 #include "server/feed_name_table.h"
@@ -10,6 +9,7 @@
 #include "server/status/cluster_status.h"
 #include "server/status/status_service.h"
 #include "server/table_store.h"
+#include "storage/log/log_service.h"
 
 namespace trafmat {
 namespace {

@@ -8,7 +8,7 @@
 #include "anonymize/crypto_pan.h"
 #include "common/prefix_text.h"
 #include "common/text.h"
-#include "explore/audit_log.h"
+#include "query/explore/audit_log.h"
 #include "query/query_request.h"
 #include "server/audit_cipher.h"
 #include "server/routes/routes.h"

@@ -2,7 +2,7 @@
 
 #include "server/http/http_router.h"
 
-// The endpoints of docs/http-api.md. The services must outlive the router.
+// The endpoints of docs/reference/http-api.md. The services must outlive the router.
 namespace trafmat {
 
 struct AnonymizationKey;

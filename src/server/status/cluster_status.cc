@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <boost/json/value_from.hpp>
 
-#include "cluster/placement/failure_domains.h"
 #include "common/packet_header.h"
+#include "control/placement/failure_domains.h"
 #include "ingest/feed_checkpoint.h"
 #include "protocol/checkpoint_totals.h"
 #include "query/answer_json.h"

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "cluster/placement/placement.h"
-#include "log/log_types.h"
+#include "control/placement/placement.h"
+#include "storage/log/log_types.h"
 
 // Derives the document of GET /v1/status from the reports of nodes and log leaders.
 namespace trafmat {

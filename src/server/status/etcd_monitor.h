@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/etcd/etcd_gateway.h"
+#include "control/metadata/etcd_gateway.h"
 
 namespace trafmat {
 

@@ -5,14 +5,14 @@
 #include <boost/json.hpp>
 #include <ranges>
 
-#include "cluster/cluster_view.h"
-#include "cluster/placement/failure_domains.h"
-#include "cluster/relay/relay_groups.h"
 #include "common/future.h"
 #include "common/process.h"
-#include "explore/audit_log.h"
-#include "log/log_service.h"
+#include "control/cluster_view.h"
+#include "control/placement/failure_domains.h"
+#include "control/relay/relay_groups.h"
+#include "layers/tile_service.h"
 #include "protocol/server.pb.h"
+#include "query/explore/audit_log.h"
 #include "query/query_service.h"
 #include "server/feed_name_table.h"
 #include "server/membership_recorder.h"
@@ -20,8 +20,8 @@
 #include "server/status/etcd_monitor.h"
 #include "server/status/status_warnings.h"
 #include "server/table_store.h"
-#include "storage/part_store.h"
-#include "tile/tile_service.h"
+#include "storage/files/part_store.h"
+#include "storage/log/log_service.h"
 
 namespace trafmat {
 namespace {
@@ -112,13 +112,13 @@ Task<json::object> StatusService::get_node_status() {
       {"cpu_seconds", usage.user_cpu_seconds + usage.system_cpu_seconds},
       {"system_cpu_seconds", usage.system_cpu_seconds},
       {"ingest_cpu_seconds", to_seconds(workers.get_cpu_time(Priority::kIngest))},
-      {"seal_cpu_seconds", to_seconds(workers.get_cpu_time(Priority::kSeal))},
+      {"seal_cpu_seconds", to_seconds(workers.get_cpu_time(Priority::kMerge))},
       {"query_cpu_seconds", to_seconds(workers.get_cpu_time(Priority::kQuery))},
       {"threads", usage.thread_count},
       {"peer_connections", view.outgoing_connection_count},
       {"resident_bytes", usage.resident_bytes},
       {"ingest_delay_seconds", to_seconds(workers.get_queueing_delay(Priority::kIngest))},
-      {"seal_delay_seconds", to_seconds(workers.get_queueing_delay(Priority::kSeal))},
+      {"seal_delay_seconds", to_seconds(workers.get_queueing_delay(Priority::kMerge))},
       {"query_delay_seconds", to_seconds(workers.get_queueing_delay(Priority::kQuery))},
       {"peak_resident_bytes", get_peak_resident_bytes()},
       {"memory_used_bytes", sources_.context.memory.get_used_bytes()},

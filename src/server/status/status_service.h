@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "cluster/placement/placement.h"
 #include "common/identifiers.h"
 #include "common/service_context.h"
+#include "control/placement/placement.h"
 
 namespace trafmat {
 

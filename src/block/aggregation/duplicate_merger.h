@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "block/extraction/block_links.h"
+
+namespace trafmat {
+
+// Adds up most entries that have equal keys, by hashing, which costs much less than anonymizing and
+// sorting them. Stops once it has seen that few entries are duplicates.
+class DuplicateMerger {
+ public:
+  // Preserves each link's packet count in each slice. Takes O(entries.size) time.
+  void merge_duplicates(TableEntries& entries);
+
+ private:
+  std::vector<std::uint32_t> scratch_;
+  std::size_t examined_count_ = 0;
+  std::size_t removed_count_ = 0;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "block/aggregation/tile_ranks.h"
+#include "block/codec/byte_stream.h"
+#include "block/codec/column_codec.h"
+#include "block/codec/destination_dictionary.h"
+#include "common/result.h"
+#include "matrix/layer.h"
+
+// Converts a group of 1 to kMaxGroupSize consecutive links to and from columns. Every function may
+// access kLinkPadding elements after `keys` or `counts`.
+namespace trafmat {
+
+inline constexpr std::size_t kMaxGroupSize = 4096;
+
+using GroupColumn = ColumnArray<kMaxGroupSize>;
+
+// TileRanks with their inverse, which only the encoder needs.
+struct RankTable {
+  explicit RankTable(const TileSet& tile_set)
+      : tiles(tile_set),
+        ranks(tiles.is_consecutive() ? std::vector<std::uint16_t>() : tiles.list_ranks()) {}
+
+  TileRanks tiles;
+  std::vector<std::uint16_t> ranks;  // By tile. Empty if the tiles are consecutive.
+};
+
+// Appends the group's header and keys. `previous_key` precedes keys[0], or is 0 in the first group.
+// If `tiles` is set, it must have the tiles of all keys, and the group is ranked if that saves
+// bytes: it then stores tile ranks instead of the low bits of destinations.
+void encode_group_keys(std::span<const LinkKey> keys, LinkKey previous_key,
+                       const DestinationDictionary& dictionary, const RankTable* tiles,
+                       ByteWriter& writer);
+
+// In a group's header, beside its size.
+inline constexpr std::uint16_t kRankedGroupFlag = 0x8000;
+
+// Reads what follows the header, fills `keys` and returns whether they are strictly increasing.
+// `tiles` is set if the group is ranked.
+Result<bool> decode_group_keys(ByteReader& reader, LinkKey previous_key,
+                               std::span<const std::uint32_t> dictionary, const TileRanks* tiles,
+                               std::span<LinkKey> keys);
+
+// Stores each count minus 1.
+void encode_group_counts(std::span<const std::uint32_t> counts, ByteWriter& writer);
+
+// Stores the next of `counts` for each link whose mask has `mask_bit`, and 0 for the others.
+// Returns the number of counts consumed.
+std::size_t encode_sparse_counts(std::span<const std::uint32_t> masks, std::uint32_t mask_bit,
+                                 const std::uint32_t* counts, ByteWriter& writer);
+
+// Fills `counts` with the stored values plus `min_count`, and returns their sum. If that is below
+// 2^32, no count has overflowed.
+Result<std::uint64_t> decode_group_counts(ByteReader& reader, std::uint32_t min_count,
+                                          std::span<std::uint32_t> counts);
+
+// Copies the `links` whose count is not 0 to the start of `output`.
+LinkSpan select_counted_links(LinkSpan links, MutableLinkSpan output);
+
+}  // namespace trafmat

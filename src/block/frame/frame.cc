@@ -1,0 +1,34 @@
+#include "block/frame/frame.h"
+
+#include "block/codec/block_reader.h"
+
+namespace trafmat {
+
+namespace {
+
+Status expect_blocks(const FrameView& frame) {
+  if (frame.is_split) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the frame at first_sequence={} is split, and its blocks are in its parts",
+                      frame.sequences.begin);
+  }
+  return {};
+}
+
+}  // namespace
+
+Status validate_frame(const FrameView& frame) {
+  TRAFMAT_TRY(expect_blocks(frame));
+  for (const BlockView& block : frame.blocks) {
+    TRAFMAT_TRY(validate_block(block));
+  }
+  return {};
+}
+
+Result<std::vector<LayerPtr>> decode_frame(const FrameView& frame, OffsetRange range,
+                                           const TileSet& tiles) {
+  TRAFMAT_TRY(expect_blocks(frame));
+  return decode_blocks(frame.blocks, /*ranks=*/nullptr, range, tiles);
+}
+
+}  // namespace trafmat

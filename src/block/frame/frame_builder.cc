@@ -1,0 +1,51 @@
+#include "block/frame/frame_builder.h"
+
+#include "block/aggregation/link_table.h"
+#include "block/extraction/link_extraction.h"
+#include "block/frame/batch_digest.h"
+#include "block/frame/frame_assembler.h"
+
+namespace trafmat {
+
+FrameBuilder::FrameBuilder(const AnonymizationKey& key)
+    : key_fingerprint_(compute_key_fingerprint(key)),
+      crypto_pan_(key),
+      digester_(std::make_unique<BatchDigester>(key)) {}
+
+FrameBuilder::~FrameBuilder() = default;
+
+SharedBytes FrameBuilder::build_frame(FeedPosition position,
+                                      std::span<const HeaderSpan> batches) const {
+  return build_frame(position, batches, nullptr, 0).front();
+}
+
+std::vector<SharedBytes> FrameBuilder::build_frame(FeedPosition position,
+                                                   std::span<const HeaderSpan> batches,
+                                                   const TileSplitter* splitter,
+                                                   std::size_t min_split_bytes) const {
+  const FrameEncoding encoding{BlockLayout::kSingleFragments, splitter, min_split_bytes};
+  std::size_t header_count = 0;
+  for (const HeaderSpan batch : batches) {
+    header_count += batch.size();
+  }
+  FrameAssembler assembler(*this, position,
+                           {.max_header_count = header_count, .eager_encoding = encoding});
+  for (const HeaderSpan batch : batches) {
+    assembler.add_batch(batch);
+  }
+  return std::move(assembler).finish_frame(encoding.layout, splitter, min_split_bytes);
+}
+
+BatchDigest FrameBuilder::compute_batch_digest(HeaderSpan batch) const {
+  return BatchDigester::Stream(*digester_, batch).finish_digest();
+}
+
+LayerPtr aggregate_headers(HeaderSpan headers, const CryptoPan* crypto_pan) {
+  TRAFMAT_CHECK(headers.size() <= get_window_size(kBlockLevel), "header_count={}", headers.size());
+  LinkTable table(headers.size());
+  StatusCounts status_counts{};
+  table.add_headers(headers, 0, status_counts);
+  return make_layer(extract_links(std::move(table).take_entries(), crypto_pan).get_links());
+}
+
+}  // namespace trafmat

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <vector>
+
+#include "anonymize/crypto_pan.h"
+#include "block/aggregation/entry_buckets.h"
+#include "block/codec/block_writer.h"
+#include "block/frame/frame.h"
+#include "matrix/tile_split.h"
+
+namespace trafmat {
+
+struct FrameEncoding {
+  BlockLayout layout = BlockLayout::kSingleFragments;
+  // Null for an unsplit frame. Its tile sets must be non-empty and partition all tiles.
+  const TileSplitter* splitter = nullptr;
+  // A frame that would have fewer bytes, as estimated within a factor of about 2, is not split.
+  std::size_t min_split_bytes = 0;
+};
+
+// The output of a LinkTable for one fragment.
+struct CountedFragment {
+  OffsetRange valid;
+  CountedPackets packets;
+};
+
+// Anonymizes and encodes the consecutive fragments of one frame. Not thread-safe.
+class FrameEncoder {
+ public:
+  FrameEncoder(const CryptoPan& crypto_pan, FrameEncoding encoding)
+      : crypto_pan_(crypto_pan), encoding_(encoding) {}
+
+  // Holds `fragment`. Encoding all fragments of a part together keeps its bytes in the cache.
+  void add_fragment(CountedFragment fragment);
+
+  // Encodes the held fragments, to free their memory, unless the frame may or may not be split.
+  void encode_held_fragments();
+
+  // Returns the unsplit frame, or its tables followed by one part per tile set. The fragments must
+  // cover tables.valid.
+  [[nodiscard]] std::vector<SharedBytes> finish_frame(FrameView tables) &&;
+
+ private:
+  [[nodiscard]] bool is_split() const;
+  // Calls finish_writer(index) after each writer has received its share.
+  void write_held_fragments(const std::function<void(std::size_t)>& finish_writer);
+  [[nodiscard]] BlockLayout choose_layout(OffsetRange fragment, std::size_t link_count) const;
+
+  const CryptoPan& crypto_pan_;
+  FrameEncoding encoding_;
+  std::vector<CountedFragment> held_fragments_;
+  std::size_t entry_count_ = 0;
+  std::vector<BlockWriter> writers_;  // One per part, or one for the unsplit frame.
+};
+
+}  // namespace trafmat

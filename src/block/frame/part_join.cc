@@ -1,0 +1,110 @@
+#include <algorithm>
+#include <array>
+#include <bit>
+
+#include "block/codec/block_writer.h"
+#include "block/frame/frame_part.h"
+#include "block/frame/frame_tables.h"
+#include "matrix/layer_sum.h"
+
+namespace trafmat {
+namespace {
+
+// Returns the parts, if they are valid and have exactly the packets and the key of `tables`.
+Result<std::vector<PartView>> validate_parts(const FrameView& tables,
+                                             std::span<const SharedBytes> encoded_parts) {
+  std::vector<PartView> parts;
+  TileSet tiles;
+  std::vector<std::uint64_t> packet_counts(get_slice_count(tables.valid));
+  for (const SharedBytes& bytes : encoded_parts) {
+    TRAFMAT_ASSIGN(PartView part, PartView::parse(bytes.span()));
+    if (part.key_fingerprint != tables.key_fingerprint || part.valid != tables.valid ||
+        (part.tiles & tiles).any()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "part_index={} belongs to another frame or repeats a tile", parts.size());
+    }
+    TRAFMAT_ASSIGN(const DecodedPart decoded, validate_and_decode_part(part));
+    std::ranges::transform(packet_counts, decoded.slice_packet_counts, packet_counts.begin(),
+                           std::plus());
+    tiles |= part.tiles;
+    parts.push_back(std::move(part));
+  }
+  for (std::size_t slice = 0; slice < packet_counts.size(); ++slice) {
+    const OffsetRange range = get_slice_range(tables.valid, slice);
+    if (packet_counts[slice] != range.size()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the parts have packet_count={} at valid_offset={}; expected {}",
+                        packet_counts[slice], range.begin, range.size());
+    }
+  }
+  return parts;
+}
+
+Result<LayerPtr> sum_slice(std::span<const PartView> parts, OffsetRange slice) {
+  std::vector<LayerPtr> layers;
+  for (const PartView& part : parts) {
+    TRAFMAT_ASSIGN(const std::vector<LayerPtr> part_layers, decode_part(part, slice));
+    layers.push_back(part_layers.front());
+  }
+  return sum_layers(layers);
+}
+
+// `slices` has the matrix of each slice of one fragment.
+BlockLinks combine_slices(std::span<const LayerPtr> slices) {
+  const LayerPtr sum = sum_layers(slices);
+  BlockLinks links(sum->get_link_count());
+  LinkKey* const keys = links.entries.keys.get();
+  for (const LayerChunk& chunk : sum->get_chunks()) {
+    copy_links(chunk.links,
+               {keys + links.entries.size, &links.counts[links.entries.size], chunk.links.size});
+    links.entries.size += chunk.links.size;
+  }
+  std::vector<SliceCounts> slice_counts(links.entries.size);
+  for (std::size_t slice = 0; slice < slices.size(); ++slice) {
+    std::size_t index = 0;
+    for (const LayerChunk& chunk : slices[slice]->get_chunks()) {
+      for (std::size_t i = 0; i < chunk.links.size; ++i) {
+        index = std::find(keys + index, keys + links.entries.size, chunk.links.keys[i]) - keys;
+        slice_counts[index][slice] = chunk.links.counts[i];
+      }
+    }
+  }
+  for (std::size_t index = 0; index < slice_counts.size(); ++index) {
+    std::array<std::uint8_t, kMaxSliceCount> low_bytes{};
+    std::ranges::copy(slice_counts[index], low_bytes.begin());
+    links.entries.slice_counts[index] = std::bit_cast<PackedSliceCounts>(low_bytes);
+    if (links.counts[index] > kMaxPackedCount) {
+      links.wide_slice_counts.push_back(slice_counts[index]);
+    }
+  }
+  return links;
+}
+
+}  // namespace
+
+Result<SharedBytes> join_parts(std::span<const SharedBytes> tables_and_parts) {
+  TRAFMAT_CHECK(!tables_and_parts.empty());
+  TRAFMAT_ASSIGN(FrameView tables, FrameView::parse(tables_and_parts.front().span()));
+  if (!tables.is_split) {
+    return make_error(ErrorCode::kInvalidArgument, "the frame at first_sequence={} is not split",
+                      tables.sequences.begin);
+  }
+  TRAFMAT_ASSIGN(const std::vector<PartView> parts,
+                 validate_parts(tables, tables_and_parts.subspan(1)));
+  BlockWriter block_writer;
+  for (std::size_t index = 0; index < get_fragment_count(tables.valid); ++index) {
+    const OffsetRange fragment = get_fragment_range(tables.valid, index);
+    std::vector<LayerPtr> slices(get_slice_count(fragment));
+    for (std::size_t slice = 0; slice < slices.size(); ++slice) {
+      TRAFMAT_ASSIGN(slices[slice], sum_slice(parts, get_slice_range(fragment, slice)));
+    }
+    block_writer.add_fragment({fragment, combine_slices(slices)}, BlockLayout::kSingleFragments);
+  }
+  tables.is_split = false;
+  ByteWriter writer;
+  encode_frame_tables(tables, writer);
+  writer.write_bytes(block_writer.finish_blocks());
+  return std::move(writer).take_bytes();
+}
+
+}  // namespace trafmat

@@ -1,2 +1,0 @@
-trafmat_add_library(cluster trafmat_rpc trafmat_protocol absl::flat_hash_map absl::flat_hash_set
-                    absl::random_random absl::strings)

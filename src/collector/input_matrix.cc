@@ -1,0 +1,125 @@
+#include "collector/input_matrix.h"
+
+#include <algorithm>
+#include <mutex>
+#include <thread>
+
+#include "block/frame/frame_builder.h"
+#include "capture/input_reader.h"
+#include "capture/status_counts.h"
+#include "matrix/hierarchy.h"
+#include "matrix/layer_sum.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::size_t kBlockHeaderCount = get_window_size(kBlockLevel);
+
+// Threads take turns reading a block of headers, then aggregate and merge in parallel. The
+// hierarchy's offsets count all headers, valid or not, because only the total matters.
+class MatrixBuilder {
+ public:
+  MatrixBuilder(std::span<const Input> inputs, const CryptoPan* crypto_pan)
+      : crypto_pan_(crypto_pan), inputs_(inputs) {}
+
+  void process_blocks() {
+    std::vector<PacketHeader> block;
+    for (OffsetRange range = read_block(block); !block.empty(); range = read_block(block)) {
+      cascade_layer(range, aggregate_headers(block, crypto_pan_));
+    }
+  }
+
+  Result<InputMatrix> finish_matrix() {
+    TRAFMAT_TRY(read_status_);
+    matrix_.resampling = reader_.get_resampling_statistics();
+    for (const auto& [range, entry] : hierarchy_.get_entries()) {
+      matrix_.layers.push_back(entry.layer);
+    }
+    return std::move(matrix_);
+  }
+
+ private:
+  // Leaves `block` empty at the end and after an error.
+  OffsetRange read_block(std::vector<PacketHeader>& block) {
+    const std::lock_guard lock(input_mutex_);
+    block.clear();
+    while (read_status_.ok() && !inputs_.empty() && block.size() < kBlockHeaderCount) {
+      block.reserve(kBlockHeaderCount);
+      read_status_ = extend_block(block);
+    }
+    return get_window_range(kBlockLevel, block_count_++);
+  }
+
+  Status extend_block(std::vector<PacketHeader>& block) {
+    if (!reader_.has_input()) {
+      TRAFMAT_TRY(reader_.open_input(inputs_.front(), ChecksumOrder::kAfterRecords));
+    }
+    if (pending_headers_.empty()) {
+      TRAFMAT_ASSIGN(pending_headers_, reader_.read_headers());
+      add_status_counts(pending_headers_, matrix_.status_counts);
+    }
+    if (pending_headers_.empty()) {
+      matrix_.statistics.push_back(reader_.close_input());
+      inputs_ = inputs_.subspan(1);
+    }
+    const HeaderSpan headers =
+        pending_headers_.first(std::min(pending_headers_.size(), kBlockHeaderCount - block.size()));
+    block.insert(block.end(), headers.begin(), headers.end());
+    pending_headers_ = pending_headers_.subspan(headers.size());
+    return {};
+  }
+
+  void cascade_layer(OffsetRange range, LayerPtr layer) {
+    std::unique_lock lock(hierarchy_mutex_);
+    hierarchy_.insert_layer(range, std::move(layer), {});
+    while (const std::optional<Hierarchy::Merge> merge = hierarchy_.plan_merge(range, {})) {
+      std::vector<LayerPtr> addends;
+      for (const Hierarchy::Segment& segment : merge->inputs) {
+        addends.push_back(hierarchy_.erase_layer(segment.range));
+      }
+      lock.unlock();
+      LayerPtr sum = sum_layers(addends);
+      lock.lock();
+      range = merge->window;
+      hierarchy_.insert_layer(range, std::move(sum), {});
+    }
+  }
+
+  const CryptoPan* crypto_pan_;
+
+  std::mutex input_mutex_;         // Guards the members up to matrix_.
+  std::span<const Input> inputs_;  // Those not yet read to their end.
+  InputReader reader_;
+  HeaderSpan pending_headers_;
+  std::uint64_t block_count_ = 0;
+  Status read_status_;
+  InputMatrix matrix_;
+
+  std::mutex hierarchy_mutex_;
+  Hierarchy hierarchy_{{kBlockLevel, 23, 26, 29}};  // A layer holds fewer than 2^32 packets.
+};
+
+}  // namespace
+
+Status check_inputs_are_finite(std::span<const Input> inputs) {
+  if (const auto live = std::ranges::find_if(inputs, &Input::is_live); live != inputs.end()) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is a live input, which has no end",
+                      live->name);
+  }
+  return {};
+}
+
+Result<InputMatrix> build_input_matrix(std::span<const Input> inputs, const CryptoPan* crypto_pan,
+                                       std::size_t thread_count) {
+  TRAFMAT_TRY(check_inputs_are_finite(inputs));
+  MatrixBuilder builder(inputs, crypto_pan);
+  {
+    std::vector<std::jthread> threads(thread_count);
+    for (std::jthread& thread : threads) {
+      thread = std::jthread([&] { builder.process_blocks(); });
+    }
+  }
+  return builder.finish_matrix();
+}
+
+}  // namespace trafmat

@@ -1,0 +1,396 @@
+#include "collector/writer/spool.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <charconv>
+#include <numeric>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "common/random_id.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::uint32_t kSpoolVersion = 3;
+constexpr std::string_view kStateFileName = "state";
+constexpr std::string_view kFrameExtension = ".group";
+constexpr std::string_view kChunkExtension = ".records";
+constexpr std::string_view kRunMarkerExtension = ".running";
+constexpr std::string_view kOpenStreamExtension = ".open";
+constexpr std::string_view kClosedStreamExtension = ".closed";
+// Approximates a group's bookkeeping in memory, and the unused part of its file's last block.
+constexpr std::uint64_t kGroupOverheadBytes = 2048;
+constexpr std::size_t kNumberDigitCount = 16;
+constexpr std::uint64_t kMaxRunIncrement = std::uint64_t{1} << 24;
+
+// The start of a group's file. The descriptor and the attachments follow.
+struct GroupFileHeader {
+  std::uint64_t descriptor_size = 0;
+  std::uint64_t descriptor_checksum = 0;
+};
+
+std::uint64_t compute_checksum(std::string_view bytes) {
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+std::uint64_t sum_attachment_sizes(const wire::GroupDescriptor& descriptor) {
+  return std::reduce(descriptor.attachment_sizes().begin(), descriptor.attachment_sizes().end());
+}
+
+std::string format_group_name(const wire::GroupDescriptor& descriptor) {
+  std::string_view extension = kFrameExtension;
+  if (descriptor.form() == wire::GroupDescriptor::RECORDS) {
+    extension = kChunkExtension;
+  } else if (descriptor.index() == kRunMarkerIndex) {
+    extension = kRunMarkerExtension;
+  }
+  return fmt::format("{:016x}-{:016x}{}", descriptor.run(), descriptor.index(), extension);
+}
+
+// Returns 0 unless `text` has hexadecimal digits at `offset`.
+std::uint64_t parse_number(std::string_view text, std::size_t offset = 0) {
+  const std::string_view digits = text.substr(std::min(offset, text.size()), kNumberDigitCount);
+  std::uint64_t number = 0;
+  std::from_chars(digits.data(), digits.data() + digits.size(), number, 16);
+  return number;
+}
+
+// Returns the descriptor of a damaged file, if `name` begins with a group's name.
+std::optional<wire::GroupDescriptor> parse_group_name(std::string_view name) {
+  wire::GroupDescriptor descriptor;
+  descriptor.set_run(parse_number(name));
+  descriptor.set_index(parse_number(name, kNumberDigitCount + 1));
+  for (const auto form : {wire::GroupDescriptor::UNREADABLE, wire::GroupDescriptor::RECORDS}) {
+    descriptor.set_form(form);
+    if (name.starts_with(format_group_name(descriptor))) {
+      return descriptor;
+    }
+  }
+  return std::nullopt;
+}
+
+bool is_readable(const wire::GroupDescriptor& descriptor) {
+  return descriptor.attachment_sizes_size() != 0;
+}
+
+// Returns nullopt if the file is damaged.
+Result<std::optional<wire::GroupDescriptor>> read_descriptor(const std::filesystem::path& path) {
+  TRAFMAT_ASSIGN(const FileDescriptor file, open_file(path, O_RDONLY));
+  const auto read_exactly = [&](void* destination, std::size_t size, off_t offset) {
+    return pread(file.get(), destination, size, offset) == static_cast<ssize_t>(size);
+  };
+  const auto file_size = static_cast<std::uint64_t>(lseek(file.get(), 0, SEEK_END));
+  std::optional<wire::GroupDescriptor> descriptor;
+  GroupFileHeader header;
+  if (!read_exactly(&header, sizeof(header), 0) || header.descriptor_size > file_size) {
+    return descriptor;
+  }
+  std::string bytes(header.descriptor_size, '\0');
+  if (!read_exactly(bytes.data(), bytes.size(), sizeof(header)) ||
+      compute_checksum(bytes) != header.descriptor_checksum ||
+      !descriptor.emplace().ParseFromString(bytes) ||
+      file_size != sizeof(header) + bytes.size() + sum_attachment_sizes(*descriptor)) {
+    descriptor.reset();
+  }
+  return descriptor;
+}
+
+}  // namespace
+
+std::uint64_t compute_group_bytes(const wire::GroupDescriptor& descriptor) {
+  std::uint64_t byte_count = kGroupOverheadBytes + sum_attachment_sizes(descriptor);
+  for (const wire::LedgerUpdate& update : descriptor.ledger_updates()) {
+    byte_count += update.value().size();
+  }
+  return byte_count;
+}
+
+Spool::Spool(SpoolConfig config)
+    : key_fingerprint_(compute_key_fingerprint(config.key)), config_(std::move(config)) {}
+
+Result<std::unique_ptr<Spool>> Spool::open(SpoolConfig config) {
+  std::unique_ptr<Spool> spool(new Spool(std::move(config)));
+  if (const Status status = spool->lock_directory(); status) {
+    TRAFMAT_TRY(spool->list_files());
+  } else if (status.error().code != ErrorCode::kDiskFull) {  // Each write tries again.
+    return status.error();
+  }
+  TRAFMAT_TRY(spool->begin_run());
+  // Names can be resolved only later.
+  const auto has_name = [](const auto& group) { return !group.feed_name().empty(); };
+  if (spool->config_.feed_name.empty() &&
+      std::ranges::none_of(spool->recovered_.frames, has_name) &&
+      std::ranges::none_of(spool->recovered_.chunks, has_name)) {
+    TRAFMAT_TRY(spool->select_feed(spool->config_.feed, {}));
+  }
+  return spool;
+}
+
+AesKey Spool::derive_chunk_key(std::uint64_t stream_id) const {
+  return derive_key(config_.key, fmt::format("spooled records of stream {}", stream_id));
+}
+
+std::uint64_t Spool::get_byte_count() const {
+  const std::lock_guard lock(mutex_);
+  return byte_count_;
+}
+
+SpoolContents Spool::get_recovered_contents() const {
+  const std::lock_guard lock(mutex_);
+  return recovered_;
+}
+
+Status Spool::lock_directory() {
+  const std::lock_guard guard(mutex_);
+  if (lock_.get() >= 0) {
+    return {};
+  }
+  TRAFMAT_TRY(make_directories(config_.directory));
+  TRAFMAT_ASSIGN(FileDescriptor lock, open_file(config_.directory, O_RDONLY | O_DIRECTORY));
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    return make_error(ErrorCode::kConflict, "another collector uses the spool directory {}",
+                      config_.directory.string());
+  }
+  lock_ = std::move(lock);
+  return {};
+}
+
+Status Spool::begin_run() {
+  const std::filesystem::path path = config_.directory / kStateFileName;
+  if (const Result<std::string> bytes = read_file(path);
+      !bytes || !state_.ParseFromString(*bytes)) {
+    state_.Clear();
+  }
+  if (state_.version() > kSpoolVersion) {
+    return make_error(ErrorCode::kCorrupt, "{} has version={}, which exceeds {}", path.string(),
+                      state_.version(), kSpoolVersion);
+  }
+  std::uint64_t id = state_.id();
+  std::uint64_t last_run = std::max(state_.run_count(), kMaxVersion1Run);
+  for (const auto& [stream_id, is_closed] : recovered_.streams) {
+    last_run = std::max(last_run, stream_id);
+  }
+  for (wire::GroupDescriptor& group : recovered_.frames) {
+    last_run = std::max({last_run, group.run(), group.extent().stream_id()});
+    if (group.spool_id() != 0) {
+      id = group.spool_id();
+    } else if (group.form() != wire::GroupDescriptor::UNREADABLE) {
+      if (state_.key_fingerprint() == 0) {
+        return make_error(ErrorCode::kCorrupt,
+                          "{} is damaged, and only it has the feed of the version 1 file {}; "
+                          "restore it, or empty the .group files to state them as lost",
+                          path.string(), get_path(group).string());
+      }
+      group.set_feed(state_.feed());
+      group.set_key_fingerprint(state_.key_fingerprint());
+    }
+  }
+  state_.set_version(kSpoolVersion);
+  state_.set_id(id != 0 ? id : generate_random_id());
+  // Two copies of a directory must not begin the same run, even after the clock was set back.
+  const auto now = static_cast<std::uint64_t>(get_unix_micros());
+  state_.set_run_count(now > last_run ? now
+                                      : last_run + 1 + (generate_random_id() % kMaxRunIncrement));
+  // Each group repeats the id and the run, so a failure loses nothing.
+  static_cast<void>(write_file_atomically(path, state_.SerializeAsString()));
+  return {};
+}
+
+Status Spool::select_feed(FeedId feed, const std::map<std::string, FeedId>& feeds_by_name) {
+  const std::lock_guard lock(mutex_);
+  config_.feed = feed;
+  config_.feed_name.clear();
+  std::set<std::uint64_t> excluded_ids;
+  bool has_own_group = false;
+  bool has_foreign_group = false;
+  for (const auto* groups : {&recovered_.frames, &recovered_.chunks}) {
+    for (const wire::GroupDescriptor& group : *groups) {
+      if (!is_readable(group)) {
+        continue;
+      }
+      const bool has_name = !group.feed_name().empty();
+      if (!has_name || feeds_by_name.contains(group.feed_name())) {
+        if (group.key_fingerprint() == key_fingerprint_ &&
+            (has_name ? feeds_by_name.at(group.feed_name()) : group.feed()) == feed) {
+          has_own_group = true;
+          continue;
+        }
+        has_foreign_group = true;
+      }
+      excluded_ids.insert({group.run(), group.extent().stream_id()});
+    }
+  }
+  if (has_foreign_group && !has_own_group) {
+    return make_error(ErrorCode::kConflict,
+                      "the spool directory {} has frames of another feed or key; deliver them "
+                      "first, or use another directory",
+                      config_.directory.string());
+  }
+  for (auto* groups : {&recovered_.frames, &recovered_.chunks}) {
+    std::erase_if(*groups, [&](const wire::GroupDescriptor& group) {
+      const bool is_excluded = excluded_ids.contains(group.run());
+      byte_count_ -= is_excluded ? std::exchange(file_bytes_[get_path(group)], 0) : 0;
+      return is_excluded;
+    });
+  }
+  std::erase_if(recovered_.streams,
+                [&](const auto& stream) { return excluded_ids.contains(stream.first); });
+  return {};
+}
+
+Status Spool::list_files() {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(config_.directory, error);
+       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    const std::filesystem::path& path = entry->path();
+    const std::string name = path.filename().string();
+    for (const bool is_closed : {false, true}) {
+      if (const std::uint64_t id = parse_number(name); path == get_marker_path(id, is_closed)) {
+        recovered_.streams[id] |= is_closed;
+      }
+    }
+    std::optional<wire::GroupDescriptor> named = parse_group_name(name);
+    if (!named) {
+      continue;
+    }
+    if (name != format_group_name(*named)) {
+      unlink(path.c_str());  // The temporary file of an interrupted write.
+      continue;
+    }
+    if (named->index() == kRunMarkerIndex) {
+      TRAFMAT_ASSIGN(const std::string capture, read_file(path));
+      named->mutable_annotations()->set_running_capture(parse_number(capture));
+    }
+    TRAFMAT_ASSIGN(const auto stored, read_descriptor(path));
+    const wire::GroupDescriptor& group = stored && get_path(*stored) == path ? *stored : *named;
+    const bool is_chunk = group.form() == wire::GroupDescriptor::RECORDS;
+    (is_chunk ? recovered_.chunks : recovered_.frames).push_back(group);
+    if (is_chunk) {
+      recovered_.streams.try_emplace(group.run(), false);
+    }
+    byte_count_ += file_bytes_[path] = compute_group_bytes(group);
+  }
+  if (error) {
+    return make_system_error(error.value(), "cannot list " + config_.directory.string());
+  }
+  for (auto* groups : {&recovered_.frames, &recovered_.chunks}) {
+    std::ranges::sort(*groups, {}, [](const wire::GroupDescriptor& descriptor) {
+      return std::pair(descriptor.run(), descriptor.index());
+    });
+  }
+  return {};
+}
+
+Status Spool::write_group(wire::GroupDescriptor descriptor, const Attachments& attachments) {
+  TRAFMAT_CHECK(descriptor.form() != wire::GroupDescriptor::RAW);
+  TRAFMAT_TRY(lock_directory());
+  const std::uint64_t byte_count = compute_group_bytes(descriptor);
+  {
+    const std::lock_guard lock(mutex_);
+    if (byte_count_ + byte_count > config_.max_bytes) {
+      return make_error(ErrorCode::kDiskFull, "the spool has reached its limit of {} bytes",
+                        config_.max_bytes);
+    }
+    byte_count_ += file_bytes_[get_path(descriptor)] = byte_count;
+    descriptor.set_feed(config_.feed);
+    descriptor.set_feed_name(config_.feed_name);
+  }
+  descriptor.set_spool_id(get_id());
+  descriptor.set_key_fingerprint(key_fingerprint_);
+  std::string contents;
+  for (const SharedBytes& attachment : attachments) {
+    contents += as_string_view(attachment.span());
+  }
+  descriptor.set_attachment_checksum(compute_checksum(contents));
+  const std::string serialized = descriptor.SerializeAsString();
+  std::string header(sizeof(GroupFileHeader), '\0');
+  store_unaligned(header.data(), GroupFileHeader{serialized.size(), compute_checksum(serialized)});
+  contents.insert(0, header + serialized);
+  Status status = write_file_atomically(get_path(descriptor), contents);
+  if (!status) {
+    remove_group(descriptor);
+  }
+  return status;
+}
+
+Result<Attachments> Spool::read_group(const wire::GroupDescriptor& descriptor) const {
+  const std::filesystem::path path = get_path(descriptor);
+  TRAFMAT_ASSIGN(const auto stored, read_descriptor(path));
+  TRAFMAT_ASSIGN(std::string contents, read_file(path, SIZE_MAX));
+  const SharedBytes bytes = SharedBytes::from_string(std::move(contents));
+  std::size_t offset = stored ? bytes.size() - sum_attachment_sizes(*stored) : 0;
+  if (!stored || offset > bytes.size() ||
+      compute_checksum(as_string_view(bytes.span().subspan(offset))) !=
+          stored->attachment_checksum()) {
+    TRAFMAT_TRY(open_file(path, O_WRONLY | O_TRUNC));  // Needs no free space.
+    return make_error(ErrorCode::kCorrupt,
+                      "{} is damaged; after a restart, its packets are counted as lost",
+                      path.string());
+  }
+  Attachments attachments;
+  for (const std::uint64_t size : stored->attachment_sizes()) {
+    attachments.push_back(bytes.slice(offset, size));
+    offset += size;
+  }
+  return attachments;
+}
+
+UnixMicros Spool::read_write_time(const wire::GroupDescriptor& descriptor) const {
+  struct stat status{};
+  return stat(get_path(descriptor).c_str(), &status) == 0
+             ? (status.st_mtim.tv_sec * 1'000'000) + (status.st_mtim.tv_nsec / 1000)
+             : 0;
+}
+
+void Spool::remove_group(const wire::GroupDescriptor& descriptor) {
+  const std::filesystem::path path = get_path(descriptor);
+  unlink(path.c_str());
+  const std::lock_guard lock(mutex_);
+  if (const auto node = file_bytes_.extract(path)) {
+    byte_count_ -= node.mapped();
+  }
+}
+
+std::uint64_t Spool::allocate_stream_id() {
+  const std::lock_guard lock(mutex_);
+  return get_run() + ++stream_count_;
+}
+
+Status Spool::mark_stream_open(std::uint64_t stream_id) {
+  TRAFMAT_TRY(lock_directory());
+  TRAFMAT_TRY(open_file(get_marker_path(stream_id, /*is_closed=*/false), O_WRONLY | O_CREAT));
+  return sync_directory(config_.directory);
+}
+
+Status Spool::mark_stream_closed(std::uint64_t stream_id) {
+  TRAFMAT_TRY(lock_directory());
+  TRAFMAT_TRY(open_file(get_marker_path(stream_id, /*is_closed=*/true), O_WRONLY | O_CREAT));
+  unlink(get_marker_path(stream_id, /*is_closed=*/false).c_str());
+  return sync_directory(config_.directory);
+}
+
+Status Spool::remove_stream_marker(std::uint64_t stream_id) {
+  for (const bool is_closed : {false, true}) {
+    unlink(get_marker_path(stream_id, is_closed).c_str());
+  }
+  return sync_directory(config_.directory);
+}
+
+std::filesystem::path Spool::get_marker_path(std::uint64_t stream_id, bool is_closed) const {
+  return config_.directory / fmt::format("{:016x}{}", stream_id,
+                                         is_closed ? kClosedStreamExtension : kOpenStreamExtension);
+}
+
+std::filesystem::path Spool::get_path(const wire::GroupDescriptor& descriptor) const {
+  return config_.directory / format_group_name(descriptor);
+}
+
+}  // namespace trafmat

@@ -1,0 +1,345 @@
+#include "control/membership/failure_detector.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "control/relay/relay_groups.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::size_t kSuccessorCount = 2;
+
+// A small sample of the nodes indicates a majority only if it is unanimous. If it is
+// not, a large sample decides by simple majority.
+constexpr std::size_t kSmallSampleSize = 12;
+constexpr std::size_t kLargeSampleSize = 64;
+
+// The first failure may be of a stale connection; the second is of a new one.
+constexpr int kConnectionFailureLimit = 2;
+
+// In failure timeouts: the silence after which a peer fails without a unanimous majority, and the
+// total silence of reachable peers after which this node marks itself down.
+constexpr int kUnconfirmedTimeouts = 4;
+constexpr int kDisconnectedTimeouts = 8;
+
+constexpr int kMaxSelfRemovalCount = 2;
+constexpr std::size_t kMaxBlamedPeerCount = 2;
+
+constexpr int kMaxExtensionTimeouts = 3;
+constexpr int kExtensionPerDelay = 4;
+constexpr int kExtensionDecayTicks = 32;
+
+// When etcd recovers for everyone, a peer notices within this many of this node's polls.
+constexpr int kPollsWithoutEtcdLimit = 5;
+
+// Returns the up nodes other than `node`, in cyclic id order from its successor.
+std::vector<NodeId> get_ring_after(const Placement& placement, NodeId node) {
+  std::vector<NodeId> ring = placement.get_up_nodes();
+  std::erase(ring, node);
+  std::ranges::rotate(ring, std::ranges::upper_bound(ring, node));
+  return ring;
+}
+
+}  // namespace
+
+void apply_verdict(Placement& placement, NodeId observer, const DetectorVerdict& verdict) {
+  for (const NodeId node : verdict.failed_nodes) {
+    placement.find_node(node)->is_up = false;
+  }
+  for (const NodeId node : verdict.nodes_without_etcd) {
+    placement.find_node(node)->reaches_etcd = false;
+  }
+  if (!verdict.disconnected_nodes.empty()) {
+    placement.find_node(observer)->is_up = false;
+  }
+}
+
+FailureDetector::FailureDetector(ClusterConfig config, Incarnation incarnation,
+                                 PlacementPtr placement, std::uint64_t seed)
+    : config_(std::move(config)),
+      incarnation_(incarnation),
+      placement_(std::move(placement)),
+      random_(seed),
+      startup_deadline_(config_.startup_timeout) {
+  const std::vector<NodeId> up_nodes = placement_->get_up_nodes();
+  starting_nodes_.insert(up_nodes.begin(), up_nodes.end());
+  select_successors();
+}
+
+void FailureDetector::set_placement(PlacementPtr placement) {
+  if (placement->version <= placement_->version) {
+    return;
+  }
+  const auto has_ended = [&](NodeId node) {
+    return !placement->is_process_up(node, placement_->find_node(node)->incarnation);
+  };
+  std::erase_if(peers_, [&](const auto& entry) { return has_ended(entry.first); });
+  if (std::erase_if(starting_nodes_, has_ended) > 0) {
+    startup_deadline_ = now_ + config_.startup_timeout;
+  }
+  if (placement->writer != kNoNode && !placement->is_node_up(placement->writer)) {
+    for (auto& [node, peer] : peers_) {
+      if (peer.silence) {
+        ++peer.silence->self_removal_count;
+      }
+    }
+  }
+  placement_ = std::move(placement);
+  select_successors();
+}
+
+std::vector<NodeId> FailureDetector::get_successors() const {
+  std::vector<NodeId> ring = get_ring_after(*placement_, config_.node_id);
+  ring.resize(std::min(ring.size(), kSuccessorCount));
+  return ring;
+}
+
+void FailureDetector::select_successors() {
+  for (auto& [node, peer] : peers_) {
+    peer.is_successor = false;
+  }
+  for (const NodeId node : get_successors()) {
+    peers_[node].is_successor = true;
+    send_heartbeat(node, peers_[node]);
+  }
+}
+
+void FailureDetector::advance_time(Duration elapsed) {
+  const Duration delay = std::max(elapsed - config_.heartbeat_interval, Duration::zero());
+  now_ += elapsed - delay;
+  timeout_extension_ -= timeout_extension_ / kExtensionDecayTicks;
+  timeout_extension_ = std::clamp(kExtensionPerDelay * delay, timeout_extension_,
+                                  kMaxExtensionTimeouts * config_.failure_timeout);
+  if (now_ >= startup_deadline_) {
+    starting_nodes_.clear();
+  }
+  for (auto& [node, peer] : peers_) {
+    start_probe_round_if_due(node, peer);
+    send_heartbeat(node, peer);
+  }
+}
+
+void FailureDetector::send_heartbeat(NodeId node, Peer& peer) {
+  if (!peer.silence) {
+    peer.silence = Silence{.start_time = now_};
+  }
+  if (!std::exchange(peer.is_heartbeat_pending, true)) {
+    actions_.heartbeats.push_back(node);
+  }
+}
+
+void FailureDetector::report_unresponsive(NodeId node) {
+  if (node == config_.node_id || !placement_->is_node_up(node)) {
+    return;
+  }
+  if (Peer& peer = peers_[node]; !peer.silence) {
+    send_heartbeat(node, peer);
+  }
+}
+
+void FailureDetector::record_heartbeat_outcome(NodeId node, HeartbeatOutcome outcome) {
+  const auto entry = peers_.find(node);
+  if (entry == peers_.end() || !std::exchange(entry->second.is_heartbeat_pending, false)) {
+    return;
+  }
+  Peer& peer = entry->second;
+  if (outcome == HeartbeatOutcome::kTimedOut) {
+    return;
+  }
+  if (outcome == HeartbeatOutcome::kConnectionFailed) {
+    if (++peer.silence->connection_failure_count < kConnectionFailureLimit) {
+      send_heartbeat(node, peer);
+    }
+    start_probe_round_if_due(node, peer);
+    return;
+  }
+  last_answer_time_ = now_;
+  starting_nodes_.erase(node);
+  peer.silence.reset();
+  peer.record_etcd_state(outcome == HeartbeatOutcome::kAnswered);
+  if (!peer.is_successor) {
+    peers_.erase(entry);
+  }
+}
+
+void FailureDetector::record_incoming_heartbeat(NodeId sender) {
+  // A down node gets no heartbeat, so its lack of answers is no evidence that sending is blocked.
+  if (!placement_->is_node_up(sender)) {
+    return;
+  }
+  last_incoming_time_ = now_;
+  if (now_ - last_answer_time_ >= config_.failure_timeout) {
+    report_unresponsive(sender);  // Tests whether this node can send at all.
+  }
+}
+
+FailureDetector::Witnesses FailureDetector::select_witnesses(NodeId node, const Peer& peer) {
+  std::vector<NodeId> candidates = get_ring_after(*placement_, node);
+  std::erase(candidates, config_.node_id);
+  if (candidates.size() <= kSmallSampleSize) {
+    return {candidates, (candidates.size() / 2) + 1};
+  }
+  const std::optional<ProbeRound>& previous = peer.silence->decided_round;
+  if (!peer.is_successor &&
+      (!previous || previous->reachable_count + previous->unreachable_count > 0)) {
+    // While the peer's predecessors answer, they dispute the silence or act on it themselves.
+    return {{candidates.end() - kSuccessorCount, candidates.end()}, kSuccessorCount + 1};
+  }
+
+  std::vector<NodeId> sample;
+  if (previous && previous->unreachable_count >= previous->reachable_count) {
+    std::ranges::sample(candidates, std::back_inserter(sample), kLargeSampleSize, random_);
+    return {sample, (sample.size() / 2) + 1};
+  }
+  // A copy of the generator repeats the sample, so false alarms reuse open connections.
+  std::ranges::sample(candidates, std::back_inserter(sample), kSmallSampleSize,
+                      std::minstd_rand(random_));
+  return {sample, kSmallSampleSize};
+}
+
+void FailureDetector::start_probe_round_if_due(NodeId node, Peer& peer) {
+  // A witness waits for half a failure timeout, so the round ends when the timeout does.
+  if (!peer.silence || peer.silence->running_round || starting_nodes_.contains(node) ||
+      !placement_->is_process_up(config_.node_id, incarnation_) ||
+      get_weighted_silence(peer) < get_timeout() - config_.failure_timeout / 2) {
+    return;
+  }
+  const auto [witnesses, required_count] = select_witnesses(node, peer);
+  const ProbeRound round{
+      .id = next_round_id_++, .required_count = required_count, .pending_count = witnesses.size()};
+  (witnesses.empty() ? peer.silence->decided_round : peer.silence->running_round) = round;
+  for (const NodeId witness : witnesses) {
+    actions_.probes.push_back({node, witness, round.id});
+  }
+}
+
+void FailureDetector::record_probe_outcome(const IndirectProbe& probe, ProbeOutcome outcome) {
+  if (outcome != ProbeOutcome::kNoAnswer) {
+    last_answer_time_ = now_;
+  }
+  const auto entry = peers_.find(probe.target);
+  if (entry == peers_.end() || !entry->second.silence) {
+    return;
+  }
+  Silence& silence = *entry->second.silence;
+  if (is_reachable(outcome)) {
+    entry->second.record_etcd_state(outcome == ProbeOutcome::kReachable);
+  }
+  // Finds the other nodes of a mass failure. The conditions prevent a chain reaction under
+  // overload.
+  if (outcome == ProbeOutcome::kNoAnswer && entry->second.is_successor &&
+      get_weighted_silence(entry->second) >= get_timeout()) {
+    report_unresponsive(probe.witness);
+  }
+  if (!silence.running_round || silence.running_round->id != probe.round_id) {
+    return;
+  }
+  ProbeRound& round = *silence.running_round;
+  --round.pending_count;
+  round.reachable_count += is_reachable(outcome) ? 1 : 0;
+  round.unreachable_count += outcome == ProbeOutcome::kUnreachable ? 1 : 0;
+  if (round.pending_count == 0 || round.has_majority()) {
+    silence.decided_round = std::exchange(silence.running_round, std::nullopt);
+  }
+}
+
+void FailureDetector::record_etcd_poll(bool succeeded) {
+  for (auto& [node, peer] : peers_) {
+    if (peer.polls_without_etcd) {
+      peer.polls_without_etcd = succeeded ? *peer.polls_without_etcd + 1 : 0;
+    }
+  }
+}
+
+DetectorActions FailureDetector::take_actions() { return std::exchange(actions_, {}); }
+
+Duration FailureDetector::get_timeout() const {
+  // Silence is measured in whole intervals, so a fraction of one would extend it by a whole one.
+  return config_.failure_timeout + timeout_extension_ -
+         timeout_extension_ % config_.heartbeat_interval;
+}
+
+Duration FailureDetector::get_weighted_silence(const Peer& peer) const {
+  Duration silence = now_ - peer.silence->start_time;
+  if (peer.silence->connection_failure_count >= kConnectionFailureLimit) {
+    silence += get_timeout();
+  }
+  // Every node may report the same peer. Only its two predecessors act without delay.
+  return peer.is_successor ? silence : silence - get_timeout();
+}
+
+bool FailureDetector::is_sending_blocked() const {
+  return now_ - last_incoming_time_ < config_.failure_timeout &&
+         last_incoming_time_ - last_answer_time_ >= 2 * config_.failure_timeout;
+}
+
+// If the only lost peer is known to have a fault, it is marked down instead of this node. An
+// overloaded peer may be losing packets, and one without etcd cannot mark itself down.
+void FailureDetector::blame_faulty_peer(DetectorVerdict& verdict) const {
+  if (verdict.disconnected_nodes.size() != 1) {
+    return;
+  }
+  const NodeId node = verdict.disconnected_nodes.front();
+  const Peer& peer = peers_.at(node);
+  const bool is_overloaded = placement_->is_node_overloaded(node);
+  if ((!is_overloaded && !peer.polls_without_etcd) ||
+      peer.silence->decided_round->reachable_count == 0) {
+    return;
+  }
+  verdict.disconnected_nodes.clear();
+  if (is_overloaded || peer.polls_without_etcd >= kPollsWithoutEtcdLimit) {
+    verdict.failed_nodes.push_back(node);
+  }
+}
+
+DetectorVerdict FailureDetector::get_verdict() const {
+  DetectorVerdict verdict;
+  if (!placement_->is_process_up(config_.node_id, incarnation_)) {
+    return verdict;
+  }
+  // In a large cluster, a majority needs longer to find all nodes of a minority.
+  const int undisputed_factor = placement_->nodes.size() > kSmallSampleSize + 2 ? 2 : 1;
+  Duration disconnected_time{};
+  for (const auto& [node, peer] : peers_) {
+    if (peer.polls_without_etcd >= kPollsWithoutEtcdLimit &&
+        placement_->find_node(node)->reaches_etcd) {
+      verdict.nodes_without_etcd.push_back(node);
+    }
+    if (!peer.silence || !peer.silence->decided_round) {
+      continue;
+    }
+    const ProbeRound& round = *peer.silence->decided_round;
+    const Duration silence = now_ - peer.silence->start_time;
+    const bool is_disputed = round.reachable_count > 0 || is_sending_blocked();
+    if (silence < (is_disputed ? 1 : undisputed_factor) * kUnconfirmedTimeouts * get_timeout()) {
+      if (round.has_majority() && !is_disputed && get_weighted_silence(peer) >= get_timeout()) {
+        verdict.failed_nodes.push_back(node);
+      }
+    } else if (round.has_majority() || !is_disputed) {
+      verdict.failed_nodes.push_back(node);
+    } else {
+      verdict.disconnected_nodes.push_back(node);
+      disconnected_time += silence;
+    }
+  }
+  // Of two disconnected nodes, the one that has lost more peers reaches this limit first.
+  if (disconnected_time < kDisconnectedTimeouts * get_timeout()) {
+    verdict.disconnected_nodes.clear();
+  }
+  blame_faulty_peer(verdict);
+  // An overloaded node answers its witnesses but accepts no new connections. Without this rule,
+  // every other node that calls it would mark itself down.
+  const auto has_removed_others = [&](NodeId node) {
+    return peers_.at(node).silence->self_removal_count >= kMaxSelfRemovalCount;
+  };
+  if (uses_relays(*placement_) && verdict.disconnected_nodes.size() <= kMaxBlamedPeerCount &&
+      std::ranges::all_of(verdict.disconnected_nodes, has_removed_others)) {
+    std::ranges::copy(std::exchange(verdict.disconnected_nodes, {}),
+                      std::back_inserter(verdict.failed_nodes));
+  }
+  return verdict;
+}
+
+}  // namespace trafmat

@@ -1,0 +1,161 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <random>
+#include <set>
+#include <vector>
+
+#include "control/cluster_config.h"
+#include "control/placement/placement.h"
+
+namespace trafmat {
+
+enum class HeartbeatOutcome : std::uint8_t {
+  kAnswered,
+  kAnsweredWithoutEtcd,  // The peer reports that it cannot reach etcd.
+  kConnectionFailed,
+  kTimedOut,
+};
+
+enum class ProbeOutcome : std::uint8_t {
+  kReachable,
+  kReachableWithoutEtcd,  // The target reports to the witness that it cannot reach etcd.
+  kUnreachable,
+  kNoAnswer,
+};
+
+[[nodiscard]] constexpr bool is_reachable(ProbeOutcome outcome) {
+  return outcome == ProbeOutcome::kReachable || outcome == ProbeOutcome::kReachableWithoutEtcd;
+}
+
+// Asks `witness` whether it reaches `target`.
+struct IndirectProbe {
+  NodeId target = 0;
+  NodeId witness = 0;
+  std::uint64_t round_id = 0;
+};
+
+// The caller reports exactly one outcome for each action.
+struct DetectorActions {
+  std::vector<NodeId> heartbeats;
+  std::vector<IndirectProbe> probes;
+};
+
+// The changes that this node's current evidence supports. Empty while this node is not up.
+struct DetectorVerdict {
+  std::vector<NodeId> failed_nodes;
+  // Nodes that others reach and this one does not. If there are any, this node marks itself down.
+  std::vector<NodeId> disconnected_nodes;
+  std::vector<NodeId> nodes_without_etcd;
+
+  [[nodiscard]] bool is_empty() const {
+    return failed_nodes.empty() && disconnected_nodes.empty() && nodes_without_etcd.empty();
+  }
+};
+
+// Applies the verdict of node `observer` to the placement that the verdict was derived from.
+void apply_verdict(Placement& placement, NodeId observer, const DetectorVerdict& verdict);
+
+// Decides which peers have failed, by the rules in docs/design/membership.md. It monitors the next
+// two up nodes in id order, and any other node from a report until that node answers.
+//
+// Performs no I/O: identical constructor arguments and calls produce identical results. Not
+// thread-safe.
+class FailureDetector {
+ public:
+  FailureDetector(ClusterConfig config, Incarnation incarnation, PlacementPtr placement,
+                  std::uint64_t seed);
+
+  // Ignores a placement that is not newer than the last one.
+  void set_placement(PlacementPtr placement);
+
+  // Call once per heartbeat interval. A longer `elapsed` means that this process was not scheduled:
+  // the excess does not count as a peer's silence, and it extends the timeout temporarily.
+  void advance_time(Duration elapsed);
+
+  void report_unresponsive(NodeId node);
+  void record_heartbeat_outcome(NodeId node, HeartbeatOutcome outcome);
+  void record_incoming_heartbeat(NodeId sender);
+  void record_probe_outcome(const IndirectProbe& probe, ProbeOutcome outcome);
+  void record_etcd_poll(bool succeeded);
+
+  // Returns and clears the pending actions.
+  [[nodiscard]] DetectorActions take_actions();
+
+  [[nodiscard]] DetectorVerdict get_verdict() const;
+
+  // The peers that get a heartbeat in every interval.
+  [[nodiscard]] std::vector<NodeId> get_successors() const;
+
+ private:
+  // One set of indirect probes of a peer.
+  struct ProbeRound {
+    std::uint64_t id = 0;
+    std::size_t required_count = 0;
+    std::size_t pending_count = 0;
+    std::size_t reachable_count = 0;
+    std::size_t unreachable_count = 0;
+
+    // Whether the answers indicate that most of the up nodes cannot reach the peer.
+    [[nodiscard]] bool has_majority() const { return unreachable_count >= required_count; }
+  };
+
+  // The evidence collected since a peer's last answer.
+  struct Silence {
+    Duration start_time{};
+    int connection_failure_count = 0;
+    int self_removal_count = 0;  // Other nodes that marked themselves down meanwhile.
+    std::optional<ProbeRound> running_round;
+    std::optional<ProbeRound> decided_round;  // The last one that finished or reached a majority.
+  };
+
+  struct Peer {
+    bool is_successor = false;
+    bool is_heartbeat_pending = false;
+    std::optional<Silence> silence;
+    // This node's consecutive successful etcd polls while the peer reports that it has no etcd.
+    std::optional<int> polls_without_etcd;
+
+    void record_etcd_state(bool reaches_etcd) {
+      polls_without_etcd =
+          reaches_etcd ? std::nullopt : std::optional(polls_without_etcd.value_or(0));
+    }
+  };
+
+  struct Witnesses {
+    std::vector<NodeId> nodes;
+    std::size_t required_count = 0;  // The confirmations that indicate a majority.
+  };
+
+  void select_successors();
+  Witnesses select_witnesses(NodeId node, const Peer& peer);
+  void send_heartbeat(NodeId node, Peer& peer);
+  void start_probe_round_if_due(NodeId node, Peer& peer);
+  [[nodiscard]] Duration get_timeout() const;
+  [[nodiscard]] Duration get_weighted_silence(const Peer& peer) const;
+  [[nodiscard]] bool is_sending_blocked() const;
+  void blame_faulty_peer(DetectorVerdict& verdict) const;
+
+  const ClusterConfig config_;
+  const Incarnation incarnation_;
+  PlacementPtr placement_;
+  std::minstd_rand random_;
+  std::map<NodeId, Peer> peers_;
+  DetectorActions actions_;
+  std::uint64_t next_round_id_ = 1;
+
+  Duration now_{};  // The time for which this process has been running and scheduled.
+  Duration timeout_extension_{};
+  Duration last_answer_time_{};
+  Duration last_incoming_time_{};
+
+  // Nodes that were listed up when this process started and have shown no sign of running since.
+  // They may be restarting too, so they do not fail before startup_deadline_.
+  std::set<NodeId> starting_nodes_;
+  Duration startup_deadline_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <cstddef>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "control/metadata/etcd_client.h"
+#include "rpc/http_connection.h"
+
+namespace trafmat {
+
+// Sends JSON requests to etcd, pooling connections and failing over between endpoints. Thread-safe.
+class EtcdGateway {
+ public:
+  using Response = Result<boost::json::object>;
+
+  EtcdGateway(Executor executor, EtcdConfig config);
+
+  // Also sends the request to the next endpoint whenever one fails or is slow, and returns the
+  // first success.
+  Task<Response> send_read(std::string path, const boost::json::object& body);
+
+  // Tries the next endpoint only if the request could not be sent.
+  Task<Response> send_write(std::string path, const boost::json::object& body);
+
+ private:
+  struct Attempt {
+    Response response;
+    bool was_sent = false;
+  };
+  struct HedgedRead;
+
+  Task<Response> run_hedged_read(HttpClientRequest request);
+  Task<> run_read_attempt(std::size_t endpoint_index, HttpClientRequest request,
+                          std::shared_ptr<HedgedRead> read);
+  Task<Response> run_write(HttpClientRequest request);
+  Task<Attempt> call_endpoint(std::size_t endpoint_index, HttpClientRequest request);
+
+  const Executor executor_;
+  const EtcdConfig config_;
+  std::size_t preferred_index_ = 0;
+  Duration hedge_delay_;
+  Duration timeout_;
+  std::vector<std::vector<HttpConnection>> idle_connections_;  // Indexed by endpoint.
+};
+
+}  // namespace trafmat

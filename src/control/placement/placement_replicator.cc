@@ -1,0 +1,177 @@
+#include "control/placement/placement_replicator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/future.h"
+#include "control/placement/placement_codec.h"
+#include "control/placement/role_assignment.h"
+
+namespace trafmat {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kPushFanOut = 8;
+constexpr Duration kPushTimeout = 3s;
+constexpr Duration kConflictBackoff = 10ms;
+
+// The interval grows with the cluster, so etcd serves at most 100 polls per second.
+constexpr Duration kMinPollInterval = 500ms;
+constexpr Duration kPollIntervalPerNode = 10ms;
+constexpr Duration kMinPollTimeout = 1s;
+constexpr int kFailedPollLimit = 2;
+
+}  // namespace
+
+PlacementReplicator::PlacementReplicator(const MemberContext& context)
+    : context_(context),
+      commit_count_(context.metrics.get_counter("placement_commits_total",
+                                                "Placement versions that this node committed.")),
+      conflict_count_(context.metrics.get_counter(
+          "placement_conflicts_total", "Placement commits that lost to another node's.")) {
+  context_.server.register_handler(kPlacementPushMethod, context_.executor, [this](auto request) {
+    return handle_push(std::move(request.message));
+  });
+}
+
+void PlacementReplicator::start(std::function<void(bool)> on_poll) {
+  spawn_task(context_.executor, poll_etcd(std::move(on_poll)));
+}
+
+Task<Result<ClusterRecord>> PlacementReplicator::load_record() {
+  const std::uint64_t known_version = context_.placements.get_placement()->version;
+  TRAFMAT_CO_ASSIGN(auto record, co_await read_cluster_record(context_.etcd));
+  if (record && record->placement.version < known_version) {
+    TRAFMAT_CO_ASSIGN(record, co_await read_cluster_record(context_.etcd, EtcdReadMode::kRaftLog));
+  }
+  if (!record || record->cluster_id != context_.cluster_id) {
+    co_return make_error(ErrorCode::kUnavailable, "etcd no longer holds cluster_id={:016x}",
+                         context_.cluster_id);
+  }
+  // A peer has sent a placement that etcd has lost.
+  if (record->placement.version < known_version) {
+    co_return context_.history_guard.report_divergence();
+  }
+  context_.placements.install_placement(record->placement);
+  co_return std::move(*record);
+}
+
+Task<Status> PlacementReplicator::commit_change(Change change, int max_attempt_count,
+                                                std::optional<AdminRequest> request) {
+  for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
+    TRAFMAT_CO_ASSIGN(const bool is_committed, co_await try_commit_change(&change, request));
+    if (is_committed) {
+      co_return Status{};
+    }
+    conflict_count_.Increment();
+    co_await sleep_for(Duration(absl::Uniform(random_, 0, kConflictBackoff.count() << attempt)));
+  }
+  co_return make_error(ErrorCode::kUnavailable, "the placement changed during each of {} attempts",
+                       max_attempt_count);
+}
+
+Task<Result<bool>> PlacementReplicator::try_commit_change(const Change* change,
+                                                          std::optional<AdminRequest> request) {
+  std::optional<EtcdTransaction> transaction = EtcdTransaction();
+  if (request) {
+    const std::uint64_t generation_id = context_.history_guard.get_history().generation_id;
+    TRAFMAT_CO_ASSIGN(transaction,
+                      co_await prepare_admin_change(context_.etcd, generation_id, *request));
+  }
+  TRAFMAT_CO_ASSIGN(ClusterRecord record, co_await load_record());
+  if (!transaction) {
+    co_return true;  // Another attempt of `request` has committed it.
+  }
+  // The cache is ahead of `record` after a concurrent commit, in which case the swap fails.
+  const PlacementPtr current = context_.placements.get_placement();
+  Placement& next = record.placement = *current;
+  TRAFMAT_CO_TRY((*change)(next));
+  assign_roles(next);
+  if (next == *current && !request) {
+    co_return true;
+  }
+  if (is_stopped_) {
+    co_return make_error(ErrorCode::kUnavailable, "node={} is stopping", context_.config.node_id);
+  }
+  ++next.version;
+  next.writer = context_.config.node_id;
+
+  TRAFMAT_CO_ASSIGN(const bool is_committed, co_await replace_cluster_record(
+                                                 context_.etcd, record, std::move(*transaction)));
+  if (is_committed) {
+    commit_count_.Increment();
+    context_.placements.install_placement(next);
+    std::vector<NodeId> receivers = next.get_up_nodes();
+    std::erase(receivers, context_.config.node_id);
+    push_placement(encode_placement(next), receivers);
+  }
+  co_return is_committed;
+}
+
+Status PlacementReplicator::accept_placement(const wire::ClusterPlacement& message) {
+  if (message.version() > context_.placements.get_placement()->version) {
+    TRAFMAT_ASSIGN(Placement placement, decode_placement(message));
+    context_.placements.install_placement(std::move(placement));
+  }
+  return {};
+}
+
+void PlacementReplicator::push_placement(wire::ClusterPlacement placement,
+                                         std::span<const NodeId> receivers) {
+  wire::PlacementPushRequest request;
+  *request.mutable_placement() = std::move(placement);
+  for (std::size_t child = 0; child < std::min(kPushFanOut, receivers.size()); ++child) {
+    // Subtrees interleave, so the nodes below a failed child get the placement from the response
+    // to their next heartbeat, and nothing needs to await or retry this call.
+    request.clear_forward_to();
+    for (std::size_t index = child + kPushFanOut; index < receivers.size(); index += kPushFanOut) {
+      request.add_forward_to(receivers[index]);
+    }
+    std::ignore =
+        context_.peers.call(receivers[child], kPlacementPushMethod, request, kPushTimeout);
+  }
+}
+
+Task<RpcResult<wire::PlacementPushResponse>> PlacementReplicator::handle_push(
+    wire::PlacementPushRequest request) {
+  TRAFMAT_CO_TRY(accept_placement(request.placement()));
+  push_placement(std::move(*request.mutable_placement()),
+                 std::span(request.forward_to().data(), request.forward_to().size()));
+  co_return wire::PlacementPushResponse();
+}
+
+Task<Status> PlacementReplicator::refresh_placement() {
+  TRAFMAT_CO_ASSIGN(const std::uint64_t version, co_await read_placement_version(context_.etcd));
+  if (version != context_.placements.get_placement()->version) {
+    TRAFMAT_CO_TRY(co_await load_record());
+  }
+  co_return Status{};
+}
+
+Task<> PlacementReplicator::poll_etcd(std::function<void(bool)> on_poll) {
+  prometheus::Gauge& gauge =
+      context_.metrics.get_gauge("etcd_reachable", "1 while this node can read from etcd.");
+  int failure_count = 0;
+  while (true) {
+    gauge.Set(is_etcd_reachable() ? 1 : 0);
+    const Duration interval =
+        std::max(kMinPollInterval,
+                 kPollIntervalPerNode * std::ssize(context_.placements.get_placement()->nodes));
+    co_await sleep_for(interval);
+    const Future<Status> poll = start_task(context_.executor, refresh_placement());
+    const Status status = co_await poll.wait_for(std::max(kMinPollTimeout, interval))
+                              ? poll.get_value()
+                              : Error{ErrorCode::kTimeout, "the read timed out"};
+    failure_count = status.ok() ? 0 : std::min(failure_count + 1, kFailedPollLimit);
+    const bool is_reachable = failure_count < kFailedPollLimit;
+    if (is_etcd_reachable_.exchange(is_reachable) != is_reachable) {
+      spdlog::warn("etcd is {}",
+                   is_reachable ? "reachable again" : "unreachable: " + status.error().message);
+    }
+    on_poll(status.ok());
+  }
+}
+
+}  // namespace trafmat

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/random/random.h>
+
+#include <atomic>
+#include <functional>
+#include <optional>
+#include <span>
+
+#include "control/admin_request.h"
+#include "control/cluster_methods.h"
+#include "control/membership/member_context.h"
+#include "control/metadata/cluster_record.h"
+
+namespace trafmat {
+
+// Commits placement changes to etcd and delivers them to every node's PlacementCache. The writer
+// pushes a new version down a tree of nodes; a slow poll of etcd covers a writer that fails first.
+// Use it on the context's executor.
+class PlacementReplicator {
+ public:
+  // Edits a copy of the newest placement. It is called again after each conflict.
+  using Change = std::function<Status(Placement&)>;
+
+  static constexpr int kDefaultAttemptCount = 8;
+
+  explicit PlacementReplicator(const MemberContext& context);
+
+  // Starts polling. `on_poll` receives whether etcd answered.
+  void start(std::function<void(bool)> on_poll);
+
+  // Applies `change` and assign_roles() by compare-and-swap, unless they alter nothing. Returns
+  // kUnavailable after `max_attempt_count` conflicts. See prepare_admin_change for `request`.
+  Task<Status> commit_change(Change change, int max_attempt_count = kDefaultAttemptCount,
+                             std::optional<AdminRequest> request = std::nullopt);
+
+  // Installs the placement that etcd holds now.
+  Task<Status> refresh_placement();
+
+  // Installs a placement that a peer sent.
+  Status accept_placement(const wire::ClusterPlacement& message);
+
+  // Thread-safe.
+  [[nodiscard]] bool is_etcd_reachable() const { return is_etcd_reachable_.load(); }
+
+  // Makes every later commit fail with kUnavailable. Thread-safe.
+  void stop_commits() { is_stopped_ = true; }
+
+ private:
+  Task<Result<bool>> try_commit_change(const Change* change, std::optional<AdminRequest> request);
+  void push_placement(wire::ClusterPlacement placement, std::span<const NodeId> receivers);
+  Task<RpcResult<wire::PlacementPushResponse>> handle_push(wire::PlacementPushRequest request);
+  Task<Result<ClusterRecord>> load_record();
+  Task<> poll_etcd(std::function<void(bool)> on_poll);
+
+  const MemberContext& context_;
+  prometheus::Counter& commit_count_;
+  prometheus::Counter& conflict_count_;
+  absl::InsecureBitGen random_;
+  std::atomic<bool> is_etcd_reachable_ = true;
+  std::atomic<bool> is_stopped_ = false;
+};
+
+}  // namespace trafmat

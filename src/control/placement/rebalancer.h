@@ -1,0 +1,103 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "common/future.h"
+#include "common/worker_pool.h"
+#include "control/load/load_controller.h"
+#include "control/load/overload_detector.h"
+#include "control/membership/member_context.h"
+#include "control/membership/peer_monitor.h"
+#include "control/placement/placement_replicator.h"
+#include "rpc/stream.h"
+
+namespace trafmat {
+
+// Reports this node's load and prepared tiles. On the publisher's node, it also drives an
+// OverloadDetector and a LoadController, and completes planned moves once their receivers are
+// prepared. Thread-safe.
+class Rebalancer {
+ public:
+  Rebalancer(const MemberContext& context, PlacementReplicator& replicator,
+             const PeerMonitor& monitor, WorkerPool& workers);
+
+  void start();
+
+  // As in ClusterView.
+  void record_feed_bytes(FeedId feed, std::size_t byte_count);
+  void record_delivery_start(NodeId owner);
+  void record_delivery_end(NodeId owner);
+  void record_part_delay(NodeId owner, double seconds);
+  void set_recovering(bool is_recovering) { is_recovering_ = is_recovering; }
+  void set_disk_delay(Duration delay) { disk_delay_ = delay; }
+  void set_disk_writable(bool is_writable) { has_writable_disk_ = is_writable; }
+  void record_spill_failure() { has_failed_spill_ = true; }
+  void set_prepared_tiles(const TileSet& tiles);
+
+ private:
+  // The requests to one tile owner since measurement_time_.
+  struct Deliveries {
+    Duration total_time{};
+    std::int64_t count = 0;
+    std::optional<TimePoint> start_time;  // Of the one in flight.
+    double part_delay_seconds = 0;        // Of all frames.
+    std::int64_t frame_count = 0;
+  };
+
+  struct Poll {
+    TimePoint start_time;
+    Future<RpcResult<wire::NodeLoadResponse>> response;
+  };
+
+  Task<RpcResult<wire::NodeLoadResponse>> measure_load();
+  Task<RpcResult<wire::PreparedTilesResponse>> get_prepared_tiles();
+
+  Task<> measure_stalls();
+  Task<> run_coordinator();
+  // Waits for one sample interval, then completes the planned moves or follows the load. Returns
+  // early if `placement` is replaced.
+  Task<Status> run_interval(PlacementPtr placement, TimePoint preparation_deadline);
+  // Returns false at `deadline`, or if `placement` is replaced.
+  Task<bool> wait_for_receivers(PlacementPtr placement, TimePoint deadline);
+  Task<bool> check_prepared(NodeId receiver, TileSet tiles);
+  Task<Result<LoadSample>> collect_sample(PlacementPtr placement);
+  [[nodiscard]] DeliveryTimes get_heartbeat_delays() const;
+  void follow_load(LoadSample sample, Placement& placement);
+  // Does nothing if the version from which `edited` was copied has been replaced.
+  Task<Status> commit_placement(Placement edited);
+
+  const MemberContext& context_;
+  PlacementReplicator& replicator_;
+  const PeerMonitor& monitor_;
+  WorkerPool& workers_;
+  prometheus::Gauge& utilization_;
+  std::atomic<bool> is_recovering_ = false;
+  std::atomic<Duration> disk_delay_ = Duration::zero();
+  std::atomic<bool> has_writable_disk_ = false;
+  std::atomic<bool> has_failed_spill_ = false;  // Since measurement_time_.
+  OverloadDetector overloads_;
+  LoadController controller_;
+  std::map<NodeId, Poll> polls_;         // Those whose responses no sample has used.
+  std::vector<LoadSample> samples_;      // Of the current balance interval.
+  DeliveryTimes latest_delivery_times_;  // Of each pair of nodes that are up.
+  std::map<NodeId, wire::NodeLoadResponse> latest_loads_;  // Of each node that is up.
+  TimePoint measurement_time_ = Clock::now();
+  Duration stall_time_{};  // For how long every timer of measure_stalls has been late.
+  // Of the workers, at measurement_time_.
+  Duration busy_time_{};
+  Duration cpu_time_{};
+  Stream::ByteCounts byte_counts_;  // At measurement_time_.
+
+  std::mutex mutex_;                          // Guards the following members.
+  std::map<FeedId, std::size_t> feed_bytes_;  // Since measurement_time_.
+  std::map<NodeId, Deliveries> deliveries_;
+  TileSet prepared_tiles_ = get_all_tiles();
+};
+
+}  // namespace trafmat

@@ -1,0 +1,186 @@
+#include "control/placement/tile_assignment.h"
+
+#include <algorithm>
+#include <cmath>
+#include <iterator>
+#include <map>
+#include <utility>
+
+#include "control/placement/role_candidates.h"
+
+namespace trafmat {
+namespace {
+
+// Every node that gets tiles asks for its own part of each of their layers, which costs a message
+// and a pass over that layer. So in a large cluster, one node's share moves between this many
+// others, and shares are inexact by as much as that adds (journal/tile-moves.md).
+constexpr std::size_t kPartnerCount = 10;
+constexpr double kShareTolerance = 1.0 / kPartnerCount;
+
+using Tiles = std::vector<std::uint32_t>;
+
+struct Owner {
+  NodeId id = 0;
+  std::uint64_t capacity = 1;
+  std::uint32_t load_percent = 100;
+  Tiles tiles;
+};
+
+using Group = std::vector<Owner*>;
+
+// Orders owners by their tiles per capacity after receiving `added_count` tiles.
+auto compare_load(std::size_t added_count) {
+  return [added_count](const Owner* left, const Owner* right) {
+    return (left->tiles.size() + added_count) * right->capacity <
+           (right->tiles.size() + added_count) * left->capacity;
+  };
+}
+
+// Returns the owners that are too far from their share, the least busy others as receivers of their
+// excess and of `unassigned_count` tiles, and the busiest others as donors.
+Group select_affected_owners(std::vector<Owner>& owners, std::size_t unassigned_count) {
+  double total_capacity = 0;
+  for (const Owner& owner : owners) {
+    total_capacity += static_cast<double>(owner.capacity);
+  }
+  Group group;
+  Group others;
+  auto excess_count = static_cast<double>(unassigned_count);
+  double deficit_count = 0;
+  for (Owner& owner : owners) {
+    const double share = kTileCount * static_cast<double>(owner.capacity) / total_capacity;
+    const double difference = static_cast<double>(owner.tiles.size()) - share;
+    if (std::abs(difference) <= kShareTolerance * share + 1) {
+      others.push_back(&owner);
+    } else {
+      group.push_back(&owner);
+      (difference > 0 ? excess_count : deficit_count) += std::abs(difference);
+    }
+  }
+  std::ranges::sort(others, {}, [](const Owner* owner) {
+    return std::pair(static_cast<double>(owner->tiles.size() * owner->load_percent) /
+                         static_cast<double>(owner->capacity),
+                     owner->id);
+  });
+  const auto count_partners = [&](double tile_count) {
+    return static_cast<std::size_t>(
+        std::ceil(kPartnerCount * tile_count * static_cast<double>(owners.size()) / kTileCount));
+  };
+  for (std::size_t index = 0; index < others.size(); ++index) {
+    if (index < count_partners(excess_count) ||
+        index + count_partners(deficit_count) >= others.size()) {
+      group.push_back(others[index]);
+    }
+  }
+  return group;
+}
+
+// Fills the last `received_counts` slots of each owner with consecutive elements of `tiles`. Every
+// part and manifest lists the runs of its tiles, so these should be few.
+void distribute_tiles(const Tiles& tiles, const std::map<Owner*, std::size_t>& received_counts) {
+  auto next_tile = tiles.begin();
+  for (const auto& [receiver, count] : received_counts) {
+    std::copy_n(next_tile, count, receiver->tiles.end() - static_cast<std::ptrdiff_t>(count));
+    next_tile += static_cast<std::ptrdiff_t>(count);
+  }
+}
+
+// Minimizes the highest load in `group`. Returns whether a tile was assigned or moved.
+bool balance_group(const Group& group, const Tiles& unassigned) {
+  std::map<Owner*, std::size_t> received_counts;
+  for (std::size_t count = 0; count < unassigned.size(); ++count) {
+    Owner* const receiver = std::ranges::min(group, compare_load(1));
+    receiver->tiles.emplace_back();
+    ++received_counts[receiver];
+  }
+  distribute_tiles(unassigned, std::exchange(received_counts, {}));
+  // A donor's tiles are collected first, so that each receiver gets those of only one or two
+  // donors.
+  std::map<Owner*, Tiles> donated_tiles;
+  while (!group.empty()) {
+    Owner& donor = *std::ranges::max(group, compare_load(0));
+    Owner& receiver = *std::ranges::min(group, compare_load(1));
+    if ((receiver.tiles.size() + 1) * donor.capacity >= donor.tiles.size() * receiver.capacity) {
+      break;
+    }
+    donated_tiles[&donor].push_back(donor.tiles.back());
+    donor.tiles.pop_back();
+    receiver.tiles.emplace_back();
+    ++received_counts[&receiver];
+  }
+  Tiles moved_tiles;
+  for (const auto& [donor, tiles] : donated_tiles) {
+    moved_tiles.insert(moved_tiles.end(), tiles.begin(), tiles.end());
+  }
+  distribute_tiles(moved_tiles, received_counts);
+  return !unassigned.empty() || !moved_tiles.empty();
+}
+
+// Returning a displaced tile restores the tile sets with which the nodes built their older layers.
+// An overloaded node returns with a fraction of its share, so most of its tiles would move twice.
+void update_displaced_tiles(Placement& placement) {
+  for (std::uint32_t tile = 0; tile < kTileCount; ++tile) {
+    if (!placement.is_node_up(placement.tile_owners[tile])) {
+      placement.displaced_tiles.try_emplace(tile, placement.tile_owners[tile]);
+    }
+  }
+  std::erase_if(placement.displaced_tiles, [&](const auto& entry) {
+    const NodeInfo* owner = placement.find_node(entry.second);
+    const bool has_returned = placement.is_node_responsive(entry.second);
+    if (has_returned && !owner->is_draining) {
+      placement.planned_tiles[entry.first] = owner->id;
+    }
+    return owner == nullptr || has_returned || owner->is_draining;
+  });
+}
+
+// Adds each tile to its planned owner, or else to its current one. Returns the tiles for which
+// `owners` has neither.
+Tiles collect_tiles(const Placement& placement, std::vector<Owner>& owners) {
+  Tiles unassigned;
+  for (std::uint32_t tile = 0; tile < kTileCount; ++tile) {
+    const auto plan = placement.planned_tiles.find(tile);
+    Owner* owner =
+        plan != placement.planned_tiles.end() ? find_candidate(owners, plan->second) : nullptr;
+    owner = owner != nullptr ? owner : find_candidate(owners, placement.tile_owners[tile]);
+    (owner != nullptr ? owner->tiles : unassigned).push_back(tile);
+  }
+  // A donor gives its last tiles first, so those that are moving anyway come last.
+  for (Owner& owner : owners) {
+    std::ranges::partition(owner.tiles, [&](std::uint32_t tile) {
+      return !placement.displaced_tiles.contains(tile) && !placement.planned_tiles.contains(tile);
+    });
+  }
+  return unassigned;
+}
+
+}  // namespace
+
+void assign_tiles(Placement& placement) {
+  update_displaced_tiles(placement);
+  std::vector<Owner> owners = select_candidates<Owner>(placement, [](const NodeInfo& node) {
+    return std::pair(!node.is_draining, !node.is_overloaded);
+  });
+  Tiles unassigned = collect_tiles(placement, owners);
+  if (owners.size() <= 2 * kPartnerCount) {
+    Group group;
+    std::ranges::transform(owners, std::back_inserter(group), [](Owner& owner) { return &owner; });
+    balance_group(group, unassigned);
+  } else {
+    while (balance_group(select_affected_owners(owners, unassigned.size()), unassigned)) {
+      unassigned.clear();
+    }
+  }
+  placement.planned_tiles.clear();
+  for (const Owner& owner : owners) {
+    for (const std::uint32_t tile : owner.tiles) {
+      if (!placement.is_node_responsive(placement.tile_owners[tile])) {
+        placement.tile_owners[tile] = owner.id;
+      } else if (placement.tile_owners[tile] != owner.id) {
+        placement.planned_tiles[tile] = owner.id;
+      }
+    }
+  }
+}
+
+}  // namespace trafmat

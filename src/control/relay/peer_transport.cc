@@ -1,0 +1,121 @@
+#include "control/relay/peer_transport.h"
+
+#include "common/future.h"
+#include "control/cluster_methods.h"
+#include "control/relay/call_relay.h"
+#include "rpc/host_resolver.h"
+
+namespace trafmat {
+namespace {
+
+constexpr Duration kMaxMonitoredCallDuration = std::chrono::minutes(30);
+
+Error make_down_node_error(NodeId node) {
+  return make_error(ErrorCode::kUnavailable, "node={} is not up", node);
+}
+
+Task<RpcResult<wire::PeerPing>> answer_ping() { co_return wire::PeerPing(); }
+
+Task<Result<RpcPayload>> wait_for_response(Future<Result<RpcPayload>> response,
+                                           std::string method_name, TimePoint deadline) {
+  if (!co_await response.wait_until(deadline)) {
+    co_return make_error(ErrorCode::kTimeout, "{} to the local node: timed out", method_name);
+  }
+  co_return std::move(response.get_value());
+}
+
+}  // namespace
+
+PeerTransport::PeerTransport(Runtime& runtime, NodeId node_id, PlacementCache& placements,
+                             RpcServer& server, RpcClientConfig client_config)
+    : node_id_(node_id),
+      placements_(placements),
+      server_(server),
+      client_(runtime, std::move(client_config)) {
+  server_.register_handler(kPeerPingMethod, [](const auto&) { return answer_ping(); });
+  register_call_relay(*this, server_, runtime.get_next_executor());
+  placements_.subscribe(
+      runtime.get_control_executor(),
+      [this, previous = placements_.get_placement()](PlacementPtr current) mutable {
+        close_obsolete_connections(*previous, *current);
+        // Connections open on first use, which must not wait for a slow name server.
+        for (const NodeInfo& node : current->nodes) {
+          prefetch_address(node.rpc_address);
+        }
+        previous = std::move(current);
+      });
+}
+
+Task<Result<RpcPayload>> PeerTransport::send_request(NodeId node, std::string_view method_name,
+                                                     TrafficClass traffic_class, RpcPayload request,
+                                                     const CallOptions& options) {
+  if (options.relay && options.relay != node && options.relay != node_id_ && node != node_id_) {
+    return send_relayed_request(*this, node, method_name, traffic_class, std::move(request),
+                                options);
+  }
+  const PlacementPtr placement = placements_.get_placement();
+  const NodeInfo* target = placement->find_node(node);
+  const bool requires_up_node =
+      !options.allows_down_node && traffic_class != TrafficClass::kMembership;
+  if (node != node_id_ && target != nullptr && !target->rpc_address.empty() &&
+      (target->is_up || !requires_up_node)) {
+    Task<Result<RpcPayload>> call = client_.send_request(
+        target->rpc_address, method_name, traffic_class, std::move(request), options);
+    // If the node was marked down meanwhile, close_obsolete_connections() may have missed the call.
+    if (requires_up_node && !placements_.get_placement()->is_node_up(node)) {
+      client_.disconnect(target->rpc_address, make_down_node_error(node));
+    }
+    return call;
+  }
+  const Future<Result<RpcPayload>> response;
+  if (node == node_id_) {
+    server_.dispatch_local_request(
+        compute_method_id(method_name), std::move(request),
+        [response](Result<RpcPayload> result) { response.set_value(std::move(result)); });
+  } else {
+    response.set_value(make_down_node_error(node));
+  }
+  return wait_for_response(response, std::string(method_name), Clock::now() + options.timeout);
+}
+
+Task<Result<RpcPayload>> PeerTransport::send_monitored_request(NodeId node,
+                                                               std::string_view method_name,
+                                                               TrafficClass traffic_class,
+                                                               RpcPayload request,
+                                                               CallOptions options) {
+  const Executor executor = co_await asio::this_coro::executor;
+  const Future<Result<RpcPayload>> response =
+      start_task(executor, send_request(node, method_name, traffic_class, std::move(request),
+                                        {.timeout = kMaxMonitoredCallDuration,
+                                         .connection_index = options.connection_index,
+                                         .allows_down_node = options.allows_down_node}));
+  while (!co_await response.wait_for(options.timeout / 2)) {
+    spawn_task(executor, [=, this]() -> Task<> {
+      const Result<RpcPayload> ping =
+          co_await send_request(node, kPeerPingMethod.name, traffic_class, {}, options);
+      if (!ping.ok()) {
+        response.set_value(ping.error());
+      }
+    });
+  }
+  co_return std::move(response.get_value());
+}
+
+void PeerTransport::close_obsolete_connections(const Placement& previous,
+                                               const Placement& current) {
+  // After a partition of this node, new connections recover sooner than retransmitting ones.
+  const bool was_marked_down = previous.is_node_up(node_id_) && !current.is_node_up(node_id_);
+  for (const NodeInfo& node : previous.nodes) {
+    if (node.is_up && (was_marked_down || !current.is_process_up(node.id, node.incarnation))) {
+      client_.disconnect(node.rpc_address,
+                         make_error(ErrorCode::kUnavailable, "node={} was marked down or restarted",
+                                    was_marked_down ? node_id_ : node.id));
+    } else if (!node.is_overloaded && current.is_node_overloaded(node.id)) {
+      // Its queues are long, and the callers' retries go to the nodes that take its roles.
+      client_.disconnect(node.rpc_address,
+                         make_error(ErrorCode::kUnavailable, "node={} is overloaded", node.id));
+    }
+  }
+}
+
+}  // namespace trafmat

@@ -1,1 +1,0 @@
-trafmat_add_library(evaluate trafmat_matrix trafmat_protocol trafmat_cluster trafmat_tile absl::flat_hash_map)

@@ -1,1 +1,0 @@
-trafmat_add_library(explore trafmat_block trafmat_evaluate trafmat_query trafmat_tile PkgConfig::zstd)

@@ -1,0 +1,1 @@
+trafmat_add_library(feed_protocol trafmat_storage)

@@ -1,0 +1,1 @@
+trafmat_add_library(layers trafmat_matrix trafmat_storage)

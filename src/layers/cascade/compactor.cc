@@ -1,0 +1,264 @@
+#include "layers/cascade/compactor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <bit>
+#include <boost/asio/post.hpp>
+#include <utility>
+
+#include "layers/cascade/parallel_layers.h"
+#include "matrix/layer_sum.h"
+
+namespace trafmat {
+namespace {
+
+// Few merges run at once, so that a seal of every feed takes a bounded share of workers and memory.
+constexpr std::uint64_t kMaxConcurrentMerges = 4;
+// A merge of fewer links takes a part of a slot. With many nodes, a merge is so small that it
+// spends most of its time waiting for threads, and whole slots would limit the rate of merges.
+constexpr std::uint64_t kLinksPerMergeSlot = std::uint64_t{1} << 19;
+
+// Flat layers are merged only if their sum has at most this share of their links.
+constexpr double kMaxFlatSumRatio = 0.7;
+// The blocks and allocations of a smaller packed layer would cost most of what packing saves.
+constexpr std::size_t kMinPackedLinkCount = 1024;
+
+// Estimates, from a few key ranges, the links of the sum of `layers` divided by their own links.
+Result<double> estimate_sum_ratio(const std::vector<LayerPtr>& layers) {
+  constexpr std::size_t kRangeCount = 512;
+  constexpr std::size_t kRangeStride = 64;
+  const std::vector<KeyRange> ranges =
+      partition_key_space(layers, count_stored_links(layers) / kRangeCount);
+  std::size_t input_link_count = 1;
+  std::size_t sum_link_count = 0;
+  for (std::size_t index = kRangeStride / 2; index < ranges.size(); index += kRangeStride) {
+    TRAFMAT_ASSIGN(const std::vector<LayerPtr> slices, slice_key_range(layers, ranges[index]));
+    input_link_count += count_stored_links(slices);
+    sum_link_count += sum_layers(slices)->get_link_count();
+  }
+  return static_cast<double>(sum_link_count) / static_cast<double>(input_link_count);
+}
+
+}  // namespace
+
+Compactor::Compactor(ServiceContext& context, const TileConfig& config, Executor executor,
+                     LayerStore& store)
+    : context_(context),
+      executor_(std::move(executor)),
+      store_(store),
+      spills_(config.spill_directory, config.get_min_free_disk_bytes, config.on_spill_failure),
+      merge_slots_(kLinksPerMergeSlot *
+                   std::clamp<std::uint64_t>(context.workers.get_thread_count() / 2, 2,
+                                             kMaxConcurrentMerges)),
+      merged_links_(context.metrics.get_counter("tile_merged_links_total",
+                                                "Input links of cascade merges on this node.")),
+      spill_failures_(context.metrics.get_counter("tile_spill_failures_total",
+                                                  "Layers dropped because they could not spill.")) {
+  context.memory.add_reclaimer([this](std::size_t byte_count) {
+    const std::size_t memory_bytes = store_.get_memory_bytes();
+    start_spills(memory_bytes - std::min(memory_bytes, byte_count));
+  });
+}
+
+Task<LayerPtr> Compactor::pack_lasting_layer(LayerKey key, LayerPtr layer, Priority priority) {
+  const bool is_large_sum = key.range.size() > get_window_size(kSplitLevel) &&
+                            layer->get_link_count() >= kMinPackedLinkCount;
+  if (layer->is_packed() || !(is_large_sum || has_high_cardinality(key, *layer))) {
+    co_return layer;
+  }
+  co_return *co_await sum_in_parallel(context_.workers, priority, {layer}, {.packs_result = true});
+}
+
+LayerPtr Compactor::add_layer(const LayerKey& key, LayerPtr layer) {
+  layer = store_.insert_layer(key, std::move(layer));
+  start_merge(key);
+  start_spills(store_.get_limit_bytes());
+  return layer;
+}
+
+bool Compactor::can_pin_layer(const Layer& layer) {
+  constexpr std::size_t kMaxHeadroomBytes = std::size_t{256} << 20;
+  const std::size_t headroom_bytes =
+      std::min(kMaxHeadroomBytes, context_.memory.get_limit_bytes() / 3);
+  return context_.memory.try_reserve(layer.get_memory_bytes() + headroom_bytes).has_value();
+}
+
+Task<Result<LayerPtr>> Compactor::add_pinned_layer(LayerKey key, LayerPtr layer,
+                                                   Priority priority) {
+  layer = co_await pack_lasting_layer(key, std::move(layer), priority);
+  // A pinned layer stays in memory even after the store spills it, so the budget decides.
+  if (can_pin_layer(*layer)) {
+    co_return add_layer(key, std::move(layer));
+  }
+  co_return choose_pinned_form(co_await spill_layer({key, layer}, priority), layer);
+}
+
+Task<Result<LayerPtr>> Compactor::pin_layer(LayerPtr layer, Priority priority) {
+  if (layer->empty() || can_pin_layer(*layer)) {
+    co_return charge_layer(context_.memory, std::move(layer));
+  }
+  Result<LayerPtr> spilled = co_await write_spill(layer, [] {}, priority);
+  if (spilled.ok()) {
+    spilled = charge_layer(context_.memory, std::move(*spilled));
+  }
+  co_return choose_pinned_form(std::move(spilled), std::move(layer));
+}
+
+Result<LayerPtr> Compactor::choose_pinned_form(Result<LayerPtr> spilled, LayerPtr layer) {
+  if (!spilled.ok() && context_.memory.try_reserve(layer->get_memory_bytes())) {
+    return charge_layer(context_.memory, std::move(layer));
+  }
+  return spilled;
+}
+
+Task<> Compactor::wait_for_merges(const std::vector<LayerKey>& keys, TimePoint deadline) {
+  for (const LayerKey& key : keys) {
+    const auto is_within_key = [&](const LayerKey& merge) {
+      return merge.feed == key.feed && intersect_ranges(merge.range, key.range) == merge.range;
+    };
+    while (std::ranges::any_of(pending_merges_, is_within_key) && Clock::now() < deadline) {
+      co_await merge_finished_.wait_until(deadline);
+    }
+  }
+}
+
+Task<> Compactor::wait_for_spills(TimePoint deadline) {
+  if (is_spilling_) {
+    co_await spills_finished_.wait_until(deadline);
+  }
+}
+
+void Compactor::start_merge(const LayerKey& input_key) {
+  const std::optional<Hierarchy::Merge> merge = store_.plan_merge(input_key);
+  if (!merge) {
+    return;
+  }
+  const LayerKey output_key{input_key.feed, merge->window, input_key.tiles};
+  if (std::ranges::find(pending_merges_, output_key) == pending_merges_.end()) {
+    std::uint64_t link_count = 1;
+    for (const Hierarchy::Segment& input : merge->inputs) {
+      link_count += input.layer->get_link_count();
+    }
+    spawn_task(executor_,
+               run_merge(input_key, pending_merges_.insert(pending_merges_.end(), output_key),
+                         link_count));
+  }
+}
+
+Task<> Compactor::run_merge(LayerKey input_key, std::list<LayerKey>::iterator output_key,
+                            std::uint64_t link_count) {
+  const Status status = co_await merge_slots_.run_task(std::min(link_count, kLinksPerMergeSlot),
+                                                       merge_layers(input_key));
+  if (!status.ok()) {
+    spdlog::debug("feed={} keeps the inputs of a merge: {}", input_key.feed,
+                  status.error().message);
+  }
+  pending_merges_.erase(output_key);
+  merge_finished_.notify_all();
+}
+
+Task<Status> Compactor::merge_layers(LayerKey input_key) {
+  // The plan is repeated because a queued merge must not pin its inputs.
+  std::optional<Hierarchy::Merge> merge = store_.plan_merge(input_key);
+  if (!merge) {
+    co_return Status{};
+  }
+  std::vector<LayerPtr> inputs;
+  for (Hierarchy::Segment& input : merge->inputs) {
+    inputs.push_back(std::move(input.layer));
+  }
+  const LayerKey output_key{input_key.feed, merge->window, input_key.tiles};
+  TRAFMAT_CO_ASSIGN(LayerPtr sum, co_await compute_sum(output_key, std::move(inputs)));
+  add_layer(output_key, std::move(sum));
+  // The DeliveryCache or the log supplies split windows from now on.
+  for (const Hierarchy::Segment& input : merge->inputs) {
+    if (input.range.size() == get_window_size(kSplitLevel)) {
+      store_.erase_layer({input_key.feed, input.range, input_key.tiles});
+    }
+  }
+  co_return Status{};
+}
+
+Task<Result<LayerPtr>> Compactor::compute_sum(LayerKey output_key, std::vector<LayerPtr> inputs) {
+  if (std::ranges::any_of(inputs, is_flat_or_spilled)) {
+    const auto estimate_ratio = [&] { return estimate_sum_ratio(inputs); };
+    TRAFMAT_CO_ASSIGN(const double sum_ratio,
+                      co_await context_.workers.run(Priority::kMerge, estimate_ratio));
+    if (sum_ratio > kMaxFlatSumRatio) {
+      co_return make_error(ErrorCode::kTooLarge, "sum_ratio={:.2f} saves too little", sum_ratio);
+    }
+  }
+  const std::size_t max_sum_bytes = count_stored_links(inputs) * kBytesPerLink;
+  if (max_sum_bytes > context_.memory.get_limit_bytes() / (2 * kMaxConcurrentMerges)) {
+    co_return make_error(ErrorCode::kTooLarge, "max_sum_bytes={} is too large for limit_bytes={}",
+                         max_sum_bytes, context_.memory.get_limit_bytes());
+  }
+  TRAFMAT_CO_ASSIGN(const MemoryReservation reservation,
+                    co_await context_.memory.reserve(max_sum_bytes, Duration::zero()));
+  merged_links_.Increment(static_cast<double>(count_stored_links(inputs)));
+  const SumOptions options{.packs_result = count_stored_links(inputs) >= kMinPackedLinkCount};
+  TRAFMAT_CO_ASSIGN(LayerPtr sum, co_await sum_in_parallel(context_.workers, Priority::kMerge,
+                                                           std::move(inputs), options));
+  co_return co_await pack_lasting_layer(output_key, std::move(sum), Priority::kMerge);
+}
+
+void Compactor::start_spills(std::size_t target_bytes) {
+  if (store_.get_memory_bytes() > target_bytes && !is_spilling_.exchange(true)) {
+    // The caller may hold locks, so the task must not start inline.
+    asio::post(executor_, [=, this] { spawn_task(executor_, spill_largest_layers(target_bytes)); });
+  }
+}
+
+Task<> Compactor::spill_largest_layers(std::size_t target_bytes) {
+  while (store_.get_memory_bytes() > std::min(target_bytes, store_.get_limit_bytes())) {
+    std::optional<KeyedLayer> largest = store_.find_largest_layer(std::not_fn(is_spilled));
+    if (!largest || largest->layer->empty()) {
+      break;
+    }
+    const std::size_t memory_bytes = largest->layer->get_memory_bytes();
+    const Result<LayerPtr> spilled = co_await spill_layer(std::move(*largest), Priority::kMerge);
+    if (spilled.ok() && (*spilled)->get_memory_bytes() >= memory_bytes) {
+      break;
+    }
+  }
+  // What remains cannot shrink by a spill, and must leave room for ingest.
+  while (store_.get_memory_bytes() >
+         std::max(store_.get_limit_bytes(), get_max_index_bytes(context_.memory))) {
+    if (const auto largest = store_.find_largest_layer([](const LayerPtr&) { return true; })) {
+      store_.erase_layer(largest->key);
+      spill_failures_.Increment();
+    }
+  }
+  is_spilling_ = false;
+  spills_finished_.notify_all();
+}
+
+Task<Result<LayerPtr>> Compactor::spill_layer(KeyedLayer input, Priority priority) {
+  const auto drop_layer = [this, key = input.key] { store_.erase_layer(key); };
+  Result<LayerPtr> spilled = co_await write_spill(input.layer, drop_layer, priority);
+  if (spilled.ok()) {
+    co_return store_.insert_layer(input.key, std::move(*spilled));
+  }
+  drop_layer();
+  co_return spilled;
+}
+
+Task<Result<LayerPtr>> Compactor::write_spill(LayerPtr layer, std::function<void()> on_read_error,
+                                              Priority priority) {
+  Result<LayerPtr> spilled = co_await context_.workers.run(
+      priority, [&] { return spills_.spill_layer(*layer, on_read_error); });
+  if (spilled.ok()) {
+    co_return spilled;
+  }
+  spill_failures_.Increment();
+  if (const auto count = static_cast<std::uint64_t>(spill_failures_.Value());
+      std::has_single_bit(count)) {
+    spdlog::warn("dropped a layer that the log must supply again (failure_count={}): {}", count,
+                 spilled.error().message);
+  }
+  co_return make_error(ErrorCode::kDiskFull, "layers exceed the memory limit and cannot spill: {}",
+                       spilled.error().message);
+}
+
+}  // namespace trafmat

@@ -1,0 +1,354 @@
+#include "layers/cascade/layer_loader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <bit>
+#include <chrono>
+#include <iterator>
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "block/codec/layer_codec.h"
+#include "layers/cascade/parallel_layers.h"
+#include "layers/reading/log_scanner.h"
+#include "matrix/tile_split.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::uint64_t kMaxConcurrentSteps = 64;
+// A requested scan cannot be cancelled, so all loads of a node together request only about as many
+// packets as this many nodes scan at once.
+constexpr std::uint64_t kMaxBusyScannerCount = 16;
+// One load reads about its scan capacity at once, and all loads together this many times as much.
+constexpr std::uint64_t kMaxReadingLoadCount = 3;
+constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+constexpr int kMaxAttemptCount = 15;
+
+// All owners request the same scans at about the same time, so one owner's concurrency is that of
+// the whole cluster's rebuild, and must grow with the cluster. More would only make the newest
+// windows share the links with the oldest.
+std::uint64_t get_prefetch_concurrency(const TileSet& owned_tiles) {
+  constexpr std::uint64_t kScansPerOwner = 6;
+  const std::uint64_t owner_count = kTileCount / std::max<std::size_t>(owned_tiles.count(), 1);
+  return std::max(kMaxConcurrentSteps, kScansPerOwner * owner_count);
+}
+
+// While the budget is exceeded, all loads together read only as many partial windows as one.
+std::uint64_t get_read_weight(const LayerKey& key, const MemoryBudget& memory) {
+  return estimate_packet_count(key) * (memory.is_exceeded() ? kMaxReadingLoadCount : 1);
+}
+
+}  // namespace
+
+struct LayerLoader::Load {
+  Priority priority = Priority::kQuery;
+  bool keeps_layers = false;
+  std::uint64_t max_concurrency = kMaxConcurrentSteps;
+  KeyPredicate is_needed = [](const LayerKey&) { return true; };
+  std::vector<LayerPtr> layers;
+  std::size_t index_bytes = 0;            // Of the spilled layers that its steps have added.
+  std::vector<LayerKey> missing_windows;  // The split windows among the scans.
+  std::optional<Error> data_loss;         // Of the last step that a prefetch has skipped.
+
+  // A step restricts its layer to its key or, if the layer is null, decodes a cached delivery or
+  // scans the log.
+  struct FeedSteps {
+    std::vector<KeyedLayer> pending;
+    std::size_t running_count = 0;
+  };
+  std::map<FeedId, FeedSteps> feeds;
+  std::uint64_t step_count = 0;
+  std::uint64_t max_step_packet_count = 1;
+
+  void add_step(KeyedLayer step) {
+    ++step_count;
+    max_step_packet_count = std::max(max_step_packet_count, estimate_packet_count(step.key));
+    feeds[step.key.feed].pending.push_back(std::move(step));
+  }
+
+  // Returns the unfinished feed with the fewest running steps, or null. This spreads the scans over
+  // the replicas, and a feed without a leader delays no other.
+  FeedSteps* choose_feed() {
+    FeedSteps* chosen = nullptr;
+    for (auto& [id, feed] : feeds) {
+      if (!feed.pending.empty() &&
+          (chosen == nullptr || feed.running_count < chosen->running_count)) {
+        chosen = &feed;
+      }
+    }
+    return chosen;
+  }
+};
+
+LayerLoader::LayerLoader(ServiceContext& context, const TileConfig& config, LayerStore& store,
+                         LayerStore& tails, DeliveryCache& deliveries, Compactor& compactor,
+                         HandoffClient& handoffs, PartReader& parts, ScanClient& scans)
+    : context_(context),
+      store_(store),
+      tails_(tails),
+      deliveries_(deliveries),
+      compactor_(compactor),
+      handoffs_(handoffs),
+      parts_(parts),
+      scans_(scans),
+      scan_capacity_(get_scan_capacity(config, context.memory)),
+      requested_packets_(kMaxBusyScannerCount * scan_capacity_),
+      unstored_packets_(kMaxReadingLoadCount * scan_capacity_),
+      unpinned_tail_packets_(kMaxReadingLoadCount * scan_capacity_) {}
+
+Task<Result<std::vector<LayerPtr>>> LayerLoader::load_layers(std::vector<LayerKey> keys,
+                                                             Priority priority,
+                                                             Future<bool> cancellation) {
+  Load load = plan_load(keys, priority);
+  const KeyPredicate is_needed = [&](const LayerKey&) { return !cancellation.is_ready(); };
+  if (co_await handoffs_.copy_layers(std::move(load.missing_windows), is_needed,
+                                     /*is_urgent=*/true)) {
+    load = plan_load(keys, priority);
+  }
+  load.is_needed = is_needed;
+  TRAFMAT_CO_TRY(co_await run_load(load));
+  if (cancellation.is_ready()) {
+    co_return Error{ErrorCode::kUnavailable, "the evaluation was cancelled"};
+  }
+  std::erase_if(load.layers, [](const LayerPtr& layer) { return layer->empty(); });
+  co_return std::move(load.layers);
+}
+
+Task<Status> LayerLoader::prefetch_layers(std::vector<LayerKey> keys, KeyPredicate is_needed) {
+  Load load{.priority = Priority::kBackgroundQuery,
+            .max_concurrency = get_prefetch_concurrency(store_.get_owned_tiles()),
+            .is_needed = std::move(is_needed)};
+  // Queries wait for the open windows, and a fast feed's sealed one may expire before its turn.
+  std::vector<LayerKey> open_keys = keys;
+  for (LayerKey& key : open_keys) {
+    key.range.begin = std::max(key.range.begin, align_to_window(key.range.end, kMaxLevel));
+  }
+  co_await handoffs_.copy_layers(store_.find_gaps(open_keys), load.is_needed);
+  co_await handoffs_.copy_layers(store_.find_gaps(keys), load.is_needed);
+  for (const LayerKey& gap : store_.find_gaps(keys)) {
+    plan_scans(gap, load);
+  }
+  const Status status = co_await run_load(load);
+  if (load.data_loss) {
+    spdlog::info("tile rebuild skipped lost windows: {}", load.data_loss->message);
+  }
+  co_return status;
+}
+
+LayerLoader::Load LayerLoader::plan_load(const std::vector<LayerKey>& keys, Priority priority) {
+  Load load{.priority = priority, .keeps_layers = true};
+  for (const LayerKey& key : keys) {
+    plan_key(key, load);
+  }
+  return load;
+}
+
+void LayerLoader::plan_key(const LayerKey& key, Load& load) {
+  if (key.tiles.none()) {
+    return;
+  }
+  const OffsetRange windows = get_whole_windows(key.range);
+  LayerCover cover = store_.find_cover({key.feed, windows, key.tiles});
+  std::ranges::move(cover.layers, std::back_inserter(load.layers));
+  for (KeyedLayer& superset : cover.supersets) {
+    load.add_step(std::move(superset));
+  }
+  for (const LayerKey& gap : cover.gaps) {
+    plan_gap(gap, load);
+  }
+  plan_scans({key.feed, {key.range.begin, windows.begin}, key.tiles}, load);
+  plan_scans({key.feed, {windows.end, key.range.end}, key.tiles}, load);
+}
+
+void LayerLoader::plan_gap(const LayerKey& gap, Load& load) const {
+  std::vector<LayerKey> uncached_keys;
+  for (std::uint64_t index = gap.range.begin >> kSplitLevel; index < gap.range.end >> kSplitLevel;
+       ++index) {
+    const OffsetRange window = get_window_range(kSplitLevel, index);
+    const TileSet cached_tiles = deliveries_.find_window(gap.feed, window).tiles & gap.tiles;
+    if (cached_tiles.any()) {
+      load.add_step({{gap.feed, window, cached_tiles}, nullptr});
+    }
+    if (cached_tiles != gap.tiles) {
+      append_key(uncached_keys, {gap.feed, window, gap.tiles & ~cached_tiles});
+    }
+  }
+  for (const LayerKey& key : uncached_keys) {
+    load.missing_windows.push_back(key);
+    plan_scans(key, load);
+  }
+}
+
+void LayerLoader::plan_scans(const LayerKey& gap, Load& load) const {
+  const int level =
+      std::clamp(static_cast<int>(std::bit_width(scan_capacity_)) - 1, kSplitLevel, kMaxScanLevel);
+  // Such a step, and the parts that it reads, have as many packets as one of `level`.
+  const std::size_t tile_count = std::max(gap.tiles.count(), store_.get_owned_tiles().count());
+  const int split_level =
+      std::min<int>(level + std::bit_width(kTileCount / tile_count) - 1, kMaxSplitScanLevel);
+  for (OffsetRange remainder = gap.range; !remainder.empty();) {
+    const auto get_prefix = [&](int prefix_level) {
+      return intersect_ranges(remainder,
+                              get_window_range(prefix_level, remainder.begin >> prefix_level));
+    };
+    OffsetRange range = get_prefix(split_level);
+    if (range.size() <= get_window_size(level) || !parts_.is_split(gap.feed, range)) {
+      range = get_prefix(level);
+    }
+    load.add_step({{gap.feed, range, gap.tiles}, nullptr});
+    remainder.begin = range.end;
+  }
+}
+
+Task<Status> LayerLoader::run_load(Load& load) {
+  const std::uint64_t concurrency = std::min(
+      {1 + scan_capacity_ / load.max_step_packet_count, load.max_concurrency, load.step_count});
+  std::vector<Task<Status>> runners;
+  std::generate_n(std::back_inserter(runners), concurrency, [&] { return run_steps(load); });
+  for (const Status& status : co_await gather_results(std::move(runners))) {
+    TRAFMAT_CO_TRY(status);
+  }
+  co_return Status{};
+}
+
+Task<Status> LayerLoader::run_steps(Load& load) {
+  Status status;
+  while (Load::FeedSteps* const feed = load.choose_feed()) {
+    TRAFMAT_CO_TRY(check_not_cancelled());
+    // Newest first: small windows recover soonest, and all owners ask for a range while it is
+    // cached.
+    const KeyedLayer step = std::move(feed->pending.back());
+    feed->pending.pop_back();
+    if (!load.is_needed(step.key)) {
+      continue;
+    }
+    ++feed->running_count;
+    Result<LayerPtr> layer = co_await run_step(step, load);
+    --feed->running_count;
+    if (!load.is_needed(step.key)) {
+      continue;
+    }
+    if (layer.ok() && load.keeps_layers && is_spilled(*layer)) {
+      load.index_bytes += (*layer)->get_memory_bytes();
+      if (load.index_bytes > get_max_index_bytes(context_.memory)) {
+        layer = make_error(ErrorCode::kTooLarge,
+                           "the indexes of the cut's spilled layers exceed max_index_bytes={}; "
+                           "select fewer packets, or raise memory_limit",
+                           get_max_index_bytes(context_.memory));
+      }
+    }
+    if (!layer.ok() && layer.error().code == ErrorCode::kDataLoss && !load.keeps_layers) {
+      load.data_loss = layer.error();
+    } else if (!layer.ok()) {
+      status = layer.error();
+      // A prefetch continues with the other feeds.
+      for (auto& [id, other] : load.feeds) {
+        if (load.keeps_layers || &other == feed) {
+          other.pending.clear();
+        }
+      }
+    } else if (load.keeps_layers) {
+      load.layers.push_back(std::move(*layer));
+    }
+  }
+  co_return status;
+}
+
+// Retries, because a feed is unreadable during a takeover, and another load may abandon the step.
+Task<Result<LayerPtr>> LayerLoader::run_step(const KeyedLayer& step, const Load& load) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    Result<LayerPtr> layer = co_await running_steps_.run_task(step.key, produce_layer(step, load));
+    if (layer.ok() || layer.error().code != ErrorCode::kUnavailable ||
+        attempt_count == kMaxAttemptCount || !load.is_needed(step.key)) {
+      co_return layer;
+    }
+    co_await sleep_for(kRetryDelay);
+  }
+}
+
+Task<Result<LayerPtr>> LayerLoader::produce_layer(KeyedLayer step, const Load& load) {
+  const Priority priority = load.priority;
+  const LayerKey& key = step.key;
+  if (LayerPtr stored = store_.find_layer(key)) {
+    co_return stored;
+  }
+  if (LayerPtr cached = tails_.find_layer(key)) {
+    co_return cached;
+  }
+  LayerPtr layer;
+  if (step.layer) {
+    const SumOptions options{.tiles = key.tiles, .packs_result = step.layer->is_packed()};
+    TRAFMAT_CO_ASSIGN(layer,
+                      co_await sum_in_parallel(context_.workers, priority, {step.layer}, options));
+  } else if (const CachedWindow cached = deliveries_.find_window(key.feed, key.range);
+             is_subset(key.tiles, cached.tiles)) {
+    const auto decode_window = [&]() -> Result<LayerPtr> {
+      TRAFMAT_ASSIGN(const LayerPtr decoded, decode_layer(cached.encoded_layer.span()));
+      return cached.tiles == key.tiles ? decoded : filter_layer(decoded, key.tiles);
+    };
+    if (cached.encoded_layer.size() < kMinWorkerEncodedBytes) {
+      TRAFMAT_CO_ASSIGN(layer, decode_window());
+    } else {
+      TRAFMAT_CO_ASSIGN(layer, co_await context_.workers.run(priority, decode_window));
+    }
+    if (compactor_.can_pin_layer(*layer)) {
+      co_return charge_layer(context_.memory, std::move(layer));
+    }
+  } else if (get_whole_windows(key.range) == key.range) {
+    co_return co_await unstored_packets_.run_task(estimate_packet_count(key),
+                                                  read_and_pin_windows(key, load), priority);
+  } else {
+    co_return co_await unpinned_tail_packets_.run_task(get_read_weight(key, context_.memory),
+                                                       read_and_pin_tail(key, load), priority);
+  }
+  co_return co_await compactor_.add_pinned_layer(key, std::move(layer), priority);
+}
+
+Task<Result<LayerPtr>> LayerLoader::read_and_pin_windows(LayerKey key, const Load& load) {
+  TRAFMAT_CO_ASSIGN(LayerPtr layer, co_await read_layer(key, load));
+  co_return co_await compactor_.add_pinned_layer(key, std::move(layer), load.priority);
+}
+
+Task<Result<LayerPtr>> LayerLoader::read_and_pin_tail(LayerKey key, const Load& load) {
+  TRAFMAT_CO_TRY(check_not_cancelled());
+  TRAFMAT_CO_ASSIGN(LayerPtr layer, co_await read_layer(key, load));
+  // The open windows of all levels end with the same range.
+  if (!key.tiles.all() && compactor_.can_pin_layer(*layer)) {
+    co_return tails_.insert_layer(key, std::move(layer));
+  }
+  co_return co_await compactor_.pin_layer(std::move(layer), load.priority);
+}
+
+Task<Result<LayerPtr>> LayerLoader::read_layer(LayerKey key, const Load& load) {
+  KeyedLayer own = co_await parts_.read_own_tiles(key, load.priority);
+  key.tiles &= ~own.key.tiles;
+  if (key.tiles.none()) {
+    co_return own.layer;
+  }
+  if (own.layer) {
+    own.layer = charge_layer(context_.memory, std::move(own.layer));
+  }
+  Task<Result<LayerPtr>> scan =
+      is_small_scan(key.range)
+          ? scans_.fetch_layer(key, load.priority)
+          : requested_packets_.run_task(std::min(key.range.size(), get_window_size(kMaxScanLevel)),
+                                        fetch_if_needed(key, load), load.priority);
+  TRAFMAT_CO_ASSIGN(const LayerPtr scanned, co_await std::move(scan));
+  if (!own.layer) {
+    co_return scanned;
+  }
+  co_return co_await sum_in_parallel(context_.workers, load.priority, {own.layer, scanned});
+}
+
+Task<Result<LayerPtr>> LayerLoader::fetch_if_needed(LayerKey key, const Load& load) {
+  TRAFMAT_CO_TRY(check_not_cancelled());
+  if (!load.is_needed(key)) {
+    co_return Error{ErrorCode::kUnavailable, "the scan is no longer needed"};
+  }
+  co_return co_await scans_.fetch_layer(key, load.priority);
+}
+
+}  // namespace trafmat

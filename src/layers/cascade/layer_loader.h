@@ -1,0 +1,68 @@
+#pragma once
+
+#include <vector>
+
+#include "common/single_flight.h"
+#include "common/weighted_semaphore.h"
+#include "layers/cascade/compactor.h"
+#include "layers/cascade/layer_store.h"
+#include "layers/delivery/delivery_cache.h"
+#include "layers/moves/handoff_client.h"
+#include "layers/reading/part_reader.h"
+#include "layers/reading/scan_client.h"
+
+namespace trafmat {
+
+// Produces the layers of any keys: from the store or the delivery cache where possible, otherwise
+// from their previous owner, this node's parts or the log, and then stores them. Confined to the
+// executor of `compactor`.
+class LayerLoader {
+ public:
+  LayerLoader(ServiceContext& context, const TileConfig& config, LayerStore& store,
+              LayerStore& tails, DeliveryCache& deliveries, Compactor& compactor,
+              HandoffClient& handoffs, PartReader& parts, ScanClient& scans);
+
+  // Returns non-empty layers whose sum is that of the matrices of `keys`.
+  Task<Result<std::vector<LayerPtr>>> load_layers(std::vector<LayerKey> keys, Priority priority,
+                                                  Future<bool> cancellation);
+
+  // Stores the missing parts of `keys`, which consist of split windows, without pinning them.
+  // Skips a scan unless `is_needed` still holds when its turn comes. A scan that fails with
+  // kDataLoss is no error: its windows stay missing, so each query of them reads the log again.
+  Task<Status> prefetch_layers(std::vector<LayerKey> keys, KeyPredicate is_needed);
+
+ private:
+  struct Load;
+
+  [[nodiscard]] Load plan_load(const std::vector<LayerKey>& keys, Priority priority);
+  void plan_key(const LayerKey& key, Load& load);
+  void plan_gap(const LayerKey& gap, Load& load) const;
+  void plan_scans(const LayerKey& gap, Load& load) const;
+  Task<Status> run_load(Load& load);
+  Task<Status> run_steps(Load& load);
+  Task<Result<LayerPtr>> run_step(const KeyedLayer& step, const Load& load);
+  Task<Result<LayerPtr>> produce_layer(KeyedLayer step, const Load& load);
+  Task<Result<LayerPtr>> read_and_pin_windows(LayerKey key, const Load& load);
+  // For a range that begins or ends inside a window of kSplitLevel.
+  Task<Result<LayerPtr>> read_and_pin_tail(LayerKey key, const Load& load);
+  // Reads what it can from the parts on this node, and has the other tiles scanned.
+  Task<Result<LayerPtr>> read_layer(LayerKey key, const Load& load);
+  Task<Result<LayerPtr>> fetch_if_needed(LayerKey key, const Load& load);
+
+  ServiceContext& context_;
+  LayerStore& store_;
+  LayerStore& tails_;  // Caches the ranges after the last whole window of kSplitLevel.
+  DeliveryCache& deliveries_;
+  Compactor& compactor_;
+  HandoffClient& handoffs_;
+  PartReader& parts_;
+  ScanClient& scans_;
+  const std::uint64_t scan_capacity_;
+
+  SingleFlight<LayerKey, Result<LayerPtr>> running_steps_;
+  WeightedSemaphore requested_packets_;      // Of large scans.
+  WeightedSemaphore unstored_packets_;       // Of the whole windows that are being read.
+  WeightedSemaphore unpinned_tail_packets_;  // Separate, so that tails do not wait for a rebuild.
+};
+
+}  // namespace trafmat

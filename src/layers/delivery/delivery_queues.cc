@@ -1,0 +1,178 @@
+#include "layers/delivery/delivery_queues.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "layers/tile_protocol.h"
+#include "protocol/conversions.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::size_t kMaxRequestFragmentCount = 1024;
+constexpr Duration kRequestTimeout = std::chrono::seconds(5);
+constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+
+// In a cluster of many nodes each fragment is small, so a leader waits for more of them
+// and sends at most about kMaxSmallRequestRate small requests per second.
+constexpr std::size_t kSmallRequestBytes = std::size_t{256} << 10;
+constexpr std::size_t kMaxSmallRequestRate = 500;
+constexpr Duration kMaxCoalescingDelay = std::chrono::milliseconds(200);
+
+// An owner decodes one request of each leader at once, into up to six times its size.
+std::size_t get_max_request_bytes(const MemoryBudget& memory) {
+  return std::clamp(memory.get_limit_bytes() / 256, std::size_t{512} << 10, std::size_t{2} << 20);
+}
+
+Duration get_coalescing_delay(const Placement& placement) {
+  return std::min<Duration>(
+      Duration(std::chrono::seconds(1)) * placement.nodes.size() / kMaxSmallRequestRate,
+      kMaxCoalescingDelay);
+}
+
+}  // namespace
+
+Delivery make_announcement(NodeId node, FeedId feed, OffsetRange range) {
+  Delivery delivery{node};
+  delivery.fragment.set_feed(feed);
+  *delivery.fragment.mutable_range() = to_wire(range);
+  return delivery;
+}
+
+void DeliveryBacklog::add_delivery(FeedId feed, Duration age, std::size_t delivery_bytes,
+                                   OffsetRange range) {
+  Feed& entry = feeds[feed];
+  entry.lag = std::max(entry.lag, age);
+  entry.byte_count += delivery_bytes;
+  entry.range = {entry.range.empty() ? range.begin : std::min(entry.range.begin, range.begin),
+                 std::max(entry.range.end, range.end)};
+  max_lag = std::max(max_lag, age);
+  byte_count += delivery_bytes;
+}
+
+bool DeliveryBacklog::has_credit(FeedId feed, Duration max_feed_lag, std::size_t max_bytes) const {
+  // Otherwise each of many feeds could add a window before it has its share.
+  constexpr std::size_t kMaxExcessFactor = 3;
+  if (byte_count >= kMaxExcessFactor * max_bytes) {
+    return false;
+  }
+  const auto entry = feeds.find(feed);
+  return entry == feeds.end() ||
+         (entry->second.lag < max_feed_lag &&
+          (byte_count < max_bytes || entry->second.byte_count < max_bytes / feeds.size()));
+}
+
+DeliveryQueues::DeliveryQueues(ServiceContext& context, const TileConfig& config, Executor executor,
+                               ClusterView& cluster)
+    : context_(context),
+      config_(config),
+      executor_(std::move(executor)),
+      cluster_(cluster),
+      sent_bytes_(context.metrics.get_counter("tile_sent_bytes_total",
+                                              "Bytes of layers delivered to tile owners.")),
+      dropped_deliveries_(context.metrics.get_counter(
+          "tile_dropped_deliveries_total",
+          "Deliveries that their owner must read from the log instead.")) {}
+
+void DeliveryQueues::enqueue_delivery(Delivery delivery) {
+  const NodeId owner = delivery.node;
+  Queue& queue = queues_[owner];
+  const bool is_idle = queue.deliveries.empty();
+  const bool is_throttled = delivery.commit_time && queue.is_healthy;
+  if (!delivery.encoded_layer.empty()) {
+    delivery.encoded_layer = charge_bytes(context_.memory, delivery.encoded_layer);
+    queue.byte_count += delivery.encoded_layer.size();
+  }
+  queue.deliveries.push_back(std::move(delivery));
+  const std::size_t max_queue_bytes =
+      get_memory_share(context_.memory, config_.delivery_memory_fraction) / queues_.size();
+  if (is_idle) {
+    spawn_task(executor_, drain_queue(owner, queue));
+  } else if (queue.byte_count > max_queue_bytes && !is_throttled) {
+    collapse_queue(queue);
+  }
+}
+
+DeliveryBacklog DeliveryQueues::get_backlog(TimePoint now) const {
+  DeliveryBacklog backlog;
+  for (const auto& [owner, queue] : queues_) {
+    if (!queue.is_healthy) {
+      continue;
+    }
+    for (const Delivery& delivery : queue.deliveries) {
+      if (delivery.commit_time) {
+        backlog.add_delivery(delivery.fragment.feed(), now - *delivery.commit_time,
+                             delivery.encoded_layer.size(), from_wire(delivery.fragment.range()));
+      }
+    }
+  }
+  return backlog;
+}
+
+Task<> DeliveryQueues::drain_queue(NodeId owner, Queue& queue) {
+  while (!queue.deliveries.empty()) {
+    if (queue.byte_count < kSmallRequestBytes) {
+      co_await sleep_for(get_coalescing_delay(*cluster_.get_placement()));
+    }
+    if (const Status status = co_await send_request(owner, queue); !status.ok()) {
+      cluster_.report_unresponsive(owner);
+      collapse_queue(queue);
+      co_await sleep_for(kRetryDelay);
+      // The announcements wait for the owner's return.
+      for (PlacementPtr placement = cluster_.get_placement(); !placement->is_node_up(owner);) {
+        placement = co_await cluster_.wait_for_placement(placement->version);
+      }
+    }
+  }
+}
+
+Task<Status> DeliveryQueues::send_request(NodeId owner, Queue& queue) {
+  wire::TileDeliveryRequest request;
+  request.set_placement_version(cluster_.get_placement()->version);
+  CallOptions options{.timeout = kRequestTimeout, .connection_index = kDeliveryConnectionIndex};
+  std::size_t byte_count = 0;
+  for (const Delivery& delivery : queue.deliveries) {
+    if (byte_count >= get_max_request_bytes(context_.memory) ||
+        queue.in_flight_count == kMaxRequestFragmentCount) {
+      break;
+    }
+    *request.add_fragments() = delivery.fragment;
+    if (delivery.fragment.has_tiles()) {
+      options.attachments.push_back(delivery.encoded_layer);
+      byte_count += delivery.encoded_layer.size();
+    }
+    ++queue.in_flight_count;
+  }
+
+  cluster_.record_delivery_start(owner);
+  const auto response =
+      co_await send_delivery(config_, cluster_, owner, std::move(request), std::move(options));
+  cluster_.record_delivery_end(owner);
+  const std::size_t sent_count = std::exchange(queue.in_flight_count, 0);
+  queue.is_healthy = response.ok() && !response->message.is_rebuilding();
+  if (!response.ok()) {
+    co_return response.error();
+  }
+  queue.deliveries.erase(queue.deliveries.begin(), queue.deliveries.begin() + sent_count);
+  queue.byte_count -= byte_count;
+  sent_bytes_.Increment(static_cast<double>(byte_count));
+  co_return Status{};
+}
+
+void DeliveryQueues::collapse_queue(Queue& queue) {
+  const NodeId owner = queue.deliveries.back().node;
+  std::map<FeedId, std::uint64_t> valid_ends;
+  for (; queue.deliveries.size() > queue.in_flight_count; queue.deliveries.pop_back()) {
+    const Delivery& delivery = queue.deliveries.back();
+    queue.byte_count -= delivery.encoded_layer.size();
+    dropped_deliveries_.Increment(delivery.fragment.has_tiles() ? 1 : 0);
+    std::uint64_t& valid_end = valid_ends[delivery.fragment.feed()];
+    valid_end = std::max(valid_end, delivery.fragment.range().end());
+  }
+  for (const auto& [feed, valid_end] : valid_ends) {
+    queue.deliveries.push_back(make_announcement(owner, feed, {0, valid_end}));
+  }
+}
+
+}  // namespace trafmat

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "common/cut.h"
+#include "control/cluster_view.h"
+#include "layers/delivery/delivery_relay.h"
+#include "layers/tile_config.h"
+
+namespace trafmat {
+
+// One fragment on its way to `node`.
+struct Delivery {
+  NodeId node = 0;
+  wire::TileFragment fragment;
+  SharedBytes encoded_layer;  // If the fragment has tiles.
+  // Set if the feed's leader sends it, which then admits no frames while it is late.
+  std::optional<TimePoint> commit_time;
+};
+
+// Returns a delivery whose fragment has no content.
+[[nodiscard]] Delivery make_announcement(NodeId node, FeedId feed, OffsetRange range);
+
+// Committed packets that have not reached their owners.
+struct DeliveryBacklog {
+  struct Feed {
+    Duration lag{};  // The age of its oldest delivery.
+    std::size_t byte_count = 0;
+    OffsetRange range;  // Contains the ranges of its deliveries.
+  };
+
+  std::map<FeedId, Feed> feeds;
+  Duration max_lag{};
+  std::size_t byte_count = 0;
+
+  void add_delivery(FeedId feed, Duration age, std::size_t delivery_bytes, OffsetRange range = {});
+
+  // When the feeds together exceed `max_bytes`, only those with an equal share of it or more wait.
+  // All wait at three times `max_bytes`.
+  [[nodiscard]] bool has_credit(FeedId feed, Duration max_feed_lag, std::size_t max_bytes) const;
+};
+
+// Sends deliveries to the tile owners, in order, with one coalesced request in flight per owner.
+// The queue of an owner that fails, or overflows while it cannot withhold credit, collapses into
+// announcements. Confined to `executor`.
+class DeliveryQueues {
+ public:
+  DeliveryQueues(ServiceContext& context, const TileConfig& config, Executor executor,
+                 ClusterView& cluster);
+
+  void enqueue_delivery(Delivery delivery);
+
+  // Counts only the owners that may withhold credit.
+  [[nodiscard]] DeliveryBacklog get_backlog(TimePoint now) const;
+
+ private:
+  struct Queue {
+    std::deque<Delivery> deliveries;  // Includes those in flight.
+    std::size_t in_flight_count = 0;
+    std::size_t byte_count = 0;
+    // Its last request succeeded and it was not rebuilding, so it may withhold credit, however
+    // slow it is. An owner that stays late is marked overloaded, which fails its request.
+    bool is_healthy = true;
+  };
+
+  Task<> drain_queue(NodeId owner, Queue& queue);
+  Task<Status> send_request(NodeId owner, Queue& queue);
+  // Replaces the deliveries that are not in flight with one announcement per feed.
+  void collapse_queue(Queue& queue);
+
+  ServiceContext& context_;
+  const TileConfig& config_;
+  const Executor executor_;
+  ClusterView& cluster_;
+
+  std::map<NodeId, Queue> queues_;
+
+  prometheus::Counter& sent_bytes_;
+  prometheus::Counter& dropped_deliveries_;
+};
+
+}  // namespace trafmat

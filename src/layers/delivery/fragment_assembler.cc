@@ -1,0 +1,148 @@
+#include "layers/delivery/fragment_assembler.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace trafmat {
+namespace {
+
+using FragmentsByRange = std::map<OffsetRange, std::vector<Fragment>>;
+
+// Calls `visit` with the fragments of each of the consecutive ranges that begin at window.begin.
+// Returns whether they reach window.end.
+template <typename Visitor>
+bool visit_ranges(const FragmentsByRange& fragments, OffsetRange window, Visitor visit) {
+  for (const auto& [range, range_fragments] : fragments) {
+    if (range.begin == window.begin) {
+      visit(range_fragments);
+      window.begin = range.end;
+    }
+  }
+  return window.empty();
+}
+
+TileSet find_covered_tiles(const FragmentsByRange& fragments, OffsetRange window) {
+  TileSet covered_tiles = get_all_tiles();
+  const auto intersect_tiles = [&](const std::vector<Fragment>& range_fragments) {
+    TileSet tiles;
+    for (const Fragment& fragment : range_fragments) {
+      tiles |= fragment.key.tiles;
+    }
+    covered_tiles &= tiles;
+  };
+  return visit_ranges(fragments, window, intersect_tiles) ? covered_tiles : TileSet();
+}
+
+AssembledWindow assemble_window(const FragmentsByRange& fragments, const LayerKey& key) {
+  AssembledWindow window{key};
+  visit_ranges(fragments, key.range, [&](const std::vector<Fragment>& range_fragments) {
+    TileSet missing_tiles = key.tiles;
+    for (const Fragment& fragment : range_fragments) {
+      if (const TileSet tiles = fragment.key.tiles & missing_tiles; tiles.any()) {
+        window.terms.push_back({fragment, tiles});
+        missing_tiles &= ~tiles;
+      }
+    }
+  });
+  return window;
+}
+
+}  // namespace
+
+void FragmentAssembler::set_tiles(const TileSet& owned_tiles, const TileSet& planned_tiles) {
+  owned_tiles_ = owned_tiles;
+  planned_tiles_ = planned_tiles;
+  for (auto& [id, feed] : feeds_) {
+    for (auto& [index, window] : feed.windows) {
+      window.has_changed = true;
+    }
+  }
+}
+
+void FragmentAssembler::add_fragment(Fragment fragment) {
+  Feed& feed = feeds_[fragment.key.feed];
+  const OffsetRange range = fragment.key.range;
+  feed.valid_end = std::max(feed.valid_end, range.end);
+  Window& window = feed.windows[range.begin >> kSplitLevel];
+  if (window.is_dropped) {
+    fragment = {fragment.key};
+  } else if (fragment.reservation) {
+    window.memory_bytes += fragment.reservation->size();
+    memory_bytes_ += fragment.reservation->size();
+  }
+  window.fragments[range].push_back(std::move(fragment));
+  window.has_changed = true;
+}
+
+void FragmentAssembler::abandon_before(FeedId id, std::uint64_t valid_end) {
+  Feed& feed = feeds_[id];
+  feed.valid_end = std::max(feed.valid_end, valid_end);
+  feed.abandoned_end = std::max(feed.abandoned_end, valid_end);
+  feed.has_announcement = true;
+}
+
+FragmentAssembler::Output FragmentAssembler::take_output(TimePoint now) {
+  Output output;
+  for (auto& [id, feed] : feeds_) {
+    const std::uint64_t sealed_count = feed.valid_end >> kSplitLevel;
+    for (auto entry = feed.windows.begin();
+         entry != feed.windows.end() && entry->first < sealed_count;) {
+      auto& [index, window] = *entry;
+      const OffsetRange range = get_window_range(kSplitLevel, index);
+      window.deadline = window.deadline.value_or(now + timeout_);
+      const bool is_final = range.begin < feed.abandoned_end || now >= *window.deadline;
+      const bool is_finished = (std::exchange(window.has_changed, false) || is_final) &&
+                               update_window(id, range, is_final, window, output);
+      memory_bytes_ -= is_finished ? window.memory_bytes : 0;
+      entry = is_finished ? feed.windows.erase(entry) : std::next(entry);
+    }
+    if (std::exchange(feed.has_announcement, false)) {
+      const std::uint64_t end = align_to_window(feed.abandoned_end, kSplitLevel);
+      output.progress.push_back({id, {end, end}});
+    }
+  }
+  return output;
+}
+
+void FragmentAssembler::drop_largest_windows(std::size_t max_bytes) {
+  if (memory_bytes_ <= max_bytes) {
+    return;
+  }
+  std::vector<Window*> windows;
+  for (auto& [id, feed] : feeds_) {
+    for (auto& [index, window] : feed.windows) {
+      windows.push_back(&window);
+    }
+  }
+  std::ranges::sort(windows, {}, &Window::memory_bytes);
+  for (; memory_bytes_ > max_bytes; windows.pop_back()) {
+    Window& window = *windows.back();
+    memory_bytes_ -= std::exchange(window.memory_bytes, 0);
+    window.is_dropped = true;
+    for (auto& [range, fragments] : window.fragments) {
+      for (Fragment& fragment : fragments) {
+        fragment = {fragment.key};
+      }
+    }
+  }
+}
+
+bool FragmentAssembler::update_window(FeedId feed, OffsetRange range, bool is_final, Window& window,
+                                      Output& output) const {
+  const TileSet covered_tiles = find_covered_tiles(window.fragments, range);
+  for (const TileSet& expected_tiles : {owned_tiles_, planned_tiles_}) {
+    const TileSet missing_tiles = expected_tiles & ~window.returned_tiles;
+    const TileSet tiles = missing_tiles & covered_tiles;
+    if (tiles.any() && (is_final || tiles == missing_tiles)) {
+      output.windows.push_back(assemble_window(window.fragments, {feed, range, tiles}));
+      window.returned_tiles |= tiles;
+    }
+  }
+  const bool is_complete = is_subset(owned_tiles_, window.returned_tiles);
+  if ((is_complete || is_final) && !std::exchange(window.is_reported, true)) {
+    output.progress.push_back({feed, {is_complete ? range.begin : range.end, range.end}});
+  }
+  return is_final || (is_complete && is_subset(planned_tiles_, window.returned_tiles));
+}
+
+}  // namespace trafmat

@@ -1,0 +1,122 @@
+#include "layers/reading/scan_client.h"
+
+#include <algorithm>
+#include <span>
+
+#include "layers/cascade/parallel_layers.h"
+#include "layers/tile_config.h"
+#include "layers/tile_protocol.h"
+#include "matrix/tile_split.h"
+#include "protocol/conversions.h"
+
+namespace trafmat {
+namespace {
+
+// One node scans a whole window of this level. Two nodes read each frame that spans a boundary.
+constexpr int kStripeLevel = 25;
+// The size of a decoded layer, relative to its encoding.
+constexpr std::size_t kDecodedSizeFactor = 3;
+
+// Any node can gather parts, so the scans of a feed spread over all owners, as their tiles do.
+std::vector<NodeId> choose_part_scanners(const Placement& placement, const LayerKey& key) {
+  constexpr std::size_t kAttemptCount = 3;
+  const auto stripe = static_cast<std::uint32_t>(key.range.begin >> kStripeLevel);
+  std::vector<NodeId> nodes;
+  for (std::uint32_t attempt = 0; attempt < kAttemptCount && placement.is_formed(); ++attempt) {
+    const LinkKey hash_input = make_link_key(stripe, (attempt * kMaxFeedCount) + key.feed);
+    nodes.push_back(placement.tile_owners[get_tile(hash_input)]);
+  }
+  return nodes;
+}
+
+}  // namespace
+
+Task<Result<LayerPtr>> ScanClient::fetch_layer(LayerKey key, Priority priority) {
+  const LayerKey shared_key = get_shared_key(key);
+  std::vector<NodeId> nodes;
+  if (parts_.is_split(key.feed, key.range)) {
+    nodes = choose_part_scanners(*cluster_.get_placement(), key);
+  } else {
+    TRAFMAT_CO_ASSIGN(nodes, co_await find_scanners(key, is_rebuild(key, shared_key.tiles)));
+  }
+  Result<LayerPtr> layer =
+      make_error(ErrorCode::kUnavailable, "no node with frames of feed={} is up", key.feed);
+  for (const NodeId node : nodes) {
+    // A call to a node that went down during an earlier attempt would wait for its timeout.
+    if (!cluster_.get_placement()->is_node_up(node)) {
+      continue;
+    }
+    layer = co_await request_scan(node, key, shared_key.tiles, priority);
+    if (layer.ok() || !is_retryable(layer.error().code)) {
+      break;
+    }
+  }
+  co_return layer;
+}
+
+LayerKey ScanClient::get_shared_key(const LayerKey& key) const {
+  // Every owner scans the parts of split windows, but only new owners lack whole ones.
+  if (get_whole_windows(key.range) != key.range) {
+    return {key.feed, key.range, get_all_tiles()};
+  }
+  return {key.feed, key.range, moves_.find_moved_superset(key.tiles, Clock::now())};
+}
+
+// All owners must get the same result for a large scan, although their shared tiles may differ.
+bool ScanClient::is_rebuild(const LayerKey& key, const TileSet& shared_tiles) const {
+  return is_small_scan(key.range) ? !shared_tiles.all() : store_.is_required(key);
+}
+
+Task<Result<std::vector<NodeId>>> ScanClient::find_scanners(const LayerKey& key,
+                                                            bool prefers_leader) {
+  const auto& [feed, range, tiles] = key;
+  std::vector<NodeId> nodes;
+  // A part of a split window is usually recent, so the leader has its frames in memory.
+  if (range.size() >= get_window_size(kSplitLevel)) {
+    TRAFMAT_CO_ASSIGN(const std::vector<RangeLocation> locations,
+                      co_await log_.locate_range(feed, range));
+    nodes = std::ranges::max_element(locations, {}, [](const RangeLocation& location) {
+              return location.valid.size();
+            })->nodes;
+  }
+  const PlacementPtr placement = cluster_.get_placement();
+  const NodeId leader = placement->get_log_leader(feed);
+  const bool can_leader_scan = std::erase(nodes, leader) > 0;
+  // The leader comes last, because it already sends every frame of the feed three times. A rebuild
+  // is the exception: its responses are small, leaders are spread evenly, and they cache frames.
+  nodes.insert(can_leader_scan && prefers_leader ? nodes.begin() : nodes.end(), leader);
+  // The scans of a large window use the disks and processors of all its replicas.
+  if (nodes.front() != leader && !is_small_scan(range)) {
+    const std::span replicas = std::span(nodes).first(nodes.size() - (can_leader_scan ? 0 : 1));
+    const std::uint64_t stripe = range.begin >> kStripeLevel;
+    std::ranges::rotate(replicas, replicas.subspan(stripe % replicas.size()).begin());
+  }
+  std::ranges::rotate(nodes, std::ranges::find_if_not(nodes, [&](NodeId node) {
+                        return placement->is_node_overloaded(node);
+                      }));
+  co_return nodes;
+}
+
+Task<Result<LayerPtr>> ScanClient::request_scan(NodeId node, const LayerKey& key,
+                                                const TileSet& shared_tiles, Priority priority) {
+  wire::TileScanRequest request;
+  request.set_feed(key.feed);
+  *request.mutable_range() = to_wire(key.range);
+  request.set_tiles(encode_tile_set(key.tiles));
+  request.set_is_background(priority == Priority::kBackgroundQuery);
+  if (!shared_tiles.all()) {
+    request.set_shared_tiles(encode_tile_set(shared_tiles));
+  }
+  const CallOptions options{.timeout = config_.scanner_silence_timeout,
+                            .connection_index = kScanConnectionIndex};
+  TRAFMAT_CO_ASSIGN(auto response, co_await cluster_.call_while_responsive(node, kTileScanMethod,
+                                                                           request, options));
+  const MemoryReservation reservation = co_await memory_.reserve_for_job(
+      kDecodedSizeFactor * RpcPayload{.attachments = response.attachments}.get_byte_count());
+  TRAFMAT_CO_ASSIGN(
+      const std::vector<LayerPtr> parts,
+      co_await decode_in_parallel(workers_, priority, std::move(response.attachments)));
+  co_return concatenate_layers(parts);
+}
+
+}  // namespace trafmat

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <vector>
+
+#include "common/clock.h"
+#include "common/memory_budget.h"
+#include "control/relay/relay_groups.h"
+
+namespace trafmat {
+
+// A feed leader splits windows of this level among the tile owners. Part of the wire protocol.
+inline constexpr int kSplitLevel = 20;
+
+struct TileConfig {
+  // Holds unnamed spill files. Created on first use. If empty, layers that do not fit are dropped.
+  std::filesystem::path spill_directory;
+  // The next two are as in SpillDirectory.
+  std::function<std::uint64_t()> get_min_free_disk_bytes;
+  std::function<void()> on_spill_failure;
+
+  // The levels above kSplitLevel at which an owner sums its layers, in increasing order.
+  // journal/cascade-levels.md compares the alternatives.
+  std::vector<int> cascade_levels = {22, 25};
+
+  // Upper bounds, as shares of the memory budget. Caches yield when the whole budget is used.
+  double layer_memory_fraction = 0.6;
+  // For layers that save little: see LayerStore::trim_cache() and journal/cache-eviction.md.
+  double redundant_layer_fraction = 0.05;
+  double delivery_cache_fraction = 0.2;
+  double scan_memory_fraction = 0.2;  // For scans of the log.
+  double scan_cache_fraction = 0.04;
+  double delivery_memory_fraction = 0.05;  // For windows on their way to the owners.
+
+  // For open windows of kSplitLevel. A leader delivers the excess early, and an owner drops it.
+  double open_frame_fraction = 0.08;
+  double open_fragment_fraction = 0.15;
+  // For this long after tiles move, the previous owners keep their layers of the required windows.
+  Duration previous_owner_timeout = std::chrono::seconds(24);
+
+  // In a larger cluster, a delivery passes through a relay unless it has more than these bytes for
+  // each node. Sending more bytes twice would cost more than the writes and connections it saves.
+  std::size_t max_direct_node_count = kMaxDirectNodeCount;
+  std::size_t relayed_bytes_per_node = 128;
+
+  // A feed has no credit while a committed window has waited this long for an owner that has not
+  // failed.
+  Duration max_delivery_lag = std::chrono::seconds(1);
+  // An owner reads the log if a committed window does not arrive within this time.
+  Duration delivery_wait_timeout = std::chrono::milliseconds(1500);
+  // The log supplies a moved layer after this long, if a query waits or the donor is overloaded.
+  Duration urgent_handoff_timeout = std::chrono::seconds(3);
+  // A rebuild runs as background work for this long, and then as a query that all analysts await.
+  Duration background_rebuild_timeout = std::chrono::seconds(5);
+  // A scan may take any time, but its node must answer pings within this time.
+  Duration scanner_silence_timeout = std::chrono::seconds(8);
+  // acquire_layers waits this long for pending merges, whose results are cheaper to evaluate.
+  Duration merge_wait_timeout = std::chrono::milliseconds(300);
+};
+
+[[nodiscard]] inline std::size_t get_memory_share(const MemoryBudget& budget, double fraction) {
+  return static_cast<std::size_t>(fraction * static_cast<double>(budget.get_limit_bytes()));
+}
+
+}  // namespace trafmat

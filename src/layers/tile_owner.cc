@@ -1,0 +1,359 @@
+#include "layers/tile_owner.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+#include <chrono>
+#include <utility>
+
+#include "common/tile_runs.h"
+#include "layers/cascade/parallel_layers.h"
+#include "matrix/layer_sum.h"
+#include "matrix/tile_split.h"
+#include "protocol/conversions.h"
+
+namespace trafmat {
+namespace {
+
+// A delivery waits this long for its placement and for spills, which alone never ends the credit.
+constexpr Duration kMaxResponseDelay = std::chrono::milliseconds(250);
+// It waits this long before it is decoded while the node is close to memory_limit.
+constexpr Duration kMaxMemoryDelay = std::chrono::milliseconds(500);
+constexpr Duration kMemoryPollInterval = std::chrono::milliseconds(10);
+// It waits this long for dropped windows, so that ingest cannot outpace their reloads.
+constexpr Duration kMaxReloadDelay = std::chrono::seconds(2);
+constexpr std::size_t kMaxPendingReloadCount = 4;
+// Before a rebuild pass, so that announcements of one failure share it. Doubles after a failure.
+constexpr Duration kMinRebuildDelay = std::chrono::milliseconds(20);
+constexpr Duration kMaxRebuildDelay = std::chrono::seconds(1);
+
+Status validate_delivery(const RpcRequest<wire::TileDeliveryRequest>& request) {
+  std::size_t layer_count = 0;
+  for (const wire::TileFragment& fragment : request.message.fragments()) {
+    const OffsetRange range = from_wire(fragment.range());
+    if (fragment.feed() >= kMaxFeedCount || range.begin >= range.end ||
+        (fragment.has_tiles() && range.begin >> kSplitLevel != (range.end - 1) >> kSplitLevel)) {
+      return make_error(ErrorCode::kInvalidArgument, "range [{}, {}) of feed={} is no fragment",
+                        range.begin, range.end, fragment.feed());
+    }
+    layer_count += fragment.has_tiles() ? 1 : 0;
+  }
+  if (layer_count != request.attachments.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "delivery has attachment_count={}, expected {}",
+                      request.attachments.size(), layer_count);
+  }
+  return {};
+}
+
+Fragment make_fragment(MemoryBudget& budget, const LayerKey& key, LayerPtr layer,
+                       SharedBytes encoded_layer = {}) {
+  const std::size_t byte_count = layer->get_memory_bytes() + encoded_layer.size();
+  return {key, std::move(layer), std::move(encoded_layer),
+          std::make_shared<const MemoryReservation>(budget.force_reserve(byte_count))};
+}
+
+bool is_dropped(const AssembledWindow& window) { return !window.terms.front().fragment.layer; }
+
+bool is_single_fragment(const AssembledWindow& window) {
+  return window.terms.size() == 1 && window.terms.front().fragment.key == window.key;
+}
+
+LayerPtr sum_terms(const AssembledWindow& window) {
+  std::vector<LayerPtr> layers;
+  layers.reserve(window.terms.size());
+  for (const auto& [fragment, tiles] : window.terms) {
+    layers.push_back(tiles == fragment.key.tiles ? fragment.layer
+                                                 : filter_layer(fragment.layer, tiles));
+  }
+  return sum_layers(layers);
+}
+
+Task<> raise_priority_after(Duration delay, WorkContextPtr context) {
+  co_await sleep_for(delay);
+  context->merge_attributes({.priority = Priority::kQuery});
+}
+
+}  // namespace
+
+TileOwner::TileOwner(ServiceContext& context, const TileConfig& config, Executor executor,
+                     ClusterView& cluster, LayerStore& store, DeliveryCache& deliveries,
+                     Compactor& compactor, LayerLoader& loader, PartReceiver& parts,
+                     Distributor& distributor)
+    : context_(context),
+      config_(config),
+      executor_(std::move(executor)),
+      cluster_(cluster),
+      store_(store),
+      deliveries_(deliveries),
+      compactor_(compactor),
+      loader_(loader),
+      parts_(parts),
+      distributor_(distributor),
+      received_links_(context.metrics.get_counter(
+          "tile_received_links_total", "Links in the windows that this node assembled.")),
+      reloaded_windows_(context.metrics.get_counter(
+          "tile_reloaded_windows_total",
+          "Windows read from the log because their fragments did not fit in memory.")) {
+  context.memory.add_reclaimer([this](std::size_t byte_count) { reclaim_fragments(byte_count); });
+  cluster.get_rpc_server().register_handler(kTileDeliveryMethod, executor_,
+                                            [this](RpcRequest<wire::TileDeliveryRequest> request) {
+                                              return handle_delivery(std::move(request));
+                                            });
+}
+
+Task<Result<std::vector<LayerPtr>>> TileOwner::acquire_layers(Cut cut, TileSet tiles,
+                                                              Priority priority,
+                                                              Future<bool> cancellation) {
+  const TimePoint deadline = Clock::now() + config_.delivery_wait_timeout;
+  std::vector<LayerKey> keys;
+  for (const auto& [feed, range] : cut) {
+    if (feed >= kMaxFeedCount || range.begin > range.end) {
+      co_return make_error(ErrorCode::kInvalidArgument, "range [{}, {}) of feed={} is invalid",
+                           range.begin, range.end, feed);
+    }
+    keys.push_back({feed, range, tiles});
+    while (is_delivery_pending(keys.back()) && Clock::now() < deadline) {
+      co_await delivery_received_.wait_until(deadline);
+    }
+  }
+  co_await compactor_.wait_for_merges(keys, Clock::now() + config_.merge_wait_timeout);
+  // An evaluation keeps its layers in memory, also while it waits for a stalled peer.
+  if (context_.memory.is_exceeded()) {
+    co_await compactor_.wait_for_spills(Clock::now() + config_.merge_wait_timeout);
+  }
+  co_return co_await loader_.load_layers(std::move(keys), priority, std::move(cancellation));
+}
+
+Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
+    RpcRequest<wire::TileDeliveryRequest> request) {
+  const TimePoint start_time = Clock::now();
+  const TimePoint response_deadline = start_time + kMaxResponseDelay;
+  TRAFMAT_CO_TRY(validate_delivery(request));
+  // With an older placement, this node would forward tiles to owners that have failed.
+  while (placement_version_ < request.message.placement_version() &&
+         co_await placement_applied_.wait_until(response_deadline)) {
+  }
+  while (context_.memory.is_critical() && Clock::now() < start_time + kMaxMemoryDelay) {
+    co_await sleep_for(kMemoryPollInterval);
+  }
+  TRAFMAT_CO_ASSIGN(
+      std::vector<LayerPtr> layers,
+      co_await decode_in_parallel(context_.workers, Priority::kMerge, request.attachments));
+
+  std::size_t index = 0;
+  for (const wire::TileFragment& fragment : request.message.fragments()) {
+    if (fragment.has_tiles()) {
+      TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_runs(fragment.tiles()));
+      assembler_.add_fragment(
+          make_fragment(context_.memory, {fragment.feed(), from_wire(fragment.range()), tiles},
+                        std::move(layers[index]), std::move(request.attachments[index])));
+      ++index;
+    } else if (fragment.has_part()) {
+      co_await add_part(fragment);
+      if (assembler_.get_memory_bytes() > max_fragment_bytes_) {
+        co_await store_assembled_windows();
+      }
+    } else {
+      assembler_.abandon_before(fragment.feed(), fragment.range().end());
+    }
+  }
+  co_await store_assembled_windows();
+
+  // A late response slows the leader while this node is short of memory.
+  co_await compactor_.wait_for_spills(response_deadline);
+  // A rebuilding owner withholds no credit, so this delay would only make it look overloaded.
+  while (reload_count_ > kMaxPendingReloadCount && !is_rebuilding_ &&
+         co_await reload_finished_.wait_until(start_time + kMaxReloadDelay)) {
+  }
+  wire::TileDeliveryResponse response;
+  response.set_is_rebuilding(is_rebuilding_);
+  co_return response;
+}
+
+Task<> TileOwner::add_part(const wire::TileFragment& notice) {
+  const FeedId feed = notice.feed();
+  Result<PartLayers> part = co_await parts_.take_committed_part(
+      {feed, notice.range().begin(), notice.part().attempt(), notice.part().index()});
+  if (!part.ok()) {
+    spdlog::debug("feed={} has a committed part that is unreadable: {}", feed,
+                  part.error().message);
+    assembler_.abandon_before(feed, notice.range().end());
+    co_return;
+  }
+  std::uint64_t window_index = part->valid.begin >> kSplitLevel;
+  for (LayerPtr& layer : part->layers) {
+    const OffsetRange window = get_window_range(kSplitLevel, window_index++);
+    Fragment fragment =
+        make_fragment(context_.memory, {feed, intersect_ranges(part->valid, window), part->tiles},
+                      std::move(layer));
+    if (!is_subset(part->tiles, store_.get_owned_tiles())) {
+      distributor_.forward_layer(fragment.key, fragment.layer);
+    }
+    assembler_.add_fragment(std::move(fragment));
+  }
+}
+
+Task<> TileOwner::store_assembled_windows() {
+  FragmentAssembler::Output output = assembler_.take_output(Clock::now());
+  assembler_.drop_largest_windows(max_fragment_bytes_);
+  for (const AssembledWindow& window : output.windows) {
+    if (is_dropped(window)) {
+      spawn_task(executor_, reload_window(window.key));
+    }
+  }
+  std::erase_if(output.windows, is_dropped);
+
+  std::vector<LayerPtr> sums(output.windows.size());
+  const auto sum_window = [&](std::size_t index) {
+    sums[index] = sum_terms(output.windows[index]);
+  };
+  if (std::ranges::all_of(output.windows, is_single_fragment)) {
+    std::ranges::transform(output.windows, sums.begin(), sum_terms);
+  } else {
+    co_await context_.workers.run_parallel(Priority::kMerge, sums.size(), sum_window);
+  }
+  for (std::size_t index = 0; index < sums.size(); ++index) {
+    AssembledWindow& window = output.windows[index];
+    received_links_.Increment(static_cast<double>(sums[index]->get_link_count()));
+    if (SharedBytes& encoded_layer = window.terms.front().fragment.encoded_layer;
+        is_single_fragment(window) && !encoded_layer.empty() &&
+        is_subset(window.key.tiles, store_.get_owned_tiles())) {
+      deliveries_.insert_window(window.key, std::move(encoded_layer),
+                                has_high_cardinality(window.key, *sums[index]));
+    }
+    compactor_.add_layer(window.key, std::move(sums[index]));
+  }
+  for (const auto& [feed, range] : output.progress) {
+    record_delivery(feed, range);
+  }
+  if (!output.progress.empty()) {
+    delivery_received_.notify_all();
+  }
+}
+
+Task<> TileOwner::reload_window(LayerKey key) {
+  ++reload_count_;
+  const Result<std::vector<LayerPtr>> layers =
+      co_await loader_.load_layers({key}, Priority::kMerge, {});
+  --reload_count_;
+  reload_finished_.notify_all();
+  if (layers.ok()) {
+    reloaded_windows_.Increment();
+    received_links_.Increment(static_cast<double>(count_stored_links(*layers)));
+  } else if (layers.error().code != ErrorCode::kDiskFull) {
+    request_rebuild();
+  }
+}
+
+void TileOwner::reclaim_fragments(std::size_t byte_count) {
+  if (!is_reclaiming_.exchange(true)) {
+    asio::post(executor_, [this, byte_count] {
+      is_reclaiming_ = false;
+      const std::size_t memory_bytes = assembler_.get_memory_bytes();
+      assembler_.drop_largest_windows(memory_bytes - std::min(memory_bytes, byte_count));
+    });
+  }
+}
+
+void TileOwner::record_delivery(FeedId feed, OffsetRange range) {
+  if (range.empty() || range.begin <= delivered_ends_[feed]) {
+    return advance_feed(feed, range);
+  }
+  early_windows_[feed].insert(range.begin);
+  spawn_task(executor_, [this, feed, range]() -> Task<> {
+    co_await sleep_for(config_.delivery_wait_timeout);
+    advance_feed(feed, range);
+  });
+}
+
+void TileOwner::advance_feed(FeedId feed, OffsetRange range) {
+  std::uint64_t& delivered_end = delivered_ends_[feed];
+  if (range.begin > delivered_end) {
+    request_rebuild();
+  }
+  if (range.end > delivered_end) {
+    std::set<std::uint64_t>& early = early_windows_[feed];
+    for (; !early.empty() && *early.begin() <= range.end; early.erase(early.begin())) {
+      range.end = std::max(range.end, *early.begin() + get_window_size(kSplitLevel));
+    }
+    announced_packet_count_ += range.end - std::exchange(delivered_end, range.end);
+    seal_latency_tracker_.record_delivery(feed, range.end, Clock::now());
+  }
+}
+
+void TileOwner::apply_placement(const Placement& placement) {
+  const TileSet tiles = placement.get_owned_tiles(cluster_.get_node_id());
+  if (tiles != store_.get_owned_tiles()) {
+    request_rebuild();  // First, so that the status never shows the new tiles as complete.
+    store_.set_owned_tiles(tiles);
+  }
+  assembler_.set_tiles(tiles, placement.get_planned_tiles(cluster_.get_node_id()));
+  placement_version_ = placement.version;
+  placement_applied_.notify_all();
+}
+
+bool TileOwner::is_delivery_pending(const LayerKey& key) {
+  const OffsetRange windows = get_whole_windows(key.range);
+  return windows.end > delivered_ends_[key.feed] &&
+         is_subset(key.tiles, store_.get_owned_tiles()) &&
+         !store_.find_cover({key.feed, windows, key.tiles}).gaps.empty();
+}
+
+Cut TileOwner::list_required_ranges() const {
+  Cut ranges;
+  for (const auto& [feed, end] : delivered_ends_) {
+    ranges.push_back({feed, {get_newest_window_begin(end, kMaxLevel), end}});
+  }
+  return ranges;
+}
+
+bool TileOwner::is_required(const LayerKey& key) const {
+  return key.range.begin >= get_newest_window_begin(delivered_ends_.at(key.feed), kMaxLevel);
+}
+
+void TileOwner::request_rebuild() {
+  needs_rebuild_ = true;
+  if (!is_rebuilding_.exchange(true)) {
+    // Beside saturating queries, background work gets too little time to end a large rebuild.
+    const WorkContextPtr context = WorkContext::create({});
+    spawn_task(executor_, raise_priority_after(config_.background_rebuild_timeout, context));
+    spawn_task(bind_work_context(executor_, context), rebuild_required_windows());
+  }
+}
+
+Task<> TileOwner::rebuild_required_windows() {
+  const TimePoint start_time = Clock::now();
+  for (Duration delay = kMinRebuildDelay; needs_rebuild_;) {
+    co_await sleep_for(delay);
+    needs_rebuild_ = false;
+    const TileSet tiles = store_.get_owned_tiles();
+    std::vector<LayerKey> keys;
+    keys.reserve(delivered_ends_.size());
+    for (const auto& [feed, range] : list_required_ranges()) {
+      keys.push_back({feed, range, tiles});
+    }
+    // A further move ends the pass, so that the remaining ranges are scanned once for both moves.
+    const KeyPredicate is_needed = [&](const LayerKey& key) {
+      return tiles == store_.get_owned_tiles() && is_required(key);
+    };
+    const Status status = co_await loader_.prefetch_layers(std::move(keys), is_needed);
+    if (!status.ok()) {
+      // The delay grows with each failure, so a lasting failure is reported only a few times.
+      spdlog::log(delay < kMaxRebuildDelay ? spdlog::level::info : spdlog::level::debug,
+                  "tile rebuild is incomplete: {}", status.error().message);
+      // Without memory or spill space, another pass would only drop the layers again. A pass
+      // reads newest first, so only older windows remain after an expired one.
+      const ErrorCode code = status.error().code;
+      needs_rebuild_ |= code != ErrorCode::kDiskFull && code != ErrorCode::kExpired;
+    }
+    repartitioner_.request_pass();
+    delay = status.ok() ? kMinRebuildDelay : std::min(2 * delay, kMaxRebuildDelay);
+  }
+  is_rebuilding_ = false;
+  if (!delivered_ends_.empty()) {
+    spdlog::info("tile rebuild finished after {:.2f} s", to_seconds(Clock::now() - start_time));
+  }
+}
+
+}  // namespace trafmat

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "common/work_context.h"
+#include "protocol/tile.pb.h"
+#include "rpc/method.h"
+
+namespace trafmat {
+
+// The tiles of a scan request are expected to have at most the packets of a window of this level.
+inline constexpr int kMaxScanLevel = 22;
+// Its range may be as large as this window if its frames are split, because a scan then reads only
+// the parts of its tiles.
+inline constexpr int kMaxSplitScanLevel = 25;
+
+// Scans and deliveries have their own connections, so that deliveries do not queue behind a
+// rebuild, nor evaluations behind either.
+inline constexpr std::uint32_t kScanConnectionIndex = 1;
+inline constexpr std::uint32_t kDeliveryConnectionIndex = 2;
+
+inline constexpr RpcMethod<wire::TileDeliveryRequest, wire::TileDeliveryResponse>
+    kTileDeliveryMethod{"tile.deliver", TrafficClass::kReplication};
+
+inline constexpr RpcMethod<wire::TileScanRequest, wire::TileScanResponse> kTileScanMethod{
+    "tile.scan", TrafficClass::kBulk};
+
+// The previous owner of moved tiles usually has a queue of queries, which the move is to relieve.
+// Behind them, each request for its layers would take seconds.
+inline constexpr Priority kHandoffPriority = Priority::kMerge;
+
+inline constexpr RpcMethod<wire::TileHandoffRequest, wire::TileHandoffResponse> kTileHandoffMethod{
+    "tile.hand_off", TrafficClass::kBulk};
+
+}  // namespace trafmat

@@ -1,0 +1,260 @@
+#include "layers/tile_service.h"
+
+#include <algorithm>
+#include <chrono>
+#include <functional>
+#include <utility>
+
+#include "layers/cascade/retention_watcher.h"
+#include "layers/delivery/distributor.h"
+#include "layers/moves/handoff_server.h"
+#include "layers/moves/move_preparer.h"
+#include "layers/moves/placement_history.h"
+#include "layers/reading/log_scanner.h"
+#include "layers/tile_owner.h"
+
+namespace trafmat {
+namespace {
+
+constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(500);
+// Only the newest cuts of open windows use the tails again.
+constexpr std::size_t kMaxTailCacheBytes = std::size_t{32} << 20;
+// The workers are saturated while a seal waits this long for a thread and a processor.
+constexpr Duration kSaturatedSealDelay = std::chrono::milliseconds(100);
+// A feed then lacks credit while this many of its admitted packets have not reached their owners.
+constexpr std::uint64_t kMaxSaturatedPacketCount = 3 * get_window_size(kSplitLevel) / 2;
+
+// The cache must hold a scan, or each owner's request would repeat it. Concurrent evaluations share
+// its layers, and few are used again later, so a large cache would gain nothing.
+std::size_t get_scan_cache_bytes(const TileConfig& config, const MemoryBudget& budget) {
+  constexpr std::size_t kMinBytes = std::size_t{14} << 20;
+  constexpr std::size_t kMaxBytes = std::size_t{128} << 20;
+  return std::clamp(get_memory_share(budget, config.scan_cache_fraction), kMinBytes, kMaxBytes);
+}
+
+// The cache must hold the scans between the fastest and the slowest owner of a rebuild.
+std::size_t get_rebuild_cache_bytes(const TileConfig& config, const MemoryBudget& budget) {
+  constexpr std::size_t kPreferredBytes = std::size_t{128} << 20;
+  return std::max(
+      {get_scan_cache_bytes(config, budget), get_memory_share(budget, config.scan_cache_fraction),
+       std::min(kPreferredBytes, get_memory_share(budget, config.scan_memory_fraction))});
+}
+
+// Frames and jobs need some memory however small the limit is, so a small node spills sooner.
+std::size_t get_store_limit_bytes(const TileConfig& config, const MemoryBudget& budget) {
+  constexpr std::size_t kFixedWorkingBytes = std::size_t{96} << 20;
+  const std::size_t share_bytes = get_memory_share(budget, config.layer_memory_fraction);
+  return share_bytes - std::min(kFixedWorkingBytes, share_bytes * 3 / 4);
+}
+
+}  // namespace
+
+struct TileService::Components {
+  Components(ServiceContext& service_context, TileConfig tile_config, ClusterView& cluster_view,
+             LogService& log, PartService& parts)
+      : context(service_context),
+        cluster(cluster_view),
+        config(std::move(tile_config)),
+        executor(context.runtime.get_next_executor()),
+        scan_cache(context.memory, {.limit_bytes = get_scan_cache_bytes(config, context.memory)}),
+        rebuild_cache(context.memory,
+                      {.limit_bytes = get_rebuild_cache_bytes(config, context.memory)}),
+        tails(context.memory,
+              {.limit_bytes = std::min(get_memory_share(context.memory, config.scan_cache_fraction),
+                                       kMaxTailCacheBytes)}),
+        deliveries(context.memory,
+                   get_memory_share(context.memory, config.delivery_cache_fraction)),
+        store(context.memory, {.cascade_levels = config.cascade_levels,
+                               .limit_bytes = get_store_limit_bytes(config, context.memory),
+                               .max_redundant_bytes = get_memory_share(
+                                   context.memory, config.redundant_layer_fraction)}),
+        retention(
+            cluster.get_node_id(),
+            [&log](std::vector<LogId> feeds) {
+              return log.get_tails(std::move(feeds), Consistency::kCommitted);
+            },
+            store, deliveries),
+        part_receiver(context, cluster, parts),
+        part_reader(context, config, executor, cluster.get_node_id(), log, parts),
+        distributor(context, config, cluster, log, scan_cache),
+        scanner(context, config, cluster.get_rpc_server(), log, part_reader, scan_cache,
+                rebuild_cache),
+        handoff_server(context, config, cluster.get_rpc_server(), store, deliveries, part_reader),
+        scan_client(context.workers, context.memory, config, cluster, log, part_reader, moves,
+                    store),
+        compactor(context, config, executor, store),
+        handoff_client(context, config, cluster, moves, store, compactor),
+        loader(context, config, store, tails, deliveries, compactor, handoff_client, part_reader,
+               scan_client),
+        owner(context, config, executor, cluster, store, deliveries, compactor, loader,
+              part_receiver, distributor) {}
+
+  [[nodiscard]] std::size_t get_memory_bytes() const {
+    return scan_cache.get_memory_bytes() + rebuild_cache.get_memory_bytes() +
+           tails.get_memory_bytes() + deliveries.get_memory_bytes() + store.get_memory_bytes();
+  }
+
+  [[nodiscard]] bool is_saturated() const {
+    return context.workers.get_queueing_delay(Priority::kMerge) >= kSaturatedSealDelay;
+  }
+
+  void apply_placement(const PlacementPtr& placement) {
+    moves.record_placement(placement, Clock::now());
+    history.record_placement(placement, owner.list_required_ranges(), Clock::now());
+    owner.apply_placement(*placement);
+    preparer.apply_placement(*placement);
+  }
+
+  // Apart from run_maintenance(), because it waits for other nodes.
+  Task<> watch_retention() {
+    while (true) {
+      co_await sleep_for(kMaintenanceInterval);
+      co_await retention.erase_expired_windows(owner.list_required_ranges());
+    }
+  }
+
+  Task<> run_maintenance() {
+    prometheus::Gauge& memory_bytes =
+        context.metrics.get_gauge("tile_memory_bytes", "Memory of the layers on this node.");
+    prometheus::Gauge& spilled_bytes =
+        context.metrics.get_gauge("tile_spilled_bytes", "Size of this node's spill files.");
+    prometheus::Gauge& delivery_lag = context.metrics.get_gauge(
+        "tile_delivery_lag_seconds", "Age of the oldest window not yet at a responsive owner.");
+    while (true) {
+      co_await sleep_for(kMaintenanceInterval);
+      co_await owner.store_assembled_windows();
+      // A pass that finds nothing missing is over by the next check.
+      cluster.set_recovering(std::exchange(was_rebuilding, owner.is_rebuilding()) &&
+                             owner.is_rebuilding());
+      if (owner.is_rebuilding()) {
+        moves.extend_period(Clock::now());
+      }
+      co_await context.workers.run(Priority::kMerge, [this] {
+        for (LayerStore* cache : {&scan_cache, &rebuild_cache, &tails, &store}) {
+          cache->trim_cache();
+        }
+      });
+      memory_bytes.Set(static_cast<double>(get_memory_bytes()));
+      spilled_bytes.Set(static_cast<double>(compactor.get_spilled_bytes()));
+      delivery_lag.Set(to_seconds(distributor.get_backlog().max_lag));
+    }
+  }
+
+  ServiceContext& context;
+  ClusterView& cluster;
+  const TileConfig config;
+  const Executor executor;  // Of `moves` and the members after it.
+  // These five are reclaimed in this order.
+  LayerStore scan_cache;
+  LayerStore rebuild_cache;
+  LayerStore tails;
+  DeliveryCache deliveries;
+  LayerStore store;
+  RetentionWatcher retention;
+  PartReceiver part_receiver;
+  PartReader part_reader;
+  Distributor distributor;
+  LogScanner scanner;
+  HandoffServer handoff_server;
+  TileMoves moves;
+  ScanClient scan_client;
+  Compactor compactor;
+  HandoffClient handoff_client;
+  LayerLoader loader;
+  TileOwner owner;
+  MovePreparer preparer{executor, cluster, store, owner, handoff_client};
+  PlacementHistory history{config.previous_owner_timeout};
+  // Apart from the compactor's, because a file lasts as long as any of its contents.
+  SpillDirectory evaluation_spills{config.spill_directory, config.get_min_free_disk_bytes,
+                                   config.on_spill_failure};
+  bool was_rebuilding = false;  // At the previous maintenance.
+};
+
+TileService::TileService(ServiceContext& context, TileConfig config, ClusterView& cluster,
+                         LogService& log, PartService& parts)
+    : components_(std::make_unique<Components>(context, std::move(config), cluster, log, parts)) {}
+
+TileService::~TileService() = default;
+
+void TileService::start() {
+  components_->distributor.start();
+  components_->cluster.subscribe(components_->executor,
+                                 std::bind_front(&Components::apply_placement, components_.get()));
+  spawn_task(components_->executor, components_->run_maintenance());
+  spawn_task(components_->executor, components_->watch_retention());
+}
+
+Task<Result<std::vector<LayerPtr>>> TileService::acquire_layers(Cut cut, TileSet tiles,
+                                                                Priority priority) {
+  return acquire_layers_until(std::move(cut), tiles, priority, {});
+}
+
+Task<Result<std::vector<LayerPtr>>> TileService::acquire_layers_until(
+    Cut cut, TileSet tiles, Priority priority, const Future<bool>& cancellation) {
+  return run_on(components_->executor,
+                components_->owner.acquire_layers(std::move(cut), tiles, priority, cancellation));
+}
+
+std::size_t TileService::count_split_ranges(const Cut& cut) const {
+  return std::ranges::count_if(cut, [&](const FeedRange& entry) {
+    // The last frames show how the feed is stored, at a cost that does not grow with the range.
+    const std::uint64_t size = std::min(entry.range.size(), get_window_size(kMaxScanLevel));
+    return components_->part_reader.is_split(entry.feed, {entry.range.end - size, entry.range.end});
+  });
+}
+
+PlacementPtr TileService::find_previous_owners(const Cut& cut) const {
+  const bool is_required = std::ranges::all_of(cut, [&](const FeedRange& entry) {
+    return components_->store.is_required({entry.feed, entry.range});
+  });
+  return components_->history.find_placement(*components_->cluster.get_placement(), cut,
+                                             is_required, Clock::now());
+}
+
+std::shared_ptr<void> TileService::track_evaluation(const Cut& cut, bool is_costly) {
+  return components_->owner.get_seal_latency_tracker().track_evaluation(
+      cut, is_costly, get_work_context(), Clock::now());
+}
+
+bool TileService::should_defer_background_work() const {
+  return !components_->owner.is_rebuilding() &&
+         components_->owner.get_seal_latency_tracker().try_defer_background_work(
+             components_->is_saturated(), Clock::now());
+}
+
+SpillDirectory* TileService::get_evaluation_spills() { return &components_->evaluation_spills; }
+
+bool TileService::has_credit(FeedId feed, std::uint64_t uncommitted_packet_count) const {
+  SealLatencyTracker& tracker = components_->owner.get_seal_latency_tracker();
+  const std::uint64_t pending_packet_count =
+      uncommitted_packet_count + components_->distributor.count_undelivered_packets(feed);
+  // The lag shows a burst only afterward, and a collector's buffer can be many seconds of work.
+  const bool saturates_workers =
+      pending_packet_count >= kMaxSaturatedPacketCount && components_->is_saturated();
+  if (saturates_workers) {
+    tracker.record_saturation(feed, Clock::now());
+  }
+  if (saturates_workers || !components_->distributor.has_credit(feed)) {
+    tracker.record_overload(feed, Clock::now());
+    return false;
+  }
+  // A rebuild delays evaluations whether or not ingest continues.
+  return components_->owner.is_rebuilding() || !tracker.try_pause_feed(feed, Clock::now());
+}
+
+Duration TileService::get_delivery_lag(FeedId feed) const {
+  return components_->distributor.get_backlog().feeds[feed].lag;
+}
+
+TileStatus TileService::get_status() const {
+  const LayerStore& store = components_->store;
+  return {.owned_tile_count = store.get_owned_tiles().count(),
+          .layer_count = store.get_layer_count(),
+          .memory_bytes = components_->get_memory_bytes(),
+          .spilled_bytes = components_->compactor.get_spilled_bytes(),
+          .announced_packet_count = components_->owner.get_announced_packet_count(),
+          .is_rebuilding = components_->owner.is_rebuilding(),
+          .delivery_lag = components_->distributor.get_backlog().max_lag};
+}
+
+}  // namespace trafmat

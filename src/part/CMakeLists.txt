@@ -1,1 +1,0 @@
-trafmat_add_library(part trafmat_block trafmat_log PkgConfig::xxhash)

@@ -1,0 +1,198 @@
+#include "query/execute/axis_sketch.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <utility>
+
+#include "matrix/address_histogram.h"
+#include "matrix/duplicate_finder.h"
+#include "matrix/large_values.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::size_t kLinksPerSample = 256;
+constexpr std::size_t kMinSamplesPerRank = 128;
+constexpr std::size_t kMaxSampleSize = std::size_t{1} << 17;
+// A smaller sample can lack repeats even if the distribution is skewed.
+constexpr std::size_t kMinConclusiveSampleSize = 2048;
+constexpr std::size_t kSlotsPerRank = 32;
+
+// Returns how many times the degree of the last ranked address should exceed that of an average
+// bucket. Small buckets vary more.
+double get_bucket_margin(double last_degree) { return 4 + 16 / std::sqrt(last_degree); }
+
+// The sizes of tables and reports are proportional to this, which adds slack to small rankings.
+std::size_t pad_top_count(std::uint32_t top_count) { return std::max(top_count + 16, 48U); }
+
+struct SampleSummary {
+  // The addresses that were sampled more than once. A degree is a low estimate of the stored links.
+  std::vector<KeyedTotals> repeated;
+  std::size_t singleton_count = 0;
+  std::uint64_t link_count = 0;  // That the samples represent.
+};
+
+SampleSummary summarize_samples(std::span<const LinkSample> samples, AddressProjection projection) {
+  SampleSummary summary;
+  std::vector<AddressHash> hashes;
+  std::vector<PackedTotals> weights;  // The represented links as packets, the samples as degree.
+  for (const auto& [keys, stride] : samples) {
+    weights.insert(weights.end(), keys.size(), pack_totals({stride, 1}));
+    hashes.resize(weights.size() + kLinkPadding);
+    std::ranges::transform(keys, &hashes[weights.size() - keys.size()],
+                           [projection](LinkKey key) { return projection.project_key(key); });
+    summary.link_count += keys.size() * stride;
+  }
+  const std::size_t distinct_count = DuplicateFinder().combine_values(
+      {hashes.data(), hashes.data(), weights.size()}, weights.data());
+  std::size_t repeated_count = 0;
+  for (std::size_t index = 0; index < weights.size(); ++index) {
+    const PackedTotals weight = weights[index];
+    hashes[repeated_count] = hashes[index];
+    weights[repeated_count] = weight;
+    repeated_count += unpack_totals(weight).degree > 1 ? 1 : 0;
+  }
+  summary.singleton_count = distinct_count - repeated_count;
+  summary.repeated.resize(repeated_count);
+  for (std::size_t index = 0; index < repeated_count; ++index) {
+    // Omits one sample, because a ranking favors the addresses that were sampled too often.
+    const auto [link_count, sample_count] = unpack_totals(weights[index]);
+    summary.repeated[index] = {hashes[index], {.degree = link_count - link_count / sample_count}};
+  }
+  return summary;
+}
+
+// Returns about the `count` largest entries by packets and by degree, keyed by their indexes, and
+// zeroes them in `entries`. The selection affects only how tight the bounds are.
+std::vector<KeyedTotals> extract_large_entries(std::span<AddressTotals> entries,
+                                               std::size_t count) {
+  std::vector<KeyedTotals> largest;
+  for (const std::uint32_t index : find_large_totals(entries, count)) {
+    if (entries[index].degree > 0) {
+      largest.push_back({index, std::exchange(entries[index], {})});
+    }
+  }
+  return largest;
+}
+
+}  // namespace
+
+AxisSketch::Accumulator::Accumulator(AxisSketch& sketch)
+    : sketch_(sketch), counters_(sketch.counters_.size()) {}
+
+void AxisSketch::Accumulator::add_batch(const AddressBatch& batch) {
+  if (link_count_ + batch.link_count > kMaxPackedTotals.degree) {
+    flush_counters();
+  }
+  link_count_ += batch.link_count;
+  add_to_histogram(batch, sketch_.candidates_, counters_);
+}
+
+void AxisSketch::Accumulator::flush_counters() {
+  const std::lock_guard lock(sketch_.mutex_);
+  move_counters(counters_, sketch_.counters_);
+  link_count_ = 0;
+}
+
+std::size_t AxisSketch::choose_sample_stride(std::size_t link_count, std::uint32_t top_count) {
+  const std::size_t min_size = kMinSamplesPerRank * pad_top_count(top_count);
+  return link_count / std::min(std::max(link_count / kLinksPerSample, min_size), kMaxSampleSize) +
+         1;
+}
+
+AxisSketch::Choice AxisSketch::from_samples(std::span<const LinkSample> samples,
+                                            AddressProjection projection, std::uint32_t top_count) {
+  const SampleSummary summary = summarize_samples(samples, projection);
+  const bool is_ranking_sampled = summary.repeated.size() >= top_count;
+  if (!is_ranking_sampled && summary.singleton_count >= kMinConclusiveSampleSize) {
+    std::uint64_t dominant_count = 0;
+    for (const KeyedTotals& address : summary.repeated) {
+      dominant_count += address.totals.degree;
+    }
+    return {.dominant_share =
+                static_cast<double>(dominant_count) / static_cast<double>(summary.link_count)};
+  }
+  TopSelector most_frequent(top_count);
+  for (const KeyedTotals& address : summary.repeated) {
+    most_frequent.offer_entry({address.key, address.totals.degree});
+  }
+  std::uint64_t unranked_count = summary.link_count;
+  std::uint64_t last_degree = is_ranking_sampled ? summary.link_count : 1;
+  for (const RankedKey address : most_frequent.get_entries()) {
+    unranked_count -= address.value;
+    last_degree = std::min(last_degree, address.value);
+  }
+  const std::size_t bucket_count = get_bucket_margin(last_degree) * unranked_count / last_degree;
+  const std::uint32_t bucket_bits = std::clamp<std::uint32_t>(
+      std::bit_width(std::max(bucket_count, kSlotsPerRank * pad_top_count(top_count))),
+      kMinBucketBits, kMaxBucketBits);
+  return {std::make_unique<AxisSketch>(projection, top_count, bucket_bits, summary.repeated)};
+}
+
+AxisSketch::AxisSketch(AddressProjection projection, std::uint32_t top_count,
+                       std::uint32_t bucket_bits, std::span<const KeyedTotals> sampled_addresses)
+    : projection_(projection),
+      top_count_(top_count),
+      slot_bits_(std::bit_width(kSlotsPerRank * pad_top_count(top_count))),
+      bucket_bits_(bucket_bits),
+      candidates_(std::size_t{1} << slot_bits_),
+      counters_(candidates_.size() + (std::size_t{1} << bucket_bits)) {
+  std::vector<std::uint64_t> frequencies(candidates_.size());
+  for (const auto& [hash, totals] : sampled_addresses) {
+    if (const std::uint32_t slot = get_slot(hash); totals.degree > frequencies[slot]) {
+      frequencies[slot] = totals.degree;
+      candidates_[slot] = hash;
+    }
+  }
+}
+
+AxisBounds AxisSketch::extract_bounds(std::span<const RankedKey> heavy_links) {
+  std::vector<AddressHash> hashes = candidates_;
+  const auto first_bucket = counters_.begin() + static_cast<std::ptrdiff_t>(candidates_.size());
+  std::vector<AddressTotals> addresses(counters_.begin(), first_bucket);
+  const std::span buckets(first_bucket, counters_.end());
+  absl::flat_hash_map<AddressHash, AddressTotals> heavy_link_totals;
+  for (const auto [key, packets] : heavy_links) {
+    if (const AddressHash hash = projection_.project_key(key);
+        candidates_[get_slot(hash)] != hash) {
+      heavy_link_totals[hash] += {packets, 1};
+    }
+  }
+  for (const auto& [hash, totals] : heavy_link_totals) {
+    hashes.push_back(hash);
+    addresses.push_back(totals);
+    buckets[get_bucket(hash)] -= totals;
+  }
+
+  AxisBounds bounds{.bucket_bits = bucket_bits_};
+  bounds.known_addresses = extract_large_entries(addresses, 3 * pad_top_count(top_count_));
+  for (KeyedTotals& address : bounds.known_addresses) {
+    address.key = hashes[address.key];
+  }
+  for (std::size_t index = 0; index < addresses.size(); ++index) {
+    buckets[get_bucket(hashes[index])] += addresses[index];
+  }
+  bounds.heavy_buckets = extract_large_entries(buckets, pad_top_count(top_count_));
+  bounds.residual_bound = find_max_totals(buckets);
+  counters_.resize(candidates_.size());
+  counters_.shrink_to_fit();
+  return bounds;
+}
+
+std::vector<KeyedTotals> AxisSketch::find_candidates(const AddressRangeSet& hashes) const {
+  std::vector<KeyedTotals> found;
+  for (const AddressRange range : hashes.get_ranges()) {
+    for (std::uint32_t slot = get_slot(range.first); slot <= get_slot(range.last); ++slot) {
+      const AddressHash hash = candidates_[slot];
+      if (counters_[slot].degree > 0 && range.first <= hash && hash <= range.last) {
+        found.push_back({hash, counters_[slot]});
+      }
+    }
+  }
+  return found;
+}
+
+}  // namespace trafmat

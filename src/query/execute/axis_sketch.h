@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "matrix/address_ranges.h"
+#include "matrix/address_totals.h"
+#include "matrix/top_selector.h"
+#include "query/execute/shard_report.h"
+
+namespace trafmat {
+
+// Every `stride`th link of some layers.
+struct LinkSample {
+  std::vector<LinkKey> keys;
+  std::size_t stride = 1;
+};
+
+// A fixed-size summary of the rows or the columns of one shard. Candidates, the addresses that are
+// frequent in a sample, are counted exactly. All other addresses are summed into hash buckets,
+// which bound their totals. The sample affects only how tight the bounds are.
+class AxisSketch {
+ public:
+  // Counts for one job, without synchronization.
+  class Accumulator {
+   public:
+    explicit Accumulator(AxisSketch& sketch);
+
+    void add_batch(const AddressBatch& batch);
+    // Moves the counts to the sketch. Call it after the last batch.
+    void flush_counters();
+
+   private:
+    AxisSketch& sketch_;
+    std::vector<PackedTotals> counters_;
+    std::size_t link_count_ = 0;  // Since the last flush.
+  };
+
+  static constexpr std::uint32_t kMaxTopCount = 1024;
+
+  [[nodiscard]] static std::size_t choose_sample_stride(std::size_t link_count,
+                                                        std::uint32_t top_count);
+
+  // The result of from_samples().
+  struct Choice {
+    // Null if the distribution is too flat to bound its top addresses.
+    std::unique_ptr<AxisSketch> sketch;
+    // If so, the share of the links that its few frequent addresses have.
+    double dominant_share = 0;
+  };
+  [[nodiscard]] static Choice from_samples(std::span<const LinkSample> samples,
+                                           AddressProjection projection, std::uint32_t top_count);
+
+  AxisSketch(AddressProjection projection, std::uint32_t top_count, std::uint32_t bucket_bits,
+             std::span<const KeyedTotals> sampled_addresses);
+
+  [[nodiscard]] std::size_t get_memory_bytes() const {
+    return std::span(candidates_).size_bytes() + std::span(counters_).size_bytes();
+  }
+
+  // The next two functions require that every Accumulator has been flushed.
+
+  // `heavy_links` are distinct counted links with their packets. They give lower bounds for
+  // addresses with many packets but too few links to be sampled.
+  // Frees the buckets, so it can be called only once.
+  [[nodiscard]] AxisBounds extract_bounds(std::span<const RankedKey> heavy_links);
+
+  // Returns the exact totals of the candidates in `hashes`.
+  [[nodiscard]] std::vector<KeyedTotals> find_candidates(const AddressRangeSet& hashes) const;
+
+ private:
+  [[nodiscard]] std::uint32_t get_slot(AddressHash hash) const { return hash >> (32 - slot_bits_); }
+  [[nodiscard]] std::uint32_t get_bucket(AddressHash hash) const {
+    return hash >> (32 - bucket_bits_);
+  }
+
+  AddressProjection projection_;
+  std::uint32_t top_count_;
+  std::uint32_t slot_bits_;
+  std::uint32_t bucket_bits_;
+  std::vector<AddressHash> candidates_;  // Direct-mapped. A slot without a candidate holds 0.
+  std::mutex mutex_;
+  std::vector<AddressTotals> counters_;  // One per slot, then one per bucket.
+};
+
+}  // namespace trafmat

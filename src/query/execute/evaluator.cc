@@ -1,0 +1,135 @@
+#include "query/execute/evaluator.h"
+
+#include <algorithm>
+#include <mutex>
+#include <random>
+#include <set>
+#include <utility>
+
+#include "common/single_flight.h"
+#include "control/cluster_view.h"
+#include "layers/layer_source.h"
+#include "query/execute/call_group.h"
+#include "query/execute/cut_shards.h"
+#include "query/execute/local_shard_group.h"
+#include "query/execute/remote_shard_group.h"
+#include "query/execute/shard_server.h"
+#include "query/execute/wire_format.h"
+
+namespace trafmat {
+namespace {
+
+class ClusterEvaluator final : public Evaluator {
+ public:
+  ClusterEvaluator(ServiceContext& context, EvaluatorConfig config, ClusterView& cluster,
+                   LayerSource& layers)
+      : context_(context),
+        config_(config),
+        cluster_(cluster),
+        layers_(layers),
+        shard_server_(context, config, cluster, layers) {
+    cluster.get_rpc_server().register_handler(
+        kProbeEvaluationMethod, context.runtime.get_next_executor(), [this](const auto& request) {
+          return handle_probe(request.message.coordinator(), request.message.evaluation_id());
+        });
+  }
+
+  Task<Result<Summary>> evaluate(Cut cut, QueryOptions options, Priority priority) override {
+    TRAFMAT_CO_TRY(validate_query_options(options));
+    const TimePoint start_time = Clock::now();
+    const JobContext job_context{context_.workers, context_.memory, priority,
+                                 layers_.get_evaluation_spills()};
+    CutShards shards(cluster_, layers_, cut, job_context, config_);
+    Result<Evaluation> result = co_await shards.run_attempts([&](const ShardPlan& plan,
+                                                                 TimePoint deadline) {
+      return plan.assignment.nodes == std::vector{cluster_.get_node_id()}
+                 ? evaluate_locally(cut, options, job_context)
+                 : evaluate_remotely({0, cut, options, plan, deadline - Clock::now()}, job_context);
+    });
+    retry_counter_.Increment(shards.get_retry_count());
+    TRAFMAT_CO_ASSIGN(Evaluation evaluation, std::move(result));
+    TRAFMAT_CO_TRY(shards.check_packet_count(evaluation.unfiltered_packet_count));
+    latency_.Observe(to_seconds(Clock::now() - start_time));
+    link_counter_.Increment(evaluation.summary.unique_links);
+    full_exchange_counter_.Increment(evaluation.used_full_exchange ? 1 : 0);
+    co_return std::move(evaluation.summary);
+  }
+
+ private:
+  Task<Result<Evaluation>> evaluate_locally(const Cut& cut, const QueryOptions& options,
+                                            JobContext job_context) {
+    const std::shared_ptr<void> latency_tracking = track_seal_latency(layers_, cut, options);
+    const std::size_t scan_bytes = estimate_scan_bytes(context_.memory, count_packets(cut));
+    TRAFMAT_CO_ASSIGN(const MemoryReservation reservation,
+                      co_await context_.memory.reserve(scan_bytes, kEvaluationMemoryTimeout));
+    TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> layers,
+                      co_await layers_.acquire_layers(cut, get_all_tiles(), job_context.priority));
+    LocalShardGroup shards(std::move(layers), options, job_context);
+    co_return co_await evaluate_shards(shards, options, job_context);
+  }
+
+  Task<Result<Evaluation>> evaluate_remotely(EvaluationAttempt attempt, JobContext job_context) {
+    attempt.evaluation_id = register_evaluation();
+    RemoteShardGroup shards(cluster_, attempt, job_context);
+    Result<Evaluation> result = co_await evaluate_shards(shards, attempt.options, job_context);
+    const std::lock_guard lock(mutex_);
+    active_ids_.erase(attempt.evaluation_id);
+    co_return result;
+  }
+
+  std::uint64_t register_evaluation() {
+    const std::lock_guard lock(mutex_);
+    active_ids_.insert(next_id_);
+    return next_id_++;
+  }
+
+  Task<RpcResult<wire::EvaluationProbeResponse>> handle_probe(NodeId coordinator,
+                                                              std::uint64_t evaluation_id) {
+    wire::EvaluationProbeResponse response;
+    if (coordinator != cluster_.get_node_id()) {
+      TRAFMAT_CO_ASSIGN(
+          const bool is_active,
+          co_await forwarded_probes_.run_task(
+              evaluation_id, probe_evaluation(cluster_, coordinator, coordinator, evaluation_id)));
+      response.set_is_active(is_active);
+      co_return response;
+    }
+    const std::lock_guard lock(mutex_);
+    response.set_is_active(active_ids_.contains(evaluation_id));
+    co_return response;
+  }
+
+  static std::uint64_t generate_first_id() {
+    std::random_device device;
+    return std::uniform_int_distribution<std::uint64_t>()(device);
+  }
+
+  ServiceContext& context_;
+  const EvaluatorConfig config_;
+  ClusterView& cluster_;
+  LayerSource& layers_;
+  ShardServer shard_server_;
+  SingleFlight<std::uint64_t, Result<bool>> forwarded_probes_;
+
+  std::mutex mutex_;  // Guards the next two members.
+  std::uint64_t next_id_ = generate_first_id();
+  std::set<std::uint64_t> active_ids_;
+
+  prometheus::Histogram& latency_ = context_.metrics.get_latency_histogram(
+      "evaluation_seconds", "Duration of the successful evaluations that this node coordinated.");
+  prometheus::Counter& link_counter_ = context_.metrics.get_counter(
+      "evaluation_links_total", "Unique links in the evaluations that this node coordinated.");
+  prometheus::Counter& full_exchange_counter_ = context_.metrics.get_counter(
+      "evaluation_full_exchanges_total", "Evaluations that sent every address to reducers.");
+  prometheus::Counter& retry_counter_ = context_.metrics.get_counter(
+      "evaluation_retries_total", "Evaluations restarted after a failure or a timeout.");
+};
+
+}  // namespace
+
+std::unique_ptr<Evaluator> make_evaluator(ServiceContext& context, EvaluatorConfig config,
+                                          ClusterView& cluster, LayerSource& layers) {
+  return std::make_unique<ClusterEvaluator>(context, config, cluster, layers);
+}
+
+}  // namespace trafmat

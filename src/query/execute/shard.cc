@@ -1,0 +1,473 @@
+#include "query/execute/shard.h"
+
+#include <algorithm>
+#include <mutex>
+#include <optional>
+#include <utility>
+
+#include "layers/cascade/parallel_layers.h"
+#include "matrix/column_sum.h"
+#include "matrix/heavy_links.h"
+#include "matrix/packed_links.h"
+#include "query/execute/totals_encoder.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::size_t kMinJobLinkCount = std::size_t{1} << 16;
+constexpr std::size_t kMaxJobLinkCount = std::size_t{1} << 20;
+// A job holds up to two copies of its links (filtered and selected), besides tables and buffers.
+constexpr std::size_t kJobBytesPerLink = 24;
+constexpr std::size_t kJobFixedBytes = std::size_t{2} << 20;
+constexpr std::size_t kBytesPerSample = 72;
+// All running jobs together, and one round of an exchange, each use this fraction of the memory.
+constexpr std::size_t kMemoryLimitDivisor = 10;
+
+// Each round reads all links again, so within these limits its buffer holds a whole axis.
+constexpr std::size_t kMaxRoundBytes = std::size_t{256} << 20;
+constexpr std::size_t kMinRoundBytes = std::size_t{32} << 20;
+
+constexpr std::size_t kHeavyLinksPerRank = 4;
+
+// Adds the links of the sum of `slices` that pass `filter` to `sketches` and `heavy_links`.
+LinkTotals scan_slices(const std::vector<LayerPtr>& slices, const LinkSelector& filter,
+                       const PerAxis<std::unique_ptr<AxisSketch>>& sketches,
+                       std::uint32_t prefix_mask, HeavyLinks& heavy_links) {
+  if (slices.empty()) {
+    return {};
+  }
+  std::vector<std::pair<Axis, AxisSketch::Accumulator>> accumulators;
+  for (const Axis axis : kAxes) {
+    if (sketches[axis]) {
+      accumulators.emplace_back(axis, AxisSketch::Accumulator(*sketches[axis]));
+    }
+  }
+  LinkTotals totals;
+  AddressBatch addresses;
+  const auto add_links = [&](const LinkColumns& links) {
+    const LinkTotals batch_totals = compute_link_totals(links);
+    totals += batch_totals;
+    if (!accumulators.empty() && batch_totals.max_link_packets > heavy_links.get_threshold()) {
+      heavy_links.add_links(links);
+    }
+    for (auto& [axis, accumulator] : accumulators) {
+      add_reduced_links(links, {axis, prefix_mask}, addresses, accumulator);
+    }
+  };
+  stream_column_sum(slices, filter.filter_batches(add_links));
+  for (auto& [axis, accumulator] : accumulators) {
+    accumulator.flush_counters();
+  }
+  return totals;
+}
+
+using MessageSink = std::function<void(const std::vector<TotalsMessages>&)>;
+
+// Gathers the output of the encoders of one round and moves its memory charge from the round's
+// reservation to the messages. Thread-safe.
+class RoundOutput {
+ public:
+  RoundOutput(std::size_t reducer_count, MemoryBudget& memory, MemoryReservation reservation)
+      : memory_(memory), reservation_(std::move(reservation)), messages_(reducer_count) {}
+
+  void add_messages(const std::vector<TotalsMessages>& messages) {
+    const std::lock_guard lock(mutex_);
+    for (std::size_t reducer = 0; reducer < messages.size(); ++reducer) {
+      for (const SharedBytes& message : messages[reducer]) {
+        reservation_.shrink_to(reservation_.size() - std::min(reservation_.size(), message.size()));
+        messages_[reducer].emplace_back(std::make_shared<std::pair<SharedBytes, MemoryReservation>>(
+                                            message, memory_.force_reserve(message.size())),
+                                        message.span());
+      }
+    }
+  }
+
+  std::vector<TotalsMessages> take_messages() { return std::move(messages_); }
+
+ private:
+  MemoryBudget& memory_;
+  std::mutex mutex_;
+  MemoryReservation reservation_;
+  std::vector<TotalsMessages> messages_;
+};
+
+// Sends the selected candidates of `sketch` to `add_messages`. Returns the hashes that remain.
+AddressRangeSet encode_candidates(const AxisSketch* sketch, Axis axis, const ExchangeRound& round,
+                                  const MessageSink& add_messages) {
+  const AddressRangeSet& selected = round.selected_hashes[axis];
+  // Removing candidates from a single range would only make it slower to match.
+  if (sketch == nullptr || selected.get_ranges().size() <= 1) {
+    return selected;
+  }
+  TotalsEncoder encoder(axis, round.partition_boundaries);
+  std::vector<AddressRange> encoded;
+  for (const auto& [hash, totals] : sketch->find_candidates(selected)) {
+    encoder.add_totals(hash, totals);
+    encoded.push_back({hash, hash});
+  }
+  add_messages(std::move(encoder).finish_messages());
+  return selected.get_difference(AddressRangeSet(std::move(encoded)));
+}
+
+// Encodes the selected totals of one axis for one job.
+class SliceEncoder {
+ public:
+  SliceEncoder(const LinkSelector& selector, AddressProjection projection,
+               const ExchangeRound& round)
+      : selector_(selector), projection_(projection), round_(round) {}
+
+  // Adds links that occur in no other call.
+  void add_distinct_links(const LinkColumns& links) {
+    if (selector_.get_accepted().is_full()) {
+      encode_links(links);
+      return;
+    }
+    selector_.append_selected_links(links, selected_);
+    LinkColumns selected = selected_.get_links();
+    selected.extra_packet_count = links.extra_packet_count;
+    encode_links(selected);
+    selected_.set_size(0);
+  }
+
+  // Adds links that other calls may repeat. The selected ones are kept until finish_messages().
+  void add_repeated_links(const LinkColumns& links) {
+    selector_.append_selected_links(links, selected_);
+  }
+
+  void finish_messages(const MessageSink& add_messages) {
+    DuplicateFinder finder;
+    stream_distinct_links(selected_, finder,
+                          [this](const LinkColumns& links) { encode_links(links); });
+    if (encoder_) {
+      add_messages(std::move(*encoder_).finish_messages());
+    }
+  }
+
+ private:
+  void encode_links(const LinkColumns& links) {
+    if (links.size == 0) {
+      return;
+    }
+    if (!encoder_) {
+      encoder_.emplace(projection_.axis, round_.partition_boundaries);
+    }
+    add_reduced_links(links, projection_, addresses_, *encoder_);
+  }
+
+  AddressBatch addresses_;
+  std::optional<TotalsEncoder> encoder_;
+  const LinkSelector& selector_;
+  AddressProjection projection_;
+  const ExchangeRound& round_;
+  ColumnBuffer selected_;
+};
+
+// Whether `selector` accepts so many hashes that summing the layers before selecting is faster.
+bool is_dense(const LinkSelector& selector) {
+  constexpr std::uint64_t kMinDenseHashCount = std::uint64_t{1} << 28;
+  std::uint64_t hash_count = 0;
+  for (const AddressRange range : selector.get_accepted().get_ranges()) {
+    hash_count += range.last - range.first;
+  }
+  return hash_count >= kMinDenseHashCount;
+}
+
+}  // namespace
+
+std::size_t estimate_scan_bytes(const MemoryBudget& memory, std::uint64_t packet_count) {
+  constexpr std::uint64_t kBytesPerPacket = 4;
+  constexpr std::size_t kMinConcurrentScanCount = 32;
+  constexpr std::size_t kMaxBytes = std::size_t{8} << 20;
+  return std::min({packet_count * kBytesPerPacket,
+                   memory.get_limit_bytes() / kMinConcurrentScanCount, kMaxBytes});
+}
+
+Shard::Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobContext context,
+             Deferral* deferral)
+    : layers_(std::move(layers)),
+      options_(options),
+      context_(context),
+      deferral_(deferral),
+      prefix_mask_(get_prefix_mask(options.group_prefix_length)),
+      stored_link_count_(count_stored_links(layers_)),
+      filters_{LinkSelector(kSourceAxis, options.source_filter),
+               LinkSelector(kDestinationAxis, options.destination_filter)} {
+  std::ranges::partition(std::ranges::partition(layers_, std::not_fn(is_flat_or_spilled)),
+                         std::not_fn(is_spilled));
+}
+
+Task<Result<ShardReport>> Shard::scan_links() {
+  const auto prepare_scan = [this] {
+    create_pieces();
+    create_sketches();
+    return true;
+  };
+  ShardReport report;
+  HeavyLinks heavy_links(kHeavyLinksPerRank * options_.top_count);
+  std::mutex mutex;
+  const auto scan_piece = [&](Piece& piece, const std::vector<LayerPtr>& slices) {
+    std::unique_lock lock(mutex);
+    HeavyLinks job_heavy_links = heavy_links.fork_links();
+    lock.unlock();
+    const std::vector<LayerPtr> selected = preselect_links(piece, slices);
+    const LinkTotals totals =
+        scan_slices(selected, filters_[kDestinationAxis], sketches_, prefix_mask_, job_heavy_links);
+    piece.has_duplicates = totals.link_count != count_stored_links(selected);
+    piece.is_selected = totals.link_count != 0;
+    const bool is_unfiltered = piece.is_selected && options_.destination_filter.empty();
+    const std::uint64_t packet_count =
+        is_unfiltered ? totals.packet_count : count_layer_packets(slices);
+    lock.lock();
+    heavy_links.merge_links(job_heavy_links);
+    report.links += totals;
+    report.unfiltered_packet_count += packet_count;
+  };
+  const auto finish_scan = [&] {
+    link_count_ = report.links.link_count;
+    const std::vector<RankedKey> heaviest_links = std::move(heavy_links).take_links();
+    std::size_t sketch_bytes = 0;
+    for (const Axis axis : kAxes) {
+      if (AxisSketch* const sketch = sketches_[axis].get()) {
+        report.bounds[axis] = sketch->extract_bounds(heaviest_links);
+        sketch_bytes += sketch->get_memory_bytes();
+      } else {
+        report.bounds[axis].residual_bound = {report.links.packet_count, link_count_};
+        report.dominant_link_counts[axis] = dominant_shares_[axis] * link_count_;
+      }
+    }
+    sketch_reservation_.shrink_to(sketch_bytes);
+  };
+  TRAFMAT_CO_TRY(co_await run_pass({prepare_scan, scan_piece, finish_scan}));
+  if (report.links.packet_count > kMaxPackedTotals.packets) {
+    co_return make_error(ErrorCode::kTooLarge,
+                         "packet_count={} on one node exceeds the limit of {}",
+                         report.links.packet_count, kMaxPackedTotals.packets);
+  }
+  report.max_round_entry_count = get_max_round_bytes() / kTypicalEntryBytes + 1;
+  co_return report;
+}
+
+std::size_t Shard::estimate_round_bytes(const ExchangeRound& round) const {
+  return std::min<double>(round.entries_per_link * link_count_ * kTypicalEntryBytes,
+                          get_max_round_bytes());
+}
+
+Task<Result<std::vector<TotalsMessages>>> Shard::collect_totals(const ExchangeRound& round,
+                                                                MemoryReservation reservation) {
+  // Reading spilled layers again for each round would take time quadratic in their links.
+  if (round.combined_round && context_.spills != nullptr &&
+      std::ranges::any_of(layers_, is_spilled)) {
+    combined_round_ = round.combined_round;
+  }
+  if (combined_round_ && !(spilled_totals_ && spilled_totals_->has_round(round))) {
+    TRAFMAT_CO_TRY(co_await spill_totals(round));
+  }
+  RoundOutput output(round.get_reducer_count(), context_.memory, std::move(reservation));
+  if (spilled_totals_ && spilled_totals_->has_round(round)) {
+    const auto messages = co_await map_in_parallel<TotalsMessages>(
+        context_.workers, context_.priority, round.get_reducer_count(), [&](std::size_t reducer) {
+          return spilled_totals_->take_messages(round.partition_boundaries[reducer]);
+        });
+    if (messages.ok()) {
+      output.add_messages(*messages);
+      co_return output.take_messages();
+    }
+  }
+  combined_round_.reset();
+  spilled_totals_.reset();
+  TRAFMAT_CO_TRY(
+      co_await encode_totals(round, std::bind_front(&RoundOutput::add_messages, &output)));
+  co_return output.take_messages();
+}
+
+Task<Status> Shard::spill_totals(const ExchangeRound& round) {
+  spilled_totals_.reset();
+  const auto max_reducer_count =
+      static_cast<std::ptrdiff_t>(SpilledTotals::get_max_reducer_count(context_.memory));
+  const std::vector<std::uint32_t>& all_boundaries = combined_round_->partition_boundaries;
+  const auto begin = std::ranges::lower_bound(all_boundaries, round.partition_boundaries.front());
+  const auto end = begin + std::min(all_boundaries.end() - begin, max_reducer_count + 1);
+  if (end - begin < std::ssize(round.partition_boundaries)) {
+    co_return Status{};
+  }
+  ExchangeRound series{.partition_boundaries = {begin, end}};
+  for (const Axis axis : kAxes) {
+    series.selected_hashes[axis] =
+        restrict_to_partitions(combined_round_->selected_hashes[axis], axis, *begin, *(end - 1));
+  }
+  spilled_totals_ = std::make_unique<SpilledTotals>(*context_.spills, context_.memory,
+                                                    series.partition_boundaries);
+  TRAFMAT_CO_TRY(co_await encode_totals(
+      series, std::bind_front(&SpilledTotals::add_messages, spilled_totals_.get())));
+  co_await context_.workers.run(context_.priority, [this] { spilled_totals_->flush_messages(); });
+  co_return Status{};
+}
+
+Task<Status> Shard::encode_totals(const ExchangeRound& round, MessageSink add_messages) {
+  std::vector<LinkSelector> selectors;
+  const auto create_selectors = [&] {
+    for (const Axis axis : kAxes) {
+      selectors.emplace_back(get_projection(axis),
+                             encode_candidates(sketches_[axis].get(), axis, round, add_messages));
+    }
+    return !std::ranges::all_of(selectors, &AddressRangeSet::empty, &LinkSelector::get_accepted);
+  };
+  const auto encode_piece = [&](const Piece& piece, const std::vector<LayerPtr>& slices) {
+    if (!piece.is_selected) {
+      return;
+    }
+    PerAxis<SliceEncoder> encoders = {
+        SliceEncoder(selectors[kSourceAxis], get_projection(kSourceAxis), round),
+        SliceEncoder(selectors[kDestinationAxis], get_projection(kDestinationAxis), round)};
+    const auto make_consumer = [&](auto add_links) {
+      return filters_[kDestinationAxis].filter_batches(
+          [&encoders, add_links](const LinkColumns& links) {
+            for (SliceEncoder& encoder : encoders) {
+              (encoder.*add_links)(links);
+            }
+          });
+    };
+    const std::vector<LayerPtr> selected = preselect_links(piece, slices);
+    if (std::ranges::none_of(selectors, is_dense)) {
+      stream_matching_links(selected,
+                            {selectors[kSourceAxis].get_bloom_filter(),
+                             selectors[kDestinationAxis].get_bloom_filter()},
+                            make_consumer(&SliceEncoder::add_repeated_links));
+    } else if (piece.has_duplicates) {
+      stream_column_sum(selected, make_consumer(&SliceEncoder::add_distinct_links));
+    } else {
+      stream_each_layer(selected, make_consumer(&SliceEncoder::add_distinct_links));
+    }
+    for (SliceEncoder& encoder : encoders) {
+      encoder.finish_messages(add_messages);
+    }
+  };
+  co_return co_await run_pass({create_selectors, encode_piece, [] {}});
+}
+
+std::vector<LayerPtr> Shard::preselect_links(const Piece& piece,
+                                             const std::vector<LayerPtr>& slices) const {
+  if (!piece.is_selected) {
+    return {};
+  }
+  return is_dense(filters_[kDestinationAxis]) ? slices
+                                              : filters_[kDestinationAxis].select_links(slices);
+}
+
+std::size_t Shard::get_max_round_bytes() const {
+  return std::min(
+      std::clamp(stored_link_count_ * kTypicalEntryBytes, kMinRoundBytes, kMaxRoundBytes),
+      context_.memory.get_limit_bytes() / kMemoryLimitDivisor);
+}
+
+void Shard::create_pieces() {
+  const std::size_t job_bytes =
+      context_.memory.get_limit_bytes() / kMemoryLimitDivisor / context_.workers.get_thread_count();
+  const std::size_t job_link_count =
+      std::clamp(job_bytes / kJobBytesPerLink, kMinJobLinkCount, kMaxJobLinkCount);
+  // Keys are ordered by source, so the source filter only divides the pieces further.
+  const AddressRangeSet& sources = filters_[kSourceAxis].get_accepted();
+  std::vector<LinkKey> first_keys;
+  for (const KeyRange key_range : partition_key_space(layers_, job_link_count)) {
+    first_keys.push_back(key_range.first);
+  }
+  for (const auto [first, last] : sources.get_ranges()) {
+    first_keys.push_back(make_link_key(first, 0));
+    first_keys.push_back(make_link_key(last + 1, 0));  // Wraps to 0, which is a first key anyway.
+  }
+  std::ranges::sort(first_keys);
+  first_keys.erase(std::unique(first_keys.begin(), first_keys.end()), first_keys.end());
+  for (std::size_t index = 0; index < first_keys.size(); ++index) {
+    const LinkKey first_key = first_keys[index];
+    pieces_.push_back({.key_range = {first_key, first_keys[(index + 1) % first_keys.size()] - 1},
+                       .is_selected = sources.contains(get_source(first_key))});
+  }
+}
+
+void Shard::create_sketches() {
+  if (options_.top_count > AxisSketch::kMaxTopCount || options_.count_unique_addresses) {
+    return;
+  }
+  // A common sample with a scan would have too few of the other links.
+  const auto flat_begin = std::ranges::find_if(layers_, is_flat_or_spilled);
+  std::vector<LinkSample> samples;
+  std::size_t sample_size = 0;
+  for (const std::span<const LayerPtr> layers :
+       {std::span(layers_.begin(), flat_begin), std::span(flat_begin, layers_.end())}) {
+    const std::size_t stride =
+        std::max(AxisSketch::choose_sample_stride(count_stored_links(layers), options_.top_count),
+                 std::ranges::any_of(layers, is_spilled) ? PackedLinks::kBlockLinkCount : 1);
+    samples.push_back({sample_keys(layers, stride), stride});
+    for (const LinkSelector& filter : filters_) {
+      filter.erase_rejected_keys(samples.back().keys);
+    }
+    sample_size += samples.back().keys.size();
+  }
+  const MemoryReservation scratch = context_.memory.force_reserve(sample_size * kBytesPerSample);
+  std::size_t sketch_bytes = 0;
+  for (const Axis axis : kAxes) {
+    AxisSketch::Choice choice =
+        AxisSketch::from_samples(samples, get_projection(axis), options_.top_count);
+    sketches_[axis] = std::move(choice.sketch);
+    dominant_shares_[axis] = choice.dominant_share;
+    sketch_bytes += sketches_[axis] ? sketches_[axis]->get_memory_bytes() : 0;
+  }
+  sketch_reservation_ = context_.memory.force_reserve(sketch_bytes);
+}
+
+Result<std::vector<LayerPtr>> Shard::load_slices(Piece& piece) const {
+  const KeyRange range = piece.key_range;
+  const auto spilled_begin = std::ranges::find_if(layers_, is_spilled);
+  std::vector<LayerPtr>& shared = piece.shared_slices;
+  if (shared.empty()) {
+    TRAFMAT_ASSIGN(shared, slice_key_range({layers_.begin(), spilled_begin}, range));
+  }
+  TRAFMAT_ASSIGN(auto slices, slice_key_range({spilled_begin, layers_.end()}, range));
+  slices.insert(slices.end(), shared.begin(), shared.end());
+  return slices;
+}
+
+Task<Status> Shard::run_pass(Pass pass) {
+  std::atomic<std::size_t> visited_count = 0;
+  Status status;
+  std::mutex mutex;
+  const auto run_job = [&](std::size_t index) {
+    if (is_cancelled_ || !check_not_cancelled()) {
+      cancel_passes();
+      return;
+    }
+    const MemoryReservation scratch = context_.memory.force_reserve(
+        kJobFixedBytes + stored_link_count_ / pieces_.size() * kJobBytesPerLink);
+    const Result<std::vector<LayerPtr>> slices = load_slices(pieces_[index]);
+    if (slices.ok()) {
+      pass.visit_piece(pieces_[index], *slices);
+      if (++visited_count == pieces_.size()) {
+        pass.finish_pass();
+      }
+    } else {
+      const std::lock_guard lock(mutex);
+      status = slices.error();
+      cancel_passes();
+    }
+  };
+  // Each job waits in the workers' queue, so the pass over a small shard is a single job.
+  const std::size_t job_count = co_await context_.workers.run(context_.priority, [&] {
+    std::size_t piece_count = pass.prepare_pass() ? pieces_.size() : 0;
+    if (piece_count == 1) {
+      run_job(--piece_count);
+    }
+    return piece_count;
+  });
+  if (deferral_ == nullptr) {
+    co_await context_.workers.run_parallel(context_.priority, job_count, run_job);
+  } else {
+    co_await deferral_->run_jobs(context_, job_count, run_job);
+  }
+  if (status.ok() && is_cancelled_) {
+    TRAFMAT_CO_TRY(check_not_cancelled());
+    co_return make_error(ErrorCode::kUnavailable, "the evaluation was cancelled");
+  }
+  co_return status;
+}
+
+}  // namespace trafmat

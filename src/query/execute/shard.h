@@ -1,0 +1,114 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "common/async.h"
+#include "common/result.h"
+#include "common/summary.h"
+#include "matrix/key_range.h"
+#include "matrix/link_selector.h"
+#include "query/execute/axis_sketch.h"
+#include "query/execute/deferral.h"
+#include "query/execute/exchange_plan.h"
+#include "query/execute/job_context.h"
+#include "query/execute/shard_report.h"
+#include "query/execute/spilled_totals.h"
+#include "query/execute/totals_format.h"
+
+namespace trafmat {
+
+// How long a scan or a round waits for memory before it fails with kOverloaded.
+inline constexpr Duration kEvaluationMemoryTimeout = std::chrono::seconds(5);
+
+// A round of up to this size does not wait: finishing it releases the layers, which is the fastest
+// way to free memory.
+inline constexpr std::size_t kMaxImmediateRoundBytes = std::size_t{2} << 20;
+
+// Returns the bytes to reserve while a shard of `packet_count` packets is loaded and scanned. Those
+// steps cannot wait for memory once they have started.
+[[nodiscard]] std::size_t estimate_scan_bytes(const MemoryBudget& memory,
+                                              std::uint64_t packet_count);
+
+// One process's part of a matrix under evaluation. No link occurs in two shards of a matrix. Each
+// pass streams the sum of the layers by key range, in parallel, and keeps none of it.
+//
+// Call scan_links() once, then collect_totals() for one round at a time.
+class Shard {
+ public:
+  // `options` must be valid.
+  Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobContext context,
+        Deferral* deferral = nullptr);
+
+  Task<Result<ShardReport>> scan_links();
+
+  // The size of the messages of collect_totals().
+  [[nodiscard]] std::size_t estimate_round_bytes(const ExchangeRound& round) const;
+
+  // Returns the exact totals in this shard of the addresses that `round` selects, indexed by
+  // reducer. A shard with spilled layers spills those of round.combined_round for later calls.
+  // The messages replace `reservation` and stay charged to the memory budget until they
+  // are destroyed.
+  Task<Result<std::vector<TotalsMessages>>> collect_totals(const ExchangeRound& round,
+                                                           MemoryReservation reservation);
+
+  // Makes running and later passes fail with kUnavailable. Thread-safe.
+  void cancel_passes() { is_cancelled_ = true; }
+
+ private:
+  // The input of one job in every pass.
+  struct Piece {
+    KeyRange key_range;
+    bool is_selected = true;  // False if no link passes the filters.
+    // The slices of the layers in memory. They share the layers' storage and spare later searches.
+    std::vector<LayerPtr> shared_slices;
+    bool has_duplicates = true;  // False only if no link is in several layers.
+  };
+  // Steps that run on workers.
+  struct Pass {
+    std::function<bool()> prepare_pass;  // Returns whether the other steps are necessary.
+    std::function<void(Piece& piece, const std::vector<LayerPtr>& slices)> visit_piece;
+    std::function<void()> finish_pass;
+  };
+
+  [[nodiscard]] AddressProjection get_projection(Axis axis) const { return {axis, prefix_mask_}; }
+  // Applies the destination filter only if it rejects most addresses. Otherwise a copy would cost
+  // more than filtering the streamed sum, which the caller must therefore do.
+  [[nodiscard]] std::vector<LayerPtr> preselect_links(const Piece& piece,
+                                                      const std::vector<LayerPtr>& slices) const;
+  [[nodiscard]] std::size_t get_max_round_bytes() const;
+  // Calls `add_messages`, on several threads, with messages for each reducer of `round`.
+  Task<Status> encode_totals(const ExchangeRound& round,
+                             std::function<void(const std::vector<TotalsMessages>&)> add_messages);
+  // Sets spilled_totals_ to the totals of `round` and of as many later rounds as it can index.
+  Task<Status> spill_totals(const ExchangeRound& round);
+  void create_pieces();
+  void create_sketches();
+  Result<std::vector<LayerPtr>> load_slices(Piece& piece) const;
+  Task<Status> run_pass(Pass pass);
+
+  std::vector<LayerPtr> layers_;  // The flat ones follow the others, and the spilled ones are last.
+  QueryOptions options_;
+  JobContext context_;
+  Deferral* deferral_;  // Suspends the passes, if set.
+  std::uint32_t prefix_mask_;
+  std::size_t stored_link_count_;
+  PerAxis<LinkSelector> filters_;
+  std::atomic<bool> is_cancelled_ = false;
+
+  // Set by scan_links().
+  std::vector<Piece> pieces_;
+  PerAxis<std::unique_ptr<AxisSketch>> sketches_;  // Null where bounds cannot help.
+  PerAxis<double> dominant_shares_ = {};
+  MemoryReservation sketch_reservation_;
+  std::uint64_t link_count_ = 0;
+
+  std::shared_ptr<const ExchangeRound> combined_round_;  // Null unless totals are spilled.
+  std::unique_ptr<SpilledTotals> spilled_totals_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,72 @@
+#include "query/execute/shard_assignment.h"
+
+#include <algorithm>
+#include <map>
+
+namespace trafmat {
+namespace {
+
+// A shard that is read from the log may fill a quarter of the memory, at 12 bytes per link and up
+// to one link per packet.
+constexpr std::size_t kMemoryBytesPerPacket = 48;
+// Beyond this many owners, reading the log would save CPU time but take too long.
+constexpr std::size_t kMaxCountedOwners = 16;
+
+void rotate_to_coordinator(std::vector<NodeId>& sorted_nodes, NodeId coordinator) {
+  std::ranges::rotate(sorted_nodes, std::ranges::lower_bound(sorted_nodes, coordinator));
+}
+
+ShardAssignment assign_to_owners(const Placement& placement, NodeId coordinator) {
+  const std::map<NodeId, TileSet> tiles_by_owner = placement.get_tiles_by_owner();
+  ShardAssignment assignment;
+  for (const auto& [node, tiles] : tiles_by_owner) {
+    assignment.nodes.push_back(node);
+  }
+  rotate_to_coordinator(assignment.nodes, coordinator);
+  for (const NodeId node : assignment.nodes) {
+    assignment.tiles.push_back(tiles_by_owner.at(node));
+  }
+  return assignment;
+}
+
+ShardAssignment assign_evenly(std::vector<NodeId> nodes, NodeId coordinator,
+                              std::size_t shard_count) {
+  std::erase(nodes, coordinator);
+  rotate_to_coordinator(nodes, coordinator);
+  nodes.insert(nodes.begin(), coordinator);
+  nodes.resize(std::min(nodes.size(), shard_count));
+  std::vector<TileSet> tiles(nodes.size());
+  for (std::size_t tile = 0; tile < kTileCount; ++tile) {
+    tiles[tile * nodes.size() / kTileCount].set(tile);
+  }
+  return {std::move(nodes), std::move(tiles)};
+}
+
+}  // namespace
+
+ShardAssignment assign_shards(const Cut& cut, std::size_t split_range_count,
+                              const Placement& placement, NodeId coordinator,
+                              const EvaluatorConfig& config, std::size_t memory_limit_bytes,
+                              std::uint32_t worker_count) {
+  std::uint64_t tiled_packet_count = 0;
+  for (const FeedRange& entry : cut) {
+    if (entry.range.size() >= config.min_tiled_range_packets) {
+      tiled_packet_count += entry.range.size();
+    }
+  }
+  std::vector<NodeId> nodes = placement.get_eligible_nodes();
+  // Owners take a message each for a range of whole frames, and one node as many for a split range.
+  const bool is_mostly_split = split_range_count > 0 && 2 * split_range_count >= cut.size();
+  if (placement.is_formed() &&
+      (is_mostly_split ||
+       tiled_packet_count > std::min(nodes.size(), kMaxCountedOwners) * config.min_owner_packets)) {
+    return assign_to_owners(placement, coordinator);
+  }
+  const std::size_t max_shard_packets = std::min(memory_limit_bytes / kMemoryBytesPerPacket,
+                                                 worker_count * config.log_packets_per_worker) +
+                                        1;
+  std::erase_if(nodes, [&](NodeId node) { return placement.is_node_overloaded(node); });
+  return assign_evenly(std::move(nodes), coordinator, count_packets(cut) / max_shard_packets + 1);
+}
+
+}  // namespace trafmat

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <boost/json/object.hpp>
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/log_record.h"
+#include "common/result.h"
+#include "query/explore/audit_record.h"
+
+namespace trafmat {
+
+// By origin: a hash of the set of that node's records.
+using AuditDigests = std::map<NodeId, std::uint64_t>;
+
+// One node's audit records, one per line, with an index in memory. A damaged, torn or unreadable
+// line counts as absent. A missing file has no records. Blocking, and not thread-safe.
+class AuditFile {
+ public:
+  // Applied to the fields of a record of format 1. Every node must compute the same result.
+  using Upgrader = std::function<void(boost::json::object&)>;
+
+  AuditFile(std::filesystem::path path, Upgrader upgrader)
+      : path_(std::move(path)), upgrader_(std::move(upgrader)) {}
+
+  // Returns once `record` is durable.
+  Status append_record(const std::string& record);
+
+  // As append_record(), for each intact one of `records` that the file lacks.
+  Status restore_records(std::span<const std::string> records);
+
+  Result<AuditDigests> get_digests();
+
+  // Returns the oldest `limit` keys after `after` of the records of `origin`.
+  Result<std::vector<AuditKey>> list_keys(NodeId origin, AuditKey after, std::size_t limit);
+
+  // Returns those of `keys` that the file lacks.
+  Result<std::vector<AuditKey>> find_missing_keys(std::vector<AuditKey> keys);
+
+  // Removes keys from the end of `keys`, and returns about `max_bytes` of their intact records.
+  Result<std::vector<std::string>> read_records(std::vector<AuditKey>& keys, std::size_t max_bytes);
+
+  // Returns the newest records that are older than `before`.
+  Result<AuditPage> read_page(AuditKey before, std::size_t limit);
+
+  // Whether read errors may have hidden records from the last read_page().
+  [[nodiscard]] bool has_unreadable_lines() const { return !unreadable_ranges_.empty(); }
+
+  // Makes the next call verify the whole file again.
+  void clear_index();
+
+ private:
+  struct Entry {
+    NodeId origin = 0;
+    std::uint32_t byte_count = 0;
+    std::uint64_t offset = 0;
+  };
+
+  // Indexes the lines that were added since the last call, and converts those of format 1.
+  Status update_index();
+  // Both return whether a line has format 1.
+  Result<bool> index_new_lines();
+  Result<bool> index_lines(int descriptor, OffsetRange range);
+  Status convert_file();
+  [[nodiscard]] std::optional<std::string> upgrade_line(const std::string& line) const;
+  // Removes a damaged record from the index, so that another node restores it.
+  Result<std::optional<std::string>> read_record(int descriptor, AuditKey key);
+
+  const std::filesystem::path path_;
+  const Upgrader upgrader_;
+  std::map<AuditKey, Entry> index_;
+  AuditDigests digests_;
+  std::vector<OffsetRange> unreadable_ranges_;  // Of whole lines.
+  std::uint64_t indexed_bytes_ = 0;
+  ino_t indexed_inode_ = 0;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,311 @@
+#include "query/explore/audit_log.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "common/future.h"
+#include "control/cluster_view.h"
+#include "control/placement/failure_domains.h"
+#include "protocol/explore.pb.h"
+
+namespace trafmat {
+namespace {
+
+constexpr RpcMethod<wire::AuditAppendRequest, wire::AuditAppendResponse> kAppendAuditMethod{
+    "audit.append"};
+constexpr RpcMethod<wire::AuditListRequest, wire::AuditListResponse> kListAuditMethod{
+    "audit.list", TrafficClass::kBulk};
+constexpr RpcMethod<wire::AuditCompareRequest, wire::AuditCompareResponse> kCompareAuditMethod{
+    "audit.compare", TrafficClass::kBulk};
+constexpr RpcMethod<wire::AuditRestoreRequest, wire::AuditAppendResponse> kRestoreAuditMethod{
+    "audit.restore", TrafficClass::kBulk};
+
+constexpr Duration kRepairInterval = std::chrono::seconds(2);
+constexpr std::size_t kRepairChunkBytes = std::size_t{1} << 20;
+constexpr std::size_t kComparedKeyCount = 16384;
+// This many nodes can refuse a record, as with a full disk, and be replaced by their successors.
+constexpr std::size_t kSpareReplicaCount = 3;
+
+using WireKeys = google::protobuf::RepeatedPtrField<wire::AuditKey>;
+
+void add_wire_keys(std::span<const AuditKey> keys, WireKeys& output) {
+  for (const AuditKey& key : keys) {
+    wire::AuditKey& message = *output.Add();
+    message.set_time(key.time);
+    message.set_checksum(key.checksum);
+  }
+}
+
+std::vector<AuditKey> parse_wire_keys(const WireKeys& messages) {
+  std::vector<AuditKey> keys;
+  for (const wire::AuditKey& message : messages) {
+    keys.push_back({message.time(), message.checksum()});
+  }
+  return keys;
+}
+
+RpcResult<wire::AuditAppendResponse> make_append_response(const Status& status) {
+  if (!status) {
+    return status.error();
+  }
+  return wire::AuditAppendResponse();
+}
+
+RpcResult<wire::AuditListResponse> list_local_records(const wire::AuditListRequest& request,
+                                                      AuditFile& file) {
+  TRAFMAT_ASSIGN(
+      const AuditPage page,
+      file.read_page({request.before_time(), request.before_checksum()}, request.limit()));
+  wire::AuditListResponse response;
+  for (const auto& [key, record] : page.get_records()) {
+    response.add_records(record);
+  }
+  response.set_has_unreadable_lines(file.has_unreadable_lines());
+  return response;
+}
+
+RpcResult<wire::AuditCompareResponse> compare_local_records(
+    const wire::AuditCompareRequest& request, AuditFile& file) {
+  TRAFMAT_ASSIGN(AuditDigests digests, file.get_digests());
+  TRAFMAT_ASSIGN(const auto missing_keys, file.find_missing_keys(parse_wire_keys(request.keys())));
+  wire::AuditCompareResponse response;
+  response.set_digest(digests[request.origin()]);
+  add_wire_keys(missing_keys, *response.mutable_missing_keys());
+  return response;
+}
+
+// Returns the replicas of a record that `origin` created, and then the spare ones. They are the
+// first eligible nodes in cyclic id order from `origin`, beginning with one of each failure domain.
+std::vector<NodeId> select_replicas(const Placement& placement, const FailureDomains& domains,
+                                    NodeId origin) {
+  std::vector<NodeId> nodes = placement.get_eligible_nodes();
+  std::ranges::rotate(nodes, std::ranges::lower_bound(nodes, origin));
+  const std::size_t limit =
+      std::min(nodes.size(), placement.get_replica_count() + kSpareReplicaCount);
+  std::vector<NodeId> replicas = domains.select_one_per_domain(nodes);
+  replicas.resize(std::min(replicas.size(), limit));
+  for (auto node = nodes.begin(); replicas.size() < limit; ++node) {
+    if (std::ranges::count(replicas, *node) == 0) {
+      replicas.push_back(*node);
+    }
+  }
+  return replicas;
+}
+
+Status check_copy_count(std::size_t copy_count, std::size_t required_count,
+                        std::string_view cause) {
+  if (copy_count < required_count) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the audit record has {} of the required {} copies: {}", copy_count,
+                      required_count, cause.empty() ? "too few nodes are up" : cause);
+  }
+  return {};
+}
+
+}  // namespace
+
+std::uint64_t hash_audit_holders(const Placement& placement) {
+  std::vector<Incarnation> processes;
+  for (const NodeInfo& node : placement.nodes) {
+    if (node.is_eligible()) {
+      processes.push_back(node.incarnation);
+    }
+  }
+  return XXH3_64bits(processes.data(), processes.size() * sizeof(Incarnation));
+}
+
+AuditLog::AuditLog(ClusterView& cluster, WorkerPool& disk_thread, AuditFile file,
+                   Duration scrub_interval)
+    : cluster_(cluster),
+      disk_thread_(disk_thread),
+      file_(std::move(file)),
+      scrub_interval_(scrub_interval) {
+  RpcServer& server = cluster.get_rpc_server();
+  server.register_handler(kAppendAuditMethod, [this](auto request) {
+    return disk_thread_.run(Priority::kIngest, [this, message = std::move(request.message)] {
+      has_records_ = true;
+      return make_append_response(file_.append_record(message.record()));
+    });
+  });
+  server.register_handler(kRestoreAuditMethod, [this](auto request) {
+    return use_file([this, message = std::move(request.message)] {
+      has_records_ = true;
+      const std::vector<std::string> records(message.records().begin(), message.records().end());
+      return make_append_response(file_.restore_records(records));
+    });
+  });
+  server.register_handler(kListAuditMethod, [this](const auto& request) {
+    return use_file(
+        [this, message = request.message] { return list_local_records(message, file_); });
+  });
+  server.register_handler(kCompareAuditMethod, [this](auto request) {
+    return use_file([this, message = std::move(request.message)] {
+      return compare_local_records(message, file_);
+    });
+  });
+}
+
+Task<> AuditLog::repair_continuously() {
+  TimePoint scrub_time = Clock::now() + scrub_interval_;
+  while (true) {
+    if (Clock::now() >= scrub_time) {
+      co_await use_file([this] { file_.clear_index(); });
+      scrub_time = Clock::now() + scrub_interval_;
+    }
+    PlacementPtr placement = cluster_.get_placement();
+    const std::uint64_t holders_hash = hash_audit_holders(*placement);
+    const Status status = co_await confirm_copies(placement);
+    confirmed_holders_hash_ = status ? holders_hash : 0;
+    for (const TimePoint deadline = Clock::now() + kRepairInterval;
+         Clock::now() < deadline && hash_audit_holders(*placement) == holders_hash;) {
+      placement = co_await cluster_.wait_for_placement(placement->version, deadline);
+    }
+  }
+}
+
+Task<Status> AuditLog::confirm_copies(PlacementPtr placement) {
+  TRAFMAT_CO_ASSIGN(const AuditDigests digests, co_await use_file([this] {
+                      Result<AuditDigests> result = file_.get_digests();
+                      has_records_ = !result || !result->empty();
+                      return result;
+                    }));
+  const FailureDomains domains(*placement);
+  Status status;
+  for (const auto& [origin, digest] : digests) {
+    const std::vector<NodeId> replicas = select_replicas(*placement, domains, origin);
+    const std::size_t required_count =
+        std::max(std::min(domains.count_domains(replicas), placement->get_replica_count()),
+                 placement->get_write_quorum());
+    std::vector<NodeId> holders;
+    for (auto replica = replicas.begin();
+         replica != replicas.end() && holders.size() < required_count; ++replica) {
+      if (domains.shares_domain(holders, *replica)) {
+        continue;
+      }
+      if (*replica == cluster_.get_node_id() ||
+          co_await complete_replica(*replica, origin, digest)) {
+        holders.push_back(*replica);
+      }
+    }
+    status = status ? check_copy_count(holders.size(), required_count, "") : status;
+  }
+  co_return status;
+}
+
+// Sends `replica` the records of `origin` that it lacks. `digest` is that of this node's.
+Task<Status> AuditLog::complete_replica(NodeId replica, NodeId origin, std::uint64_t digest) {
+  wire::AuditCompareRequest request;
+  request.set_origin(origin);
+  TRAFMAT_CO_ASSIGN(auto response, co_await cluster_.call(replica, kCompareAuditMethod, request));
+  const std::pair digests(digest, response.message.digest());
+  if (digests.first == digests.second || compared_digests_[{replica, origin}] == digests) {
+    co_return Status{};
+  }
+  bool was_complete = true;
+  for (AuditKey after{INT64_MIN};;) {
+    TRAFMAT_CO_ASSIGN(const std::vector<AuditKey> keys, co_await use_file([&] {
+                        return file_.list_keys(origin, after, kComparedKeyCount);
+                      }));
+    if (keys.empty()) {
+      break;
+    }
+    after = keys.back();
+    request.clear_keys();
+    add_wire_keys(keys, *request.mutable_keys());
+    TRAFMAT_CO_ASSIGN(response, co_await cluster_.call(replica, kCompareAuditMethod, request));
+    for (auto missing_keys = parse_wire_keys(response.message.missing_keys());
+         !missing_keys.empty();) {
+      was_complete = false;
+      TRAFMAT_CO_ASSIGN(const std::vector<std::string> records, co_await use_file([&] {
+                          return file_.read_records(missing_keys, kRepairChunkBytes);
+                        }));
+      wire::AuditRestoreRequest restore;
+      restore.mutable_records()->Add(records.begin(), records.end());
+      TRAFMAT_CO_TRY(co_await cluster_.call(replica, kRestoreAuditMethod, restore));
+    }
+  }
+  if (was_complete && response.message.digest() == digests.second) {
+    compared_digests_[{replica, origin}] = digests;
+  }
+  co_return Status{};
+}
+
+Task<Status> AuditLog::append_event(boost::json::object event) {
+  boost::json::object record{{"version", 1},
+                             {"time", format_time(get_unix_micros())},
+                             {"node", cluster_.get_node_id()},
+                             {"sequence", next_sequence_++}};
+  record.insert(event.begin(), event.end());
+  wire::AuditAppendRequest request;
+  request.set_record(encode_audit_record(record));
+
+  const PlacementPtr placement = cluster_.get_placement();
+  const FailureDomains domains(*placement);
+  std::vector<NodeId> candidates = select_replicas(*placement, domains, cluster_.get_node_id());
+  const std::size_t quorum = placement->get_write_quorum();
+  std::vector<NodeId> holders;
+  std::string cause;
+  while (!candidates.empty() && holders.size() < quorum) {
+    std::vector<NodeId> targets = domains.select_one_per_domain(candidates);
+    targets.resize(std::min(targets.size(), placement->get_replica_count() - holders.size()));
+    std::vector<Task<RpcResult<wire::AuditAppendResponse>>> calls;
+    for (const NodeId target : targets) {
+      calls.push_back(cluster_.call(target, kAppendAuditMethod, request));
+      std::erase(candidates, target);
+    }
+    const auto responses = co_await gather_results(std::move(calls));
+    for (std::size_t index = 0; index < targets.size(); ++index) {
+      if (responses[index]) {
+        holders.push_back(targets[index]);
+      } else {
+        cause = responses[index].error().message;
+      }
+    }
+    std::erase_if(candidates, [&](NodeId node) { return domains.shares_domain(holders, node); });
+  }
+  co_return check_copy_count(holders.size(), quorum, cause);
+}
+
+Task<AuditPage> AuditLog::read_page(AuditCursor& cursor) {
+  wire::AuditListRequest request;
+  request.set_before_time(cursor.before.time);
+  request.set_before_checksum(cursor.before.checksum);
+  request.set_limit(cursor.remaining_count);
+  AuditPage page(cursor.remaining_count);
+  // Asking one node at a time bounds the memory.
+  const PlacementPtr placement = cluster_.get_placement();
+  std::vector<NodeId> damaged_nodes;
+  for (const NodeInfo& node : placement->nodes) {
+    RpcResult<wire::AuditListResponse> response;
+    if (node.is_up && !cursor.unreachable_nodes.contains(node.id)) {
+      response = co_await cluster_.call(node.id, kListAuditMethod, request);
+    }
+    if (!response) {
+      cursor.unreachable_nodes.insert(node.id);
+      continue;
+    }
+    if (response->message.has_unreadable_lines()) {
+      damaged_nodes.push_back(node.id);
+    }
+    for (std::string& record : *response->message.mutable_records()) {
+      if (const auto info = verify_audit_record(record)) {
+        page.add_record(info->key, std::move(record));
+      }
+    }
+  }
+  // Every copy of a record may be unreadable.
+  if (damaged_nodes.size() + cursor.unreachable_nodes.size() >= placement->get_replica_count()) {
+    cursor.incomplete_nodes.insert(damaged_nodes.begin(), damaged_nodes.end());
+  }
+  if (page.is_full()) {
+    cursor.remaining_count -= page.get_records().size();
+    cursor.before = page.get_records().rbegin()->first;
+  } else {
+    cursor.remaining_count = 0;
+  }
+  co_return page;
+}
+
+}  // namespace trafmat

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <atomic>
+#include <boost/json/object.hpp>
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "common/result.h"
+#include "common/worker_pool.h"
+#include "control/placement/placement.h"
+#include "query/explore/audit_file.h"
+
+namespace trafmat {
+
+class ClusterView;
+
+// The position of a listing, which is read in pages.
+struct AuditCursor {
+  AuditKey before;
+  std::size_t remaining_count = 0;  // 0 at the end of the listing.
+  std::set<NodeId> unreachable_nodes;
+  std::set<NodeId> incomplete_nodes;  // They could not read records that may have no other copy.
+};
+
+// Identifies the processes that `placement` lets hold audit records.
+[[nodiscard]] std::uint64_t hash_audit_holders(const Placement& placement);
+
+// The cluster's record of revealed addresses (docs/analysts/anonymization.md). It uses neither etcd
+// nor a leader, so it works while any two nodes do. Thread-safe.
+class AuditLog {
+ public:
+  static constexpr std::uint32_t kMaxListedRecordCount = 1000;
+
+  // Registers RPC handlers. `file` holds this node's copies, and is used on `disk_thread`.
+  AuditLog(ClusterView& cluster, WorkerPool& disk_thread, AuditFile file, Duration scrub_interval);
+
+  // Keeps copying this node's records to the replicas that lack them.
+  void start(const Executor& executor) { spawn_task(executor, repair_continuously()); }
+
+  // Stores `event`, with a version, time and identity, on a replica group. Succeeds once it is
+  // durable on a write quorum. After an error the record may or may not exist.
+  Task<Status> append_event(boost::json::object event);
+
+  // Returns the next records of all nodes, and advances `cursor`.
+  Task<AuditPage> read_page(AuditCursor& cursor);
+
+  // False only if this node has no records, or has confirmed their copies on the processes of
+  // `holders_hash`, a result of hash_audit_holders().
+  [[nodiscard]] bool has_unconfirmed_copies(std::uint64_t holders_hash) const {
+    return has_records_ && confirmed_holders_hash_ != holders_hash;
+  }
+
+ private:
+  template <typename Function>
+  auto use_file(Function function) {
+    return disk_thread_.run(Priority::kQuery, std::move(function));
+  }
+
+  Task<> repair_continuously();
+  Task<Status> confirm_copies(PlacementPtr placement);
+  Task<Status> complete_replica(NodeId replica, NodeId origin, std::uint64_t digest);
+
+  ClusterView& cluster_;
+  WorkerPool& disk_thread_;
+  AuditFile file_;
+  const Duration scrub_interval_;
+  std::atomic<std::uint64_t> next_sequence_ = 0;
+  std::atomic<bool> has_records_ = true;  // Until the file has been read.
+  std::atomic<std::uint64_t> confirmed_holders_hash_ = 0;
+  // By replica and origin: this node's digest and the replica's, when that last lacked nothing.
+  std::map<std::pair<NodeId, NodeId>, std::pair<std::uint64_t, std::uint64_t>> compared_digests_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,189 @@
+#include "query/explore/explore_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/json/value.hpp>
+#include <utility>
+
+#include "common/prefix_text.h"
+#include "query/answer_json.h"
+#include "query/explore/answer_cache.h"
+#include "query/explore/archive_export.h"
+#include "query/explore/cluster_link_reader.h"
+#include "query/explore/explore_json.h"
+#include "query/explore/export_server.h"
+#include "query/explore/matrix_export.h"
+#include "query/query_request.h"
+#include "query/query_service.h"
+
+namespace trafmat {
+namespace {
+
+Result<AddressPrefix> parse_heat_map_prefix(const Parameters& parameters, std::string_view name) {
+  TRAFMAT_ASSIGN(const AddressPrefix prefix,
+                 parse_prefix(name, get_parameter_or(parameters, name, "0.0.0.0/0")));
+  if (prefix.length > kMaxHeatMapPrefixLength) {
+    return make_error(ErrorCode::kInvalidArgument, "{} has prefix length {}; the limit is {}", name,
+                      prefix.length, kMaxHeatMapPrefixLength);
+  }
+  return prefix;
+}
+
+// Holds an evaluation's permit while an export scans its cut. The rest of the export runs at the
+// client's pace, and holds only the memory of its response.
+class AdmittedSink final : public ExportSink {
+ public:
+  AdmittedSink(ExportSink& output, FairSemaphore::Permit permit)
+      : output_(output), permit_(std::move(permit)) {}
+
+  void set_size(const ExportSize& size) override {
+    permit_ = {};
+    output_.set_size(size);
+  }
+  Task<Status> write_part(SharedBytes part) override { return output_.write_part(std::move(part)); }
+
+ private:
+  ExportSink& output_;
+  FairSemaphore::Permit permit_;
+};
+
+}  // namespace
+
+struct ExploreService::State {
+  State(ServiceContext& context, const ExploreConfig& config, ClusterView& cluster_view,
+        LayerSource& layer_source, Evaluator& evaluator, QueryService& query_service)
+      : jobs{context.workers, context.memory, Priority::kQuery},
+        cluster(cluster_view),
+        layers(layer_source),
+        queries(query_service),
+        admission(context.evaluations),
+        answer_executor(context.runtime.get_next_executor()),
+        answers(context.memory, config.cache_fraction * context.memory.get_limit_bytes()),
+        drill_downs(jobs, cluster, layers, evaluator),
+        heat_maps(jobs, cluster, layers),
+        export_server(context, cluster.get_rpc_server(), layers),
+        running_exports(context.metrics.get_gauge("exports", "Exports that this node is sending.")),
+        scan_latency(context.metrics.get_latency_histogram(
+            "explore_scan_seconds",
+            "Duration of the drill-downs and heat maps that this node computed.")) {}
+
+  template <typename QueryEvaluator, typename Query>
+  Task<Result<SharedBytes>> compute_fields(QueryEvaluator& evaluator, const Query& query) {
+    TRAFMAT_CO_ASSIGN(const FairSemaphore::Permit permit,
+                      co_await admission.admit_evaluation(count_packets(query.cut)));
+    const TimePoint start_time = Clock::now();
+    TRAFMAT_CO_ASSIGN(const auto result, co_await evaluator.evaluate_query(query));
+    scan_latency.Observe(to_seconds(Clock::now() - start_time));
+    co_return co_await jobs.workers.run(jobs.priority,
+                                        [&] { return serialize_fields(query, result); });
+  }
+
+  // `question` must determine `query`, apart from its cut.
+  template <typename QueryEvaluator, typename Query>
+  Task<Result<SharedBytes>> get_fields(QueryEvaluator& evaluator, const Query& query,
+                                       const std::string& question) {
+    return run_on(answer_executor,
+                  answers.get_answer({query.cut, question}, compute_fields(evaluator, query)));
+  }
+
+  Task<Status> export_summed_cut(const ResolvedCut& cut, const ExportOptions& options,
+                                 ExportSink& sink) {
+    boost::json::object description;
+    append_cut_json(cut, description);
+    // Without empty lists, the bytes do not depend on the selector that chose the cut.
+    for (const char* name : {"silent_feeds", "missing_feeds"}) {
+      if (const auto* feeds = description.if_contains(name); feeds && feeds->as_array().empty()) {
+        description.stable_erase(name);
+      }
+    }
+    ClusterLinkReader reader(cluster, layers, cut.get_cut(), options.selection, jobs);
+    Status status =
+        co_await export_matrix(reader, options.format, std::move(description), jobs, sink);
+    co_await reader.close_sessions();
+    co_return status;
+  }
+
+  Task<Status> export_cut(const ResolvedCut& cut, const ExportOptions& options,
+                          ExportSink& output) {
+    TRAFMAT_CO_ASSIGN(FairSemaphore::Permit permit,
+                      co_await admission.admit_evaluation(count_packets(cut.get_cut())));
+    AdmittedSink sink(output, std::move(permit));
+    running_exports.Increment();
+    Status status =
+        co_await (options.format == ExportFormat::kTar
+                      ? export_archive(layers, cut.get_cut(), options.selection, jobs, sink)
+                      : export_summed_cut(cut, options, sink));
+    running_exports.Decrement();
+    if (!status) {  // A response that has begun cannot carry the reason.
+      spdlog::info("an export ended early: {}", status.error().message);
+    }
+    co_return status;
+  }
+
+  JobContext jobs;
+  ClusterView& cluster;
+  LayerSource& layers;
+  QueryService& queries;
+  EvaluationAdmission& admission;
+  Executor answer_executor;
+  AnswerCache answers;
+  DrillDownEvaluator drill_downs;
+  HeatMapEvaluator heat_maps;
+  ExportServer export_server;
+  prometheus::Gauge& running_exports;
+  prometheus::Histogram& scan_latency;
+};
+
+ExploreService::ExploreService(ServiceContext& context, const ExploreConfig& config,
+                               ClusterView& cluster, LayerSource& layers, Evaluator& evaluator,
+                               QueryService& queries)
+    : state_(std::make_unique<State>(context, config, cluster, layers, evaluator, queries)) {}
+
+ExploreService::~ExploreService() = default;
+
+Task<Result<std::string>> ExploreService::answer_drill_down(Parameters parameters) {
+  TRAFMAT_CO_TRY(check_parameter_names(
+      parameters, {"level", "index", "at", "from", "to", "feeds", "address", "top"}));
+  TRAFMAT_CO_ASSIGN(const std::string_view address, get_required_parameter(parameters, "address"));
+  TRAFMAT_CO_ASSIGN(const AddressPrefix prefix, parse_prefix("address", address));
+  TRAFMAT_CO_ASSIGN(const QueryOptions options, parse_query_options(parameters));
+  TRAFMAT_CO_ASSIGN(const ResolvedCut cut, co_await state_->queries.resolve_cut(parameters));
+
+  const DrillDownQuery query{cut.get_cut(), prefix, options.top_count};
+  const std::string question =
+      fmt::format("drill-down {} {}", format_prefix(prefix), query.top_count);
+  TRAFMAT_CO_ASSIGN(const SharedBytes fields,
+                    co_await state_->get_fields(state_->drill_downs, query, question));
+  co_return prepend_cut(cut, fields);
+}
+
+Task<Result<std::string>> ExploreService::answer_heat_map(Parameters parameters) {
+  TRAFMAT_CO_TRY(check_parameter_names(
+      parameters, {"level", "index", "at", "from", "to", "feeds", "source", "destination"}));
+  HeatMapQuery query;
+  TRAFMAT_CO_ASSIGN(query.source, parse_heat_map_prefix(parameters, "source"));
+  TRAFMAT_CO_ASSIGN(query.destination, parse_heat_map_prefix(parameters, "destination"));
+  TRAFMAT_CO_ASSIGN(const ResolvedCut cut, co_await state_->queries.resolve_cut(parameters));
+
+  query.cut = cut.get_cut();
+  const std::string question =
+      fmt::format("heat-map {} {}", format_prefix(query.source), format_prefix(query.destination));
+  TRAFMAT_CO_ASSIGN(const SharedBytes fields,
+                    co_await state_->get_fields(state_->heat_maps, query, question));
+  co_return prepend_cut(cut, fields);
+}
+
+Task<Result<RunningExport>> ExploreService::start_export(Parameters parameters) {
+  TRAFMAT_CO_TRY(check_parameter_names(
+      parameters, {"level", "index", "at", "from", "to", "feeds", "format", "byte_order", "sources",
+                   "destinations", "exclude_sources", "exclude_destinations"}));
+  TRAFMAT_CO_ASSIGN(const ExportOptions options, parse_export_options(parameters));
+  TRAFMAT_CO_ASSIGN(const ResolvedCut cut, co_await state_->queries.resolve_cut(parameters));
+  const auto run_export = [&state = *state_, cut, options](ExportSink& sink) {
+    return state.export_cut(cut, options, sink);
+  };
+  TRAFMAT_CO_ASSIGN(ExportStream stream, co_await ExportStream::start_producer(run_export));
+  co_return RunningExport{cut, options.format, std::move(stream)};
+}
+
+}  // namespace trafmat

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "common/parameters.h"
+#include "common/service_context.h"
+#include "query/explore/export_format.h"
+#include "query/explore/export_stream.h"
+#include "query/select/resolved_cut.h"
+
+namespace trafmat {
+
+class ClusterView;
+class Evaluator;
+class LayerSource;
+class QueryService;
+
+struct ExploreConfig {
+  // The share of the memory limit that caches drill-downs and heat maps.
+  double cache_fraction = 1.0 / 512;
+};
+
+struct RunningExport {
+  ResolvedCut cut;
+  ExportFormat format = ExportFormat::kCsv;
+  ExportStream stream;
+};
+
+// Serves drill-downs, heat maps (docs/analysts/drill-down.md) and exports (docs/analysts/export.md)
+// on any node. Callable from any thread. `parameters` are as for QueryService.
+class ExploreService {
+ public:
+  // Registers RPC handlers. The references must outlive the service.
+  ExploreService(ServiceContext& context, const ExploreConfig& config, ClusterView& cluster,
+                 LayerSource& layers, Evaluator& evaluator, QueryService& queries);
+  ~ExploreService();
+
+  // Return the JSON body of a 200 response.
+  Task<Result<std::string>> answer_drill_down(Parameters parameters);
+  Task<Result<std::string>> answer_heat_map(Parameters parameters);
+
+  // Returns once the size of the export is known. Read the stream on the caller's executor.
+  Task<Result<RunningExport>> start_export(Parameters parameters);
+
+ private:
+  struct State;
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "matrix/key_range.h"
+#include "query/execute/job_context.h"
+
+namespace trafmat {
+
+// A job holds up to three copies of its links: unpacked, selected and summed.
+inline constexpr std::size_t kScanBytesPerLink = 3 * kBytesPerLink;
+
+// Divides `layers` into key ranges of at most about `max_link_count` links, so that one running job
+// per worker uses about a tenth of the memory at most.
+inline Task<std::vector<KeyRange>> plan_scan_jobs(std::span<const LayerPtr> layers,
+                                                  std::size_t max_link_count, JobContext context) {
+  constexpr std::size_t kMinLinkCount = std::size_t{1} << 14;
+  const std::size_t job_bytes =
+      context.memory.get_limit_bytes() / 10 / context.workers.get_thread_count();
+  const std::size_t link_count =
+      std::clamp(job_bytes / kScanBytesPerLink, kMinLinkCount, max_link_count);
+  return context.workers.run(context.priority,
+                             [=] { return partition_key_space(layers, link_count); });
+}
+
+[[nodiscard]] inline std::vector<LayerPtr> flatten_layers(
+    const std::vector<std::vector<LayerPtr>>& groups) {
+  std::vector<LayerPtr> layers;
+  for (const std::vector<LayerPtr>& group : groups) {
+    layers.insert(layers.end(), group.begin(), group.end());
+  }
+  return layers;
+}
+
+}  // namespace trafmat

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "common/packet_loss.h"
+#include "common/result.h"
+#include "query/select/resolved_cut.h"
+
+// What the windows of a cut lack, and what their packets represent. Windows that release 0.1.0
+// stored count as unsampled and without loss.
+namespace trafmat {
+
+[[nodiscard]] PacketLoss sum_loss(std::span<const Window> windows);
+
+// Returns the number of packets on the wire that each packet of `windows` represents, or nullopt
+// if that differs among them. Packet counts may then not be added.
+[[nodiscard]] std::optional<std::uint32_t> find_common_sampling_rate(
+    std::span<const Window> windows);
+
+// Returns kInvalidArgument, naming the feeds' rates, unless the windows have a common one.
+Status check_common_sampling_rate(std::span<const Window> windows);
+
+}  // namespace trafmat

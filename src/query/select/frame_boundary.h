@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+
+#include "query/publish/frontier.h"
+#include "storage/log/log_service.h"
+
+namespace trafmat {
+
+// The position in a feed's log that separates the frames before a time from the others.
+struct FrameBoundary {
+  // Of the last frame before it: the ends of the ranges, the time and the checkpoint. All are 0 or
+  // empty at the start of the log.
+  RecordMetadata previous;
+  // Of the first frame after it. Absent at the tail, where a later commit can still move it.
+  std::optional<UnixMicros> next_time;
+  bool next_has_valid_packet = false;
+};
+
+// Considers the frames up to `tail`, a committed tail of `feed`. Returns kExpired if the boundary
+// is no longer stored.
+Task<Result<FrameBoundary>> find_frame_boundary(LogService& logs, FeedId feed, LogTail tail,
+                                                UnixMicros time);
+
+// Returns when the leader of `feed` accepted the committed packet at `valid_offset`.
+Task<Result<UnixMicros>> read_packet_time(LogService& logs, FeedId feed,
+                                          std::uint64_t valid_offset);
+
+[[nodiscard]] FeedPrefix make_feed_prefix(const LogTail& tail);
+
+// Describes the frames from `begin` to `end`.
+[[nodiscard]] Window make_window(FeedId feed, const FrameBoundary& begin, const FrameBoundary& end);
+
+}  // namespace trafmat

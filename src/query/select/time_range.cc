@@ -1,0 +1,191 @@
+#include "query/select/time_range.h"
+
+#include <algorithm>
+
+#include "common/evaluation_admission.h"
+#include "common/retry.h"
+#include "query/select/frame_boundary.h"
+
+namespace trafmat {
+namespace {
+
+// A node holds its layers of the whole cut at once. Backbone traffic takes about one byte per
+// packet, and what does not fit is spilled.
+constexpr std::uint64_t kMaxPacketsPerMemoryByte = 2;
+// A node with 8 cores reads this many packets from the log within an evaluation's timeout.
+constexpr std::uint64_t kMaxPacketsPerNode = std::uint64_t{1} << 32;
+// Finding a feed's two frame boundaries costs about as much as scanning this many packets.
+constexpr std::uint64_t kCostPacketsPerFeed = std::uint64_t{1} << 16;
+
+struct RangeWindow {
+  Window window;
+  bool is_final = false;  // The feed has committed a frame after the range, or its log is closed.
+};
+
+Task<Error> explain_expiry(LogService& logs, FeedId feed, std::uint64_t valid_floor) {
+  std::vector<BoundaryKey> keys = {{feed, round_up(valid_floor, get_window_size(kMinLevel))}};
+  const Result<Boundary> floor = (co_await logs.find_boundaries(std::move(keys))).at(0);
+  co_return make_error(
+      ErrorCode::kExpired, "retention has deleted packets of feed={} in this time range{}", feed,
+      floor && floor->time_after ? "; from must be after " + format_time(*floor->time_after) : "");
+}
+
+Task<Result<RangeWindow>> read_window(LogService& logs, FeedId feed, LogTail tail,
+                                      TimeRange range) {
+  const Result<FrameBoundary> begin = co_await find_frame_boundary(logs, feed, tail, range.from);
+  if (begin ? begin->previous.valid.end < tail.valid_floor
+            : begin.error().code == ErrorCode::kExpired) {
+    co_return co_await explain_expiry(logs, feed, tail.valid_floor);
+  }
+  if (!begin) {
+    co_return begin.error();
+  }
+  TRAFMAT_CO_ASSIGN(const FrameBoundary end,
+                    co_await find_frame_boundary(logs, feed, tail, range.to));
+  Window window = make_window(feed, *begin, end);
+  // The first and last frames may have only skipped headers.
+  if (!window.valid.empty() && !begin->next_has_valid_packet) {
+    TRAFMAT_CO_ASSIGN(window.time_begin, co_await read_packet_time(logs, feed, window.valid.begin));
+  }
+  if (!window.valid.empty() && end.previous.valid.empty()) {
+    TRAFMAT_CO_ASSIGN(window.time_end, co_await read_packet_time(logs, feed, window.valid.end - 1));
+  }
+  co_return RangeWindow{window, end.next_time || tail.is_closed};
+}
+
+// Returns the feeds that `all` can include in `range`. No other feed ever has a frame in it, unless
+// the range ends after frontier.time.
+std::vector<FeedId> list_candidate_feeds(const Frontier& frontier, TimeRange range) {
+  std::vector<FeedId> feeds;
+  for (const FeedFrontier& entry : frontier.feeds) {
+    if (entry.is_active_at(range.to) || entry.may_have_frame_in(range)) {
+      feeds.push_back(entry.feed);
+    }
+  }
+  return feeds;
+}
+
+}  // namespace
+
+Result<TimeRangeSelector> parse_time_range_selector(const Parameters& parameters, UnixMicros now) {
+  for (const char* name : {"level", "index", "at"}) {
+    if (parameters.contains(name)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} selects windows and cannot be combined with from and to", name);
+    }
+  }
+  TRAFMAT_TRY(get_required_parameter(parameters, "from"));
+  TimeRangeSelector selector{.includes_tails = get_parameter_or(parameters, "to", "now") == "now"};
+  TRAFMAT_ASSIGN(selector.feeds, parse_feeds(parameters));
+  TRAFMAT_ASSIGN(selector.range, parse_time_range(parameters, now));
+  return selector;
+}
+
+Task<Result<ResolvedCut>> TimeRangeResolver::resolve_range(TimeRangeSelector selector) {
+  for (const TimeRange period : list_lost_periods()) {
+    if (is_overlapping(period, selector.range)) {
+      co_return make_error(
+          ErrorCode::kExpired,
+          "the restore of a backup has discarded any packets from {} to {}; select "
+          "a time range before or after that period",
+          format_time(period.from), format_time(period.to));
+    }
+  }
+  std::optional<FrontierView> view;
+  if (selector.feeds) {
+    TRAFMAT_CO_TRY(co_await resolver_.check_feeds_exist({.feeds = selector.feeds}));
+  } else {
+    TRAFMAT_CO_ASSIGN(view, co_await resolver_.confirm_view({}));
+  }
+  TRAFMAT_CO_ASSIGN(ResolvedCut cut, co_await admit_and_read_cut(selector, view));
+  // A feed can still be added or retired at any time after the newest frontier's.
+  const auto is_unsettled = [&] { return view && cut.time_range->to > view->frontier->time; };
+  if (!cut.is_open && is_unsettled()) {
+    if (const Result<FrontierView> settled = co_await resolver_.settle_time(cut.time_range->to)) {
+      view = *settled;
+      TRAFMAT_CO_ASSIGN(cut, co_await admit_and_read_cut(selector, view));
+    }
+  }
+  cut.is_open |= is_unsettled();
+  TRAFMAT_CO_TRY(check_packet_limit(count_packets(cut.get_cut())));
+  co_return cut;
+}
+
+std::vector<TimeRange> TimeRangeResolver::list_lost_periods() const {
+  const EtcdHistory history = cluster_.get_etcd_history();
+  std::vector<TimeRange> periods;
+  periods.reserve(history.lost_periods.size());
+  for (const LostPeriod& period : history.lost_periods) {
+    periods.push_back({period.from, period.to});
+  }
+  return periods;
+}
+
+Status TimeRangeResolver::check_packet_limit(std::uint64_t packet_count) const {
+  const std::uint64_t node_count = std::max<std::size_t>(cluster_.get_placement()->nodes.size(), 1);
+  const std::uint64_t max_packet_count =
+      node_count *
+      std::min<std::uint64_t>(kMaxPacketsPerMemoryByte * context_.memory.get_limit_bytes(),
+                              kMaxPacketsPerNode);
+  if (packet_count > max_packet_count) {
+    return make_error(ErrorCode::kTooLarge,
+                      "the time range has {} valid packets, but the limit of this cluster is {}; "
+                      "select a shorter range or fewer feeds",
+                      packet_count, max_packet_count);
+  }
+  return {};
+}
+
+Task<Result<ResolvedCut>> TimeRangeResolver::admit_and_read_cut(
+    const TimeRangeSelector& selector, const std::optional<FrontierView>& view) {
+  const TimeRange widest_range{selector.range.from,
+                               selector.includes_tails ? INT64_MAX : selector.range.to};
+  const std::vector<FeedId> feeds = view ? list_candidate_feeds(*view->frontier, widest_range)
+                                         : selector.feeds.value_or(std::vector<FeedId>());
+  TRAFMAT_CO_ASSIGN(
+      const FairSemaphore::Permit permit,
+      co_await context_.evaluations.admit_evaluation(feeds.size() * kCostPacketsPerFeed));
+  co_return co_await retry_attempt(timeout_,
+                                   [&](TimePoint) { return read_cut(selector, feeds, view); });
+}
+
+Task<Result<ResolvedCut>> TimeRangeResolver::read_cut(const TimeRangeSelector& selector,
+                                                      const std::vector<FeedId>& feeds,
+                                                      const std::optional<FrontierView>& view) {
+  const std::vector<Result<LogTail>> tails =
+      co_await logs_.get_tails(feeds, Consistency::kDisclosed);
+  TimeRange range = selector.range;
+  for (std::size_t index = 0; index < tails.size(); ++index) {
+    if (!tails[index]) {
+      co_return make_tail_error(feeds[index], tails[index].error());
+    }
+    if (selector.includes_tails) {
+      range.to = std::max(range.to, tails[index]->time + 1);
+    }
+  }
+  std::vector<Task<Result<RangeWindow>>> reads;
+  reads.reserve(tails.size());
+  for (std::size_t index = 0; index < tails.size(); ++index) {
+    reads.push_back(read_window(logs_, feeds[index], *tails[index], range));
+  }
+
+  ResolvedCut cut{.time_range = range};
+  cut.silent_feeds.emplace();
+  cut.missing_feeds.emplace();
+  for (Result<RangeWindow>& result : co_await gather_results(std::move(reads))) {
+    TRAFMAT_CO_ASSIGN(const RangeWindow entry, std::move(result));
+    const Window& window = entry.window;
+    cut.is_open |= !entry.is_final;
+    if (view && window.sequences.empty() &&
+        !view->frontier->find_feed(window.feed)->is_active_at(range.to)) {
+      continue;
+    }
+    cut.windows.push_back(window);
+    if (window.valid.empty()) {
+      cut.silent_feeds->push_back(window.feed);
+    }
+  }
+  co_return cut;
+}
+
+}  // namespace trafmat

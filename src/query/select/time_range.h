@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "common/parameters.h"
+#include "query/select/resolved_cut.h"
+#include "query/select/selector_resolver.h"
+
+// The selector `from` and `to`: every frame that a feed's leader accepted in a time range.
+namespace trafmat {
+
+struct TimeRangeSelector {
+  std::optional<std::vector<FeedId>> feeds;  // Sorted and distinct. Absent for `all`.
+  TimeRange range;
+  // For `to=now`, which includes every acknowledged frame even if a leader's clock is ahead.
+  bool includes_tails = false;
+};
+
+[[nodiscard]] inline bool has_time_range(const Parameters& parameters) {
+  return parameters.contains("from") || parameters.contains("to");
+}
+
+// Reads `from`, `to` and `feeds`, and refuses `level`, `index` and `at`.
+Result<TimeRangeSelector> parse_time_range_selector(const Parameters& parameters, UnixMicros now);
+
+// Use it from the executor of `resolver`.
+class TimeRangeResolver {
+ public:
+  // Transient failures are retried until `timeout`.
+  TimeRangeResolver(Duration timeout, ServiceContext& context, ClusterView& cluster,
+                    LogService& logs, SelectorResolver& resolver)
+      : timeout_(timeout), context_(context), cluster_(cluster), logs_(logs), resolver_(resolver) {}
+
+  // The cut includes every frame of the range that was acknowledged before the call. Returns
+  // kExpired if a part of it is below a retention floor or in a lost period, and kTooLarge as
+  // check_packet_limit does.
+  Task<Result<ResolvedCut>> resolve_range(TimeRangeSelector selector);
+
+  // Returns the periods whose frames a restore may have discarded.
+  [[nodiscard]] std::vector<TimeRange> list_lost_periods() const;
+
+  // Returns kTooLarge if one request may not evaluate `packet_count` packets.
+  Status check_packet_limit(std::uint64_t packet_count) const;
+
+ private:
+  // `view` is set for `all`, and `feeds` are then the candidates.
+  Task<Result<ResolvedCut>> admit_and_read_cut(const TimeRangeSelector& selector,
+                                               const std::optional<FrontierView>& view);
+  Task<Result<ResolvedCut>> read_cut(const TimeRangeSelector& selector,
+                                     const std::vector<FeedId>& feeds,
+                                     const std::optional<FrontierView>& view);
+
+  Duration timeout_;
+  ServiceContext& context_;
+  ClusterView& cluster_;
+  LogService& logs_;
+  SelectorResolver& resolver_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <vector>
+
+#include "query/select/resolved_cut.h"
+#include "storage/log/log_service.h"
+
+namespace trafmat {
+
+// Reads the sequence numbers, times and totals of committed `ranges` from the feeds' logs. Those of
+// an end that is no multiple of 2^kMinLevel are left unset, except for an open window's time_end.
+Task<Result<std::vector<Window>>> look_up_windows(LogService& logs, std::vector<FeedRange> ranges);
+
+}  // namespace trafmat

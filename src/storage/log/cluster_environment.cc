@@ -1,0 +1,56 @@
+#include "storage/log/cluster_environment.h"
+
+#include <boost/asio/steady_timer.hpp>
+#include <memory>
+#include <utility>
+
+#include "storage/log/metadata/metadata_store.h"
+#include "storage/log/replica/replica_service.h"
+#include "storage/log/replica/transfer_memory.h"
+#include "storage/log/task_callback.h"
+
+namespace trafmat {
+namespace {
+
+// Unlike send_replica_request(), it sends nothing until it is awaited.
+Task<Result<ReplicaResponse>> send_deferred_request(ClusterView& cluster, NodeId node,
+                                                    ReplicaRequest request, Duration timeout) {
+  co_return co_await send_replica_request(cluster, node, request, timeout);
+}
+
+}  // namespace
+
+void ClusterEnvironment::schedule_callback(Duration delay, std::function<void()> callback) {
+  const auto timer = std::make_shared<asio::steady_timer>(executor_, delay);
+  timer->async_wait(
+      [timer, callback = std::move(callback)](const boost::system::error_code&) { callback(); });
+}
+
+void ClusterEnvironment::call_replica(NodeId node, ReplicaRequest request, Duration timeout,
+                                      ReplicaCallback done) {
+  if (request.operation == ReplicaOperation::kRead && transfer_memory_ != nullptr) {
+    return spawn_with_callback(
+        executor_,
+        transfer_memory_->run_read(request,
+                                   send_deferred_request(cluster_, node, request, timeout)),
+        std::move(done));
+  }
+  spawn_with_callback(executor_, send_replica_request(cluster_, node, request, timeout),
+                      std::move(done));
+}
+
+void ClusterEnvironment::load_head(LogId log, HeadCallback done) {
+  spawn_with_callback(executor_, load_log_head(cluster_.get_etcd(), log), std::move(done));
+}
+
+void ClusterEnvironment::load_segments(LogId log, OffsetRange sequences, SegmentsCallback done) {
+  spawn_with_callback(executor_, load_closed_segments(cluster_.get_etcd(), log, sequences),
+                      std::move(done));
+}
+
+void ClusterEnvironment::update_metadata(MetadataUpdate update, UpdateCallback done) {
+  spawn_with_callback(executor_, update_log_metadata(cluster_.get_etcd(), std::move(update)),
+                      std::move(done));
+}
+
+}  // namespace trafmat

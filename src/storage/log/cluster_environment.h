@@ -1,0 +1,37 @@
+#pragma once
+
+#include "control/cluster_view.h"
+#include "storage/log/leader/leader_environment.h"
+
+namespace trafmat {
+
+class TransferMemory;
+
+// The real clocks, network and etcd. Callbacks run on `executor`.
+class ClusterEnvironment final : public LeaderEnvironment {
+ public:
+  // `transfer_memory` may be null if no records are read.
+  ClusterEnvironment(Executor executor, ClusterView& cluster,
+                     const TransferMemory* transfer_memory = nullptr)
+      : executor_(std::move(executor)), cluster_(cluster), transfer_memory_(transfer_memory) {}
+
+  [[nodiscard]] TimePoint get_time() const override { return Clock::now(); }
+  [[nodiscard]] UnixMicros get_wall_time() const override { return get_unix_micros(); }
+  void schedule_callback(Duration delay, std::function<void()> callback) override;
+  void call_replica(NodeId node, ReplicaRequest request, Duration timeout,
+                    ReplicaCallback done) override;
+  void load_head(LogId log, HeadCallback done) override;
+  void load_segments(LogId log, OffsetRange sequences, SegmentsCallback done) override;
+  void update_metadata(MetadataUpdate update, UpdateCallback done) override;
+  [[nodiscard]] const MaintenanceLimits& get_maintenance_limits() const override {
+    return maintenance_limits_;
+  }
+
+ private:
+  Executor executor_;
+  ClusterView& cluster_;
+  const TransferMemory* transfer_memory_;
+  MaintenanceLimits maintenance_limits_;
+};
+
+}  // namespace trafmat

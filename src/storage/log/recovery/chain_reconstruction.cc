@@ -1,0 +1,273 @@
+#include "storage/log/recovery/chain_reconstruction.h"
+
+#include <algorithm>
+#include <functional>
+#include <iterator>
+#include <utility>
+
+namespace trafmat {
+
+namespace {
+
+// Contiguous segments.
+struct Run {
+  std::vector<StoredSegment> segments;
+  RecordMetadata last_record;
+  // Known if its first segment is closed or starts an epoch.
+  bool follows_committed_record = false;
+  std::uint64_t epoch_sequence_begin = UINT64_MAX;  // Of its first segment; see SegmentHeader.
+
+  [[nodiscard]] OffsetRange get_sequences() const {
+    return {segments.front().extent.sequences.begin, last_record.sequences.end};
+  }
+};
+
+void truncate_extent(SegmentExtent& extent, std::uint64_t sequence_end, std::uint64_t valid_end,
+                     UnixMicros max_time) {
+  extent.sequences.end = sequence_end;
+  extent.valid.end = valid_end;
+  extent.last_time = std::min(extent.last_time, max_time);
+}
+
+// A copy is closed only if it reaches the end that etcd recorded for its segment. So a takeover has
+// discarded the records beyond the shortest closed copy.
+std::uint64_t find_sequence_limit(const std::map<NodeId, CopyState>& copies) {
+  std::uint64_t sequence_limit = UINT64_MAX;
+  for (const auto& [node, copy] : copies) {
+    if (copy.is_closed && !copy.is_corrupt && !copy.extent.empty()) {
+      sequence_limit = std::min(sequence_limit, copy.extent.sequences.end);
+    }
+  }
+  return sequence_limit;
+}
+
+// Returns the longest copy within that limit as a run of one segment, which may be empty.
+Run merge_copies(SegmentId id, const std::map<NodeId, CopyState>& copies) {
+  Run run{.segments = {{.id = id}}, .follows_committed_record = id.index == 0};
+  StoredSegment& segment = run.segments.front();
+  const std::uint64_t sequence_limit = find_sequence_limit(copies);
+  for (const auto& [node, copy] : copies) {
+    segment.nodes.push_back(node);
+    run.follows_committed_record = run.follows_committed_record || copy.is_closed;
+    run.epoch_sequence_begin = std::min(run.epoch_sequence_begin, copy.header.epoch_sequence_begin);
+    if (copy.extent.sequences.end > segment.extent.sequences.end &&
+        copy.extent.sequences.end <= sequence_limit) {
+      segment.extent = copy.extent;
+      run.last_record = copy.last_record;
+    }
+  }
+  return run;
+}
+
+// An earlier epoch may have left uncommitted records at the positions that precede `addition` in
+// its own epoch. Those are not its predecessors.
+bool can_extend_run(const Run& run, const Run& addition) {
+  const std::uint64_t begin = addition.get_sequences().begin;
+  return begin <= run.get_sequences().end &&
+         (begin <= addition.epoch_sequence_begin ||
+          run.segments.back().id.epoch == addition.segments.front().id.epoch);
+}
+
+// A later epoch replaces whatever follows its first sequence number. Within an epoch, equal
+// positions hold equal records, so a segment matters only if it extends that epoch's records in
+// either direction.
+void extend_run(Run& run, const Run& addition) {
+  const StoredSegment& segment = addition.segments.front();
+  const auto epoch_begin = std::ranges::lower_bound(
+      run.segments, SegmentId{segment.id.log, segment.id.epoch, 0}, {}, &StoredSegment::id);
+  if (epoch_begin == run.segments.end() ||
+      segment.extent.sequences.begin < epoch_begin->extent.sequences.begin ||
+      segment.extent.sequences.end > run.get_sequences().end) {
+    splice_segment(run.segments, segment);
+    run.last_record = addition.last_record;
+  }
+}
+
+std::uint64_t find_marked_floor(const SegmentCopies& copies) {
+  std::uint64_t sequence_floor = 0;
+  for (const auto& [id, segment_copies] : copies) {
+    sequence_floor = is_floor_marker(id) ? id.index : sequence_floor;
+  }
+  return sequence_floor;
+}
+
+// Returns the valid floor of a log whose oldest segment is `oldest`. Unless a segment is lost, that
+// is the floor that retention has set, and otherwise the first offset that can begin a window.
+std::uint64_t find_valid_floor(const SegmentCopies& copies, const SegmentExtent& oldest,
+                               std::uint64_t valid_end) {
+  if (oldest.sequences.begin == 0) {
+    return 0;
+  }
+  std::uint64_t floor = 0;
+  if (const auto marker =
+          copies.find(make_floor_marker(copies.begin()->first.log, find_marked_floor(copies)));
+      marker != copies.end()) {
+    for (const auto& [node, copy] : marker->second) {
+      floor = std::max(floor, copy.header.valid_floor);
+    }
+    // Release 0.2.0 marked no valid floor. Retention keeps a whole window above it.
+    const std::uint64_t aligned = round_up(oldest.valid.begin + 1, get_window_size(kMaxLevel));
+    if (floor == 0 && marker->first.index == oldest.sequences.begin &&
+        aligned + get_window_size(kMaxLevel) <= valid_end) {
+      floor = aligned;
+    }
+  }
+  // A window's sequence_begin needs the packet before it.
+  const bool is_boundary = oldest.valid.begin % get_window_size(kMinLevel) == 0;
+  return std::max(std::min(floor, valid_end), oldest.valid.begin + (is_boundary ? 1 : 0));
+}
+
+// By epoch; see SegmentHeader::takeover_end.
+using TakeoverEnds = std::map<Epoch, RecordMetadata>;
+
+TakeoverEnds find_takeover_ends(const SegmentCopies& copies) {
+  TakeoverEnds ends;
+  for (const auto& [id, segment_copies] : copies) {
+    for (const auto& [node, copy] : segment_copies) {
+      if (copy.header.takeover_end) {
+        ends[id.epoch] = *copy.header.takeover_end;
+      }
+    }
+  }
+  return ends;
+}
+
+// Removes the records of `segment` that the takeovers of later epochs discarded.
+void apply_takeover_ends(Run& segment, const TakeoverEnds& ends) {
+  StoredSegment& stored = segment.segments.front();
+  for (auto entry = ends.upper_bound(stored.id.epoch); entry != ends.end(); ++entry) {
+    const RecordMetadata& last = entry->second;
+    if (last.sequences.end <= stored.extent.sequences.begin) {
+      stored.extent = {};
+      segment.last_record = {};
+    } else if (last.sequences.end < stored.extent.sequences.end) {
+      truncate_extent(stored.extent, last.sequences.end, last.valid.end, last.time);
+      segment.last_record = last;
+    }
+  }
+}
+
+// Whether `segment` may be the only result of a roll before the log's first commit.
+bool may_follow_empty_log(const Run& segment) {
+  return segment.get_sequences().begin != 0 && !segment.follows_committed_record &&
+         segment.epoch_sequence_begin == 0;
+}
+
+// Returns the segments with records that have not expired, in id order, from the one that begins at
+// the floor. Earlier ones were abandoned by a roll.
+std::vector<Run> list_unexpired_segments(const SegmentCopies& copies,
+                                         std::uint64_t sequence_floor) {
+  const TakeoverEnds takeover_ends = find_takeover_ends(copies);
+  std::vector<Run> segments;
+  for (const auto& [id, segment_copies] : copies) {
+    Run segment = merge_copies(id, segment_copies);
+    apply_takeover_ends(segment, takeover_ends);
+    // An epoch that began below the floor has replaced all that earlier ones wrote above it.
+    if (segment.epoch_sequence_begin < sequence_floor) {
+      std::erase_if(segments, [epoch = id.epoch](const Run& earlier) {
+        return earlier.segments.front().id.epoch < epoch;
+      });
+    }
+    if (!segment.get_sequences().empty() && segment.get_sequences().begin >= sequence_floor) {
+      segments.push_back(std::move(segment));
+    }
+  }
+  const auto first = std::ranges::find(
+      segments, sequence_floor, [](const Run& segment) { return segment.get_sequences().begin; });
+  if (first != segments.end()) {
+    segments.erase(segments.begin(), first);
+  }
+  return segments;
+}
+
+std::uint64_t find_commit_end(const SegmentCopies& copies) {
+  std::uint64_t commit_end = 0;
+  for (const auto& [id, segment_copies] : copies) {
+    for (const auto& [node, copy] : segment_copies) {
+      // A takeover after an accepted loss ends below the earlier commit point.
+      commit_end = std::max(copy.header.takeover_end ? 0 : commit_end, copy.header.commit_end);
+    }
+  }
+  return commit_end;
+}
+
+// Returns the last run of `segments` that has committed records, and adds the others to `omitted`.
+// The sequence numbers below `commit_end` are known to be committed.
+Run select_run(const std::vector<Run>& segments, std::uint64_t commit_end,
+               std::vector<OffsetRange>& omitted) {
+  // A crash during a roll can leave records in the new segment and a gap at the end of the old one.
+  auto uncommitted = segments.begin();
+  while (true) {
+    Run selected = *uncommitted;
+    for (auto segment = uncommitted; segment != segments.end(); ++segment) {
+      if (can_extend_run(selected, *segment)) {
+        extend_run(selected, *segment);
+        uncommitted = segment + 1;
+      } else if (segment->follows_committed_record) {
+        omitted.push_back(std::exchange(selected, *segment).get_sequences());
+        uncommitted = segment + 1;
+      }
+    }
+    if (selected.get_sequences().end >= commit_end ||
+        std::none_of(uncommitted, segments.end(), [&](const Run& segment) {
+          return segment.get_sequences().begin <= commit_end;
+        })) {
+      std::transform(uncommitted, segments.end(), std::back_inserter(omitted),
+                     std::mem_fn(&Run::get_sequences));
+      return selected;
+    }
+    omitted.push_back(selected.get_sequences());
+  }
+}
+
+}  // namespace
+
+void splice_segment(std::vector<StoredSegment>& chain, StoredSegment segment) {
+  const SegmentExtent& extent = segment.extent;
+  while (!chain.empty() && chain.back().extent.sequences.begin >= extent.sequences.begin) {
+    chain.pop_back();
+  }
+  if (!chain.empty()) {
+    truncate_extent(chain.back().extent, extent.sequences.begin, extent.valid.begin,
+                    extent.first_time);
+  }
+  chain.push_back(std::move(segment));
+}
+
+ReconstructedLog reconstruct_log(const SegmentCopies& copies) {
+  ReconstructedLog result;
+  LogHead& head = result.metadata.head;
+  if (!copies.empty()) {
+    head.newest_segment = copies.rbegin()->first;
+    head.epoch = head.newest_segment.epoch;
+  }
+  const std::uint64_t marked_floor = find_marked_floor(copies);
+  const std::vector<Run> segments = list_unexpired_segments(copies, marked_floor);
+  const std::uint64_t commit_end = find_commit_end(copies);
+  const auto report_missing_tail = [&] {
+    if (const OffsetRange tail{head.last_closed_record.sequences.end,
+                               std::max(commit_end, marked_floor)};
+        tail.begin < tail.end) {
+      result.omitted.push_back(tail);
+    }
+  };
+  if (segments.empty() || (marked_floor == 0 && commit_end == 0 &&
+                           std::ranges::all_of(segments, may_follow_empty_log))) {
+    std::ranges::transform(segments, std::back_inserter(result.omitted), &Run::get_sequences);
+    report_missing_tail();
+    return result;
+  }
+  if (segments.front().get_sequences().begin > marked_floor) {
+    result.omitted.push_back({marked_floor, segments.front().get_sequences().begin});
+  }
+  Run selected = select_run(segments, commit_end, result.omitted);
+  const SegmentExtent& oldest = selected.segments.front().extent;
+  head.last_closed_record = selected.last_record;
+  head.sequence_floor = oldest.sequences.begin;
+  head.valid_floor = find_valid_floor(copies, oldest, selected.last_record.valid.end);
+  result.metadata.closed_segments = std::move(selected.segments);
+  report_missing_tail();
+  return result;
+}
+
+}  // namespace trafmat

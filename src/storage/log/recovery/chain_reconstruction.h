@@ -1,0 +1,27 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "storage/log/replica/replica_messages.h"
+
+namespace trafmat {
+
+// The copies of one log's segments, by segment and node.
+using SegmentCopies = std::map<SegmentId, std::map<NodeId, CopyState>>;
+
+// Appends `segment` to a contiguous chain that reaches its first sequence number, and cuts the
+// chain there.
+void splice_segment(std::vector<StoredSegment>& chain, StoredSegment segment);
+
+struct ReconstructedLog {
+  LogMetadata metadata;              // All of its segments are closed.
+  std::vector<OffsetRange> omitted;  // Unexpired sequence numbers that are cut off from the log.
+};
+
+// Derives a log's metadata from the disks alone. With all disks, or all but one, the result has
+// every committed record above the retention floor. It may end with uncommitted records, as the
+// result of a takeover may.
+[[nodiscard]] ReconstructedLog reconstruct_log(const SegmentCopies& copies);
+
+}  // namespace trafmat

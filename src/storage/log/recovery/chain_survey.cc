@@ -1,0 +1,78 @@
+#include "storage/log/recovery/chain_survey.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace trafmat {
+
+namespace {
+
+constexpr Duration kBatchInterval = std::chrono::milliseconds(1);
+
+}  // namespace
+
+ChainSurvey::ChainSurvey(LeaderContext& context, const SegmentChain& chain,
+                         const CopyAuditor& auditor, std::function<void()> on_scanned)
+    : context_(context),
+      environment_(context.environment),
+      chain_(chain),
+      auditor_(auditor),
+      on_scanned_(std::move(on_scanned)) {}
+
+void ChainSurvey::refresh_health() {
+  is_rescan_due_ = partial_health_.has_value();
+  if (!is_rescan_due_) {
+    partial_health_ = ChainHealth{};
+    scan_batch(UINT64_MAX);
+  }
+}
+
+void ChainSurvey::add_closed_segment(const StoredSegment& segment) {
+  if (health_) {
+    add_segment(segment, *health_);
+  }
+  if (partial_health_) {
+    add_segment(segment, *partial_health_);
+  }
+}
+
+void ChainSurvey::scan_batch(std::uint64_t sequence_end) {
+  const std::deque<StoredSegment>& segments = chain_.get_closed_segments();
+  auto position = std::ranges::partition_point(segments, [&](const StoredSegment& segment) {
+    return segment.extent.sequences.begin < sequence_end;
+  });
+  for (std::size_t count = 0; position != segments.begin(); ++count) {
+    if (count == context_.config.segment_batch_size) {
+      return environment_.schedule_callback(
+          kBatchInterval, [this, end = position->extent.sequences.begin] { scan_batch(end); });
+    }
+    add_segment(*--position, *partial_health_);
+  }
+  health_ = std::exchange(partial_health_, std::nullopt);
+  on_scanned_();
+  if (is_rescan_due_) {
+    refresh_health();
+  }
+}
+
+void ChainSurvey::add_segment(const StoredSegment& segment, ChainHealth& health) const {
+  health.storing_nodes.insert(segment.nodes.begin(), segment.nodes.end());
+  const std::vector<NodeId> complete = auditor_.find_copies(segment, CopyHealth::kComplete);
+  if (complete.size() == 1) {
+    health.critical_nodes.insert(complete.front());
+  }
+  if (auditor_.is_settled(segment)) {
+    return;
+  }
+  const std::size_t group_size = context_.get_group_size();
+  const std::size_t permanent_count = auditor_.find_permanent_copies(segment).size();
+  const std::size_t domain_count = context_.get_domains().count_domains(complete);
+  health.degraded_segment_count += domain_count < group_size ? 1 : 0;
+  health.unavailable_segment_count += complete.empty() ? 1 : 0;
+  health.repair_pending_bytes +=
+      segment.extent.byte_count * (group_size - std::min(group_size, permanent_count));
+  const std::size_t priority = complete.empty() ? 3 : std::min<std::size_t>(domain_count - 1, 2);
+  health.unsettled_segments[priority].push_back(segment.id);
+}
+
+}  // namespace trafmat

@@ -1,0 +1,217 @@
+#include "storage/parts/part_service.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/single_flight.h"
+#include "protocol/conversions.h"
+#include "storage/log/maintenance/rate_limiter.h"
+#include "storage/parts/cluster_audit.h"
+#include "storage/parts/part_cache.h"
+#include "storage/parts/part_fetcher.h"
+#include "storage/parts/part_layout.h"
+#include "storage/parts/part_wire.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::size_t kCacheShareDivisor = 8;
+constexpr Duration kIndexChargeInterval = std::chrono::seconds(5);
+constexpr Duration kStallReportInterval = std::chrono::milliseconds(250);
+// A shorter disk operation is no reason to move the node's roles.
+constexpr Duration kMinReportedStall = std::chrono::seconds(1);
+
+}  // namespace
+
+class PartService::State {
+ public:
+  State(ServiceContext& context, const LogConfig& config, ClusterView& cluster, LogService& logs,
+        PartStore& parts)
+      : executor(context.runtime.get_next_executor()),
+        memory(context.memory),
+        cluster(cluster),
+        store(parts),
+        cache(context.memory, std::min(config.max_cache_bytes,
+                                       context.memory.get_limit_bytes() / kCacheShareDivisor)),
+        audit(config, cluster, logs, parts),
+        scrub_interval(config.scrub_interval),
+        scrub_limiter(config.scrub_bytes_per_second),
+        fetcher(context, cluster) {}
+
+  Task<Result<SharedBytes>> read_local_part(PartId id) {
+    if (SharedBytes bytes = cache.find_part(id); !bytes.empty()) {
+      co_return bytes;
+    }
+    co_return co_await store.read_part(id);
+  }
+
+  // A disk that is merely busy completes each read quickly, so its readers keep waiting.
+  template <typename T>
+  Task<Result<T>> run_unless_stalled(Task<Result<T>> task) {
+    const auto is_stalled = [this] { return store.get_read_stall_duration() >= kMaxPartDelay; };
+    if (!is_stalled()) {
+      const Future<Result<T>> result =
+          start_task(co_await asio::this_coro::executor, std::move(task));
+      do {
+        if (co_await result.wait_for(kMaxPartDelay / 4)) {
+          co_return std::move(result.get_value());
+        }
+      } while (!is_stalled());
+    }
+    co_return make_error(ErrorCode::kUnavailable, "the local disk does not complete its reads");
+  }
+
+  Task<Result<SharedBytes>> fetch_part(std::shared_ptr<const Manifest> manifest,
+                                       std::uint32_t index) {
+    co_return co_await fetches.run_task(manifest->get_part_id(index),
+                                        fetcher.fetch_part(manifest, index));
+  }
+
+  Task<RpcResult<wire::ReadPartResponse>> serve_read(wire::ReadPartRequest request) {
+    const PartId id = from_wire(request.id());
+    Result<SharedBytes> bytes = co_await read_local_part(id);
+    if (bytes) {
+      co_return RpcResponse<wire::ReadPartResponse>({}, {std::move(*bytes)});
+    }
+    if (const std::uint64_t floor = store.get_floor(id.feed); request.valid_end() <= floor) {
+      co_return make_error(
+          ErrorCode::kExpired,
+          "the data has expired: retention deleted part {}, which is below valid_floor={}",
+          format_part_id(id), floor);
+    }
+    co_return bytes.error();
+  }
+
+  Task<RpcResult<wire::LocatePartsResponse>> serve_location(wire::LocatePartsRequest request) {
+    PartSelection selection{.frames = {{request.feed(), from_wire(request.valid())}}};
+    TRAFMAT_CO_ASSIGN(const PartPin pin, co_await store.pin_parts(std::move(selection)));
+    wire::LocatePartsResponse response;
+    for (const PartInfo& part : store.list_parts(request.feed(), from_wire(request.valid()))) {
+      if (part.is_relocated) {
+        *response.add_parts() = to_wire(part.id);
+      }
+    }
+    co_return response;
+  }
+
+  Task<RpcResult<wire::PartAcknowledgement>> serve_repair(
+      RpcRequest<wire::RepairPartRequest> request) {
+    const std::uint32_t index = request.message.index();
+    TRAFMAT_CO_ASSIGN(
+        Manifest parsed,
+        parse_manifest_record(request.attachments.empty() ? ByteSpan{}
+                                                          : request.attachments.front().span()));
+    const auto manifest = std::make_shared<const Manifest>(std::move(parsed));
+    if (index >= manifest->parts.size()) {
+      co_return make_error(ErrorCode::kInvalidArgument, "index={} must be below part_count={}",
+                           index, manifest->parts.size());
+    }
+    TRAFMAT_CO_ASSIGN(SharedBytes bytes, co_await fetch_part(manifest, index));
+    const PartInfo info{.id = manifest->get_part_id(index),
+                        .valid_end = manifest->valid.end,
+                        .byte_count = manifest->parts[index].byte_count,
+                        .is_parity = manifest->grouping.is_parity(index),
+                        .is_relocated = true,
+                        .is_committed = true};
+    TRAFMAT_CO_TRY(co_await store.write_part(info, std::move(bytes)).wait());
+    // The disk may have lost the previous copy because it fails every read.
+    TRAFMAT_CO_TRY(co_await store.read_part(info.id));
+    co_return wire::PartAcknowledgement();
+  }
+
+  // The index grows with the retained parts, so the caches must shrink.
+  Task<> charge_index_periodically() {
+    while (true) {
+      const MemoryReservation reservation = memory.force_reserve(store.get_status().index_bytes);
+      co_await sleep_for(kIndexChargeInterval);
+    }
+  }
+
+  Task<> report_stalls_periodically() {
+    while (true) {
+      co_await sleep_for(kStallReportInterval);
+      const Duration duration = store.get_stall_duration();
+      cluster.set_disk_delay(duration >= kMinReportedStall ? duration : Duration::zero());
+      cluster.set_disk_writable(duration < kMinReportedStall &&
+                                store.get_free_space().usable_bytes > 0);
+    }
+  }
+
+  Task<> scrub_periodically() {
+    while (true) {
+      co_await store.scrub_parts([this](std::uint64_t byte_count) {
+        return scrub_limiter.charge_bytes(byte_count, Clock::now());
+      });
+      co_await sleep_for(scrub_interval);
+    }
+  }
+
+  Executor executor;
+  MemoryBudget& memory;
+  ClusterView& cluster;
+  PartStore& store;
+  PartCache cache;
+  ClusterAudit audit;
+  // The rest is confined to `executor`.
+  Duration scrub_interval;
+  RateLimiter scrub_limiter;
+  PartFetcher fetcher;
+  SingleFlight<PartId, Result<SharedBytes>> fetches;
+};
+
+PartService::PartService(ServiceContext& context, const LogConfig& config, ClusterView& cluster,
+                         LogService& logs, PartStore& store)
+    : state_(std::make_unique<State>(context, config, cluster, logs, store)) {
+  RpcServer& server = cluster.get_rpc_server();
+  server.register_handler(kReadPartMethod, [this](RpcRequest<wire::ReadPartRequest> request) {
+    return state_->serve_read(std::move(request.message));
+  });
+  server.register_handler(kLocatePartsMethod, [this](RpcRequest<wire::LocatePartsRequest> request) {
+    return state_->serve_location(std::move(request.message));
+  });
+  server.register_handler(kRepairPartMethod, state_->executor,
+                          [this](RpcRequest<wire::RepairPartRequest> request) {
+                            return state_->serve_repair(std::move(request));
+                          });
+}
+
+PartService::~PartService() = default;
+
+void PartService::start() {
+  state_->audit.start(state_->executor);
+  spawn_task(state_->executor, state_->scrub_periodically());
+  spawn_task(state_->executor, state_->charge_index_periodically());
+  spawn_task(state_->executor, state_->report_stalls_periodically());
+}
+
+PartStore& PartService::get_store() { return state_->store; }
+
+Task<Result<SharedBytes>> PartService::read_part(std::shared_ptr<const Manifest> manifest,
+                                                 std::uint32_t index) {
+  const PartId id = manifest->get_part_id(index);
+  const ManifestEntry& entry = manifest->parts[index];
+  if (SharedBytes cached = state_->cache.find_part(id); matches_entry(cached.span(), entry)) {
+    co_return cached;
+  }
+  TRAFMAT_CO_ASSIGN(SharedBytes bytes,
+                    co_await run_on(state_->executor, state_->fetch_part(manifest, index)));
+  cache_part(id, bytes);
+  co_return bytes;
+}
+
+Task<Result<SharedBytes>> PartService::read_local_part(PartId id) {
+  if (SharedBytes bytes = state_->cache.find_part(id); !bytes.empty()) {
+    co_return bytes;
+  }
+  co_return co_await state_->run_unless_stalled(state_->store.read_part(id));
+}
+
+Task<Result<PartPin>> PartService::pin_local_parts(PartSelection selection) {
+  return state_->run_unless_stalled(state_->store.pin_parts(std::move(selection)));
+}
+
+void PartService::cache_part(const PartId& id, SharedBytes bytes) {
+  state_->cache.insert_part(id, std::move(bytes));
+}
+
+}  // namespace trafmat

@@ -1,0 +1,275 @@
+#include "storage/parts/part_writer.h"
+
+#include <algorithm>
+#include <chrono>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "block/frame/frame_part.h"
+#include "block/frame/parity.h"
+#include "common/notifier.h"
+#include "storage/parts/part_placement.h"
+#include "storage/parts/part_wire.h"
+
+namespace trafmat {
+namespace {
+
+constexpr Duration kWriteTimeout = std::chrono::seconds(15);
+// A write is late once it has taken kMaxPartDelay longer than this many times the median of its
+// frame. A load that slows every node therefore causes no further writes.
+constexpr int kHedgeFactor = 3;
+// A node that has refused a write gets the next one after this time.
+constexpr Duration kSuspensionTime = std::chrono::milliseconds(500);
+
+// Returns `data_parts` followed by the parity parts of each group.
+Attachments append_parity(std::span<const SharedBytes> data_parts, const PartGrouping& grouping) {
+  Attachments parts(data_parts.begin(), data_parts.end());
+  for (std::uint32_t group = 0; group < grouping.group_count; ++group) {
+    Attachments members;
+    for (const std::uint32_t index : grouping.list_members(group)) {
+      if (!grouping.is_parity(index)) {
+        members.push_back(data_parts[index]);
+      }
+    }
+    std::ranges::move(compute_parity(members), std::back_inserter(parts));
+  }
+  return parts;
+}
+
+}  // namespace
+
+// The writes of one grouping of one frame.
+class PartWriter::Attempt : public std::enable_shared_from_this<Attempt> {
+ public:
+  Attempt(std::shared_ptr<State> state, PartLayoutPtr layout, PartPlacement placement,
+          OffsetRange valid, std::uint64_t number, Attachments parts)
+      : state_(std::move(state)),
+        layout_(std::move(layout)),
+        placement_(std::move(placement)),
+        valid_(valid),
+        parts_(std::move(parts)),
+        has_receipt_(parts_.size()),
+        missing_count_(parts_.size()) {
+    receipts_.set_attempt(number);
+    receipts_.set_group_count(placement_.get_grouping().group_count);
+    for (std::size_t index = 0; index < parts_.size(); ++index) {
+      receipts_.add_receipts();
+    }
+  }
+
+  // Fails if a part needs another node and its group has none left.
+  Task<Result<wire::FrameReceipts>> run() {
+    executor_ = co_await asio::this_coro::executor;
+    start_time_ = Clock::now();
+    for (std::uint32_t index = 0; index < parts_.size(); ++index) {
+      start_write(index, placement_.get_first_node(index));
+    }
+    while (missing_count_ > 0 && !failure_) {
+      if (!co_await changed_.wait_until(get_hedge_time())) {
+        replace_late_writes();
+      }
+    }
+    parts_.clear();
+    if (missing_count_ > 0) {
+      co_return *failure_;
+    }
+    report_delays();
+    co_return std::move(receipts_);
+  }
+
+ private:
+  struct Write {
+    std::uint32_t index = 0;
+    NodeId node = 0;
+    TimePoint start_time;
+    std::optional<TimePoint> end_time;
+    bool is_late = false;
+  };
+
+  void start_write(std::uint32_t index, const PartNode& node) {
+    wire::WritePartRequest request;
+    *request.mutable_id() = to_wire(PartId{state_->feed, valid_.begin, receipts_.attempt(), index});
+    request.set_valid_end(valid_.end);
+    request.set_is_parity(placement_.get_grouping().is_parity(index));
+    writes_.push_back({index, node.id, Clock::now()});
+    spawn_task(executor_,
+               finish_write(shared_from_this(), writes_.size() - 1,
+                            state_->transport(node, request,
+                                              {kWriteTimeout, {parts_[index]}, state_->feed})));
+  }
+
+  static Task<> finish_write(std::shared_ptr<Attempt> self, std::size_t write_index,
+                             Task<RpcResult<wire::PartReceipt>> call) {
+    self->record_response(write_index, co_await std::move(call));
+  }
+
+  void record_response(std::size_t write_index, RpcResult<wire::PartReceipt> response) {
+    writes_[write_index].end_time = Clock::now();
+    const Write write = writes_[write_index];
+    if (write.is_late) {
+      --state_->suspensions[write.node].late_write_count;
+    }
+    if (response.ok()) {
+      state_->free_space.record_receipt(write.node, response->message, Clock::now());
+    } else {
+      state_->free_space.record_refusal(write.node, response.error(), Clock::now());
+      state_->suspensions[write.node].end_time = Clock::now() + kSuspensionTime;
+    }
+    if (parts_.empty() || has_receipt_[write.index]) {
+      return;
+    }
+    if (response.ok()) {
+      add_receipt(write.index, std::move(response->message));
+    } else if (!write.is_late) {
+      replace_write(write.index, response.error());
+    }
+  }
+
+  void add_receipt(std::uint32_t index, wire::PartReceipt receipt) {
+    *receipts_.mutable_receipts(static_cast<int>(index)) = std::move(receipt);
+    has_receipt_[index] = true;
+    if (--missing_count_ == parts_.size() / 2) {
+      median_time_ = Clock::now() - start_time_;
+      changed_.notify_all();
+    } else if (missing_count_ == 0) {
+      changed_.notify_all();
+    }
+  }
+
+  [[nodiscard]] bool is_awaited(const Write& write) const {
+    return !write.end_time && !write.is_late && !has_receipt_[write.index];
+  }
+
+  // No write is late until half of the receipts have arrived.
+  [[nodiscard]] TimePoint get_late_time(const Write& write) const {
+    return median_time_ ? write.start_time + kMaxPartDelay + (kHedgeFactor * *median_time_)
+                        : TimePoint::max();
+  }
+
+  [[nodiscard]] TimePoint get_hedge_time() const {
+    const auto oldest =
+        std::ranges::find_if(writes_, [&](const Write& write) { return is_awaited(write); });
+    return oldest != writes_.end() ? get_late_time(*oldest) : TimePoint::max();
+  }
+
+  void replace_late_writes() {
+    std::vector<Write> late_writes;
+    for (Write& write : writes_) {
+      if (is_awaited(write) && get_late_time(write) <= Clock::now()) {
+        write.is_late = true;
+        Suspension& suspension = state_->suspensions[write.node];
+        if (suspension.late_write_count++ == 0) {
+          suspension.late_start_time = write.start_time;
+        }
+        late_writes.push_back(write);
+      }
+    }
+    for (const Write& write : late_writes) {
+      replace_write(write.index,
+                    make_error(ErrorCode::kUnavailable, "node={} is late", write.node));
+    }
+  }
+
+  void replace_write(std::uint32_t index, const Error& cause) {
+    while (const PartNode* const node = placement_.choose_next_node(index)) {
+      if (state_->is_usable(*node)) {
+        return start_write(index, *node);
+      }
+    }
+    failure_ = cause;
+    changed_.notify_all();
+  }
+
+  void report_delays() {
+    const TimePoint now = Clock::now();
+    const auto report_delay = [&](NodeId node, Duration duration) {
+      float& seconds = (*receipts_.mutable_delay_seconds())[node];
+      seconds = std::max(seconds, static_cast<float>(to_seconds(duration - *median_time_)));
+    };
+    for (const Write& write : writes_) {
+      report_delay(write.node, write.end_time.value_or(now) - write.start_time);
+    }
+    for (const auto& [node, suspension] : state_->suspensions) {
+      if (suspension.late_write_count > 0) {
+        report_delay(node, now - suspension.late_start_time);
+      }
+    }
+  }
+
+  const std::shared_ptr<State> state_;
+  const PartLayoutPtr layout_;  // Owns the nodes of placement_.
+  PartPlacement placement_;
+  const OffsetRange valid_;
+  Attachments parts_;  // Empty once the attempt has ended.
+  Executor executor_;
+  TimePoint start_time_;
+
+  std::vector<Write> writes_;  // Oldest first.
+  wire::FrameReceipts receipts_;
+  std::vector<bool> has_receipt_;
+  std::size_t missing_count_;
+  std::optional<Duration> median_time_;  // Until half of the receipts had arrived.
+  std::optional<Error> failure_;
+  Notifier changed_;
+};
+
+bool PartWriter::State::is_usable(const PartNode& node) const {
+  const auto entry = suspensions.find(node.id);
+  return node.weight > 0 && (entry == suspensions.end() || (entry->second.late_write_count == 0 &&
+                                                            entry->second.end_time < Clock::now()));
+}
+
+PartWriter::PartWriter(WorkerPool& workers, FeedId feed, PartTransport transport)
+    : workers_(workers), state_(std::make_shared<State>(State{feed, std::move(transport)})) {
+  std::random_device device;
+  std::seed_seq seed{device(), device(), device(), device()};
+  random_.seed(seed);
+}
+
+Task<Result<wire::FrameReceipts>> PartWriter::write_parts(
+    PartLayoutPtr layout, std::span<const SharedBytes> split_parts) {
+  // The order decides the groups. With a fixed one, the few nodes that share a group with a failed
+  // node would serve all reads of its rebuild.
+  Attachments shuffled_parts(split_parts.begin(), split_parts.end());
+  std::ranges::shuffle(shuffled_parts, random_);
+  std::vector<TileSet> shuffled_tiles;
+  OffsetRange valid;
+  for (const SharedBytes& bytes : shuffled_parts) {
+    TRAFMAT_CO_ASSIGN(const PartView part, PartView::parse(bytes.span()));
+    shuffled_tiles.push_back(part.tiles);
+    valid = part.valid;
+  }
+  Attachments data_parts;
+  std::vector<TileSet> part_tiles;
+  for (const std::size_t index : order_parts_by_domain(shuffled_tiles, *layout)) {
+    data_parts.push_back(std::move(shuffled_parts[index]));
+    part_tiles.push_back(shuffled_tiles[index]);
+  }
+  layout = state_->free_space.adjust_weights(std::move(layout), Clock::now());
+  // A failed attempt excludes a node from the next one, whose groups are therefore narrower.
+  std::vector<const PartNode*> nodes;
+  for (const PartNode& node : layout->nodes) {
+    nodes.push_back(&node);
+  }
+  for (std::string cause = "none";;) {
+    std::erase_if(nodes, [&](const PartNode* node) { return !state_->is_usable(*node); });
+    if (get_group_capacity(nodes, layout->domains) < kMinGroupNodeCount) {
+      co_return make_error(ErrorCode::kUnavailable, "only {} nodes accept parts; last error: {}",
+                           nodes.size(), cause);
+    }
+    const std::uint64_t number = random_();
+    PartPlacement placement(part_tiles, nodes, layout->domains, number);
+    Attachments parts = co_await workers_.run(
+        Priority::kIngest, [&] { return append_parity(data_parts, placement.get_grouping()); });
+    const auto attempt = std::make_shared<Attempt>(state_, layout, std::move(placement), valid,
+                                                   number, std::move(parts));
+    Result<wire::FrameReceipts> receipts = co_await attempt->run();
+    if (receipts.ok()) {
+      co_return receipts;
+    }
+    cause = receipts.error().message;
+  }
+}
+
+}  // namespace trafmat

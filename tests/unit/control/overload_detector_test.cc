@@ -1,0 +1,359 @@
+#include "control/load/overload_detector.h"
+
+#include <gmock/gmock.h>
+
+#include "control/membership/heartbeat_delays.h"
+#include "unit/control/formed_placement.h"
+
+namespace trafmat {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class OverloadDetectorTest : public testing::Test {
+ protected:
+  // Samples every 250 ms, and returns the overloaded nodes. A node without roles has no delay.
+  std::vector<NodeId> run_for(Duration duration) {
+    for (const TimePoint end = now_ + duration; now_ < end; now_ += 250ms) {
+      LoadSample sample;
+      sample.delays = delays_;
+      sample.utilizations = utilizations_;
+      sample.link_delays = link_delays_;
+      sample.sent_byte_rates = sent_byte_rates_;
+      sample.failed_spill_nodes = failed_spill_nodes_;
+      sample.writable_nodes = writable_nodes_;
+      sample.is_recovering = is_recovering_;
+      std::erase_if(sample.delays,
+                    [&](const auto& entry) { return placement_.is_node_overloaded(entry.first); });
+      detector_.update_placement(sample, now_, placement_);
+      assign_roles(placement_);
+    }
+    std::vector<NodeId> nodes = placement_.get_up_nodes();
+    std::erase_if(nodes, [&](NodeId node) { return !placement_.is_node_overloaded(node); });
+    return nodes;
+  }
+
+  Placement placement_ = create_formed_placement(std::vector<std::uint32_t>(16, 100), 64);
+  std::map<NodeId, double> delays_;
+  std::map<NodeId, double> utilizations_;
+  std::map<NodeId, double> link_delays_;
+  std::map<NodeId, double> sent_byte_rates_;
+  std::set<NodeId> failed_spill_nodes_;
+  std::set<NodeId> writable_nodes_;
+  bool is_recovering_ = false;
+  OverloadDetector detector_;
+  TimePoint now_;
+};
+
+TEST_F(OverloadDetectorTest, NodeThatStaysLateIsOverloadedWithinASecond) {
+  delays_ = {{2, 0.6}, {5, 0.1}};
+  EXPECT_THAT(run_for(1s), ElementsAre(2));
+  EXPECT_EQ(placement_.find_node(2)->capacity_percent, 15U);
+}
+
+TEST_F(OverloadDetectorTest, SuddenDelayOverloadsANodeFromHalfASecond) {
+  delays_ = {{2, 0.51}, {5, 0.49}};
+  EXPECT_THAT(run_for(750ms), IsEmpty());
+  EXPECT_THAT(run_for(250ms), ElementsAre(2));
+}
+
+TEST_F(OverloadDetectorTest, SlowlyGrowingDelayOverloadsANodeOnlyAtASecond) {
+  delays_[2] = 0.3;
+  EXPECT_THAT(run_for(10s), IsEmpty());
+  delays_[2] = 0.9;
+  EXPECT_THAT(run_for(10s), IsEmpty());
+  delays_[2] = 1;
+  EXPECT_THAT(run_for(250ms), ElementsAre(2));
+}
+
+TEST_F(OverloadDetectorTest, NodeOfABusyClusterIsOverloadedOnlyAtThreeSeconds) {
+  for (const NodeInfo& node : placement_.nodes) {
+    utilizations_[node.id] = 0.8;
+  }
+  run_for(20s);
+  delays_[2] = 2.9;
+  EXPECT_THAT(run_for(10s), IsEmpty());
+  delays_[2] = 3;
+  EXPECT_THAT(run_for(250ms), ElementsAre(2));
+}
+
+TEST_F(OverloadDetectorTest, FeedThatIsTooFastForAnyNodeStaysWithItsSecondLeader) {
+  placement_ = create_formed_placement(std::vector<std::uint32_t>(16, 100), 1);
+  const NodeId first_leader = placement_.get_log_leader(0);
+  delays_ = {{first_leader, 1}};
+  EXPECT_THAT(run_for(1s), ElementsAre(first_leader));
+
+  const NodeId second_leader = placement_.get_log_leader(0);
+  placement_.find_node(second_leader)->capacity_percent = 15;
+  delays_ = {{second_leader, 1}};
+  run_for(2min);
+  EXPECT_EQ(placement_.get_log_leader(0), second_leader);
+}
+
+TEST_F(OverloadDetectorTest, FailedSpillOverloadsANodeOnlyIfAMajorityCanWrite) {
+  placement_ = create_formed_placement({100, 100, 100}, 3);
+  writable_nodes_ = {0, 1};
+  EXPECT_THAT(run_for(10s), IsEmpty());
+  failed_spill_nodes_ = {2};
+  writable_nodes_ = {0};
+  EXPECT_THAT(run_for(10s), IsEmpty());
+  writable_nodes_ = {0, 1};
+  EXPECT_THAT(run_for(250ms), ElementsAre(2));
+  EXPECT_TRUE(placement_.get_owned_tiles(2).none());
+}
+
+TEST_F(OverloadDetectorTest, ShortDisturbancesOverloadNoNode) {
+  for (int round = 0; round < 10; ++round) {
+    delays_[2] = round % 2 == 0 ? 5 : 0;
+    EXPECT_THAT(run_for(750ms), IsEmpty());
+  }
+}
+
+TEST_F(OverloadDetectorTest, DelayOfManyNodesOverloadsNone) {
+  for (NodeId node = 0; node < 6; ++node) {
+    delays_[node] = 1 + (0.5 * node);
+  }
+  EXPECT_THAT(run_for(10s), IsEmpty());
+}
+
+TEST_F(OverloadDetectorTest, AtMostOneNodeInEightIsOverloaded) {
+  delays_ = {{1, 1}, {2, 3}, {3, 2}};
+  EXPECT_THAT(run_for(10s), ElementsAre(2, 3));
+}
+
+TEST_F(OverloadDetectorTest, NodeThatIsLateAgainStaysOverloadedTwiceAsLong) {
+  delays_[2] = 1;
+  EXPECT_THAT(run_for(30s), ElementsAre(2));
+  EXPECT_THAT(run_for(1s), IsEmpty());
+  EXPECT_THAT(run_for(1s), ElementsAre(2));
+  delays_.clear();
+  EXPECT_THAT(run_for(59s), ElementsAre(2));
+  EXPECT_THAT(run_for(2s), IsEmpty());
+}
+
+TEST_F(OverloadDetectorTest, FeedThatDelaysItsLeaderDoesNotOverloadTheNextOneAtOnce) {
+  const NodeId first_leader = placement_.get_log_leader(0);
+  for (int second = 0; second < 25; ++second) {
+    delays_ = {{placement_.get_log_leader(0), 1}};
+    EXPECT_THAT(run_for(1s), ElementsAre(first_leader));
+  }
+}
+
+TEST_F(OverloadDetectorTest, OverloadThatWasNotCommittedIsRepeatedWithTheSameHoldTime) {
+  const NodeId leader = placement_.get_log_leader(0);
+  const Placement committed = placement_;
+  delays_[leader] = 1;
+  ASSERT_THAT(run_for(1s), ElementsAre(leader));
+  placement_ = committed;
+  EXPECT_THAT(run_for(250ms), ElementsAre(leader));
+  delays_.clear();
+  EXPECT_THAT(run_for(31s), IsEmpty());
+}
+
+TEST_F(OverloadDetectorTest, NoNodeIsOverloadedWhileTheTilesOfAnotherAreRebuilt) {
+  placement_.find_node(9)->is_up = false;
+  delays_[2] = 1;
+  EXPECT_THAT(run_for(15s), IsEmpty());
+  EXPECT_THAT(run_for(1s), ElementsAre(2));
+  delays_[15] = 1;
+  is_recovering_ = true;
+  EXPECT_THAT(run_for(15s), ElementsAre(2));
+  is_recovering_ = false;
+  EXPECT_THAT(run_for(1s), ElementsAre(2, 15));
+}
+
+TEST_F(OverloadDetectorTest, SlowRebuildIsNotRestartedByAnOverload) {
+  placement_.find_node(9)->is_up = false;
+  is_recovering_ = true;
+  delays_[2] = 1;
+  EXPECT_THAT(run_for(120s), IsEmpty());
+  is_recovering_ = false;
+  EXPECT_THAT(run_for(1s), ElementsAre(2));
+}
+
+TEST_F(OverloadDetectorTest, BusyNodeThatAloneDelaysARebuildIsOverloaded) {
+  placement_.find_node(9)->is_up = false;
+  is_recovering_ = true;
+  delays_ = {{2, 0.25}, {3, 0.01}};
+  utilizations_ = {{2, 1}, {3, 0.5}};
+  EXPECT_THAT(run_for(15s), IsEmpty());
+  EXPECT_THAT(run_for(1s), ElementsAre(2));
+}
+
+TEST_F(OverloadDetectorTest, RebuildThatDelaysSeveralBusyNodesOverloadsNone) {
+  placement_.find_node(9)->is_up = false;
+  is_recovering_ = true;
+  delays_ = {{2, 2}, {3, 0.5}};
+  utilizations_ = {{2, 1}, {3, 1}};
+  EXPECT_THAT(run_for(120s), IsEmpty());
+}
+
+TEST_F(OverloadDetectorTest, StragglerIsNotOverloadedWhileTheOthersAreBusy) {
+  placement_.find_node(9)->is_up = false;
+  is_recovering_ = true;
+  delays_[2] = 1;
+  for (const NodeId node : placement_.get_up_nodes()) {
+    utilizations_[node] = 0.8;
+  }
+  EXPECT_THAT(run_for(20s), IsEmpty());
+}
+
+TEST_F(OverloadDetectorTest, RebuildAfterAnOverloadHasNoFurtherStraggler) {
+  is_recovering_ = true;
+  delays_ = {{2, 0.25}};
+  utilizations_ = {{2, 1}};
+  EXPECT_THAT(run_for(10s), ElementsAre(2));
+  run_for(40s);
+  delays_ = {{3, 0.25}};
+  utilizations_ = {{3, 1}};
+  EXPECT_THAT(run_for(20s), IsEmpty());
+}
+
+TEST_F(OverloadDetectorTest, StragglerIsOverloadedAfterAShortRebuild) {
+  placement_.find_node(9)->is_up = false;
+  is_recovering_ = true;
+  delays_ = {{2, 0.25}};
+  utilizations_ = {{2, 1}};
+  EXPECT_THAT(run_for(10s), IsEmpty());
+  is_recovering_ = false;
+  EXPECT_THAT(run_for(6s), ElementsAre(2));
+}
+
+TEST_F(OverloadDetectorTest, SlowLinkIsAttributedToItsNodeWithFewPeers) {
+  struct Scenario {
+    DeliveryTimes times;
+    DeliveryTimes idle_times;
+  };
+  // Node 2 is slow: in a cluster of three, as the receiver of one feed, and as its sender.
+  for (auto [times, latest_times] : std::vector<Scenario>{
+           {{{{0, 2}, 2}, {{1, 2}, 2}, {{2, 0}, 1}, {{2, 1}, 3}, {{0, 1}, 0.01}, {{1, 0}, 0.01}}},
+           {{{{0, 2}, 2}}, {{{0, 1}, 0.01}, {{0, 3}, 0.01}}},
+           {{{{2, 0}, 1}, {{2, 1}, 3}}}}) {
+    latest_times.insert(times.begin(), times.end());
+    LoadSample sample;
+    add_delivery_times(times, latest_times, sample);
+    placement_ = create_formed_placement(std::vector<std::uint32_t>(3, 100), 1);
+    detector_ = {};
+    delays_ = sample.delays;
+    EXPECT_THAT(run_for(2s), ElementsAre(2));
+  }
+}
+
+// Each node sends heartbeats to its two successors.
+DeliveryTimes make_heartbeat_delays(NodeId node_count, NodeId slow_node, double seconds) {
+  DeliveryTimes delays;
+  for (NodeId sender = 0; sender < node_count; ++sender) {
+    for (const NodeId distance : {1, 2}) {
+      if (const NodeId receiver = (sender + distance) % node_count; receiver != sender) {
+        delays[{sender, receiver}] = sender == slow_node || receiver == slow_node ? seconds : 0.001;
+      }
+    }
+  }
+  return delays;
+}
+
+TEST_F(OverloadDetectorTest, NodeWithACongestedLinkIsOverloadedWithoutALateTransfer) {
+  for (const NodeId node_count : {3, 4, 5, 16}) {
+    placement_ = create_formed_placement(std::vector<std::uint32_t>(node_count, 100), 1);
+    detector_ = {};
+    link_delays_ = compute_link_delays(make_heartbeat_delays(node_count, 1, 0.05));
+    EXPECT_THAT(run_for(5s), IsEmpty());
+    EXPECT_THAT(run_for(1s), ElementsAre(1));
+  }
+}
+
+TEST_F(OverloadDetectorTest, CongestionThatIsBriefOrSharedOrPartOfARebuildOverloadsNoNode) {
+  for (int round = 0; round < 10; ++round) {
+    link_delays_[2] = round % 2 == 0 ? 0.2 : 0;
+    EXPECT_THAT(run_for(round % 2 == 0 ? 5s : 250ms), IsEmpty());
+  }
+  link_delays_ = {{0, 0.01}, {1, 0.01}, {2, 0.07}, {3, 0.01}, {4, 0.01}};
+  EXPECT_THAT(run_for(20s), IsEmpty());
+  link_delays_ = {{2, 0.2}};
+  is_recovering_ = true;
+  EXPECT_THAT(run_for(20s), IsEmpty());
+}
+
+TEST_F(OverloadDetectorTest, CongestionOverloadsNoNodeThatSendsFarMoreThanTheOthers) {
+  link_delays_ = {{2, 0.1}};
+  sent_byte_rates_ = {{1, 5e7}, {2, 1e8}};
+  EXPECT_THAT(run_for(20s), IsEmpty());
+  sent_byte_rates_[2] = 5e7;
+  EXPECT_THAT(run_for(5s), ElementsAre(2));
+}
+
+TEST_F(OverloadDetectorTest, FluctuatingDelayOfALossyLinkIsOneCongestion) {
+  link_delays_[2] = 0.03;
+  EXPECT_THAT(run_for(1s), IsEmpty());
+  link_delays_[2] = 0.01;
+  EXPECT_THAT(run_for(5s), IsEmpty());
+  link_delays_[2] = 0.03;
+  EXPECT_THAT(run_for(250ms), ElementsAre(2));
+}
+
+TEST_F(OverloadDetectorTest, CongestedNodeIsNotExemptAfterItsOwnFailure) {
+  placement_.find_node(2)->is_up = false;
+  EXPECT_THAT(run_for(250ms), IsEmpty());
+  placement_.find_node(2)->is_up = true;
+  link_delays_ = {{2, 0.1}};
+  assign_roles(placement_);
+  apply_planned_moves(placement_);
+  EXPECT_THAT(run_for(6s), ElementsAre(2));
+}
+
+TEST(LinkDelayTest, DelayOfOnePathOrOfIncomingHeartbeatsIsNoLinkDelay) {
+  EXPECT_THAT(compute_link_delays(make_heartbeat_delays(2, 1, 0.1)), IsEmpty());
+  DeliveryTimes delays = make_heartbeat_delays(3, kNoNode, 0);
+  delays[{0, 1}] = delays[{2, 1}] = 0.1;  // Node 1 pauses.
+  EXPECT_THAT(compute_link_delays(delays), testing::Each(testing::Pair(testing::_, 0.001)));
+  delays = make_heartbeat_delays(3, kNoNode, 0);
+  delays[{0, 1}] = delays[{1, 0}] = 0.1;
+  EXPECT_THAT(compute_link_delays(delays), testing::Each(testing::Pair(testing::_, 0.001)));
+}
+
+TEST(LinkDelayTest, RetransmittedDeliveryOfALossySenderDoesNotCountForItsReceiver) {
+  const DeliveryTimes times = {{{2, 0}, 2}, {{2, 1}, 0.01}};
+  for (const NodeId lossy_node : {0, 2}) {
+    LoadSample sample;
+    sample.link_delays = compute_link_delays(make_heartbeat_delays(3, lossy_node, 0.01));
+    add_delivery_times(times, times, sample);
+    EXPECT_DOUBLE_EQ(sample.delays[0], lossy_node == 0 ? 1.96 : 0);
+  }
+}
+
+TEST(LinkDelayTest, HeartbeatDelayExcludesConstantLatencyAndOldHeartbeats) {
+  HeartbeatDelays delays;
+  TimePoint now;
+  const auto record_heartbeats = [&](int count, Duration round_trip_time) {
+    for (int index = 0; index < count; ++index) {
+      now += 125ms;
+      delays.record_heartbeat(1, now - round_trip_time, now);
+    }
+    return delays.get_delay_seconds(1, now);
+  };
+  EXPECT_EQ(record_heartbeats(100, 80ms), 0);
+  EXPECT_DOUBLE_EQ(record_heartbeats(1, 2s), 0.01);
+  EXPECT_DOUBLE_EQ(record_heartbeats(10, 180ms), 0.05);
+  EXPECT_EQ(delays.get_delay_seconds(1, now + 4s), 0);
+  EXPECT_EQ(record_heartbeats(15, 180ms), 0);
+  EXPECT_EQ(delays.get_delay_seconds(2, now), 0);
+}
+
+TEST_F(OverloadDetectorTest, OverloadFromAnotherPublisherEnds) {
+  placement_.find_node(4)->is_overloaded = true;
+  EXPECT_THAT(run_for(29s), ElementsAre(4));
+  EXPECT_THAT(run_for(2s), IsEmpty());
+}
+
+TEST_F(OverloadDetectorTest, LastNodeIsNeverOverloaded) {
+  for (const std::size_t node_count : {1, 2}) {
+    placement_ = create_formed_placement(std::vector<std::uint32_t>(node_count, 100), 1);
+    delays_ = {{0, 10}, {1, 1}};
+    EXPECT_EQ(run_for(10s).size(), node_count - 1);
+  }
+}
+
+}  // namespace
+}  // namespace trafmat

@@ -1,0 +1,161 @@
+#include "layers/cascade/layer_store.h"
+
+#include <gtest/gtest.h>
+
+namespace trafmat {
+namespace {
+
+constexpr std::size_t kLimitBytes = std::size_t{1} << 20;
+
+LayerPtr make_sized_layer(std::size_t link_count) {
+  LayerBuilder builder(link_count);
+  for (LinkKey key = 0; key < link_count; ++key) {
+    builder.append_link(key, 1);
+  }
+  return builder.finish_layer();
+}
+
+LayerKey make_key(int level, std::uint64_t index, const TileSet& tiles = 0b0011) {
+  return {0, get_window_range(level, index), tiles};
+}
+
+class LayerStoreTest : public testing::Test {
+ protected:
+  LayerStoreTest() { store_.set_owned_tiles(0b0011); }
+
+  LayerPtr insert_layer(const LayerKey& key, std::size_t link_count = 100) {
+    return store_.insert_layer(key, make_sized_layer(link_count));
+  }
+  bool holds_layer(const LayerKey& key) { return store_.find_layer(key) != nullptr; }
+
+  MemoryBudget budget_{kLimitBytes};
+  LayerStore store_{budget_, {{23, 27}, kLimitBytes}};
+};
+
+TEST_F(LayerStoreTest, CoverCombinesSubsetsSupersetsAndGaps) {
+  const LayerPtr subset = insert_layer(make_key(20, 0, 0b0001));
+  const LayerPtr superset = insert_layer(make_key(20, 1, 0b0111));
+  insert_layer(make_key(20, 2, 0b1100));
+
+  const LayerCover cover = store_.find_cover(make_key(22, 0));
+  EXPECT_EQ(cover.layers, std::vector{subset});
+  ASSERT_EQ(cover.supersets.size(), 1U);
+  EXPECT_EQ(cover.supersets[0].key, make_key(20, 1));
+  EXPECT_EQ(cover.supersets[0].layer, superset);
+  EXPECT_EQ(cover.gaps, (std::vector{make_key(20, 0, 0b0010), make_key(21, 1)}));
+}
+
+TEST_F(LayerStoreTest, OpenWindowOfPlannedTilesIsKeptUntilThePlanEnds) {
+  const LayerKey sealed_key = make_key(20, 0, 0b0100);
+  const LayerKey open_key = make_key(20, 128, 0b0100);
+  store_.set_planned_tiles(0b0100);
+  insert_layer(sealed_key);
+  insert_layer(open_key);
+  std::ignore = budget_.try_reserve(kLimitBytes);
+  EXPECT_FALSE(holds_layer(sealed_key));
+  EXPECT_TRUE(holds_layer(open_key));
+
+  store_.set_planned_tiles({});
+  std::ignore = budget_.try_reserve(kLimitBytes);
+  EXPECT_FALSE(holds_layer(open_key));
+}
+
+TEST_F(LayerStoreTest, NoRangeIsInTwoGaps) {
+  insert_layer(make_key(20, 1, 0b0001));
+  insert_layer(make_key(21, 0, 0b0010));
+  insert_layer(make_key(20, 3, 0b0100));
+  EXPECT_EQ(store_.find_cover(make_key(22, 0, 0b1111)).gaps,
+            (std::vector{make_key(20, 0, 0b1101), make_key(20, 1, 0b1100), make_key(20, 2, 0b1111),
+                         make_key(20, 3, 0b1011)}));
+}
+
+TEST_F(LayerStoreTest, SmallLayerDoesNotHideLargeLayersOfOtherTileSets) {
+  const LayerPtr original = insert_layer(make_key(23, 0, 0b0001));
+  insert_layer(make_key(20, 3));
+  EXPECT_EQ(store_.find_cover(make_key(23, 0)).layers, std::vector{original});
+
+  const LayerPtr gained = insert_layer(make_key(23, 0, 0b0010));
+  const LayerCover cover = store_.find_cover(make_key(23, 0));
+  EXPECT_EQ(cover.layers, (std::vector{original, gained}));
+  EXPECT_TRUE(cover.supersets.empty());
+  EXPECT_TRUE(cover.gaps.empty());
+}
+
+TEST_F(LayerStoreTest, OnlySmallSupersededLayersHaveTheirOwnLimit) {
+  LayerStore store(budget_, {{23, 27}, kLimitBytes, 2 * make_sized_layer(100)->get_memory_bytes()});
+  store.set_owned_tiles(0b0011);
+  const std::vector<LayerKey> kept = {make_key(23, 0), make_key(23, 1), make_key(20, 1),
+                                      make_key(27, 0), make_key(27, 3)};
+  store.insert_layer(make_key(20, 128), make_sized_layer(100));  // Older, but not superseded.
+  store.insert_layer(make_key(20, 0), make_sized_layer(100));
+  for (const LayerKey& key : kept) {
+    store.insert_layer(key, make_sized_layer(100));
+  }
+
+  store.trim_cache();
+  EXPECT_EQ(store.find_layer(make_key(20, 0)), nullptr);
+  EXPECT_EQ(store.get_layer_count(), kept.size() + 1);
+}
+
+TEST_F(LayerStoreTest, OldWindowsStayUntilTheBudgetLacksHeadroom) {
+  const LayerPtr pinned = insert_layer(make_key(27, 0));
+  const std::vector<LayerKey> kept = {make_key(27, 2), make_key(23, 47), make_key(23, 48),
+                                      make_key(20, 391), make_key(20, 392)};
+  const std::vector<LayerKey> old = {make_key(27, 1), make_key(20, 3), make_key(20, 4, 0b1100)};
+  for (const auto& keys : {kept, old}) {
+    for (const LayerKey& key : keys) {
+      insert_layer(key);
+    }
+  }
+  store_.trim_cache();
+  EXPECT_EQ(store_.get_layer_count(), 1 + kept.size() + old.size());
+
+  const MemoryReservation work = budget_.force_reserve(kLimitBytes * 3 / 4);
+  insert_layer(kept.back());
+  store_.trim_cache();
+  EXPECT_EQ(store_.get_layer_count(), 1 + kept.size());
+  EXPECT_TRUE(holds_layer(make_key(27, 0)));
+  for (const LayerKey& key : kept) {
+    EXPECT_TRUE(holds_layer(key)) << key.range.begin;
+  }
+  EXPECT_EQ(budget_.get_used_bytes(), work.size() + store_.get_memory_bytes());
+}
+
+TEST_F(LayerStoreTest, LeastRecentlyUsedOfEqualLayersIsEvicted) {
+  insert_layer(make_key(27, 9));
+  insert_layer(make_key(23, 0), 30000);
+  insert_layer(make_key(23, 1), 30000);
+  EXPECT_TRUE(holds_layer(make_key(23, 0)));
+  insert_layer(make_key(23, 2), 30000);
+  EXPECT_TRUE(holds_layer(make_key(23, 0)));
+  EXPECT_FALSE(holds_layer(make_key(23, 1)));
+}
+
+TEST_F(LayerStoreTest, LayersBelowAnOffsetAreErasedForEveryTileSet) {
+  for (const LayerKey& key : {make_key(27, 0), make_key(23, 15, 0b1100), make_key(23, 16)}) {
+    insert_layer(key);
+  }
+  store_.erase_layers_before(0, get_window_size(27));
+  EXPECT_EQ(store_.get_layer_count(), 1);
+  EXPECT_TRUE(holds_layer(make_key(23, 16)));
+}
+
+TEST_F(LayerStoreTest, BudgetReclaimsSupersededButNotRequiredLayers) {
+  insert_layer(make_key(20, 0), 50000);
+  insert_layer(make_key(23, 0));
+  EXPECT_TRUE(budget_.try_reserve(kLimitBytes / 2));
+  EXPECT_FALSE(holds_layer(make_key(20, 0)));
+  EXPECT_FALSE(budget_.try_reserve(kLimitBytes));
+  EXPECT_TRUE(holds_layer(make_key(23, 0)));
+}
+
+TEST_F(LayerStoreTest, ErasedLayerStaysChargedUntilReleased) {
+  LayerPtr layer = insert_layer(make_key(20, 0));
+  store_.erase_layer(make_key(20, 0));
+  EXPECT_EQ(budget_.get_used_bytes(), layer->get_memory_bytes());
+  layer.reset();
+  EXPECT_EQ(budget_.get_used_bytes(), 0U);
+}
+
+}  // namespace
+}  // namespace trafmat

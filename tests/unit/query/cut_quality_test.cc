@@ -1,0 +1,54 @@
+#include "query/select/cut_quality.h"
+
+#include <gmock/gmock.h>
+
+#include <boost/json/value.hpp>
+
+#include "query/answer_json.h"
+#include "query/query_wire.h"
+
+namespace trafmat {
+namespace {
+
+Window make_window(FeedId feed, FeedTotals end_totals, OffsetRange valid = {100, 200}) {
+  return {
+      .feed = feed, .valid = valid, .preceding_loss = {5, 1, 250'000}, .end_totals = end_totals};
+}
+
+TEST(CutQualityTest, OnlyWindowsWithPacketsDecideTheCommonRate) {
+  const Window sampled = make_window(0, {.sampling_rate = 512, .sampling_begin = 100});
+  const Window changed = make_window(1, {.sampling_rate = 512, .sampling_begin = 101});
+  const Window empty = make_window(2, {}, {100, 100});
+  const Window unrecorded{.feed = 3, .valid = {100, 200}};
+  EXPECT_EQ(find_common_sampling_rate(std::array{empty, sampled}), 512u);
+  EXPECT_EQ(find_common_sampling_rate(std::array{changed}), std::nullopt);
+  EXPECT_EQ(find_common_sampling_rate(std::array{unrecorded}), 1u);
+  EXPECT_THAT(check_common_sampling_rate(std::array{sampled, unrecorded}).error().message,
+              testing::HasSubstr("1:1 in feeds=3; 1:512 in feeds=0"));
+}
+
+// Below the retention floor, a stored summary is the only source of a window's fields.
+TEST(CutQualityTest, StoredSummaryKeepsLossSamplingAndTheirAbsence) {
+  const CutSummary summary{.windows = {make_window(0, {{12, 3, 1'750'000}, 512, 7}),
+                                       {.feed = 1, .valid = {100, 200}},
+                                       {.feed = 2,
+                                        .valid = {100, 200},
+                                        .end_totals = FeedTotals{.has_unobserved_time = false}}}};
+  const CutSummaryPtr stored = from_wire(to_wire(summary));
+  EXPECT_EQ(*stored, summary);
+
+  boost::json::object output;
+  append_cut_json({.windows = stored->windows}, output);
+  const boost::json::array& windows = output["windows"].as_array();
+  EXPECT_EQ(windows[0].at("lost_packets"), 7);
+  EXPECT_EQ(windows[0].at("unknown_losses"), 2);
+  EXPECT_EQ(windows[0].at("sampling_rate"), 512);
+  EXPECT_FALSE(windows[1].as_object().contains("lost_packets"));
+  EXPECT_EQ(windows[0].at("unobserved_seconds"), 1.5);
+  EXPECT_EQ(output.at("unobserved_seconds"), 1.5);
+  EXPECT_EQ(windows[2].at("lost_packets"), 0);
+  EXPECT_FALSE(windows[2].as_object().contains("unobserved_seconds"));
+}
+
+}  // namespace
+}  // namespace trafmat
