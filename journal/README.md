@@ -1,1 +1,151 @@
 # Journal
+
+One file per design decision: the problem, the options with their numbers, and what failed. Entries describe the code of their
+day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bugs/`](bugs) has one note per bug.
+
+## Matrices and frames
+
+| Entry | Outcome |
+|---|---|
+| [matrix-family-and-distribution](matrix-family-and-distribution.md) | Hierarchical hypersparse arrays, distributed by link hash, so no row or column is hot |
+| [merge-kernel](merge-kernel.md) | SIMD merge and split kernels, with one scatter for any number of owners |
+| [block-format](block-format.md) | One block per level-20 window, with a count per level-17 slice |
+| [frame-builder](frame-builder.md) | Aggregate first, then anonymize and sort only distinct links |
+| [cache-resident-builder](cache-resident-builder.md) | The builder works on buckets that fit in the cache |
+| [flat-frames](flat-frames.md) | Cheaper and smaller frames for scans; collectors always pair windows |
+| [split-frames](split-frames.md) | The builder encodes one part per owner directly |
+
+## Collectors
+
+| Entry | Outcome |
+|---|---|
+| [capture-input](capture-input.md) | Own capture parsers, with fast paths for common packets |
+| [live-capture](live-capture.md) | Interfaces are read from a kernel packet ring |
+| [record-pipeline](record-pipeline.md) | Records are admitted before they are decoded |
+| [input-ledger-log](input-ledger-log.md) | The input ledger commits in the feed's log, with the packets |
+| [input-admission](input-admission.md) | One function without I/O skips a record only if it is proven present |
+| [recognizing-packets](recognizing-packets.md) | Recognition by timestamps and cursors; replaced by the ledger |
+| [legacy-cursor-import](legacy-cursor-import.md) | Cursors of releases up to 0.3.0 become ledger entries |
+| [directory-follower](directory-follower.md) | A missing capture is a stated loss, and pauses prove nothing |
+| [collector-spool](collector-spool.md) | Frames wait in memory, then on disk, and are sent once |
+| [stream-spool](stream-spool.md) | Streams are spooled undecoded and encrypted, from their first byte |
+| [keyless-collectors](keyless-collectors.md) | Raw frames go to up to 32 nodes in turn |
+| [lost-packets](lost-packets.md) | Losses are stored with the batches, and stated in answers |
+| [sampling](sampling.md) | How sampled feeds count, alone and with other feeds |
+| [exporter-snapshot](exporter-snapshot.md) | One sample decoder, whose state commits with its packets |
+| [sflow-repeated-traffic](sflow-repeated-traffic.md) | Traffic that two samplers see is counted once |
+| [collector-simulation](collector-simulation.md) | Seeded capture programs, crashes and outages account for every packet |
+
+## Ingest and storage
+
+| Entry | Outcome |
+|---|---|
+| [exactly-once-ingest](exactly-once-ingest.md) | Sequence numbers and digests; one refusal voids a pipeline |
+| [raw-batch-delay](raw-batch-delay.md) | Small HTTP batches wait briefly to share a frame |
+| [acknowledgement-gap](acknowledgement-gap.md) | Frame ages and takeover steps that shorten the gap |
+| [data-path](data-path.md) | One part per owner plus parity: the shuffle is the replication |
+| [fast-feeds](fast-feeds.md) | Striping and delegated splits; removed when parts came |
+| [log-replication](log-replication.md) | Segments with quorum writes, rolls and takeovers |
+| [simulation](simulation.md) | The log's state machines run in a seeded simulation |
+| [segment-writes](segment-writes.md) | Each write has its own checksum seed, so corruption differs from a torn write |
+| [segment-reuse](segment-reuse.md) | Expired segment files are overwritten instead of deleted |
+| [part-store](part-store.md) | Parts share files and syncs; deletions are not logged |
+| [part-index](part-index.md) | The index of old parts is unloaded, so memory is bounded |
+| [part-audit](part-audit.md) | Leaders reconcile manifests with the holders' lists, and plan repairs |
+| [lost-parts](lost-parts.md) | A frame without enough parts gets `data_loss`, and nothing is deleted |
+| [free-space](free-space.md) | Copies are placed by free space, so a small disk fills last |
+| [failed-disk-repair](failed-disk-repair.md) | Copies leave a disk whose sync failed |
+| [exit-after-failed-sync](exit-after-failed-sync.md) | A node exits after a failed sync |
+| [disk-roofline](disk-roofline.md) | One machine's rate is limited by its disk |
+
+## Layers
+
+| Entry | Outcome |
+|---|---|
+| [cascade-levels](cascade-levels.md) | Owners keep levels 22 and 25 ([the candidates](cascade-candidates.patch)) |
+| [packed-layers](packed-layers.md) | Every layer of the cascade is packed |
+| [merged-windows](merged-windows.md) | Feeds are summed for each query; no merged layers are stored |
+| [scan-memory](scan-memory.md) | Scan layers merge once, to level 22 |
+| [cache-eviction](cache-eviction.md) | Caches evict by memory and value instead of age |
+| [tile-moves](tile-moves.md) | The new owner copies layers before a planned move |
+| [tile-rebuild](tile-rebuild.md) | A lost node's tiles are rebuilt from the log and parts |
+
+## Queries
+
+| Entry | Outcome |
+|---|---|
+| [exact-top-k](exact-top-k.md) | Bounds from sketches, then an exchange of the contenders' totals |
+| [evaluation-cost](evaluation-cost.md) | Kernels on 32-bit columns; reuse between cuts was only estimated |
+| [exchange-and-shard-cost](exchange-and-shard-cost.md) | Cheaper full exchanges, and a lower fixed cost per shard |
+| [flat-traffic](flat-traffic.md) | Scans and floods are evaluated in memory-bounded rounds |
+| [publisher](publisher.md) | Frontiers and summaries are records of one replicated log |
+| [query-loop](query-loop.md) | Queries have an event loop without bulk data |
+| [query-recovery](query-recovery.md) | Full admission queues shed load after a stall |
+| [time-ranges](time-ranges.md) | The semantics of `from`, `to` and `follow` |
+| [cursor-frontier-ids](cursor-frontier-ids.md) | A cursor names its frontier, so a rollback is detected |
+| [history-peaks](history-peaks.md) | Peaks of fixed intervals are stored in an index |
+| [deferred-peaks](deferred-peaks.md) | A skipped interval is evaluated later |
+| [drill-down](drill-down.md) | Rows, columns and heat maps are selected from the owners' layers |
+| [export-pipeline](export-pipeline.md) | Exports stream in pages, with bounded memory |
+
+## Membership and placement
+
+| Entry | Outcome |
+|---|---|
+| [failure-detection](failure-detection.md) | Ring heartbeats, with witnesses before a mark-down |
+| [failure-domains](failure-domains.md) | Copies and parts are spread over hosts |
+| [capacity-placement](capacity-placement.md) | A controller moves tiles off slow machines |
+| [load-shedding](load-shedding.md) | Slow machines get fewer copies and splits |
+| [late-nodes](late-nodes.md) | Without a second copy of layers, going around a late node caused a collapse |
+| [relay-groups](relay-groups.md) | Relays bound a node's connections in large clusters |
+
+## Metadata and recovery
+
+| Entry | Outcome |
+|---|---|
+| [etcd-formatting](etcd-formatting.md) | etcd is formatted explicitly, and rebuilt from the disks instead of restored |
+| [etcd-history](etcd-history.md) | Disks record etcd's history, so an older etcd is refused |
+| [etcd-disk-space](etcd-disk-space.md) | Nodes reserve disk space for a co-located etcd |
+| [recovery-truncations](recovery-truncations.md) | Every recovery records a truncation |
+| [disks-that-missed-a-restore](disks-that-missed-a-restore.md) | A restore names the disks that it accepts |
+| [admin-compare-and-swap](admin-compare-and-swap.md) | Admin changes carry a revision and a request id |
+| [table-joint-quorums](table-joint-quorums.md) | Credentials and feed names use joint quorums and leases |
+| [credential-saves](credential-saves.md) | A node confirms a credential change only after saving it |
+| [access-control](access-control.md) | Where credentials are stored, and how a local etcd is protected |
+| [feed-names](feed-names.md) | Names appear in no answer, and former names stay valid |
+| [safe-defaults](safe-defaults.md) | Defaults and checks that refuse unsafe operations |
+
+## Runtime and interfaces
+
+| Entry | Outcome |
+|---|---|
+| [rpc](rpc.md) | Own framing over TCP and TLS, with CUBIC |
+| [send-window](send-window.md) | Bulk data stays out of a slow link's queue |
+| [host-name-lookups](host-name-lookups.md) | Lookups are cached, and block no event loop |
+| [scheduler](scheduler.md) | One scheduler shares threads, memory and links between classes of work |
+| [allocator](allocator.md) | When jemalloc returns freed memory |
+| [command-output](command-output.md) | Tables and CSV state their cut |
+| [console-and-python-client](console-and-python-client.md) | The libraries and costs of both clients |
+| [source-layout](source-layout.md) | Directories by subsystem, with one library each |
+
+## Measurements and checks
+
+| Entry | Outcome |
+|---|---|
+| [synthetic-traffic](synthetic-traffic.md) | A stateless flow model, which the oracle can replay |
+| [benchmark-driver](benchmark-driver.md) | The benchmark's processes share only a seed and a start time |
+| [peer-comparison](peer-comparison.md) | How GraphBLAS and ClickHouse are timed |
+| [whole-system-tuning](whole-system-tuning.md) | Priorities, threads and frame sizes for 0.1.0 |
+| [one-machine-costs](one-machine-costs.md) | What parts cost on one machine |
+| [scale-out](scale-out.md) | Three rounds of bottlenecks on separate machines |
+| [performance-0.1.0](performance-0.1.0.md), [scaling-0.1.0](scaling-0.1.0.md) | 360 million packets/s on one machine; 2 billion in two of four runs |
+| [performance-898e20f](performance-898e20f.md), [scaling-898e20f](scaling-898e20f.md) | 250 million on one machine; 2 billion reachable, but not reliable |
+| [cost-of-fixes](cost-of-fixes.md) | The fixes of 0.3.0 cost 30 to 40% more CPU time |
+| [cost-of-the-ledger](cost-of-the-ledger.md) | No measurable cost in `reference`, and 5,100 more lines |
+| [promise-check](promise-check.md) | Clients' records under faults are checked against each promise |
+| [external-interfaces](external-interfaces.md) | Assumptions about etcd, OpenSSL, Linux and capture formats, checked |
+| [document-contradictions](document-contradictions.md) | How the contradictions of 0.2.0's manual were resolved |
+| [test-changes-review](test-changes-review.md), [test-changes-ledger](test-changes-ledger.md) | Changed tests, checked by independent reviewers (models) |
+
+## Not yet filed
+

@@ -10,7 +10,7 @@ and then collected one pcap of 2^25 packets (2.7 GB, in the page cache) three ti
 | zstd, the same | 3.75, 4.17 | 2.51, 3.00 |
 
 The plain capture missed the limit of 10%, by about 5 ns per packet for keys, the chain and the ranges. On the shared machine it had measured 2 to 7%:
-other load hid the difference. [record-pipeline.md](record-pipeline.md) has the attempts to reduce it.
+other load hid the difference. [record-pipeline.md](record-pipeline.md) has the attempts to reduce it. After them, at b8d3c587, four rounds on an idle machine took 0.99 s against 0.88 s: 12% more, and still a miss.
 
 ## Size
 

@@ -4,8 +4,8 @@ install(FILES trafmat-collect@.service trafmat-etcd.service trafmat-node.service
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME trafmat.conf)
 install(FILES alerts.yml collector.env grafana-dashboard.json node.toml DESTINATION share/doc/trafmat/examples)
 install(FILES ../LICENSE DESTINATION share/doc/trafmat RENAME copyright)
-install(FILES ../CHANGELOG.md DESTINATION share/doc/trafmat)
-install(DIRECTORY ../docs/ DESTINATION share/doc/trafmat)
+install(FILES ../CHANGELOG.md ../README.md DESTINATION share/doc/trafmat)
+install(DIRECTORY ../docs DESTINATION share/doc/trafmat)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "trafmat maintainers")
