@@ -94,7 +94,8 @@ TileOwner::TileOwner(ServiceContext& context, const TileConfig& config, Executor
           "tile_received_links_total", "Links in the windows that this node assembled.")),
       reloaded_windows_(context.metrics.get_counter(
           "tile_reloaded_windows_total",
-          "Windows read from the log because their fragments did not fit in memory.")) {
+          "Windows read from the log because their fragments did not fit in memory.")),
+      rebuilds_(context.metrics.get_counter("tile_rebuilds_total", "Finished tile rebuilds.")) {
   context.memory.add_reclaimer([this](std::size_t byte_count) { reclaim_fragments(byte_count); });
   cluster.get_rpc_server().register_handler(kTileDeliveryMethod, executor_,
                                             [this](RpcRequest<wire::TileDeliveryRequest> request) {
@@ -352,6 +353,7 @@ Task<> TileOwner::rebuild_required_windows() {
   }
   is_rebuilding_ = false;
   if (!delivered_ends_.empty()) {
+    rebuilds_.Increment();
     spdlog::info("tile rebuild finished after {:.2f} s", to_seconds(Clock::now() - start_time));
   }
 }

@@ -97,6 +97,7 @@ class TileOwner {
 
   prometheus::Counter& received_links_;
   prometheus::Counter& reloaded_windows_;
+  prometheus::Counter& rebuilds_;
 };
 
 }  // namespace trafmat

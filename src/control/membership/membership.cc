@@ -61,6 +61,8 @@ void Membership::start(std::function<void()> on_removed) {
 }
 
 Task<> Membership::run_lifecycle() {
+  prometheus::Counter& marked_down_count = context_.metrics.get_counter(
+      "marked_down_total", "Times that this process was marked down while it was running.");
   while (!co_await try_join()) {
     co_await sleep_for(context_.config.heartbeat_interval / 4);
   }
@@ -72,6 +74,7 @@ Task<> Membership::run_lifecycle() {
     if (Clock::now() - join_time >= kStableUptime) {
       rejoin_delay = {};
     }
+    marked_down_count.Increment();
     spdlog::warn("node={} was marked down; it rejoins once reachable, after at least {:.1f} s",
                  context_.config.node_id, to_seconds(rejoin_delay));
     co_await sleep_for(rejoin_delay);
