@@ -5,6 +5,7 @@
 #include "common/evaluation_admission.h"
 #include "common/memory_budget.h"
 #include "common/metrics.h"
+#include "common/peer_health.h"
 #include "common/runtime.h"
 #include "common/worker_pool.h"
 
@@ -33,6 +34,7 @@ struct ServiceContext {
   }
 
   Metrics metrics;
+  PeerHealth peer_health{metrics};
   MemoryBudget memory;
   EvaluationAdmission evaluations;
   Runtime runtime;

@@ -43,8 +43,8 @@ struct ClusterView::State {
   // The components that need the cluster's identity.
   struct Member {
     Member(State& state, const RpcClientConfig& client_config)
-        : peers(state.services.runtime, state.config.node_id, state.placements, state.server,
-                client_config),
+        : peers(state.services.runtime, state.services.peer_health, state.config.node_id,
+                state.placements, state.server, client_config),
           context{state.config,
                   state.cluster_id,
                   state.incarnation,
@@ -242,6 +242,12 @@ void ClusterView::subscribe(const Executor& executor, std::function<void(Placeme
 void ClusterView::report_unresponsive(NodeId node) {
   asio::post(state_->executor,
              [this, node] { state_->get_member().monitor.report_unresponsive(node); });
+}
+
+PeerHealth& ClusterView::get_peer_health() { return state_->services.peer_health; }
+
+PeerState ClusterView::check_peer(NodeId node, PeerService service) {
+  return state_->get_member().peers.check_peer(node, service);
 }
 
 Task<Status> ClusterView::hand_over_log(LogId log, std::vector<NodeId> members) {

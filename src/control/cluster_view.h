@@ -86,6 +86,13 @@ class ClusterView {
   // Cheap enough to call after every failed call.
   void report_unresponsive(NodeId node);
 
+  // This process's table, in which every call() is recorded.
+  [[nodiscard]] PeerHealth& get_peer_health();
+
+  // Returns the state of `node`, which is kFailed if it is marked down, and probes it if it has not
+  // responded lately. Call it every kPeerCheckInterval while waiting for `node`.
+  PeerState check_peer(NodeId node, PeerService service);
+
   // Call it when this node's takeover of `log` has failed for lack of the copies on `members`.
   // Assigns the log to a node that reaches a member that this node does not, if there is one.
   Task<Status> hand_over_log(LogId log, std::vector<NodeId> members);

@@ -75,7 +75,8 @@ Task<Result<RpcPayload>> RpcClient::send_request(const std::string& address,
     response.set_value(status.error());
   } else {
     state_->get_connection(address, traffic_class, options.connection_index)
-        ->submit_call({std::string(method_name), std::move(request), options.timeout, response});
+        ->submit_call({std::string(method_name), std::move(request), options.timeout, response,
+                       options.peer_health, options.peer});
   }
   return wait_for_response(response);
 }

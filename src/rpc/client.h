@@ -12,6 +12,7 @@
 #include <string_view>
 
 #include "common/async.h"
+#include "common/peer_health.h"
 #include "common/runtime.h"
 #include "rpc/method.h"
 #include "rpc/tls_context.h"
@@ -50,6 +51,9 @@ struct CallOptions {
   std::optional<NodeId> relay;
   // The relay forwards only at multiples of this, so that the calls for one node share a write.
   Duration relay_hold_period{};
+  // If set, the call is recorded in this table as one to `peer`. ClusterView::call sets both.
+  PeerHealth* peer_health = nullptr;
+  NodeId peer = 0;
 };
 
 // Calls RPC servers. Opens one connection per (address, traffic class, connection index) on first

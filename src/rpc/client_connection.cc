@@ -42,6 +42,9 @@ void ClientConnection::start_call(OutgoingCall call) {
                    call.method_name, address_, unsent_bytes, config_->max_unsent_bytes));
     return;
   }
+  if (call.peer_health != nullptr) {
+    call.peer_health->record_call_start(call.peer);
+  }
   const std::uint64_t call_id = next_call_id_++;
   held_request_bytes_ += call.request.get_byte_count();
   const TimePoint deadline = Clock::now() + call.timeout;
@@ -120,19 +123,25 @@ void ClientConnection::expire_calls() {
       if (channel_ && !channel_->remove_request(call_id, pending.lane)) {
         send_update(call_id, /*has_expired=*/true);
       }
-      complete_call(call_id, make_error(ErrorCode::kTimeout, "{} to {}: no response in {:.3f} s",
-                                        pending.call.method_name, address_,
-                                        to_seconds(pending.call.timeout)));
+      complete_call(
+          call_id, CallOutcome::kTimeout,
+          make_error(ErrorCode::kTimeout, "{} to {}: no response in {:.3f} s",
+                     pending.call.method_name, address_, to_seconds(pending.call.timeout)));
     }
   }
   expiry_time_ = TimePoint::max();
   schedule_expiry(std::max(next_deadline, now + kMinExpiryInterval));
 }
 
-void ClientConnection::complete_call(std::uint64_t call_id, Result<RpcPayload> response) {
+void ClientConnection::complete_call(std::uint64_t call_id, CallOutcome outcome,
+                                     Result<RpcPayload> response) {
   if (const auto entry = pending_calls_.extract(call_id)) {
-    held_request_bytes_ -= entry.mapped().call.request.get_byte_count();
-    entry.mapped().call.response.set_value(std::move(response));
+    const OutgoingCall& call = entry.mapped().call;
+    held_request_bytes_ -= call.request.get_byte_count();
+    if (call.peer_health != nullptr) {
+      call.peer_health->record_call_end(call.peer, outcome, Clock::now());
+    }
+    call.response.set_value(std::move(response));
   }
 }
 
@@ -164,7 +173,7 @@ Task<Error> ClientConnection::receive_responses(std::shared_ptr<Channel> channel
       co_return make_error(ErrorCode::kUnavailable, "connection to {}: {}", address_,
                            envelope.error().message);
     }
-    complete_call(envelope->call_id, std::move(envelope->payload));
+    complete_call(envelope->call_id, CallOutcome::kResponse, std::move(envelope->payload));
   }
 }
 
@@ -192,7 +201,7 @@ void ClientConnection::close_channel(const Error& reason) {
     std::exchange(channel_, nullptr)->get_stream().close();
   }
   while (!pending_calls_.empty()) {
-    complete_call(pending_calls_.begin()->first, reason);
+    complete_call(pending_calls_.begin()->first, CallOutcome::kConnectionFailure, reason);
   }
 }
 

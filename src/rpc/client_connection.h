@@ -18,6 +18,8 @@ struct OutgoingCall {
   RpcPayload request;
   Duration timeout{};
   Future<Result<RpcPayload>> response;
+  PeerHealth* peer_health = nullptr;
+  NodeId peer = 0;
   WorkContextPtr context = get_work_context();
 };
 
@@ -46,7 +48,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   void send_update(std::uint64_t call_id, bool has_expired);
   void schedule_expiry(TimePoint deadline);
   void expire_calls();
-  void complete_call(std::uint64_t call_id, Result<RpcPayload> response);
+  void complete_call(std::uint64_t call_id, CallOutcome outcome, Result<RpcPayload> response);
   Task<> run_channel(std::uint64_t generation);
   Task<Error> receive_responses(std::shared_ptr<Channel> channel);
   void schedule_idle_check();

@@ -9,6 +9,7 @@ namespace trafmat {
 namespace {
 
 constexpr Duration kMaxMonitoredCallDuration = std::chrono::minutes(30);
+constexpr Duration kProbeTimeout = std::chrono::seconds(3);
 
 Error make_down_node_error(NodeId node) {
   return make_error(ErrorCode::kUnavailable, "node={} is not up", node);
@@ -26,9 +27,12 @@ Task<Result<RpcPayload>> wait_for_response(Future<Result<RpcPayload>> response,
 
 }  // namespace
 
-PeerTransport::PeerTransport(Runtime& runtime, NodeId node_id, PlacementCache& placements,
-                             RpcServer& server, RpcClientConfig client_config)
-    : node_id_(node_id),
+PeerTransport::PeerTransport(Runtime& runtime, PeerHealth& health, NodeId node_id,
+                             PlacementCache& placements, RpcServer& server,
+                             RpcClientConfig client_config)
+    : probe_executor_(runtime.get_query_executor()),
+      health_(health),
+      node_id_(node_id),
       placements_(placements),
       server_(server),
       client_(runtime, std::move(client_config)) {
@@ -59,8 +63,12 @@ Task<Result<RpcPayload>> PeerTransport::send_request(NodeId node, std::string_vi
       !options.allows_down_node && traffic_class != TrafficClass::kMembership;
   if (node != node_id_ && target != nullptr && !target->rpc_address.empty() &&
       (target->is_up || !requires_up_node)) {
-    Task<Result<RpcPayload>> call = client_.send_request(
-        target->rpc_address, method_name, traffic_class, std::move(request), options);
+    Task<Result<RpcPayload>> call =
+        client_.send_request(target->rpc_address, method_name, traffic_class, std::move(request),
+                             {.timeout = options.timeout,
+                              .connection_index = options.connection_index,
+                              .peer_health = &health_,
+                              .peer = node});
     // If the node was marked down meanwhile, close_obsolete_connections() may have missed the call.
     if (requires_up_node && !placements_.get_placement()->is_node_up(node)) {
       client_.disconnect(target->rpc_address, make_down_node_error(node));
@@ -99,6 +107,29 @@ Task<Result<RpcPayload>> PeerTransport::send_monitored_request(NodeId node,
     });
   }
   co_return std::move(response.get_value());
+}
+
+PeerState PeerTransport::check_peer(NodeId node, PeerService service) {
+  const TimePoint now = Clock::now();
+  if (node != node_id_) {
+    if (!placements_.get_placement()->is_node_up(node)) {
+      return PeerState::kFailed;
+    }
+    if (health_.try_start_probe(node, now)) {
+      spawn_task(probe_executor_, probe_peer(node));
+    }
+  }
+  return health_.get_state(node, service, now);
+}
+
+Task<> PeerTransport::probe_peer(NodeId node) {
+  const TimePoint start_time = Clock::now();
+  const auto response = start_task(probe_executor_, call(node, kPeerPingMethod, {}, kProbeTimeout));
+  while (!co_await response.wait_for(kPeerCheckInterval)) {
+    health_.add_silence(node, kPeerCheckInterval);
+  }
+  health_.finish_probe(
+      node, response.get_value().ok() ? std::optional(Clock::now() - start_time) : std::nullopt);
 }
 
 void PeerTransport::close_obsolete_connections(const Placement& previous,

@@ -11,8 +11,8 @@ namespace trafmat {
 // Routes calls by node id. See ClusterView::call. Thread-safe.
 class PeerTransport {
  public:
-  PeerTransport(Runtime& runtime, NodeId node_id, PlacementCache& placements, RpcServer& server,
-                RpcClientConfig client_config);
+  PeerTransport(Runtime& runtime, PeerHealth& health, NodeId node_id, PlacementCache& placements,
+                RpcServer& server, RpcClientConfig client_config);
 
   template <typename Request, typename Response>
   Task<RpcResult<Response>> call(NodeId node, const RpcMethod<Request, Response>& method,
@@ -30,11 +30,17 @@ class PeerTransport {
                                                   TrafficClass traffic_class, RpcPayload request,
                                                   CallOptions options);
 
+  // See ClusterView::check_peer.
+  PeerState check_peer(NodeId node, PeerService service);
+
   [[nodiscard]] std::size_t get_connection_count() const { return client_.get_connection_count(); }
 
  private:
+  Task<> probe_peer(NodeId node);
   void close_obsolete_connections(const Placement& previous, const Placement& current);
 
+  const Executor probe_executor_;  // That of the probes' connections.
+  PeerHealth& health_;
   const NodeId node_id_;
   PlacementCache& placements_;
   RpcServer& server_;

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <prometheus/counter.h>
+
+#include <mutex>
+#include <string>
+
+#include "common/metrics.h"
+
+namespace trafmat {
+
+// A token bucket that limits hedges and retries to a fraction of the useful calls, so that they
+// cannot amplify an overload. It starts full. Thread-safe.
+class RetryBudget {
+ public:
+  struct Config {
+    double tokens_per_success = 0.1;
+    double max_token_count = 32;
+  };
+
+  // `name` is the `service` label of its counters.
+  RetryBudget(Config config, Metrics& metrics, const std::string& name);
+
+  void record_success(double call_count = 1);
+
+  // Takes the token of one extra call. After false, the caller waits or returns its error.
+  [[nodiscard]] bool try_spend();
+
+  // Returns the token of an extra call whose result was used, which therefore was no waste.
+  void refund();
+
+ private:
+  void add_tokens(double token_count);
+
+  const Config config_;
+  prometheus::Counter& spent_counter_;
+  prometheus::Counter& refunded_counter_;
+  prometheus::Counter& refused_counter_;
+  std::mutex mutex_;
+  double token_count_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,142 @@
+#include "common/peer_health.h"
+
+#include <gtest/gtest.h>
+
+namespace trafmat {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr NodeId kPeer = 7;
+
+class PeerHealthTest : public testing::Test {
+ protected:
+  [[nodiscard]] PeerState get_state(PeerService service = PeerService::kShard) const {
+    return health_.get_state(kPeer, service, now_);
+  }
+
+  void record_call(CallOutcome outcome) {
+    health_.record_call_start(kPeer);
+    health_.record_call_end(kPeer, outcome, now_);
+  }
+
+  void answer_probe(Duration round_trip_time) {
+    now_ += seconds(1);
+    ASSERT_TRUE(health_.try_start_probe(kPeer, now_));
+    record_call(CallOutcome::kResponse);
+    health_.finish_probe(kPeer, round_trip_time);
+  }
+
+  Metrics metrics_;
+  PeerHealth health_{metrics_};
+  TimePoint now_ = TimePoint() + seconds(1);
+};
+
+TEST_F(PeerHealthTest, SilenceEscalatesUntilAnyResponse) {
+  EXPECT_EQ(get_state(), PeerState::kHealthy);
+  health_.add_silence(kPeer, PeerHealth::kSuspicionSilence);
+  EXPECT_EQ(get_state(), PeerState::kSuspected);
+  health_.add_silence(kPeer, PeerHealth::kFailureSilence);
+  EXPECT_EQ(get_state(PeerService::kPartRead), PeerState::kFailed);
+  record_call(CallOutcome::kResponse);
+  EXPECT_EQ(get_state(), PeerState::kHealthy);
+}
+
+TEST_F(PeerHealthTest, PauseOfTheObserverIsNoSilence) {
+  health_.record_call_start(kPeer);
+  ASSERT_TRUE(health_.try_start_probe(kPeer, now_));
+  now_ += seconds(10);
+  health_.add_silence(kPeer, kPeerCheckInterval);
+  EXPECT_EQ(get_state(), PeerState::kHealthy);
+  EXPECT_EQ(health_.get_statistics(kPeer).pending_call_count, 1U);
+}
+
+TEST_F(PeerHealthTest, PeerIsProbedOnceAndOnlyWithoutRecentResponses) {
+  record_call(CallOutcome::kResponse);
+  EXPECT_FALSE(health_.try_start_probe(kPeer, now_));
+  now_ += seconds(1);
+  EXPECT_TRUE(health_.try_start_probe(kPeer, now_));
+  EXPECT_FALSE(health_.try_start_probe(kPeer, now_ + seconds(1)));
+}
+
+TEST_F(PeerHealthTest, DistantPeerIsAllowedMoreSilence) {
+  for (int probe_count = 0; probe_count < 20; ++probe_count) {
+    answer_probe(milliseconds(200));
+  }
+  health_.add_silence(kPeer, milliseconds(400));
+  EXPECT_EQ(get_state(), PeerState::kHealthy);
+}
+
+TEST_F(PeerHealthTest, OneLongPauseBarelyExtendsTheNextDetection) {
+  answer_probe(seconds(3));
+  health_.add_silence(kPeer, 2 * PeerHealth::kSuspicionSilence);
+  EXPECT_EQ(get_state(), PeerState::kSuspected);
+}
+
+TEST_F(PeerHealthTest, ConnectionFailureExpiresAndTimeoutIsNoFailure) {
+  record_call(CallOutcome::kTimeout);
+  EXPECT_EQ(get_state(), PeerState::kHealthy);
+  record_call(CallOutcome::kConnectionFailure);
+  EXPECT_EQ(get_state(), PeerState::kFailed);
+  now_ += PeerHealth::kConnectionFailurePeriod;
+  EXPECT_EQ(get_state(), PeerState::kHealthy);
+  EXPECT_EQ(health_.get_statistics(kPeer).error_count, 2U);
+}
+
+TEST_F(PeerHealthTest, AvoidanceAppliesToOneService) {
+  health_.avoid_peer(kPeer, PeerService::kPartWrite, now_ + seconds(1));
+  EXPECT_EQ(get_state(PeerService::kPartWrite), PeerState::kSuspected);
+  EXPECT_EQ(get_state(PeerService::kShard), PeerState::kHealthy);
+  now_ += seconds(1);
+  EXPECT_EQ(get_state(PeerService::kPartWrite), PeerState::kHealthy);
+}
+
+TEST_F(PeerHealthTest, BackoffDoublesUpToItsLimitUntilThePeerIsRestored) {
+  for (const int expected_seconds : {1, 2, 3, 3}) {
+    health_.back_off_peer(kPeer, PeerService::kShard, now_, seconds(1), seconds(3));
+    now_ += seconds(expected_seconds) - milliseconds(1);
+    EXPECT_EQ(get_state(), PeerState::kSuspected);
+    now_ += milliseconds(1);
+    EXPECT_EQ(get_state(), PeerState::kHealthy);
+  }
+  health_.restore_peer(kPeer, PeerService::kShard);
+  health_.back_off_peer(kPeer, PeerService::kShard, now_, seconds(1), seconds(3));
+  now_ += seconds(1);
+  EXPECT_EQ(get_state(), PeerState::kHealthy);
+}
+
+TEST_F(PeerHealthTest, PeerIsSuspectedUntilItsLastOverdueCallEnds) {
+  health_.add_overdue_call(kPeer, PeerService::kShard, now_);
+  health_.add_overdue_call(kPeer, PeerService::kShard, now_ + seconds(1));
+  health_.remove_overdue_call(kPeer, PeerService::kShard);
+  EXPECT_EQ(get_state(), PeerState::kSuspected);
+  EXPECT_EQ(health_.find_overdue_time(kPeer, PeerService::kShard), now_);
+  health_.remove_overdue_call(kPeer, PeerService::kShard);
+  EXPECT_EQ(get_state(), PeerState::kHealthy);
+}
+
+TEST(RetryBudgetTest, WastedCallsAreAFractionOfTheUsefulOnes) {
+  Metrics metrics;
+  RetryBudget budget({.tokens_per_success = 0.125, .max_token_count = 4}, metrics, "test");
+  budget.record_success(1000);
+  int spent_count = 0;
+  for (int call_count = 0; call_count < 800; ++call_count) {
+    spent_count += budget.try_spend() ? 1 : 0;
+    budget.record_success();
+  }
+  EXPECT_EQ(spent_count, 4 + 99);
+}
+
+TEST(RetryBudgetTest, RefundedCallsAreLimitedOnlyInTheirConcurrency) {
+  Metrics metrics;
+  RetryBudget budget({.tokens_per_success = 0, .max_token_count = 1}, metrics, "test");
+  for (int call_count = 0; call_count < 10; ++call_count) {
+    EXPECT_TRUE(budget.try_spend());
+    EXPECT_FALSE(budget.try_spend());
+    budget.refund();
+  }
+}
+
+}  // namespace
+}  // namespace trafmat
