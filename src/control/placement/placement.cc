@@ -26,6 +26,14 @@ std::vector<NodeId> select_node_ids(const std::vector<NodeInfo>& nodes, Predicat
   return ids;
 }
 
+TileSet select_tiles(const std::vector<NodeId>& nodes_by_tile, NodeId id) {
+  TileSet tiles;
+  for (std::size_t tile = 0; tile < nodes_by_tile.size(); ++tile) {
+    tiles[tile] = nodes_by_tile[tile] == id;
+  }
+  return tiles;
+}
+
 }  // namespace
 
 double NodeInfo::compute_rendezvous_cost(std::uint64_t hash) const {
@@ -90,12 +98,17 @@ TileSet Placement::get_planned_tiles(NodeId id) const {
   return tiles;
 }
 
-TileSet Placement::get_owned_tiles(NodeId id) const {
-  TileSet tiles;
-  for (std::size_t tile = 0; tile < tile_owners.size(); ++tile) {
-    tiles[tile] = tile_owners[tile] == id;
+TileSet Placement::get_owned_tiles(NodeId id) const { return select_tiles(tile_owners, id); }
+TileSet Placement::get_standby_tiles(NodeId id) const { return select_tiles(tile_standbys, id); }
+
+std::map<NodeId, TileSet> Placement::split_by_standby(const TileSet& tiles) const {
+  std::map<NodeId, TileSet> tiles_by_standby;
+  for (std::size_t tile = 0; tile < kTileCount; ++tile) {
+    if (tiles[tile]) {
+      tiles_by_standby[tile_standbys.empty() ? kNoNode : tile_standbys[tile]].set(tile);
+    }
   }
-  return tiles;
+  return tiles_by_standby;
 }
 
 std::map<NodeId, TileSet> Placement::get_tiles_by_owner() const {

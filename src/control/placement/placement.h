@@ -78,6 +78,9 @@ struct Placement {
   std::vector<FeedInfo> feeds;  // Sorted by id. A feed is never removed.
   NodeId publisher = kNoNode;
   std::vector<NodeId> tile_owners;  // Indexed by tile; empty until the cluster is formed.
+  // Indexed by tile: the node that keeps a copy of its layers and would replace its owner, or
+  // kNoNode. Empty until the roles are assigned.
+  std::vector<NodeId> tile_standbys;
   // Tile -> the node that owned it before going down or becoming overloaded. It returns with that
   // node.
   std::map<std::uint32_t, NodeId> displaced_tiles;
@@ -116,6 +119,9 @@ struct Placement {
   [[nodiscard]] TileSet get_planned_tiles(NodeId id) const;
   [[nodiscard]] TileSet get_owned_tiles(NodeId id) const;
   [[nodiscard]] std::map<NodeId, TileSet> get_tiles_by_owner() const;
+  [[nodiscard]] TileSet get_standby_tiles(NodeId id) const;
+  // Divides `tiles` among their standbys. The key of those that have none is kNoNode.
+  [[nodiscard]] std::map<NodeId, TileSet> split_by_standby(const TileSet& tiles) const;
 
   bool operator==(const Placement&) const = default;
 };

@@ -39,8 +39,10 @@ void apply_startup_timeout(Placement& placement) {
 }
 
 void apply_planned_moves(Placement& placement) {
+  placement.tile_standbys.resize(placement.tile_owners.size(), kNoNode);
   for (const auto& [tile, receiver] : std::exchange(placement.planned_tiles, {})) {
-    placement.tile_owners[tile] = receiver;
+    // The previous owner has the layers already.
+    placement.tile_standbys[tile] = std::exchange(placement.tile_owners[tile], receiver);
   }
 }
 

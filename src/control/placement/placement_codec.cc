@@ -11,6 +11,32 @@ bool has_increasing_ids(const std::vector<Entry>& entries) {
   return std::ranges::adjacent_find(entries, std::greater_equal(), &Entry::id) == entries.end();
 }
 
+void encode_standby_runs(const std::vector<NodeId>& standbys, wire::ClusterPlacement& message) {
+  for (auto begin = standbys.begin(); begin != standbys.end();) {
+    const auto end = std::find_if(begin, standbys.end(), [&](NodeId id) { return id != *begin; });
+    message.add_standby_runs(end - begin);
+    message.add_standby_runs(*begin + 1);
+    begin = end;
+  }
+}
+
+Result<std::vector<NodeId>> decode_standby_runs(const wire::ClusterPlacement& message) {
+  std::vector<NodeId> standbys;
+  int index = 0;
+  for (; index + 1 < message.standby_runs_size() &&
+         message.standby_runs(index) <= kTileCount - standbys.size();
+       index += 2) {
+    standbys.insert(standbys.end(), message.standby_runs(index),
+                    message.standby_runs(index + 1) - 1);
+  }
+  if (index != message.standby_runs_size() || (index > 0 && standbys.size() != kTileCount)) {
+    return make_error(ErrorCode::kCorrupt,
+                      "standby_runs of placement version={} do not have tile_count={}",
+                      message.version(), kTileCount);
+  }
+  return standbys;
+}
+
 }  // namespace
 
 wire::PlacementNode encode_node_info(const NodeInfo& node) {
@@ -69,6 +95,7 @@ wire::ClusterPlacement encode_placement(const Placement& placement) {
                                             placement.displaced_tiles.end());
   message.mutable_planned_tiles()->insert(placement.planned_tiles.begin(),
                                           placement.planned_tiles.end());
+  encode_standby_runs(placement.tile_standbys, message);
   message.set_writer(placement.writer);
   return message;
 }
@@ -81,6 +108,7 @@ Result<Placement> decode_placement(const wire::ClusterPlacement& message) {
       .displaced_tiles = {message.displaced_tiles().begin(), message.displaced_tiles().end()},
       .planned_tiles = {message.planned_tiles().begin(), message.planned_tiles().end()},
       .writer = message.writer()};
+  TRAFMAT_ASSIGN(placement.tile_standbys, decode_standby_runs(message));
   for (const wire::PlacementNode& node : message.nodes()) {
     TRAFMAT_ASSIGN(placement.nodes.emplace_back(), decode_node_info(node));
   }

@@ -7,14 +7,12 @@
 #include <utility>
 
 #include "control/placement/role_candidates.h"
+#include "control/placement/standby_assignment.h"
 
 namespace trafmat {
 namespace {
 
-// Every node that gets tiles asks for its own part of each of their layers, which costs a message
-// and a pass over that layer. So in a large cluster, one node's share moves between this many
-// others, and shares are inexact by as much as that adds (journal/tile-moves.md).
-constexpr std::size_t kPartnerCount = 10;
+// In a large cluster, shares are inexact by as much as a partner adds (journal/tile-moves.md).
 constexpr double kShareTolerance = 1.0 / kPartnerCount;
 
 using Tiles = std::vector<std::uint32_t>;
@@ -134,8 +132,18 @@ void update_displaced_tiles(Placement& placement) {
   });
 }
 
-// Adds each tile to its planned owner, or else to its current one. Returns the tiles for which
-// `owners` has neither.
+// Gives each tile of an unresponsive owner to its standby, if that is among `owners`.
+void promote_standbys(Placement& placement, std::vector<Owner>& owners) {
+  for (std::uint32_t tile = 0; tile < kTileCount; ++tile) {
+    if (!placement.is_node_responsive(placement.tile_owners[tile]) &&
+        find_candidate(owners, placement.tile_standbys[tile]) != nullptr) {
+      placement.tile_owners[tile] = placement.tile_standbys[tile];
+    }
+  }
+}
+
+// Adds each tile to its planned owner, or else to its current one, or else to its standby. Returns
+// the tiles for which `owners` has none of them.
 Tiles collect_tiles(const Placement& placement, std::vector<Owner>& owners) {
   Tiles unassigned;
   for (std::uint32_t tile = 0; tile < kTileCount; ++tile) {
@@ -143,6 +151,7 @@ Tiles collect_tiles(const Placement& placement, std::vector<Owner>& owners) {
     Owner* owner =
         plan != placement.planned_tiles.end() ? find_candidate(owners, plan->second) : nullptr;
     owner = owner != nullptr ? owner : find_candidate(owners, placement.tile_owners[tile]);
+    owner = owner != nullptr ? owner : find_candidate(owners, placement.tile_standbys[tile]);
     (owner != nullptr ? owner->tiles : unassigned).push_back(tile);
   }
   // A donor gives its last tiles first, so those that are moving anyway come last.
@@ -157,12 +166,15 @@ Tiles collect_tiles(const Placement& placement, std::vector<Owner>& owners) {
 }  // namespace
 
 void assign_tiles(Placement& placement) {
+  placement.tile_standbys.resize(kTileCount, kNoNode);
   update_displaced_tiles(placement);
   std::vector<Owner> owners = select_candidates<Owner>(placement, [](const NodeInfo& node) {
     return std::pair(!node.is_draining, !node.is_overloaded);
   });
+  promote_standbys(placement, owners);
   Tiles unassigned = collect_tiles(placement, owners);
-  if (owners.size() <= 2 * kPartnerCount) {
+  // Exact shares are not worth moves that compete with the recovery from a failure.
+  if (owners.size() <= 2 * kPartnerCount && placement.displaced_tiles.empty()) {
     Group group;
     std::ranges::transform(owners, std::back_inserter(group), [](Owner& owner) { return &owner; });
     balance_group(group, unassigned);
@@ -181,6 +193,7 @@ void assign_tiles(Placement& placement) {
       }
     }
   }
+  assign_standbys(placement);
 }
 
 }  // namespace trafmat

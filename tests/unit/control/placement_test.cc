@@ -57,8 +57,23 @@ void expect_eligible_roles(const Placement& placement) {
   ASSERT_THAT(eligible, testing::Contains(placement.publisher));
 }
 
+void expect_approximate_shares(const Placement& placement) {
+  double total_capacity = 0;
+  for (const NodeId id : placement.get_eligible_nodes()) {
+    total_capacity += static_cast<double>(placement.find_node(id)->get_capacity());
+  }
+  for (const NodeId id : placement.get_eligible_nodes()) {
+    const double share =
+        kTileCount * static_cast<double>(placement.find_node(id)->get_capacity()) / total_capacity;
+    EXPECT_NEAR(placement.get_owned_tiles(id).count(), share, (share / 10) + 1);
+  }
+}
+
 void expect_balanced_roles(const Placement& placement) {
   ASSERT_NO_FATAL_FAILURE(expect_eligible_roles(placement));
+  if (!placement.displaced_tiles.empty()) {
+    return expect_approximate_shares(placement);
+  }
   const std::vector<NodeId> eligible = placement.get_eligible_nodes();
   const auto tiles_by_owner = placement.get_tiles_by_owner();
   for (const NodeId donor : eligible) {
@@ -119,14 +134,7 @@ TEST(PlacementTest, LargeClusterStaysWithinATenthOfEachShare) {
   for (int step = 0; step < 100 && !HasFailure(); ++step) {
     apply_random_outage(placement, random);
     expect_eligible_roles(placement);
-    double total_capacity = 0;
-    for (const NodeInfo& node : placement.nodes) {
-      total_capacity += static_cast<double>(node.get_capacity());
-    }
-    for (const NodeInfo& node : placement.nodes) {
-      const double share = kTileCount * static_cast<double>(node.get_capacity()) / total_capacity;
-      EXPECT_NEAR(placement.get_owned_tiles(node.id).count(), share, (share / 10) + 1);
-    }
+    expect_approximate_shares(placement);
   }
 }
 
@@ -251,13 +259,14 @@ TEST(PlacementTest, FailureAffectsTenNodesAndPlansNoFurtherMove) {
             10);
 }
 
-TEST(PlacementTest, RolesOfAFailedNodeGoToTheLeastBusyNodes) {
+TEST(PlacementTest, FeedsOfAFailedNodeAndTilesWithoutStandbysGoToTheLeastBusyNodes) {
   Placement placement = create_formed_placement(std::vector<std::uint32_t>(32, 100), 64);
   const Placement initial = placement;
   for (NodeId id = 20; id < 30; ++id) {
     placement.find_node(id)->load_percent = 80;
   }
   placement.find_node(7)->is_up = false;
+  placement.tile_standbys.clear();
   assign_roles(placement);
   for (NodeId id = 0; id < 32; ++id) {
     EXPECT_EQ(placement.get_owned_tiles(id).count() > initial.get_owned_tiles(id).count(),

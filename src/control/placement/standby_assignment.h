@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstddef>
+
+#include "control/placement/placement.h"
+
+namespace trafmat {
+
+// Every node that gets tiles needs its own part of each of their layers, which costs a message. So
+// one node's tiles have about this many standbys, and move between this many other nodes.
+inline constexpr std::size_t kPartnerCount = 10;
+
+// Sets tile_standbys. An owner's tiles are divided evenly, in runs, among about kPartnerCount
+// responsive nodes that are not draining, in other failure domains if there are any. A tile keeps
+// its standby unless that node is no longer a candidate, or has far more than its part of the
+// owner's tiles while no tile is displaced or planned to move. Deterministic and idempotent. Takes
+// O(nodes^2 + kTileCount * kPartnerCount) time.
+void assign_standbys(Placement& placement);
+
+}  // namespace trafmat
