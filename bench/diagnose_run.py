@@ -9,7 +9,7 @@ import re
 from collections.abc import Iterable
 from pathlib import Path
 
-from summarize import Row, format_rows, format_value
+from summarize import Row, format_faults, format_fields, format_rows, format_value
 
 ROW_LIMIT = 12
 TIMELINE_COLUMN_COUNT = 30
@@ -71,15 +71,6 @@ def format_host_table(hosts: list[Row], duration: float, busiest_count: int) -> 
             for values in [list(total), *(row.values() for row in [*rows, total])]]
 
 
-def format_by_method(metrics: dict[str, float], prefixes: tuple[str, ...], scale: float) -> str:
-    totals: dict[str, float] = collections.defaultdict(float)
-    for name, value in metrics.items():
-        if name.startswith(prefixes):
-            totals[name.split('"')[1]] += value * scale
-    largest = sorted(totals.items(), key=lambda item: -item[1])[:ROW_LIMIT]
-    return " ".join(f"{name}={format_value(value)}" for name, value in largest if value)
-
-
 def format_timeline(values: Iterable[float | None], step: int) -> str:
     """Shows the maximum of each `step` values."""
     numbers = [value or 0.0 for value in values]
@@ -128,12 +119,7 @@ def list_log_events(directory: Path, hosts: list[Row]) -> list[str]:
     return lines
 
 
-def format_fields(row: Row) -> str:
-    return " ".join(f"{name}={format_value(value)}" for name, value in row.items())
-
-
 def describe_run(report: Row, hosts: list[Row], duration: float) -> dict[str, str]:
-    metrics = get_final_metrics(hosts)
     slow_groups = sorted((row for row in report["query_latency_by_level"] if row["slow"]),
                          key=lambda row: -int(row["slow"]))
     probes = sorted((row for row in report["seal_to_answer"] if row["count"]),
@@ -151,7 +137,8 @@ def describe_run(report: Row, hosts: list[Row], duration: float) -> dict[str, st
         "ack p50/p99/max ms": format_rows(
             report["acknowledgement_latency"], "batches", "p50_ms", "p99_ms", "max_ms"),
         "attack": format_fields(report.get("attack", {})),
-        "crash": format_fields(report.get("crash", {})),
+        "fault/max query ms/refused/max ack gap ms/all levels ms": format_faults(report),
+        "overload": format_fields(report.get("overload", {})),
         "query p50/p99/max ms/refused": format_rows(
             report["query_latency"], "class", "p50_ms", "p99_ms", "max_ms", "refused"),
         "slow queries, level/slow/count/max ms": format_rows(
@@ -159,10 +146,13 @@ def describe_run(report: Row, hosts: list[Row], duration: float) -> dict[str, st
         "first refusal": format_rows(report["first_refusals"][:1], "time", "error"),
         "slowest seal to answer, level/ms": format_rows(probes[:2], "windows", "level", "max_ms"),
         "tiles moved, second:count": format_tile_moves(hosts),
-        "rpc calls/s": format_by_method(metrics, ("rpc_requests_total",), 1 / duration),
-        "rpc bytes per packet": format_by_method(
-            metrics, ("rpc_request_bytes", "rpc_response_bytes"),
-            1 / max(report["ingest"]["acknowledged_packets"], 1)),
+        "rpc calls": format_rows(
+            sorted(report["rpc"], key=lambda row: -int(row["calls"]))[:ROW_LIMIT],
+            "method", "calls"),
+        "rpc bytes per packet": format_rows(
+            report["rpc"][:ROW_LIMIT], "method", "bytes_per_packet"),
+        "counters": format_fields({name.removesuffix("_total"): value
+                                   for name, value in report["counters"].items() if value}),
         **{f"{column} per {step} s": format_timeline(
             (seconds.get(second, {}).get(column) for second in range(max(seconds) + 1)), step)
            for column in ["max_collector_backlog_ms", "max_tile_lag_ms", "max_query_ms"]},

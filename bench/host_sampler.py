@@ -7,8 +7,8 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from host_usage import (read_host_counters, read_program_cpu_seconds, read_storage_counters,
-                        subtract_counters)
+from host_usage import (STORAGE_COUNTER_NAMES, read_host_counters, read_program_cpu_seconds,
+                        read_storage_counters, subtract_counters)
 from https_client import HttpsClient
 
 
@@ -24,12 +24,14 @@ def read_metrics(nodes: list[HttpsClient]) -> dict[str, float]:
 
 
 class HostSampler:
-    """Samples from `start_time`, in Unix seconds. `node_pids` may grow meanwhile."""
+    """Samples from `start_time`, in Unix seconds. `list_node_pids` names the current processes."""
 
-    def __init__(self, start_time: float, nodes: list[HttpsClient], node_pids: list[int]):
+    def __init__(self, start_time: float, nodes: list[HttpsClient],
+                 list_node_pids: Callable[[], list[int]]):
         self.start_time = start_time
         self.nodes = nodes
-        self.node_pids = node_pids
+        self.list_node_pids = list_node_pids
+        self.storage_counters: dict[int, dict[str, float]] = {}  # The last reading of each pid.
         self.counters: list[dict[str, float]] = []
         self.metrics: list[dict[str, float]] = []
         self.initial_program_seconds = read_program_cpu_seconds()
@@ -47,7 +49,10 @@ class HostSampler:
             second += 1
 
     def sample_counters(self, _second: int) -> None:
-        self.counters.append(read_host_counters() | read_storage_counters(self.node_pids))
+        self.storage_counters |= read_storage_counters(self.list_node_pids())
+        self.counters.append(read_host_counters() | {
+            name: sum(counters[name] for counters in self.storage_counters.values())
+            for name in STORAGE_COUNTER_NAMES})
 
     def sample_metrics(self, second: int) -> None:
         is_late = time.time() > self.start_time + second + 1

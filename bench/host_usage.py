@@ -6,6 +6,7 @@ import os
 from pathlib import Path
 
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+STORAGE_COUNTER_NAMES = ["write_bytes", "read_bytes"]
 
 
 def read_host_counters() -> dict[str, float]:
@@ -26,15 +27,23 @@ def read_host_counters() -> dict[str, float]:
     }
 
 
-def read_storage_counters(pids: list[int]) -> dict[str, float]:
-    """Returns the bytes that the running processes among `pids` moved to and from disks."""
-    counters: dict[str, float] = {"write_bytes": 0, "read_bytes": 0}
+def read_storage_counters(pids: list[int]) -> dict[int, dict[str, float]]:
+    """Returns the bytes that each running process among `pids` moved to and from disks."""
+    counters: dict[int, dict[str, float]] = {}
     for pid in pids:
         with contextlib.suppress(OSError):
             fields = dict(line.split(": ")
                           for line in Path(f"/proc/{pid}/io").read_text().splitlines())
-            counters = {name: value + int(fields[name]) for name, value in counters.items()}
+            counters[pid] = {name: int(fields[name]) for name in STORAGE_COUNTER_NAMES}
     return counters
+
+
+def list_child_pids(pid: int) -> list[int]:
+    children: list[int] = []
+    for path in Path(f"/proc/{pid}/task").glob("*/children"):
+        with contextlib.suppress(OSError):
+            children += map(int, path.read_text().split())
+    return children
 
 
 def read_program_cpu_seconds() -> dict[str, float]:

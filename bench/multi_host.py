@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs one host's part of a scenario: its etcd member, node, collectors, analysts and oracle.
+"""Runs one host's part of a scenario: its etcd member, nodes, faults, collectors and analysts.
 
 Start it on every host with the same arguments except --host. The hosts agree on the seed and the
 start time, and exchange their results, through the cluster's etcd. The analyst host ends with all
@@ -25,15 +25,17 @@ from typing import Any
 from diagnose_run import format_diagnosis
 from etcd_store import EtcdStore, wait_for_value
 from host_sampler import HostSampler
+from host_usage import list_child_pids
 from https_client import HttpsClient
 
-STARTUP_TIMEOUT_SECONDS = 90
-START_DELAY_SECONDS = 3
+STARTUP_TIMEOUT_SECONDS = 120
+START_DELAY_SECONDS = 5
 COLLECTOR_TIMEOUT_SECONDS = 70  # From the end of the analysts. A collector retries for 60 s.
 UPLOAD_TIMEOUT_SECONDS = 20
 ORACLE_TIMEOUT_SECONDS = 400
-SLOW_NODE_SECONDS = 35
 PROFILE_SECONDS = 5
+# On several machines, these scenarios have the traffic of `exchange`.
+SCENARIO_NAMES = {"failover": "exchange-failover", "zone-loss": "exchange-zone-loss"}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -55,8 +57,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--warm-up", metavar="DURATION", help="first send traffic for this long")
     parser.add_argument("--join-time", type=float, metavar="SECONDS",
                         help="start this host's node only that long after the traffic")
-    parser.add_argument("--confine-time", type=float, metavar="SECONDS",
-                        help=f"then give this host's servers one core for {SLOW_NODE_SECONDS} s")
+    parser.add_argument("--fault", metavar="LIST",
+                        help="replaces the scenario's faults, as in `trafmat bench`")
+    parser.add_argument("--one-core-per-node", action="store_true",
+                        help="restrict each node's first process to a processor of its own")
     parser.add_argument("--profile-time", type=float, metavar="SECONDS",
                         help=f"then profile this host with perf for {PROFILE_SECONDS} s")
     parser.add_argument("traffic_options", nargs="*", help="after --, such as --rate 1G")
@@ -72,10 +76,12 @@ class HostRun:
         self.options = options
         self.cleanup = cleanup
         self.host: str = options.host
+        self.scenario: str = SCENARIO_NAMES.get(options.scenario, options.scenario)
+        self.fault_options: list[str] = ["--fault", options.fault] if options.fault else []
         self.is_analyst_host = options.host == options.analyst_host
         self.site = options.site.resolve()
         self.output_directory = options.output_dir.resolve()
-        cluster = json.loads((self.site / "collector/cluster.json").read_text())
+        self.cluster = cluster = json.loads((self.site / "collector/cluster.json").read_text())
         self.etcd_addresses = [member["client_address"] for member in cluster["etcd"]]
         node_addresses = [node["http_address"] for node in cluster["nodes"]]
         self.node_hosts = list(dict.fromkeys(map(get_host, node_addresses)))
@@ -89,7 +95,8 @@ class HostRun:
             node: HttpsClient([address], context, headers)
             for node, address in enumerate(node_addresses) if get_host(address) == self.host}
         self.etcd_pids: list[int] = []
-        self.node_pids: list[int] = []
+        self.node_pids: dict[int, int] = {}
+        self.injector_pid = 0
         self.node_cleanup = cleanup.enter_context(contextlib.ExitStack())
 
     def start_process(self, name: str, *command: object, directory: Path | None = None,
@@ -108,23 +115,34 @@ class HostRun:
                     directory=self.site / f"etcd-{member}").pid)
 
     def start_nodes(self) -> None:
-        for node in self.local_nodes:
+        processors = sorted(os.sched_getaffinity(0))
+        for index, node in enumerate(self.local_nodes):
             # Each run creates a new cluster.
             (self.site / f"node-{node}/node.toml.cluster-id").unlink(missing_ok=True)
-            self.node_pids.append(self.start_process(
-                f"node-{node}", "trafmat", "node", "--config", self.site / f"node-{node}/node.toml",
-                cleanup=self.node_cleanup).pid)
+            prefix = ["taskset", "-c", processors[index % len(processors)]]
+            self.node_pids[node] = self.start_process(
+                f"node-{node}", *(prefix if self.options.one_core_per_node else []),
+                "trafmat", "node", "--config", self.site / f"node-{node}/node.toml",
+                cleanup=self.node_cleanup).pid
 
-    def confine_servers(self) -> None:
-        def set_affinity(processors: list[int]) -> None:
-            for pid in self.node_pids + self.etcd_pids:
-                subprocess.run(["taskset", "-apc", ",".join(map(str, processors)), str(pid)],
-                               check=True, capture_output=True)
+    def start_fault_injector(self, plan: dict[str, Any]) -> None:
+        """Each host applies the scenario's faults to its own nodes."""
+        for node, pid in self.node_pids.items():
+            self.cluster["nodes"][node] |= {
+                "pid": pid, "config_path": str(self.site / f"node-{node}/node.toml")}
+        cluster_path = self.output_directory / "local.cluster"
+        cluster_path.write_text(json.dumps(
+            self.cluster | {"ca_file": str(self.site / "collector/ca.pem"), "key_file": ""}))
+        self.injector_pid = self.start_process(
+            f"faults-{self.host}", "trafmat", "bench-faults", self.scenario,
+            "--cluster", cluster_path, *self.format_plan_options(plan),
+            *self.options.traffic_options, *self.fault_options, "--log-dir", self.output_directory,
+            "--record", self.output_directory / f"faults-{self.host}.record",
+            cleanup=self.node_cleanup).pid
 
-        all_processors = sorted(os.sched_getaffinity(0))
-        set_affinity(all_processors[-1:])
-        time.sleep(SLOW_NODE_SECONDS)
-        set_affinity(all_processors)
+    def list_node_pids(self) -> list[int]:
+        restarted_pids = list_child_pids(self.injector_pid) if self.injector_pid else []
+        return [*self.node_pids.values(), *restarted_pids]
 
     def record_profile(self) -> None:
         self.start_process(f"perf-{self.host}", "perf", "record", "--all-cpus", "--freq", 499,
@@ -160,23 +178,25 @@ class HostRun:
                 name, wait_for_value(self.make_plan, "a healthy cluster", STARTUP_TIMEOUT_SECONDS))
         return self.wait_for_shared_value(name, 2 * STARTUP_TIMEOUT_SECONDS)
 
-    def run_load(self, plan: dict[str, Any], traffic_options: list[str]) -> None:
-        """Runs this host's collectors and analysts, if it has any."""
+    def format_plan_options(self, plan: dict[str, Any]) -> list[object]:
         start_time = datetime.datetime.fromtimestamp(plan["start_time"], datetime.timezone.utc)
-        common_options = [
-            "--cluster", self.site / "collector/cluster.json", "--token-dir", self.site / "tokens",
-            "--feed-count", plan["feed_count"], "--seed", plan["seed"],
-            "--start-time", start_time.isoformat(), *traffic_options]
+        return ["--token-dir", self.site / "tokens", "--feed-count", plan["feed_count"],
+                "--seed", plan["seed"], "--start-time", start_time.isoformat()]
+
+    def run_load(self, plan: dict[str, Any], traffic_options: list[str],
+                 fault_options: list[str]) -> None:
+        """Runs this host's collectors and analysts, if it has any."""
+        common_options = ["--cluster", self.site / "collector/cluster.json",
+                          *self.format_plan_options(plan), *traffic_options]
         hosts = self.options.collector_hosts
         feeds = [feed for feed in range(plan["feed_count"])
                  if hosts[feed % len(hosts)] == self.host]
         commands: dict[str, list[object]] = {}
         if feeds:
             commands[f"collectors-{self.host}"] = [
-                "simulate", "--scenario", self.options.scenario,
-                "--feeds", ",".join(map(str, feeds))]
+                "simulate", "--scenario", self.scenario, "--feeds", ",".join(map(str, feeds))]
         if self.is_analyst_host:
-            commands["analysts"] = ["bench", self.options.scenario, "--external-collectors",
+            commands["analysts"] = ["bench", self.scenario, "--external-collectors", *fault_options,
                                     "--node-config", self.site / "node-0/node.toml"]
         records = {name: self.output_directory / f"{name}.record" for name in commands}
         for record in records.values():
@@ -194,7 +214,7 @@ class HostRun:
         parser = argparse.ArgumentParser()
         parser.add_argument("--duration")
         self.run_load(plan, [*parser.parse_known_args(self.options.traffic_options)[1],
-                             "--duration", self.options.warm_up])
+                             "--duration", self.options.warm_up], [])
         return int(plan["seed"])
 
     def measure_scenario(self) -> None:
@@ -205,15 +225,16 @@ class HostRun:
             sys.exit("the data directories hold an earlier run; remove them on every host")
         events: dict[Callable[[], None], float | None] = {
             self.start_nodes: self.options.join_time,
-            self.confine_servers: self.options.confine_time,
             self.record_profile: self.options.profile_time}
         for action, seconds in events.items():
             if seconds is not None:
                 timer = threading.Timer(plan["start_time"] + seconds - time.time(), action)
                 timer.daemon = True
                 timer.start()
-        sampler = HostSampler(plan["start_time"], [*self.local_nodes.values()], self.node_pids)
-        self.run_load(plan, self.options.traffic_options)
+        if self.node_pids:
+            self.start_fault_injector(plan)
+        sampler = HostSampler(plan["start_time"], [*self.local_nodes.values()], self.list_node_pids)
+        self.run_load(plan, self.options.traffic_options, self.fault_options)
         self.store.write_value(f"idle/{self.host}", True)
         if self.is_analyst_host:
             self.store.wait_for_hosts("idle", self.options.collector_hosts,

@@ -22,6 +22,15 @@ def format_rows(rows: list[Row], *columns: str) -> str:
     return " ".join("/".join(format_value(row[column]) for column in columns) for row in rows)
 
 
+def format_fields(row: Row) -> str:
+    return " ".join(f"{name}={format_value(value)}" for name, value in row.items())
+
+
+def format_faults(report: Row) -> str:
+    return format_rows(report.get("faults", []), "fault", "max_query_ms", "refused",
+                       "max_acknowledgement_gap_ms", "all_levels_answered_ms")
+
+
 def summarize_report(report: Row) -> dict[str, str]:
     probes = [row for row in report["seal_to_answer"] if row["max_ms"] is not None]
     slowest_probes = sorted(probes, key=lambda row: -float(row["max_ms"]))
@@ -47,9 +56,8 @@ def summarize_report(report: Row) -> dict[str, str]:
             "peak_bytes_per_link", "peak_tile_max_over_mean"),
         "disk used/per packet/balance": format_rows(
             [report["disk"]], "peak_used_bytes", "bytes_per_packet", "max_over_mean"),
-        "crash ack/levels": format_rows(
-            [report["crash"]] if "crash" in report else [],
-            "acknowledgements_resumed_ms", "all_levels_recovered_ms"),
+        "fault/query/refused/gap/levels": format_faults(report),
+        "overload": format_fields(report.get("overload", {})),
         "violations": ",".join(sorted({row["kind"] for row in report["violations"]})),
     }
 

@@ -22,6 +22,8 @@ class ClusterAccess {
 
   [[nodiscard]] const ClusterFile& get_cluster_file() const { return cluster_; }
 
+  [[nodiscard]] const TlsContext& get_tls_context() const { return tls_; }
+
   // `node_index` wraps around.
   [[nodiscard]] HttpConnection make_connection(std::size_t node_index) const;
 

@@ -44,7 +44,16 @@ ClusterMonitor::ClusterMonitor(DriverState& state, std::optional<TlsContext> etc
     : state_(state),
       etcd_tls_(std::move(etcd_tls)),
       session_(state),
-      valid_ends_(state.schedules.size()) {}
+      valid_ends_(state.schedules.size()) {
+  for (const ClusterFileNode& node : state.access.get_cluster_file().nodes) {
+    http_addresses_[node.id] = node.http_address;
+  }
+}
+
+Task<NodeCounterList> ClusterMonitor::read_all_counters() {
+  return read_node_counters(state_.access, state_.analyst_tokens.front(), http_addresses_,
+                            std::chrono::seconds(5));
+}
 
 Task<> ClusterMonitor::sample_status() {
   const Result<std::string> body = co_await session_.fetch_body("/v1/status");
@@ -56,6 +65,10 @@ Task<> ClusterMonitor::sample_status() {
   sample.set_time(state_.clock.get_time());
   sample.set_machine_cpu_seconds(read_machine_cpu_time().busy_seconds);
   for (const json::value& node : status.at("nodes").as_array()) {
+    if (node.as_object().contains("cpu_seconds")) {
+      http_addresses_.emplace(node.at("id").to_number<NodeId>(),
+                              node.at("http_address").as_string());
+    }
     for (const auto& [key, value] : node.as_object()) {
       if (value.is_number() && node.as_object().contains("cpu_seconds")) {
         wire::NodeSample& node_sample =

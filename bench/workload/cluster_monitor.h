@@ -1,9 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
+#include "workload/node_counters.h"
 #include "workload/query_session.h"
 
 namespace trafmat {
@@ -21,6 +24,9 @@ class ClusterMonitor {
   // The committed valid offsets of the samples so far, indexed by feed.
   [[nodiscard]] const std::vector<std::uint64_t>& get_valid_ends() const { return valid_ends_; }
 
+  // Covers the nodes of the cluster file, and those that the samples so far have listed.
+  Task<NodeCounterList> read_all_counters();
+
   // Returns the sum over all members.
   Task<Result<double>> read_etcd_cpu_seconds();
 
@@ -29,6 +35,7 @@ class ClusterMonitor {
   std::optional<TlsContext> etcd_tls_;
   QuerySession session_;
   std::vector<std::uint64_t> valid_ends_;
+  std::map<NodeId, std::string> http_addresses_;
 };
 
 }  // namespace trafmat

@@ -25,16 +25,28 @@ TrafficGenerator make_generator(const wire::Scenario& scenario, FeedId feed) {
 
 FeedSchedule::FeedSchedule(const wire::Scenario& scenario, FeedId feed)
     : generator_(make_generator(scenario, feed)),
-      rate_(scenario.feeds(feed).rate()),
-      sequences_{scenario.feeds(feed).first_sequence(),
-                 scenario.feeds(feed).first_sequence() +
-                     static_cast<std::uint64_t>(rate_ * scenario.feeds(feed).end_time())},
-      mean_batch_size_(
-          static_cast<std::uint64_t>(std::clamp(rate_ * kBatchSeconds, 1.0, kMaxMeanBatchSize))),
-      jitter_key_(get_random_value(~scenario.seed(), feed)) {}
+      jitter_key_(get_random_value(~scenario.seed(), feed)) {
+  const wire::SimulatedFeed& entry = scenario.feeds(static_cast<int>(feed));
+  phases_.push_back({.rate = entry.rate()});
+  for (const wire::RateChange& change : scenario.rate_changes()) {
+    phases_.push_back(
+        {change.time(), entry.rate() * change.factor(), count_arrivals(change.time())});
+  }
+  sequences_ = {
+      entry.first_sequence(),
+      entry.first_sequence() + static_cast<std::uint64_t>(count_arrivals(entry.end_time()))};
+  mean_batch_size_ =
+      static_cast<std::uint64_t>(std::clamp(entry.rate() * kBatchSeconds, 1.0, kMaxMeanBatchSize));
+}
+
+double FeedSchedule::count_arrivals(double time) const {
+  const RatePhase& phase = *std::prev(
+      std::ranges::upper_bound(phases_.begin() + 1, phases_.end(), time, {}, &RatePhase::time));
+  return phase.header_count + ((time - phase.time) * phase.rate);
+}
 
 std::uint64_t FeedSchedule::count_valid_arrivals(double time) const {
-  const std::uint64_t header_count = std::llround(time * rate_);
+  const std::uint64_t header_count = std::llround(count_arrivals(time));
   return generator_.count_valid_headers(sequences_.begin +
                                         std::min(header_count, sequences_.size()));
 }
@@ -44,7 +56,11 @@ OffsetRange FeedSchedule::get_batch(std::uint64_t index) const {
 }
 
 double FeedSchedule::get_arrival_time(std::uint64_t sequence_end) const {
-  return static_cast<double>(static_cast<std::int64_t>(sequence_end - sequences_.begin)) / rate_;
+  const auto header_count =
+      static_cast<double>(static_cast<std::int64_t>(sequence_end - sequences_.begin));
+  const RatePhase& phase = *std::prev(std::ranges::upper_bound(
+      phases_.begin() + 1, phases_.end(), header_count, {}, &RatePhase::header_count));
+  return phase.time + ((header_count - phase.header_count) / phase.rate);
 }
 
 double FeedSchedule::get_valid_arrival_time(std::uint64_t valid_end) const {

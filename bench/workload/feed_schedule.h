@@ -33,12 +33,20 @@ class FeedSchedule {
   [[nodiscard]] double get_valid_arrival_time(std::uint64_t valid_end) const;
 
  private:
+  // From `time` on, headers arrive at `rate`. `header_count` have arrived before.
+  struct RatePhase {
+    double time = 0;
+    double rate = 0;
+    double header_count = 0;
+  };
+
+  [[nodiscard]] double count_arrivals(double time) const;
   [[nodiscard]] std::uint64_t get_batch_begin(std::uint64_t index) const;
 
   TrafficGenerator generator_;
-  double rate_;
+  std::vector<RatePhase> phases_;
   OffsetRange sequences_;
-  std::uint64_t mean_batch_size_;
+  std::uint64_t mean_batch_size_ = 0;
   std::uint64_t jitter_key_;
 };
 

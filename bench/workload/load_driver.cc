@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 20ms;
 constexpr double kSamplingSeconds = 1;
+constexpr double kSampleLeadSeconds = 0.15;
 constexpr double kCollectorTimeoutSeconds = 15;
 constexpr Duration kDrainTimeout = 30s;
 
@@ -28,6 +29,9 @@ class LoadDriver {
   ~LoadDriver() { runtime_.stop(); }
 
   Result<wire::DriverMeasurements> measure_run() {
+    TRAFMAT_TRY(wait_until_time(-1));
+    wire::DriverMeasurements& measurements = state_.measurements;
+    *measurements.mutable_initial_counters() = run_task(monitor_.read_all_counters());
     TRAFMAT_TRY(wait_until_time(-0.2));
     const Result<double> initial_etcd_seconds = run_task(monitor_.read_etcd_cpu_seconds());
     run_task(monitor_.sample_status());
@@ -36,17 +40,18 @@ class LoadDriver {
       analysts_.start();
       probes_.start();
     }));
-    TRAFMAT_TRY(inject_crash());
     TRAFMAT_TRY(wait_until([this] { return have_collectors_finished(); }));
     // Collectors finish in the first half of a run only by failing.
     if (state_.clock.get_time() > state_.scenario.end_time() / 2) {
+      TRAFMAT_TRY(wait_until(options_.have_faults_ended));
       TRAFMAT_TRY(drain_backlog());
     }
     run_task(monitor_.sample_status());
     const Result<double> etcd_seconds = run_task(monitor_.read_etcd_cpu_seconds());
+    NodeCounterList final_counters = run_task(monitor_.read_all_counters());
     runtime_.stop();
 
-    wire::DriverMeasurements& measurements = state_.measurements;
+    *measurements.mutable_final_counters() = std::move(final_counters);
     measurements.set_cpu_seconds(read_cpu_seconds() - initial_cpu_seconds);
     if (initial_etcd_seconds && etcd_seconds) {
       measurements.set_etcd_cpu_seconds(*etcd_seconds - *initial_etcd_seconds);
@@ -64,12 +69,23 @@ class LoadDriver {
     while (!condition()) {
       TRAFMAT_TRY(options_.callbacks.check_cancellation());
       if (state_.clock.get_time() >= next_sample_time_) {
-        next_sample_time_ = state_.clock.get_time() + kSamplingSeconds;
+        next_sample_time_ = choose_sample_time(state_.clock.get_time());
         options_.callbacks.report_progress(run_task(sample_progress()));
       }
       std::this_thread::sleep_for(kPollInterval);
     }
     return {};
+  }
+
+  // A sample precedes each fault, and so keeps the CPU time of a node that is about to end.
+  [[nodiscard]] double choose_sample_time(double now) const {
+    double time = now + kSamplingSeconds;
+    for (const wire::ScheduledFault& fault : state_.scenario.faults()) {
+      if (fault.time() - kSampleLeadSeconds > now) {
+        time = std::min(time, fault.time() - kSampleLeadSeconds);
+      }
+    }
+    return time;
   }
 
   Status wait_until_time(double time) {
@@ -100,20 +116,6 @@ class LoadDriver {
     }
     return count_uncommitted_packets(state_.scenario.end_time()) == 0 ||
            state_.clock.get_time() > state_.scenario.end_time() + kCollectorTimeoutSeconds;
-  }
-
-  Status inject_crash() {
-    if (state_.scenario.crash_time() == 0 || !options_.kill_node) {
-      return {};
-    }
-    TRAFMAT_TRY(wait_until_time(state_.scenario.crash_time()));
-    run_task(monitor_.sample_status());  // Keeps the CPU time of the node that is about to end.
-    const NodeId node = options_.kill_node();
-    run_task(call_on(state_.executor, [this, node, time = state_.clock.get_time()] {
-      state_.measurements.set_crashed_node(node);
-      state_.measurements.set_crash_time(time);
-    }));
-    return {};
   }
 
   // The backlog has drained when the final windows of all levels are published and answered.

@@ -14,7 +14,7 @@ struct DriverOptions {
   // If unset, the collectors count as finished once the cluster has all their traffic, or after a
   // timeout.
   std::function<bool()> have_collectors_exited;
-  std::function<NodeId()> kill_node;  // If set, called at the scenario's crash_time.
+  std::function<bool()> have_faults_ended = [] { return true; };
   RunCallbacks callbacks;
 };
 

@@ -19,12 +19,15 @@ std::uint64_t compute_checksum(const std::string& bytes) {
 std::string describe_traffic(const wire::Scenario& scenario) {
   std::string profiles;
   for (const wire::SimulatedFeed& feed : scenario.feeds()) {
-    profiles += std::to_string(feed.profile());
+    profiles += fmt::format("{}{}", feed.profile(),
+                            feed.end_time() < scenario.end_time() ? "(silent)" : "");
   }
   return fmt::format(
-      "scenario={} seed={} start={} rate={} first_feed_rate={:.0f} duration={} raw={} profiles={}",
-      scenario.name(), scenario.seed(), scenario.start_unix_micros(), scenario.rate(),
-      scenario.feeds(0).rate(), scenario.end_time(), scenario.sends_raw_batches(), profiles);
+      "seed={} start={} rate={} first_feed_rate={:.0f} duration={} raw={} attack_time={} "
+      "rate_changes={} profiles={}",
+      scenario.seed(), scenario.start_unix_micros(), scenario.rate(), scenario.feeds(0).rate(),
+      scenario.end_time(), scenario.sends_raw_batches(), scenario.attack_time(),
+      scenario.rate_changes_size(), profiles);
 }
 
 }  // namespace
@@ -61,6 +64,7 @@ Status merge_run_record(const std::filesystem::path& path, wire::RunRecord& reco
   }
   record.mutable_collectors()->MergeFrom(part.collectors());
   record.mutable_checks()->MergeFrom(part.checks());
+  record.mutable_applied_faults()->MergeFrom(part.applied_faults());
   return {};
 }
 

@@ -9,8 +9,8 @@ namespace trafmat {
 
 Status write_run_record(const std::filesystem::path& path, const wire::RunRecord& record);
 
-// Adds the collectors of the file at `path`, and its driver if it has one, to `record`. Returns
-// kInvalidArgument if the file is malformed or the two belong to different runs.
+// Adds the measurements of the file at `path` to `record`. Returns kInvalidArgument
+// if the file is malformed or the two belong to different runs.
 Status merge_run_record(const std::filesystem::path& path, wire::RunRecord& record);
 
 }  // namespace trafmat

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "common/cut.h"
+#include "workload/fault_schedule.h"
 #include "workload/feed_schedule.h"
 #include "workload/random_hash.h"
 
@@ -23,11 +24,32 @@ constexpr double kUnevenRateSpread = 30;
 constexpr double kMinFeedRate = 1;
 constexpr double kMaxFeedRate = 1e10;
 constexpr double kHeadersPerValidPacket = 1.01;  // An upper bound.
-constexpr double kCrashLeadSeconds = 0.2;
+constexpr double kSealLeadSeconds = 0.2;
+constexpr double kOverloadSeconds = 30;
+constexpr double kOverloadFactor = 2;
+constexpr double kRecoveryFactor = 0.5;
+// At a goodput of 80%, the backlog ends after 150 s.
+constexpr double kOverloadRunSeconds = 180;
 constexpr std::array kAttackProfiles = {kScan, kFlood, kChurn, kChurn};
 constexpr std::array kAttackTimes = {30.0, 75.0};  // At each, the attack takes other feeds.
 
+ScenarioDefinition define_exchange(ScenarioDefinition definition) {
+  definition.rate = definition.rate_fraction * kExchangeRate;
+  definition.node_count = 64;
+  definition.feed_count = 64;
+  definition.min_seconds = kExchangeSeconds;
+  definition.profiles = {kScan, kBackbone};
+  return definition;
+}
+
 std::vector<ScenarioDefinition> list_definitions() {
+  const std::vector<std::string> failover = {"30:kill:random", "60:start", "90:pause:publisher",
+                                             "100:resume"};
+  ScenarioDefinition wide = define_exchange({.name = "wide"});
+  wide.node_count = 400;
+  ScenarioDefinition largest_exchange = define_exchange({.name = "exchange-5g"});
+  largest_exchange.rate = 5e9;
+  largest_exchange.feed_count = 160;
   return {
       {.name = "smoke",
        .rate = 2e6,
@@ -47,7 +69,38 @@ std::vector<ScenarioDefinition> list_definitions() {
        .rate = 0.7 * kReferenceRate,
        .searched_scenario = "reference",
        .rate_fraction = 0.7,
-       .crashes_node = true},
+       .faults = {"30:kill:random"},
+       .aligns_fault_to_seal = true},
+      {.name = "failover",
+       .rate = kReferenceRate,
+       .min_seconds = 120,
+       .faults = failover,
+       .aligns_fault_to_seal = true},
+      {.name = "zone-loss",
+       .rate = kReferenceRate,
+       .node_count = 15,
+       .zone_count = 5,
+       .faults = {"30:kill:zone"}},
+      {.name = "two-node-loss",
+       .rate = kReferenceRate,
+       .node_count = 10,
+       .feed_count = 64,
+       .min_packets_per_feed = 1 << 27,
+       .faults = {"30:kill:two"}},
+      {.name = "rolling-restart",
+       .rate = kReferenceRate,
+       .min_seconds = 120,
+       .faults = {"30:restart:all"}},
+      {.name = "resize",
+       .rate = kReferenceRate,
+       .min_seconds = 150,
+       .faults = {"30:start:6-11", "70:remove"}},
+      {.name = "overload",
+       .rate = kReferenceRate,
+       .feed_count = 64,
+       .min_seconds = kOverloadRunSeconds,
+       .min_packets_per_feed = 0,
+       .has_overload = true},
       {.name = "soak",
        .rate = 0.7 * 0.7 * kReferenceRate,
        .searched_scenario = "uneven",
@@ -55,12 +108,17 @@ std::vector<ScenarioDefinition> list_definitions() {
        .min_seconds = 600,
        .has_uneven_rates = true,
        .requires_flat_usage = true},
-      {.name = "exchange",
-       .rate = kExchangeRate,
-       .node_count = 64,
-       .feed_count = 64,
-       .min_seconds = kExchangeSeconds,
-       .profiles = {kScan, kBackbone}},
+      define_exchange({.name = "exchange"}),
+      define_exchange(
+          {.name = "exchange-failover", .faults = failover, .aligns_fault_to_seal = true}),
+      define_exchange({.name = "exchange-zone-loss",
+                       .searched_scenario = "exchange",
+                       .rate_fraction = 0.7,
+                       .zone_count = 5,
+                       .faults = {"30:kill:zone"}}),
+      define_exchange({.name = "slow-node", .faults = {"30:confine:random", "65:release"}}),
+      wide,
+      largest_exchange,
       {.name = "attack",
        .rate = kExchangeRate,
        .node_count = 64,
@@ -101,12 +159,53 @@ void add_feeds(std::uint32_t feed_count, double rate_spread,
   }
 }
 
-// Selects the level-27 seal nearest to the middle of the run.
-double choose_crash_time(const wire::Scenario& scenario) {
+// Moves the first fault to just before the nearest seal of level 27, or of the largest level that
+// seals by 1.5 times the fault's time. An only fault may also move up to the middle of the run.
+void align_fault_to_seal(wire::Scenario& scenario) {
+  wire::ScheduledFault& fault = *scenario.mutable_faults(0);
   const FeedSchedule schedule(scenario, 0);
-  const double period = schedule.get_valid_arrival_time(get_window_size(kMaxLevel));
-  const double seal_time = std::max(1.0, std::round(scenario.end_time() / 2 / period)) * period;
-  return seal_time - std::min(kCrashLeadSeconds, period / 2);
+  const double max_time =
+      std::max(1.5 * fault.time(), scenario.faults_size() == 1 ? scenario.end_time() / 2 : 0);
+  for (int level = kMaxLevel; level >= kMinLevel; --level) {
+    const double period = schedule.get_valid_arrival_time(get_window_size(level));
+    if (period <= max_time) {
+      fault.set_time((std::max(1.0, std::round(fault.time() / period)) * period) -
+                     std::min(kSealLeadSeconds, period / 2));
+      if (level != kMaxLevel) {
+        scenario.add_deviations(
+            fmt::format("the fault precedes a seal of level={} instead of {}", level, kMaxLevel));
+      }
+      return;
+    }
+  }
+  scenario.add_deviations("the fault precedes no seal");
+}
+
+// A run shorter than the definition's min_seconds has proportionally earlier events.
+Status add_timed_events(const ScenarioDefinition& definition, const ScenarioOptions& options,
+                        wire::Scenario& scenario) {
+  const bool has_standard_faults = options.faults.empty() && !definition.faults.empty();
+  const double time_scale = std::min(1.0, scenario.end_time() / definition.min_seconds);
+  if (time_scale != 1 && (has_standard_faults || definition.has_overload)) {
+    scenario.add_deviations(fmt::format("event times scaled by {:.3g}", time_scale));
+  }
+  if (definition.has_overload) {
+    for (const auto& [time, factor] :
+         {std::pair{0.0, kOverloadFactor}, {kOverloadSeconds * time_scale, kRecoveryFactor}}) {
+      wire::RateChange& change = *scenario.add_rate_changes();
+      change.set_time(time);
+      change.set_factor(factor);
+    }
+  }
+  if (!options.faults.empty()) {
+    scenario.add_deviations(fmt::format("faults={}", fmt::join(options.faults, " ")));
+    return add_faults(options.faults, 1, scenario);
+  }
+  TRAFMAT_TRY(add_faults(definition.faults, time_scale, scenario));
+  if (definition.aligns_fault_to_seal) {
+    align_fault_to_seal(scenario);
+  }
+  return {};
 }
 
 // Each phase takes consecutive feeds, so that they are on different collector machines when those
@@ -173,7 +272,9 @@ Result<wire::Scenario> make_scenario(const ScenarioOptions& options) {
   scenario.set_seed(options.seed.value_or(std::random_device()()));
   scenario.set_start_unix_micros(options.start_time);
   scenario.set_rate(options.rate.value_or(definition.rate));
-  scenario.set_node_count(apply_override("nodes", options.node_count, definition.node_count));
+  scenario.set_node_count(options.existing_node_count.value_or(
+      apply_override("nodes", options.node_count, definition.node_count)));
+  scenario.set_zone_count(apply_override("zones", options.zone_count, definition.zone_count));
   scenario.set_node_memory_bytes(
       apply_override("memory_limit", options.node_memory_bytes, definition.node_memory_bytes));
   scenario.set_analyst_count(
@@ -218,34 +319,27 @@ Result<wire::Scenario> make_scenario(const ScenarioOptions& options) {
   if (definition.has_attack) {
     TRAFMAT_TRY(add_attack(scenario));
   }
-  if (definition.crashes_node || options.crash_time) {
-    scenario.set_crash_time(
-        apply_override("crash_time", options.crash_time, choose_crash_time(scenario)));
-    if (scenario.crash_time() >= scenario.end_time()) {
-      return make_error(ErrorCode::kInvalidArgument, "duration={}s must exceed crash_time={:.1f}s",
-                        scenario.end_time(), scenario.crash_time());
-    }
-  }
+  TRAFMAT_TRY(add_timed_events(definition, options, scenario));
   return scenario;
 }
 
-std::vector<std::string> format_traffic_arguments(const ScenarioOptions& options) {
-  std::vector<std::string> arguments = {"--scenario=" + options.name,
-                                        "--start-time=" + format_time(options.start_time),
-                                        fmt::format("--raw={}", options.sends_raw_batches)};
-  const auto add_argument = [&](std::string_view name, auto option, std::string_view unit = "") {
-    if (option) {
-      arguments.push_back(fmt::format("{}={}{}", name, *option, unit));
-    }
-  };
-  add_argument("--seed", options.seed);
-  add_argument("--rate", options.rate);
-  add_argument("--rate-spread", options.rate_spread);
-  add_argument("--duration", options.duration_seconds, "s");
-  add_argument("--crash-time", options.crash_time);
-  add_argument("--feed-count", options.feed_count);
-  for (const TrafficProfile profile : options.profiles) {
-    add_argument("--profile", std::optional(get_profile_name(profile)));
+std::vector<std::string> format_traffic_arguments(const ScenarioOptions& options,
+                                                  const wire::Scenario& scenario) {
+  // Steady traffic is described in terms of `reference`, which every release knows.
+  const bool is_steady = scenario.attack_time() == 0 && scenario.rate_changes().empty() &&
+                         !scenario.has_uneven_rates();
+  std::vector<std::string> arguments = {"--scenario=" + (is_steady ? "reference" : scenario.name()),
+                                        "--start-time=" + format_time(scenario.start_unix_micros()),
+                                        fmt::format("--raw={}", scenario.sends_raw_batches()),
+                                        fmt::format("--seed={}", scenario.seed()),
+                                        fmt::format("--rate={}", scenario.rate()),
+                                        fmt::format("--duration={}s", scenario.end_time()),
+                                        fmt::format("--feed-count={}", scenario.feeds_size())};
+  if (options.rate_spread) {
+    arguments.push_back(fmt::format("--rate-spread={}", *options.rate_spread));
+  }
+  for (const wire::SimulatedFeed& feed : scenario.feeds()) {
+    arguments.push_back(fmt::format("--profile={}", kTrafficProfileNames.at(feed.profile())));
   }
   return arguments;
 }

@@ -31,8 +31,13 @@ struct ScenarioDefinition {
   bool sends_raw_batches = false;
   bool has_uneven_rates = false;
   bool requires_flat_usage = false;
-  bool crashes_node = false;
   bool has_attack = false;
+  bool has_overload = false;  // `rate` is then the highest valid rate.
+  std::uint32_t zone_count = 0;
+  // In the syntax of add_faults(). The times apply to a run of min_seconds.
+  std::vector<std::string> faults;
+  // Moves the first fault to just before the nearest seal of the largest level.
+  bool aligns_fault_to_seal = false;
   // Further analysts, who ask about any earlier time. If there are any, all traffic is retained.
   std::uint32_t investigator_count = 0;
 };
@@ -48,8 +53,10 @@ struct ScenarioOptions {
   std::optional<double> rate;
   std::optional<double> duration_seconds;
   std::optional<double> rate_spread;  // The fastest feed's rate divided by the slowest one's.
-  std::optional<double> crash_time;   // Seconds after the start. Adds a crash to any scenario.
+  std::vector<std::string> faults;    // Replace the definition's. Their times are not scaled.
   std::optional<std::uint32_t> node_count;
+  std::optional<std::uint32_t> existing_node_count;  // As node_count, but it is no deviation.
+  std::optional<std::uint32_t> zone_count;
   std::optional<std::uint64_t> node_memory_bytes;
   std::optional<std::uint32_t> feed_count;
   std::optional<std::uint32_t> analyst_count;
@@ -61,7 +68,9 @@ struct ScenarioOptions {
 // Leaves each feed's first_sequence at 0.
 Result<wire::Scenario> make_scenario(const ScenarioOptions& options);
 
-// Returns the arguments with which `trafmat simulate` generates the traffic of `options`.
-[[nodiscard]] std::vector<std::string> format_traffic_arguments(const ScenarioOptions& options);
+// Returns the arguments with which `trafmat simulate` generates the traffic of `scenario`, which
+// was made from `options`.
+[[nodiscard]] std::vector<std::string> format_traffic_arguments(const ScenarioOptions& options,
+                                                                const wire::Scenario& scenario);
 
 }  // namespace trafmat

@@ -3,10 +3,9 @@
 #include <linux/magic.h>
 #include <sys/vfs.h>
 
-#include <csignal>
-
 #include "anonymize/key.h"
 #include "server/deployment/local_cluster.h"
+#include "workload/fault_injector.h"
 #include "workload/feed_schedule.h"
 #include "workload/load_driver.h"
 #include "workload/run_record.h"
@@ -33,6 +32,7 @@ class ScenarioRun {
 
   ~ScenarioRun() {
     collectors_ = {};
+    injector_.reset();
     cluster_.reset();
     std::error_code error;
     if (!options_.log_directory.empty()) {
@@ -45,13 +45,17 @@ class ScenarioRun {
 
   Result<RunOutcome> execute_run() {
     TRAFMAT_TRY(make_directories(directory_ / "logs"));
-    TRAFMAT_ASSIGN(scenario_, make_scenario(options_.scenario));
+    ScenarioOptions scenario_options = options_.scenario;
+    if (!cluster_path_.empty()) {
+      TRAFMAT_ASSIGN(const ClusterFile cluster, read_cluster_file(cluster_path_));
+      scenario_options.existing_node_count = cluster.nodes.size();
+    }
+    TRAFMAT_ASSIGN(scenario_, make_scenario(scenario_options));
     if (cluster_path_.empty()) {
       TRAFMAT_TRY(start_cluster());
     }
     TRAFMAT_ASSIGN(access_, ClusterAccess::load(cluster_path_, options_.token_directory));
     TRAFMAT_TRY(read_feed_positions());
-    scenario_.set_node_count(access_.get_cluster_file().nodes.size());
     if (scenario_.start_unix_micros() == 0) {
       scenario_.set_start_unix_micros(get_unix_micros() + kStartDelayMicros);
     }
@@ -60,10 +64,16 @@ class ScenarioRun {
       TRAFMAT_ASSIGN(outcome.key, load_oracle_key());
       TRAFMAT_TRY(start_collectors());
     }
+    if (cluster_) {
+      TRAFMAT_TRY(start_injector());
+    }
     *outcome.record.mutable_scenario() = scenario_;
     TRAFMAT_ASSIGN(const DriverOptions driver_options, make_driver_options());
     TRAFMAT_ASSIGN(*outcome.record.mutable_driver(),
                    run_load_driver(access_, scenario_, driver_options));
+    if (injector_) {
+      *outcome.record.mutable_applied_faults() = injector_->stop_faults();
+    }
     outcome.record.mutable_driver()->set_uses_memory_file_system(
         is_memory_file_system(access_.get_cluster_file().nodes.front().data_directory));
     if (!options_.has_external_collectors) {
@@ -87,6 +97,37 @@ class ScenarioRun {
     }
     TRAFMAT_ASSIGN(cluster_, LocalCluster::start(std::move(options)));
     cluster_path_ = cluster_->get_cluster_file_path();
+    return {};
+  }
+
+  // A node that joins during the run has the settings of the first node.
+  Result<ClusterFileNode> configure_added_node(NodeId node) {
+    TRAFMAT_ASSIGN(NodeConfig config,
+                   read_node_config(access_.get_cluster_file().nodes.front().config_path));
+    TRAFMAT_ASSIGN(added_ports_.emplace_back(), reserve_port_range(2));
+    config.cluster.node_id = node;
+    config.cluster.http_address = fmt::format("127.0.0.1:{}", added_ports_.back().first_port);
+    config.cluster.rpc_address = fmt::format("127.0.0.1:{}", added_ports_.back().first_port + 1);
+    config.data_directory = directory_ / fmt::format("node-{}", node);
+    const Path path = directory_ / "config" / fmt::format("node-{}.toml", node);
+    TRAFMAT_TRY(write_node_config(path, config, directory_));
+    return ClusterFileNode{
+        .id = node, .http_address = config.cluster.http_address, .config_path = path};
+  }
+
+  Status start_injector() {
+    std::vector<ClusterFileNode> nodes = access_.get_cluster_file().nodes;
+    for (const wire::ScheduledFault& fault : scenario_.faults()) {
+      for (const NodeId node : fault.nodes()) {
+        if (std::ranges::count(nodes, node, &ClusterFileNode::id) == 0) {
+          TRAFMAT_ASSIGN(nodes.emplace_back(), configure_added_node(node));
+        }
+      }
+    }
+    TRAFMAT_ASSIGN(injector_, FaultInjector::start(
+                                  access_, scenario_,
+                                  {nodes, std::filesystem::weakly_canonical(options_.executable),
+                                   directory_ / "logs"}));
     return {};
   }
 
@@ -127,10 +168,7 @@ class ScenarioRun {
   }
 
   Status start_collectors() {
-    ScenarioOptions scenario_options = options_.scenario;
-    scenario_options.seed = scenario_.seed();
-    scenario_options.start_time = scenario_.start_unix_micros();
-    std::vector<std::string> arguments = format_traffic_arguments(scenario_options);
+    std::vector<std::string> arguments = format_traffic_arguments(options_.scenario, scenario_);
     arguments.insert(arguments.begin(),
                      {std::filesystem::weakly_canonical(options_.executable), "simulate",
                       "--cluster", cluster_path_, "--record", collector_record_path_});
@@ -155,16 +193,8 @@ class ScenarioRun {
         return collectors_.wait_for_exit(Duration::zero()).has_value();
       };
     }
-    if (cluster_) {
-      const NodeId node = options_.crash_node.value_or(scenario_.seed() % scenario_.node_count());
-      if (node >= scenario_.node_count()) {
-        return make_error(ErrorCode::kInvalidArgument, "crash_node={} must be below node_count={}",
-                          node, scenario_.node_count());
-      }
-      options.kill_node = [this, node] {
-        cluster_->get_node_process(node).send_signal(SIGKILL);
-        return node;
-      };
+    if (injector_) {
+      options.have_faults_ended = [this] { return injector_->is_finished(); };
     }
     return options;
   }
@@ -187,6 +217,8 @@ class ScenarioRun {
   std::unique_ptr<LocalCluster> cluster_;
   ClusterAccess access_;
   ChildProcess collectors_;
+  std::vector<PortRange> added_ports_;
+  std::unique_ptr<FaultInjector> injector_;
 };
 
 }  // namespace

@@ -15,15 +15,14 @@ namespace trafmat {
 
 struct RunOptions {
   ScenarioOptions scenario;
-  std::filesystem::path executable = "/proc/self/exe";  // The trafmat binary.
+  std::filesystem::path executable = "/proc/self/exe";  // Runs the nodes and the collectors.
   std::filesystem::path parent_directory = "/var/tmp";  // Holds a temporary directory for the run.
   std::filesystem::path log_directory;  // If set, receives the logs of the run's processes.
   RunCallbacks callbacks;
 
-  // For a cluster that the run starts.
+  // For a cluster that the run starts. It applies the scenario's faults only to such a cluster.
   std::uint16_t base_port = 0;
   std::vector<std::string> settings;  // Node settings, each "key=value".
-  std::optional<NodeId> crash_node;   // Random if unset.
 
   // For an existing cluster, whose feeds are empty or hold traffic of the same seed and profiles.
   std::filesystem::path cluster_path;

@@ -129,7 +129,10 @@ void add_cluster_options(CLI::App& command, BenchOptions& options) {
       ->allow_extra_args(false)
       ->excludes(cluster);
   command
-      .add_option("--crash-node", run.crash_node, "The node that `crash` kills (default: random)")
+      .add_option("--binary", run.executable,
+                  "Run the nodes and collectors with this other build of trafmat")
+      ->check(CLI::ExistingFile)
+      ->type_name("FILE")
       ->excludes(cluster);
 }
 
@@ -140,6 +143,7 @@ CommandAction configure_command(CLI::App& command) {
       ->check(CLI::IsMember(list_scenario_names()))
       ->required();
   add_traffic_options(command, scenario);
+  add_fault_options(command, scenario);
   command.add_option("--feeds,--feed-count", scenario.feed_count, "Number of feeds")
       ->check(CLI::Range(1U, kMaxFeedCount));
   command.add_option("--analysts", scenario.analyst_count, "Number of analysts")

@@ -39,7 +39,7 @@ Table tabulate_section(std::string_view name, const json::value& section) {
 
 void print_tables(const Report& report) {
   json::object sections = report.to_json();
-  for (const char* name : {"timeline", "query_latency_by_level"}) {
+  for (const char* name : {"timeline", "query_latency_by_level", "fault_recovery"}) {
     sections[name] = nullptr;  // Too long for a terminal.
   }
   for (const auto& [name, section] : sections) {
@@ -75,6 +75,7 @@ Status ReportOutput::print_report(const Report& report) const {
   } else {
     print_tables(report);
   }
+  std::fflush(stdout);  // The verdict on standard error comes last.
   if (!json_path.empty()) {
     TRAFMAT_TRY(check_file_is_replaceable(json_path));
     TRAFMAT_TRY(write_file_atomically(std::filesystem::absolute(json_path), document, 0644));

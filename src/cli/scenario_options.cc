@@ -48,10 +48,6 @@ void add_traffic_options(CLI::App& command, ScenarioOptions& options) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->type_name("LIST");
-  command
-      .add_option("--crash-time", options.crash_time,
-                  "When a node fails, in seconds after the start")
-      ->check(CLI::PositiveNumber);
   command.add_flag("--raw", options.sends_raw_batches, "Post raw batches over HTTP");
   command.add_option("--seed", options.seed, "Seed of the traffic (default: random)");
   command
@@ -62,6 +58,17 @@ void add_traffic_options(CLI::App& command, ScenarioOptions& options) {
           },
           "When the traffic starts, in RFC 3339 (default: immediately)")
       ->type_name("TIME");
+}
+
+void add_fault_options(CLI::App& command, ScenarioOptions& options) {
+  command
+      .add_option("--fault", options.faults,
+                  "Replaces the scenario's faults, such as 20:pause:publisher,25:resume")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("SECONDS:ACTION[:NODES],...");
+  command.add_option("--zones", options.zone_count, "Number of zones; node i is in zone i mod N")
+      ->check(CLI::Range(0U, kMaxNodeCount));
 }
 
 RunCallbacks make_terminal_callbacks() {

@@ -8,7 +8,7 @@
 namespace trafmat {
 namespace {
 
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
 constexpr std::array kViolationKindNames = {"correctness", "timing", "configuration"};
 
 void add_scenario_section(const wire::RunRecord& record, Report& report) {
@@ -62,10 +62,12 @@ Result<Report> make_report(const wire::RunRecord& record, const ReportOptions& o
   add_scenario_section(record, report);
   add_ingest_sections(record, feeds, report);
   add_query_sections(record, feeds, report);
-  add_crash_sections(record, feeds, report);
   add_timeline_section(record, feeds, report);
   TRAFMAT_TRY(add_oracle_section(record, feeds, options, report));
   add_resource_sections(record, report);
+  add_counter_sections(record, report);
+  add_fault_sections(record, feeds, report);
+  add_overload_section(record, feeds, report);
   return report;
 }
 

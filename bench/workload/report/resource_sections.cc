@@ -156,10 +156,15 @@ void add_memory_section(const wire::RunRecord& record, Report& report) {
        round_for_report((sum_values(peaks) - idle_bytes) / static_cast<double>(max_link_count))}};
 }
 
-// The kernel's count also covers spill files and logs, but only nodes on this machine have it.
+// The kernel's count also covers spill files and logs, but only the processes that ran on this
+// machine from the beginning have it.
 void add_disk_section(const wire::RunRecord& record, Report& report) {
   NodeValues written_bytes = compute_counter_increases(record.driver(), "storage_written_bytes");
-  if (sum_values(written_bytes) == 0) {
+  const auto has_kernel_count = [](const auto& node) {
+    return node.second.fields().contains("storage_written_bytes");
+  };
+  if (sum_values(written_bytes) == 0 ||
+      !std::ranges::all_of(record.driver().samples().rbegin()->nodes(), has_kernel_count)) {
     written_bytes = compute_counter_increases(record.driver(), "disk_written_bytes");
   }
   report.sections["disk"] = {
@@ -197,21 +202,9 @@ void add_growth_section(const wire::RunRecord& record, Report& report) {
   }
 }
 
-void check_node_survival(const wire::RunRecord& record, Report& report) {
-  const std::size_t expected_count =
-      record.scenario().node_count() - (record.scenario().crash_time() != 0 ? 1 : 0);
-  const std::size_t responsive_count = record.driver().samples().rbegin()->nodes().size();
-  if (responsive_count < expected_count) {
-    report.add_violation(ViolationKind::kCorrectness,
-                         "{} nodes responded after the run, expected {}", responsive_count,
-                         expected_count);
-  }
-}
-
 }  // namespace
 
 void add_resource_sections(const wire::RunRecord& record, Report& report) {
-  check_node_survival(record, report);
   add_memory_section(record, report);
   add_disk_section(record, report);
   add_network_section(record.driver(), report);

@@ -15,9 +15,16 @@ void add_ingest_sections(const wire::RunRecord& record, const AcknowledgementHis
 void add_query_sections(const wire::RunRecord& record, const AcknowledgementHistories& feeds,
                         Report& report);
 
-// Adds nothing unless the scenario has a crash.
-void add_crash_sections(const wire::RunRecord& record, const AcknowledgementHistories& feeds,
+// Also checks that no node was lost except by a fault.
+void add_fault_sections(const wire::RunRecord& record, const AcknowledgementHistories& feeds,
                         Report& report);
+
+// Needs packet_count.
+void add_counter_sections(const wire::RunRecord& record, Report& report);
+
+// Needs the counter sections. Adds nothing unless the scenario has an overload.
+void add_overload_section(const wire::RunRecord& record, const AcknowledgementHistories& feeds,
+                          Report& report);
 
 void add_timeline_section(const wire::RunRecord& record, const AcknowledgementHistories& feeds,
                           Report& report);

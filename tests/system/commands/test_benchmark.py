@@ -53,10 +53,33 @@ def test_investigation_checks_every_class(tmp_path):
 def test_uneven_mixed_traffic_stays_exact_through_a_crash(tmp_path, transport):
     report = run_smoke(
         tmp_path, transport, "--rate", "500k", "--duration", "8s", "--rate-spread", 4,
-        "--profile", "scan,flood,churn,backbone", "--crash-time", 3)
+        "--profile", "scan,flood,churn,backbone", "--fault", "3:kill:random")
     assert report["ingest"]["retries"] > 0
-    assert report["crash"]["acknowledgements_resumed_ms"] is not None
+    assert report["faults"][1]["acknowledgements_resumed_ms"] is not None
     assert report["oracle"]["checked_answers"] > 0
+
+
+def list_completed_faults(report):
+    assert not [row for row in report["violations"] if "not completed" in row["message"]]
+    return [row["fault"].split()[0] for row in report["faults"][1:]]
+
+
+def test_failover_stays_exact_and_counts_the_calls_of_all_processes(tmp_path):
+    report = run_scenario("failover", tmp_path, *SMALL_CLUSTER_OPTIONS[:-1], "12s", "--feeds", 3)
+    assert "event times scaled by 0.1" in report["scenario"]["deviations"]
+    assert list_completed_faults(report) == ["kill", "start", "pause", "resume"]
+    assert report["counters"]["responding_nodes"] == 3
+    methods = {row["method"]: row for row in report["rpc"]}
+    assert methods["all"]["bytes"] > methods["ingest.append_frame"]["bytes"] > 0
+    assert report["oracle"]["checked_answers"] > 0
+
+
+def test_overload_sends_its_whole_backlog(tmp_path):
+    report = run_scenario("overload", tmp_path, *SMALL_CLUSTER_OPTIONS, "--feeds", 3)
+    assert report["ingest"]["acknowledged_packets"] == pytest.approx(2e6 + 2.5e6, abs=3)
+    assert report["overload"]["backlog_goodput_percent"] is not None
+    assert report["overload"]["live_nodes_marked_down"] is not None
+    assert report["overload"]["tile_rebuilds"] is not None
 
 
 def test_scan_and_flood_beyond_the_memory_limit_spill_and_stay_exact(tmp_path):

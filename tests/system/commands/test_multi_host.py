@@ -28,7 +28,7 @@ def test_records_of_several_hosts_give_exact_answers_and_a_diagnosis(tmp_path):
     processes = [
         start_script("multi_host.py", "--host", name, "--site", site, "--analyst-host", "analysts",
                      "--collector-hosts", "collector,analysts", "--output-dir", tmp_path / name,
-                     "--", "--rate", "300k", "--duration", "2s")
+                     "--fault", "0.5:kill:1,1:start", "--", "--rate", "300k", "--duration", "2s")
         for name in [host, "collector", "analysts"]]
     *_, summary = map(read_output, processes)
 
@@ -36,6 +36,8 @@ def test_records_of_several_hosts_give_exact_answers_and_a_diagnosis(tmp_path):
     report = json.loads((results / "report.json").read_text())
     assert report["oracle"]["checked_answers"] == 5
     assert not [row for row in report["violations"] if row["kind"] == "correctness"]
+    assert [row["fault"] for row in report["faults"]] == ["none", "kill 1", "start 1"]
+    assert "not completed" not in summary
     assert (results / f"checks-{host}.record").exists()
     assert [host, "4096", "3"] in [line.split()[:3] for line in summary.splitlines()]
     series = read_output(start_script("diagnose_run.py", results, "--series", "^node_tiles$"))

@@ -8,6 +8,7 @@
 #include "common/summary_json.h"
 #include "support/test_utilities.h"
 #include "workload/answer_check.h"
+#include "workload/fault_schedule.h"
 #include "workload/feed_schedule.h"
 #include "workload/oracle.h"
 #include "workload/run_record.h"
@@ -87,6 +88,16 @@ class ReportTest : public testing::Test {
     query.set_send_time(scheduled_time + latency);
     query.set_response_time(scheduled_time + latency);
     return query;
+  }
+
+  wire::AppliedFault& apply_fault(const std::string& step) {
+    EXPECT_OK(add_faults({step}, 1, *record_.mutable_scenario()));
+    const wire::ScheduledFault& fault = *record_.scenario().faults().rbegin();
+    wire::AppliedFault& applied = *record_.add_applied_faults();
+    applied.set_index(record_.scenario().faults_size() - 1);
+    applied.set_time(fault.time());
+    *applied.mutable_nodes() = fault.nodes();
+    return applied;
   }
 
   [[nodiscard]] Report build_report() const { return *make_report(record_, {}); }
@@ -228,14 +239,75 @@ TEST_F(ReportTest, SoakRequiresFlatMemoryUsage) {
   expect_only_violation(kTiming, "resident_bytes grew");
 }
 
-TEST_F(ReportTest, CrashTimesAreMeasuredFromTheKill) {
-  record_.mutable_scenario()->set_crash_time(5);
+TEST_F(ReportTest, EachFaultIsMeasuredUntilTheNext) {
+  apply_fault("5:kill:1");
+  apply_fault("10:start");
   acknowledge_batches([](double time) { return time > 4.9 ? std::max(5.7 - time, 0.1) : 0.1; });
   add_query(6.5, 0).set_error("status=503");
-  add_query(7, 0);
-  const boost::json::value crash = build_report().sections["crash"];
-  EXPECT_EQ(crash.at("acknowledgements_resumed_ms"), 700.0);
-  EXPECT_EQ(crash.at("all_levels_recovered_ms"), 1500.0);
+  add_query(7, 0.25);
+  add_query(9.9, 0.5);  // Most of its time follows the start.
+  add_query(12, 0).set_error("status=503");
+  const boost::json::value faults = build_report().sections["faults"];
+  EXPECT_EQ(faults.at(0).at("refused"), 0);
+  EXPECT_EQ(faults.at(1).at("fault"), "kill 1");
+  EXPECT_EQ(faults.at(1).at("acknowledgements_resumed_ms"), 700.0);
+  EXPECT_NEAR(faults.at(1).at("max_acknowledgement_gap_ms").as_double(), 700, 30);
+  EXPECT_EQ(faults.at(1).at("all_levels_answered_ms"), 1500.0);
+  EXPECT_EQ(faults.at(1).at("max_query_ms"), 250.0);
+  EXPECT_EQ(faults.at(1).at("refused"), 1);
+  EXPECT_EQ(faults.at(2).at("max_query_ms"), 500.0);
+  EXPECT_EQ(faults.at(2).at("all_levels_answered_ms"), nullptr);
+}
+
+TEST_F(ReportTest, OnlyANodeThatStaysKilledMayBeMissing) {
+  driver_.mutable_samples(1)->mutable_nodes()->erase(2);
+  apply_fault("5:kill:2");
+  expect_valid_run();
+  apply_fault("10:start");
+  expect_only_violation(kCorrectness, "2 nodes responded");
+}
+
+TEST_F(ReportTest, FaultThatFailedOrWasNeverAppliedIsAViolation) {
+  apply_fault("5:restart:2").set_error("timeout");
+  expect_only_violation(kConfiguration, "'restart 2' was not completed: timeout");
+  record_.clear_applied_faults();
+  expect_only_violation(kConfiguration, "no record has it");
+}
+
+TEST_F(ReportTest, CountersIncludeProcessesThatWereKilled) {
+  const auto set_counters = [](wire::NodeCounters* counters, NodeId node, double value) {
+    counters->set_node(node);
+    for (const char* series : {R"(rpc_requests_total{method="part.write"})",
+                               R"(rpc_request_bytes_total{method="part.write"})",
+                               R"(rpc_response_bytes_total{method="part.write"})"}) {
+      (*counters->mutable_values())[series] = value;
+    }
+  };
+  set_counters(driver_.add_initial_counters(), 0, 1000);
+  set_counters(apply_fault("5:kill:0").add_final_counters(), 0, 31'000);
+  apply_fault("10:start");
+  set_counters(driver_.add_final_counters(), 0, 10'000);
+  set_counters(driver_.add_initial_counters(), 1, 500);  // It was never read again.
+  const boost::json::value row = build_report().sections["rpc"].at(1);
+  EXPECT_EQ(row.at("method"), "part.write");
+  EXPECT_EQ(row.at("calls"), 40'000);
+  EXPECT_EQ(row.at("bytes_per_packet"), 0.2);
+}
+
+TEST_F(ReportTest, OverloadHasAGoodputAndARecoveryTime) {
+  *record_.mutable_scenario() = *make_scenario(
+      {.name = "overload", .seed = 3, .rate = 20'000, .duration_seconds = 30, .feed_count = 2});
+  // 10 s of traffic arrive by 5 s. At a goodput of 90%, the delay falls to 2 s at 16.25 s.
+  acknowledge_batches([](double time) {
+    return std::max((std::min(2 * time, 7.5 + (time / 2)) / 0.9) - time, 0.0);
+  });
+  add_query(18, 1.5);
+  add_query(25, 0.1);
+  const boost::json::value overload = build_report().sections["overload"];
+  EXPECT_NEAR(overload.at("overload_goodput_percent").as_double(), 90, 1);
+  EXPECT_NEAR(overload.at("min_5s_goodput_percent").as_double(), 90, 1);
+  EXPECT_NEAR(overload.at("backlog_end_time").as_double(), 16.25, 0.1);
+  EXPECT_EQ(overload.at("recovery_seconds"), 2.0);
 }
 
 TEST_F(ReportTest, RecordsOfOneRunAreMergedAndOthersAreRefused) {
