@@ -965,9 +965,10 @@ components:
     NodeStatus:
       type: object
       allOf: [{$ref: "#/components/schemas/NodeReport"}]
-      required: [http_address, state, safe_to_stop, weight, capacity_percent]
+      required: [http_address, zone, state, safe_to_stop, weight, capacity_percent]
       properties:
         http_address: {type: string}
+        zone: {type: string, description: Empty until the node first joins.}
         state: {type: string, enum: [up, down, draining, drained]}
         safe_to_stop: {type: boolean}
         weight: {type: number}
@@ -1020,6 +1021,14 @@ components:
         repair_pending_bytes: {$ref: "#/components/schemas/Count"}
         unreported_logs: {type: integer, description: Logs that the previous two totals omit.}
         warnings: {type: array, items: {type: string}}
+        fault_tolerance:
+          type: object
+          description: What the healthy cluster can lose at once without an operator.
+          required: [nodes, zones, limits]
+          properties:
+            nodes: {type: integer}
+            zones: {type: integer}
+            limits: {type: array, items: {type: string}}
         etcd:
           type: array
           items:

@@ -18,8 +18,12 @@ struct InitCommand {
         ->delimiter(',')
         ->required();
     command
+        .add_option("--zones", options.zones,
+                    "The rack or site of each entry of --hosts (default: the host)")
+        ->delimiter(',');
+    command
         .add_option("--etcd-hosts", options.etcd_hosts,
-                    "etcd members (default: the first 3 distinct hosts)")
+                    "etcd members (default: 3, or 5 from 7 nodes, spread over the zones)")
         ->delimiter(',');
     command.add_option("--feeds", options.feed_count, "Number of feeds; each gets a credential")
         ->check(CLI::Range(1U, kMaxFeedCount))
@@ -54,6 +58,16 @@ struct InitCommand {
     for (const NodeId node : changes.written_nodes) {
       fmt::print("  node-{}/  copy to {} and run there: trafmat node --config node.toml\n", node,
                  options.hosts[node]);
+    }
+    for (const NodeId node : changes.rezoned_nodes) {
+      fmt::print("  node-{}/node.toml  has zone={}; copy to {} and restart the node\n", node,
+                 options.zones[node], options.hosts[node]);
+    }
+    if (const auto member = changes.added_etcd_member) {
+      fmt::print(
+          "  etcd-{}/  for {}, and each etcd.env and node.toml: follow \"Add an etcd member\" in "
+          "the runbook\n",
+          *member, options.etcd_hosts[*member]);
     }
     if (const auto member = changes.moved_etcd_member) {
       fmt::print(

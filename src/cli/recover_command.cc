@@ -132,7 +132,7 @@ Task<Status> wait_for_write_quorum(EtcdClient& etcd, Duration timeout) {
     }
     const Placement& placement = record->placement;
     const std::size_t up_count = placement.get_up_nodes().size();
-    if (up_count >= placement.get_write_quorum()) {
+    if (up_count >= placement.get_min_write_quorum()) {
       co_return Status{};
     }
     if (Clock::now() >= deadline) {
@@ -140,7 +140,7 @@ Task<Status> wait_for_write_quorum(EtcdClient& etcd, Duration timeout) {
           ErrorCode::kUnavailable,
           "a takeover needs {} nodes that are up, and has {} of {}; start the others, on empty "
           "disks if theirs are lost, and repeat the command",
-          placement.get_write_quorum(), up_count, placement.nodes.size());
+          placement.get_min_write_quorum(), up_count, placement.nodes.size());
     }
   }
 }

@@ -45,12 +45,25 @@ void print_skip_reasons(const json::array& feeds) {
   }
 }
 
+void print_fault_tolerance(const json::object& tolerance) {
+  fmt::print("When healthy, it survives the loss of {} of its nodes at once{}\n",
+             format_cell(tolerance.at("nodes")),
+             tolerance.at("zones") == 0 ? "" : ", or of a zone");
+  for (const json::value& limit : tolerance.at("limits").as_array()) {
+    fmt::print("Limit: {}\n", format_cell(limit));
+  }
+}
+
 void print_status_tables(json::object status) {
   add_units(status);
   fmt::print("Cluster {} is {}: {} degraded segments, {} left to repair\n",
              format_cell(status["cluster_id"]),
              status["healthy"].as_bool() ? "healthy" : "degraded",
              format_cell(status["degraded_segments"]), format_cell(status["repair_pending_bytes"]));
+  // Nodes of release 0.3.0 and earlier do not report it.
+  if (const json::object* tolerance = status["fault_tolerance"].if_object()) {
+    print_fault_tolerance(*tolerance);
+  }
   // Nodes of release 0.1.0 report neither field.
   if (const json::array* warnings = status["warnings"].if_array()) {
     for (const json::value& warning : *warnings) {
@@ -59,7 +72,7 @@ void print_status_tables(json::object status) {
     print_section(status["etcd"], {"etcd_address", "version", "database_bytes", "problem"});
   }
   print_section(status["nodes"],
-                {"id", "http_address", "state", "version", "safe_to_stop", "tiles",
+                {"id", "http_address", "zone", "state", "version", "safe_to_stop", "tiles",
                  "resident_bytes", "disk_used_bytes", "disk_available_bytes", "problem"});
   print_section(status["feeds"],
                 {"feed", "name", "state", "leader", "seen_packets", "valid_packets",

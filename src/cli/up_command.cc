@@ -48,6 +48,8 @@ struct UpCommand {
     command
         .add_option("--nodes", options.node_count, "Number of nodes (default for a new cluster: 3)")
         ->check(CLI::Range(1U, kMaxNodeCount));
+    command.add_option("--zones", options.zone_count, "Puts node i in zone i mod this number")
+        ->check(CLI::Range(1U, kMaxNodeCount));
     command
         .add_option("--feeds", options.feed_count, "Number of feeds (default for a new cluster: 1)")
         ->check(CLI::Range(1U, kMaxFeedCount));

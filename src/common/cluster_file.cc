@@ -35,13 +35,15 @@ ClusterFile convert_document(const json::value& document, const std::filesystem:
                              .http_address = json::value_to<std::string>(node.at("http_address")),
                              .rpc_address = get_optional_field<std::string>(node, "rpc_address"),
                              .config_path = get_path(node, "config_path"),
-                             .data_directory = get_path(node, "data_directory")});
+                             .data_directory = get_path(node, "data_directory"),
+                             .zone = get_optional_field<std::string>(node, "zone")});
   }
   location = "etcd";
   for (const json::value& member : get_optional_field<json::array>(document, "etcd")) {
     cluster.etcd.push_back(
         {.pid = get_optional_field<int>(member, "pid"),
-         .client_address = json::value_to<std::string>(member.at("client_address"))});
+         .client_address = json::value_to<std::string>(member.at("client_address")),
+         .zone = get_optional_field<std::string>(member, "zone")});
   }
   return cluster;
 }
@@ -90,11 +92,13 @@ Status write_cluster_file(const std::filesystem::path& path, const ClusterFile& 
                                     {"http_address", node.http_address},
                                     {"rpc_address", node.rpc_address},
                                     {"config_path", node.config_path.string()},
-                                    {"data_directory", node.data_directory.string()}});
+                                    {"data_directory", node.data_directory.string()},
+                                    {"zone", node.zone}});
   }
   json::array etcd;
   for (const ClusterFileEtcdMember& member : cluster.etcd) {
-    etcd.emplace_back(json::object{{"pid", member.pid}, {"client_address", member.client_address}});
+    etcd.emplace_back(json::object{
+        {"pid", member.pid}, {"client_address", member.client_address}, {"zone", member.zone}});
   }
   const json::object document{{"format_version", kFormatVersion},
                               {"nodes", nodes},

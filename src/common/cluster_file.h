@@ -17,11 +17,13 @@ struct ClusterFileNode {
   std::string rpc_address;   // host:port
   std::filesystem::path config_path;
   std::filesystem::path data_directory;
+  std::string zone;  // Empty unless `trafmat up` has configured one.
 };
 
 struct ClusterFileEtcdMember {
   int pid = 0;
   std::string client_address;  // host:port
+  std::string zone;            // As that of a node.
 };
 
 // The contents of cluster.json: how clients reach a cluster.

@@ -1,5 +1,8 @@
 #include "control/cluster_config.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
 #include <algorithm>
 
 #include "rpc/address.h"
@@ -17,6 +20,19 @@ Status check_range(std::string_view name, std::uint32_t value, std::uint32_t min
 }
 
 }  // namespace
+
+Status validate_zone(std::string_view zone) {
+  constexpr std::size_t kMaxLength = 63;
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) || absl::StrContains("._-", character);
+  };
+  if (zone.size() > kMaxLength || !std::ranges::all_of(zone, is_allowed)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "zone=\"{}\" must have at most {} letters, digits, '.', '_' or '-'", zone,
+                      kMaxLength);
+  }
+  return {};
+}
 
 Status validate_cluster_config(const ClusterConfig& config) {
   TRAFMAT_TRY(check_range("node_id", config.node_id, 0, kMaxNodeCount - 1));

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <map>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "common/clock.h"
@@ -22,6 +23,7 @@ struct ClusterConfig {
   std::string http_address;
   std::map<std::string, std::string> address_overrides;  // As in RpcClientConfig.
   std::uint32_t weight = kDefaultNodeWeight;             // As in NodeInfo.
+  std::string zone;                                      // As in NodeInfo.
   // While this node is the publisher, it balances the load of all nodes this often, or less often
   // in a large cluster, and looks for overloaded nodes four times as often. Zero means that roles
   // do not follow the load.
@@ -56,6 +58,9 @@ struct ClusterConfig {
   // joined are still expected.
   Duration startup_timeout = std::chrono::seconds(5);
 };
+
+// Accepts an empty `zone`.
+Status validate_zone(std::string_view zone);
 
 // Both return kInvalidArgument, naming the setting. Only the second checks the etcd settings.
 Status validate_cluster_config(const ClusterConfig& config);

@@ -49,6 +49,7 @@ std::map<std::string_view, Field> get_fields(NodeConfig& config) {
       {"initial_feed_count", IntegerField{&cluster.initial_feed_count, 1, kMaxFeedCount}},
       {"initial_feed_names", &config.initial_feed_names},
       {"weight", IntegerField{&cluster.weight, 0, 100'000}},
+      {"zone", &cluster.zone},
       {"balance_interval", &cluster.balance_interval},
       {"http_address", &cluster.http_address},
       {"rpc_address", &cluster.rpc_address},
@@ -154,7 +155,8 @@ Status apply_setting(std::string_view key, std::string_view text, NodeConfig& co
   if (field == fields.end()) {
     return make_error(ErrorCode::kInvalidArgument, "unknown configuration key \"{}\"", key);
   }
-  return std::visit(FieldParser{key, text}, field->second);
+  TRAFMAT_TRY(std::visit(FieldParser{key, text}, field->second));
+  return key == "zone" ? validate_zone(text) : Status();
 }
 
 Result<std::string> convert_to_text(std::string_view key, const toml::node& node) {

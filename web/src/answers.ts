@@ -105,6 +105,7 @@ export interface Mappings {
 export interface NodeStatus {
   id: number;
   http_address: string;
+  zone: string;
   state: string;
   version?: string;
   safe_to_stop: boolean;
@@ -148,6 +149,7 @@ export interface ClusterStatus {
   healthy: boolean;
   warnings: string[];
   unreported_logs: number;
+  fault_tolerance: { nodes: number; zones: number; limits: string[] };
   etcd: EtcdStatus[];
   degraded_segments: number;
   repair_pending_bytes: number;

@@ -94,7 +94,8 @@ Task<Status> Membership::try_join() {
                       .rpc_address = config.rpc_address,
                       .http_address = config.http_address,
                       .incarnation = context_.incarnation,
-                      .weight = config.weight};
+                      .weight = config.weight,
+                      .zone = config.zone};
   // Joining through the latest writer lets it commit many joins at once.
   const PlacementPtr placement = context_.placements.get_placement();
   const NodeId writer = placement->writer;

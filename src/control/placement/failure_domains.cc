@@ -5,27 +5,21 @@
 
 #include <algorithm>
 #include <functional>
+#include <optional>
 #include <string_view>
 
 namespace trafmat {
 namespace {
 
-// Two of them commit while the third is down.
-constexpr std::size_t kMinDomainCount = 3;
-
-// Nodes with equal names fail together. The name is empty until the node first joins.
-std::string_view get_domain_name(const NodeInfo& node) {
-  return std::string_view(node.rpc_address).substr(0, node.rpc_address.rfind(':'));
-}
-
-}  // namespace
-
-FailureDomains::FailureDomains(const Placement& placement) {
+// Groups the nodes with equal names. Returns nullopt if that gives too few domains.
+std::optional<std::map<NodeId, DomainId>> group_nodes(const Placement& placement,
+                                                      std::string_view (NodeInfo::*get_name)()
+                                                          const) {
   absl::flat_hash_map<std::string_view, DomainId, std::hash<std::string_view>> domains_by_name;
   absl::flat_hash_set<DomainId> permanent_domains;
   std::vector<std::pair<NodeId, DomainId>> entries;
   for (const NodeInfo& node : placement.nodes) {
-    if (const std::string_view name = get_domain_name(node); !name.empty()) {
+    if (const std::string_view name = (node.*get_name)(); !name.empty()) {
       const DomainId domain = domains_by_name.try_emplace(name, node.id).first->second;
       if (domain != node.id) {
         entries.emplace_back(node.id, domain);
@@ -35,14 +29,26 @@ FailureDomains::FailureDomains(const Placement& placement) {
       }
     }
   }
-  if (permanent_domains.size() >= kMinDomainCount) {
-    domains_.insert(entries.begin(), entries.end());
+  if (permanent_domains.size() < kMinDomainCount) {
+    return std::nullopt;
+  }
+  return std::map<NodeId, DomainId>(entries.begin(), entries.end());
+}
+
+}  // namespace
+
+FailureDomains::FailureDomains(const Placement& placement) {
+  for (const auto get_name : {&NodeInfo::get_zone, &NodeInfo::get_host}) {
+    if (auto domains = group_nodes(placement, get_name)) {
+      domains_ = std::move(*domains);
+      return;
+    }
   }
 }
 
-bool FailureDomains::shares_domain(std::span<const NodeId> nodes, NodeId node) const {
+std::size_t FailureDomains::count_domain_nodes(std::span<const NodeId> nodes, NodeId node) const {
   return std::ranges::count(nodes, get_domain(node),
-                            [this](NodeId other) { return get_domain(other); }) > 0;
+                            [this](NodeId other) { return get_domain(other); });
 }
 
 std::size_t FailureDomains::count_selectable_nodes(std::span<const NodeId> nodes,
@@ -58,15 +64,18 @@ std::size_t FailureDomains::count_selectable_nodes(std::span<const NodeId> nodes
   return selected_count;
 }
 
-std::vector<NodeId> FailureDomains::select_one_per_domain(std::vector<NodeId> nodes) const {
+std::vector<NodeId> FailureDomains::select_nodes(std::vector<NodeId> nodes,
+                                                 std::size_t domain_limit) const {
   if (!has_shared_domain()) {
     return nodes;
   }
-  absl::flat_hash_set<DomainId> used_domains;
   std::vector<NodeId> selected;
-  for (const NodeId node : nodes) {
-    if (used_domains.insert(get_domain(node)).second) {
-      selected.push_back(node);
+  for (std::size_t round = 0; round < domain_limit; ++round) {
+    absl::flat_hash_map<DomainId, std::size_t> node_counts;
+    for (const NodeId node : nodes) {
+      if (node_counts[get_domain(node)]++ == round) {
+        selected.push_back(node);
+      }
     }
   }
   return selected;

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "common/identifiers.h"
@@ -39,6 +40,13 @@ struct NodeInfo {
   std::uint32_t load_percent = 100;
   // It delayed the cluster, and for a while gets work only if no other node can take it.
   bool is_overloaded = false;
+  std::string zone;  // As configured. Empty means the node's host.
+
+  // Both are empty until the node first joins.
+  [[nodiscard]] std::string_view get_host() const {
+    return std::string_view(rpc_address).substr(0, rpc_address.rfind(':'));
+  }
+  [[nodiscard]] std::string_view get_zone() const { return zone.empty() ? get_host() : zone; }
 
   [[nodiscard]] std::uint64_t get_capacity() const {
     return std::uint64_t{weight} * capacity_percent;
@@ -111,9 +119,10 @@ struct Placement {
   // Returns the leader of a feed's log or of kPublisherLog, or kNoNode.
   [[nodiscard]] NodeId get_log_leader(LogId log) const;
 
-  // The size of a replica group: min(3, configured nodes).
+  // The number of copies of a closed segment or an audit record: min(3, configured nodes).
   [[nodiscard]] std::size_t get_replica_count() const;
-  [[nodiscard]] std::size_t get_write_quorum() const { return get_replica_count() > 1 ? 2 : 1; }
+  // Nothing is acknowledged before it is durable in this many failure domains.
+  [[nodiscard]] std::size_t get_min_write_quorum() const { return get_replica_count() > 1 ? 2 : 1; }
 
   // These take O(kTileCount) time.
   [[nodiscard]] TileSet get_planned_tiles(NodeId id) const;

@@ -52,6 +52,7 @@ wire::PlacementNode encode_node_info(const NodeInfo& node) {
   message.set_capacity_percent(node.capacity_percent);
   message.set_load_percent(node.load_percent);
   message.set_is_overloaded(node.is_overloaded);
+  message.set_zone(node.zone);
   return message;
 }
 
@@ -71,7 +72,8 @@ Result<NodeInfo> decode_node_info(const wire::PlacementNode& message) {
                   .weight = message.weight(),
                   .capacity_percent = message.capacity_percent(),
                   .load_percent = message.load_percent(),
-                  .is_overloaded = message.is_overloaded()};
+                  .is_overloaded = message.is_overloaded(),
+                  .zone = message.zone()};
 }
 
 wire::ClusterPlacement encode_placement(const Placement& placement) {

@@ -177,7 +177,7 @@ Task<Status> AuditLog::confirm_copies(PlacementPtr placement) {
     const std::vector<NodeId> replicas = select_replicas(*placement, domains, origin);
     const std::size_t required_count =
         std::max(std::min(domains.count_domains(replicas), placement->get_replica_count()),
-                 placement->get_write_quorum());
+                 placement->get_min_write_quorum());
     std::vector<NodeId> holders;
     for (auto replica = replicas.begin();
          replica != replicas.end() && holders.size() < required_count; ++replica) {
@@ -244,7 +244,7 @@ Task<Status> AuditLog::append_event(boost::json::object event) {
   const PlacementPtr placement = cluster_.get_placement();
   const FailureDomains domains(*placement);
   std::vector<NodeId> candidates = select_replicas(*placement, domains, cluster_.get_node_id());
-  const std::size_t quorum = placement->get_write_quorum();
+  const std::size_t quorum = placement->get_min_write_quorum();
   std::vector<NodeId> holders;
   std::string cause;
   while (!candidates.empty() && holders.size() < quorum) {

@@ -4,12 +4,13 @@
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
+#include <map>
 
 #include "anonymize/key.h"
 #include "common/cluster_file.h"
 #include "common/file.h"
 #include "common/text.h"
-#include "control/placement/failure_domains.h"
+#include "control/placement/redundancy.h"
 #include "rpc/address.h"
 #include "server/credential_table.h"
 #include "server/deployment/certificate_authority.h"
@@ -43,17 +44,37 @@ std::size_t get_index_on_host(const HostList& hosts, std::size_t index) {
   return std::count(hosts.begin(), hosts.begin() + index, hosts[index]);
 }
 
-HostList select_etcd_hosts(const HostList& hosts) {
-  Placement placement;
-  for (NodeId id = 0; id < hosts.size(); ++id) {
-    placement.nodes.push_back(
-        {.id = id, .rpc_address = format_host_port({hosts[id]}), .is_up = true});
+Status validate_zones(const DeploymentOptions& options) {
+  if (!options.zones.empty() && (options.zones.size() != options.hosts.size() ||
+                                 std::ranges::count(options.zones, "") != 0)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--zones must name one zone for each of the {} entries of --hosts",
+                      options.hosts.size());
   }
-  const std::vector<NodeId> nodes =
-      FailureDomains(placement).select_one_per_domain(placement.get_up_nodes());
-  HostList etcd_hosts(get_etcd_member_count(hosts.size()));
-  for (std::size_t index = 0; index < etcd_hosts.size(); ++index) {
-    etcd_hosts[index] = hosts[nodes[index]];
+  std::map<std::string_view, std::string_view> zones_by_host;
+  for (std::size_t index = 0; index < options.zones.size(); ++index) {
+    const std::string& zone = options.zones[index];
+    TRAFMAT_TRY(validate_zone(zone));
+    const auto entry = zones_by_host.try_emplace(options.hosts[index], zone).first;
+    if (entry->second != zone) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "host={} cannot be in both zone={} and zone={}", entry->first,
+                        entry->second, zone);
+    }
+  }
+  return {};
+}
+
+HostList select_etcd_hosts(const DeploymentOptions& options) {
+  Placement placement;
+  for (NodeId id = 0; id < options.hosts.size(); ++id) {
+    placement.nodes.push_back({.id = id,
+                               .rpc_address = format_host_port({options.hosts[id]}),
+                               .zone = options.zones.empty() ? "" : options.zones[id]});
+  }
+  HostList etcd_hosts;
+  for (const NodeId node : select_etcd_nodes(placement)) {
+    etcd_hosts.push_back(options.hosts[node]);
   }
   return etcd_hosts;
 }
@@ -113,7 +134,7 @@ class DeploymentWriter {
     TRAFMAT_TRY(create_secrets(config.cluster.initial_feed_count));
 
     if (options_.etcd_hosts.empty()) {
-      options_.etcd_hosts = select_etcd_hosts(options_.hosts);
+      options_.etcd_hosts = select_etcd_hosts(options_);
     }
     for (std::size_t index = 0; index < options_.etcd_hosts.size(); ++index) {
       const std::size_t port =
@@ -139,10 +160,18 @@ class DeploymentWriter {
                                                 first == cluster_.nodes.end() ? 0 : first->id)));
     TRAFMAT_TRY(check_existing_hosts(config.cluster.initial_node_count));
     TRAFMAT_TRY(check_creation_options(config));
-    TRAFMAT_TRY(find_moved_etcd_member());
+    TRAFMAT_TRY(find_changed_etcd_member());
+    TRAFMAT_ASSIGN(std::vector<NodeConfig> configs, read_node_configs());
+    assign_zones(configs);
     const bool adds_nodes = options_.hosts.size() > cluster_.nodes.size();
-    if (!adds_nodes && !changes_.moved_etcd_member) {
+    const std::optional<std::size_t> etcd_member =
+        changes_.moved_etcd_member ? changes_.moved_etcd_member : changes_.added_etcd_member;
+    if (!adds_nodes && !etcd_member && changes_.rezoned_nodes.empty()) {
       return rewrite_added_nodes(config.cluster.initial_node_count);
+    }
+    if (adds_nodes && options_.zones.empty() && !config.cluster.zone.empty()) {
+      return refuse_option("--zones is required, because node={} has zone={}",
+                           config.cluster.node_id, config.cluster.zone);
     }
     NodeConfig changed_config = config;
     TRAFMAT_TRY(apply_settings(options_.settings, changed_config));
@@ -150,10 +179,36 @@ class DeploymentWriter {
       return refuse_option("--set applies only to added nodes; edit each node.toml instead");
     }
     TRAFMAT_TRY(inherit_host_options(config));
-    if (changes_.moved_etcd_member) {
-      TRAFMAT_TRY(move_etcd_member(*changes_.moved_etcd_member));
+    if (etcd_member) {
+      TRAFMAT_TRY(place_etcd_member(*etcd_member));
+    }
+    for (NodeConfig& existing : configs) {
+      if (etcd_member || std::ranges::count(changes_.rezoned_nodes, existing.cluster.node_id) > 0) {
+        TRAFMAT_TRY(save_node_config(std::move(existing)));
+      }
     }
     return adds_nodes ? add_nodes(config) : Status();
+  }
+
+  Result<std::vector<NodeConfig>> read_node_configs() const {
+    std::vector<NodeConfig> configs;
+    for (const ClusterFileNode& node : cluster_.nodes) {
+      if (std::filesystem::exists(get_config_path(node.id))) {
+        TRAFMAT_ASSIGN(configs.emplace_back(),
+                       read_unresolved_node_config(get_config_path(node.id)));
+      }
+    }
+    return configs;
+  }
+
+  void assign_zones(std::vector<NodeConfig>& configs) {
+    for (NodeConfig& config : configs) {
+      const NodeId node = config.cluster.node_id;
+      if (node < options_.zones.size() && config.cluster.zone != options_.zones[node]) {
+        config.cluster.zone = options_.zones[node];
+        changes_.rezoned_nodes.push_back(node);
+      }
+    }
   }
 
   // Resolves the options that describe a host, from `config` where they are absent.
@@ -252,50 +307,54 @@ class DeploymentWriter {
     return ensure_credentials(authority_ / "credentials.json", root_ / "tokens", principals);
   }
 
-  Status find_moved_etcd_member() {
+  Status find_changed_etcd_member() {
     const HostList& hosts = options_.etcd_hosts;
+    const std::size_t member_count = etcd_addresses_.size();
     for (std::size_t index = 0; index < hosts.size(); ++index) {
-      if (hosts.size() == etcd_addresses_.size() && hosts[index] == etcd_addresses_[index].host) {
+      const bool is_added = index >= member_count;
+      if (hosts.size() >= member_count && !is_added &&
+          hosts[index] == etcd_addresses_[index].host) {
         continue;
       }
-      if (hosts.size() != etcd_addresses_.size() || changes_.moved_etcd_member) {
+      if (hosts.size() < member_count || changes_.moved_etcd_member || changes_.added_etcd_member) {
         return refuse_option(
-            "--etcd-hosts must list the {} members of {} in order, and may move one of them",
-            etcd_addresses_.size(), root_.string());
+            "--etcd-hosts must list the {} members of {} in order, and may move one of them or "
+            "append one",
+            member_count, root_.string());
       }
-      changes_.moved_etcd_member = index;
+      (is_added ? changes_.added_etcd_member : changes_.moved_etcd_member) = index;
     }
     return {};
   }
 
-  Status move_etcd_member(std::size_t moved_index) {
-    std::vector<NodeConfig> configs;
-    for (const ClusterFileNode& node : cluster_.nodes) {
-      if (std::filesystem::exists(get_config_path(node.id))) {
-        TRAFMAT_ASSIGN(configs.emplace_back(),
-                       read_unresolved_node_config(get_config_path(node.id)));
-      }
-    }
-    HostPort address{options_.etcd_hosts[moved_index],
+  // Moves or appends the member at `member_index`.
+  Status place_etcd_member(std::size_t member_index) {
+    HostPort address{options_.etcd_hosts[member_index],
                      static_cast<std::uint16_t>(ports_.get_etcd_client_port(0))};
     while (std::ranges::any_of(etcd_addresses_, [&](const HostPort& other) {
       return other.host == address.host && other.port == address.port;
     })) {
       address.port += 2;
     }
-    const HostPort old_address = std::exchange(etcd_addresses_[moved_index], address);
-    for (std::size_t index = 0; index < etcd_addresses_.size(); ++index) {
+    const std::size_t old_member_count = etcd_addresses_.size();
+    const std::string old_peers = format_etcd_peers(list_peer_urls());
+    etcd_addresses_.resize(std::max(old_member_count, member_index + 1));
+    const HostPort old_address = std::exchange(etcd_addresses_[member_index], address);
+    const auto replacement = member_index < old_member_count
+                                 ? std::pair(format_peer_url(old_address), format_peer_url(address))
+                                 : std::pair(old_peers, format_etcd_peers(list_peer_urls()));
+    for (std::size_t index = 0; index < old_member_count; ++index) {
       const Path path = get_etcd_directory(index) / "etcd.env";
       TRAFMAT_ASSIGN(const std::string text, read_file(path));
-      TRAFMAT_TRY(write_file_atomically(
-          path,
-          absl::StrReplaceAll(text, {{format_peer_url(old_address), format_peer_url(address)}}),
-          0644));
+      TRAFMAT_TRY(write_file_atomically(path, absl::StrReplaceAll(text, {replacement}), 0644));
     }
-    for (NodeConfig& config : configs) {
-      TRAFMAT_TRY(save_node_config(std::move(config)));
-    }
-    return write_etcd_directory(moved_index);
+    return write_etcd_directory(member_index);
+  }
+
+  [[nodiscard]] std::vector<std::string> list_peer_urls() const {
+    std::vector<std::string> urls(etcd_addresses_.size());
+    std::ranges::transform(etcd_addresses_, urls.begin(), format_peer_url);
+    return urls;
   }
 
   Status write_etcd_directory(std::size_t index) {
@@ -307,8 +366,8 @@ class DeploymentWriter {
                       .client_url = format_url(address.host, address.port),
                       .listen_client_url = format_url(listen_host, address.port),
                       .listen_peer_url = format_peer_url({listen_host, address.port}),
+                      .peer_urls = list_peer_urls(),
                       .tls = get_tls_files("")};
-    std::ranges::transform(etcd_addresses_, std::back_inserter(member.peer_urls), format_peer_url);
     std::string environment;
     for (const auto& [flag, value] : get_etcd_flags(member)) {
       environment += fmt::format("ETCD_{}='{}'\n",
@@ -356,6 +415,9 @@ class DeploymentWriter {
     config.cluster.node_id = node;
     config.cluster.http_address = fmt::format("{}:{}", host, ports_.get_http_port(index_on_host));
     config.cluster.rpc_address = fmt::format("{}:{}", host, ports_.get_rpc_port(index_on_host));
+    if (!options_.zones.empty()) {
+      config.cluster.zone = options_.zones[node];
+    }
     config.listen_host = listen_address_;
     config.data_directory = data_directory_ / directory.filename();
     TRAFMAT_TRY(apply_settings(options_.settings, config));
@@ -415,6 +477,7 @@ Result<DeploymentChanges> write_deployment(const DeploymentOptions& options) {
   }
   TRAFMAT_TRY(validate_hosts(options.hosts));
   TRAFMAT_TRY(validate_hosts(options.etcd_hosts));
+  TRAFMAT_TRY(validate_zones(options));
   NodeConfig unused;
   TRAFMAT_TRY(apply_settings(options.settings, unused));
   return DeploymentWriter(options).write_all_files();

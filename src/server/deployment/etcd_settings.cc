@@ -4,12 +4,16 @@
 
 namespace trafmat {
 
-std::map<std::string, std::string> get_etcd_flags(const EtcdMember& member) {
+std::string format_etcd_peers(const std::vector<std::string>& peer_urls) {
   std::vector<std::string> named_peers;
-  named_peers.reserve(member.peer_urls.size());
-  for (const std::string& url : member.peer_urls) {
+  named_peers.reserve(peer_urls.size());
+  for (const std::string& url : peer_urls) {
     named_peers.push_back(fmt::format("etcd-{}={}", named_peers.size(), url));
   }
+  return fmt::format("{}", fmt::join(named_peers, ","));
+}
+
+std::map<std::string, std::string> get_etcd_flags(const EtcdMember& member) {
   std::map<std::string, std::string> flags = {
       {"name", fmt::format("etcd-{}", member.index)},
       {"data-dir", member.data_directory},
@@ -17,7 +21,7 @@ std::map<std::string, std::string> get_etcd_flags(const EtcdMember& member) {
       {"listen-client-urls", member.listen_client_url},
       {"initial-advertise-peer-urls", member.peer_urls[member.index]},
       {"listen-peer-urls", member.listen_peer_url},
-      {"initial-cluster", fmt::format("{}", fmt::join(named_peers, ","))},
+      {"initial-cluster", format_etcd_peers(member.peer_urls)},
       {"auto-compaction-retention", "5m"},
       {"quota-backend-bytes", "8589934592"},
       {"snapshot-count", "10000"},

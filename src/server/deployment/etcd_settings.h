@@ -20,9 +20,8 @@ struct EtcdMember {
   TlsFiles tls;
 };
 
-[[nodiscard]] constexpr std::size_t get_etcd_member_count(std::size_t node_count) {
-  return node_count >= 3 ? 3 : 1;
-}
+// Returns the value of etcd's flag initial-cluster.
+[[nodiscard]] std::string format_etcd_peers(const std::vector<std::string>& peer_urls);
 
 // Returns etcd's flags, by name without the dashes. etcd 3.4 enables its JSON gateway when it is
 // configured by flags or environment variables, but not by a configuration file.

@@ -6,11 +6,14 @@
 
 #include <algorithm>
 #include <csignal>
+#include <set>
 #include <thread>
 
 #include "anonymize/key.h"
 #include "common/runtime.h"
 #include "control/metadata/cluster_record.h"
+#include "control/placement/placement_changes.h"
+#include "control/placement/redundancy.h"
 #include "rpc/http_connection.h"
 #include "server/data_directory.h"
 #include "server/deployment/certificate_authority.h"
@@ -75,6 +78,19 @@ void replace_resource_share(const NodeConfig& old_share, const NodeConfig& new_s
 }
 
 std::string format_config_name(NodeId node) { return fmt::format("node-{}.toml", node); }
+
+std::uint32_t count_zones(const std::map<NodeId, NodeConfig>& configs) {
+  std::set<std::string> zones;
+  for (const auto& [node, config] : configs) {
+    zones.insert(config.cluster.zone);
+  }
+  zones.erase("");
+  return zones.size();
+}
+
+std::string format_zone(std::size_t index, std::uint32_t zone_count) {
+  return zone_count == 0 ? "" : fmt::format("zone-{}", index % zone_count);
+}
 
 std::optional<SavedMembership> read_node_membership(const NodeConfig& config) {
   return read_membership(config.data_directory / DataDirectory::kMembershipFile);
@@ -179,6 +195,9 @@ Result<NodeConfig> LocalCluster::create_initial_config() const {
   NodeConfig config{.credentials_file = config_directory / "credentials.json"};
   config.cluster.initial_node_count = options_.node_count;
   config.cluster.initial_feed_count = std::max(options_.feed_count, 1U);
+  // assign_addresses() sets them.
+  config.cluster.etcd_endpoints.resize(
+      select_etcd_nodes(create_initial_placement(options_.node_count, 0)).size());
   // Without mutual TLS, etcd would accept requests from any web page in a local browser.
   config.cluster.etcd_tls = get_tls_files(config_directory);
   TRAFMAT_TRY(ensure_credentials(
@@ -209,12 +228,19 @@ Status LocalCluster::load_node_configs() {
   TRAFMAT_ASSIGN(const NodeConfig new_node_config,
                  existing.empty() ? create_initial_config() : existing.begin()->second);
   const std::optional<SavedMembership> membership = find_newest_membership(existing);
+  const bool has_zone_count = options_.zone_count != 0;
+  if (!has_zone_count) {
+    options_.zone_count = count_zones(existing);
+  }
   for (NodeId node = 0; node < options_.node_count; ++node) {
     NodeConfig config = new_node_config;
     config.cluster.node_id = node;
     config.data_directory = options_.directory / fmt::format("node-{}", node);
     if (existing.contains(node)) {
       config = existing.at(node);
+    }
+    if (has_zone_count || !existing.contains(node)) {
+      config.cluster.zone = format_zone(node, options_.zone_count);
     }
     // A removed node returns only with node_count, and after its data has been erased.
     if (membership && !membership->has_node(node)) {
@@ -267,10 +293,11 @@ Status LocalCluster::assign_addresses() {
   TRAFMAT_TRY(layout.check_capacity(options_.node_count));
   const auto format_loopback = [](std::size_t port) { return fmt::format("127.0.0.1:{}", port); };
   std::vector<std::string> endpoints;
-  const std::size_t member_count = get_etcd_member_count(get_cluster_config().initial_node_count);
+  const std::size_t member_count = get_cluster_config().etcd_endpoints.size();
   for (std::size_t member = 0; member < member_count; ++member) {
     endpoints.push_back(format_loopback(layout.get_etcd_client_port(member)));
-    cluster_file_.etcd.push_back({.client_address = endpoints.back()});
+    cluster_file_.etcd.push_back(
+        {.client_address = endpoints.back(), .zone = format_zone(member, options_.zone_count)});
   }
   for (NodeConfig& config : node_configs_) {
     const NodeId node = config.cluster.node_id;
@@ -284,7 +311,8 @@ Status LocalCluster::assign_addresses() {
                                    .http_address = cluster.http_address,
                                    .rpc_address = cluster.rpc_address,
                                    .config_path = get_config_path(node),
-                                   .data_directory = config.data_directory});
+                                   .data_directory = config.data_directory,
+                                   .zone = cluster.zone});
   }
   return {};
 }

@@ -22,6 +22,8 @@ struct LocalClusterOptions {
   // 0 keeps the counts of an existing cluster, and gives a new one 3 nodes and 1 feed.
   std::uint32_t node_count = 0;
   std::uint32_t feed_count = 0;
+  // Node i is in zone "zone-(i mod zone_count)". 0 keeps the zones of an existing cluster.
+  std::uint32_t zone_count = 0;
   std::filesystem::path key_file;  // If empty: the cluster's existing key, or a generated one.
   std::uint16_t base_port = 0;     // 0 selects free ports.
   // Per node. 0 keeps an earlier limit, or divides half of the machine's memory among the nodes.

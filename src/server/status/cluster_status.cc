@@ -82,7 +82,7 @@ bool is_safe_to_stop(const NodeInfo& node, const Placement& placement,
         nodes.push_back(id);
       }
     }
-    return domains.count_domains(nodes) >= placement.get_write_quorum();
+    return domains.count_domains(nodes) >= placement.get_min_write_quorum();
   };
   return !node.is_up ||
          (is_etcd_usable && are_leaders_current(logs, reports, node.id) &&
@@ -139,6 +139,7 @@ json::object describe_node(const NodeInfo& node, const Placement& placement,
   json::object output{
       {"id", node.id},
       {"http_address", node.http_address},
+      {"zone", node.get_zone()},
       {"state", get_node_state(node, placement, logs, reports)},
       {"safe_to_stop", is_safe_to_stop(node, placement, domains, logs, reports, is_etcd_usable)},
       {"weight", node.weight},

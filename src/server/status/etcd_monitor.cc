@@ -1,5 +1,6 @@
 #include "server/status/etcd_monitor.h"
 
+#include <algorithm>
 #include <boost/json/serialize.hpp>
 
 #include "common/future.h"
@@ -53,6 +54,14 @@ EtcdMonitor::EtcdMonitor(const Executor& executor, const EtcdConfig& config)
     members_.push_back({address, std::make_unique<EtcdGateway>(
                                      executor, EtcdConfig{{address}, config.tls, kTimeout})});
   }
+}
+
+std::vector<std::string> EtcdMonitor::list_hosts() const {
+  std::vector<std::string> hosts(members_.size());
+  std::ranges::transform(members_, hosts.begin(), [](const Member& member) {
+    return member.address.substr(0, member.address.rfind(':'));
+  });
+  return hosts;
 }
 
 Task<json::array> EtcdMonitor::describe_members() {

@@ -17,6 +17,8 @@ class EtcdMonitor {
   // Returns the `etcd` list of GET /v1/status.
   Task<boost::json::array> describe_members();
 
+  [[nodiscard]] std::vector<std::string> list_hosts() const;  // One per member.
+
  private:
   struct Member {
     std::string address;

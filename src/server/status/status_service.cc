@@ -18,6 +18,7 @@
 #include "server/membership_recorder.h"
 #include "server/status/cluster_status.h"
 #include "server/status/etcd_monitor.h"
+#include "server/status/fault_tolerance.h"
 #include "server/status/status_warnings.h"
 #include "server/table_store.h"
 #include "storage/files/part_store.h"
@@ -196,6 +197,7 @@ Task<json::object> StatusService::collect_cluster_status() {
                               });
   json::object status = describe_cluster(sources_.cluster.get_cluster_id(), *placement, logs,
                                          co_await reports.wait(), is_etcd_usable);
+  status["fault_tolerance"] = describe_fault_tolerance(*placement, sources_.etcd.list_hosts());
   status["etcd"] = std::move(etcd);
   const auto names = sources_.feed_names.get_table();
   for (json::value& feed : status["feeds"].as_array()) {
@@ -286,7 +288,7 @@ Task<Status> StatusService::check_disks_have_space() {
   std::size_t writable_count = 0;  // Of domains.
   bool has_full_disk = false;
   for (auto begin = nodes.begin();
-       begin != nodes.end() && writable_count < placement->get_write_quorum();) {
+       begin != nodes.end() && writable_count < placement->get_min_write_quorum();) {
     const auto end = begin + std::min(kNodesPerRound, nodes.end() - begin);
     const NodeReports reports =
         co_await collect_node_reports(placement, {std::exchange(begin, end), end});
@@ -298,11 +300,11 @@ Task<Status> StatusService::check_disks_have_space() {
     writable_count = domains.count_domains(writable_nodes);
     has_full_disk |= std::ranges::any_of(reports | std::views::values, is_full);
   }
-  if (writable_count < placement->get_write_quorum()) {
+  if (writable_count < placement->get_min_write_quorum()) {
     co_return make_error(
         has_full_disk ? ErrorCode::kDiskFull : ErrorCode::kUnavailable,
         "{} of the required {} nodes have reported a writable disk with free space", writable_count,
-        placement->get_write_quorum());
+        placement->get_min_write_quorum());
   }
   co_return Status();
 }

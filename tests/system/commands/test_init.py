@@ -41,6 +41,31 @@ def test_etcd_members_get_distinct_hosts_if_there_are_three(tmp_path, hosts, exp
     assert read_config(tmp_path, 0)["etcd_endpoints"] == expected_members
 
 
+def test_seven_nodes_get_five_etcd_members_with_at_most_two_per_zone(tmp_path):
+    run_init(tmp_path, "a,b,c,d,e,f,g", "--zones", "x,x,x,y,y,z,z")
+    assert [read_config(tmp_path, node)["zone"] for node in range(7)] == list("xxxyyzz")
+    assert read_config(tmp_path, 0)["etcd_endpoints"] == [f"{host}:7400" for host in "adfbe"]
+
+
+def test_zones_are_set_on_an_existing_deployment_and_required_afterward(site):
+    expected = read_config(site, 1) | {"zone": "y"}
+    assert "node-1/node.toml  has zone=y" in run_init(site, "a,b,c", "--zones", "x,y,z").stdout
+    assert read_config(site, 1) == expected
+    assert "--zones is required" in run_init(site, "a,b,c,d", check=False).stderr
+
+    run_init(site, "a,b,c,d", "--zones", "x,y,z,y")
+
+    assert read_config(site, 3)["zone"] == "y"
+
+
+def test_etcd_member_is_appended(site):
+    run_init(site, "a,b,c", "--etcd-hosts", "a,b,c,d")
+    assert read_config(site, 2)["etcd_endpoints"] == [f"{host}:9000" for host in "abcd"]
+    for member in range(4):
+        assert "etcd-2=https://c:9001,etcd-3=https://d:9001'" in (
+            site / f"etcd-{member}" / "etcd.env").read_text()
+
+
 def test_corrected_run_changes_only_the_nodes_added_last(site):
     run_init(site, "a,b,c,d")
     run_init(site, "a,b,c,d,e,f", "--data-dir", "/wrong", "--set", "weight=7")
@@ -63,6 +88,10 @@ def test_option_that_cannot_take_effect_is_refused_and_changes_nothing(site, tmp
             ("a,b,c,d", "--feeds", 3, "add-feed"),
             ("a,b,c,d", "--etcd-hosts", "a,d,e", "move one"),
             ("a,b,c,d", "--etcd-hosts", "a", "move one"),
+            ("a,b,c,d", "--etcd-hosts", "a,b,c,d,e", "append one"),
+            ("a,b,c,d", "--zones", "x,y,z", "one zone for each"),
+            ("a,b,c,d", "--zones", "x,y,z,rack 4", "letters, digits"),
+            ("a,b,c,a", "--zones", "x,y,z,y", "host=a cannot be in both"),
             ("a,b,c,d", "--key-file", tmp_path / "key", "cannot change"),
             ("a,b,c,d", "--set", "http_address=d:1", "cannot be set"),
             ("a,b,c", "--base-port", 8000, "already holds")]:

@@ -5,6 +5,8 @@
 
 #include <string_view>
 
+#include "control/placement/redundancy.h"
+
 namespace trafmat {
 namespace {
 
@@ -34,6 +36,49 @@ TEST(FailureDomainsTest, EachNodeIsADomainUnlessThreeHostsHaveJoinedAndOneIsShar
   for (const char* hosts : {"aaaaa", "aabb", "abcde", "aaa??", "aabb?"}) {
     EXPECT_EQ(FailureDomains(make_placement(hosts)), FailureDomains()) << hosts;
   }
+}
+
+TEST(FailureDomainsTest, ZonesReplaceHostsOnceThereAreThree) {
+  Placement placement = make_placement("aabcdd");
+  for (NodeInfo& node : placement.nodes) {
+    node.zone = node.id < 3 ? "left" : "right";
+  }
+  EXPECT_EQ(FailureDomains(placement), FailureDomains(make_placement("aabcdd")));
+  placement.nodes[3].zone = "";
+  EXPECT_EQ(FailureDomains(placement), FailureDomains(make_placement("aaacdd")));
+}
+
+TEST(FailureDomainsTest, SelectionTakesOneNodeOfEachDomainBeforeASecond) {
+  const FailureDomains domains(make_placement("aaabbc"));
+  EXPECT_THAT(domains.select_nodes({0, 1, 2, 3, 4, 5}, 2), ElementsAre(0, 3, 5, 1, 4));
+}
+
+TEST(RedundancyTest, EtcdHasAMinorityOfItsMembersInEachZone) {
+  EXPECT_THAT(select_etcd_nodes(make_placement("ab")), ElementsAre(0));
+  EXPECT_THAT(select_etcd_nodes(make_placement("aabbcc")), ElementsAre(0, 2, 4));
+  EXPECT_THAT(select_etcd_nodes(make_placement("aaabbcc")), ElementsAre(0, 3, 5, 1, 4));
+  EXPECT_THAT(select_etcd_nodes(make_placement("aaaaabc")), ElementsAre(0, 5, 6));
+  Placement placement = make_placement("aabcdef");
+  for (NodeInfo& node : placement.nodes) {
+    node.zone = std::string(1, "xxxyyzz"[node.id]);
+  }
+  EXPECT_THAT(select_etcd_nodes(placement), ElementsAre(0, 3, 5, 2, 4));
+}
+
+TEST(RedundancyTest, WriteQuorumIsThreeFromSevenNodesUnlessTooFewAreUp) {
+  Placement placement = make_placement("aaaaabc");
+  const auto get_quorum_size = [&](std::string_view up_flags) {
+    for (NodeInfo& node : placement.nodes) {
+      node.is_up = up_flags[node.id] == '1';
+    }
+    return get_current_write_quorum(placement, FailureDomains(placement)).size;
+  };
+  EXPECT_EQ(get_quorum_size("1111111"), 3);
+  EXPECT_EQ(get_quorum_size("1111100"), 2);
+  EXPECT_EQ(get_quorum_size("0000011"), 2);
+  EXPECT_EQ(get_quorum_size("0001110"), 3);
+  placement.nodes[0].is_draining = true;
+  EXPECT_EQ(get_quorum_size("1111111"), 2);
 }
 
 TEST(FailureDomainsTest, HostWhoseNodesAreAllDrainingDoesNotCount) {

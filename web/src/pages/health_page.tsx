@@ -36,6 +36,7 @@ const NODE_COLUMNS: Column<NodeStatus>[] = [
   { title: "Node", isText: true, renderCell: (node) => node.id },
   { title: "State", isText: true, renderCell: (node) => <Badge state={node.state} /> },
   { title: "Address", isText: true, renderCell: (node) => node.http_address },
+  { title: "Zone", isText: true, renderCell: (node) => node.zone },
   { title: "Version", isText: true, renderCell: (node) => node.version ?? UNKNOWN_VALUE },
   { title: "Safe to stop", isText: true, renderCell: (node) => (node.safe_to_stop ? "yes" : "no") },
   { title: "Resident memory", renderCell: (node) => formatBytes(node.resident_bytes) },
@@ -100,6 +101,10 @@ function formatStateCount(members: { state: string }[], state: string): string {
   return `${members.filter((member) => member.state === state).length} of ${members.length}`;
 }
 
+function formatFaultTolerance({ nodes, zones }: ClusterStatus["fault_tolerance"]): string {
+  return `${nodes} ${nodes === 1 ? "node" : "nodes"}${zones > 0 ? " or a zone" : ""}`;
+}
+
 function Health(sample: StatusSample) {
   const { status } = sample;
   const feeds = useFeedRates(sample);
@@ -125,6 +130,7 @@ function Health(sample: StatusSample) {
           value={formatBytes(status.repair_pending_bytes)}
           note={note}
         />
+        <Statistic label="Can lose" value={formatFaultTolerance(status.fault_tolerance)} />
       </section>
       {status.publisher.problem && <p className="notice">Publisher: {status.publisher.problem}</p>}
       {status.warnings.map((warning) => (
@@ -137,6 +143,11 @@ function Health(sample: StatusSample) {
       </Panel>
       <Panel title="Nodes">
         <Table columns={NODE_COLUMNS} rows={status.nodes} getKey={(node) => node.id} />
+        {status.fault_tolerance.limits.map((limit) => (
+          <p key={limit}>
+            Limit: {limit}
+          </p>
+        ))}
       </Panel>
       <Panel title="etcd">
         <Table columns={ETCD_COLUMNS} rows={status.etcd} getKey={(member) => member.etcd_address} />

@@ -103,10 +103,10 @@ LogStatus Leader::get_status() const {
     status.problem = quorum.error().message;
     status.waits_for_disk_space = quorum.error().code == ErrorCode::kDiskFull;
   } else if (const Placement& placement = context_.get_placement();
-             context_.count_up_domains() < placement.get_write_quorum()) {
+             context_.count_up_domains() < placement.get_min_write_quorum()) {
     // An idle log has no append that could stall.
     status.problem = fmt::format("log {} has no write quorum: fewer than {} {} are up",
-                                 format_log_id(context_.log), placement.get_write_quorum(),
+                                 format_log_id(context_.log), placement.get_min_write_quorum(),
                                  context_.get_domains().has_shared_domain() ? "hosts" : "nodes");
   }
   for (const SegmentProgress& segment : replicator_->get_segments()) {

@@ -1,0 +1,94 @@
+"""The loss of a zone, or of any two of seven nodes, loses nothing and needs no operator."""
+
+import json
+import os
+import shutil
+import signal
+
+import numpy
+from harness.processes import run_trafmat, wait_until
+from harness.reference import check_answer, make_headers
+
+LEVEL = 19
+WINDOW_SIZE = 2**LEVEL
+HEADERS = make_headers(0, 3 * WINDOW_SIZE, invalid_share=0)
+HEADERS["source"] = numpy.arange(len(HEADERS))  # A batch of WINDOW_SIZE is stored as parts.
+BATCH_SIZES = [WINDOW_SIZE, 2**15, 2**15, 2**15]  # By feed.
+OPTIONS = ["--memory-limit", "256MiB", "--set", "segment_size=1MiB"]
+
+
+def wait_until_healthy(cluster):
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+
+
+def send_window(cluster, index):
+    for feed, batch_size in enumerate(BATCH_SIZES):
+        cluster.api.send_headers(
+            feed, HEADERS, index * WINDOW_SIZE, (index + 1) * WINDOW_SIZE, batch_size)
+
+
+def check_windows(cluster, window_count):
+    for index in range(window_count):
+        # No summary has these metrics, so the packets are read.
+        answer = cluster.api.query(level=LEVEL, index=index, metrics="all")
+        check_answer(answer, cluster.key, dict.fromkeys(range(len(BATCH_SIZES)), HEADERS))
+
+
+def destroy_machines(cluster, node_ids, member_indexes):
+    """Ends these nodes and etcd members at once, and erases the nodes' disks."""
+    members = json.loads(cluster.cluster_file.read_text())["etcd"]
+    for node_id in node_ids:
+        os.kill(cluster.nodes[node_id]["pid"], signal.SIGSTOP)
+    for index in member_indexes:
+        os.kill(members[index]["pid"], signal.SIGKILL)
+    for node_id in node_ids:
+        cluster.kill_node(node_id)
+        shutil.rmtree(cluster.nodes[node_id]["data_directory"])
+
+
+def destroy_zone(cluster, zone):
+    members = json.loads(cluster.cluster_file.read_text())["etcd"]
+    destroy_machines(cluster, [node["id"] for node in cluster.nodes if node["zone"] == zone],
+                     [index for index, member in enumerate(members) if member["zone"] == zone])
+
+
+def test_loss_of_a_zone_loses_no_batch_and_stops_no_feed(start_cluster):
+    cluster = start_cluster("--zones", 3, *OPTIONS, node_count=9, feed_count=len(BATCH_SIZES))
+    send_window(cluster, 0)
+    wait_until_healthy(cluster)
+    status = cluster.api.get_status()
+    assert [node["zone"] for node in status["nodes"]] == ["zone-0", "zone-1", "zone-2"] * 3
+    assert status["fault_tolerance"] == {"nodes": 2, "zones": 1, "limits": []}
+    send_window(cluster, 1)
+
+    destroy_zone(cluster, "zone-0")
+
+    send_window(cluster, 2)
+    check_windows(cluster, 3)
+
+
+def test_existing_data_is_spread_once_zones_are_set(start_cluster):
+    cluster = start_cluster(*OPTIONS, node_count=9, feed_count=len(BATCH_SIZES))
+    send_window(cluster, 0)
+    assert "Limit: the loss of zone 127.0.0.1 can stop feeds" in run_trafmat(
+        "status", "--cluster", cluster.cluster_file).stdout
+    cluster.stop()
+
+    cluster.start("--zones", 3)
+    wait_until_healthy(cluster)
+    destroy_zone(cluster, "zone-1")
+
+    send_window(cluster, 1)
+    check_windows(cluster, 2)
+
+
+def test_reopened_cluster_keeps_its_zones_and_its_etcd_members(start_cluster):
+    cluster = start_cluster("--zones", 3, *OPTIONS, node_count=5)
+    cluster.stop()
+
+    cluster.start("--nodes", 7)
+
+    status = cluster.api.get_status()
+    assert [node["zone"] for node in status["nodes"]] == [f"zone-{id % 3}" for id in range(7)]
+    assert status["fault_tolerance"] == {"nodes": 1, "zones": 1, "limits": [
+        "the loss of 2 of etcd's members stops all failover: member_count=3 is below 5"]}
