@@ -104,3 +104,10 @@ The tester proposed the liveness of a pipe, a first packet of the last minute, a
 `cat` of a large capture that was just saved would raise the alert, because the cluster is slower than `cat`. The condition is a
 packet from after the collector's start, which no saved capture has. A capture host whose clock is behind only delays the
 statement, unless the pipe ends within that offset of its start. The pause is an upper bound, because the capture's own buffer covers its beginning.
+
+## A refusal without a chunk file
+
+Reading suggested, and five system tests confirmed, that a decoder's refusal was a silent loss if no record had been spooled: 40 sFlow samples of two switches,
+or 20 IPFIX records without a rate, vanished with `unknown_losses` at 0. The stream was closed because it was a socket, or because it was stopped, which is
+right only if nothing that was read is dropped. A stream that the decoder refuses now always stays open, so the next frame states the loss, or a saved copy of the pipe
+cancels it. Stating it at once was rejected: the carrier header would need a sampling rate, which is what an IPFIX refusal lacks.

@@ -107,9 +107,11 @@ Result<InputOutcome> StreamCollector::send_stream(Stream& stream) {
     }
   }
   // The rest of a damaged pipe is lost, unless a copy follows. That of a refused one is not
-  // collected, and the time after the end of an interface is unobserved.
-  stream.is_closed = !outcome.error || outcome.error->code == ErrorCode::kConflict || stop_ ||
-                     stream.input.is_live() || stream.queue.get_status().read_record_count == 0;
+  // collected, and the time after the end of an interface is unobserved. The records that the
+  // decoder has refused are lost in either case.
+  stream.is_closed = !outcome.needs_option &&
+                     (!outcome.error || outcome.error->code == ErrorCode::kConflict || stop_ ||
+                      stream.input.is_live() || stream.queue.get_status().read_record_count == 0);
   if (stream.is_closed) {
     TRAFMAT_TRY(sink.submit_commit({.closed_streams = {stream.id}}));
   }

@@ -5,8 +5,8 @@ from harness.collection import open_collector, write_input
 from harness.processes import TIMEOUT_SECONDS
 from harness.sflow import SflowAgent
 from harness.streams import (
-    HDR_PIPE, collect_pipe, deliver_spool, list_spool_files, make_hdr_content, wait_for_spool_files,
-    wait_for_totals)
+    HDR_PIPE, collect_pipe, deliver_spool, list_spool_files, make_capture, make_hdr_content,
+    wait_for_spool_files, wait_for_totals, wait_until_read)
 from system.collector_streams.test_collector_handovers import cluster  # noqa: F401
 from system.collector_streams.test_loss import make_valid_headers, start_collector  # noqa: F401
 from system.sampling.test_sampled_captures import make_ipfix_messages, read_counts, write_capture
@@ -73,6 +73,39 @@ def test_refusal_of_ipfix_without_a_rate_keeps_the_spool(
 
     assert report["recovered_packets"] == 20
     assert wait_for_totals(cluster, 20) == [20, 0, 0]
+
+
+@pytest.mark.parametrize("has_spool", [False, True])
+@pytest.mark.parametrize("input_format", ["sflow", "ipfix"])
+def test_refused_datagrams_in_memory_are_a_loss(
+        cluster, open_listener, tmp_path, input_format, has_spool):  # noqa: F811
+    options = [f"--input-format={input_format}", *["--spool-dir", tmp_path / "spool"] * has_spool]
+    with open_listener(*options) as (collector, send_datagrams):
+        send_datagrams(make_two_switch_datagrams(range(20), 0) if input_format == "sflow"
+                       else make_ipfix_messages(range(21), has_rate=False))
+        collector.terminate()
+        _, messages = collector.communicate(timeout=TIMEOUT_SECONDS)
+    assert collector.returncode == 1 and f"--{input_format}-".encode() in messages
+
+    # If a slow start has spooled the datagrams, this command recovers them.
+    report = collect_pipe(cluster, make_capture(1000, 100), *options[1:], "--sampling-rate=1",
+                          "--sflow-exclude-ports=none", "--ipfix-sampling-rate=1")
+
+    assert wait_for_totals(cluster, 100)[2] == 1 or report.get("recovered_packets", 0) >= 20
+
+
+def test_refused_records_of_a_stopped_pipe_are_a_loss(cluster, tmp_path):  # noqa: F811
+    path = write_capture(tmp_path / "0.pcap", make_ipfix_messages(range(21), has_rate=False))
+    with open_collector(cluster, "--input-format=ipfix", "-") as collector:
+        write_input(collector, path.read_bytes())
+        wait_until_read(collector.stdin)
+        collector.terminate()
+        assert collector.wait(TIMEOUT_SECONDS) == 1
+        assert b"--ipfix-sampling-rate" in collector.stderr.read()
+
+    collect_pipe(cluster, make_capture(1000, 100))
+
+    assert wait_for_totals(cluster, 100) == [100, 0, 1]
 
 
 def spool_samples(cluster, start_collector, *options):  # noqa: F811
