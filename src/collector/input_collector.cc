@@ -1,6 +1,8 @@
 #include "collector/input_collector.h"
 
+#include <sys/utsname.h>
 #include <unistd.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <chrono>
@@ -36,6 +38,17 @@ Result<Input> open_file_input(Input input) {
 
 std::string get_parent_path(const FileIdentity& file) {
   return std::filesystem::path(file.path).parent_path();
+}
+
+ObservationPoint make_observation_point(const Input& input, std::uint64_t stream_id) {
+  const auto hash_text = [](std::string_view text) {
+    return XXH3_64bits(text.data(), text.size());
+  };
+  utsname host{};
+  uname(&host);
+  return {.id = hash_text(fmt::format("{} {} {}", host.nodename, input.is_live(),
+                                      input.kind == InputKind::kInterface ? input.name : "")),
+          .endpoint = input.is_live() ? hash_text(input.name) : stream_id};
 }
 
 }  // namespace
@@ -286,6 +299,8 @@ Result<InputOutcome> InputCollector::send_stream(const StreamDelivery& delivery)
   config.follows_unobserved_time = delivery.is_live;
   if (delivery.is_live) {
     config.description.clock_offset = delivery.clock_offset;
+    config.description.origin = {make_observation_point(delivery.input, delivery.stream_id),
+                                 delivery.stream_id, delivery.is_recovered, config.open_streams};
   }
   if (!delivery.is_recovered) {
     config.description.session_time = session_time_;

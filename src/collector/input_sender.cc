@@ -137,12 +137,14 @@ void InputSender::admit_records(const RecordBatch& batch) {
     return;
   }
   // After a backward step of the clock, the records' times no longer show when they were received.
-  if (config_.session_time &&
-      (batch.is_idle() || config_.get_time() < *config_.session_time ||
-       (batch.get_record_count() != 0 &&
-        get_period(batch).begin >= *config_.session_time + kMaxArrivalDelay))) {
-    admission_.begin_exclusive_period();
-    config_.session_time.reset();
+  if (config_.session_time) {
+    const CaptureTime now = config_.get_time();
+    const CaptureTime exclusive_time = *config_.session_time + kMaxArrivalDelay + kMaxPathDelay;
+    if (now < *config_.session_time || (batch.is_idle() && now >= exclusive_time) ||
+        (batch.get_record_count() != 0 && get_period(batch).begin >= exclusive_time)) {
+      admission_.begin_exclusive_period();
+      config_.session_time.reset();
+    }
   }
   while (admitted_end_ < window_.get_end()) {
     const RecordBatch records = window_.get_records(admitted_end_, UINT64_MAX);
@@ -227,8 +229,9 @@ Result<bool> InputSender::send_records(const Decision& decision) {
   if (std::exchange(config_.follows_unobserved_time, false)) {
     unobserved_microseconds_ = measure_unobserved_time(get_period(records).begin);
   }
-  if (const std::optional<CaptureTime> time = std::exchange(discard_time_, std::nullopt)) {
-    unobserved_microseconds_ += std::max(get_period(records).begin, *time) - *time;
+  if (discard_time_) {
+    extend_unobserved_time(get_period(records).begin);
+    discard_time_.reset();
   }
   is_loss_foreign_ = false;
   is_discarding_ = false;
@@ -268,6 +271,9 @@ Result<bool> InputSender::skip_records(const Decision& decision) {
     skipped_header_count_ +=
         records.packets.empty() ? records.headers.size() : decoder_.skip_records(records.packets);
     processed_end_ += records.get_record_count();
+    if (discard_time_) {
+      extend_unobserved_time(get_period(records).end);
+    }
   }
   processed_end_ = end;
   is_skipping_ = false;
@@ -374,6 +380,13 @@ std::uint64_t InputSender::measure_unobserved_time(CaptureTime first_time) const
   }
   duration += measure_gaps_outside_directory(config_.description.file, first_time, ledger_);
   return std::max<CaptureTime>(duration, 1);
+}
+
+void InputSender::extend_unobserved_time(CaptureTime end_time) {
+  if (discard_time_ && end_time > *discard_time_) {
+    unobserved_microseconds_ += end_time - *discard_time_;
+    discard_time_ = end_time;
+  }
 }
 
 void InputSender::add_trailing_loss() {

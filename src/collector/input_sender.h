@@ -108,6 +108,7 @@ class InputSender {
   void limit_window();
 
   [[nodiscard]] std::uint64_t measure_unobserved_time(CaptureTime first_time) const;
+  void extend_unobserved_time(CaptureTime end_time);
   void add_trailing_loss();
   Status handle_idle_input();
   Status finish_input();
@@ -152,7 +153,7 @@ class InputSender {
   HeaderBatch batch_;
   CaptureRange sent_period_;                   // Of a stream's records since the last commit.
   std::uint64_t unobserved_microseconds_ = 0;  // For the next commit.
-  // Of the first record, if it follows a gap and is discarded. The gap lasts until one is sent.
+  // The end of the stated gap, if the records after it are discarded. It lasts until one is sent.
   std::optional<CaptureTime> discard_time_;
   std::uint64_t entry_end_ = 0;  // Of the last commit.
   std::uint64_t header_count_ = 0;

@@ -1,5 +1,6 @@
 """Pipes, interfaces and spools of collectors."""
 
+import contextlib
 import fcntl
 import itertools
 import json
@@ -54,9 +55,9 @@ def start_seconds():
     return int(time.time()) + 3600
 
 
-@pytest.fixture
-def interface():
-    """Yields the name of a new TUN interface, and a function that makes it receive packets."""
+@contextlib.contextmanager
+def open_tun_interface():
+    """Yields the name of a new TUN interface, and a function that makes it receive one packet."""
     try:
         descriptor = os.open("/dev/net/tun", os.O_RDWR)
         name = fcntl.ioctl(descriptor, TUNSETIFF, struct.pack(
@@ -65,13 +66,23 @@ def interface():
             fcntl.ioctl(control_socket, SIOCSIFFLAGS, struct.pack("16sH22x", name, IFF_UP))
     except OSError as error:
         pytest.skip(f"needs root and /dev/net/tun: {error}")
+    try:
+        # The kernel discards the packets, because their checksum is wrong.
+        yield name.decode(), lambda source: os.write(descriptor, make_ip_packet(source))
+    finally:
+        os.close(descriptor)
 
-    def send_packets(count):
-        for index in range(count):  # The kernel discards them, because their checksum is wrong.
-            os.write(descriptor, make_ip_packet(index))
 
-    yield name.decode(), send_packets
-    os.close(descriptor)
+@pytest.fixture
+def interface():
+    """Yields the name of a new TUN interface, and a function that makes it receive packets."""
+    with open_tun_interface() as (name, send_packet):
+
+        def send_packets(count):
+            for source in range(count):
+                send_packet(source)
+
+        yield name, send_packets
 
 
 def wait_for_totals(cluster, valid_count, feed=0):

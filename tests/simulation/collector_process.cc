@@ -206,6 +206,11 @@ Task<Result<InputOutcome>> CollectorProcess::send_stream(const StreamInput& inpu
                            .follows_unobserved_time = input.is_live};
   if (input.is_live) {
     config.description.clock_offset = ClockOffset{};
+    config.description.origin = {
+        {input.is_interface ? 1U : 0U, input.is_interface ? 0 : input.stream_id},
+        input.stream_id,
+        input.is_recovered,
+        writer_.get_open_streams()};
   }
   if (input.is_interface && !input.is_recovered) {
     config.session_time = session_time_;

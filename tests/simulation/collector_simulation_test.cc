@@ -67,7 +67,7 @@ TEST(CollectorSimulationTest, ShortHdrFileThatIsCompressedDuringTheFirstListingI
 }
 
 TEST(CollectorSimulationTest, GapBeforeDiscardedPacketsIsUnobserved) {
-  expect_no_violation({9169});
+  expect_no_violation({448, 9169});
 }
 
 TEST(CollectorSimulationTest, FollowerCatchesUpWithAFastRing) { expect_no_violation({101, 305}); }

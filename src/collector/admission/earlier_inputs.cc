@@ -33,6 +33,14 @@ EarlierInputs::EarlierInputs(const InputLedger& ledger, const InputDescription& 
       ranges_.push_back(
           {{1, description.untimed_entry->max_time}, kUnnamedInterface, &inputs_.back()});
     }
+    // The interfaces of another path have other names.
+    const auto add_delayed_range = [&](const CaptureRange& range) {
+      const CaptureRange delayed =
+          description.origin ? add_path_delay(range, *entry, *description.origin) : range;
+      if (delayed != range) {
+        ranges_.push_back({delayed, kUnnamedInterface, &inputs_.back(), true});
+      }
+    };
     for (const auto& [interface, ranges] : entry->ranges) {
       for (CaptureRange range : ranges.get_ranges()) {
         if (is_concurrent && description.has_receive_times &&
@@ -41,10 +49,12 @@ EarlierInputs::EarlierInputs(const InputLedger& ledger, const InputDescription& 
         }
         // A pipe's times can be those of either clock, and the leaders' clocks can differ.
         ranges_.push_back({range, interface, &inputs_.back()});
+        add_delayed_range(range);
         CaptureRange converted = entry->convert_range(range, description.clock_offset);
         converted.end = std::min(converted.end, description.session_time);
         if (!converted.is_empty() && converted != range) {
           ranges_.push_back({converted, interface, &inputs_.back(), true});
+          add_delayed_range(converted);
         }
       }
     }

@@ -78,6 +78,9 @@ void EntryWriter::update_entry(const InputSummary& summary, const InputTotals& t
                     .contained_entries = contained_entries_,
                     .comparison_record_count = comparison_record_count};
   add_id(description_.stream_id, entry.stream_ids);
+  if (description_.origin) {
+    entry.observation_point = description_.origin->observation_point;
+  }
   if (description_.file) {
     entry.files.push_back(*description_.file);
   }

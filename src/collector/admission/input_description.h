@@ -5,10 +5,11 @@
 #include <vector>
 
 #include "collector/ledger/ledger_entry.h"
+#include "collector/ledger/path_delay.h"
 
 namespace trafmat {
 
-// One collector can receive a packet this much later than another.
+// Two collectors of one observation point can give a packet times that differ by this much.
 inline constexpr CaptureTime kMaxArrivalDelay = kMicrosecondsPerSecond / 20;
 
 // What happens to records that are proven neither present nor absent.
@@ -47,6 +48,7 @@ struct InputDescription {
   // When this collector fenced the others, by its own clock. They committed no later packet.
   CaptureTime session_time = UINT64_MAX;
   std::optional<ClockOffset> clock_offset;  // Of a live input's host.
+  std::optional<StreamOrigin> origin;       // Of a live stream.
   // If the ledger has this entry, the first record directly follows the entry's last one.
   EntryId continued_entry_id = 0;
   std::optional<VerifiedPrefix> verified_prefix;

@@ -352,7 +352,8 @@ bool InputLedger::has_first_key(const RecordKey& key) const {
 }
 
 bool InputLedger::overlaps_other_input(EntryId id, const CaptureRange& period,
-                                       const std::optional<ClockOffset>& offset) const {
+                                       const std::optional<ClockOffset>& offset,
+                                       const std::optional<StreamOrigin>& origin) const {
   const LedgerEntry* own_entry = find_entry(id);
   for (const auto& [other_id, entry] : state_->entries) {
     if (other_id == id || entry->is_hdr ||
@@ -360,7 +361,9 @@ bool InputLedger::overlaps_other_input(EntryId id, const CaptureRange& period,
       continue;
     }
     for (const auto& [interface, ranges] : entry->ranges) {
-      for (const CaptureRange& range : ranges.get_ranges()) {
+      for (const CaptureRange& stored_range : ranges.get_ranges()) {
+        const CaptureRange range =
+            origin ? add_path_delay(stored_range, *entry, *origin) : stored_range;
         // The offsets can be those to two leaders with different clocks.
         if (range.intersects(period) || entry->convert_range(range, offset).intersects(period)) {
           return true;

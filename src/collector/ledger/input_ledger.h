@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "collector/ledger/ledger_entry.h"
+#include "collector/ledger/path_delay.h"
 #include "common/result.h"
 #include "protocol/ingest.pb.h"
 
@@ -57,8 +58,10 @@ class InputLedger {
   [[nodiscard]] bool has_first_key(const RecordKey& key) const;
   // Whether the horizon, or any interface of a capture other than `id` and those that it contains,
   // has a time of `period`. With an offset, live entries are converted to that host's clock.
+  // With an origin, they include the delay of their paths.
   [[nodiscard]] bool overlaps_other_input(EntryId id, const CaptureRange& period,
-                                          const std::optional<ClockOffset>& offset = {}) const;
+                                          const std::optional<ClockOffset>& offset = {},
+                                          const std::optional<StreamOrigin>& origin = {}) const;
   // Returns the greatest time up to `limit` that an entry or the horizon has, or 0.
   [[nodiscard]] CaptureTime get_max_capture_time(CaptureTime limit = UINT64_MAX) const;
 

@@ -125,6 +125,8 @@ void encode_entry(const LedgerEntry& entry, wire::LedgerEntry& message) {
     message.mutable_clock_offset()->set_round_trip_microseconds(
         entry.clock_offset->round_trip_microseconds);
   }
+  message.set_observation_point_id(entry.observation_point.id);
+  message.set_observation_endpoint(entry.observation_point.endpoint);
   message.set_header_count(entry.totals.header_count);
   message.set_lost_packet_count(entry.totals.recorded_loss.packet_count);
   message.set_unknown_loss_count(entry.totals.recorded_loss.unknown_loss_count);
@@ -152,22 +154,24 @@ Result<LedgerEntry> decode_entry(const wire::LedgerEntry& message) {
       std::cmp_greater(message.prefix_digests_size(), std::bit_width(message.record_count()))) {
     return make_field_error("record_count");
   }
-  LedgerEntry entry{.id = message.id(),
-                    .revision = message.revision(),
-                    .is_hdr = message.is_hdr(),
-                    .is_closed = message.is_closed(),
-                    .first_key = first_keys.front(),
-                    .chain = {message.record_count(),
-                              message.digest(),
-                              {message.prefix_digests().begin(), message.prefix_digests().end()}},
-                    .stream_ids = {message.stream_ids().begin(), message.stream_ids().end()},
-                    .totals = {message.header_count(),
-                               {message.lost_packet_count(), message.unknown_loss_count(),
-                                message.unobserved_microseconds()},
-                               message.decoder_note()},
-                    .comparison_record_count = message.comparison_record_count(),
-                    .legacy_cursor = message.legacy_cursor(),
-                    .legacy_time = message.legacy_time()};
+  LedgerEntry entry{
+      .id = message.id(),
+      .revision = message.revision(),
+      .is_hdr = message.is_hdr(),
+      .is_closed = message.is_closed(),
+      .first_key = first_keys.front(),
+      .chain = {message.record_count(),
+                message.digest(),
+                {message.prefix_digests().begin(), message.prefix_digests().end()}},
+      .stream_ids = {message.stream_ids().begin(), message.stream_ids().end()},
+      .observation_point = {message.observation_point_id(), message.observation_endpoint()},
+      .totals = {message.header_count(),
+                 {message.lost_packet_count(), message.unknown_loss_count(),
+                  message.unobserved_microseconds()},
+                 message.decoder_note()},
+      .comparison_record_count = message.comparison_record_count(),
+      .legacy_cursor = message.legacy_cursor(),
+      .legacy_time = message.legacy_time()};
   for (int index = 0;
        index < std::min(message.contained_ids_size(), message.contained_record_counts_size());
        ++index) {

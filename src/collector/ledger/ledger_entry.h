@@ -29,6 +29,15 @@ struct ClockOffset {
   std::uint64_t round_trip_microseconds = 0;
 };
 
+// Where a live input receives its packets.
+struct ObservationPoint {
+  bool operator==(const ObservationPoint&) const = default;
+
+  std::uint64_t id = 0;  // A hash of the host's name, the kind of input and the interface's name.
+  // A hash of a socket's address, or the stream id of a pipe, which does not name its interface.
+  std::uint64_t endpoint = 0;
+};
+
 // What the sender of an input stores with its entry. Admission does not interpret it.
 struct InputTotals {
   bool operator==(const InputTotals&) const = default;
@@ -85,6 +94,7 @@ struct LedgerEntry {
   // of.
   std::vector<std::uint64_t> stream_ids;
   std::optional<ClockOffset> clock_offset;  // Of a live input.
+  ObservationPoint observation_point;       // Likewise.
   InputTotals totals;
   // The newest entries whose records are among this one's.
   std::vector<ContainedEntry> contained_entries;

@@ -158,6 +158,7 @@ class FramePlanner {
       detached.id =
           previous ? ledger_.choose_entry_id(entry->first_key, extent.source_end()) : entry->id;
       detached.clock_offset = entry->clock_offset;
+      detached.observation_point = entry->observation_point;
     }
     detached.chain.record_count += extent.entry_end() - extent.entry_begin();
     if (extent.max_time() != 0) {
@@ -193,8 +194,17 @@ class FramePlanner {
       }
     }
     const CaptureRange period{extent.min_time(), extent.max_time()};
-    return ledger_.overlaps_other_input(own_id, period, context_.clock_offset) ? Verdict::kAmbiguous
-                                                                               : Verdict::kAbsent;
+    std::optional<StreamOrigin> origin;
+    if (own_entry != nullptr && own_entry->clock_offset) {
+      const auto& open_streams = context_.session.open_streams();
+      origin = {own_entry->observation_point,
+                extent.stream_id(),
+                /*is_recovered=*/true,
+                {open_streams.begin(), open_streams.end()}};
+    }
+    return ledger_.overlaps_other_input(own_id, period, context_.clock_offset, origin)
+               ? Verdict::kAmbiguous
+               : Verdict::kAbsent;
   }
 
   void add_progress(const wire::LedgerUpdate& update) {

@@ -20,8 +20,8 @@ QUALITY_FIELDS = ["lost_packets", "unknown_losses", "sampling_rate"]
 class Collector:
     """`collect` on a UDP socket."""
 
-    def __init__(self, cluster, options, feed, log_path):
-        self.port = find_free_udp_port()
+    def __init__(self, cluster, options, feed, log_path, port):
+        self.port = port or find_free_udp_port()
         self.log_path = log_path
         with open(log_path, "wb") as log:
             self.process = subprocess.Popen(
@@ -46,9 +46,9 @@ class Collector:
 def start_collector(tmp_path):
     collectors = []
 
-    def start(cluster, *options, feed=0):
+    def start(cluster, *options, feed=0, port=None):
         log_path = tmp_path / f"collector-{len(collectors)}.log"
-        collectors.append(Collector(cluster, options, feed, log_path))
+        collectors.append(Collector(cluster, options, feed, log_path, port))
         return collectors[-1]
 
     yield start
@@ -188,11 +188,13 @@ def test_restart_of_a_live_collector_is_unobserved_time_everywhere(start_cluster
 def test_crash_of_a_live_collector_is_a_loss_of_unknown_size(start_cluster, start_collector):
     cluster = start_cluster(node_count=1)
     agent = SflowAgent(1)
+    port = find_free_udp_port()
     for crash_count in range(3):
-        collector = start_collector(cluster).wait_for_session()
+        collector = start_collector(cluster, port=port).wait_for_session()
         agent.send_headers(collector.port, make_valid_headers(1, 10))
         assert select_quality(wait_for_total(cluster, agent.sample_count)) == [0, crash_count, 1]
         collector.process.kill()
+        collector.process.wait()
 
 
 def test_collector_that_starts_during_an_outage_keeps_every_packet_in_order(

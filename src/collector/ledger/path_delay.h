@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <set>
+
+#include "collector/ledger/ledger_entry.h"
+
+// Two live inputs can receive one packet at different times, and neither records which path it has
+// taken. Near a handover, the period of one therefore does not prove that the other's packets are
+// new. See journal/path-delay.md.
+namespace trafmat {
+
+// The greatest difference between the delays of two paths. It exceeds two geostationary hops.
+inline constexpr CaptureTime kMaxPathDelay = 3 * kMicrosecondsPerSecond / 4;
+
+// A live stream that is compared with the entries of a ledger.
+struct StreamOrigin {
+  ObservationPoint observation_point;
+  std::uint64_t stream_id = 0;
+  bool is_recovered = false;             // From a spool, so that an entry can be its successor.
+  std::set<std::uint64_t> open_streams;  // Of the feed.
+};
+
+// Returns the times at which `origin` can have received the packets that `entry` has in `range`.
+[[nodiscard]] CaptureRange add_path_delay(const CaptureRange& range, const LedgerEntry& entry,
+                                          const StreamOrigin& origin);
+
+}  // namespace trafmat
