@@ -3,8 +3,11 @@
 #include <linux/magic.h>
 #include <sys/vfs.h>
 
+#include <csignal>
+
 #include "anonymize/key.h"
-#include "server/deployment/local_cluster.h"
+#include "common/port_range.h"
+#include "server/node_config.h"
 #include "workload/fault_injector.h"
 #include "workload/feed_schedule.h"
 #include "workload/load_driver.h"
@@ -15,6 +18,7 @@ namespace {
 
 using Path = std::filesystem::path;
 
+constexpr Duration kStopTimeout = std::chrono::seconds(30);
 constexpr UnixMicros kStartDelayMicros = 2'000'000;
 // Analysts ask about the 20 s before a frontier that may be 5 s old.
 constexpr std::string_view kRetentionSetting = "retention_age=25s";
@@ -33,6 +37,10 @@ class ScenarioRun {
   ~ScenarioRun() {
     collectors_ = {};
     injector_.reset();
+    if (cluster_) {
+      cluster_->send_signal(SIGTERM);
+      cluster_->wait_for_exit(kStopTimeout);
+    }
     cluster_.reset();
     std::error_code error;
     if (!options_.log_directory.empty()) {
@@ -83,27 +91,44 @@ class ScenarioRun {
   }
 
  private:
+  // The executable may be another release, so it writes its own configuration.
   Status start_cluster() {
-    LocalClusterOptions options{.directory = directory_,
-                                .node_count = scenario_.node_count(),
-                                .feed_count = static_cast<std::uint32_t>(scenario_.feeds_size()),
-                                .base_port = options_.base_port,
-                                .memory_limit_bytes = scenario_.node_memory_bytes(),
-                                .settings = options_.settings,
-                                .executable = options_.executable,
-                                .is_cancelled = options_.callbacks.is_cancelled};
-    if (scenario_.investigator_count() == 0) {
-      options.settings.emplace(options.settings.begin(), kRetentionSetting);
+    std::vector<std::string> arguments = {
+        executable_,
+        "up",
+        "--data-dir=" + directory_.string(),
+        fmt::format("--nodes={}", scenario_.node_count()),
+        fmt::format("--feeds={}", scenario_.feeds_size()),
+        fmt::format("--base-port={}", options_.base_port),
+        fmt::format("--memory-limit={}", scenario_.node_memory_bytes())};
+    if (scenario_.zone_count() != 0) {
+      arguments.push_back(fmt::format("--zones={}", scenario_.zone_count()));
     }
-    TRAFMAT_ASSIGN(cluster_, LocalCluster::start(std::move(options)));
-    cluster_path_ = cluster_->get_cluster_file_path();
+    if (scenario_.investigator_count() == 0) {
+      arguments.push_back(fmt::format("--set={}", kRetentionSetting));
+    }
+    for (const std::string& setting : options_.settings) {
+      arguments.push_back("--set=" + setting);
+    }
+    const Path log_path = directory_ / "logs" / "up.log";
+    TRAFMAT_ASSIGN(cluster_, ChildProcess::start(arguments, log_path));
+    cluster_path_ = directory_ / "cluster.json";
+    while (!std::filesystem::exists(cluster_path_)) {
+      TRAFMAT_TRY(options_.callbacks.check_cancellation());
+      if (cluster_->wait_for_exit(std::chrono::milliseconds(20))) {
+        TRAFMAT_ASSIGN(const std::string log, read_text_file(log_path));
+        return Error{ErrorCode::kUnavailable, log};
+      }
+    }
     return {};
   }
 
-  // A node that joins during the run has the settings of the first node.
+  // A node that joins during the run has the settings of the first node in its zone.
   Result<ClusterFileNode> configure_added_node(NodeId node) {
-    TRAFMAT_ASSIGN(NodeConfig config,
-                   read_node_config(access_.get_cluster_file().nodes.front().config_path));
+    const std::vector<ClusterFileNode>& nodes = access_.get_cluster_file().nodes;
+    const std::size_t index =
+        node % std::clamp<std::size_t>(scenario_.zone_count(), 1, nodes.size());
+    TRAFMAT_ASSIGN(NodeConfig config, read_node_config(nodes[index].config_path));
     TRAFMAT_ASSIGN(added_ports_.emplace_back(), reserve_port_range(2));
     config.cluster.node_id = node;
     config.cluster.http_address = fmt::format("127.0.0.1:{}", added_ports_.back().first_port);
@@ -124,10 +149,8 @@ class ScenarioRun {
         }
       }
     }
-    TRAFMAT_ASSIGN(injector_, FaultInjector::start(
-                                  access_, scenario_,
-                                  {nodes, std::filesystem::weakly_canonical(options_.executable),
-                                   directory_ / "logs"}));
+    TRAFMAT_ASSIGN(injector_, FaultInjector::start(access_, scenario_,
+                                                   {nodes, executable_, directory_ / "logs"}));
     return {};
   }
 
@@ -169,9 +192,8 @@ class ScenarioRun {
 
   Status start_collectors() {
     std::vector<std::string> arguments = format_traffic_arguments(options_.scenario, scenario_);
-    arguments.insert(arguments.begin(),
-                     {std::filesystem::weakly_canonical(options_.executable), "simulate",
-                      "--cluster", cluster_path_, "--record", collector_record_path_});
+    arguments.insert(arguments.begin(), {executable_, "simulate", "--cluster", cluster_path_,
+                                         "--record", collector_record_path_});
     if (!options_.token_directory.empty()) {
       arguments.insert(arguments.end(), {"--token-dir", options_.token_directory});
     }
@@ -209,12 +231,13 @@ class ScenarioRun {
   }
 
   const RunOptions& options_;
+  Path executable_ = std::filesystem::weakly_canonical(options_.executable);
   Path directory_;
   Path collector_record_path_ = directory_ / "collectors.record";
   Path collector_log_path_ = directory_ / "logs" / "collectors.log";
   Path cluster_path_ = options_.cluster_path;
   wire::Scenario scenario_;
-  std::unique_ptr<LocalCluster> cluster_;
+  std::optional<ChildProcess> cluster_;  // `trafmat up`
   ClusterAccess access_;
   ChildProcess collectors_;
   std::vector<PortRange> added_ports_;
