@@ -49,10 +49,45 @@ The horizon was shortened whenever the newest capture was recent, even if HTTP b
 ## Limits
 
 - If all files of 0.1.0 were deleted, an uploaded file from before the last commit is refused: it may be an excerpt.
-- The shortened horizon admits a saved copy of what an interface or HTTP sender delivered between the start of the newest capture and that capture's last record.
+- The shortened horizon admits a saved copy of what an HTTP sender delivered between the start of the newest capture and that capture's last record.
 - A cursor that ends within a record, after a crash with `--mtu` or within a datagram, is not verified, so its file is refused.
 - A `.hdr` file whose cursor has expired is refused, also by a follower.
 
 ## Tests
 
 `tests/compatibility/test_collected_inputs.py` runs on a committed archive of each release, of about 40 KB, and on each release's binary if `build/trafmat-VERSION` exists. Only the binaries cover inodes, birth times, a batch after the newest capture, and the watermark after retention.
+
+## The three defaults that could count twice
+
+Each was reproduced with the releases' binaries. They were thought to be regressions, but 0.3.0 also accepts each of these files with status 0.
+
+| Case | Evidence that was unused | Now |
+|---|---|---|
+| 1. An excerpt of a deleted file of 0.1.0 that was collected before the last one, but captured after it | The start alias is an unkeyed hash of the first timestamp. That file must begin between the feed's latest known time and the excerpt. | Refused. Every timestamp of that pause is hashed, in the encoding of the last collected file. |
+| 2. A partial copy that was created with its first packet | The exemption preceded the verification of the directory. | Refused if the original is there. Otherwise undecidable. |
+| 3. A saved copy of an interface's packets from after the start of the newest capture | Each record's checkpoint says whether a live input wrote it, and the record has its commit time. | Refused. For HTTP batches it is undecidable. |
+
+I had rejected recovering a timestamp from its alias, because a day has too many. The pause between two files of a rotation has few, and proving that no
+file starts there is enough. The search stops at 2^27 timestamps, and then refuses. That costs an `--overlap append` for an uploaded or compressed nanosecond
+capture with a pause of over 134 ms at a rotation, if it is from before the upgrade and a file of 0.1.0 is missing.
+
+For case 3, the leader finds the last record of an input without stored times. Reading the log backward would take a read for each frame of a pipe that ran for weeks.
+`UntimedRecordSearch` doubles its step within a session, and then bisects: under 50 reads for 100,000 records. After 256 sessions it gives an upper bound, which can only
+refuse more. It assumes that a session's untimed records are its first or its last ones. A command of 0.1.0 or 0.2.0 with a pipe between two files breaks that, and can go unnoticed.
+
+### Proofs
+
+**Case 2.** Let the traffic be one link, so that all headers are equal. 0.1.0 collects a file M of n packets, whose first timestamp is t, at the time c, and M is deleted.
+A file N was created with its first packet, at a time u between t and c, and has k < n packets. In one history, M ended before u, and N is the next file of the rotation. In the other,
+M's last k packets have N's timestamps, and a second writer saved them as N. 0.1.0 stored M's headers, their count and digest, hashes of t, the path and the inode, and c. All are equal in both
+histories, and so are N's bytes and status. The right counts are n + k and n. The first history is every upgrade of a running capture whose files are deleted once they are collected.
+
+**Case 3, for HTTP.** A batch has no capture times. Let it have k equal headers, commit at c, and let a capture N of k such packets end before c. Either N is the source of the batch, or the batch came
+from another tap or an earlier period, as in `follow_running_capture`. The log and N are identical. This release also sends N if it has itself accepted the batch.
+
+With distinct headers, the stored frames could prove that N is new. That needs a comparison with anonymized, unordered frames of unknown position, and was not built.
+
+### Still open
+
+A file that begins with new packets, and contains a deleted file of case 1 later, counts that file twice. The alias could be tried for each record, but at 1,000 hashes for each
+nanosecond timestamp, and not for a filtered merge.

@@ -407,7 +407,7 @@ Task<Status> FeedLeader::read_legacy_inputs() {
       legacy_reader_->add_record(record->metadata);
       update_ledger_reservation();
     } else if (is_record_lost(record.error())) {
-      legacy_reader_->abandon_search();
+      legacy_reader_->skip_lost_record();
     } else {
       co_return Error{ErrorCode::kUnavailable, record.error().message};
     }

@@ -2,19 +2,25 @@
 
 #include <ranges>
 #include <set>
+#include <utility>
 
 namespace trafmat {
 
 LegacyInputReader::LegacyInputReader(const wire::LegacyRecords& records)
-    : unread_sequence_end_(records.sequence_end()) {
+    : unread_sequence_end_(records.sequence_end()), search_(records.sequence_end()) {
   inputs_.set_omitted_time(records.time());
 }
 
 void LegacyInputReader::add_record(const RecordMetadata& metadata) {
+  if (unread_sequence_end_ == 0) {
+    search_.add_record(metadata);
+    inputs_.set_untimed_record_time(search_.get_time());
+    return;
+  }
   wire::LegacyCheckpoint checkpoint;
   if (!checkpoint.ParseFromString(metadata.checkpoint) ||
       checkpoint.older_inputs_sequence_end() >= unread_sequence_end_) {
-    abandon_search();
+    unread_sequence_end_ = 0;
     return;
   }
   if (inputs_.inputs().empty()) {
@@ -32,7 +38,13 @@ void LegacyInputReader::add_record(const RecordMetadata& metadata) {
       checkpoint.older_inputs_time() != 0 ? checkpoint.older_inputs_time() : metadata.time;
   inputs_.set_omitted_time(unread_sequence_end_ != 0 ? older_time : 0);
   if (inputs_.inputs_size() >= kMaxInputCount || cursor_bytes_ >= kMaxCursorBytes) {
-    abandon_search();
+    unread_sequence_end_ = 0;
+  }
+}
+
+void LegacyInputReader::skip_lost_record() {
+  if (std::exchange(unread_sequence_end_, 0) == 0) {
+    search_.skip_lost_record();
   }
 }
 

@@ -15,8 +15,9 @@ from compatibility import collected_inputs as inputs
 from compatibility.collected_inputs import get_feed_status, write_capture
 from compatibility.test_releases import VERSIONS, extract_fixture
 from harness.collection import run_collect
-from harness.processes import BINARY, SOURCE_DIRECTORY, wait_until
+from harness.processes import BINARY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, start_trafmat, wait_until
 from harness.reference import make_headers
+from harness.streams import interface  # noqa: F401
 
 
 class UpgradedFeed:
@@ -158,6 +159,42 @@ def test_rotation_continues_after_the_last_collected_file(upgrade_feed, tmp_path
 
 
 @use_binaries("0.1.0")
+@pytest.mark.parametrize("has_nanoseconds", [False, True])
+def test_excerpt_of_a_deleted_file_after_the_last_collected_one_is_refused(
+        upgrade_feed, has_nanoseconds):
+    def write_part(path, indexes):
+        return write_capture(path, indexes, first_second=inputs.FIRST_SECOND + 1,
+                             has_nanoseconds=has_nanoseconds)
+
+    def collect_out_of_order(cluster, feed, directory):
+        for number in (2, 0):
+            path = write_part(directory / f"{number}.pcap", range(300 * number, 300 * number + 300))
+            run_collect(cluster, path, feed=feed)
+        (directory / "2.pcap").unlink()
+
+    feed = upgrade_feed(collect_out_of_order)
+    assert feed.count_sent_packets(write_part(feed.directory / "1.pcap", range(300, 600))) == 300
+    feed.check_refusal(write_part(feed.directory / "excerpt", range(630, 690)))
+    feed.check_totals(900)
+
+
+def collect_beside_a_filtered_copy(cluster, feed, directory):
+    """Both files are created with their first packet, as by `tee`."""
+    first_second = int(time.time())
+    write_capture(directory / "filtered", range(30, 90), first_second=first_second)
+    path = write_capture(directory / "0.pcap", range(100), first_second=first_second)
+    wait_until(lambda: time.time() > first_second + 0.1)
+    run_collect(cluster, path, feed=feed)
+
+
+@use_binaries("0.1.0")
+def test_copy_that_was_created_with_its_retained_original_is_refused(upgrade_feed):
+    feed = upgrade_feed(collect_beside_a_filtered_copy)
+    feed.check_refusal(feed.directory / "filtered")
+    feed.check_totals(100)
+
+
+@use_binaries("0.1.0")
 def test_running_capture_continues_after_its_collected_files_were_deleted(upgrade_feed):
     def collect_and_delete(cluster, feed, directory):
         first_second = int(time.time())
@@ -210,6 +247,38 @@ def test_saved_copy_of_a_batch_after_the_newest_capture_is_refused(upgrade_feed)
     feed = upgrade_feed(collect_capture_and_batch)
     feed.check_refusal(feed.directory / "saved.pcap")
     feed.check_totals(1100)
+
+
+@use_binaries("0.2.0", "0.3.0")
+def test_saved_copy_of_an_interface_before_the_newest_capture_is_refused(
+        upgrade_feed, interface):  # noqa: F811
+    name, send_packets = interface
+    times = {}
+
+    def collect_interface_and_capture(cluster, feed, directory):
+        log_path = directory.with_suffix(".log")
+        collector = start_trafmat(
+            "collect", "--cluster", cluster.cluster_file, "--feed", feed, name, log_path=log_path)
+        try:
+            wait_until(lambda: "collecting" in log_path.read_text())
+            times["sent"] = int(time.time())
+            send_packets(100)
+            wait_until(lambda: get_feed_status(cluster, feed).get("valid_packets") == 100)
+        finally:
+            collector.terminate()
+            collector.wait(TIMEOUT_SECONDS)
+        times["stopped"] = int(time.time())
+        for count in range(100, 400, 100):
+            path = write_capture(directory / "0.pcap", range(count), first_second=times["sent"] - 5)
+            run_collect(cluster, path, feed=feed)
+
+    feed = upgrade_feed(collect_interface_and_capture)
+    feed.check_refusal(
+        write_capture(feed.directory / "saved.pcap", range(100), first_second=times["sent"] - 1))
+    assert feed.count_sent_packets(feed.directory / "0.pcap") == 0
+    path = write_capture(feed.directory / "1.pcap", range(100), first_second=times["stopped"] + 1)
+    assert feed.count_sent_packets(path) == 100
+    feed.check_totals(500)
 
 
 @pytest.mark.parametrize(

@@ -1,7 +1,5 @@
 #include "collector/legacy/legacy_entries.h"
 
-#include <xxh_x86dispatch.h>
-
 #include <algorithm>
 #include <filesystem>
 #include <ranges>
@@ -25,15 +23,12 @@ constexpr CaptureTime kMaxBufferTime = 2 * kMicrosecondsPerSecond;
 // The start of a file, and the aliases that earlier releases gave it.
 struct FileAliases {
   CaptureTime first_time = 0;
+  std::uint64_t first_timestamp_bits = 0;
   std::uint64_t capture = 0;            // Of all captures of its format, since release 0.2.0.
   std::vector<std::uint64_t> file;      // Of a file without timestamps.
   std::vector<std::uint64_t> start;     // Of its first timestamp in release 0.1.0.
   std::vector<std::uint64_t> original;  // Of that timestamp with its path and with its inode.
 };
-
-std::uint64_t hash_alias(InputFormat format, std::string_view text) {
-  return XXH3_64bits_withSeed(text.data(), text.size(), static_cast<XXH64_hash_t>(format));
-}
 
 Result<std::uint64_t> compute_directory_alias(const std::string& directory, InputFormat format) {
   TRAFMAT_ASSIGN(const FileStatus status, read_file_status(directory + "/."));
@@ -56,26 +51,6 @@ bool is_original_capture(const FileStatus& status, CaptureTime first_time, Captu
          first_time <= birth_time + kMaxIdleTime && birth_time != 0;
 }
 
-// Release 0.1.0 hashed the timestamp's bits, which depend on the file's format. These are the
-// input's own, and those of pcap and pcapng with microseconds and with any nanoseconds, which a
-// conversion may have truncated. The result is sorted.
-std::vector<std::uint64_t> compute_start_aliases(InputFormat format, CaptureTime time,
-                                                 const InputStatistics& statistics) {
-  constexpr std::uint64_t kNanosecondsPerMicrosecond = 1000;
-  const std::uint64_t pcap_seconds = time / kMicrosecondsPerSecond << 32;
-  const std::uint64_t microseconds = time % kMicrosecondsPerSecond;
-  std::vector<std::uint64_t> aliases{statistics.first_timestamp, pcap_seconds | microseconds, time};
-  for (std::uint64_t nanoseconds = 0; nanoseconds < kNanosecondsPerMicrosecond; ++nanoseconds) {
-    aliases.push_back(pcap_seconds | ((microseconds * kNanosecondsPerMicrosecond) + nanoseconds));
-    aliases.push_back((time * kNanosecondsPerMicrosecond) + nanoseconds);
-  }
-  for (std::uint64_t& bits : aliases) {
-    bits = hash_alias(format, fmt::format("{}@*", bits));
-  }
-  std::ranges::sort(aliases);
-  return aliases;
-}
-
 Result<FileAliases> compute_aliases(const RereadableInput& input, const FileIdentity& file) {
   TRAFMAT_ASSIGN(const std::unique_ptr<RecordSource> source, input.open_source());
   const Result<RecordBatch> batch = source->read_records();
@@ -89,9 +64,11 @@ Result<FileAliases> compute_aliases(const RereadableInput& input, const FileIden
   }
   const InputStatistics statistics = source->get_statistics();
   const CaptureTime time = batch->packets.empty() ? 0 : batch->packets.front().timestamp;
-  FileAliases aliases{.first_time = time,
-                      .capture = hash_alias(input.format, "capture"),
-                      .start = compute_start_aliases(input.format, time, statistics)};
+  FileAliases aliases{
+      .first_time = time,
+      .first_timestamp_bits = statistics.first_timestamp,
+      .capture = hash_alias(input.format, "capture"),
+      .start = compute_start_aliases(input.format, time, statistics.first_timestamp)};
   std::error_code ignored;
   const std::string path = std::filesystem::weakly_canonical(file.path, ignored);
   const std::string prefix = time == 0 ? "" : fmt::format("{}@", statistics.first_timestamp);
@@ -232,18 +209,19 @@ Result<LegacyEntries::FileComparison> LegacyEntries::compare_file(const Rereadab
     }
     if (match.cursor->is_newest() && aliases.first_time != 0 &&
         (match.cursor->has_first_time() || has_any_alias(*match.cursor, aliases.original))) {
-      record_continuation(file, aliases.first_time);
+      record_continuation(file, {aliases.first_time, aliases.first_timestamp_bits});
     }
   }
   return comparison;
 }
 
-void LegacyEntries::record_continuation(const FileIdentity& file, CaptureTime first_time) {
+void LegacyEntries::record_continuation(const FileIdentity& file, const EncodedTime& first_time) {
   const Result<std::uint64_t> directory = compute_parent_alias(file);
   for (auto& [id, cursor] : cursors_) {
     if (directory && cursor.continued_time() == 0 && is_untimed(id)) {
       cursor.set_continued_directory(*directory);
-      cursor.set_continued_time(first_time);
+      cursor.set_continued_time(first_time.time);
+      cursor.set_continued_timestamp_bits(first_time.bits);
       LedgerEntry entry = *ledger_.find_entry(id);
       entry.legacy_cursor = cursor.SerializeAsString();
       ledger_.put_entry(std::move(entry));
@@ -288,20 +266,34 @@ std::optional<UntimedEntry> LegacyEntries::find_untimed_entry(const Input& input
     return std::nullopt;
   }
   const CaptureTime first_time = read_first_timestamp(input).value_or(0);
-  if (is_original_capture(file.status, first_time, entry->max_time)) {
-    return std::nullopt;
-  }
   if (first_time <= entry->max_time) {
     verify_directory(input, file, stop);
     entry = find_untimed_entry();
   }
-  if (const Result<std::uint64_t> directory = compute_parent_alias(file); entry && directory) {
-    const wire::LegacyCursor& cursor = cursors_.at(entry->id);
-    if (cursor.continued_time() != 0 && cursor.continued_directory() == *directory) {
-      entry->max_time = std::min(entry->max_time, cursor.continued_time() - 1);
-    }
+  if (!entry || is_original_capture(file.status, first_time, entry->max_time)) {
+    return std::nullopt;
+  }
+  const wire::LegacyCursor& cursor = cursors_.at(entry->id);
+  const Result<std::uint64_t> directory = compute_parent_alias(file);
+  if (directory && cursor.continued_time() != 0 && cursor.continued_directory() == *directory &&
+      (first_time > entry->max_time ||
+       !may_follow_untimed_start(input.format, first_time, cursor))) {
+    entry->max_time = std::min(entry->max_time, cursor.continued_time() - 1);
   }
   return entry;
+}
+
+bool LegacyEntries::may_follow_untimed_start(InputFormat format, CaptureTime first_time,
+                                             const wire::LegacyCursor& untimed_cursor) const {
+  std::vector<std::uint64_t> aliases;
+  for (const auto& [id, cursor] : cursors_) {
+    if (is_untimed(id)) {
+      aliases.insert(aliases.end(), cursor.aliases().begin(), cursor.aliases().end());
+    }
+  }
+  return may_start_within(
+      format, {untimed_cursor.continued_time(), untimed_cursor.continued_timestamp_bits()},
+      {ledger_.get_max_capture_time(first_time), first_time}, aliases);
 }
 
 Result<std::optional<VerifiedPrefix>> LegacyEntries::verify_file(RereadableInput input,
@@ -352,7 +344,8 @@ Status LegacyEntries::check_stream(InputFormat format, CaptureTime first_time,
   if (policy == OverlapPolicy::kAppend || policy == OverlapPolicy::kReplay) {
     return {};
   }
-  const std::vector<std::uint64_t> aliases = compute_start_aliases(format, first_time, statistics);
+  const std::vector<std::uint64_t> aliases =
+      compute_start_aliases(format, first_time, statistics.first_timestamp);
   for (const auto& [id, cursor] : cursors_) {
     const LedgerEntry* entry = ledger_.find_entry(id);
     if (entry != nullptr && !entry->legacy_cursor.empty() && has_any_alias(cursor, aliases)) {

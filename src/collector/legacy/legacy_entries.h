@@ -10,6 +10,7 @@
 #include "collector/admission/input_description.h"
 #include "collector/ledger/input_ledger.h"
 #include "collector/legacy/cursor_verifier.h"
+#include "collector/legacy/start_alias.h"
 
 namespace trafmat {
 
@@ -56,7 +57,11 @@ class LegacyEntries {
                                       bool compares_only_untimed);
   void verify_directory(const Input& input, const FileIdentity& file, const StopFlag& stop);
   // Records in the untimed entries that `file` is the last one that the feed collected.
-  void record_continuation(const FileIdentity& file, CaptureTime first_time);
+  void record_continuation(const FileIdentity& file, const EncodedTime& first_time);
+  // Whether the file of an untimed entry may begin between the feed's known times and `first_time`,
+  // so that a file which begins then can be an excerpt. `untimed_cursor` has the continuation.
+  [[nodiscard]] bool may_follow_untimed_start(InputFormat format, CaptureTime first_time,
+                                              const wire::LegacyCursor& untimed_cursor) const;
   [[nodiscard]] bool is_untimed(EntryId id) const;
 
   InputLedger& ledger_;

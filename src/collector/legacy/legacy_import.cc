@@ -88,7 +88,8 @@ PacketLoss import_legacy_inputs(const wire::OpenSessionResponse& session, InputL
   const std::uint64_t described_count = count_described_headers(cursors) + inputs.inputs_size();
   if (inputs.omitted_time() != 0 || inputs.ends_without_cursor() ||
       described_count < session.legacy_records().sequence_end()) {
-    ledger.extend_horizon({0, horizon_end});
+    // A capture can have begun before another collector's last commit.
+    ledger.extend_horizon({0, std::max<CaptureTime>(horizon_end, inputs.untimed_record_time())});
   }
   if (inputs.omitted_time() != 0) {
     ledger.extend_hdr_horizon(inputs.omitted_time() * 1000);
