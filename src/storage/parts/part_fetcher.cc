@@ -11,16 +11,15 @@
 #include "storage/files/part_store.h"
 #include "storage/parts/part_layout.h"
 #include "storage/parts/part_wire.h"
+#include "storage/parts/repair_planner.h"
 
 namespace trafmat {
 namespace {
 
 // Long, because a repeated read only adds load to a slow disk.
 constexpr Duration kReadTimeout = std::chrono::seconds(20);
-// How long the nodes have to name the holders of relocated parts, while reconstruction is the
-// alternative and afterward.
-constexpr Duration kFirstLocationTimeout = std::chrono::milliseconds(150);
-constexpr Duration kLastLocationTimeout = std::chrono::seconds(5);
+// A read checks its nodes this many times while its duration doubles.
+constexpr int kChecksPerDoubling = 4;
 // The groups that are being read for reconstruction get this fraction of the budget.
 constexpr std::size_t kMemoryShareDivisor = 8;
 
@@ -32,7 +31,8 @@ struct PartFetcher::Member {
 
   std::uint32_t index = 0;
   State state = State::kIdle;
-  NodeId node = kNoNode;  // The node that is being asked, if any.
+  NodeId node = kNoNode;   // The node that is being asked, if any.
+  TimePoint request_time;  // When that began.
   SharedBytes bytes;
 };
 
@@ -40,14 +40,17 @@ struct PartFetcher::Read {
   std::shared_ptr<const Manifest> manifest;
   std::vector<Member> members;  // In the order of PartGrouping::list_members.
   Member* target = nullptr;
+  TimePoint start_time = Clock::now();
   std::optional<Error> expiry;
   std::optional<TimePoint> retry_time;  // When the first attempt failed.
-  std::uint64_t placement_version = 0;  // At retry_time.
+  // The oldest in which every node was asked for a missing member.
+  std::uint64_t placement_version = UINT64_MAX;
   std::string failures;
   bool has_temporary_failure = false;  // A node may have an intact part that was not read.
   Notifier changed;
   bool has_requested_reconstruction = false;
   bool can_reconstruct = false;
+  bool has_token = false;  // Of the retry budget.
   Future<bool> end;
 
   [[nodiscard]] std::size_t count_members(Member::State state) const {
@@ -56,10 +59,14 @@ struct PartFetcher::Read {
   [[nodiscard]] std::size_t get_required_count() const { return members.size() - kParityPartCount; }
 };
 
-PartFetcher::PartFetcher(ServiceContext& context, ClusterView& cluster)
+PartFetcher::PartFetcher(ServiceContext& context, ClusterView& cluster, const Executor& executor,
+                         Duration repair_delay)
     : context_(context),
       cluster_(cluster),
-      reconstruction_bytes_(context.memory.get_limit_bytes() / kMemoryShareDivisor) {}
+      repair_delay_(repair_delay),
+      budget_(cluster.get_peer_health().get_budget(PeerService::kPartRead)),
+      reconstruction_bytes_(context.memory.get_limit_bytes() / kMemoryShareDivisor),
+      locator_(cluster, executor) {}
 
 Task<Result<SharedBytes>> PartFetcher::fetch_part(std::shared_ptr<const Manifest> manifest,
                                                   std::uint32_t index) {
@@ -71,6 +78,12 @@ Task<Result<SharedBytes>> PartFetcher::fetch_part(std::shared_ptr<const Manifest
   }
   read->target = &*std::ranges::find(read->members, index, &Member::index);
   Result<SharedBytes> bytes = co_await complete_read(read);
+  // A reconstruction costs as much as the reads that earn its token.
+  if (bytes && !read->has_requested_reconstruction) {
+    budget_.record_success(1.0 / static_cast<double>(read->get_required_count()));
+  } else if (read->has_token && read->target->state != Member::State::kPresent) {
+    budget_.refund();
+  }
   // A request to a stalled node can keep `read` alive until kReadTimeout.
   for (Member& member : read->members) {
     member.bytes = {};
@@ -91,7 +104,6 @@ Task<Result<SharedBytes>> PartFetcher::complete_read(std::shared_ptr<Read> read)
     if (read->target->state == Member::State::kMissing &&
         read->count_members(Member::State::kMissing) > kParityPartCount && !read->retry_time) {
       read->retry_time = Clock::now();
-      read->placement_version = cluster_.get_placement()->version;
       read->failures.clear();
       read->has_temporary_failure = false;
       for (Member& member : read->members) {
@@ -114,7 +126,9 @@ Task<Result<SharedBytes>> PartFetcher::complete_read(std::shared_ptr<Read> read)
     }
     const std::uint64_t version = read->changed.get_version();
     start_members(executor, read);
-    co_await read->changed.wait_for_change(version, Clock::now() + kMaxPartDelay / 4);
+    const Duration interval = std::clamp((Clock::now() - read->start_time) / kChecksPerDoubling,
+                                         kPeerCheckInterval, kMaxPartDelay / 4);
+    co_await read->changed.wait_for_change(version, Clock::now() + interval);
   }
   co_return read->target->bytes;
 }
@@ -122,11 +136,13 @@ Task<Result<SharedBytes>> PartFetcher::complete_read(std::shared_ptr<Read> read)
 void PartFetcher::start_members(const Executor& executor, const std::shared_ptr<Read>& read) {
   const auto start_member = [&](Member& member) {
     member.state = Member::State::kPending;
+    member.request_time = Clock::now();
     spawn_task(executor, fetch_member(read, member));
   };
-  const auto is_expected = [this](const Member& member) {
+  const auto is_expected = [&](const Member& member) {
     return member.state == Member::State::kPresent ||
-           (member.state == Member::State::kPending && !is_stalled(member.node));
+           (member.state == Member::State::kPending &&
+            (Clock::now() < member.request_time + kPeerCheckInterval || !is_late(member.node)));
   };
   const PlacementPtr placement = cluster_.get_placement();
   if (read->target->state == Member::State::kIdle &&
@@ -136,7 +152,13 @@ void PartFetcher::start_members(const Executor& executor, const std::shared_ptr<
   if (is_expected(*read->target)) {
     return;
   }
-  if (!std::exchange(read->has_requested_reconstruction, true)) {
+  if (!read->has_requested_reconstruction) {
+    // A node that is only late may still answer, and under overload all nodes are late.
+    read->has_token = read->target->state == Member::State::kPending && budget_.try_spend();
+    if (read->target->state == Member::State::kPending && !read->has_token) {
+      return;
+    }
+    read->has_requested_reconstruction = true;
     // No part of a group is larger than its parity parts.
     const std::size_t byte_count =
         read->members.size() * read->manifest->parts[read->members.back().index].byte_count;
@@ -152,8 +174,10 @@ void PartFetcher::start_members(const Executor& executor, const std::shared_ptr<
   for (Member& member : read->members) {
     const NodeId node = read->manifest->parts[member.index].node;
     if (member.state == Member::State::kIdle) {
-      candidates.emplace_back(!placement->is_node_responsive(node) || is_stalled(node),
-                              progress_[node].pending_count, &member);
+      const std::size_t pending_count = progress_[node].pending_count;
+      candidates.emplace_back(
+          !placement->is_node_responsive(node) || (pending_count > 0 && is_late(node)),
+          pending_count, &member);
     }
   }
   std::ranges::sort(candidates);
@@ -173,25 +197,54 @@ Task<bool> PartFetcher::allow_reconstruction(std::shared_ptr<Read> read, std::si
   co_return co_await read->end.wait();
 }
 
-bool PartFetcher::is_stalled(NodeId node) const {
+bool PartFetcher::is_late(NodeId node) {
   const auto progress = progress_.find(node);
   return progress != progress_.end() && progress->second.pending_count > 0 &&
-         Clock::now() - progress->second.time >= kMaxPartDelay;
+         (Clock::now() - progress->second.time >= kMaxPartDelay ||
+          cluster_.check_peer(node, PeerService::kPartRead) != PeerState::kHealthy);
+}
+
+bool PartFetcher::has_just_failed(NodeId home) const {
+  const PlacementPtr placement = cluster_.get_placement();
+  const NodeInfo* const info = placement->find_node(home);
+  return info != nullptr && !info->is_up && !info->is_draining &&
+         cluster_.get_peer_health().get_statistics(home).last_response_time >
+             Clock::now() - repair_delay_;
+}
+
+std::vector<NodeId> PartFetcher::find_successors(const Manifest& manifest, std::uint32_t index) {
+  if (PlacementPtr placement = cluster_.get_placement(); placement != domain_placement_) {
+    domains_ = FailureDomains(*placement);
+    domain_placement_ = std::move(placement);
+  }
+  return list_successors(manifest, index, *domain_placement_, domains_);
 }
 
 Task<> PartFetcher::fetch_member(std::shared_ptr<Read> read, Member& member) {
   const NodeId home = read->manifest->parts[member.index].node;
   bool is_present = co_await read_from_node(*read, member, home);
-  if (!is_present && !read->expiry) {
-    const PartId id = read->manifest->get_part_id(member.index);
-    // Old answers suffice while reconstruction is the alternative.
-    const std::optional<TimePoint> retry_time = read->retry_time;
-    const PartLocator::Holders holders =
-        co_await locator_.find_holders(id, retry_time.value_or(TimePoint::min()),
-                                       retry_time ? kLastLocationTimeout : kFirstLocationTimeout);
-    read->has_temporary_failure |= !retry_time || !holders.has_all_answers;
-    for (const NodeId node : holders.nodes) {
-      is_present = is_present || co_await read_from_node(*read, member, node);
+  if (!is_present && !read->expiry && !read->end.is_ready()) {
+    std::vector<NodeId> nodes;
+    if (read->retry_time) {
+      const wire::FindPartHoldersResponse holders = co_await locator_.find_holders(
+          read->manifest->get_part_id(member.index), *read->retry_time);
+      nodes.assign(holders.nodes().begin(), holders.nodes().end());
+      read->has_temporary_failure |= holders.complete_placement_version() == 0;
+      read->placement_version =
+          std::min(read->placement_version, holders.complete_placement_version());
+    } else if (!has_just_failed(home)) {
+      nodes = find_successors(*read->manifest, member.index);
+    }
+    const bool is_first_attempt = !read->retry_time;
+    for (const NodeId node : nodes) {
+      is_present =
+          is_present || (!read->end.is_ready() && co_await read_from_node(*read, member, node));
+    }
+    // The retry began meanwhile, and must include this member.
+    if (!is_present && is_first_attempt && read->retry_time) {
+      member.state = Member::State::kIdle;
+      read->changed.notify_all();
+      co_return;
     }
   }
   member.state = is_present ? Member::State::kPresent : Member::State::kMissing;
@@ -207,6 +260,7 @@ Task<bool> PartFetcher::read_from_node(Read& read, Member& member, NodeId node) 
     progress.time = Clock::now();
   }
   member.node = node;
+  member.request_time = Clock::now();
   auto response = co_await cluster_.call(node, kReadPartMethod, request, {.timeout = kReadTimeout});
   member.node = kNoNode;
   --progress.pending_count;

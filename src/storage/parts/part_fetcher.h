@@ -3,19 +3,23 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "common/weighted_semaphore.h"
 #include "control/cluster_view.h"
+#include "control/placement/failure_domains.h"
 #include "storage/parts/manifest.h"
 #include "storage/parts/part_locator.h"
 
 namespace trafmat {
 
-// Reads a part from the node that holds it. If none does, or that node has stopped answering, it
-// computes the part from the others of its group. Confined to one executor.
+// Reads a part from the manifest's node, or from one of its successors. If none has it, or the node
+// is late and the retry budget allows, it computes the part from the others of its group. Confined
+// to `executor`.
 class PartFetcher {
  public:
-  PartFetcher(ServiceContext& context, ClusterView& cluster);
+  PartFetcher(ServiceContext& context, ClusterView& cluster, const Executor& executor,
+              Duration repair_delay);
 
   // Verifies the manifest's checksum. Fails with kExpired, with kDataLoss if every node has
   // answered and too few parts are intact, or with kUnavailable.
@@ -36,16 +40,23 @@ class PartFetcher {
   void start_members(const Executor& executor, const std::shared_ptr<Read>& read);
   // Lets `read` fetch the rest of its group, and charges `byte_count` until it ends.
   Task<bool> allow_reconstruction(std::shared_ptr<Read> read, std::size_t byte_count);
-  // Whether `node` has answered none of its pending reads for kMaxPartDelay.
-  [[nodiscard]] bool is_stalled(NodeId node) const;
+  // Whether `node` has answered none of its pending reads for kMaxPartDelay, or is suspected.
+  [[nodiscard]] bool is_late(NodeId node);
   Task<> fetch_member(std::shared_ptr<Read> read, Member& member);
+  // Whether the failure of `home` is too recent for repair to have relocated its parts.
+  [[nodiscard]] bool has_just_failed(NodeId home) const;
+  [[nodiscard]] std::vector<NodeId> find_successors(const Manifest& manifest, std::uint32_t index);
   Task<bool> read_from_node(Read& read, Member& member, NodeId node);
   Task<Result<SharedBytes>> reconstruct_target(const Read& read);
 
   ServiceContext& context_;
   ClusterView& cluster_;
+  const Duration repair_delay_;
+  RetryBudget& budget_;
   WeightedSemaphore reconstruction_bytes_;
-  PartLocator locator_{cluster_};
+  PartLocator locator_;
+  PlacementPtr domain_placement_;
+  FailureDomains domains_;  // Of domain_placement_.
   std::map<NodeId, NodeProgress> progress_;
 };
 

@@ -36,7 +36,7 @@ class PartService::State {
         audit(config, cluster, logs, parts),
         scrub_interval(config.scrub_interval),
         scrub_limiter(config.scrub_bytes_per_second),
-        fetcher(context, cluster) {}
+        fetcher(context, cluster, executor, config.repair_delay) {}
 
   Task<Result<SharedBytes>> read_local_part(PartId id) {
     if (SharedBytes bytes = cache.find_part(id); !bytes.empty()) {

@@ -12,6 +12,8 @@ inline constexpr RpcMethod<wire::ReadPartRequest, wire::ReadPartResponse> kReadP
     "part.read", TrafficClass::kBulk};
 inline constexpr RpcMethod<wire::LocatePartsRequest, wire::LocatePartsResponse> kLocatePartsMethod{
     "part.locate"};
+inline constexpr RpcMethod<wire::FindPartHoldersRequest, wire::FindPartHoldersResponse>
+    kFindPartHoldersMethod{"part.find_holders"};
 inline constexpr RpcMethod<wire::AuditPartsRequest, wire::AuditPartsResponse> kAuditPartsMethod{
     "part.audit"};
 inline constexpr RpcMethod<wire::RequestAuditRequest, wire::PartAcknowledgement>

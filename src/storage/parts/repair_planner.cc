@@ -25,6 +25,18 @@ struct Copy {
 
 using PartCopies = absl::InlinedVector<Copy, 2>;
 
+// Repair prefers the domains below their limit, then the nodes with the fewest parts of the group,
+// then the manifest's node, then a pseudorandom order of the part. Lower is better.
+using TargetRank = std::tuple<bool, int, bool, double, NodeId>;
+
+TargetRank rank_target(const Manifest& manifest, std::uint32_t index, const GroupCopies& copies,
+                       const NodeInfo& node) {
+  const std::array<std::uint64_t, 3> key = {manifest.attempt, index, node.id};
+  return {std::cmp_greater_equal(std::popcount(copies.get_domain_parts(node.id)), kParityPartCount),
+          std::popcount(copies.get_parts(node.id)), node.id != manifest.parts[index].node,
+          node.compute_rendezvous_cost(XXH3_64bits(key.data(), sizeof(key))), node.id};
+}
+
 // Plans one group. `copies` has an element for each part of the manifest.
 class GroupPlanner {
  public:
@@ -196,8 +208,6 @@ class GroupPlanner {
     }
   }
 
-  // Prefers the domains below their limit, then the nodes with the fewest parts of the group, then
-  // the manifest's node.
   [[nodiscard]] std::optional<NodeId> select_target(const GroupCopies& planned,
                                                     std::size_t position,
                                                     const std::vector<NodeId>& lost_nodes) const {
@@ -207,14 +217,11 @@ class GroupPlanner {
                  ? domains_.shares_domain(lost_nodes, node)
                  : std::ranges::count(lost_nodes, node) > 0;
     };
-    std::optional<std::tuple<bool, int, bool, double, NodeId>> best;
+    std::optional<TargetRank> best;
     for (const auto& [node, holder] : holders_) {
       if (holder.target != nullptr && !is_lost(node)) {
-        const std::array<std::uint64_t, 3> key = {manifest_->attempt, members_[position], node};
-        const std::tuple rank{
-            std::cmp_greater_equal(std::popcount(planned.get_domain_parts(node)), kParityPartCount),
-            std::popcount(planned.get_parts(node)), node != get_entry(position).node,
-            holder.target->compute_rendezvous_cost(XXH3_64bits(key.data(), sizeof(key))), node};
+        const TargetRank rank =
+            rank_target(*manifest_, members_[position], planned, *holder.target);
         best = std::min(best.value_or(rank), rank);
       }
     }
@@ -231,6 +238,31 @@ class GroupPlanner {
 };
 
 }  // namespace
+
+std::vector<NodeId> list_successors(const Manifest& manifest, std::uint32_t index,
+                                    const Placement& placement, const FailureDomains& domains) {
+  const std::vector<std::uint32_t> members =
+      manifest.grouping.list_members(manifest.grouping.get_group(index));
+  GroupCopies copies(members.size() - kParityPartCount, domains);
+  for (std::size_t position = 0; position < members.size(); ++position) {
+    const NodeInfo* const home = placement.find_node(manifest.parts[members[position]].node);
+    if (members[position] != index && home != nullptr && home->is_eligible()) {
+      copies.add_copy(home->id, position);
+    }
+  }
+  std::vector<TargetRank> ranks;
+  for (const NodeInfo& node : placement.nodes) {
+    if (node.is_up && node.id != manifest.parts[index].node) {
+      ranks.push_back(rank_target(manifest, index, copies, node));
+    }
+  }
+  std::vector<NodeId> nodes(std::min(ranks.size(), kSuccessorCount));
+  std::ranges::partial_sort(ranks, ranks.begin() + std::ssize(nodes));
+  for (std::size_t rank = 0; rank < nodes.size(); ++rank) {
+    nodes[rank] = std::get<NodeId>(ranks[rank]);
+  }
+  return nodes;
+}
 
 RepairPlan plan_repairs(std::span<const ManifestPtr> manifests, const Holders& holders,
                         const FailureDomains& domains, int required_tolerance,

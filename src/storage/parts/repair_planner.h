@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -66,6 +67,15 @@ struct RepairPlan {
   std::map<NodeId, std::vector<PartId>> removals;
   std::set<NodeId> settled_nodes;  // They hold the parts of the settled groups.
 };
+
+inline constexpr std::size_t kSuccessorCount = 3;
+
+// Returns the kSuccessorCount up nodes, other than the manifest's, that plan_repairs prefers for
+// the part at `index`, in that order. A relocated part is on one of them unless several nodes or
+// capacities have changed since its repair. Takes O(nodes) time.
+[[nodiscard]] std::vector<NodeId> list_successors(const Manifest& manifest, std::uint32_t index,
+                                                  const Placement& placement,
+                                                  const FailureDomains& domains);
 
 // `manifests` are all committed manifests that intersect some committed range, in order. `holders`
 // list the parts that intersect that range; a node that is not among them is lost.

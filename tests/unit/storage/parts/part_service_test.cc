@@ -11,6 +11,7 @@
 #include "common/file.h"
 #include "storage/files/segment_format.h"
 #include "storage/log/recovery/recovery.h"
+#include "storage/parts/repair_planner.h"
 #include "support/log_cluster.h"
 #include "support/test_utilities.h"
 
@@ -102,6 +103,18 @@ class PartServiceTest : public testing::Test {
     }
   }
 
+  // Counts the calls that the running nodes have served.
+  double count_calls(const std::string& method) {
+    double count = 0;
+    for (NodeId node = 0; node < options_.node_count; ++node) {
+      if (cluster_->is_running(node)) {
+        Metrics& metrics = cluster_->get_node(node).context.metrics;
+        count += metrics.get_counter("rpc_requests_total", "", {{"method", method}}).Value();
+      }
+    }
+    return count;
+  }
+
   LogStatus get_status() {
     const NodeId leader = cluster_->wait_for_leader(0);
     return cluster_->get_node(leader)
@@ -134,12 +147,63 @@ class PartServiceTest : public testing::Test {
 TEST_F(PartServiceTest, PartsOfTwoStoppedNodesAreComputedAndThoseOfThreeAreUnavailable) {
   options_.log.repair_delay = 1h;
   start_cluster();
-  commit_frames(4);
+  commit_frames(5);
+  // A successor also serves the parts in its cache, so no node reads this frame at first.
+  const Frame unread_frame = frames_.back();
+  frames_.pop_back();
   stop_node(0);
   stop_node(3);
   expect_all_parts(5);
+  EXPECT_EQ(count_calls("part.locate"), 0);
   stop_node(1);
-  EXPECT_EQ(read_part(4, frames_[0], 0).error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(read_part(4, unread_frame, 0).error().code, ErrorCode::kUnavailable);
+}
+
+TEST_F(PartServiceTest, RelocatedPartIsReadFromItsFirstSuccessorWithOneCall) {
+  options_.node_count = 12;
+  start_cluster();
+  commit_frames(20);
+  stop_node(1);
+  ASSERT_TRUE(wait_until_repaired());
+  const double read_count = count_calls("part.read");
+  for (const Frame& frame : frames_) {
+    // The holder of another part of the group has not repaired this one, and so has not cached it.
+    EXPECT_OK(read_part(4, frame, 1));
+  }
+  EXPECT_EQ(count_calls("part.read") - read_count, 20);
+  EXPECT_EQ(count_calls("part.locate"), 0);
+}
+
+TEST_F(PartServiceTest, OnlyTheLeaderAsksAllNodesForPartsThatAreNotOnTheirSuccessors) {
+  options_.node_count = 12;
+  options_.log.repair_delay = 1h;
+  start_cluster();
+  const Frame frame = write_parts();
+  for (const NodeId node : {1, 2, 3}) {
+    stop_node(node);
+  }
+  cluster_->wait_until_converged();
+  const PlacementPtr placement = cluster_->get_node(0).view.get_placement();
+  for (const std::uint32_t index : {1, 2, 3}) {
+    const std::vector<NodeId> successors = list_successors(*frame.manifest, index, *placement, {});
+    NodeId holder = kPartCount;
+    while (std::ranges::count(successors, holder) > 0) {
+      ++holder;
+    }
+    const PartInfo info{.id = frame.manifest->get_part_id(index),
+                        .valid_end = frame.manifest->valid.end,
+                        .byte_count = frame.manifest->parts[index].byte_count,
+                        .is_relocated = true};
+    ASSERT_OK(cluster_->get_node(holder).run_blocking(
+        get_store(holder).write_part(info, frame.parts[index]).wait()));
+  }
+  const Result<SharedBytes> bytes = read_part(4, frame, 1);
+  ASSERT_OK(bytes);
+  EXPECT_TRUE(std::ranges::equal(bytes->span(), frame.parts[1].span()));
+  // One round serves the requests for all three parts.
+  EXPECT_TRUE(wait_until([&] { return count_calls("part.locate") >= 9; }));
+  EXPECT_EQ(count_calls("part.locate"), 9);
+  EXPECT_GE(count_calls("part.find_holders"), 1);
 }
 
 TEST_F(PartServiceTest, GroupIsLostOnceEveryNodeHasAnsweredWithoutEnoughParts) {
