@@ -13,6 +13,8 @@ inline constexpr RpcMethod<wire::ClusterJoinRequest, wire::ClusterJoinResponse> 
     "cluster.join", TrafficClass::kMembership};
 inline constexpr RpcMethod<wire::PlacementPushRequest, wire::PlacementPushResponse>
     kPlacementPushMethod{"cluster.push_placement", TrafficClass::kMembership};
+inline constexpr RpcMethod<wire::PlacementFetchRequest, wire::PlacementDelta> kPlacementFetchMethod{
+    "cluster.fetch_placement", TrafficClass::kMembership};
 inline constexpr RpcMethod<wire::ProcessIdentityRequest, wire::ProcessIdentityResponse>
     kProcessIdentityMethod{"cluster.identify_process", TrafficClass::kMembership};
 inline constexpr RpcMethod<wire::SaveMembership, wire::SaveMembership> kSaveMembershipMethod{

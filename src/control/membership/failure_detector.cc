@@ -15,6 +15,7 @@ constexpr std::size_t kSuccessorCount = 2;
 // not, a large sample decides by simple majority.
 constexpr std::size_t kSmallSampleSize = 12;
 constexpr std::size_t kLargeSampleSize = 64;
+constexpr int kLargeRoundTimeouts = 2;  // The next round starts this long after a large one.
 
 // The first failure may be of a stale connection; the second is of a new one.
 constexpr int kConnectionFailureLimit = 2;
@@ -27,9 +28,16 @@ constexpr int kDisconnectedTimeouts = 8;
 constexpr int kMaxSelfRemovalCount = 2;
 constexpr std::size_t kMaxBlamedPeerCount = 2;
 
-constexpr int kMaxExtensionTimeouts = 3;
-constexpr int kExtensionPerDelay = 4;
-constexpr int kExtensionDecayTicks = 32;
+// While a peer answers other calls, its silence passes this many times slower. It does pass,
+// because a path that drops large packets still carries small calls.
+constexpr int kRespondingSlowdown = 4;
+
+// The budget for probes and extra heartbeats. Its last messages are reserved for the successors
+// and for the first round of each other peer.
+constexpr double kMessagesPerInterval = 4;
+constexpr double kMinMessageBudget = -static_cast<double>(kLargeSampleSize);
+constexpr double kMaxMessageBudget = 1024;
+constexpr double kReservedMessageCount = 512;
 
 // When etcd recovers for everyone, a peer notices within this many of this node's polls.
 constexpr int kPollsWithoutEtcdLimit = 5;
@@ -62,6 +70,8 @@ FailureDetector::FailureDetector(ClusterConfig config, Incarnation incarnation,
       incarnation_(incarnation),
       placement_(std::move(placement)),
       random_(seed),
+      timeouts_(config_),
+      message_budget_(kMaxMessageBudget),
       startup_deadline_(config_.startup_timeout) {
   const std::vector<NodeId> up_nodes = placement_->get_up_nodes();
   starting_nodes_.insert(up_nodes.begin(), up_nodes.end());
@@ -86,6 +96,12 @@ void FailureDetector::set_placement(PlacementPtr placement) {
       }
     }
   }
+  timeouts_.record_placement(*placement_, *placement);
+  for (const NodeId node : get_successors()) {
+    if (has_ended(node)) {
+      timeouts_.remove_successor(node);
+    }
+  }
   placement_ = std::move(placement);
   select_successors();
 }
@@ -97,25 +113,33 @@ std::vector<NodeId> FailureDetector::get_successors() const {
 }
 
 void FailureDetector::select_successors() {
+  const std::vector<NodeId> successors = get_successors();
   for (auto& [node, peer] : peers_) {
-    peer.is_successor = false;
+    if (std::ranges::count(successors, node) == 0) {
+      peer.is_successor = false;
+      timeouts_.remove_successor(node);
+    }
   }
-  for (const NodeId node : get_successors()) {
+  for (const NodeId node : successors) {
     peers_[node].is_successor = true;
     send_heartbeat(node, peers_[node]);
   }
 }
 
-void FailureDetector::advance_time(Duration elapsed) {
+void FailureDetector::advance_time(Duration elapsed, const ResponseLookup& find_response_age) {
   const Duration delay = std::max(elapsed - config_.heartbeat_interval, Duration::zero());
   now_ += elapsed - delay;
-  timeout_extension_ -= timeout_extension_ / kExtensionDecayTicks;
-  timeout_extension_ = std::clamp(kExtensionPerDelay * delay, timeout_extension_,
-                                  kMaxExtensionTimeouts * config_.failure_timeout);
+  timeouts_.advance_time(now_, delay);
+  message_budget_ =
+      std::clamp(message_budget_ + kMessagesPerInterval, kMinMessageBudget, kMaxMessageBudget);
   if (now_ >= startup_deadline_) {
     starting_nodes_.clear();
   }
   for (auto& [node, peer] : peers_) {
+    if (const auto age =
+            peer.silence && find_response_age ? find_response_age(node) : std::nullopt) {
+      peer.silence->response_time = now_ - *age;
+    }
     start_probe_round_if_due(node, peer);
     send_heartbeat(node, peer);
   }
@@ -127,10 +151,17 @@ void FailureDetector::send_heartbeat(NodeId node, Peer& peer) {
   }
   if (!std::exchange(peer.is_heartbeat_pending, true)) {
     actions_.heartbeats.push_back(node);
+    message_budget_ -= peer.is_successor ? 0 : 1;
   }
 }
 
 void FailureDetector::report_unresponsive(NodeId node) {
+  if (message_budget_ > kReservedMessageCount) {
+    monitor_node(node);
+  }
+}
+
+void FailureDetector::monitor_node(NodeId node) {
   if (node == config_.node_id || !placement_->is_node_up(node)) {
     return;
   }
@@ -139,7 +170,8 @@ void FailureDetector::report_unresponsive(NodeId node) {
   }
 }
 
-void FailureDetector::record_heartbeat_outcome(NodeId node, HeartbeatOutcome outcome) {
+void FailureDetector::record_heartbeat_outcome(NodeId node, HeartbeatOutcome outcome,
+                                               Duration round_trip_time) {
   const auto entry = peers_.find(node);
   if (entry == peers_.end() || !std::exchange(entry->second.is_heartbeat_pending, false)) {
     return;
@@ -152,14 +184,19 @@ void FailureDetector::record_heartbeat_outcome(NodeId node, HeartbeatOutcome out
     if (++peer.silence->connection_failure_count < kConnectionFailureLimit) {
       send_heartbeat(node, peer);
     }
-    start_probe_round_if_due(node, peer);
+    // The process has probably exited, so this one round waits for no budget.
+    start_probe_round_if_due(
+        node, peer,
+        peer.is_successor && peer.silence->connection_failure_count == kConnectionFailureLimit);
     return;
   }
   last_answer_time_ = now_;
   starting_nodes_.erase(node);
   peer.silence.reset();
   peer.record_etcd_state(outcome == HeartbeatOutcome::kAnswered);
-  if (!peer.is_successor) {
+  if (peer.is_successor) {
+    timeouts_.record_answer(node, round_trip_time);
+  } else {
     peers_.erase(entry);
   }
 }
@@ -170,8 +207,11 @@ void FailureDetector::record_incoming_heartbeat(NodeId sender) {
     return;
   }
   last_incoming_time_ = now_;
+  if (first_incoming_time_ <= last_answer_time_) {
+    first_incoming_time_ = now_;
+  }
   if (now_ - last_answer_time_ >= config_.failure_timeout) {
-    report_unresponsive(sender);  // Tests whether this node can send at all.
+    monitor_node(sender);  // Tests whether this node can send at all.
   }
 }
 
@@ -199,14 +239,23 @@ FailureDetector::Witnesses FailureDetector::select_witnesses(NodeId node, const 
   return {sample, kSmallSampleSize};
 }
 
-void FailureDetector::start_probe_round_if_due(NodeId node, Peer& peer) {
+void FailureDetector::start_probe_round_if_due(NodeId node, Peer& peer, bool is_urgent) {
   // A witness waits for half a failure timeout, so the round ends when the timeout does.
   if (!peer.silence || peer.silence->running_round || starting_nodes_.contains(node) ||
       !placement_->is_process_up(config_.node_id, incarnation_) ||
-      get_weighted_silence(peer) < get_timeout() - config_.failure_timeout / 2) {
+      get_weighted_silence(node, peer) < get_timeout(node) - config_.failure_timeout / 2) {
+    return;
+  }
+  const bool may_use_reserve = peer.is_successor || !peer.silence->decided_round;
+  if (!is_urgent && (now_ < peer.silence->next_round_time ||
+                     message_budget_ <= (may_use_reserve ? 0 : kReservedMessageCount))) {
     return;
   }
   const auto [witnesses, required_count] = select_witnesses(node, peer);
+  message_budget_ -= static_cast<double>(witnesses.size());
+  if (witnesses.size() > kSmallSampleSize) {
+    peer.silence->next_round_time = now_ + (kLargeRoundTimeouts * get_timeout(node));
+  }
   const ProbeRound round{
       .id = next_round_id_++, .required_count = required_count, .pending_count = witnesses.size()};
   (witnesses.empty() ? peer.silence->decided_round : peer.silence->running_round) = round;
@@ -230,7 +279,7 @@ void FailureDetector::record_probe_outcome(const IndirectProbe& probe, ProbeOutc
   // Finds the other nodes of a mass failure. The conditions prevent a chain reaction under
   // overload.
   if (outcome == ProbeOutcome::kNoAnswer && entry->second.is_successor &&
-      get_weighted_silence(entry->second) >= get_timeout()) {
+      get_weighted_silence(probe.target, entry->second) >= get_timeout(probe.target)) {
     report_unresponsive(probe.witness);
   }
   if (!silence.running_round || silence.running_round->id != probe.round_id) {
@@ -255,24 +304,29 @@ void FailureDetector::record_etcd_poll(bool succeeded) {
 
 DetectorActions FailureDetector::take_actions() { return std::exchange(actions_, {}); }
 
-Duration FailureDetector::get_timeout() const {
-  // Silence is measured in whole intervals, so a fraction of one would extend it by a whole one.
-  return config_.failure_timeout + timeout_extension_ -
-         timeout_extension_ % config_.heartbeat_interval;
+Duration FailureDetector::get_silence(const Peer& peer) const {
+  const Duration silence = now_ - peer.silence->start_time;
+  if (!peer.silence->response_time) {
+    return silence;
+  }
+  // A response can be read up to an interval after the peer has stopped.
+  return std::clamp(now_ - *peer.silence->response_time + config_.heartbeat_interval,
+                    silence / kRespondingSlowdown, silence);
 }
 
-Duration FailureDetector::get_weighted_silence(const Peer& peer) const {
-  Duration silence = now_ - peer.silence->start_time;
+Duration FailureDetector::get_weighted_silence(NodeId node, const Peer& peer) const {
+  Duration silence = get_silence(peer);
   if (peer.silence->connection_failure_count >= kConnectionFailureLimit) {
-    silence += get_timeout();
+    silence += get_timeout(node);
   }
   // Every node may report the same peer. Only its two predecessors act without delay.
-  return peer.is_successor ? silence : silence - get_timeout();
+  return peer.is_successor ? silence : silence - get_timeout(node);
 }
 
 bool FailureDetector::is_sending_blocked() const {
   return now_ - last_incoming_time_ < config_.failure_timeout &&
-         last_incoming_time_ - last_answer_time_ >= 2 * config_.failure_timeout;
+         first_incoming_time_ > last_answer_time_ &&
+         last_incoming_time_ - first_incoming_time_ >= 2 * config_.failure_timeout;
 }
 
 // If the only lost peer is known to have a fault, it is marked down instead of this node. An
@@ -301,7 +355,7 @@ DetectorVerdict FailureDetector::get_verdict() const {
   }
   // In a large cluster, a majority needs longer to find all nodes of a minority.
   const int undisputed_factor = placement_->nodes.size() > kSmallSampleSize + 2 ? 2 : 1;
-  Duration disconnected_time{};
+  double disconnected_timeout_count = 0;
   for (const auto& [node, peer] : peers_) {
     if (peer.polls_without_etcd >= kPollsWithoutEtcdLimit &&
         placement_->find_node(node)->reaches_etcd) {
@@ -311,21 +365,22 @@ DetectorVerdict FailureDetector::get_verdict() const {
       continue;
     }
     const ProbeRound& round = *peer.silence->decided_round;
-    const Duration silence = now_ - peer.silence->start_time;
+    const Duration silence = get_silence(peer);
+    const Duration timeout = get_timeout(node);
     const bool is_disputed = round.reachable_count > 0 || is_sending_blocked();
-    if (silence < (is_disputed ? 1 : undisputed_factor) * kUnconfirmedTimeouts * get_timeout()) {
-      if (round.has_majority() && !is_disputed && get_weighted_silence(peer) >= get_timeout()) {
+    if (silence < (is_disputed ? 1 : undisputed_factor) * kUnconfirmedTimeouts * timeout) {
+      if (round.has_majority() && !is_disputed && get_weighted_silence(node, peer) >= timeout) {
         verdict.failed_nodes.push_back(node);
       }
     } else if (round.has_majority() || !is_disputed) {
       verdict.failed_nodes.push_back(node);
     } else {
       verdict.disconnected_nodes.push_back(node);
-      disconnected_time += silence;
+      disconnected_timeout_count += to_seconds(silence) / to_seconds(timeout);
     }
   }
   // Of two disconnected nodes, the one that has lost more peers reaches this limit first.
-  if (disconnected_time < kDisconnectedTimeouts * get_timeout()) {
+  if (disconnected_timeout_count < kDisconnectedTimeouts) {
     verdict.disconnected_nodes.clear();
   }
   blame_faulty_peer(verdict);

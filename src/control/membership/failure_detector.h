@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <random>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "control/cluster_config.h"
+#include "control/membership/timeout_estimator.h"
 #include "control/placement/placement.h"
 
 namespace trafmat {
@@ -66,6 +68,9 @@ void apply_verdict(Placement& placement, NodeId observer, const DetectorVerdict&
 // thread-safe.
 class FailureDetector {
  public:
+  // Returns how long ago a node last answered any call, if it has since the previous interval.
+  using ResponseLookup = std::function<std::optional<Duration>(NodeId)>;
+
   FailureDetector(ClusterConfig config, Incarnation incarnation, PlacementPtr placement,
                   std::uint64_t seed);
 
@@ -74,10 +79,11 @@ class FailureDetector {
 
   // Call once per heartbeat interval. A longer `elapsed` means that this process was not scheduled:
   // the excess does not count as a peer's silence, and it extends the timeout temporarily.
-  void advance_time(Duration elapsed);
+  void advance_time(Duration elapsed, const ResponseLookup& find_response_age = {});
 
+  // Ignored while this node has sent too many probes and extra heartbeats.
   void report_unresponsive(NodeId node);
-  void record_heartbeat_outcome(NodeId node, HeartbeatOutcome outcome);
+  void record_heartbeat_outcome(NodeId node, HeartbeatOutcome outcome, Duration round_trip_time);
   void record_incoming_heartbeat(NodeId sender);
   void record_probe_outcome(const IndirectProbe& probe, ProbeOutcome outcome);
   void record_etcd_poll(bool succeeded);
@@ -89,6 +95,9 @@ class FailureDetector {
 
   // The peers that get a heartbeat in every interval.
   [[nodiscard]] std::vector<NodeId> get_successors() const;
+
+  // How long `node` may be silent at present.
+  [[nodiscard]] Duration get_timeout(NodeId node) const { return timeouts_.get_timeout(node); }
 
  private:
   // One set of indirect probes of a peer.
@@ -106,8 +115,10 @@ class FailureDetector {
   // The evidence collected since a peer's last answer.
   struct Silence {
     Duration start_time{};
+    std::optional<Duration> response_time;  // Of the last other call that it answered.
     int connection_failure_count = 0;
     int self_removal_count = 0;  // Other nodes that marked themselves down meanwhile.
+    Duration next_round_time{};
     std::optional<ProbeRound> running_round;
     std::optional<ProbeRound> decided_round;  // The last one that finished or reached a majority.
   };
@@ -131,11 +142,12 @@ class FailureDetector {
   };
 
   void select_successors();
+  void monitor_node(NodeId node);
   Witnesses select_witnesses(NodeId node, const Peer& peer);
   void send_heartbeat(NodeId node, Peer& peer);
-  void start_probe_round_if_due(NodeId node, Peer& peer);
-  [[nodiscard]] Duration get_timeout() const;
-  [[nodiscard]] Duration get_weighted_silence(const Peer& peer) const;
+  void start_probe_round_if_due(NodeId node, Peer& peer, bool is_urgent = false);
+  [[nodiscard]] Duration get_silence(const Peer& peer) const;
+  [[nodiscard]] Duration get_weighted_silence(NodeId node, const Peer& peer) const;
   [[nodiscard]] bool is_sending_blocked() const;
   void blame_faulty_peer(DetectorVerdict& verdict) const;
 
@@ -148,8 +160,10 @@ class FailureDetector {
   std::uint64_t next_round_id_ = 1;
 
   Duration now_{};  // The time for which this process has been running and scheduled.
-  Duration timeout_extension_{};
+  TimeoutEstimator timeouts_;
+  double message_budget_;  // For probes, and heartbeats to other nodes than the successors.
   Duration last_answer_time_{};
+  Duration first_incoming_time_{};  // Of the heartbeats that arrived after last_answer_time_.
   Duration last_incoming_time_{};
 
   // Nodes that were listed up when this process started and have shown no sign of running since.

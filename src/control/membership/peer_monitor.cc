@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "control/placement/placement_codec.h"
-
 namespace trafmat {
 namespace {
 
@@ -71,7 +69,11 @@ Task<> PeerMonitor::run_timer() {
   while (true) {
     const TimePoint start_time = Clock::now();
     co_await sleep_for(context_.config.heartbeat_interval);
-    detector_.advance_time(Clock::now() - start_time);
+    const TimePoint now = Clock::now();
+    detector_.advance_time(now - start_time, [&](NodeId node) {
+      const TimePoint time = context_.peers.get_health().get_statistics(node).last_response_time;
+      return time > start_time ? std::optional(now - std::min(time, now)) : std::nullopt;
+    });
     execute_actions();
   }
 }
@@ -93,12 +95,12 @@ void PeerMonitor::execute_actions() {
 Task<> PeerMonitor::run_heartbeat(NodeId node) {
   const TimePoint start_time = Clock::now();
   // The timeout exceeds the detector's, so that a late answer still counts.
-  const auto outcome = co_await exchange_heartbeat(node, 4 * context_.config.failure_timeout);
+  const auto outcome = co_await exchange_heartbeat(node, 4 * detector_.get_timeout(node));
   heartbeat_latency_.Observe(to_seconds(Clock::now() - start_time));
   if (outcome != HeartbeatOutcome::kConnectionFailed) {
     heartbeat_delays_.record_heartbeat(node, start_time, Clock::now());
   }
-  detector_.record_heartbeat_outcome(node, outcome);
+  detector_.record_heartbeat_outcome(node, outcome, Clock::now() - start_time);
   execute_actions();
 }
 
@@ -140,7 +142,6 @@ Task<HeartbeatOutcome> PeerMonitor::exchange_heartbeat(NodeId node, Duration tim
   wire::PeerHeartbeatRequest request;
   request.set_sender(context_.config.node_id);
   request.set_receiver(node);
-  request.set_placement_version(context_.placements.get_placement()->version);
   if (Clock::now() >= next_padding_times_[node]) {
     request.mutable_padding()->resize(kPaddingBytes);
   }
@@ -152,10 +153,7 @@ Task<HeartbeatOutcome> PeerMonitor::exchange_heartbeat(NodeId node, Duration tim
   if (!request.padding().empty()) {
     next_padding_times_[node] = Clock::now() + kPaddingInterval;
   }
-  if (const Status status = replicator_.accept_placement(response->message.placement());
-      !status.ok()) {
-    spdlog::error("heartbeat response from node={}: {}", node, status.error().message);
-  }
+  replicator_.record_peer_version(node, response->message.placement_version());
   co_return response->message.reaches_etcd() ? HeartbeatOutcome::kAnswered
                                              : HeartbeatOutcome::kAnsweredWithoutEtcd;
 }
@@ -188,10 +186,7 @@ Task<RpcResult<wire::PeerHeartbeatResponse>> PeerMonitor::handle_heartbeat(
   wire::PeerHeartbeatResponse response;
   response.set_padding(request.padding());
   response.set_reaches_etcd(replicator_.is_etcd_reachable());
-  const PlacementPtr placement = context_.placements.get_placement();
-  if (placement->version > request.placement_version()) {
-    *response.mutable_placement() = encode_placement(*placement);
-  }
+  response.set_placement_version(context_.placements.get_placement()->version);
   co_return response;
 }
 

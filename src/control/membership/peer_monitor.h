@@ -24,7 +24,7 @@ class PeerMonitor {
   // Asks `witness` to send a heartbeat to `target`.
   Task<ProbeOutcome> request_probe(NodeId witness, NodeId target);
 
-  // Installs the peer's placement if it is newer.
+  // Fetches the peer's placement in the background if it is newer.
   Task<HeartbeatOutcome> exchange_heartbeat(NodeId node, Duration timeout);
 
   // By successor, as in HeartbeatDelays.

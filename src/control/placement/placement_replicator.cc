@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kPushFanOut = 8;
 constexpr Duration kPushTimeout = 3s;
+// With two, a fetch from a peer that has just failed does not block those from the others.
+constexpr std::size_t kMaxFetchCount = 2;
 constexpr Duration kConflictBackoff = 10ms;
 
 // The interval grows with the cluster, so etcd serves at most 100 polls per second.
@@ -30,7 +32,11 @@ PlacementReplicator::PlacementReplicator(const MemberContext& context)
       commit_count_(context.metrics.get_counter("placement_commits_total",
                                                 "Placement versions that this node committed.")),
       conflict_count_(context.metrics.get_counter(
-          "placement_conflicts_total", "Placement commits that lost to another node's.")) {
+          "placement_conflicts_total", "Placement commits that lost to another node's.")),
+      deltas_(*context.placements.get_placement()) {
+  context_.server.register_handler(
+      kPlacementFetchMethod, context_.executor,
+      [this](const auto& request) { return handle_fetch(request.message.base_version()); });
   context_.server.register_handler(kPlacementPushMethod, context_.executor, [this](auto request) {
     return handle_push(std::move(request.message));
   });
@@ -54,7 +60,7 @@ Task<Result<ClusterRecord>> PlacementReplicator::load_record() {
   if (record->placement.version < known_version) {
     co_return context_.history_guard.report_divergence();
   }
-  context_.placements.install_placement(record->placement);
+  install_placement(record->placement);
   co_return std::move(*record);
 }
 
@@ -102,10 +108,10 @@ Task<Result<bool>> PlacementReplicator::try_commit_change(const Change* change,
                                                  context_.etcd, record, std::move(*transaction)));
   if (is_committed) {
     commit_count_.Increment();
-    context_.placements.install_placement(next);
+    install_placement(next);
     std::vector<NodeId> receivers = next.get_up_nodes();
     std::erase(receivers, context_.config.node_id);
-    push_placement(encode_placement(next), receivers);
+    push_delta(deltas_.encode_delta(current->version), receivers);
   }
   co_return is_committed;
 }
@@ -113,17 +119,55 @@ Task<Result<bool>> PlacementReplicator::try_commit_change(const Change* change,
 Status PlacementReplicator::accept_placement(const wire::ClusterPlacement& message) {
   if (message.version() > context_.placements.get_placement()->version) {
     TRAFMAT_ASSIGN(Placement placement, decode_placement(message));
-    context_.placements.install_placement(std::move(placement));
+    install_placement(std::move(placement));
   }
   return {};
 }
 
-void PlacementReplicator::push_placement(wire::ClusterPlacement placement,
-                                         std::span<const NodeId> receivers) {
+void PlacementReplicator::install_placement(Placement placement) {
+  deltas_.add_placement(placement);
+  context_.placements.install_placement(std::move(placement));
+}
+
+Status PlacementReplicator::accept_delta(const wire::PlacementDelta& delta) {
+  if (delta.version() > context_.placements.get_placement()->version) {
+    TRAFMAT_ASSIGN(Placement placement, deltas_.decode_delta(delta));
+    install_placement(std::move(placement));
+  }
+  return {};
+}
+
+void PlacementReplicator::record_peer_version(NodeId peer, std::uint64_t version) {
+  if (version > context_.placements.get_placement()->version &&
+      fetched_peers_.size() < kMaxFetchCount && fetched_peers_.insert(peer).second) {
+    spawn_task(context_.executor, fetch_placement(peer));
+  }
+}
+
+Task<> PlacementReplicator::fetch_placement(NodeId peer) {
+  wire::PlacementFetchRequest request;
+  request.set_base_version(context_.placements.get_placement()->version);
+  const auto response =
+      co_await context_.peers.call(peer, kPlacementFetchMethod, request, kPushTimeout);
+  fetched_peers_.erase(peer);
+  // After an error, the next poll of etcd installs the placement.
+  if (const Status status = response ? accept_delta(response->message) : Status(); !status) {
+    spdlog::error("placement from node={}: {}", peer, status.error().message);
+  }
+}
+
+Task<RpcResult<wire::PlacementDelta>> PlacementReplicator::handle_fetch(
+    std::uint64_t base_version) {
+  co_return deltas_.encode_delta(base_version);
+}
+
+void PlacementReplicator::push_delta(const wire::PlacementDelta& delta,
+                                     std::span<const NodeId> receivers) {
   wire::PlacementPushRequest request;
-  *request.mutable_placement() = std::move(placement);
+  *request.mutable_delta() = delta;
+  request.set_sender(context_.config.node_id);
   for (std::size_t child = 0; child < std::min(kPushFanOut, receivers.size()); ++child) {
-    // Subtrees interleave, so the nodes below a failed child get the placement from the response
+    // Subtrees interleave, so the nodes below a failed child learn the version from the response
     // to their next heartbeat, and nothing needs to await or retry this call.
     request.clear_forward_to();
     for (std::size_t index = child + kPushFanOut; index < receivers.size(); index += kPushFanOut) {
@@ -136,9 +180,10 @@ void PlacementReplicator::push_placement(wire::ClusterPlacement placement,
 
 Task<RpcResult<wire::PlacementPushResponse>> PlacementReplicator::handle_push(
     wire::PlacementPushRequest request) {
-  TRAFMAT_CO_TRY(accept_placement(request.placement()));
-  push_placement(std::move(*request.mutable_placement()),
-                 std::span(request.forward_to().data(), request.forward_to().size()));
+  if (!accept_delta(request.delta())) {
+    record_peer_version(request.sender(), request.delta().version());
+  }
+  push_delta(request.delta(), std::span(request.forward_to().data(), request.forward_to().size()));
   co_return wire::PlacementPushResponse();
 }
 

@@ -99,14 +99,26 @@ Task<Result<RpcPayload>> PeerTransport::send_monitored_request(NodeId node,
                                          .allows_down_node = options.allows_down_node}));
   while (!co_await response.wait_for(options.timeout / 2)) {
     spawn_task(executor, [=, this]() -> Task<> {
-      const Result<RpcPayload> ping =
-          co_await send_request(node, kPeerPingMethod.name, traffic_class, {}, options);
+      const Result<RpcPayload> ping = co_await share_ping(node, traffic_class, options).wait();
       if (!ping.ok()) {
         response.set_value(ping.error());
       }
     });
   }
   co_return std::move(response.get_value());
+}
+
+PeerTransport::PingResult PeerTransport::share_ping(NodeId node, TrafficClass traffic_class,
+                                                    const CallOptions& options) {
+  const std::lock_guard lock(ping_mutex_);
+  Ping& ping = pings_[{node, traffic_class, options.connection_index}];
+  if (const TimePoint now = Clock::now(); ping.start_time < now - options.timeout / 2) {
+    // The ping must outlive the cancellation of the call that started it.
+    const WorkScope scope(nullptr);
+    ping = {now, start_task(probe_executor_,
+                            send_request(node, kPeerPingMethod.name, traffic_class, {}, options))};
+  }
+  return ping.result;
 }
 
 PeerState PeerTransport::check_peer(NodeId node, PeerService service) {

@@ -1,7 +1,11 @@
 #pragma once
 
+#include <map>
+#include <mutex>
 #include <string_view>
+#include <tuple>
 
+#include "common/future.h"
 #include "control/placement/placement_cache.h"
 #include "rpc/client.h"
 #include "rpc/server.h"
@@ -33,9 +37,20 @@ class PeerTransport {
   // See ClusterView::check_peer.
   PeerState check_peer(NodeId node, PeerService service);
 
+  [[nodiscard]] const PeerHealth& get_health() const { return health_; }
+
   [[nodiscard]] std::size_t get_connection_count() const { return client_.get_connection_count(); }
 
  private:
+  using PingResult = Future<Result<RpcPayload>>;
+
+  struct Ping {
+    TimePoint start_time = TimePoint::min();
+    PingResult result;
+  };
+
+  // Returns a ping on the connection of `options` that began at most half its timeout ago.
+  PingResult share_ping(NodeId node, TrafficClass traffic_class, const CallOptions& options);
   Task<> probe_peer(NodeId node);
   void close_obsolete_connections(const Placement& previous, const Placement& current);
 
@@ -45,6 +60,9 @@ class PeerTransport {
   PlacementCache& placements_;
   RpcServer& server_;
   RpcClient client_;
+  std::mutex ping_mutex_;
+  // The last one by node, traffic class and connection index.
+  std::map<std::tuple<NodeId, TrafficClass, std::uint32_t>, Ping> pings_;
 };
 
 }  // namespace trafmat

@@ -68,12 +68,21 @@ class DetectorSimulation {
     install_placement(std::move(next));
   }
 
+  void rejoin_node(NodeId id) {
+    auto next = std::make_shared<Placement>(*placement_);
+    next->find_node(id)->is_up = true;
+    next->writer = id;
+    install_placement(std::move(next));
+  }
+
   FailureDetector& get_detector(NodeId id) { return detectors_[id]; }
 
   std::set<NodeId> crashed_nodes;  // Refuse connections.
   std::set<NodeId> paused_nodes;
   std::set<NodeId> nodes_without_etcd;
   std::function<bool(NodeId, NodeId)> is_blocked = [](NodeId, NodeId) { return false; };
+  // Whether the second node answers calls of the first on other connections than the heartbeats'.
+  std::function<bool(NodeId, NodeId)> has_responses = [](NodeId, NodeId) { return false; };
   std::size_t message_count = 0;
 
  private:
@@ -110,12 +119,15 @@ class DetectorSimulation {
 
   void schedule_tick(NodeId id) {
     schedule_event(id, config_.heartbeat_interval, [this, id, start_time = now_] {
-      detectors_[id].advance_time(now_ - start_time);
+      detectors_[id].advance_time(now_ - start_time, [&](NodeId peer) {
+        return has_responses(id, peer) ? std::optional(Duration::zero()) : std::nullopt;
+      });
       schedule_tick(id);
     });
   }
 
-  void deliver_heartbeat(NodeId source, NodeId target, Duration deadline, Duration delay = 5ms) {
+  void deliver_heartbeat(NodeId source, NodeId target, Duration start_time, Duration delay = 5ms) {
+    const Duration deadline = start_time + (4 * detectors_[source].get_timeout(target));
     schedule_event(source, delay, [=, this] {
       HeartbeatOutcome outcome = HeartbeatOutcome::kTimedOut;
       if (can_call(source, target)) {
@@ -125,10 +137,10 @@ class DetectorSimulation {
       } else if (crashed_nodes.contains(target)) {
         outcome = HeartbeatOutcome::kConnectionFailed;
       } else if (now_ < deadline) {
-        deliver_heartbeat(source, target, deadline, get_poll_delay(5ms, deadline));
+        deliver_heartbeat(source, target, start_time, get_poll_delay(5ms, deadline));
         return;
       }
-      detectors_[source].record_heartbeat_outcome(target, outcome);
+      detectors_[source].record_heartbeat_outcome(target, outcome, now_ - start_time);
     });
   }
 
@@ -151,7 +163,7 @@ class DetectorSimulation {
     const DetectorActions actions = detectors_[id].take_actions();
     message_count += actions.heartbeats.size() + actions.probes.size();
     for (const NodeId target : actions.heartbeats) {
-      deliver_heartbeat(id, target, now_ + (4 * config_.failure_timeout));
+      deliver_heartbeat(id, target, now_);
     }
     for (const IndirectProbe& probe : actions.probes) {
       deliver_probe(id, probe);
@@ -346,6 +358,96 @@ TEST_P(FailureDetectorTest, PeerWithoutEtcdIsReportedOnlyWhileThisNodeHasEtcd) {
   }
   detector.record_etcd_poll(true);
   EXPECT_THAT(detector.get_verdict().nodes_without_etcd, ElementsAre(1));
+}
+
+TEST_P(FailureDetectorTest, NodeThatAnswersOtherCallsMayDelayItsHeartbeatsFourTimesAsLong) {
+  simulation_.has_responses = [](NodeId, NodeId) { return true; };
+  simulation_.is_blocked = [](NodeId, NodeId target) { return target == 1; };
+  simulation_.run_for(1900ms);
+  EXPECT_THAT(simulation_.get_down_nodes(), IsEmpty());
+  expect_failure_within(1100ms);
+}
+
+TEST_P(FailureDetectorTest, ResponsesBeforeAPauseDoNotDelayItsDetection) {
+  simulation_.has_responses = [](NodeId, NodeId) { return true; };
+  simulation_.paused_nodes = {1};
+  simulation_.run_for(125ms);
+  simulation_.has_responses = [](NodeId, NodeId target) { return target != 1; };
+  expect_failure_within(525ms);
+}
+
+TEST_P(FailureDetectorTest, NodeThatGetsSlowerStaysUpAndItsCrashIsDetectedAtOnce) {
+  for (Duration pause = 200ms; pause < 3s; pause += pause / 4) {
+    simulation_.paused_nodes = {1};
+    simulation_.run_for(pause);
+    simulation_.paused_nodes = {};
+    simulation_.run_for(17ms);
+  }
+  EXPECT_THAT(simulation_.get_down_nodes(), IsEmpty());
+  simulation_.crashed_nodes = {1};
+  expect_failure_within(150ms);
+}
+
+TEST_P(FailureDetectorTest, TimeoutReturnsToNormalWithinFiveSecondsOfAnOverload) {
+  for (int pause = 0; pause < 10; ++pause) {
+    simulation_.paused_nodes = {1};
+    simulation_.run_for(400ms);
+    simulation_.paused_nodes = {};
+    simulation_.run_for(17ms);
+  }
+  simulation_.run_for(5s);
+  simulation_.paused_nodes = {1};
+  expect_failure_within(650ms);
+}
+
+TEST(FailureDetectorOverloadTest, RefutedMarkDownsLimitFurtherOnes) {
+  DetectorSimulation simulation(100);
+  simulation.finish_startup();
+  std::size_t mark_down_count = 0;
+  for (NodeId id = 0; id < 100; id += 10) {
+    simulation.paused_nodes = {id};
+    simulation.run_for(900ms);
+    simulation.paused_nodes = {};
+    mark_down_count += simulation.get_down_nodes().size();
+    simulation.rejoin_node(id);
+    simulation.run_for(100ms);
+  }
+  EXPECT_EQ(mark_down_count, 3U);
+  simulation.run_for(30s);
+  simulation.paused_nodes = {1};
+  simulation.run_for(650ms);
+  EXPECT_THAT(simulation.get_down_nodes(), ElementsAre(1));
+}
+
+// Each node in turn gets no processor for a random time, as on a saturated machine, and the callers
+// of the stalled nodes report them.
+TEST(FailureDetectorOverloadTest, SaturatedClusterMarksNoNodeDownAndSendsBoundedMessages) {
+  constexpr NodeId kNodeCount = 100;
+  constexpr int kStepCount = 600;
+  constexpr Duration kStep = 50ms;
+  for (const std::uint64_t seed : list_seeds(3)) {
+    std::mt19937_64 random(seed);
+    DetectorSimulation simulation(kNodeCount, seed);
+    simulation.finish_startup();
+    simulation.message_count = 0;
+    std::vector<int> end_steps(kNodeCount);
+    for (int step = 0; step < kStepCount; ++step) {
+      // The longest stall grows from 0.2 s to 2.5 s within 12 s.
+      const int max_step_count = std::min(4 + (step / 5), 50);
+      for (NodeId id = 0; id < kNodeCount; ++id) {
+        if (step == end_steps[id]) {
+          simulation.paused_nodes.erase(id);
+        } else if (step > end_steps[id]) {
+          end_steps[id] = step + 1 + static_cast<int>(random() % max_step_count);
+          simulation.paused_nodes.insert(id);
+        }
+        simulation.get_detector(id).report_unresponsive(random() % kNodeCount);
+      }
+      simulation.run_for(kStep);
+    }
+    EXPECT_THAT(simulation.get_down_nodes(), IsEmpty()) << "seed=" << seed;
+    EXPECT_LT(simulation.message_count, 90 * kNodeCount * to_seconds(kStepCount * kStep));
+  }
 }
 
 TEST(FailureDetectorStartupTest, NodeThatHasNotRestartedFailsAfterTheStartupTimeout) {
