@@ -104,6 +104,8 @@ struct Input {
   bool follows_unobserved_time = false;
   // Of a followed file. Its ambiguous records are then a stated loss, and the others are sent.
   bool is_running_capture = false;
+  // Of a followed file: its size in the last listing before it began with other records.
+  std::optional<std::uint64_t> overwritten_size;
 };
 
 }  // namespace trafmat

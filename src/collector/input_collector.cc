@@ -174,7 +174,8 @@ std::optional<InputOutcome> InputCollector::find_collected_file(const Input& inp
   if (ledger_->is_contained_file(file.status)) {
     return outcome;
   }
-  if (file.status.change_time > ledger_->get_watermark(make_watermark_key(get_parent_path(file))) ||
+  const std::int64_t watermark = ledger_->get_watermark(make_watermark_key(get_parent_path(file)));
+  if ((file.status.change_time > watermark && !ledger_->is_evicted_file(file.status)) ||
       ledger_->is_refused_file(file.status)) {
     return std::nullopt;
   }
@@ -235,6 +236,12 @@ Result<InputOutcome> InputCollector::send_file(const Input& input) {
       return make_failure(status.error());
     }
     file->status = *status;
+  }
+  if (config_.policy != OverlapPolicy::kAppend && config_.policy != OverlapPolicy::kReplay) {
+    if (const Status status = check_overwritten_file(input, file->status, *ledger_, stop_);
+        !status.ok()) {
+      return make_failure(status.error());
+    }
   }
 
   Result<std::optional<VerifiedPrefix>> verified_prefix = verify_legacy_prefix(input, *file);

@@ -1,46 +1,14 @@
-"""Files whose packets `collect` miscounts, refuses, or states as a loss without need."""
+"""Files whose packets `collect` delays, refuses, or states as a loss without need."""
 
-import json
-import shutil
 import signal
 import time
 
 from harness.collection import open_collector, run_collect
 from harness.processes import TIMEOUT_SECONDS, wait_until
 from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
-from system.collector_files.test_reused_files import collect_evicting_hdr_files, make_header
+from system.collector_files.test_reused_files import make_header
 from system.collector_files.test_rotated_files import (
-    FILE_HEADER, compress_file, get_feed_status, make_record, make_records,
-    write_evicted_captures, write_idle_file)
-
-
-@expect_failure("the ledger has no digest of an evicted .hdr file")
-def test_new_copy_of_an_evicted_hdr_file_is_not_counted(cluster, directory, tmp_path):
-    collect_evicting_hdr_files(cluster, directory)
-    shutil.copyfile(directory / "0.hdr", tmp_path / "copy.hdr")
-
-    result = run_collect(cluster, tmp_path / "copy.hdr", check=False)
-
-    check_promise(
-        "--overlap" in result.stderr or json.loads(result.stdout)["valid_packets"] == 0, result)
-
-
-@expect_failure("an overwritten file of its earlier size counts as complete after 1 s")
-def test_stalled_in_place_upload_sends_only_its_own_packets(cluster, directory):
-    path = directory / "ring0"
-    path.write_bytes(FILE_HEADER + make_records(0, 300))
-    run_collect(cluster, directory)
-    content = FILE_HEADER + make_records(300, 600)
-    split_offset = len(FILE_HEADER + make_records(300, 500)) + 16  # After a record's timestamp.
-    with open(path, "r+b", buffering=0) as file:
-        file.write(content[:split_offset])
-        run_collect(cluster, directory, check=False)
-        file.write(content[split_offset:])
-
-    result = run_collect(cluster, directory, check=False)
-
-    check_promise(result.returncode == 0, result.stderr)
-    check_promise(json.loads(result.stdout)["next_sequence"] == 600, result.stdout)
+    FILE_HEADER, compress_file, get_feed_status, make_record, make_records, write_idle_file)
 
 
 @expect_failure("one ambiguous packet refuses the rest of a file that is no running capture")
@@ -62,20 +30,6 @@ def test_one_late_packet_does_not_discard_the_rest_of_its_file(cluster, director
             status = wait_until(lambda: get_feed_status(cluster, 14_999))
 
     check_promise(status["valid_packets"] >= 14_999, status)
-
-
-@expect_failure("only its change time shows that an evicted file was collected")
-def test_changed_mode_of_an_evicted_capture_is_no_loss(cluster, directory):
-    count = write_evicted_captures(directory)
-    run_collect(cluster, directory)
-    (directory / "0.pcap").chmod(0o640)
-    write_idle_file(directory / "new.pcap", FILE_HEADER + make_records(count, count + 3))
-
-    with open_collector(cluster, "--follow", directory):
-        status = wait_until(lambda: get_feed_status(cluster, count + 3))
-
-    assert status["valid_packets"] == count + 3
-    check_promise(status["unknown_losses"] == 0, status)
 
 
 @expect_failure("a .hdr file of under 64 headers is identified by its name or inode")

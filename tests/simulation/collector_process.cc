@@ -147,8 +147,9 @@ std::optional<InputOutcome> CollectorProcess::find_collected_file(const FileInpu
     simulator_.count_situation("unchanged file");
     return InputOutcome{.is_complete = true, .record_count = entry->chain.record_count};
   }
-  if (file.status.change_time <=
-          ledger_->get_watermark(std::filesystem::path(input.path).parent_path()) &&
+  if ((file.status.change_time <=
+           ledger_->get_watermark(std::filesystem::path(input.path).parent_path()) ||
+       ledger_->is_evicted_file(file.status)) &&
       !ledger_->is_refused_file(file.status) &&
       (world_.traffic.get_config().is_hdr
            ? file.status.modification_time <= ledger_->get_hdr_horizon()

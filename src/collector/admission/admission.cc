@@ -182,6 +182,10 @@ class Admission::Implementation {
     if (!verdict.ambiguity) {
       return verdict.is_present ? Action::kSkip : Action::kSend;
     }
+    // It applies to every new input, so kSkip would leave out all of them.
+    if (verdict.ambiguity->cause == Cause::kForgottenHeaders && policy_ != OverlapPolicy::kRefuse) {
+      return Action::kSend;
+    }
     if (policy_ == OverlapPolicy::kSkip) {
       return Action::kSkip;
     }
@@ -334,6 +338,14 @@ class Admission::Implementation {
           {entry, is_own ? record_count : std::min(record_count, ChainMatcher::kSimilarRecordCount),
            is_own});
     }
+    evicted_entries_ = ledger_.get_evicted_inputs().find_hdr_inputs(keys.front());
+    for (const auto& entry : evicted_entries_) {
+      candidates.push_back(
+          {.entry = entry,
+           .record_count = std::min(entry->chain.record_count, ChainMatcher::kSimilarRecordCount),
+           .can_match = false,
+           .is_evicted = true});
+    }
     matcher_.emplace(std::move(candidates), summary_);
   }
 
@@ -382,6 +394,8 @@ class Admission::Implementation {
       hdr_ambiguity_ = {Cause::kRandomStatuses};
     } else if (may_be_evicted_hdr_file(description_.file, ledger_)) {
       hdr_ambiguity_ = {Cause::kHdrHorizon};
+    } else if (ledger_.get_evicted_inputs().has_forgotten_hdr_input()) {
+      hdr_ambiguity_ = {Cause::kForgottenHeaders};
     } else {
       exclusive_begin_ = 0;
     }
@@ -520,6 +534,7 @@ class Admission::Implementation {
 
   CaptureRange hdr_period_;                 // Not yet in summary_.
   std::optional<Ambiguity> hdr_ambiguity_;  // Of the headers before exclusive_begin_.
+  std::vector<std::shared_ptr<const LedgerEntry>> evicted_entries_;  // It can point to one.
 };
 
 Admission::Admission(InputLedger& ledger, InputDescription description, OverlapPolicy policy)

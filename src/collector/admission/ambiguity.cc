@@ -14,7 +14,7 @@ std::string format_capture_time(CaptureTime time) {
 }
 
 std::string format_input_name(const LedgerEntry* entry) {
-  if (entry == nullptr) {
+  if (entry == nullptr || entry->id == 0) {
     return "inputs that the feed no longer lists";
   }
   if (!entry->legacy_cursor.empty()) {
@@ -44,6 +44,8 @@ std::string_view get_explanation(Ambiguity::Cause cause) {
     case Ambiguity::Cause::kHdrHorizon:
       return "it was created or last modified no later than they were modified, and has no "
              "timestamps";
+    case Ambiguity::Cause::kForgottenHeaders:
+      return "the digests of the oldest are no longer known, and it has no timestamps";
     case Ambiguity::Cause::kRandomStatuses:
       break;
   }

@@ -18,6 +18,7 @@ struct Ambiguity {
     kShorterVersion,
     kRepeatedHeaders,
     kHdrHorizon,
+    kForgottenHeaders,  // Any .hdr input, once the ledger has dropped the digests of one.
     kRandomStatuses,
   };
 

@@ -40,9 +40,12 @@ bool ChainMatcher::check_candidate(const Candidate& candidate) {
   const bool is_whole = record_count == expected.record_count;
   if (!candidate.is_verified) {
     const std::size_t index = chain_.prefix_digests.size() - 1;
+    const std::uint32_t prefix_mask =
+        candidate.is_evicted ? EvictedInputs::kPrefixDigestMask : UINT32_MAX;
+    const std::uint64_t digest_mask = candidate.is_evicted ? UINT32_MAX : UINT64_MAX;
     if (index >= expected.prefix_digests.size() ||
-        chain_.prefix_digests[index] != expected.prefix_digests[index] ||
-        (is_whole && chain_.digest != expected.digest)) {
+        (chain_.prefix_digests[index] & prefix_mask) != expected.prefix_digests[index] ||
+        (is_whole && (chain_.digest & digest_mask) != expected.digest)) {
       return true;
     }
   }

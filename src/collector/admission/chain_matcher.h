@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "collector/admission/input_summary.h"
+#include "collector/ledger/evicted_inputs.h"
 
 namespace trafmat {
 
@@ -20,6 +21,7 @@ class ChainMatcher {
     std::uint64_t record_count = 0;
     bool can_match = true;     // If not, it can only become the similar entry.
     bool is_verified = false;  // Then its chain is not compared.
+    bool is_evicted = false;   // Then it has the shortened digests of EvictedInputs.
   };
 
   struct Match {
@@ -30,7 +32,7 @@ class ChainMatcher {
   };
 
   // The number of equal first headers that makes a .hdr input similar to an entry.
-  static constexpr std::uint64_t kSimilarRecordCount = 4096;
+  static constexpr std::uint64_t kSimilarRecordCount = EvictedInputs::kMaxRecordCount;
 
   // `summary` has the records that precede the sequence.
   ChainMatcher(std::vector<Candidate> candidates, InputSummary summary);

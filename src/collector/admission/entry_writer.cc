@@ -71,6 +71,7 @@ void EntryWriter::update_entry(const InputSummary& summary, const InputTotals& t
                     .is_hdr = description_.is_hdr,
                     .first_key = summary.get_first_key(),
                     .chain = summary.get_chain(),
+                    .tail_digest = summary.get_tail_digest(),
                     .ranges = summary.get_ranges(),
                     .stream_ids = stream_ids_,
                     .clock_offset = description_.clock_offset,

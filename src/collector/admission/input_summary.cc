@@ -1,6 +1,7 @@
 #include "collector/admission/input_summary.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "collector/ledger/key_kernels.h"
@@ -35,6 +36,18 @@ std::uint64_t compute_cut_width(std::span<const RecordKey> keys) {
                                                compute_sequence_width(keys.last(kKeysPerEnd)));
 }
 
+std::uint64_t compute_tail_digest(std::span<const RecordKey> keys) {
+  constexpr std::size_t kDistinctKeyCount = 8;
+  std::set<RecordKey> distinct_keys;
+  for (std::size_t count = 1; count <= std::min(keys.size(), kMaxTailKeyCount); ++count) {
+    distinct_keys.insert(keys[keys.size() - count]);
+    if (distinct_keys.size() == kDistinctKeyCount) {
+      return sum_key_hashes(keys.last(count), 0);
+    }
+  }
+  return 0;
+}
+
 InputSummary::InputSummary(const LedgerEntry& entry)
     : has_times_(!entry.is_hdr),
       is_continued_(true),
@@ -50,8 +63,15 @@ void InputSummary::add_keys(std::span<const RecordKey> keys) {
     first_key_ = keys.front();
   }
   chain_.add_keys(keys);
-  const bool has_one_interface = has_times_ && compute_key_bounds(keys).has_one_interface;
-  while (has_times_ && !keys.empty()) {
+  if (!has_times_) {
+    keys = keys.last(std::min(keys.size(), kMaxTailKeyCount));
+    hdr_tail_.insert(hdr_tail_.end(), keys.begin(), keys.end());
+    const auto kept_count = std::min<std::ptrdiff_t>(std::ssize(hdr_tail_), kMaxTailKeyCount);
+    hdr_tail_.erase(hdr_tail_.begin(), hdr_tail_.end() - kept_count);
+    return;
+  }
+  const bool has_one_interface = compute_key_bounds(keys).has_one_interface;
+  while (!keys.empty()) {
     const InterfaceId id = keys.front().interface;
     const auto end =
         has_one_interface

@@ -14,6 +14,13 @@ namespace trafmat {
 // BoundaryKeys::kKeysPerEnd of `keys`. It is 0 unless they repeat a key.
 [[nodiscard]] std::uint64_t compute_cut_width(std::span<const RecordKey> keys);
 
+// The most keys that compute_tail_digest() uses.
+inline constexpr std::size_t kMaxTailKeyCount = 256;
+
+// Returns a digest of the shortest end of `keys` that has 8 different ones, which other traffic
+// does not repeat by chance. Returns 0 if the last kMaxTailKeyCount have fewer.
+[[nodiscard]] std::uint64_t compute_tail_digest(std::span<const RecordKey> keys);
+
 // Accumulates what a ledger stores about the records of an input, in constant memory. The result
 // does not depend on how they are divided among calls.
 class InputSummary {
@@ -34,6 +41,8 @@ class InputSummary {
   [[nodiscard]] const RecordKey& get_first_key() const { return first_key_; }
   [[nodiscard]] const KeyChain& get_chain() const { return chain_; }
   [[nodiscard]] InterfaceRanges get_ranges() const;
+  // See LedgerEntry::tail_digest.
+  [[nodiscard]] std::uint64_t get_tail_digest() const { return compute_tail_digest(hdr_tail_); }
   [[nodiscard]] std::optional<BoundaryKeys> compute_boundary_keys() const;
 
  private:
@@ -58,6 +67,7 @@ class InputSummary {
   RecordKey first_key_;
   KeyChain chain_;
   std::map<InterfaceId, Interface> interfaces_;
+  std::vector<RecordKey> hdr_tail_;  // The last kMaxTailKeyCount keys, unless has_times_.
 };
 
 }  // namespace trafmat

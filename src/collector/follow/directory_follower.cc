@@ -93,13 +93,13 @@ class DirectoryFollower {
       return *step.error;
     }
     if (step.file) {
-      return collect_file(*step.file, step.follows_unobserved_time);
+      return collect_file(*step.file, step);
     }
     std::this_thread::sleep_for(kPollInterval);
     return {};
   }
 
-  Status collect_file(const ListingEntry& entry, bool follows_unobserved_time) {
+  Status collect_file(const ListingEntry& entry, const FollowStep& step) {
     std::optional<Input> input = open_listing_entry(entry, settings_);
     if (!input) {
       {
@@ -113,7 +113,8 @@ class DirectoryFollower {
     input->has_successor = true;
     input->is_running_capture =
         !entry.head.is_hdr && is_recent_capture_time(entry.head.first_key.time);
-    input->follows_unobserved_time = follows_unobserved_time;
+    input->follows_unobserved_time = step.follows_unobserved_time;
+    input->overwritten_size = step.overwritten_size;
     const auto may_grow = [&] {
       if (const Result<FileStatus> current = input->read_status(); current.ok()) {
         status = *current;

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "capture/files/decompressor.h"
+#include "collector/overwritten_file.h"
 
 namespace trafmat {
 namespace {
@@ -54,8 +55,12 @@ bool DirectoryTracker::File::is_refused() const {
   return failure && failure->code == ErrorCode::kConflict;
 }
 
+bool DirectoryTracker::File::is_partly_overwritten() const {
+  return failure && failure->code == kPartlyOverwrittenCode;
+}
+
 bool DirectoryTracker::File::has_definite_failure() const {
-  return is_refused() || (failure && !entry.head.is_compressed);
+  return is_refused() || (failure && !entry.head.is_compressed && !is_partly_overwritten());
 }
 
 bool DirectoryTracker::File::has_usable_copy() const {
@@ -310,6 +315,7 @@ FollowStep DirectoryTracker::take_step(InputLedger& ledger, TimePoint now, bool 
     current_ = selection.file;
     current_->read_time = now;
     step_.file = current_->entry;
+    step_.overwritten_size = current_->overwritten_size;
     const bool follows_removed_file = std::any_of(
         pending_files_.begin(), std::ranges::find(pending_files_, current_),
         [](const FilePtr& file) { return file->is_removed && !file->has_usable_copy(); });
@@ -457,8 +463,8 @@ DirectoryTracker::Action DirectoryTracker::choose_action(const File& file, TimeP
     return idle_duration >= kPermissionTimeout ? Action::kFail : Action::kWait;
   }
   // Later files wait for the only version of a new capture, because they must follow it.
-  const bool is_awaited =
-      head.is_compressed && !file.capture->is_collected && !file.has_usable_copy();
+  const bool is_awaited = (head.is_compressed || file.is_partly_overwritten()) &&
+                          !file.capture->is_collected && !file.has_usable_copy();
   const bool is_idle = writer == FileWriterState::kClosed || idle_duration >= kIdleTimeout;
   const bool is_overdue = now - file.read_time >= kIdleTimeout;
   // No restart can tell that packets are missing before a later file, so the loss must precede it.
@@ -490,7 +496,7 @@ DirectoryTracker::Action DirectoryTracker::choose_action(const File& file, TimeP
                                        file.max_content_size != file.capture->read_bytes;
     return is_awaited || may_be_longer_version ? Action::kWait : Action::kSkip;
   }
-  // A compressed file has failed, and may yet be completed.
+  // A compressed or partly overwritten file has failed, and may yet be completed.
   const bool is_abandoned =
       idle_duration >= (writer == FileWriterState::kClosed ? kUploadTimeout : kOpenUploadTimeout) ||
       (is_awaited && writer != FileWriterState::kOpen && idle_duration >= kIdleTimeout &&

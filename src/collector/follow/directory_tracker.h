@@ -24,8 +24,9 @@ struct FollowStep {
   std::vector<std::string> warnings;
   bool needs_flush = false;  // Whether that must not wait for the next records.
   std::optional<ListingEntry> file;
-  bool follows_unobserved_time = false;  // Of `file`. See Input.
-  std::optional<Error> error;            // Ends the follower.
+  bool follows_unobserved_time = false;           // Of `file`. See Input.
+  std::optional<std::uint64_t> overwritten_size;  // Likewise.
+  std::optional<Error> error;                     // Ends the follower.
 };
 
 // Decides from listings in which order a directory's files are read, and what the feed states about
@@ -73,7 +74,9 @@ class DirectoryTracker {
     [[nodiscard]] bool is_unread() const;
     [[nodiscard]] bool is_pending() const;
     [[nodiscard]] bool is_refused() const;
-    // Whether its last read ended with an error that appended bytes cannot resolve.
+    // Whether its last read found the end of the content that it overwrites.
+    [[nodiscard]] bool is_partly_overwritten() const;
+    // Whether its last read ended with an error that the rest of an upload cannot resolve.
     [[nodiscard]] bool has_definite_failure() const;
     // Whether another version of its capture has been read to its end since this one was read.
     [[nodiscard]] bool is_superseded() const { return capture->read_count > capture_read_count; }

@@ -15,7 +15,8 @@ constexpr std::size_t kHorizonRangeCount = 64;
 constexpr int kMaxWatermarkCount = 64;
 constexpr int kMaxRefusalCount = 4096;
 
-// Long paths or many interfaces reach these before the limits on the counts.
+// Long paths or many interfaces reach these before the limits on the counts. Each also covers
+// half of EvictedInputs, which has under 3 MiB.
 constexpr std::size_t kMaxEntryBytes = std::size_t{3584} << 10;
 constexpr std::size_t kMaxBoundaryBytes = std::size_t{2} << 20;
 static_assert(kMaxEntryBytes + kMaxBoundaryBytes + (2 * InputLedger::kMaxExporterSnapshotBytes) +
@@ -108,7 +109,18 @@ struct InputLedger::State {
       }
     }
     store_horizon();
+    store_evicted_entry(*entry);
     remove_entry(id);
+  }
+
+  void store_evicted_entry(const LedgerEntry& entry) {
+    const std::uint64_t file_mark = entry.is_closed && !entry.files.empty()
+                                        ? compute_file_mark("evicted", entry.files.back().status)
+                                        : 0;
+    wire::LedgerValue value;
+    *value.mutable_evicted_inputs() = evicted_inputs.add_entry(entry, file_mark);
+    const std::uint64_t index = value.evicted_inputs().number() % EvictedInputs::kMaxBlockCount;
+    table.put_value(table.compute_key(fmt::format("evicted {}", index)), std::move(value));
   }
 
   void remove_entry(EntryId id) {
@@ -242,6 +254,9 @@ struct InputLedger::State {
         return merge_boundary_keys(value.boundary_keys(), keeps_revisions);
       case wire::LedgerValue::kHorizon:
         return merge_horizon(value.horizon());
+      case wire::LedgerValue::kEvictedInputs:
+        // The evictions of a recovered frame are ignored, like its deletions.
+        return keeps_revisions ? evicted_inputs.restore_block(value.evicted_inputs()) : Status{};
       case wire::LedgerValue::kWatermarks:
         for (const auto& watermark : value.watermarks().watermarks()) {
           if (watermark.change_time() > get_watermark(watermark.directory_hash())) {
@@ -276,11 +291,15 @@ struct InputLedger::State {
   }
 
   void evict_excess_values() {
-    while (const EntryId id = entry_queue.find_excess_value(max_entry_count, kMaxEntryBytes)) {
+    const auto get_limit = [&](std::size_t max_bytes) {
+      return max_bytes - std::min(max_bytes, evicted_inputs.get_byte_count() / 2);
+    };
+    while (const EntryId id =
+               entry_queue.find_excess_value(max_entry_count, get_limit(kMaxEntryBytes))) {
       evict_entry(id);
     }
     while (const EntryId id =
-               boundary_queue.find_excess_value(kMaxBoundaryCount, kMaxBoundaryBytes)) {
+               boundary_queue.find_excess_value(kMaxBoundaryCount, get_limit(kMaxBoundaryBytes))) {
       remove_boundary_keys(id);
     }
   }
@@ -295,6 +314,7 @@ struct InputLedger::State {
   EvictionQueue boundary_queue;
   CaptureRanges horizon{kHorizonRangeCount};
   std::int64_t hdr_horizon = 0;
+  EvictedInputs evicted_inputs;
   bool has_imported_legacy_inputs = false;
   wire::LedgerWatermarks watermarks;
   wire::LedgerRefusals refusals;
@@ -449,6 +469,12 @@ void InputLedger::extend_hdr_horizon(std::int64_t modification_time) {
     state_->hdr_horizon = modification_time;
     state_->store_horizon();
   }
+}
+
+const EvictedInputs& InputLedger::get_evicted_inputs() const { return state_->evicted_inputs; }
+
+bool InputLedger::is_evicted_file(const FileStatus& status) const {
+  return state_->evicted_inputs.has_file_mark(state_->compute_file_mark("evicted", status));
 }
 
 std::int64_t InputLedger::get_watermark(const std::string& directory) const {

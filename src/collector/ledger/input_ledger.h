@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "collector/ledger/evicted_inputs.h"
 #include "collector/ledger/ledger_entry.h"
 #include "collector/ledger/path_delay.h"
 #include "common/result.h"
@@ -88,6 +89,10 @@ class InputLedger {
   // Likewise the greatest modification time of such a .hdr file, in nanoseconds since 1970, or 0.
   [[nodiscard]] std::int64_t get_hdr_horizon() const;
   void extend_hdr_horizon(std::int64_t modification_time);
+
+  [[nodiscard]] const EvictedInputs& get_evicted_inputs() const;
+  // Whether an evicted entry had all records of this version of a file, whatever its change time.
+  [[nodiscard]] bool is_evicted_file(const FileStatus& status) const;
 
   // Returns 0 unless `directory` is among the last 64 that were set.
   [[nodiscard]] std::int64_t get_watermark(const std::string& directory) const;

@@ -515,11 +515,59 @@ TEST(HdrAdmissionTest, PolicyDecidesTheRepeatedHeadersOnce) {
   }
 }
 
+TEST(HdrAdmissionTest, NewCopyOfAnEvictedInputIsAmbiguous) {
+  const std::vector<std::tuple<std::size_t, Keys, std::size_t>> cases = {
+      {1, make_hdr_keys(0, 1), kRefused},
+      {100, make_hdr_keys(0, 100), kRefused},
+      {100, make_hdr_keys(0, 101), kRefused},
+      {100, make_hdr_keys(0, 50), kRefused},
+      {100, make_hdr_keys(0, 99) + make_hdr_keys(0, 1), 100},
+      {4096, make_hdr_keys(0, 5000), kRefused},
+      {5000, make_hdr_keys(0, 4096) + make_hdr_keys(0, 1), kRefused},
+      {5000, make_hdr_keys(0, 4095) + make_hdr_keys(1, 6), 4100},
+      {5000, make_hdr_keys(0, 1) + make_hdr_keys(0, 1), 2}};
+  std::mt19937_64 random(1);
+  for (const auto& [evicted_count, keys, expected_count] : cases) {
+    AdmissionDriver driver(1);
+    driver.write_and_collect("/a/0.hdr", make_hdr_keys(0, evicted_count));
+    driver.write_and_collect("/a/1.hdr", make_hdr_keys(10'000, 10'001));
+
+    const auto result = driver.write_and_collect("/a/2.hdr", keys, {&random, 2, true});
+
+    EXPECT_EQ(count_sent_records(result), expected_count) << evicted_count << ' ' << keys.size();
+    EXPECT_EQ(result.ambiguous_count, 0U);
+  }
+}
+
+TEST(HdrAdmissionTest, NewInputIsReportedAsAmbiguousOnceAnEvictedOneIsForgotten) {
+  constexpr std::size_t kKeptCount = EvictedInputs::kMaxBlockCount * EvictedInputs::kInputsPerBlock;
+  AdmissionDriver driver(1);
+  InputLedger ledger = driver.load_ledger();
+  for (std::size_t index = 0; index < kKeptCount + 2; ++index) {
+    LedgerEntry entry{.id = index + 1, .is_hdr = true};
+    entry.chain.add_keys(make_hdr_keys(index, index + 1));
+    ledger.put_entry(entry);
+    if (index == kKeptCount) {
+      EXPECT_FALSE(ledger.get_evicted_inputs().has_forgotten_hdr_input());
+    }
+  }
+  driver.commit_updates(ledger);
+  driver.write_file("/a/forgotten.hdr", make_hdr_keys(127, 128));
+
+  EXPECT_TRUE(driver.write_and_collect("/a/kept.hdr", make_hdr_keys(128, 129)).is_refused());
+  EXPECT_TRUE(driver.collect_file("/a/forgotten.hdr", OverlapPolicy::kRefuse).is_refused());
+  const auto result = driver.collect_file("/a/forgotten.hdr", OverlapPolicy::kSkip);
+  EXPECT_EQ(count_sent_records(result), 1U);
+  EXPECT_EQ(result.ambiguous_count, 1U);
+}
+
 TEST(HdrAdmissionTest, FileOlderThanAnEvictedOneOrWithRandomStatusesIsAmbiguous) {
   AdmissionDriver driver(1);
+  driver.write_file("/a/old.hdr", make_hdr_keys(300, 400));
   driver.write_and_collect("/a/0.hdr", make_hdr_keys(0, 100));
   driver.write_and_collect("/a/1.hdr", make_hdr_keys(100, 200));
-  EXPECT_THAT(driver.collect_file("/a/0.hdr").refusal, HasSubstr("last modified"));
+  EXPECT_THAT(driver.collect_file("/a/0.hdr").refusal, HasSubstr("same headers"));
+  EXPECT_THAT(driver.collect_file("/a/old.hdr").refusal, HasSubstr("last modified"));
 
   driver.write_file("/a/2.hdr", make_hdr_keys(200, 300));
   InputDescription description = driver.describe_file("/a/2.hdr");

@@ -150,6 +150,17 @@ TEST(InputLedgerTest, RecoveredUpdatesNeverUndoLaterOnes) {
 TEST(InputLedgerTest, TableStaysWithinTheLimitOfTheLeader) {
   std::mt19937_64 random(1);
   AdmissionDriver driver;
+  {
+    InputLedger ledger(AdmissionDriver::kCursorKey, 1);
+    for (EntryId id = 10'000; id < 80'000; ++id) {
+      ledger.put_entry({.id = id,
+                        .is_hdr = true,
+                        .is_closed = true,
+                        .chain = {4096, 1, std::vector<std::uint32_t>(13, 1)},
+                        .files = {{}}});
+    }
+    driver.commit_updates(ledger);
+  }
   InputLedger ledger = driver.load_ledger();
   for (EntryId id = 1; id <= 4200; ++id) {
     LedgerEntry entry = make_entry(id, id * 100);
