@@ -431,8 +431,12 @@ class Admission::Implementation {
     // A growing file must not wait for later records to send those that follow a rotation.
     if (evaluated_record_count_ < record_count &&
         (has_ended || (is_idle_ && comparison.is_outside_period()))) {
+      const auto new_keys =
+          keys_.get_keys_from(offset_).first(comparison_begin_ + record_count - offset_);
+      const bool has_lagging_records =
+          summary_.has_lagging_records() || has_backward_step(summary_.get_last_time(), new_keys);
       if (auto* input = comparison.evaluate_matches(description_.file, inputs_.get_cut_width(),
-                                                    shorter_ids_)) {
+                                                    shorter_ids_, has_lagging_records)) {
         return request_file(input);
       }
       evaluated_record_count_ = record_count;

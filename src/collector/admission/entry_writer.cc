@@ -72,6 +72,7 @@ void EntryWriter::update_entry(const InputSummary& summary, const InputTotals& t
                     .first_key = summary.get_first_key(),
                     .chain = summary.get_chain(),
                     .tail_digest = summary.get_tail_digest(),
+                    .has_lagging_records = summary.has_lagging_records(),
                     .ranges = summary.get_ranges(),
                     .stream_ids = stream_ids_,
                     .clock_offset = description_.clock_offset,

@@ -36,6 +36,13 @@ std::uint64_t compute_cut_width(std::span<const RecordKey> keys) {
                                                compute_sequence_width(keys.last(kKeysPerEnd)));
 }
 
+bool has_backward_step(CaptureTime previous_time, std::span<const RecordKey> keys) {
+  constexpr CaptureTime kMaxQueueDelay = kMicrosecondsPerSecond / 1000;
+  return std::ranges::any_of(keys, [&](const RecordKey& key) {
+    return key.time + kMaxQueueDelay < std::exchange(previous_time, key.time);
+  });
+}
+
 std::uint64_t compute_tail_digest(std::span<const RecordKey> keys) {
   constexpr std::size_t kDistinctKeyCount = 8;
   std::set<RecordKey> distinct_keys;
@@ -51,6 +58,7 @@ std::uint64_t compute_tail_digest(std::span<const RecordKey> keys) {
 InputSummary::InputSummary(const LedgerEntry& entry)
     : has_times_(!entry.is_hdr),
       is_continued_(true),
+      has_lagging_records_(entry.has_lagging_records),
       first_key_(entry.first_key),
       chain_(entry.chain) {
   for (const auto& [id, ranges] : entry.ranges) {
@@ -70,6 +78,8 @@ void InputSummary::add_keys(std::span<const RecordKey> keys) {
     hdr_tail_.erase(hdr_tail_.begin(), hdr_tail_.end() - kept_count);
     return;
   }
+  has_lagging_records_ = has_lagging_records_ || has_backward_step(last_time_, keys);
+  last_time_ = keys.empty() ? last_time_ : keys.back().time;
   const bool has_one_interface = compute_key_bounds(keys).has_one_interface;
   while (!keys.empty()) {
     const InterfaceId id = keys.front().interface;

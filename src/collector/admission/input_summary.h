@@ -14,6 +14,10 @@ namespace trafmat {
 // BoundaryKeys::kKeysPerEnd of `keys`. It is 0 unless they repeat a key.
 [[nodiscard]] std::uint64_t compute_cut_width(std::span<const RecordKey> keys);
 
+// Returns whether a time is over 1 ms before the preceding one, as where a capture program writes
+// the buffer of a second interface. The queues of one interface reorder packets by less.
+[[nodiscard]] bool has_backward_step(CaptureTime previous_time, std::span<const RecordKey> keys);
+
 // The most keys that compute_tail_digest() uses.
 inline constexpr std::size_t kMaxTailKeyCount = 256;
 
@@ -41,7 +45,10 @@ class InputSummary {
   [[nodiscard]] const RecordKey& get_first_key() const { return first_key_; }
   [[nodiscard]] const KeyChain& get_chain() const { return chain_; }
   [[nodiscard]] InterfaceRanges get_ranges() const;
-  // See LedgerEntry::tail_digest.
+  // Of the last call of add_keys(), or 0.
+  [[nodiscard]] CaptureTime get_last_time() const { return last_time_; }
+  // See the members of LedgerEntry.
+  [[nodiscard]] bool has_lagging_records() const { return has_lagging_records_; }
   [[nodiscard]] std::uint64_t get_tail_digest() const { return compute_tail_digest(hdr_tail_); }
   [[nodiscard]] std::optional<BoundaryKeys> compute_boundary_keys() const;
 
@@ -64,6 +71,8 @@ class InputSummary {
 
   bool has_times_;
   bool is_continued_ = false;
+  bool has_lagging_records_ = false;
+  CaptureTime last_time_ = 0;
   RecordKey first_key_;
   KeyChain chain_;
   std::map<InterfaceId, Interface> interfaces_;

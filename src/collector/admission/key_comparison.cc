@@ -39,6 +39,7 @@ struct CommonPeriod {
   std::vector<RecordKey> own_keys;
   std::vector<RecordKey> earlier_keys;
   std::vector<RecordKey> shared_keys;  // Each as often as both sides have it.
+  bool ignores_interfaces = false;     // Because one side does not name them.
 };
 
 std::vector<RecordKey> select_keys(std::span<const RecordKey> keys, const InterfaceRanges& ranges) {
@@ -55,11 +56,11 @@ CommonPeriod find_common_period(std::span<const RecordKey> keys, const Interface
   const auto has_unnamed_key = [](const std::vector<RecordKey>& side) {
     return std::ranges::count(side, kUnnamedInterface, &RecordKey::interface) != 0;
   };
-  const bool ignores_interfaces =
+  period.ignores_interfaces =
       has_unnamed_key(period.own_keys) || has_unnamed_key(period.earlier_keys);
   for (auto* side : {&period.own_keys, &period.earlier_keys}) {
     for (RecordKey& key : *side) {
-      key.interface = ignores_interfaces ? kUnnamedInterface : key.interface;
+      key.interface = period.ignores_interfaces ? kUnnamedInterface : key.interface;
     }
     std::ranges::sort(*side);
   }
@@ -139,7 +140,8 @@ EarlierInput* KeyComparison::add_key(const RecordKey& key, EarlierInputs& inputs
 
 EarlierInput* KeyComparison::evaluate_matches(const std::optional<FileIdentity>& file,
                                               std::uint64_t ledger_cut_width,
-                                              const std::set<EntryId>& shorter_ids) {
+                                              const std::set<EntryId>& shorter_ids,
+                                              bool has_lagging_records) {
   InputSummary summary(true);
   summary.add_keys(keys_);
   const InterfaceRanges ranges = summary.get_ranges();
@@ -179,6 +181,9 @@ EarlierInput* KeyComparison::evaluate_matches(const std::optional<FileIdentity>&
       cause = Cause::kUnavailableKeys;
     } else if (!period.has_equal_keys() || keys_.size() >= Admission::kMaxComparedKeyCount) {
       cause = Cause::kPartlyEqualKeys;
+    } else if (period.ignores_interfaces && !is_shorter &&
+               (has_lagging_records || entry.has_lagging_records || cut_width > 0)) {
+      cause = Cause::kUnnamedInterfaces;
     }
     verdict = cause ? Verdict{.ambiguity = Ambiguity{*cause, &entry, period.get_times()}}
                     : Verdict{.is_present = true};

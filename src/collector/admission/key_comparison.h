@@ -49,9 +49,11 @@ class KeyComparison {
 
   // Decides what the matching keys mean. Returns the input whose file must be read first, or null.
   // `shorter_ids` are the entries that the whole input may be the beginning of.
+  // `has_lagging_records` is that of the input, up to the last record that was added.
   [[nodiscard]] EarlierInput* evaluate_matches(const std::optional<FileIdentity>& file,
                                                std::uint64_t ledger_cut_width,
-                                               const std::set<EntryId>& shorter_ids);
+                                               const std::set<EntryId>& shorter_ids,
+                                               bool has_lagging_records);
 
   // Requires evaluate_matches() if has_matching_key(index).
   [[nodiscard]] Verdict get_verdict(std::size_t index, EarlierInputs& inputs) const;

@@ -116,6 +116,7 @@ void encode_entry(const LedgerEntry& entry, wire::LedgerEntry& message) {
   message.mutable_prefix_digests()->Add(entry.chain.prefix_digests.begin(),
                                         entry.chain.prefix_digests.end());
   message.set_tail_digest(entry.tail_digest);
+  message.set_has_lagging_records(entry.has_lagging_records);
   encode_interface_ranges(entry.ranges, *message.mutable_ranges());
   for (const FileIdentity& file : entry.files) {
     encode_file(file, *message.add_files());
@@ -165,6 +166,7 @@ Result<LedgerEntry> decode_entry(const wire::LedgerEntry& message) {
                 message.digest(),
                 {message.prefix_digests().begin(), message.prefix_digests().end()}},
       .tail_digest = message.tail_digest(),
+      .has_lagging_records = message.has_lagging_records(),
       .stream_ids = {message.stream_ids().begin(), message.stream_ids().end()},
       .observation_point = {message.observation_point_id(), message.observation_endpoint()},
       .totals = {message.header_count(),

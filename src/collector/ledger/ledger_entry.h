@@ -87,7 +87,8 @@ struct LedgerEntry {
   bool is_closed = false;      // The input was read to its end.
   RecordKey first_key;
   KeyChain chain;
-  std::uint64_t tail_digest = 0;  // Of a .hdr input: compute_tail_digest() of its keys.
+  std::uint64_t tail_digest = 0;     // Of a .hdr input: compute_tail_digest() of its keys.
+  bool has_lagging_records = false;  // Of a capture: has_backward_step() of its keys.
   InterfaceRanges ranges;
   // The file that was read, and then its newest complete copies. Empty for a stream.
   std::vector<FileIdentity> files;

@@ -79,9 +79,6 @@ DECIDABLE_PAIRS = {
     "clock_correction": ([(index * 10**5, index) for index in range(100)],
                          [(4_000_001 + index * 10**4, 1000 + index) for index in range(50)],
                          50, True),
-    "truncated_flood_after_later_packets": (
-        make_flood(range(300_000, 700_000, 1000)),
-        make_flood([*range(700_000, 800_000, 1000), *range(100_000, 400_000, 1000)]), 300, False),
     "burst_across_a_rotation": ([(0, 0)] * 3, [(0, 0)] * 3 + make_packets(1, 101), 103, True),
     "second_tap": (make_packets(100),
                    [(time, 1000 + source) for time, source in make_packets(10, 200, 2)], 95, False),
@@ -99,6 +96,9 @@ AMBIGUOUS_PAIRS = {
     "reordered_end": (make_block_packets(2)[1050:2050], make_block_packets(2)[2040:], False),
     "merged_copy_of_one_link": (make_flood(range(10_000, 20_000, 100)),
                                 [(50 * index, index % 2) for index in range(600)], False),
+    "truncated_flood_after_later_packets": (
+        make_flood(range(300_000, 700_000, 1000)),
+        make_flood([*range(700_000, 800_000, 1000), *range(100_000, 400_000, 1000)]), False),
     "sorted_copy": (make_block_packets(1)[1050:2050], sorted(make_block_packets(1)), True),
 }
 for link_count in (1, 1000):

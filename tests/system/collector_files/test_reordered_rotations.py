@@ -57,8 +57,6 @@ PAIRS = {
         make_packets(0, 1000, {999: 3600 * 10**6}), make_packets(1000, 1900), 900),
     "truncated_copy_after_earlier_packets": (
         make_blocks([(300, 700)]), make_blocks([(100, 400)]), 200),
-    "truncated_copy_after_later_packets": (
-        make_blocks([(300, 700)]), make_blocks([(700, 800), (300, 400)]), 100),
 }
 
 
@@ -82,14 +80,32 @@ def test_overlap_of_two_packets_of_a_lagging_interface_is_sent_and_reported(
     assert get_count(result) == 232 and get_count(result, "ambiguous_packets") >= 2
 
 
-@pytest.mark.parametrize("name, new_count", [
-    ("lagging_into_the_first_file", 300), ("lagging_by_one_block", 200),
-    ("lagging_by_one_file", 300)])
-def test_equal_packets_of_two_unnamed_interfaces_count_once(
-        cluster, tmp_path, name, new_count):  # noqa: F811
-    """An undecidable case of docs/operators/input.md: an overlapping export has the same bytes."""
-    contents = [make_pcap(make_blocks(block[1:] for block in blocks)) for blocks in ROTATIONS[name]]
+# The same bytes can be an overlapping export, or the next file of two interfaces.
+UNNAMED_ROTATIONS = {
+    **{name: [make_blocks(block[1:] for block in blocks) for blocks in ROTATIONS[name]]
+       for name in ("lagging_into_the_first_file", "lagging_by_one_block", "lagging_by_one_file")},
+    "lagging_in_the_first_file_only": [
+        make_blocks([(100, 200), (0, 90), (1000, 1300)], 1000), make_blocks([(1000, 1400)], 1000)],
+    "lagging_into_the_beginning_of_the_first_file": [
+        make_blocks([(300, 700)]), make_blocks([(700, 800), (300, 400)])],
+    "lagging_by_less_than_a_millisecond": [
+        make_packets(0, 10) * 2 + make_packets(10, 300), make_packets(10, 400)],
+}
 
-    result = collect_pair(cluster, tmp_path, *contents, deletes_first=False)
 
-    assert (get_count(result), get_count(result, "resumed_packets")) == (new_count, 400 - new_count)
+@pytest.mark.parametrize("policy", ["append", "skip"])
+@pytest.mark.parametrize("name", UNNAMED_ROTATIONS)
+def test_equal_packets_of_two_unnamed_interfaces_are_refused(
+        cluster, tmp_path, name, policy):  # noqa: F811
+    first_packets, second_packets = UNNAMED_ROTATIONS[name]
+
+    result = collect_pair(
+        cluster, tmp_path, make_pcap(first_packets), make_pcap(second_packets), deletes_first=False)
+
+    assert result.returncode == 1
+    assert "second interface" in result.stderr and "--overlap append" in result.stderr
+    for _ in range(2):
+        run_collect(cluster, "--overlap", policy, tmp_path / "1.pcap")
+    omitted_packets = set(first_packets if policy == "skip" else [])
+    new_count = sum(packet not in omitted_packets for packet in second_packets)
+    assert wait_for_seen_packets(cluster, len(first_packets) + new_count)["unknown_losses"] == 0
