@@ -24,6 +24,9 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [record-pipeline](record-pipeline.md) | Records are admitted before they are decoded |
 | [input-ledger-log](input-ledger-log.md) | The input ledger commits in the feed's log, with the packets |
 | [input-admission](input-admission.md) | One function without I/O skips a record only if it is proven present |
+| [evicted-inputs](evicted-inputs.md) | Short digests recognize copies of 65,536 evicted `.hdr` inputs |
+| [in-place-uploads](in-place-uploads.md) | A file that still ends with its earlier content is not read |
+| [undecidable-defaults](undecidable-defaults.md) | Equal packets of unnamed interfaces are refused; proofs for the other defaults |
 | [recognizing-packets](recognizing-packets.md) | Recognition by timestamps and cursors; replaced by the ledger |
 | [legacy-cursor-import](legacy-cursor-import.md) | Cursors of releases up to 0.3.0 become ledger entries |
 | [directory-follower](directory-follower.md) | A missing capture is a stated loss, and pauses prove nothing |

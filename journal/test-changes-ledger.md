@@ -98,7 +98,7 @@ have a disk that missed a restore. Their new versions pass, as do the stricter s
 
 **The delay that the simulation now avoids** is real. A follower had packets 100 to 199, and then got a file with packets 0 to 100. Its last packet was
 still unsent after 23 s, and was sent, as a rotation, once another file appeared. With 2 or 20 shared packets, the count was exact without another file.
-It has no test and no known issue.
+It had no test and no known issue then.
 
 ## Time ranges after an accepted loss
 

@@ -562,7 +562,9 @@ def test_file_with_the_period_of_an_evicted_capture_is_refused(cluster, director
     (tmp_path / "other.pcap").write_bytes(FILE_HEADER + make_record(150, 9999))
     run_collect(cluster, directory)
     (directory / "0.pcap").rename(directory / "renamed.pcap")
+    assert json.loads(run_collect(cluster, directory).stdout)["valid_packets"] == 0
 
+    write_idle_file(directory / "renamed.pcap", (directory / "renamed.pcap").read_bytes())
     assert HORIZON_MESSAGE in run_collect(cluster, directory, check=False).stderr
     (tmp_path / "other.pcap").rename(directory / "renamed.pcap")
     assert HORIZON_MESSAGE in run_collect(cluster, directory, check=False).stderr
