@@ -37,7 +37,8 @@ PeerHealth::PeerHealth(Metrics& metrics) {
 }
 
 PeerState PeerHealth::Peer::get_connection_state(TimePoint now) const {
-  const Duration excess = statistics.silence - (kRoundTripFactor * statistics.round_trip_time);
+  const Duration excess = (now < silence_end_time ? statistics.silence : Duration()) -
+                          (kRoundTripFactor * statistics.round_trip_time);
   if (now < failure_end_time || excess >= kFailureSilence) {
     return PeerState::kFailed;
   }
@@ -145,14 +146,19 @@ bool PeerHealth::try_start_probe(NodeId node, TimePoint now) {
       now < std::max(peer.statistics.last_response_time, peer.probe_time) + kProbeDelay) {
     return false;
   }
+  if (now >= peer.silence_end_time) {
+    peer.statistics.silence = {};
+  }
   peer.is_probed = true;
   peer.probe_time = now;
   return true;
 }
 
-void PeerHealth::add_silence(NodeId node, Duration duration) {
+void PeerHealth::add_silence(NodeId node, Duration duration, TimePoint now) {
   const std::lock_guard lock(mutex_);
-  peers_[node].statistics.silence += duration;
+  Peer& peer = peers_[node];
+  peer.statistics.silence += duration;
+  peer.silence_end_time = now + kConnectionFailurePeriod;
 }
 
 void PeerHealth::finish_probe(NodeId node, std::optional<Duration> round_trip_time) {

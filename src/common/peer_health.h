@@ -57,7 +57,8 @@ class PeerHealth {
   // Each limit on the silence is extended by a multiple of the peer's round-trip time.
   static constexpr Duration kSuspicionSilence = std::chrono::milliseconds(100);
   static constexpr Duration kFailureSilence = std::chrono::milliseconds(500);
-  // A connection failure counts for this long, or until the next response.
+  // A connection failure, or the silence of a probe that has ended, counts for this long or until
+  // the next response.
   static constexpr Duration kConnectionFailurePeriod = std::chrono::seconds(1);
 
   explicit PeerHealth(Metrics& metrics);
@@ -90,7 +91,7 @@ class PeerHealth {
   // sends a request that is answered at once, calls add_silence() while it waits, and then
   // finish_probe(). Silence is counted in timer ticks, so that it omits this process's own pauses.
   [[nodiscard]] bool try_start_probe(NodeId node, TimePoint now);
-  void add_silence(NodeId node, Duration duration);
+  void add_silence(NodeId node, Duration duration, TimePoint now);
   void finish_probe(NodeId node, std::optional<Duration> round_trip_time);
 
  private:
@@ -106,7 +107,8 @@ class PeerHealth {
 
     PeerStatistics statistics;
     TimePoint failure_end_time = TimePoint::min();
-    TimePoint probe_time = TimePoint::min();  // Of the last probe's start.
+    TimePoint silence_end_time = TimePoint::min();  // Of the effect of statistics.silence.
+    TimePoint probe_time = TimePoint::min();        // Of the last probe's start.
     bool is_probed = false;
     std::array<Avoidance, kPeerServiceCount> avoidances;
   };

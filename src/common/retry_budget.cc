@@ -15,6 +15,9 @@ RetryBudget::RetryBudget(Config config, Metrics& metrics, const std::string& nam
       refused_counter_(metrics.get_counter("retry_budget_refused_total",
                                            "Requests for a token while the budget was spent.",
                                            {{"service", name}})),
+      exempt_counter_(metrics.get_counter("retry_budget_exempt_total",
+                                          "Hedges and retries that replaced a failed peer.",
+                                          {{"service", name}})),
       token_count_(config.max_token_count) {}
 
 void RetryBudget::record_success(double call_count) {
@@ -30,6 +33,13 @@ bool RetryBudget::try_spend() {
   spent_counter_.Increment();
   --token_count_;
   return true;
+}
+
+bool RetryBudget::try_spend_unless(bool has_peer_failed) {
+  if (has_peer_failed) {
+    exempt_counter_.Increment();
+  }
+  return has_peer_failed || try_spend();
 }
 
 void RetryBudget::refund() {

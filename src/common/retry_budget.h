@@ -26,6 +26,9 @@ class RetryBudget {
   // Takes the token of one extra call. After false, the caller waits or returns its error.
   [[nodiscard]] bool try_spend();
 
+  // As try_spend(), but a call that replaces a failed peer needs no token.
+  [[nodiscard]] bool try_spend_unless(bool has_peer_failed);
+
   // Returns the token of an extra call whose result was used, which therefore was no waste.
   void refund();
 
@@ -36,6 +39,7 @@ class RetryBudget {
   prometheus::Counter& spent_counter_;
   prometheus::Counter& refunded_counter_;
   prometheus::Counter& refused_counter_;
+  prometheus::Counter& exempt_counter_;
   std::mutex mutex_;
   double token_count_;
 };

@@ -77,7 +77,7 @@ Task<Result<T>> call_with_hedges(ClusterView& cluster, PeerService service,
       co_return std::move(*outcome->result);
     }
     if (can_continue && best_state != PeerState::kHealthy &&
-        (best_state == PeerState::kFailed || budget.try_spend())) {
+        budget.try_spend_unless(best_state == PeerState::kFailed)) {
       start_call(/*has_token=*/best_state != PeerState::kFailed);
     } else {
       co_await state->changed.wait_for_change(version, Clock::now() + kPeerCheckInterval);

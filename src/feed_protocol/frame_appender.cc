@@ -27,12 +27,12 @@ PartTransport make_part_transport(LeaderChannel& channel) {
 
 }  // namespace
 
-FrameAppender::FrameAppender(WorkerPool& workers, FeedId feed,
+FrameAppender::FrameAppender(ServiceContext& context, FeedId feed,
                              std::unique_ptr<LeaderChannel> channel)
-    : workers_(workers),
+    : workers_(context.workers),
       channel_(std::move(channel)),
-      part_writer_(workers, feed, make_part_transport(*channel_)),
-      raw_router_(feed, *channel_) {}
+      part_writer_(context, feed, make_part_transport(*channel_)),
+      raw_router_(context.peer_health, feed, *channel_) {}
 
 PartLayoutPtr FrameAppender::get_encoding_layout() {
   const PartLayoutPtr layout = channel_->get_part_layout();

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "common/worker_pool.h"
+#include "common/service_context.h"
 #include "feed_protocol/leader_channel.h"
 #include "feed_protocol/raw_frame_router.h"
 #include "protocol/ingest.pb.h"
@@ -25,7 +25,7 @@ struct OutgoingFrame {
 // node, and its retries to the leader. Confined to one executor.
 class FrameAppender {
  public:
-  FrameAppender(WorkerPool& workers, FeedId feed, std::unique_ptr<LeaderChannel> channel);
+  FrameAppender(ServiceContext& context, FeedId feed, std::unique_ptr<LeaderChannel> channel);
 
   [[nodiscard]] LeaderChannel& get_channel() { return *channel_; }
 

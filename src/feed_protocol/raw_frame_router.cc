@@ -19,6 +19,7 @@ constexpr int kLatencyFactor = 3;
 constexpr int kSmoothingFrameCount = 8;
 constexpr Duration kMinBackoff = std::chrono::seconds(1);
 constexpr Duration kMaxBackoff = std::chrono::minutes(1);
+constexpr PeerService kService = PeerService::kRawFrame;
 
 bool accepts_parts(const PartLayout& layout, NodeId id) {
   const auto node = std::ranges::find(layout.nodes, id, &PartNode::id);
@@ -44,12 +45,8 @@ std::optional<PartNode> RawFrameRouter::choose_builder(std::size_t byte_count) {
 }
 
 bool RawFrameRouter::is_usable(const PartNode& node) const {
-  const auto entry = builders_.find(node.id);
-  if (node.weight == 0 || entry == builders_.end()) {
-    return node.weight > 0;
-  }
-  const auto& [abandoned_call, backoff, suspension_end] = entry->second;
-  return Clock::now() >= suspension_end && (!abandoned_call || abandoned_call->is_ready());
+  return node.weight > 0 &&
+         health_.get_state(node.id, kService, Clock::now()) == PeerState::kHealthy;
 }
 
 Task<RpcResult<wire::BatchDecision>> RawFrameRouter::send_frame(
@@ -62,16 +59,19 @@ Task<RpcResult<wire::BatchDecision>> RawFrameRouter::send_frame(
       co_await wait_for_response(builder.id, request.raw_position().sequence(), response);
   mean_latency_ += (Clock::now() - start_time - mean_latency_) / kSmoothingFrameCount;
 
-  Builder& state = builders_[builder.id];
   if (is_answered && response.get_value().ok()) {
-    state.backoff = {};
+    health_.restore_peer(builder.id, kService);
     leader_placement_version_ = response.get_value()->message.placement_version();
   } else if (!is_answered || response.get_value().error().code != ErrorCode::kOverloaded) {
-    state.backoff = std::clamp(2 * state.backoff, kMinBackoff, kMaxBackoff);
-    state.suspension_end = Clock::now() + state.backoff;
+    health_.back_off_peer(builder.id, kService, Clock::now(), kMinBackoff, kMaxBackoff);
   }
   if (!is_answered) {
-    state.abandoned_call = response;
+    // The builder gets no frame until it has answered.
+    health_.add_overdue_call(builder.id, kService, start_time);
+    spawn_task(executor, [&health = health_, node = builder.id, response]() -> Task<> {
+      co_await response.wait_until(TimePoint::max());
+      health.remove_overdue_call(node, kService);
+    });
     co_return make_error(ErrorCode::kUnavailable, "node={} is down or late with a raw frame",
                          builder.id);
   }

@@ -2,12 +2,12 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <optional>
 #include <set>
 
 #include "common/future.h"
+#include "common/peer_health.h"
 #include "feed_protocol/leader_channel.h"
 #include "protocol/ingest.pb.h"
 
@@ -21,7 +21,8 @@ class RawFrameRouter {
   // A smaller frame goes where the previous one went: at first, to the leader.
   static constexpr std::size_t kMinSpreadBytes = std::size_t{4} << 20;
 
-  RawFrameRouter(FeedId feed, LeaderChannel& channel) : feed_(feed), channel_(channel) {}
+  RawFrameRouter(PeerHealth& health, FeedId feed, LeaderChannel& channel)
+      : health_(health), feed_(feed), channel_(channel) {}
 
   // Returns the builder of the next frame, or nullopt if the frame should go to the leader.
   [[nodiscard]] std::optional<PartNode> choose_builder(std::size_t byte_count);
@@ -35,21 +36,15 @@ class RawFrameRouter {
  private:
   using Response = Future<RpcResult<wire::BatchDecision>>;
 
-  struct Builder {
-    std::optional<Response> abandoned_call;  // The builder gets no frame until it has answered.
-    Duration backoff{};
-    TimePoint suspension_end;
-  };
-
   [[nodiscard]] bool is_usable(const PartNode& node) const;
   // Returns false if the call should be abandoned.
   Task<bool> wait_for_response(NodeId node, std::uint64_t sequence, Response response);
 
+  PeerHealth& health_;
   const FeedId feed_;
   LeaderChannel& channel_;
   std::uint64_t rotation_index_ = 0;
   NodeId current_builder_ = kNoNode;
-  std::map<NodeId, Builder> builders_;
   std::set<std::uint64_t> pending_sequences_;  // The first of each frame in send_frame().
   TimePoint progress_time_;                    // When the oldest of those frames last changed.
   Duration mean_latency_{};

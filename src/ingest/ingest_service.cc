@@ -213,7 +213,7 @@ Task<RpcResult<wire::BatchDecision>> IngestService::append_raw_frame(
   }
   FrameAppender& appender =
       raw_appenders_
-          .try_emplace(feed, context_.workers, feed,
+          .try_emplace(feed, context_, feed,
                        std::make_unique<PlacementChannel>(cluster_, layouts_, feed))
           .first->second;
   // A collector stays within one window, but for the frames that it has abandoned.

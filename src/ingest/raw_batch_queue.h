@@ -35,7 +35,7 @@ class RawBatchQueue {
       : context_(context),
         builder_(builder),
         feed_(feed),
-        appender_(context.workers, feed, std::move(channel)) {}
+        appender_(context, feed, std::move(channel)) {}
 
   // Queues `batch` and, unless an earlier call is doing so, decides batches until none is left.
   Task<> process_batch(RawBatch batch);

@@ -35,7 +35,7 @@ class FrameSender {
   // `prototype` has the feed, the session and the committed sequence.
   FrameSender(ServiceContext& context, std::unique_ptr<LeaderChannel> channel,
               wire::AppendFrameRequest prototype, std::size_t window_bytes)
-      : appender_(context.workers, prototype.feed(), std::move(channel)),
+      : appender_(context, prototype.feed(), std::move(channel)),
         prototype_(std::move(prototype)),
         max_window_bytes_(window_bytes),
         window_bytes_(window_bytes) {}

@@ -138,7 +138,7 @@ Task<> PeerTransport::probe_peer(NodeId node) {
   const TimePoint start_time = Clock::now();
   const auto response = start_task(probe_executor_, call(node, kPeerPingMethod, {}, kProbeTimeout));
   while (!co_await response.wait_for(kPeerCheckInterval)) {
-    health_.add_silence(node, kPeerCheckInterval);
+    health_.add_silence(node, kPeerCheckInterval, Clock::now());
   }
   health_.finish_probe(
       node, response.get_value().ok() ? std::optional(Clock::now() - start_time) : std::nullopt);

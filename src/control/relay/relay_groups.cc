@@ -63,14 +63,15 @@ NodeId RelayGroups::choose_shared_relay(NodeId source, NodeId destination) const
 }
 
 NodeId RelayGroups::choose_coordinator(std::size_t slot, std::size_t slot_count,
-                                       NodeId excluded_node) const {
+                                       std::span<const NodeId> excluded_nodes) const {
   const std::vector<NodeInfo>& nodes = placement_->nodes;
   const std::size_t end = nodes.size() - nodes.size() / kNodesPerSharedRelay;
   const std::size_t begin = placement_->feeds.size() < end / 2 ? placement_->feeds.size() : 0;
   for (std::size_t offset = 0; offset < nodes.size(); ++offset) {
     const NodeInfo& node =
         nodes[(begin + (end - begin) * slot / slot_count + offset) % nodes.size()];
-    if (node.is_eligible() && !node.is_overloaded && node.id != excluded_node) {
+    if (node.is_eligible() && !node.is_overloaded &&
+        std::ranges::count(excluded_nodes, node.id) == 0) {
       return node.id;
     }
   }

@@ -39,9 +39,9 @@ class RelayGroups {
   [[nodiscard]] NodeId choose_shared_relay(NodeId source, NodeId destination) const;
 
   // Returns the node for `slot` of `slot_count` evenly spaced coordinators, or kNoNode if no node
-  // other than `excluded_node` can be one.
+  // other than `excluded_nodes` can be one.
   [[nodiscard]] NodeId choose_coordinator(std::size_t slot, std::size_t slot_count,
-                                          NodeId excluded_node) const;
+                                          std::span<const NodeId> excluded_nodes) const;
 
  private:
   // Returns the eligible nodes in the group of `node`, in id order.

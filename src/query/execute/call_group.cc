@@ -1,6 +1,6 @@
 #include "query/execute/call_group.h"
 
-#include "control/cluster_methods.h"
+#include "query/execute/shard_scatter.h"
 #include "query/execute/wire_format.h"
 
 namespace trafmat {
@@ -60,24 +60,38 @@ void CallGroup::record_failure(NodeId node, const Error& error) {
 
 // ClusterView fails the calls to a node that it marks down. Probes cover the cases in which it
 // cannot: this node is isolated, etcd is unavailable, or only this pair of nodes is disconnected.
-Task<Status> CallGroup::wait_for_calls() {
-  const Executor executor = co_await asio::this_coro::executor;
+Task<Status> CallGroup::wait_for_calls(const CallGroupOptions& options) {
   if (pending_nodes_.empty()) {
     outcome_.set_value({});
   }
-  const TimePoint start_time = Clock::now();
-  while (!co_await outcome_.wait_for(get_probe_delay(Clock::now() - start_time))) {
-    for (const NodeId node : std::set(pending_nodes_.begin(), pending_nodes_.end())) {
-      spawn_task(executor, [group = shared_from_this(), node]() -> Task<> {
-        const auto probe = co_await group->cluster_.call(
-            node, kPeerPingMethod, {}, {.timeout = kProbeTimeout, .relay = group->get_relay(node)});
-        if (!probe.ok() && group->pending_nodes_.contains(node)) {
-          group->record_failure(node, {ErrorCode::kUnavailable, probe.error().message});
-        }
-      });
+  while (!co_await outcome_.wait_for(kPeerCheckInterval)) {
+    std::set<NodeId> nodes(options.awaited_nodes.begin(), options.awaited_nodes.end());
+    for (const NodeId node : pending_nodes_) {
+      nodes.insert(get_relay(node));
+    }
+    for (const NodeId node : nodes) {
+      TRAFMAT_CO_TRY(check_silence(node, options.restart_time));
     }
   }
   co_return outcome_.get_value();
+}
+
+Status CallGroup::check_silence(NodeId node, std::optional<TimePoint> restart_time) {
+  if (cluster_.check_peer(node, PeerService::kShard) == PeerState::kHealthy) {
+    return {};
+  }
+  PeerHealth& health = cluster_.get_peer_health();
+  const PeerState state = health.get_connection_state(node, Clock::now());
+  const Duration silence = health.get_statistics(node).silence;
+  if (state == PeerState::kHealthy ||
+      (silence < kMaxPeerSilence &&
+       !(restart_time && 2 * silence >= Clock::now() - *restart_time &&
+         health.get_budget(PeerService::kShard).try_spend_unless(state == PeerState::kFailed)))) {
+    return {};
+  }
+  cluster_.report_unresponsive(node);
+  return make_error(ErrorCode::kUnavailable, "node {} has been silent for {:.1f} s", node,
+                    to_seconds(silence));
 }
 
 }  // namespace trafmat

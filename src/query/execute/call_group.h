@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <span>
 #include <utility>
@@ -15,7 +16,7 @@
 
 namespace trafmat {
 
-// Returns the delay before the next probe of a peer that an evaluation has awaited for `wait_time`.
+// Returns the delay before a shard that has been held for `wait_time` probes its coordinator again.
 // It grows, because the probes of evaluations that wait for a rebuild would take its CPU time.
 [[nodiscard]] constexpr Duration get_probe_delay(Duration wait_time) {
   return std::clamp<Duration>(wait_time / 2, std::chrono::seconds(1), std::chrono::seconds(10));
@@ -33,6 +34,10 @@ struct CallGroupOptions {
   std::vector<Attachments> attachments;
   std::span<const NodeId> relays;
   std::uint32_t connection_index = 0;
+  // If set, the caller can repeat without a silent node the work that it began at this time. The
+  // calls then fail once a node has been silent for as long as that work had taken.
+  std::optional<TimePoint> restart_time;
+  std::vector<NodeId> awaited_nodes;  // Further nodes for which the called ones wait.
 };
 
 // Tracks concurrent calls, one per node, that must all succeed. Confined to one executor.
@@ -59,7 +64,7 @@ class CallGroup : public std::enable_shared_from_this<CallGroup> {
                                               .connection_index = options.connection_index,
                                               .relay = group->get_relay(nodes[index])})));
     }
-    TRAFMAT_CO_TRY(co_await group->wait_for_calls());
+    TRAFMAT_CO_TRY(co_await group->wait_for_calls(options));
     co_return std::move(*responses);
   }
 
@@ -83,7 +88,8 @@ class CallGroup : public std::enable_shared_from_this<CallGroup> {
   Status check_nodes_are_up() const;
   void record_success(NodeId node);
   void record_failure(NodeId node, const Error& error);
-  Task<Status> wait_for_calls();
+  Task<Status> wait_for_calls(const CallGroupOptions& options);
+  Status check_silence(NodeId node, std::optional<TimePoint> restart_time);
 
   ClusterView& cluster_;
   std::multiset<NodeId> pending_nodes_;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "layers/layer_source.h"
+#include "query/execute/shard_scatter.h"
 
 namespace trafmat {
 
@@ -15,9 +16,15 @@ CutShards::CutShards(ClusterView& cluster, const LayerSource& layers, Cut cut, J
       context_(context),
       config_(config),
       retry_policy_(retry_policy) {
-  const PlacementPtr placement = cluster_.get_placement();
-  const PlacementPtr previous = layers_.find_previous_owners(cut_);
-  update_plan(placement, previous ? *previous : *placement);
+  update_plan();
+}
+
+NodeId CutShards::choose_next_hop(const ShardPlan& plan, NodeId node) const {
+  if (!plan.relay_groups) {
+    return node;
+  }
+  const NodeId relay = plan.relay_groups->choose_next_hop(cluster_.get_node_id(), node);
+  return cluster_.check_peer(relay, PeerService::kShard) == PeerState::kHealthy ? relay : node;
 }
 
 Status CutShards::check_packet_count(std::uint64_t packet_count) const {
@@ -28,51 +35,40 @@ Status CutShards::check_packet_count(std::uint64_t packet_count) const {
   return {};
 }
 
-// A previous owner may have lost its tiles because it cannot spill, which also fills its memory.
-bool CutShards::should_avoid_previous_owners(const ShardPlan& failed_plan,
-                                             const Error& error) const {
-  const PlacementPtr placement = cluster_.get_placement();
-  const auto is_overloaded = [&](NodeId node) { return placement->is_node_overloaded(node); };
-  return failed_plan.uses_previous_owners &&
-         (error.code == ErrorCode::kDiskFull || error.code == ErrorCode::kIoError ||
-          error.code == ErrorCode::kCorrupt ||
-          (error.code == ErrorCode::kOverloaded &&
-           std::ranges::any_of(failed_plan.assignment.nodes, is_overloaded)));
+Task<Result<std::vector<RpcPayload>>> CutShards::call_shards(
+    std::string_view method_name, TrafficClass traffic_class,
+    std::function<RpcPayload(const TileSet& tiles)> make_request) {
+  co_return co_await run_attempts([&](const ShardAttempt& attempt) {
+    const auto send_call = [&](const ShardCall& call) {
+      return cluster_.send_request(call.node, method_name, traffic_class, make_request(call.tiles),
+                                   {.timeout = attempt.deadline - Clock::now(),
+                                    .relay = choose_next_hop(attempt.plan, call.node)});
+    };
+    return scatter_shards(cluster_, attempt.plan.assignment, send_call, config_.hedging,
+                          context_.priority);
+  });
 }
 
-Task<bool> CutShards::prepare_retry(const ShardPlan& failed_plan, TimePoint deadline) {
-  const PlacementPtr placement = co_await cluster_.wait_for_placement(
-      failed_plan.placement_version, std::min(deadline, Clock::now() + config_.placement_timeout));
-  const bool is_new = placement->version != failed_plan.placement_version;
-  if ((!is_new && retry_policy_ == RetryPolicy::kOnNewPlacement) || Clock::now() >= deadline) {
-    co_return false;
-  }
-  // Without a new placement, the failure may be that of a previous owner.
-  prepare_restart(placement, /*may_use_previous_owners=*/is_new);
-  co_return true;
+Task<bool> CutShards::wait_for_retry(const ShardAttempt& failed_attempt, TimePoint deadline) {
+  const std::uint64_t failed_version = failed_attempt.plan.placement_version;
+  const bool has_changed =
+      failed_attempt.has_lost_node ||
+      (co_await cluster_.wait_for_placement(
+           failed_version, std::min(deadline, Clock::now() + config_.placement_timeout)))
+              ->version != failed_version;
+  co_return (has_changed || retry_policy_ == RetryPolicy::kAlways) && Clock::now() < deadline;
 }
 
-void CutShards::prepare_restart(const PlacementPtr& placement, bool may_use_previous_owners) {
-  if (placement->version >= plan_->placement_version) {
-    const PlacementPtr previous =
-        may_use_previous_owners ? layers_.find_previous_owners(cut_) : nullptr;
-    update_plan(placement, previous ? *previous : *placement);
-  }
-  ++retry_count_;
-}
-
-void CutShards::update_plan(const PlacementPtr& placement, const Placement& owners) {
+void CutShards::update_plan() {
   const NodeId coordinator = cluster_.get_node_id();
-  ShardPlan plan{
-      placement->version,
-      assign_shards(cut_, layers_.count_split_ranges(cut_), owners, coordinator, config_,
-                    context_.memory.get_limit_bytes(), context_.workers.get_thread_count())};
-  plan.uses_previous_owners = owners.tile_owners != placement->tile_owners;
+  const PlacementPtr placement = cluster_.get_placement();
+  const PlacementPtr previous = layers_.find_previous_owners(cut_);
+  ShardPlan plan{placement->version, assign_shards(cut_, layers_.count_split_ranges(cut_),
+                                                   previous ? *previous : *placement, coordinator,
+                                                   config_, context_.memory.get_limit_bytes(),
+                                                   context_.workers.get_thread_count())};
   if (plan.assignment.nodes.size() > config_.max_direct_shard_count) {
-    const RelayGroups& groups = plan.relay_groups.emplace(placement);
-    for (const NodeId node : plan.assignment.nodes) {
-      plan.relays.push_back(groups.choose_next_hop(coordinator, node));
-    }
+    plan.relay_groups.emplace(placement);
   }
   plan_ = std::make_shared<const ShardPlan>(std::move(plan));
 }

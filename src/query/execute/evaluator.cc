@@ -40,11 +40,10 @@ class ClusterEvaluator final : public Evaluator {
     const JobContext job_context{context_.workers, context_.memory, priority,
                                  layers_.get_evaluation_spills()};
     CutShards shards(cluster_, layers_, cut, job_context, config_);
-    Result<Evaluation> result = co_await shards.run_attempts([&](const ShardPlan& plan,
-                                                                 TimePoint deadline) {
-      return plan.assignment.nodes == std::vector{cluster_.get_node_id()}
+    Result<Evaluation> result = co_await shards.run_attempts([&](ShardAttempt& attempt) {
+      return attempt.plan.assignment.nodes == std::vector{cluster_.get_node_id()}
                  ? evaluate_locally(cut, options, job_context)
-                 : evaluate_remotely({0, cut, options, plan, deadline - Clock::now()}, job_context);
+                 : evaluate_remotely(cut, options, attempt, job_context);
     });
     retry_counter_.Increment(shards.get_retry_count());
     TRAFMAT_CO_ASSIGN(Evaluation evaluation, std::move(result));
@@ -68,12 +67,19 @@ class ClusterEvaluator final : public Evaluator {
     co_return co_await evaluate_shards(shards, options, job_context);
   }
 
-  Task<Result<Evaluation>> evaluate_remotely(EvaluationAttempt attempt, JobContext job_context) {
-    attempt.evaluation_id = register_evaluation();
-    RemoteShardGroup shards(cluster_, attempt, job_context);
-    Result<Evaluation> result = co_await evaluate_shards(shards, attempt.options, job_context);
+  Task<Result<Evaluation>> evaluate_remotely(const Cut& cut, const QueryOptions& options,
+                                             ShardAttempt& attempt, JobContext job_context) {
+    const std::uint64_t evaluation_id = register_evaluation();
+    RemoteShardGroup shards(cluster_, config_.hedging, {evaluation_id, cut, options}, attempt,
+                            job_context);
+    const WorkContextPtr context = WorkContext::create_shared(get_work_context());
+    Result<Evaluation> result =
+        co_await run_in_context(context, evaluate_shards(shards, options, job_context));
+    if (!result) {
+      context->cancel();
+    }
     const std::lock_guard lock(mutex_);
-    active_ids_.erase(attempt.evaluation_id);
+    active_ids_.erase(evaluation_id);
     co_return result;
   }
 

@@ -16,7 +16,15 @@ namespace trafmat {
 class ClusterView;
 class LayerSource;
 
+// A shard is late after `delay` plus `delay_factor` times the time in which most others answered.
+struct HedgeConfig {
+  int delay_factor = 2;
+  Duration delay = std::chrono::milliseconds(150);
+  Duration background_delay = std::chrono::seconds(1);  // While no analyst waits.
+};
+
 struct EvaluatorConfig {
+  HedgeConfig hedging;
   // A reducer fetches about this much from each shard at a time.
   std::size_t fetch_page_bytes = std::size_t{4} << 20;
   // Tile owners hold no layer for a shorter range.
@@ -45,8 +53,8 @@ class Evaluator {
   virtual void start() {}
 
   // Each range of `cut` must be committed, and its ends must be multiples of 2^kMinLevel or frame
-  // ends. A Summary is always complete for `cut`: if a node fails, the evaluation restarts on the
-  // new placement. Returns kInvalidArgument for options out of range, kExpired for a range below
+  // ends. A Summary is always complete for `cut`: if a node fails or is late, others evaluate its
+  // tiles. Returns kInvalidArgument for options out of range, kExpired for a range below
   // the retention floor, or a retryable error. Nothing is cached or shared between calls, and the
   // caller limits their number. Callable from any thread.
   virtual Task<Result<Summary>> evaluate(Cut cut, QueryOptions options, Priority priority) = 0;

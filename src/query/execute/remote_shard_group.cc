@@ -1,78 +1,140 @@
 #include "query/execute/remote_shard_group.h"
 
 #include <algorithm>
+#include <iterator>
 #include <map>
 
 #include "protocol/conversions.h"
 #include "query/execute/call_group.h"
 #include "query/execute/scan_calls.h"
+#include "query/execute/shard_scatter.h"
 #include "query/execute/wire_format.h"
 
 namespace trafmat {
 
 Task<Result<std::vector<ShardReport>>> RemoteShardGroup::scan_shards() {
   wire::EvaluationScanRequest request;
-  request.set_evaluation_id(attempt_.evaluation_id);
+  request.set_evaluation_id(evaluation_.id);
   request.set_start_unix_micros(get_unix_micros());
   request.set_coordinator(cluster_.get_node_id());
-  *request.mutable_cut() = to_wire(attempt_.cut);
-  *request.mutable_options() = encode_query_options(attempt_.options);
+  *request.mutable_cut() = to_wire(evaluation_.cut);
+  *request.mutable_options() = encode_query_options(evaluation_.options);
   request.set_priority(static_cast<std::uint32_t>(context_.priority));
   request.set_parent(cluster_.get_node_id());
   request.set_timeout_ms(get_timeout_ms());
+  TRAFMAT_CO_ASSIGN(ScanResponses responses,
+                    co_await (attempt_.plan.relay_groups ? scan_through_relays(std::move(request))
+                                                         : scan_directly(std::move(request))));
+  TRAFMAT_CO_ASSIGN(ScanResults results,
+                    co_await decode_scan_results(std::move(responses), context_));
+  shards_ = std::move(results.shards);
+  co_return std::move(results.reports);
+}
 
+Task<Result<RemoteShardGroup::ScanResponses>> RemoteShardGroup::scan_directly(
+    wire::EvaluationScanRequest request) {
+  const auto send_call = [&](const ShardCall& call) {
+    request.set_tiles(encode_tile_set(call.tiles));
+    return send_scan_request(cluster_, call.node, request, {}, attempt_.deadline);
+  };
+  TRAFMAT_CO_ASSIGN(std::vector<RpcPayload> payloads,
+                    co_await scatter_shards(cluster_, attempt_.plan.assignment, send_call, hedging_,
+                                            context_.priority));
+  co_return parse_payloads<wire::EvaluationScanResults>(std::move(payloads));
+}
+
+// Each relay hedges the shards of its members. The loss of a relay fails the attempt.
+Task<Result<RemoteShardGroup::ScanResponses>> RemoteShardGroup::scan_through_relays(
+    wire::EvaluationScanRequest request) {
   const ShardAssignment& assignment = attempt_.plan.assignment;
+  const RelayGroups& relay_groups = *attempt_.plan.relay_groups;
+  const auto is_suspected = [&](NodeId node) {
+    return !cluster_.get_placement()->is_node_up(node) ||
+           cluster_.get_peer_health().get_connection_state(node, Clock::now()) !=
+               PeerState::kHealthy;
+  };
+  std::vector<std::vector<NodeId>> groups;
+  std::vector<NodeId> relays;
+  std::vector<NodeId> orphans;  // The members of groups without a possible relay.
+  for (std::vector<NodeId>& group : relay_groups.group_nodes(assignment.nodes)) {
+    std::vector<NodeId> candidates = group;
+    std::erase_if(candidates, is_suspected);
+    if (candidates.empty()) {
+      orphans.insert(orphans.end(), group.begin(), group.end());
+    } else {
+      relays.push_back(relay_groups.choose_relay(candidates, cluster_.get_node_id()));
+      groups.push_back(std::move(group));
+    }
+  }
+  if (groups.empty()) {
+    co_return co_await scan_directly(std::move(request));
+  }
+  groups.front().insert(groups.front().end(), orphans.begin(), orphans.end());
+
   const auto encode_tiles = [&](NodeId node) {
     return encode_tile_set(
         assignment.tiles[std::ranges::find(assignment.nodes, node) - assignment.nodes.begin()]);
   };
-  std::vector<ScanCall> calls;
-  for (const std::vector<NodeId>& group : group_nodes(assignment.nodes)) {
-    ScanCall call{choose_relay(group, cluster_.get_node_id()), request};
-    call.request.set_tiles(encode_tiles(call.node));
-    for (const NodeId node : group) {
-      if (node != call.node) {
-        wire::EvaluationScanRequest::Member& member = *call.request.add_members();
+  const auto make_request = [&](std::size_t index) -> const auto& {
+    request.set_tiles(encode_tiles(relays[index]));
+    request.clear_members();
+    for (const NodeId node : groups[index]) {
+      if (node != relays[index]) {
+        wire::EvaluationScanRequest::Member& member = *request.add_members();
         member.set_node(node);
         member.set_tiles(encode_tiles(node));
       }
     }
-    calls.push_back(std::move(call));
-  }
-  TRAFMAT_CO_ASSIGN(ScanResults results,
-                    co_await run_scan_calls(cluster_, std::move(calls), context_,
-                                            Clock::now() + attempt_.timeout));
-  shard_nodes_ = std::move(results.nodes);
-  co_return std::move(results.reports);
+    return request;
+  };
+  Result<ScanResponses> responses = co_await CallGroup::call_nodes(
+      cluster_, relays, kScanShardMethod, make_request,
+      {.deadline = attempt_.deadline, .restart_time = attempt_.first_start_time});
+  attempt_.has_lost_node = !responses && std::ranges::any_of(relays, is_suspected);
+  co_return responses;
 }
 
 Task<Result<std::vector<Rankers>>> RemoteShardGroup::exchange_totals(const ExchangeRound& round,
                                                                      bool is_last_round) {
-  const auto reducers = std::span(shard_nodes_).first(round.get_reducer_count());
-  std::vector<std::vector<NodeId>> relays_by_reducer(reducers.size());
-  std::map<NodeId, wire::EvaluationRoute> routes;
-  std::vector<NodeId> next_hops;  // For each shard, and so for each reducer.
-  for (const std::vector<NodeId>& group : group_nodes(shard_nodes_)) {
-    next_hops.insert(next_hops.end(), group.size(), choose_relay(group, cluster_.get_node_id()));
+  const auto reducers = std::span(shards_).first(round.get_reducer_count());
+  std::vector<std::vector<ShardId>> relays_by_reducer(reducers.size());
+  std::map<ShardId, wire::EvaluationRoute> routes;
+  std::map<NodeId, NodeId> next_hops_by_node;
+  CallGroupOptions call_options{.deadline = Clock::now() + timeout_,
+                                .restart_time = attempt_.first_start_time};
+  for (const std::vector<ShardId>& group : group_shards()) {
+    const NodeId next_hop = choose_relay(group, cluster_.get_node_id()).node;
+    call_options.awaited_nodes.push_back(next_hop);
+    for (const ShardId shard : group) {
+      next_hops_by_node[shard.node] = next_hop;
+    }
     for (std::size_t reducer = 0; reducer < reducers.size(); ++reducer) {
-      const NodeId relay = choose_relay(group, reducers[reducer]);
+      const ShardId relay = choose_relay(group, reducers[reducer].node);
       relays_by_reducer[reducer].push_back(relay);
       if (group.size() > 1) {
-        routes[relay].mutable_shard_nodes()->Assign(group.begin(), group.end());
-        routes[relay].add_reducer_indexes(reducer);
+        wire::EvaluationRoute& route = routes[relay];
+        for (const ShardId shard : std::span(group).subspan(route.shards_size())) {
+          *route.add_shards() = to_wire(shard);
+        }
+        route.add_reducer_indexes(reducer);
       }
     }
   }
+  std::vector<NodeId> reducer_nodes;
+  std::vector<NodeId> next_hops;
+  for (const ShardId reducer : reducers) {
+    reducer_nodes.push_back(reducer.node);
+    next_hops.push_back(next_hops_by_node[reducer.node]);
+  }
+  call_options.relays = next_hops;
 
-  next_hops.resize(reducers.size());
-
-  const std::uint32_t top_count = attempt_.options.top_count;
+  const std::uint32_t top_count = evaluation_.options.top_count;
   wire::EvaluationReduceRequest common_request;
   common_request.set_top_count(top_count);
-  common_request.set_count_unique_addresses(attempt_.options.count_unique_addresses);
+  common_request.set_count_unique_addresses(evaluation_.options.count_unique_addresses);
   common_request.set_priority(static_cast<std::uint32_t>(context_.priority));
   wire::EvaluationFetchRequest& fetch = *common_request.mutable_fetch();
-  fetch.set_evaluation_id(attempt_.evaluation_id);
+  fetch.set_evaluation_id(evaluation_.id);
   fetch.set_round_index(next_round_index_++);
   fetch.set_is_last_round(is_last_round);
   fetch.set_timeout_ms(get_timeout_ms());
@@ -80,16 +142,17 @@ Task<Result<std::vector<Rankers>>> RemoteShardGroup::exchange_totals(const Excha
   const auto make_request = [&](std::size_t reducer) {
     wire::EvaluationReduceRequest request = common_request;
     request.mutable_fetch()->add_reducer_indexes(reducer);
-    for (const NodeId relay : relays_by_reducer[reducer]) {
-      request.add_shard_nodes(relay);
+    request.mutable_fetch()->set_first_tile(reducers[reducer].first_tile);
+    for (const ShardId relay : relays_by_reducer[reducer]) {
+      *request.add_shards() = to_wire(relay);
       *request.add_routes() = routes[relay];
     }
     return request;
   };
-  TRAFMAT_CO_ASSIGN(const auto responses,
-                    co_await CallGroup::call_nodes(
-                        cluster_, reducers, kReduceTotalsMethod, make_request,
-                        {.deadline = Clock::now() + attempt_.timeout, .relays = next_hops}));
+  auto outcome = co_await CallGroup::call_nodes(cluster_, reducer_nodes, kReduceTotalsMethod,
+                                                make_request, std::move(call_options));
+  attempt_.has_lost_node = !outcome;
+  TRAFMAT_CO_ASSIGN(const auto responses, std::move(outcome));
   co_return co_await context_.workers.run(context_.priority, [&]() -> Result<std::vector<Rankers>> {
     std::vector<Rankers> results;
     for (const auto& response : responses) {
@@ -100,26 +163,43 @@ Task<Result<std::vector<Rankers>>> RemoteShardGroup::exchange_totals(const Excha
   });
 }
 
-std::vector<std::vector<NodeId>> RemoteShardGroup::group_nodes(
-    std::span<const NodeId> nodes) const {
-  if (attempt_.plan.relay_groups) {
-    return attempt_.plan.relay_groups->group_nodes(nodes);
+std::vector<std::vector<ShardId>> RemoteShardGroup::group_shards() const {
+  std::vector<std::vector<ShardId>> groups;
+  if (!attempt_.plan.relay_groups) {
+    for (const ShardId shard : shards_) {
+      groups.push_back({shard});
+    }
+    return groups;
   }
-  std::vector<std::vector<NodeId>> groups;
-  for (const NodeId node : nodes) {
-    groups.push_back({node});
+  std::vector<NodeId> nodes;
+  std::map<NodeId, std::vector<ShardId>> shards_by_node;
+  for (const ShardId shard : shards_) {
+    if (!shards_by_node.contains(shard.node)) {
+      nodes.push_back(shard.node);
+    }
+    shards_by_node[shard.node].push_back(shard);
+  }
+  for (const std::vector<NodeId>& members : attempt_.plan.relay_groups->group_nodes(nodes)) {
+    std::vector<ShardId>& group = groups.emplace_back();
+    for (const NodeId node : members) {
+      std::ranges::copy(shards_by_node[node], std::back_inserter(group));
+    }
   }
   return groups;
 }
 
-NodeId RemoteShardGroup::choose_relay(std::span<const NodeId> group, NodeId peer) const {
-  return attempt_.plan.relay_groups ? attempt_.plan.relay_groups->choose_relay(group, peer)
-                                    : group.front();
+ShardId RemoteShardGroup::choose_relay(std::span<const ShardId> group, NodeId peer) const {
+  if (group.size() == 1) {
+    return group.front();
+  }
+  std::vector<NodeId> nodes(group.size());
+  std::ranges::transform(group, nodes.begin(), &ShardId::node);
+  return *std::ranges::find(group, attempt_.plan.relay_groups->choose_relay(nodes, peer),
+                            &ShardId::node);
 }
 
 std::uint32_t RemoteShardGroup::get_timeout_ms() const {
-  return std::chrono::ceil<std::chrono::milliseconds>(std::max(attempt_.timeout, Duration::zero()))
-      .count();
+  return std::chrono::ceil<std::chrono::milliseconds>(std::max(timeout_, Duration::zero())).count();
 }
 
 }  // namespace trafmat

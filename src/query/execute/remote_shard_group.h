@@ -8,36 +8,49 @@
 #include "control/cluster_view.h"
 #include "query/execute/cut_shards.h"
 #include "query/execute/shard_group.h"
+#include "query/execute/shard_id.h"
 
 namespace trafmat {
 
-struct EvaluationAttempt {
-  std::uint64_t evaluation_id = 0;
+struct RemoteEvaluation {
+  std::uint64_t id = 0;  // New for each attempt.
   Cut cut;
   QueryOptions options;
-  const ShardPlan& plan;
-  Duration timeout;  // Of the scan, and of each round.
 };
 
-// The shards of a cut on the ShardServers of several nodes.
+// The shards of a cut on the ShardServers of several nodes. The scan is hedged, and decides which
+// shards count. Only those take part in the exchange, so the loss of one fails the attempt.
 class RemoteShardGroup final : public ShardGroup {
  public:
-  RemoteShardGroup(ClusterView& cluster, EvaluationAttempt attempt, JobContext context)
-      : cluster_(cluster), attempt_(std::move(attempt)), context_(context) {}
+  RemoteShardGroup(ClusterView& cluster, HedgeConfig hedging, RemoteEvaluation evaluation,
+                   ShardAttempt& attempt, JobContext context)
+      : cluster_(cluster),
+        hedging_(hedging),
+        evaluation_(std::move(evaluation)),
+        attempt_(attempt),
+        context_(context) {}
 
   Task<Result<std::vector<ShardReport>>> scan_shards() override;
   Task<Result<std::vector<Rankers>>> exchange_totals(const ExchangeRound& round,
                                                      bool is_last_round) override;
 
  private:
-  [[nodiscard]] std::vector<std::vector<NodeId>> group_nodes(std::span<const NodeId> nodes) const;
-  [[nodiscard]] NodeId choose_relay(std::span<const NodeId> group, NodeId peer) const;
+  using ScanResponses = std::vector<RpcResponse<wire::EvaluationScanResults>>;
+
+  Task<Result<ScanResponses>> scan_directly(wire::EvaluationScanRequest request);
+  Task<Result<ScanResponses>> scan_through_relays(wire::EvaluationScanRequest request);
+  // Each shard is its own group unless the plan has relays.
+  [[nodiscard]] std::vector<std::vector<ShardId>> group_shards() const;
+  [[nodiscard]] ShardId choose_relay(std::span<const ShardId> group, NodeId peer) const;
   [[nodiscard]] std::uint32_t get_timeout_ms() const;
 
   ClusterView& cluster_;
-  EvaluationAttempt attempt_;
+  const HedgeConfig hedging_;
+  const RemoteEvaluation evaluation_;
+  ShardAttempt& attempt_;
+  const Duration timeout_ = attempt_.deadline - Clock::now();  // Of the scan, and of each round.
   JobContext context_;
-  std::vector<NodeId> shard_nodes_;  // Those that kept a shard, group by group.
+  std::vector<ShardId> shards_;  // In the order of their reports.
   std::uint32_t next_round_index_ = 0;
 };
 

@@ -10,6 +10,7 @@
 #include "matrix/tile_split.h"
 #include "protocol/conversions.h"
 #include "query/execute/combine_bounds.h"
+#include "query/execute/shard_scatter.h"
 
 namespace trafmat {
 namespace {
@@ -63,6 +64,33 @@ Task<Result<std::vector<Attachments>>> split_layers(std::vector<LayerPtr> layers
   co_return parts_by_set;
 }
 
+struct MemberScans {
+  ShardAssignment assignment;
+  wire::EvaluationScanRequest request;
+  std::vector<Attachments> tails;  // By member: its links of the ranges that request.cut() omits.
+  wire::Cut whole_cut;             // A substitute reads the tails itself.
+};
+
+Task<Result<ScanResults>> scan_members(ClusterView& cluster, MemberScans scans, HedgeConfig config,
+                                       JobContext context, TimePoint deadline) {
+  const auto send_call = [&](const ShardCall& call) {
+    wire::EvaluationScanRequest request = scans.request;
+    request.set_tiles(encode_tile_set(call.tiles));
+    if (!call.shard_index) {
+      *request.mutable_cut() = scans.whole_cut;
+    }
+    return send_scan_request(
+        cluster, call.node, request,
+        call.shard_index ? std::move(scans.tails[*call.shard_index]) : Attachments(), deadline);
+  };
+  TRAFMAT_CO_ASSIGN(
+      std::vector<RpcPayload> payloads,
+      co_await scatter_shards(cluster, scans.assignment, send_call, config, context.priority));
+  TRAFMAT_CO_ASSIGN(auto responses,
+                    parse_payloads<wire::EvaluationScanResults>(std::move(payloads)));
+  co_return co_await decode_scan_results(std::move(responses), context);
+}
+
 }  // namespace
 
 Task<Result<std::vector<LayerPtr>>> ScanRelay::start_scans(LayerSource& source,
@@ -81,6 +109,7 @@ Task<Result<std::vector<LayerPtr>>> ScanRelay::start_scans(LayerSource& source,
     group_tiles |= tile_sets.back();
   }
 
+  MemberScans scans{.whole_cut = request.cut()};
   // One scan of each tail serves the whole group.
   Cut cut = from_wire(request.cut());
   std::vector<Attachments> tails(tile_sets.size());
@@ -106,13 +135,15 @@ Task<Result<std::vector<LayerPtr>>> ScanRelay::start_scans(LayerSource& source,
   // A member with far more links than expected keeps its own shard.
   request.set_returned_link_limit(gathers_links ? 2 * max_mean_link_count : 0);
   request.set_parent(cluster_.get_node_id());
-  std::vector<ScanCall> calls;
-  for (const auto& member : members) {
-    request.set_tiles(member.tiles());
-    calls.push_back({member.node(), request, std::move(tails[calls.size() + 1])});
+  for (int index = 0; index < members.size(); ++index) {
+    scans.assignment.nodes.push_back(members[index].node());
+    scans.assignment.tiles.push_back(tile_sets[index + 1]);
+    scans.tails.push_back(std::move(tails[index + 1]));
   }
-  member_results_ = start_task(co_await asio::this_coro::executor,
-                               run_scan_calls(cluster_, std::move(calls), context_, deadline));
+  scans.request = std::move(request);
+  member_results_ =
+      start_task(co_await asio::this_coro::executor,
+                 scan_members(cluster_, std::move(scans), config_.hedging, context_, deadline));
   if (gathers_links) {
     TRAFMAT_CO_TRY(co_await member_results_.wait());
     TRAFMAT_CO_TRY(co_await append_decoded_layers(
@@ -121,10 +152,11 @@ Task<Result<std::vector<LayerPtr>>> ScanRelay::start_scans(LayerSource& source,
   co_return layers;
 }
 
-Task<Result<wire::EvaluationScanResults>> ScanRelay::finish_scans(ShardReport relay_report) {
+Task<Result<wire::EvaluationScanResults>> ScanRelay::finish_scans(ShardId relay_shard,
+                                                                  ShardReport relay_report) {
   co_await member_results_.wait_until(TimePoint::max());
   TRAFMAT_CO_ASSIGN(ScanResults results, std::move(member_results_.get_value()));
-  results.nodes.insert(results.nodes.begin(), cluster_.get_node_id());
+  results.shards.insert(results.shards.begin(), relay_shard);
   results.reports.insert(results.reports.begin(), std::move(relay_report));
   co_return co_await context_.workers.run(context_.priority, [&] {
     combine_bounds(results.reports);

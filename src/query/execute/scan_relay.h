@@ -25,7 +25,8 @@ class ScanRelay {
                                                   wire::EvaluationScanRequest request);
 
   // Returns the reports of the group, beginning with the relay's.
-  Task<Result<wire::EvaluationScanResults>> finish_scans(ShardReport relay_report);
+  Task<Result<wire::EvaluationScanResults>> finish_scans(ShardId relay_shard,
+                                                         ShardReport relay_report);
 
  private:
   ClusterView& cluster_;

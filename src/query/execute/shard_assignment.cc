@@ -12,8 +12,8 @@ constexpr std::size_t kMemoryBytesPerPacket = 48;
 // Beyond this many owners, reading the log would save CPU time but take too long.
 constexpr std::size_t kMaxCountedOwners = 16;
 
-void rotate_to_coordinator(std::vector<NodeId>& sorted_nodes, NodeId coordinator) {
-  std::ranges::rotate(sorted_nodes, std::ranges::lower_bound(sorted_nodes, coordinator));
+void rotate_to_node(std::vector<NodeId>& sorted_nodes, NodeId first_node) {
+  std::ranges::rotate(sorted_nodes, std::ranges::lower_bound(sorted_nodes, first_node));
 }
 
 ShardAssignment assign_to_owners(const Placement& placement, NodeId coordinator) {
@@ -22,7 +22,7 @@ ShardAssignment assign_to_owners(const Placement& placement, NodeId coordinator)
   for (const auto& [node, tiles] : tiles_by_owner) {
     assignment.nodes.push_back(node);
   }
-  rotate_to_coordinator(assignment.nodes, coordinator);
+  rotate_to_node(assignment.nodes, coordinator);
   for (const NodeId node : assignment.nodes) {
     assignment.tiles.push_back(tiles_by_owner.at(node));
   }
@@ -32,7 +32,7 @@ ShardAssignment assign_to_owners(const Placement& placement, NodeId coordinator)
 ShardAssignment assign_evenly(std::vector<NodeId> nodes, NodeId coordinator,
                               std::size_t shard_count) {
   std::erase(nodes, coordinator);
-  rotate_to_coordinator(nodes, coordinator);
+  rotate_to_node(nodes, coordinator);
   nodes.insert(nodes.begin(), coordinator);
   nodes.resize(std::min(nodes.size(), shard_count));
   std::vector<TileSet> tiles(nodes.size());
@@ -67,6 +67,43 @@ ShardAssignment assign_shards(const Cut& cut, std::size_t split_range_count,
                                         1;
   std::erase_if(nodes, [&](NodeId node) { return placement.is_node_overloaded(node); });
   return assign_evenly(std::move(nodes), coordinator, count_packets(cut) / max_shard_packets + 1);
+}
+
+std::map<NodeId, TileSet> choose_substitutes(const Placement& placement, const TileSet& tiles,
+                                             std::span<const NodeId> asked_nodes,
+                                             const std::function<PeerState(NodeId)>& get_state) {
+  std::map<NodeId, PeerState> states;
+  const auto get_rank = [&](NodeId node) {
+    const auto [entry, is_new] = states.try_emplace(node, PeerState::kFailed);
+    if (is_new && placement.is_node_up(node) && std::ranges::count(asked_nodes, node) == 0) {
+      entry->second = get_state(node);
+    }
+    return entry->second;
+  };
+  std::map<NodeId, TileSet> substitutes;
+  TileSet remaining_tiles = tiles;
+  for (std::size_t tile = 0; tile < placement.tile_standbys.size(); ++tile) {
+    if (!tiles[tile]) {
+      continue;
+    }
+    const NodeId node =
+        std::ranges::min(placement.tile_owners[tile], placement.tile_standbys[tile], {}, get_rank);
+    if (get_rank(node) != PeerState::kFailed) {
+      substitutes[node].set(tile);
+      remaining_tiles.reset(tile);
+    }
+  }
+  if (remaining_tiles.any()) {
+    // All coordinators choose the same node, which caches what it has read.
+    std::vector<NodeId> nodes = placement.get_eligible_nodes();
+    rotate_to_node(nodes, asked_nodes.back());
+    const auto node = std::ranges::min_element(nodes, {}, get_rank);
+    if (node == nodes.end() || get_rank(*node) == PeerState::kFailed) {
+      return {};
+    }
+    substitutes[*node] |= remaining_tiles;
+  }
+  return substitutes;
 }
 
 }  // namespace trafmat

@@ -1,9 +1,13 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
+#include <map>
+#include <span>
 #include <vector>
 
 #include "common/cut.h"
+#include "common/peer_health.h"
 #include "common/tile_set.h"
 #include "control/placement/placement.h"
 #include "query/execute/evaluator.h"
@@ -25,5 +29,12 @@ struct ShardAssignment {
                                             const EvaluatorConfig& config,
                                             std::size_t memory_limit_bytes,
                                             std::uint32_t worker_count = UINT32_MAX);
+
+// Divides `tiles` among nodes other than the non-empty `asked_nodes`. A tile goes to its owner or
+// its standby, whichever is healthier. If both are asked or have failed, it goes to the next node
+// in id order, which reads it from the log. Returns nothing if no node remains.
+[[nodiscard]] std::map<NodeId, TileSet> choose_substitutes(
+    const Placement& placement, const TileSet& tiles, std::span<const NodeId> asked_nodes,
+    const std::function<PeerState(NodeId)>& get_state);
 
 }  // namespace trafmat

@@ -110,6 +110,8 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
   const JobContext job_context = make_job_context(request.priority());
   TRAFMAT_CO_ASSIGN(const QueryOptions options, decode_query_options(request.options()));
   TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_set(request.tiles()));
+  const ShardId shard_id = make_shard_id(cluster_.get_node_id(), tiles);
+  const SessionKey key(evaluation_id, shard_id.first_tile);
   const auto session = std::make_shared<Session>();
   session->start_order = {request.start_unix_micros(), evaluation_id};
   session->exchange.is_for_analyst = job_context.priority == Priority::kQuery;
@@ -120,13 +122,12 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
              layers_.should_defer_background_work();
     });
   }
-  if (!sessions_.emplace(evaluation_id, session).second) {
+  if (!sessions_.emplace(key, session).second) {
     co_return make_error(ErrorCode::kUnavailable, "evaluation_id={:x} is in use", evaluation_id);
   }
   session_gauge_.Increment();
   spawn_task(co_await asio::this_coro::executor,
-             monitor_coordinator(evaluation_id, request.parent(), request.coordinator(),
-                                 session->closure));
+             monitor_coordinator(key, request.parent(), request.coordinator(), session->closure));
 
   const Cut cut = from_wire(request.cut());
   session->latency_tracking = track_seal_latency(layers_, cut, options);
@@ -144,11 +145,11 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
                                                                    session->closure)));
   TRAFMAT_CO_TRY(co_await append_decoded_layers(std::move(encoded_layers), job_context, layers));
   co_await session->deferral.wait_while_required();
-  if (!sessions_.contains(evaluation_id)) {
+  if (!sessions_.contains(key)) {
     co_return make_session_error(evaluation_id);
   }
   if (count_stored_links(layers) < request.returned_link_limit()) {
-    close_session(evaluation_id);
+    close_session(key);
     TRAFMAT_CO_ASSIGN(const std::vector<Attachments> sums_by_range,
                       co_await map_key_ranges<Attachments>(context_.workers, job_context.priority,
                                                            std::move(layers), encode_sum));
@@ -169,16 +170,16 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
       std::min(report.max_round_entry_count, kMaxResponseEntryCount * shard_count);
   if (relay) {
     TRAFMAT_CO_ASSIGN(wire::EvaluationScanResults results,
-                      co_await relay->finish_scans(std::move(report)));
+                      co_await relay->finish_scans(shard_id, std::move(report)));
     co_return results;
   }
-  co_return encode_scan_results({{cluster_.get_node_id()}, {std::move(report)}});
+  co_return encode_scan_results({{shard_id}, {std::move(report)}});
 }
 
 Task<RpcResult<wire::EvaluationFetchResponse>> ShardServer::handle_fetch(
     wire::EvaluationFetchRequest request) {
   TRAFMAT_CO_ASSIGN(const std::shared_ptr<Round> round, join_round(request));
-  const bool is_relayed = !request.route().shard_nodes().empty();
+  const bool is_relayed = !request.route().shards().empty();
   if (is_relayed && !round->relay_outbox) {
     round->relay_outbox = start_task(co_await asio::this_coro::executor,
                                      fetch_relayed_totals(cluster_, context_.memory, request));
@@ -191,7 +192,7 @@ Task<RpcResult<wire::EvaluationFetchResponse>> ShardServer::handle_fetch(
   RpcResult<wire::EvaluationFetchResponse> response = outbox.get_value()->take_messages(request);
   if (request.is_last_round() && is_drained(round->shard_outbox) &&
       (!round->relay_outbox || is_drained(*round->relay_outbox))) {
-    close_session(request.evaluation_id());
+    close_session({request.evaluation_id(), request.first_tile()});
   }
   co_return response;
 }
@@ -203,9 +204,9 @@ Task<RpcResult<wire::EvaluationReduceResponse>> ShardServer::handle_reduce(
                              .count_unique_addresses = request.count_unique_addresses()};
   TRAFMAT_CO_TRY(validate_query_options(options));
   const JobContext job_context = make_job_context(request.priority());
-  if (request.routes_size() != request.shard_nodes_size()) {
-    co_return make_error(ErrorCode::kInvalidArgument, "route_count={} must equal node_count={}",
-                         request.routes_size(), request.shard_nodes_size());
+  if (request.routes_size() != request.shards_size()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "route_count={} must equal shard_count={}",
+                         request.routes_size(), request.shards_size());
   }
   TRAFMAT_CO_ASSIGN(const std::shared_ptr<Round> round, join_round(request.fetch()));
   co_await round->reducer_memory.wait_until(TimePoint::max());
@@ -222,7 +223,7 @@ Task<RpcResult<wire::EvaluationReduceResponse>> ShardServer::handle_reduce(
 
 Result<std::shared_ptr<ShardServer::Round>> ShardServer::join_round(
     const wire::EvaluationFetchRequest& request) {
-  const auto entry = sessions_.find(request.evaluation_id());
+  const auto entry = sessions_.find({request.evaluation_id(), request.first_tile()});
   if (entry == sessions_.end() || !entry->second->is_scanned) {
     return make_session_error(request.evaluation_id());
   }
@@ -317,24 +318,24 @@ Task<Result<MemoryReservation>> ShardServer::reserve_memory(const Session& sessi
   }
 }
 
-Task<> ShardServer::monitor_coordinator(std::uint64_t evaluation_id, NodeId parent,
-                                        NodeId coordinator, Future<bool> closure) {
+Task<> ShardServer::monitor_coordinator(SessionKey key, NodeId parent, NodeId coordinator,
+                                        Future<bool> closure) {
   const TimePoint start_time = Clock::now();
   while (!co_await closure.wait_unless_cancelled(Clock::now() +
                                                  get_probe_delay(Clock::now() - start_time))) {
     Result<bool> is_active = false;
     if (check_not_cancelled()) {
-      is_active = co_await probe_evaluation(cluster_, parent, coordinator, evaluation_id);
+      is_active = co_await probe_evaluation(cluster_, parent, coordinator, key.first);
     }
     if (!is_active.ok() || !*is_active) {
-      close_session(evaluation_id);
+      close_session(key);
       co_return;
     }
   }
 }
 
-void ShardServer::close_session(std::uint64_t evaluation_id) {
-  if (const auto entry = sessions_.extract(evaluation_id)) {
+void ShardServer::close_session(SessionKey key) {
+  if (const auto entry = sessions_.extract(key)) {
     session_gauge_.Decrement();
     entry.mapped()->latency_tracking.reset();
     entry.mapped()->closure.set_value(true);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <utility>
 
 #include "common/future.h"
 #include "common/service_context.h"
@@ -30,6 +31,7 @@ class ShardServer {
  private:
   struct Round;
   struct Session;
+  using SessionKey = std::pair<std::uint64_t, std::uint32_t>;  // The evaluation id and first tile.
 
   [[nodiscard]] JobContext make_job_context(std::uint32_t wire_priority) const;
   Task<RpcResult<wire::EvaluationScanResults>> handle_scan(wire::EvaluationScanRequest request,
@@ -46,16 +48,16 @@ class ShardServer {
   // Sessions hold memory while they wait for other nodes. To prevent a deadlock, this node's oldest
   // session exceeds the budget after a short wait.
   Task<Result<MemoryReservation>> reserve_memory(const Session& session, std::size_t byte_count);
-  Task<> monitor_coordinator(std::uint64_t evaluation_id, NodeId parent, NodeId coordinator,
+  Task<> monitor_coordinator(SessionKey key, NodeId parent, NodeId coordinator,
                              Future<bool> closure);
-  void close_session(std::uint64_t evaluation_id);
+  void close_session(SessionKey key);
 
   ServiceContext& context_;
   const EvaluatorConfig config_;
   ClusterView& cluster_;
   LayerSource& layers_;
   Executor executor_;
-  std::map<std::uint64_t, std::shared_ptr<Session>> sessions_;  // By evaluation id.
+  std::map<SessionKey, std::shared_ptr<Session>> sessions_;
   prometheus::Gauge& session_gauge_;
 };
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "query/execute/call_group.h"
+#include "query/execute/shard_id.h"
 #include "query/execute/wire_format.h"
 
 namespace trafmat {
@@ -16,6 +17,21 @@ std::uint32_t choose_fetch_connection(const wire::EvaluationFetchRequest& reques
   constexpr double kMinEntriesPerLink = 0.25;
   constexpr std::uint32_t kFullExchangeConnectionIndex = 64;  // Above those of tile_protocol.h.
   return request.round().entries_per_link() < kMinEntriesPerLink ? 0 : kFullExchangeConnectionIndex;
+}
+
+template <typename Messages>
+std::vector<ShardId> decode_shard_ids(const Messages& messages) {
+  std::vector<ShardId> shards;
+  for (const wire::EvaluationShardId& message : messages) {
+    shards.push_back(from_wire(message));
+  }
+  return shards;
+}
+
+std::vector<NodeId> list_nodes(std::span<const ShardId> shards) {
+  std::vector<NodeId> nodes(shards.size());
+  std::ranges::transform(shards, nodes.begin(), &ShardId::node);
+  return nodes;
 }
 
 }  // namespace
@@ -54,33 +70,35 @@ RpcResult<wire::EvaluationFetchResponse> TotalsOutbox::take_messages(
 Task<Result<FetchedTotals>> fetch_reducer_totals(ClusterView& cluster,
                                                  wire::EvaluationReduceRequest request,
                                                  TimePoint deadline) {
-  std::vector<NodeId> nodes(request.shard_nodes().begin(), request.shard_nodes().end());
+  std::vector<ShardId> shards = decode_shard_ids(request.shards());
   std::vector<wire::EvaluationRoute> routes(request.routes().begin(), request.routes().end());
   const auto make_fetch = [&](std::size_t index) -> const auto& {
     *request.mutable_fetch()->mutable_route() = routes[index];
+    request.mutable_fetch()->set_first_tile(shards[index].first_tile);
     return request.fetch();
   };
   FetchedTotals totals;
-  while (!nodes.empty()) {
+  while (!shards.empty()) {
+    const std::vector<NodeId> nodes = list_nodes(shards);
     TRAFMAT_CO_ASSIGN(
         auto responses,
         co_await CallGroup::call_nodes(
             cluster, nodes, kFetchTotalsMethod, make_fetch,
             {.deadline = deadline, .connection_index = choose_fetch_connection(request.fetch())}));
     std::size_t unfinished_count = 0;
-    for (std::size_t index = 0; index < nodes.size(); ++index) {
+    for (std::size_t index = 0; index < shards.size(); ++index) {
       const bool is_own_shard =
-          nodes[index] == cluster.get_node_id() && routes[index].shard_nodes().empty();
+          nodes[index] == cluster.get_node_id() && routes[index].shards().empty();
       for (SharedBytes& message : responses[index].attachments) {
         totals.received_bytes += is_own_shard ? 0 : message.size();
         totals.messages.push_back(std::move(message));
       }
       if (responses[index].message.has_more()) {
-        nodes[unfinished_count] = nodes[index];
+        shards[unfinished_count] = shards[index];
         routes[unfinished_count++] = routes[index];
       }
     }
-    nodes.resize(unfinished_count);
+    shards.resize(unfinished_count);
   }
   co_return totals;
 }
@@ -91,24 +109,26 @@ Task<Result<TotalsOutbox>> fetch_relayed_totals(ClusterView& cluster, MemoryBudg
   const wire::EvaluationRoute route = request.route();
   request.clear_route();
   request.clear_page_bytes();
-  std::vector<NodeId> nodes(route.shard_nodes().begin(), route.shard_nodes().end());
-  std::map<NodeId, int> served_counts;  // The reducers whose messages have all arrived.
+  std::vector<ShardId> shards = decode_shard_ids(route.shards());
+  std::map<ShardId, int> served_counts;  // The reducers whose messages have all arrived.
   const auto make_fetch = [&](std::size_t index) -> const auto& {
     request.mutable_reducer_indexes()->Assign(
-        route.reducer_indexes().begin() + served_counts[nodes[index]],
+        route.reducer_indexes().begin() + served_counts[shards[index]],
         route.reducer_indexes().end());
+    request.set_first_tile(shards[index].first_tile);
     return request;
   };
   TotalsOutbox outbox;
   std::size_t byte_count = 0;
-  while (!nodes.empty()) {
+  while (!shards.empty()) {
+    const std::vector<NodeId> nodes = list_nodes(shards);
     TRAFMAT_CO_ASSIGN(auto responses, co_await CallGroup::call_nodes(
                                           cluster, nodes, kFetchTotalsMethod, make_fetch,
                                           {.deadline = deadline,
                                            .connection_index = choose_fetch_connection(request)}));
-    for (std::size_t index = 0; index < nodes.size(); ++index) {
+    for (std::size_t index = 0; index < shards.size(); ++index) {
       auto& [response, attachments] = responses[index];
-      int& served_count = served_counts[nodes[index]];
+      int& served_count = served_counts[shards[index]];
       const int reducer_count = route.reducer_indexes_size() - served_count;
       const auto& counts = response.message_counts();
       if (counts.empty() || counts.size() > reducer_count ||
@@ -129,8 +149,9 @@ Task<Result<TotalsOutbox>> fetch_relayed_totals(ClusterView& cluster, MemoryBudg
       }
       served_count -= response.has_more() ? 1 : 0;
     }
-    std::erase_if(nodes,
-                  [&](NodeId node) { return served_counts[node] == route.reducer_indexes_size(); });
+    std::erase_if(shards, [&](ShardId shard) {
+      return served_counts[shard] == route.reducer_indexes_size();
+    });
   }
   outbox.reservation = memory.force_reserve(byte_count);
   co_return outbox;

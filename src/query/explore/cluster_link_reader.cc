@@ -3,6 +3,7 @@
 #include <random>
 #include <utility>
 
+#include "common/future.h"
 #include "layers/cascade/parallel_layers.h"
 #include "query/execute/wire_format.h"
 #include "query/explore/export_protocol.h"
@@ -58,11 +59,13 @@ Task<Result<std::vector<LayerPtr>>> ClusterLinkReader::read_links(KeyRange range
 Task<> ClusterLinkReader::close_sessions() {
   std::vector<Task<RpcResult<wire::ExportResponse>>> calls;
   const ShardPlan& plan = shards_.get_plan();
-  for (std::size_t index = 0; index < plan.assignment.nodes.size(); ++index) {
-    const NodeId node = plan.assignment.nodes[index];
-    calls.push_back(cluster_.call(node, kCloseExportMethod, session_request_,
-                                  {.timeout = std::chrono::seconds(1),
-                                   .relay = plan.relays.empty() ? node : plan.relays[index]}));
+  for (const NodeId node : plan.assignment.nodes) {
+    if (cluster_.check_peer(node, PeerService::kShard) != PeerState::kHealthy) {
+      continue;
+    }
+    calls.push_back(cluster_.call(
+        node, kCloseExportMethod, session_request_,
+        {.timeout = std::chrono::seconds(1), .relay = shards_.choose_next_hop(plan, node)}));
   }
   co_await gather_results(std::move(calls));
 }

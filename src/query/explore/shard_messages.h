@@ -6,8 +6,8 @@
 #include "matrix/address_totals.h"
 #include "protocol/conversions.h"
 #include "protocol/explore.pb.h"
-#include "query/execute/call_group.h"
 #include "query/execute/cut_shards.h"
+#include "query/execute/shard_scatter.h"
 
 namespace trafmat {
 
@@ -21,14 +21,13 @@ template <typename Request, typename Response>
 Task<Result<std::vector<RpcResponse<Response>>>> call_each_shard(
     CutShards& shards, const RpcMethod<Request, Response>& method, Request request) {
   *request.mutable_shard()->mutable_cut() = to_wire(shards.get_cut());
-  co_return co_await shards.run_attempts([&](const ShardPlan& plan, TimePoint deadline) {
-    const auto make_request = [&](std::size_t index) -> const Request& {
-      request.mutable_shard()->set_tiles(encode_tile_set(plan.assignment.tiles[index]));
-      return request;
-    };
-    return CallGroup::call_nodes(shards.get_cluster(), plan.assignment.nodes, method, make_request,
-                                 {.deadline = deadline, .relays = plan.relays});
-  });
+  const auto make_request = [&](const TileSet& tiles) {
+    request.mutable_shard()->set_tiles(encode_tile_set(tiles));
+    return serialize_payload(request, {});
+  };
+  TRAFMAT_CO_ASSIGN(std::vector<RpcPayload> payloads,
+                    co_await shards.call_shards(method.name, method.traffic_class, make_request));
+  co_return parse_payloads<Response>(std::move(payloads));
 }
 
 }  // namespace trafmat

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "common/retry.h"
+#include "control/hedged_call.h"
 #include "control/relay/relay_groups.h"
 #include "query/query_wire.h"
 #include "query/select/window_lookup.h"
@@ -254,28 +255,50 @@ Task<Result<CutSummaryPtr>> SummaryProvider::cache_result(Key key,
 }
 
 Task<Result<CutSummaryPtr>> SummaryProvider::ask_coordinator(CutSummaryRequest request) {
-  // If the coordinator fails, every node tries the same substitute. After that it evaluates only a
-  // small ad hoc cut by itself: any other would be evaluated by all nodes at once.
-  const bool may_evaluate_locally = request.requester == Requester::kAnalyst && !is_large(request);
-  NodeId failed_node = kNoNode;
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    const NodeId node = choose_coordinator(request, failed_node);
-    if (node == cluster_.get_node_id()) {
+  const NodeId self = cluster_.get_node_id();
+  const auto has_failed = [&](NodeId node) {
+    return cluster_.check_peer(node, PeerService::kCoordination) == PeerState::kFailed;
+  };
+  // If the coordinator fails, every node tries the same substitutes. After an error of those, it
+  // evaluates only a small ad hoc cut by itself: any other would be evaluated by all nodes at once.
+  for (std::vector<NodeId> asked_nodes;;) {
+    const NodeId first = asked_nodes.emplace_back(choose_coordinator(request, asked_nodes));
+    if (first == self) {
       break;
     }
-    const PlacementPtr placement = cluster_.get_placement();
-    const NodeId next_hop = uses_relays(*placement) ? RelayGroups(placement).choose_next_hop(
-                                                          cluster_.get_node_id(), node)
-                                                    : node;
-    Result<CutSummaryPtr> summary = co_await send_request(request, next_hop, node);
-    if (summary || summary.error().code != ErrorCode::kUnavailable ||
-        (attempt == 1 && !may_evaluate_locally)) {
+    const NodeId second = asked_nodes.emplace_back(choose_coordinator(request, asked_nodes));
+    Result<CutSummaryPtr> summary = co_await call_coordinators(request, {first, second});
+    if (summary || summary.error().code != ErrorCode::kUnavailable || second == self) {
       co_return summary;
     }
     TRAFMAT_CO_TRY(check_not_cancelled());
-    failed_node = node;
+    if (!has_failed(first) || !has_failed(second)) {
+      if (request.requester != Requester::kAnalyst || is_large(request)) {
+        co_return summary;
+      }
+      break;
+    }
   }
   co_return co_await coordinate_request(request);
+}
+
+Task<Result<CutSummaryPtr>> SummaryProvider::call_coordinators(CutSummaryRequest request,
+                                                               std::vector<NodeId> coordinators) {
+  const NodeId self = cluster_.get_node_id();
+  const PlacementPtr placement = cluster_.get_placement();
+  // The substitute is called directly, because the relay may be the node that has failed.
+  std::vector<NodeId> next_hops = coordinators;
+  if (uses_relays(*placement)) {
+    const NodeId relay = RelayGroups(placement).choose_next_hop(self, coordinators.front());
+    next_hops.front() = std::ranges::count(coordinators, relay) == 0 ? relay : coordinators.front();
+  }
+  const auto make_call = [=, this](NodeId next_hop) {
+    const NodeId node = next_hop == next_hops.front() ? coordinators.front() : next_hop;
+    return node == self ? coordinate_request(request) : send_request(request, next_hop, node);
+  };
+  return call_with_hedges<CutSummaryPtr>(
+      cluster_, PeerService::kCoordination, next_hops, make_call,
+      [](ErrorCode code) { return code == ErrorCode::kUnavailable; });
 }
 
 Task<Result<CutSummaryPtr>> SummaryProvider::send_request(const CutSummaryRequest& request,
@@ -350,7 +373,7 @@ Task<Result<CutSummaryPtr>> SummaryProvider::evaluate_cut(Cut cut, QueryOptions 
 
 // Rendezvous hashing: a change of placement moves only the cuts of the nodes that it affects.
 NodeId SummaryProvider::choose_coordinator(const CutSummaryRequest& request,
-                                           NodeId excluded_node) const {
+                                           std::span<const NodeId> excluded_nodes) const {
   const PlacementPtr placement = cluster_.get_placement();
   std::uint64_t cut_hash = 0;
   for (const auto& [feed, range] : request.cut) {
@@ -359,7 +382,7 @@ NodeId SummaryProvider::choose_coordinator(const CutSummaryRequest& request,
   if (uses_relays(*placement)) {
     const NodeId node = RelayGroups(placement).choose_coordinator(
         choose_coordinator_slot(request.cut, cut_hash, is_large(request)), kCoordinatorSlotCount,
-        excluded_node);
+        excluded_nodes);
     return node == kNoNode ? cluster_.get_node_id() : node;
   }
   if (is_large(request)) {
@@ -371,7 +394,8 @@ NodeId SummaryProvider::choose_coordinator(const CutSummaryRequest& request,
   std::pair<double, NodeId> best = {HUGE_VAL, cluster_.get_node_id()};
   for (const NodeInfo& node : placement->nodes) {
     const double cost = node.compute_rendezvous_cost(combine_hash(cut_hash, node.id));
-    if (node.is_eligible() && node.id != excluded_node && cost < best.first) {
+    if (node.is_eligible() && std::ranges::count(excluded_nodes, node.id) == 0 &&
+        cost < best.first) {
       best = {cost, node.id};
     }
   }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <span>
 #include <utility>
+#include <vector>
 
 #include "common/single_flight.h"
 #include "control/cluster_view.h"
@@ -46,6 +48,8 @@ class SummaryProvider {
   Outcome share_request(PendingRequests& pending, const CutSummaryRequest& request,
                         Task<Result<CutSummaryPtr>> (SummaryProvider::*produce)(CutSummaryRequest));
   Task<Result<CutSummaryPtr>> ask_coordinator(CutSummaryRequest request);
+  Task<Result<CutSummaryPtr>> call_coordinators(CutSummaryRequest request,
+                                                std::vector<NodeId> coordinators);
   Task<Result<CutSummaryPtr>> send_request(const CutSummaryRequest& request, NodeId next_hop,
                                            NodeId coordinator);
   Task<Result<CutSummaryPtr>> relay_request(const CutSummaryRequest& request, NodeId coordinator);
@@ -54,7 +58,7 @@ class SummaryProvider {
   Task<Result<CutSummaryPtr>> admit_and_evaluate(CutSummaryRequest request);
   Task<Result<CutSummaryPtr>> evaluate_cut(Cut cut, QueryOptions options, Priority priority);
   [[nodiscard]] NodeId choose_coordinator(const CutSummaryRequest& request,
-                                          NodeId excluded_node) const;
+                                          std::span<const NodeId> excluded_nodes) const;
 
   Executor executor_;
   QueryConfig config_;

@@ -24,6 +24,9 @@ Result<PartLayoutPtr> PartLayout::parse(const wire::PartLayout& message) {
     TRAFMAT_ASSIGN(const TileSet tiles, decode_tile_runs(node.tiles()));
     const std::size_t weight = node.accepts_parts() ? std::max<std::size_t>(tiles.count(), 1) : 0;
     layout.nodes.push_back({node.id(), node.rpc_address(), tiles, weight});
+    if (!node.standby_tiles().empty()) {
+      TRAFMAT_ASSIGN(layout.nodes.back().standby_tiles, decode_tile_runs(node.standby_tiles()));
+    }
     if (node.has_domain()) {
       domains[node.id()] = node.domain();
     }
@@ -52,12 +55,16 @@ wire::PartLayout make_part_layout(const Placement& placement) {
     return layout;
   }
   std::map<NodeId, TileSet> tiles_by_owner = placement.get_tiles_by_owner();
+  const std::map<NodeId, TileSet> tiles_by_standby = placement.split_by_standby(get_all_tiles());
   const FailureDomains domains(placement);
   for (const NodeInfo& info : placement.nodes) {
     wire::PartLayout::Node& node = *layout.add_nodes();
     node.set_id(info.id);
     node.set_rpc_address(info.rpc_address);
     node.set_tiles(encode_tile_runs(tiles_by_owner[info.id]));
+    if (const auto entry = tiles_by_standby.find(info.id); entry != tiles_by_standby.end()) {
+      node.set_standby_tiles(encode_tile_runs(entry->second));
+    }
     node.set_accepts_parts(info.is_eligible() && !info.is_overloaded);
     if (const DomainId domain = domains.get_domain(info.id); domain != info.id) {
       node.set_domain(domain);

@@ -17,8 +17,8 @@
 
 namespace trafmat {
 
-// A write or read of a part waits this much longer for one node than for the others, before it
-// goes around that node. Doing so sends more bytes, so it would overload a link that is merely
+// A write or read of a part waits at most this much longer for one node than for the others, before
+// it goes around that node. Doing so sends more bytes, so it would overload a link that is merely
 // busy. By then, a node that has failed or keeps falling behind has usually lost its tiles.
 inline constexpr Duration kMaxPartDelay = std::chrono::milliseconds(750);
 
@@ -31,6 +31,7 @@ struct PartNode {
   TileSet tiles;
   // Its share of the parts that no owner needs, relative to the other nodes. 0 if it gets no part.
   std::size_t weight = 0;
+  TileSet standby_tiles;
 };
 
 // How to split frames, and where to send their parts. Any layout is safe: an outdated one only

@@ -71,7 +71,7 @@ std::vector<std::size_t> order_parts_by_domain(std::span<const TileSet> part_til
 PartPlacement::PartPlacement(std::span<const TileSet> part_tiles,
                              std::vector<const PartNode*> nodes, const FailureDomains& domains,
                              std::uint64_t seed)
-    : nodes_(std::move(nodes)), random_(seed) {
+    : part_tiles_(part_tiles.begin(), part_tiles.end()), nodes_(std::move(nodes)), random_(seed) {
   const std::size_t group_capacity = get_group_capacity(nodes_, domains);
   TRAFMAT_CHECK(group_capacity >= kMinGroupNodeCount && !part_tiles.empty());
   grouping_ = choose_grouping(part_tiles.size(), nodes_.size(), group_capacity);
@@ -97,19 +97,26 @@ PartPlacement::PartPlacement(std::span<const TileSet> part_tiles,
 
 const PartNode* PartPlacement::choose_next_node(std::uint32_t index) {
   const std::uint32_t group = grouping_.get_group(index);
-  const auto get_weight = [&](std::size_t node_index) {
-    return is_available(group, index, node_index) ? nodes_[node_index]->weight : 0;
-  };
-  std::size_t total_weight = 0;
+  std::vector<std::size_t> weights(nodes_.size());
+  std::vector<std::size_t> standby_weights(nodes_.size());
   for (std::size_t node_index = 0; node_index < nodes_.size(); ++node_index) {
-    total_weight += get_weight(node_index);
+    if (is_available(group, index, node_index)) {
+      const PartNode& node = *nodes_[node_index];
+      weights[node_index] = node.weight;
+      standby_weights[node_index] =
+          grouping_.is_parity(index) ? 0 : (node.standby_tiles & part_tiles_[index]).count();
+    }
   }
+  if (std::ranges::max(standby_weights) > 0) {
+    weights = std::move(standby_weights);
+  }
+  const std::size_t total_weight = std::reduce(weights.begin(), weights.end());
   if (total_weight == 0) {
     return nullptr;
   }
   std::size_t node_index = 0;
-  for (std::size_t draw = random_() % total_weight; draw >= get_weight(node_index);) {
-    draw -= get_weight(node_index++);
+  for (std::size_t draw = random_() % total_weight; draw >= weights[node_index];) {
+    draw -= weights[node_index++];
   }
   return claim_node(index, node_index);
 }

@@ -46,6 +46,7 @@ class PartPlacement {
   }
 
   // Returns another node for a part that is late, or null if its group can use no further one.
+  // For a data part, this is a standby of its tiles wherever possible.
   [[nodiscard]] const PartNode* choose_next_node(std::uint32_t index);
 
  private:
@@ -54,6 +55,7 @@ class PartPlacement {
                                   std::size_t node_index) const;
   const PartNode* claim_node(std::uint32_t index, std::size_t node_index);
 
+  std::vector<TileSet> part_tiles_;
   std::vector<const PartNode*> nodes_;
   std::minstd_rand random_;
   PartGrouping grouping_;

@@ -9,6 +9,7 @@
 #include "block/frame/frame_part.h"
 #include "block/frame/parity.h"
 #include "common/notifier.h"
+#include "common/random_id.h"
 #include "storage/parts/part_placement.h"
 #include "storage/parts/part_wire.h"
 
@@ -16,9 +17,11 @@ namespace trafmat {
 namespace {
 
 constexpr Duration kWriteTimeout = std::chrono::seconds(15);
-// A write is late once it has taken kMaxPartDelay longer than this many times the median of its
-// frame. A load that slows every node therefore causes no further writes.
+// A write is late once it has taken kPartHedgeDelay longer than this many times the median of its
+// frame. A load that slows every node therefore causes no further writes. Without a token of the
+// budget or a spare node in its group, it is late only after kMaxPartDelay.
 constexpr int kHedgeFactor = 3;
+constexpr PeerService kService = PeerService::kPartWrite;
 // A node that has refused a write gets the next one after this time.
 constexpr Duration kSuspensionTime = std::chrono::milliseconds(500);
 
@@ -84,6 +87,7 @@ class PartWriter::Attempt : public std::enable_shared_from_this<Attempt> {
     NodeId node = 0;
     TimePoint start_time;
     std::optional<TimePoint> end_time;
+    Duration max_delay = kPartHedgeDelay;
     bool is_late = false;
   };
 
@@ -108,13 +112,14 @@ class PartWriter::Attempt : public std::enable_shared_from_this<Attempt> {
     writes_[write_index].end_time = Clock::now();
     const Write write = writes_[write_index];
     if (write.is_late) {
-      --state_->suspensions[write.node].late_write_count;
+      state_->health.remove_overdue_call(write.node, kService);
     }
     if (response.ok()) {
+      state_->health.get_budget(kService).record_success();
       state_->free_space.record_receipt(write.node, response->message, Clock::now());
     } else {
       state_->free_space.record_refusal(write.node, response.error(), Clock::now());
-      state_->suspensions[write.node].end_time = Clock::now() + kSuspensionTime;
+      state_->health.avoid_peer(write.node, kService, Clock::now() + kSuspensionTime);
     }
     if (parts_.empty() || has_receipt_[write.index]) {
       return;
@@ -143,26 +148,35 @@ class PartWriter::Attempt : public std::enable_shared_from_this<Attempt> {
 
   // No write is late until half of the receipts have arrived.
   [[nodiscard]] TimePoint get_late_time(const Write& write) const {
-    return median_time_ ? write.start_time + kMaxPartDelay + (kHedgeFactor * *median_time_)
+    return median_time_ ? write.start_time + write.max_delay + (kHedgeFactor * *median_time_)
                         : TimePoint::max();
   }
 
   [[nodiscard]] TimePoint get_hedge_time() const {
-    const auto oldest =
-        std::ranges::find_if(writes_, [&](const Write& write) { return is_awaited(write); });
-    return oldest != writes_.end() ? get_late_time(*oldest) : TimePoint::max();
+    TimePoint time = TimePoint::max();
+    for (const Write& write : writes_) {
+      time = is_awaited(write) ? std::min(time, get_late_time(write)) : time;
+    }
+    return time;
   }
 
   void replace_late_writes() {
     std::vector<Write> late_writes;
+    std::vector<std::size_t> hedged_indexes;  // In writes_.
     for (Write& write : writes_) {
-      if (is_awaited(write) && get_late_time(write) <= Clock::now()) {
-        write.is_late = true;
-        Suspension& suspension = state_->suspensions[write.node];
-        if (suspension.late_write_count++ == 0) {
-          suspension.late_start_time = write.start_time;
-        }
-        late_writes.push_back(write);
+      if (!is_awaited(write) || get_late_time(write) > Clock::now()) {
+        continue;
+      }
+      if (std::exchange(write.max_delay, kMaxPartDelay) == kMaxPartDelay) {
+        late_writes.push_back(mark_late(write));
+      } else {
+        hedged_indexes.push_back(&write - writes_.data());
+      }
+    }
+    for (const std::size_t write_index : hedged_indexes) {
+      if (state_->health.get_budget(kService).try_spend() &&
+          try_next_node(writes_[write_index].index)) {
+        mark_late(writes_[write_index]);
       }
     }
     for (const Write& write : late_writes) {
@@ -171,13 +185,27 @@ class PartWriter::Attempt : public std::enable_shared_from_this<Attempt> {
     }
   }
 
-  void replace_write(std::uint32_t index, const Error& cause) {
+  // The node gets no further part from this process until it has answered.
+  const Write& mark_late(Write& write) {
+    write.is_late = true;
+    state_->health.add_overdue_call(write.node, kService, write.start_time);
+    return write;
+  }
+
+  [[nodiscard]] bool try_next_node(std::uint32_t index) {
     while (const PartNode* const node = placement_.choose_next_node(index)) {
       if (state_->is_usable(*node)) {
-        return start_write(index, *node);
+        start_write(index, *node);
+        return true;
       }
     }
-    failure_ = cause;
+    return false;
+  }
+
+  void replace_write(std::uint32_t index, const Error& cause) {
+    if (!try_next_node(index)) {
+      failure_ = cause;
+    }
     changed_.notify_all();
   }
 
@@ -190,9 +218,10 @@ class PartWriter::Attempt : public std::enable_shared_from_this<Attempt> {
     for (const Write& write : writes_) {
       report_delay(write.node, write.end_time.value_or(now) - write.start_time);
     }
-    for (const auto& [node, suspension] : state_->suspensions) {
-      if (suspension.late_write_count > 0) {
-        report_delay(node, now - suspension.late_start_time);
+    for (const PartNode& node : layout_->nodes) {
+      if (const std::optional<TimePoint> time =
+              state_->health.find_overdue_time(node.id, kService)) {
+        report_delay(node.id, now - *time);
       }
     }
   }
@@ -215,16 +244,14 @@ class PartWriter::Attempt : public std::enable_shared_from_this<Attempt> {
 };
 
 bool PartWriter::State::is_usable(const PartNode& node) const {
-  const auto entry = suspensions.find(node.id);
-  return node.weight > 0 && (entry == suspensions.end() || (entry->second.late_write_count == 0 &&
-                                                            entry->second.end_time < Clock::now()));
+  return node.weight > 0 &&
+         health.get_state(node.id, kService, Clock::now()) == PeerState::kHealthy;
 }
 
-PartWriter::PartWriter(WorkerPool& workers, FeedId feed, PartTransport transport)
-    : workers_(workers), state_(std::make_shared<State>(State{feed, std::move(transport)})) {
-  std::random_device device;
-  std::seed_seq seed{device(), device(), device(), device()};
-  random_.seed(seed);
+PartWriter::PartWriter(ServiceContext& context, FeedId feed, PartTransport transport)
+    : workers_(context.workers),
+      state_(std::make_shared<State>(State{feed, std::move(transport), context.peer_health})) {
+  random_.seed(generate_random_id());
 }
 
 Task<Result<wire::FrameReceipts>> PartWriter::write_parts(

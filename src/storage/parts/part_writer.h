@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <memory>
 #include <random>
 #include <span>
@@ -18,15 +17,18 @@ namespace trafmat {
 inline constexpr RpcMethod<wire::WritePartRequest, wire::PartReceipt> kWritePartMethod{
     "part.write", TrafficClass::kReplication, RpcAccess::kNodesAndCollectors};
 
+// A write that takes this much longer than the others of its frame is repeated on another node.
+inline constexpr Duration kPartHedgeDelay = std::chrono::milliseconds(200);
+
 // Calls kWritePartMethod on `node`, as RpcClient::call does.
 using PartTransport = std::function<Task<RpcResult<wire::PartReceipt>>(
     const PartNode& node, const wire::WritePartRequest& request, CallOptions options)>;
 
-// Makes the parts of one feed's frames durable, with parity. A part that is refused, or later
-// than kMaxPartDelay, is written to another node. Confined to one executor.
+// Makes the parts of one feed's frames durable, with parity. A part that is refused, or late
+// against the others of its frame, is written to another node. Confined to one executor.
 class PartWriter {
  public:
-  PartWriter(WorkerPool& workers, FeedId feed, PartTransport transport);
+  PartWriter(ServiceContext& context, FeedId feed, PartTransport transport);
 
   // Returns a receipt for each data and parity part, or kUnavailable once too few nodes of `layout`
   // are usable. `split_parts` are the data parts in any order, and may be those of another layout.
@@ -36,18 +38,11 @@ class PartWriter {
  private:
   class Attempt;
 
-  // Why a node gets no new parts.
-  struct Suspension {
-    std::size_t late_write_count = 0;  // Of unanswered writes.
-    TimePoint late_start_time;         // Of the first of those.
-    TimePoint end_time;                // After a refusal or a connection failure.
-  };
-
   // Shared with the writes that are still running when write_parts returns.
   struct State {
     FeedId feed = 0;
     PartTransport transport;
-    std::map<NodeId, Suspension> suspensions;
+    PeerHealth& health;
     FreeSpaceTable free_space;
 
     [[nodiscard]] bool is_usable(const PartNode& node) const;

@@ -35,11 +35,20 @@ class PeerHealthTest : public testing::Test {
 
 TEST_F(PeerHealthTest, SilenceEscalatesUntilAnyResponse) {
   EXPECT_EQ(get_state(), PeerState::kHealthy);
-  health_.add_silence(kPeer, PeerHealth::kSuspicionSilence);
+  health_.add_silence(kPeer, PeerHealth::kSuspicionSilence, now_);
   EXPECT_EQ(get_state(), PeerState::kSuspected);
-  health_.add_silence(kPeer, PeerHealth::kFailureSilence);
+  health_.add_silence(kPeer, PeerHealth::kFailureSilence, now_);
   EXPECT_EQ(get_state(PeerService::kPartRead), PeerState::kFailed);
   record_call(CallOutcome::kResponse);
+  EXPECT_EQ(get_state(), PeerState::kHealthy);
+}
+
+TEST_F(PeerHealthTest, SilenceExpiresOnceNoProbeWaits) {
+  health_.add_silence(kPeer, PeerHealth::kFailureSilence, now_);
+  now_ += PeerHealth::kConnectionFailurePeriod;
+  EXPECT_EQ(get_state(), PeerState::kHealthy);
+  ASSERT_TRUE(health_.try_start_probe(kPeer, now_));
+  health_.add_silence(kPeer, kPeerCheckInterval, now_);
   EXPECT_EQ(get_state(), PeerState::kHealthy);
 }
 
@@ -47,7 +56,7 @@ TEST_F(PeerHealthTest, PauseOfTheObserverIsNoSilence) {
   health_.record_call_start(kPeer);
   ASSERT_TRUE(health_.try_start_probe(kPeer, now_));
   now_ += seconds(10);
-  health_.add_silence(kPeer, kPeerCheckInterval);
+  health_.add_silence(kPeer, kPeerCheckInterval, now_);
   EXPECT_EQ(get_state(), PeerState::kHealthy);
   EXPECT_EQ(health_.get_statistics(kPeer).pending_call_count, 1U);
 }
@@ -64,13 +73,13 @@ TEST_F(PeerHealthTest, DistantPeerIsAllowedMoreSilence) {
   for (int probe_count = 0; probe_count < 20; ++probe_count) {
     answer_probe(milliseconds(200));
   }
-  health_.add_silence(kPeer, milliseconds(400));
+  health_.add_silence(kPeer, milliseconds(400), now_);
   EXPECT_EQ(get_state(), PeerState::kHealthy);
 }
 
 TEST_F(PeerHealthTest, OneLongPauseBarelyExtendsTheNextDetection) {
   answer_probe(seconds(3));
-  health_.add_silence(kPeer, 2 * PeerHealth::kSuspicionSilence);
+  health_.add_silence(kPeer, 2 * PeerHealth::kSuspicionSilence, now_);
   EXPECT_EQ(get_state(), PeerState::kSuspected);
 }
 

@@ -55,7 +55,7 @@ class RecordingChannel final : public LeaderChannel {
 
 class RawFrameRouterTest : public testing::Test {
  protected:
-  ~RawFrameRouterTest() override { runtime_.stop(); }
+  ~RawFrameRouterTest() override { context_.runtime.stop(); }
 
   // Returns the destinations of all attempts.
   std::vector<NodeId> append_frames(std::size_t count,
@@ -63,16 +63,15 @@ class RawFrameRouterTest : public testing::Test {
     for (; count > 0; --count) {
       OutgoingFrame frame{.attachments = {bytes_.slice(0, byte_count)}};
       frame.request.mutable_raw_position()->set_sequence(sequence_++);
-      EXPECT_OK(
-          runtime_.run_blocking(appender_.append_frame(frame, [](const Error&) { return true; })));
+      EXPECT_OK(context_.runtime.run_blocking(
+          appender_.append_frame(frame, [](const Error&) { return true; })));
     }
     return std::exchange(channel_->destinations, {});
   }
 
-  Runtime runtime_{1};
-  WorkerPool workers_{1, "worker"};
+  ServiceContext context_{1, 1, SIZE_MAX};
   RecordingChannel* channel_ = new RecordingChannel;
-  FrameAppender appender_{workers_, 0, std::unique_ptr<LeaderChannel>(channel_)};
+  FrameAppender appender_{context_, 0, std::unique_ptr<LeaderChannel>(channel_)};
   SharedBytes bytes_ = ByteBuffer(RawFrameRouter::kMinSpreadBytes).share();
   std::uint64_t sequence_ = 0;
 };

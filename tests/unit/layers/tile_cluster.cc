@@ -89,11 +89,10 @@ LogRecord TileCluster::build_record(FeedId feed, OffsetRange range) {
     return {{.valid = range}, frame.front()};
   }
   TestNode& node = cluster_.get_node(feeds_[feed].leader);
-  PartWriter writer(node.context.workers, feed,
-                    [&](const PartNode& holder, const auto& request, CallOptions options) {
-                      return node.view.call(holder.id, kWritePartMethod, request,
-                                            std::move(options));
-                    });
+  PartWriter writer(
+      node.context, feed, [&](const PartNode& holder, const auto& request, CallOptions options) {
+        return node.view.call(holder.id, kWritePartMethod, request, std::move(options));
+      });
   const wire::FrameReceipts receipts =
       node.run_blocking(writer.write_parts(layout_, std::span(frame).subspan(1))).value();
   const ByteSpan tables = frame.front().span();

@@ -17,14 +17,7 @@ namespace {
 constexpr NodeId kFaultyNode = 2;
 constexpr Duration kShardDelay = std::chrono::milliseconds(500);  // Of Fault::kDelay.
 
-enum class Fault : std::uint8_t {
-  kNone,
-  kStall,
-  kDelay,
-  kExpired,
-  kMissingLayer,
-  kFullPreviousOwner
-};
+enum class Fault : std::uint8_t { kNone, kStall, kDelay, kExpired, kMissingLayer, kFullDisk };
 
 // The matrix that every node serves, and a record of the requests. The last layer belongs to the
 // last offset of the cut, and the others to the first.
@@ -39,8 +32,8 @@ struct SharedMatrix {
 
   std::vector<LayerPtr> layers;
   std::uint64_t cut_begin = 0;
-  PlacementPtr previous_owners;
-  std::atomic<Fault> fault = Fault::kNone;  // Of kFaultyNode.
+  std::atomic<Fault> fault = Fault::kNone;
+  std::atomic<std::uint32_t> faulty_node_mask = 1U << kFaultyNode;
   std::atomic<bool> defers_background_work = false;
   std::atomic<int> request_count = 0;
   std::atomic<int> head_request_count = 0;
@@ -83,7 +76,7 @@ class FakeLayerSource final : public LayerSource {
     if (has_fault(Fault::kExpired)) {
       co_return make_error(ErrorCode::kExpired, "below the retention floor");
     }
-    if (has_fault(Fault::kFullPreviousOwner) && tiles.all()) {
+    if (has_fault(Fault::kFullDisk)) {
       co_return make_error(ErrorCode::kDiskFull, "cannot spill");
     }
     if (has_fault(Fault::kMissingLayer)) {
@@ -92,17 +85,13 @@ class FakeLayerSource final : public LayerSource {
     co_return parts;
   }
 
-  [[nodiscard]] PlacementPtr find_previous_owners(const Cut& /*cut*/) const override {
-    return matrix_.previous_owners;
-  }
-
   [[nodiscard]] bool should_defer_background_work() const override {
     return matrix_.defers_background_work;
   }
 
  private:
   [[nodiscard]] bool has_fault(Fault fault) const {
-    return node_ == kFaultyNode && matrix_.fault == fault;
+    return (matrix_.faulty_node_mask >> node_ & 1) != 0 && matrix_.fault == fault;
   }
 
   SharedMatrix& matrix_;
@@ -118,8 +107,10 @@ struct Services {
   std::unique_ptr<Evaluator> evaluator;
 };
 
+// No shard is late, so a stalled one holds its evaluation.
 EvaluatorConfig make_config(Duration placement_timeout = std::chrono::seconds(60)) {
-  return {.min_tiled_range_packets = 1,
+  return {.hedging = {.delay = std::chrono::hours(1), .background_delay = std::chrono::hours(1)},
+          .min_tiled_range_packets = 1,
           .min_owner_packets = 1000,
           .placement_timeout = placement_timeout,
           .timeout = std::chrono::hours(1)};
@@ -161,6 +152,26 @@ class EvaluatorTest : public testing::Test {
     return result.get_value();
   }
 
+  // Blocks the event loops of `node` until the result is destroyed.
+  [[nodiscard]] std::promise<void> pause_node(NodeId node) {
+    Runtime& runtime = cluster_.get_node(node).context.runtime;
+    std::promise<void> resumption;
+    const auto pause_loop = [resumed = resumption.get_future().share()] { resumed.wait(); };
+    asio::post(runtime.get_control_executor(), pause_loop);
+    asio::post(runtime.get_query_executor(), pause_loop);
+    for (int loop_count = 0; loop_count < 16; ++loop_count) {
+      asio::post(runtime.get_next_executor(), pause_loop);
+    }
+    return resumption;
+  }
+
+  void expect_exact_summary(const Future<Result<Summary>>& result,
+                            const QueryOptions& options = {}) {
+    const Result<Summary> summary = wait_for_result(result);
+    ASSERT_OK(summary);
+    EXPECT_EQ(*summary, compute_expected(options));
+  }
+
   void expect_layers_are_released() {
     EXPECT_TRUE(wait_until([&] { return matrix_.held_layer_count == 0; }));
   }
@@ -200,17 +211,19 @@ TEST_F(EvaluatorTest, BackgroundEvaluationIsDeferredUntilAnAnalystJoinsIt) {
   expect_layers_are_released();
 }
 
-TEST_F(EvaluatorTest, CurrentOwnersEvaluateACutThatItsPreviousOwnerCannotSpill) {
+TEST_F(EvaluatorTest, StandbysEvaluateAShardThatItsOwnerCannotSpill) {
   generate_matrix(reference::Shape::kHeavyTailed, 50'000);
-  const auto previous = std::make_shared<Placement>(*cluster_.get_node(0).view.get_placement());
-  std::ranges::fill(previous->tile_owners, kFaultyNode);
-  matrix_.previous_owners = previous;
-  matrix_.fault = Fault::kFullPreviousOwner;
+  matrix_.fault = Fault::kFullDisk;
+  expect_exact_summary(start_evaluation(0));
+  expect_layers_are_released();
+}
 
-  const Result<Summary> summary = wait_for_result(start_evaluation(0));
-
-  ASSERT_OK(summary);
-  EXPECT_EQ(*summary, compute_expected());
+TEST_F(EvaluatorTest, ErrorOfEveryNodeFailsTheEvaluation) {
+  generate_matrix(reference::Shape::kHeavyTailed, 50'000);
+  matrix_.faulty_node_mask = UINT32_MAX;
+  matrix_.fault = Fault::kFullDisk;
+  EXPECT_EQ(wait_for_result(start_evaluation(0)).error().code, ErrorCode::kDiskFull);
+  expect_layers_are_released();
 }
 
 TEST_F(EvaluatorTest, ConcurrentEvaluationsFromEveryNodeAreExact) {
@@ -422,28 +435,107 @@ TEST_F(RelayedEvaluatorTest, CrashedCoordinatorLeavesNoLayersHeld) {
   expect_layers_are_released();
 }
 
-class EvaluatorWithoutEtcdTest : public EvaluatorTest {
+// Eight nodes without etcd, so that no node is marked down. The parameter is
+// max_direct_shard_count. With relays, the groups are {0, 3, 6}, {1, 4, 7} and {2, 5}.
+class HedgedEvaluatorTest : public EvaluatorTest, public testing::WithParamInterface<std::size_t> {
  protected:
-  EvaluatorWithoutEtcdTest() : EvaluatorTest(make_config(Duration::zero())) {
+  HedgedEvaluatorTest() : EvaluatorTest(make_hedged_config(), 8) {
+    cluster_.wait_until_converged();
     cluster_.stop_etcd();
+    generate_matrix(reference::Shape::kScan, 200'000);
+  }
+
+  static EvaluatorConfig make_hedged_config() {
+    EvaluatorConfig config = make_config(Duration::zero());
+    config.hedging = {};
+    config.max_direct_shard_count = GetParam();
+    config.min_shard_link_count = 1;
+    return config;
+  }
+
+  [[nodiscard]] RetryBudget& get_budget(NodeId node) {
+    return cluster_.get_node(node).context.peer_health.get_budget(PeerService::kShard);
+  }
+
+  void spend_budgets() {
+    for (NodeId node = 0; node < node_count_; ++node) {
+      while (get_budget(node).try_spend()) {
+      }
+    }
+  }
+
+  // The full exchange has several rounds, and a reducer on every shard.
+  void expect_exact_summaries(NodeId coordinator) {
+    for (const QueryOptions& options : {QueryOptions{}, {.count_unique_addresses = true}}) {
+      expect_exact_summary(start_evaluation(coordinator, options), options);
+    }
   }
 };
+INSTANTIATE_TEST_SUITE_P(RelayedAndDirect, HedgedEvaluatorTest, testing::Values(1, 8));
 
-TEST_F(EvaluatorWithoutEtcdTest, PausedShardIsUnavailableAlthoughItIsNotMarkedDown) {
-  const auto result = start_stalled_evaluation(0);
-  Runtime& runtime = cluster_.get_node(kFaultyNode).context.runtime;
-  std::promise<void> resumption;
-  const auto pause_loop = [resumed = resumption.get_future().share()] { resumed.wait(); };
-  asio::post(runtime.get_control_executor(), pause_loop);
-  for (int loop_count = 0; loop_count < 16; ++loop_count) {
-    asio::post(runtime.get_next_executor(), pause_loop);
-  }
-  EXPECT_EQ(wait_for_result(result).error().code, ErrorCode::kUnavailable);
-
+TEST_P(HedgedEvaluatorTest, StalledShardsAreReplacedByTheirStandbys) {
+  matrix_.faulty_node_mask = 1U << 6 | 1U << 7;
+  matrix_.fault = Fault::kStall;
+  expect_exact_summaries(0);
   matrix_.fault = Fault::kNone;
-  resumption.set_value();
   expect_layers_are_released();
-  EXPECT_EQ(wait_for_result(start_evaluation(0)).value(), compute_expected());
+}
+
+TEST_P(HedgedEvaluatorTest, ShardThatBothItsOwnerAndItsStandbysAnswerCountsOnce) {
+  for (int iteration = 0; iteration < 4; ++iteration) {
+    for (NodeId node = 0; node < node_count_; ++node) {
+      for (const NodeId suspect : {3, 4, 7}) {
+        cluster_.get_node(node).context.peer_health.avoid_peer(suspect, PeerService::kShard,
+                                                               TimePoint::max());
+      }
+    }
+    expect_exact_summaries(iteration);
+  }
+  expect_layers_are_released();
+}
+
+TEST_P(HedgedEvaluatorTest, PausedNodesAreReplacedAlthoughTheBudgetIsSpent) {
+  spend_budgets();
+  {
+    const std::promise<void> first_pause = pause_node(2);
+    const std::promise<void> second_pause = pause_node(5);
+    expect_exact_summaries(0);
+    expect_exact_summaries(3);
+  }
+  expect_layers_are_released();
+  expect_exact_summaries(0);
+}
+
+TEST_P(HedgedEvaluatorTest, CrashedNodesAreReplacedAlthoughTheBudgetIsSpent) {
+  spend_budgets();
+  cluster_.stop_node(1);
+  cluster_.stop_node(6);
+  expect_exact_summaries(0);
+  expect_layers_are_released();
+}
+
+TEST_P(HedgedEvaluatorTest, LateShardIsAwaitedWhileTheBudgetIsSpent) {
+  spend_budgets();
+  matrix_.faulty_node_mask = 1U << 7;
+  matrix_.fault = Fault::kStall;
+  const auto result = start_evaluation(0);
+  EXPECT_FALSE(cluster_.get_node(0).run_blocking(result.wait_for(std::chrono::seconds(1))));
+  matrix_.fault = Fault::kNone;
+  expect_exact_summary(result);
+}
+
+TEST_P(HedgedEvaluatorTest, NodeThatPausesAfterItsScanIsReplacedInTheExchange) {
+  spend_budgets();
+  matrix_.faulty_node_mask = 1U << 7;
+  matrix_.fault = Fault::kStall;
+  const QueryOptions options{.count_unique_addresses = true};
+  const auto result = start_evaluation(0, options);
+  prometheus::Counter& response_bytes = cluster_.get_node(2).context.metrics.get_counter(
+      "rpc_response_bytes_total", "", {{"method", "evaluate.scan"}});
+  ASSERT_TRUE(wait_until([&] { return response_bytes.Value() > 0; }));
+  const std::promise<void> pause = pause_node(2);
+  matrix_.fault = Fault::kNone;
+  expect_exact_summary(result, options);
 }
 
 // The parameter is max_direct_shard_count.

@@ -26,6 +26,7 @@ Placement make_placement(std::uint32_t node_count) {
   }
   for (std::size_t tile = 0; tile < kTileCount; ++tile) {
     placement.tile_owners.push_back(tile * node_count / kTileCount);
+    placement.tile_standbys.push_back((placement.tile_owners.back() + 1 + tile % 8) % node_count);
   }
   return placement;
 }
@@ -113,7 +114,7 @@ class PartWriterTest : public testing::Test {
   std::set<NodeId> silent_nodes_;
   std::optional<NodeId> nearly_full_node_;
   std::set<NodeId> written_nodes_;
-  PartWriter writer_{context_.workers, 0,
+  PartWriter writer_{context_, 0,
                      [this](const PartNode& node, const auto& request, const CallOptions& options) {
                        return answer_write(node.id, request, options.attachments[0]);
                      }};
@@ -160,8 +161,35 @@ TEST_F(PartWriterTest, LateAndRefusedPartsAreWrittenElsewhere) {
   EXPECT_THAT(written_nodes_, testing::Each(testing::Not(testing::AnyOf(1, 3, 5))));
   // The leader still learns that it is late.
   for (const NodeId node : silent_nodes_) {
-    EXPECT_GT(receipts.delay_seconds().at(node), to_seconds(kMaxPartDelay));
+    EXPECT_GT(receipts.delay_seconds().at(node), to_seconds(kPartHedgeDelay));
   }
+}
+
+TEST_F(PartWriterTest, LatePartGoesToAStandbyOfItsTiles) {
+  silent_nodes_ = {1};
+  // The second frame, and those after it, are not sent to the late node at all.
+  for (int frame = 0; frame < 20; ++frame) {
+    const Manifest manifest = build_manifest(0, tables_, write_frame().value()).value();
+    const auto part =
+        std::ranges::find(manifest.parts, placement_.get_owned_tiles(1), &ManifestEntry::tiles);
+    const std::uint32_t group = manifest.grouping.get_group(part - manifest.parts.begin());
+    std::map<NodeId, TileSet> standbys = placement_.split_by_standby(part->tiles);
+    const bool is_on_standby = standbys.contains(part->node);
+    for (const std::uint32_t index : manifest.grouping.list_members(group)) {
+      standbys.erase(manifest.parts[index].node);
+    }
+    EXPECT_TRUE(is_on_standby || standbys.empty());
+  }
+}
+
+TEST_F(PartWriterTest, LatePartIsWrittenElsewhereAlthoughTheBudgetIsSpent) {
+  RetryBudget& budget = context_.peer_health.get_budget(PeerService::kPartWrite);
+  while (budget.try_spend()) {
+  }
+  silent_nodes_ = {1};
+  const wire::FrameReceipts receipts = write_frame().value();
+  EXPECT_OK(build_manifest(0, tables_, receipts));
+  EXPECT_GT(receipts.delay_seconds().at(1), to_seconds(kMaxPartDelay));
 }
 
 TEST_F(PartWriterTest, NodeThatReportsANearlyFullDiskGetsNoPartOfTheNextFrame) {

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "control/cluster_view.h"
+#include "query/execute/evaluator.h"
+#include "query/execute/shard_assignment.h"
+
+namespace trafmat {
+
+// A call fails once its node has not answered probes for this long.
+inline constexpr Duration kMaxPeerSilence = std::chrono::seconds(3);
+
+struct ShardCall {
+  NodeId node = 0;
+  TileSet tiles;
+  // The index in the ShardAssignment, or absent for a call to a substitute.
+  std::optional<std::size_t> shard_index;
+};
+
+// Queues the request of `call` before it returns, as ClusterView::send_request does.
+using ShardSender = std::function<Task<Result<RpcPayload>>(const ShardCall& call)>;
+
+// Calls the node of each shard of `assignment`. If one fails, is silent, is late against the others
+// or was so recently, it also calls substitutes for that shard's tiles: their owners, or else their
+// standbys. Returns responses whose tiles partition those of `assignment`, in its order, and
+// cancels every other call. No node is called twice for one tile.
+//
+// Fails as soon as a shard can get no answer. See journal/hedged-shards.md.
+Task<Result<std::vector<RpcPayload>>> scatter_shards(ClusterView& cluster,
+                                                     const ShardAssignment& assignment,
+                                                     ShardSender send_call, HedgeConfig config,
+                                                     Priority priority);
+
+template <typename Response>
+Result<std::vector<RpcResponse<Response>>> parse_payloads(std::vector<RpcPayload> payloads) {
+  std::vector<RpcResponse<Response>> responses;
+  for (RpcPayload& payload : payloads) {
+    TRAFMAT_ASSIGN(responses.emplace_back(), parse_payload<Response>(std::move(payload)));
+  }
+  return responses;
+}
+
+}  // namespace trafmat
