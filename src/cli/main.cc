@@ -75,6 +75,11 @@ int run_command_line(int argc, char** argv) {
     actions[subcommand] = command.configure(*subcommand);
     force_decimal_integers(*subcommand);
   }
+  // CLI11 would report that a subcommand is missing.
+  if (argc > 1 && argv[1][0] != '-' && !get_commands().contains(argv[1])) {
+    print_diagnostic("trafmat: unknown subcommand '{}'; `trafmat --help` lists them\n", argv[1]);
+    return static_cast<int>(CLI::ExitCodes::RequiredError);
+  }
   CLI11_PARSE(app, argc, argv);
 
   const CLI::App* subcommand = app.get_subcommands().front();

@@ -10,7 +10,8 @@
 namespace trafmat {
 
 // Returns the comma-separated items of `text`, without the white space around each. Keeps empty
-// items. A "+" next to a comma counts as a space, which is how forms encode one in a URL.
+// items, but the last item may be followed by a comma. A "+" next to a comma counts as a space,
+// which is how forms encode one in a URL.
 [[nodiscard]] inline std::vector<std::string> split_list(std::string_view text) {
   std::vector<std::string> items = absl::StrSplit(std::string(text), ',');
   for (std::string& item : items) {
@@ -21,6 +22,9 @@ namespace trafmat {
       item.erase(item.find_last_not_of('+') + 1);
     }
     absl::StripAsciiWhitespace(&item);
+  }
+  if (items.size() > 1 && items.back().empty()) {
+    items.pop_back();
   }
   return items;
 }

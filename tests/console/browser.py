@@ -71,6 +71,10 @@ class Browser:
         path = f'(//a | //button | //summary)[starts-with(normalize-space(), "{text}")]'
         self.driver.find_element(By.XPATH, path).click()
 
+    def click_slowly(self, element):
+        """Holds the button down as a person does, so that the page can render meanwhile."""
+        webdriver.ActionChains(self.driver).click_and_hold(element).pause(0.2).release().perform()
+
     def find_field(self, label):
         path = f'(//input | //select)[@aria-label = "{label}" or ../span = "{label}"]'
         return self.driver.find_element(By.XPATH, path)

@@ -66,12 +66,11 @@ def test_other_nodes_do_not_take_a_real_address_for_a_pseudonym(start_cluster, b
 
     cluster = start_cluster()
     browser.open_console(cluster.api.addresses[0], "level=17")
+    check_search_is_not_submitted()
     browser.select_option("Kind of address", "real")
     browser.open_console(cluster.api.addresses[1], "level=17")
     check_search_is_not_submitted()
 
-    # A node on another host gets no cookie, and requires a sign-in.
-    browser.driver.delete_all_cookies()
     browser.open_console(cluster.api.addresses[2], "level=17")
     sign_in(browser, cluster)
     check_search_is_not_submitted()
@@ -187,6 +186,7 @@ def test_status_and_outages_reach_pages_that_refresh_rarely(start_cluster, brows
 
     cluster.api.send_headers(0, headers, begin=1000)
     wait_for_metrics(browser, cluster.key, headers)
+    browser.select_option("Kind of address", "pseudonym")
     browser.enter_text(SEARCH, "0.0.0.0/0")
     wait_for_statistic(browser, "Sent packets", WINDOW_SIZE)
     os.kill(cluster.nodes[0]["pid"], signal.SIGSTOP)
@@ -234,6 +234,7 @@ def test_peak_opens_without_filters_and_back_to_live_restores_them(start_cluster
     browser.click_control("Back to live")
     assert browser.get_view() == view
 
+    browser.select_option("Kind of address", "pseudonym")
     browser.enter_text(SEARCH, scanner["address"])
     browser.wait_for_text("ignores the filters", "main > .notice")
 
@@ -242,6 +243,7 @@ def test_typed_text_is_neither_altered_nor_applied_by_escape(start_cluster, brow
     cluster = start_cluster(node_count=1)
     publish_window(cluster.api, 0, 0)
     browser.open_console(cluster.api.addresses[0], "level=17")
+    browser.select_option("Kind of address", "pseudonym")
     browser.enter_text(SEARCH, "1.2.3.4 5")
     assert (browser.get_view(), read_search_text(browser)) == ({"level": "17"}, "1.2.3.4 5")
 

@@ -63,6 +63,8 @@ def test_selectors_choose_the_cut_and_urls_restore_it(start_cluster, browser):
     browser.click_control("Feeds: 0,1")
     browser.find_element(".feed-list label:nth-child(2) input").click()
     assert browser.get_view()["feeds"] == "0"
+    wait_for_metrics(browser, cluster.key, second, top=25)
+    browser.click_control("Back to live")
     wait_for_metrics(browser, cluster.key, third, top=25)
     browser.select_option("Level", "18")
     wait_for_metrics(browser, cluster.key, np.concatenate([first, second]), top=25)

@@ -70,6 +70,7 @@ def test_search_is_live_and_navigation_keeps_pins_and_charts(start_cluster, brow
 
     browser.find_element('section[aria-label="Fan-out"] a').click()
     browser.click_control("Health")
+    browser.select_option("Kind of address", "pseudonym")
     browser.enter_text("Address or prefix", "1.2.3.400")
     assert browser.find_field("Address or prefix").get_attribute("value") == "1.2.3.400"
     browser.enter_text(

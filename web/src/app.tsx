@@ -52,7 +52,7 @@ function Session({ hasToken }: { hasToken: boolean }) {
         <h1>
           <img src="icon.svg" alt="" /> trafmat
         </h1>
-        <nav>
+        <nav onClick={() => setIsSigningIn(false)}>
           <a
             href={makeViewUrl(view, { page: "", address: "", clicked: "" })}
             aria-current={!isHealthPage && "page"}

@@ -6,7 +6,7 @@ import { type BaselinePlan, loadBaseline } from "./baseline_request";
 import { getEndTimeMs, getExplicitParameters } from "./cut";
 import { type Resource, useResource } from "./resource";
 import { encodeTime, parseDurationMs } from "./time";
-import { getCutParameters, isLive, useView } from "./view";
+import { getCutParameters, getPinMarks, isLive, useView } from "./view";
 
 export const BASELINE_TOP_COUNT = 100;
 
@@ -67,9 +67,17 @@ export function useBaseline(cut: Cut | undefined, options: Parameters): Baseline
   const stepMs = isLive(view)
     ? Math.min(Math.ceil(offsetMs * LIVE_STEP_SHARE + 1), MAX_LIVE_STEP_MS)
     : 1;
-  const selector = cut && shiftCut(cut, offsetMs, stepMs, Boolean(getCutParameters(view).index));
+  const selector = view.baseline
+    ? getCutParameters({ ...view, pin: view.baseline })
+    : cut && shiftCut(cut, offsetMs, stepMs, Boolean(getCutParameters(view).index));
   const parameters = { feeds: view.feeds, ...selector, ...options, top: `${BASELINE_TOP_COUNT}` };
-  const subject = JSON.stringify([getCutParameters(view), parameters.feeds, view.compare, options]);
+  const subject = JSON.stringify([
+    getCutParameters(view),
+    parameters.feeds,
+    view.compare,
+    view.baseline,
+    options,
+  ]);
   const resource = useResource<QueryAnswer>(
     "query",
     selector ? parameters : null,
@@ -80,5 +88,6 @@ export function useBaseline(cut: Cut | undefined, options: Parameters): Baseline
   if (Number.isNaN(offsetMs)) return { ...resource, obstacle: "The offset must be such as -1h." };
   if (offsetMs >= ((cut && getEndTimeMs(cut)) ?? Infinity))
     return { ...resource, obstacle: "The offset reaches back before 1970." };
-  return { ...resource, obstacle: cut && findObstacle(cut, resource.answer) };
+  const answer = resource.answer && { ...getPinMarks(view.baseline), ...resource.answer };
+  return { ...resource, answer, obstacle: cut && findObstacle(cut, answer) };
 }

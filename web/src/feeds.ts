@@ -39,3 +39,13 @@ export function selectFeeds(feeds: FeedStatus[], feedList: string): FeedStatus[]
     }),
   );
 }
+
+/** Returns what to type instead of `feedList`, or nothing if its syntax is valid. */
+export function findFeedListError(feedList: string): string | undefined {
+  for (const item of feedList.split(",")) {
+    const [, first, last] = /^(\d+)-(\d+)$/.exec(item) ?? [];
+    if (Number(first) > Number(last))
+      return `Type the smaller number first: ${Number(last)}-${Number(first)}`;
+    if (!/^\S+$/.test(item)) return "Type numbers, ranges or names with commas, such as 0-3,7";
+  }
+}

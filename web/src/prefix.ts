@@ -1,9 +1,16 @@
-// CIDR arithmetic for the heat map, whose axes split a prefix by its next SPLIT_BITS bits.
+// The syntax of prefixes, and CIDR arithmetic for the heat map.
 
+/** The axes of the heat map split a prefix by this many bits. */
 const SPLIT_BITS = 4;
 const OCTET_PATTERN = "(25[0-5]|(2[0-4]|1[0-9]|[1-9]?)[0-9])";
 
 export const PREFIX_PATTERN = `(${OCTET_PATTERN}[.]){3}${OCTET_PATTERN}(/(3[0-2]|[12]?[0-9]))?`;
+
+/** Returns what to type instead of `list`, or nothing if its syntax is valid. */
+export function findPrefixListError(list: string): string | undefined {
+  if (!new RegExp(`^${PREFIX_PATTERN}(,${PREFIX_PATTERN})*$`).test(list))
+    return "Type IPv4 addresses or prefixes with commas, such as 1.2.3.4,10.0.0.0/8";
+}
 
 function parsePrefix(text: string): { address: number; length: number } {
   const [quad = "", length = "32"] = text.split("/");

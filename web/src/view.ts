@@ -3,6 +3,8 @@
 import { useMemo, useSyncExternalStore } from "react";
 import type { Cut } from "./answers";
 import { type Parameters, encodeParameters } from "./api";
+import { getEndTimeMs } from "./cut";
+import { encodeTime } from "./time";
 
 /** Rankings of the API's maximum length would block the page for seconds at each refresh. */
 const MAX_TOP_COUNT = 100;
@@ -23,7 +25,9 @@ const DEFAULT_VIEW = {
   pin: "",
   /** The same, for the cut in which `address` was clicked. It ends with the drill-down. */
   clicked: "",
-  /** While a peak is open: the changes that Back to live applies, as a query string. */
+  /** The same, for the baseline that was shown when `pin` was made. */
+  baseline: "",
+  /** While an earlier time is open: the changes that Back to live applies, as a query string. */
   resume: "",
   history: "",
   top: "10",
@@ -41,7 +45,7 @@ const DEFAULT_VIEW = {
 
 export type View = typeof DEFAULT_VIEW;
 
-export const UNPIN = { pin: "", clicked: "" };
+export const UNPIN = { pin: "", clicked: "", baseline: "" };
 export const NO_SELECTOR = { ...UNPIN, index: "", at: "", from: "", to: "", resume: "" };
 export const NO_FILTERS = {
   sources: "",
@@ -79,8 +83,8 @@ export function makeViewUrl(view: View, changes: Partial<View>): string {
   return `#${encodeParameters(Object.fromEntries(entries)) || "page=traffic"}`;
 }
 
-export function changeView(changes: Partial<View>): void {
-  location.hash = makeViewUrl(parseView(location.hash), changes);
+export function changeView(changes: Partial<View>, url: { hash: string } = location): void {
+  url.hash = makeViewUrl(parseView(url.hash), changes);
 }
 
 /**
@@ -94,9 +98,9 @@ export function makePin(cut: Cut): string {
   return cut.windows.map(({ feed, index }) => [feed, index].join(":")).join() + marks.join("");
 }
 
-export function getPinMarks(view: View): Pick<Cut, (typeof PIN_MARKS)[number]> {
+export function getPinMarks(pin: string): Pick<Cut, (typeof PIN_MARKS)[number]> {
   const parseMark = (name: string) =>
-    new RegExp(`~${name}:([\\d,]+)`).exec(getPin(view))?.[1]?.split(",").map(Number);
+    new RegExp(`~${name}:([\\d,]+)`).exec(pin)?.[1]?.split(",").map(Number);
   return Object.fromEntries(PIN_MARKS.map((name) => [name, parseMark(name)]));
 }
 
@@ -105,7 +109,7 @@ export function getPin({ address, clicked, pin }: View): string {
 }
 
 export function makeDrillDownUrl(view: View, address: string, cut: Cut): string {
-  return makeViewUrl(view, { address, clicked: makePin({ ...getPinMarks(view), ...cut }) });
+  return makeViewUrl(view, { address, clicked: makePin({ ...getPinMarks(getPin(view)), ...cut }) });
 }
 
 export function getCutParameters(view: View): Parameters {
@@ -160,13 +164,33 @@ export function getLiveChanges({ index, from, to, resume }: View): Partial<View>
   };
 }
 
-/** Returns the changes that show a peak's interval as it was measured: all feeds, no filters. */
-export function getPeakChanges(view: View, from: string, to: string): Partial<View> {
-  const changes = { ...NO_SELECTOR, ...NO_FILTERS, feeds: "", group: DEFAULT_VIEW.group, from, to };
+/** Returns `changes`, and what Back to live needs to undo them and any earlier ones. */
+function makeResumable(view: View, changes: Partial<View>): Partial<View> {
   const live = { ...view, ...getLiveChanges(view) };
-  const replaced = (Object.keys(changes) as (keyof typeof changes)[]).filter(
-    (name) => live[name] !== changes[name],
+  const changed = { ...view, ...changes, at: "", resume: "" };
+  const replaced = (Object.keys(view) as (keyof View)[]).filter(
+    (name) => live[name] !== changed[name],
   );
   const resume = new URLSearchParams(replaced.map((name) => [name, live[name]])).toString();
   return { ...changes, resume };
+}
+
+/** Returns the changes that show a peak's interval as it was measured: all feeds, no filters. */
+export function getPeakChanges(view: View, from: string, to: string): Partial<View> {
+  const { group } = DEFAULT_VIEW;
+  return makeResumable(view, { ...NO_SELECTOR, ...NO_FILTERS, feeds: "", group, from, to });
+}
+
+/** Returns the changes that show the windows that were the newest at the time `at`. */
+export function getTimeChanges(view: View, at: string): Partial<View> {
+  return makeResumable(view, { ...NO_SELECTOR, at });
+}
+
+/** Returns the changes that replace a pin by the time of `cut`, which suits any level and feeds. */
+export function getUnpinChanges(view: View, cut?: Cut): Partial<View> {
+  const endMs = cut && getEndTimeMs(cut);
+  if (!getPin(view) || !endMs) return UNPIN;
+  return cut.from && cut.to
+    ? makeResumable(view, { ...NO_SELECTOR, from: cut.from, to: cut.to })
+    : getTimeChanges(view, encodeTime(endMs));
 }

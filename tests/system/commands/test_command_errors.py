@@ -1,4 +1,4 @@
-"""The error that a command reports when the nodes fail differently."""
+"""The errors of commands, and input that is no error."""
 
 import json
 import socket
@@ -35,3 +35,15 @@ def test_refusal_is_reported_instead_of_an_unreachable_node(start_cluster, tmp_p
         server.shutdown()
 
     assert "etcd has no quorum" in result.stderr
+
+
+def test_unknown_subcommand_is_named():
+    result = run_trafmat("qeury", "--level", 20, check=False)
+    assert result.returncode != 0
+    assert "unknown subcommand 'qeury'" in result.stderr
+
+
+def test_lists_may_end_with_a_comma(start_cluster):
+    cluster = start_cluster("--feed-names", "ams,fra,", node_count=1)
+    answer = cluster.api.query(level=17, index="open", feeds="fra, ", sources="10.0.0.0/8,")
+    assert [window["feed"] for window in answer["windows"]] == [1]

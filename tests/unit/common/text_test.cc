@@ -10,7 +10,7 @@ namespace {
 TEST(TextTest, IdListIsSortedAndDistinct) {
   EXPECT_THAT(*parse_id_list("feeds", "7,0-2,1", 63), testing::ElementsAre(0, 1, 2, 7));
   EXPECT_THAT(*parse_id_list("feeds", "7,+0-1+,++2", 63), testing::ElementsAre(0, 1, 2, 7));
-  for (const char* text : {"", "1,", "3-1", "64", "-1", "1-", "a", "0-4294967296"}) {
+  for (const char* text : {"", ",", "1,,", "3-1", "64", "-1", "1-", "a", "0-4294967296"}) {
     EXPECT_FALSE(parse_id_list("feeds", text, 63).ok()) << text;
   }
 }

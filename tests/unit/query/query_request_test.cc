@@ -43,7 +43,7 @@ TEST(QueryRequestTest, BadSelectorIsRefusedWithItsParameterName) {
       {"level", {{"level", "28"}}},
       {"index", {{"level", "17"}, {"index", ""}}},
       {"index", {{"level", "17"}, {"index", "-1"}}},
-      {"index", {{"level", "17"}, {"index", "1,"}}},
+      {"index", {{"level", "17"}, {"index", "1,,"}}},
       {"index", {{"level", "27"}, {"index", "137438953471"}}},
       {"index", {{"level", "17"}, {"index", "1,2"}, {"feeds", "0-2"}}},
       {"index and at", {{"level", "17"}, {"index", "1"}, {"at", "now"}}},

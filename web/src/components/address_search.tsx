@@ -1,5 +1,5 @@
 import { type FormEvent, useEffect, useState } from "react";
-import { selectAddressKind, useAddressKind } from "../address_kind";
+import { addressKindStore } from "../address_kind";
 import { useMapping } from "../mapping";
 import { PREFIX_PATTERN } from "../prefix";
 import { changeView, getLiveChanges, useView } from "../view";
@@ -8,7 +8,7 @@ import { ErrorNotice } from "./resource_view";
 /** Opens a live drill-down. A real address is sent only in a request body, never in the URL. */
 export function AddressSearch() {
   const view = useView();
-  const kind = useAddressKind();
+  const kind = addressKindStore.useValue();
   const [text, setText] = useState("");
   const { mapAddress, cancelMapping, isPending, error } = useMapping("anonymize");
   // A late answer must not replace a view that the user has opened since.
@@ -19,7 +19,7 @@ export function AddressSearch() {
     cancelMapping();
   };
   const changeKind = (value: string) => {
-    selectAddressKind(value);
+    addressKindStore.setValue(value);
     cancelMapping();
   };
   const submitSearch = async (event: FormEvent) => {

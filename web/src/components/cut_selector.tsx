@@ -1,5 +1,5 @@
-import type { FeedStatus } from "../answers";
-import { formatFeed, selectFeeds, useFeeds } from "../feeds";
+import type { Cut, FeedStatus } from "../answers";
+import { findFeedListError, formatFeed, selectFeeds, useFeeds } from "../feeds";
 import { formatCompact, formatIdList } from "../format";
 import {
   MIN_LEVEL,
@@ -11,6 +11,8 @@ import {
   getCutParameters,
   getLiveChanges,
   getPin,
+  getUnpinChanges,
+  makePin,
   useView,
 } from "../view";
 import { Badge } from "./layout";
@@ -39,14 +41,22 @@ function getSelectorName(view: View): string {
   return at ? "time" : "now";
 }
 
-function FeedSelector() {
+function FeedSelector({ cut }: { cut?: Cut }) {
+  const view = useView();
+  const unpinChanges = getUnpinChanges(view, cut);
   const feeds = useFeeds();
   // A pin has its own feeds.
-  const { feeds: feedList = "" } = getCutParameters(useView());
+  const { feeds: feedList = "" } = getCutParameters(view);
   const selectedFeeds = selectFeeds(feeds, feedList);
   const toggleFeed = (toggled: FeedStatus) => {
     const remaining = feeds.filter((feed) => selectedFeeds.includes(feed) !== (feed === toggled));
-    changeView({ ...UNPIN, feeds: formatIdList(remaining.map(({ feed }) => feed)) });
+    // Deselecting a feed keeps the pinned windows of the others.
+    const windows = cut?.windows.filter(({ feed }) => feed !== toggled.feed) ?? [];
+    const keepsPin = cut && getPin(view) && !cut.from && windows.length === remaining.length;
+    changeView({
+      ...(keepsPin ? { ...UNPIN, pin: makePin({ ...cut, windows }) } : unpinChanges),
+      feeds: formatIdList(remaining.map(({ feed }) => feed)),
+    });
   };
   return (
     <Menu label={`Feeds: ${feedList || "all"}`} isHighlighted={feedList !== ""}>
@@ -54,10 +64,11 @@ function FeedSelector() {
         <TextField
           label="Feed list"
           name="feeds"
-          otherChanges={UNPIN}
+          otherChanges={unpinChanges}
           placeholder="0-3,amsterdam"
+          findError={findFeedListError}
         />
-        <button onClick={() => changeView({ ...UNPIN, feeds: "" })}>Select all</button>
+        <button onClick={() => changeView({ ...unpinChanges, feeds: "" })}>Select all</button>
       </div>
       <div className="feed-list">
         {feeds.map((feed) => (
@@ -76,13 +87,19 @@ function FeedSelector() {
   );
 }
 
-export function CutSelector() {
+/** `cut` is the one that the page shows. */
+export function CutSelector({ cut }: { cut?: Cut }) {
   const view = useView();
   const selectorName = getSelectorName(view);
   return (
     <>
       {!getCutParameters(view).from && (
-        <SelectField label="Level" name="level" otherChanges={UNPIN} options={LEVELS} />
+        <SelectField
+          label="Level"
+          name="level"
+          otherChanges={getUnpinChanges(view, cut)}
+          options={LEVELS}
+        />
       )}
       <Select
         label="Windows"
@@ -106,7 +123,7 @@ export function CutSelector() {
           Back to live
         </button>
       )}
-      <FeedSelector />
+      <FeedSelector cut={cut} />
     </>
   );
 }

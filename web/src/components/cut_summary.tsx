@@ -17,6 +17,7 @@ import {
   changeView,
   followsPresent,
   getDelay,
+  getPin,
   getPinMarks,
   hasFixedEnd,
   isLive,
@@ -103,19 +104,23 @@ export function CoverageBadges({ cut, isCurrent }: { cut: Cut; isCurrent?: boole
 
 interface CutSummaryProps {
   cut: Cut;
+  /** The cut with which the page compares `cut`. */
+  baseline?: Cut;
   /** The filters of each export that is needed for the links of the view. */
   exportFilters: Parameters[];
   children: ReactNode;
 }
 
 /** States which packets an answer covers, beside `children`. */
-export function CutSummary({ cut, exportFilters, children }: CutSummaryProps) {
+export function CutSummary({ cut, baseline, exportFilters, children }: CutSummaryProps) {
   const view = useView();
   const feeds = useFeeds();
   const selector = getExplicitParameters(cut);
   const commands = selector
     ? exportFilters.map((filters) => formatExportCommand({ ...selector, ...filters }))
     : [];
+  const pinCut = () =>
+    changeView({ pin: makePin(cut), baseline: baseline ? makePin(baseline) : "" });
   return (
     <section className="panel summary" aria-label="Cut">
       {children}
@@ -123,10 +128,11 @@ export function CutSummary({ cut, exportFilters, children }: CutSummaryProps) {
         <div className="toolbar">
           <Badge state={cut.state} />
           <Badge state={describeSelector(view)} />
-          <CoverageBadges cut={{ ...getPinMarks(view), ...cut }} isCurrent={followsPresent(view)} />
-          {isLive(view) && selector && (
-            <button onClick={() => changeView({ pin: makePin(cut) })}>Pin</button>
-          )}
+          <CoverageBadges
+            cut={{ ...getPinMarks(getPin(view)), ...cut }}
+            isCurrent={followsPresent(view)}
+          />
+          {isLive(view) && selector && <button onClick={pinCut}>Pin</button>}
         </div>
         <small>{formatTimeSpan(cut)}</small>
       </div>

@@ -6,7 +6,7 @@ import { describeFeeds, useFeeds } from "../feeds";
 import { formatUnobserved, isUnobserved } from "../format";
 import { getHistoryIntervalMs } from "../poll_policies";
 import { useResource } from "../resource";
-import { NO_SELECTOR, changeView, useView } from "../view";
+import { changeView, getTimeChanges, useView } from "../view";
 import type { Metric } from "./chart_metrics";
 import { Panel } from "./layout";
 import { ResourceView } from "./resource_view";
@@ -37,6 +37,7 @@ function HistoryChart({
   metrics,
   range,
 }: History & { metrics: Metric[]; range: ChartRange }) {
+  const view = useView();
   const feeds = useFeeds();
   if (points.length === 0)
     return <p className="placeholder">No sealed window in this time range</p>;
@@ -66,7 +67,7 @@ function HistoryChart({
           color,
           values: points.map((point) => ("error" in point ? NaN : getValue(point))),
         }))}
-        onSelect={(index) => changeView({ ...NO_SELECTOR, at: points[index]?.time ?? "" })}
+        onSelect={(index) => changeView(getTimeChanges(view, points[index]?.time ?? ""))}
       />
       <small>
         Each point is one sealed cut; click to open it. Windows between the points are not shown.

@@ -1,4 +1,4 @@
-import { type KeyboardEvent, type ReactNode, useEffect, useRef } from "react";
+import { type ReactNode, useEffect, useRef } from "react";
 
 const MARGIN_PX = 8;
 
@@ -7,12 +7,6 @@ function keepInWindow(popup: HTMLElement): void {
   const overflowPx =
     popup.getBoundingClientRect().right + MARGIN_PX - document.documentElement.clientWidth;
   popup.style.translate = `${Math.min(-overflowPx, 0)}px`;
-}
-
-function closeOnEscape({ key, currentTarget: details }: KeyboardEvent<HTMLDetailsElement>): void {
-  if (key !== "Escape") return;
-  details.querySelector("summary")?.focus();
-  details.open = false;
 }
 
 /** A drop-down that closes on Escape, and on a click outside it. */
@@ -29,17 +23,26 @@ export function Menu({
   const popup = useRef<HTMLDivElement>(null);
   useEffect(() => {
     const closeUnlessInside = (event: MouseEvent) => {
-      if (details.current && !event.composedPath().includes(details.current))
-        details.current.open = false;
+      const menu = details.current;
+      // An invalid field stays visible, because its text has not been applied.
+      if (menu && !event.composedPath().includes(menu) && !menu.querySelector(".field-error"))
+        menu.open = false;
     };
-    addEventListener("click", closeUnlessInside);
-    return () => removeEventListener("click", closeUnlessInside);
+    const closeOnEscape = ({ key }: KeyboardEvent) => {
+      const menu = details.current;
+      if (key !== "Escape" || !menu?.open) return;
+      if (menu.contains(document.activeElement)) menu.querySelector("summary")?.focus();
+      menu.open = false;
+    };
+    const controller = new AbortController();
+    addEventListener("click", closeUnlessInside, { signal: controller.signal });
+    addEventListener("keydown", closeOnEscape, { signal: controller.signal });
+    return () => controller.abort();
   }, []);
   return (
     <details
       className="menu"
       ref={details}
-      onKeyDown={closeOnEscape}
       onToggle={() => popup.current && keepInWindow(popup.current)}
     >
       <summary className={isHighlighted ? "primary" : undefined}>{label}</summary>

@@ -48,7 +48,9 @@ interface TimeChartProps {
   onSelect: (index: number, seriesIndex: number) => void;
 }
 
+/** A point of `chart`, which may be an earlier state of the chart. */
 interface Cursor {
+  chart: TimeChartProps;
   index: number;
   seriesIndex: number;
 }
@@ -156,10 +158,17 @@ function drawTimeMarker({ ctx, chartArea, scales }: Chart, timeMs?: number): voi
   ctx.restore();
 }
 
-function describeCursor(
-  { points, series }: TimeChartProps,
-  { index, seriesIndex }: Cursor,
-): string {
+function getCursorTimeMs({ chart, index }: Cursor): number {
+  return chart.points[index]?.timeMs ?? Infinity;
+}
+
+/** Returns the point of `chart` that has the time of `cursor`, or else `cursor`. */
+function refreshCursor(cursor: Cursor, chart: TimeChartProps): Cursor {
+  const index = chart.points.findIndex(({ timeMs }) => timeMs === getCursorTimeMs(cursor));
+  return index < 0 ? cursor : { ...cursor, chart, index };
+}
+
+function describeCursor({ chart: { points, series }, index, seriesIndex }: Cursor): string {
   const { label = "", values = [] } = series[seriesIndex] ?? {};
   const value = values[index];
   const text = Number.isFinite(value) ? formatInteger(value) : "no value";
@@ -167,13 +176,13 @@ function describeCursor(
 }
 
 export function TimeChart(props: TimeChartProps) {
-  const { points, series, selectedTimeMs, onSelect } = props;
+  const { points, series, selectedTimeMs } = props;
   const canvas = useRef<HTMLCanvasElement>(null);
   const chart = useRef<Chart<"line">>();
   const markerTimeMs = useRef<number>();
   // The point that the keyboard has selected.
   const [cursor, setCursor] = useState<Cursor>();
-  const lastPoint = { index: points.length - 1, seriesIndex: 0 };
+  const lastPoint = { chart: props, index: points.length - 1, seriesIndex: 0 };
 
   useEffect(() => {
     if (!canvas.current) return;
@@ -199,18 +208,21 @@ export function TimeChart(props: TimeChartProps) {
     chart.current.data.datasets = props.series.map((entry, seriesIndex) =>
       Object.assign(datasets[seriesIndex] ?? {}, makeDataset(props, entry)),
     );
-    markerTimeMs.current = props.points[cursor?.index ?? -1]?.timeMs ?? props.selectedTimeMs;
+    markerTimeMs.current = cursor ? getCursorTimeMs(cursor) : props.selectedTimeMs;
     chart.current.update();
   }, [props, cursor]);
 
   const handleKey = (event: KeyboardEvent) => {
-    const { index, seriesIndex } = cursor ?? lastPoint;
-    if (event.key === "Enter") onSelect(index, seriesIndex);
+    const selected = refreshCursor(cursor ?? lastPoint, props);
+    const { seriesIndex } = selected;
+    if (event.key === "Enter") selected.chart.onSelect(selected.index, seriesIndex);
     const step = CURSOR_STEPS[event.key];
     if (!step) return;
     event.preventDefault();
     const clampIndex = (value: number, count: number) => Math.max(0, Math.min(value, count - 1));
+    const index = points.filter(({ timeMs }) => timeMs < getCursorTimeMs(selected)).length;
     setCursor({
+      chart: props,
       index: clampIndex(index + step[0], points.length),
       seriesIndex: clampIndex(seriesIndex + step[1], series.length),
     });
@@ -222,13 +234,13 @@ export function TimeChart(props: TimeChartProps) {
         <canvas
           ref={canvas}
           role="application"
-          aria-label={`${describeCursor(props, lastPoint)}${marker} Arrow keys select a point, and Enter opens it.`}
+          aria-label={`${describeCursor(lastPoint)}${marker} Arrow keys select a point, and Enter opens it.`}
           tabIndex={0}
           onKeyDown={handleKey}
           onBlur={() => setCursor(undefined)}
         />
       </div>
-      <small aria-live="polite">{cursor && describeCursor(props, cursor)}</small>
+      <small aria-live="polite">{cursor && describeCursor(refreshCursor(cursor, props))}</small>
     </>
   );
 }

@@ -1,6 +1,6 @@
 // Form controls that edit one field of the view.
 
-import { useState } from "react";
+import { useId, useState } from "react";
 import { flushSync } from "react-dom";
 import { normalizeTime } from "../time";
 import { type View, changeView, useView } from "../view";
@@ -59,40 +59,81 @@ export function SelectField({
   );
 }
 
-/** Applies its value on Enter and when it loses the focus. Escape discards it. */
+/**
+ * Applies `changes` for a field that has lost the focus. If a control is being clicked, that happens
+ * just before the click, because a new view would remove the control.
+ */
+function applyBeforeClick(changes: Partial<View>): void {
+  const control = document.querySelector("a:active, button:active");
+  if (!control) {
+    changeView(changes);
+    return;
+  }
+  const controller = new AbortController();
+  const applyChanges = () => {
+    controller.abort();
+    if (control instanceof HTMLAnchorElement) changeView(changes, control);
+    changeView(changes);
+  };
+  for (const type of ["mouseup", "dragend"])
+    addEventListener(type, applyChanges, { signal: controller.signal });
+}
+
+interface TextFieldProps extends FieldProps {
+  placeholder: string;
+  size?: number;
+  normalizeText?: (text: string) => string;
+  /** Returns what to type instead of the normalized `text`, or nothing if it is valid. */
+  findError?: (text: string) => string | undefined;
+}
+
+/** Applies a valid value on Enter and when it loses the focus. Escape discards it. */
 export function TextField({
   label,
   name,
   otherChanges,
   placeholder,
   size = 16,
-  normalizeText = (text) => text.replace(/\s*,\s*/g, ","),
-}: FieldProps & { placeholder: string; size?: number; normalizeText?: (text: string) => string }) {
+  normalizeText = (text) => text.replace(/\s*,\s*/g, ",").replace(/(?<=[^,]),$/, ""),
+  findError,
+}: TextFieldProps) {
   const value = useView()[name];
-  const [draft, setDraft] = useState<string>();
-  const applyDraft = () => {
-    if (draft !== undefined && draft !== value)
-      changeView({ ...otherChanges, [name]: normalizeText(draft.trim()) });
-    setDraft(undefined);
+  const errorId = useId();
+  const [draft, setDraft] = useState<{ text: string; error?: string }>();
+  const applyDraft = (applyChanges: (changes: Partial<View>) => void) => {
+    if (!draft) return;
+    const text = normalizeText(draft.text.trim());
+    const error = text ? findError?.(text) : undefined;
+    if (!error && draft.text !== value) applyChanges({ ...otherChanges, [name]: text });
+    setDraft(error ? { ...draft, error } : undefined);
   };
   return (
-    <label className="field">
-      <span>{label}</span>
-      <input
-        value={draft ?? value}
-        placeholder={placeholder}
-        size={size}
-        autoComplete="off"
-        spellCheck={false}
-        onChange={(event) => setDraft(event.target.value)}
-        onBlur={applyDraft}
-        onKeyDown={(event) => {
-          if (event.key === "Enter") applyDraft();
-          // An enclosing menu moves the focus during the same event.
-          if (event.key === "Escape") flushSync(() => setDraft(undefined));
-        }}
-      />
-    </label>
+    <>
+      <label className="field">
+        <span>{label}</span>
+        <input
+          value={draft?.text ?? value}
+          placeholder={placeholder}
+          size={size}
+          autoComplete="off"
+          spellCheck={false}
+          aria-invalid={draft?.error !== undefined}
+          aria-errormessage={errorId}
+          onChange={(event) => setDraft({ text: event.target.value })}
+          onBlur={() => applyDraft(applyBeforeClick)}
+          onKeyDown={(event) => {
+            if (event.key === "Enter") applyDraft(changeView);
+            // An enclosing menu moves the focus during the same event.
+            if (event.key === "Escape") flushSync(() => setDraft(undefined));
+          }}
+        />
+      </label>
+      {draft?.error && (
+        <small id={errorId} className="field-error" role="alert">
+          {draft.error}
+        </small>
+      )}
+    </>
   );
 }
 

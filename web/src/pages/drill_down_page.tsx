@@ -81,7 +81,7 @@ export function DrillDownPage() {
   return (
     <>
       <div className="toolbar">
-        <CutSelector />
+        <CutSelector cut={drillDown.answer} />
         <TopCountField />
       </div>
       <div className="toolbar">

@@ -15,6 +15,7 @@ import { type Options, SelectField, TextField } from "../components/view_fields"
 import { formatTimeSpan } from "../cut";
 import { formatChange, formatCompact, formatInteger } from "../format";
 import { getQueryIntervalMs } from "../poll_policies";
+import { findPrefixListError } from "../prefix";
 import { useResource } from "../resource";
 import { getCutParameters, getFilterParameters, isLive, useView } from "../view";
 
@@ -64,18 +65,14 @@ const RANKINGS = [
 
 function FilterMenu() {
   const filterCount = Object.values(getFilterParameters(useView())).filter(Boolean).length;
-  const placeholder = "10.0.0.0/8,1.2.3.4";
+  const fieldProps = { placeholder: "10.0.0.0/8,1.2.3.4", findError: findPrefixListError };
   return (
     <Menu label={`Filters: ${filterCount || "none"}`} isHighlighted={filterCount > 0}>
       <small>Lists of pseudonyms and their prefixes</small>
-      <TextField label="Only sources" name="sources" placeholder={placeholder} />
-      <TextField label="Only destinations" name="destinations" placeholder={placeholder} />
-      <TextField label="Exclude sources" name="exclude_sources" placeholder={placeholder} />
-      <TextField
-        label="Exclude destinations"
-        name="exclude_destinations"
-        placeholder={placeholder}
-      />
+      <TextField label="Only sources" name="sources" {...fieldProps} />
+      <TextField label="Only destinations" name="destinations" {...fieldProps} />
+      <TextField label="Exclude sources" name="exclude_sources" {...fieldProps} />
+      <TextField label="Exclude destinations" name="exclude_destinations" {...fieldProps} />
     </Menu>
   );
 }
@@ -103,7 +100,7 @@ function Metrics({ answer, baseline }: { answer: QueryAnswer; baseline?: QueryAn
   const totals = { Packets: packetCount, Links: answer.unique_links };
   return (
     <>
-      <CutSummary cut={answer} exportFilters={[getFilterParameters(useView())]}>
+      <CutSummary cut={answer} baseline={baseline} exportFilters={[getFilterParameters(useView())]}>
         {TOTALS.map(([name, label]) => (
           <Statistic
             key={name}
@@ -160,11 +157,16 @@ export function TrafficPage() {
   return (
     <>
       <div className="toolbar">
-        <CutSelector />
+        <CutSelector cut={query.answer} />
         <FilterMenu />
         <SelectField label="Group by" name="group" options={GROUPS} />
         <TopCountField />
-        <SelectField label="Compare with" name="compare" options={BASELINES} />
+        <SelectField
+          label="Compare with"
+          name="compare"
+          otherChanges={{ baseline: "" }}
+          options={BASELINES}
+        />
       </div>
       {view.compare && query.answer && <BaselineSummary baseline={baseline} />}
       <ResourceView resource={query} notSealed={<NotSealedNotice />}>
