@@ -134,6 +134,7 @@ def describe_run(report: Row, hosts: list[Row], duration: float) -> dict[str, st
         "ns per packet": format_rows(report["cpu"][:-1], "processes", "ns_per_packet"),
         "bytes per packet": format_fields(describe_bytes(report, hosts)),
         "ingest": format_fields(report["ingest"]),
+        "frame latency": format_fields(report["frame_latency"]),
         "ack p50/p99/max ms": format_rows(
             report["acknowledgement_latency"], "batches", "p50_ms", "p99_ms", "max_ms"),
         "attack": format_fields(report.get("attack", {})),
