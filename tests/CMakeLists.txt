@@ -18,6 +18,10 @@ target_compile_definitions(test_support PUBLIC
 file(GLOB_RECURSE directories CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_test.cc)
 list(TRANSFORM directories REPLACE "/[^/]*$" "")
 list(REMOVE_DUPLICATES directories)
+if(TRAFMAT_SANITIZERS)
+  # It replaces functions of the C library that the sanitizers intercept.
+  list(REMOVE_ITEM directories simulation/cluster)
+endif()
 foreach(directory ${directories})
   string(REGEX REPLACE "^unit/" "" name ${directory})
   string(REPLACE "/" "_" name ${name})

@@ -1,0 +1,140 @@
+#include "simulation/cluster/cluster_faults.h"
+
+#include <spdlog/spdlog.h>
+
+#include "simulation/cluster/local_sockets.h"
+
+namespace trafmat::simulation {
+namespace {
+
+constexpr Duration kMaxFaultInterval = 5s;
+constexpr Duration kMaxFaultDuration = 6s;
+
+}  // namespace
+
+void ClusterFaults::inject_faults(TimePoint end_time) {
+  using Self = ClusterFaults;
+  // With all kinds in every run, the crashes would mask the others.
+  std::vector<Fault> faults;
+  while (faults.empty()) {
+    for (const Fault fault : {&Self::crash_node, &Self::power_off_node, &Self::pause_node,
+                              &Self::slow_down_node, &Self::drain_node, &Self::pause_etcd}) {
+      if (random_.draw_boolean(fault == &Self::pause_etcd ? 0.2 : 0.55)) {
+        faults.push_back(fault);
+      }
+    }
+  }
+  const auto draw_uniform = [&](Duration max) {
+    return Duration(random_.draw_integer(0, max.count() >> random_.draw_integer(0, 1)));
+  };
+  while (true) {
+    std::this_thread::sleep_for(draw_uniform(kMaxFaultInterval));
+    if (Clock::now() >= end_time) {
+      return;
+    }
+    const Fault fault = faults[random_.draw_integer(0, faults.size() - 1)];
+    const Duration duration = draw_uniform(kMaxFaultDuration);
+    for (const NodeId node : draw_nodes()) {
+      start_fault(fault, node, duration);
+    }
+  }
+}
+
+// Returns one node, the publisher's node or a zone.
+std::vector<NodeId> ClusterFaults::draw_nodes() {
+  const ClusterShape& shape = nodes_.get_shape();
+  const auto node = static_cast<NodeId>(random_.draw_integer(0, shape.node_count - 1));
+  if (random_.draw_boolean(0.25)) {
+    boost::system::error_code error;
+    const boost::json::value status = clients_.fetch_json(node, "/v1/status", 300ms);
+    const boost::json::value* leader = status.find_pointer("/publisher/leader", error);
+    return {leader != nullptr && leader->is_number() ? leader->to_number<NodeId>() : node};
+  }
+  if (shape.zone_count == 0 || random_.draw_boolean(0.6)) {
+    return {node};
+  }
+  std::vector<NodeId> nodes;
+  for (NodeId member = node % shape.zone_count; member < shape.node_count;
+       member += shape.zone_count) {
+    nodes.push_back(member);
+  }
+  return nodes;
+}
+
+void ClusterFaults::start_fault(Fault fault, NodeId node, Duration duration) {
+  ++running_count_;
+  std::thread([=, this] {
+    (this->*fault)(node, duration);
+    --running_count_;
+  }).detach();
+}
+
+void ClusterFaults::crash_node(NodeId node, Duration duration) {
+  if (stopped_nodes_.insert(node).second) {
+    spdlog::warn("fault: crash node={} for {:.2f} s", node, to_seconds(duration));
+    simulator_.count_situation("crash");
+    crash_process(nodes_.get_process(node));
+    std::this_thread::sleep_for(duration);
+    nodes_.start_node(node);
+    stopped_nodes_.erase(node);
+  }
+}
+
+// Its peers get no reset until it starts again.
+void ClusterFaults::power_off_node(NodeId node, Duration duration) {
+  if (stopped_nodes_.insert(node).second) {
+    spdlog::warn("fault: power off node={} for {:.2f} s", node, to_seconds(duration));
+    simulator_.count_situation("power_off");
+    nodes_.get_process(node).has_crashed = true;
+    std::this_thread::sleep_for(duration);
+    crash_process(nodes_.get_process(node));
+    nodes_.start_node(node);
+    stopped_nodes_.erase(node);
+  }
+}
+
+void ClusterFaults::pause_node(NodeId node, Duration duration) {
+  spdlog::warn("fault: pause node={} for {:.2f} s", node, to_seconds(duration));
+  simulator_.count_situation("pause");
+  nodes_.get_process(node).paused_until = Clock::now() + duration;
+  std::this_thread::sleep_for(duration);
+}
+
+void ClusterFaults::slow_down_node(NodeId node, Duration duration) {
+  Process& process = nodes_.get_process(node);
+  process.delay_factor = random_.draw_element({10, 50, 300});
+  spdlog::warn("fault: slow down node={} by factor={} for {:.2f} s", node, process.delay_factor,
+               to_seconds(duration));
+  simulator_.count_situation("slowdown");
+  std::this_thread::sleep_for(duration);
+  process.delay_factor = 1;
+}
+
+void ClusterFaults::drain_node(NodeId node, Duration duration) {
+  if (draining_nodes_.size() + 3 < nodes_.get_shape().node_count &&
+      draining_nodes_.insert(node).second) {
+    spdlog::warn("fault: drain node={} for {:.2f} s", node, to_seconds(duration));
+    simulator_.count_situation("drain");
+    set_draining(node, true);
+    std::this_thread::sleep_for(duration);
+    set_draining(node, false);
+    draining_nodes_.erase(node);
+  }
+}
+
+void ClusterFaults::set_draining(NodeId node, bool is_draining) {
+  const auto client = ApiClient::create(nodes_.get_access().get_cluster_file(), "", 30s).value();
+  const Result<std::string> response = client->send_admin_change(
+      {.method = is_draining ? "PUT" : "DELETE", .path = fmt::format("/v1/nodes/{}/drain", node)});
+  spdlog::warn("node={} is_draining={}: {}", node, is_draining,
+               response ? "applied" : response.error().message);
+}
+
+void ClusterFaults::pause_etcd(NodeId /*node*/, Duration duration) {
+  spdlog::warn("fault: pause etcd for {:.2f} s", to_seconds(duration));
+  simulator_.count_situation("etcd_pause");
+  nodes_.get_etcd_process().paused_until = Clock::now() + duration;
+  std::this_thread::sleep_for(duration);
+}
+
+}  // namespace trafmat::simulation

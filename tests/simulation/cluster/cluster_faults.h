@@ -1,0 +1,47 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "client/api_client.h"
+#include "simulation/cluster/cluster_clients.h"
+
+namespace trafmat::simulation {
+
+// Begins random faults, which may overlap. Each ends by itself.
+class ClusterFaults {
+ public:
+  ClusterFaults(Scheduler& scheduler, NodeGroup& nodes, ClusterClients& clients, std::uint64_t seed)
+      : simulator_(scheduler.get_simulator()),
+        random_(~seed, /*is_tracing=*/false),
+        nodes_(nodes),
+        clients_(clients) {}
+
+  // Blocks until `end_time`.
+  void inject_faults(TimePoint end_time);
+
+  [[nodiscard]] bool have_all_ended() const { return running_count_ == 0; }
+
+ private:
+  using Fault = void (ClusterFaults::*)(NodeId node, Duration duration);
+
+  std::vector<NodeId> draw_nodes();
+  void start_fault(Fault fault, NodeId node, Duration duration);
+  void crash_node(NodeId node, Duration duration);
+  void power_off_node(NodeId node, Duration duration);
+  void pause_node(NodeId node, Duration duration);
+  void slow_down_node(NodeId node, Duration duration);
+  void drain_node(NodeId node, Duration duration);
+  void pause_etcd(NodeId node, Duration duration);
+  void set_draining(NodeId node, bool is_draining);
+
+  Simulator& simulator_;
+  Simulator random_;  // Separate, so that a seed keeps its faults when the product changes.
+  NodeGroup& nodes_;
+  ClusterClients& clients_;
+  std::set<NodeId> stopped_nodes_;
+  std::set<NodeId> draining_nodes_;
+  int running_count_ = 0;
+};
+
+}  // namespace trafmat::simulation

@@ -1,0 +1,71 @@
+#include "simulation/cluster/cluster_simulation.h"
+
+#include <gmock/gmock.h>
+
+#include "support/seeds.h"
+
+namespace trafmat::simulation {
+namespace {
+
+ClusterSimulationOutcome run_checked_simulation(const ClusterSimulationOptions& options) {
+  ClusterSimulationOutcome outcome = run_cluster_simulation(options);
+  fmt::print(
+      "seed={} hash={:016x} answers={} refusals={} max_query_seconds={:.2f} "
+      "calls_per_node_second={:.0f} (at most {:.0f})\n",
+      options.seed, outcome.schedule_hash, outcome.counts["answer"], outcome.counts["refusal"],
+      outcome.max_query_seconds, outcome.mean_calls_per_second,
+      outcome.max_calls_per_second["all"]);
+  std::fflush(stdout);
+  if (std::getenv("TRAFMAT_TRACE") != nullptr) {
+    for (const auto& [name, count] : outcome.counts) {
+      fmt::print("{} {}\n", name, count);
+    }
+    for (const auto& [method, count] : outcome.max_calls_per_second) {
+      fmt::print("max_calls_per_second {} {:.0f}\n", method, count);
+    }
+  }
+  EXPECT_EQ(outcome.violation, "") << "seed=" << options.seed;
+  return outcome;
+}
+
+TEST(ClusterSimulationTest, EveryAnswerIsExactWhileNodesFailAndTilesMove) {
+  for (const std::uint64_t seed : list_seeds(2)) {
+    run_checked_simulation({.seed = seed});
+  }
+}
+
+TEST(ClusterSimulationTest, SeedDeterminesEveryContextSwitch) {
+  const auto compute_hash = [](std::uint64_t seed) {
+    return run_checked_simulation({.seed = seed, .duration = 4s}).schedule_hash;
+  };
+  const std::uint64_t hash = compute_hash(1);
+  EXPECT_EQ(compute_hash(1), hash);
+  EXPECT_NE(compute_hash(2), hash);
+}
+
+// The same traffic and queries must not cost a node more calls in a larger cluster. The limits are
+// about twice the rates of 12 and 36 nodes.
+TEST(ClusterSimulationTest, CallsPerNodeAreBoundedDuringFaults) {
+  constexpr double kMaxMeanCallsPerSecond = 350;
+  constexpr double kMaxCallsPerSecond = 2000;
+  constexpr double kMaxControlCallsPerSecond = 150;  // Of each method.
+  const char* text = std::getenv("TRAFMAT_NODE_COUNT");
+  const ClusterShape shape{
+      .node_count = static_cast<NodeId>(text == nullptr ? 36 : std::stoi(text)),
+      .zone_count = 6,
+      .feed_count = 4,
+      .memory_limit_bytes = 1 << 30};
+  for (const std::uint64_t seed : list_seeds(1)) {
+    const ClusterSimulationOutcome outcome = run_checked_simulation(
+        {.seed = seed, .shape = shape, .duration = 7s, .packets_per_second = 2e6});
+    EXPECT_THAT(outcome.mean_calls_per_second,
+                testing::AllOf(testing::Gt(0), testing::Le(kMaxMeanCallsPerSecond)));
+    for (const auto& [method, count] : outcome.max_calls_per_second) {
+      const bool is_control = method.starts_with("cluster.") || method == "part.locate";
+      EXPECT_LE(count, is_control ? kMaxControlCallsPerSecond : kMaxCallsPerSecond) << method;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace trafmat::simulation
