@@ -99,11 +99,9 @@ to its run, and an end that did not wait for held packets.
 - If a follower crashes before a file's close commits, and the file is then deleted, a successor that shares one microsecond with it is
   refused whole. The loss is stated.
 - A file of at most 2w+1 packets within 1 ms that is renamed and then compressed counts twice, as `ambiguous_packets`.
-- A `.hdr` file that is copied with a new modification time after 4,096 later inputs counts twice without a report. `.hdr` seeds
-  therefore have no small ledger.
-- A short `.hdr` file that is renamed and then compressed between two listings is a false loss. The seeds omit that combination.
 - A start beside `.hdr` files that are compressed can state over 1 s, because the wall-clock time includes the follower's idle timeout.
-- Packets at the end of a followed file that equal those of an already collected file wait until another file appears.
+
+Three more have since been fixed: [copies of evicted `.hdr` files](evicted-inputs.md), and [a false loss and a delay](directory-follower.md#late-files-and-packets).
 
 ## After the testers' fixes
 

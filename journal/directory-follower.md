@@ -56,12 +56,22 @@ A second round of the testers and the simulation left these. Each regression tes
 | Find | Cause | Fix, and what was rejected |
 |---|---|---|
 | A damaged file that kept growing was never stated, also at SIGTERM. Nor was one whose first record was damaged. | A failure was resolved only when the file was idle | Refusals and damage of uncompressed files share one path: a second read after 1 s, and a loss if it fails at the same record. Stating it at the first failure would be false if the writer corrects the bytes. |
-| An evicted `.hdr` file that grew counted twice | Only its modification time was compared with the horizon | Its birth time is compared too, unless the ledger has the inode, as for a ring. Digests of evicted files were rejected on paper: at about 20 bytes each, the table's spare 256 KiB would only move the limit from 4,096 to about 12,000 inputs. So a copy with new times is still a known issue. |
+| An evicted `.hdr` file that grew counted twice | Only its modification time was compared with the horizon | Its birth time is compared too, unless the ledger has the inode, as for a ring. Digests of evicted files were rejected on paper: at about 20 bytes each, the table's spare 256 KiB would only move the limit from 4,096 to about 12,000 inputs. [They were added later](evicted-inputs.md). |
 | A capture that was deleted before a file collected by name was not stated | Unobserved time began at the feed's latest packet | It includes the gaps before files of other directories since the directory's last capture. Streams state their own. |
 | A first file of only zeros was not stated | An empty feed has no time to measure from | A loss, if it precedes the first capture by name and age; a preallocated successor does not |
 | A restart stated 30 s although `1.pcap.gz` had them | The compressed file was not idle yet, and was passed over | Later files wait, for at most 1 s, if its writer is unknown, it has not changed, and its size is not the collected one. Waiting for every compressed version would delay each rotation of `tcpdump -z`. |
 | `collect DIRECTORY` committed a spliced record during `rsync --inplace` | Only the follower waited | It waits while an inode with another capture in the ledger changes at a constant size. The ledger's size is not used: it is outdated if the last run saw a partial file. |
 | SIGTERM warned of a truncated input | The stop ended a read within a record | A stopped input is not truncated |
+
+## Late files and packets
+
+| Problem | Fix, and what was rejected |
+|---|---|
+| The last packet of a file that arrived after its successor waited for another file, because only its end decides a comparison | An idle file that precedes a collected one ends, unless a writer has it open. Ending every idle file would read a quiet capture again after each pause. |
+| One packet in the period of a deleted file refused the rest of its own | A single record between two later ones is sent as at a rotation: it would be sent even if its key were known to be equal. Longer runs can be a copy, and remain a known issue. |
+| A short `.hdr` file that grew, was renamed and was compressed between two listings was a false loss | A compressed file that begins with all listed headers of a file that was removed unread is its copy. I first required both changes in one listing, which failed 2 of 30,000 seeds. |
+
+The simulation now has unordered last uploads, renamed and compressed `.hdr` files, and small ledgers of `.hdr` inputs.
 
 ## Costs
 

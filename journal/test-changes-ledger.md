@@ -85,8 +85,8 @@ and no packet count was relaxed. `tests/promises` only gained a check.
 
 | Test | Change | Verdict |
 |---|---|---|
-| Collector simulation, unordered uploads (e09d548a) | The file of the last packet now always arrives last. | **Narrower workload, and in no author's list.** It avoids the delay below. |
-| Collector simulation, `expect_detection` (e09d548a) | It searches 20,000 seeds for an injected defect, instead of 3,000. | **Weaker, and in no author's list.** A regular run no longer has to be as sensitive. `collector-simulation.md` gives 1,154 as the highest first seed, which would fit the old limit. |
+| Collector simulation, unordered uploads (e09d548a) | The file of the last packet now always arrives last. | **Narrower workload, and in no author's list.** It avoided the delay below, and is restored. |
+| Collector simulation, `expect_detection` (e09d548a) | It searches 20,000 seeds for an injected defect, instead of 3,000. | **Weaker, and in no author's list.** A regular run no longer has to be as sensitive. `collector-simulation.md` gives 1,154 as the highest first seed, which fits the old limit, so that is restored. |
 | Three cursor tests of `test_forced_takeover.py` | A cursor with an unknown rollback also repeats window 0. | Still exact, and nothing is skipped. Followers get more repeats, which the manual states. |
 | Three tests of `test_lost_feed.py` | They keep the original disk, and omit `--restore`. | Same assertions. The old set-up is now refused, which `test_disk_that_missed_a_restore_is_refused_until_it_is_erased` tests. |
 | `InterfaceDiscardsOnlyThePeriodOfAnotherHostBeforeItsSession` | The boundary is 50 ms later. | Still exact on both sides, but the product discards 50 ms more. |
@@ -96,9 +96,9 @@ and no packet count was relaxed. `tests/promises` only gained a check.
 I ran the six changed recovery tests as they were at 624f9c3f against the new binary. All fail for the stated reasons: three repeat window 0, and three
 have a disk that missed a restore. Their new versions pass, as do the stricter system tests. I ran no C++ test, and did not inspect the two regenerated spool archives.
 
-**The delay that the simulation now avoids** is real. A follower had packets 100 to 199, and then got a file with packets 0 to 100. Its last packet was
+**The delay that the simulation avoided** was real. A follower had packets 100 to 199, and then got a file with packets 0 to 100. Its last packet was
 still unsent after 23 s, and was sent, as a rotation, once another file appeared. With 2 or 20 shared packets, the count was exact without another file.
-It had no test and no known issue then.
+It is [fixed](directory-follower.md#late-files-and-packets): `test_last_packet_of_a_late_upload_is_sent_without_another_file`.
 
 ## Time ranges after an accepted loss
 

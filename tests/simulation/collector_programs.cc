@@ -24,9 +24,10 @@ CapturePrograms::CapturePrograms(CollectorWorld& world, bool may_destroy_packets
       has_ordered_uploads_(may_destroy_packets || simulator_.draw_boolean(0.5)),
       compresses_(simulator_.draw_boolean(0.35)),
       ring_size_(upload_ == Upload::kNone ? simulator_.draw_element({0, 0, 0, 2, 3, 6}) : 0),
-      // A short .hdr file that loses its name and its inode is a false loss.
-      renames_(upload_ == Upload::kNone && !(compresses_ && world.traffic.get_config().is_hdr) &&
-               simulator_.draw_boolean(0.2)),
+      // A draw for compressed .hdr files would change the schedules of the pinned seeds.
+      renames_(upload_ == Upload::kNone && (compresses_ && world.traffic.get_config().is_hdr
+                                                ? world.traffic.get_packet_count() % 5 == 2
+                                                : simulator_.draw_boolean(0.2))),
       max_packet_count_(simulator_.draw_boolean(0.5) ? UINT64_MAX
                                                      : 8 + (world.traffic.get_packet_count() /
                                                             simulator_.draw_integer(3, 30))),
@@ -163,12 +164,9 @@ void CapturePrograms::upload_files() {
   if (uploads_.empty()) {
     return;
   }
-  // The file of the last packet arrives last, so that the follower ends all others.
-  const std::size_t candidate_count =
-      uploads_.size() - (has_capture_ended_ && uploads_.size() > 1 ? 1 : 0);
   const auto position = std::next(
       uploads_.begin(),
-      has_ordered_uploads_ ? 0 : static_cast<int>(simulator_.draw_integer(0, candidate_count - 1)));
+      has_ordered_uploads_ ? 0 : static_cast<int>(simulator_.draw_integer(0, uploads_.size() - 1)));
   RemoteFile& remote = *position;
   if (remote.is_closed && remote.uploaded_end == remote.packets.end) {
     finished_paths_.push_back(remote.path);

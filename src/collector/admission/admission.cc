@@ -272,7 +272,20 @@ class Admission::Implementation {
       }
       const KeyLookup lookup = inputs_.look_up_key(key);
       if (lookup.unread_input == nullptr && lookup.matching_inputs.empty()) {
-        add_run(get_unmatched_verdict(lookup, {key.time, key.time}), 1);
+        Verdict verdict = get_unmatched_verdict(lookup, {key.time, key.time});
+        const CaptureTime previous_time =
+            index > 0 ? keys[index - 1].time : summary_.get_last_time();
+        if (follows_rotated_file(verdict, previous_time)) {
+          const bool is_last = index + 1 == keys.size();
+          if (is_last && !is_final_) {
+            return index > 0 ? std::nullopt : std::optional(Action::kNeedsRecords);
+          }
+          // One late record. It would be sent even if that file had its key.
+          if (is_last || follows_rotated_file(verdict, keys[index + 1].time)) {
+            verdict.ambiguity->cause = Cause::kRotation;
+          }
+        }
+        add_run(verdict, 1);
       } else if (index > 0) {
         break;
       } else if (lookup.unread_input != nullptr) {
@@ -284,6 +297,13 @@ class Admission::Implementation {
       }
     }
     return std::nullopt;
+  }
+
+  // Whether `verdict` lacks the keys of a file of the same directory, which ended before `time`.
+  [[nodiscard]] bool follows_rotated_file(const Verdict& verdict, CaptureTime time) const {
+    const LedgerEntry* entry = verdict.ambiguity ? verdict.ambiguity->entry : nullptr;
+    return entry != nullptr && time > entry->get_period().end &&
+           is_in_same_directory(description_.file, *entry);
   }
 
   std::optional<Action> begin_capture_match(std::span<const RecordKey> keys) {

@@ -198,13 +198,15 @@ void DirectoryTracker::assign_capture(File& file, bool has_gap, bool may_have_ve
   if (head.kind == Kind::kRecords) {
     file.capture = captures_[head.fingerprint].lock();
   }
-  // A short .hdr file and an unfinished compressed one are identified by their names or inodes too.
+  // A short .hdr file and an unfinished compressed one are identified by their names or inodes too,
+  // and a compressed file can be the copy of any that was removed unread.
   const std::string_view stem = remove_compression_suffix(file.entry.path);
   const auto adopt_capture = [&](const FilePtr& other) {
     const FileHead& other_head = other->entry.head;
     if (other->capture && other_head.kind == Kind::kRecords &&
         (remove_compression_suffix(other->entry.path) == stem ||
-         other->entry.status.id == file.entry.status.id) &&
+         other->entry.status.id == file.entry.status.id ||
+         (head.is_compressed && other->is_removed && other->is_pending())) &&
         (head.kind == Kind::kRecords ? head.fingerprint.starts_with(other_head.fingerprint) ||
                                            other_head.fingerprint.starts_with(head.fingerprint)
                                      : other->entry.path == stem && !other->is_removed)) {
@@ -354,8 +356,11 @@ void DirectoryTracker::find_overwritten_files(const InputLedger& ledger) {
 bool DirectoryTracker::may_grow(TimePoint now) const {
   const bool is_idle = current_->entry.activity.writer == FileWriterState::kClosed ||
                        now - current_->change_time >= kIdleTimeout;
-  return !is_idle ||
-         (!step_.needs_flush && !has_evicted_change_ && select_file(now).action == Action::kWait);
+  // Only its end decides the records that a late upload shares with its successor.
+  const bool is_late_upload = current_->capture->first_time < max_collected_time_ &&
+                              current_->entry.activity.writer != FileWriterState::kOpen;
+  return !is_idle || (!is_late_upload && !step_.needs_flush && !has_evicted_change_ &&
+                      select_file(now).action == Action::kWait);
 }
 
 void DirectoryTracker::finish_file(const InputOutcome& outcome, const FileStatus& status) {
@@ -391,6 +396,7 @@ void DirectoryTracker::finish_file(const InputOutcome& outcome, const FileStatus
   if (has_reached_end || outcome.sent_record_count != 0) {
     capture.is_collected = true;
     capture.follows_unobserved_time = false;
+    max_collected_time_ = std::max(max_collected_time_, capture.first_time);
   }
   if (has_reached_end) {
     ++capture.read_count;

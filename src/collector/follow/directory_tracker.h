@@ -160,8 +160,9 @@ class DirectoryTracker {
   bool is_listing_incomplete_ = false;
   // The change time and first time of each file that has changed above the watermark.
   std::vector<std::pair<std::int64_t, CaptureTime>> changed_files_;
-  bool has_evicted_change_ = false;  // If so, an idle file must not hold back the watermark.
-  CaptureTime max_first_time_ = 0;   // Of the captures that were read.
+  bool has_evicted_change_ = false;     // If so, an idle file must not hold back the watermark.
+  CaptureTime max_first_time_ = 0;      // Of the captures that were read.
+  CaptureTime max_collected_time_ = 0;  // Likewise, including those that added nothing.
   // Unobserved time precedes the next capture that is read, or listed.
   bool has_gap_before_next_read_ = false;
   bool has_gap_before_next_capture_ = false;

@@ -2,14 +2,16 @@
 
 import gzip
 import itertools
+import signal
 import time
 
 import pytest
 from harness.collection import open_collector, run_collect
 from harness.processes import TIMEOUT_SECONDS, wait_until
+from system.collector_files.test_reused_files import make_headers
 from system.collector_files.test_rotated_files import (  # noqa: F401
-    FILE_HEADER, cluster, directory, make_capture, make_records, wait_for_counts, wait_for_gap,
-    write_idle_file)
+    FILE_HEADER, cluster, directory, compress_file, make_capture, make_records, wait_for_counts,
+    wait_for_gap, write_idle_file)
 
 CORRUPT_RECORD = b"\xff" * 40
 
@@ -95,3 +97,23 @@ def test_file_of_zeros_is_a_loss_only_before_the_first_capture_of_a_feed(
     write_idle_file(directory / "1.pcap", make_capture(2))
     with open_collector(cluster, "--follow", directory):
         wait_for_counts(cluster, 100, loss_count, unobserved_count=0)
+
+
+def test_short_hdr_file_that_is_renamed_and_compressed_is_no_loss(
+        cluster, directory):  # noqa: F811
+    content = make_headers(1, 21)
+    cluster.kill_node(0)
+    with open_collector(cluster, "--follow", directory, first_message=b"retrying") as collector:
+        with open(directory / "current.hdr", "wb", buffering=0) as file:
+            file.write(content[:90])
+            time.sleep(1)  # Includes a listing.
+            collector.send_signal(signal.SIGSTOP)
+            file.write(content[90:])
+        compress_file((directory / "current.hdr").rename(directory / "0.hdr"))
+        collector.send_signal(signal.SIGCONT)
+        cluster.restart_node(0)
+        wait_for_counts(cluster, 20, 0)
+        collector.terminate()
+        _, messages = collector.communicate(timeout=TIMEOUT_SECONDS)
+
+    assert b"recording a loss" not in messages
