@@ -76,6 +76,7 @@ std::map<std::string_view, Field> get_fields(NodeConfig& config) {
       {"summary_retention_size", &log.publisher_retention.max_bytes},
       {"summary_retention_age", &log.publisher_retention.max_age},
       {"segment_size", &log.segment_bytes},
+      {"log_members", IntegerField{&log.member_count, 3, 5}},
       {"repair_delay", &log.repair_delay},
       {"repair_rate", &log.repair_bytes_per_second},
       {"scrub_rate", &log.scrub_bytes_per_second},

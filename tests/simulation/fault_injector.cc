@@ -8,8 +8,11 @@ constexpr Duration kMaxDetectionDelay = 2s;
 
 }  // namespace
 
-FaultInjector::FaultInjector(SimulatedCluster& cluster, StorageChecker& storage)
-    : cluster_(cluster), simulator_(cluster.simulator), storage_(storage) {
+FaultInjector::FaultInjector(SimulatedCluster& cluster, StorageChecker& storage, bool drains_nodes)
+    : cluster_(cluster),
+      simulator_(cluster.simulator),
+      storage_(storage),
+      drains_nodes_(drains_nodes) {
   using Self = FaultInjector;
   while (faults_.empty()) {
     for (const Fault fault :
@@ -44,12 +47,17 @@ void FaultInjector::stop_faults() {
   cluster_.publish_placement();
 }
 
-void FaultInjector::fail_host_permanently(NodeId node) {
+void FaultInjector::fail_domain_permanently(NodeId node) {
   for (NodeId other = 0; other < cluster_.scenario.node_count; ++other) {
-    if (other != node && cluster_.scenario.get_host(other) == cluster_.scenario.get_host(node)) {
+    if (other != node &&
+        cluster_.scenario.get_domain(other) == cluster_.scenario.get_domain(node)) {
       cluster_.crash_node(other);
     }
   }
+  fail_node_permanently(node);
+}
+
+void FaultInjector::fail_node_permanently(NodeId node) {
   using Self = FaultInjector;
   const auto [fault, is_detected] =
       simulator_.draw_element<std::pair<Fault, bool>>({{&Self::crash_node, true},
@@ -141,8 +149,9 @@ void FaultInjector::suspect_node(NodeId node, Duration duration) {
 void FaultInjector::move_leadership(NodeId node, Duration) { cluster_.publish_placement(node); }
 
 void FaultInjector::drain_node(NodeId node, Duration) {
-  if (cluster_.scenario.node_count > cluster_.get_placement()->get_replica_count()) {
-    cluster_.set_draining_node(simulator_.draw_element({node, kNoNode}));
+  if (drains_nodes_ &&
+      cluster_.scenario.node_count > cluster_.get_placement()->get_replica_count()) {
+    cluster_.set_draining_nodes({simulator_.draw_element({node, kNoNode})});
     cluster_.publish_placement();
   }
 }

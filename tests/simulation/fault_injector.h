@@ -11,15 +11,16 @@ namespace trafmat::simulation {
 // run uses a random subset of the kinds, so that rare combinations are not masked by others.
 class FaultInjector {
  public:
-  FaultInjector(SimulatedCluster& cluster, StorageChecker& storage);
+  FaultInjector(SimulatedCluster& cluster, StorageChecker& storage, bool drains_nodes = true);
 
   // Restarts the nodes that are down or have a failed disk, and heals the network. Lost data stays
   // lost, and a drain continues.
   void stop_faults();
 
   // Crashes or pauses `node`, or makes its disk fail or stall, which no placement shows.
-  // The other nodes of its host crash.
-  void fail_host_permanently(NodeId node);
+  void fail_node_permanently(NodeId node);
+  // The other nodes of its domain also crash.
+  void fail_domain_permanently(NodeId node);
 
  private:
   using Fault = void (FaultInjector::*)(NodeId node, Duration duration);
@@ -52,6 +53,7 @@ class FaultInjector {
   Simulator& simulator_;
   StorageChecker& storage_;
   std::vector<Fault> faults_;
+  bool drains_nodes_;
   bool is_stopped_ = false;
 };
 

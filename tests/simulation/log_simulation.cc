@@ -1,5 +1,7 @@
 #include "simulation/log_simulation.h"
 
+#include <numeric>
+
 #include "simulation/fault_injector.h"
 #include "simulation/simulated_clients.h"
 
@@ -18,10 +20,11 @@ using Problem = std::optional<std::string>;
 
 class LogSimulation {
  public:
-  LogSimulation(std::uint64_t seed, Defect defect, bool is_tracing, bool shares_hosts = false)
+  LogSimulation(std::uint64_t seed, Defect defect, bool is_tracing,
+                ClusterShape shape = ClusterShape::kSmall)
       : simulator_(seed, is_tracing),
-        scenario_(shares_hosts ? draw_shared_host_scenario(simulator_)
-                               : draw_scenario(simulator_, defect)) {}
+        shape_(shape),
+        scenario_(draw_scenario(simulator_, defect, shape)) {}
 
   SimulationResult run_phases() {
     simulator_.trace_event("node_count={} segment_bytes={}", scenario_.node_count,
@@ -39,8 +42,10 @@ class LogSimulation {
     request_audits();
     wait_until_solved(kRepairTimeout, [this] { return storage_.find_obsolete_copy(); });
     wait_for_acknowledgement();
-    if (scenario_.node_count >= 3) {
-      fail_one_host();
+    if (shape_ == ClusterShape::kLarge && simulator_.draw_boolean(0.5)) {
+      fail_two_nodes();
+    } else if (scenario_.node_count >= 3) {
+      fail_one_domain();
     }
     storage_.check_reconstruction();
     return {simulator_.get_violation(), simulator_.get_coverage(), simulator_.get_schedule_hash()};
@@ -76,6 +81,10 @@ class LogSimulation {
   }
 
   SimulationResult run_incident(Incident incident) {
+    if (incident == Incident::kZoneAssignment) {
+      scenario_.domain_count = 0;
+      cluster_.publish_placement();
+    }
     start_reader(cluster_);
     simulator_.run_for(kFaultPeriod);
     faults_.stop_faults();
@@ -101,6 +110,15 @@ class LogSimulation {
         break;
       case Incident::kDrainedNodeRemoval:
         remove_drained_node();
+        break;
+      case Incident::kTwoLostDisks:
+        lose_two_disks();
+        break;
+      case Incident::kResizing:
+        resize_cluster();
+        break;
+      case Incident::kZoneAssignment:
+        assign_zones();
         break;
     }
     wait_for_recovery();
@@ -164,9 +182,16 @@ class LogSimulation {
     std::vector<NodeId> nodes = segments.front().get_nodes();
     std::erase(nodes, NodeId{nodes[simulator_.draw_integer(0, nodes.size() - 1)]});
     storage_.expect_damage_on_all_disks();
-    for (const NodeId node : nodes) {
-      erase_disk(node);
-      cluster_.start_node(node);
+    // A third erased disk could hold the last copy of a closed segment.
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      SimulatedFiles files;
+      if (index >= 2) {
+        files = cluster_.get_disk(nodes[index]).get_files();
+        files.erase(segments.front().id);
+      }
+      erase_disk(nodes[index]);
+      cluster_.get_disk(nodes[index]).replace_files(files);
+      cluster_.start_node(nodes[index]);
     }
     cluster_.publish_placement(cluster_.draw_node());
     for (Duration elapsed{}; elapsed < kFaultPeriod; elapsed += kHeadPollInterval) {
@@ -184,7 +209,7 @@ class LogSimulation {
     storage_.expect_intact_disks();
     cluster_.network.resume_faults(scenario_.message_fault_probability);
     collector_.set_enabled(true);
-    cluster_.set_draining_node(node);
+    cluster_.set_draining_nodes({node});
     cluster_.publish_placement((node + 1) % scenario_.node_count);
     simulator_.schedule_event(kFaultPeriod, [this] {
       cluster_.network.stop_faults();
@@ -205,6 +230,102 @@ class LogSimulation {
     storage_.check_reconstruction();
     cluster_.publish_placement();
     simulator_.run_for(kFaultPeriod);
+  }
+
+  void end_drain() {
+    cluster_.set_draining_nodes({});
+    cluster_.publish_placement();
+    wait_until_idle();
+  }
+
+  // Usually returns members of the newest segment.
+  std::pair<NodeId, NodeId> draw_two_nodes() {
+    const std::vector<OpenSegment>& segments = cluster_.etcd.get_head().open_segments;
+    const auto draw_node = [&] {
+      if (segments.empty() || simulator_.draw_boolean(0.2)) {
+        return cluster_.draw_node();
+      }
+      const std::vector<Member>& members = segments.back().members;
+      return members[simulator_.draw_integer(0, members.size() - 1)].node;
+    };
+    const NodeId first = draw_node();
+    NodeId second = first;
+    while (second == first) {
+      second = draw_node();
+    }
+    return {first, second};
+  }
+
+  // The log must serve without `nodes`, which then return with empty disks.
+  void lose_disks(const std::vector<NodeId>& nodes) {
+    storage_.expect_damage_on_all_disks();
+    for (const NodeId node : nodes) {
+      erase_disk(node);
+    }
+    storage_.check_closed_segments();
+    cluster_.publish_placement();
+    wait_for_acknowledgement();
+    wait_for_confirmed_tail();
+    for (const NodeId node : nodes) {
+      cluster_.start_node(node);
+    }
+    cluster_.publish_placement();
+  }
+
+  void lose_two_disks() {
+    end_drain();
+    collector_.set_enabled(true);
+    for (std::uint64_t count = simulator_.draw_integer(1, 6); count > 0; --count) {
+      cluster_.publish_placement(cluster_.draw_node());
+      simulator_.run_for(simulator_.draw_duration(3s));
+    }
+    const auto [first, second] = draw_two_nodes();
+    simulator_.count_situation("two lost disks");
+    lose_disks({first, second});
+  }
+
+  void resize_cluster() {
+    const std::size_t kept_count = std::max<std::size_t>(scenario_.domain_count, 3);
+    cluster_.network.resume_faults(scenario_.message_fault_probability);
+    later_faults_.emplace(cluster_, storage_, /*drains_nodes=*/false);
+    collector_.set_enabled(true);
+    for (Duration elapsed{}; elapsed < 2 * kFaultPeriod; elapsed += kCheckInterval) {
+      if (simulator_.draw_boolean(0.2)) {
+        std::vector<NodeId> nodes(simulator_.draw_element<std::uint64_t>(
+            {0, simulator_.draw_integer(0, scenario_.node_count - kept_count)}));
+        std::iota(nodes.rbegin(), nodes.rend(), scenario_.node_count - nodes.size());
+        cluster_.set_draining_nodes(nodes);
+        cluster_.publish_placement();
+      }
+      run_interval();
+      storage_.check_reconstruction();
+    }
+    later_faults_->stop_faults();
+  }
+
+  void assign_zones() {
+    end_drain();
+    storage_.set_domains_known(false);
+    collector_.set_enabled(true);
+    scenario_.domain_count = simulator_.draw_element<NodeId>({3, 4, 5});
+    for (NodeId node = 0; node < scenario_.node_count; ++node) {
+      scenario_.zoned_node_count = node + 1;
+      cluster_.crash_node(node);
+      cluster_.start_node(node);
+      cluster_.publish_placement();
+      simulator_.run_for(simulator_.draw_duration(5s));
+    }
+    collector_.set_enabled(false);
+    wait_until_idle();
+    storage_.set_domains_known(true);
+    wait_for_acknowledgement();
+    std::vector<NodeId> nodes;
+    for (NodeId node = scenario_.get_domain(cluster_.draw_node()); node < scenario_.node_count;
+         node += scenario_.domain_count) {
+      nodes.push_back(node);
+    }
+    simulator_.count_situation("lost zone");
+    lose_disks(nodes);
   }
 
   void erase_disk(NodeId node) {
@@ -252,18 +373,31 @@ class LogSimulation {
     });
   }
 
-  // The log must serve although one host never returns. With full disks it must still serve reads.
-  void fail_one_host() {
+  // The log must serve although one domain never returns. With full disks it must still serve
+  // reads.
+  void fail_one_domain() {
     const bool fills_disks = simulator_.draw_boolean(0.3);
     for (NodeId node = 0; fills_disks && node < scenario_.node_count; ++node) {
       cluster_.get_disk(node).fill_for(kRepairTimeout);
       collector_.set_enabled(true);
       run_interval();
     }
-    faults_.fail_host_permanently(cluster_.draw_node());
+    faults_.fail_domain_permanently(cluster_.draw_node());
     if (!fills_disks) {
       wait_for_acknowledgement();
     }
+    wait_for_confirmed_tail();
+  }
+
+  void fail_two_nodes() {
+    end_drain();
+    collector_.set_enabled(true);
+    run_interval();
+    const auto [first, second] = draw_two_nodes();
+    simulator_.count_situation("two failed nodes");
+    cluster_.crash_node(first);
+    faults_.fail_node_permanently(second);
+    wait_for_acknowledgement();
     wait_for_confirmed_tail();
   }
 
@@ -289,12 +423,15 @@ class LogSimulation {
   // Stands in for the scrubber's periodic passes, on which only deletion may depend.
   void request_audits() {
     for (NodeId node = 0; node < scenario_.node_count; ++node) {
-      cluster_.find_process(node)->request_audit();
+      if (SimulatedProcess* process = cluster_.find_process(node)) {
+        process->request_audit();
+      }
     }
     simulator_.schedule_event(kRepairTimeout / 4, [this] { request_audits(); });
   }
 
   Simulator simulator_;
+  ClusterShape shape_;
   Scenario scenario_;
   SimulatedCluster cluster_{simulator_, scenario_};
   StorageChecker storage_{cluster_};
@@ -310,16 +447,14 @@ SimulationResult run_metadata_loss_simulation(std::uint64_t seed, bool keeps_nod
   return LogSimulation(seed, Defect::kNone, false).run_metadata_loss(keeps_nodes_running);
 }
 
-SimulationResult run_incident_simulation(std::uint64_t seed, Incident incident, bool is_tracing) {
-  return LogSimulation(seed, Defect::kNone, is_tracing).run_incident(incident);
+SimulationResult run_incident_simulation(std::uint64_t seed, Incident incident, bool is_tracing,
+                                         ClusterShape shape) {
+  return LogSimulation(seed, Defect::kNone, is_tracing, shape).run_incident(incident);
 }
 
-SimulationResult run_shared_host_simulation(std::uint64_t seed, bool is_tracing) {
-  return LogSimulation(seed, Defect::kNone, is_tracing, /*shares_hosts=*/true).run_phases();
-}
-
-SimulationResult run_log_simulation(std::uint64_t seed, Defect defect, bool is_tracing) {
-  return LogSimulation(seed, defect, is_tracing).run_phases();
+SimulationResult run_log_simulation(std::uint64_t seed, Defect defect, bool is_tracing,
+                                    ClusterShape shape) {
+  return LogSimulation(seed, defect, is_tracing, shape).run_phases();
 }
 
 }  // namespace trafmat::simulation

@@ -28,27 +28,63 @@ void expect_detection(Defect defect, std::string_view symptom) {
   ADD_FAILURE() << "no seed reports: " << symptom;
 }
 
-void expect_recovery(Incident incident, std::string_view situation) {
+void expect_recovery(Incident incident, std::string_view situation,
+                     ClusterShape shape = ClusterShape::kSmall) {
   std::signal(SIGABRT, print_current_seed);
   bool has_reached_situation = false;
   for (const std::uint64_t seed : list_seeds(60)) {
     current_seed = seed;
     const SimulationResult result =
-        run_incident_simulation(seed, incident, std::getenv("TRAFMAT_TRACE") != nullptr);
+        run_incident_simulation(seed, incident, std::getenv("TRAFMAT_TRACE") != nullptr, shape);
     EXPECT_TRUE(result.violation.empty()) << "seed=" << seed << " " << result.violation;
     has_reached_situation |= result.coverage.contains(situation);
   }
   EXPECT_TRUE(has_reached_situation) << situation;
 }
 
-TEST(LogSimulationTest, EveryQuorumSpansTwoHostsAndTheLogOutlastsOne) {
+void expect_guarantees(ClusterShape shape) {
+  const bool is_tracing = std::getenv("TRAFMAT_TRACE") != nullptr;
   std::signal(SIGABRT, print_current_seed);
   for (const std::uint64_t seed : list_seeds(200)) {
     current_seed = seed;
-    EXPECT_EQ(run_shared_host_simulation(seed, std::getenv("TRAFMAT_TRACE") != nullptr).violation,
-              "")
+    EXPECT_EQ(run_log_simulation(seed, Defect::kNone, is_tracing, shape).violation, "")
         << "seed=" << seed;
   }
+}
+
+TEST(LogSimulationTest, EveryQuorumSpansTwoHostsAndTheLogOutlastsOne) {
+  expect_guarantees(ClusterShape::kSharedHosts);
+}
+
+TEST(LargeLogSimulationTest, LogOutlastsAZoneOrTwoNodes) {
+  expect_guarantees(ClusterShape::kLarge);
+}
+
+TEST(LargeLogSimulationTest, UncommittedTailOnAStalledDiskDoesNotBlockTheTakeover) {
+  for (const std::uint64_t seed : {4102, 4499, 5820}) {
+    EXPECT_EQ(run_log_simulation(seed, Defect::kNone, false, ClusterShape::kLarge).violation, "")
+        << "seed=" << seed;
+  }
+}
+
+TEST(LargeLogSimulationTest, LossOfTwoDisksLosesNothing) {
+  expect_recovery(Incident::kTwoLostDisks, "two lost disks", ClusterShape::kLarge);
+}
+
+TEST(LargeLogSimulationTest, WriteQuorumFollowsTheNodeCount) {
+  expect_recovery(Incident::kResizing, "roll to another write quorum", ClusterShape::kLarge);
+}
+
+TEST(LargeLogSimulationTest, ExistingSegmentsOutlastAZoneOnceZonesAreAssigned) {
+  expect_recovery(Incident::kZoneAssignment, "lost zone", ClusterShape::kLarge);
+}
+
+TEST(LargeLogSimulationTest, ForcedTakeoverFromACompleteCopyLosesNothing) {
+  expect_recovery(Incident::kForcedTakeover, "forced takeover", ClusterShape::kLarge);
+}
+
+TEST(LargeLogSimulationTest, ReadErrorsOnAllDisksLoseNothing) {
+  expect_recovery(Incident::kReadErrors, "read error", ClusterShape::kLarge);
 }
 
 TEST(LogSimulationTest, CopiesThatAreCorruptInDifferentRecordsAreRepaired) {

@@ -45,9 +45,9 @@ std::map<NodeId, std::uint32_t> list_host_nodes(const PartCluster& cluster) {
   std::map<NodeId, std::uint32_t> nodes_by_host;
   std::set<NodeId> permanent_hosts;
   for (NodeId node = 0; node < cluster.nodes.size(); ++node) {
-    nodes_by_host[cluster.scenario.get_host(node)] |= 1U << node;
+    nodes_by_host[cluster.scenario.get_domain(node)] |= 1U << node;
     if (!cluster.draining_nodes.contains(node)) {
-      permanent_hosts.insert(cluster.scenario.get_host(node));
+      permanent_hosts.insert(cluster.scenario.get_domain(node));
     }
   }
   if (!cluster.has_addresses || permanent_hosts.size() < 3) {

@@ -48,13 +48,14 @@ void PartNodeState::remove_parts(std::span<const PartId> ids) {
   }
 }
 
-PartCluster::PartCluster(Simulator& run, PartDefect planted_defect, bool shares_hosts)
+PartCluster::PartCluster(Simulator& run, PartDefect planted_defect, ClusterShape shape)
     : simulator(run),
       defect(planted_defect),
-      scenario(shares_hosts ? draw_shared_host_scenario(run) : draw_scenario(run, Defect::kNone)),
+      scenario(draw_scenario(run, Defect::kNone, shape)),
       network(run, scenario),
-      nodes(shares_hosts ? scenario.node_count : run.draw_element<NodeId>({5, 5, 6, 7, 12})),
-      has_addresses(!shares_hosts || run.draw_boolean(0.5)) {
+      nodes(shape != ClusterShape::kSmall ? scenario.node_count
+                                          : run.draw_element<NodeId>({5, 5, 6, 7, 12})),
+      has_addresses(shape == ClusterShape::kSmall || run.draw_boolean(0.5)) {
   for (PartNodeState& node : nodes) {
     node.start_process(1);
   }
@@ -65,10 +66,12 @@ void PartCluster::publish_placement() {
   Placement next{.version = placement->version + 1};
   for (NodeId id = 0; id < nodes.size(); ++id) {
     next.nodes.push_back({.id = id,
-                          .rpc_address = has_addresses ? scenario.get_rpc_address(id) : "",
                           .incarnation = nodes[id].incarnation,
                           .is_up = nodes[id].holder.has_value(),
                           .is_draining = draining_nodes.contains(id)});
+    if (has_addresses) {
+      scenario.locate_node(next.nodes.back());
+    }
   }
   placement = std::make_shared<const Placement>(std::move(next));
   is_placement_current = true;

@@ -56,7 +56,7 @@ struct SimulatedRecord {
 };
 
 struct PartCluster {
-  PartCluster(Simulator& run, PartDefect planted_defect, bool shares_hosts);
+  PartCluster(Simulator& run, PartDefect planted_defect, ClusterShape shape);
 
   // Makes the placement state the truth.
   void publish_placement();

@@ -19,8 +19,8 @@ constexpr std::size_t kMaxDamagedCount = 2;
 
 class PartSimulation {
  public:
-  PartSimulation(Simulator& simulator, PartDefect defect, bool shares_hosts)
-      : simulator_(simulator), cluster_(simulator, defect, shares_hosts) {
+  PartSimulation(Simulator& simulator, PartDefect defect, ClusterShape shape)
+      : simulator_(simulator), cluster_(simulator, defect, shape) {
     start_leader();
   }
 
@@ -287,9 +287,9 @@ class PartSimulation {
 }  // namespace
 
 SimulationResult run_part_simulation(std::uint64_t seed, PartDefect defect, bool is_tracing,
-                                     bool shares_hosts) {
+                                     ClusterShape shape) {
   Simulator simulator(seed, is_tracing);
-  PartSimulation(simulator, defect, shares_hosts).run();
+  PartSimulation(simulator, defect, shape).run();
   return {.violation = simulator.get_violation(),
           .coverage = simulator.get_coverage(),
           .schedule_hash = simulator.get_schedule_hash()};

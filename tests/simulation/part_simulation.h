@@ -12,6 +12,6 @@ namespace trafmat::simulation {
 [[nodiscard]] SimulationResult run_part_simulation(std::uint64_t seed,
                                                    PartDefect defect = PartDefect::kNone,
                                                    bool is_tracing = false,
-                                                   bool shares_hosts = false);
+                                                   ClusterShape shape = ClusterShape::kSmall);
 
 }  // namespace trafmat::simulation

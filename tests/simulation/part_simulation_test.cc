@@ -28,13 +28,13 @@ TEST(PartSimulationTest, GuaranteesHoldUnderRandomFaultsAndEveryGroupRecovers) {
   }
 }
 
-TEST(PartSimulationTest, HealthyGroupsSurviveTheLossOfAHost) {
+TEST(PartSimulationTest, HealthyGroupsSurviveTheLossOfAHostOrAZone) {
   const bool is_tracing = std::getenv("TRAFMAT_TRACE") != nullptr;
   for (const std::uint64_t seed : list_seeds(200)) {
-    EXPECT_EQ(
-        run_part_simulation(seed, PartDefect::kNone, is_tracing, /*shares_hosts=*/true).violation,
-        "")
-        << "seed=" << seed;
+    for (const ClusterShape shape : {ClusterShape::kSharedHosts, ClusterShape::kLarge}) {
+      EXPECT_EQ(run_part_simulation(seed, PartDefect::kNone, is_tracing, shape).violation, "")
+          << "seed=" << seed << " shape=" << static_cast<int>(shape);
+    }
   }
 }
 

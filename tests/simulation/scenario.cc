@@ -20,9 +20,7 @@ LogConfig draw_log_config(Simulator& simulator) {
   return config;
 }
 
-}  // namespace
-
-Scenario draw_scenario(Simulator& simulator, Defect defect) {
+Scenario draw_small_scenario(Simulator& simulator, Defect defect) {
   return {.defect = defect,
           .log = simulator.draw_element<LogId>({0, 0, 7, kPublisherLog}),
           .node_count = simulator.draw_element<NodeId>({1, 2, 3, 3, 3, 3, 4, 4, 4, 5, 5, 7}),
@@ -36,10 +34,20 @@ Scenario draw_scenario(Simulator& simulator, Defect defect) {
           .triggered_fault_probability = simulator.draw_element({0.0, 0.03, 0.2})};
 }
 
-Scenario draw_shared_host_scenario(Simulator& simulator) {
-  Scenario scenario = draw_scenario(simulator, Defect::kNone);
-  scenario.node_count = simulator.draw_element<NodeId>({5, 6, 6, 7, 9, 12});
-  scenario.host_count = scenario.node_count == 5 ? 4 : simulator.draw_element<NodeId>({3, 3, 4});
+}  // namespace
+
+Scenario draw_scenario(Simulator& simulator, Defect defect, ClusterShape shape) {
+  Scenario scenario = draw_small_scenario(simulator, defect);
+  if (shape == ClusterShape::kSharedHosts) {
+    scenario.node_count = simulator.draw_element<NodeId>({5, 6, 6, 7, 9, 12});
+    scenario.domain_count =
+        scenario.node_count == 5 ? 4 : simulator.draw_element<NodeId>({3, 3, 4});
+  } else if (shape == ClusterShape::kLarge) {
+    scenario.node_count = simulator.draw_element<NodeId>({7, 7, 8, 9, 10, 15});
+    scenario.domain_count = simulator.draw_element<NodeId>({0, 3, 3, 4, 5});
+    scenario.uses_zones = true;
+    scenario.config.member_count = simulator.draw_element({3, 4, 4, 5});
+  }
   return scenario;
 }
 

@@ -77,7 +77,8 @@ class SegmentWriterTest : public testing::Test, public LeaderEnvironment {
   // Starts a log in a cluster of `node_count` nodes, with a segment on the first `member_count`.
   SegmentWriter& start_writer(NodeId node_count, NodeId member_count) {
     const auto placement = std::make_shared<Placement>();
-    OpenSegment segment{.id = {static_cast<LogId>(writers_.size()), 1, 0}};
+    OpenSegment segment{.id = {static_cast<LogId>(writers_.size()), 1, 0},
+                        .quorum = {std::min<NodeId>(member_count, 2)}};
     for (NodeId node = 0; node < node_count; ++node) {
       placement->nodes.push_back({.id = node, .incarnation = 1, .is_up = true});
       if (node < member_count) {

@@ -18,7 +18,7 @@ SimulatedCluster::SimulatedCluster(Simulator& run_simulator, const Scenario& run
   });
   Placement placement = create_initial_placement(scenario.node_count, 0);
   for (NodeInfo& node : placement.nodes) {
-    node.rpc_address = scenario.get_rpc_address(node.id);
+    scenario.locate_node(node);
   }
   placement.publisher = 0;
   if (scenario.log != kPublisherLog) {
@@ -54,7 +54,8 @@ void SimulatedCluster::publish_placement(NodeId preferred_leader, NodeId suspect
   Placement next = *placement_;
   for (NodeInfo& node : next.nodes) {
     node.is_up = processes_[node.id] && node.id != suspected_node;
-    node.is_draining = node.id == draining_node_;
+    node.is_draining = contains_node(draining_nodes_, node.id);
+    scenario.locate_node(node);
     if (node.is_up) {
       node.incarnation = processes_[node.id]->get_incarnation();
     }
@@ -73,7 +74,7 @@ void SimulatedCluster::publish_placement(NodeId preferred_leader, NodeId suspect
   }
   ++next.version;
   simulator.trace_event("placement {}: leader={} up={} draining={}", next.version, next.publisher,
-                        up_nodes, static_cast<int>(draining_node_));
+                        up_nodes, draining_nodes_);
   placement_ = std::make_shared<const Placement>(std::move(next));
   for (const std::unique_ptr<SimulatedProcess>& process : processes_) {
     if (process) {

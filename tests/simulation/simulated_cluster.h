@@ -29,8 +29,7 @@ class SimulatedCluster {
   // process gets the placement after its own delay. The log goes to `preferred_leader` if that is
   // up, and otherwise moves only if its leader is down.
   void publish_placement(NodeId preferred_leader = kNoNode, NodeId suspected_node = kNoNode);
-  // At most one node drains. kNoNode ends the drain.
-  void set_draining_node(NodeId node) { draining_node_ = node; }
+  void set_draining_nodes(std::vector<NodeId> nodes) { draining_nodes_ = std::move(nodes); }
 
   template <typename Response>
   void call_process(Endpoint source, NodeId target, Duration timeout, Handler<Response> handler,
@@ -81,7 +80,7 @@ class SimulatedCluster {
  private:
   std::deque<SimulatedDisk> disks_;
   PlacementPtr placement_;
-  NodeId draining_node_ = kNoNode;
+  std::vector<NodeId> draining_nodes_;
   Incarnation last_incarnation_ = 0;
   std::vector<std::unique_ptr<SimulatedProcess>> processes_;
 };

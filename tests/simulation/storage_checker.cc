@@ -8,12 +8,12 @@
 namespace trafmat::simulation {
 namespace {
 
-std::size_t count_hosts(const Scenario& scenario, const std::vector<NodeId>& nodes) {
-  std::uint32_t hosts = 0;
+std::size_t count_domains(const Scenario& scenario, const std::vector<NodeId>& nodes) {
+  std::uint32_t domains = 0;
   for (const NodeId node : nodes) {
-    hosts |= 1U << scenario.get_host(node);
+    domains |= 1U << scenario.get_domain(node);
   }
-  return std::popcount(hosts);
+  return std::popcount(domains);
 }
 
 }  // namespace
@@ -95,7 +95,7 @@ std::optional<std::string> StorageChecker::find_incomplete_segment() const {
     std::erase_if(
         nodes, [&](NodeId node) { return !has_copy(node, segment.id, segment.extent.sequences); });
     if (nodes != segment.nodes ||
-        count_hosts(cluster_.scenario, nodes) < cluster_.get_placement()->get_replica_count()) {
+        count_domains(cluster_.scenario, nodes) < cluster_.get_placement()->get_replica_count()) {
       return fmt::format("segment {} is listed on nodes {} and complete on {}",
                          format_segment_id(segment.id), segment.nodes, nodes);
     }
@@ -152,7 +152,8 @@ void StorageChecker::check_discarded_records(const ReconstructedLog& log) {
 
 void StorageChecker::check_new_record(const LogRecord& record) {
   const auto is_durable = [&](const OpenSegment& segment) {
-    return has_quorum(segment.get_nodes(), segment.id, record.metadata.sequences);
+    return has_quorum(segment.get_nodes(), segment.id, record.metadata.sequences,
+                      segment.quorum.size);
   };
   cluster_.simulator.check_condition(
       std::ranges::any_of(cluster_.etcd.get_head().open_segments, is_durable),
@@ -164,6 +165,10 @@ void StorageChecker::count_update(const LogHead& previous, const MetadataUpdate&
   if (update.head.newest_segment.epoch == previous.newest_segment.epoch) {
     if (update.head.newest_segment != previous.newest_segment) {
       simulator.count_situation("roll");
+      if (!previous.open_segments.empty() &&
+          previous.open_segments.back().quorum != update.head.open_segments.back().quorum) {
+        simulator.count_situation("roll to another write quorum");
+      }
     } else if (update.head.open_segments == previous.open_segments &&
                !update.closed_segments.empty()) {
       simulator.count_situation("copy moved by repair");
@@ -194,7 +199,7 @@ bool StorageChecker::has_copy(NodeId node, SegmentId id, OffsetRange sequences) 
 }
 
 bool StorageChecker::has_quorum(const std::vector<NodeId>& nodes, SegmentId id,
-                                OffsetRange sequences) const {
+                                OffsetRange sequences, std::size_t min_copy_count) const {
   if (is_beyond_fault_model_) {
     return has_every_record(nodes, id, sequences);
   }
@@ -202,8 +207,9 @@ bool StorageChecker::has_quorum(const std::vector<NodeId>& nodes, SegmentId id,
   std::erase_if(holders, [&](NodeId node) {
     return node != damaged_node_ && !has_copy(node, id, sequences);
   });
-  return count_hosts(cluster_.scenario, holders) >=
-         std::min<std::size_t>(2, cluster_.scenario.node_count);
+  return holders.size() >= min_copy_count &&
+         (are_domains_known_ ? count_domains(cluster_.scenario, holders) : holders.size()) >=
+             std::min<std::size_t>(2, cluster_.scenario.node_count);
 }
 
 bool StorageChecker::has_every_record(const std::vector<NodeId>& nodes, SegmentId id,

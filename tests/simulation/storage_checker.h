@@ -18,6 +18,9 @@ class StorageChecker {
   // Returns whether the disk of `node` may lose data now, and if so expects that it does.
   [[nodiscard]] bool try_admit_damage(NodeId node);
 
+  // While the leader may not know the scenario's domains, a quorum is not checked against them.
+  void set_domains_known(bool are_known) { are_domains_known_ = are_known; }
+
   // The last damaged disk has been repaired, and no longer counts as a copy.
   void expect_intact_disks() { damaged_node_ = kNoNode; }
   // From now on no damage is admitted, and one intact copy of each record counts as a quorum.
@@ -41,7 +44,7 @@ class StorageChecker {
   [[nodiscard]] bool has_copy(NodeId node, SegmentId id, OffsetRange sequences) const;
   // The damaged disk counts as a copy.
   [[nodiscard]] bool has_quorum(const std::vector<NodeId>& nodes, SegmentId id,
-                                OffsetRange sequences) const;
+                                OffsetRange sequences, std::size_t min_copy_count = 0) const;
   [[nodiscard]] bool has_every_record(const std::vector<NodeId>& nodes, SegmentId id,
                                       OffsetRange sequences) const;
   [[nodiscard]] bool is_damage_repaired() const;
@@ -51,6 +54,7 @@ class StorageChecker {
   SimulatedCluster& cluster_;
   bool is_enabled_;
   bool is_beyond_fault_model_ = false;
+  bool are_domains_known_ = true;
   NodeId damaged_node_ = kNoNode;
   SegmentId newest_damaged_segment_;
 };

@@ -31,7 +31,8 @@ std::string format_update(const MetadataUpdate& update) {
                         format_range(segment.extent.sequences), segment.nodes);
   }
   for (const OpenSegment& segment : update.head.open_segments) {
-    text += fmt::format(" open {} {}", format_segment_id(segment.id), segment.get_nodes());
+    text += fmt::format(" open {} {} quorum={}", format_segment_id(segment.id), segment.get_nodes(),
+                        segment.quorum.size);
   }
   return text;
 }

@@ -4,7 +4,7 @@
 #include <boost/json/value_from.hpp>
 
 #include "common/packet_header.h"
-#include "control/placement/failure_domains.h"
+#include "control/placement/redundancy.h"
 #include "ingest/feed_checkpoint.h"
 #include "protocol/checkpoint_totals.h"
 #include "query/answer_json.h"
@@ -82,7 +82,7 @@ bool is_safe_to_stop(const NodeInfo& node, const Placement& placement,
         nodes.push_back(id);
       }
     }
-    return domains.count_domains(nodes) >= placement.get_min_write_quorum();
+    return get_current_write_quorum(placement, domains).is_reached_by(nodes, domains);
   };
   return !node.is_up ||
          (is_etcd_usable && are_leaders_current(logs, reports, node.id) &&

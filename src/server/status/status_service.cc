@@ -8,7 +8,7 @@
 #include "common/future.h"
 #include "common/process.h"
 #include "control/cluster_view.h"
-#include "control/placement/failure_domains.h"
+#include "control/placement/redundancy.h"
 #include "control/relay/relay_groups.h"
 #include "layers/tile_service.h"
 #include "protocol/server.pb.h"
@@ -285,10 +285,10 @@ Task<Status> StatusService::check_disks_have_space() {
   };
   const FailureDomains domains(*placement);
   std::vector<NodeId> writable_nodes;
-  std::size_t writable_count = 0;  // Of domains.
+  const WriteQuorum quorum = get_current_write_quorum(*placement, domains);
+  std::size_t writable_count = 0;  // Within the domain limit.
   bool has_full_disk = false;
-  for (auto begin = nodes.begin();
-       begin != nodes.end() && writable_count < placement->get_min_write_quorum();) {
+  for (auto begin = nodes.begin(); begin != nodes.end() && writable_count < quorum.size;) {
     const auto end = begin + std::min(kNodesPerRound, nodes.end() - begin);
     const NodeReports reports =
         co_await collect_node_reports(placement, {std::exchange(begin, end), end});
@@ -297,14 +297,14 @@ Task<Status> StatusService::check_disks_have_space() {
         writable_nodes.push_back(node);
       }
     }
-    writable_count = domains.count_domains(writable_nodes);
+    writable_count = domains.count_selectable_nodes(writable_nodes, quorum.get_domain_limit());
     has_full_disk |= std::ranges::any_of(reports | std::views::values, is_full);
   }
-  if (writable_count < placement->get_min_write_quorum()) {
+  if (writable_count < quorum.size) {
     co_return make_error(
         has_full_disk ? ErrorCode::kDiskFull : ErrorCode::kUnavailable,
         "{} of the required {} nodes have reported a writable disk with free space", writable_count,
-        placement->get_min_write_quorum());
+        quorum.size);
   }
   co_return Status();
 }

@@ -28,6 +28,11 @@ struct LogConfig {
   // Per node: the cache of committed records. Also at most 1/8 of the memory limit.
   std::size_t max_cache_bytes = std::size_t{1} << 30;
 
+  // The members of an open segment whose write quorum is three. With 3, ingest writes a quarter
+  // less but waits for every slow follower. With 5, two slow followers cause no delay, and whole
+  // frames cost a quarter more. See journal/log-members.md.
+  std::uint32_t member_count = 4;
+
   // A member that is this far behind the commit point is replaced.
   Duration slow_member_timeout = std::chrono::seconds(1);
   // A node that failed a request joins no new replica group for this long, unless it restarts.

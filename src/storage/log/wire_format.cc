@@ -163,6 +163,7 @@ wire::log::LogHead to_wire(const LogHead& head) {
     for (const Member& member : segment.members) {
       *entry.add_members() = to_wire(member);
     }
+    entry.set_write_quorum(segment.quorum.size);
   }
   *message.mutable_newest_segment() = to_wire(head.newest_segment);
   *message.mutable_last_closed_record() = to_wire(head.last_closed_record);
@@ -190,10 +191,14 @@ LogHead from_wire(const wire::log::LogHead& message) {
                .commit_end = message.commit_end(),
                .truncations = decode_truncations(message.truncations())};
   for (const wire::log::OpenSegment& entry : message.open_segments()) {
-    head.open_segments.push_back({.id = from_wire(entry.id())});
+    OpenSegment& segment = head.open_segments.emplace_back();
+    segment.id = from_wire(entry.id());
     for (const wire::log::Member& member : entry.members()) {
-      head.open_segments.back().members.push_back(from_wire(member));
+      segment.members.push_back(from_wire(member));
     }
+    segment.quorum.size = entry.write_quorum() != 0
+                              ? entry.write_quorum()
+                              : std::min<std::size_t>(2, segment.members.size());
   }
   return head;
 }

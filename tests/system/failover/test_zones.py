@@ -6,6 +6,7 @@ import shutil
 import signal
 
 import numpy
+import pytest
 from harness.processes import run_trafmat, wait_until
 from harness.reference import check_answer, make_headers
 
@@ -62,6 +63,22 @@ def test_loss_of_a_zone_loses_no_batch_and_stops_no_feed(start_cluster):
     send_window(cluster, 1)
 
     destroy_zone(cluster, "zone-0")
+
+    send_window(cluster, 2)
+    check_windows(cluster, 3)
+
+
+@pytest.mark.parametrize("log_members", [3, 4, 5])
+def test_loss_of_two_members_of_a_log_loses_no_batch_and_stops_no_feed(start_cluster, log_members):
+    cluster = start_cluster("--set", f"log_members={log_members}", *OPTIONS, node_count=7,
+                            feed_count=len(BATCH_SIZES))
+    send_window(cluster, 0)
+    wait_until_healthy(cluster)
+    publisher = cluster.api.get_status()["publisher"]
+    assert len(publisher["replicas"]) == log_members
+    send_window(cluster, 1)
+
+    destroy_machines(cluster, publisher["replicas"][:2], [0, 1])
 
     send_window(cluster, 2)
     check_windows(cluster, 3)

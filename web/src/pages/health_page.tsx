@@ -144,9 +144,7 @@ function Health(sample: StatusSample) {
       <Panel title="Nodes">
         <Table columns={NODE_COLUMNS} rows={status.nodes} getKey={(node) => node.id} />
         {status.fault_tolerance.limits.map((limit) => (
-          <p key={limit}>
-            Limit: {limit}
-          </p>
+          <p key={limit}>Limit: {limit}</p>
         ))}
       </Panel>
       <Panel title="etcd">

@@ -107,7 +107,7 @@ LogStatus Leader::get_status() const {
     // An idle log has no append that could stall.
     status.problem = fmt::format("log {} has no write quorum: fewer than {} {} are up",
                                  format_log_id(context_.log), placement.get_min_write_quorum(),
-                                 context_.get_domains().has_shared_domain() ? "hosts" : "nodes");
+                                 context_.get_domains().has_shared_domain() ? "zones" : "nodes");
   }
   for (const SegmentProgress& segment : replicator_->get_segments()) {
     std::vector<NodeId> working;  // Healthy, or full: a takeover can use the disk reserve.
@@ -130,11 +130,16 @@ LogStatus Leader::get_status() const {
       }
     }
     ++status.segment_count;
-    status.degraded_segment_count +=
-        context_.get_domains().count_domains(healthy_nodes) < context_.get_group_size() ? 1 : 0;
-    // A takeover needs a member of each quorum. Full disks leave a segment with only two members,
-    // and another node can then replace either.
-    const std::size_t quorum_size = get_quorum_size(segment.members.size());
+    const FailureDomains& domains = context_.get_domains();
+    const bool is_degraded =
+        domains.count_domains(healthy_nodes) < context_.get_group_size() ||
+        domains.count_selectable_nodes(healthy_nodes, segment.quorum.get_domain_limit()) <
+            segment.members.size() ||
+        segment.quorum.size < get_full_write_quorum(context_.get_placement()).size;
+    status.degraded_segment_count += is_degraded ? 1 : 0;
+    // A takeover needs a member of each quorum. Full disks leave a segment with only a quorum of
+    // members, and another node can then replace any one.
+    const std::size_t quorum_size = segment.quorum.size;
     const bool has_spare_node = context_.get_placement().get_eligible_nodes().size() > quorum_size;
     if (working.size() <=
         (has_spare_node ? segment.members.size() - quorum_size + 1 : quorum_size)) {

@@ -64,7 +64,15 @@ struct LeaderContext {
   [[nodiscard]] Epoch get_epoch() const { return stamp.epoch; }
   [[nodiscard]] const Placement& get_placement() const { return selector.get_placement(); }
   [[nodiscard]] const FailureDomains& get_domains() const { return selector.get_domains(); }
+  // The copies of a closed segment.
   [[nodiscard]] std::size_t get_group_size() const { return get_placement().get_replica_count(); }
+  [[nodiscard]] WriteQuorum get_min_quorum() const {
+    return {get_placement().get_min_write_quorum()};
+  }
+  // The members that a new segment with `quorum` gets if enough nodes are preferred.
+  [[nodiscard]] std::size_t get_member_count(WriteQuorum quorum) const {
+    return quorum == get_min_quorum() ? get_group_size() : config.member_count;
+  }
   [[nodiscard]] std::size_t count_up_domains() const {
     return get_domains().count_domains(get_placement().get_up_nodes());
   }

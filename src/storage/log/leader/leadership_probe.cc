@@ -39,7 +39,7 @@ void LeadershipProbe::start_round() {
   const SegmentProgress& segment = replicator_.get_segments().back();
   ++round_;
   pending_response_count_ = segment.members.size();
-  missing_success_count_ = get_quorum_size(segment.members.size());
+  missing_success_count_ = segment.quorum.size;
   const std::vector<NodeId> quorum = std::exchange(quorum_, {});
   const bool asks_all = std::exchange(asks_all_members_, false) || segment_ != segment.id ||
                         quorum.size() < missing_success_count_;

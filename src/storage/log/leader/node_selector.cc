@@ -35,6 +35,7 @@ PlacementPtr NodeSelector::exchange_placement(PlacementPtr placement) {
            previous->incarnation != current->incarnation || (current->is_up && !previous->is_up);
   });
   domains_ = FailureDomains(*placement);
+  quorum_ = get_current_write_quorum(*placement, domains_);
   return std::exchange(placement_, std::move(placement));
 }
 
@@ -45,12 +46,13 @@ bool NodeSelector::is_preferred(NodeId node, TimePoint now) const {
          (exclusion == excluded_until_.end() || exclusion->second <= now);
 }
 
-std::size_t NodeSelector::get_preferred_group_size(TimePoint now) const {
+std::size_t NodeSelector::count_preferred_nodes(std::size_t max_count, std::size_t domain_limit,
+                                                TimePoint now) const {
   GroupNodes group;
   for (const NodeInfo& node : placement_->nodes) {
-    if (is_preferred(node.id, now) && !domains_.shares_domain(group, node.id)) {
+    if (is_preferred(node.id, now) && domains_.count_domain_nodes(group, node.id) < domain_limit) {
       group.push_back(node.id);
-      if (group.size() == placement_->get_replica_count()) {
+      if (group.size() == max_count) {
         break;
       }
     }

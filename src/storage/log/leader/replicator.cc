@@ -28,7 +28,7 @@ std::uint64_t get_quorum_end(const SegmentProgress& segment) {
   std::vector<std::uint64_t> ends(segment.members.size());
   std::ranges::transform(segment.members, ends.begin(), &MemberProgress::acknowledged_end);
   std::ranges::sort(ends, std::greater{});
-  return std::min(ends[get_quorum_size(ends.size()) - 1], segment.sequences.end);
+  return std::min(ends[segment.quorum.size - 1], segment.sequences.end);
 }
 
 std::uint64_t get_longest_end(const SegmentProgress& segment) {
@@ -40,7 +40,7 @@ std::uint64_t get_longest_end(const SegmentProgress& segment) {
 
 bool SegmentProgress::has_healthy_quorum() const {
   return std::cmp_greater_equal(std::ranges::count_if(members, &MemberProgress::is_healthy),
-                                get_quorum_size(members.size()));
+                                quorum.size);
 }
 
 bool SegmentProgress::needs_full_disk() const {
@@ -51,7 +51,7 @@ bool SegmentProgress::needs_full_disk() const {
       ++(progress.is_disk_full ? full_count : writable_count);
     }
   }
-  return full_count > 0 && writable_count < get_quorum_size(members.size());
+  return full_count > 0 && writable_count < quorum.size;
 }
 
 StoredSegment SegmentProgress::describe_committed() const {
@@ -91,8 +91,10 @@ void Replicator::start_segment(const OpenSegment& segment) {
   for (SegmentProgress& earlier : segments_) {
     earlier.sequences.end = std::clamp(begin, earlier.sequences.begin, earlier.sequences.end);
   }
-  SegmentProgress progress{
-      .id = segment.id, .sequences = {begin, UINT64_MAX}, .start_time = environment_.get_time()};
+  SegmentProgress progress{.id = segment.id,
+                           .sequences = {begin, UINT64_MAX},
+                           .start_time = environment_.get_time(),
+                           .quorum = segment.quorum};
   for (const Member& member : segment.members) {
     progress.members.push_back({.member = member,
                                 .acknowledged_end = begin,
@@ -187,7 +189,7 @@ bool Replicator::endangers_disk_reserve() const {
 }
 
 bool Replicator::has_enough_members(const SegmentProgress& segment) const {
-  return segment.members.size() >= get_quorum_size(context_.get_group_size());
+  return segment.quorum.size >= context_.get_min_quorum().size;
 }
 
 Replicator::Buffer::iterator Replicator::find_record(std::uint64_t sequence_begin) {

@@ -35,6 +35,7 @@ struct SegmentProgress {
   SegmentExtent committed;
   RecordMetadata last_committed;
   TimePoint start_time;
+  WriteQuorum quorum;
 
   [[nodiscard]] bool has_healthy_quorum() const;
   // Whether every quorum needs a member whose disk is full.
@@ -96,7 +97,7 @@ class Replicator {
   using Buffer = std::deque<BufferedRecord>;
 
   [[nodiscard]] std::uint64_t get_commit_end() const { return last_committed_.sequences.end; }
-  // False for a segment from before the cluster grew whose members are less than a quorum now.
+  // False for a segment from before the cluster grew whose quorum is less than the minimum now.
   [[nodiscard]] bool has_enough_members(const SegmentProgress& segment) const;
   Buffer::iterator find_record(std::uint64_t sequence_begin);
   MemberProgress* find_member(SegmentId segment, NodeId node);

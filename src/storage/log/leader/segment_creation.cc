@@ -1,5 +1,6 @@
 #include "storage/log/leader/segment_creation.h"
 
+#include <tuple>
 #include <utility>
 
 namespace trafmat {
@@ -40,17 +41,17 @@ void SegmentCreation::start_creation() {
   }
   const std::vector<NodeId> nodes = context_.rank_nodes(segment_.id);
   candidates_.assign(nodes.begin(), nodes.end());
+  segment_.quorum = context_.selector.get_write_quorum();
   request_copies();
 }
 
 // A node that is not preferred joins only to complete a quorum, and then even with a full disk.
 void SegmentCreation::request_copies() {
-  const std::size_t group_size = context_.get_group_size();
+  const std::size_t member_count = context_.get_member_count(segment_.quorum);
   for (auto candidate = find_candidate(); candidate != candidates_.end();
        candidate = find_candidate()) {
     const NodeId node = *candidate;
-    const std::size_t limit =
-        context_.is_preferred(node) ? group_size : get_quorum_size(group_size);
+    const std::size_t limit = context_.is_preferred(node) ? member_count : segment_.quorum.size;
     if (segment_.members.size() + pending_nodes_.size() >= limit) {
       break;
     }
@@ -63,7 +64,6 @@ void SegmentCreation::request_copies() {
          .segment = segment_.id,
          .newest_segment = newest_segment_,
          .is_urgent = !context_.is_preferred(node),
-
          .header = header_,
          .min_free_bytes = min_free_bytes},
         context_.get_placement().is_node_up(node) ? kDiskTimeout : kControlTimeout,
@@ -74,21 +74,43 @@ void SegmentCreation::request_copies() {
   }
 }
 
+std::vector<NodeId> SegmentCreation::list_selected_nodes() const {
+  std::vector<NodeId> nodes = segment_.get_nodes();
+  nodes.insert(nodes.end(), pending_nodes_.begin(), pending_nodes_.end());
+  return nodes;
+}
+
+// The leader's domain is the first to get a second member. Its loss needs a takeover anyway, and
+// that of any other domain then leaves a quorum.
 std::deque<NodeId>::const_iterator SegmentCreation::find_candidate() const {
-  std::vector<NodeId> selected = segment_.get_nodes();
-  selected.insert(selected.end(), pending_nodes_.begin(), pending_nodes_.end());
-  return std::ranges::find_if_not(candidates_, [&](NodeId node) {
-    return context_.get_domains().shares_domain(selected, node);
+  const FailureDomains& domains = context_.get_domains();
+  const std::vector<NodeId> selected = list_selected_nodes();
+  const auto first = std::ranges::find_if(candidates_, [&](NodeId node) {
+    return domains.count_domain_nodes(selected, node) < segment_.quorum.get_domain_limit();
+  });
+  if (first == candidates_.end() || !domains.shares_domain(selected, *first)) {
+    return first;
+  }
+  return std::ranges::min_element(first, candidates_.end(), {}, [&](NodeId node) {
+    const std::size_t count = domains.count_domain_nodes(selected, node);
+    return std::tuple(count >= segment_.quorum.get_domain_limit(),
+                      !context_.get_placement().is_node_up(node), !context_.is_preferred(node),
+                      count, count > 0 && contains_node(declined_nodes_, node),
+                      count > 0 && domains.are_independent(node, context_.self.node));
   });
 }
 
 // Returns 0 unless a preferred node that has not been asked yet can replace `node`, which is
-// neither a candidate nor pending.
+// neither a candidate nor pending, without a loss of domains.
 std::uint64_t SegmentCreation::get_min_free_bytes(NodeId node) const {
+  const auto count_domain_nodes = [this, selected = list_selected_nodes()](NodeId candidate) {
+    return context_.get_domains().count_domain_nodes(selected, candidate);
+  };
   const auto alternative = find_candidate();
   const bool has_alternative = alternative != candidates_.end() &&
                                context_.is_preferred(*alternative) &&
-                               !contains_node(declined_nodes_, *alternative);
+                               !contains_node(declined_nodes_, *alternative) &&
+                               count_domain_nodes(*alternative) <= count_domain_nodes(node);
   return !is_urgent_ && has_alternative && declined_nodes_.size() < kMaxDeclinedCount
              ? context_.space_tracker.draw_min_free_bytes(segment_.id, node)
              : 0;
@@ -108,11 +130,12 @@ void SegmentCreation::handle_response(NodeId node, const Result<ReplicaResponse>
     segment_.members.insert(
         node == context_.self.node ? segment_.members.begin() : segment_.members.end(),
         {node, response->incarnation});
-    if (segment_.members.size() == get_quorum_size(context_.get_group_size())) {
+    if (segment_.members.size() == segment_.quorum.size) {
       schedule_finish();
     }
   } else if (response.error().code == ErrorCode::kOverloaded &&
-             declined_nodes_.size() < kMaxDeclinedCount + context_.get_group_size()) {
+             declined_nodes_.size() <
+                 kMaxDeclinedCount + context_.get_member_count(segment_.quorum)) {
     declined_nodes_.push_back(node);
     defer_candidate(node);
   } else {
@@ -146,8 +169,7 @@ void SegmentCreation::finish_creation() {
     }
   }
   Result<OpenSegment> result = segment_;
-  if (segment_.members.size() < get_quorum_size(context_.get_group_size()) ||
-      last_error_.code == ErrorCode::kConflict) {
+  if (segment_.members.size() < segment_.quorum.size || last_error_.code == ErrorCode::kConflict) {
     context_.remove_copies(segment_);
     result = make_error(last_error_.code, "cannot form a replica group: {}", last_error_.message);
   }

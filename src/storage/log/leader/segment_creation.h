@@ -10,12 +10,12 @@ namespace trafmat {
 
 // Forms a replica group by creating an empty copy of a segment on each member, trying other nodes
 // after failures. Copies exist before etcd lists the segment, so a member without one has lost it.
-// The members are in different failure domains, and so is every write quorum.
+// The members are spread over the failure domains, and none of these has a write quorum of them.
 class SegmentCreation {
  public:
   using Callback = std::function<void(Result<OpenSegment>)>;
 
-  // Once a quorum has copies, waits for the remaining member only briefly if `is_urgent`, and
+  // Once a quorum has copies, waits for the remaining members only briefly if `is_urgent`, and
   // otherwise for LogConfig::slow_member_timeout. `done` may destroy this object.
   SegmentCreation(LeaderContext& context, SegmentId id, SegmentHeader header,
                   SegmentId newest_segment, bool is_urgent, Callback done,
@@ -24,7 +24,9 @@ class SegmentCreation {
  private:
   void start_creation();
   void request_copies();
-  // Returns the first candidate whose domain has neither a member nor a pending node.
+  [[nodiscard]] std::vector<NodeId> list_selected_nodes() const;  // Members and pending ones.
+  // Returns the first candidate in the least used domain that is below its limit. A preferred one
+  // precedes all others.
   [[nodiscard]] std::deque<NodeId>::const_iterator find_candidate() const;
   [[nodiscard]] std::uint64_t get_min_free_bytes(NodeId node) const;
   void handle_response(NodeId node, const Result<ReplicaResponse>& response);

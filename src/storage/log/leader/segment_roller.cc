@@ -107,9 +107,8 @@ bool SegmentRoller::is_segment_full(const SegmentProgress& segment) const {
 bool SegmentRoller::has_dead_member(const SegmentProgress& segment) const {
   const Placement& placement = context_.get_placement();
   return std::ranges::any_of(segment.members, [&](const MemberProgress& progress) {
-    return progress.is_dropped ||
-           (!placement.is_node_up(progress.member.node) &&
-            context_.count_up_domains() >= get_quorum_size(context_.get_group_size()));
+    return progress.is_dropped || (!placement.is_node_up(progress.member.node) &&
+                                   context_.count_up_domains() >= context_.get_min_quorum().size);
   });
 }
 
@@ -120,11 +119,22 @@ bool SegmentRoller::can_improve_group(const SegmentProgress& segment) const {
       preferred_nodes.push_back(progress.member.node);
     }
   }
+  const auto is_exceeded = [&](std::size_t max_count, std::size_t domain_limit) {
+    return context_.get_domains().count_selectable_nodes(preferred_nodes, domain_limit) <
+           context_.selector.count_preferred_nodes(max_count, domain_limit,
+                                                   context_.environment.get_time());
+  };
   // A dead member could block takeovers and confirmed reads, so even a smaller group, or one of
   // full disks, is better.
-  return has_dead_member(segment) ||
-         context_.get_domains().count_domains(preferred_nodes) <
-             context_.selector.get_preferred_group_size(context_.environment.get_time());
+  if (has_dead_member(segment) || is_exceeded(context_.get_group_size(), 1)) {
+    return true;
+  }
+  const WriteQuorum quorum = context_.selector.get_write_quorum();
+  if (segment.quorum != quorum) {
+    return context_.selector.count_preferred_nodes(quorum.size, quorum.get_domain_limit(),
+                                                   context_.environment.get_time()) == quorum.size;
+  }
+  return is_exceeded(context_.get_member_count(quorum), quorum.get_domain_limit());
 }
 
 bool SegmentRoller::is_roll_optional() const {

@@ -37,7 +37,8 @@ std::string describe_members(const OpenSegment& segment, const FenceResponses& r
 
 }  // namespace
 
-bool is_fence_complete(const OpenSegment& segment, const FenceResponses& responses) {
+bool is_fence_complete(const OpenSegment& segment, const FenceResponses& responses,
+                       bool has_timed_out) {
   std::size_t original_count = 0;
   std::size_t intact_count = 0;
   for (const auto& [node, copy] : responses) {
@@ -47,9 +48,10 @@ bool is_fence_complete(const OpenSegment& segment, const FenceResponses& respons
     intact_count += is_intact ? 1 : 0;
   }
   const std::size_t member_count = segment.members.size();
-  const std::size_t required_count = member_count - get_quorum_size(member_count) + 1;
+  const std::size_t required_count = member_count - segment.quorum.size + 1;
+  const std::size_t max_silent_count = has_timed_out && segment.quorum.size > 2 ? 1 : 0;
   return original_count >= required_count ||
-         (responses.size() == member_count && intact_count >= required_count);
+         (responses.size() + max_silent_count >= member_count && intact_count >= required_count);
 }
 
 Takeover::Takeover(LeaderContext& context, LogHead head, Epoch epoch, Callback done)
@@ -80,7 +82,9 @@ void Takeover::fence_segments() {
   for (const OpenSegment& segment : head_.open_segments) {
     responses_[segment.id] = {};
     for (const Member& member : segment.members) {
-      fence_member(segment.id, member);
+      if (!contains_node(ignored_nodes_, member.node)) {
+        fence_member(segment.id, member);
+      }
     }
   }
   environment_.schedule_callback(kFenceTimeout, [this] { handle_timeout(); });
@@ -172,7 +176,7 @@ void Takeover::fence_member(SegmentId segment, Member member) {
 
 const OpenSegment* Takeover::find_unfenced_segment() const {
   for (const OpenSegment& segment : head_.open_segments) {
-    if (!is_fence_complete(segment, responses_.at(segment.id))) {
+    if (!is_fence_complete(segment, responses_.at(segment.id), /*has_timed_out=*/true)) {
       return &segment;
     }
   }
@@ -199,6 +203,9 @@ bool Takeover::try_discard_corrupt_copies() {
 void Takeover::handle_timeout() {
   if (is_forced_ || find_unfenced_segment() == nullptr) {
     return adopt_tail();
+  }
+  if (!ignored_nodes_.empty()) {
+    return abandon_transfers(unreadable_tail_error_);
   }
   environment_.cancel_callbacks();
   awaits_lost_copies_ = true;
@@ -256,6 +263,7 @@ void Takeover::replicate_segment(std::size_t index) {
   environment_.cancel_callbacks();
   transfers_.clear();
   transfer_errors_.clear();
+  is_hedge_scheduled_ = false;
   if (index == tail_.segments.size()) {
     context_.record_step("replicated");
     return finish_step({});
@@ -263,8 +271,29 @@ void Takeover::replicate_segment(std::size_t index) {
   start_transfer(index);
 }
 
+// Only members that still work count toward a quorum of three, because any other node needs the
+// whole segment. With fewer, the cluster has had its two failures, and repair adds the third copy.
+WriteQuorum Takeover::get_required_copies(const OpenSegment& segment,
+                                          std::uint64_t sequence_end) const {
+  const FenceResponses& responses = responses_.at(segment.id);
+  const std::size_t working_count = std::ranges::count_if(segment.members, [&](Member member) {
+    const auto response = responses.find(member.node);
+    if (response != responses.end() && response->second && response->second->covers(sequence_end)) {
+      return true;
+    }
+    if (const auto transfer = transfers_.find(member.node); transfer != transfers_.end()) {
+      return transfer->second != nullptr;
+    }
+    return response == responses.end() ? context_.get_placement().is_node_up(member.node)
+                                       : response->second && !response->second->is_corrupt;
+  });
+  return {std::max(context_.get_min_quorum().size, std::min(segment.quorum.size, working_count))};
+}
+
 void Takeover::start_transfer(std::size_t index) {
   StoredSegment& segment = tail_.segments[index];
+  const OpenSegment& open_segment =
+      *std::ranges::find(head_.open_segments, segment.id, &OpenSegment::id);
   std::vector<NodeId> complete_nodes;
   std::vector<NodeId> targets;
   const FenceResponses& responses = responses_.at(segment.id);
@@ -276,7 +305,8 @@ void Takeover::start_transfer(std::size_t index) {
     }
   }
   const FailureDomains& domains = context_.get_domains();
-  if (domains.count_domains(complete_nodes) >= get_quorum_size(context_.get_group_size())) {
+  const WriteQuorum required = get_required_copies(open_segment, segment.extent.sequences.end);
+  if (required.is_reached_by(complete_nodes, domains)) {
     return replicate_segment(index + 1);
   }
   std::size_t down_count = 0;
@@ -295,12 +325,14 @@ void Takeover::start_transfer(std::size_t index) {
   // A member needs only the tail; any other node needs the whole segment.
   std::ranges::copy(context_.rank_nodes(segment.id), std::back_inserter(targets));
   std::erase_if(targets, [&](NodeId node) {
-    return domains.shares_domain(complete_nodes, node) || transfers_.contains(node);
+    return contains_node(complete_nodes, node) || transfers_.contains(node) ||
+           domains.count_domain_nodes(complete_nodes, node) >= required.get_domain_limit();
   });
   if (targets.empty() && has_running_transfer()) {
     return;
   }
-  if (targets.empty() && is_forced_) {
+  if (targets.empty() &&
+      (is_forced_ || context_.get_min_quorum().is_reached_by(complete_nodes, domains))) {
     return replicate_segment(index + 1);
   }
   if (targets.empty()) {
@@ -311,8 +343,7 @@ void Takeover::start_transfer(std::size_t index) {
   const NodeId target = targets.front();
   // Only a member's copy justifies deleting a corrupt one, because the next takeover fences no
   // other node. A forced takeover continues without the second copy instead.
-  const std::vector<NodeId> members =
-      std::ranges::find(head_.open_segments, segment.id, &OpenSegment::id)->get_nodes();
+  const std::vector<NodeId> members = open_segment.get_nodes();
   std::erase_if(complete_nodes,
                 [&](NodeId node) { return is_forced_ || !contains_node(members, node); });
   transfers_[target] = std::make_unique<SegmentTransfer>(
@@ -323,8 +354,9 @@ void Takeover::start_transfer(std::size_t index) {
           responses_.at(segment.id)[target] = CopyState{.id = segment.id, .extent = segment.extent};
           std::erase(segment.nodes, target);
           segment.nodes.insert(segment.nodes.begin(), target);
+          is_hedge_scheduled_ = false;
         } else if (status.error().code == ErrorCode::kCorrupt && !is_forced_) {
-          return has_running_transfer() ? void() : abandon_transfers(status);
+          return has_running_transfer() ? void() : handle_unreadable_tail(index, status.error());
         } else if (transfers_.size() <= kMaxReportedTransfers) {
           transfer_errors_ += "; " + status.error().message;
         }
@@ -332,9 +364,38 @@ void Takeover::start_transfer(std::size_t index) {
       },
       std::move(complete_nodes));
   // The member that lacks the tail is often the one whose disk is stalled.
-  if (transfers_.size() == 1 && segment.extent.byte_count <= kMaxHedgedBytes) {
+  if (!std::exchange(is_hedge_scheduled_, true) && segment.extent.byte_count <= kMaxHedgedBytes) {
     environment_.schedule_callback(kTransferHedgeDelay, [this, index] { start_transfer(index); });
   }
+}
+
+// The longest copy may end with uncommitted records, on a disk that has stalled since. If the other
+// members can complete the fence, they have every committed record.
+void Takeover::handle_unreadable_tail(std::size_t index, const Error& error) {
+  const StoredSegment& segment = tail_.segments[index];
+  const OpenSegment& open_segment =
+      *std::ranges::find(head_.open_segments, segment.id, &OpenSegment::id);
+  std::vector<NodeId> holders;
+  std::size_t down_count = 0;
+  for (const NodeId node : open_segment.get_nodes()) {
+    const std::optional<CopyState>& copy = responses_.at(segment.id)[node];
+    if (copy && copy->covers(segment.extent.sequences.end)) {
+      holders.push_back(node);
+    } else if (!context_.get_placement().is_node_up(node)) {
+      ++down_count;
+    }
+  }
+  if (!ignored_nodes_.empty() || holders.empty() ||
+      holders.size() + down_count >= open_segment.quorum.size) {
+    return abandon_transfers(error);
+  }
+  ignored_nodes_ = std::move(holders);
+  unreadable_tail_error_ = error;
+  environment_.cancel_callbacks();
+  transfers_.clear();
+  tail_.segments.clear();
+  tail_.last_record = head_.last_closed_record;
+  fence_segments();
 }
 
 bool Takeover::has_running_transfer() const {

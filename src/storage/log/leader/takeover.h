@@ -21,7 +21,11 @@ using FenceResponses = std::map<NodeId, std::optional<CopyState>>;
 // that no more can commit. That takes an original copy in every possible write quorum, or a
 // response from every member and an intact copy in every possible write quorum. A partly restored
 // copy is not intact: it may lack records that its node acknowledged.
-[[nodiscard]] bool is_fence_complete(const OpenSegment& segment, const FenceResponses& responses);
+//
+// A copy that is not original may come from an old disk. A quorum of three outlasts that and one
+// silent member, so after `has_timed_out` the second case needs one response less.
+[[nodiscard]] bool is_fence_complete(const OpenSegment& segment, const FenceResponses& responses,
+                                     bool has_timed_out = false);
 
 struct RecoveredTail {
   std::vector<StoredSegment> segments;  // The final contents of those that were open.
@@ -60,8 +64,11 @@ class Takeover {
   void adopt_tail();
   void adopt_segment(const OpenSegment& segment);
   void replicate_segment(std::size_t index);
+  [[nodiscard]] WriteQuorum get_required_copies(const OpenSegment& segment,
+                                                std::uint64_t sequence_end) const;
   // Copies the segment to one more node, or continues with the next segment if a quorum has it.
   void start_transfer(std::size_t index);
+  void handle_unreadable_tail(std::size_t index, const Error& error);
   [[nodiscard]] bool has_running_transfer() const;
   void abandon_transfers(const Status& status);
   void finish_step(const Status& status);
@@ -75,10 +82,13 @@ class Takeover {
   std::size_t answered_count_ = 0;
   Callback done_;
   std::map<SegmentId, FenceResponses> responses_;
+  std::vector<NodeId> ignored_nodes_;  // Only they had a tail, which could not be read.
+  Error unreadable_tail_error_;
   RecoveredTail tail_;
   // Of one segment, by target. Null once it has ended.
   std::map<NodeId, std::unique_ptr<SegmentTransfer>> transfers_;
-  std::string transfer_errors_;  // Of the first of `transfers_`, each preceded by "; ".
+  std::string transfer_errors_;      // Of the first of `transfers_`, each preceded by "; ".
+  bool is_hedge_scheduled_ = false;  // Since the segment last gained a complete copy.
   std::unique_ptr<SegmentCreation> creation_;
   int running_step_count_ = 2;  // Replication of the tail, and creation of the next segment.
   Status status_;

@@ -10,16 +10,12 @@
 
 #include "common/log_record.h"
 #include "control/placement/placement.h"
+#include "control/placement/redundancy.h"
 #include "storage/files/segment_types.h"
 #include "storage/log/log_types.h"
 
 // What etcd records about a log.
 namespace trafmat {
-
-// The number of durable copies that commits a record in a group of `member_count` replicas.
-[[nodiscard]] constexpr std::size_t get_quorum_size(std::size_t member_count) {
-  return std::min<std::size_t>(2, member_count);
-}
 
 [[nodiscard]] inline std::string format_log_id(LogId log) {
   return log == kPublisherLog ? "publisher" : std::to_string(log);
@@ -83,6 +79,7 @@ struct Member {
 struct OpenSegment {
   SegmentId id;
   std::vector<Member> members;
+  WriteQuorum quorum{2};  // At most all members.
 
   [[nodiscard]] std::vector<NodeId> get_nodes() const {
     std::vector<NodeId> nodes(members.size());

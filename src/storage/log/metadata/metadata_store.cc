@@ -9,7 +9,8 @@ namespace trafmat {
 
 namespace {
 
-constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::uint32_t kFormatVersion = 2;
+constexpr std::uint32_t kMinFormatVersion = 1;   // Without the segments' write quorums.
 constexpr std::size_t kMaxUpdateSegments = 120;  // A transaction has at most 128 operations.
 constexpr const char* kInitialHeadKey = "/trafmat/initial_log_head";
 
@@ -38,7 +39,8 @@ Task<Result<VersionedHead>> read_head(EtcdClient& etcd, std::string key) {
     co_return VersionedHead{};
   }
   wire::log::LogHead head;
-  if (!head.ParseFromString(entry->value) || head.format_version() != kFormatVersion) {
+  if (!head.ParseFromString(entry->value) || head.format_version() < kMinFormatVersion ||
+      head.format_version() > kFormatVersion) {
     co_return make_format_error(*entry);
   }
   co_return VersionedHead{entry->mod_revision, from_wire(head)};

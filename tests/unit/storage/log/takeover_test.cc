@@ -9,8 +9,9 @@ namespace {
 
 // One letter per member: (o)riginal, (r)estarted, (c)orrupt after a restart, (e)mpty disk,
 // partly (t)ransferred, or '-' for no response.
-bool is_complete(std::string_view members) {
-  OpenSegment segment;
+bool is_complete(std::string_view members, std::size_t quorum_size = 2,
+                 bool has_timed_out = false) {
+  OpenSegment segment{.quorum = {std::min(quorum_size, members.size())}};
   FenceResponses responses;
   for (NodeId node = 0; node < members.size(); ++node) {
     const char state = members[node];
@@ -23,7 +24,7 @@ bool is_complete(std::string_view members) {
                                   .header = {.restored_end = state == 't' ? 1U : 0U}};
     }
   }
-  return is_fence_complete(segment, responses);
+  return is_fence_complete(segment, responses, has_timed_out);
 }
 
 TEST(IncarnationRuleTest, OriginalCopyInEveryWriteQuorumSuffices) {
@@ -54,6 +55,23 @@ TEST(IncarnationRuleTest, PartlyRestoredCopyDoesNotCount) {
   for (const std::string_view members : {"rrt", "rt"}) {
     EXPECT_TRUE(is_complete(members)) << members;
   }
+}
+
+TEST(IncarnationRuleTest, QuorumOfThreeOutlastsTwoMembers) {
+  for (const std::string_view members : {"o--", "oo--", "ooo--", "rree", "rrrec"}) {
+    EXPECT_TRUE(is_complete(members, 3)) << members;
+  }
+  for (const std::string_view members : {"r--", "or--", "oor--", "oeee", "rre--", "ree-"}) {
+    EXPECT_FALSE(is_complete(members, 3, /*has_timed_out=*/true)) << members;
+  }
+}
+
+TEST(IncarnationRuleTest, OnlyAQuorumOfThreeSparesASilentMemberAfterRestarts) {
+  for (const std::string_view members : {"rr-", "rrr-", "rre-", "rrrr-"}) {
+    EXPECT_FALSE(is_complete(members, 3)) << members;
+    EXPECT_TRUE(is_complete(members, 3, /*has_timed_out=*/true)) << members;
+  }
+  EXPECT_FALSE(is_complete("rr-", 2, /*has_timed_out=*/true));
 }
 
 }  // namespace
