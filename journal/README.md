@@ -153,3 +153,4 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 ## Not yet filed
 
 | [path-delay](path-delay.md) | Handovers between live collectors that receive a packet at different times |
+| [idle-streams](idle-streams.md) | Unobserved time and losses of an interface or a socket without packets |

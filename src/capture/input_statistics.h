@@ -59,6 +59,10 @@ struct InputStatistics {
   // The bits of the timestamp of a capture's first packet, or 0 if it has none. Release 0.1.0
   // identified a file by them.
   std::uint64_t first_timestamp = 0;
+  // Of an interface or a socket, in Unix microseconds: it has received all packets from open_time
+  // until stop_time. Each is 0 while it is unknown.
+  std::uint64_t open_time = 0;
+  std::uint64_t stop_time = 0;
 };
 
 }  // namespace trafmat

@@ -41,6 +41,9 @@ struct FeedCommit {
   // Whether flush() must add a carrier header if no frame can take ledger_updates. A loss always
   // gets one.
   bool requires_frame = false;
+  // Whether a loss that no frame can take gets its carrier header at once, without waiting for
+  // flush() or the next header.
+  bool is_loss_urgent = false;
   // The lowest rate of a sampled input, or 0. It is the unit of a loss that precedes all headers.
   std::uint32_t min_sampling_rate = 0;
 };

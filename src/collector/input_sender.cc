@@ -15,6 +15,9 @@ namespace {
 
 using Action = Decision::Action;
 
+// A shorter pause before a stop stays unobserved time, because recording it takes a carrier header.
+constexpr CaptureTime kMinIdlePeriod = kMicrosecondsPerSecond / 2;
+
 CaptureRange get_period(const RecordBatch& batch) {
   CaptureRange period =
       batch.packets.empty() ? CaptureRange{batch.min_time, batch.max_time} : CaptureRange{};
@@ -363,6 +366,9 @@ void InputSender::limit_window() {
 }
 
 std::uint64_t InputSender::measure_unobserved_time(CaptureTime first_time) const {
+  if (const CaptureTime open_time = source_->get_statistics().open_time; open_time != 0) {
+    first_time = std::min(first_time, open_time);
+  }
   const CaptureTime previous_time = ledger_.get_max_capture_time(first_time);
   if (ledger_.get_max_capture_time() == 0) {
     return 0;
@@ -380,6 +386,25 @@ std::uint64_t InputSender::measure_unobserved_time(CaptureTime first_time) const
   }
   duration += measure_gaps_outside_directory(config_.description.file, first_time, ledger_);
   return std::max<CaptureTime>(duration, 1);
+}
+
+void InputSender::record_idle_period(const InputStatistics& statistics) {
+  const CaptureTime last_time = ledger_.get_max_capture_time(statistics.stop_time);
+  const CaptureRange period{std::max(last_time, statistics.open_time), statistics.stop_time};
+  if (last_time == 0 || period.end < period.begin + kMinIdlePeriod) {
+    return;
+  }
+  if (std::exchange(config_.follows_unobserved_time, false)) {
+    unobserved_microseconds_ += measure_unobserved_time(period.begin);
+  }
+  // As for an empty .hdr input, the period is wall-clock time, and makes no capture ambiguous.
+  LedgerEntry entry{.id = ledger_.choose_entry_id({}, config_.description.stream_id),
+                    .is_hdr = true,
+                    .is_closed = true,
+                    .clock_offset = config_.description.clock_offset};
+  entry.ranges[kUnnamedInterface].add_range(period);
+  ledger_.put_entry(std::move(entry));
+  has_idle_period_ = true;
 }
 
 void InputSender::extend_unobserved_time(CaptureTime end_time) {
@@ -427,6 +452,8 @@ Status InputSender::handle_idle_input() {
   }
   // No record may follow the drops that end a followed file.
   const bool needs_flush = is_file() && !batch_.loss.is_empty();
+  // Nor those of an interface or a socket, which must not wait for an acknowledgement.
+  is_loss_urgent_ = config_.description.has_receive_times;
   TRAFMAT_TRY(submit_commit(/*has_successor=*/false));
   return needs_flush ? sink_.flush() : Status{};
 }
@@ -466,6 +493,9 @@ Status InputSender::finish_input() {
   }
   // A follower never sees the end of its last file, so there the current size counts as the end.
   const InputStatistics statistics = source_->get_statistics();
+  if (outcome_.is_complete && statistics.stop_time != 0) {
+    record_idle_period(statistics);
+  }
   const bool has_whole_stream = is_decided && !outcome_.error && !outcome_.is_shorter_version &&
                                 !statistics.is_truncated &&
                                 (!is_stopped() || (is_file() && statistics.progress >= 1));
@@ -511,6 +541,8 @@ Status InputSender::submit_commit(bool has_successor, std::span<const PacketHead
   if (advanced_end_ == processed_end_) {
     commit.loss.unobserved_microseconds += std::exchange(unobserved_microseconds_, 0);
   }
+  commit.requires_frame |= has_idle_period_;
+  commit.is_loss_urgent = std::exchange(is_loss_urgent_, false);
   commit.ledger_updates = ledger_.take_updates();
   has_held_commit_ = has_successor;
   Status status = sink_.submit_commit(commit);

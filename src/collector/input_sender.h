@@ -108,6 +108,8 @@ class InputSender {
   void limit_window();
 
   [[nodiscard]] std::uint64_t measure_unobserved_time(CaptureTime first_time) const;
+  // Records in the ledger that a stopped interface or socket has long had no packet.
+  void record_idle_period(const InputStatistics& statistics);
   void extend_unobserved_time(CaptureTime end_time);
   void add_trailing_loss();
   Status handle_idle_input();
@@ -145,6 +147,8 @@ class InputSender {
   bool is_discarding_ = false;
   bool is_loss_foreign_ = false;  // Whether another input has stated the losses after its records.
   bool has_output_ = false;       // Whether the decoder has given a header or a loss.
+  bool has_idle_period_ = false;  // Whether record_idle_period() has changed the ledger.
+  bool is_loss_urgent_ = false;   // For the next commit.
   bool has_held_commit_ = false;  // Whether the last commit had has_successor.
 
   // The previous headers of batch_. CaptureDecoder overwrites them, which saves initializing an

@@ -81,6 +81,11 @@ Status WriterSink::submit_commit(const FeedCommit& commit) {
     metadata.extent.set_entry_begin(metadata.extent.entry_end());
   } while (!headers.empty());
   requires_frame_ |= commit.requires_frame && !pending_.metadata.ledger_updates.empty();
+  // A carrier must not choose the sampling rate before the first sample does.
+  if (status && commit.is_loss_urgent && !resampler_.has_unconverted_loss() &&
+      !pending_.preceding_loss.is_empty()) {
+    status = submit_pending();
+  }
 
   const std::lock_guard lock(mutex_);
   statistics_.resampling = resampler_.get_statistics();

@@ -1,5 +1,7 @@
 """sFlow agents that send to a collector on loopback."""
 
+import ctypes
+import os
 import socket
 import struct
 import time
@@ -8,6 +10,7 @@ from pathlib import Path
 from harness.processes import TIMEOUT_SECONDS
 
 SAMPLES_PER_DATAGRAM = 500
+SYS_PIDFD_GETFD = 438
 
 
 def find_free_udp_port():
@@ -23,6 +26,20 @@ def get_queued_bytes(port):
         if fields[1] == f"0100007F:{port:04X}":
             return int(fields[4].split(":")[1], 16)
     return None
+
+
+def duplicate_udp_socket(pid, port):
+    """Returns the socket that the child process `pid` has bound to `port`, or raises OSError."""
+    rows = [line.split() for line in Path("/proc/net/udp").read_text().splitlines()]
+    inode = next(row[9] for row in rows if row[1] == f"0100007F:{port:04X}")
+    path = next(path for path in Path(f"/proc/{pid}/fd").iterdir()
+                if os.path.realpath(path).endswith(f"socket:[{inode}]"))
+    with open(os.pidfd_open(pid)) as process:
+        descriptor = ctypes.CDLL(None, use_errno=True).syscall(
+            SYS_PIDFD_GETFD, process.fileno(), int(path.name), 0)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), f"pidfd_getfd failed for pid={pid}")
+    return socket.socket(fileno=descriptor)
 
 
 class SflowAgent:

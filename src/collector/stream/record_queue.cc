@@ -24,6 +24,7 @@ constexpr std::uint64_t kPipeReadAheadBytes = std::uint64_t{8} << 20;
 Result<std::unique_ptr<RecordQueue>> RecordQueue::open(const SourceFactory& open_source) {
   std::unique_ptr<RecordQueue> queue(new RecordQueue());
   TRAFMAT_ASSIGN(queue->source_, open_source(queue->source_stop_));
+  queue->open_time_ = get_capture_time();
   queue->statistics_ = queue->source_->get_statistics();
   return queue;
 }
@@ -243,7 +244,9 @@ std::shared_ptr<RecordQueue::Chunk> RecordQueue::find_unspooled_chunk() const {
 // Spools in order, because a missing chunk counts as a loss after a restart.
 void RecordQueue::spool_chunks() {
   for (TimePoint write_time;;) {
-    if (config_.is_stopped()) {
+    if (config_.is_stopped() && !source_stop_) {
+      const std::lock_guard lock(mutex_);
+      stop_time_ = get_capture_time();
       source_stop_ = true;
     }
     remove_acknowledged_chunks();
@@ -379,7 +382,13 @@ Result<RecordBatch> RecordQueue::read_records() {
 
 InputStatistics RecordQueue::get_statistics() {
   const std::lock_guard lock(mutex_);
-  return statistics_;
+  InputStatistics statistics = statistics_;
+  // A pipe has no such times, because its capture program can hold packets in a buffer.
+  if (config_.input.is_live()) {
+    statistics.open_time = open_time_;
+    statistics.stop_time = stop_time_;
+  }
+  return statistics;
 }
 
 void RecordQueue::spool_remaining_records() {

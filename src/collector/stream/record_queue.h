@@ -129,10 +129,10 @@ class RecordQueue final : public RecordSource {
 
   RecordQueueConfig config_;
   StopFlag source_stop_ = false;
+  CaptureTime open_time_ = 0;  // When the source had been opened.
 
   // Confined to the reading thread.
   std::unique_ptr<RecordSource> source_;
-  CaptureTime open_time_ = get_capture_time();
   bool is_capture_running_ = false;  // Whether a pipe had a packet from after open_time_.
   Duration pause_duration_{};        // Of the waits for room that are not stated.
 
@@ -161,6 +161,7 @@ class RecordQueue final : public RecordSource {
   std::uint64_t max_pipe_bytes_ = UINT64_MAX;  // The limit on raw_bytes_ for a pipe.
   RecordQueueStatus status_;
   InputStatistics statistics_;
+  CaptureTime stop_time_ = 0;  // When a stop request was passed to the source.
   std::optional<bool> is_live_;
   std::optional<Error> source_error_;
   std::optional<Error> refusal_;  // If it, and no stop request, has stopped the source.

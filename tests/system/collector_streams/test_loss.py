@@ -4,14 +4,16 @@ import csv
 import json
 import re
 import signal
+import socket
 import subprocess
 import time
 
 import numpy as np
 import pytest
-from harness.processes import BINARY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, run_trafmat, wait_until
+from harness.processes import (
+    BINARY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, run_trafmat, suspend_process, wait_until)
 from harness.reference import HEADER, anonymize_addresses, check_answer, make_headers
-from harness.sflow import SflowAgent, find_free_udp_port, get_queued_bytes
+from harness.sflow import SflowAgent, duplicate_udp_socket, find_free_udp_port, get_queued_bytes
 
 WINDOW_SIZE = 1 << 17
 QUALITY_FIELDS = ["lost_packets", "unknown_losses", "sampling_rate"]
@@ -357,12 +359,18 @@ def test_paused_collector_states_what_its_socket_dropped(start_cluster, start_co
     agent = SflowAgent(64)
     headers = make_valid_headers(1, 50_000)
     agent.send_headers(collector.port, headers[:1])
-    collector.process.send_signal(signal.SIGSTOP)
-    queued_bytes = None
-    while queued_bytes != (queued_bytes := get_queued_bytes(collector.port)) or not queued_bytes:
-        agent.send_headers(collector.port, headers, waits_for_reader=False)
+    suspend_process(collector.process.pid)
+    try:
+        listener = duplicate_udp_socket(collector.process.pid, collector.port)
+    except OSError as error:
+        pytest.skip(f"needs pidfd_getfd: {error}")
+    # Only a datagram within 100 ms measures the drops, so a larger buffer admits it beforehand.
+    with listener:
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 50_000)
+        for _ in range(2):
+            agent.send_headers(collector.port, headers, waits_for_reader=False)
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 200_000)
+    agent.send_headers(collector.port, headers[:1], waits_for_reader=False)
     collector.process.send_signal(signal.SIGCONT)
-    wait_until(lambda: get_queued_bytes(collector.port) == 0)
-    agent.send_headers(collector.port, headers[:1])
     status = wait_for_total(cluster, agent.sample_count)
     assert status["lost_packets"] >= len(headers) and status["unknown_losses"] == 0

@@ -455,6 +455,21 @@ TEST_P(SampleStreamTest, SocketStatesAGapAndAnUnmeasuredDropAfterTheTimeout) {
   EXPECT_EQ(batch.loss, PacketLoss{});
 }
 
+TEST_P(SampleStreamTest, GapWithinTheTimeoutMeasuresTheDropsOfASocket) {
+  const std::vector<Record> records = make_records(0, 5, 0);
+  ASSERT_OK(feed_.read_records({records.begin(), records.begin() + 2}, kSocket));
+  HeaderBatch batch;
+  feed_.decoder->add_loss({2}, batch);
+  ASSERT_OK(feed_.decoder->advance_time(kStartTime + 50'000, batch));
+  const CapturedPacket packet(LinkLayer::kRawIp, as_byte_span(records.back().packet), 0,
+                              kStartTime + 140'000);
+  ASSERT_OK(feed_.decoder->decode_records({&packet, 1}, batch));
+  ASSERT_OK(feed_.decoder->advance_time(kStartTime + 1'000'000, batch));
+  feed_.commit_batch(batch);
+
+  EXPECT_EQ(feed_.loss, (PacketLoss{2 * kRate, 0}));
+}
+
 // Feeds store snapshots, so every later release must read these.
 TEST_P(SampleStreamTest, SnapshotOfVersion1Continues) {
   // After the records 0, 1 and 4 of make_records(), with the gap still open.
