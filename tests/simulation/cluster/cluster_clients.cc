@@ -106,8 +106,9 @@ SimulatedQuery ClusterClients::draw_query() {
 
 void ClusterClients::run_analyst(TimePoint end_time) {
   while (Clock::now() < end_time) {
-    HttpConnection connection = nodes_.get_access().make_connection(
-        simulator_.draw_integer(0, nodes_.get_shape().node_count - 1));
+    const std::uint64_t node = simulator_.draw_integer(0, nodes_.get_shape().node_count - 1);
+    HttpConnection connection =
+        nodes_.get_access().make_connection(node == avoided_node_ ? node + 1 : node);
     check_query(connection, draw_query());
     std::this_thread::sleep_for(simulator_.draw_duration(kMaxQueryInterval));
   }
@@ -157,7 +158,11 @@ bool ClusterClients::check_query(HttpConnection& connection, const SimulatedQuer
     if (!response) {
       simulator_.count_situation("failed_connection");
     } else if (response->status == 429 || response->status == 503) {
-      simulator_.count_situation("refusal");
+      const bool is_avoided =
+          avoided_node_ != kNoNode &&
+          connection.get_address() ==
+              nodes_.get_access().get_cluster_file().nodes[avoided_node_].http_address;
+      simulator_.count_situation(is_avoided ? "refusal_by_avoided_node" : "refusal");
     } else {
       simulator_.check_condition(response->status == 404 && may_be_unsealed, "{} got status={}: {}",
                                  target, response->status, response->body);
@@ -192,11 +197,15 @@ bool ClusterClients::check_final_windows(NodeId node) {
   return check_query(connection, {.selector = kOpen, .level = kMaxLevel});
 }
 
-boost::json::value ClusterClients::fetch_json(NodeId node, const std::string& target,
-                                              Duration timeout) {
+bool ClusterClients::is_cluster_healthy() {
+  const boost::json::value status = fetch_status(0, 5s);
+  return status.is_object() && status.at("healthy") == true;
+}
+
+boost::json::value ClusterClients::fetch_status(NodeId node, Duration timeout) {
   HttpConnection connection = nodes_.get_access().make_connection(node);
   const Result<HttpClientResponse> response =
-      context_.runtime.run_blocking(connection.execute_request({.target = target}, timeout));
+      context_.runtime.run_blocking(connection.execute_request({.target = "/v1/status"}, timeout));
   return response && response->status == 200 ? boost::json::parse(response->body) : nullptr;
 }
 

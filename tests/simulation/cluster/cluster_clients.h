@@ -28,7 +28,12 @@ class ClusterClients {
   bool check_final_windows(NodeId node);
 
   // Returns null unless `node` answers within `timeout`.
-  boost::json::value fetch_json(NodeId node, const std::string& target, Duration timeout);
+  boost::json::value fetch_status(NodeId node, Duration timeout);
+
+  [[nodiscard]] bool is_cluster_healthy();
+
+  // Analysts send their next queries to the other nodes.
+  void avoid_node(NodeId node) { avoided_node_ = node; }
 
   [[nodiscard]] Duration get_max_query_time() const { return max_query_time_; }
   [[nodiscard]] Runtime& get_runtime() { return context_.runtime; }
@@ -55,6 +60,7 @@ class ClusterClients {
   std::unique_ptr<CollectorClient> client_;
   std::vector<Feed> feeds_;
   std::map<std::tuple<SimulatedSelector, int, std::vector<FeedId>>, Cut> newest_cuts_;
+  NodeId avoided_node_ = kNoNode;
   Duration max_query_time_{};
 };
 

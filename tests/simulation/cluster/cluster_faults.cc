@@ -17,9 +17,11 @@ void ClusterFaults::inject_faults(TimePoint end_time) {
   // With all kinds in every run, the crashes would mask the others.
   std::vector<Fault> faults;
   while (faults.empty()) {
-    for (const Fault fault : {&Self::crash_node, &Self::power_off_node, &Self::pause_node,
-                              &Self::slow_down_node, &Self::drain_node, &Self::pause_etcd}) {
-      if (random_.draw_boolean(fault == &Self::pause_etcd ? 0.2 : 0.55)) {
+    for (const Fault fault :
+         {&Self::crash_node, &Self::power_off_node, &Self::pause_node, &Self::slow_down_node,
+          &Self::drain_node, &Self::cut_off_node, &Self::replace_disk, &Self::pause_etcd}) {
+      if (random_.draw_boolean(fault == &Self::replace_disk || fault == &Self::pause_etcd ? 0.2
+                                                                                          : 0.45)) {
         faults.push_back(fault);
       }
     }
@@ -40,17 +42,37 @@ void ClusterFaults::inject_faults(TimePoint end_time) {
   }
 }
 
-// Returns one node, the publisher's node or a zone.
+void ClusterFaults::inject_single_faults(TimePoint end_time) {
+  using Self = ClusterFaults;
+  while (Clock::now() < end_time) {
+    std::this_thread::sleep_for(1s + random_.draw_duration(kMaxFaultInterval));
+    if (clients_.is_cluster_healthy()) {
+      const auto fault = random_.draw_element<Fault>(
+          {&Self::crash_node, &Self::power_off_node, &Self::pause_node});
+      const NodeId node = draw_node();
+      clients_.avoid_node(node);
+      (this->*fault)(node, Duration(random_.draw_integer(0, kMaxFaultDuration.count())));
+    }
+  }
+}
+
+// Favors the publisher's node.
+NodeId ClusterFaults::draw_node() {
+  const auto node = static_cast<NodeId>(random_.draw_integer(0, nodes_.get_shape().node_count - 1));
+  if (random_.draw_boolean(0.75)) {
+    return node;
+  }
+  boost::system::error_code error;
+  const boost::json::value status = clients_.fetch_status(node, 300ms);
+  const boost::json::value* leader = status.find_pointer("/publisher/leader", error);
+  return leader != nullptr && leader->is_number() ? leader->to_number<NodeId>() : node;
+}
+
+// Returns one node or a zone.
 std::vector<NodeId> ClusterFaults::draw_nodes() {
   const ClusterShape& shape = nodes_.get_shape();
-  const auto node = static_cast<NodeId>(random_.draw_integer(0, shape.node_count - 1));
-  if (random_.draw_boolean(0.25)) {
-    boost::system::error_code error;
-    const boost::json::value status = clients_.fetch_json(node, "/v1/status", 300ms);
-    const boost::json::value* leader = status.find_pointer("/publisher/leader", error);
-    return {leader != nullptr && leader->is_number() ? leader->to_number<NodeId>() : node};
-  }
-  if (shape.zone_count == 0 || random_.draw_boolean(0.6)) {
+  const NodeId node = draw_node();
+  if (shape.zone_count == 0 || random_.draw_boolean(0.7)) {
     return {node};
   }
   std::vector<NodeId> nodes;
@@ -90,6 +112,42 @@ void ClusterFaults::power_off_node(NodeId node, Duration duration) {
     crash_process(nodes_.get_process(node));
     nodes_.start_node(node);
     stopped_nodes_.erase(node);
+  }
+}
+
+// Only once, because a second empty disk could hold the last copy.
+void ClusterFaults::replace_disk(NodeId node, Duration duration) {
+  if (!stopped_nodes_.contains(node) && !std::exchange(has_replaced_disk_, true)) {
+    spdlog::warn("fault: erase the disk of node={}", node);
+    simulator_.count_situation("erased_disk");
+    nodes_.erase_disk(node);
+  }
+  crash_node(node, duration);
+}
+
+// Blocks its links to one peer or to all, in one direction or both. Clients and etcd still reach
+// it.
+void ClusterFaults::cut_off_node(NodeId node, Duration duration) {
+  const std::uint32_t node_count = nodes_.get_shape().node_count;
+  const std::uint64_t peer_count = random_.draw_element<std::uint64_t>({1, node_count - 1});
+  const std::uint64_t first_offset = random_.draw_integer(1, node_count - peer_count);
+  const auto [blocks_sending, blocks_receiving] = random_.draw_element<std::pair<bool, bool>>(
+      {{true, true}, {true, true}, {true, false}, {false, true}});
+  spdlog::warn(
+      "fault: cut off node={} from {} peers from node={} for {:.2f} s: sending={} receiving={}",
+      node, peer_count, (node + first_offset) % node_count, to_seconds(duration), blocks_sending,
+      blocks_receiving);
+  simulator_.count_situation("partition");
+  std::vector<std::jthread> threads;
+  for (std::uint64_t offset = first_offset; offset < first_offset + peer_count; ++offset) {
+    const auto self = std::cref(nodes_.get_process(node));
+    const auto peer = std::cref(nodes_.get_process((node + offset) % node_count));
+    if (blocks_sending) {
+      threads.emplace_back(block_link, self, peer, duration);
+    }
+    if (blocks_receiving) {
+      threads.emplace_back(block_link, peer, self, duration);
+    }
   }
 }
 

@@ -20,15 +20,21 @@ class ClusterFaults {
   // Blocks until `end_time`.
   void inject_faults(TimePoint end_time);
 
+  // Likewise, but only crashes, powers off or pauses one node of a healthy cluster at a time.
+  void inject_single_faults(TimePoint end_time);
+
   [[nodiscard]] bool have_all_ended() const { return running_count_ == 0; }
 
  private:
   using Fault = void (ClusterFaults::*)(NodeId node, Duration duration);
 
+  NodeId draw_node();
   std::vector<NodeId> draw_nodes();
   void start_fault(Fault fault, NodeId node, Duration duration);
   void crash_node(NodeId node, Duration duration);
   void power_off_node(NodeId node, Duration duration);
+  void replace_disk(NodeId node, Duration duration);
+  void cut_off_node(NodeId node, Duration duration);
   void pause_node(NodeId node, Duration duration);
   void slow_down_node(NodeId node, Duration duration);
   void drain_node(NodeId node, Duration duration);
@@ -41,6 +47,7 @@ class ClusterFaults {
   ClusterClients& clients_;
   std::set<NodeId> stopped_nodes_;
   std::set<NodeId> draining_nodes_;
+  bool has_replaced_disk_ = false;
   int running_count_ = 0;
 };
 

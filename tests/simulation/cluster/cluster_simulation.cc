@@ -87,17 +87,18 @@ ClusterShape draw_shape(Simulator& simulator) {
   const auto link_count = simulator.draw_element<std::size_t>({4'000, 60'000, 60'000});
   NodeGroup nodes(scheduler, directory, shape, key);
   ClusterClients clients(scheduler, nodes, key, link_count);
-  const auto is_healthy = [&] {
-    const json::value status = clients.fetch_json(0, "/v1/status", 5s);
-    return status.is_object() && status.at("healthy") == true;
-  };
+  const auto is_healthy = [&] { return clients.is_cluster_healthy(); };
   wait_until("healthy cluster at the start", is_healthy);
 
   const CounterMonitor monitor(nodes, clients.get_runtime());
   ClusterFaults faults(scheduler, nodes, clients, options.seed);
   const TimePoint end_time = Clock::now() + options.duration;
   clients.start(options.packets_per_second, end_time);
-  faults.inject_faults(end_time - 1s);
+  if (options.has_overlapping_faults) {
+    faults.inject_faults(end_time - 1s);
+  } else {
+    faults.inject_single_faults(end_time - 4s);
+  }
   std::this_thread::sleep_until(end_time);
   wait_until("end of the faults", [&] { return faults.have_all_ended(); });
   wait_until("acknowledgement of all traffic", [&] { return clients.is_all_acknowledged(); });

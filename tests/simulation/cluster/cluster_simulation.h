@@ -14,6 +14,7 @@ struct ClusterSimulationOptions {
   std::optional<ClusterShape> shape;  // Drawn from the seed if unset.
   Duration duration = 20s;            // Of the traffic and the faults.
   double packets_per_second = 4e6;    // Of the fastest feed.
+  bool has_overlapping_faults = true;
 };
 
 struct ClusterSimulationOutcome {
@@ -27,9 +28,10 @@ struct ClusterSimulationOutcome {
   double max_query_seconds = 0;
 };
 
-// Runs whole nodes, collectors and analysts in a child process, while nodes crash, pause, slow down
-// and drain. Every answer must equal a reference matrix's. After the faults, all traffic must be
-// acknowledged and every level answered. With TRAFMAT_TRACE set, prints every process's log.
+// Runs whole nodes, collectors and analysts in a child process, while nodes crash, pause, slow
+// down, drain and lose links. Every answer must equal a reference matrix's. After the faults, all
+// traffic must be acknowledged and every level answered. With TRAFMAT_TRACE set, prints every
+// process's log.
 ClusterSimulationOutcome run_cluster_simulation(const ClusterSimulationOptions& options);
 
 }  // namespace trafmat::simulation

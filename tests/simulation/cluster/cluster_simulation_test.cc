@@ -34,6 +34,15 @@ TEST(ClusterSimulationTest, EveryAnswerIsExactWhileNodesFailAndTilesMove) {
   }
 }
 
+TEST(ClusterSimulationTest, OtherNodesRefuseNoQueryWhileOneNodeFails) {
+  for (const std::uint64_t seed : list_seeds(1)) {
+    EXPECT_EQ(
+        run_checked_simulation({.seed = seed, .has_overlapping_faults = false}).counts["refusal"],
+        0)
+        << "seed=" << seed;
+  }
+}
+
 TEST(ClusterSimulationTest, SeedDeterminesEveryContextSwitch) {
   const auto compute_hash = [](std::uint64_t seed) {
     return run_checked_simulation({.seed = seed, .duration = 4s}).schedule_hash;

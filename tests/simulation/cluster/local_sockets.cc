@@ -5,6 +5,8 @@
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <span>
+
 #include "simulation/cluster/native_function.h"
 
 namespace {
@@ -17,7 +19,23 @@ constexpr int kSendBufferBytes = 100'000;  // The default differs between machin
 struct Socket {
   Process* process = nullptr;
   in_port_t port = 0;
+  const Process* peer = nullptr;
+  std::deque<const Process*> connecting_peers;  // Of a listener.
+  std::string held_bytes;
 };
+
+using Link = std::pair<const Process*, const Process*>;
+
+std::multiset<Link>& get_blocked_links() {
+  static std::multiset<Link> links;
+  return links;
+}
+
+// Returns whether `socket` must hold back its next bytes.
+bool is_blocked(const Socket* socket) {
+  return socket != nullptr && (!socket->held_bytes.empty() ||
+                               get_blocked_links().contains({socket->process, socket->peer}));
+}
 
 std::map<int, Socket>& get_sockets() {
   static std::map<int, Socket> sockets;
@@ -30,10 +48,10 @@ Socket* find_socket(int descriptor) {
              : nullptr;
 }
 
-int add_socket(int descriptor) {
+int add_socket(int descriptor, const Process* peer = nullptr) {
   if (descriptor >= 0) {
     setsockopt(descriptor, SOL_SOCKET, SO_SNDBUF, &kSendBufferBytes, sizeof(kSendBufferBytes));
-    get_sockets()[descriptor] = {Scheduler::get_thread().process};
+    get_sockets()[descriptor] = {.process = Scheduler::get_thread().process, .peer = peer};
   }
   return descriptor;
 }
@@ -66,6 +84,27 @@ void trafmat::simulation::crash_process(Process& process) {
   }
 }
 
+void trafmat::simulation::block_link(const Process& source, const Process& target,
+                                     Duration duration) {
+  const Link link{&source, &target};
+  const auto entry = get_blocked_links().insert(link);
+  std::this_thread::sleep_for(duration);
+  get_blocked_links().erase(entry);
+  for (bool has_held_bytes = true; has_held_bytes && !get_blocked_links().contains(link);
+       std::this_thread::sleep_for(1ms)) {
+    has_held_bytes = false;
+    for (auto& [descriptor, socket] : get_sockets()) {
+      std::string& bytes = socket.held_bytes;
+      if (Link(socket.process, socket.peer) == link && !bytes.empty()) {
+        const ssize_t count = TRAFMAT_NATIVE(send)(descriptor, bytes.data(), bytes.size(),
+                                                   MSG_DONTWAIT | MSG_NOSIGNAL);
+        bytes.erase(0, count < 0 && errno != EAGAIN ? bytes.size() : std::max<ssize_t>(count, 0));
+        has_held_bytes |= !bytes.empty();
+      }
+    }
+  }
+}
+
 // The parameter names of the C library's declarations are reserved identifiers.
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" {
@@ -85,14 +124,45 @@ int bind(int descriptor, const sockaddr* address, socklen_t size) noexcept {
 }
 
 int connect(int descriptor, const sockaddr* address, socklen_t size) {
-  return find_socket(descriptor) != nullptr
-             ? call_with_local_name(TRAFMAT_NATIVE(connect), descriptor, address)
-             : TRAFMAT_NATIVE(connect)(descriptor, address, size);
+  Socket* const socket = find_socket(descriptor);
+  if (socket == nullptr) {
+    return TRAFMAT_NATIVE(connect)(descriptor, address, size);
+  }
+  for (auto& [number, listener] : get_sockets()) {
+    if (listener.port == get_port(address)) {
+      socket->peer = listener.process;
+      listener.connecting_peers.push_back(socket->process);
+    }
+  }
+  return call_with_local_name(TRAFMAT_NATIVE(connect), descriptor, address);
 }
 
 int accept(int descriptor, sockaddr* address, socklen_t* size) {
   const int result = TRAFMAT_NATIVE(accept)(descriptor, address, size);
-  return find_socket(descriptor) != nullptr ? add_socket(result) : result;
+  if (Socket* const listener = find_socket(descriptor); listener != nullptr && result >= 0) {
+    add_socket(result, listener->connecting_peers.front());
+    listener->connecting_peers.pop_front();
+  }
+  return result;
+}
+
+ssize_t send(int descriptor, const void* data, std::size_t size, int flags) {
+  if (Socket* const socket = find_socket(descriptor); is_blocked(socket)) {
+    socket->held_bytes.append(static_cast<const char*>(data), size);
+    return static_cast<ssize_t>(size);
+  }
+  return TRAFMAT_NATIVE(send)(descriptor, data, size, flags);
+}
+
+ssize_t sendmsg(int descriptor, const msghdr* message, int flags) {
+  if (!is_blocked(find_socket(descriptor))) {
+    return TRAFMAT_NATIVE(sendmsg)(descriptor, message, flags);
+  }
+  ssize_t byte_count = 0;
+  for (const iovec& vector : std::span(message->msg_iov, message->msg_iovlen)) {
+    byte_count += send(descriptor, vector.iov_base, vector.iov_len, flags);
+  }
+  return byte_count;
 }
 
 int getsockname(int descriptor, sockaddr* address, socklen_t* size) noexcept {

@@ -9,4 +9,8 @@ namespace trafmat::simulation {
 // Stops the threads of `process` and closes its sockets, as SIGKILL does.
 void crash_process(Process& process);
 
+// Holds back all that `source` sends to `target` for `duration`, and then delivers it, as TCP does
+// after a partition. Blocks until then.
+void block_link(const Process& source, const Process& target, Duration duration);
+
 }  // namespace trafmat::simulation

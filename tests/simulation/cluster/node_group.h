@@ -30,8 +30,9 @@ class NodeGroup {
   // The node's latest process.
   [[nodiscard]] Process& get_process(NodeId node) const { return *processes_.at(node); }
 
-  // The node's previous process must have crashed.
+  // Both require that the node's process has crashed.
   void start_node(NodeId node);
+  void erase_disk(NodeId node) const { std::filesystem::remove_all(configs_[node].data_directory); }
 
  private:
   Scheduler& scheduler_;
