@@ -14,6 +14,24 @@ wire::OffsetRange to_wire(OffsetRange range) {
 
 OffsetRange from_wire(const wire::OffsetRange& message) { return {message.begin(), message.end()}; }
 
+TimeRangeMessages encode_time_ranges(const std::vector<TimeRange>& ranges) {
+  TimeRangeMessages messages;
+  for (const TimeRange range : ranges) {
+    wire::TimeRange& message = *messages.Add();
+    message.set_from(range.from);
+    message.set_to(range.to);
+  }
+  return messages;
+}
+
+std::vector<TimeRange> decode_time_ranges(const TimeRangeMessages& messages) {
+  std::vector<TimeRange> ranges;
+  for (const wire::TimeRange& message : messages) {
+    ranges.push_back({message.from(), message.to()});
+  }
+  return ranges;
+}
+
 wire::Cut to_wire(const Cut& cut) {
   wire::Cut message;
   for (const FeedRange& entry : cut) {

@@ -72,17 +72,27 @@ def check_sealed_boundaries(queries, model):
                     "time_ranges", f"{feed=} contradicts line {event['line']}", later_event)
 
 
-def list_allowed_statuses(event, model):
+def may_overlap_lost_period(event, faults, model):
+    """A forced takeover loses the period from the feed's last frame until the takeover."""
+    feeds = parse_feeds(event["parameters"]) or model.feeds
+    time = model.clock.parse_time(event["parameters"]["from"])
+    return any(set(fault.get("forced_feeds", [])) & set(feeds) and event["end"] > fault["begin"]
+               and time - model.clock.get_error(time) <= fault["end"] for fault in faults)
+
+
+def list_allowed_statuses(event, faults, model):
     """`from` is in the future for a node whose clock is behind."""
     time = model.clock.parse_time(event["parameters"]["from"])
     may_be_future = "to" not in event["parameters"] and time + max(
         map(model.clock.get_error, (event["begin"], event["end"]))) > event["begin"]
-    return [410] * model.has_retention + [400] * may_be_future
+    may_be_expired = model.has_retention or may_overlap_lost_period(event, faults, model)
+    return [410] * may_be_expired + [400] * may_be_future
 
 
 def check_ranges(events, model, oracle):
+    faults = select_events(events, "fault", name="forced_takeover")
     for event in select_events(events, "range"):
-        yield from check_refusal(event, list_allowed_statuses(event, model))
+        yield from check_refusal(event, list_allowed_statuses(event, faults, model))
     queries = list(map(RangeQuery, select_events(events, "range", status=200)))
     for query in queries:
         yield from check_bounds(query, model)

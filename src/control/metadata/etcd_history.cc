@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "control/metadata/cluster_record.h"
+#include "protocol/conversions.h"
 
 namespace trafmat {
 namespace {
@@ -98,11 +99,7 @@ wire::EtcdHistory encode_history(const EtcdHistory& history) {
   message.set_restore_epoch(history.restore_epoch);
   message.mutable_restored_revisions()->insert(history.restored_revisions.begin(),
                                                history.restored_revisions.end());
-  for (const LostPeriod& period : history.lost_periods) {
-    wire::LostPeriod& entry = *message.add_lost_periods();
-    entry.set_from(period.from);
-    entry.set_to(period.to);
-  }
+  *message.mutable_lost_periods() = encode_time_ranges(history.lost_periods);
   return message;
 }
 
@@ -117,10 +114,8 @@ EtcdHistory decode_history(const wire::EtcdHistory& message) {
       .accepted_loss_epoch = message.accepted_loss_epoch(),
       .restore_epoch = message.restore_epoch(),
       .restored_revisions = {message.restored_revisions().begin(),
-                             message.restored_revisions().end()}};
-  for (const wire::LostPeriod& entry : message.lost_periods()) {
-    history.lost_periods.push_back({entry.from(), entry.to()});
-  }
+                             message.restored_revisions().end()},
+      .lost_periods = decode_time_ranges(message.lost_periods())};
   for (const wire::HistoryBranch& entry : message.branches()) {
     history.branches.push_back(
         {entry.id(), entry.has_begin_revision() ? entry.begin_revision() : message.revision()});

@@ -7,6 +7,7 @@
 
 #include "common/clock.h"
 #include "common/identifiers.h"
+#include "common/time_range.h"
 #include "control/metadata/etcd_client.h"
 #include "protocol/history.pb.h"
 
@@ -26,14 +27,6 @@ struct HistoryBranch {
   bool operator==(const HistoryBranch&) const = default;
 };
 
-// The time [from, to) between the newest record of a backup and its restore.
-struct LostPeriod {
-  UnixMicros from = 0;
-  UnixMicros to = 0;
-
-  bool operator==(const LostPeriod&) const = default;
-};
-
 // A state of etcd, and the branches that led to it.
 struct EtcdHistory {
   std::uint64_t generation_id = 0;  // Random, and changed by each recovery.
@@ -50,7 +43,8 @@ struct EtcdHistory {
   std::uint64_t restore_epoch = 0;
   // The highest revision on the disks of that backup, by the id of their last branch.
   std::map<std::uint64_t, EtcdRevision> restored_revisions;
-  std::vector<LostPeriod> lost_periods;  // Of all restores, oldest first.
+  // When feeds that a recovery has lost as a whole may have accepted frames. Oldest first.
+  std::vector<TimeRange> lost_periods;
 
   [[nodiscard]] const HistoryBranch* find_branch(std::uint64_t id) const;
 

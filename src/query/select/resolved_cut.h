@@ -7,6 +7,7 @@
 #include "common/clock.h"
 #include "common/cut.h"
 #include "common/feed_totals.h"
+#include "common/time_range.h"
 
 namespace trafmat {
 
@@ -32,18 +33,6 @@ struct Window {
     cut.push_back({window.feed, window.valid});
   }
   return cut;
-}
-
-// A half-open range of wall-clock times.
-struct TimeRange {
-  UnixMicros from = 0;
-  UnixMicros to = 0;
-
-  bool operator==(const TimeRange&) const = default;
-};
-
-[[nodiscard]] inline bool is_overlapping(TimeRange left, TimeRange right) {
-  return left.from < right.to && right.from < left.to;
 }
 
 // What a selector resolved to.

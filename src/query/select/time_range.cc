@@ -1,6 +1,9 @@
 #include "query/select/time_range.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <set>
 
 #include "common/evaluation_admission.h"
 #include "common/retry.h"
@@ -53,6 +56,29 @@ Task<Result<RangeWindow>> read_window(LogService& logs, FeedId feed, LogTail tai
   co_return RangeWindow{window, end.next_time || tail.is_closed};
 }
 
+// Fails if one of `feeds`, whose tails are `tails`, may have lost a frame of `range`.
+Status check_lost_periods(TimeRange range, const std::vector<FeedId>& feeds,
+                          const std::vector<Result<LogTail>>& tails) {
+  std::set<FeedId> incomplete_feeds;
+  TimeRange hull{INT64_MAX, 0};
+  for (std::size_t index = 0; index < feeds.size(); ++index) {
+    for (const TimeRange period : tails[index]->lost_periods) {
+      if (is_overlapping(period, range)) {
+        incomplete_feeds.insert(feeds[index]);
+        hull = {std::min(hull.from, period.from), std::max(hull.to, period.to)};
+      }
+    }
+  }
+  if (incomplete_feeds.empty()) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kExpired,
+      "a restore, a recovery or a forced takeover may have discarded packets of "
+      "feeds={} from {} to {}; select a time range outside that period, or other feeds",
+      fmt::join(incomplete_feeds, ","), format_time(hull.from), format_time(hull.to));
+}
+
 // Returns the feeds that `all` can include in `range`. No other feed ever has a frame in it, unless
 // the range ends after frontier.time.
 std::vector<FeedId> list_candidate_feeds(const Frontier& frontier, TimeRange range) {
@@ -82,15 +108,6 @@ Result<TimeRangeSelector> parse_time_range_selector(const Parameters& parameters
 }
 
 Task<Result<ResolvedCut>> TimeRangeResolver::resolve_range(TimeRangeSelector selector) {
-  for (const TimeRange period : list_lost_periods()) {
-    if (is_overlapping(period, selector.range)) {
-      co_return make_error(
-          ErrorCode::kExpired,
-          "the restore of a backup has discarded any packets from {} to {}; select "
-          "a time range before or after that period",
-          format_time(period.from), format_time(period.to));
-    }
-  }
   std::optional<FrontierView> view;
   if (selector.feeds) {
     TRAFMAT_CO_TRY(co_await resolver_.check_feeds_exist({.feeds = selector.feeds}));
@@ -112,13 +129,7 @@ Task<Result<ResolvedCut>> TimeRangeResolver::resolve_range(TimeRangeSelector sel
 }
 
 std::vector<TimeRange> TimeRangeResolver::list_lost_periods() const {
-  const EtcdHistory history = cluster_.get_etcd_history();
-  std::vector<TimeRange> periods;
-  periods.reserve(history.lost_periods.size());
-  for (const LostPeriod& period : history.lost_periods) {
-    periods.push_back({period.from, period.to});
-  }
-  return periods;
+  return cluster_.get_etcd_history().lost_periods;
 }
 
 Status TimeRangeResolver::check_packet_limit(std::uint64_t packet_count) const {
@@ -161,6 +172,15 @@ Task<Result<ResolvedCut>> TimeRangeResolver::read_cut(const TimeRangeSelector& s
     }
     if (selector.includes_tails) {
       range.to = std::max(range.to, tails[index]->time + 1);
+    }
+  }
+  TRAFMAT_CO_TRY(check_lost_periods(range, feeds, tails));
+  for (const TimeRange period : view ? list_lost_periods() : std::vector<TimeRange>()) {
+    if (is_overlapping(period, range)) {
+      co_return make_error(ErrorCode::kExpired,
+                           "a restore or a recovery has discarded any feed that was added from {} "
+                           "to {}; select a time range outside that period, or name the feeds",
+                           format_time(period.from), format_time(period.to));
     }
   }
   std::vector<Task<Result<RangeWindow>>> reads;

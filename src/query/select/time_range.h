@@ -38,7 +38,7 @@ class TimeRangeResolver {
   // check_packet_limit does.
   Task<Result<ResolvedCut>> resolve_range(TimeRangeSelector selector);
 
-  // Returns the periods whose frames a restore may have discarded.
+  // Returns the periods in which a recovery may have lost whole feeds and the publisher's records.
   [[nodiscard]] std::vector<TimeRange> list_lost_periods() const;
 
   // Returns kTooLarge if one request may not evaluate `packet_count` packets.

@@ -9,6 +9,7 @@
 #include "common/cut.h"
 #include "common/feed_totals.h"
 #include "common/identifiers.h"
+#include "common/time_range.h"
 
 // The values that LogService returns to readers.
 namespace trafmat {
@@ -38,6 +39,7 @@ struct LogTail {
   bool is_closed = false;
   std::vector<LogTruncation> truncations;  // Oldest first.
   std::uint64_t last_valid_count = 0;      // The valid packets of the last record.
+  std::vector<TimeRange> lost_periods;     // See LogHead.
 };
 
 // The numeric values are part of the wire format.

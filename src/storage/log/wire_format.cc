@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/checkpoint_totals.h"
+#include "protocol/conversions.h"
 
 namespace trafmat {
 
@@ -174,6 +175,7 @@ wire::log::LogHead to_wire(const LogHead& head) {
   message.set_disk_conflict(head.disk_conflict);
   message.set_commit_end(head.commit_end);
   encode_truncations(head.truncations, *message.mutable_truncations());
+  *message.mutable_lost_periods() = encode_time_ranges(head.lost_periods);
   return message;
 }
 
@@ -189,7 +191,8 @@ LogHead from_wire(const wire::log::LogHead& message) {
                .awaits_lost_copies = message.awaits_lost_copies(),
                .disk_conflict = message.disk_conflict(),
                .commit_end = message.commit_end(),
-               .truncations = decode_truncations(message.truncations())};
+               .truncations = decode_truncations(message.truncations()),
+               .lost_periods = decode_time_ranges(message.lost_periods())};
   for (const wire::log::OpenSegment& entry : message.open_segments()) {
     OpenSegment& segment = head.open_segments.emplace_back();
     segment.id = from_wire(entry.id());
@@ -234,6 +237,7 @@ wire::log::SegmentHeader to_wire(const SegmentHeader& header) {
   message.set_restored_end(header.restored_end);
   message.set_restores_removed_copy(header.restores_removed_copy);
   message.set_valid_floor(header.valid_floor);
+  *message.mutable_lost_periods() = encode_time_ranges(header.lost_periods);
   if (header.takeover_end) {
     *message.mutable_takeover_end() = to_wire(*header.takeover_end);
   }
@@ -249,7 +253,8 @@ SegmentHeader from_wire(const wire::log::SegmentHeader& message) {
       message.is_only_copy(),
       message.valid_floor(),
       message.restored_end(),
-      message.restores_removed_copy()};
+      message.restores_removed_copy(),
+      decode_time_ranges(message.lost_periods())};
 }
 
 wire::log::CopyState to_wire(const CopyState& copy) {
@@ -288,6 +293,7 @@ wire::log::LogTail to_wire(const LogTail& tail) {
   message.set_is_closed(tail.is_closed);
   message.set_last_valid_count(tail.last_valid_count);
   encode_truncations(tail.truncations, *message.mutable_truncations());
+  *message.mutable_lost_periods() = encode_time_ranges(tail.lost_periods);
   return message;
 }
 
@@ -301,7 +307,8 @@ LogTail from_wire(const wire::log::LogTail& message) {
           .sequence_floor = message.sequence_floor(),
           .is_closed = message.is_closed(),
           .truncations = decode_truncations(message.truncations()),
-          .last_valid_count = message.last_valid_count()};
+          .last_valid_count = message.last_valid_count(),
+          .lost_periods = decode_time_ranges(message.lost_periods())};
 }
 
 wire::log::Boundary to_wire(const Boundary& boundary) {

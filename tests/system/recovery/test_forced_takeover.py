@@ -133,8 +133,8 @@ def send_windows(cluster, seed, indexes):
     """Returns the cursor after the last of `indexes`, which are the next windows of feed 0."""
     headers = make_headers(seed, indexes.stop << 17, invalid_share=0)
     cluster.api.send_headers(0, headers, begin=indexes.start << 17, batch_size=2**17)
-    return wait_until(lambda: (cursor := cluster.api.get_json("/v1/follow", level=17)["cursor"])
-                      .split(":")[1] == str(indexes.stop) and cursor)
+    return wait_until(lambda: re.search(rf",0:{indexes.stop}\b", cursor := cluster.api.get_json(
+        "/v1/follow", level=17)["cursor"]) and cursor)
 
 
 def list_followed_indexes(cluster, cursor):

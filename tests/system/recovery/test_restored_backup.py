@@ -227,8 +227,9 @@ def test_replacement_cursor_begins_at_the_retention_floor(start_cluster, tmp_pat
     check_cursor_is_rewound(cluster, cursor, list(range(first_index, 5)))
 
 
-def test_period_that_a_restore_lost_is_not_answered_as_empty(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=1)
+@pytest.mark.parametrize("feed_count", [1, 2])  # Feed 1 is idle.
+def test_period_that_a_restore_lost_is_not_answered_as_empty(start_cluster, tmp_path, feed_count):
+    cluster = start_cluster(node_count=1, feed_count=feed_count)
     kept_range = {"from": format_current_time()}
     send_windows(cluster, 0, range(1))
     kept_range["to"] = format_current_time()

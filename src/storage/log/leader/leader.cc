@@ -89,7 +89,8 @@ LogTail Leader::get_tail() const {
           .valid_floor = chain_->get_head().valid_floor,
           .sequence_floor = chain_->get_head().sequence_floor,
           .truncations = chain_->get_head().truncations,
-          .last_valid_count = last.valid.size()};
+          .last_valid_count = last.valid.size(),
+          .lost_periods = chain_->get_head().lost_periods};
 }
 
 LogStatus Leader::get_status() const {

@@ -27,12 +27,14 @@ void SegmentRoller::record_takeover(const RecoveredTail& tail, std::function<voi
   if (chain_.get_head().newest_segment.epoch != 0) {
     header_.takeover_end = tail.last_record;
   }
-  const auto replace_open_segments = [tail](LogHead& head) {
+  has_new_lost_period_ = tail.may_lack_records;
+  const auto replace_open_segments = [tail, now = environment_.get_wall_time()](LogHead& head) {
     head.open_segments.clear();
     head.last_closed_record = tail.last_record;
     head.commit_end = tail.last_record.sequences.end;
     if (tail.may_lack_records) {
       head.record_truncation();
+      head.add_lost_period({tail.last_record.time, std::max(now, tail.last_record.time + 1)});
     }
     add_open_segment(head, tail.next_segment);
   };
@@ -47,7 +49,7 @@ void SegmentRoller::check_segments() {
   if (replicator_.get_last_committed().sequences.end > header_.epoch_sequence_begin) {
     header_.takeover_end.reset();
   }
-  if (!header_.takeover_end) {
+  if (!header_.takeover_end && !has_new_lost_period_) {
     report_takeover_stored();
   }
   if (!is_closing_ && replicator_.can_close_oldest_segment()) {
@@ -60,7 +62,8 @@ void SegmentRoller::check_segments() {
 
 // The epoch's first segment was created before the takeover's end was known.
 bool SegmentRoller::needs_takeover_end() const {
-  return header_.takeover_end && replicator_.get_segments().back().id.index == 0;
+  return (header_.takeover_end || has_new_lost_period_) &&
+         replicator_.get_segments().back().id.index == 0;
 }
 
 void SegmentRoller::report_takeover_stored() {
@@ -162,6 +165,7 @@ bool SegmentRoller::try_admit_roll() {
 void SegmentRoller::start_roll() {
   header_.expected_bytes = replicator_.get_segments().back().committed.byte_count;
   header_.commit_end = replicator_.get_last_committed().sequences.end;
+  header_.lost_periods = chain_.get_head().lost_periods;
   creation_ = std::make_unique<SegmentCreation>(
       context_, SegmentId{context_.log, context_.get_epoch(), ++last_index_}, header_,
       chain_.get_head().newest_segment,

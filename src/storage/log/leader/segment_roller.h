@@ -62,6 +62,7 @@ class SegmentRoller {
   SegmentHeader header_;
   std::uint64_t last_index_ = 0;
   TimePoint next_roll_time_;
+  bool has_new_lost_period_ = false;  // The header of the epoch's first segment lacks it.
   bool is_closing_ = false;
   bool is_waiting_for_permit_ = false;
 };

@@ -64,7 +64,9 @@ Takeover::Takeover(LeaderContext& context, LogHead head, Epoch epoch, Callback d
       tail_{.last_record = head_.last_closed_record} {
   creation_ = std::make_unique<SegmentCreation>(
       context_, SegmentId{context_.log, epoch, 0},
-      SegmentHeader{.commit_end = head_.last_closed_record.sequences.end}, head_.newest_segment,
+      SegmentHeader{.commit_end = head_.last_closed_record.sequences.end,
+                    .lost_periods = head_.lost_periods},
+      head_.newest_segment,
       /*is_urgent=*/true, [this](const Result<OpenSegment>& segment) {
         if (!segment.ok()) {
           return finish_step(segment.error());

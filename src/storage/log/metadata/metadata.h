@@ -100,6 +100,8 @@ struct StoredSegment {
   bool operator==(const StoredSegment&) const = default;
 };
 
+inline constexpr std::size_t kMaxLostPeriodCount = 32;
+
 // Every change to a log's metadata is a compare-and-swap on its head.
 struct LogHead {
   Epoch epoch = 0;
@@ -119,6 +121,13 @@ struct LogHead {
   // A lower bound of the committed sequence numbers' end, which reveals rolled-back disks.
   std::uint64_t commit_end = 0;
   std::vector<LogTruncation> truncations;  // Oldest first.
+  // When the log may have accepted the committed records that truncations have discarded. Oldest
+  // first. Segment headers repeat them, so that they outlast a rebuild of etcd.
+  std::vector<TimeRange> lost_periods;
+
+  void add_lost_period(TimeRange period) {
+    add_time_range(period, kMaxLostPeriodCount, lost_periods);
+  }
 
   // Records that committed records may have followed last_closed_record before `epoch`.
   void record_truncation() {

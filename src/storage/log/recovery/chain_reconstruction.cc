@@ -191,6 +191,16 @@ std::uint64_t find_commit_end(const SegmentCopies& copies) {
   return commit_end;
 }
 
+void restore_lost_periods(const SegmentCopies& copies, LogHead& head) {
+  for (const auto& [id, segment_copies] : copies) {
+    for (const auto& [node, copy] : segment_copies) {
+      for (const TimeRange period : copy.header.lost_periods) {
+        head.add_lost_period(period);
+      }
+    }
+  }
+}
+
 // Returns the last run of `segments` that has committed records, and adds the others to `omitted`.
 // The sequence numbers below `commit_end` are known to be committed.
 Run select_run(const std::vector<Run>& segments, std::uint64_t commit_end,
@@ -241,6 +251,7 @@ ReconstructedLog reconstruct_log(const SegmentCopies& copies) {
     head.newest_segment = copies.rbegin()->first;
     head.epoch = head.newest_segment.epoch;
   }
+  restore_lost_periods(copies, head);
   const std::uint64_t marked_floor = find_marked_floor(copies);
   const std::vector<Run> segments = list_unexpired_segments(copies, marked_floor);
   const std::uint64_t commit_end = find_commit_end(copies);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -27,6 +28,8 @@ constexpr std::chrono::microseconds kForcedTakeoverTimeout = std::chrono::second
 constexpr UnixMicros kNoDeadline = std::numeric_limits<UnixMicros>::max();
 constexpr Duration kHeadPollInterval = std::chrono::milliseconds(50);
 constexpr Epoch kRecoveryEpochGap = 1'000'000'000;
+// A log with a more recent record may have had further ones in flight when its disks were copied.
+constexpr UnixMicros kMinIdleMicros = 60'000'000;
 
 // Returns the epoch of a recovered log whose disks end at `disk_epoch`. A missing disk may have
 // later epochs, also those of an earlier recovery from the same disks, and they must not be reused.
@@ -364,16 +367,32 @@ EtcdHistory restore_history(const Placement& placement,
   return history;
 }
 
-void record_restore(RecoveryPlan& plan, const std::vector<DiskInventory>& inventories,
-                    UnixMicros now) {
-  EtcdHistory& history = plan.history;
-  LostPeriod period{.to = now};
-  for (const auto& [log, metadata] : plan.logs) {
-    period.from = std::max(period.from, metadata.head.last_closed_record.time + 1);
+UnixMicros find_newest_record_time(const DiskInventory& inventory) {
+  UnixMicros time = 0;
+  for (const CopyState& copy : inventory.copies) {
+    time = std::max(time, copy.last_record.time);
   }
-  if (period.from < period.to) {
-    history.lost_periods.push_back(period);
+  return time;
+}
+
+// The time of each disk's newest record, in any log. The disk was copied no earlier.
+using DiskTimes = std::map<NodeId, UnixMicros>;
+
+// Returns the earliest time of a record of the log of `head` that its backup can lack. The disks
+// may be snapshots of different times, so only those of its newest segment show that it was idle.
+UnixMicros find_backup_end_time(const LogHead& head, const SegmentCopies& copies,
+                                const DiskTimes& disk_times) {
+  UnixMicros copy_time = 0;
+  if (const auto newest = copies.find(head.newest_segment); newest != copies.end()) {
+    for (const auto& [node, copy] : newest->second) {
+      copy_time = std::max(copy_time, disk_times.at(node));
+    }
   }
+  const UnixMicros last_time = head.last_closed_record.time;
+  return copy_time - last_time < kMinIdleMicros ? last_time : copy_time + 1;
+}
+
+void record_restore(EtcdHistory& history, const std::vector<DiskInventory>& inventories) {
   history.restore_epoch = std::max(history.added_feed_epoch, history.restore_epoch + 1);
   history.restored_revisions.clear();
   for (const DiskInventory& inventory : inventories) {
@@ -531,8 +550,20 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
   plan.initial_head.epoch = select_recovered_epoch(0, now);
   plan.history.added_feed_epoch = plan.initial_head.epoch;
   if (origin == DiskOrigin::kBackup) {
-    record_restore(plan, inventories, now);
+    record_restore(plan.history, inventories);
   }
+  DiskTimes disk_times;
+  for (const DiskInventory& inventory : inventories) {
+    disk_times[inventory.node] = find_newest_record_time(inventory);
+  }
+  // The recovery's clock may be behind that of the nodes.
+  const UnixMicros loss_time = std::max(now, std::ranges::max(disk_times | std::views::values) + 1);
+  if (may_lose_feeds) {
+    // An added feed accepts no frame before a record of the publisher lists it.
+    add_time_range({plan.logs[kPublisherLog].head.last_closed_record.time + 1, loss_time},
+                   kMaxLostPeriodCount, plan.history.lost_periods);
+  }
+  plan.initial_head.lost_periods = plan.history.lost_periods;
   // The first takeover of an added feed discards its segments from before an accepted loss. Any
   // other segment with records still proves that its disk is ahead of etcd.
   // loss_epoch never decreases, even if the clock does, because it orders the disks' histories.
@@ -549,6 +580,14 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
     head.epoch = select_recovered_epoch(head.epoch, now);
     if (may_lose_feeds || truncated_logs.contains(log)) {
       head.record_truncation();
+    }
+    if (log == kPublisherLog) {
+      continue;
+    }
+    if (missing.size() > 1 || truncated_logs.contains(log)) {
+      head.add_lost_period({head.last_closed_record.time, loss_time});
+    } else if (origin == DiskOrigin::kBackup) {
+      head.add_lost_period({find_backup_end_time(head, copies[log], disk_times), loss_time});
     }
   }
   // Parts are deleted at the valid floor, which can be past the start of the oldest segment.

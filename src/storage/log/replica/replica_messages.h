@@ -70,7 +70,8 @@ struct SegmentHeader {
   std::uint64_t valid_floor = 0;
   // If kRestore created the file: the end of the sequence numbers that its transfer copies.
   std::uint64_t restored_end = 0;
-  bool restores_removed_copy = false;  // That transfer had deleted a corrupt copy to free space.
+  bool restores_removed_copy = false;   // That transfer had deleted a corrupt copy to free space.
+  std::vector<TimeRange> lost_periods;  // See LogHead. Empty in a restored copy.
 };
 
 // The space of one node's segments.
