@@ -107,6 +107,7 @@ wire::Frontier to_wire(const Frontier& frontier) {
   message.set_version(frontier.version);
   message.set_time(frontier.time);
   message.set_id(frontier.id);
+  *message.mutable_outages() = encode_time_ranges(frontier.outages);
   message.set_late_index_version(frontier.late_index_version);
   *message.mutable_deferred_intervals() = to_wire(frontier.deferred_intervals);
   message.mutable_gauge_values()->Assign(frontier.gauges.values.begin(),
@@ -204,6 +205,7 @@ FrontierPtr from_wire(const wire::Frontier& message) {
                                   entry.epoch(),
                                   entry.is_end_unknown()});
   }
+  frontier.outages = decode_time_ranges(message.outages());
   frontier.truncation_versions.assign(message.truncation_versions().begin(),
                                       message.truncation_versions().end());
   return std::make_shared<const Frontier>(std::move(frontier));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/json/value.hpp>
+#include <ranges>
 #include <set>
 
 #include "query/answer_json.h"
@@ -16,10 +17,18 @@ namespace {
 // Bounds the time to a response, and the work that is lost with it.
 constexpr std::uint64_t kMaxEvaluatedPackets = 2 * get_window_size(kMaxLevel);
 constexpr std::size_t kCursorBytesPerFeed = 32;
+constexpr std::size_t kFrontierNameBytes = 40 * (1 + kMaxOutageCount);
 // Shorter responses let more followers catch up at once.
 constexpr std::size_t kMaxShareDivisor = 16;
 
-FrontierName get_frontier_name(const Frontier& frontier) { return {frontier.time, frontier.id}; }
+FrontierName get_frontier_name(const Frontier& frontier) {
+  return {frontier.time, frontier.id, frontier.outages};
+}
+
+bool is_frontier_lost(const Result<FrontierPtr>& frontier) {
+  return !frontier && (frontier.error().code == ErrorCode::kExpired ||
+                       frontier.error().code == ErrorCode::kDataLoss);
+}
 
 // Returns how many of the windows that `feed` had sealed in `past` are published in `current`.
 std::uint64_t count_kept_windows(const Frontier& current, const Frontier& past, FeedId feed,
@@ -170,7 +179,7 @@ Task<Result<FollowedWindows>> WindowFollower::follow_windows(FollowRequest reque
     if (!windows.empty()) {
       const std::size_t answer_bytes =
           estimate_answer_bytes(1, request.options ? request.options->top_count : 0) +
-          ((followed.cursor.positions.size() + 1) * kCursorBytesPerFeed);
+          kFrontierNameBytes + (followed.cursor.positions.size() * kCursorBytesPerFeed);
       const std::size_t max_bytes = memory_.get_max_bytes() / kMaxShareDivisor;
       windows.resize(std::clamp<std::size_t>(max_bytes / answer_bytes, 1, windows.size()));
       TRAFMAT_CO_ASSIGN(followed.grant,
@@ -208,6 +217,23 @@ Task<Result<FollowCursor>> WindowFollower::find_start(const FollowRequest& reque
   co_return cursor;
 }
 
+// Only one history runs at a time, so a record is in the cursor's unless its time is in an outage.
+Task<Result<FrontierPtr>> WindowFollower::find_shared_frontier(FrontierPtr past,
+                                                               std::vector<TimeRange> outages,
+                                                               const FrontierView& view) {
+  for (const TimeRange outage : std::views::reverse(outages)) {
+    if (outage.from <= past->time && past->time < outage.to) {
+      const Result<FrontierPtr> earlier =
+          co_await resolver_.find_stored_frontier(outage.from - 1, view);
+      if (is_frontier_lost(earlier)) {
+        co_return std::make_shared<const Frontier>();
+      }
+      TRAFMAT_CO_ASSIGN(past, earlier);
+    }
+  }
+  co_return past;
+}
+
 Task<Status> WindowFollower::check_cursor_frontier(int level, FollowCursor cursor,
                                                    const FrontierView& view) {
   const std::optional<FrontierName> name = std::exchange(cursor.frontier, std::nullopt);
@@ -215,8 +241,7 @@ Task<Status> WindowFollower::check_cursor_frontier(int level, FollowCursor curso
     co_return Status{};
   }
   const Result<FrontierPtr> past = co_await resolver_.find_stored_frontier(name->time, view);
-  if (!past &&
-      (past.error().code == ErrorCode::kExpired || past.error().code == ErrorCode::kDataLoss)) {
+  if (is_frontier_lost(past)) {
     co_return make_error(ErrorCode::kExpired,
                          "cursor cannot be checked, because the publisher's record of time={} is "
                          "beyond the summary retention or lost; unless a backup was restored "
@@ -226,14 +251,17 @@ Task<Status> WindowFollower::check_cursor_frontier(int level, FollowCursor curso
   if (!past) {
     co_return past.error();
   }
-  if (get_frontier_name(**past) == *name) {
+  if ((*past)->time == name->time && (*past)->id == name->id) {
     co_return Status{};
   }
+  TRAFMAT_CO_ASSIGN(const FrontierPtr shared,
+                    co_await find_shared_frontier(*past, name->outages, view));
   const std::map<FeedId, FollowPosition> old_positions = cursor.positions;
   for (auto& [feed, position] : cursor.positions) {
-    const std::uint64_t shared_count = has_same_rollbacks(*view.frontier, **past, feed, position)
-                                           ? count_kept_windows(*view.frontier, **past, feed, level)
-                                           : 0;
+    const std::uint64_t shared_count =
+        has_same_rollbacks(*view.frontier, *shared, feed, position)
+            ? count_kept_windows(*view.frontier, *shared, feed, level)
+            : 0;
     position = {std::min(position.index, shared_count)};
   }
   apply_rollbacks(*view.frontier, level, cursor);

@@ -37,6 +37,9 @@ class WindowFollower {
  private:
   Task<Result<FollowCursor>> find_start(const FollowRequest& request, const FrontierView& view);
   // Returns kExpired unless the publisher's log has the frontier that `cursor` names, if any.
+  // Returns the last frontier up to `past` that is also in the history of a cursor with `outages`.
+  Task<Result<FrontierPtr>> find_shared_frontier(FrontierPtr past, std::vector<TimeRange> outages,
+                                                 const FrontierView& view);
   Task<Status> check_cursor_frontier(int level, FollowCursor cursor, const FrontierView& view);
   Task<Result<std::vector<CutSummaryPtr>>> describe_windows(const FollowRequest& request,
                                                             const std::vector<FeedRange>& windows);

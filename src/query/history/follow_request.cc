@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/text.h"
+#include "query/publish/frontier.h"
 
 namespace trafmat {
 namespace {
@@ -13,6 +14,24 @@ namespace {
 constexpr std::size_t kMaxLimit = 256;
 constexpr std::uint64_t kMaxTime = std::uint64_t{1} << 62;
 constexpr Duration kMaxWaitTimeout = std::chrono::seconds(30);
+
+Result<FrontierName> parse_frontier_name(const std::string& text) {
+  const std::vector<std::string> fields = absl::StrSplit(text, '-');
+  if (fields.size() % 2 != 0 || fields.size() > 2 * (1 + kMaxOutageCount)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the frontier of cursor has {} fields, expected an even number up to {}",
+                      fields.size(), 2 * (1 + kMaxOutageCount));
+  }
+  FrontierName name;
+  TRAFMAT_ASSIGN(name.time, parse_integer("the time of cursor", fields[0], 0, kMaxTime));
+  TRAFMAT_ASSIGN(name.id, parse_integer("the id of cursor", fields[1]));
+  for (std::size_t index = 2; index < fields.size(); index += 2) {
+    TimeRange& outage = name.outages.emplace_back();
+    TRAFMAT_ASSIGN(outage.from, parse_integer("an outage of cursor", fields[index], 1, kMaxTime));
+    TRAFMAT_ASSIGN(outage.to, parse_integer("an outage of cursor", fields[index + 1], 1, kMaxTime));
+  }
+  return name;
+}
 
 Result<FollowCursor> parse_cursor(const std::string& text, int level) {
   const std::vector<std::string> items = absl::StrSplit(text, ',');
@@ -22,11 +41,7 @@ Result<FollowCursor> parse_cursor(const std::string& text, int level) {
   }
   FollowCursor cursor;
   if (head.size() > 1) {
-    const std::pair<std::string, std::string> fields =
-        absl::StrSplit(head[1], absl::MaxSplits('-', 1));
-    FrontierName& frontier = cursor.frontier.emplace();
-    TRAFMAT_ASSIGN(frontier.time, parse_integer("the time of cursor", fields.first, 0, kMaxTime));
-    TRAFMAT_ASSIGN(frontier.id, parse_integer("the id of cursor", fields.second));
+    TRAFMAT_ASSIGN(cursor.frontier, parse_frontier_name(head[1]));
   }
   for (const std::string& item : std::span(items).subspan(1)) {
     const std::pair<std::string, std::string> fields =
@@ -67,6 +82,9 @@ std::string format_cursor(int level, const FollowCursor& cursor) {
   std::string text = std::to_string(level);
   if (cursor.frontier) {
     fmt::format_to(std::back_inserter(text), "@{}-{}", cursor.frontier->time, cursor.frontier->id);
+    for (const TimeRange outage : cursor.frontier->outages) {
+      fmt::format_to(std::back_inserter(text), "-{}-{}", outage.from, outage.to);
+    }
   }
   for (const auto& [feed, position] : cursor.positions) {
     fmt::format_to(std::back_inserter(text), ",{}:{}", feed, position.index);

@@ -4,7 +4,9 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "common/time_range.h"
 #include "query/query_request.h"
 
 namespace trafmat {
@@ -20,6 +22,7 @@ struct FollowPosition {
 struct FrontierName {
   UnixMicros time = 0;
   std::uint64_t id = 0;
+  std::vector<TimeRange> outages;  // See Frontier.
 
   bool operator==(const FrontierName&) const = default;
 };
@@ -33,8 +36,8 @@ struct FollowCursor {
   bool operator==(const FollowCursor&) const = default;
 };
 
-// Returns "LEVEL@TIME-ID,FEED:INDEX,FEED:INDEX:ROLLBACK_VERSION,...". Omits version 0 and that of
-// index 0.
+// Returns "LEVEL@TIME-ID-FROM-TO-...,FEED:INDEX,FEED:INDEX:ROLLBACK_VERSION,...", with one FROM-TO
+// per outage. Omits version 0 and that of index 0.
 [[nodiscard]] std::string format_cursor(int level, const FollowCursor& cursor);
 
 struct FollowRequest {

@@ -20,6 +20,9 @@ inline constexpr int kStoredLevelCount = kMaxLevel - kMinStoredLevel + 1;
 
 inline constexpr std::uint64_t kUndecidedOffset = UINT64_MAX;
 
+// Every follow cursor repeats the outages of its frontier.
+inline constexpr std::size_t kMaxOutageCount = 4;
+
 // A committed prefix of a feed. It ends at a frame end.
 struct FeedPrefix {
   std::uint64_t valid_end = 0;
@@ -123,6 +126,9 @@ struct Frontier {
   // record in which the end exceeds N.
   OffsetRange deferred_intervals;
   TrafficGauges gauges;
+  // The periods in which the disks may have held another history of the cluster, oldest first. Each
+  // is from just after a record until the first record of a restarted publisher.
+  std::vector<TimeRange> outages;
 
   // Return null for an unknown feed.
   [[nodiscard]] const FeedFrontier* find_feed(FeedId feed) const;

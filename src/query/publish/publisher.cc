@@ -23,6 +23,8 @@ constexpr Duration kLostRecordTimeout = std::chrono::seconds(30);
 // The same for its last record, from when every copy is known to be damaged. A read error can pass.
 constexpr Duration kDataLossTimeout = std::chrono::seconds(10);
 constexpr UnixMicros kUnindexedMicros = 60'000'000;
+// By which the time of another node's record may be ahead of this node's clock.
+constexpr UnixMicros kMaxClockErrorMicros = 10'000'000;
 
 // Archiving and peaks yield to rebuilds and to the next frontier, which queries are waiting for.
 WorkContextPtr create_archive_context() {
@@ -221,7 +223,13 @@ Task<Publisher::SessionPtr> Publisher::create_session(std::shared_ptr<LogWriter>
       if (!tail.truncations.empty() && tail.truncations.back().sequence_end == tail.sequence_end) {
         frontier = mark_truncation(**frontier);
       }
-      co_return std::make_shared<Session>(writer, config_, *frontier, is_migrated);
+      const auto session = std::make_shared<Session>(writer, config_, *frontier, is_migrated);
+      // A process that has run since that record would have noticed a rollback of the cluster.
+      if ((*frontier)->time < start_time_ + kMaxClockErrorMicros ||
+          (*frontier)->was_truncated_after((*frontier)->version)) {
+        session->state.report_outage();
+      }
+      co_return session;
     }
     if (attempt == 0) {
       spdlog::warn("cannot read the last frontier, retrying: {}", frontier.error().message);

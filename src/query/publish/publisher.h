@@ -50,6 +50,7 @@ class Publisher {
   SummaryProvider& summaries_;
   prometheus::Histogram& round_seconds_;
   prometheus::Histogram& commit_seconds_;
+  const UnixMicros start_time_ = get_unix_micros();
   SessionPtr session_;
 };
 

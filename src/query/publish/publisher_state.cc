@@ -232,6 +232,9 @@ std::optional<PublisherRecord> PublisherState::build_record() {
   }
 
   next.id = random_();
+  if (std::exchange(follows_outage_, false)) {
+    add_time_range({published_->time + 1, time}, kMaxOutageCount, next.outages);
+  }
   for (const auto& [feed, tail] : tracker_.get_tails()) {
     next.find_feed(feed)->watermark = tail.watermark;
   }

@@ -44,6 +44,9 @@ class PublisherState {
   PublisherState(const PublisherConfig& config, FrontierPtr published, PublisherTime now,
                  bool is_migrated = false, std::uint64_t seed = 0);
 
+  // Makes the next record state that its predecessor was followed by an outage.
+  void report_outage() { follows_outage_ = true; }
+
   // Call before each of the other methods.
   void advance_time(PublisherTime now);
 
@@ -104,6 +107,7 @@ class PublisherState {
   bool needs_record_;                 // Even if nothing has changed.
   std::uint64_t first_view_version_;  // A frontier that no record has is not served.
   TimePoint first_view_time_;         // When the last record of the previous epoch takes effect.
+  bool follows_outage_ = false;
   std::optional<PendingRecord> pending_;
   Duration commit_latency_{};  // A decaying maximum.
 

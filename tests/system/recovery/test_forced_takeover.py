@@ -39,7 +39,7 @@ def format_current_time():
 
 def strip_frontier(cursor):
     """Returns the cursor as a program or release 0.3.0 builds it."""
-    return re.sub(r"@\d+-\d+", "", cursor)
+    return re.sub(r"@[\d-]+", "", cursor)
 
 
 def discard_feed_log(cluster, feed, kept_paths=(), next_sequence=0):

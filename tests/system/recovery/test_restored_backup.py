@@ -271,20 +271,50 @@ def test_up_warns_once_of_a_copied_directory(start_cluster, tmp_path):
     assert list_followed_indexes(cluster, cursor) == [1]
 
 
-def test_cursor_from_after_an_undetected_rollback_skips_no_window(start_cluster, tmp_path):
-    """All files, with etcd's, return to earlier contents, so the nodes see only a restart."""
-    cluster = start_cluster(node_count=1)
-    kept_cursor = send_windows(cluster, 0, range(1))
+def create_snapshot(cluster, snapshot_directory):
     cluster.stop()
-    shutil.copytree(cluster.directory, tmp_path / "snapshot")
+    shutil.copytree(cluster.directory, snapshot_directory)
     cluster.start()
-    cursor = send_windows(cluster, 0, range(1, 2))
+
+
+def restore_snapshot(cluster, snapshot_directory):
+    """All files, with etcd's, return to earlier contents, so the nodes see only a restart."""
     cluster.stop()
     for path in list(cluster.directory.rglob("*")):
         if path.is_file():
             path.unlink()
-    shutil.copytree(tmp_path / "snapshot", cluster.directory, dirs_exist_ok=True)
+    shutil.copytree(snapshot_directory, cluster.directory, dirs_exist_ok=True)
     cluster.start()
+
+
+@pytest.mark.parametrize("restart_count, expected_indexes", [(0, [1, 2, 3]), (4, [0, 1, 2, 3])])
+def test_cursor_between_two_undetected_rollbacks_skips_no_window(
+        start_cluster, tmp_path, restart_count, expected_indexes):
+    """A cursor names four outages. The first then covers all earlier ones."""
+    cluster = start_cluster(node_count=1)
+    send_windows(cluster, 0, range(1))
+    create_snapshot(cluster, tmp_path / "older")
+    send_windows(cluster, 0, range(1, 3))
+    create_snapshot(cluster, tmp_path / "newer")
+    restore_snapshot(cluster, tmp_path / "older")
+    for _ in range(restart_count):
+        cluster.api.query(level=17, at=format_current_time())  # Publishes a record.
+        cluster.stop()
+        cluster.start()
+    cursor = send_windows(cluster, 1, range(1, 3))
+
+    restore_snapshot(cluster, tmp_path / "newer")
+    send_windows(cluster, 0, range(3, 4))
+
+    check_cursor_is_rewound(cluster, cursor, expected_indexes)
+
+
+def test_cursor_from_after_an_undetected_rollback_skips_no_window(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    kept_cursor = send_windows(cluster, 0, range(1))
+    create_snapshot(cluster, tmp_path / "snapshot")
+    cursor = send_windows(cluster, 0, range(1, 2))
+    restore_snapshot(cluster, tmp_path / "snapshot")
 
     check_cursor_is_rewound(cluster, cursor, [])  # It is ahead of the frontier.
     send_windows(cluster, 1, range(1, 3))

@@ -1126,14 +1126,15 @@ TEST(QueryServiceTest, CursorIsAcceptedOnlyWithTheTimeAndIdOfAFrontier) {
   ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:0"));
   const std::string text(cluster.get_answer("follow?level=17").at("cursor").as_string());
   const FollowCursor issued = *parse_follow_request({{"level", "17"}, {"cursor", text}}, 0)->cursor;
-  const auto follow_from = [&](FrontierName frontier) {
+  const auto follow_from = [&](const FrontierName& frontier) {
     const Result<std::string> response = cluster.retry_request(
         "follow?level=17&wait=0s&cursor=" + format_cursor(17, {issued.positions, frontier}));
     return response ? "ok" : std::string(get_error_name(response.error().code));
   };
-  const auto [time, id] = *issued.frontier;
+  const auto [time, id, outages] = *issued.frontier;
   for (int index = 1; index < 4; ++index) {
     EXPECT_EQ(follow_from({time, id}), "ok");
+    EXPECT_EQ(follow_from({time, id, outages}), "ok");
     EXPECT_EQ(follow_from({time, id + 1}), "expired");
     EXPECT_EQ(follow_from({time + 1, id}), "expired");
     EXPECT_EQ(follow_from({0, id}), "expired");
@@ -1149,7 +1150,7 @@ TEST(QueryServiceTest, FollowerGetsEveryWindowOnceAndNoFeedStarves) {
   cluster.append_packets(0, kWindow);
   ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:0"));
   std::string cursor(cluster.get_answer("follow?level=17").at("cursor").as_string());
-  EXPECT_THAT(cursor, testing::MatchesRegex("17@[0-9]+-[0-9]+,0:1,1:0"));
+  EXPECT_THAT(cursor, testing::MatchesRegex("17@[0-9]+(-[0-9]+){3},0:1,1:0"));
   const auto follow_window = [&] {
     json::value response;
     do {
