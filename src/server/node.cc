@@ -230,6 +230,7 @@ class Node::Services {
     cluster_.emplace(context_, std::move(cluster_config), rpc_server_);
     cluster_->set_callbacks({.on_superseded = exit_superseded_process});
     TRAFMAT_TRY(retry_until_etcd_answers([this] { return cluster_->initialize(); }));
+    TRAFMAT_TRY(check_disk_without_history());
     TRAFMAT_ASSIGN(const EtcdConfig etcd_config, create_etcd_config(config_.cluster));
     etcd_monitor_.emplace(context_.runtime.get_next_executor(), etcd_config);
     TRAFMAT_ASSIGN(const CredentialTable credentials,
@@ -247,6 +248,18 @@ class Node::Services {
     TRAFMAT_TRY(retry_until_etcd_answers([&] { return feed_names_->initialize(names); }));
     feed_names_->start();
     return {};
+  }
+
+  // ClusterView::initialize checks every other disk against a restore.
+  Status check_disk_without_history() const {
+    const EtcdHistory history = cluster_->get_etcd_history();
+    if (history.restore_epoch == 0 || !cluster_->get_config().saved_history.branches.empty()) {
+      return {};
+    }
+    TRAFMAT_ASSIGN(const DiskInventory inventory,
+                   scan_disk(config_.cluster.node_id, directory_.get_segment_directory(),
+                             directory_.get_membership_file(), compute_key_fingerprint(key_)));
+    return is_disk_abandoned(inventory, history) ? make_missed_restore_error() : Status{};
   }
 
   Status retry_until_etcd_answers(const std::function<Task<Status>()>& operation) {

@@ -77,6 +77,12 @@ bool EtcdHistory::shares_restore(const EtcdHistory& disk) const {
   return restored != restored_revisions.end() && disk.revision <= restored->second;
 }
 
+Error make_missed_restore_error() {
+  return {ErrorCode::kConflict,
+          "this node is ahead of etcd: the cluster was restored from a backup that does not have "
+          "this disk's state; erase this node's data_directory"};
+}
+
 std::string format_branch_key(std::uint64_t branch_id) {
   return fmt::format("/trafmat/history/branches/{:016x}", branch_id);
 }
@@ -100,6 +106,8 @@ wire::EtcdHistory encode_history(const EtcdHistory& history) {
   message.mutable_restored_revisions()->insert(history.restored_revisions.begin(),
                                                history.restored_revisions.end());
   *message.mutable_lost_periods() = encode_time_ranges(history.lost_periods);
+  message.mutable_restored_record_times()->insert(history.restored_record_times.begin(),
+                                                  history.restored_record_times.end());
   return message;
 }
 
@@ -115,7 +123,9 @@ EtcdHistory decode_history(const wire::EtcdHistory& message) {
       .restore_epoch = message.restore_epoch(),
       .restored_revisions = {message.restored_revisions().begin(),
                              message.restored_revisions().end()},
-      .lost_periods = decode_time_ranges(message.lost_periods())};
+      .lost_periods = decode_time_ranges(message.lost_periods()),
+      .restored_record_times = {message.restored_record_times().begin(),
+                                message.restored_record_times().end()}};
   for (const wire::HistoryBranch& entry : message.branches()) {
     history.branches.push_back(
         {entry.id(), entry.has_begin_revision() ? entry.begin_revision() : message.revision()});
@@ -199,9 +209,7 @@ Task<Status> verify_history(EtcdClient& etcd, NodeId node, EtcdHistory known) {
   TRAFMAT_CO_ASSIGN(const StoredHistory stored, co_await read_history(etcd));
   const EtcdHistory& history = stored.history;
   if (history.restore_epoch > known.restore_epoch && !history.shares_restore(known)) {
-    co_return make_error(ErrorCode::kConflict,
-                         "this node is ahead of etcd: the cluster was restored from a backup that "
-                         "does not have this disk's state; erase this node's data_directory");
+    co_return make_missed_restore_error();
   }
   // A missing disk may have a branch that began just before etcd was lost.
   const bool was_missing = std::ranges::count(history.missing_nodes, node) != 0 &&

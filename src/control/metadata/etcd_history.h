@@ -45,6 +45,8 @@ struct EtcdHistory {
   std::map<std::uint64_t, EtcdRevision> restored_revisions;
   // When feeds that a recovery has lost as a whole may have accepted frames. Oldest first.
   std::vector<TimeRange> lost_periods;
+  // The time of the newest record on each disk of the latest restored backup that has no history.
+  std::map<NodeId, UnixMicros> restored_record_times;
 
   [[nodiscard]] const HistoryBranch* find_branch(std::uint64_t id) const;
 
@@ -53,11 +55,14 @@ struct EtcdHistory {
   [[nodiscard]] bool continues_history(const EtcdHistory& earlier) const;
 
   // Whether a disk with the history `disk` has joined since the latest restore, or is in a state of
-  // its backup. Any other disk may hold records, floors and tables that the restore has undone.
+  // its backup. Any other disk may hold records, floors and tables that the restore has undone. An
+  // empty history proves nothing; see is_disk_abandoned.
   [[nodiscard]] bool shares_restore(const EtcdHistory& disk) const;
 
   bool operator==(const EtcdHistory&) const = default;
 };
+
+[[nodiscard]] Error make_missed_restore_error();
 
 // The prefix has only these two keys. Every write of a node also writes kLastWriteKey.
 inline constexpr const char* kHistoryStatePrefix = "/trafmat/history/state/";

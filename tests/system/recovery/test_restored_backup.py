@@ -1,6 +1,7 @@
 """Clients that have seen more than a restored backup has."""
 
 import json
+import re
 import shutil
 from dataclasses import dataclass
 from pathlib import Path
@@ -15,6 +16,7 @@ from harness.reference import make_headers
 from system.recovery.test_forced_takeover import (
     check_cursor_is_rewound, format_current_time, list_followed_indexes, send_windows,
     strip_frontier)
+from system.recovery.test_lost_feed import wait_until_healthy
 from system.recovery.test_recover import FEED_LOG, delete_etcd, list_segments
 
 
@@ -331,3 +333,41 @@ def test_cursor_from_after_an_undetected_rollback_skips_no_window(start_cluster,
     client = trafmat.Client.from_cluster_file(cluster.cluster_file)
     with pytest.raises(trafmat.ExpiredError):
         next(client.follow_windows(level=17, cursor=cursor))
+
+
+@pytest.mark.parametrize("is_backup_complete", [False, True])
+def test_disk_without_history_that_missed_a_restore_is_refused(
+        start_cluster, tmp_path, is_backup_complete):
+    """Like a disk of release 0.1.0, each has no membership file."""
+    cluster = start_cluster()
+    last_disk = Path(cluster.nodes[2]["data_directory"])
+    send_windows(cluster, 0, range(1))
+    wait_until_healthy(cluster)
+    create_backup(cluster, tmp_path / "backup")
+    send_windows(cluster, 0, range(1, 2))
+    wait_until_healthy(cluster)
+    cluster.stop()
+    shutil.copytree(last_disk, tmp_path / "later" / last_disk.name)
+    for path in [*tmp_path.glob("backup/*/membership*"), *tmp_path.glob("later/*/membership*")]:
+        path.unlink()
+    if not is_backup_complete:
+        shutil.rmtree(tmp_path / "backup" / last_disk.name)
+        (tmp_path / "backup" / last_disk.name).mkdir(mode=0o700)
+    cluster.start()
+    restore_directories(cluster, tmp_path / "backup")
+    wait_until_healthy(cluster)
+
+    cluster.kill_node(2)
+    shutil.rmtree(last_disk)
+    shutil.move(tmp_path / "later" / last_disk.name, last_disk)
+    log_path = cluster.directory / "logs" / "node-2.log"
+    log_path.write_text("")
+    cluster.restart_node(2)
+
+    wait_until(lambda: re.search("joined cluster|erase this node's", log_path.read_text()))
+    assert "erase this node's data_directory" in log_path.read_text()
+    delete_etcd(cluster)
+    result = run_trafmat("recover", "--data-dir", cluster.directory, check=False)
+    assert "nodes 2 missed the restore" in result.stderr
+    shutil.rmtree(last_disk)
+    run_trafmat("recover", "--data-dir", cluster.directory)

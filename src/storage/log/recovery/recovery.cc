@@ -120,7 +120,7 @@ Status check_restores(const std::vector<DiskInventory>& inventories) {
   }
   std::set<NodeId> abandoned_nodes;
   for (const DiskInventory& inventory : inventories) {
-    if (inventory.membership && !restored->shares_restore(inventory.membership->history)) {
+    if (restored != nullptr && is_disk_abandoned(inventory, *restored)) {
       abandoned_nodes.insert(inventory.node);
     }
   }
@@ -137,8 +137,7 @@ Status check_restores(const std::vector<DiskInventory>& inventories) {
 Status check_histories(const std::vector<DiskInventory>& inventories) {
   std::map<std::uint64_t, const DiskInventory*> disks_by_branch;
   for (const DiskInventory& inventory : inventories) {
-    if (has_records(inventory) && inventory.membership &&
-        !inventory.membership->history.branches.empty()) {
+    if (has_records(inventory) && inventory.has_history()) {
       disks_by_branch.emplace(inventory.membership->history.branches.back().id, &inventory);
     }
   }
@@ -395,11 +394,14 @@ UnixMicros find_backup_end_time(const LogHead& head, const SegmentCopies& copies
 void record_restore(EtcdHistory& history, const std::vector<DiskInventory>& inventories) {
   history.restore_epoch = std::max(history.added_feed_epoch, history.restore_epoch + 1);
   history.restored_revisions.clear();
+  history.restored_record_times.clear();
   for (const DiskInventory& inventory : inventories) {
-    if (inventory.membership && !inventory.membership->history.branches.empty()) {
+    if (inventory.has_history()) {
       const EtcdHistory& disk = inventory.membership->history;
       EtcdRevision& revision = history.restored_revisions[disk.branches.back().id];
       revision = std::max(revision, disk.revision);
+    } else if (inventory.membership || has_records(inventory)) {
+      history.restored_record_times[inventory.node] = find_newest_record_time(inventory);
     }
   }
 }
@@ -436,6 +438,23 @@ Result<DiskInventory> scan_disk(NodeId node, const std::filesystem::path& segmen
   inventory.membership = read_membership(membership_file);
   inventory.part_floors = read_part_floors(*store);
   return inventory;
+}
+
+bool is_disk_abandoned(const DiskInventory& inventory, const EtcdHistory& history) {
+  if (inventory.has_history()) {
+    return !history.shares_restore(inventory.membership->history);
+  }
+  // Every epoch since a restore is at least its restore_epoch.
+  const auto follows_restore = [&](const CopyState& copy) {
+    return copy.id.epoch >= history.restore_epoch;
+  };
+  if (history.restore_epoch == 0 || (!inventory.membership && !has_records(inventory)) ||
+      std::ranges::any_of(inventory.copies, follows_restore)) {
+    return false;
+  }
+  const auto restored = history.restored_record_times.find(inventory.node);
+  return restored == history.restored_record_times.end() ||
+         find_newest_record_time(inventory) > restored->second;
 }
 
 Status write_inventory(const std::filesystem::path& path, const DiskInventory& inventory) {

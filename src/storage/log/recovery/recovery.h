@@ -27,12 +27,21 @@ struct DiskInventory {
   bool is_from_file = false;                  // The disk may have changed since.
   std::vector<FeedId> published_feeds;        // All feeds of the record that retired_feeds is from.
   bool is_copied = false;  // A program such as tar has created its files from those of a node.
+
+  // False for a disk of release 0.1.0 or 0.2.0, and if its membership file is lost.
+  [[nodiscard]] bool has_history() const {
+    return membership && !membership->history.branches.empty();
+  }
 };
 
 // Returns kConflict if the node is running or its files were written with another key.
 Result<DiskInventory> scan_disk(NodeId node, const std::filesystem::path& segment_directory,
                                 const std::filesystem::path& membership_file,
                                 std::uint64_t key_fingerprint);
+
+// Whether the disk is neither empty, nor in a state of the backup that `history` restored last, nor
+// has joined since. It may then hold records, floors and tables that the restore has undone.
+[[nodiscard]] bool is_disk_abandoned(const DiskInventory& inventory, const EtcdHistory& history);
 
 Status write_inventory(const std::filesystem::path& path, const DiskInventory& inventory);
 Result<DiskInventory> read_inventory(const std::filesystem::path& path);
