@@ -321,6 +321,11 @@ struct RecoverCommand {
       TRAFMAT_TRY(restored_credentials.replace_tables(snapshots));
     }
     plan.tables = merge_saved_tables(snapshots);
+    if (accepts_data_loss) {
+      for (auto& [log, metadata] : plan.logs) {
+        metadata.head.accept_part_losses();
+      }
+    }
     print_plan(plan);
     if (is_dry_run) {
       return {};

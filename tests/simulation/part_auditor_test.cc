@@ -33,8 +33,10 @@ class PartAuditorTest : public testing::Test, public AuditEnvironment {
     simulator_.schedule_event(delay, std::move(callback));
   }
   [[nodiscard]] LogExtent get_extent() const override {
-    return {0, 2 * kFramePacketCount, 2 * kFramePacketCount, accepted_loss_end_};
+    return {0, 2 * kFramePacketCount, 2 * kFramePacketCount};
   }
+  [[nodiscard]] PartLosses get_part_losses() const override { return losses_; }
+  void store_part_losses(PartLosses losses) override { losses_ = std::move(losses); }
   void read_manifests(OffsetRange, std::function<void(Result<ManifestBatch>)> done) override {
     schedule_callback(
         1ms, [this, done] { done(ManifestBatch{{0, 2 * kFramePacketCount}, {0}, manifests_}); });
@@ -69,7 +71,7 @@ class PartAuditorTest : public testing::Test, public AuditEnvironment {
     for (NodeId node = 0; node < 3; ++node) {
       parts_[node].erase(parts_[node].begin());
     }
-    accepted_loss_end_ = kFramePacketCount;
+    losses_.acceptable = {{0, 2 * kFramePacketCount}};
   }
 
   Simulator simulator_{0, false};
@@ -78,7 +80,7 @@ class PartAuditorTest : public testing::Test, public AuditEnvironment {
   std::map<NodeId, std::vector<PartInfo>> parts_;
   bool has_repaired_second_frame_ = false;
   bool fails_first_frame_repairs_ = true;
-  std::uint64_t accepted_loss_end_ = 0;
+  PartLosses losses_;
 };
 
 TEST_F(PartAuditorTest, RepairThatAlwaysFailsStarvesNoOtherGroup) {
@@ -99,24 +101,39 @@ TEST_F(PartAuditorTest, LossIsAcceptedOnlyBelowTheTruncationAndOnceEveryNodeHasA
   }
   const LogConfig config;
   RateLimiter limiter(config.repair_bytes_per_second);
-  PartAuditor auditor(0, 1, config, placement_, *this, limiter);
+  std::deque<PartAuditor> auditors;  // Their callbacks stay scheduled.
   const auto count_degraded_segments = [&](bool is_first_node_up) {
-    const auto next = std::make_shared<Placement>(*placement_);
-    next->nodes[0].is_up = is_first_node_up;
-    next->nodes[0].incarnation = ++placement_->nodes[0].incarnation;
-    auditor.set_placement(next);
-    simulator_.run_for(60s);
-    LogStatus status;
-    auditor.add_status(status);
+    placement_->nodes[0].is_up = is_first_node_up;
+    const LogStatus status = audit_placement(
+        auditors.emplace_back(0, auditors.size() + 1, config,
+                              std::make_shared<const Placement>(*placement_), *this, limiter));
     EXPECT_EQ(status.unavailable_segment_count, 1);
     return status.degraded_segment_count;
   };
 
-  accepted_loss_end_ = kFramePacketCount - 1;
+  losses_.acceptable = {{0, kFramePacketCount - 1}};
   EXPECT_EQ(count_degraded_segments(/*is_first_node_up=*/true), 1);
-  accepted_loss_end_ = kFramePacketCount;
+  losses_.acceptable = {{0, kFramePacketCount}};
   EXPECT_EQ(count_degraded_segments(/*is_first_node_up=*/false), 1);
   EXPECT_EQ(count_degraded_segments(/*is_first_node_up=*/true), 0);
+  EXPECT_EQ(count_degraded_segments(/*is_first_node_up=*/false), 0);  // The loss is stored.
+  EXPECT_EQ(losses_.confirmed, (std::vector<OffsetRange>{{0, kFramePacketCount}}));
+}
+
+TEST_F(PartAuditorTest, LaterLossOfAFrameThatWasReadableIsNotAccepted) {
+  accept_loss_of_first_frame();
+  const LogConfig config;
+  RateLimiter limiter(config.repair_bytes_per_second);
+  PartAuditor auditor(0, 1, config, std::make_shared<const Placement>(*placement_), *this, limiter);
+  EXPECT_EQ(audit_placement(auditor).degraded_segment_count, 0);
+  EXPECT_EQ(losses_.acceptable, (std::vector<OffsetRange>{{0, kFramePacketCount}}));
+
+  for (NodeId node = 0; node < 3; ++node) {
+    parts_[node].clear();
+    ++placement_->nodes[node].incarnation;
+  }
+
+  EXPECT_EQ(audit_placement(auditor).degraded_segment_count, 1);
 }
 
 TEST_F(PartAuditorTest, DrainWaitsForTheRemainingPartsOfALostGroup) {
@@ -142,7 +159,6 @@ TEST_F(PartAuditorTest, GroupWhosePartsHaveReturnedIsProtectedAgain) {
   ++placement_->nodes[0].incarnation;
   EXPECT_EQ(audit_placement(auditor).unavailable_segment_count, 0);
 
-  accepted_loss_end_ = 2 * kFramePacketCount;
   for (NodeId node = 0; node < 3; ++node) {
     placement_->nodes[node].is_up = false;
   }

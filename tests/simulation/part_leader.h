@@ -41,6 +41,9 @@ class PartLeader final : private AuditEnvironment {
 
   [[nodiscard]] TimePoint get_time() const override { return cluster_.simulator.get_time(); }
   void schedule_callback(Duration delay, std::function<void()> callback) override;
+  // The simulation accepts no loss.
+  [[nodiscard]] PartLosses get_part_losses() const override { return {}; }
+  void store_part_losses(PartLosses) override {}
   void read_manifests(OffsetRange range, std::function<void(Result<ManifestBatch>)> done) override;
   void call_holder(NodeId node, AuditRequest request,
                    std::function<void(Result<AuditResponse>)> done) override;

@@ -23,6 +23,17 @@ struct LogTruncation {
   bool operator==(const LogTruncation&) const = default;
 };
 
+// The valid offsets of the frames whose parts may be lost without making the log degraded. Both
+// lists are sorted.
+struct PartLosses {
+  // They precede an operator's acceptance of data loss, and were not found readable since.
+  std::vector<OffsetRange> acceptable;
+  std::vector<OffsetRange>
+      confirmed;  // Those of them that were unreadable when all nodes answered.
+
+  bool operator==(const PartLosses&) const = default;
+};
+
 // The committed extent of a log. Its offsets, time and checkpoint are zero or empty for an empty
 // log.
 struct LogTail {

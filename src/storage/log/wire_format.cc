@@ -176,6 +176,13 @@ wire::log::LogHead to_wire(const LogHead& head) {
   message.set_commit_end(head.commit_end);
   encode_truncations(head.truncations, *message.mutable_truncations());
   *message.mutable_lost_periods() = encode_time_ranges(head.lost_periods);
+  wire::log::PartLosses& losses = *message.mutable_part_losses();
+  for (const OffsetRange range : head.part_losses.acceptable) {
+    *losses.add_acceptable() = to_wire(range);
+  }
+  for (const OffsetRange range : head.part_losses.confirmed) {
+    *losses.add_confirmed() = to_wire(range);
+  }
   return message;
 }
 
@@ -193,6 +200,15 @@ LogHead from_wire(const wire::log::LogHead& message) {
                .commit_end = message.commit_end(),
                .truncations = decode_truncations(message.truncations()),
                .lost_periods = decode_time_ranges(message.lost_periods())};
+  for (const wire::OffsetRange& range : message.part_losses().acceptable()) {
+    head.part_losses.acceptable.push_back(from_wire(range));
+  }
+  for (const wire::OffsetRange& range : message.part_losses().confirmed()) {
+    head.part_losses.confirmed.push_back(from_wire(range));
+  }
+  if (!message.has_part_losses() && !head.truncations.empty()) {
+    head.part_losses.acceptable = {{0, head.truncations.back().valid_end}};
+  }
   for (const wire::log::OpenSegment& entry : message.open_segments()) {
     OpenSegment& segment = head.open_segments.emplace_back();
     segment.id = from_wire(entry.id());

@@ -7,6 +7,7 @@
 
 #include "common/clock.h"
 #include "common/result.h"
+#include "storage/log/log_types.h"
 #include "storage/parts/audit_messages.h"
 #include "storage/parts/repair_planner.h"
 
@@ -17,9 +18,6 @@ struct LogExtent {
   std::uint64_t floor = 0;
   std::uint64_t committed_end = 0;
   std::uint64_t appended_end = 0;  // Includes the records that may still commit in this epoch.
-  // Where the last recovery or forced takeover that an operator allowed to lose data ended the log.
-  // It is outside that order.
-  std::uint64_t accepted_loss_end = 0;
 };
 
 // All manifests that intersect `range`, in order.
@@ -40,6 +38,9 @@ class AuditEnvironment {
   virtual void schedule_callback(Duration delay, std::function<void()> callback) = 0;
 
   [[nodiscard]] virtual LogExtent get_extent() const = 0;
+  // The second function's argument becomes the first one's result once it is durable.
+  [[nodiscard]] virtual PartLosses get_part_losses() const = 0;
+  virtual void store_part_losses(PartLosses losses) = 0;
   // The batch covers a non-empty prefix of `range`, which is committed.
   virtual void read_manifests(OffsetRange range,
                               std::function<void(Result<ManifestBatch>)> done) = 0;

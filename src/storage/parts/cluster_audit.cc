@@ -140,8 +140,15 @@ class ClusterAudit::FeedAudit final : public LeaderExtension, private AuditEnvir
 
   [[nodiscard]] LogExtent get_extent() const override {
     const LogTail tail = access_.leader.get_tail();
-    return {tail.valid_floor, tail.valid_end, access_.writer.get_appended_end(),
-            tail.truncations.empty() ? 0 : tail.truncations.back().valid_end};
+    return {tail.valid_floor, tail.valid_end, access_.writer.get_appended_end()};
+  }
+
+  [[nodiscard]] PartLosses get_part_losses() const override {
+    return access_.leader.get_part_losses();
+  }
+
+  void store_part_losses(PartLosses losses) override {
+    access_.leader.store_part_losses(std::move(losses));
   }
 
   void read_manifests(OffsetRange range, std::function<void(Result<ManifestBatch>)> done) override {

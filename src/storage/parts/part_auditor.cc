@@ -72,6 +72,7 @@ void PartAuditor::activate() {
   holders_.adopt_checkpoint([this](std::uint64_t valid_end) {
     phase_ = Phase::kActive;
     ledger_.clear_range({0, valid_end});
+    losses_.mark_readable(OffsetSet({0, valid_end}));
     start_visit();
   });
 }
@@ -111,8 +112,11 @@ void PartAuditor::add_status(LogStatus& status) const {
       critical_nodes.insert(node.id);
     }
   }
+  // Until then, the next leader would accept the loss of frames that this one has found readable.
+  const bool are_losses_stored =
+      !losses_.has_changes() && environment_.get_part_losses() == submitted_losses_;
   const std::uint64_t min_degraded_count =
-      is_unknown || holders_.count_absent_storing_nodes() > 0 ? 1 : 0;
+      is_unknown || !are_losses_stored || holders_.count_absent_storing_nodes() > 0 ? 1 : 0;
   // A segment may be degraded both as a file and through its parts.
   status.degraded_segment_count = std::max(
       {status.degraded_segment_count, std::uint64_t{degraded_segments.size()}, min_degraded_count});
@@ -131,6 +135,10 @@ void PartAuditor::run_periodic_checks() {
     tail_time_ = environment_.get_time() + get_poll_interval(holders_.get_placement());
     ledger_.mark_due({tail_begin_, next_tail_begin_});
     tail_begin_ = std::max(tail_begin_, std::exchange(next_tail_begin_, extent.committed_end));
+  }
+  if (losses_.has_changes() && !ledger_.has_unverified_range()) {
+    submitted_losses_ = losses_.take_losses();
+    environment_.store_part_losses(submitted_losses_);
   }
   start_visit();
   holders_.check_nodes(/*should_poll=*/phase_ == Phase::kActive && !(has_new_floor && visit_));
@@ -206,6 +214,7 @@ void PartAuditor::handle_batch(ManifestBatch batch) {
       return activate();
     }
     ledger_.clear_range(batch.range);
+    losses_.mark_readable(OffsetSet({batch.range.begin, batch.range.end}));
     return start_visit();
   }
   if (visit_->precedes_checkpoint) {
@@ -273,19 +282,15 @@ RepairPlan PartAuditor::plan_batch(const ManifestBatch& batch,
         const auto listing = listings.find(node.id);
         return listing != listings.end() && listing->second.role < HolderRole::kAbsent;
       });
-  if (has_all_listings) {
-    for (const ManifestPtr& manifest : batch.manifests) {
-      lost_frames_.subtract({manifest->valid.begin, manifest->valid.end});
-    }
-  }
+  OffsetSet readable_frames({batch.range.begin, batch.range.end});
   const auto try_accept_loss = [&](const Manifest& manifest) {
-    if (has_all_listings && manifest.valid.end <= environment_.get_extent().accepted_loss_end) {
-      lost_frames_.add({manifest.valid.begin, manifest.valid.end});
-    }
-    return boost::icl::contains(lost_frames_, manifest.valid.begin);
+    readable_frames.subtract({manifest.valid.begin, manifest.valid.end});
+    return losses_.try_accept_loss(manifest.valid, has_all_listings);
   };
-  return plan_repairs(batch.manifests, listings, holders_.get_domains(),
-                      holders_.get_required_tolerance(), try_accept_loss);
+  RepairPlan plan = plan_repairs(batch.manifests, listings, holders_.get_domains(),
+                                 holders_.get_required_tolerance(), try_accept_loss);
+  losses_.mark_readable(readable_frames);
+  return plan;
 }
 
 bool PartAuditor::postpone_failing_repairs(std::vector<PartRepair>& repairs) const {

@@ -10,6 +10,7 @@
 #include "storage/log/maintenance/rate_limiter.h"
 #include "storage/parts/audit_ledger.h"
 #include "storage/parts/holder_table.h"
+#include "storage/parts/loss_table.h"
 
 namespace trafmat {
 
@@ -61,7 +62,7 @@ class PartAuditor {
   void start_visit();
   void handle_batch(ManifestBatch batch);
   void handle_listings(ManifestBatch batch, const std::map<NodeId, HolderListing>& listings);
-  // Also updates lost_frames_.
+  // Also updates losses_.
   RepairPlan plan_batch(const ManifestBatch& batch,
                         const std::map<NodeId, HolderListing>& listings);
   // Removes the repairs that have failed repeatedly and recently. Returns whether there were any.
@@ -74,8 +75,8 @@ class PartAuditor {
   RateLimiter& repair_limiter_;
   AuditLedger ledger_;
   HolderTable holders_;
-  // The frames below accepted_loss_end that had an unreadable group when every node last answered.
-  OffsetSet lost_frames_;
+  PartLosses submitted_losses_ = environment_.get_part_losses();
+  LossTable losses_{submitted_losses_};
   Phase phase_ = Phase::kDormant;
   // The frames from here on have never been due. They become due one poll interval after their
   // commit, when the parts that were written twice have arrived too.

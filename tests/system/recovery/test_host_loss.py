@@ -2,6 +2,7 @@
 
 import json
 import re
+import time
 from collections import Counter
 
 import numpy
@@ -16,6 +17,7 @@ WINDOW_COUNT = 6
 HEADERS = make_headers(0, WINDOW_COUNT * WINDOW_SIZE, invalid_share=0)
 HEADERS["source"] = numpy.arange(len(HEADERS))  # A batch of WINDOW_SIZE is stored as parts.
 SMALL_BATCH_SIZE = 2**14  # Stored whole.
+PART_LOG = 2**32 - 2
 
 
 class HostSite(Site):
@@ -182,4 +184,51 @@ def test_forced_takeover_accepts_the_loss_of_parts(site):
                 "--accept-data-loss")
 
     site.wait_until_healthy()
+    assert site.get_status()["feeds"][0]["unavailable_segments"] > 0
+
+
+def test_dead_leader_is_drained_after_an_accepted_loss_of_parts(site):
+    recover_without_two_hosts(site)
+    site.wait_until_healthy()
+    leader = site.get_status()["feeds"][0]["leader"]
+    site.stop_processes(f"node-{leader}")
+
+    site.run_as("operator", "admin", "drain-node", leader)
+
+    wait_until(lambda: site.get_status()["nodes"][leader]["state"] == "drained")
+    assert site.get_status()["feeds"][0]["unavailable_segments"] > 0
+
+
+def test_restore_accepts_no_later_loss_of_parts(site):
+    names = [f"node-{node}" for node in range(6)]
+
+    def rebuild_etcd(*options):
+        site.stop_processes(*names)
+        site.replace_etcd()
+        run_trafmat("recover", "--config", *map(site.get_config, range(6)), *options)
+        site.start_nodes(range(6))
+        site.wait_until_healthy()
+
+    site.start_cluster([1, 1, 2, 2, 3, 3])
+    site.send_windows(0, 2)
+    site.wait_until_healthy()
+    rebuild_etcd("--restore", "--credentials", site.data / "node-0" / "credentials.json")
+
+    site.stop_processes(*names)
+    for name in names[2:]:
+        for path in (site.data / name / "segments").glob(f"{PART_LOG}-*"):
+            path.unlink()
+    site.start_nodes(range(6))
+
+    def get_settled_status():
+        status = site.get_status()
+        feed = status["feeds"][0]
+        return feed.get("unavailable_segments") and all(
+            node["state"] == "up" and not node["rebuilding_tiles"] for node in status["nodes"]
+        ) and (status["healthy"] or feed["repair_pending_bytes"]) and status
+
+    deadline = time.monotonic() + 5  # An acceptance would follow the first complete listing.
+    while time.monotonic() < deadline:
+        assert not wait_until(get_settled_status)["healthy"]
+    rebuild_etcd("--accept-data-loss")
     assert site.get_status()["feeds"][0]["unavailable_segments"] > 0

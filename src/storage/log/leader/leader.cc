@@ -73,6 +73,12 @@ void Leader::append_records(std::vector<LogRecord> records) {
   replicator_->append_records(std::move(records));
 }
 
+void Leader::store_part_losses(PartLosses losses) {
+  chain_->submit_change(
+      {.edit_head = [losses = std::move(losses)](LogHead& head) { head.part_losses = losses; },
+       .on_applied = [] {}});
+}
+
 Status Leader::request_audit(NodeId node) {
   TRAFMAT_TRY(check_chain_loaded());
   repairer_->get_auditor().request_audit(node);

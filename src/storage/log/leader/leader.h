@@ -64,6 +64,10 @@ class Leader {
     return chain_->get_head().commit_end;
   }
 
+  // get_part_losses() returns `losses` once etcd has them.
+  void store_part_losses(PartLosses losses);
+  [[nodiscard]] const PartLosses& get_part_losses() const { return chain_->get_head().part_losses; }
+
   // Fails, with kDiskFull or kUnavailable, while uncommitted records cannot reach a quorum.
   Status check_quorum() const;
 

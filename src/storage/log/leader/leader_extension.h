@@ -28,7 +28,7 @@ class LeaderExtension {
 // The references outlive the extension.
 struct LeaderAccess {
   Executor executor;
-  const Leader& leader;
+  Leader& leader;
   const EpochWriter& writer;
   RateLimiter& repair_limiter;
   PlacementPtr placement;

@@ -124,6 +124,9 @@ struct LogHead {
   // When the log may have accepted the committed records that truncations have discarded. Oldest
   // first. Segment headers repeat them, so that they outlast a rebuild of etcd.
   std::vector<TimeRange> lost_periods;
+  PartLosses part_losses;
+
+  void accept_part_losses() { part_losses = {.acceptable = {{0, last_closed_record.valid.end}}}; }
 
   void add_lost_period(TimeRange period) {
     add_time_range(period, kMaxLostPeriodCount, lost_periods);
@@ -132,6 +135,7 @@ struct LogHead {
   // Records that committed records may have followed last_closed_record before `epoch`.
   void record_truncation() {
     truncations.push_back({epoch, last_closed_record.sequences.end, last_closed_record.valid.end});
+    accept_part_losses();
   }
 
   bool operator==(const LogHead&) const = default;
