@@ -4,6 +4,8 @@
 #include <memory>
 #include <utility>
 
+#include "protocol/query.pb.h"
+#include "storage/log/leader/leader_client.h"
 #include "storage/log/metadata/metadata_store.h"
 #include "storage/log/replica/replica_service.h"
 #include "storage/log/replica/transfer_memory.h"
@@ -16,6 +18,21 @@ namespace {
 Task<Result<ReplicaResponse>> send_deferred_request(ClusterView& cluster, NodeId node,
                                                     ReplicaRequest request, Duration timeout) {
   co_return co_await send_replica_request(cluster, node, request, timeout);
+}
+
+Task<Result<std::uint64_t>> read_published_end(ClusterView& cluster, LogId log, Epoch epoch) {
+  std::vector<wire::log::LeaderQuery> queries = {make_leader_query(kPublisherLog)};
+  queries.front().set_tail_consistency(static_cast<std::uint32_t>(Consistency::kCommitted));
+  TRAFMAT_CO_ASSIGN(const wire::log::LeaderAnswer answer,
+                    (co_await query_leaders(cluster, std::move(queries))).at(0));
+  if (wire::PublisherRecord record; record.ParseFromString(answer.tail().checkpoint())) {
+    for (const wire::FeedFrontier& entry : record.frontier().feeds()) {
+      if (entry.feed() == log && entry.watermark().epoch() == epoch) {
+        co_return entry.watermark().sequence_end();
+      }
+    }
+  }
+  co_return std::uint64_t{0};
 }
 
 }  // namespace
@@ -51,6 +68,10 @@ void ClusterEnvironment::load_segments(LogId log, OffsetRange sequences, Segment
 void ClusterEnvironment::update_metadata(MetadataUpdate update, UpdateCallback done) {
   spawn_with_callback(executor_, update_log_metadata(cluster_.get_etcd(), std::move(update)),
                       std::move(done));
+}
+
+void ClusterEnvironment::load_published_end(LogId log, Epoch epoch, EndCallback done) {
+  spawn_with_callback(executor_, read_published_end(cluster_, log, epoch), std::move(done));
 }
 
 }  // namespace trafmat

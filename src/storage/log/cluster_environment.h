@@ -23,6 +23,7 @@ class ClusterEnvironment final : public LeaderEnvironment {
   void load_head(LogId log, HeadCallback done) override;
   void load_segments(LogId log, OffsetRange sequences, SegmentsCallback done) override;
   void update_metadata(MetadataUpdate update, UpdateCallback done) override;
+  void load_published_end(LogId log, Epoch epoch, EndCallback done) override;
   [[nodiscard]] const MaintenanceLimits& get_maintenance_limits() const override {
     return maintenance_limits_;
   }

@@ -9,6 +9,7 @@ from harness.processes import run_trafmat, wait_until
 from harness.reference import make_headers
 from harness.segment_files import (FEED_LOG, crash_nodes, invert_byte, list_segments,
                                    read_feed_segments, restart_until_settled)
+from system.metadata.test_etcd_loss import site  # noqa: F401
 
 HEADERS = make_headers(0, 2**18, invalid_share=0)
 FIRST_COUNT = 2**17
@@ -47,6 +48,27 @@ def test_restored_snapshots_of_running_nodes_are_detected(start_cluster, node_co
     assert force_takeover(cluster) == FIRST_COUNT
     crash_nodes(cluster)
     assert restart_until_settled(cluster)["next_sequence"] == FIRST_COUNT
+
+
+def test_snapshots_that_lack_published_frames_are_detected_without_a_commit_end(site):  # noqa: F811
+    site.create_cluster()
+    snapshot = {path: path.read_bytes() for path in site.data.glob(f"node-*/segments/{FEED_LOG}-*")}
+    end = site.get_status()["feeds"][0]["next_sequence"]
+    site.stop_processes("etcd-0")
+    site.send_headers(begin=end)
+    wait_until(lambda: site.connect_as("ana").query(level=17, feeds=0)["windows"][0]["index"] == 1)
+    site.stop_processes()
+    for path, content in snapshot.items():
+        path.write_bytes(content)
+
+    site.start_processes("etcd-0", "node-0", "node-1", "node-2")
+
+    feed = wait_until(lambda: ("next_sequence" in (feed := site.get_status()["feeds"][0])
+                               or "committed up to" in str(feed["problem"])) and feed)
+    assert "next_sequence" not in feed
+    run_trafmat(
+        "recover", "--config", site.get_config(0), "--force-takeover", 0, "--accept-data-loss")
+    site.check_feed(end)
 
 
 def test_corrupt_last_write_of_a_single_node_is_detected(start_cluster):

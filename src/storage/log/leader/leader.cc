@@ -269,9 +269,10 @@ void Leader::claim_epoch(VersionedHead head) {
   takeover_ = std::make_unique<Takeover>(
       context_, head.head, epoch, [this](const Result<RecoveredTail>& tail) {
         awaits_lost_copies_ = takeover_->awaits_lost_copies();
+        const std::uint64_t commit_end = takeover_->get_commit_end();
         takeover_.reset();
         tail.ok() ? start_writing(*tail)
-                  : record_failed_takeover(tail.error(), awaits_lost_copies_);
+                  : record_failed_takeover(tail.error(), awaits_lost_copies_, commit_end);
       });
   chain_ = std::make_unique<SegmentChain>(
       context_, std::move(head),
@@ -292,13 +293,15 @@ void Leader::claim_epoch(VersionedHead head) {
 }
 
 // A disk also objects to a leader that was replaced. The swap of such a leader fails.
-void Leader::record_failed_takeover(const Error& reason, bool awaits_lost_copies) {
+void Leader::record_failed_takeover(const Error& reason, bool awaits_lost_copies,
+                                    std::uint64_t commit_end) {
   const bool is_disk_ahead = reason.code == ErrorCode::kConflict;
   if (!is_disk_ahead && !awaits_lost_copies) {
     return stop_leading(reason);
   }
   const auto record_failure = [=](LogHead& head) {
     head.awaits_lost_copies = !is_disk_ahead;
+    head.commit_end = commit_end;
     head.disk_conflict = is_disk_ahead ? reason.message : "";
   };
   chain_->submit_change(

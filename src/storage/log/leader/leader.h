@@ -83,7 +83,8 @@ class Leader {
 
  private:
   void claim_epoch(VersionedHead head);
-  void record_failed_takeover(const Error& reason, bool awaits_lost_copies);
+  void record_failed_takeover(const Error& reason, bool awaits_lost_copies,
+                              std::uint64_t commit_end);
   void start_writing(const RecoveredTail& tail);
   void continue_startup();
   Status check_chain_loaded() const;

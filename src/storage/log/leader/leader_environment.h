@@ -20,6 +20,7 @@ class LeaderEnvironment {
  public:
   using HeadCallback = std::function<void(Result<VersionedHead>)>;
   using SegmentsCallback = std::function<void(Result<std::vector<StoredSegment>>)>;
+  using EndCallback = std::function<void(Result<std::uint64_t>)>;
   // Gets the head's new revision, or nullopt if the expected revision did not match. After an
   // Error the update may have been applied, or may still be.
   using UpdateCallback = std::function<void(Result<std::optional<std::int64_t>>)>;
@@ -38,6 +39,12 @@ class LeaderEnvironment {
   virtual void load_head(LogId log, HeadCallback done) = 0;
   virtual void load_segments(LogId log, OffsetRange sequences, SegmentsCallback done) = 0;
   virtual void update_metadata(MetadataUpdate update, UpdateCallback done) = 0;
+
+  // Gets the end of the records of `epoch` that the publisher's log states as committed, or 0.
+  // Fails while that log is unavailable. The default is for an environment without a publisher.
+  virtual void load_published_end(LogId /*log*/, Epoch /*epoch*/, EndCallback done) {
+    schedule_callback(Duration::zero(), [done = std::move(done)] { done(std::uint64_t{0}); });
+  }
 
   // Shared by the leaders of the process.
   [[nodiscard]] virtual const MaintenanceLimits& get_maintenance_limits() const = 0;
@@ -87,6 +94,9 @@ class ScopedEnvironment final : public LeaderEnvironment {
   }
   void update_metadata(MetadataUpdate update, UpdateCallback done) override {
     target_.update_metadata(std::move(update), guard_callback(std::move(done)));
+  }
+  void load_published_end(LogId log, Epoch epoch, EndCallback done) override {
+    target_.load_published_end(log, epoch, guard_callback(std::move(done)));
   }
   [[nodiscard]] const MaintenanceLimits& get_maintenance_limits() const override {
     return target_.get_maintenance_limits();

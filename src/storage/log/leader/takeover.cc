@@ -12,6 +12,8 @@ namespace {
 
 // After this long the caller starts over, which also picks up an operator's override.
 constexpr Duration kFenceTimeout = std::chrono::seconds(3);
+// A feed must not depend on the publisher's log, so it continues without it after this long.
+constexpr Duration kPublisherTimeout = std::chrono::seconds(3);
 
 // A small segment is also copied to a second node if the first has not stored it after this long.
 constexpr Duration kTransferHedgeDelay = std::chrono::milliseconds(100);
@@ -35,23 +37,33 @@ std::string describe_members(const OpenSegment& segment, const FenceResponses& r
   return text;
 }
 
+// Returns how many members it takes to have one of every possible write quorum.
+std::size_t get_fence_quorum_size(const OpenSegment& segment) {
+  return segment.members.size() - segment.quorum.size + 1;
+}
+
+bool has_original_in_each_quorum(const OpenSegment& segment, const FenceResponses& responses) {
+  const auto is_original = [](const auto& entry) {
+    return entry.second && entry.second->is_original;
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(responses, is_original),
+                                get_fence_quorum_size(segment));
+}
+
 }  // namespace
 
 bool is_fence_complete(const OpenSegment& segment, const FenceResponses& responses,
                        bool has_timed_out) {
-  std::size_t original_count = 0;
   std::size_t intact_count = 0;
   for (const auto& [node, copy] : responses) {
-    original_count += copy && copy->is_original ? 1 : 0;
     const bool is_intact =
         copy && (copy->is_original || (!copy->is_corrupt && !copy->is_partly_restored()));
     intact_count += is_intact ? 1 : 0;
   }
-  const std::size_t member_count = segment.members.size();
-  const std::size_t required_count = member_count - segment.quorum.size + 1;
   const std::size_t max_silent_count = has_timed_out && segment.quorum.size > 2 ? 1 : 0;
-  return original_count >= required_count ||
-         (responses.size() + max_silent_count >= member_count && intact_count >= required_count);
+  return has_original_in_each_quorum(segment, responses) ||
+         (responses.size() + max_silent_count >= segment.members.size() &&
+          intact_count >= get_fence_quorum_size(segment));
 }
 
 Takeover::Takeover(LeaderContext& context, LogHead head, Epoch epoch, Callback done)
@@ -171,7 +183,7 @@ void Takeover::fence_member(SegmentId segment, Member member) {
           copy->is_original = copy->is_original && response->incarnation == member.incarnation;
         }
         if (try_discard_corrupt_copies()) {
-          adopt_tail();
+          finish_fence();
         }
       });
 }
@@ -204,7 +216,7 @@ bool Takeover::try_discard_corrupt_copies() {
 
 void Takeover::handle_timeout() {
   if (is_forced_ || find_unfenced_segment() == nullptr) {
-    return adopt_tail();
+    return finish_fence();
   }
   if (!ignored_nodes_.empty()) {
     return abandon_transfers(unreadable_tail_error_);
@@ -218,6 +230,32 @@ void Takeover::handle_timeout() {
       "lost, run `trafmat recover --force-takeover {}`",
       format_segment_id(segment.id), describe_members(segment, responses_.at(segment.id)),
       format_log_id(context_.log)));
+}
+
+// Restarted members may have been rolled back. The publisher's log can be on other disks, and can
+// be ahead of the commit end in etcd.
+void Takeover::finish_fence() {
+  const auto is_unproven = [this](const OpenSegment& segment) {
+    return !has_original_in_each_quorum(segment, responses_.at(segment.id));
+  };
+  if (context_.log == kPublisherLog || find_unfenced_segment() != nullptr ||
+      std::ranges::none_of(head_.open_segments, is_unproven)) {
+    return adopt_tail();
+  }
+  environment_.cancel_callbacks();
+  environment_.schedule_callback(kPublisherTimeout, [this] { adopt_tail(); });
+  load_published_end();
+}
+
+void Takeover::load_published_end() {
+  environment_.load_published_end(
+      context_.log, head_.newest_segment.epoch, [this](const Result<std::uint64_t>& end) {
+        if (!end.ok()) {
+          return environment_.schedule_callback(kRetryDelay, [this] { load_published_end(); });
+        }
+        head_.commit_end = std::max(head_.commit_end, *end);
+        adopt_tail();
+      });
 }
 
 void Takeover::adopt_tail() {

@@ -50,6 +50,8 @@ class Takeover {
 
   // Whether it has failed in a way that a forced takeover would not.
   [[nodiscard]] bool awaits_lost_copies() const { return awaits_lost_copies_; }
+  // At least the commit_end of `head`.
+  [[nodiscard]] std::uint64_t get_commit_end() const { return head_.commit_end; }
 
  private:
   void survey_disks();
@@ -61,6 +63,8 @@ class Takeover {
   // Succeeds if the fences are complete without them.
   bool try_discard_corrupt_copies();
   void handle_timeout();
+  void finish_fence();
+  void load_published_end();
   void adopt_tail();
   void adopt_segment(const OpenSegment& segment);
   void replicate_segment(std::size_t index);
