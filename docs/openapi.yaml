@@ -113,7 +113,7 @@ paths:
         - name: cursor
           in: query
           description: From an earlier response. Without it, the response has only the cursor of from, or of the current time.
-          schema: {type: string, pattern: '^\d+(@\d+-\d+)?(,\d+:\d+(:\d+)?)*$'}
+          schema: {type: string, pattern: '^\d+(@\d+-\d+(-\d+-\d+)*)?(,\d+:\d+(:\d+)?)*$'}
           example: "17,0:0"
         - $ref: "#/components/parameters/from"
         - {name: wait, in: query, description: "A duration of at most 30s", schema: {type: string, default: 20s}}

@@ -110,6 +110,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [etcd-history](etcd-history.md) | Disks record etcd's history, so an older etcd is refused |
 | [etcd-disk-space](etcd-disk-space.md) | Nodes reserve disk space for a co-located etcd |
 | [recovery-truncations](recovery-truncations.md) | Every recovery records a truncation |
+| [lost-periods](lost-periods.md) | Each log stores the periods that it may have lost, and time ranges in them get 410 |
 | [disks-that-missed-a-restore](disks-that-missed-a-restore.md) | A restore names the disks that it accepts |
 | [admin-compare-and-swap](admin-compare-and-swap.md) | Admin changes carry a revision and a request id |
 | [table-joint-quorums](table-joint-quorums.md) | Credentials and feed names use joint quorums and leases |

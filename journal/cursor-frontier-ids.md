@@ -36,3 +36,22 @@ the cursor's time was then on the other branch, and the replacement skipped thre
 The cursor already holds the evidence: every restore adds a rollback to each feed, and the cursor has the epoch of the last. The frontier that the search finds counts as shared only if
 the rollbacks agree; otherwise the feed repeats from its retention floor. My first version used index 0, whose deletion would have blocked the replacement. A lineage in the frontier's id would prove the same with a new format. Carrying the point of divergence
 would repeat less, but lengthens every cursor for a rare case. Two rollbacks without `recover` leave no such evidence.
+
+## Two rollbacks without `recover`
+
+I reproduced that case with real processes: snapshots after 1 and 3 windows, a rollback to the first, a cursor after two other windows, and a rollback to the second. The
+replacement cursor skipped windows 1 and 2. The second snapshot has the same bytes whether or not the cursor descends from it, so the cursor must carry the evidence.
+
+| Option | Verdict |
+|---|---|
+| Repeat from the retention floor after every mismatch | Correct, but the ordinary restore of last night's backup would repeat everything. |
+| An id per publisher epoch, and that of its parent | Proves one step. Two failovers after a backup would repeat everything. |
+| The ancestors at doubling distances | Grows with the history, and needs a read for each. |
+| **The times at which the cursor's history was not running** | Chosen |
+
+Only one history runs at a time. So a record that the search finds is an ancestor of the cursor unless its time lies in such an outage; the search then repeats from the outage's
+start. A publisher states an outage only if its log was cut back, or if its process started after the last record (with 10 s for clock errors): an older process would have noticed a rollback. Ordinary failovers therefore use
+no entry. A frontier keeps four, and joins the oldest two, which can only repeat more.
+
+**Cost:** 34 to 136 characters per cursor, and up to 80 bytes per record. The replacement still trusts that the clocks did not go back between the histories, so the comparison of rollbacks stays. A snapshot that includes the
+memory of the running publisher begins no outage.

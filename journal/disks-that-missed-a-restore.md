@@ -22,7 +22,10 @@ A recovery with `--accept-data-loss` is different: its missing disks hold the tr
 added feeds and now also cover retirements and floors.
 
 **Cost:** a disk with an older backup, or an archive that the restore did not see and that has a later revision than the others, must be erased although it is harmless.
-Disks of 0.1.0 and 0.2.0 have no history, and are not checked.
+
+Disks of 0.1.0 and 0.2.0 have no history, and were not checked at first. A test showed that such a disk joined with its later records; so did any disk without its `membership` file. A restore now stores
+the time of the newest record of each such disk that it sees. One without a history is accepted if it is empty, has no later record than that, or has a segment from after the restore.
+Comparing only with the lost period would admit a disk whose later change is a token. The node scans its segments once more for this, only at its first start after a restore.
 
 ## The lost period
 
@@ -31,7 +34,7 @@ a history step that overlaps it counts one skipped cut. My first plan was one pe
 The period therefore begins after the newest record of any log.
 
 **Cost:** `from=-1h` gets 410 for an hour after a restore. With snapshots from different times, frames that are lost from just before the newest record are outside the period.
-`--accept-data-loss` and forced takeovers store no period, because nothing bounds its start.
+`--accept-data-loss` and forced takeovers stored no period, because nothing bounds its start. [Periods per log](lost-periods.md) have since replaced this.
 
 ## A copied `up` directory
 

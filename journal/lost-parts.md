@@ -35,15 +35,22 @@ The first version changed only the auditor, and had three defects. A test showed
 | Cut the log before the first lost frame | Right for staggered snapshots, where the loss is a suffix. After the loss of two hosts it discards every whole frame behind the first split one. |
 | Accept a loss without the answers of dead, draining nodes, if the group is unreadable even with the parts that its manifest names on them | Repair may have relocated other parts to them, so `drained` could be wrong. |
 
-## Costs, and what remains
+## An acceptance is stored, and ends
 
-- A later loss of frames below a truncation shows only in `unavailable_segments`, not in `healthy`.
-- The lost frames are known only in the leader's memory. A new leader needs every node's answer again, so a dead node is not drained
-  until it runs, if only on an empty disk. I would store the lost ranges under their own etcd keys, beside the closed segments. They do not fit
-  into the head or an audit checkpoint: after the loss of 3 of 100 disks, lost and intact frames alternate, so their number has no bound.
+At first a truncation accepted every loss below it, and the lost frames were known only in the leader's memory. Both were wrong. After a complete restore, I deleted
+the parts of four of six nodes, and the cluster became `healthy`. And a new leader needed every node's answer again, so a dead node was never drained.
+
+The head now has two lists. `acceptable` begins as everything below the truncation, and each frame that a visit finds readable leaves it. `confirmed` has those that were unreadable when all nodes answered. The cluster is not
+`healthy` until etcd has both. A single flag for "the first survey has ended" would not tell a later leader which frames it had found.
+
+After the loss of 3 of 100 disks, lost and intact frames alternate, so I had planned one etcd key per range. Instead each list is cut at 128 ranges, `acceptable` by joining the rest and `confirmed` by dropping it. Beyond
+the 128th lost range, a new leader therefore behaves as before. A later loss now needs its own acceptance, so `recover --accept-data-loss` always gives one. A rebuild of etcd forgets the lists, and needs that option again.
+
+## What remains
+
 - `recover` does not report lost frames, and the open level-27 window gets 500 until the feed has passed it. I would add each
   disk's part ids and manifests, with their record metadata, to its inventory (about 1/1000 of the data). `plan_recovery` can then list the
   unreadable frames as a risk that needs `--accept-data-loss`, and end the log before a suffix in which every frame is unreadable, which discards nothing readable.
   An inventory is one message of at most 1 GiB, which that would exceed at about 1 TB per disk, so it needs a streamed format first.
 
-`tests/known_issues/test_lost_parts.py` has a test for each of the last two.
+`tests/known_issues/test_lost_parts.py` has a test for it.
