@@ -12,18 +12,24 @@ constexpr Duration kMaxFaultDuration = 6s;
 
 }  // namespace
 
-void ClusterFaults::inject_faults(TimePoint end_time) {
+void ClusterFaults::inject_faults(TimePoint end_time, bool has_link_and_disk_faults) {
   using Self = ClusterFaults;
   // With all kinds in every run, the crashes would mask the others.
   std::vector<Fault> faults;
+  const auto draw_kind = [&](Fault fault, double probability) {
+    if (random_.draw_boolean(probability)) {
+      faults.push_back(fault);
+    }
+  };
   while (faults.empty()) {
-    for (const Fault fault :
-         {&Self::crash_node, &Self::power_off_node, &Self::pause_node, &Self::slow_down_node,
-          &Self::drain_node, &Self::cut_off_node, &Self::replace_disk, &Self::pause_etcd}) {
-      if (random_.draw_boolean(fault == &Self::replace_disk || fault == &Self::pause_etcd ? 0.2
-                                                                                          : 0.45)) {
-        faults.push_back(fault);
-      }
+    for (const Fault fault : {&Self::crash_node, &Self::power_off_node, &Self::pause_node,
+                              &Self::slow_down_node, &Self::drain_node}) {
+      draw_kind(fault, 0.55);
+    }
+    draw_kind(&Self::pause_etcd, 0.2);
+    if (has_link_and_disk_faults) {
+      draw_kind(&Self::cut_off_node, 0.55);
+      draw_kind(&Self::replace_disk, 0.2);
     }
   }
   const auto draw_uniform = [&](Duration max) {
@@ -49,30 +55,24 @@ void ClusterFaults::inject_single_faults(TimePoint end_time) {
     if (clients_.is_cluster_healthy()) {
       const auto fault = random_.draw_element<Fault>(
           {&Self::crash_node, &Self::power_off_node, &Self::pause_node});
-      const NodeId node = draw_node();
+      const NodeId node = draw_nodes().front();
       clients_.avoid_node(node);
       (this->*fault)(node, Duration(random_.draw_integer(0, kMaxFaultDuration.count())));
     }
   }
 }
 
-// Favors the publisher's node.
-NodeId ClusterFaults::draw_node() {
-  const auto node = static_cast<NodeId>(random_.draw_integer(0, nodes_.get_shape().node_count - 1));
-  if (random_.draw_boolean(0.75)) {
-    return node;
-  }
-  boost::system::error_code error;
-  const boost::json::value status = clients_.fetch_status(node, 300ms);
-  const boost::json::value* leader = status.find_pointer("/publisher/leader", error);
-  return leader != nullptr && leader->is_number() ? leader->to_number<NodeId>() : node;
-}
-
-// Returns one node or a zone.
+// Returns one node, the publisher's node or a zone.
 std::vector<NodeId> ClusterFaults::draw_nodes() {
   const ClusterShape& shape = nodes_.get_shape();
-  const NodeId node = draw_node();
-  if (shape.zone_count == 0 || random_.draw_boolean(0.7)) {
+  const auto node = static_cast<NodeId>(random_.draw_integer(0, shape.node_count - 1));
+  if (random_.draw_boolean(0.25)) {
+    boost::system::error_code error;
+    const boost::json::value status = clients_.fetch_status(node, 300ms);
+    const boost::json::value* leader = status.find_pointer("/publisher/leader", error);
+    return {leader != nullptr && leader->is_number() ? leader->to_number<NodeId>() : node};
+  }
+  if (shape.zone_count == 0 || random_.draw_boolean(0.6)) {
     return {node};
   }
   std::vector<NodeId> nodes;

@@ -18,7 +18,7 @@ class ClusterFaults {
         clients_(clients) {}
 
   // Blocks until `end_time`.
-  void inject_faults(TimePoint end_time);
+  void inject_faults(TimePoint end_time, bool has_link_and_disk_faults);
 
   // Likewise, but only crashes, powers off or pauses one node of a healthy cluster at a time.
   void inject_single_faults(TimePoint end_time);
@@ -28,7 +28,6 @@ class ClusterFaults {
  private:
   using Fault = void (ClusterFaults::*)(NodeId node, Duration duration);
 
-  NodeId draw_node();
   std::vector<NodeId> draw_nodes();
   void start_fault(Fault fault, NodeId node, Duration duration);
   void crash_node(NodeId node, Duration duration);

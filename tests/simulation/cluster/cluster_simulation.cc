@@ -95,7 +95,7 @@ ClusterShape draw_shape(Simulator& simulator) {
   const TimePoint end_time = Clock::now() + options.duration;
   clients.start(options.packets_per_second, end_time);
   if (options.has_overlapping_faults) {
-    faults.inject_faults(end_time - 1s);
+    faults.inject_faults(end_time - 1s, options.has_link_and_disk_faults);
   } else {
     faults.inject_single_faults(end_time - 4s);
   }

@@ -15,6 +15,7 @@ struct ClusterSimulationOptions {
   Duration duration = 20s;            // Of the traffic and the faults.
   double packets_per_second = 4e6;    // Of the fastest feed.
   bool has_overlapping_faults = true;
+  bool has_link_and_disk_faults = true;  // Among the overlapping ones.
 };
 
 struct ClusterSimulationOutcome {

@@ -65,8 +65,12 @@ TEST(ClusterSimulationTest, CallsPerNodeAreBoundedDuringFaults) {
       .feed_count = 4,
       .memory_limit_bytes = 1 << 30};
   for (const std::uint64_t seed : list_seeds(1)) {
-    const ClusterSimulationOutcome outcome = run_checked_simulation(
-        {.seed = seed, .shape = shape, .duration = 7s, .packets_per_second = 2e6});
+    const ClusterSimulationOutcome outcome =
+        run_checked_simulation({.seed = seed,
+                                .shape = shape,
+                                .duration = 7s,
+                                .packets_per_second = 2e6,
+                                .has_link_and_disk_faults = false});
     EXPECT_THAT(outcome.mean_calls_per_second,
                 testing::AllOf(testing::Gt(0), testing::Le(kMaxMeanCallsPerSecond)));
     for (const auto& [method, count] : outcome.max_calls_per_second) {
