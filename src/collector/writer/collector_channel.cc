@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <set>
 
 #include "feed_protocol/methods.h"
 
@@ -15,6 +16,8 @@ constexpr std::size_t kLookupNodeCount = 4;
 // The timeout doubles after each failure, which accommodates a slow network.
 constexpr Duration kMinLookupTimeout = std::chrono::milliseconds(250);
 constexpr std::uint32_t kMaxTimeoutDoublingCount = 4;
+// A lookup also goes to the next node after this fraction of its timeout.
+constexpr int kHedgeDelayDivisor = 8;
 // Answers from an older placement are ignored for this long. The limit exists because versions
 // restart when etcd is rebuilt.
 constexpr Duration kPlacementLifetime = std::chrono::seconds(5);
@@ -67,13 +70,48 @@ Task<Status> CollectorChannel::refresh_leader() {
   co_return lookup.get_value();
 }
 
+// The nodes are two pairs of neighbours at opposite sides of the list. They are thus in several
+// zones, whether those are ranges of ids or alternate.
 const std::string& CollectorChannel::select_lookup_address() {
-  const std::size_t index = node_index_ + (lookup_count_++ % kLookupNodeCount);
-  const std::string& address = node_addresses_[index % node_addresses_.size()];
+  const auto get_next_address = [this]() -> const std::string& {
+    const std::size_t position = lookup_count_++ % kLookupNodeCount;
+    const std::size_t offset = (position / 2) + (position % 2 * (node_addresses_.size() / 2));
+    return node_addresses_[(node_index_ + offset) % node_addresses_.size()];
+  };
   // The old leader is the node most likely to have failed, but it may be the only one left.
-  return address != leader_address_ || failed_lookup_count_ > kLookupNodeCount
-             ? address
-             : node_addresses_[(index + 1) % node_addresses_.size()];
+  const std::string& address = get_next_address();
+  return address != leader_address_ || failed_lookup_count_ > kLookupNodeCount ? address
+                                                                               : get_next_address();
+}
+
+Task<CollectorChannel::LookupAnswer> CollectorChannel::send_hedged_lookup(Duration timeout) {
+  wire::FindFeedLeaderRequest request;
+  request.set_feed(feed_);
+  request.set_layout_version(layout_->placement_version);
+  const Future<LookupAnswer> answer;
+  const auto pending_count = std::make_shared<std::size_t>(0);
+  const auto await_response = [](Task<RpcResult<wire::FindFeedLeaderResponse>> call,
+                                 std::string address, Future<LookupAnswer> result,
+                                 std::shared_ptr<std::size_t> count) -> Task<> {
+    auto response = co_await std::move(call);
+    if (--*count == 0 || response.ok()) {
+      result.set_value({std::move(address), std::move(response)});
+    }
+  };
+  const TimePoint deadline = Clock::now() + timeout;
+  std::set<std::string> addresses;
+  for (std::size_t count = 0; count < kLookupNodeCount && !answer.is_ready(); ++count) {
+    const std::string address = select_lookup_address();
+    if (addresses.insert(address).second) {
+      ++*pending_count;
+      const CallOptions options{.timeout = std::max(deadline - Clock::now(), timeout / 2)};
+      spawn_task(executor_,
+                 await_response(client_.call(address, kFindFeedLeaderMethod, request, options),
+                                address, answer, pending_count));
+      co_await answer.wait_for(timeout / kHedgeDelayDivisor);
+    }
+  }
+  co_return co_await answer.wait();
 }
 
 void CollectorChannel::update_node_addresses() {
@@ -128,18 +166,12 @@ void CollectorChannel::abandon_excluded_nodes(const PartLayout& previous) {
 }
 
 Task<Status> CollectorChannel::query_next_node() {
-  if (failed_lookup_count_ >= kLookupNodeCount && lookup_count_ % kLookupNodeCount == 0) {
-    node_index_ += kLookupNodeCount;
+  if (failed_lookup_count_ >= kLookupNodeCount && failed_lookup_count_ % kLookupNodeCount == 0) {
+    node_index_ += kLookupNodeCount / 2;
   }
-  wire::FindFeedLeaderRequest request;
-  request.set_feed(feed_);
-  request.set_layout_version(layout_->placement_version);
-  const CallOptions options{.timeout =
-                                kMinLookupTimeout *
-                                (1 << std::min(failed_lookup_count_++, kMaxTimeoutDoublingCount))};
-  const std::string address = select_lookup_address();
-  TRAFMAT_CO_ASSIGN(const auto response,
-                    co_await client_.call(address, kFindFeedLeaderMethod, request, options));
+  const auto [address, result] = co_await send_hedged_lookup(
+      kMinLookupTimeout * (1 << std::min(failed_lookup_count_++, kMaxTimeoutDoublingCount)));
+  TRAFMAT_CO_ASSIGN(const auto response, result);
   failed_lookup_count_ = 0;
   if (address != leader_address_) {
     responder_address_ = address;

@@ -57,7 +57,14 @@ class CollectorChannel final : public LeaderChannel {
   Task<Result<RpcPayload>> send_to_leader(const Call& call) override;
   [[nodiscard]] std::uint64_t get_leader_generation() const override { return generation_; }
 
+  struct LookupAnswer {
+    std::string address;
+    RpcResult<wire::FindFeedLeaderResponse> response;
+  };
+
   [[nodiscard]] const std::string& select_lookup_address();
+  // Asks one node, and then others while none has answered. Returns the first result.
+  Task<LookupAnswer> send_hedged_lookup(Duration timeout);
   // Fails the calls to the nodes that have stopped accepting parts since `previous`. Their parts go
   // elsewhere at once, instead of filling a slow link for seconds.
   void abandon_excluded_nodes(const PartLayout& previous);

@@ -3,6 +3,7 @@
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
+#include "common/future.h"
 #include "common/notifier.h"
 
 namespace trafmat {
@@ -16,7 +17,13 @@ constexpr Duration kMaxHedgeDelay = std::chrono::seconds(3);
 constexpr int kHedgeDelayFactor = 4;
 // When many nodes start at once, handshakes queue in etcd. Abandoning them would only add more.
 constexpr int kStartupTimeoutFactor = 5;
-constexpr std::size_t kMaxIdleConnections = 2;  // Per endpoint.
+// Per endpoint. After a failure, the logs of a node all make several calls at once, and a handshake
+// costs more than a call. The further connections of such a burst therefore stay for a while.
+constexpr std::size_t kMaxIdleConnections = 2;
+constexpr Duration kBurstConnectionLifetime = std::chrono::seconds(3);
+// etcd answers no write that it has forwarded to a failed leader, and neither does a paused member.
+constexpr Duration kMinLostWriteDelay = std::chrono::milliseconds(400);
+constexpr Duration kLostWriteCheckInterval = std::chrono::milliseconds(50);
 constexpr std::size_t kMaxErrorTextBytes = 200;
 
 HttpClientRequest make_request(std::string path, const json::object& body) {
@@ -35,6 +42,14 @@ EtcdGateway::Response parse_response(const HttpClientResponse& response,
   return make_error(response.status == 400 ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable,
                     "etcd at {} answered status={}: {}", endpoint, response.status,
                     std::string_view(response.body).substr(0, kMaxErrorTextBytes));
+}
+
+json::value get_raft_term(const json::object& response) {
+  const json::value* header = response.if_contains("header");
+  const json::value* term = header != nullptr && header->is_object()
+                                ? header->get_object().if_contains("raft_term")
+                                : nullptr;
+  return term != nullptr ? *term : json::value();
 }
 
 Error describe_transport_error(const Error& error) {
@@ -97,6 +112,7 @@ Task<> EtcdGateway::run_read_attempt(std::size_t endpoint_index, HttpClientReque
     read->response = std::move(attempt.response);
     if (read->response.ok()) {
       preferred_index_ = endpoint_index;
+      last_read_ = {Clock::now(), endpoint_index, get_raft_term(*read->response)};
     }
   }
   --read->running_count;
@@ -108,18 +124,37 @@ Task<EtcdGateway::Response> EtcdGateway::run_write(HttpClientRequest request) {
   const std::size_t endpoint_count = config_.endpoints.size();
   Attempt attempt;
   for (std::size_t offset = 0; offset < endpoint_count && !attempt.was_sent; ++offset) {
-    attempt = co_await call_endpoint((first_index + offset) % endpoint_count, request);
+    attempt = co_await run_write_attempt((first_index + offset) % endpoint_count, request);
   }
   co_return std::move(attempt.response);
+}
+
+Task<EtcdGateway::Attempt> EtcdGateway::run_write_attempt(std::size_t endpoint_index,
+                                                          HttpClientRequest request) {
+  const TimePoint start_time = Clock::now();
+  const json::value raft_term = last_read_.raft_term;
+  const Future<Attempt> attempt =
+      start_task(executor_, call_endpoint(endpoint_index, std::move(request)));
+  for (Duration delay = kMinLostWriteDelay; !co_await attempt.wait_for(delay);
+       delay = kLostWriteCheckInterval) {
+    if (last_read_.time > start_time &&
+        (last_read_.endpoint_index != endpoint_index || last_read_.raft_term != raft_term)) {
+      co_return Attempt{make_error(ErrorCode::kUnavailable,
+                                   "etcd at {} has not answered a write, and has failed over since",
+                                   config_.endpoints[endpoint_index]),
+                        /*was_sent=*/true};
+    }
+  }
+  co_return std::move(attempt.get_value());
 }
 
 Task<EtcdGateway::Attempt> EtcdGateway::call_endpoint(std::size_t endpoint_index,
                                                       HttpClientRequest request) {
   const TimePoint deadline = Clock::now() + timeout_;
-  std::vector<HttpConnection>& pool = idle_connections_[endpoint_index];
+  std::deque<IdleConnection>& pool = idle_connections_[endpoint_index];
   HttpConnection connection(config_.endpoints[endpoint_index], config_.tls);
   if (!pool.empty()) {
-    connection = std::move(pool.back());
+    connection = std::move(pool.back().connection);
     pool.pop_back();
   }
 
@@ -142,8 +177,10 @@ Task<EtcdGateway::Attempt> EtcdGateway::call_endpoint(std::size_t endpoint_index
     co_return attempt;
   }
   timeout_ = config_.request_timeout;
-  if (pool.size() < kMaxIdleConnections) {
-    pool.push_back(std::move(connection));
+  pool.push_back({std::move(connection), Clock::now()});
+  while (pool.size() > kMaxIdleConnections &&
+         pool.front().last_use_time + kBurstConnectionLifetime < Clock::now()) {
+    pool.pop_front();
   }
   co_return attempt;
 }

@@ -2,6 +2,7 @@
 
 #include <boost/json/object.hpp>
 #include <cstddef>
+#include <deque>
 #include <memory>
 #include <string>
 #include <vector>
@@ -22,7 +23,9 @@ class EtcdGateway {
   // first success.
   Task<Response> send_read(std::string path, const boost::json::object& body);
 
-  // Tries the next endpoint only if the request could not be sent.
+  // Tries the next endpoint only if the request could not be sent. A slow write fails before its
+  // timeout, with an unknown outcome, once a later read was served by another member or etcd
+  // leader.
   Task<Response> send_write(std::string path, const boost::json::object& body);
 
  private:
@@ -31,11 +34,21 @@ class EtcdGateway {
     bool was_sent = false;
   };
   struct HedgedRead;
+  struct ServedRead {
+    TimePoint time;
+    std::size_t endpoint_index = 0;
+    boost::json::value raft_term;
+  };
+  struct IdleConnection {
+    HttpConnection connection;
+    TimePoint last_use_time;
+  };
 
   Task<Response> run_hedged_read(HttpClientRequest request);
   Task<> run_read_attempt(std::size_t endpoint_index, HttpClientRequest request,
                           std::shared_ptr<HedgedRead> read);
   Task<Response> run_write(HttpClientRequest request);
+  Task<Attempt> run_write_attempt(std::size_t endpoint_index, HttpClientRequest request);
   Task<Attempt> call_endpoint(std::size_t endpoint_index, HttpClientRequest request);
 
   const Executor executor_;
@@ -43,7 +56,8 @@ class EtcdGateway {
   std::size_t preferred_index_ = 0;
   Duration hedge_delay_;
   Duration timeout_;
-  std::vector<std::vector<HttpConnection>> idle_connections_;  // Indexed by endpoint.
+  ServedRead last_read_;
+  std::vector<std::deque<IdleConnection>> idle_connections_;  // By endpoint, oldest first.
 };
 
 }  // namespace trafmat

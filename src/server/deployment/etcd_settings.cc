@@ -37,9 +37,10 @@ std::map<std::string, std::string> get_etcd_flags(const EtcdMember& member) {
   require_mutual_tls("");
   if (member.listen_peer_url.starts_with("https:")) {
     require_mutual_tls("peer-");
-    // The members are on separate machines. When the leader's fails, no role can move until the
-    // election, which takes one or two timeouts. Pre-votes keep a returning member from forcing
-    // one.
+  }
+  if (member.can_fail_alone) {
+    // When the leader's machine fails, no role can move until the election, which takes one or two
+    // timeouts. Pre-votes keep a returning member from forcing one.
     flags.insert({{"heartbeat-interval", "50"}, {"election-timeout", "300"}, {"pre-vote", "true"}});
   }
   return flags;

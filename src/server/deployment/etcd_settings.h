@@ -18,6 +18,8 @@ struct EtcdMember {
   std::string listen_peer_url;
   std::vector<std::string> peer_urls;  // Of all members, by index.
   TlsFiles tls;
+  // False if the members share a machine and its delays, and no failure of one is expected.
+  bool can_fail_alone = true;
 };
 
 // Returns the value of etcd's flag initial-cluster.

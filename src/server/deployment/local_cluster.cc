@@ -372,7 +372,8 @@ Status LocalCluster::start_etcd_member(std::size_t member,
                       .data_directory = get_etcd_directory(member).data_directory,
                       .client_url = "https://" + entry.client_address,
                       .listen_client_url = "https://" + entry.client_address,
-                      .tls = node_configs_.front().cluster.etcd_tls};
+                      .tls = node_configs_.front().cluster.etcd_tls,
+                      .can_fail_alone = options_.zone_count != 0};
   // etcd stores its peer URLs. Unix sockets, which it creates in its working directory, stay valid
   // when the cluster reopens on other ports.
   for (std::size_t index = 0; index < cluster_file_.etcd.size(); ++index) {

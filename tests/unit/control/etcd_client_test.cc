@@ -2,8 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
 #include <csignal>
 
+#include "common/future.h"
 #include "common/runtime.h"
 #include "rpc/listener.h"
 #include "server/deployment/certificate_authority.h"
@@ -113,6 +116,26 @@ TEST_F(EtcdClientTest, ToleratesAPausedMember) {
   ASSERT_TRUE(wait_until([&] {
     return get_entry("key").ok() && commit_transaction({.puts = {{"key", "new"}}}).ok();
   }));
+}
+
+TEST_F(EtcdClientTest, WriteToASilentMemberEndsOnceAnotherHasServedARead) {
+  asio::io_context silent_context;
+  const asio::ip::tcp::acceptor silent_member(silent_context,
+                                              {asio::ip::address_v4::loopback(), 0});
+  etcd_.emplace(1, TlsFiles());
+  etcd_->wait_until_readable();
+  client_.emplace(runtime_.get_next_executor(),
+                  EtcdConfig{{fmt::format("127.0.0.1:{}", silent_member.local_endpoint().port()),
+                              etcd_->get_endpoints().front()},
+                             nullptr,
+                             std::chrono::seconds(30)});
+  const auto write = start_task(runtime_.get_next_executor(),
+                                client_->commit_transaction({.puts = {{"key", "lost"}}}));
+
+  ASSERT_OK(get_entry("key"));
+
+  EXPECT_THAT(runtime_.run_blocking(write.wait()).error().message,
+              testing::HasSubstr("has failed over since"));
 }
 
 TEST_F(EtcdClientTest, MemberWithoutQuorumConfirmsNoCondition) {

@@ -45,5 +45,25 @@ TEST_F(CollectorChannelTest, AnotherNodeForwardsCallsToAnUnreachableLeader) {
   expect_log_contents(100);
 }
 
+TEST_F(CollectorChannelTest, OneLookupSucceedsAlthoughARangeOfNodesIsSilent) {
+  constexpr int kSilentNodeCount = 6;
+  asio::io_context silent_context;
+  std::vector<asio::ip::tcp::acceptor> silent_servers;
+  std::vector<std::string> addresses;
+  for (int index = 0; index < kSilentNodeCount; ++index) {
+    const auto& server = silent_servers.emplace_back(
+        silent_context, asio::ip::tcp::endpoint(asio::ip::address_v4::loopback(), 0));
+    addresses.push_back(fmt::format("127.0.0.1:{}", server.local_endpoint().port()));
+  }
+  addresses.resize(2 * kSilentNodeCount + 1, cluster.wait_until_converged()->nodes[0].rpc_address);
+  RpcClient client(context.runtime, {});
+
+  // A busy machine can delay any one answer beyond the timeout.
+  EXPECT_TRUE(wait_until([&] {
+    CollectorChannel channel(client, addresses, 0);
+    return context.runtime.run_blocking(channel.refresh_leader()).ok();
+  }));
+}
+
 }  // namespace
 }  // namespace trafmat
