@@ -100,7 +100,8 @@ class QueryService::State {
         history(context.evaluations, response_memory, resolver, time_ranges, publisher_log,
                 summaries),
         follower(context.evaluations, response_memory, logs, frontiers, resolver, summaries),
-        publisher(context, executor, config.publisher, cluster, logs, publisher_log, summaries),
+        publisher(context, executor, config.publisher, cluster, logs, publisher_log, summaries,
+                  frontiers),
         open_batcher(executor, config, cluster, resolver, summaries,
                      [this](int level) { publisher.report_cut_ahead(level); }) {}
 

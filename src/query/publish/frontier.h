@@ -186,18 +186,6 @@ struct PublisherRecord {
   }
 };
 
-// The publisher's reply to a query that needs the current frontier.
-struct FrontierView {
-  FrontierPtr frontier;
-  // This publisher lets no later frontier take effect at or before this time. A successor whose
-  // clock is behind respects only frontier->time.
-  UnixMicros time = 0;
-  // The feeds whose lag may exceed LagLimits::refusal, sorted.
-  std::vector<FeedId> stale_sealed_feeds;
-  std::vector<FeedId> stale_open_feeds;
-  std::uint64_t overdue_interval_count = 0;  // Peak intervals that should be stored by now.
-};
-
 // The selectors that queries asked for. Bit L stands for all feeds at level L, and bit 0 for any
 // other set of feeds.
 struct SelectorDemand {
@@ -218,6 +206,30 @@ struct SelectorDemand {
     return *this;
   }
   bool operator==(const SelectorDemand&) const = default;
+};
+
+inline constexpr Duration kMaxReportedLag = std::chrono::hours(1);
+
+// The publisher's reply to a query that needs the current frontier.
+struct FrontierView {
+  FrontierPtr frontier;
+  // This publisher lets no later frontier take effect at or before this time. A successor whose
+  // clock is behind respects only frontier->time.
+  UnixMicros time = 0;
+  // The feeds whose lag may exceed LagLimits::refusal, sorted.
+  std::vector<FeedId> stale_sealed_feeds;
+  std::vector<FeedId> stale_open_feeds;
+  std::uint64_t overdue_interval_count = 0;  // Peak intervals that should be stored by now.
+  // For how long some feed may have been ahead of `frontier`, at most kMaxReportedLag.
+  Duration sealed_lag = kMaxReportedLag;
+  Duration open_lag = kMaxReportedLag;
+  SelectorDemand demand;  // Of the recent queries on all nodes.
+};
+
+// A view, and a time of this process's clock at or before which the publisher created it.
+struct DatedView {
+  FrontierView view{.frontier = std::make_shared<const Frontier>()};
+  TimePoint time;
 };
 
 }  // namespace trafmat

@@ -22,7 +22,7 @@ Task<Result<FrontierView>> FrontierClient::confirm_frontier(SelectorDemand deman
   }
   const bool is_answered = co_await outcome.wait_until(deadline);
   if (is_answered && outcome.get_value()) {
-    co_return last_view_;
+    co_return last_.view;
   }
   co_return make_error(
       ErrorCode::kUnavailable, "cannot confirm the newest windows: {}",
@@ -30,7 +30,7 @@ Task<Result<FrontierView>> FrontierClient::confirm_frontier(SelectorDemand deman
 }
 
 Task<> FrontierClient::wait_for_publication(std::uint64_t version, TimePoint deadline) {
-  if (last_view_.frontier->version != version) {
+  if (last_.view.frontier->version != version) {
     co_return;
   }
   if (!publication_ || publication_->is_ready()) {
@@ -64,8 +64,9 @@ Task<Status> FrontierClient::refresh_view(SelectorDemand demand) {
   if (publisher == kNoNode) {
     co_return make_error(ErrorCode::kUnavailable, "the cluster has not formed");
   }
+  const TimePoint start_time = Clock::now();
   wire::ConfirmFrontierRequest request;
-  request.set_known_version(last_view_.frontier->version);
+  request.set_known_version(last_.view.frontier->version);
   request.set_now_levels(demand.now_levels);
   request.set_latest_levels(demand.latest_levels);
   request.set_open_levels(demand.open_levels);
@@ -75,17 +76,21 @@ Task<Status> FrontierClient::refresh_view(SelectorDemand demand) {
                     co_await cluster_.call(publisher, kConfirmFrontierMethod, request,
                                            {.timeout = kRequestTimeout}));
   const wire::ConfirmFrontierResponse& message = response.message;
-  const FrontierPtr previous = last_view_.frontier;
-  last_view_ = {
-      .frontier = message.has_frontier() ? from_wire(message.frontier()) : last_view_.frontier,
+  const FrontierPtr previous = last_.view.frontier;
+  last_.view = {
+      .frontier = message.has_frontier() ? from_wire(message.frontier()) : last_.view.frontier,
       .time = message.time(),
       .stale_sealed_feeds = {message.stale_sealed_feeds().begin(),
                              message.stale_sealed_feeds().end()},
       .stale_open_feeds = {message.stale_open_feeds().begin(), message.stale_open_feeds().end()},
-      .overdue_interval_count = message.overdue_interval_count()};
-  publisher_log_.cache_frontier(last_view_.frontier);
+      .overdue_interval_count = message.overdue_interval_count(),
+      .sealed_lag = std::chrono::milliseconds(message.sealed_lag_ms()),
+      .open_lag = std::chrono::milliseconds(message.open_lag_ms()),
+      .demand = {message.now_levels(), message.latest_levels(), message.open_levels()}};
+  last_.time = start_time;
+  publisher_log_.cache_frontier(last_.view.frontier);
   if (message.has_frontier()) {
-    on_new_frontier_(previous, last_view_.frontier);
+    on_new_frontier_(previous, last_.view.frontier);
   }
   co_return Status{};
 }

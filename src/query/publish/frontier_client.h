@@ -33,7 +33,8 @@ class FrontierClient {
   Task<> wait_for_publication(std::uint64_t version, TimePoint deadline);
 
   // The last confirmed view, however old. Initially its frontier has no feeds.
-  [[nodiscard]] const FrontierView& get_last_view() const { return last_view_; }
+  [[nodiscard]] const FrontierView& get_last_view() const { return last_.view; }
+  [[nodiscard]] const DatedView& get_last_dated_view() const { return last_; }
 
  private:
   struct Batch {
@@ -49,7 +50,7 @@ class FrontierClient {
   ClusterView& cluster_;
   PublisherLogReader& publisher_log_;
   Listener on_new_frontier_;
-  FrontierView last_view_{.frontier = std::make_shared<const Frontier>()};
+  DatedView last_;
   std::optional<Batch> next_batch_;
   std::optional<Future<Status>> publication_;
   bool is_sending_ = false;

@@ -54,7 +54,7 @@ void FrontierPacer::update_lag(const Frontier& published, const ObservedTails& t
     TimePoint& current_time =
         current_times_.try_emplace(entry.feed, TimePoint::min()).first->second;
     if (!is_behind(entry, tail.prefix)) {
-      current_time = tail.confirmed_time;
+      current_time = std::max(current_time, tail.confirmed_time);
     } else if (has_demand) {
       lag_begin_ = std::min(lag_begin_, current_time);
     } else {
@@ -139,10 +139,29 @@ void FrontierPacer::record_published_tails(const ObservedTails& tails) {
   }
 }
 
+void FrontierPacer::inherit_lag(const Frontier& published, const Frontier& earlier,
+                                TimePoint time) {
+  for (const FeedFrontier& entry : earlier.feeds) {
+    const FeedFrontier* const current = published.find_feed(entry.feed);
+    if (current != nullptr && current->sealed_end >= entry.sealed_end &&
+        current->open.sequence_end >= entry.open.sequence_end) {
+      current_times_[entry.feed] = time;
+    }
+  }
+}
+
 void FrontierPacer::remove_candidate_tail(FeedId feed) {
   if (candidate_) {
     candidate_->tails.erase(feed);
   }
+}
+
+Duration FrontierPacer::get_max_lag(TimePoint now) const {
+  TimePoint oldest_time = now;
+  for (const auto& [feed, current_time] : current_times_) {
+    oldest_time = std::min(oldest_time, current_time);
+  }
+  return now - std::max(oldest_time, now - kMaxReportedLag);
 }
 
 std::vector<FeedId> FrontierPacer::get_stale_feeds(TimePoint now) const {

@@ -59,10 +59,14 @@ class FrontierPacer {
   // Call when the other frontier's candidate has advanced this one to `tails`.
   void record_published_tails(const ObservedTails& tails);
 
+  // Records that `earlier` included everything that was committed at `time`.
+  void inherit_lag(const Frontier& published, const Frontier& earlier, TimePoint time);
+
   // Call after a rollback of `feed`.
   void remove_candidate_tail(FeedId feed);
 
   [[nodiscard]] bool is_lagging() const { return lag_begin_ != TimePoint::max(); }
+  [[nodiscard]] Duration get_max_lag(TimePoint now) const;
   [[nodiscard]] std::vector<FeedId> get_stale_feeds(TimePoint now) const;
 
  private:

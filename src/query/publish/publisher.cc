@@ -52,6 +52,11 @@ wire::ConfirmFrontierResponse encode_view(const FrontierView& view, std::uint64_
   }
   response.set_time(view.time);
   response.set_overdue_interval_count(view.overdue_interval_count);
+  response.set_sealed_lag_ms(std::chrono::ceil<std::chrono::milliseconds>(view.sealed_lag).count());
+  response.set_open_lag_ms(std::chrono::ceil<std::chrono::milliseconds>(view.open_lag).count());
+  response.set_now_levels(view.demand.now_levels);
+  response.set_latest_levels(view.demand.latest_levels);
+  response.set_open_levels(view.demand.open_levels);
   response.mutable_stale_sealed_feeds()->Assign(view.stale_sealed_feeds.begin(),
                                                 view.stale_sealed_feeds.end());
   response.mutable_stale_open_feeds()->Assign(view.stale_open_feeds.begin(),
@@ -92,13 +97,14 @@ struct Publisher::Session {
 
 Publisher::Publisher(ServiceContext& context, Executor executor, const PublisherConfig& config,
                      ClusterView& cluster, LogService& logs, PublisherLogReader& publisher_log,
-                     SummaryProvider& summaries)
+                     SummaryProvider& summaries, const FrontierClient& frontiers)
     : executor_(std::move(executor)),
       config_(config),
       cluster_(cluster),
       logs_(logs),
       publisher_log_(publisher_log),
       summaries_(summaries),
+      frontiers_(frontiers),
       round_seconds_(context.metrics.get_latency_histogram(
           "publisher_evaluation_seconds", "Time to evaluate the cuts of a frontier.")),
       commit_seconds_(context.metrics.get_latency_histogram(
@@ -181,6 +187,7 @@ Task<> Publisher::run_epoch(std::shared_ptr<LogWriter> writer) {
   const FrontierPtr published = session->state.get_published_frontier();
   spdlog::info("publishing from frontier version={} in epoch={}", published->version,
                writer->get_epoch());
+  session->get_current_state().inherit_view(frontiers_.get_last_dated_view());
   session_ = session;
   spawn_task(bind_work_context(executor_, create_archive_context()),
              record_peaks(session, published));

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "control/cluster_view.h"
+#include "query/publish/frontier_client.h"
 #include "query/publish/publisher_log_reader.h"
 #include "query/publish/publisher_state.h"
 #include "query/summary/summary_provider.h"
@@ -16,7 +17,7 @@ class Publisher {
  public:
   Publisher(ServiceContext& context, Executor executor, const PublisherConfig& config,
             ClusterView& cluster, LogService& logs, PublisherLogReader& publisher_log,
-            SummaryProvider& summaries);
+            SummaryProvider& summaries, const FrontierClient& frontiers);
 
   [[nodiscard]] bool is_active() const { return session_ != nullptr; }
 
@@ -48,6 +49,7 @@ class Publisher {
   LogService& logs_;
   PublisherLogReader& publisher_log_;
   SummaryProvider& summaries_;
+  const FrontierClient& frontiers_;
   prometheus::Histogram& round_seconds_;
   prometheus::Histogram& commit_seconds_;
   const UnixMicros start_time_ = get_unix_micros();

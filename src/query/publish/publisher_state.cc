@@ -60,6 +60,18 @@ PublisherState::PublisherState(const PublisherConfig& config, FrontierPtr publis
   update_lag();
 }
 
+void PublisherState::inherit_view(const DatedView& earlier) {
+  const FrontierView& view = earlier.view;
+  if (now_.monotonic - earlier.time >= config_.open_lag.refusal ||
+      view.frontier->version > published_->version ||
+      view.frontier->truncation_versions != published_->truncation_versions) {
+    return;
+  }
+  demands_[1] = view.demand;
+  sealed_pacer_.inherit_lag(*published_, *view.frontier, earlier.time - view.sealed_lag);
+  open_pacer_.inherit_lag(*published_, *view.frontier, earlier.time - view.open_lag);
+}
+
 void PublisherState::advance_time(PublisherTime now) {
   now_ = {now.monotonic, std::max(now_.wall, now.wall)};
   if (now_.monotonic >= demand_period_end_) {
@@ -165,7 +177,10 @@ std::optional<FrontierView> PublisherState::get_view() const {
       .frontier = published_,
       .time = pending_ ? std::min(now_.wall, pending_->frontier->time - 1) : now_.wall,
       .stale_sealed_feeds = sealed_pacer_.get_stale_feeds(now_.monotonic),
-      .stale_open_feeds = open_pacer_.get_stale_feeds(now_.monotonic)};
+      .stale_open_feeds = open_pacer_.get_stale_feeds(now_.monotonic),
+      .sealed_lag = sealed_pacer_.get_max_lag(now_.monotonic),
+      .open_lag = open_pacer_.get_max_lag(now_.monotonic),
+      .demand = get_demand()};
 }
 
 SelectorDemand PublisherState::get_demand() const {

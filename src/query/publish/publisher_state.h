@@ -47,6 +47,10 @@ class PublisherState {
   // Makes the next record state that its predecessor was followed by an outage.
   void report_outage() { follows_outage_ = true; }
 
+  // Call first, with the last view that this process got from an earlier publisher. Otherwise every
+  // feed is stale until it is polled, and the next frontier is published without its evaluation.
+  void inherit_view(const DatedView& earlier);
+
   // Call before each of the other methods.
   void advance_time(PublisherTime now);
 

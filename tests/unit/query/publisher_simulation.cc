@@ -45,6 +45,9 @@ void PublisherSimulation::replace_publisher(Duration clock_offset) {
   publisher_.emplace(PublisherConfig{},
                      log_.empty() ? std::make_shared<const Frontier>() : log_.back().frontier,
                      get_time());
+  if (conditions.inherits_view) {
+    publisher_->inherit_view({last_view_, last_view_time_});
+  }
 }
 
 PublisherSimulation::Observations PublisherSimulation::run_for(Duration duration) {
@@ -180,6 +183,7 @@ void PublisherSimulation::check_view(const FrontierView& view) {
   }
   served_versions_.emplace_back(view.time, frontier.version);
   last_view_ = view;
+  last_view_time_ = now_;
 }
 
 void PublisherSimulation::check_feed(const FeedFrontier& entry, const FrontierView& view) {

@@ -22,6 +22,7 @@ class PublisherSimulation {
     double failure_probability = 0;  // Of each poll and each evaluation.
     std::optional<FeedId> unreachable_feed;
     SelectorDemand demand = {~0u, ~0u, ~0u};
+    bool inherits_view = true;  // Whether the node of a new publisher has served queries.
   };
 
   // What queries saw during one call to run_for.
@@ -94,6 +95,7 @@ class PublisherSimulation {
 
   Observations observations_;
   FrontierView last_view_{.frontier = std::make_shared<const Frontier>()};
+  TimePoint last_view_time_;
   std::vector<std::pair<UnixMicros, std::uint64_t>> served_versions_;
   std::map<std::uint64_t, Cut> merged_cuts_;  // Answered at kMinLevel, by index.
   std::vector<std::pair<UnixMicros, std::vector<FeedId>>> active_feeds_by_time_;

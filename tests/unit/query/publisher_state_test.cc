@@ -43,6 +43,26 @@ TEST_F(PublisherStateTest, CostlyFrontiersAreRareButNeverStale) {
   EXPECT_EQ(observations.stale_count + observations.blocked_count, 0u);
 }
 
+TEST_F(PublisherStateTest, SuccessorServesTheEvaluatedFrontierUntilItsOwnIsEvaluated) {
+  simulation_.conditions = {.poll_delay = 200ms, .evaluation_delay = 2s, .demand = {}};
+  const std::uint64_t sealed_end = simulation_.get_log().back().frontier->feeds[0].sealed_end;
+  simulation_.replace_publisher();
+  const auto observations = simulation_.run_for(1s);
+  EXPECT_EQ(observations.stale_count, 0u);
+  EXPECT_GT(observations.max_round_cut_count, std::size_t{kStoredLevelCount});
+  EXPECT_EQ(get_frontier().feeds[0].sealed_end, sealed_end);
+  simulation_.conditions = {};
+  EXPECT_EQ(simulation_.run_for(10s).stale_count, 0u);
+}
+
+TEST_F(PublisherStateTest, SuccessorWithoutAViewPublishesAtOnce) {
+  simulation_.conditions = {.poll_delay = 40ms, .evaluation_delay = 2s, .inherits_view = false};
+  const std::uint64_t sealed_end = get_frontier().feeds[0].sealed_end;
+  simulation_.replace_publisher();
+  EXPECT_GT(simulation_.run_for(1s).stale_count, 0u);
+  EXPECT_GT(get_frontier().feeds[0].sealed_end, sealed_end);
+}
+
 TEST_F(PublisherStateTest, OnlySlowRoundsShortenTheDemandOfPastQueries) {
   constexpr std::size_t kMaxStoredCutCount = kStoredLevelCount;
   const SelectorDemand demand = std::exchange(simulation_.conditions.demand, {});
@@ -202,6 +222,7 @@ TEST(PublisherSimulationTest, GuaranteesHoldUnderRandomFaultsAndThePublisherReco
     simulation.add_feed(1e7);
     for (int index = 0; index < 40; ++index) {
       simulation.run_for(10ms * (1 << random() % 10));
+      simulation.conditions.inherits_view = index % 3 != 0;
       inject_random_event(simulation, has_clock_skew, random);
     }
     simulation.conditions = {};
