@@ -74,10 +74,9 @@ Task<Result<std::vector<LogRecord>>> CopyReader::read_records(StoredSegment segm
 void CopyReader::sort_copies(std::vector<NodeId>& nodes) {
   const PlacementPtr placement = cluster_.get_placement();
   sort_by_proximity(nodes, cluster_.get_node_id(), *placement);
-  std::erase_if(slow_until_,
-                [now = Clock::now()](const auto& entry) { return entry.second <= now; });
   for (const NodeId node : std::vector(nodes)) {
-    if (slow_until_.contains(node) ||
+    if (cluster_.get_peer_health().get_state(node, PeerService::kLogRead, Clock::now()) !=
+            PeerState::kHealthy ||
         (node != cluster_.get_node_id() && !placement->is_node_up(node))) {
       std::erase(nodes, node);
       nodes.push_back(node);
@@ -96,7 +95,8 @@ Task<> CopyReader::read_copy(std::shared_ptr<Read> read, NodeId node) {
   } else if (!read->records) {
     read->records = std::move(response->records);
     for (const NodeId overtaken : std::span(read->pending_nodes.begin(), position)) {
-      slow_until_[overtaken] = Clock::now() + kSlowPeriod;
+      cluster_.get_peer_health().avoid_peer(overtaken, PeerService::kLogRead,
+                                            Clock::now() + kSlowPeriod);
     }
   }
   read->pending_nodes.erase(position);

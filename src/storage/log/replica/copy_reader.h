@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <map>
 #include <memory>
 #include <vector>
 
@@ -32,7 +31,6 @@ class CopyReader {
 
   ClusterView& cluster_;
   std::size_t hedged_count_ = 0;  // Unanswered reads that are waiting for several copies.
-  std::map<NodeId, TimePoint> slow_until_;
 };
 
 }  // namespace trafmat
