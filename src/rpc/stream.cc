@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <array>
-#include <atomic>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/steady_timer.hpp>
 
@@ -28,9 +27,6 @@ constexpr std::size_t kMaxTlsWriteBytes = std::size_t{256} << 10;
 // BBR's pacing timers nearly double the CPU time per byte in a virtual machine (journal/rpc.md).
 // The system's default remains if net.ipv4.tcp_allowed_congestion_control forbids this one.
 constexpr std::string_view kCongestionControl = "cubic";
-
-std::atomic<std::uint64_t> total_sent_bytes = 0;
-std::atomic<std::uint64_t> total_received_bytes = 0;
 
 // Failure means that the connection is already broken, which the next operation reports.
 void set_socket_option(tcp::socket& socket, int level, int name, int value) {
@@ -163,10 +159,6 @@ Task<Status> Stream::run_tls_handshake(WorkerPool* workers) {
   }
 }
 
-Stream::ByteCounts Stream::get_total_byte_counts() {
-  return {.sent = total_sent_bytes, .received = total_received_bytes};
-}
-
 const X509* Stream::get_peer_certificate() const {
   return tls_ ? tls_->get_peer_certificate() : nullptr;
 }
@@ -235,7 +227,6 @@ Task<error_code> Stream::receive_ciphertext() {
   const std::size_t byte_count = co_await socket_.async_read_some(
       asio::buffer(space.data(), space.size()), asio::redirect_error(asio::use_awaitable, error));
   tls_->commit_input(byte_count);
-  total_received_bytes.fetch_add(byte_count, std::memory_order_relaxed);
   co_return error;
 }
 
@@ -247,7 +238,6 @@ error_code Stream::try_send_ciphertext() {
   const asio::const_buffer buffer(output.data(), output.size());
   const Transfer transfer = send_without_waiting(socket_, {&buffer, 1}, send_flags_);
   tls_->consume_output(transfer.byte_count);
-  total_sent_bytes.fetch_add(transfer.byte_count, std::memory_order_relaxed);
   return transfer.error;
 }
 

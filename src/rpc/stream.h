@@ -50,14 +50,6 @@ class Stream {
   Task<Status> accept_tls(TlsContext tls, Duration timeout, bool request_certificate = false,
                           WorkerPool* workers = nullptr);
 
-  struct ByteCounts {
-    std::uint64_t sent = 0;
-    std::uint64_t received = 0;
-  };
-
-  // Of all TLS streams of this process, which include all that leave the machine. Thread-safe.
-  [[nodiscard]] static ByteCounts get_total_byte_counts();
-
   [[nodiscard]] bool has_verified_peer_certificate() const;
   // Null without TLS. Valid as long as the stream.
   [[nodiscard]] const X509* get_peer_certificate() const;

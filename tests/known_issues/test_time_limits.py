@@ -135,14 +135,3 @@ def test_largest_batches_stay_within_the_smallest_memory_limit(start_cluster):
 
     peak_bytes = max(node["peak_resident_bytes"] for node in api.get_status()["nodes"])
     check_promise(peak_bytes <= 192 << 20, f"{peak_bytes=}")
-
-
-@expect_slow_failure("a link that carries more traffic than the others never counts as congested")
-def test_slow_leader_of_the_only_active_feed_loses_it_within_10_seconds(tmp_path):
-    outcome = run_program(
-        ["env", f"PYTHONPATH={SOURCE_DIRECTORY / 'tests'}", "unshare", "--map-root-user", "--net",
-         "--mount", "--pid", "--mount-proc", "--kill-child", sys.executable, "-m",
-         "known_issues.congested_link", tmp_path], timeout_seconds=600).strip()
-
-    assert outcome in ("kept", "moved")
-    check_promise(outcome == "moved", "the node with the slow link still leads the feed")

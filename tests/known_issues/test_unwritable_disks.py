@@ -1,10 +1,7 @@
-"""Nodes whose disks are full or cannot store spill files."""
-
-import time
-from pathlib import Path
+"""Nodes whose disks are full."""
 
 import numpy as np
-from harness.processes import TIMEOUT_SECONDS, wait_until
+from harness.processes import wait_until
 from harness.reference import HEADER
 from harness.segment_files import FEED_LOG, list_segments
 from known_issues.expected_failures import check_promise, expect_slow_failure
@@ -19,29 +16,6 @@ def send_random_headers(cluster, feed, batch_count):
         for field in ("source", "destination"):
             headers[field] = generator.integers(1 << 32, size=BATCH_SIZE)
         assert cluster.api.post_batch(feed, index * BATCH_SIZE, headers).status == 200
-
-
-@expect_slow_failure("only one node in eight, rounded up, can be overloaded")
-def test_query_is_answered_while_two_of_five_nodes_cannot_spill(start_cluster):
-    cluster = start_cluster("--memory-limit", "192MiB", node_count=5)
-    for node in cluster.nodes[3:]:
-        (Path(node["data_directory"]) / "spill").write_text("not a directory")
-    send_random_headers(cluster, 0, 64)
-
-    def query_window():
-        return cluster.api.request_once("GET", "/v1/query?level=26&index=0&feeds=0")
-
-    def count_nodes_without_tiles():
-        return sum(node["tiles"] == 0 for node in cluster.api.get_status()["nodes"])
-
-    wait_until(lambda: query_window().status == 200 or count_nodes_without_tiles())
-    deadline = time.monotonic() + 10
-    while (response := query_window()).status != 200:
-        assert response.status == 503, response.body
-        assert time.monotonic() < deadline + TIMEOUT_SECONDS, response.body
-        check_promise(
-            b"cannot spill" not in response.body or time.monotonic() < deadline, response.body)
-        time.sleep(0.2)
 
 
 @expect_slow_failure("a takeover needs a second copy of records beyond etcd's commit end")

@@ -19,8 +19,6 @@ struct LoadSample {
   std::map<FeedId, double> feed_byte_rates;  // Bytes per second that pass through the leaders.
   // The seconds that packets wait on each node's link, which is then saturated or loses packets.
   std::map<NodeId, double> link_delays;
-  std::map<NodeId, double> sent_byte_rates;  // Bytes per second, on all connections.
-  std::map<NodeId, double> received_byte_rates;
   std::set<NodeId> failed_spill_nodes;  // They could not write or read a spill file.
   std::set<NodeId> writable_nodes;      // Their disks work and have free space.
   bool is_recovering = false;  // A node rebuilds tiles, so a part of the load is temporary.

@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 
 #include "common/clock.h"
 #include "control/load/load_sample.h"
@@ -10,9 +9,9 @@
 
 namespace trafmat {
 
-// Takes every role from a node that delays the whole cluster, and gives it a small share again
-// later. Every query waits for every tile owner, so such a node costs more than rebuilding its
-// tiles does. Performs no I/O. Not thread-safe.
+// Takes every role from a node that stays far slower than the others, and gives it a small share
+// again later. Hedges hide such a node from queries and writers, but cost more than its standbys'
+// promotion, and cannot replace a log's leader. Performs no I/O. Not thread-safe.
 class OverloadDetector {
  public:
   // A node without an entry in `sample.delays` has no delay. Sets or clears is_overloaded, and
@@ -26,45 +25,19 @@ class OverloadDetector {
     std::optional<TimePoint> congestion_time;  // Since when its link has been congested.
     std::optional<TimePoint> release_time;     // Of its current or last overload.
     Duration hold_time{};                      // How long that overload lasts.
-    // Exponential moving averages, since it last got roles.
-    double mean_delay = 0;
-    double mean_utilization = 0;
-    double mean_sent_rate = 0;
-    double mean_received_rate = 0;
   };
 
-  struct Suspicion {
-    NodeId overloaded_leader = kNoNode;
-    TimePoint end_time;
-  };
-
-  // Returns the node that alone delays a long rebuild or planned move, or kNoNode. The
-  // LoadController waits for their end, so it cannot relieve that node.
-  NodeId find_straggler(const LoadSample& sample, TimePoint now, const Placement& placement);
-  // Whether the roles of node `id` would probably make another node late.
-  [[nodiscard]] bool would_move_delay(NodeId id, TimePoint now, const Placement& placement) const;
-  // Returns the nodes whose links have been congested for long.
-  std::set<NodeId> find_congested_nodes(const LoadSample& sample, TimePoint now,
-                                        const Placement& placement);
-  // Whether the node's traffic could saturate a link that is as fast as those of the others.
-  [[nodiscard]] bool has_outlying_traffic(NodeId id) const;
-  [[nodiscard]] bool leads_suspected_feed(NodeId id, const Placement& placement) const;
-  void start_overload(NodeId id, const Placement& placement, TimePoint now);
+  // Ends the overloads that are due, and returns the number of the others.
+  std::size_t release_nodes(TimePoint now, Placement& placement);
+  // Starts a cooldown if `placement` shows a new failure or overload.
+  void update_cooldown(TimePoint now, const Placement& placement);
+  void start_overload(NodeId id, TimePoint now);
 
   std::map<NodeId, Node> nodes_;
-  // The feeds of recently overloaded nodes, and until when they exempt their new leaders.
-  std::map<FeedId, Suspicion> suspected_feeds_;
-  // The feeds that were the only one of an overloaded node, for much longer.
-  std::map<FeedId, Suspicion> sole_feeds_;
-  std::size_t unresponsive_count_ = 0;  // Of the previous placement.
-  // Set from a node's failure or overload until its tiles are rebuilt, and at least until this
-  // time.
-  std::optional<TimePoint> rebuild_end_time_;
-  std::optional<TimePoint> sample_time_;      // Of the previous sample.
-  std::optional<TimePoint> move_start_time_;  // Since when tiles are being rebuilt or copied.
-  TimePoint move_end_time_;  // Until when the LoadController ignores the load because of that.
-  // Whether a node became overloaded since then. Further ones would prolong the rebuild forever.
-  bool has_overloaded_node_ = false;
+  std::size_t down_count_ = 0;  // These two describe the previous placement.
+  std::size_t overloaded_count_ = 0;
+  Duration cooldown_{};  // Of the last overload.
+  TimePoint cooldown_end_time_ = TimePoint::min();
 };
 
 }  // namespace trafmat

@@ -131,11 +131,6 @@ Task<RpcResult<wire::NodeLoadResponse>> Rebalancer::measure_load() {
                                     disk_delay_.load(), stall_time_})),
                starved_share * to_seconds(workers_.get_queueing_delay(Priority::kQuery))));
   utilization_.Set(response.utilization());
-  const auto previous_counts = std::exchange(byte_counts_, Stream::get_total_byte_counts());
-  response.set_sent_byte_rate(static_cast<double>(byte_counts_.sent - previous_counts.sent) /
-                              seconds);
-  response.set_received_byte_rate(
-      static_cast<double>(byte_counts_.received - previous_counts.received) / seconds);
   for (const auto& [peer, delay] : monitor_.get_heartbeat_delays()) {
     (*response.mutable_heartbeat_delay_seconds())[peer] = delay;
   }
@@ -317,8 +312,6 @@ Task<Result<LoadSample>> Rebalancer::collect_sample(PlacementPtr placement) {
   std::erase_if(latest_loads_,
                 [&](const auto& entry) { return !placement->is_node_up(entry.first); });
   for (const auto& [node, load] : latest_loads_) {
-    sample.sent_byte_rates[node] = load.sent_byte_rate();
-    sample.received_byte_rates[node] = load.received_byte_rate();
     if (load.has_writable_disk()) {
       sample.writable_nodes.insert(node);
     }

@@ -15,7 +15,6 @@
 #include "control/membership/member_context.h"
 #include "control/membership/peer_monitor.h"
 #include "control/placement/placement_replicator.h"
-#include "rpc/stream.h"
 
 namespace trafmat {
 
@@ -92,7 +91,6 @@ class Rebalancer {
   // Of the workers, at measurement_time_.
   Duration busy_time_{};
   Duration cpu_time_{};
-  Stream::ByteCounts byte_counts_;  // At measurement_time_.
 
   std::mutex mutex_;                          // Guards the following members.
   std::map<FeedId, std::size_t> feed_bytes_;  // Since measurement_time_.

@@ -1,13 +1,19 @@
-"""A node whose process rarely runs, but often enough to stay a member."""
+"""Nodes that are slow, but responsive enough to stay members."""
 
 import contextlib
 import os
 import signal
+import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.processes import wait_until
+import pytest
+from harness.processes import SOURCE_DIRECTORY, wait_until
+from known_issues.expected_failures import RUNS_SLOW_TESTS
+
+TILE_COUNT = 4096
 
 
 @contextlib.contextmanager
@@ -39,3 +45,31 @@ def test_starved_publisher_loses_its_role(start_cluster):
 
     with repeat_in_background(throttle_node):
         wait_until(lambda: cluster.api.get_status()["publisher"]["leader"] != publisher)
+
+
+@pytest.mark.skipif(not RUNS_SLOW_TESTS, reason="needs TRAFMAT_SLOW_TESTS=1")
+def test_two_slow_nodes_of_eight_lose_their_tiles_within_10_seconds(start_cluster):
+    cluster = start_cluster(node_count=8)
+    cluster.api.addresses = cluster.api.addresses[:6]
+
+    def throttle_nodes():
+        for signal_number, seconds in [(signal.SIGSTOP, 0.25), (signal.SIGCONT, 0.01)]:
+            for node in cluster.nodes[6:]:
+                os.kill(node["pid"], signal_number)
+            time.sleep(seconds)
+
+    with repeat_in_background(throttle_nodes):
+        time.sleep(10)
+        tile_counts = [node.get("tiles", 0) for node in cluster.api.get_status()["nodes"]]
+
+    assert sum(tile_counts[:6]) == TILE_COUNT, tile_counts
+
+
+@pytest.mark.skipif(not RUNS_SLOW_TESTS, reason="needs TRAFMAT_SLOW_TESTS=1")
+def test_slow_leader_of_the_only_active_feed_loses_it_within_10_seconds(tmp_path):
+    outcome = subprocess.check_output(
+        ["env", f"PYTHONPATH={SOURCE_DIRECTORY / 'tests'}", "unshare", "--map-root-user", "--net",
+         "--mount", "--pid", "--mount-proc", "--kill-child", sys.executable, "-m",
+         "system.failover.congested_link", tmp_path], text=True, timeout=600).strip()
+
+    assert outcome == "moved"

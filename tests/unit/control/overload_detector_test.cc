@@ -21,7 +21,6 @@ class OverloadDetectorTest : public testing::Test {
       sample.delays = delays_;
       sample.utilizations = utilizations_;
       sample.link_delays = link_delays_;
-      sample.sent_byte_rates = sent_byte_rates_;
       sample.failed_spill_nodes = failed_spill_nodes_;
       sample.writable_nodes = writable_nodes_;
       sample.is_recovering = is_recovering_;
@@ -39,7 +38,6 @@ class OverloadDetectorTest : public testing::Test {
   std::map<NodeId, double> delays_;
   std::map<NodeId, double> utilizations_;
   std::map<NodeId, double> link_delays_;
-  std::map<NodeId, double> sent_byte_rates_;
   std::set<NodeId> failed_spill_nodes_;
   std::set<NodeId> writable_nodes_;
   bool is_recovering_ = false;
@@ -53,19 +51,11 @@ TEST_F(OverloadDetectorTest, NodeThatStaysLateIsOverloadedWithinASecond) {
   EXPECT_EQ(placement_.find_node(2)->capacity_percent, 15U);
 }
 
-TEST_F(OverloadDetectorTest, SuddenDelayOverloadsANodeFromHalfASecond) {
-  delays_ = {{2, 0.51}, {5, 0.49}};
+TEST_F(OverloadDetectorTest, NodeIsLateFrom400Milliseconds) {
+  delays_ = {{2, 0.41}, {5, 0.39}};
   EXPECT_THAT(run_for(750ms), IsEmpty());
   EXPECT_THAT(run_for(250ms), ElementsAre(2));
-}
-
-TEST_F(OverloadDetectorTest, SlowlyGrowingDelayOverloadsANodeOnlyAtASecond) {
-  delays_[2] = 0.3;
-  EXPECT_THAT(run_for(10s), IsEmpty());
-  delays_[2] = 0.9;
-  EXPECT_THAT(run_for(10s), IsEmpty());
-  delays_[2] = 1;
-  EXPECT_THAT(run_for(250ms), ElementsAre(2));
+  EXPECT_THAT(run_for(20s), ElementsAre(2));
 }
 
 TEST_F(OverloadDetectorTest, NodeOfABusyClusterIsOverloadedOnlyAtThreeSeconds) {
@@ -76,20 +66,21 @@ TEST_F(OverloadDetectorTest, NodeOfABusyClusterIsOverloadedOnlyAtThreeSeconds) {
   delays_[2] = 2.9;
   EXPECT_THAT(run_for(10s), IsEmpty());
   delays_[2] = 3;
-  EXPECT_THAT(run_for(250ms), ElementsAre(2));
+  EXPECT_THAT(run_for(1s), ElementsAre(2));
 }
 
-TEST_F(OverloadDetectorTest, FeedThatIsTooFastForAnyNodeStaysWithItsSecondLeader) {
+TEST_F(OverloadDetectorTest, FeedThatIsTooFastForAnyNodeMovesEverMoreRarely) {
   placement_ = create_formed_placement(std::vector<std::uint32_t>(16, 100), 1);
-  const NodeId first_leader = placement_.get_log_leader(0);
-  delays_ = {{first_leader, 1}};
-  EXPECT_THAT(run_for(1s), ElementsAre(first_leader));
-
-  const NodeId second_leader = placement_.get_log_leader(0);
-  placement_.find_node(second_leader)->capacity_percent = 15;
-  delays_ = {{second_leader, 1}};
-  run_for(2min);
-  EXPECT_EQ(placement_.get_log_leader(0), second_leader);
+  std::vector<int> move_seconds;
+  for (int second = 0; second < 600; ++second) {
+    const NodeId leader = placement_.get_log_leader(0);
+    delays_ = {{leader, 1}};
+    EXPECT_LE(run_for(1s).size(), 3U);
+    if (placement_.get_log_leader(0) != leader) {
+      move_seconds.push_back(second);
+    }
+  }
+  EXPECT_THAT(move_seconds, ElementsAre(0, 6, 16, 36, 76, 157, 317, 477));
 }
 
 TEST_F(OverloadDetectorTest, FailedSpillOverloadsANodeOnlyIfAMajorityCanWrite) {
@@ -118,9 +109,11 @@ TEST_F(OverloadDetectorTest, DelayOfManyNodesOverloadsNone) {
   EXPECT_THAT(run_for(10s), IsEmpty());
 }
 
-TEST_F(OverloadDetectorTest, AtMostOneNodeInEightIsOverloaded) {
+TEST_F(OverloadDetectorTest, AtMostOneNodeInFourIsOverloaded) {
   delays_ = {{1, 1}, {2, 3}, {3, 2}};
-  EXPECT_THAT(run_for(10s), ElementsAre(2, 3));
+  EXPECT_THAT(run_for(1s), ElementsAre(1, 2, 3));
+  delays_ = {{4, 1}, {5, 2}};
+  EXPECT_THAT(run_for(25s), ElementsAre(1, 2, 3, 5));
 }
 
 TEST_F(OverloadDetectorTest, NodeThatIsLateAgainStaysOverloadedTwiceAsLong) {
@@ -131,14 +124,6 @@ TEST_F(OverloadDetectorTest, NodeThatIsLateAgainStaysOverloadedTwiceAsLong) {
   delays_.clear();
   EXPECT_THAT(run_for(59s), ElementsAre(2));
   EXPECT_THAT(run_for(2s), IsEmpty());
-}
-
-TEST_F(OverloadDetectorTest, FeedThatDelaysItsLeaderDoesNotOverloadTheNextOneAtOnce) {
-  const NodeId first_leader = placement_.get_log_leader(0);
-  for (int second = 0; second < 25; ++second) {
-    delays_ = {{placement_.get_log_leader(0), 1}};
-    EXPECT_THAT(run_for(1s), ElementsAre(first_leader));
-  }
 }
 
 TEST_F(OverloadDetectorTest, OverloadThatWasNotCommittedIsRepeatedWithTheSameHoldTime) {
@@ -152,45 +137,25 @@ TEST_F(OverloadDetectorTest, OverloadThatWasNotCommittedIsRepeatedWithTheSameHol
   EXPECT_THAT(run_for(31s), IsEmpty());
 }
 
-TEST_F(OverloadDetectorTest, NoNodeIsOverloadedWhileTheTilesOfAnotherAreRebuilt) {
+TEST_F(OverloadDetectorTest, NoNodeIsOverloadedJustAfterAFailureOrAnOverload) {
   placement_.find_node(9)->is_up = false;
+  is_recovering_ = true;
   delays_[2] = 1;
-  EXPECT_THAT(run_for(15s), IsEmpty());
-  EXPECT_THAT(run_for(1s), ElementsAre(2));
+  EXPECT_THAT(run_for(5s), IsEmpty());
+  EXPECT_THAT(run_for(250ms), ElementsAre(2));
   delays_[15] = 1;
-  is_recovering_ = true;
-  EXPECT_THAT(run_for(15s), ElementsAre(2));
-  is_recovering_ = false;
-  EXPECT_THAT(run_for(1s), ElementsAre(2, 15));
+  EXPECT_THAT(run_for(5s), ElementsAre(2));
+  EXPECT_THAT(run_for(250ms), ElementsAre(2, 15));
 }
 
-TEST_F(OverloadDetectorTest, SlowRebuildIsNotRestartedByAnOverload) {
+TEST_F(OverloadDetectorTest, RebuildThatDelaysManyNodesOverloadsNone) {
   placement_.find_node(9)->is_up = false;
   is_recovering_ = true;
-  delays_[2] = 1;
-  EXPECT_THAT(run_for(120s), IsEmpty());
-  is_recovering_ = false;
-  EXPECT_THAT(run_for(1s), ElementsAre(2));
-}
-
-TEST_F(OverloadDetectorTest, BusyNodeThatAloneDelaysARebuildIsOverloaded) {
-  placement_.find_node(9)->is_up = false;
-  is_recovering_ = true;
-  delays_ = {{2, 0.25}, {3, 0.01}};
-  utilizations_ = {{2, 1}, {3, 0.5}};
-  EXPECT_THAT(run_for(15s), IsEmpty());
-  EXPECT_THAT(run_for(1s), ElementsAre(2));
-}
-
-TEST_F(OverloadDetectorTest, RebuildThatDelaysSeveralBusyNodesOverloadsNone) {
-  placement_.find_node(9)->is_up = false;
-  is_recovering_ = true;
-  delays_ = {{2, 2}, {3, 0.5}};
-  utilizations_ = {{2, 1}, {3, 1}};
+  delays_ = {{2, 1.9}, {3, 0.5}, {4, 0.5}, {5, 0.5}, {6, 0.5}};
   EXPECT_THAT(run_for(120s), IsEmpty());
 }
 
-TEST_F(OverloadDetectorTest, StragglerIsNotOverloadedWhileTheOthersAreBusy) {
+TEST_F(OverloadDetectorTest, NodeThatDelaysARebuildIsNotOverloadedWhileTheOthersAreBusy) {
   placement_.find_node(9)->is_up = false;
   is_recovering_ = true;
   delays_[2] = 1;
@@ -198,27 +163,6 @@ TEST_F(OverloadDetectorTest, StragglerIsNotOverloadedWhileTheOthersAreBusy) {
     utilizations_[node] = 0.8;
   }
   EXPECT_THAT(run_for(20s), IsEmpty());
-}
-
-TEST_F(OverloadDetectorTest, RebuildAfterAnOverloadHasNoFurtherStraggler) {
-  is_recovering_ = true;
-  delays_ = {{2, 0.25}};
-  utilizations_ = {{2, 1}};
-  EXPECT_THAT(run_for(10s), ElementsAre(2));
-  run_for(40s);
-  delays_ = {{3, 0.25}};
-  utilizations_ = {{3, 1}};
-  EXPECT_THAT(run_for(20s), IsEmpty());
-}
-
-TEST_F(OverloadDetectorTest, StragglerIsOverloadedAfterAShortRebuild) {
-  placement_.find_node(9)->is_up = false;
-  is_recovering_ = true;
-  delays_ = {{2, 0.25}};
-  utilizations_ = {{2, 1}};
-  EXPECT_THAT(run_for(10s), IsEmpty());
-  is_recovering_ = false;
-  EXPECT_THAT(run_for(6s), ElementsAre(2));
 }
 
 TEST_F(OverloadDetectorTest, SlowLinkIsAttributedToItsNodeWithFewPeers) {
@@ -274,14 +218,6 @@ TEST_F(OverloadDetectorTest, CongestionThatIsBriefOrSharedOrPartOfARebuildOverlo
   link_delays_ = {{2, 0.2}};
   is_recovering_ = true;
   EXPECT_THAT(run_for(20s), IsEmpty());
-}
-
-TEST_F(OverloadDetectorTest, CongestionOverloadsNoNodeThatSendsFarMoreThanTheOthers) {
-  link_delays_ = {{2, 0.1}};
-  sent_byte_rates_ = {{1, 5e7}, {2, 1e8}};
-  EXPECT_THAT(run_for(20s), IsEmpty());
-  sent_byte_rates_[2] = 5e7;
-  EXPECT_THAT(run_for(5s), ElementsAre(2));
 }
 
 TEST_F(OverloadDetectorTest, FluctuatingDelayOfALossyLinkIsOneCongestion) {
