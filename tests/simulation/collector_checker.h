@@ -26,6 +26,7 @@ struct FrameContent {
   std::vector<SentPacket> packets;
   std::vector<std::string> lost_inputs;  // For each unknown loss, the input that it is about.
   // Unobserved time that lost frames had, with their first packets. Their loss covers it.
+  // Also the stated time that ends with a discarded packet.
   std::vector<std::pair<PacketIndex, std::uint64_t>> lost_unobserved_times;
 };
 

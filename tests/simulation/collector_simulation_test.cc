@@ -67,7 +67,7 @@ TEST(CollectorSimulationTest, ShortHdrFileThatIsCompressedDuringTheFirstListingI
 }
 
 TEST(CollectorSimulationTest, GapBeforeDiscardedPacketsIsUnobserved) {
-  expect_no_violation({448, 9169});
+  expect_no_violation({448, 9169, 20569, 27073});
 }
 
 TEST(CollectorSimulationTest, FollowerCatchesUpWithAFastRing) { expect_no_violation({101, 305}); }

@@ -106,6 +106,11 @@ Status SimulatedWriter::submit_commit(const FeedCommit& commit) {
   append_loss(0, loss, pending_.annotations);
   pending_.content.lost_inputs.insert(pending_.content.lost_inputs.end(), loss.unknown_loss_count,
                                       input_.name);
+  // The time up to a discarded packet has no sent one by which the checker could locate it.
+  if (stream_id_ != 0 && commit.headers.empty() && loss.unobserved_microseconds != 0) {
+    pending_.content.lost_unobserved_times.emplace_back(
+        input_.first_packet + commit.extent.source_end - 1, loss.unobserved_microseconds);
+  }
   pending_.metadata.merge(make_batch_metadata(commit, stream_id_), !commit.headers.empty());
   if (!commit.headers.empty()) {
     add_batch(identify_packets(commit), commit.headers.size());
@@ -232,6 +237,8 @@ void SimulatedWriter::add_batch(std::vector<SentPacket> packets, std::uint64_t h
     append_loss(frame.content.packets.size(), get_event_loss(event), frame.annotations);
   }
   std::ranges::copy(batch.content.lost_inputs, std::back_inserter(frame.content.lost_inputs));
+  std::ranges::copy(batch.content.lost_unobserved_times,
+                    std::back_inserter(frame.content.lost_unobserved_times));
   std::ranges::copy(packets, std::back_inserter(frame.content.packets));
   frame.header_count += header_count;
 }
