@@ -19,8 +19,7 @@ idle read. Spooled frames had no margin at all.
 
 For an interface or a pipe, no rule is right for every delay. Let the old collector receive a burst at time t, and the new one an identical burst at t + d.
 Either one burst took two paths, or the sender repeated it. Both collectors read the same bytes at the same times, and the right counts differ.
-So some bound on d must be assumed. Datagrams of sFlow and IPFIX have sequence numbers, so for them the answer exists, but a running stream does not commit
-its exporters' state with each frame.
+So some bound on d must be assumed. Datagrams of sFlow and IPFIX have sequence numbers, so for them the answer exists; see [Sockets](#sockets).
 
 ## Options
 
@@ -28,7 +27,7 @@ its exporters' state with each frame.
 |---|---|
 | A longer margin after every live input | Not built: each ordinary restart would discard packets and state a loss. |
 | Store the hashes of the last records, and hold the successor's first records until they appear | Not built: it needs the same bound to stop waiting, delays each restart by it, and fails if the paths reorder. An interface's headers recur within milliseconds. |
-| Commit each exporter's sequence number with each batch | Not built. It is the remedy for sockets, but costs up to 120 KB per commit with 10,000 exporters. |
+| Commit each exporter's sequence number with each batch | Added for sockets, for up to 1,024 exporters |
 | **Record the observation point, and apply the margin only between different ones** | Chosen |
 
 An entry now has a hash of its host, kind and interface, and an endpoint: a socket's address, or a pipe's stream id. Between different points, periods
@@ -47,3 +46,23 @@ spool. A pipe needs that rule anyway, because it does not name its interface.
 
 The simulation found one defect that the margin exposed (seed 448). If a stream ended with all its records discarded, their period was missing from the unobserved time
 between its neighbours. That time now grows with each discarded batch. The simulation has no path delays, so only the system tests cover those.
+
+Seeds 20569 and 27073 then reported silently missing packets, which I had missed by running only 6,000. There the product was right. A stream discarded all its records, and stated the loss and
+the gap with a carrier header. The feed's next packet was an older one, from a saved copy or a spool, and the checker placed the gap before that packet. It now also places the time
+of a discard before the last discarded packet, for exactly the stated duration.
+
+## Sockets
+
+With the margin alone, a successor 3 s behind still counted 976 sFlow samples of 910, and 976 IPFIX records of 904; a spooled frame gave 30 of 20. A socket's entry now has, for each exporter, the range of
+(exporter time, sequence number) that it has sent. It commits with every frame, unlike the exporter snapshot. For 60 s around that entry, a socket of another path omits the datagrams in those
+ranges, and a spooled frame whose ranges intersect them is ambiguous. All three cases now have no duplicate.
+
+| Question | Choice |
+|---|---|
+| The exporter snapshot in each commit instead | Rejected: up to 1 MiB, and its digests cover a number of datagrams, not a time. A range takes 24 bytes. |
+| The sequence number alone | Rejected: a restarted exporter repeats it. The exporter's time orders first, and a step back of over 60 s begins a new range. |
+| No bound at all | Rejected: an sFlow agent that restarts later would be omitted until it had its former uptime. |
+| Omit without a loss | Rejected: a range does not prove that each datagram in it arrived. One unknown loss is stated. |
+| Replace the margin | Rejected: it still covers exporters beyond 1,024, and an IPFIX relay that changes the source address. |
+
+The cost in CPU time was not measured: one more parse of each datagram's header, and up to 24 KB in each update of the entry. A piped capture of datagrams has only the margin.

@@ -60,6 +60,7 @@ InputSender::InputSender(InputSenderConfig config, RecordSource& source, RecordD
       ledger_(ledger),
       sink_(sink),
       admission_(ledger, config_.description, config_.policy),
+      datagram_filter_(ledger, config_.description, config_.format, config_.policy),
       window_(config_.format, config_.options),
       had_snapshot_(!ledger.get_exporter_snapshot(config_.format).empty()) {
   if (const LedgerEntry* entry = ledger_.find_entry(config_.description.continued_entry_id)) {
@@ -209,6 +210,11 @@ Result<bool> InputSender::send_records(const Decision& decision) {
   RecordBatch records = window_.get_records(processed_end_, end);
   decoder_.add_loss(losses_.take_loss(processed_end_), batch_);
   if (!records.packets.empty()) {
+    records.packets = datagram_filter_.get_uniform_prefix(records.packets);
+  }
+  if (!records.packets.empty() && datagram_filter_.is_repeated(records.packets.front())) {
+    omit_repeated_datagrams(records.packets.size());
+  } else if (!records.packets.empty()) {
     if (!has_samples(config_.format)) {
       batch_.headers.swap(submitted_headers_);
     }
@@ -219,6 +225,7 @@ Result<bool> InputSender::send_records(const Decision& decision) {
       return false;
     }
     records.packets = records.packets.first(*count);
+    datagram_filter_.record_sent_datagrams(records.packets);
   }
   const std::span<const PacketHeader> headers =
       records.packets.empty() ? records.headers : batch_.headers;
@@ -272,7 +279,7 @@ Result<bool> InputSender::skip_records(const Decision& decision) {
     }
     const RecordBatch records = window_.get_records(processed_end_, end);
     skipped_header_count_ +=
-        records.packets.empty() ? records.headers.size() : decoder_.skip_records(records.packets);
+        records.packets.empty() ? records.headers.size() : skip_packets(records.packets);
     processed_end_ += records.get_record_count();
     if (discard_time_) {
       extend_unobserved_time(get_period(records).end);
@@ -309,6 +316,28 @@ Result<bool> InputSender::skip_records(const Decision& decision) {
   advance_entry();
   TRAFMAT_TRY(submit_commit(is_file()));
   return true;
+}
+
+std::uint64_t InputSender::skip_packets(std::span<const CapturedPacket> packets) {
+  std::uint64_t header_count = 0;
+  while (!packets.empty()) {
+    const std::span<const CapturedPacket> prefix = datagram_filter_.get_uniform_prefix(packets);
+    // The omitted successors of a repeated datagram would appear as a gap.
+    header_count +=
+        datagram_filter_.is_repeated(prefix.front()) ? 0 : decoder_.skip_records(prefix);
+    packets = packets.subspan(prefix.size());
+  }
+  return header_count;
+}
+
+void InputSender::omit_repeated_datagrams(std::size_t count) {
+  outcome_.ambiguous_record_count += count;
+  // A range of positions does not prove that the other socket has received each of them.
+  if (outcome_.discard_message.empty() && config_.policy != OverlapPolicy::kSkip) {
+    outcome_.discard_message =
+        "datagrams are left out, because an earlier socket has received their sequence numbers";
+    ++batch_.loss.unknown_loss_count;
+  }
 }
 
 bool InputSender::find_record(std::uint64_t offset) {
@@ -506,7 +535,8 @@ void InputSender::advance_entry() {
   // An unfinished skip has processed records too, but can only be advanced past whole.
   const std::uint64_t count = is_skipping_ ? 0 : processed_end_ - advanced_end_;
   admission_.advance_entry(count,
-                           {header_count_, losses_.get_total(), make_decoder_note(config_.format)});
+                           {header_count_, losses_.get_total(), make_decoder_note(config_.format),
+                            datagram_filter_.get_sent_ranges()});
   advanced_end_ += count;
 }
 

@@ -12,6 +12,7 @@
 #include "capture/record_decoder.h"
 #include "capture/record_source.h"
 #include "collector/admission/admission.h"
+#include "collector/datagram_filter.h"
 #include "collector/feed_sink.h"
 #include "collector/ledger/input_ledger.h"
 #include "collector/record_window.h"
@@ -101,6 +102,10 @@ class InputSender {
   Result<bool> apply_decision(const Decision& decision, const RecordBatch& batch);
   Result<bool> send_records(const Decision& decision);
   Result<bool> skip_records(const Decision& decision);
+  // Passes `packets` to RecordDecoder::skip_records(), except repeated datagrams.
+  std::uint64_t skip_packets(std::span<const CapturedPacket> packets);
+  // Omits datagrams that datagram_filter_ has found, and states one loss for all of them.
+  void omit_repeated_datagrams(std::size_t count);
   // Returns whether the window has the record at `offset`. Otherwise later reads will, or an error
   // is set.
   bool find_record(std::uint64_t offset);
@@ -127,6 +132,7 @@ class InputSender {
   InputLedger& ledger_;
   FeedSink& sink_;
   Admission admission_;
+  DatagramFilter datagram_filter_;
   std::unique_ptr<RecordSource> reopened_source_;
   RecordWindow window_;
   bool had_snapshot_;  // Whether the ledger had exporter state before this input.

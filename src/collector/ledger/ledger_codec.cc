@@ -134,6 +134,11 @@ void encode_entry(const LedgerEntry& entry, wire::LedgerEntry& message) {
   message.set_unknown_loss_count(entry.totals.recorded_loss.unknown_loss_count);
   message.set_unobserved_microseconds(entry.totals.recorded_loss.unobserved_microseconds);
   message.set_decoder_note(entry.totals.decoder_note);
+  for (const auto& [exporter, first, last] : entry.totals.exporter_ranges.ranges) {
+    message.add_exporter_ranges(exporter);
+    message.add_exporter_ranges(first);
+    message.add_exporter_ranges(last);
+  }
   for (const ContainedEntry& contained : entry.contained_entries) {
     message.add_contained_ids(contained.id);
     message.add_contained_record_counts(contained.record_count);
@@ -181,6 +186,14 @@ Result<LedgerEntry> decode_entry(const wire::LedgerEntry& message) {
        ++index) {
     entry.contained_entries.push_back(
         {message.contained_ids(index), message.contained_record_counts(index)});
+  }
+  std::vector<ExporterRanges::Range>& exporter_ranges = entry.totals.exporter_ranges.ranges;
+  for (int index = 0; index + 2 < message.exporter_ranges_size(); index += 3) {
+    exporter_ranges.push_back({message.exporter_ranges(index), message.exporter_ranges(index + 1),
+                               message.exporter_ranges(index + 2)});
+  }
+  if (!std::ranges::is_sorted(exporter_ranges, {}, &ExporterRanges::Range::exporter)) {
+    return make_field_error("exporter_ranges");
   }
   TRAFMAT_ASSIGN(entry.ranges, decode_interface_ranges(message.ranges()));
   std::ranges::transform(message.files(), std::back_inserter(entry.files), decode_file);

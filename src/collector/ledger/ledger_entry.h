@@ -9,6 +9,7 @@
 
 #include "capture/files/file_status.h"
 #include "collector/ledger/capture_ranges.h"
+#include "collector/ledger/exporter_ranges.h"
 #include "collector/ledger/record_key.h"
 #include "common/packet_loss.h"
 
@@ -45,6 +46,7 @@ struct InputTotals {
   std::uint64_t header_count = 0;  // Of the entry's records.
   PacketLoss recorded_loss;        // Stated for the input itself, including after its last record.
   std::string decoder_note;        // At most a few bytes.
+  ExporterRanges exporter_ranges;  // Of a socket.
 };
 
 using InterfaceRanges = std::map<InterfaceId, CaptureRanges>;

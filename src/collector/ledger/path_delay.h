@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
 
 #include "collector/ledger/ledger_entry.h"
@@ -13,6 +14,10 @@ namespace trafmat {
 // The greatest difference between the delays of two paths. It exceeds two geostationary hops.
 inline constexpr CaptureTime kMaxPathDelay = 3 * kMicrosecondsPerSecond / 4;
 
+// The same for the datagrams of two sockets. Only those that ExporterRanges shows to be repeated
+// are omitted, so it merely keeps a later run of an exporter from being taken for an earlier one.
+inline constexpr CaptureTime kMaxDatagramDelay = 60 * kMicrosecondsPerSecond;
+
 // A live stream that is compared with the entries of a ledger.
 struct StreamOrigin {
   ObservationPoint observation_point;
@@ -24,5 +29,10 @@ struct StreamOrigin {
 // Returns the times at which `origin` can have received the packets that `entry` has in `range`.
 [[nodiscard]] CaptureRange add_path_delay(const CaptureRange& range, const LedgerEntry& entry,
                                           const StreamOrigin& origin);
+
+// Returns the times at which `origin`, whose clock has `offset`, can have received datagrams of
+// `entry`. The result is empty unless that is a socket of another path.
+[[nodiscard]] CaptureRange get_datagram_period(const LedgerEntry& entry, const StreamOrigin& origin,
+                                               const std::optional<ClockOffset>& offset);
 
 }  // namespace trafmat

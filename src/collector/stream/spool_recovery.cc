@@ -201,6 +201,12 @@ class FramePlanner {
                 extent.stream_id(),
                 /*is_recovered=*/true,
                 {open_streams.begin(), open_streams.end()}};
+      for (const auto& [id, other] : ledger_.get_entries()) {
+        if (get_datagram_period(*other, *origin, context_.clock_offset).intersects(period) &&
+            other->totals.exporter_ranges.intersects(own_entry->totals.exporter_ranges)) {
+          return Verdict::kAmbiguous;
+        }
+      }
     }
     return ledger_.overlaps_other_input(own_id, period, context_.clock_offset, origin)
                ? Verdict::kAmbiguous

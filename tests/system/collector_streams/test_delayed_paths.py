@@ -36,19 +36,29 @@ def make_sflow_datagram(source):
     return agent.make_datagram(headers)
 
 
+def make_ipfix_datagram(source):
+    """Each has the template, and one record."""
+    sets = [(2, struct.pack(">4H", 256, 1, 313, 20)), (256, make_ip_packet(source))]
+    body = b"".join(struct.pack(">HH", set_id, 4 + len(data)) + data for set_id, data in sets)
+    export_seconds = 1_700_000_000 + source // 200
+    return struct.pack(">HHIII", 10, 16 + len(body), export_seconds, source, 1) + body
+
+
 @contextlib.contextmanager
 def open_path(cluster, kind):
     """Yields a new collector at once, and a function that sends it a packet from a source."""
     with contextlib.ExitStack() as stack:
+        options = ["--input-format=ipfix", "--ipfix-sampling-rate=1"] * (kind == "ipfix")
         if kind == "interface":
             name, send_packet = stack.enter_context(open_tun_interface())
-        elif kind == "socket":
+        elif kind in ("sflow", "ipfix"):
             sender = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
             port = find_free_udp_port()
             name = f"udp://:{port}"
+            make_datagram = make_sflow_datagram if kind == "sflow" else make_ipfix_datagram
 
             def send_packet(source):
-                sender.sendto(make_sflow_datagram(source), ("127.0.0.1", port))
+                sender.sendto(make_datagram(source), ("127.0.0.1", port))
         else:
             name = "-"
 
@@ -57,7 +67,7 @@ def open_path(cluster, kind):
                     collector.stdin.raw.write(make_record(time.time(), source))
 
         collector = stack.enter_context(
-            open_collector(cluster, FENCED_OPTION, name, first_message=None))
+            open_collector(cluster, FENCED_OPTION, *options, name, first_message=None))
         if kind == "pipe":
             write_input(collector, PCAP_HEADER)
         yield collector, send_packet
@@ -96,12 +106,45 @@ def hand_over_feed(cluster, kind, delay_seconds):
     return query_whole_feed(cluster, collect_pipe(cluster, PCAP_HEADER)["next_sequence"])
 
 
-@pytest.mark.parametrize("kind", ["interface", "socket", "pipe"])
-def test_successor_on_a_longer_path_adds_no_duplicate(cluster, kind):
-    answer = hand_over_feed(cluster, kind, delay_seconds=0.5)
+@pytest.mark.parametrize("kind, delay_seconds", [
+    ("interface", 0.5), ("pipe", 0.5), ("sflow", 0.5), ("sflow", 3), ("ipfix", 3)])
+def test_successor_on_a_longer_path_adds_no_duplicate(cluster, kind, delay_seconds):
+    answer = hand_over_feed(cluster, kind, delay_seconds)
 
     assert answer["valid_packets"] == answer["unique_links"]
     assert answer["unknown_losses"] >= 1
+
+
+@pytest.mark.parametrize("pattern", ["*.group", "*.records"])
+def test_spooled_datagrams_that_a_successor_received_later_count_once(cluster, tmp_path, pattern):
+    spool_directory = tmp_path / "spool"
+    has_session = pattern == "*.group"
+
+    def send_datagrams(port, sources):
+        with socket.socket(type=socket.SOCK_DGRAM) as sender:
+            for source in sources:
+                sender.sendto(make_sflow_datagram(source), ("127.0.0.1", port))
+
+    if not has_session:
+        cluster.kill_node(0)
+    port = find_free_udp_port()
+    with open_collector(cluster, "--spool-dir", spool_directory, f"udp://:{port}",
+                        first_message=b"collecting" if has_session else b"retrying"):
+        if has_session:
+            cluster.kill_node(0)
+        send_datagrams(port, range(1, 11))
+        wait_for_spool_files(spool_directory, pattern)
+    cluster.restart_node(0)
+    time.sleep(1)  # Exceeds kMaxPathDelay.
+    with open_collector(cluster, f"udp://:{(port := find_free_udp_port())}") as newer:
+        send_datagrams(port, range(1, 21))
+        newer.terminate()
+        assert newer.wait(TIMEOUT_SECONDS) == 0
+
+    report = deliver_spool(cluster, spool_directory)
+
+    answer = query_whole_feed(cluster, report["next_sequence"])
+    assert (answer["valid_packets"], answer["unique_links"]) == (20, 20)
 
 
 def test_spool_of_a_collector_on_a_shorter_path_adds_no_duplicate(cluster, tmp_path):

@@ -1,8 +1,10 @@
 """Spooled records and the options of two commands: refusals of the decoder, and sampling rates."""
 
+import signal
+
 import pytest
 from harness.collection import open_collector, write_input
-from harness.processes import TIMEOUT_SECONDS
+from harness.processes import TIMEOUT_SECONDS, suspend_process
 from harness.sflow import SflowAgent
 from harness.streams import (
     HDR_PIPE, collect_pipe, deliver_spool, list_spool_files, make_capture, make_hdr_content,
@@ -19,7 +21,10 @@ def test_refusal_of_two_switches_keeps_the_spool(cluster, open_listener, tmp_pat
     cluster.kill_node(0)
     with open_listener("--spool-dir", spool_directory, first_message=b"retrying") as (
             collector, send_datagrams):
+        # In one read, because a refusal after a commit of the stream is an unknown loss.
+        suspend_process(collector.pid)
         send_datagrams(make_two_switch_datagrams(range(20), first_shared_index=5))
+        collector.send_signal(signal.SIGCONT)
         wait_for_spool_files(spool_directory, "*.records")
         cluster.restart_node(0)
         _, messages = collector.communicate(timeout=TIMEOUT_SECONDS)
