@@ -42,14 +42,6 @@ constexpr double kReservedMessageCount = 512;
 // When etcd recovers for everyone, a peer notices within this many of this node's polls.
 constexpr int kPollsWithoutEtcdLimit = 5;
 
-// Returns the up nodes other than `node`, in cyclic id order from its successor.
-std::vector<NodeId> get_ring_after(const Placement& placement, NodeId node) {
-  std::vector<NodeId> ring = placement.get_up_nodes();
-  std::erase(ring, node);
-  std::ranges::rotate(ring, std::ranges::upper_bound(ring, node));
-  return ring;
-}
-
 }  // namespace
 
 void apply_verdict(Placement& placement, NodeId observer, const DetectorVerdict& verdict) {
@@ -106,13 +98,30 @@ void FailureDetector::set_placement(PlacementPtr placement) {
   select_successors();
 }
 
+// Neighbours are in different failure domains, so the nodes of a lost one are detected together.
+void FailureDetector::arrange_ring() {
+  domains_ = FailureDomains(*placement_);
+  ring_.resize(placement_->nodes.size());
+  std::ranges::transform(placement_->nodes, ring_.begin(), &NodeInfo::id);
+  ring_ = domains_.interleave_nodes(std::move(ring_));
+}
+
+std::vector<NodeId> FailureDetector::get_ring_after(NodeId node) const {
+  std::vector<NodeId> ring = ring_;
+  std::ranges::rotate(ring, std::ranges::find(ring, node));
+  std::erase_if(ring,
+                [&](NodeId other) { return other == node || !placement_->is_node_up(other); });
+  return ring;
+}
+
 std::vector<NodeId> FailureDetector::get_successors() const {
-  std::vector<NodeId> ring = get_ring_after(*placement_, config_.node_id);
+  std::vector<NodeId> ring = get_ring_after(config_.node_id);
   ring.resize(std::min(ring.size(), kSuccessorCount));
   return ring;
 }
 
 void FailureDetector::select_successors() {
+  arrange_ring();
   const std::vector<NodeId> successors = get_successors();
   for (auto& [node, peer] : peers_) {
     if (std::ranges::count(successors, node) == 0) {
@@ -216,7 +225,7 @@ void FailureDetector::record_incoming_heartbeat(NodeId sender) {
 }
 
 FailureDetector::Witnesses FailureDetector::select_witnesses(NodeId node, const Peer& peer) {
-  std::vector<NodeId> candidates = get_ring_after(*placement_, node);
+  std::vector<NodeId> candidates = get_ring_after(node);
   std::erase(candidates, config_.node_id);
   if (candidates.size() <= kSmallSampleSize) {
     return {candidates, (candidates.size() / 2) + 1};
@@ -233,10 +242,15 @@ FailureDetector::Witnesses FailureDetector::select_witnesses(NodeId node, const 
     std::ranges::sample(candidates, std::back_inserter(sample), kLargeSampleSize, random_);
     return {sample, (sample.size() / 2) + 1};
   }
+  // The peer's whole domain may have failed, and would then prevent a unanimous result.
+  const auto shares_domain = [&](NodeId other) { return !domains_.are_independent(node, other); };
+  if (2 * std::ranges::count_if(candidates, shares_domain) < std::ssize(candidates)) {
+    std::erase_if(candidates, shares_domain);
+  }
   // A copy of the generator repeats the sample, so false alarms reuse open connections.
   std::ranges::sample(candidates, std::back_inserter(sample), kSmallSampleSize,
                       std::minstd_rand(random_));
-  return {sample, kSmallSampleSize};
+  return {sample, sample.size()};
 }
 
 void FailureDetector::start_probe_round_if_due(NodeId node, Peer& peer, bool is_urgent) {

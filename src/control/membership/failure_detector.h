@@ -11,6 +11,7 @@
 
 #include "control/cluster_config.h"
 #include "control/membership/timeout_estimator.h"
+#include "control/placement/failure_domains.h"
 #include "control/placement/placement.h"
 
 namespace trafmat {
@@ -62,7 +63,7 @@ struct DetectorVerdict {
 void apply_verdict(Placement& placement, NodeId observer, const DetectorVerdict& verdict);
 
 // Decides which peers have failed, by the rules in docs/design/membership.md. It monitors the next
-// two up nodes in id order, and any other node from a report until that node answers.
+// two up nodes of a ring, and any other node from a report until that node answers.
 //
 // Performs no I/O: identical constructor arguments and calls produce identical results. Not
 // thread-safe.
@@ -141,6 +142,9 @@ class FailureDetector {
     std::size_t required_count = 0;  // The confirmations that indicate a majority.
   };
 
+  void arrange_ring();
+  // Returns the up nodes other than `node`, in cyclic order from its successor.
+  [[nodiscard]] std::vector<NodeId> get_ring_after(NodeId node) const;
   void select_successors();
   void monitor_node(NodeId node);
   Witnesses select_witnesses(NodeId node, const Peer& peer);
@@ -154,6 +158,8 @@ class FailureDetector {
   const ClusterConfig config_;
   const Incarnation incarnation_;
   PlacementPtr placement_;
+  FailureDomains domains_;    // Of placement_.
+  std::vector<NodeId> ring_;  // All of its nodes.
   std::minstd_rand random_;
   std::map<NodeId, Peer> peers_;
   DetectorActions actions_;

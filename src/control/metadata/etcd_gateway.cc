@@ -12,6 +12,7 @@ namespace {
 namespace json = boost::json;
 
 // The hedge delay follows the latest read's duration, so an overloaded etcd gets no extra requests.
+// It at most doubles with each read, because one that waited for an election shows no overload.
 constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(150);
 constexpr Duration kMaxHedgeDelay = std::chrono::seconds(3);
 constexpr int kHedgeDelayFactor = 4;
@@ -83,6 +84,7 @@ Task<EtcdGateway::Response> EtcdGateway::send_write(std::string path, const json
 
 Task<EtcdGateway::Response> EtcdGateway::run_hedged_read(HttpClientRequest request) {
   const TimePoint start_time = Clock::now();
+  const Duration max_next_delay = std::min(2 * hedge_delay_, kMaxHedgeDelay);
   const auto read = std::make_shared<HedgedRead>();
   const std::size_t first_index = preferred_index_;
   const std::size_t endpoint_count = config_.endpoints.size();
@@ -96,7 +98,7 @@ Task<EtcdGateway::Response> EtcdGateway::run_hedged_read(HttpClientRequest reque
     co_await read->attempt_finished.wait();
   }
   hedge_delay_ =
-      std::clamp(kHedgeDelayFactor * (Clock::now() - start_time), kMinHedgeDelay, kMaxHedgeDelay);
+      std::clamp(kHedgeDelayFactor * (Clock::now() - start_time), kMinHedgeDelay, max_next_delay);
   co_return std::move(read->response);
 }
 
@@ -150,7 +152,8 @@ Task<EtcdGateway::Attempt> EtcdGateway::run_write_attempt(std::size_t endpoint_i
 
 Task<EtcdGateway::Attempt> EtcdGateway::call_endpoint(std::size_t endpoint_index,
                                                       HttpClientRequest request) {
-  const TimePoint deadline = Clock::now() + timeout_;
+  const TimePoint start_time = Clock::now();
+  const TimePoint deadline = start_time + timeout_;
   std::deque<IdleConnection>& pool = idle_connections_[endpoint_index];
   HttpConnection connection(config_.endpoints[endpoint_index], config_.tls);
   if (!pool.empty()) {
@@ -171,7 +174,8 @@ Task<EtcdGateway::Attempt> EtcdGateway::call_endpoint(std::size_t endpoint_index
 
   if (!attempt.response.ok()) {
     pool.clear();
-    if (preferred_index_ == endpoint_index) {
+    // The next member may be the one whose failure has caused this one's error.
+    if (preferred_index_ == endpoint_index && last_read_.time < start_time) {
       preferred_index_ = (endpoint_index + 1) % config_.endpoints.size();
     }
     co_return attempt;

@@ -7,6 +7,7 @@
 #include <functional>
 #include <optional>
 #include <string_view>
+#include <tuple>
 
 namespace trafmat {
 namespace {
@@ -79,6 +80,27 @@ std::vector<NodeId> FailureDomains::select_nodes(std::vector<NodeId> nodes,
     }
   }
   return selected;
+}
+
+std::vector<NodeId> FailureDomains::interleave_nodes(std::vector<NodeId> nodes) const {
+  if (!has_shared_domain()) {
+    return nodes;
+  }
+  absl::flat_hash_map<DomainId, std::size_t> domain_sizes;
+  for (const NodeId node : nodes) {
+    ++domain_sizes[get_domain(node)];
+  }
+  absl::flat_hash_map<DomainId, double> ranks;
+  std::vector<std::tuple<double, DomainId, NodeId>> positions;
+  for (const NodeId node : nodes) {
+    const DomainId domain = get_domain(node);
+    positions.emplace_back((ranks[domain]++ + 0.5) / static_cast<double>(domain_sizes[domain]),
+                           domain, node);
+  }
+  std::ranges::sort(positions);
+  std::ranges::transform(positions, nodes.begin(),
+                         [](const auto& entry) { return std::get<2>(entry); });
+  return nodes;
 }
 
 }  // namespace trafmat

@@ -68,6 +68,9 @@ class FailureDomains {
     return select_nodes(std::move(nodes), 1);
   }
 
+  // Returns `nodes` with those of each domain evenly spaced, and otherwise in their order.
+  [[nodiscard]] std::vector<NodeId> interleave_nodes(std::vector<NodeId> nodes) const;
+
   bool operator==(const FailureDomains&) const = default;
 
  private:

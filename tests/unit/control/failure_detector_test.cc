@@ -17,10 +17,13 @@ using testing::IsEmpty;
 // Runs one FailureDetector per node in simulated time. Verdicts are committed instantly.
 class DetectorSimulation {
  public:
-  explicit DetectorSimulation(NodeId node_count, std::uint64_t seed = 1) {
+  // Each `zone_size` consecutive nodes form a zone, unless it is 0.
+  explicit DetectorSimulation(NodeId node_count, std::uint64_t seed = 1, NodeId zone_size = 0) {
     auto placement = std::make_shared<Placement>(create_initial_placement(node_count, 0));
     for (NodeId id = 0; id < node_count; ++id) {
-      apply_node_join(*placement, {.id = id, .incarnation = 1});
+      apply_node_join(*placement, {.id = id,
+                                   .incarnation = 1,
+                                   .zone = zone_size == 0 ? "" : std::to_string(id / zone_size)});
     }
     placement_ = placement;
     std::mt19937_64 random(seed);
@@ -522,6 +525,33 @@ TEST(FailureDetectorRandomTest, PartialPartitionLeavesUpNodesThatAllReachEachOth
     EXPECT_LE(down_nodes.size(), fault_count) << "seed=" << seed;
     for (const auto& [source, target] : broken_links) {
       EXPECT_THAT(down_nodes, testing::Contains(testing::AnyOf(source, target))) << "seed=" << seed;
+    }
+  }
+}
+
+TEST(FailureDetectorZoneTest, SilentZoneIsMarkedDownAsFastAsOneNode) {
+  for (const auto& [node_count, zone_size] :
+       {std::pair<NodeId, NodeId>{7, 3}, {15, 5}, {30, 10}, {100, 20}}) {
+    for (const bool is_partitioned : {false, true}) {
+      DetectorSimulation simulation(node_count, 1, zone_size);
+      simulation.finish_startup();
+      std::set<NodeId> zone;
+      for (NodeId id = 0; id < zone_size; ++id) {
+        zone.insert(id);
+      }
+      if (is_partitioned) {
+        simulation.is_blocked = [&](NodeId source, NodeId target) {
+          return zone.contains(source) != zone.contains(target);
+        };
+      } else {
+        simulation.paused_nodes = zone;
+      }
+
+      simulation.run_for(750ms);
+
+      EXPECT_THAT(simulation.get_down_nodes(), testing::ElementsAreArray(zone)) << node_count;
+      simulation.run_for(10s);
+      EXPECT_THAT(simulation.get_down_nodes(), testing::ElementsAreArray(zone)) << node_count;
     }
   }
 }
