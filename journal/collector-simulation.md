@@ -107,3 +107,10 @@ Three more have since been fixed: [copies of evicted `.hdr` files](evicted-input
 
 Seed 9169 failed once live inputs had a margin of 50 ms: an interface that restarted within it discarded its first packets, and the discard cancelled the unobserved time before them.
 That time now runs until the first packet that is sent. Seeds 0 to 99,999 pass again with that fix. They do not cover clock offsets, or two captures that give a packet different times.
+
+## A gap in the feed's order
+
+After the changes to `.hdr` recognition, seed 60309 alone of 100,000 reported packets as missing silently. A ring had wrapped between two listings, so the
+follower queued the newer file first, by name. It was fenced before the older one committed, and the ring overwrote that file. The next follower stated 1.6 s of
+unobserved time exactly where the older file would have been in the feed. The checker looked for the statement in the order of the traffic instead. It now also accepts
+one that directly follows the lost packets in the order in which they were queued. Sending by modification time was considered and not built: parallel uploads would lose their order.

@@ -113,6 +113,11 @@ void PacketChecker::cover_unobserved_time(PacketIndex next_index, std::uint64_t 
     for (PacketIndex index = next_index; index != 0 && packets_[index - 1].count == 0;) {
       packets_[--index].is_covered = true;
     }
+    // New files are sent by name, which is not the order of the traffic where a ring wraps.
+    auto queued = std::find(queued_packets_.rbegin(), queued_packets_.rend(), next_index);
+    for (; queued != queued_packets_.rend() && packets_[*queued].count == 0; ++queued) {
+      packets_[*queued].is_covered |= *queued != next_index;
+    }
     return;
   }
   // The collector measures up to the least time of a batch, and from the greatest one before it.

@@ -78,6 +78,8 @@ class PacketChecker {
   // A file can lose both its name and its inode, so that its first packets may be a rotation's.
   void allow_ambiguous_duplicates() { allows_duplicates_ = true; }
 
+  // A collector has put the packet into a frame, which may never commit.
+  void record_queued_packet(PacketIndex index) { queued_packets_.push_back(index); }
   void record_frame(const wire::FrameAnnotations& annotations, const FrameContent& content);
 
   [[nodiscard]] bool are_counted(OffsetRange packets) const;
@@ -122,6 +124,7 @@ class PacketChecker {
   std::uint64_t unobserved_microseconds_ = 0;
   std::uint64_t trailing_unobserved_microseconds_ = 0;  // Since the last counted packet.
   std::vector<PacketIndex> single_packets_;
+  std::vector<PacketIndex> queued_packets_;  // In the order of queueing.
   std::map<std::uint64_t, OffsetRange> streams_;
   std::map<std::uint64_t, PacketIndex> copy_ends_;  // By stream.
   bool has_refusal_ = false;

@@ -70,6 +70,10 @@ TEST(CollectorSimulationTest, GapBeforeDiscardedPacketsIsUnobserved) {
   expect_no_violation({448, 9169, 20569, 27073});
 }
 
+TEST(CollectorSimulationTest, GapOfAnHdrFileThatWasSentOutOfOrderIsUnobserved) {
+  expect_no_violation({60309});
+}
+
 TEST(CollectorSimulationTest, FollowerCatchesUpWithAFastRing) { expect_no_violation({101, 305}); }
 
 TEST(CollectorSimulationTest, SeedsReachEveryCriticalSituation) {

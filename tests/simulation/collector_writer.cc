@@ -239,7 +239,10 @@ void SimulatedWriter::add_batch(std::vector<SentPacket> packets, std::uint64_t h
   std::ranges::copy(batch.content.lost_inputs, std::back_inserter(frame.content.lost_inputs));
   std::ranges::copy(batch.content.lost_unobserved_times,
                     std::back_inserter(frame.content.lost_unobserved_times));
-  std::ranges::copy(packets, std::back_inserter(frame.content.packets));
+  for (const SentPacket& packet : packets) {
+    world_.checker.record_queued_packet(packet.index);
+    frame.content.packets.push_back(packet);
+  }
   frame.header_count += header_count;
 }
 
