@@ -18,12 +18,13 @@ namespace trafmat {
 // The next node is asked if every asked one has returned an error for which `is_retried` holds, or
 // is not healthy for `service`. Unless those have failed, that takes a token of the service's
 // budget. Returns the first value or other error, or else the last error, and cancels the other
-// calls.
+// calls. Each check, after `check_interval`, may ping the nodes that it waits for.
 template <typename T>
 Task<Result<T>> call_with_hedges(ClusterView& cluster, PeerService service,
                                  std::vector<NodeId> nodes,
                                  std::function<Task<Result<T>>(NodeId)> make_call,
-                                 bool (*is_retried)(ErrorCode) = is_retryable) {
+                                 bool (*is_retried)(ErrorCode) = is_retryable,
+                                 Duration check_interval = kPeerCheckInterval) {
   struct Call {
     WorkContextPtr context;
     bool has_token = false;
@@ -47,6 +48,12 @@ Task<Result<T>> call_with_hedges(ClusterView& cluster, PeerService service,
                });
   };
   start_call(/*has_token=*/false);
+  // Most calls end before the first check, so a healthy node is not probed until then.
+  if (cluster.get_peer_health().get_state(nodes.front(), service, Clock::now()) ==
+          PeerState::kHealthy &&
+      cluster.get_placement()->is_node_up(nodes.front())) {
+    co_await state->changed.wait_for_change(0, Clock::now() + check_interval);
+  }
   while (true) {
     const std::uint64_t version = state->changed.get_version();
     Call* outcome = nullptr;
@@ -80,7 +87,7 @@ Task<Result<T>> call_with_hedges(ClusterView& cluster, PeerService service,
         budget.try_spend_unless(best_state == PeerState::kFailed)) {
       start_call(/*has_token=*/best_state != PeerState::kFailed);
     } else {
-      co_await state->changed.wait_for_change(version, Clock::now() + kPeerCheckInterval);
+      co_await state->changed.wait_for_change(version, Clock::now() + check_interval);
     }
   }
 }

@@ -25,6 +25,17 @@ struct TileConfig {
   // journal/cascade-levels.md compares the alternatives.
   std::vector<int> cascade_levels = {22, 25};
 
+  // An owner pushes its layers to the standbys whenever a window of this level seals. At
+  // kSplitLevel the standbys also merge them, as second owners. Lower levels shorten what a failure
+  // leaves to reconstruct, and cost more bytes and CPU time all the time. They suit a cluster with
+  // spare capacity and a slow network for reconstruction (journal/standby-layers.md). At 0, only
+  // planned owners get layers, and a failed owner's required windows are rebuilt from the log.
+  int standby_level = 25;
+  // Smaller layers are pushed once they are this old.
+  Duration max_standby_age = std::chrono::seconds(10);
+  // A standby fetches a layer that has not arrived this long after it was due.
+  Duration max_push_delay = std::chrono::seconds(3);
+
   // Upper bounds, as shares of the memory budget. Caches yield when the whole budget is used.
   double layer_memory_fraction = 0.6;
   // For layers that save little: see LayerStore::trim_cache() and journal/cache-eviction.md.
@@ -37,8 +48,8 @@ struct TileConfig {
   // For open windows of kSplitLevel. A leader delivers the excess early, and an owner drops it.
   double open_frame_fraction = 0.08;
   double open_fragment_fraction = 0.15;
-  // For this long after tiles move, the previous owners keep their layers of the required windows.
-  Duration previous_owner_timeout = std::chrono::seconds(24);
+  // This long after tiles move, the largest layers that are still required are rewritten.
+  Duration repartition_delay = std::chrono::seconds(24);
 
   // In a larger cluster, a delivery passes through a relay unless it has more than these bytes for
   // each node. Sending more bytes twice would cost more than the writes and connections it saves.
@@ -50,14 +61,19 @@ struct TileConfig {
   Duration max_delivery_lag = std::chrono::seconds(1);
   // An owner reads the log if a committed window does not arrive within this time.
   Duration delivery_wait_timeout = std::chrono::milliseconds(1500);
-  // The log supplies a moved layer after this long, if a query waits or the donor is overloaded.
-  Duration urgent_handoff_timeout = std::chrono::seconds(3);
+  // The log supplies a moved layer after this long, if a query waits or its holder is overloaded.
+  Duration urgent_fetch_timeout = std::chrono::seconds(3);
   // A rebuild runs as background work for this long, and then as a query that all analysts await.
   Duration background_rebuild_timeout = std::chrono::seconds(5);
   // A scan may take any time, but its node must answer pings within this time.
   Duration scanner_silence_timeout = std::chrono::seconds(8);
   // acquire_layers waits this long for pending merges, whose results are cheaper to evaluate.
   Duration merge_wait_timeout = std::chrono::milliseconds(300);
+
+  [[nodiscard]] bool has_standbys() const { return standby_level != 0; }
+  [[nodiscard]] int get_push_level() const {
+    return has_standbys() ? standby_level : cascade_levels.back();
+  }
 };
 
 [[nodiscard]] inline std::size_t get_memory_share(const MemoryBudget& budget, double fraction) {

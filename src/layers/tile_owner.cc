@@ -79,7 +79,7 @@ Task<> raise_priority_after(Duration delay, WorkContextPtr context) {
 TileOwner::TileOwner(ServiceContext& context, const TileConfig& config, Executor executor,
                      ClusterView& cluster, LayerStore& store, DeliveryCache& deliveries,
                      Compactor& compactor, LayerLoader& loader, PartReceiver& parts,
-                     Distributor& distributor)
+                     Distributor& distributor, std::vector<LayerStore*> caches)
     : context_(context),
       config_(config),
       executor_(std::move(executor)),
@@ -90,6 +90,7 @@ TileOwner::TileOwner(ServiceContext& context, const TileConfig& config, Executor
       loader_(loader),
       parts_(parts),
       distributor_(distributor),
+      caches_(std::move(caches)),
       received_links_(context.metrics.get_counter(
           "tile_received_links_total", "Links in the windows that this node assembled.")),
       reloaded_windows_(context.metrics.get_counter(
@@ -144,6 +145,7 @@ Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
 
   std::size_t index = 0;
   for (const wire::TileFragment& fragment : request.message.fragments()) {
+    apply_generation(fragment.feed(), fragment.generation());
     if (fragment.has_tiles()) {
       TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_runs(fragment.tiles()));
       assembler_.add_fragment(
@@ -257,14 +259,29 @@ void TileOwner::reclaim_fragments(std::size_t byte_count) {
   }
 }
 
+void TileOwner::apply_generation(FeedId feed, std::uint64_t generation) {
+  if (generation == 0 || !store_.advance_generation(feed, generation)) {
+    return;
+  }
+  for (LayerStore* cache : caches_) {
+    cache->advance_generation(feed, generation);
+  }
+  deliveries_.erase_windows_before(feed, UINT64_MAX);
+  assembler_.erase_feed(feed);
+  early_windows_.erase(feed);
+  announced_packet_count_ -= std::exchange(delivered_ends_[feed], 0);
+}
+
 void TileOwner::record_delivery(FeedId feed, OffsetRange range) {
   if (range.empty() || range.begin <= delivered_ends_[feed]) {
     return advance_feed(feed, range);
   }
   early_windows_[feed].insert(range.begin);
-  spawn_task(executor_, [this, feed, range]() -> Task<> {
+  spawn_task(executor_, [this, feed, range, generation = store_.get_generation(feed)]() -> Task<> {
     co_await sleep_for(config_.delivery_wait_timeout);
-    advance_feed(feed, range);
+    if (generation == store_.get_generation(feed)) {
+      advance_feed(feed, range);
+    }
   });
 }
 
@@ -289,7 +306,7 @@ void TileOwner::apply_placement(const Placement& placement) {
     request_rebuild();  // First, so that the status never shows the new tiles as complete.
     store_.set_owned_tiles(tiles);
   }
-  assembler_.set_tiles(tiles, placement.get_planned_tiles(cluster_.get_node_id()));
+  assembler_.set_tiles(tiles);
   placement_version_ = placement.version;
   placement_applied_.notify_all();
 }

@@ -10,10 +10,10 @@
 #include "control/cluster_view.h"
 #include "layers/cascade/compactor.h"
 #include "layers/cascade/layer_loader.h"
+#include "layers/cascade/repartitioner.h"
 #include "layers/delivery/distributor.h"
 #include "layers/delivery/fragment_assembler.h"
 #include "layers/delivery/seal_latency_tracker.h"
-#include "layers/moves/repartitioner.h"
 #include "layers/tile_protocol.h"
 #include "storage/parts/part_receiver.h"
 
@@ -26,7 +26,7 @@ class TileOwner {
   TileOwner(ServiceContext& context, const TileConfig& config, Executor executor,
             ClusterView& cluster, LayerStore& store, DeliveryCache& deliveries,
             Compactor& compactor, LayerLoader& loader, PartReceiver& parts,
-            Distributor& distributor);
+            Distributor& distributor, std::vector<LayerStore*> caches);
 
   void apply_placement(const Placement& placement);
 
@@ -41,6 +41,9 @@ class TileOwner {
   // Returns the open and the newest sealed window of kMaxLevel, as far as they were delivered.
   [[nodiscard]] Cut list_required_ranges() const;
 
+  // Whether key.range is not older than those. Its feed must be among them.
+  [[nodiscard]] bool is_required(const LayerKey& key) const;
+
   [[nodiscard]] std::uint64_t get_announced_packet_count() const { return announced_packet_count_; }
   [[nodiscard]] bool is_rebuilding() const { return is_rebuilding_; }
   [[nodiscard]] SealLatencyTracker& get_seal_latency_tracker() { return seal_latency_tracker_; }
@@ -53,6 +56,8 @@ class TileOwner {
   Task<> reload_window(LayerKey key);
   // Drops open windows of about `byte_count` bytes soon. Thread-safe.
   void reclaim_fragments(std::size_t byte_count);
+  // Forgets where `feed` stands, and all that came from its log, if `generation` is new.
+  void apply_generation(FeedId feed, std::uint64_t generation);
   // Records that `range`, which is empty for an announcement, was delivered.
   void record_delivery(FeedId feed, OffsetRange range);
   // As record_delivery, but rebuilds the missing windows before `range` instead of awaiting them.
@@ -60,8 +65,6 @@ class TileOwner {
 
   // Whether the last whole window of `key` is still on its way from the leader.
   [[nodiscard]] bool is_delivery_pending(const LayerKey& key);
-
-  [[nodiscard]] bool is_required(const LayerKey& key) const;
 
   void request_rebuild();
   Task<> rebuild_required_windows();
@@ -76,6 +79,7 @@ class TileOwner {
   LayerLoader& loader_;
   PartReceiver& parts_;
   Distributor& distributor_;
+  const std::vector<LayerStore*> caches_;
   Repartitioner repartitioner_{context_, config_, executor_, store_, compactor_};
 
   std::uint64_t placement_version_ = 0;

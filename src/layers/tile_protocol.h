@@ -23,11 +23,10 @@ inline constexpr RpcMethod<wire::TileDeliveryRequest, wire::TileDeliveryResponse
 inline constexpr RpcMethod<wire::TileScanRequest, wire::TileScanResponse> kTileScanMethod{
     "tile.scan", TrafficClass::kBulk};
 
-// The previous owner of moved tiles usually has a queue of queries, which the move is to relieve.
-// Behind them, each request for its layers would take seconds.
-inline constexpr Priority kHandoffPriority = Priority::kMerge;
+inline constexpr RpcMethod<wire::LayerFetchRequest, wire::LayerFetchResponse> kLayerFetchMethod{
+    "tile.fetch", TrafficClass::kBulk};
 
-inline constexpr RpcMethod<wire::TileHandoffRequest, wire::TileHandoffResponse> kTileHandoffMethod{
-    "tile.hand_off", TrafficClass::kBulk};
+inline constexpr RpcMethod<wire::LayerBatch, wire::LayerPushResponse> kLayerPushMethod{
+    "tile.push", TrafficClass::kBulk};
 
 }  // namespace trafmat

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "control/placement/placement.h"
@@ -10,43 +11,31 @@
 
 namespace trafmat {
 
-// The current and planned tile owners of one placement. Immutable.
+// The tile owners of one placement. Immutable.
 class TileRouting {
  public:
   explicit TileRouting(PlacementPtr placement);
 
   [[nodiscard]] const Placement& get_placement() const { return *placement_; }
 
-  // Returns the nodes that own tiles or are planned to.
+  // Returns the nodes that own tiles or are planned to, and so must know where the feeds stand.
   [[nodiscard]] std::vector<NodeId> list_receivers() const;
 
   // Returns the receivers that are new, have restarted or own further tiles since `previous`.
   [[nodiscard]] std::vector<NodeId> list_changed_receivers(const TileRouting& previous) const;
 
-  // These return the fragments of `layer`, in O(links + nodes) time. key.range must lie in one
-  // window of kSplitLevel.
-  [[nodiscard]] std::vector<Delivery> split_for_receivers(const LayerKey& key,
-                                                          const LayerPtr& layer) const;
-  [[nodiscard]] std::vector<Delivery> split_for_other_owners(const LayerKey& key,
-                                                             const LayerPtr& layer,
-                                                             NodeId holder) const;
+  // Returns the fragments of `layer` for the owners other than `excluded_node`, in O(links + nodes)
+  // time. key.range must lie in one window of kSplitLevel.
+  [[nodiscard]] std::vector<Delivery> split_layer(const LayerKey& key, const Layer& layer,
+                                                  NodeId excluded_node = kNoNode) const;
 
  private:
-  // Disjoint tile sets, each of one node.
-  struct Assignment {
-    explicit Assignment(std::map<NodeId, TileSet> tiles);
-
-    [[nodiscard]] TileSet get_tiles(NodeId node) const;
-    void append_fragments(const LayerKey& key, const Layer& layer, NodeId excluded_node,
-                          std::vector<Delivery>& deliveries) const;
-
-    std::map<NodeId, TileSet> tiles_by_node;
-    TileSplitter splitter;
-  };
+  [[nodiscard]] TileSet get_owned_tiles(NodeId node) const;
 
   PlacementPtr placement_;
-  Assignment owned_;
-  Assignment planned_;
+  std::map<NodeId, TileSet> tiles_by_owner_;
+  TileSplitter splitter_;
+  std::set<NodeId> receivers_;
 };
 
 }  // namespace trafmat

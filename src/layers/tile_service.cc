@@ -7,18 +7,17 @@
 
 #include "layers/cascade/retention_watcher.h"
 #include "layers/delivery/distributor.h"
-#include "layers/moves/handoff_server.h"
-#include "layers/moves/move_preparer.h"
-#include "layers/moves/placement_history.h"
 #include "layers/reading/log_scanner.h"
+#include "layers/standby/standby_follower.h"
+#include "layers/standby/standby_pusher.h"
 #include "layers/tile_owner.h"
 
 namespace trafmat {
 namespace {
 
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(500);
-// Only the newest cuts of open windows use the tails again.
-constexpr std::size_t kMaxTailCacheBytes = std::size_t{32} << 20;
+// The caches of small scans and tails have room for at least this many feeds.
+constexpr std::size_t kMinCachedFeedCount = 64;
 // The workers are saturated while a seal waits this long for a thread and a processor.
 constexpr Duration kSaturatedSealDelay = std::chrono::milliseconds(100);
 // A feed then lacks credit while this many of its admitted packets have not reached their owners.
@@ -26,10 +25,20 @@ constexpr std::uint64_t kMaxSaturatedPacketCount = 3 * get_window_size(kSplitLev
 
 // The cache must hold a scan, or each owner's request would repeat it. Concurrent evaluations share
 // its layers, and few are used again later, so a large cache would gain nothing.
-std::size_t get_scan_cache_bytes(const TileConfig& config, const MemoryBudget& budget) {
+std::size_t get_scan_cache_bytes(const TileConfig& config, const MemoryBudget& budget,
+                                 std::size_t feed_count = 0) {
   constexpr std::size_t kMinBytes = std::size_t{14} << 20;
-  constexpr std::size_t kMaxBytes = std::size_t{128} << 20;
-  return std::clamp(get_memory_share(budget, config.scan_cache_fraction), kMinBytes, kMaxBytes);
+  constexpr std::size_t kBytesPerFeed = std::size_t{2} << 20;
+  return std::clamp(get_memory_share(budget, config.scan_cache_fraction), kMinBytes,
+                    kBytesPerFeed * std::max(feed_count, kMinCachedFeedCount));
+}
+
+// Only the newest cuts of open windows use the tails again.
+std::size_t get_tail_cache_bytes(const TileConfig& config, const MemoryBudget& budget,
+                                 std::size_t feed_count = 0) {
+  constexpr std::size_t kBytesPerFeed = std::size_t{512} << 10;
+  return std::min(get_memory_share(budget, config.scan_cache_fraction),
+                  kBytesPerFeed * std::max(feed_count, kMinCachedFeedCount));
 }
 
 // The cache must hold the scans between the fastest and the slowest owner of a rebuild.
@@ -59,15 +68,14 @@ struct TileService::Components {
         scan_cache(context.memory, {.limit_bytes = get_scan_cache_bytes(config, context.memory)}),
         rebuild_cache(context.memory,
                       {.limit_bytes = get_rebuild_cache_bytes(config, context.memory)}),
-        tails(context.memory,
-              {.limit_bytes = std::min(get_memory_share(context.memory, config.scan_cache_fraction),
-                                       kMaxTailCacheBytes)}),
+        tails(context.memory, {.limit_bytes = get_tail_cache_bytes(config, context.memory)}),
         deliveries(context.memory,
                    get_memory_share(context.memory, config.delivery_cache_fraction)),
         store(context.memory, {.cascade_levels = config.cascade_levels,
                                .limit_bytes = get_store_limit_bytes(config, context.memory),
                                .max_redundant_bytes = get_memory_share(
-                                   context.memory, config.redundant_layer_fraction)}),
+                                   context.memory, config.redundant_layer_fraction),
+                               .merges_standby_tiles = config.standby_level == kSplitLevel}),
         retention(
             cluster.get_node_id(),
             [&log](std::vector<LogId> feeds) {
@@ -79,15 +87,16 @@ struct TileService::Components {
         distributor(context, config, cluster, log, scan_cache),
         scanner(context, config, cluster.get_rpc_server(), log, part_reader, scan_cache,
                 rebuild_cache),
-        handoff_server(context, config, cluster.get_rpc_server(), store, deliveries, part_reader),
-        scan_client(context.workers, context.memory, config, cluster, log, part_reader, moves,
+        scan_client(context.workers, context.memory, config, cluster, log, part_reader, catalog,
                     store),
         compactor(context, config, executor, store),
-        handoff_client(context, config, cluster, moves, store, compactor),
-        loader(context, config, store, tails, deliveries, compactor, handoff_client, part_reader,
+        transfer(context, config, store, deliveries, part_reader, compactor),
+        fetcher(context, config, executor, cluster, catalog, store, transfer,
+                [this] { return owner.is_rebuilding(); }),
+        loader(context, config, store, tails, deliveries, compactor, fetcher, part_reader,
                scan_client),
         owner(context, config, executor, cluster, store, deliveries, compactor, loader,
-              part_receiver, distributor) {}
+              part_receiver, distributor, {&scan_cache, &rebuild_cache, &tails}) {}
 
   [[nodiscard]] std::size_t get_memory_bytes() const {
     return scan_cache.get_memory_bytes() + rebuild_cache.get_memory_bytes() +
@@ -99,10 +108,13 @@ struct TileService::Components {
   }
 
   void apply_placement(const PlacementPtr& placement) {
-    moves.record_placement(placement, Clock::now());
-    history.record_placement(placement, owner.list_required_ranges(), Clock::now());
+    const std::size_t feed_count = placement->feeds.size();
+    scan_cache.set_limit_bytes(get_scan_cache_bytes(config, context.memory, feed_count));
+    tails.set_limit_bytes(get_tail_cache_bytes(config, context.memory, feed_count));
+    catalog.record_placement(placement, Clock::now());
     owner.apply_placement(*placement);
-    preparer.apply_placement(*placement);
+    pusher.apply_placement(*placement);
+    follower.apply_placement(*placement);
   }
 
   // Apart from run_maintenance(), because it waits for other nodes.
@@ -126,9 +138,7 @@ struct TileService::Components {
       // A pass that finds nothing missing is over by the next check.
       cluster.set_recovering(std::exchange(was_rebuilding, owner.is_rebuilding()) &&
                              owner.is_rebuilding());
-      if (owner.is_rebuilding()) {
-        moves.extend_period(Clock::now());
-      }
+      catalog.record_positions(owner.list_required_ranges(), Clock::now());
       co_await context.workers.run(Priority::kMerge, [this] {
         for (LayerStore* cache : {&scan_cache, &rebuild_cache, &tails, &store}) {
           cache->trim_cache();
@@ -143,7 +153,7 @@ struct TileService::Components {
   ServiceContext& context;
   ClusterView& cluster;
   const TileConfig config;
-  const Executor executor;  // Of `moves` and the members after it.
+  const Executor executor;  // Of `catalog` and the members after it.
   // These five are reclaimed in this order.
   LayerStore scan_cache;
   LayerStore rebuild_cache;
@@ -155,15 +165,15 @@ struct TileService::Components {
   PartReader part_reader;
   Distributor distributor;
   LogScanner scanner;
-  HandoffServer handoff_server;
-  TileMoves moves;
+  LayerCatalog catalog;
   ScanClient scan_client;
   Compactor compactor;
-  HandoffClient handoff_client;
+  LayerTransfer transfer;
+  LayerFetcher fetcher;
   LayerLoader loader;
   TileOwner owner;
-  MovePreparer preparer{executor, cluster, store, owner, handoff_client};
-  PlacementHistory history{config.previous_owner_timeout};
+  StandbyPusher pusher{context, config, cluster, store, compactor, owner, transfer};
+  StandbyFollower follower{context, config, executor, cluster, store, owner, transfer, fetcher};
   // Apart from the compactor's, because a file lasts as long as any of its contents.
   SpillDirectory evaluation_spills{config.spill_directory, config.get_min_free_disk_bytes,
                                    config.on_spill_failure};
@@ -182,6 +192,8 @@ void TileService::start() {
                                  std::bind_front(&Components::apply_placement, components_.get()));
   spawn_task(components_->executor, components_->run_maintenance());
   spawn_task(components_->executor, components_->watch_retention());
+  spawn_task(components_->executor, components_->pusher.run_rounds());
+  components_->follower.start();
 }
 
 Task<Result<std::vector<LayerPtr>>> TileService::acquire_layers(Cut cut, TileSet tiles,
@@ -201,14 +213,6 @@ std::size_t TileService::count_split_ranges(const Cut& cut) const {
     const std::uint64_t size = std::min(entry.range.size(), get_window_size(kMaxScanLevel));
     return components_->part_reader.is_split(entry.feed, {entry.range.end - size, entry.range.end});
   });
-}
-
-PlacementPtr TileService::find_previous_owners(const Cut& cut) const {
-  const bool is_required = std::ranges::all_of(cut, [&](const FeedRange& entry) {
-    return components_->store.is_required({entry.feed, entry.range});
-  });
-  return components_->history.find_placement(*components_->cluster.get_placement(), cut,
-                                             is_required, Clock::now());
 }
 
 std::shared_ptr<void> TileService::track_evaluation(const Cut& cut, bool is_costly) {
@@ -254,6 +258,8 @@ TileStatus TileService::get_status() const {
           .spilled_bytes = components_->compactor.get_spilled_bytes(),
           .announced_packet_count = components_->owner.get_announced_packet_count(),
           .is_rebuilding = components_->owner.is_rebuilding(),
+          .is_standby_current =
+              components_->follower.is_current(components_->cluster.get_placement()->version),
           .delivery_lag = components_->distributor.get_backlog().max_lag};
 }
 

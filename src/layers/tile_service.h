@@ -21,7 +21,10 @@ struct TileStatus {
   std::uint64_t spilled_bytes = 0;
   std::uint64_t announced_packet_count = 0;  // The sum of the feeds' positions known to this owner.
   bool is_rebuilding = false;  // Recent windows of the owned tiles are being read from the log.
-  Duration delivery_lag{};     // The age of the oldest undelivered window that can withhold credit.
+  // It has fetched the layers of the tiles for which it is the standby or the planned owner, as far
+  // as they exist and fit in memory.
+  bool is_standby_current = false;
+  Duration delivery_lag{};  // The age of the oldest undelivered window that can withhold credit.
 };
 
 // One node's part of the hierarchy. It distributes the committed windows of the feeds that the
@@ -40,7 +43,6 @@ class TileService final : public LayerSource {
   Task<Result<std::vector<LayerPtr>>> acquire_layers_until(
       Cut cut, TileSet tiles, Priority priority, const Future<bool>& cancellation) override;
   [[nodiscard]] std::size_t count_split_ranges(const Cut& cut) const override;
-  [[nodiscard]] PlacementPtr find_previous_owners(const Cut& cut) const override;
   [[nodiscard]] std::shared_ptr<void> track_evaluation(const Cut& cut, bool is_costly) override;
   [[nodiscard]] bool should_defer_background_work() const override;
   [[nodiscard]] SpillDirectory* get_evaluation_spills() override;

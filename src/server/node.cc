@@ -306,7 +306,8 @@ class Node::Services {
                    TileConfig{.spill_directory = directory_.get_spill_directory(),
                               .get_min_free_disk_bytes =
                                   [this] { return store_->get_status().get_spill_floor_bytes(); },
-                              .on_spill_failure = [this] { cluster_->record_spill_failure(); }},
+                              .on_spill_failure = [this] { cluster_->record_spill_failure(); },
+                              .standby_level = static_cast<int>(config_.standby_level)},
                    *cluster_, *logs_, *parts_);
     ingest_.emplace(
         context_, key_, *cluster_, *logs_,

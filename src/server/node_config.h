@@ -10,6 +10,7 @@
 #include "common/result.h"
 #include "common/tls_files.h"
 #include "control/cluster_config.h"
+#include "layers/tile_config.h"
 #include "storage/files/segment_store.h"
 #include "storage/log/log_config.h"
 
@@ -33,6 +34,7 @@ struct NodeConfig {
   std::uint64_t preallocated_bytes = 0;
   std::uint32_t worker_thread_count = 0;
   std::uint32_t io_thread_count = 0;
+  std::uint32_t standby_level = TileConfig().standby_level;
   ClusterConfig cluster;
   SegmentStoreConfig store;
   LogConfig log;

@@ -21,8 +21,6 @@ constexpr std::uint64_t kLinksPerMergeSlot = std::uint64_t{1} << 19;
 
 // Flat layers are merged only if their sum has at most this share of their links.
 constexpr double kMaxFlatSumRatio = 0.7;
-// The blocks and allocations of a smaller packed layer would cost most of what packing saves.
-constexpr std::size_t kMinPackedLinkCount = 1024;
 
 // Estimates, from a few key ranges, the links of the sum of `layers` divided by their own links.
 Result<double> estimate_sum_ratio(const std::vector<LayerPtr>& layers) {
@@ -112,12 +110,15 @@ Result<LayerPtr> Compactor::choose_pinned_form(Result<LayerPtr> spilled, LayerPt
   return spilled;
 }
 
+bool Compactor::has_pending_merge(const LayerKey& key) const {
+  return std::ranges::any_of(pending_merges_, [&](const LayerKey& merge) {
+    return merge.feed == key.feed && key.range.contains(merge.range);
+  });
+}
+
 Task<> Compactor::wait_for_merges(const std::vector<LayerKey>& keys, TimePoint deadline) {
   for (const LayerKey& key : keys) {
-    const auto is_within_key = [&](const LayerKey& merge) {
-      return merge.feed == key.feed && intersect_ranges(merge.range, key.range) == merge.range;
-    };
-    while (std::ranges::any_of(pending_merges_, is_within_key) && Clock::now() < deadline) {
+    while (has_pending_merge(key) && Clock::now() < deadline) {
       co_await merge_finished_.wait_until(deadline);
     }
   }

@@ -12,6 +12,9 @@
 
 namespace trafmat {
 
+// The blocks and allocations of a smaller packed layer would cost most of what packing saves.
+inline constexpr std::size_t kMinPackedLinkCount = 1024;
+
 // The indexes of spilled layers stay in memory. Those in the store, and those of one cut, may each
 // take this much of `budget`.
 [[nodiscard]] inline std::size_t get_max_index_bytes(const MemoryBudget& budget) {
@@ -40,6 +43,7 @@ class Compactor {
   // As add_pinned_layer, for a layer that is not stored.
   Task<Result<LayerPtr>> pin_layer(LayerPtr layer, Priority priority);
 
+  [[nodiscard]] bool has_pending_merge(const LayerKey& key) const;
   // Returns when no merge within one of `keys` is pending, or at `deadline`.
   Task<> wait_for_merges(const std::vector<LayerKey>& keys, TimePoint deadline);
 

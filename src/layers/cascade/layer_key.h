@@ -58,6 +58,16 @@ inline void append_key(std::vector<LayerKey>& keys, const LayerKey& key) {
   return begin <= end ? OffsetRange{begin, end} : OffsetRange{range.end, range.end};
 }
 
+inline Status check_whole_windows(const FeedRange& entry) {
+  if (entry.feed >= kMaxFeedCount || entry.range.begin >= entry.range.end ||
+      get_whole_windows(entry.range) != entry.range) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "range [{}, {}) of feed={} does not consist of windows of level {}",
+                      entry.range.begin, entry.range.end, entry.feed, kSplitLevel);
+  }
+  return {};
+}
+
 // Returns where the newest sealed window of `level` begins in a feed of `valid_end` packets, or 0.
 [[nodiscard]] constexpr std::uint64_t get_newest_window_begin(std::uint64_t valid_end, int level) {
   const std::uint64_t sealed_end = align_to_window(valid_end, level);

@@ -85,13 +85,13 @@ struct LayerLoader::Load {
 
 LayerLoader::LayerLoader(ServiceContext& context, const TileConfig& config, LayerStore& store,
                          LayerStore& tails, DeliveryCache& deliveries, Compactor& compactor,
-                         HandoffClient& handoffs, PartReader& parts, ScanClient& scans)
+                         LayerFetcher& fetcher, PartReader& parts, ScanClient& scans)
     : context_(context),
       store_(store),
       tails_(tails),
       deliveries_(deliveries),
       compactor_(compactor),
-      handoffs_(handoffs),
+      fetcher_(fetcher),
       parts_(parts),
       scans_(scans),
       scan_capacity_(get_scan_capacity(config, context.memory)),
@@ -104,8 +104,15 @@ Task<Result<std::vector<LayerPtr>>> LayerLoader::load_layers(std::vector<LayerKe
                                                              Future<bool> cancellation) {
   Load load = plan_load(keys, priority);
   const KeyPredicate is_needed = [&](const LayerKey&) { return !cancellation.is_ready(); };
-  if (co_await handoffs_.copy_layers(std::move(load.missing_windows), is_needed,
-                                     /*is_urgent=*/true)) {
+  // The tiles of another node are asked for because it is late, or because the cut is small.
+  std::erase_if(load.missing_windows,
+                [owned_tiles = store_.get_owned_tiles()](const LayerKey& key) {
+                  return (key.tiles & owned_tiles).none();
+                });
+  if (!load.missing_windows.empty() &&
+      (co_await fetcher_.fetch_layers(std::move(load.missing_windows), FetchPurpose::kQuery,
+                                      is_needed))
+          .has_asked) {
     load = plan_load(keys, priority);
   }
   load.is_needed = is_needed;
@@ -126,8 +133,8 @@ Task<Status> LayerLoader::prefetch_layers(std::vector<LayerKey> keys, KeyPredica
   for (LayerKey& key : open_keys) {
     key.range.begin = std::max(key.range.begin, align_to_window(key.range.end, kMaxLevel));
   }
-  co_await handoffs_.copy_layers(store_.find_gaps(open_keys), load.is_needed);
-  co_await handoffs_.copy_layers(store_.find_gaps(keys), load.is_needed);
+  co_await fetcher_.fetch_layers(std::move(open_keys), FetchPurpose::kOwner, load.is_needed);
+  co_await fetcher_.fetch_layers(keys, FetchPurpose::kOwner, load.is_needed);
   for (const LayerKey& gap : store_.find_gaps(keys)) {
     plan_scans(gap, load);
   }

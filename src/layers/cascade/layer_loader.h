@@ -6,21 +6,21 @@
 #include "common/weighted_semaphore.h"
 #include "layers/cascade/compactor.h"
 #include "layers/cascade/layer_store.h"
+#include "layers/catalog/layer_fetcher.h"
 #include "layers/delivery/delivery_cache.h"
-#include "layers/moves/handoff_client.h"
 #include "layers/reading/part_reader.h"
 #include "layers/reading/scan_client.h"
 
 namespace trafmat {
 
 // Produces the layers of any keys: from the store or the delivery cache where possible, otherwise
-// from their previous owner, this node's parts or the log, and then stores them. Confined to the
+// from another holder, this node's parts or the log, and then stores them. Confined to the
 // executor of `compactor`.
 class LayerLoader {
  public:
   LayerLoader(ServiceContext& context, const TileConfig& config, LayerStore& store,
               LayerStore& tails, DeliveryCache& deliveries, Compactor& compactor,
-              HandoffClient& handoffs, PartReader& parts, ScanClient& scans);
+              LayerFetcher& fetcher, PartReader& parts, ScanClient& scans);
 
   // Returns non-empty layers whose sum is that of the matrices of `keys`.
   Task<Result<std::vector<LayerPtr>>> load_layers(std::vector<LayerKey> keys, Priority priority,
@@ -54,7 +54,7 @@ class LayerLoader {
   LayerStore& tails_;  // Caches the ranges after the last whole window of kSplitLevel.
   DeliveryCache& deliveries_;
   Compactor& compactor_;
-  HandoffClient& handoffs_;
+  LayerFetcher& fetcher_;
   PartReader& parts_;
   ScanClient& scans_;
   const std::uint64_t scan_capacity_;

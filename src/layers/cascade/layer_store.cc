@@ -11,11 +11,13 @@
 namespace trafmat {
 namespace {
 
-// An eviction scans every layer, so it releases at least this share of the limit.
+// An eviction releases at least this share of the limit, so that few insertions need one.
 constexpr std::size_t kEvictionBatchDivisor = 32;
 
-// trim_cache() scans every layer too, so it waits for a proportional number of insertions.
+// Listing the candidates visits every layer, so it waits for a proportional number of insertions or
+// evictions.
 constexpr std::size_t kMaxVisitsPerInsertion = 64;
+constexpr std::size_t kMaxVisitsPerEviction = 256;
 // Old windows leave this share of the budget free, so that a burst of work seldom has to reclaim.
 constexpr std::size_t kHeadroomDivisor = 4;
 
@@ -23,37 +25,42 @@ constexpr std::size_t kEntryOverheadBytes = 256;
 constexpr std::size_t kPackedBytesPerLink = 5;
 // A rebuild decodes windows of kSplitLevel, which have about this many more links than their sum.
 constexpr double kRepeatedLinksPerPacket = 0.08;
+// A layer without owned tiles serves only failures and moves.
+constexpr double kForeignValueFactor = 0.25;
 
 bool has_layer_in_range(const Hierarchy& hierarchy, OffsetRange range) {
   const auto entry = hierarchy.get_entries().lower_bound({range.begin, 0});
   return entry != hierarchy.get_entries().end() && entry->first.begin < range.end;
 }
 
-// Replaces the parts of cover.gaps that `hierarchy`, whose layers have `held_tiles`, can supply
-// with layers of at least `min_range_size` packets.
-void fill_gaps(LayerCover& cover, const TileSet& held_tiles, Hierarchy& hierarchy,
-               std::uint64_t min_range_size, TimePoint use_time) {
-  for (const LayerKey& gap : std::exchange(cover.gaps, {})) {
+// Includes the bytes in a spill file.
+std::size_t estimate_stored_bytes(const Layer& layer) {
+  return std::max(layer.get_memory_bytes(), layer.get_link_count() * kPackedBytesPerLink) +
+         kEntryOverheadBytes;
+}
+
+// Removes the parts of `gaps` that `hierarchy`, whose layers have `held_tiles`, can supply with
+// layers of at least `min_range_size` packets, and passes them to `add_layer`.
+template <typename Function>
+void fill_gaps(std::vector<LayerKey>& gaps, const TileSet& held_tiles, Hierarchy& hierarchy,
+               std::uint64_t min_range_size, TimePoint use_time, Function& add_layer) {
+  for (const LayerKey& gap : std::exchange(gaps, {})) {
     const TileSet common_tiles = gap.tiles & held_tiles;
     if (common_tiles.none()) {
-      append_key(cover.gaps, gap);
+      append_key(gaps, gap);
       continue;
     }
-    const bool needs_filter = common_tiles != held_tiles;
     const bool is_partial = common_tiles != gap.tiles;
     for (Hierarchy::Segment& segment : hierarchy.cover_range(gap.range, use_time)) {
       if (!segment.layer || segment.range.size() < min_range_size) {
-        append_key(cover.gaps, {gap.feed, segment.range, gap.tiles});
+        append_key(gaps, {gap.feed, segment.range, gap.tiles});
         continue;
       }
       if (is_partial) {
-        append_key(cover.gaps, {gap.feed, segment.range, gap.tiles & ~common_tiles});
+        append_key(gaps, {gap.feed, segment.range, gap.tiles & ~common_tiles});
       }
-      if (needs_filter) {
-        cover.supersets.push_back({{gap.feed, segment.range, common_tiles}, segment.layer});
-      } else {
-        cover.layers.push_back(std::move(segment.layer));
-      }
+      add_layer(LayerKey{gap.feed, segment.range, common_tiles}, std::move(segment.layer),
+                held_tiles);
     }
   }
 }
@@ -89,16 +96,6 @@ LayerPtr charge_layer(MemoryBudget& budget, LayerPtr layer) {
   return {owner, owner->second.get()};
 }
 
-struct LayerStore::EvictionCandidate {
-  Hierarchy* hierarchy = nullptr;
-  OffsetRange range;
-  std::size_t byte_count = 0;  // In memory or in a spill file.
-  double value = 0;
-  bool is_old = false;        // Begins before its feed's newest sealed window of kMaxLevel.
-  bool is_newest = false;     // Serves the newest window of some level, however long ago it sealed.
-  bool is_redundant = false;  // Superseded and smaller than any merge, or old and spilled.
-};
-
 LayerStore::LayerStore(MemoryBudget& budget, LayerStoreConfig config)
     : budget_(budget), config_(std::move(config)) {
   budget_.add_reclaimer([this](std::size_t byte_count) { evict_bytes(byte_count); });
@@ -117,9 +114,30 @@ void LayerStore::set_owned_tiles(const TileSet& tiles) {
   owned_tiles_ = tiles;
 }
 
-void LayerStore::set_planned_tiles(const TileSet& tiles) {
+void LayerStore::set_standby_tiles(const TileSet& tiles) {
   const std::lock_guard lock(mutex_);
-  planned_tiles_ = tiles;
+  standby_tiles_ = tiles;
+}
+
+TileSet LayerStore::get_standby_tiles() const {
+  const std::lock_guard lock(mutex_);
+  return standby_tiles_;
+}
+
+bool LayerStore::advance_generation(FeedId feed, std::uint64_t generation) {
+  if (generation <= get_generation(feed)) {
+    return false;
+  }
+  erase_layers_before(feed, UINT64_MAX);
+  const std::lock_guard lock(mutex_);
+  feeds_[feed].generation = generation;
+  feeds_[feed].valid_end = 0;
+  return true;
+}
+
+std::uint64_t LayerStore::get_generation(FeedId feed) {
+  const std::lock_guard lock(mutex_);
+  return feeds_[feed].generation;
 }
 
 TileSet LayerStore::get_owned_tiles() const {
@@ -148,6 +166,10 @@ LayerPtr LayerStore::insert_layer(const LayerKey& key, LayerPtr layer) {
     replaced = remove_layer(*hierarchy, key.range);
     hierarchy->insert_layer(key.range, layer, Clock::now());
     ++insertions_since_trim_;
+    visit_credit_ += kMaxVisitsPerInsertion;
+    if ((key.tiles & standby_tiles_).any()) {
+      kept_bytes_ += estimate_stored_bytes(*layer);
+    }
     ++layer_count_;
     memory_bytes_ += layer->get_memory_bytes();
   }
@@ -165,18 +187,18 @@ void LayerStore::erase_layer(const LayerKey& key) {
   }
 }
 
-LayerCover LayerStore::find_cover(const LayerKey& key) {
-  LayerCover cover;
+template <typename Function>
+std::vector<LayerKey> LayerStore::visit_cover(const LayerKey& key, Function add_layer) {
   if (key.range.empty() || key.tiles.none()) {
-    return cover;
+    return {};
   }
-  cover.gaps.push_back(key);
+  std::vector<LayerKey> gaps = {key};
   const TimePoint use_time = Clock::now();
-  const std::lock_guard lock(mutex_);
   // An equal tile set needs no other, and a subset needs no filter.
   std::multimap<int, Partition*> partitions_by_cost;
   for (Partition& partition : feeds_[key.feed].partitions) {
-    if (!has_layer_in_range(partition.hierarchy, key.range)) {
+    if ((partition.tiles & key.tiles).none() ||
+        !has_layer_in_range(partition.hierarchy, key.range)) {
       continue;
     }
     const int cost =
@@ -185,7 +207,7 @@ LayerCover LayerStore::find_cover(const LayerKey& key) {
   }
   const auto fill_from_partitions = [&](std::uint64_t min_range_size) {
     for (const auto& [cost, partition] : partitions_by_cost) {
-      fill_gaps(cover, partition->tiles, partition->hierarchy, min_range_size, use_time);
+      fill_gaps(gaps, partition->tiles, partition->hierarchy, min_range_size, use_time, add_layer);
     }
   };
   // Large layers come first: a small layer of one partition would split the range into gaps that
@@ -197,8 +219,30 @@ LayerCover LayerStore::find_cover(const LayerKey& key) {
     fill_from_partitions(get_window_size(kSplitLevel + 1));  // Scans below the first of those.
   }
   fill_from_partitions(0);
-  cover.gaps = merge_gaps(cover.gaps);
+  return merge_gaps(gaps);
+}
+
+LayerCover LayerStore::find_cover(const LayerKey& key) {
+  LayerCover cover;
+  const std::lock_guard lock(mutex_);
+  cover.gaps = visit_cover(key, [&](const LayerKey& part, LayerPtr layer, const TileSet& tiles) {
+    if (part.tiles == tiles) {
+      cover.layers.push_back(std::move(layer));
+    } else {
+      cover.supersets.push_back({part, std::move(layer)});
+    }
+  });
   return cover;
+}
+
+LayerPieces LayerStore::find_pieces(const LayerKey& key) {
+  LayerPieces held;
+  const std::lock_guard lock(mutex_);
+  held.gaps = visit_cover(key, [&](const LayerKey& part, LayerPtr layer, const TileSet& tiles) {
+    const std::uint64_t link_count = layer->get_link_count() * part.tiles.count() / tiles.count();
+    held.pieces.push_back({part, std::move(layer), link_count, feeds_[key.feed].generation});
+  });
+  return held;
 }
 
 std::vector<LayerKey> LayerStore::find_gaps(const std::vector<LayerKey>& keys) {
@@ -232,7 +276,9 @@ std::optional<KeyedLayer> LayerStore::find_superset(const LayerKey& key) {
 std::optional<Hierarchy::Merge> LayerStore::plan_merge(const LayerKey& key) {
   const std::lock_guard lock(mutex_);
   Hierarchy* const hierarchy = find_hierarchy(key);
-  if (hierarchy == nullptr || !is_subset(key.tiles, owned_tiles_ | planned_tiles_)) {
+  if (hierarchy == nullptr ||
+      !is_subset(key.tiles,
+                 config_.merges_standby_tiles ? owned_tiles_ | standby_tiles_ : owned_tiles_)) {
     return std::nullopt;
   }
   return hierarchy->plan_merge(key.range, Clock::now());
@@ -277,17 +323,17 @@ void LayerStore::trim_cache() {
   }
   insertions_since_trim_ = 0;
   const std::lock_guard eviction_lock(eviction_mutex_);
-  const std::vector<EvictionCandidate> candidates = list_candidates_by_value();
+  update_candidates();
   std::size_t redundant_bytes = 0;
-  for (const EvictionCandidate& candidate : std::views::reverse(candidates)) {
-    if (candidate.is_redundant && !candidate.is_newest) {
+  for (const EvictionCandidate& candidate : candidates_) {
+    if (candidate.is_redundant && candidate.tier == Tier::kCache) {
       redundant_bytes += candidate.byte_count;
       if (redundant_bytes > config_.max_redundant_bytes) {
         evict_layer(candidate);
       }
     }
   }
-  for (const EvictionCandidate& candidate : candidates) {
+  for (const EvictionCandidate& candidate : std::views::reverse(candidates_)) {
     if (candidate.is_old && lacks_headroom()) {
       evict_layer(candidate);
     }
@@ -295,14 +341,20 @@ void LayerStore::trim_cache() {
 }
 
 void LayerStore::evict_bytes(std::size_t byte_count) {
-  byte_count = std::max(byte_count, config_.limit_bytes / kEvictionBatchDivisor);
+  byte_count = std::max(byte_count, get_limit_bytes() / kEvictionBatchDivisor);
   const std::lock_guard eviction_lock(eviction_mutex_);
-  std::size_t released_bytes = 0;
-  for (const EvictionCandidate& candidate : list_candidates_by_value()) {
-    released_bytes += evict_layer(candidate);
-    if (released_bytes >= byte_count) {
-      break;
-    }
+  // An earlier list lacks the newer cache, which must go before the higher tiers.
+  evict_candidates(Tier::kCache, byte_count);
+  if (byte_count > 0 && (visit_credit_ += kMaxVisitsPerEviction) >= layer_count_) {
+    update_candidates();
+    evict_candidates(Tier::kNewest, byte_count);
+  }
+}
+
+void LayerStore::evict_candidates(Tier max_tier, std::size_t& byte_count) {
+  for (; byte_count > 0 && !candidates_.empty() && candidates_.back().tier <= max_tier;
+       candidates_.pop_back()) {
+    byte_count -= std::min(byte_count, evict_layer(candidates_.back()));
   }
 }
 
@@ -349,13 +401,15 @@ bool LayerStore::is_required(const Feed& feed, const Partition& partition,
          !(owned->hierarchy.is_superseded(range) || owned->hierarchy.get_entries().contains(range));
 }
 
-bool LayerStore::is_planned(const Feed& feed, const Partition& partition, OffsetRange range) const {
-  return (partition.tiles & planned_tiles_).any() &&
-         range.begin >= align_to_window(feed.valid_end - 1, kMaxLevel) &&
-         !partition.hierarchy.is_superseded(range);
+bool LayerStore::is_standby_layer(const Feed& feed, const Partition& partition,
+                                  OffsetRange range) const {
+  return range.begin >= get_newest_window_begin(feed.valid_end, kMaxLevel) &&
+         (partition.tiles & standby_tiles_).any() && !partition.hierarchy.is_superseded(range);
 }
 
-void LayerStore::append_candidates(Feed& feed, std::vector<EvictionCandidate>& candidates) const {
+std::size_t LayerStore::append_candidates(Feed& feed,
+                                          std::vector<EvictionCandidate>& candidates) const {
+  std::size_t kept_bytes = 0;
   const TimePoint now = Clock::now();
   const std::uint64_t min_merge_size =
       config_.cascade_levels.empty() ? 0 : get_window_size(config_.cascade_levels.front());
@@ -365,66 +419,86 @@ void LayerStore::append_candidates(Feed& feed, std::vector<EvictionCandidate>& c
     const bool has_owned_tiles = (tiles & owned_tiles_).any();
     const double tile_share = static_cast<double>(tiles.count()) / kTileCount;
     for (const auto& [range, entry] : hierarchy.get_entries()) {
-      if (entry.layer.use_count() > 1 || is_required(feed, partition, range) ||
-          is_planned(feed, partition, range)) {
+      const Layer& layer = *entry.layer;
+      const bool is_required_layer = has_owned_tiles && is_required(feed, partition, range);
+      const bool is_standby = !is_required_layer && is_standby_layer(feed, partition, range);
+      kept_bytes += is_required_layer || is_standby ? estimate_stored_bytes(layer) : 0;
+      if (entry.layer.use_count() > 1 || is_required_layer) {
         continue;
       }
-      const Layer& layer = *entry.layer;
-      EvictionCandidate candidate{
-          .hierarchy = &hierarchy,
-          .range = range,
-          .byte_count =
-              std::max(layer.get_memory_bytes(), layer.get_link_count() * kPackedBytesPerLink) +
-              kEntryOverheadBytes,
-          .is_old = range.begin < required_begin};
+      EvictionCandidate candidate{.feed = &feed,
+                                  .partition = &partition,
+                                  .range = range,
+                                  .use_time = entry.use_time,
+                                  .byte_count = estimate_stored_bytes(layer),
+                                  .tier = is_standby ? Tier::kStandby : Tier::kCache,
+                                  .is_old = range.begin < required_begin};
       candidate.is_redundant =
           (range.size() < min_merge_size && has_owned_tiles && hierarchy.is_superseded(range)) ||
           (candidate.is_old && is_spilled(entry.layer));
       if (has_owned_tiles && !candidate.is_old) {
         const std::optional<OffsetRange> parent = hierarchy.find_parent_window(range);
-        candidate.is_newest = parent && parent->end + parent->size() / 2 > feed.valid_end;
+        if (parent && parent->end + parent->size() / 2 > feed.valid_end) {
+          candidate.tier = Tier::kNewest;
+        }
       }
       const double rebuilt_link_count =
           static_cast<double>(layer.get_link_count()) +
           kRepeatedLinksPerPacket * tile_share * static_cast<double>(range.size());
       // Cuts of higher levels cover more packets, so a given larger layer is used more often.
-      const double use_frequency = std::sqrt(static_cast<double>(range.size()));
+      const double use_frequency = std::sqrt(static_cast<double>(range.size())) *
+                                   (has_owned_tiles ? 1 : kForeignValueFactor);
       candidate.value = use_frequency * rebuilt_link_count /
                         static_cast<double>(candidate.byte_count) /
                         to_seconds(now - entry.use_time + Duration(1));
       candidates.push_back(candidate);
     }
   }
+  return kept_bytes;
 }
 
-std::vector<LayerStore::EvictionCandidate> LayerStore::list_candidates_by_value() {
-  std::vector<EvictionCandidate> candidates;
+void LayerStore::update_candidates() {
+  candidates_.clear();
+  visit_credit_ = 0;
+  visited_layer_count_ += layer_count_;
+  std::size_t kept_bytes = 0;
   std::unique_lock lock(mutex_);
   for (auto& [id, feed] : feeds_) {
     feed.partitions.remove_if(
         [](const Partition& partition) { return partition.hierarchy.get_entries().empty(); });
-    append_candidates(feed, candidates);
+    kept_bytes += append_candidates(feed, candidates_);
     // Deliveries and queries proceed between feeds. No feed is ever erased.
     lock.unlock();
     lock.lock();
   }
   lock.unlock();
-  std::ranges::sort(candidates, {}, [](const EvictionCandidate& candidate) {
-    return std::pair(candidate.is_newest, candidate.value);
+  kept_bytes_ = kept_bytes;
+  for (EvictionCandidate& candidate : candidates_) {
+    if (candidate.tier == Tier::kStandby && !has_standby_room()) {
+      candidate.tier = Tier::kExcessStandby;
+    }
+  }
+  std::ranges::sort(candidates_, std::greater(), [](const EvictionCandidate& candidate) {
+    return std::pair(candidate.tier, candidate.value);
   });
-  return candidates;
 }
 
 std::size_t LayerStore::evict_layer(const EvictionCandidate& candidate) {
   LayerPtr removed;
   const std::lock_guard lock(mutex_);
-  removed = remove_layer(*candidate.hierarchy, candidate.range);
-  return removed ? removed->get_memory_bytes() + kEntryOverheadBytes : 0;
+  Hierarchy& hierarchy = candidate.partition->hierarchy;
+  const auto entry = hierarchy.get_entries().find(candidate.range);
+  if (entry == hierarchy.get_entries().end() || entry->second.use_time != candidate.use_time ||
+      is_required(*candidate.feed, *candidate.partition, candidate.range)) {
+    return 0;
+  }
+  removed = remove_layer(hierarchy, candidate.range);
+  return removed->get_memory_bytes() + kEntryOverheadBytes;
 }
 
 std::size_t LayerStore::get_excess_bytes() const {
   const std::size_t byte_count = memory_bytes_ + layer_count_ * kEntryOverheadBytes;
-  return byte_count - std::min(byte_count, config_.limit_bytes);
+  return byte_count - std::min(byte_count, get_limit_bytes());
 }
 
 }  // namespace trafmat

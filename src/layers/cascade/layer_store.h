@@ -22,6 +22,7 @@ struct LayerStoreConfig {
   std::vector<int> cascade_levels;
   std::size_t limit_bytes = 0;
   std::size_t max_redundant_bytes = SIZE_MAX;
+  bool merges_standby_tiles = false;
 };
 
 // Disjoint parts that sum to the matrix of a LayerKey.
@@ -31,12 +32,29 @@ struct LayerCover {
   std::vector<LayerKey> gaps;         // Not held. Their ranges are disjoint.
 };
 
+// The part of `key` that the stored `layer` has, which may have further tiles.
+struct LayerPiece {
+  LayerKey key;
+  LayerPtr layer;
+  std::uint64_t link_count = 0;  // An estimate for key.tiles.
+  std::uint64_t generation = 0;  // Of its feed.
+};
+
+// As LayerCover, for a caller that needs the key of each layer.
+struct LayerPieces {
+  std::vector<LayerPiece> pieces;
+  std::vector<LayerKey> gaps;
+};
+
 // The layers on one node: a Hierarchy for each feed and tile set. Thread-safe; performs no I/O.
 //
 // A layer is *required* if it has owned tiles, is not superseded, and lies in its feed's open or
 // newest sealed window of kMaxLevel. Any other layer stays until its memory is needed. Those that
 // are not referenced elsewhere are then evicted by value, which rises with a layer's range and the
 // cost of rebuilding it, and falls with its bytes and the time since its last use.
+//
+// A *standby layer* would be required if the standby tiles were owned. It outlasts the cache while
+// has_standby_room() holds, and otherwise goes first.
 class LayerStore {
  public:
   // Registers a reclaimer with `budget`.
@@ -44,8 +62,16 @@ class LayerStore {
 
   // Layers that were required count as just used.
   void set_owned_tiles(const TileSet& tiles);
-  void set_planned_tiles(const TileSet& tiles);
+  // They include the tiles that are planned to move to this node.
+  void set_standby_tiles(const TileSet& tiles);
   [[nodiscard]] TileSet get_owned_tiles() const;
+  [[nodiscard]] TileSet get_standby_tiles() const;
+  // Whether the required and the standby layers take less than half of the limit.
+  [[nodiscard]] bool has_standby_room() const { return kept_bytes_ < limit_bytes_ / 2; }
+
+  // Erases the layers of `feed` and returns true if `generation` exceeds the feed's, initially 0.
+  bool advance_generation(FeedId feed, std::uint64_t generation);
+  [[nodiscard]] std::uint64_t get_generation(FeedId feed);
   // Whether `key` has only owned tiles and lies in a window whose layers are required.
   [[nodiscard]] bool is_required(const LayerKey& key);
 
@@ -54,6 +80,7 @@ class LayerStore {
   void erase_layer(const LayerKey& key);
 
   [[nodiscard]] LayerCover find_cover(const LayerKey& key);
+  [[nodiscard]] LayerPieces find_pieces(const LayerKey& key);
   // Returns the gaps in the covers of `keys`.
   [[nodiscard]] std::vector<LayerKey> find_gaps(const std::vector<LayerKey>& keys);
   // Returns the layer of exactly `key`, or null.
@@ -61,7 +88,8 @@ class LayerStore {
   // Returns a layer of exactly key.range whose tiles include key.tiles, with its own key.
   [[nodiscard]] std::optional<KeyedLayer> find_superset(const LayerKey& key);
 
-  // As Hierarchy::plan_merge. Only layers whose tiles are all owned or planned are merged.
+  // As Hierarchy::plan_merge. Only layers whose tiles are all owned are merged, unless
+  // config.merges_standby_tiles is set.
   [[nodiscard]] std::optional<Hierarchy::Merge> plan_merge(const LayerKey& key);
 
   // Returns the keys of the required layers whose tiles are not exactly the owned ones.
@@ -74,7 +102,8 @@ class LayerStore {
   // old windows together keep at most config.max_redundant_bytes. Old windows also go while less
   // than a quarter of the budget is free.
   void trim_cache();
-  // Evicts about `byte_count` bytes, or everything evictable.
+  // Evicts about `byte_count` bytes, or everything evictable. It visits a bounded number of layers
+  // on average, so a large store may miss those that have just become evictable.
   void evict_bytes(std::size_t byte_count);
 
   // Returns the layer that takes the most memory among those that satisfy `is_candidate`, if any.
@@ -83,7 +112,10 @@ class LayerStore {
 
   [[nodiscard]] std::size_t get_layer_count() const { return layer_count_; }
   [[nodiscard]] std::size_t get_memory_bytes() const { return memory_bytes_; }
-  [[nodiscard]] std::size_t get_limit_bytes() const { return config_.limit_bytes; }
+  [[nodiscard]] std::size_t get_limit_bytes() const { return limit_bytes_; }
+  // By the searches for layers to evict.
+  [[nodiscard]] std::uint64_t get_visited_layer_count() const { return visited_layer_count_; }
+  void set_limit_bytes(std::size_t byte_count) { limit_bytes_ = byte_count; }
 
  private:
   struct Partition {
@@ -93,37 +125,67 @@ class LayerStore {
   struct Feed {
     std::list<Partition> partitions;  // Erasing one also requires eviction_mutex_.
     std::uint64_t valid_end = 0;      // The largest end of any layer so far.
+    std::uint64_t generation = 0;
   };
-  struct EvictionCandidate;
+  // In the order of eviction.
+  enum class Tier : std::uint8_t {
+    kExcessStandby,  // A standby layer without has_standby_room().
+    kCache,
+    kStandby,
+    kNewest,  // Serves the newest window of some level, however long ago it sealed.
+  };
+  struct EvictionCandidate {
+    const Feed* feed = nullptr;
+    Partition* partition = nullptr;
+    OffsetRange range;
+    TimePoint use_time;
+    std::size_t byte_count = 0;  // In memory or in a spill file.
+    double value = 0;
+    Tier tier = Tier::kCache;
+    bool is_old = false;        // Begins before its feed's newest sealed window of kMaxLevel.
+    bool is_redundant = false;  // Superseded and smaller than any merge, or old and spilled.
+  };
 
   // These require mutex_. A removed layer is returned, to be freed after mutex_ is released.
   [[nodiscard]] Hierarchy* find_hierarchy(const LayerKey& key);
   [[nodiscard]] LayerPtr remove_layer(Hierarchy& hierarchy, OffsetRange range);
   [[nodiscard]] bool is_required(const Feed& feed, const Partition& partition,
                                  OffsetRange range) const;
-  // Whether the MovePreparer would copy this layer again after an eviction.
-  [[nodiscard]] bool is_planned(const Feed& feed, const Partition& partition,
-                                OffsetRange range) const;
-  void append_candidates(Feed& feed, std::vector<EvictionCandidate>& candidates) const;
+  [[nodiscard]] bool is_standby_layer(const Feed& feed, const Partition& partition,
+                                      OffsetRange range) const;
+  // Calls `add_layer(part, layer, stored_tiles)` for disjoint parts of `key`, and returns the gaps.
+  template <typename Function>
+  [[nodiscard]] std::vector<LayerKey> visit_cover(const LayerKey& key, Function add_layer);
+  // Returns the bytes of the required and the standby layers.
+  std::size_t append_candidates(Feed& feed, std::vector<EvictionCandidate>& candidates) const;
 
   // These require eviction_mutex_, and hold mutex_ only briefly.
-  [[nodiscard]] std::vector<EvictionCandidate> list_candidates_by_value();
-  // Returns the bytes that it released.
+  // Visits every layer, and replaces candidates_.
+  void update_candidates();
+  // Evicts candidates_ up to `max_tier`, until `byte_count` has been reduced to 0.
+  void evict_candidates(Tier max_tier, std::size_t& byte_count);
+  // Returns the bytes that it released, which are 0 if the layer has been used since it was listed.
   std::size_t evict_layer(const EvictionCandidate& candidate);
 
   [[nodiscard]] std::size_t get_excess_bytes() const;
 
   MemoryBudget& budget_;
   const LayerStoreConfig config_;
+  std::atomic<std::size_t> limit_bytes_ = config_.limit_bytes;
 
-  std::mutex eviction_mutex_;  // Taken before mutex_.
+  std::mutex eviction_mutex_;                  // Taken before mutex_.
+  std::vector<EvictionCandidate> candidates_;  // The last one goes first.
   mutable std::mutex mutex_;
   TileSet owned_tiles_;
-  TileSet planned_tiles_;
+  TileSet standby_tiles_;
   std::map<FeedId, Feed> feeds_;
   std::atomic<std::size_t> layer_count_ = 0;
   std::atomic<std::size_t> memory_bytes_ = 0;
   std::atomic<std::size_t> insertions_since_trim_ = 0;
+  std::atomic<std::size_t> visit_credit_ = 0;  // The layers that update_candidates() may visit.
+  std::atomic<std::uint64_t> visited_layer_count_ = 0;
+  // As append_candidates() last found, plus the standby layers that were added since.
+  std::atomic<std::size_t> kept_bytes_ = 0;
 };
 
 }  // namespace trafmat

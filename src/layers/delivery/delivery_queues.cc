@@ -162,16 +162,18 @@ Task<Status> DeliveryQueues::send_request(NodeId owner, Queue& queue) {
 
 void DeliveryQueues::collapse_queue(Queue& queue) {
   const NodeId owner = queue.deliveries.back().node;
-  std::map<FeedId, std::uint64_t> valid_ends;
+  std::map<FeedId, std::pair<std::uint64_t, std::uint64_t>> positions;  // Generation, valid end.
   for (; queue.deliveries.size() > queue.in_flight_count; queue.deliveries.pop_back()) {
     const Delivery& delivery = queue.deliveries.back();
     queue.byte_count -= delivery.encoded_layer.size();
     dropped_deliveries_.Increment(delivery.fragment.has_tiles() ? 1 : 0);
-    std::uint64_t& valid_end = valid_ends[delivery.fragment.feed()];
-    valid_end = std::max(valid_end, delivery.fragment.range().end());
+    auto& position = positions[delivery.fragment.feed()];
+    position =
+        std::max(position, {delivery.fragment.generation(), delivery.fragment.range().end()});
   }
-  for (const auto& [feed, valid_end] : valid_ends) {
-    queue.deliveries.push_back(make_announcement(owner, feed, {0, valid_end}));
+  for (const auto& [feed, position] : positions) {
+    queue.deliveries.push_back(make_announcement(owner, feed, {0, position.second}));
+    queue.deliveries.back().fragment.set_generation(position.first);
   }
 }
 

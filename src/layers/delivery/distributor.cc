@@ -32,6 +32,7 @@ struct Distributor::Feed {
 
   FeedId id = 0;
   Epoch epoch = 0;
+  std::uint64_t generation = 0;  // As in wire::TileFragment.
   RunAssembler assembler;
   std::uint64_t fragment_begin = 0;
   std::vector<Future<Result<LayerPtr>>> run_sums;  // Of the open fragment.
@@ -77,7 +78,7 @@ void Distributor::forward_layer(const LayerKey& key, LayerPtr layer) {
     update_routing();
     std::vector<Delivery> deliveries =
         co_await context_.workers.run(Priority::kMerge, [&, routing = routing_] {
-          return routing->split_for_other_owners(key, layer, cluster_.get_node_id());
+          return routing->split_layer(key, *layer, cluster_.get_node_id());
         });
     for (Delivery& delivery : deliveries) {
       queues_.enqueue_delivery(std::move(delivery));
@@ -117,11 +118,14 @@ void Distributor::update_routing() {
 
 void Distributor::open_feed(const std::shared_ptr<LogWriter>& writer, std::uint64_t valid_end) {
   update_routing();
-  const auto feed = std::make_shared<Feed>(Feed{.id = writer->get_log(),
-                                                .epoch = writer->get_epoch(),
-                                                .assembler = RunAssembler(valid_end),
-                                                .fragment_begin = valid_end,
-                                                .enqueued_end = valid_end});
+  const std::vector<LogTruncation> truncations = writer->get_tail().truncations;
+  const auto feed =
+      std::make_shared<Feed>(Feed{.id = writer->get_log(),
+                                  .epoch = writer->get_epoch(),
+                                  .generation = truncations.empty() ? 0 : truncations.back().epoch,
+                                  .assembler = RunAssembler(valid_end),
+                                  .fragment_begin = valid_end,
+                                  .enqueued_end = valid_end});
   if (const std::shared_ptr<Feed> previous = std::exchange(feeds_[feed->id], feed)) {
     set_open_bytes(*previous, 0);
   }
@@ -225,7 +229,7 @@ Task<Distributor::Deliveries> Distributor::split_fragment(
   const auto run_job = [&]() -> Deliveries {
     TRAFMAT_ASSIGN(layers.emplace_back(), sum_frames(last_run.frames, last_run.range));
     const LayerPtr sum = sum_layers(std::exchange(layers, {}));
-    return routing->split_for_receivers(key, sum);
+    return routing->split_layer(key, *sum);
   };
   const auto reserve_and_run_job = [&]() -> Task<Deliveries> {
     const MemoryReservation reservation = co_await context_.memory.reserve_for_job(job_bytes);
@@ -271,6 +275,7 @@ Task<> Distributor::enqueue_steps(std::shared_ptr<Feed> feed) {
     }
     for (Delivery& delivery : *deliveries) {
       delivery.commit_time = step.commit_time;
+      delivery.fragment.set_generation(feed->generation);
       queues_.enqueue_delivery(std::move(delivery));
     }
     if (step.routing != routing_) {
@@ -282,7 +287,9 @@ Task<> Distributor::enqueue_steps(std::shared_ptr<Feed> feed) {
 void Distributor::announce_position(const Feed& feed, const std::vector<NodeId>& nodes) {
   if (feed.enqueued_end > 0) {
     for (const NodeId node : nodes) {
-      queues_.enqueue_delivery(make_announcement(node, feed.id, {0, feed.enqueued_end}));
+      Delivery announcement = make_announcement(node, feed.id, {0, feed.enqueued_end});
+      announcement.fragment.set_generation(feed.generation);
+      queues_.enqueue_delivery(std::move(announcement));
     }
   }
 }

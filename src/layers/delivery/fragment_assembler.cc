@@ -49,9 +49,8 @@ AssembledWindow assemble_window(const FragmentsByRange& fragments, const LayerKe
 
 }  // namespace
 
-void FragmentAssembler::set_tiles(const TileSet& owned_tiles, const TileSet& planned_tiles) {
+void FragmentAssembler::set_tiles(const TileSet& owned_tiles) {
   owned_tiles_ = owned_tiles;
-  planned_tiles_ = planned_tiles;
   for (auto& [id, feed] : feeds_) {
     for (auto& [index, window] : feed.windows) {
       window.has_changed = true;
@@ -79,6 +78,12 @@ void FragmentAssembler::abandon_before(FeedId id, std::uint64_t valid_end) {
   feed.valid_end = std::max(feed.valid_end, valid_end);
   feed.abandoned_end = std::max(feed.abandoned_end, valid_end);
   feed.has_announcement = true;
+}
+
+void FragmentAssembler::erase_feed(FeedId id) {
+  for (const auto& [index, window] : std::exchange(feeds_[id], {}).windows) {
+    memory_bytes_ -= window.memory_bytes;
+  }
 }
 
 FragmentAssembler::Output FragmentAssembler::take_output(TimePoint now) {
@@ -127,22 +132,18 @@ void FragmentAssembler::drop_largest_windows(std::size_t max_bytes) {
   }
 }
 
-bool FragmentAssembler::update_window(FeedId feed, OffsetRange range, bool is_final, Window& window,
-                                      Output& output) const {
-  const TileSet covered_tiles = find_covered_tiles(window.fragments, range);
-  for (const TileSet& expected_tiles : {owned_tiles_, planned_tiles_}) {
-    const TileSet missing_tiles = expected_tiles & ~window.returned_tiles;
-    const TileSet tiles = missing_tiles & covered_tiles;
-    if (tiles.any() && (is_final || tiles == missing_tiles)) {
-      output.windows.push_back(assemble_window(window.fragments, {feed, range, tiles}));
-      window.returned_tiles |= tiles;
-    }
+bool FragmentAssembler::update_window(FeedId feed, OffsetRange range, bool is_final,
+                                      const Window& window, Output& output) const {
+  const TileSet tiles = owned_tiles_ & find_covered_tiles(window.fragments, range);
+  const bool is_complete = tiles == owned_tiles_;
+  if (!is_complete && !is_final) {
+    return false;
   }
-  const bool is_complete = is_subset(owned_tiles_, window.returned_tiles);
-  if ((is_complete || is_final) && !std::exchange(window.is_reported, true)) {
-    output.progress.push_back({feed, {is_complete ? range.begin : range.end, range.end}});
+  if (tiles.any()) {
+    output.windows.push_back(assemble_window(window.fragments, {feed, range, tiles}));
   }
-  return is_final || (is_complete && is_subset(planned_tiles_, window.returned_tiles));
+  output.progress.push_back({feed, {is_complete ? range.begin : range.end, range.end}});
+  return true;
 }
 
 }  // namespace trafmat

@@ -44,13 +44,15 @@ class FragmentAssembler {
   // A window stays incomplete if its fragments have not arrived within `timeout` of its last range.
   explicit FragmentAssembler(Duration timeout) : timeout_(timeout) {}
 
-  // The two sets are returned separately, because the planned tiles arrive later.
-  void set_tiles(const TileSet& owned_tiles, const TileSet& planned_tiles);
+  void set_tiles(const TileSet& owned_tiles);
 
   void add_fragment(Fragment fragment);
 
   // Records that feed `id` has reached `valid_end`, and that fragments below it may never arrive.
   void abandon_before(FeedId id, std::uint64_t valid_end);
+
+  // Forgets the fragments and the position of feed `id`.
+  void erase_feed(FeedId id);
 
   [[nodiscard]] Output take_output(TimePoint now);
 
@@ -65,10 +67,8 @@ class FragmentAssembler {
   struct Window {
     std::map<OffsetRange, std::vector<Fragment>> fragments;
     std::optional<TimePoint> deadline;  // Set once the feed has passed the window.
-    TileSet returned_tiles;
     std::size_t memory_bytes = 0;
     bool is_dropped = false;
-    bool is_reported = false;
     bool has_changed = false;  // Since update_window last ran.
   };
   struct Feed {
@@ -79,12 +79,11 @@ class FragmentAssembler {
   };
 
   // Returns whether the window is finished.
-  bool update_window(FeedId feed, OffsetRange range, bool is_final, Window& window,
+  bool update_window(FeedId feed, OffsetRange range, bool is_final, const Window& window,
                      Output& output) const;
 
   const Duration timeout_;
   TileSet owned_tiles_;
-  TileSet planned_tiles_;
   std::map<FeedId, Feed> feeds_;
   std::size_t memory_bytes_ = 0;
 };

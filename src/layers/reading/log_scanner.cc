@@ -95,13 +95,7 @@ Task<RpcResult<wire::TileScanResponse>> LogScanner::handle_scan(
     TRAFMAT_CO_ASSIGN(layers,
                       co_await part_scanner_.scan_parts({key.feed, range, tiles}, priority));
   } else {
-    const bool is_rebuild =
-        !uses_small_queue(range) && (request.message.is_background() || !key.tiles.all());
-    const TileSet rebuild_tiles = is_rebuild ? key.tiles : TileSet();
-    demand_.begin_request(rebuild_tiles);
-    Result<LayerPtr> layer = co_await get_layer(key, tiles, priority);
-    demand_.end_request(rebuild_tiles, Clock::now());
-    TRAFMAT_CO_ASSIGN(layers.emplace_back(), std::move(layer));
+    TRAFMAT_CO_ASSIGN(layers.emplace_back(), co_await get_layer(key, tiles, priority));
   }
   const auto encode_slices = [&](const std::vector<LayerPtr>& slices) {
     return encode_layer(*filter_layer(sum_layers(slices), tiles));
@@ -120,10 +114,6 @@ Task<Result<LayerPtr>> LogScanner::get_layer(LayerKey key, TileSet tiles, Priori
     TRAFMAT_CO_ASSIGN(
         scan, co_await running_scans_.run_task({key.feed, key.range}, queue_scan(key, priority)));
   }
-  // The owners store what they receive, and the next scan reuses the memory.
-  if (!uses_small_queue(key.range) && demand_.record_served_tiles(scan.key, tiles)) {
-    rebuild_cache_.erase_layer(scan.key);
-  }
   co_return scan.layer;
 }
 
@@ -138,8 +128,9 @@ Task<Result<KeyedLayer>> LogScanner::queue_scan(const LayerKey& key, Priority pr
 
 Task<Result<KeyedLayer>> LogScanner::build_layer(LayerKey key, Priority priority) {
   TRAFMAT_CO_TRY(check_not_cancelled());
-  if (!uses_small_queue(key.range)) {
-    key.tiles = demand_.choose_scan_tiles(key.tiles, Clock::now());
+  // That costs less than another scan for the tiles that move next.
+  if (key.tiles.count() > kTileCount / 2) {
+    key.tiles = get_all_tiles();
   }
   LayerStore& cache = uses_small_queue(key.range) ? cache_ : rebuild_cache_;
   LayerCover cover = (key.tiles.all() ? cache_ : cache).find_cover(key);

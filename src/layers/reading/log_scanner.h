@@ -7,7 +7,6 @@
 #include "common/weighted_semaphore.h"
 #include "layers/cascade/layer_store.h"
 #include "layers/reading/part_scanner.h"
-#include "layers/reading/scan_demand.h"
 #include "layers/reading/scan_reader.h"
 #include "layers/tile_config.h"
 #include "layers/tile_protocol.h"
@@ -50,7 +49,6 @@ class LogScanner {
   LayerStore& rebuild_cache_;  // Large scans.
 
   const bool rebuilds_single_windows_;  // Whether the scan capacity limits steps to kSplitLevel.
-  ScanDemand demand_;
   SingleFlight<FeedRange, Result<KeyedLayer>> running_scans_;
   // Scans of up to one split window have their own queue, so they do not wait for a rebuild.
   WeightedSemaphore small_scan_packets_;

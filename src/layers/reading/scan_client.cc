@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "control/hedged_call.h"
 #include "layers/cascade/parallel_layers.h"
 #include "layers/tile_config.h"
 #include "layers/tile_protocol.h"
@@ -17,14 +18,22 @@ constexpr int kStripeLevel = 25;
 // The size of a decoded layer, relative to its encoding.
 constexpr std::size_t kDecodedSizeFactor = 3;
 
+// After a failure, all standbys wait for the same scanners, and each check may send a ping.
+constexpr Duration kScannerCheckInterval = 4 * kPeerCheckInterval;
+
 // Any node can gather parts, so the scans of a feed spread over all owners, as their tiles do.
 std::vector<NodeId> choose_part_scanners(const Placement& placement, const LayerKey& key) {
   constexpr std::size_t kAttemptCount = 3;
   const auto stripe = static_cast<std::uint32_t>(key.range.begin >> kStripeLevel);
   std::vector<NodeId> nodes;
-  for (std::uint32_t attempt = 0; attempt < kAttemptCount && placement.is_formed(); ++attempt) {
+  for (std::uint32_t attempt = 0;
+       attempt < 4 * kAttemptCount && nodes.size() < kAttemptCount && placement.is_formed();
+       ++attempt) {
     const LinkKey hash_input = make_link_key(stripe, (attempt * kMaxFeedCount) + key.feed);
-    nodes.push_back(placement.tile_owners[get_tile(hash_input)]);
+    if (const NodeId node = placement.tile_owners[get_tile(hash_input)];
+        std::ranges::count(nodes, node) == 0) {
+      nodes.push_back(node);
+    }
   }
   return nodes;
 }
@@ -39,19 +48,16 @@ Task<Result<LayerPtr>> ScanClient::fetch_layer(LayerKey key, Priority priority) 
   } else {
     TRAFMAT_CO_ASSIGN(nodes, co_await find_scanners(key, is_rebuild(key, shared_key.tiles)));
   }
-  Result<LayerPtr> layer =
-      make_error(ErrorCode::kUnavailable, "no node with frames of feed={} is up", key.feed);
-  for (const NodeId node : nodes) {
-    // A call to a node that went down during an earlier attempt would wait for its timeout.
-    if (!cluster_.get_placement()->is_node_up(node)) {
-      continue;
-    }
-    layer = co_await request_scan(node, key, shared_key.tiles, priority);
-    if (layer.ok() || !is_retryable(layer.error().code)) {
-      break;
-    }
+  std::erase_if(nodes, [&](NodeId node) { return !cluster_.get_placement()->is_node_up(node); });
+  if (nodes.empty()) {
+    co_return make_error(ErrorCode::kUnavailable, "no node with frames of feed={} is up", key.feed);
   }
-  co_return layer;
+  co_return co_await call_with_hedges<LayerPtr>(
+      cluster_, PeerService::kTileScan, std::move(nodes),
+      [this, key, shared_tiles = shared_key.tiles, priority](NodeId node) {
+        return request_scan(node, key, shared_tiles, priority);
+      },
+      is_retryable, kScannerCheckInterval);
 }
 
 LayerKey ScanClient::get_shared_key(const LayerKey& key) const {
@@ -59,7 +65,7 @@ LayerKey ScanClient::get_shared_key(const LayerKey& key) const {
   if (get_whole_windows(key.range) != key.range) {
     return {key.feed, key.range, get_all_tiles()};
   }
-  return {key.feed, key.range, moves_.find_moved_superset(key.tiles, Clock::now())};
+  return {key.feed, key.range, catalog_.find_missing_tiles(cluster_.get_node_id(), key)};
 }
 
 // All owners must get the same result for a large scan, although their shared tiles may differ.
@@ -97,8 +103,8 @@ Task<Result<std::vector<NodeId>>> ScanClient::find_scanners(const LayerKey& key,
   co_return nodes;
 }
 
-Task<Result<LayerPtr>> ScanClient::request_scan(NodeId node, const LayerKey& key,
-                                                const TileSet& shared_tiles, Priority priority) {
+Task<Result<LayerPtr>> ScanClient::request_scan(NodeId node, LayerKey key, TileSet shared_tiles,
+                                                Priority priority) {
   wire::TileScanRequest request;
   request.set_feed(key.feed);
   *request.mutable_range() = to_wire(key.range);

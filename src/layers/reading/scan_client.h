@@ -4,7 +4,7 @@
 
 #include "control/cluster_view.h"
 #include "layers/cascade/layer_store.h"
-#include "layers/moves/tile_moves.h"
+#include "layers/catalog/layer_catalog.h"
 #include "layers/reading/part_reader.h"
 #include "storage/log/log_service.h"
 
@@ -15,15 +15,15 @@ namespace trafmat {
 class ScanClient {
  public:
   ScanClient(WorkerPool& workers, MemoryBudget& memory, const TileConfig& config,
-             ClusterView& cluster, LogService& log, const PartReader& parts, const TileMoves& moves,
-             LayerStore& store)
+             ClusterView& cluster, LogService& log, const PartReader& parts,
+             const LayerCatalog& catalog, LayerStore& store)
       : workers_(workers),
         memory_(memory),
         config_(config),
         cluster_(cluster),
         log_(log),
         parts_(parts),
-        moves_(moves),
+        catalog_(catalog),
         store_(store) {}
 
   // `key` must be within the limits of tile_protocol.h. Every node tries the scanners of a range in
@@ -35,7 +35,7 @@ class ScanClient {
   [[nodiscard]] LayerKey get_shared_key(const LayerKey& key) const;
   [[nodiscard]] bool is_rebuild(const LayerKey& key, const TileSet& shared_tiles) const;
   Task<Result<std::vector<NodeId>>> find_scanners(const LayerKey& key, bool prefers_leader);
-  Task<Result<LayerPtr>> request_scan(NodeId node, const LayerKey& key, const TileSet& shared_tiles,
+  Task<Result<LayerPtr>> request_scan(NodeId node, LayerKey key, TileSet shared_tiles,
                                       Priority priority);
 
   WorkerPool& workers_;
@@ -44,7 +44,7 @@ class ScanClient {
   ClusterView& cluster_;
   LogService& log_;
   const PartReader& parts_;
-  const TileMoves& moves_;
+  const LayerCatalog& catalog_;
   LayerStore& store_;
 };
 

@@ -30,8 +30,10 @@ class FakeLogService final : public LogService {
  public:
   FakeLogService(FakeLogs& logs, ClusterView& cluster) : logs_(logs), cluster_(cluster) {}
 
-  void take_over(LogId log, Epoch epoch, std::uint64_t valid_end, const Future<Error>& loss) const {
-    const LogTail tail{.epoch = epoch, .valid_end = valid_end};
+  void take_over(LogId log, Epoch epoch, std::uint64_t valid_end, const Future<Error>& loss,
+                 std::vector<LogTruncation> truncations = {}) const {
+    const LogTail tail{
+        .epoch = epoch, .valid_end = valid_end, .truncations = std::move(truncations)};
     writer_listener_(std::make_shared<Writer>(log, tail, loss));
   }
 

@@ -16,7 +16,7 @@ TileSet make_tiles(std::size_t begin, std::size_t end) {
 
 class FragmentAssemblerTest : public testing::Test {
  protected:
-  FragmentAssemblerTest() { assembler_.set_tiles(make_tiles(0, 8), {}); }
+  FragmentAssemblerTest() { assembler_.set_tiles(make_tiles(0, 8)); }
 
   void add_fragment(OffsetRange range, const TileSet& tiles) {
     assembler_.add_fragment({{0, range, tiles}});
@@ -82,15 +82,11 @@ TEST_F(FragmentAssemblerTest, WindowThatBeganBeforeAnAnnouncementIsNotAwaited) {
   EXPECT_EQ(output.progress, (Cut{{0, {2 * kWindow, 2 * kWindow}}}));
 }
 
-TEST_F(FragmentAssemblerTest, PlannedTilesDoNotDelayOwnedOnes) {
-  assembler_.set_tiles(make_tiles(0, 8), make_tiles(8, 9));
-  add_fragment({0, kWindow}, make_tiles(0, 8));
-  EXPECT_EQ(assembler_.take_output({}).progress, (Cut{{0, {0, kWindow}}}));
-  add_fragment({0, kWindow}, make_tiles(8, 9));
-  const FragmentAssembler::Output output = assembler_.take_output({});
-  ASSERT_EQ(output.windows.size(), 1U);
-  EXPECT_EQ(output.windows[0].key.tiles, make_tiles(8, 9));
-  EXPECT_TRUE(output.progress.empty());
+TEST_F(FragmentAssemblerTest, ErasedFeedHasNoFragments) {
+  add_fragment({0, 5}, make_tiles(0, 8));
+  assembler_.erase_feed(0);
+  add_fragment({5, kWindow}, make_tiles(0, 8));
+  EXPECT_TRUE(assembler_.take_output({}).windows.empty());
 }
 
 }  // namespace

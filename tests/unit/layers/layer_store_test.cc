@@ -45,19 +45,76 @@ TEST_F(LayerStoreTest, CoverCombinesSubsetsSupersetsAndGaps) {
   EXPECT_EQ(cover.gaps, (std::vector{make_key(20, 0, 0b0010), make_key(21, 1)}));
 }
 
-TEST_F(LayerStoreTest, OpenWindowOfPlannedTilesIsKeptUntilThePlanEnds) {
-  const LayerKey sealed_key = make_key(20, 0, 0b0100);
-  const LayerKey open_key = make_key(20, 128, 0b0100);
-  store_.set_planned_tiles(0b0100);
-  insert_layer(sealed_key);
-  insert_layer(open_key);
-  std::ignore = budget_.try_reserve(kLimitBytes);
-  EXPECT_FALSE(holds_layer(sealed_key));
-  EXPECT_TRUE(holds_layer(open_key));
+TEST_F(LayerStoreTest, StandbyLayersOutlastTheCacheButNotALackOfMemory) {
+  const LayerKey standby_key = make_key(23, 32, 0b0100);
+  store_.set_standby_tiles(0b0100);
+  insert_layer(make_key(27, 2));
+  insert_layer(standby_key, 10000);
+  for (std::uint64_t index = 0; index < 16; ++index) {
+    insert_layer(make_key(23, index), 10000);
+  }
+  EXPECT_LT(store_.get_layer_count(), 16U);
+  EXPECT_TRUE(holds_layer(standby_key));
+  EXPECT_TRUE(store_.has_standby_room());
 
-  store_.set_planned_tiles({});
   std::ignore = budget_.try_reserve(kLimitBytes);
-  EXPECT_FALSE(holds_layer(open_key));
+  EXPECT_FALSE(holds_layer(standby_key));
+  EXPECT_TRUE(holds_layer(make_key(27, 2)));
+}
+
+TEST_F(LayerStoreTest, StandbyLayersGoBeforeTheCacheIfRequiredLayersTakeHalfOfTheLimit) {
+  const LayerKey standby_key = make_key(23, 32, 0b0100);
+  store_.set_standby_tiles(0b0100);
+  insert_layer(make_key(23, 0), 10000);
+  insert_layer(standby_key, 10000);
+  insert_layer(make_key(27, 2), 40000);
+  store_.trim_cache();
+  EXPECT_FALSE(store_.has_standby_room());
+  std::ignore = budget_.try_reserve(kLimitBytes * 3 / 8);
+  EXPECT_FALSE(holds_layer(standby_key));
+  EXPECT_TRUE(holds_layer(make_key(23, 0)));
+}
+
+TEST_F(LayerStoreTest, PromotionProtectsALayerThatWasListedForEviction) {
+  insert_layer(make_key(23, 0, 0b0100));
+  store_.trim_cache();
+  store_.set_owned_tiles(0b0111);
+  std::ignore = budget_.try_reserve(kLimitBytes);
+  EXPECT_TRUE(holds_layer(make_key(23, 0, 0b0100)));
+}
+
+TEST_F(LayerStoreTest, NewGenerationErasesOnlyItsFeed) {
+  const LayerKey other_key{1, get_window_range(20, 0), 0b0011};
+  insert_layer(make_key(27, 5));
+  insert_layer(other_key);
+  EXPECT_TRUE(store_.advance_generation(0, 7));
+  EXPECT_FALSE(holds_layer(make_key(27, 5)));
+  EXPECT_TRUE(holds_layer(other_key));
+
+  insert_layer(make_key(20, 0));
+  EXPECT_FALSE(store_.advance_generation(0, 7));
+  EXPECT_TRUE(store_.is_required(make_key(20, 0)));
+  EXPECT_EQ(store_.find_pieces(make_key(20, 0)).pieces.at(0).generation, 7U);
+}
+
+TEST_F(LayerStoreTest, InsertionsOverTheLimitVisitABoundedNumberOfLayers) {
+  constexpr FeedId kFeedCount = 1000;
+  MemoryBudget budget(SIZE_MAX);
+  LayerStore store(budget, {.limit_bytes = kLimitBytes});
+  std::vector<LayerPtr> pinned_layers;
+  for (std::uint64_t index = 0; index < 20; ++index) {
+    for (FeedId feed = 0; feed < kFeedCount; ++feed) {
+      pinned_layers.push_back(
+          store.insert_layer({feed, get_window_range(17, index), 0b1}, make_sized_layer(10)));
+    }
+  }
+  EXPECT_LT(store.get_visited_layer_count(), 400 * pinned_layers.size());
+
+  pinned_layers.clear();
+  for (FeedId feed = 0; feed < kFeedCount; ++feed) {
+    store.insert_layer({feed, get_window_range(17, 20), 0b1}, make_sized_layer(10));
+  }
+  EXPECT_LE(store.get_memory_bytes(), kLimitBytes);
 }
 
 TEST_F(LayerStoreTest, NoRangeIsInTwoGaps) {

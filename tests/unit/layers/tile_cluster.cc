@@ -45,12 +45,15 @@ TestClusterOptions TileCluster::make_cluster_options(const Options& options) {
     // Long timeouts keep the use of the log independent of the machine's load.
     const TileConfig config{
         .spill_directory = options.can_spill ? node.data_directory / "spill" : "",
+        .standby_level = options.standby_level,
+        .max_standby_age = options.max_standby_age,
+        .max_push_delay = options.max_push_delay,
         .delivery_cache_fraction =
             options.caches_deliveries ? TileConfig().delivery_cache_fraction : 0,
         .max_direct_node_count = options.relays_deliveries ? 0 : kMaxDirectNodeCount,
         .relayed_bytes_per_node = UINT32_MAX,
         .delivery_wait_timeout = std::chrono::minutes(1),
-        .urgent_handoff_timeout = options.urgent_handoff_timeout,
+        .urgent_fetch_timeout = options.urgent_fetch_timeout,
         .scanner_silence_timeout = options.scanner_silence_timeout};
     return std::make_shared<Services>(node, logs_, config);
   };
@@ -72,6 +75,19 @@ void TileCluster::commit_packets(FeedId feed, std::uint64_t valid_end, std::uint
     leader.log.commit_record(feed, state.epoch, record);
     state.valid_end = range.end;
   }
+}
+
+void TileCluster::discard_feed(FeedId feed) {
+  Feed& state = feeds_[feed];
+  {
+    const std::lock_guard lock(logs_.mutex);
+    logs_.records.erase(feed);
+  }
+  state.generator = TrafficGenerator(kTrafficSeed + state.epoch, feed, TrafficProfile::kBackbone);
+  state.valid_end = 0;
+  state.truncations.push_back({state.epoch + 1});
+  state.leader = kNoNode;
+  update_leaders();
 }
 
 PartLayoutPtr TileCluster::get_current_layout() const {
@@ -134,8 +150,8 @@ void TileCluster::update_leaders() {
     if (const NodeId leader = placement_->get_log_leader(id); leader != feed.leader) {
       std::exchange(feed.loss, {}).set_value({ErrorCode::kNotLeader, "the leader changed"});
       feed.leader = leader;
-      cluster_.get_node(leader).get_services<Services>().log.take_over(id, ++feed.epoch,
-                                                                       feed.valid_end, feed.loss);
+      cluster_.get_node(leader).get_services<Services>().log.take_over(
+          id, ++feed.epoch, feed.valid_end, feed.loss, feed.truncations);
     }
   }
 }

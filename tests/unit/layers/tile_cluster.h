@@ -26,13 +26,19 @@ class TileCluster {
     bool caches_deliveries = true;
     bool relays_deliveries = false;
     Duration scanner_silence_timeout = TileConfig().scanner_silence_timeout;
-    Duration urgent_handoff_timeout = TileConfig().urgent_handoff_timeout;
+    Duration urgent_fetch_timeout = TileConfig().urgent_fetch_timeout;
+    int standby_level = 0;  // By default, the log supplies all lost tiles.
+    Duration max_standby_age = TileConfig().max_standby_age;
+    Duration max_push_delay = TileConfig().max_push_delay;
   };
 
   explicit TileCluster(const Options& options);
 
   // Commits frames of `frame_size` valid packets up to `valid_end`, each when there is credit.
   void commit_packets(FeedId feed, std::uint64_t valid_end, std::uint64_t frame_size = 1500000);
+
+  // Truncates the log of `feed` to nothing, as a forced takeover may. Other packets follow.
+  void discard_feed(FeedId feed);
 
   // Later frames are split by `layout`, or stay whole if it is null.
   void set_layout(PartLayoutPtr layout) { layout_ = std::move(layout); }
@@ -73,6 +79,7 @@ class TileCluster {
     Epoch epoch = 0;
     NodeId leader = kNoNode;
     Future<Error> loss;
+    std::vector<LogTruncation> truncations;
   };
 
   TestClusterOptions make_cluster_options(const Options& options);

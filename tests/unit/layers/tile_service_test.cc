@@ -182,14 +182,14 @@ TEST(TileServiceTest, PlannedMoveCopiesAMergedLayerWithMorePacketsThanABatch) {
 
 TEST(TileServiceTest, PlannedMoveWaitsForABusyDonorInsteadOfRepeatingItsRequest) {
   constexpr Duration kUrgentTimeout = std::chrono::milliseconds(20);
-  TileCluster cluster({.node_count = 4, .urgent_handoff_timeout = kUrgentTimeout});
+  TileCluster cluster({.node_count = 4, .urgent_fetch_timeout = kUrgentTimeout});
   cluster.commit_packets(0, kSplitWindow);
   wait_for_owners(cluster, kSplitWindow);
   const NodeId donor = (cluster.get_placement().get_log_leader(0) + 1) % 4;
   const auto get_request_count = [&] {
     return cluster.get_context(donor)
         .metrics
-        .get_counter("rpc_requests_total", "RPC requests received.", {{"method", "tile.hand_off"}})
+        .get_counter("rpc_requests_total", "RPC requests received.", {{"method", "tile.fetch"}})
         .Value();
   };
   WorkerPool& workers = cluster.get_context(donor).workers;
@@ -275,13 +275,12 @@ TEST(TileServiceTest, ScanReservesOneLargeFrameBeforeItReads) {
   running_job = {};
 }
 
-TEST(TileServiceTest, WindowsCommittedDuringAPlannedMoveAreNotCopied) {
+TEST(TileServiceTest, WindowsCommittedDuringAPlannedMoveNeedNoLog) {
   TileCluster cluster({.node_count = 4});
   cluster.set_log_readable(false);
   const NodeId follower = (cluster.get_placement().get_log_leader(0) + 1) % 4;
   cluster.drain_node(follower, [&] { cluster.commit_packets(0, 2 * kSplitWindow, kSplitWindow); });
   expect_exact_on_owners(cluster, {{0, {0, 2 * kSplitWindow}}});
-  EXPECT_EQ(cluster.sum_counters("tile_copied_links_total"), 0);
 }
 
 TEST(TileServiceTest, CascadeCompletesTheWindowsThatSpanMoves) {

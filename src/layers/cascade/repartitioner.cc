@@ -1,4 +1,4 @@
-#include "layers/moves/repartitioner.h"
+#include "layers/cascade/repartitioner.h"
 
 #include <utility>
 
@@ -27,7 +27,7 @@ Task<> Repartitioner::run_passes() {
     if (std::exchange(owned_tiles_, store_.get_owned_tiles()) != store_.get_owned_tiles()) {
       move_time_ = Clock::now();
     }
-    const bool is_recent = Clock::now() < move_time_ + config_.previous_owner_timeout;
+    const bool is_recent = Clock::now() < move_time_ + config_.repartition_delay;
     const std::vector<LayerKey> keys = store_.list_foreign_keys();
     for (const LayerKey& key : keys) {
       if (store_.get_owned_tiles() != owned_tiles_) {
@@ -60,6 +60,10 @@ Task<Status> Repartitioner::replace_layer(LayerKey foreign_key) {
     co_return Error{ErrorCode::kConflict, "the layer has its final form"};
   }
   TRAFMAT_CO_TRY(co_await store_sum(key));
+  // A former owner is often the standby of the tiles that moved away.
+  if (key.tiles = foreign_key.tiles & store_.get_standby_tiles(); key.tiles.any()) {
+    TRAFMAT_CO_TRY(co_await store_sum(key));
+  }
   store_.erase_layer(foreign_key);
   co_return Status{};
 }

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "common/clock.h"
+#include "control/placement/placement.h"
+#include "layers/cascade/layer_key.h"
+
+namespace trafmat {
+
+enum class HolderRole : std::uint8_t {
+  kOwner,
+  kFormerOwner,  // It has the layers of every level from before the tiles moved.
+  kStandby,      // Current or former. It has only what an owner has sent.
+};
+
+struct LayerHolder {
+  NodeId node = kNoNode;
+  HolderRole role = HolderRole::kOwner;
+  TileSet tiles;
+
+  bool operator==(const LayerHolder&) const = default;
+};
+
+// Tells which nodes probably hold a layer, from the placements that this process has seen. A wrong
+// answer costs a request or a scan, never exactness. Performs no I/O. Not thread-safe.
+class LayerCatalog {
+ public:
+  // Ranges that are delivered this soon after a change may still have gone to the former holders.
+  static constexpr Duration kTransitionTime = std::chrono::seconds(2);
+
+  void record_placement(const PlacementPtr& placement, TimePoint now);
+  // Call it periodically. The ranges of `delivered` end where the feeds stand.
+  void record_positions(const Cut& delivered, TimePoint now);
+
+  // Returns the responsive holders of some of key.tiles, by role and then newest first. Their tiles
+  // are subsets of key.tiles, and may overlap.
+  [[nodiscard]] std::vector<LayerHolder> find_holders(const LayerKey& key) const;
+
+  // Returns the tiles that all nodes together are expected to lack in key.range if `node` lacks
+  // key.tiles: those that have moved since, or those of the owners for which `node` is a standby.
+  // Returns all tiles if neither explains it.
+  [[nodiscard]] TileSet find_missing_tiles(NodeId node, const LayerKey& key) const;
+
+ private:
+  struct FormerHolder {
+    LayerHolder holder;
+    Incarnation incarnation = 0;
+  };
+
+  // The roles that one placement has ended.
+  struct Change {
+    TimePoint time;
+    std::vector<FormerHolder> holders;
+    std::optional<std::map<FeedId, std::uint64_t>> valid_ends;  // Set after kTransitionTime.
+
+    [[nodiscard]] bool is_after(const LayerKey& key) const;
+  };
+
+  PlacementPtr placement_ = std::make_shared<const Placement>();
+  std::map<NodeId, TileSet> tiles_by_owner_;
+  std::map<NodeId, TileSet> tiles_by_standby_;
+  std::deque<Change> changes_;  // Newest first.
+};
+
+}  // namespace trafmat

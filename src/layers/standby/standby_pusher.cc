@@ -1,0 +1,192 @@
+#include "layers/standby/standby_pusher.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+namespace trafmat {
+namespace {
+
+constexpr Priority kPriority = Priority::kBackgroundQuery;
+constexpr Duration kRoundInterval = std::chrono::milliseconds(100);
+// The next round waits this long for a receiver, and then goes on without it.
+constexpr Duration kMaxRoundDelay = std::chrono::seconds(1);
+constexpr Duration kPushTimeout = std::chrono::seconds(10);
+// For this long, a receiver that lacks memory gets no layers.
+constexpr Duration kRefusalPeriod = std::chrono::seconds(5);
+
+// The encoded layers of a round take about 1% of the budget.
+std::uint64_t get_max_round_link_count(const MemoryBudget& memory) {
+  return std::min<std::uint64_t>(memory.get_limit_bytes() / 512, std::uint64_t{1} << 22);
+}
+
+}  // namespace
+
+StandbyPusher::StandbyPusher(ServiceContext& context, const TileConfig& config,
+                             ClusterView& cluster, LayerStore& store, const Compactor& compactor,
+                             const TileOwner& owner, LayerTransfer& transfer)
+    : context_(context),
+      config_(config),
+      cluster_(cluster),
+      store_(store),
+      compactor_(compactor),
+      owner_(owner),
+      transfer_(transfer),
+      pushed_bytes_(context.metrics.get_counter("tile_standby_sent_bytes_total",
+                                                "Bytes of layers pushed to standbys.")),
+      skipped_pushes_(context.metrics.get_counter(
+          "tile_standby_skipped_pushes_total",
+          "Pushes that a standby missed because it was late or lacked memory.")) {}
+
+void StandbyPusher::apply_placement(const Placement& placement) {
+  owned_tiles_ = placement.get_owned_tiles(cluster_.get_node_id());
+  standbys_ = config_.has_standbys() ? placement.split_by_standby(owned_tiles_) : Receivers();
+  standbys_.erase(kNoNode);
+  planned_owners_.clear();
+  for (const auto& [tile, receiver] : placement.planned_tiles) {
+    if (owned_tiles_[tile] && !(standbys_.contains(receiver) && standbys_[receiver][tile])) {
+      planned_owners_[receiver].set(tile);
+    }
+  }
+}
+
+Task<> StandbyPusher::run_rounds() {
+  const Executor executor = co_await asio::this_coro::executor;
+  while (true) {
+    std::vector<LayerPiece> pieces = take_due_pieces();
+    if (pieces.empty()) {
+      co_await sleep_for(kRoundInterval);
+      continue;
+    }
+    const TimePoint start_time = Clock::now();
+    std::map<NodeId, LayerBatch> batches;
+    co_await encode_pieces(pieces, standbys_, batches);
+    co_await encode_pieces(pieces, planned_owners_, batches);
+    pieces.clear();
+    std::vector<Future<bool>> pushes;
+    for (auto& [node, batch] : batches) {
+      if (batch.message.layers_size() > 0) {
+        pushes.push_back(start_task(executor, push_batch(node, std::move(batch))));
+      }
+    }
+    const TimePoint deadline = Clock::now() + kMaxRoundDelay;
+    for (const Future<bool>& push : pushes) {
+      co_await push.wait_until(deadline);
+    }
+    // Layers that seal meanwhile share their requests.
+    if (next_feed_ == 0) {
+      co_await sleep_for(start_time + kRoundInterval - Clock::now());
+    }
+  }
+}
+
+std::vector<LayerPiece> StandbyPusher::take_due_pieces() {
+  std::vector<LayerPiece> pieces;
+  std::uint64_t link_count = 0;
+  Cut ranges = owner_.list_required_ranges();
+  std::ranges::rotate(
+      ranges, std::ranges::lower_bound(ranges, std::exchange(next_feed_, 0), {}, &FeedRange::feed));
+  for (const auto& [feed, range] : ranges) {
+    if (link_count >= get_max_round_link_count(context_.memory)) {
+      next_feed_ = feed;
+      break;
+    }
+    const std::uint64_t generation = store_.get_generation(feed);
+    Feed& state = feeds_[feed];
+    state = state.generation == generation ? state : Feed{generation};
+    if (standbys_.empty() && planned_owners_.empty()) {
+      // A node that becomes a standby fetches these windows.
+      state.pushed_end = align_to_window(range.end, config_.get_push_level());
+      continue;
+    }
+    state.pushed_end = std::max(state.pushed_end, range.begin);
+    const LayerKey key{
+        feed, {state.pushed_end, find_due_end(feed, range.end, state)}, owned_tiles_};
+    if (key.range.empty() || compactor_.has_pending_merge(key) ||
+        (owner_.is_rebuilding() && !store_.find_cover(key).gaps.empty())) {
+      continue;
+    }
+    state.pushed_end = key.range.end;
+    state.pending_time.reset();
+    for (LayerPiece& piece : transfer_.list_pieces(key, /*accepts_larger_layers=*/true)) {
+      // If this node had to spill the layer, so would a promoted standby.
+      if (!piece.layer || !is_spilled(piece.layer)) {
+        link_count += piece.link_count;
+        pieces.push_back(std::move(piece));
+      }
+    }
+  }
+  return pieces;
+}
+
+std::uint64_t StandbyPusher::find_due_end(FeedId feed, std::uint64_t valid_end, Feed& state) {
+  if (valid_end <= state.pushed_end) {
+    return state.pushed_end;
+  }
+  const TimePoint now = Clock::now();
+  state.pending_time = state.pending_time.value_or(now);
+  const bool is_overdue = now >= *state.pending_time + config_.max_standby_age;
+  // One window per round bounds the round's size.
+  const std::uint64_t sealed_end =
+      std::min(align_to_window(valid_end, config_.get_push_level()),
+               align_to_window(state.pushed_end, config_.cascade_levels.back()) +
+                   get_window_size(config_.cascade_levels.back()));
+  if (sealed_end > state.pushed_end) {
+    return sealed_end;
+  }
+  const int first_level = config_.cascade_levels.front();
+  const std::uint64_t merged_end = align_to_window(valid_end, first_level);
+  if (merged_end > state.pushed_end) {
+    const LayerKey window{feed, get_window_range(first_level, (merged_end >> first_level) - 1),
+                          owned_tiles_};
+    return is_overdue || has_flat_window(window, state) ? merged_end : state.pushed_end;
+  }
+  return is_overdue ? valid_end : state.pushed_end;
+}
+
+bool StandbyPusher::has_flat_window(const LayerKey& window, Feed& state) {
+  if (state.checked_end == window.range.end || compactor_.has_pending_merge(window)) {
+    return false;
+  }
+  state.checked_end = window.range.end;
+  return std::ranges::any_of(store_.find_cover(window).layers, is_flat_or_spilled);
+}
+
+Task<> StandbyPusher::encode_pieces(const std::vector<LayerPiece>& pieces, Receivers receivers,
+                                    std::map<NodeId, LayerBatch>& batches) {
+  std::vector<NodeId> nodes;
+  std::vector<TileSet> tile_sets;
+  for (const auto& [node, tiles] : receivers) {
+    if (Clock::now() < skip_end_times_[node]) {
+      skipped_pushes_.Increment();
+    } else {
+      nodes.push_back(node);
+      tile_sets.push_back(tiles);
+    }
+  }
+  std::vector<Task<Result<std::vector<LayerBatch>>>> tasks;
+  for (std::size_t index = 0; index < pieces.size() && !nodes.empty(); ++index) {
+    tasks.push_back(transfer_.encode_piece(pieces[index], tile_sets, kPriority));
+  }
+  for (Result<std::vector<LayerBatch>>& encoded : co_await gather_results(std::move(tasks))) {
+    for (std::size_t index = 0; encoded.ok() && index < nodes.size(); ++index) {
+      batches[nodes[index]].append_batch(std::move((*encoded)[index]));
+    }
+  }
+}
+
+Task<bool> StandbyPusher::push_batch(NodeId node, LayerBatch batch) {
+  skip_end_times_[node] = TimePoint::max();
+  const std::size_t byte_count = batch.count_bytes();
+  const auto response = co_await cluster_.call(node, kLayerPushMethod, batch.message,
+                                               {.timeout = kPushTimeout,
+                                                .attachments = std::move(batch.attachments),
+                                                .connection_index = kScanConnectionIndex});
+  const bool is_refused = response.ok() && response->message.lacks_memory();
+  skip_end_times_[node] = Clock::now() + (is_refused ? kRefusalPeriod : Duration::zero());
+  pushed_bytes_.Increment(static_cast<double>(byte_count));
+  skipped_pushes_.Increment(is_refused || !response.ok() ? 1 : 0);
+  co_return response.ok();
+}
+
+}  // namespace trafmat
