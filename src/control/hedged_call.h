@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -12,8 +14,8 @@
 namespace trafmat {
 
 // Makes an idempotent call that each of the non-empty `nodes` can answer, in that order of
-// preference. `make_call(node)` returns a Task<Result<T>> that does not refer to the caller's
-// frame.
+// preference among equally healthy ones. `make_call(node)` returns a Task<Result<T>> that does not
+// refer to the caller's frame.
 //
 // The next node is asked if every asked one has returned an error for which `is_retried` holds, or
 // is not healthy for `service`. Unless those have failed, that takes a token of the service's
@@ -36,6 +38,16 @@ Task<Result<T>> call_with_hedges(ClusterView& cluster, PeerService service,
   };
   const Executor executor = co_await asio::this_coro::executor;
   RetryBudget& budget = cluster.get_peer_health().get_budget(service);
+  std::multimap<PeerState, NodeId> nodes_by_state;  // Equal states keep their order.
+  for (const NodeId node : nodes) {
+    // Most calls end before the first check, so a healthy node is not probed until then.
+    const bool is_healthy =
+        cluster.get_peer_health().get_state(node, service, Clock::now()) == PeerState::kHealthy;
+    nodes_by_state.emplace(is_healthy ? PeerState::kHealthy : cluster.check_peer(node, service),
+                           node);
+  }
+  std::ranges::transform(nodes_by_state, nodes.begin(),
+                         [](const auto& entry) { return entry.second; });
   const auto state = std::make_shared<State>();
   const auto start_call = [&](bool has_token) {
     const std::size_t index = state->calls.size();
@@ -48,10 +60,7 @@ Task<Result<T>> call_with_hedges(ClusterView& cluster, PeerService service,
                });
   };
   start_call(/*has_token=*/false);
-  // Most calls end before the first check, so a healthy node is not probed until then.
-  if (cluster.get_peer_health().get_state(nodes.front(), service, Clock::now()) ==
-          PeerState::kHealthy &&
-      cluster.get_placement()->is_node_up(nodes.front())) {
+  if (nodes_by_state.begin()->first == PeerState::kHealthy) {
     co_await state->changed.wait_for_change(0, Clock::now() + check_interval);
   }
   while (true) {

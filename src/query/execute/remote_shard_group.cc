@@ -35,6 +35,8 @@ Task<Result<RemoteShardGroup::ScanResponses>> RemoteShardGroup::scan_directly(
     wire::EvaluationScanRequest request) {
   const auto send_call = [&](const ShardCall& call) {
     request.set_tiles(encode_tile_set(call.tiles));
+    request.mutable_replaced_nodes()->Assign(call.replaced_nodes.begin(),
+                                             call.replaced_nodes.end());
     return send_scan_request(cluster_, call.node, request, {}, attempt_.deadline);
   };
   TRAFMAT_CO_ASSIGN(std::vector<RpcPayload> payloads,

@@ -76,6 +76,8 @@ Task<Result<ScanResults>> scan_members(ClusterView& cluster, MemberScans scans, 
   const auto send_call = [&](const ShardCall& call) {
     wire::EvaluationScanRequest request = scans.request;
     request.set_tiles(encode_tile_set(call.tiles));
+    request.mutable_replaced_nodes()->Assign(call.replaced_nodes.begin(),
+                                             call.replaced_nodes.end());
     if (!call.shard_index) {
       *request.mutable_cut() = scans.whole_cut;
     }

@@ -67,7 +67,6 @@ struct CallTree {
   }
 
   ShardCall call;
-  std::vector<NodeId> asked_nodes;  // For these tiles, ending with call.node.
   WorkContextPtr context = WorkContext::create_shared(get_work_context());
   std::optional<Result<RpcPayload>> result;
   std::vector<std::shared_ptr<CallTree>> substitutes;
@@ -103,7 +102,7 @@ class Scatter {
 
   Task<Result<std::vector<RpcPayload>>> run_calls(const ShardAssignment& assignment) {
     for (std::size_t index = 0; index < assignment.nodes.size(); ++index) {
-      shards_.push_back(start_call({assignment.nodes[index], assignment.tiles[index], index}, {}));
+      shards_.push_back(start_call({assignment.nodes[index], assignment.tiles[index], index}));
     }
     for (TimePoint check_time = timer_.start_time;;) {
       const std::uint64_t version = changed_->get_version();
@@ -131,9 +130,8 @@ class Scatter {
   }
 
  private:
-  CallTreePtr start_call(const ShardCall& call, std::vector<NodeId> asked_nodes) {
-    asked_nodes.push_back(call.node);
-    auto tree = std::make_shared<CallTree>(CallTree{call, std::move(asked_nodes)});
+  CallTreePtr start_call(const ShardCall& call) {
+    auto tree = std::make_shared<CallTree>(CallTree{call});
     // Requests must not accumulate for a paused node that cannot be marked down.
     if (get_state(call.node) != PeerState::kFailed || !fail_if_unreachable(*tree)) {
       const WorkScope scope(tree->context);
@@ -208,11 +206,13 @@ class Scatter {
   }
 
   void start_substitutes(CallTree& tree, bool has_failed) {
-    if (tree.asked_nodes.size() > kMaxSubstituteCount || !check_not_cancelled()) {
+    if (tree.call.replaced_nodes.size() == kMaxSubstituteCount || !check_not_cancelled()) {
       return;
     }
+    std::vector<NodeId> asked_nodes = tree.call.replaced_nodes;
+    asked_nodes.push_back(tree.call.node);
     const std::map<NodeId, TileSet> substitutes = choose_substitutes(
-        *cluster_.get_placement(), tree.call.tiles, tree.asked_nodes,
+        *cluster_.get_placement(), tree.call.tiles, asked_nodes,
         [this](NodeId node) { return health_.get_state(node, PeerService::kShard, Clock::now()); });
     if (substitutes.empty() || !budget_.try_spend_unless(has_failed)) {
       return;
@@ -220,7 +220,7 @@ class Scatter {
     tree.has_token = !has_failed;
     tree.substitute_timer = {};
     for (const auto& [node, tiles] : substitutes) {
-      tree.substitutes.push_back(start_call({node, tiles}, tree.asked_nodes));
+      tree.substitutes.push_back(start_call({node, tiles, std::nullopt, asked_nodes}));
     }
   }
 

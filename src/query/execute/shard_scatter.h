@@ -20,6 +20,7 @@ struct ShardCall {
   TileSet tiles;
   // The index in the ShardAssignment, or absent for a call to a substitute.
   std::optional<std::size_t> shard_index;
+  std::vector<NodeId> replaced_nodes;  // Those that were called for these tiles before.
 };
 
 // Queues the request of `call` before it returns, as ClusterView::send_request does.
