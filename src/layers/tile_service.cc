@@ -111,7 +111,7 @@ struct TileService::Components {
     const std::size_t feed_count = placement->feeds.size();
     scan_cache.set_limit_bytes(get_scan_cache_bytes(config, context.memory, feed_count));
     tails.set_limit_bytes(get_tail_cache_bytes(config, context.memory, feed_count));
-    catalog.record_placement(placement, Clock::now());
+    catalog.record_placement(placement, owner.list_required_ranges(), Clock::now());
     owner.apply_placement(*placement);
     pusher.apply_placement(*placement);
     follower.apply_placement(*placement);
@@ -213,6 +213,16 @@ std::size_t TileService::count_split_ranges(const Cut& cut) const {
     const std::uint64_t size = std::min(entry.range.size(), get_window_size(kMaxScanLevel));
     return components_->part_reader.is_split(entry.feed, {entry.range.end - size, entry.range.end});
   });
+}
+
+PlacementPtr TileService::find_previous_owners(const Cut& cut) const {
+  // A former owner gives up the required windows of moved tiles when it repartitions them.
+  const bool is_required = std::ranges::all_of(cut, [&](const FeedRange& entry) {
+    return components_->store.is_required({entry.feed, entry.range});
+  });
+  return components_->catalog.find_cut_holders(
+      *components_->cluster.get_placement(), cut,
+      is_required ? Clock::now() - components_->config.repartition_delay : TimePoint::min());
 }
 
 std::shared_ptr<void> TileService::track_evaluation(const Cut& cut, bool is_costly) {

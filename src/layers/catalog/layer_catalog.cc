@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "layers/tile_protocol.h"
+#include "matrix/tile_split.h"
+
 namespace trafmat {
 namespace {
 
@@ -14,23 +17,38 @@ TileSet find_tiles(const std::map<NodeId, TileSet>& tiles_by_node, NodeId node) 
   return entry == tiles_by_node.end() ? TileSet() : entry->second;
 }
 
+std::optional<std::uint64_t> find_end(const Cut& delivered, FeedId feed) {
+  const auto entry = std::ranges::lower_bound(delivered, feed, {}, &FeedRange::feed);
+  return entry != delivered.end() && entry->feed == feed ? std::optional(entry->range.end)
+                                                         : std::nullopt;
+}
+
+// No owner keeps layers of such a range, so each one would request its own scan of it.
+bool is_below_cascade(const FeedRange& entry) {
+  return entry.range.size() < get_window_size(kMaxScanLevel);
+}
+
 }  // namespace
 
 bool LayerCatalog::Change::is_after(const LayerKey& key) const {
-  if (!valid_ends) {
-    return true;
-  }
-  const auto end = valid_ends->find(key.feed);
   // The window that was open during the change has fragments on both sides.
-  return end != valid_ends->end() && key.range.begin <= end->second;
+  return !later_delivered || key.range.begin <= find_end(*later_delivered, key.feed);
 }
 
-void LayerCatalog::record_placement(const PlacementPtr& placement, TimePoint now) {
+bool LayerCatalog::Change::is_after(const Cut& cut) const {
+  return std::ranges::all_of(cut, [&](const FeedRange& entry) {
+    return entry.range.end <= find_end(delivered, entry.feed).value_or(0);
+  });
+}
+
+void LayerCatalog::record_placement(const PlacementPtr& placement, const Cut& delivered,
+                                    TimePoint now) {
+  const std::lock_guard lock(mutex_);
   const PlacementPtr previous = std::exchange(placement_, placement);
   const auto previous_owners = std::exchange(tiles_by_owner_, placement->get_tiles_by_owner());
   const auto previous_standbys =
       std::exchange(tiles_by_standby_, placement->split_by_standby(get_all_tiles()));
-  Change change{now};
+  Change change{now, {}, delivered};
   const auto add_holder = [&](NodeId node, HolderRole role, const TileSet& tiles) {
     const NodeInfo* const info = previous->find_node(node);
     if (info != nullptr && tiles.any()) {
@@ -51,17 +69,53 @@ void LayerCatalog::record_placement(const PlacementPtr& placement, TimePoint now
 }
 
 void LayerCatalog::record_positions(const Cut& delivered, TimePoint now) {
+  const std::lock_guard lock(mutex_);
   for (Change& change : changes_) {
-    if (!change.valid_ends && now >= change.time + kTransitionTime) {
-      change.valid_ends.emplace();
-      for (const auto& [feed, range] : delivered) {
-        (*change.valid_ends)[feed] = range.end;
-      }
+    if (!change.later_delivered && now >= change.time + kTransitionTime) {
+      change.later_delivered = delivered;
     }
   }
 }
 
+PlacementPtr LayerCatalog::find_cut_holders(const Placement& current, const Cut& cut,
+                                            TimePoint min_time) const {
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<Placement> placement;
+  TileSet lost_tiles;
+  for (const Change& change : changes_) {
+    if (cut.empty() || change.time < min_time || !change.is_after(cut)) {
+      break;
+    }
+    for (const auto& [holder, incarnation] : change.holders) {
+      if (holder.role != HolderRole::kFormerOwner) {
+        continue;
+      }
+      placement = placement ? placement : std::make_shared<Placement>(current);
+      if (current.is_process_up(holder.node, incarnation) &&
+          current.is_node_responsive(holder.node)) {
+        for (const std::uint32_t tile : list_tiles(holder.tiles)) {
+          placement->tile_owners[tile] = holder.node;
+        }
+        lost_tiles &= ~holder.tiles;
+      } else {
+        lost_tiles |= holder.tiles;
+      }
+    }
+  }
+  if (lost_tiles.any() && std::ranges::all_of(cut, is_below_cascade)) {
+    const std::vector<std::uint32_t> tiles = list_tiles(lost_tiles);
+    const std::size_t hash = get_tile(make_link_key(
+        cut.front().feed, static_cast<std::uint32_t>(cut.front().range.end >> kMinLevel)));
+    const NodeId substitute = current.tile_owners[tiles[hash % tiles.size()]];
+    for (const std::uint32_t tile : tiles) {
+      placement->tile_owners[tile] = substitute;
+    }
+  }
+  return placement;
+}
+
 std::vector<LayerHolder> LayerCatalog::find_holders(const LayerKey& key) const {
+  const std::lock_guard lock(mutex_);
   std::vector<LayerHolder> holders;
   const auto add_holder = [&](NodeId node, HolderRole role, const TileSet& tiles) {
     if ((tiles & key.tiles).any() && placement_->is_node_responsive(node)) {
@@ -92,6 +146,7 @@ std::vector<LayerHolder> LayerCatalog::find_holders(const LayerKey& key) const {
 }
 
 TileSet LayerCatalog::find_missing_tiles(NodeId node, const LayerKey& key) const {
+  const std::lock_guard lock(mutex_);
   TileSet missing_tiles;
   if (is_subset(key.tiles, find_tiles(tiles_by_standby_, node))) {
     for (const auto& [owner, tiles] : tiles_by_owner_) {

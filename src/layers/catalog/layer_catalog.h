@@ -1,7 +1,9 @@
 #pragma once
 
+#include <cstdint>
 #include <deque>
 #include <map>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -26,14 +28,14 @@ struct LayerHolder {
 };
 
 // Tells which nodes probably hold a layer, from the placements that this process has seen. A wrong
-// answer costs a request or a scan, never exactness. Performs no I/O. Not thread-safe.
+// answer costs a request or a scan, never exactness. Performs no I/O. Thread-safe.
 class LayerCatalog {
  public:
   // Ranges that are delivered this soon after a change may still have gone to the former holders.
   static constexpr Duration kTransitionTime = std::chrono::seconds(2);
 
-  void record_placement(const PlacementPtr& placement, TimePoint now);
-  // Call it periodically. The ranges of `delivered` end where the feeds stand.
+  // In both, the ranges of `delivered` end where the feeds stand. Call the second periodically.
+  void record_placement(const PlacementPtr& placement, const Cut& delivered, TimePoint now);
   void record_positions(const Cut& delivered, TimePoint now);
 
   // Returns the responsive holders of some of key.tiles, by role and then newest first. Their tiles
@@ -45,6 +47,13 @@ class LayerCatalog {
   // Returns all tiles if neither explains it.
   [[nodiscard]] TileSet find_missing_tiles(NodeId node, const LayerKey& key) const;
 
+  // Returns `current` with the nodes that owned the tiles when the last of `cut` was delivered, as
+  // far as they still hold them, or null if the current owners should evaluate it. Changes before
+  // `min_time` do not count. One node gets all tiles that have lost their holder if no owner keeps
+  // layers of the cut's size.
+  [[nodiscard]] PlacementPtr find_cut_holders(const Placement& current, const Cut& cut,
+                                              TimePoint min_time) const;
+
  private:
   struct FormerHolder {
     LayerHolder holder;
@@ -55,11 +64,16 @@ class LayerCatalog {
   struct Change {
     TimePoint time;
     std::vector<FormerHolder> holders;
-    std::optional<std::map<FeedId, std::uint64_t>> valid_ends;  // Set after kTransitionTime.
+    Cut delivered;                       // At `time`.
+    std::optional<Cut> later_delivered;  // After kTransitionTime.
 
+    // Whether the former holders may have some of `key`.
     [[nodiscard]] bool is_after(const LayerKey& key) const;
+    // Whether they have all of `cut`.
+    [[nodiscard]] bool is_after(const Cut& cut) const;
   };
 
+  mutable std::mutex mutex_;
   PlacementPtr placement_ = std::make_shared<const Placement>();
   std::map<NodeId, TileSet> tiles_by_owner_;
   std::map<NodeId, TileSet> tiles_by_standby_;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 namespace trafmat {
 namespace {
 
@@ -26,11 +28,20 @@ class LayerCatalogTest : public testing::Test {
     record_placement(1);
   }
 
-  void record_placement(int seconds) {
-    catalog_.record_placement(std::make_shared<const Placement>(placement_), make_time(seconds));
+  void record_placement(int seconds, std::uint64_t window_count = 0) {
+    catalog_.record_placement(std::make_shared<const Placement>(placement_),
+                              {{0, {0, window_count << kSplitLevel}}}, make_time(seconds));
   }
   void record_position(std::uint64_t window_count, int seconds) {
     catalog_.record_positions({{0, {0, window_count << kSplitLevel}}}, make_time(seconds));
+  }
+
+  // Returns the nodes that evaluate the first two tiles of a window.
+  std::vector<NodeId> find_evaluators(int level, std::uint64_t index, int min_seconds = 0) const {
+    const PlacementPtr holders = catalog_.find_cut_holders(
+        placement_, {{0, get_window_range(level, index)}}, make_time(min_seconds));
+    const std::vector<NodeId>& owners = holders ? holders->tile_owners : placement_.tile_owners;
+    return {owners[0], owners[1]};
   }
 
   Placement placement_;
@@ -71,6 +82,40 @@ TEST_F(LayerCatalogTest, DownOrRestartedFormerOwnerIsNoHolder) {
   placement_.nodes[0].incarnation = 2;
   record_placement(4);
   EXPECT_EQ(catalog_.find_holders(make_key(0, 0b1)).size(), 1U);
+}
+
+TEST_F(LayerCatalogTest, CutGoesToTheOwnersOfItsTimeWhileTheyHoldIt) {
+  placement_.tile_owners[0] = 1;
+  record_placement(10, 4);
+  placement_.tile_owners[0] = 2;
+  placement_.tile_owners[1] = 3;
+  record_placement(20, 8);
+  EXPECT_THAT(find_evaluators(22, 0), ElementsAre(0, 0));
+  EXPECT_THAT(find_evaluators(22, 1), ElementsAre(1, 0));
+  EXPECT_THAT(find_evaluators(22, 2), ElementsAre(2, 3));
+  EXPECT_THAT(find_evaluators(24, 0), ElementsAre(2, 3));
+  EXPECT_THAT(find_evaluators(22, 0, /*min_seconds=*/15), ElementsAre(1, 0));
+
+  placement_.nodes[0].incarnation = 2;
+  EXPECT_THAT(find_evaluators(22, 0), ElementsAre(1, 3));
+  placement_.nodes[1].is_overloaded = true;
+  EXPECT_THAT(find_evaluators(22, 0), ElementsAre(2, 3));
+}
+
+TEST_F(LayerCatalogTest, LostTilesOfASmallCutGoToOneOwnerThatVariesWithTheCut) {
+  placement_.nodes[0].is_up = false;
+  for (std::size_t tile = 0; tile < kTileCount; ++tile) {
+    placement_.tile_owners[tile] = 1 + (tile % 3);
+  }
+  record_placement(10, 64);
+  std::set<NodeId> substitutes;
+  for (std::uint64_t index = 0; index < 64; ++index) {
+    const std::vector<NodeId> nodes = find_evaluators(kSplitLevel, index);
+    EXPECT_EQ(nodes[0], nodes[1]);
+    substitutes.insert(nodes[0]);
+  }
+  EXPECT_THAT(substitutes, ElementsAre(1, 2, 3));
+  EXPECT_THAT(find_evaluators(22, 0), ElementsAre(1, 2));
 }
 
 TEST_F(LayerCatalogTest, MissingTilesAreThoseThatMovedAfterTheRange) {
