@@ -202,7 +202,11 @@ void LayerLoader::plan_scans(const LayerKey& gap, Load& load) const {
                               get_window_range(prefix_level, remainder.begin >> prefix_level));
     };
     OffsetRange range = get_prefix(split_level);
-    if (range.size() <= get_window_size(level) || !parts_.is_split(gap.feed, range)) {
+    // A standby lacks only parts of such a window, which cuts of several levels share in small
+    // steps.
+    const bool is_whole = gap.range.contains(
+        get_window_range(kMaxSplitScanLevel, remainder.begin >> kMaxSplitScanLevel));
+    if (!is_whole || range.size() <= get_window_size(level) || !parts_.is_split(gap.feed, range)) {
       range = get_prefix(level);
     }
     load.add_step({{gap.feed, range, gap.tiles}, nullptr});
