@@ -116,6 +116,25 @@ def test_lost_etcd_member_is_reported_and_moved(operator):
     assert operator.deployment.connect_as("operator").request("PUT", "/v1/feeds/9").status == 200
 
 
+def test_etcd_grows_to_five_members_and_then_outlasts_two(operator):
+    for member in (3, 4):
+        run_trafmat("init", "--output-dir", operator.site, "--hosts", ",".join(["127.0.0.1"] * 3),
+                    "--etcd-hosts", ",".join(["127.0.0.1"] * (member + 1)))
+        wait_until(lambda: operator.run_etcdctl(
+            "member", "add", f"etcd-{member}",
+            "--peer-urls", f"https://127.0.0.1:{BASE_PORT + 2 * member + 1}").returncode == 0)
+        operator.deployment.prepare_etcd(member, "--join")
+        operator.start_process(f"etcd-{member}")
+    operator.restart_one_at_a_time(["node-0", "node-1", "node-2"], allows_warnings=True)
+    operator.wait_until_healthy()
+    assert len(operator.get_status()["etcd"]) == 5
+
+    operator.stop_process("etcd-0")
+    operator.stop_process("etcd-1")
+
+    assert operator.deployment.connect_as("operator").request("PUT", "/v1/feeds/9").status == 200
+
+
 def test_full_etcd_is_reported(operator):
     operator.stop_process("etcd-1")
     with open(operator.site / "etcd-1" / "etcd.env", "a") as environment:

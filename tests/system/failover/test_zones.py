@@ -84,6 +84,58 @@ def test_loss_of_two_members_of_a_log_loses_no_batch_and_stops_no_feed(start_clu
     check_windows(cluster, 3)
 
 
+def test_restarted_cluster_of_seven_resumes_without_one_member(start_cluster):
+    cluster = start_cluster(*OPTIONS, node_count=7, feed_count=len(BATCH_SIZES))
+    send_window(cluster, 0)
+    wait_until_healthy(cluster)
+    missing_node = cluster.api.get_status()["publisher"]["replicas"][1]
+    for node in cluster.nodes:
+        os.kill(node["pid"], signal.SIGSTOP)
+    for node in cluster.nodes:
+        cluster.kill_node(node["id"])
+
+    for node_id in set(range(7)) - {missing_node}:
+        cluster.restart_node(node_id)
+
+    send_window(cluster, 1)
+    check_windows(cluster, 2)
+
+
+def test_loss_of_a_write_quorum_needs_a_forced_takeover(start_cluster):
+    cluster = start_cluster("--memory-limit", "256MiB", node_count=7)
+    cluster.api.send_headers(0, HEADERS, 0, WINDOW_SIZE, 2**15)
+    wait_until_healthy(cluster)
+    lost_nodes = cluster.api.get_status()["feeds"][0]["replicas"][:3]
+    destroy_machines(cluster, lost_nodes, [])
+    for node_id in lost_nodes:
+        cluster.restart_node(node_id)
+    wait_until(lambda: "lost its copy" in (cluster.api.get_status()["feeds"][0]["problem"] or ""))
+
+    run_trafmat("recover", "--config", cluster.nodes[0]["config_path"],
+                "--force-takeover", 0, "publisher", "--accept-data-loss")
+
+    cluster.api.send_headers(0, HEADERS, WINDOW_SIZE, 2 * WINDOW_SIZE, 2**15)
+    answer = cluster.api.query(level=LEVEL + 1, index=0, feeds=0)
+    check_answer(answer, cluster.key, {0: HEADERS})
+
+
+def test_etcd_is_rebuilt_without_one_of_seven_disks(start_cluster):
+    cluster = start_cluster("--zones", 3, *OPTIONS, node_count=7, feed_count=len(BATCH_SIZES))
+    send_window(cluster, 0)
+    wait_until_healthy(cluster)
+    cluster.stop()
+    for directory in [*cluster.directory.glob("etcd-*"), cluster.directory / "node-3"]:
+        shutil.rmtree(directory)
+
+    run_trafmat("recover", "--data-dir", cluster.directory)
+
+    cluster.start()
+    wait_until_healthy(cluster)
+    destroy_zone(cluster, "zone-1")
+    send_window(cluster, 1)
+    check_windows(cluster, 2)
+
+
 def test_existing_data_is_spread_once_zones_are_set(start_cluster):
     cluster = start_cluster(*OPTIONS, node_count=9, feed_count=len(BATCH_SIZES))
     send_window(cluster, 0)
