@@ -956,6 +956,7 @@ components:
         tile_memory_bytes: {$ref: "#/components/schemas/Count"}
         tile_spilled_bytes: {$ref: "#/components/schemas/Count"}
         rebuilding_tiles: {type: boolean}
+        standby_current: {type: boolean, description: It has the layers of the tiles for which it is the standby.}
         running_evaluations: {$ref: "#/components/schemas/Count"}
         queued_evaluations: {$ref: "#/components/schemas/Count"}
         certificate_remaining_seconds: {type: integer}

@@ -48,6 +48,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [acknowledgement-gap](acknowledgement-gap.md) | Frame ages and takeover steps that shorten the gap |
 | [data-path](data-path.md) | One part per owner plus parity: the shuffle is the replication |
 | [fast-feeds](fast-feeds.md) | Striping and delegated splits; removed when parts came |
+| [log-members](log-members.md) | From seven nodes, three of four members commit; five buy no more tolerance |
 | [log-replication](log-replication.md) | Segments with quorum writes, rolls and takeovers |
 | [simulation](simulation.md) | The log's state machines run in a seeded simulation |
 | [segment-writes](segment-writes.md) | Each write has its own checksum seed, so corruption differs from a torn write |
@@ -96,7 +97,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | Entry | Outcome |
 |---|---|
 | [failure-detection](failure-detection.md) | Ring heartbeats, with witnesses before a mark-down |
-| [failure-domains](failure-domains.md) | Copies and parts are spread over hosts |
+| [failure-domains](failure-domains.md) | Copies and parts are spread over zones |
 | [capacity-placement](capacity-placement.md) | A controller moves tiles off slow machines |
 | [load-shedding](load-shedding.md) | Slow machines get fewer copies and splits |
 | [late-nodes](late-nodes.md) | Without a second copy of layers, going around a late node caused a collapse |

@@ -52,3 +52,19 @@ An independent tester (a model) found two cases that I had missed.
 
 A cluster whose third host has not joined yet, also just after `recover`, which keeps no addresses, places by node until it does.
 The voters of the credential table are counted by node; etcd has the table too. `recover` still tolerates one missing node, not one host.
+
+## Zones
+
+Hosts of one rack fail together, so the domain's name is now the node's `zone`, which defaults to its host. Every caller of
+`FailureDomains` followed without a change, including the repair of existing segments and parts.
+
+| Question | Chosen | Rejected, by reasoning |
+|---|---|---|
+| One or two zones | The hosts are the domains, and then the nodes. `status` names the zones whose loss is fatal. | Nodes at once: naming two racks would have removed the protection against the loss of a host. |
+| Where `status` says so | `fault_tolerance.limits` | `warnings`: every `up` would have one for ever, and the runbook waits for that list to be empty. |
+| etcd in `init` | Five members if no zone needs three, else three in three zones | Five in any case: with zones of 5, 1 and 1 hosts, the large one would have a majority. |
+| etcd in a reopened `up` | The count in the configuration | The policy's count: a cluster of seven nodes from 0.3.0 has three members. |
+| `init --zones` | One name per host | A count, as in `up`: real racks do not alternate. That difference hid two bugs; see [acknowledgement-gap.md](acknowledgement-gap.md#racks). |
+
+An etcd member's zone is that of the nodes on its host. The members of `up` share one host, so `status` does not check their zones.
+[log-members.md](log-members.md) has the logs' side.

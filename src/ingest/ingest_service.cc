@@ -287,6 +287,11 @@ Task<> IngestService::lead_feed(std::shared_ptr<LogWriter> writer) {
 }
 
 Task<Result<FeedState>> IngestService::recover_feed_state(const LogWriter& writer) {
+  const auto load_session = [](SessionStore store) -> Task<Result<wire::StoredSession>> {
+    co_return co_await store.load_session();
+  };
+  const Future<Result<wire::StoredSession>> session =
+      start_task(executor_, load_session({cluster_.get_etcd(), writer.get_log()}));
   // A previous leader may have refused batches because of a retirement that this node has not seen.
   if (const Status status = co_await cluster_.refresh_placement(); !status) {
     co_return Error{ErrorCode::kUnavailable, status.error().message};
@@ -296,8 +301,7 @@ Task<Result<FeedState>> IngestService::recover_feed_state(const LogWriter& write
   if (tail.sequence_end == 0 && !feed.is_initial && !feed.is_retired) {
     TRAFMAT_CO_ASSIGN(tail.time, co_await get_start_time_(feed.id));
   }
-  SessionStore store(cluster_.get_etcd(), feed.id);
-  const Result<wire::StoredSession> stored = co_await store.load_session();
+  const Result<wire::StoredSession> stored = co_await session.wait();
   if (!stored) {
     co_return Error{ErrorCode::kUnavailable, stored.error().message};
   }

@@ -113,6 +113,7 @@ export interface NodeStatus {
   etcd_reachable?: boolean;
   disk_full?: boolean;
   rebuilding_tiles?: boolean;
+  standby_current?: boolean;
   corrupt_segments?: number;
   resident_bytes?: number;
   disk_used_bytes?: number;

@@ -66,6 +66,16 @@ bool are_leaders_current(const std::vector<LogStatus>& logs, const NodeReports& 
   });
 }
 
+// A stop during a rebuild or a move, or before the standbys have their layers, would make queries
+// wait for another rebuild.
+bool are_layers_settled(const Placement& placement, const NodeReports& reports) {
+  return placement.planned_tiles.empty() && std::ranges::all_of(reports, [](const auto& entry) {
+           const json::value* is_rebuilding = entry.second.if_contains("rebuilding_tiles");
+           return (is_rebuilding == nullptr || *is_rebuilding == false) &&
+                  !is_field_false(entry.second, "standby_current");
+         });
+}
+
 // After the stop, roles move through etcd, and their takeovers need a quorum of disks that are at
 // worst full, because they use the reserve. Ingest needs a quorum with space, unless it has none
 // now.
@@ -85,7 +95,8 @@ bool is_safe_to_stop(const NodeInfo& node, const Placement& placement,
     return get_current_write_quorum(placement, domains).is_reached_by(nodes, domains);
   };
   return !node.is_up ||
-         (is_etcd_usable && are_leaders_current(logs, reports, node.id) &&
+         (is_etcd_usable && are_layers_settled(placement, reports) &&
+          are_leaders_current(logs, reports, node.id) &&
           !may_hold_needed_audit_records(node, reports) &&
           has_quorum(
               node.id,

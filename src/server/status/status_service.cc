@@ -144,6 +144,7 @@ Task<json::object> StatusService::get_node_status() {
       {"tile_memory_bytes", tiles.memory_bytes},
       {"tile_spilled_bytes", tiles.spilled_bytes},
       {"rebuilding_tiles", tiles.is_rebuilding},
+      {"standby_current", tiles.is_standby_current},
       {"running_evaluations", queries.running_evaluation_count},
       {"queued_evaluations", queries.queued_evaluation_count},
       {"feed_lag_seconds", feed_lags}};

@@ -151,6 +151,26 @@ def test_existing_data_is_spread_once_zones_are_set(start_cluster):
     check_windows(cluster, 2)
 
 
+def test_node_is_safe_to_stop_only_once_the_layers_have_settled(start_cluster):
+    cluster = start_cluster(*OPTIONS, node_count=5, feed_count=len(BATCH_SIZES))
+    for index in range(3):
+        send_window(cluster, index)
+
+    def is_safe_to_stop(node_id):
+        nodes = cluster.api.get_status()["nodes"]
+        if nodes[node_id]["safe_to_stop"]:
+            assert all(node["standby_current"] and not node["rebuilding_tiles"]
+                       for node in nodes if node["state"] == "up")
+        return nodes[node_id]["safe_to_stop"]
+
+    for node_id in range(2):
+        wait_until(lambda: is_safe_to_stop(node_id))
+        cluster.kill_node(node_id)
+        cluster.restart_node(node_id)
+        wait_until_healthy(cluster)
+    check_windows(cluster, 3)
+
+
 def test_reopened_cluster_keeps_its_zones_and_its_etcd_members(start_cluster):
     cluster = start_cluster("--zones", 3, *OPTIONS, node_count=5)
     cluster.stop()

@@ -28,22 +28,22 @@ def start_site(site, setting):  # noqa: F811
 
 
 def start_with_separate_replicas(start_cluster):
-    """Returns a cluster, a leader and a replica of only one feed, that feed, and another one."""
+    """Returns a cluster, a write quorum of only one feed with its leader, that feed and another."""
     cluster = start_cluster("--memory-limit", "256MiB", node_count=7, feed_count=3)
     for feed in range(3):
         cluster.api.send_headers(feed, HEADERS, end=WINDOW_SIZE)
     wait_until(lambda: cluster.api.request("GET", "/v1/query?level=17&index=0").status == 200)
     status = cluster.api.get_status()
-    for nodes in map(set, itertools.combinations(range(7), 2)):
+    for nodes in map(set, itertools.combinations(range(7), 3)):
         logs = [log for log in [*status["feeds"], status["publisher"]]
                 if nodes <= set(log["replicas"])]
         if len(logs) == 1 and logs[0] is not status["publisher"] and logs[0]["leader"] in nodes:
             return cluster, nodes, logs[0]["feed"], (logs[0]["feed"] + 1) % 3
-    raise AssertionError(f"every pair of replicas is shared by several logs: {status}")
+    raise AssertionError(f"every write quorum is shared by several logs: {status}")
 
 
 def kill_nodes(cluster, nodes):
-    for node in nodes:  # No takeover may complete between the two failures.
+    for node in nodes:  # No takeover may complete between the failures.
         suspend_process(cluster.nodes[node]["pid"])
     for node in nodes:
         cluster.kill_node(node)

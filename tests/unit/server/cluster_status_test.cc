@@ -56,6 +56,35 @@ TEST(ClusterStatusTest, StopIsUnsafeUntilTheLeaderKnowsOfACrashOrRestart) {
   EXPECT_FALSE(is_safe_with_peer_report(99));
 }
 
+TEST(ClusterStatusTest, StopIsUnsafeUntilRebuildsMovesAndStandbysHaveFinished) {
+  Placement placement;
+  NodeReports reports;
+  for (NodeId node = 0; node < 4; ++node) {
+    placement.nodes.push_back({.id = node, .is_up = true});
+    reports[node] = {{"disk_writable", true},
+                     {"disk_available_bytes", UINT32_MAX},
+                     {"audit_copies_pending", false},
+                     {"rebuilding_tiles", false},
+                     {"standby_current", true}};
+  }
+  const auto is_safe = [&] {
+    return describe_cluster(1, placement, {}, reports, true)
+        .at("nodes")
+        .at(0)
+        .at("safe_to_stop")
+        .as_bool();
+  };
+  EXPECT_TRUE(is_safe());
+  for (const char* field : {"rebuilding_tiles", "standby_current"}) {
+    bool& value = reports[1].at(field).as_bool();
+    value = !value;
+    EXPECT_FALSE(is_safe()) << field;
+    value = !value;
+  }
+  placement.planned_tiles[7] = 1;
+  EXPECT_FALSE(is_safe());
+}
+
 TEST(ClusterStatusTest, PendingRepairOfADrainedNodeIsNotHealthy) {
   Placement placement;
   NodeReports reports;

@@ -20,6 +20,7 @@ function describeNodeProblems(node: NodeStatus): string {
     node.disk_full && "disk full",
     node.etcd_reachable === false && "etcd unreachable",
     node.rebuilding_tiles && "rebuilding tiles",
+    node.standby_current === false && "copying standby layers",
     node.corrupt_segments && `corrupt segments: ${node.corrupt_segments}`,
   ]
     .filter(Boolean)
