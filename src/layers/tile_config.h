@@ -25,11 +25,11 @@ struct TileConfig {
   // journal/cascade-levels.md compares the alternatives.
   std::vector<int> cascade_levels = {22, 25};
 
-  // An owner pushes its layers to the standbys whenever a window of this level seals. At
-  // kSplitLevel the standbys also merge them, as second owners. Lower levels shorten what a failure
-  // leaves to reconstruct, and cost more bytes and CPU time all the time. They suit a cluster with
-  // spare capacity and a slow network for reconstruction (journal/standby-layers.md). At 0, only
-  // planned owners get layers, and a failed owner's required windows are rebuilt from the log.
+  // An owner pushes its layers to the standbys whenever a window of this level seals, and they
+  // merge those below the last cascade level. At kSplitLevel they are second owners. Lower levels
+  // leave less to reconstruct after a failure, but cost more bytes and CPU time all the time. They
+  // suit a cluster with spare capacity (journal/standby-layers.md). At 0, only planned owners get
+  // layers, and a failed owner's required windows are rebuilt from the log.
   int standby_level = 25;
   // Smaller layers are pushed once they are this old.
   Duration max_standby_age = std::chrono::seconds(10);

@@ -276,9 +276,7 @@ std::optional<KeyedLayer> LayerStore::find_superset(const LayerKey& key) {
 std::optional<Hierarchy::Merge> LayerStore::plan_merge(const LayerKey& key) {
   const std::lock_guard lock(mutex_);
   Hierarchy* const hierarchy = find_hierarchy(key);
-  if (hierarchy == nullptr ||
-      !is_subset(key.tiles,
-                 config_.merges_standby_tiles ? owned_tiles_ | standby_tiles_ : owned_tiles_)) {
+  if (hierarchy == nullptr || !is_subset(key.tiles, owned_tiles_ | standby_tiles_)) {
     return std::nullopt;
   }
   return hierarchy->plan_merge(key.range, Clock::now());

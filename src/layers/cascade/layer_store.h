@@ -22,7 +22,6 @@ struct LayerStoreConfig {
   std::vector<int> cascade_levels;
   std::size_t limit_bytes = 0;
   std::size_t max_redundant_bytes = SIZE_MAX;
-  bool merges_standby_tiles = false;
 };
 
 // Disjoint parts that sum to the matrix of a LayerKey.
@@ -88,8 +87,7 @@ class LayerStore {
   // Returns a layer of exactly key.range whose tiles include key.tiles, with its own key.
   [[nodiscard]] std::optional<KeyedLayer> find_superset(const LayerKey& key);
 
-  // As Hierarchy::plan_merge. Only layers whose tiles are all owned are merged, unless
-  // config.merges_standby_tiles is set.
+  // As Hierarchy::plan_merge. Only layers whose tiles are all owned or standby tiles are merged.
   [[nodiscard]] std::optional<Hierarchy::Merge> plan_merge(const LayerKey& key);
 
   // Returns the keys of the required layers whose tiles are not exactly the owned ones.

@@ -129,7 +129,9 @@ void Distributor::open_feed(const std::shared_ptr<LogWriter>& writer, std::uint6
   if (const std::shared_ptr<Feed> previous = std::exchange(feeds_[feed->id], feed)) {
     set_open_bytes(*previous, 0);
   }
-  announce_position(*feed, routing_->list_receivers());
+  // A node without tiles may still hold layers from before a truncation.
+  announce_position(*feed, truncations.empty() ? routing_->list_receivers()
+                                               : routing_->get_placement().get_up_nodes());
   spawn_task(executor_, [this, feed, loss = writer->get_loss()]() -> Task<> {
     co_await loss.wait();
     set_open_bytes(*feed, 0);

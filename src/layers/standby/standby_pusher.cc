@@ -82,20 +82,21 @@ Task<> StandbyPusher::run_rounds() {
 
 std::vector<LayerPiece> StandbyPusher::take_due_pieces() {
   std::vector<LayerPiece> pieces;
+  const std::uint64_t max_link_count = get_max_round_link_count(context_.memory);
   std::uint64_t link_count = 0;
   Cut ranges = owner_.list_required_ranges();
   std::ranges::rotate(
       ranges, std::ranges::lower_bound(ranges, std::exchange(next_feed_, 0), {}, &FeedRange::feed));
   for (const auto& [feed, range] : ranges) {
-    if (link_count >= get_max_round_link_count(context_.memory)) {
+    if (link_count >= max_link_count) {
       next_feed_ = feed;
       break;
     }
     const std::uint64_t generation = store_.get_generation(feed);
     Feed& state = feeds_[feed];
     state = state.generation == generation ? state : Feed{generation};
-    if (standbys_.empty() && planned_owners_.empty()) {
-      // A node that becomes a standby fetches these windows.
+    if ((standbys_.empty() && planned_owners_.empty()) || !store_.has_standby_room()) {
+      // A standby that has memory for these windows fetches them.
       state.pushed_end = align_to_window(range.end, config_.get_push_level());
       continue;
     }
@@ -108,12 +109,17 @@ std::vector<LayerPiece> StandbyPusher::take_due_pieces() {
     }
     state.pushed_end = key.range.end;
     state.pending_time.reset();
-    for (LayerPiece& piece : transfer_.list_pieces(key, /*accepts_larger_layers=*/true)) {
-      // If this node had to spill the layer, so would a promoted standby.
-      if (!piece.layer || !is_spilled(piece.layer)) {
-        link_count += piece.link_count;
-        pieces.push_back(std::move(piece));
+    std::vector<LayerPiece> due = transfer_.list_pieces(key, /*accepts_larger_layers=*/true);
+    std::ranges::sort(due, {}, [](const LayerPiece& piece) { return piece.key.range; });
+    std::uint64_t taken_end = key.range.begin;
+    for (LayerPiece& piece : due) {
+      if (link_count >= max_link_count && piece.key.range.begin >= taken_end) {
+        state.pushed_end = taken_end;
+        break;
       }
+      taken_end = std::max(taken_end, piece.key.range.end);
+      link_count += piece.link_count;
+      pieces.push_back(std::move(piece));
     }
   }
   return pieces;
@@ -126,11 +132,7 @@ std::uint64_t StandbyPusher::find_due_end(FeedId feed, std::uint64_t valid_end, 
   const TimePoint now = Clock::now();
   state.pending_time = state.pending_time.value_or(now);
   const bool is_overdue = now >= *state.pending_time + config_.max_standby_age;
-  // One window per round bounds the round's size.
-  const std::uint64_t sealed_end =
-      std::min(align_to_window(valid_end, config_.get_push_level()),
-               align_to_window(state.pushed_end, config_.cascade_levels.back()) +
-                   get_window_size(config_.cascade_levels.back()));
+  const std::uint64_t sealed_end = align_to_window(valid_end, config_.get_push_level());
   if (sealed_end > state.pushed_end) {
     return sealed_end;
   }
@@ -145,11 +147,11 @@ std::uint64_t StandbyPusher::find_due_end(FeedId feed, std::uint64_t valid_end, 
 }
 
 bool StandbyPusher::has_flat_window(const LayerKey& window, Feed& state) {
-  if (state.checked_end == window.range.end || compactor_.has_pending_merge(window)) {
-    return false;
+  if (state.checked_end != window.range.end && !compactor_.has_pending_merge(window)) {
+    state.checked_end = window.range.end;
+    state.is_flat = std::ranges::any_of(store_.find_cover(window).layers, is_flat_or_spilled);
   }
-  state.checked_end = window.range.end;
-  return std::ranges::any_of(store_.find_cover(window).layers, is_flat_or_spilled);
+  return state.checked_end == window.range.end && state.is_flat;
 }
 
 Task<> StandbyPusher::encode_pieces(const std::vector<LayerPiece>& pieces, Receivers receivers,

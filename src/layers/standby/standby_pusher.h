@@ -30,7 +30,9 @@ class StandbyPusher {
     std::uint64_t generation = 0;
     std::uint64_t pushed_end = 0;
     std::optional<TimePoint> pending_time;  // Since when windows after pushed_end have existed.
-    std::uint64_t checked_end = 0;          // Of the last window that has_flat_window() examined.
+    // Of the last window that has_flat_window() examined.
+    std::uint64_t checked_end = 0;
+    bool is_flat = false;
   };
 
   // Nodes with disjoint tiles.

@@ -171,6 +171,18 @@ TEST(StandbyTest, RollbackInvalidatesTheLayersOfOwnersAndStandbys) {
   expect_exact_on_owners(cluster, cut);
 }
 
+TEST(StandbyTest, RollbackReachesADrainedFormerOwner) {
+  TileCluster cluster(make_options(4));
+  cluster.commit_packets(0, kSplitWindow);
+  wait_for_owners(cluster, kSplitWindow);
+  const NodeId node = get_follower(cluster);
+  cluster.drain_node(node);
+  ASSERT_GT(cluster.get_service(node).get_status().layer_count, 0U);
+
+  cluster.discard_feed(0, /*valid_end=*/1);
+  EXPECT_TRUE(wait_until([&] { return cluster.get_service(node).get_status().layer_count == 0; }));
+}
+
 TEST(StandbyTest, SmallNodesRefuseStandbyLayersAndStayExact) {
   constexpr std::size_t kMemoryLimit = std::size_t{48} << 20;
   TileCluster::Options options = make_options(3);

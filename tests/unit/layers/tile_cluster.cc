@@ -77,14 +77,14 @@ void TileCluster::commit_packets(FeedId feed, std::uint64_t valid_end, std::uint
   }
 }
 
-void TileCluster::discard_feed(FeedId feed) {
+void TileCluster::discard_feed(FeedId feed, std::uint64_t valid_end) {
   Feed& state = feeds_[feed];
   {
     const std::lock_guard lock(logs_.mutex);
     logs_.records.erase(feed);
   }
   state.generator = TrafficGenerator(kTrafficSeed + state.epoch, feed, TrafficProfile::kBackbone);
-  state.valid_end = 0;
+  state.valid_end = valid_end;
   state.truncations.push_back({state.epoch + 1});
   state.leader = kNoNode;
   update_leaders();

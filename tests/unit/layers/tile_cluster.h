@@ -37,8 +37,8 @@ class TileCluster {
   // Commits frames of `frame_size` valid packets up to `valid_end`, each when there is credit.
   void commit_packets(FeedId feed, std::uint64_t valid_end, std::uint64_t frame_size = 1500000);
 
-  // Truncates the log of `feed` to nothing, as a forced takeover may. Other packets follow.
-  void discard_feed(FeedId feed);
+  // Discards the records of `feed`, as a forced takeover may. Other packets follow at `valid_end`.
+  void discard_feed(FeedId feed, std::uint64_t valid_end = 0);
 
   // Later frames are split by `layout`, or stay whole if it is null.
   void set_layout(PartLayoutPtr layout) { layout_ = std::move(layout); }
