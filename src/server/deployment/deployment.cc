@@ -179,6 +179,10 @@ class DeploymentWriter {
       return refuse_option("--set applies only to added nodes; edit each node.toml instead");
     }
     TRAFMAT_TRY(inherit_host_options(config));
+    if (!adds_nodes && !etcd_member && !has_host_options(config)) {
+      return refuse_option(
+          "--data-dir, --base-port and --listen-address do not apply to a change of --zones");
+    }
     if (etcd_member) {
       TRAFMAT_TRY(place_etcd_member(*etcd_member));
     }
@@ -227,6 +231,15 @@ class DeploymentWriter {
                            config.data_directory.string());
     }
     return ports_.check_capacity(1);
+  }
+
+  // Whether the resolved options are those of `config`.
+  [[nodiscard]] bool has_host_options(const NodeConfig& config) const {
+    const std::size_t index_on_host = get_index_on_host(options_.hosts, config.cluster.node_id);
+    return listen_address_ == config.listen_host &&
+           (data_directory_ / "") == (config.data_directory.parent_path() / "") &&
+           config.cluster.http_address.ends_with(
+               fmt::format(":{}", ports_.get_http_port(index_on_host)));
   }
 
   // An added node whose directory was deleted may get another host.

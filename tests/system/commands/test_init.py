@@ -49,7 +49,9 @@ def test_seven_nodes_get_five_etcd_members_with_at_most_two_per_zone(tmp_path):
 
 def test_zones_are_set_on_an_existing_deployment_and_required_afterward(site):
     expected = read_config(site, 1) | {"zone": "y"}
-    assert "node-1/node.toml  has zone=y" in run_init(site, "a,b,c", "--zones", "x,y,z").stdout
+    options = ["--zones", "x,y,z", "--base-port", 9000, "--data-dir"]
+    assert "do not apply" in run_init(site, "a,b,c", *options, "/other", check=False).stderr
+    assert "node-1/node.toml  has zone=y" in run_init(site, "a,b,c", *options, "/srv/tm").stdout
     assert read_config(site, 1) == expected
     assert "--zones is required" in run_init(site, "a,b,c,d", check=False).stderr
 
