@@ -138,6 +138,7 @@ SummaryProvider::SummaryProvider(ServiceContext& context, Executor executor,
       logs_(logs),
       evaluator_(evaluator),
       publisher_log_(publisher_log),
+      throttle_(context, executor_, cluster),
       cache_(context.memory, context.memory.get_limit_bytes() * config.cache_fraction),
       cache_hits_(context.metrics.get_counter("query_cache_hits_total",
                                               "Summaries found in this node's cache.")),
@@ -339,15 +340,17 @@ Task<Result<CutSummaryPtr>> SummaryProvider::load_or_evaluate(CutSummaryRequest 
 }
 
 Task<Result<CutSummaryPtr>> SummaryProvider::admit_and_evaluate(CutSummaryRequest request) {
-  if (request.requester == Requester::kPublisher) {
-    // The evaluation becomes more urgent if an analyst joins it.
-    co_return co_await evaluate_cut(request.cut, request.options, Priority::kBackgroundQuery);
-  }
   FairSemaphore::Permit permit;
   if (request.requester == Requester::kAnalyst) {
     TRAFMAT_CO_ASSIGN(permit, co_await admission_.admit_evaluation(estimate_cost(request)));
   }
-  co_return co_await evaluate_cut(request.cut, request.options, Priority::kQuery);
+  TRAFMAT_CO_ASSIGN(const EvaluationThrottle::Lease lease, co_await throttle_.acquire_lease());
+  // The publisher's evaluation becomes more urgent if an analyst joins it.
+  const Priority priority =
+      request.requester == Requester::kPublisher ? Priority::kBackgroundQuery : Priority::kQuery;
+  Result<CutSummaryPtr> summary = co_await evaluate_cut(request.cut, request.options, priority);
+  throttle_.release_lease(lease);
+  co_return summary;
 }
 
 Task<Result<CutSummaryPtr>> SummaryProvider::evaluate_cut(Cut cut, QueryOptions options,

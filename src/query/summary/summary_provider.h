@@ -10,6 +10,7 @@
 #include "query/publish/publisher_log_reader.h"
 #include "query/query_service.h"
 #include "query/summary/cut_summary.h"
+#include "query/summary/evaluation_throttle.h"
 #include "query/summary/lru_cache.h"
 
 namespace trafmat {
@@ -67,6 +68,7 @@ class SummaryProvider {
   LogService& logs_;
   Evaluator& evaluator_;
   PublisherLogReader& publisher_log_;
+  EvaluationThrottle throttle_;
 
   LruCache<Key, CutSummaryPtr> cache_;
   // Separate, so that two nodes that each take the other for the coordinator do not deadlock.

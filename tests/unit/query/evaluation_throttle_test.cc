@@ -1,0 +1,112 @@
+#include "query/summary/evaluation_throttle.h"
+
+#include <gmock/gmock.h>
+
+#include <atomic>
+#include <boost/asio/post.hpp>
+#include <thread>
+
+#include "common/future.h"
+#include "support/test_cluster.h"
+#include "support/test_utilities.h"
+
+namespace trafmat {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(LoopPressureTest, PausesAndRareDelaysGiveNoWeight) {
+  LoopPressure pressure;
+  for (int sample = 0; sample < 1000; ++sample) {
+    pressure.record_delay(sample % 20 < 5 ? Duration(10s) : Duration(1ms));
+    ASSERT_EQ(pressure.get_weight(), 0U);
+  }
+}
+
+TEST(LoopPressureTest, WeightReachesItsLimitAndEndsWithinThreeSecondsEach) {
+  LoopPressure pressure;
+  for (int sample = 0; sample < 30; ++sample) {
+    pressure.record_delay(50ms);
+  }
+  EXPECT_EQ(pressure.get_weight(), LoopPressure::kMaxWeight);
+  for (int sample = 0; sample < 30; ++sample) {
+    pressure.record_delay(1ms);
+  }
+  EXPECT_EQ(pressure.get_weight(), 0U);
+}
+
+class EvaluationThrottleTest : public testing::Test {
+ protected:
+  using Lease = EvaluationThrottle::Lease;
+
+  // Keeps the general loops of `node` late while is_saturated_.
+  void saturate_loops(NodeId node) {
+    Runtime& runtime = cluster_.get_node(node).context.runtime;
+    for (int index = 0; index < 4; ++index) {
+      spawn_task(runtime.get_next_executor(), [this]() -> Task<> {
+        while (is_saturated_) {
+          std::this_thread::sleep_for(70ms);
+          co_await asio::post(co_await asio::this_coro::executor, asio::use_awaitable);
+        }
+      });
+    }
+    ASSERT_TRUE(wait_until([&] { return get_weight(node) == LoopPressure::kMaxWeight; }));
+  }
+
+  double get_weight(NodeId node) {
+    Metrics& metrics = cluster_.get_node(node).context.metrics;
+    return metrics.get_gauge("evaluation_throttle_weight", "").Value();
+  }
+
+  EvaluationThrottle& get_throttle(NodeId node) {
+    return cluster_.get_node(node).get_services<EvaluationThrottle>();
+  }
+
+  std::vector<Result<Lease>> acquire_leases(NodeId node, std::size_t count) {
+    std::vector<Task<Result<Lease>>> tasks;
+    std::generate_n(std::back_inserter(tasks), count,
+                    [&] { return get_throttle(node).acquire_lease(); });
+    TestNode& test_node = cluster_.get_node(node);
+    return test_node.run_blocking(
+        run_on(test_node.context.runtime.get_query_executor(), gather_results(std::move(tasks))));
+  }
+
+  static std::size_t count_successes(const std::vector<Result<Lease>>& leases) {
+    return std::ranges::count_if(leases, &Result<Lease>::ok);
+  }
+
+  std::atomic<bool> is_saturated_ = true;
+  TestCluster cluster_{{.create_services = [](TestNode& node) {
+    return std::make_shared<EvaluationThrottle>(
+        node.context, node.context.runtime.get_query_executor(), node.view);
+  }}};
+  const NodeId publisher_ = cluster_.wait_until_converged()->publisher;
+  const NodeId coordinator_ = (publisher_ + 1) % 3;
+};
+
+TEST_F(EvaluationThrottleTest, SaturatedNodeStartsFewEvaluationsUntilItsLoopsRecover) {
+  saturate_loops(coordinator_);
+  const std::vector<Result<Lease>> leases = acquire_leases(coordinator_, 40);
+  EXPECT_THAT(count_successes(leases), testing::AllOf(testing::Ge(1), testing::Le(5)));
+  for (const Result<Lease>& lease : leases) {
+    if (lease) {
+      get_throttle(coordinator_).release_lease(*lease);
+    } else {
+      EXPECT_EQ(lease.error().code, ErrorCode::kOverloaded);
+    }
+  }
+  EXPECT_EQ(count_successes(acquire_leases(coordinator_, 1)), 1U);
+
+  is_saturated_ = false;
+  EXPECT_TRUE(wait_until([&] { return count_successes(acquire_leases(coordinator_, 40)) == 40; }));
+}
+
+TEST_F(EvaluationThrottleTest, EvaluationsStartWithoutLeasesWhileThePublisherIsUnreachable) {
+  saturate_loops(coordinator_);
+  cluster_.stop_etcd();
+  cluster_.stop_node(publisher_);
+  EXPECT_EQ(count_successes(acquire_leases(coordinator_, 40)), 40U);
+}
+
+}  // namespace
+}  // namespace trafmat
