@@ -23,6 +23,8 @@ constexpr Duration kConflictBackoff = 10ms;
 constexpr Duration kMinPollInterval = 500ms;
 constexpr Duration kPollIntervalPerNode = 10ms;
 constexpr Duration kMinPollTimeout = 1s;
+constexpr int kTimeoutPerPollTime = 8;
+constexpr int kPollTimeDecayCount = 8;
 constexpr int kFailedPollLimit = 2;
 
 }  // namespace
@@ -195,6 +197,13 @@ Task<Status> PlacementReplicator::refresh_placement() {
   co_return Status{};
 }
 
+Task<Status> PlacementReplicator::time_poll() {
+  const TimePoint start_time = Clock::now();
+  TRAFMAT_CO_TRY(co_await refresh_placement());
+  poll_time_ = std::max(Clock::now() - start_time, poll_time_ - (poll_time_ / kPollTimeDecayCount));
+  co_return Status{};
+}
+
 Task<> PlacementReplicator::poll_etcd(std::function<void(bool)> on_poll) {
   prometheus::Gauge& gauge =
       context_.metrics.get_gauge("etcd_reachable", "1 while this node can read from etcd.");
@@ -205,8 +214,11 @@ Task<> PlacementReplicator::poll_etcd(std::function<void(bool)> on_poll) {
         std::max(kMinPollInterval,
                  kPollIntervalPerNode * std::ssize(context_.placements.get_placement()->nodes));
     co_await sleep_for(interval);
-    const Future<Status> poll = start_task(context_.executor, refresh_placement());
-    const Status status = co_await poll.wait_for(std::max(kMinPollTimeout, interval))
+    // After a slow poll, this node or etcd is busy, and the next may be slower still.
+    const Duration timeout =
+        std::max({kMinPollTimeout, interval, kTimeoutPerPollTime * poll_time_});
+    const Future<Status> poll = start_task(context_.executor, time_poll());
+    const Status status = co_await poll.wait_for(timeout)
                               ? poll.get_value()
                               : Error{ErrorCode::kTimeout, "the read timed out"};
     failure_count = status.ok() ? 0 : std::min(failure_count + 1, kFailedPollLimit);

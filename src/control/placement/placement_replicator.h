@@ -61,11 +61,14 @@ class PlacementReplicator {
   Task<RpcResult<wire::PlacementDelta>> handle_fetch(std::uint64_t base_version);
   Task<RpcResult<wire::PlacementPushResponse>> handle_push(wire::PlacementPushRequest request);
   Task<Result<ClusterRecord>> load_record();
+  // As refresh_placement(), and updates poll_time_.
+  Task<Status> time_poll();
   Task<> poll_etcd(std::function<void(bool)> on_poll);
 
   const MemberContext& context_;
   prometheus::Counter& commit_count_;
   prometheus::Counter& conflict_count_;
+  Duration poll_time_{};  // A decaying maximum over the polls that succeeded, however late.
   PlacementDeltas deltas_;
   std::set<NodeId> fetched_peers_;  // Those with a running fetch.
   absl::InsecureBitGen random_;
