@@ -7,6 +7,8 @@ namespace {
 
 // A peer is probed once it has not responded for this long.
 constexpr Duration kProbeDelay = 2 * kPeerCheckInterval;
+// A node sends and receives at most 125 probes per second, however many are waiting or late.
+constexpr Duration kProbeIntervalPerNode = std::chrono::milliseconds(8);
 constexpr int kRoundTripFactor = 4;
 constexpr int kSmoothingProbeCount = 8;
 
@@ -139,11 +141,12 @@ void PeerHealth::record_call_end(NodeId node, CallOutcome outcome, TimePoint now
   }
 }
 
-bool PeerHealth::try_start_probe(NodeId node, TimePoint now) {
+bool PeerHealth::try_start_probe(NodeId node, TimePoint now, std::ptrdiff_t node_count) {
   const std::lock_guard lock(mutex_);
   Peer& peer = peers_[node];
-  if (peer.is_probed ||
-      now < std::max(peer.statistics.last_response_time, peer.probe_time) + kProbeDelay) {
+  const Duration interval = std::max(kProbeDelay, kProbeIntervalPerNode * node_count);
+  if (peer.is_probed || now < peer.statistics.last_response_time + kProbeDelay ||
+      now < peer.probe_time + interval) {
     return false;
   }
   if (now >= peer.silence_end_time) {

@@ -90,7 +90,8 @@ class PeerHealth {
   // Returns true if `node` has not responded lately and has no running probe. The caller then
   // sends a request that is answered at once, calls add_silence() while it waits, and then
   // finish_probe(). Silence is counted in timer ticks, so that it omits this process's own pauses.
-  [[nodiscard]] bool try_start_probe(NodeId node, TimePoint now);
+  // The interval between the probes of one peer grows with the cluster's `node_count`.
+  [[nodiscard]] bool try_start_probe(NodeId node, TimePoint now, std::ptrdiff_t node_count = 1);
   void add_silence(NodeId node, Duration duration, TimePoint now);
   void finish_probe(NodeId node, std::optional<Duration> round_trip_time);
 

@@ -127,7 +127,7 @@ PeerState PeerTransport::check_peer(NodeId node, PeerService service) {
     if (!placements_.get_placement()->is_node_up(node)) {
       return PeerState::kFailed;
     }
-    if (health_.try_start_probe(node, now)) {
+    if (health_.try_start_probe(node, now, std::ssize(placements_.get_placement()->nodes))) {
       spawn_task(probe_executor_, probe_peer(node));
     }
   }

@@ -226,12 +226,12 @@ Task<> PartFetcher::fetch_member(std::shared_ptr<Read> read, Member& member) {
   if (!is_present && !read->expiry && !read->end.is_ready()) {
     std::vector<NodeId> nodes;
     if (read->retry_time) {
-      const wire::FindPartHoldersResponse holders = co_await locator_.find_holders(
+      PartLocator::Holders holders = co_await locator_.find_holders(
           read->manifest->get_part_id(member.index), *read->retry_time);
-      nodes.assign(holders.nodes().begin(), holders.nodes().end());
-      read->has_temporary_failure |= holders.complete_placement_version() == 0;
+      nodes = std::move(holders.nodes);
+      read->has_temporary_failure |= holders.complete_placement_version == 0;
       read->placement_version =
-          std::min(read->placement_version, holders.complete_placement_version());
+          std::min(read->placement_version, holders.complete_placement_version);
     } else if (!has_just_failed(home)) {
       nodes = find_successors(*read->manifest, member.index);
     }

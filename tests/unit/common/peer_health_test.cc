@@ -33,6 +33,19 @@ class PeerHealthTest : public testing::Test {
   TimePoint now_ = TimePoint() + seconds(1);
 };
 
+TEST_F(PeerHealthTest, ProbesOfAllPeersAreLimitedTo125PerSecond) {
+  int probe_count = 0;
+  for (const TimePoint end_time = now_ + seconds(32); now_ < end_time; now_ += kPeerCheckInterval) {
+    for (NodeId node = 0; node < 400; ++node) {
+      if (health_.try_start_probe(node, now_, 400)) {
+        ++probe_count;
+        health_.finish_probe(node, Duration::zero());
+      }
+    }
+  }
+  EXPECT_EQ(probe_count, 4000);
+}
+
 TEST_F(PeerHealthTest, SilenceEscalatesUntilAnyResponse) {
   EXPECT_EQ(get_state(), PeerState::kHealthy);
   health_.add_silence(kPeer, PeerHealth::kSuspicionSilence, now_);
