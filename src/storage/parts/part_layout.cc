@@ -10,7 +10,7 @@ namespace {
 
 // Below these sizes, the messages and disk writes of the parts cost more than the bytes they save.
 constexpr std::size_t kMinSplitFrameBytes = std::size_t{256} << 10;
-constexpr std::size_t kMinMeanPartBytes = std::size_t{4} << 10;
+constexpr std::size_t kMinMeanPartBytes = std::size_t{16} << 10;
 
 }  // namespace
 

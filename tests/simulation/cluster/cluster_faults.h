@@ -23,6 +23,9 @@ class ClusterFaults {
   // Likewise, but only crashes, powers off or pauses one node of a healthy cluster at a time.
   void inject_single_faults(TimePoint end_time);
 
+  // Crashes two nodes, and then pauses zone 0, which leaves some groups of parts unreadable.
+  void inject_crashes_and_zone_pause();
+
   [[nodiscard]] bool have_all_ended() const { return running_count_ == 0; }
 
  private:

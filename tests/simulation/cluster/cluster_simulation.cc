@@ -84,7 +84,8 @@ ClusterShape draw_shape(Simulator& simulator) {
   spdlog::info("node_count={} zone_count={} feed_count={} memory_limit_bytes={}", shape.node_count,
                shape.zone_count, shape.feed_count, shape.memory_limit_bytes);
   // The frames of the larger number of links are split into parts.
-  const auto link_count = simulator.draw_element<std::size_t>({4'000, 60'000, 60'000});
+  const std::size_t split_count = shape.node_count > 16 ? 16'000 * shape.node_count : 60'000;
+  const auto link_count = simulator.draw_element<std::size_t>({4'000, split_count, split_count});
   NodeGroup nodes(scheduler, directory, shape, key);
   ClusterClients clients(scheduler, nodes, key, link_count);
   const auto is_healthy = [&] { return clients.is_cluster_healthy(); };
@@ -94,7 +95,9 @@ ClusterShape draw_shape(Simulator& simulator) {
   ClusterFaults faults(scheduler, nodes, clients, options.seed);
   const TimePoint end_time = Clock::now() + options.duration;
   clients.start(options.packets_per_second, end_time);
-  if (options.has_overlapping_faults) {
+  if (options.has_crashes_and_zone_pause) {
+    faults.inject_crashes_and_zone_pause();
+  } else if (options.has_overlapping_faults) {
     faults.inject_faults(end_time - 1s, options.has_link_and_disk_faults);
   } else {
     faults.inject_single_faults(end_time - 4s);

@@ -15,7 +15,8 @@ struct ClusterSimulationOptions {
   Duration duration = 20s;            // Of the traffic and the faults.
   double packets_per_second = 4e6;    // Of the fastest feed.
   bool has_overlapping_faults = true;
-  bool has_link_and_disk_faults = true;  // Among the overlapping ones.
+  bool has_link_and_disk_faults = true;     // Among the overlapping ones.
+  bool has_crashes_and_zone_pause = false;  // Instead of random faults.
 };
 
 struct ClusterSimulationOutcome {

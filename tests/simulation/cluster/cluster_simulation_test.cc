@@ -54,7 +54,7 @@ TEST(ClusterSimulationTest, SeedDeterminesEveryContextSwitch) {
 
 // The same traffic and queries must not cost a node more calls in a larger cluster. The limits are
 // about twice the rates of 12 and 36 nodes.
-TEST(ClusterSimulationTest, CallsPerNodeAreBoundedDuringFaults) {
+void expect_bounded_calls(bool has_crashes_and_zone_pause) {
   constexpr double kMaxMeanCallsPerSecond = 350;
   constexpr double kMaxCallsPerSecond = 2000;
   constexpr double kMaxControlCallsPerSecond = 150;  // Of each method.
@@ -70,14 +70,27 @@ TEST(ClusterSimulationTest, CallsPerNodeAreBoundedDuringFaults) {
                                 .shape = shape,
                                 .duration = 7s,
                                 .packets_per_second = 2e6,
-                                .has_link_and_disk_faults = false});
+                                .has_link_and_disk_faults = false,
+                                .has_crashes_and_zone_pause = has_crashes_and_zone_pause});
     EXPECT_THAT(outcome.mean_calls_per_second,
                 testing::AllOf(testing::Gt(0), testing::Le(kMaxMeanCallsPerSecond)));
+    if (has_crashes_and_zone_pause && seed == 0) {
+      EXPECT_GT(outcome.max_calls_per_second.at("part.find_holders"), 0);
+    }
     for (const auto& [method, count] : outcome.max_calls_per_second) {
-      const bool is_control = method.starts_with("cluster.") || method == "part.locate";
+      const bool is_control = method.starts_with("cluster.") || method == "part.locate" ||
+                              method == "part.find_holders";
       EXPECT_LE(count, is_control ? kMaxControlCallsPerSecond : kMaxCallsPerSecond) << method;
     }
   }
+}
+
+TEST(ClusterSimulationTest, CallsPerNodeAreBoundedDuringFaults) {
+  expect_bounded_calls(/*has_crashes_and_zone_pause=*/false);
+}
+
+TEST(ClusterSimulationTest, CallsPerNodeAreBoundedWhileGroupsOfPartsAreUnreadable) {
+  expect_bounded_calls(/*has_crashes_and_zone_pause=*/true);
 }
 
 }  // namespace
