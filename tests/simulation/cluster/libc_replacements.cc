@@ -1,11 +1,14 @@
 // Replaces the library functions through which threads block, or learn the time or a random number.
 // On a thread without a Scheduler, each calls the library's own.
 
+#include <fcntl.h>
+#include <fmt/format.h>
 #include <linux/futex.h>
 #include <pthread.h>
 #include <semaphore.h>
 #include <sys/epoll.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/random.h>
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
@@ -13,6 +16,7 @@
 #include <unistd.h>
 
 #include <cstdarg>
+#include <cstdio>
 #include <random>
 
 #include "simulation/cluster/native_function.h"
@@ -69,6 +73,18 @@ long run_futex_operation(std::uint32_t* word, int operation, std::uint32_t value
     return -1;
   }
   return 0;
+}
+
+// The process's real usage would change the sizes of status responses.
+bool is_process_file(const char* path) {
+  return Scheduler::find_current() != nullptr && std::string_view(path).starts_with("/proc/");
+}
+
+int open_idle_process_statistics() {
+  const std::string text = fmt::format("1 (node) {}", fmt::join(std::array<int, 50>{}, " "));
+  const int descriptor = memfd_create("stat", 0);
+  TRAFMAT_CHECK(pwrite(descriptor, text.data(), text.size(), 0) == std::ssize(text));
+  return descriptor;
 }
 
 int describe_disk(struct statvfs* space) {
@@ -135,13 +151,15 @@ int pthread_create(pthread_t* native_thread, const pthread_attr_t* attributes, v
   CALL_NATIVE_UNLESS_SCHEDULED(pthread_create, native_thread, attributes, body, argument)
   Scheduler::Thread& thread = scheduler->add_thread();
   const auto run_function = [](void* function) -> void* {
-    (*static_cast<std::function<void()>*>(function))();
+    const std::unique_ptr<std::function<void()>> owner(
+        static_cast<std::function<void()>*>(function));
+    (*owner)();
     return nullptr;
   };
-  const int result = TRAFMAT_NATIVE(pthread_create)(
-      native_thread, attributes, run_function, new std::function<void()>([=, &thread] {
-        scheduler->run_thread(thread, [=] { body(argument); });
-      }));
+  auto function = std::make_unique<std::function<void()>>(
+      [=, &thread] { scheduler->run_thread(thread, [=] { body(argument); }); });
+  const int result =
+      TRAFMAT_NATIVE(pthread_create)(native_thread, attributes, run_function, function.release());
   TRAFMAT_CHECK(result == 0, "pthread_create returned {}", result);
   get_native_threads()[*native_thread] = &thread;
   return 0;
@@ -227,6 +245,19 @@ int getentropy(void* buffer, std::size_t size) {
   std::generate_n(static_cast<std::uint8_t*>(buffer), size,
                   [&] { return scheduler->get_simulator().draw_integer(0, UINT8_MAX); });
   return 0;
+}
+
+int open(const char* path, int flags, ...) {
+  va_list list;
+  va_start(list, flags);
+  const mode_t mode = va_arg(list, mode_t);
+  va_end(list);
+  return is_process_file(path) ? open_idle_process_statistics()
+                               : TRAFMAT_NATIVE(open)(path, flags, mode);
+}
+
+FILE* fopen64(const char* path, const char* mode) {
+  return TRAFMAT_NATIVE(fopen64)(is_process_file(path) ? "/dev/null" : path, mode);
 }
 
 // A crash keeps the page cache, so a sync only takes time.

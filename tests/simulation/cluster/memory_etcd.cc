@@ -30,9 +30,9 @@ std::int64_t get_integer(const json::object& object, std::string_view name) {
 }  // namespace
 
 MemoryEtcd::MemoryEtcd(const std::string& address) {
-  const auto add_route = [this](std::string path, auto handle_request) {
+  const auto add_route = [this](const char* path, auto handle_request) {
     router_.add_route({.method = "POST",
-                       .path = std::move(path),
+                       .path = path,
                        .authentication = Authentication::kNever,
                        .max_body_bytes = kMaxRequestBytes,
                        .handler = [handle_request](HttpRequest request) -> Task<HttpResult> {
