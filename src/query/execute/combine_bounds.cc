@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <map>
 #include <utility>
 
@@ -22,6 +23,7 @@ std::vector<KeyedTotals> list_totals(const TotalsByKey& totals_by_key, AddressTo
   for (auto [key, totals] : totals_by_key) {
     entries.push_back({key, totals += offset});
   }
+  std::ranges::sort(entries, {}, &KeyedTotals::key);  // Unlike the table's, this order repeats.
   return entries;
 }
 

@@ -91,6 +91,10 @@ std::optional<std::vector<Contender>> find_contenders(std::span<const ShardRepor
   if (contenders.size() > kMaxContenderCount) {
     return std::nullopt;
   }
+  // The order of `known` differs between processes, and a simulation must repeat.
+  std::ranges::sort(contenders, {}, [](const Contender& contender) {
+    return std::pair(contender.hashes.first, contender.hashes.last);
+  });
   return contenders;
 }
 
