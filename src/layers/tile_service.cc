@@ -238,21 +238,12 @@ bool TileService::should_defer_background_work() const {
 SpillDirectory* TileService::get_evaluation_spills() { return &components_->evaluation_spills; }
 
 bool TileService::has_credit(FeedId feed, std::uint64_t uncommitted_packet_count) const {
-  SealLatencyTracker& tracker = components_->owner.get_seal_latency_tracker();
   const std::uint64_t pending_packet_count =
       uncommitted_packet_count + components_->distributor.count_undelivered_packets(feed);
   // The lag shows a burst only afterward, and a collector's buffer can be many seconds of work.
   const bool saturates_workers =
       pending_packet_count >= kMaxSaturatedPacketCount && components_->is_saturated();
-  if (saturates_workers) {
-    tracker.record_saturation(feed, Clock::now());
-  }
-  if (saturates_workers || !components_->distributor.has_credit(feed)) {
-    tracker.record_overload(feed, Clock::now());
-    return false;
-  }
-  // A rebuild delays evaluations whether or not ingest continues.
-  return components_->owner.is_rebuilding() || !tracker.try_pause_feed(feed, Clock::now());
+  return !saturates_workers && components_->distributor.has_credit(feed);
 }
 
 Duration TileService::get_delivery_lag(FeedId feed) const {

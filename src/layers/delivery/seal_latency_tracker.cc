@@ -10,7 +10,6 @@ namespace trafmat {
 namespace {
 
 constexpr Duration kTimeResolution = std::chrono::milliseconds(100);
-constexpr double kMaxFeedPauseShare = 2.0 / 3;
 constexpr double kMaxDeferralShare = 0.25;
 
 bool is_delivered_window(OffsetRange range) {
@@ -24,18 +23,18 @@ bool is_largest_window(const FeedRange& window) {
 
 }  // namespace
 
-bool SealLatencyTracker::PauseBudget::try_charge_pause(double max_share, TimePoint now) {
+bool SealLatencyTracker::try_charge_deferral(TimePoint now) {
   // A full bucket covers a continuous pause of this length.
   constexpr Duration kMaxPauseTime = 2 * kMaxSealLatency;
-  const auto get_cost = [&](Duration pause_time) {
-    return std::chrono::duration_cast<Duration>(pause_time / max_share);
+  const auto get_cost = [](Duration pause_time) {
+    return std::chrono::duration_cast<Duration>(pause_time / kMaxDeferralShare);
   };
-  if (now >= charged_end && now >= refill_time) {
-    charged_end = now + kTimeResolution;
-    refill_time = std::max(refill_time, now + kMaxPauseTime - get_cost(kMaxPauseTime)) +
-                  get_cost(kTimeResolution);
+  if (now >= charged_end_ && now >= refill_time_) {
+    charged_end_ = now + kTimeResolution;
+    refill_time_ = std::max(refill_time_, now + kMaxPauseTime - get_cost(kMaxPauseTime)) +
+                   get_cost(kTimeResolution);
   }
-  return now < charged_end;
+  return now < charged_end_;
 }
 
 void SealLatencyTracker::record_delivery(FeedId feed, std::uint64_t valid_end, TimePoint now) {
@@ -48,16 +47,6 @@ void SealLatencyTracker::record_delivery(FeedId feed, std::uint64_t valid_end, T
   while (deliveries.size() > 1 && deliveries[1].time + kMaxSealLatency <= now) {
     deliveries.pop_front();
   }
-}
-
-void SealLatencyTracker::record_overload(FeedId feed, TimePoint now) {
-  const std::lock_guard lock(mutex_);
-  overload_times_[feed] = now;
-}
-
-void SealLatencyTracker::record_saturation(FeedId feed, TimePoint now) {
-  const std::lock_guard lock(mutex_);
-  saturation_times_[feed] = now;
 }
 
 TimePoint SealLatencyTracker::find_seal_time(const Cut& cut, TimePoint now) const {
@@ -110,45 +99,13 @@ bool SealLatencyTracker::try_defer_background_work(bool is_saturated, TimePoint 
   const std::lock_guard lock(mutex_);
   const auto is_urgent = [&](const auto& evaluation) {
     const Duration late_time = std::ranges::any_of(evaluation->cut, is_largest_window)
-                                   ? kEarlyPauseTime
+                                   ? kLateMaxLevelTime
                                    : kLateEvaluationTime;
     return !evaluation->cut.empty() && now < evaluation->seal_time + (2 * kMaxSealLatency) &&
            (is_saturated || (!evaluation->is_costly && now >= evaluation->start_time + late_time));
   };
   return std::ranges::any_of(list_awaited_evaluations(), is_urgent) &&
-         (is_saturated || deferral_budget_.try_charge_pause(kMaxDeferralShare, now));
-}
-
-bool SealLatencyTracker::try_pause_feed(FeedId feed, TimePoint now) {
-  const std::lock_guard lock(mutex_);
-  const std::vector<std::shared_ptr<const Evaluation>> awaited = list_awaited_evaluations();
-  return std::ranges::any_of(awaited, [&](const auto& evaluation) {
-    const TimePoint start_time = evaluation->start_time;
-    const auto window = std::ranges::find(evaluation->cut, feed, &FeedRange::feed);
-    if (window == evaluation->cut.end() || now >= evaluation->seal_time + kMaxSealLatency) {
-      return false;
-    }
-    const auto is_recent = [&](const std::map<FeedId, TimePoint>& times) {
-      return times.contains(feed) && start_time < times.at(feed) + kMaxSealLatency;
-    };
-    if (is_recent(saturation_times_) && now >= start_time + kEarlyPauseTime) {
-      return pause_budgets_[feed].try_charge_pause(kMaxFeedPauseShare, now);
-    }
-    if (evaluation->is_costly || now < start_time + kLateEvaluationTime) {
-      return false;
-    }
-    if (awaited.size() == 1 && is_recent(overload_times_)) {
-      return true;
-    }
-    if (!is_largest_window(*window)) {
-      return false;
-    }
-    TimePoint& pause_time = pause_times_.try_emplace(feed, start_time).first->second;
-    if (start_time >= pause_time + kMinPauseInterval) {
-      pause_time = start_time;
-    }
-    return pause_time == start_time;
-  });
+         (is_saturated || try_charge_deferral(now));
 }
 
 }  // namespace trafmat

@@ -15,42 +15,25 @@
 
 namespace trafmat {
 
-// Tells when a feed or background work must leave the processors to a query for a newly sealed
-// window, which would otherwise exceed kMaxSealLatency. Analysts' own load must not stop ingest.
-// Thread-safe.
+// Tells when background work must leave the processors to a query for a newly sealed window, which
+// would otherwise exceed kMaxSealLatency. Thread-safe.
 class SealLatencyTracker {
  public:
   static constexpr Duration kMaxSealLatency = std::chrono::seconds(5);
   // An evaluation is late once it has run this long. Shorter ones are usual at the full rate.
   static constexpr Duration kLateEvaluationTime = std::chrono::milliseconds(1500);
-  // Replaces it for a feed that saturates the workers, and for background work beside kMaxLevel.
-  static constexpr Duration kEarlyPauseTime = std::chrono::milliseconds(500);
-  // A window of kMaxLevel can need all processors, so it also pauses a feed that is not overloaded,
-  // at most this often.
-  static constexpr Duration kMinPauseInterval = std::chrono::seconds(30);
-  // Beside more evaluations of analysts, a late one pauses nothing.
+  // Replaces it for a window of kMaxLevel, beside which the publisher evaluates four levels.
+  static constexpr Duration kLateMaxLevelTime = std::chrono::milliseconds(500);
+  // Beside more evaluations of analysts, a late one defers nothing.
   static constexpr std::size_t kMaxOtherEvaluationCount = 3;
 
   // Records that the windows of `feed` up to `valid_end` have reached this node.
   void record_delivery(FeedId feed, std::uint64_t valid_end, TimePoint now);
 
-  // Records that `feed` lacks credit because its deliveries lag.
-  void record_overload(FeedId feed, TimePoint now);
-
-  // Records that `feed` lacks credit because it outpaces saturated workers.
-  void record_saturation(FeedId feed, TimePoint now);
-
   // Tracks an evaluation of `cut` while the result exists. It can be late only if `cut` consists of
   // sealed windows and one of them is new.
   [[nodiscard]] std::shared_ptr<void> track_evaluation(const Cut& cut, bool is_costly,
                                                        WorkContextPtr context, TimePoint now);
-
-  // Returns whether `feed` must pause for a late evaluation that selects it, that an analyst
-  // awaits, and whose window is under kMaxSealLatency old. That suffices if `feed` saturated the
-  // workers at most kMaxSealLatency before the evaluation began, for up to two thirds of the time.
-  // Otherwise it must not be costly, and below kMaxLevel it must be the analysts' only evaluation,
-  // and `feed` must have been overloaded in that period.
-  [[nodiscard]] bool try_pause_feed(FeedId feed, TimePoint now);
 
   // Returns whether background evaluations must wait for an evaluation of a new window that an
   // analyst awaits, until that window is twice kMaxSealLatency old. Unless `is_saturated`, that
@@ -71,13 +54,8 @@ class SealLatencyTracker {
     bool is_costly = false;
   };
 
-  // A token bucket that limits the share of the time for which work pauses.
-  struct PauseBudget {
-    [[nodiscard]] bool try_charge_pause(double max_share, TimePoint now);
-
-    TimePoint charged_end = TimePoint::min();  // Of the last charged interval.
-    TimePoint refill_time = TimePoint::min();  // The bucket is empty until then.
-  };
+  // Charges a token bucket that limits the share of the time for which work waits. Requires mutex_.
+  [[nodiscard]] bool try_charge_deferral(TimePoint now);
 
   // Returns those that analysts await, or none beyond kMaxOtherEvaluationCount. Requires mutex_.
   [[nodiscard]] std::vector<std::shared_ptr<const Evaluation>> list_awaited_evaluations() const;
@@ -88,12 +66,8 @@ class SealLatencyTracker {
   mutable std::mutex mutex_;
   // Oldest first. The first entry stands for all earlier ones.
   std::map<FeedId, std::deque<Delivery>> deliveries_;
-  std::map<FeedId, TimePoint> overload_times_;
-  std::map<FeedId, TimePoint> saturation_times_;
-  std::map<FeedId, PauseBudget> pause_budgets_;
-  PauseBudget deferral_budget_;
-  // The start_time of the last evaluation of kMaxLevel that paused each feed.
-  std::map<FeedId, TimePoint> pause_times_;
+  TimePoint charged_end_ = TimePoint::min();  // Of the last charged interval.
+  TimePoint refill_time_ = TimePoint::min();  // The bucket is empty until then.
   std::vector<std::weak_ptr<const Evaluation>> evaluations_;
 };
 

@@ -15,7 +15,7 @@
 
 namespace trafmat {
 
-// As LayerSource::track_evaluation, but `options` that ask for a full exchange hold back no ingest.
+// As LayerSource::track_evaluation, where `options` that ask for a full exchange are costly.
 [[nodiscard]] std::shared_ptr<void> track_seal_latency(LayerSource& layers, const Cut& cut,
                                                        const QueryOptions& options);
 

@@ -208,7 +208,7 @@ TEST(TileServiceTest, PlannedMoveWaitsForABusyDonorInsteadOfRepeatingItsRequest)
   EXPECT_EQ(cluster.sum_counters(kScannedPackets), 0);
 }
 
-TEST(TileServiceTest, LateEvaluationOfANewWindowWithholdsOnlyTheCreditOfAnOverloadedFeed) {
+TEST(TileServiceTest, LateEvaluationOfANewWindowWithholdsNoCredit) {
   TileCluster cluster({.node_count = 1});
   TileService& service = cluster.get_service(0);
   // Blocked workers delay the delivery of a window.
@@ -234,8 +234,7 @@ TEST(TileServiceTest, LateEvaluationOfANewWindowWithholdsOnlyTheCreditOfAnOverlo
   wait_for_owners(cluster, kSplitWindow);
   EXPECT_TRUE(has_credit_during_late_evaluation());
   overload_feed();
-  EXPECT_FALSE(has_credit_during_late_evaluation());
-  EXPECT_TRUE(service.has_credit(0));
+  EXPECT_TRUE(has_credit_during_late_evaluation());
 }
 
 TEST(TileServiceTest, OnlySaturatedWorkersLimitTheUncommittedPacketsOfAFeed) {
