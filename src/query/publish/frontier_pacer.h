@@ -62,6 +62,9 @@ class FrontierPacer {
   // Records that `earlier` included everything that was committed at `time`.
   void inherit_lag(const Frontier& published, const Frontier& earlier, TimePoint time);
 
+  // No candidate starts before `time`, unless the lag or a waiting query requires one.
+  void postpone_candidates(TimePoint time) { next_start_time_ = time; }
+
   // Call after a rollback of `feed`.
   void remove_candidate_tail(FeedId feed);
 

@@ -70,6 +70,11 @@ void PublisherState::inherit_view(const DatedView& earlier) {
   demands_[1] = view.demand;
   sealed_pacer_.inherit_lag(*published_, *view.frontier, earlier.time - view.sealed_lag);
   open_pacer_.inherit_lag(*published_, *view.frontier, earlier.time - view.open_lag);
+  // The nodes are busy with the failover, and its takeovers move the open cuts beyond any frontier.
+  open_pacer_.postpone_candidates(now_.monotonic + config_.sealed_lag.evaluation);
+  for (int level = kMinLevel; level <= kMaxLevel; ++level) {
+    report_cut_ahead(level);
+  }
 }
 
 void PublisherState::advance_time(PublisherTime now) {
