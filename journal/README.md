@@ -101,6 +101,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [capacity-placement](capacity-placement.md) | A controller moves tiles off slow machines |
 | [load-shedding](load-shedding.md) | Slow machines get fewer copies and splits |
 | [late-nodes](late-nodes.md) | Without a second copy of layers, going around a late node caused a collapse |
+| [hedged-shards](hedged-shards.md) | Late shards and parts go to standbys, within budgets; one table of peer health |
 | [relay-groups](relay-groups.md) | Relays bound a node's connections in large clusters |
 
 ## Metadata and recovery
