@@ -71,6 +71,15 @@ TEST(LargeLogSimulationTest, LossOfTwoDisksLosesNothing) {
   expect_recovery(Incident::kTwoLostDisks, "two lost disks", ClusterShape::kLarge);
 }
 
+TEST(LargeLogSimulationTest, TailThatATakeoverAdoptedOutlastsTwoDisks) {
+  for (const std::uint64_t seed : {514, 639, 910, 1457}) {
+    EXPECT_EQ(run_incident_simulation(seed, Incident::kTwoLostDisks, false, ClusterShape::kLarge)
+                  .violation,
+              "")
+        << "seed=" << seed;
+  }
+}
+
 TEST(LargeLogSimulationTest, WriteQuorumFollowsTheNodeCount) {
   expect_recovery(Incident::kResizing, "roll to another write quorum", ClusterShape::kLarge);
 }
