@@ -115,7 +115,7 @@ Task<Result<SelectedSummary>> get_selected_summary(const QueryConfig& config,
                                                    SummaryProvider& summaries,
                                                    OpenCutBatcher& batcher, Selector selector,
                                                    QueryOptions options) {
-  TRAFMAT_CO_ASSIGN(Selection selection, co_await resolver.resolve_selector(selector));
+  TRAFMAT_CO_ASSIGN(Selection selection, co_await resolver.resolve_undisclosed(selector));
   if (selector.is_live()) {
     const auto query = std::make_shared<LiveQuery>(config, resolver, summaries,
                                                    co_await asio::this_coro::executor, options);
@@ -124,6 +124,7 @@ Task<Result<SelectedSummary>> get_selected_summary(const QueryConfig& config,
   }
   TRAFMAT_CO_ASSIGN(CutSummaryPtr summary, co_await summaries.get_summary(
                                                selection.make_summary_request(std::move(options))));
+  TRAFMAT_CO_TRY(co_await resolver.disclose_selection(selection));
   co_return SelectedSummary{std::move(selection), std::move(summary)};
 }
 

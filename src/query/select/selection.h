@@ -13,7 +13,8 @@ struct Selection {
   Selector selector;
   Cut cut;
   FrontierPtr frontier;  // The one that it was resolved against.
-  // For `open`: some prefixes in `frontier` may be raised to what other answers have disclosed.
+  // For `open`: some prefixes in `frontier` are raised to what other answers have disclosed. For an
+  // index: the cut may end beyond `frontier`.
   bool is_ahead_of_publisher = false;
 
   // Whether the OpenCutBatcher handles a query with `options`.

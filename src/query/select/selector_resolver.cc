@@ -47,6 +47,12 @@ Status check_freshness(const Selector& selector, const FrontierView& view) {
   return {};
 }
 
+std::vector<LogId> list_feeds(const Cut& cut) {
+  std::vector<LogId> feeds(cut.size());
+  std::ranges::transform(cut, feeds.begin(), &FeedRange::feed);
+  return feeds;
+}
+
 Error make_membership_error() {
   return make_error(ErrorCode::kUnavailable, "a feed is being added or retired");
 }
@@ -82,6 +88,20 @@ Error make_tail_error(FeedId feed, const Error& cause) {
 }
 
 Task<Result<Selection>> SelectorResolver::resolve_selector(Selector selector) {
+  TRAFMAT_CO_ASSIGN(Selection selection, co_await resolve_undisclosed(std::move(selector)));
+  TRAFMAT_CO_TRY(co_await disclose_selection(selection));
+  co_return selection;
+}
+
+Task<Status> SelectorResolver::disclose_selection(const Selection& selection) {
+  if (selection.selector.kind != Kind::kIndex || !selection.is_ahead_of_publisher) {
+    co_return Status{};
+  }
+  co_return co_await retry_attempt(timeout_,
+                                   [&](TimePoint) { return disclose_cut(selection.cut); });
+}
+
+Task<Result<Selection>> SelectorResolver::resolve_undisclosed(Selector selector) {
   TRAFMAT_CO_TRY(co_await check_feeds_exist(selector));
   if (selector.kind == Kind::kTime) {
     co_return co_await resolve_past(selector);
@@ -322,7 +342,7 @@ Task<Result<Selection>> SelectorResolver::resolve_merged_index(const Selector& s
     co_return make_error(ErrorCode::kNotSealed, "every feed was retired before level={} index={}",
                          selector.level, index);
   }
-  co_return Selection{selector, std::move(cut), view.frontier};
+  co_return Selection{selector, std::move(cut), view.frontier, !is_published()};
 }
 
 Task<Result<Selection>> SelectorResolver::resolve_feed_indexes(const Selector& selector,
@@ -333,46 +353,65 @@ Task<Result<Selection>> SelectorResolver::resolve_feed_indexes(const Selector& s
   }
   TRAFMAT_CO_ASSIGN(Cut cut, select_indexed_cut(selector, *view.frontier));
   TRAFMAT_CO_TRY(co_await check_sealed(selector.level, cut));
-  co_return Selection{selector, std::move(cut), view.frontier};
+  co_return Selection{selector, std::move(cut), view.frontier, true};
 }
 
 Task<Status> SelectorResolver::check_sealed(int level, Cut cut) {
-  std::erase_if(cut, [&](const FeedRange& entry) {
-    const FeedFrontier* published = frontiers_.get_last_view().frontier->find_feed(entry.feed);
-    return entry.range.end <= committed_ends_[entry.feed] ||
-           (published != nullptr && entry.range.end <= published->sealed_end);
-  });
+  cut = list_undisclosed_ranges(std::move(cut));
   if (cut.empty()) {
     co_return Status{};
   }
-  std::vector<LogId> feeds(cut.size());
-  std::ranges::transform(cut, feeds.begin(), &FeedRange::feed);
-  // A disclosure moves the cut of `index=open`, so polling for a window must not cause one.
-  for (const Consistency consistency : {Consistency::kConfirmed, Consistency::kDisclosed}) {
-    const std::vector<Result<LogTail>> tails = co_await logs_.get_tails(feeds, consistency);
-    Status status;
-    std::vector<FeedId> behind_feeds;
-    for (std::size_t index = 0; index < feeds.size(); ++index) {
-      const FeedId feed = feeds[index];
+  const std::vector<Result<LogTail>> tails =
+      co_await logs_.get_tails(list_feeds(cut), Consistency::kConfirmed);
+  Status status;
+  std::vector<FeedId> behind_feeds;
+  for (std::size_t index = 0; index < cut.size(); ++index) {
+    if (!tails[index]) {
+      status = make_tail_error(cut[index].feed, tails[index].error());
+    } else if (tails[index]->valid_end < cut[index].range.end) {
+      behind_feeds.push_back(cut[index].feed);
+    }
+  }
+  if (!behind_feeds.empty()) {
+    co_return make_error(ErrorCode::kNotSealed,
+                         "the requested window of level={} is not sealed in feeds={}", level,
+                         fmt::join(behind_feeds, ","));
+  }
+  co_return status;
+}
+
+// A disclosure moves the cut of `index=open`, so only feeds whose last one is too short get one.
+Task<Status> SelectorResolver::disclose_cut(Cut cut) {
+  cut = list_undisclosed_ranges(std::move(cut));
+  for (const Consistency consistency : {Consistency::kLastDisclosed, Consistency::kDisclosed}) {
+    if (cut.empty()) {
+      break;
+    }
+    const std::vector<Result<LogTail>> tails =
+        co_await logs_.get_tails(list_feeds(cut), consistency);
+    for (std::size_t index = 0; index < cut.size(); ++index) {
       if (!tails[index]) {
-        status = make_tail_error(feed, tails[index].error());
-        continue;
+        co_return make_tail_error(cut[index].feed, tails[index].error());
       }
-      if (consistency == Consistency::kDisclosed) {
-        committed_ends_[feed] = std::max(committed_ends_[feed], tails[index]->valid_end);
-      }
-      if (tails[index]->valid_end < cut[index].range.end) {
-        behind_feeds.push_back(feed);
-      }
+      std::uint64_t& disclosed_end = disclosed_ends_[cut[index].feed];
+      disclosed_end = std::max(disclosed_end, tails[index]->valid_end);
     }
-    if (!behind_feeds.empty()) {
-      co_return make_error(ErrorCode::kNotSealed,
-                           "the requested window of level={} is not sealed in feeds={}", level,
-                           fmt::join(behind_feeds, ","));
-    }
-    TRAFMAT_CO_TRY(std::move(status));
+    cut = list_undisclosed_ranges(std::move(cut));
+  }
+  if (!cut.empty()) {
+    co_return make_error(ErrorCode::kUnavailable, "the log of feed={} was cut back during the query",
+                         cut.front().feed);
   }
   co_return Status{};
+}
+
+Cut SelectorResolver::list_undisclosed_ranges(Cut cut) {
+  std::erase_if(cut, [&](const FeedRange& entry) {
+    const FeedFrontier* published = frontiers_.get_last_view().frontier->find_feed(entry.feed);
+    return entry.range.end <= disclosed_ends_[entry.feed] ||
+           (published != nullptr && entry.range.end <= published->sealed_end);
+  });
+  return cut;
 }
 
 }  // namespace trafmat

@@ -25,6 +25,11 @@ class SelectorResolver {
 
   Task<Result<Selection>> resolve_selector(Selector selector);
 
+  // The two steps of resolve_selector(). No client may learn of the selection before the second,
+  // after which `index=open` includes it. The later that is, the longer open cuts stay shared.
+  Task<Result<Selection>> resolve_undisclosed(Selector selector);
+  Task<Status> disclose_selection(const Selection& selection);
+
   // Settles `time` and returns the frontier that was in effect then. Returns kInvalidArgument for a
   // future time.
   Task<Result<FrontierPtr>> resolve_time(UnixMicros time);
@@ -61,13 +66,16 @@ class SelectorResolver {
   Task<Result<Selection>> resolve_merged_index(const Selector& selector, TimePoint deadline);
   Task<Result<Selection>> resolve_feed_indexes(const Selector& selector, TimePoint deadline);
   Task<Status> check_sealed(int level, Cut cut);
+  Task<Status> disclose_cut(Cut cut);
+  // Returns the ranges of `cut` that `index=open` is not known to include.
+  [[nodiscard]] Cut list_undisclosed_ranges(Cut cut);
 
   Duration timeout_;
   ClusterView& cluster_;
   LogService& logs_;
   FrontierClient& frontiers_;
   PublisherLogReader& publisher_log_;
-  std::map<FeedId, std::uint64_t> committed_ends_;  // Lower bounds, from earlier queries.
+  std::map<FeedId, std::uint64_t> disclosed_ends_;  // Lower bounds, from earlier queries.
 };
 
 // Reports the failure to read the tail of a feed that is known to exist, always as kUnavailable.

@@ -362,6 +362,30 @@ TEST(QueryServiceTest, OpenPrefixIsNeverBehindAnEarlierAnswerOfAnyNode) {
   cluster.evaluator.is_paused = false;
 }
 
+TEST(QueryServiceTest, IndexQueryMovesTheOpenPrefixOnlyWithAnAnswerBeyondIt) {
+  QueryCluster cluster({}, {.publisher = {.sealed_lag = {1h, 1h, 1h}, .open_lag = {1h, 1h, 1h}},
+                            .small_cut_timeout = 1h});
+  const auto get_open_end = [&] {
+    Result<ResolvedCut> cut;
+    EXPECT_TRUE(wait_until([&] {
+      cut = cluster.nodes.get_node(0).run_blocking(
+          cluster.get_service(0).resolve_cut({{"level", "27"}, {"index", "open"}}));
+      return cut.ok();
+    }));
+    return cut.value().windows.at(0).valid.end;
+  };
+  ASSERT_EQ(get_open_end(), 0U);
+  cluster.evaluator.is_paused = true;
+  cluster.append_packets(0, 2 * kWindow);
+  auto answer = std::async(std::launch::async,
+                           [&] { return cluster.get_answer("query?level=17&index=0&feeds=0"); });
+  EXPECT_EQ(answer.wait_for(100ms), std::future_status::timeout);
+  EXPECT_EQ(get_open_end(), 0U);
+  cluster.evaluator.is_paused = false;
+  answer.wait();
+  EXPECT_EQ(get_open_end(), 2 * kWindow);
+}
+
 TEST(QueryServiceTest, OpenQueriesThatWaitAtALevelShareTheNextEvaluation) {
   QueryCluster cluster({}, {.publisher = {.sealed_lag = {1h, 1h, 1h}, .open_lag = {1h, 1h, 1h}},
                             .small_cut_timeout = 1h,
