@@ -105,6 +105,36 @@ void measure_evaluation(benchmark::State& state, const Input& input, const Query
   }
 }
 
+// Evaluates a cut after one that lacks the last layer of each feed.
+void measure_update(benchmark::State& state, const Input& input) {
+  const ShardLayers& layers = get_shards(input);
+  report_time_per_link(state, layers);
+  ShardLayers earlier(layers.size());
+  for (std::size_t shard = 0; shard < layers.size(); ++shard) {
+    for (std::size_t index = 0; index < layers[shard].size(); ++index) {
+      if ((index + 1) % input.layers_per_feed != 0) {
+        earlier[shard].push_back(layers[shard][index]);
+      }
+    }
+  }
+  ServiceContext context(1, 1, std::size_t{8} << 30);
+  const JobContext job_context{context.workers, context.memory, Priority::kQuery};
+  const QueryOptions options{kStoredTopCount};
+  for ([[maybe_unused]] auto iteration : state) {
+    ScanCache cache(context.memory);
+    const auto evaluate_layers = [&](const ShardLayers& shard_layers) {
+      SimulatedShardGroup shards(shard_layers, options, job_context, UINT64_MAX, &cache);
+      TRAFMAT_CHECK(
+          context.runtime.run_blocking(evaluate_shards(shards, options, job_context)).ok());
+    };
+    state.PauseTiming();
+    evaluate_layers(earlier);
+    state.ResumeTiming();
+    evaluate_layers(layers);
+    state.counters["updates"] = static_cast<double>(cache.get_hit_count());
+  }
+}
+
 void measure_streamed_sum(benchmark::State& state, const Input& input, LinkOrder order) {
   const std::vector<LayerPtr>& layers = get_shards(input).front();
   for ([[maybe_unused]] auto iteration : state) {
@@ -172,6 +202,7 @@ bool register_benchmarks() {
       {"scan_1x27", {{kScan}, 27}},
       {"flood_1x26", {{kFlood}, 23, 8}},
       {"cascaded_mixed_16x24", {mixed, 22, 4}},
+      {"cascaded_mixed_16x25", {mixed, 22, 8}},
       {"cascaded_scan_1x23", {{kScan}, 22, 2}},
       {"cascaded_scan_1x27", {{kScan}, 22, 32}},
       {"cascaded_flood_1x27", {{kFlood}, 22, 32}},
@@ -179,6 +210,7 @@ bool register_benchmarks() {
   for (const auto& [name, input] : inputs) {
     register_case(name + "/top10", &measure_evaluation, input, QueryOptions{});
     register_case(name + "/top100", &measure_evaluation, input, QueryOptions{kStoredTopCount});
+    register_case(name + "/update", &measure_update, input);
     register_case(name + "/top10000", &measure_evaluation, input, QueryOptions{kMaxTopCount});
     register_case(name + "/all_metrics", &measure_evaluation, input,
                   QueryOptions{kStoredTopCount, true});

@@ -47,6 +47,15 @@ void move_counters_kernel(std::span<PackedTotals> counters, AddressTotals* HWY_R
   }
 }
 
+void move_signed_counters_kernel(std::span<PackedTotals> counters,
+                                 AddressTotals* HWY_RESTRICT sums) {
+  constexpr AddressTotals kBias = {kMaxPackedTotals.packets / 2, kMaxPackedTotals.degree / 2};
+  for (std::size_t index = 0; index < counters.size(); ++index) {
+    sums[index] += unpack_totals(std::exchange(counters[index], 0) + pack_totals(kBias));
+    sums[index] -= kBias;
+  }
+}
+
 }  // namespace
 }  // namespace trafmat::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -57,6 +66,7 @@ namespace {
 
 HWY_EXPORT(add_to_histogram_kernel);
 HWY_EXPORT(move_counters_kernel);
+HWY_EXPORT(move_signed_counters_kernel);
 
 }  // namespace
 
@@ -67,6 +77,10 @@ void add_to_histogram(const AddressBatch& batch, std::span<const AddressHash> ca
 
 void move_counters(std::span<PackedTotals> counters, std::span<AddressTotals> sums) {
   HWY_DYNAMIC_DISPATCH(move_counters_kernel)(counters, sums.data());
+}
+
+void move_signed_counters(std::span<PackedTotals> counters, std::span<AddressTotals> sums) {
+  HWY_DYNAMIC_DISPATCH(move_signed_counters_kernel)(counters, sums.data());
 }
 
 }  // namespace trafmat

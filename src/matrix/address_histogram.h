@@ -16,4 +16,7 @@ void add_to_histogram(const AddressBatch& batch, std::span<const AddressHash> ca
 // Adds each of `counters` to the same element of `sums`, and zeroes it.
 void move_counters(std::span<PackedTotals> counters, std::span<AddressTotals> sums);
 
+// As move_counters(), for sums of differences that are within half of kMaxPackedTotals.
+void move_signed_counters(std::span<PackedTotals> counters, std::span<AddressTotals> sums);
+
 }  // namespace trafmat

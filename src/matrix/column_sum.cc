@@ -5,6 +5,7 @@
 
 #include "matrix/key_range.h"
 #include "matrix/layer_reader.h"
+#include "matrix/link_bloom_filter.h"
 #include "matrix/link_totals.h"
 
 namespace trafmat {
@@ -35,6 +36,29 @@ std::vector<LinkKey> choose_range_ends(std::span<const LayerPtr> layers,
   }
   range_ends.push_back(KeyRange().last);
   return range_ends;
+}
+
+std::vector<LayerReader> open_readers(std::span<const LayerPtr> layers, std::size_t range_count) {
+  std::vector<LayerReader> readers;
+  readers.reserve(layers.size());
+  for (const LayerPtr& layer : layers) {
+    const std::size_t run_link_count = layer->get_link_count() / range_count;
+    readers.emplace_back(*layer,
+                         std::min(run_link_count / 2 + kMinPrefetchDistance, kMinRangeLinkCount));
+  }
+  return readers;
+}
+
+// Appends the links of `readers` up to `last_key` to `buffer`, and calls `finish_step` after every
+// few hundred.
+template <typename StepHandler>
+void read_key_range(std::span<LayerReader> readers, LinkKey last_key, ColumnBuffer& buffer,
+                    StepHandler finish_step) {
+  for (auto reader = readers.begin(); reader != readers.end();) {
+    reader[std::min(kPrefetchedReaderCount, readers.end() - reader - 1)].prefetch_links();
+    reader += reader->read_links(kStepLinkCount, buffer, last_key) < kStepLinkCount ? 1 : 0;
+    finish_step();
+  }
 }
 
 // As stream_distinct_links(), with a batch for each link. Few key ranges can be this heavy.
@@ -75,33 +99,60 @@ void stream_column_sum(std::span<const LayerPtr> layers, const ColumnConsumer& c
   const std::size_t range_link_count =
       std::clamp(layers.size() * kRangeLinksPerLayer, kMinRangeLinkCount, kMaxRangeLinkCount);
   const std::vector<LinkKey> range_ends = choose_range_ends(layers, range_link_count);
-  std::vector<LayerReader> readers;
-  readers.reserve(layers.size());
-  for (const LayerPtr& layer : layers) {
-    const std::size_t run_link_count = layer->get_link_count() / range_ends.size();
-    readers.emplace_back(*layer,
-                         std::min(run_link_count / 2 + kMinPrefetchDistance, kMinRangeLinkCount));
-  }
+  std::vector<LayerReader> readers = open_readers(layers, range_ends.size());
   ColumnBuffer buffer;
   DuplicateFinder finder;
   for (const LinkKey last_key : range_ends) {
     buffer.set_size(0);
     finder.start_keys(range_link_count);
     std::size_t hashed_count = 0;
-    for (auto reader = readers.begin(); reader != readers.end();) {
-      reader[std::min(kPrefetchedReaderCount, readers.end() - reader - 1)].prefetch_links();
-      reader += reader->read_links(kStepLinkCount, buffer, last_key) < kStepLinkCount ? 1 : 0;
+    read_key_range(readers, last_key, buffer, [&] {
       if (const LinkColumns links = buffer.get_links();
           links.size >= hashed_count + 2 * kHashedLinkCount) {
         hashed_count = links.size / kHashedLinkCount * kHashedLinkCount;
         finder.add_keys({links.sources, links.destinations, hashed_count});
       }
-    }
+    });
     stream_distinct_links(buffer, finder, consume);
     if (finish_range) {
       finish_range();
     }
   }
+}
+
+bool stream_link_changes(const LayerChanges& layers,
+                         const std::function<void(const LinkChanges&)>& consume) {
+  std::vector<LayerPtr> changed_layers = layers.added;
+  changed_layers.insert(changed_layers.end(), layers.removed.begin(), layers.removed.end());
+  const std::vector<LinkKey> range_ends = choose_range_ends(
+      changed_layers, std::clamp(changed_layers.size() * kRangeLinksPerLayer,
+                                 LinkBloomFilter::kCapacity / 2, LinkBloomFilter::kCapacity));
+  std::vector<LayerReader> added = open_readers(layers.added, range_ends.size());
+  std::vector<LayerReader> removed = open_readers(layers.removed, range_ends.size());
+  std::vector<LayerReader> retained = open_readers(layers.retained, range_ends.size());
+  ColumnBuffer links;
+  ColumnBuffer retained_links;
+  LinkBloomFilter changed_keys;
+  ChangeFinder finder;
+  for (const LinkKey last_key : range_ends) {
+    links.set_size(0);
+    read_key_range(added, last_key, links, [] {});
+    const std::size_t added_end = links.size();
+    read_key_range(removed, last_key, links, [] {});
+    const std::size_t removed_end = links.size();
+    changed_keys.assign_keys(links.get_links());
+    read_key_range(retained, last_key, retained_links, [&] {
+      changed_keys.append_matching_links(retained_links.get_links(), links);
+      retained_links.set_size(0);
+    });
+    if (compute_link_totals(links.get_links()).packet_count > UINT32_MAX) {
+      return false;
+    }
+    if (removed_end > 0) {
+      consume(finder.find_changes(links, added_end, removed_end));
+    }
+  }
+  return true;
 }
 
 void stream_matching_links(std::span<const LayerPtr> layers,

@@ -1,6 +1,7 @@
 #include "matrix/heavy_links.h"
 
 #include <algorithm>
+#include <array>
 
 #include "matrix/large_values.h"
 
@@ -56,13 +57,24 @@ void HeavyLinks::add_links(const LinkColumns& links) {
   }
 }
 
+void HeavyLinks::add_link(LinkKey key, std::uint32_t packets) {
+  using Column = std::array<std::uint32_t, 1 + kLinkPadding>;
+  add_links({Column{get_source(key)}.data(), Column{get_destination(key)}.data(),
+             Column{packets}.data(), 1});
+}
+
+void HeavyLinks::merge_links(const HeavyLinks& other) {
+  add_links(other.links_.get_links());
+  discarded_bound_ = std::max(discarded_bound_, other.discarded_bound_);
+}
+
 HeavyLinks HeavyLinks::fork_links() const {
   HeavyLinks fork(link_count_);
   fork.threshold_ = threshold_;
   return fork;
 }
 
-std::vector<RankedKey> HeavyLinks::take_links() && {
+std::vector<RankedKey> HeavyLinks::extract_links() {
   if (links_.size() > link_count_) {
     discard_excess_links();
   }
@@ -77,13 +89,23 @@ std::vector<RankedKey> HeavyLinks::take_links() && {
 void HeavyLinks::discard_excess_links() {
   const auto [sources, destinations, counts] = links_.get_mutable_links();
   std::size_t size = 0;
+  std::size_t discarded_begin = 0;
+  const auto discard_until = [&](std::size_t end) {
+    for (const std::uint32_t count : std::span(counts + discarded_begin, counts + end)) {
+      discarded_bound_ = std::max(discarded_bound_, count);
+    }
+    discarded_begin = end + 1;
+  };
   threshold_ = UINT32_MAX;
   for (const std::uint32_t index : find_large_values({counts, links_.size()}, link_count_)) {
+    discard_until(index);
     threshold_ = std::min(threshold_, counts[index]);
     sources[size] = sources[index];
     destinations[size] = destinations[index];
     counts[size++] = counts[index];
   }
+  discard_until(links_.size());
+  discarded_bound_ = std::max(discarded_bound_, threshold_);
   links_.set_size(size);
 }
 

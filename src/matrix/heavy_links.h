@@ -17,21 +17,26 @@ class HeavyLinks {
 
   // The links must not occur in another call. Ignores their extra packets.
   void add_links(const LinkColumns& links);
+  void add_link(LinkKey key, std::uint32_t packets);
 
   // As the TopSelector functions.
   [[nodiscard]] HeavyLinks fork_links() const;
-  void merge_links(const HeavyLinks& other) { add_links(other.links_.get_links()); }
+  void merge_links(const HeavyLinks& other);
 
-  [[nodiscard]] std::vector<RankedKey> take_links() &&;
+  // Call it after the last link.
+  [[nodiscard]] std::vector<RankedKey> extract_links();
 
   // Only links with more packets can still be kept.
   [[nodiscard]] std::uint32_t get_threshold() const { return threshold_; }
+  // No link that was rejected or discarded has more packets.
+  [[nodiscard]] std::uint32_t get_discarded_bound() const { return discarded_bound_; }
 
  private:
   void discard_excess_links();
 
   std::size_t link_count_;
   std::uint32_t threshold_ = 1;
+  std::uint32_t discarded_bound_ = 1;
   ColumnBuffer links_;
 };
 

@@ -91,9 +91,25 @@ void AxisSketch::Accumulator::add_batch(const AddressBatch& batch) {
   add_to_histogram(batch, sketch_.candidates_, counters_);
 }
 
+void AxisSketch::Accumulator::add_changes(const LinkChanges& changes) {
+  // A batch changes a counter by less than 2^32 packets.
+  constexpr std::size_t kMaxBatchCount = kMaxPackedTotals.packets / 2 >> 32;
+  if (!differences_) {
+    differences_ = std::make_unique<AddressBatch>();
+  }
+  for (std::size_t offset = 0; offset < changes.links.size; offset += AddressBatch::kMaxSize) {
+    if ((link_count_ += AddressBatch::kMaxSize) >= kMaxBatchCount * AddressBatch::kMaxSize) {
+      flush_counters();
+    }
+    const std::size_t size = std::min(AddressBatch::kMaxSize, changes.links.size - offset);
+    reduce_changes(changes.subspan(offset, size), sketch_.projection_, *differences_);
+    add_to_histogram(*differences_, sketch_.candidates_, counters_);
+  }
+}
+
 void AxisSketch::Accumulator::flush_counters() {
   const std::lock_guard lock(sketch_.mutex_);
-  move_counters(counters_, sketch_.counters_);
+  (differences_ ? move_signed_counters : move_counters)(counters_, sketch_.counters_);
   link_count_ = 0;
 }
 
@@ -149,11 +165,25 @@ AxisSketch::AxisSketch(AddressProjection projection, std::uint32_t top_count,
   }
 }
 
-AxisBounds AxisSketch::extract_bounds(std::span<const RankedKey> heavy_links) {
+AxisSketch::AxisSketch(const AxisSketch& other) : AxisSketch(other, other.counters_.size()) {}
+
+AxisSketch::AxisSketch(const AxisSketch& other, std::size_t counter_count)
+    : projection_(other.projection_),
+      top_count_(other.top_count_),
+      slot_bits_(other.slot_bits_),
+      bucket_bits_(other.bucket_bits_),
+      candidates_(other.candidates_),
+      counters_(other.counters_.data(), other.counters_.data() + counter_count) {}
+
+std::unique_ptr<AxisSketch> AxisSketch::copy_candidates() const {
+  return std::unique_ptr<AxisSketch>(new AxisSketch(*this, candidates_.size()));
+}
+
+AxisBounds AxisSketch::compute_bounds(std::span<const RankedKey> heavy_links) const {
   std::vector<AddressHash> hashes = candidates_;
   const auto first_bucket = counters_.begin() + static_cast<std::ptrdiff_t>(candidates_.size());
   std::vector<AddressTotals> addresses(counters_.begin(), first_bucket);
-  const std::span buckets(first_bucket, counters_.end());
+  std::vector<AddressTotals> buckets(first_bucket, counters_.end());
   absl::flat_hash_map<AddressHash, AddressTotals> heavy_link_totals;
   for (const auto [key, packets] : heavy_links) {
     if (const AddressHash hash = projection_.project_key(key);
@@ -177,8 +207,6 @@ AxisBounds AxisSketch::extract_bounds(std::span<const RankedKey> heavy_links) {
   }
   bounds.heavy_buckets = extract_large_entries(buckets, pad_top_count(top_count_));
   bounds.residual_bound = find_max_totals(buckets);
-  counters_.resize(candidates_.size());
-  counters_.shrink_to_fit();
   return bounds;
 }
 

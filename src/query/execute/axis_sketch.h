@@ -9,6 +9,7 @@
 
 #include "matrix/address_ranges.h"
 #include "matrix/address_totals.h"
+#include "matrix/link_changes.h"
 #include "matrix/top_selector.h"
 #include "query/execute/shard_report.h"
 
@@ -30,14 +31,17 @@ class AxisSketch {
    public:
     explicit Accumulator(AxisSketch& sketch);
 
+    // Use only one of the next two functions.
     void add_batch(const AddressBatch& batch);
+    void add_changes(const LinkChanges& changes);
     // Moves the counts to the sketch. Call it after the last batch.
     void flush_counters();
 
    private:
     AxisSketch& sketch_;
     std::vector<PackedTotals> counters_;
-    std::size_t link_count_ = 0;  // Since the last flush.
+    std::size_t link_count_ = 0;                 // Since the last flush.
+    std::unique_ptr<AddressBatch> differences_;  // Set by add_changes().
   };
 
   static constexpr std::uint32_t kMaxTopCount = 1024;
@@ -57,22 +61,33 @@ class AxisSketch {
 
   AxisSketch(AddressProjection projection, std::uint32_t top_count, std::uint32_t bucket_bits,
              std::span<const KeyedTotals> sampled_addresses);
+  // Every Accumulator of `other` must have been flushed.
+  AxisSketch(const AxisSketch& other);
+
+  [[nodiscard]] std::uint32_t get_top_count() const { return top_count_; }
+  [[nodiscard]] bool can_rank(std::uint32_t top_count, std::uint32_t prefix_mask) const {
+    return top_count <= top_count_ && prefix_mask == projection_.prefix_mask;
+  }
 
   [[nodiscard]] std::size_t get_memory_bytes() const {
     return std::span(candidates_).size_bytes() + std::span(counters_).size_bytes();
   }
 
-  // The next two functions require that every Accumulator has been flushed.
+  // The next three functions require that every Accumulator has been flushed.
 
   // `heavy_links` are distinct counted links with their packets. They give lower bounds for
   // addresses with many packets but too few links to be sampled.
-  // Frees the buckets, so it can be called only once.
-  [[nodiscard]] AxisBounds extract_bounds(std::span<const RankedKey> heavy_links);
+  [[nodiscard]] AxisBounds compute_bounds(std::span<const RankedKey> heavy_links) const;
+
+  // Returns a sketch that can only find candidates, without the memory of the buckets.
+  [[nodiscard]] std::unique_ptr<AxisSketch> copy_candidates() const;
 
   // Returns the exact totals of the candidates in `hashes`.
   [[nodiscard]] std::vector<KeyedTotals> find_candidates(const AddressRangeSet& hashes) const;
 
  private:
+  AxisSketch(const AxisSketch& other, std::size_t counter_count);
+
   [[nodiscard]] std::uint32_t get_slot(AddressHash hash) const { return hash >> (32 - slot_bits_); }
   [[nodiscard]] std::uint32_t get_bucket(AddressHash hash) const {
     return hash >> (32 - bucket_bits_);

@@ -9,6 +9,7 @@
 #include "matrix/column_sum.h"
 #include "matrix/heavy_links.h"
 #include "matrix/packed_links.h"
+#include "query/execute/scan_update.h"
 #include "query/execute/totals_encoder.h"
 
 namespace trafmat {
@@ -28,10 +29,12 @@ constexpr std::size_t kMaxRoundBytes = std::size_t{256} << 20;
 constexpr std::size_t kMinRoundBytes = std::size_t{32} << 20;
 
 constexpr std::size_t kHeavyLinksPerRank = 4;
+// If a round encodes more of the links, the sketches lack candidates that a new sample may find.
+constexpr double kMaxEncodedLinkShare = 0.15;
 
 // Adds the links of the sum of `slices` that pass `filter` to `sketches` and `heavy_links`.
 LinkTotals scan_slices(const std::vector<LayerPtr>& slices, const LinkSelector& filter,
-                       const PerAxis<std::unique_ptr<AxisSketch>>& sketches,
+                       const PerAxis<std::shared_ptr<AxisSketch>>& sketches,
                        std::uint32_t prefix_mask, HeavyLinks& heavy_links) {
   if (slices.empty()) {
     return {};
@@ -59,6 +62,15 @@ LinkTotals scan_slices(const std::vector<LayerPtr>& slices, const LinkSelector& 
     accumulator.flush_counters();
   }
   return totals;
+}
+
+template <typename SketchPtr>
+std::size_t count_sketch_bytes(const PerAxis<SketchPtr>& sketches) {
+  std::size_t byte_count = 0;
+  for (const SketchPtr& sketch : sketches) {
+    byte_count += sketch ? sketch->get_memory_bytes() : 0;
+  }
+  return byte_count;
 }
 
 using MessageSink = std::function<void(const std::vector<TotalsMessages>&)>;
@@ -143,11 +155,14 @@ class SliceEncoder {
     }
   }
 
+  [[nodiscard]] std::size_t get_link_count() const { return link_count_; }
+
  private:
   void encode_links(const LinkColumns& links) {
     if (links.size == 0) {
       return;
     }
+    link_count_ += links.size;
     if (!encoder_) {
       encoder_.emplace(projection_.axis, round_.partition_boundaries);
     }
@@ -160,6 +175,7 @@ class SliceEncoder {
   AddressProjection projection_;
   const ExchangeRound& round_;
   ColumnBuffer selected_;
+  std::size_t link_count_ = 0;  // That have been encoded.
 };
 
 // Whether `selector` accepts so many hashes that summing the layers before selecting is faster.
@@ -183,7 +199,7 @@ std::size_t estimate_scan_bytes(const MemoryBudget& memory, std::uint64_t packet
 }
 
 Shard::Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobContext context,
-             Deferral* deferral)
+             Deferral* deferral, ScanCache* cache)
     : layers_(std::move(layers)),
       options_(options),
       context_(context),
@@ -191,27 +207,86 @@ Shard::Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobConte
       prefix_mask_(get_prefix_mask(options.group_prefix_length)),
       stored_link_count_(count_stored_links(layers_)),
       filters_{LinkSelector(kSourceAxis, options.source_filter),
-               LinkSelector(kDestinationAxis, options.destination_filter)} {
+               LinkSelector(kDestinationAxis, options.destination_filter)},
+      cache_(cache) {
+  if (cache != nullptr &&
+      (stored_link_count_ < cache->get_min_link_count() || !options.source_filter.empty() ||
+       !options.destination_filter.empty() || options.count_unique_addresses ||
+       std::ranges::any_of(layers_, is_spilled))) {
+    cache_ = nullptr;
+  }
   std::ranges::partition(std::ranges::partition(layers_, std::not_fn(is_flat_or_spilled)),
                          std::not_fn(is_spilled));
 }
 
 Task<Result<ShardReport>> Shard::scan_links() {
-  const auto prepare_scan = [this] {
+  std::optional<ShardReport> report;
+  if (cache_ != nullptr) {
+    TRAFMAT_CO_TRY(co_await update_cached_scan(report));
+  }
+  if (!report) {
+    TRAFMAT_CO_TRY(co_await scan_all_links(report));
+  }
+  TRAFMAT_CHECK(report.has_value());
+  if (report->links.packet_count > kMaxPackedTotals.packets) {
+    co_return make_error(ErrorCode::kTooLarge,
+                         "packet_count={} on one node exceeds the limit of {}",
+                         report->links.packet_count, kMaxPackedTotals.packets);
+  }
+  report->max_round_entry_count = get_max_round_bytes() / kTypicalEntryBytes + 1;
+  co_return std::move(*report);
+}
+
+Task<Status> Shard::update_cached_scan(std::optional<ShardReport>& report) {
+  std::optional<ScanCache::Base> base =
+      cache_->find_base(layers_, options_.top_count, prefix_mask_);
+  if (!base) {
+    co_return Status{};
+  }
+  const ScanStatePtr base_state = base->state;
+  const bool replaces_base = !base->layers.removed.empty();
+  base_state_ = base_state;
+  std::optional<ScanUpdate> update;
+  const auto prepare_update = [&] {
     create_pieces();
-    create_sketches();
+    sketch_reservation_ = context_.memory.force_reserve(count_sketch_bytes(base_state->sketches));
+    const std::uint32_t top_count = base_state->sketches[kSourceAxis]->get_top_count();
+    update.emplace(std::move(*base), kHeavyLinksPerRank * top_count);
     return true;
   };
-  ShardReport report;
+  const auto finish_update = [&] {
+    if (replaces_base) {
+      cache_->erase_state(base_state);
+    }
+    if (std::optional<ScanState> state = std::move(*update).finish_update()) {
+      report = finish_scan(std::move(*state));
+    }
+    update.reset();
+  };
+  co_return co_await run_pass(
+      {prepare_update, [&](const Piece& piece) { return update->update_range(piece.key_range); },
+       finish_update});
+}
+
+Task<Status> Shard::scan_all_links(std::optional<ShardReport>& report) {
+  PerAxis<std::shared_ptr<AxisSketch>> sketches;
+  const auto prepare_scan = [&] {
+    create_pieces();
+    sketches = create_sketches();
+    return true;
+  };
+  LinkTotals links;
+  std::uint64_t unfiltered_packet_count = 0;
   HeavyLinks heavy_links(kHeavyLinksPerRank * options_.top_count);
   std::mutex mutex;
-  const auto scan_piece = [&](Piece& piece, const std::vector<LayerPtr>& slices) {
+  const auto scan_piece = [&](Piece& piece) -> Status {
+    TRAFMAT_ASSIGN(const std::vector<LayerPtr> slices, load_slices(piece));
     std::unique_lock lock(mutex);
     HeavyLinks job_heavy_links = heavy_links.fork_links();
     lock.unlock();
     const std::vector<LayerPtr> selected = preselect_links(piece, slices);
     const LinkTotals totals =
-        scan_slices(selected, filters_[kDestinationAxis], sketches_, prefix_mask_, job_heavy_links);
+        scan_slices(selected, filters_[kDestinationAxis], sketches, prefix_mask_, job_heavy_links);
     piece.has_duplicates = totals.link_count != count_stored_links(selected);
     piece.is_selected = totals.link_count != 0;
     const bool is_unfiltered = piece.is_selected && options_.destination_filter.empty();
@@ -219,32 +294,50 @@ Task<Result<ShardReport>> Shard::scan_links() {
         is_unfiltered ? totals.packet_count : count_layer_packets(slices);
     lock.lock();
     heavy_links.merge_links(job_heavy_links);
-    report.links += totals;
-    report.unfiltered_packet_count += packet_count;
+    links += totals;
+    unfiltered_packet_count += packet_count;
+    return {};
   };
-  const auto finish_scan = [&] {
-    link_count_ = report.links.link_count;
-    const std::vector<RankedKey> heaviest_links = std::move(heavy_links).take_links();
-    std::size_t sketch_bytes = 0;
-    for (const Axis axis : kAxes) {
-      if (AxisSketch* const sketch = sketches_[axis].get()) {
-        report.bounds[axis] = sketch->extract_bounds(heaviest_links);
-        sketch_bytes += sketch->get_memory_bytes();
-      } else {
-        report.bounds[axis].residual_bound = {report.links.packet_count, link_count_};
-        report.dominant_link_counts[axis] = dominant_shares_[axis] * link_count_;
-      }
+  const auto make_report = [&] {
+    // The initializers run in order, so the bound includes the links that the extraction discards.
+    report = finish_scan(
+        {.links = links,
+         .sketches = {std::move(sketches[kSourceAxis]), std::move(sketches[kDestinationAxis])},
+         .heavy_links = heavy_links.extract_links(),
+         .unlisted_link_bound = heavy_links.get_discarded_bound()});
+    report->unfiltered_packet_count = unfiltered_packet_count;
+  };
+  co_return co_await run_pass({prepare_scan, scan_piece, make_report});
+}
+
+ShardReport Shard::finish_scan(ScanState state) {
+  link_count_ = state.links.link_count;
+  ShardReport report{.unfiltered_packet_count = state.links.packet_count, .links = state.links};
+  for (const Axis axis : kAxes) {
+    if (const AxisSketch* const sketch = state.sketches[axis].get()) {
+      report.bounds[axis] = sketch->compute_bounds(state.heavy_links);
+      sketches_[axis] = sketch->copy_candidates();
+    } else {
+      report.bounds[axis].residual_bound = {state.links.packet_count, link_count_};
+      report.dominant_link_counts[axis] = dominant_shares_[axis] * link_count_;
     }
-    sketch_reservation_.shrink_to(sketch_bytes);
-  };
-  TRAFMAT_CO_TRY(co_await run_pass({prepare_scan, scan_piece, finish_scan}));
-  if (report.links.packet_count > kMaxPackedTotals.packets) {
-    co_return make_error(ErrorCode::kTooLarge,
-                         "packet_count={} on one node exceeds the limit of {}",
-                         report.links.packet_count, kMaxPackedTotals.packets);
   }
-  report.max_round_entry_count = get_max_round_bytes() / kTypicalEntryBytes + 1;
-  co_return report;
+  sketch_reservation_.shrink_to(count_sketch_bytes(sketches_));
+  // With more packets, the counts of the heavy links may be incomplete.
+  if (cache_ != nullptr && sketches_[kSourceAxis] && sketches_[kDestinationAxis] &&
+      state.links.packet_count <= UINT32_MAX) {
+    const auto cached = std::make_shared<const ScanState>(std::move(state));
+    cached_state_ = cached;
+    cache_->insert_state(layers_, cached);
+  }
+  return report;
+}
+
+void Shard::discard_cached_states() {
+  if (cache_ != nullptr) {
+    cache_->erase_state(base_state_.lock());
+    cache_->erase_state(cached_state_.lock());
+  }
 }
 
 std::size_t Shard::estimate_round_bytes(const ExchangeRound& round) const {
@@ -312,10 +405,12 @@ Task<Status> Shard::encode_totals(const ExchangeRound& round, MessageSink add_me
     }
     return !std::ranges::all_of(selectors, &AddressRangeSet::empty, &LinkSelector::get_accepted);
   };
-  const auto encode_piece = [&](const Piece& piece, const std::vector<LayerPtr>& slices) {
+  std::atomic<std::size_t> encoded_link_count = 0;
+  const auto encode_piece = [&](Piece& piece) -> Status {
     if (!piece.is_selected) {
-      return;
+      return {};
     }
+    TRAFMAT_ASSIGN(const std::vector<LayerPtr> slices, load_slices(piece));
     PerAxis<SliceEncoder> encoders = {
         SliceEncoder(selectors[kSourceAxis], get_projection(kSourceAxis), round),
         SliceEncoder(selectors[kDestinationAxis], get_projection(kDestinationAxis), round)};
@@ -340,9 +435,16 @@ Task<Status> Shard::encode_totals(const ExchangeRound& round, MessageSink add_me
     }
     for (SliceEncoder& encoder : encoders) {
       encoder.finish_messages(add_messages);
+      encoded_link_count += encoder.get_link_count();
+    }
+    return {};
+  };
+  const auto check_bounds = [&] {
+    if (encoded_link_count > link_count_ * kMaxEncodedLinkShare) {
+      discard_cached_states();
     }
   };
-  co_return co_await run_pass({create_selectors, encode_piece, [] {}});
+  co_return co_await run_pass({create_selectors, encode_piece, check_bounds});
 }
 
 std::vector<LayerPtr> Shard::preselect_links(const Piece& piece,
@@ -361,6 +463,7 @@ std::size_t Shard::get_max_round_bytes() const {
 }
 
 void Shard::create_pieces() {
+  pieces_.clear();
   const std::size_t job_bytes =
       context_.memory.get_limit_bytes() / kMemoryLimitDivisor / context_.workers.get_thread_count();
   const std::size_t job_link_count =
@@ -384,9 +487,10 @@ void Shard::create_pieces() {
   }
 }
 
-void Shard::create_sketches() {
+PerAxis<std::shared_ptr<AxisSketch>> Shard::create_sketches() {
+  PerAxis<std::shared_ptr<AxisSketch>> sketches;
   if (options_.top_count > AxisSketch::kMaxTopCount || options_.count_unique_addresses) {
-    return;
+    return sketches;
   }
   // A common sample with a scan would have too few of the other links.
   const auto flat_begin = std::ranges::find_if(layers_, is_flat_or_spilled);
@@ -404,15 +508,14 @@ void Shard::create_sketches() {
     sample_size += samples.back().keys.size();
   }
   const MemoryReservation scratch = context_.memory.force_reserve(sample_size * kBytesPerSample);
-  std::size_t sketch_bytes = 0;
   for (const Axis axis : kAxes) {
     AxisSketch::Choice choice =
         AxisSketch::from_samples(samples, get_projection(axis), options_.top_count);
-    sketches_[axis] = std::move(choice.sketch);
+    sketches[axis] = std::move(choice.sketch);
     dominant_shares_[axis] = choice.dominant_share;
-    sketch_bytes += sketches_[axis] ? sketches_[axis]->get_memory_bytes() : 0;
   }
-  sketch_reservation_ = context_.memory.force_reserve(sketch_bytes);
+  sketch_reservation_ = context_.memory.force_reserve(count_sketch_bytes(sketches));
+  return sketches;
 }
 
 Result<std::vector<LayerPtr>> Shard::load_slices(Piece& piece) const {
@@ -438,15 +541,13 @@ Task<Status> Shard::run_pass(Pass pass) {
     }
     const MemoryReservation scratch = context_.memory.force_reserve(
         kJobFixedBytes + stored_link_count_ / pieces_.size() * kJobBytesPerLink);
-    const Result<std::vector<LayerPtr>> slices = load_slices(pieces_[index]);
-    if (slices.ok()) {
-      pass.visit_piece(pieces_[index], *slices);
+    if (const Status visited = pass.visit_piece(pieces_[index]); visited.ok()) {
       if (++visited_count == pieces_.size()) {
         pass.finish_pass();
       }
     } else {
       const std::lock_guard lock(mutex);
-      status = slices.error();
+      status = visited;
       cancel_passes();
     }
   };

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "common/async.h"
@@ -16,6 +17,7 @@
 #include "query/execute/deferral.h"
 #include "query/execute/exchange_plan.h"
 #include "query/execute/job_context.h"
+#include "query/execute/scan_cache.h"
 #include "query/execute/shard_report.h"
 #include "query/execute/spilled_totals.h"
 #include "query/execute/totals_format.h"
@@ -40,9 +42,10 @@ inline constexpr std::size_t kMaxImmediateRoundBytes = std::size_t{2} << 20;
 // Call scan_links() once, then collect_totals() for one round at a time.
 class Shard {
  public:
-  // `options` must be valid.
+  // `options` must be valid. If `cache` is set, the scan may start from a state in it, and adds
+  // one.
   Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobContext context,
-        Deferral* deferral = nullptr);
+        Deferral* deferral = nullptr, ScanCache* cache = nullptr);
 
   Task<Result<ShardReport>> scan_links();
 
@@ -71,7 +74,7 @@ class Shard {
   // Steps that run on workers.
   struct Pass {
     std::function<bool()> prepare_pass;  // Returns whether the other steps are necessary.
-    std::function<void(Piece& piece, const std::vector<LayerPtr>& slices)> visit_piece;
+    std::function<Status(Piece& piece)> visit_piece;
     std::function<void()> finish_pass;
   };
 
@@ -86,8 +89,14 @@ class Shard {
                              std::function<void(const std::vector<TotalsMessages>&)> add_messages);
   // Sets spilled_totals_ to the totals of `round` and of as many later rounds as it can index.
   Task<Status> spill_totals(const ExchangeRound& round);
+  // These two set `report`. The first does not if a full scan is needed.
+  Task<Status> update_cached_scan(std::optional<ShardReport>& report);
+  Task<Status> scan_all_links(std::optional<ShardReport>& report);
+  [[nodiscard]] ShardReport finish_scan(ScanState state);
+  // Drops the cached states whose bounds leave most of the work to the second pass.
+  void discard_cached_states();
   void create_pieces();
-  void create_sketches();
+  [[nodiscard]] PerAxis<std::shared_ptr<AxisSketch>> create_sketches();
   Result<std::vector<LayerPtr>> load_slices(Piece& piece) const;
   Task<Status> run_pass(Pass pass);
 
@@ -98,6 +107,7 @@ class Shard {
   std::uint32_t prefix_mask_;
   std::size_t stored_link_count_;
   PerAxis<LinkSelector> filters_;
+  ScanCache* cache_;  // Null if this scan is not cached.
   std::atomic<bool> is_cancelled_ = false;
 
   // Set by scan_links().
@@ -106,6 +116,8 @@ class Shard {
   PerAxis<double> dominant_shares_ = {};
   MemoryReservation sketch_reservation_;
   std::uint64_t link_count_ = 0;
+  std::weak_ptr<const ScanState> base_state_;
+  std::weak_ptr<const ScanState> cached_state_;
 
   std::shared_ptr<const ExchangeRound> combined_round_;  // Null unless totals are spilled.
   std::unique_ptr<SpilledTotals> spilled_totals_;

@@ -12,6 +12,7 @@
 #include "protocol/evaluate.pb.h"
 #include "query/execute/evaluator.h"
 #include "query/execute/job_context.h"
+#include "query/execute/scan_cache.h"
 
 namespace trafmat {
 
@@ -57,6 +58,7 @@ class ShardServer {
   ClusterView& cluster_;
   LayerSource& layers_;
   Executor executor_;
+  ScanCache scan_cache_;
   std::map<SessionKey, std::shared_ptr<Session>> sessions_;
   prometheus::Gauge& session_gauge_;
 };

@@ -77,7 +77,7 @@ TEST_P(LargeValuesTest, HeavyLinksOfForkedJobsAreTheLargest) {
       heavy_links.merge_links(fork);
     }
     std::vector<std::uint32_t> indexes;
-    for (const auto [key, packet_count] : std::move(heavy_links).take_links()) {
+    for (const auto [key, packet_count] : heavy_links.extract_links()) {
       indexes.push_back(get_source(key));
       ASSERT_EQ(key, links.get_key(indexes.back()));
       ASSERT_EQ(packet_count, counts[indexes.back()]);

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "common/memory_budget.h"
+#include "matrix/column_sum.h"
+#include "query/execute/axis_sketch.h"
+
+namespace trafmat {
+
+// What a scan has counted in the sum of some layers, without filters.
+struct ScanState {
+  LinkTotals links;
+  PerAxis<std::shared_ptr<const AxisSketch>> sketches;
+  std::vector<RankedKey> heavy_links;     // With their exact packets.
+  std::uint32_t unlisted_link_bound = 0;  // No other link has more packets.
+};
+
+using ScanStatePtr = std::shared_ptr<const ScanState>;
+
+// The states of a node's recent scans, from which the scan of a similar sum of layers can start.
+// A state is keyed by the identity of its immutable layers, not by a cut or by tiles, so no move or
+// rollback can make it wrong. Thread-safe.
+class ScanCache {
+ public:
+  struct Base {
+    ScanStatePtr state;
+    LayerChanges layers;  // From those of `state` to the requested ones.
+  };
+
+  // A smaller scan gains less than it takes to copy its state.
+  static constexpr std::size_t kDefaultMinLinkCount = std::size_t{1} << 19;
+
+  explicit ScanCache(MemoryBudget& memory, std::size_t min_link_count = kDefaultMinLinkCount);
+
+  [[nodiscard]] std::size_t get_min_link_count() const { return min_link_count_; }
+
+  // Returns the state that is cheapest to update to `layers`, unless a full scan costs less.
+  [[nodiscard]] std::optional<Base> find_base(std::span<const LayerPtr> layers,
+                                              std::uint32_t top_count, std::uint32_t prefix_mask);
+
+  // The number of bases that find_base() has returned.
+  [[nodiscard]] std::uint64_t get_hit_count() const { return hit_count_; }
+
+  void insert_state(std::span<const LayerPtr> layers, ScanStatePtr state);
+  void erase_state(const ScanStatePtr& state);
+
+ private:
+  struct LayerReference {
+    const Layer* address = nullptr;
+    std::size_t link_count = 0;
+    std::weak_ptr<const Layer> layer;
+  };
+
+  struct Entry {
+    ScanStatePtr state;
+    std::vector<LayerReference> layers;  // By address.
+    // Small layers are freed soon after their merge, but an update must subtract them.
+    std::vector<LayerPtr> pinned_layers;
+    std::size_t byte_count = 0;     // With the pinned layers, which are charged already.
+    MemoryReservation reservation;  // For the rest.
+  };
+
+  // Shared with the reclaimer, which the MemoryBudget keeps.
+  struct Entries {
+    std::mutex mutex;
+    std::list<Entry> list;  // Newest first.
+  };
+
+  MemoryBudget& memory_;
+  std::size_t min_link_count_;
+  std::atomic<std::uint64_t> hit_count_ = 0;
+  std::shared_ptr<Entries> entries_ = std::make_shared<Entries>();
+};
+
+}  // namespace trafmat
