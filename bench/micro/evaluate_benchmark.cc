@@ -121,7 +121,7 @@ void measure_update(benchmark::State& state, const Input& input) {
   const JobContext job_context{context.workers, context.memory, Priority::kQuery};
   const QueryOptions options{kStoredTopCount};
   for ([[maybe_unused]] auto iteration : state) {
-    ScanCache cache(context.memory);
+    ScanCache cache(context);
     const auto evaluate_layers = [&](const ShardLayers& shard_layers) {
       SimulatedShardGroup shards(shard_layers, options, job_context, UINT64_MAX, &cache);
       TRAFMAT_CHECK(
@@ -131,7 +131,6 @@ void measure_update(benchmark::State& state, const Input& input) {
     evaluate_layers(earlier);
     state.ResumeTiming();
     evaluate_layers(layers);
-    state.counters["updates"] = static_cast<double>(cache.get_hit_count());
   }
 }
 

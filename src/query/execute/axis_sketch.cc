@@ -1,10 +1,12 @@
 #include "query/execute/axis_sketch.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <iterator>
 #include <utility>
 
 #include "matrix/address_histogram.h"
@@ -119,7 +121,12 @@ std::size_t AxisSketch::choose_sample_stride(std::size_t link_count, std::uint32
          1;
 }
 
+std::size_t AxisSketch::get_max_contender_count(std::uint32_t top_count) {
+  return kSlotsPerRank * pad_top_count(top_count) / 5;
+}
+
 AxisSketch::Choice AxisSketch::from_samples(std::span<const LinkSample> samples,
+                                            std::span<const AddressHash> contenders,
                                             AddressProjection projection, std::uint32_t top_count) {
   const SampleSummary summary = summarize_samples(samples, projection);
   const bool is_ranking_sampled = summary.repeated.size() >= top_count;
@@ -145,22 +152,26 @@ AxisSketch::Choice AxisSketch::from_samples(std::span<const LinkSample> samples,
   const std::uint32_t bucket_bits = std::clamp<std::uint32_t>(
       std::bit_width(std::max(bucket_count, kSlotsPerRank * pad_top_count(top_count))),
       kMinBucketBits, kMaxBucketBits);
-  return {std::make_unique<AxisSketch>(projection, top_count, bucket_bits, summary.repeated)};
+  return {std::make_unique<AxisSketch>(projection, top_count, bucket_bits, contenders,
+                                       summary.repeated)};
 }
 
 AxisSketch::AxisSketch(AddressProjection projection, std::uint32_t top_count,
-                       std::uint32_t bucket_bits, std::span<const KeyedTotals> sampled_addresses)
+                       std::uint32_t bucket_bits, std::span<const AddressHash> contenders,
+                       std::span<const KeyedTotals> frequent_addresses)
     : projection_(projection),
       top_count_(top_count),
-      slot_bits_(std::bit_width(kSlotsPerRank * pad_top_count(top_count))),
       bucket_bits_(bucket_bits),
-      candidates_(std::size_t{1} << slot_bits_),
+      candidates_(std::bit_width(kSlotsPerRank * pad_top_count(top_count)), contenders),
       counters_(candidates_.size() + (std::size_t{1} << bucket_bits)) {
   std::vector<std::uint64_t> frequencies(candidates_.size());
-  for (const auto& [hash, totals] : sampled_addresses) {
-    if (const std::uint32_t slot = get_slot(hash); totals.degree > frequencies[slot]) {
+  for (const AddressHash hash : contenders) {
+    frequencies[candidates_.get_slot(hash)] = UINT64_MAX;
+  }
+  for (const auto& [hash, totals] : frequent_addresses) {
+    if (const std::uint32_t slot = candidates_.get_slot(hash); totals.degree > frequencies[slot]) {
       frequencies[slot] = totals.degree;
-      candidates_[slot] = hash;
+      candidates_.insert_hash(hash);
     }
   }
 }
@@ -170,31 +181,62 @@ AxisSketch::AxisSketch(const AxisSketch& other) : AxisSketch(other, other.counte
 AxisSketch::AxisSketch(const AxisSketch& other, std::size_t counter_count)
     : projection_(other.projection_),
       top_count_(other.top_count_),
-      slot_bits_(other.slot_bits_),
       bucket_bits_(other.bucket_bits_),
       candidates_(other.candidates_),
       counters_(other.counters_.data(), other.counters_.data() + counter_count) {}
+
+std::unique_ptr<AxisSketch> AxisSketch::promote_addresses(
+    std::span<const AddressHash> contenders, std::span<const KeyedTotals> counted) const {
+  std::vector<KeyedTotals> known = find_candidates(AddressRangeSet({AddressRange{}}));
+  const std::size_t candidate_count = known.size();
+  absl::flat_hash_set<AddressHash> counted_hashes;
+  for (const KeyedTotals& address : counted) {
+    if (!candidates_.contains(address.key)) {
+      known.push_back(address);
+      counted_hashes.insert(address.key);
+    }
+  }
+  std::vector<AddressHash> known_contenders;
+  std::ranges::copy_if(contenders, std::back_inserter(known_contenders), [&](AddressHash hash) {
+    return candidates_.contains(hash) || counted_hashes.contains(hash);
+  });
+  auto sketch =
+      std::make_unique<AxisSketch>(projection_, top_count_, bucket_bits_, known_contenders, known);
+  const std::span buckets = std::span(sketch->counters_).subspan(candidates_.size());
+  std::ranges::copy(std::span(counters_).subspan(candidates_.size()), buckets.begin());
+  for (const auto& [hash, totals] : std::span(known).subspan(candidate_count)) {
+    buckets[get_bucket(hash)] -= totals;
+  }
+  for (const auto& [hash, totals] : known) {
+    const CandidateTable& table = sketch->candidates_;
+    (table.contains(hash) ? sketch->counters_[table.get_slot(hash)] : buckets[get_bucket(hash)]) +=
+        totals;
+  }
+  return sketch;
+}
 
 std::unique_ptr<AxisSketch> AxisSketch::copy_candidates() const {
   return std::unique_ptr<AxisSketch>(new AxisSketch(*this, candidates_.size()));
 }
 
 AxisBounds AxisSketch::compute_bounds(std::span<const RankedKey> heavy_links) const {
-  std::vector<AddressHash> hashes = candidates_;
+  std::vector<AddressHash> hashes(candidates_.get_hashes().begin(), candidates_.get_hashes().end());
   const auto first_bucket = counters_.begin() + static_cast<std::ptrdiff_t>(candidates_.size());
   std::vector<AddressTotals> addresses(counters_.begin(), first_bucket);
   std::vector<AddressTotals> buckets(first_bucket, counters_.end());
-  absl::flat_hash_map<AddressHash, AddressTotals> heavy_link_totals;
+  absl::flat_hash_map<AddressHash, std::size_t> address_indexes;
   for (const auto [key, packets] : heavy_links) {
-    if (const AddressHash hash = projection_.project_key(key);
-        candidates_[get_slot(hash)] != hash) {
-      heavy_link_totals[hash] += {packets, 1};
+    if (const AddressHash hash = projection_.project_key(key); !candidates_.contains(hash)) {
+      const auto [entry, is_new] = address_indexes.try_emplace(hash, hashes.size());
+      if (is_new) {
+        hashes.push_back(hash);
+        addresses.emplace_back();
+      }
+      addresses[entry->second] += {packets, 1};
     }
   }
-  for (const auto& [hash, totals] : heavy_link_totals) {
-    hashes.push_back(hash);
-    addresses.push_back(totals);
-    buckets[get_bucket(hash)] -= totals;
+  for (std::size_t index = candidates_.size(); index < hashes.size(); ++index) {
+    buckets[get_bucket(hashes[index])] -= addresses[index];
   }
 
   AxisBounds bounds{.bucket_bits = bucket_bits_};
@@ -213,11 +255,8 @@ AxisBounds AxisSketch::compute_bounds(std::span<const RankedKey> heavy_links) co
 std::vector<KeyedTotals> AxisSketch::find_candidates(const AddressRangeSet& hashes) const {
   std::vector<KeyedTotals> found;
   for (const AddressRange range : hashes.get_ranges()) {
-    for (std::uint32_t slot = get_slot(range.first); slot <= get_slot(range.last); ++slot) {
-      const AddressHash hash = candidates_[slot];
-      if (counters_[slot].degree > 0 && range.first <= hash && hash <= range.last) {
-        found.push_back({hash, counters_[slot]});
-      }
+    for (const std::uint32_t slot : candidates_.find_slots(range.first, range.last)) {
+      found.push_back({candidates_.get_hashes()[slot], counters_[slot]});
     }
   }
   return found;

@@ -9,6 +9,7 @@
 
 #include "matrix/address_ranges.h"
 #include "matrix/address_totals.h"
+#include "matrix/candidate_table.h"
 #include "matrix/link_changes.h"
 #include "matrix/top_selector.h"
 #include "query/execute/shard_report.h"
@@ -21,9 +22,9 @@ struct LinkSample {
   std::size_t stride = 1;
 };
 
-// A fixed-size summary of the rows or the columns of one shard. Candidates, the addresses that are
-// frequent in a sample, are counted exactly. All other addresses are summed into hash buckets,
-// which bound their totals. The sample affects only how tight the bounds are.
+// A fixed-size summary of the rows or the columns of one shard. Candidates, the addresses that were
+// contenders recently or are frequent in a sample, are counted exactly. All other addresses are
+// summed into hash buckets, which bound their totals. The choice affects only the bounds.
 class AxisSketch {
  public:
   // Counts for one job, without synchronization.
@@ -49,6 +50,9 @@ class AxisSketch {
   [[nodiscard]] static std::size_t choose_sample_stride(std::size_t link_count,
                                                         std::uint32_t top_count);
 
+  // How many contenders a sketch can count without collisions.
+  [[nodiscard]] static std::size_t get_max_contender_count(std::uint32_t top_count);
+
   // The result of from_samples().
   struct Choice {
     // Null if the distribution is too flat to bound its top addresses.
@@ -56,11 +60,14 @@ class AxisSketch {
     // If so, the share of the links that its few frequent addresses have.
     double dominant_share = 0;
   };
+  // `contenders` must be distinct.
   [[nodiscard]] static Choice from_samples(std::span<const LinkSample> samples,
+                                           std::span<const AddressHash> contenders,
                                            AddressProjection projection, std::uint32_t top_count);
 
   AxisSketch(AddressProjection projection, std::uint32_t top_count, std::uint32_t bucket_bits,
-             std::span<const KeyedTotals> sampled_addresses);
+             std::span<const AddressHash> contenders,
+             std::span<const KeyedTotals> frequent_addresses);
   // Every Accumulator of `other` must have been flushed.
   AxisSketch(const AxisSketch& other);
 
@@ -70,14 +77,19 @@ class AxisSketch {
   }
 
   [[nodiscard]] std::size_t get_memory_bytes() const {
-    return std::span(candidates_).size_bytes() + std::span(counters_).size_bytes();
+    return candidates_.get_hashes().size_bytes() + std::span(counters_).size_bytes();
   }
 
-  // The next three functions require that every Accumulator has been flushed.
+  // The remaining functions require that every Accumulator has been flushed.
 
   // `heavy_links` are distinct counted links with their packets. They give lower bounds for
   // addresses with many packets but too few links to be sampled.
   [[nodiscard]] AxisBounds compute_bounds(std::span<const RankedKey> heavy_links) const;
+
+  // Returns a sketch of the same links in which those of `contenders` that are candidates or in
+  // `counted` are candidates. `counted` has the exact totals of distinct addresses.
+  [[nodiscard]] std::unique_ptr<AxisSketch> promote_addresses(
+      std::span<const AddressHash> contenders, std::span<const KeyedTotals> counted) const;
 
   // Returns a sketch that can only find candidates, without the memory of the buckets.
   [[nodiscard]] std::unique_ptr<AxisSketch> copy_candidates() const;
@@ -88,16 +100,14 @@ class AxisSketch {
  private:
   AxisSketch(const AxisSketch& other, std::size_t counter_count);
 
-  [[nodiscard]] std::uint32_t get_slot(AddressHash hash) const { return hash >> (32 - slot_bits_); }
   [[nodiscard]] std::uint32_t get_bucket(AddressHash hash) const {
     return hash >> (32 - bucket_bits_);
   }
 
   AddressProjection projection_;
   std::uint32_t top_count_;
-  std::uint32_t slot_bits_;
   std::uint32_t bucket_bits_;
-  std::vector<AddressHash> candidates_;  // Direct-mapped. A slot without a candidate holds 0.
+  CandidateTable candidates_;
   std::mutex mutex_;
   std::vector<AddressTotals> counters_;  // One per slot, then one per bucket.
 };

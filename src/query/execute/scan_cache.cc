@@ -1,7 +1,8 @@
 #include "query/execute/scan_cache.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
-#include <iterator>
 #include <utility>
 
 namespace trafmat {
@@ -16,27 +17,38 @@ constexpr double kRetainedLinkCost = 0.35;
 // A full scan also chooses new candidates, so it is preferred at about equal cost.
 constexpr double kMaxUpdateCost = 0.9;
 
-std::vector<LayerPtr> sort_by_address(std::span<const LayerPtr> layers) {
-  std::vector<LayerPtr> sorted(layers.begin(), layers.end());
-  std::ranges::sort(sorted);
-  return sorted;
+// A layer can be a term of a sum more than once.
+absl::flat_hash_map<const Layer*, int> count_occurrences(std::span<const LayerPtr> layers) {
+  absl::flat_hash_map<const Layer*, int> counts(layers.size());
+  for (const LayerPtr& layer : layers) {
+    ++counts[layer.get()];
+  }
+  return counts;
 }
 
-// Both inputs are sorted.
-LayerChanges compare_layers(const std::vector<LayerPtr>& old_layers,
-                            const std::vector<LayerPtr>& new_layers) {
+LayerChanges compare_layers(std::span<const LayerPtr> old_layers,
+                            std::span<const LayerPtr> new_layers) {
   LayerChanges changes;
-  std::ranges::set_difference(new_layers, old_layers, std::back_inserter(changes.added));
-  std::ranges::set_difference(old_layers, new_layers, std::back_inserter(changes.removed));
-  std::ranges::set_intersection(old_layers, new_layers, std::back_inserter(changes.retained));
+  auto unmatched_counts = count_occurrences(new_layers);
+  for (const LayerPtr& layer : old_layers) {
+    (unmatched_counts[layer.get()]-- > 0 ? changes.retained : changes.removed).push_back(layer);
+  }
+  for (const LayerPtr& layer : new_layers) {
+    if (unmatched_counts[layer.get()]-- > 0) {
+      changes.added.push_back(layer);
+    }
+  }
   return changes;
 }
 
 }  // namespace
 
-ScanCache::ScanCache(MemoryBudget& memory, std::size_t min_link_count)
-    : memory_(memory), min_link_count_(min_link_count) {
-  memory.add_reclaimer([weak_entries = std::weak_ptr(entries_)](std::size_t /*byte_count*/) {
+ScanCache::ScanCache(ServiceContext& context, std::size_t min_link_count)
+    : memory_(context.memory),
+      min_link_count_(min_link_count),
+      update_counter_(context.metrics.get_counter(
+          "evaluation_scan_updates_total", "Scans of a shard that started from an earlier one.")) {
+  memory_.add_reclaimer([weak_entries = std::weak_ptr(entries_)](std::size_t /*byte_count*/) {
     if (const std::shared_ptr<Entries> entries = weak_entries.lock()) {
       const std::lock_guard lock(entries->mutex);
       entries->list.clear();
@@ -47,14 +59,14 @@ ScanCache::ScanCache(MemoryBudget& memory, std::size_t min_link_count)
 std::optional<ScanCache::Base> ScanCache::find_base(std::span<const LayerPtr> layers,
                                                     std::uint32_t top_count,
                                                     std::uint32_t prefix_mask) {
-  const std::vector<LayerPtr> new_layers = sort_by_address(layers);
+  const auto new_layers = count_occurrences(layers);
   const std::size_t link_count = count_stored_links(layers);
   const auto estimate_cost = [&](const Entry& entry) {
     std::size_t retained_count = 0;
     std::size_t old_count = 0;
     for (const LayerReference& old : entry.layers) {
       old_count += old.link_count;
-      if (std::ranges::binary_search(new_layers, old.address, {}, &LayerPtr::get)) {
+      if (new_layers.contains(old.address)) {
         retained_count += old.link_count;
       }
     }
@@ -85,13 +97,13 @@ std::optional<ScanCache::Base> ScanCache::find_base(std::span<const LayerPtr> la
       return std::nullopt;
     }
   }
-  ++hit_count_;
-  return Base{best->state, compare_layers(old_layers, new_layers)};
+  update_counter_.Increment();
+  return Base{best->state, compare_layers(old_layers, layers)};
 }
 
 void ScanCache::insert_state(std::span<const LayerPtr> layers, ScanStatePtr state) {
   Entry entry;
-  for (const LayerPtr& layer : sort_by_address(layers)) {
+  for (const LayerPtr& layer : layers) {
     entry.layers.push_back({layer.get(), layer->get_link_count(), layer});
     if (!layer->is_packed()) {
       entry.pinned_layers.push_back(layer);
@@ -122,9 +134,12 @@ void ScanCache::insert_state(std::span<const LayerPtr> layers, ScanStatePtr stat
   });
 }
 
-void ScanCache::erase_state(const ScanStatePtr& state) {
+void ScanCache::replace_state(const ScanStatePtr& state, ScanStatePtr replacement) {
   const std::lock_guard lock(entries_->mutex);
-  std::erase_if(entries_->list, [&](const Entry& entry) { return entry.state == state; });
+  const auto entry = std::ranges::find(entries_->list, state, &Entry::state);
+  if (entry != entries_->list.end() && !(entry->state = std::move(replacement))) {
+    entries_->list.erase(entry);
+  }
 }
 
 }  // namespace trafmat

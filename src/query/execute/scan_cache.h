@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <list>
 #include <memory>
@@ -9,9 +8,10 @@
 #include <span>
 #include <vector>
 
-#include "common/memory_budget.h"
+#include "common/service_context.h"
 #include "matrix/column_sum.h"
 #include "query/execute/axis_sketch.h"
+#include "query/execute/contender_history.h"
 
 namespace trafmat {
 
@@ -38,19 +38,19 @@ class ScanCache {
   // A smaller scan gains less than it takes to copy its state.
   static constexpr std::size_t kDefaultMinLinkCount = std::size_t{1} << 19;
 
-  explicit ScanCache(MemoryBudget& memory, std::size_t min_link_count = kDefaultMinLinkCount);
+  explicit ScanCache(ServiceContext& context, std::size_t min_link_count = kDefaultMinLinkCount);
 
   [[nodiscard]] std::size_t get_min_link_count() const { return min_link_count_; }
+
+  [[nodiscard]] ContenderHistory& get_contender_history() { return contender_history_; }
 
   // Returns the state that is cheapest to update to `layers`, unless a full scan costs less.
   [[nodiscard]] std::optional<Base> find_base(std::span<const LayerPtr> layers,
                                               std::uint32_t top_count, std::uint32_t prefix_mask);
 
-  // The number of bases that find_base() has returned.
-  [[nodiscard]] std::uint64_t get_hit_count() const { return hit_count_; }
-
   void insert_state(std::span<const LayerPtr> layers, ScanStatePtr state);
-  void erase_state(const ScanStatePtr& state);
+  // Does nothing if `state` is not cached. A null `replacement` erases it.
+  void replace_state(const ScanStatePtr& state, ScanStatePtr replacement);
 
  private:
   struct LayerReference {
@@ -61,7 +61,7 @@ class ScanCache {
 
   struct Entry {
     ScanStatePtr state;
-    std::vector<LayerReference> layers;  // By address.
+    std::vector<LayerReference> layers;
     // Small layers are freed soon after their merge, but an update must subtract them.
     std::vector<LayerPtr> pinned_layers;
     std::size_t byte_count = 0;     // With the pinned layers, which are charged already.
@@ -76,7 +76,8 @@ class ScanCache {
 
   MemoryBudget& memory_;
   std::size_t min_link_count_;
-  std::atomic<std::uint64_t> hit_count_ = 0;
+  prometheus::Counter& update_counter_;
+  ContenderHistory contender_history_;
   std::shared_ptr<Entries> entries_ = std::make_shared<Entries>();
 };
 

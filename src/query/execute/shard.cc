@@ -29,8 +29,8 @@ constexpr std::size_t kMaxRoundBytes = std::size_t{256} << 20;
 constexpr std::size_t kMinRoundBytes = std::size_t{32} << 20;
 
 constexpr std::size_t kHeavyLinksPerRank = 4;
-// If a round encodes more of the links, the sketches lack candidates that a new sample may find.
-constexpr double kMaxEncodedLinkShare = 0.15;
+// With more hashes, a second pass has too many addresses to remember.
+constexpr std::uint64_t kMaxCountedHashCount = std::uint64_t{1} << 24;
 
 // Adds the links of the sum of `slices` that pass `filter` to `sketches` and `heavy_links`.
 LinkTotals scan_slices(const std::vector<LayerPtr>& slices, const LinkSelector& filter,
@@ -108,7 +108,8 @@ AddressRangeSet encode_candidates(const AxisSketch* sketch, Axis axis, const Exc
                                   const MessageSink& add_messages) {
   const AddressRangeSet& selected = round.selected_hashes[axis];
   // Removing candidates from a single range would only make it slower to match.
-  if (sketch == nullptr || selected.get_ranges().size() <= 1) {
+  const std::span<const AddressRange> ranges = selected.get_ranges();
+  if (sketch == nullptr || (ranges.size() == 1 && ranges[0].first != ranges[0].last)) {
     return selected;
   }
   TotalsEncoder encoder(axis, round.partition_boundaries);
@@ -121,12 +122,23 @@ AddressRangeSet encode_candidates(const AxisSketch* sketch, Axis axis, const Exc
   return selected.get_difference(AddressRangeSet(std::move(encoded)));
 }
 
+std::vector<AddressHash> list_single_hashes(const AddressRangeSet& hashes) {
+  std::vector<AddressHash> single_hashes;
+  for (const auto [first, last] : hashes.get_ranges()) {
+    if (first == last) {
+      single_hashes.push_back(first);
+    }
+  }
+  return single_hashes;
+}
+
 // Encodes the selected totals of one axis for one job.
 class SliceEncoder {
  public:
+  // Also adds the totals to `counted`, if it is set.
   SliceEncoder(const LinkSelector& selector, AddressProjection projection,
-               const ExchangeRound& round)
-      : selector_(selector), projection_(projection), round_(round) {}
+               const ExchangeRound& round, CountedAddresses* counted)
+      : selector_(selector), projection_(projection), round_(round), counted_(counted) {}
 
   // Adds links that occur in no other call.
   void add_distinct_links(const LinkColumns& links) {
@@ -155,18 +167,18 @@ class SliceEncoder {
     }
   }
 
-  [[nodiscard]] std::size_t get_link_count() const { return link_count_; }
-
  private:
   void encode_links(const LinkColumns& links) {
     if (links.size == 0) {
       return;
     }
-    link_count_ += links.size;
     if (!encoder_) {
       encoder_.emplace(projection_.axis, round_.partition_boundaries);
     }
     add_reduced_links(links, projection_, addresses_, *encoder_);
+    if (counted_ != nullptr) {
+      add_reduced_links(links, projection_, addresses_, *counted_);
+    }
   }
 
   AddressBatch addresses_;
@@ -174,18 +186,22 @@ class SliceEncoder {
   const LinkSelector& selector_;
   AddressProjection projection_;
   const ExchangeRound& round_;
+  CountedAddresses* counted_;
   ColumnBuffer selected_;
-  std::size_t link_count_ = 0;  // That have been encoded.
 };
 
-// Whether `selector` accepts so many hashes that summing the layers before selecting is faster.
-bool is_dense(const LinkSelector& selector) {
-  constexpr std::uint64_t kMinDenseHashCount = std::uint64_t{1} << 28;
+std::uint64_t count_accepted_hashes(const LinkSelector& selector) {
   std::uint64_t hash_count = 0;
   for (const AddressRange range : selector.get_accepted().get_ranges()) {
     hash_count += range.last - range.first;
   }
-  return hash_count >= kMinDenseHashCount;
+  return hash_count;
+}
+
+// Whether `selector` accepts so many hashes that summing the layers before selecting is faster.
+bool is_dense(const LinkSelector& selector) {
+  constexpr std::uint64_t kMinDenseHashCount = std::uint64_t{1} << 28;
+  return count_accepted_hashes(selector) >= kMinDenseHashCount;
 }
 
 }  // namespace
@@ -199,7 +215,7 @@ std::size_t estimate_scan_bytes(const MemoryBudget& memory, std::uint64_t packet
 }
 
 Shard::Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobContext context,
-             Deferral* deferral, ScanCache* cache)
+             Deferral* deferral, ScanCache* cache, const Cut& cut)
     : layers_(std::move(layers)),
       options_(options),
       context_(context),
@@ -208,7 +224,8 @@ Shard::Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobConte
       stored_link_count_(count_stored_links(layers_)),
       filters_{LinkSelector(kSourceAxis, options.source_filter),
                LinkSelector(kDestinationAxis, options.destination_filter)},
-      cache_(cache) {
+      cache_(cache),
+      history_key_(ContenderHistory::make_key(cut, options)) {
   if (cache != nullptr &&
       (stored_link_count_ < cache->get_min_link_count() || !options.source_filter.empty() ||
        !options.destination_filter.empty() || options.count_unique_addresses ||
@@ -256,7 +273,7 @@ Task<Status> Shard::update_cached_scan(std::optional<ShardReport>& report) {
   };
   const auto finish_update = [&] {
     if (replaces_base) {
-      cache_->erase_state(base_state);
+      cache_->replace_state(base_state, nullptr);
     }
     if (std::optional<ScanState> state = std::move(*update).finish_update()) {
       report = finish_scan(std::move(*state));
@@ -333,11 +350,24 @@ ShardReport Shard::finish_scan(ScanState state) {
   return report;
 }
 
-void Shard::discard_cached_states() {
-  if (cache_ != nullptr) {
-    cache_->erase_state(base_state_.lock());
-    cache_->erase_state(cached_state_.lock());
+void Shard::promote_contenders(const std::vector<LinkSelector>& selectors,
+                               const PerAxis<CountedAddresses>& counted) {
+  const ScanStatePtr cached = cached_state_.lock();
+  const auto promoted = cached ? std::make_shared<ScanState>(*cached) : nullptr;
+  ContenderHistory& history = cache_->get_contender_history();
+  for (const Axis axis : kAxes) {
+    const std::vector<KeyedTotals> addresses =
+        counted[axis].choose_contenders(selectors[axis].get_accepted());
+    std::vector<AddressHash> hashes(addresses.size());
+    std::ranges::transform(addresses, hashes.begin(), &KeyedTotals::key);
+    history.add_contenders(history_key_, axis, hashes);
+    if (promoted && !addresses.empty()) {
+      promoted->sketches[axis] = cached->sketches[axis]->promote_addresses(
+          history.get_contenders(history_key_, axis), addresses);
+    }
   }
+  cache_->replace_state(cached, promoted);
+  cached_state_ = promoted;
 }
 
 std::size_t Shard::estimate_round_bytes(const ExchangeRound& round) const {
@@ -398,22 +428,32 @@ Task<Status> Shard::spill_totals(const ExchangeRound& round) {
 
 Task<Status> Shard::encode_totals(const ExchangeRound& round, MessageSink add_messages) {
   std::vector<LinkSelector> selectors;
+  bool counts_addresses = cache_ != nullptr;
   const auto create_selectors = [&] {
     for (const Axis axis : kAxes) {
       selectors.emplace_back(get_projection(axis),
                              encode_candidates(sketches_[axis].get(), axis, round, add_messages));
+      counts_addresses &= count_accepted_hashes(selectors.back()) <= kMaxCountedHashCount;
+      if (cache_ != nullptr) {
+        cache_->get_contender_history().add_contenders(
+            history_key_, axis, list_single_hashes(round.selected_hashes[axis]));
+      }
     }
     return !std::ranges::all_of(selectors, &AddressRangeSet::empty, &LinkSelector::get_accepted);
   };
-  std::atomic<std::size_t> encoded_link_count = 0;
+  PerAxis<CountedAddresses> counted;
+  std::mutex mutex;
   const auto encode_piece = [&](Piece& piece) -> Status {
     if (!piece.is_selected) {
       return {};
     }
     TRAFMAT_ASSIGN(const std::vector<LayerPtr> slices, load_slices(piece));
-    PerAxis<SliceEncoder> encoders = {
-        SliceEncoder(selectors[kSourceAxis], get_projection(kSourceAxis), round),
-        SliceEncoder(selectors[kDestinationAxis], get_projection(kDestinationAxis), round)};
+    PerAxis<CountedAddresses> job_counted;
+    const auto make_encoder = [&](Axis axis) {
+      return SliceEncoder(selectors[axis], get_projection(axis), round,
+                          counts_addresses ? &job_counted[axis] : nullptr);
+    };
+    PerAxis<SliceEncoder> encoders = {make_encoder(kSourceAxis), make_encoder(kDestinationAxis)};
     const auto make_consumer = [&](auto add_links) {
       return filters_[kDestinationAxis].filter_batches(
           [&encoders, add_links](const LinkColumns& links) {
@@ -435,16 +475,23 @@ Task<Status> Shard::encode_totals(const ExchangeRound& round, MessageSink add_me
     }
     for (SliceEncoder& encoder : encoders) {
       encoder.finish_messages(add_messages);
-      encoded_link_count += encoder.get_link_count();
+    }
+    const std::lock_guard lock(mutex);
+    for (const Axis axis : kAxes) {
+      counted[axis].merge_addresses(job_counted[axis]);
     }
     return {};
   };
-  const auto check_bounds = [&] {
-    if (encoded_link_count > link_count_ * kMaxEncodedLinkShare) {
-      discard_cached_states();
+  const auto update_cache = [&] {
+    if (counts_addresses) {
+      promote_contenders(selectors, counted);
+    } else if (cache_ != nullptr) {
+      // The bounds were loose, so the next scan should choose its candidates from a new sample.
+      cache_->replace_state(base_state_.lock(), nullptr);
+      cache_->replace_state(cached_state_.lock(), nullptr);
     }
   };
-  co_return co_await run_pass({create_selectors, encode_piece, check_bounds});
+  co_return co_await run_pass({create_selectors, encode_piece, update_cache});
 }
 
 std::vector<LayerPtr> Shard::preselect_links(const Piece& piece,
@@ -509,8 +556,11 @@ PerAxis<std::shared_ptr<AxisSketch>> Shard::create_sketches() {
   }
   const MemoryReservation scratch = context_.memory.force_reserve(sample_size * kBytesPerSample);
   for (const Axis axis : kAxes) {
+    const std::vector<AddressHash> contenders =
+        cache_ == nullptr ? std::vector<AddressHash>()
+                          : cache_->get_contender_history().get_contenders(history_key_, axis);
     AxisSketch::Choice choice =
-        AxisSketch::from_samples(samples, get_projection(axis), options_.top_count);
+        AxisSketch::from_samples(samples, contenders, get_projection(axis), options_.top_count);
     sketches[axis] = std::move(choice.sketch);
     dominant_shares_[axis] = choice.dominant_share;
   }

@@ -14,6 +14,7 @@
 #include "matrix/key_range.h"
 #include "matrix/link_selector.h"
 #include "query/execute/axis_sketch.h"
+#include "query/execute/counted_addresses.h"
 #include "query/execute/deferral.h"
 #include "query/execute/exchange_plan.h"
 #include "query/execute/job_context.h"
@@ -43,9 +44,9 @@ inline constexpr std::size_t kMaxImmediateRoundBytes = std::size_t{2} << 20;
 class Shard {
  public:
   // `options` must be valid. If `cache` is set, the scan may start from a state in it, and adds
-  // one.
+  // one. `cut` only selects the contenders that it remembers.
   Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobContext context,
-        Deferral* deferral = nullptr, ScanCache* cache = nullptr);
+        Deferral* deferral = nullptr, ScanCache* cache = nullptr, const Cut& cut = {});
 
   Task<Result<ShardReport>> scan_links();
 
@@ -93,8 +94,9 @@ class Shard {
   Task<Status> update_cached_scan(std::optional<ShardReport>& report);
   Task<Status> scan_all_links(std::optional<ShardReport>& report);
   [[nodiscard]] ShardReport finish_scan(ScanState state);
-  // Drops the cached states whose bounds leave most of the work to the second pass.
-  void discard_cached_states();
+  // Makes the addresses that a second pass has counted candidates of later scans.
+  void promote_contenders(const std::vector<LinkSelector>& selectors,
+                          const PerAxis<CountedAddresses>& counted);
   void create_pieces();
   [[nodiscard]] PerAxis<std::shared_ptr<AxisSketch>> create_sketches();
   Result<std::vector<LayerPtr>> load_slices(Piece& piece) const;
@@ -108,6 +110,7 @@ class Shard {
   std::size_t stored_link_count_;
   PerAxis<LinkSelector> filters_;
   ScanCache* cache_;  // Null if this scan is not cached.
+  ContenderHistory::Key history_key_;
   std::atomic<bool> is_cancelled_ = false;
 
   // Set by scan_links().

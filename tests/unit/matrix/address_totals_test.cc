@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "matrix/address_histogram.h"
 #include "matrix/column_sum.h"
@@ -73,14 +74,14 @@ TEST_P(AddressTotalsTest, LinkTotalsMatchALinearScan) {
 TEST_P(AddressTotalsTest, HistogramSeparatesCandidatesFromBuckets) {
   visit_random_batches([](const LinkColumns& links) {
     visit_reduced_batches(links, {kDestinationAxis}, [](const AddressBatch& batch) {
-      std::vector<AddressHash> candidates(16);
-      for (std::size_t index = 0; index < batch.size; index += 2) {
-        candidates[batch.hashes[index] >> 28] = batch.hashes[index];
-      }
-      std::vector<PackedTotals> expected(16 + 64);
+      const std::set<AddressHash> required(batch.hashes.begin(),
+                                           batch.hashes.begin() + (batch.size + 1) / 2);
+      const CandidateTable candidates(12, std::vector(required.begin(), required.end()));
+      std::vector<PackedTotals> expected(4096 + 64);
       for (std::size_t index = 0; index < batch.size; ++index) {
         const AddressHash hash = batch.hashes[index];
-        expected[candidates[hash >> 28] == hash ? hash >> 28 : 16 + (hash >> 26)] +=
+        ASSERT_EQ(candidates.contains(hash), required.contains(hash));
+        expected[required.contains(hash) ? candidates.get_slot(hash) : 4096 + (hash >> 26)] +=
             batch.totals[index];
       }
       std::vector<PackedTotals> counters(expected.size());

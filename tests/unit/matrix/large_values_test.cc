@@ -83,6 +83,12 @@ TEST_P(LargeValuesTest, HeavyLinksOfForkedJobsAreTheLargest) {
       ASSERT_EQ(packet_count, counts[indexes.back()]);
     }
     expect_large_values(counts, indexes, link_count);
+    for (const std::uint32_t index : indexes) {
+      counts[index] = 0;
+    }
+    EXPECT_TRUE(std::ranges::all_of(std::span(counts).first(size), [&](std::uint32_t count) {
+      return count <= heavy_links.get_discarded_bound();
+    }));
   }
 }
 

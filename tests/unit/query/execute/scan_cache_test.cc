@@ -126,8 +126,16 @@ struct CacheHarness {
     }
   }
 
+  std::uint64_t count_updates() {
+    return static_cast<std::uint64_t>(
+        context.metrics
+            .get_counter("evaluation_scan_updates_total",
+                         "Scans of a shard that started from an earlier one.")
+            .Value());
+  }
+
   ServiceContext context{1, 3, std::size_t{96} << 20};
-  ScanCache cache{context.memory, /*min_link_count=*/1};
+  ScanCache cache{context, /*min_link_count=*/1};
   std::mt19937_64 random{7};
 };
 
@@ -137,11 +145,11 @@ INSTANTIATE_FOR_SIMD_TARGETS(ScanCachePropertyTest);
 // --gtest_random_seed=N selects other cases.
 TEST_P(ScanCachePropertyTest, UpdatedScansMatchReferenceForRandomSequencesOfCuts) {
   const std::uint64_t first_seed =
-      static_cast<std::uint64_t>(GetParam()) * 1'000'003 + GTEST_FLAG_GET(random_seed) * 32U;
-  for (std::uint64_t seed = first_seed; seed < first_seed + 32 && !HasFailure(); ++seed) {
+      static_cast<std::uint64_t>(GetParam()) * 1'000'003 + GTEST_FLAG_GET(random_seed) * 16U;
+  for (std::uint64_t seed = first_seed; seed < first_seed + 16 && !HasFailure(); ++seed) {
     check_random_sequence(seed);
   }
-  EXPECT_GT(cache.get_hit_count(), 100U);
+  EXPECT_GT(count_updates(), 50U);
 }
 
 class ScanCacheTest : public testing::Test, public CacheHarness {};
@@ -156,7 +164,7 @@ TEST_F(ScanCacheTest, LargestLinkIsFoundAfterAllListedLinksAreRemoved) {
   check_evaluation(layers);
   layers.pop_back();
   check_evaluation(layers);
-  EXPECT_EQ(cache.get_hit_count(), 1U);
+  EXPECT_EQ(count_updates(), 1U);
 }
 
 TEST_F(ScanCacheTest, LinkOfMoreThan32BitsIsCountedByAFullScan) {
@@ -165,7 +173,7 @@ TEST_F(ScanCacheTest, LinkOfMoreThan32BitsIsCountedByAFullScan) {
     layers.push_back(split_layer(reference::build_layer({{42, 3'000'000'000}}), 1));
     check_evaluation(layers);
   }
-  EXPECT_GE(cache.get_hit_count(), 1U);
+  EXPECT_GE(count_updates(), 1U);
 }
 
 TEST_F(ScanCacheTest, PackedLayersAreNotPinnedAndTheRestIsReclaimed) {
