@@ -26,12 +26,11 @@ Priority get_fetch_priority(FetchPurpose purpose) {
   return purpose == FetchPurpose::kStandby ? Priority::kBackgroundQuery : Priority::kMerge;
 }
 
-// A query asks for the owner's tiles on another node only if the owner is late, and a standby
-// seldom has a layer below its level.
-bool is_worth_asking(HolderRole role, const LayerKey& gap, FetchPurpose purpose,
-                     int standby_level) {
+// A query asks for the owner's tiles on another node only if the owner is late. A standby seldom
+// has a layer below `top_level`, and the owner reads such a range from its own parts.
+bool is_worth_asking(HolderRole role, const LayerKey& gap, FetchPurpose purpose, int top_level) {
   return purpose != FetchPurpose::kQuery || role == HolderRole::kFormerOwner ||
-         (role == HolderRole::kStandby && gap.range.size() >= get_window_size(standby_level));
+         (role == HolderRole::kStandby && gap.range.size() >= get_window_size(top_level));
 }
 
 }  // namespace
@@ -99,7 +98,7 @@ std::vector<LayerFetcher::Request> LayerFetcher::plan_requests(const std::vector
   for (LayerKey gap : gaps) {
     for (const auto& [node, role, held_tiles] : catalog_.find_holders(gap)) {
       if (fetch.excluded_nodes.contains(node) ||
-          !is_worth_asking(role, gap, fetch.purpose, config_.get_push_level())) {
+          !is_worth_asking(role, gap, fetch.purpose, top_level)) {
         continue;
       }
       const TileSet tiles = held_tiles & gap.tiles & ~fetch.asked_tiles[{node, gap.feed}];
