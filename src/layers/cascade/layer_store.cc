@@ -343,7 +343,8 @@ void LayerStore::evict_bytes(std::size_t byte_count) {
   const std::lock_guard eviction_lock(eviction_mutex_);
   // An earlier list lacks the newer cache, which must go before the higher tiers.
   evict_candidates(Tier::kCache, byte_count);
-  if (byte_count > 0 && (visit_credit_ += kMaxVisitsPerEviction) >= layer_count_) {
+  visit_credit_ += kMaxVisitsPerEviction;
+  if (byte_count > 0 && visit_credit_ >= layer_count_) {
     update_candidates();
     evict_candidates(Tier::kNewest, byte_count);
   }

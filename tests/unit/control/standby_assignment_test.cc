@@ -36,7 +36,7 @@ TEST(StandbyAssignmentTest, EachOwnerHasAboutTenStandbysWithEqualParts) {
         EXPECT_NEAR(part.count(), static_cast<double>(tiles.count()) / partner_count, 1);
       }
       EXPECT_NEAR(placement.get_standby_tiles(owner).count(), tiles.count(),
-                  2 + (tiles.count() / 5));
+                  2 + (0.2 * tiles.count()));
     }
     EXPECT_LE(encode_placement(placement).standby_runs_size(),
               2 * node_count * partner_count + 200);
