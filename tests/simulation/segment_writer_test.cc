@@ -172,6 +172,26 @@ TEST_F(SegmentWriterTest, TakeoverPrefersASlowerMemberToANewCopy) {
   }
 }
 
+TEST_F(SegmentWriterTest, TakeoverOfALargeSegmentReplacesAStalledMemberByAnother) {
+  LeaderContext& context = start_writer(7, 1).context;
+  const OpenSegment segment{{context.log, 1, 0}, {{0, 1}, {1, 1}, {2, 1}, {3, 1}}, {3}};
+  fenced_copies_ = {{.id = segment.id, .is_original = true}};
+  fenced_copies_.front().extent.add_record(record_);
+  fenced_copies_.front().extent.byte_count = 200 << 20;
+  fenced_copies_.front().last_record = record_.metadata;
+  idle_times_[2] = get_time() + 1h;
+  idle_times_[3] = get_time() + 10ms;
+  bool is_recovered = false;
+  Takeover takeover(context, {.open_segments = {segment}}, 2,
+                    [&](const Result<RecoveredTail>& tail) { is_recovered = tail.ok(); });
+
+  takeover.fence_segments();
+  simulator_.run_for(500ms);
+
+  EXPECT_TRUE(is_recovered);
+  EXPECT_EQ(transfer_targets_, (std::set<NodeId>{2, 3}));
+}
+
 TEST_F(SegmentWriterTest, TakeoversQueueFewCreationsAndAllFinish) {
   idle_times_[0] = idle_times_[1] = idle_times_[2] = get_time() + 3s;
   std::deque<SegmentCreation> creations;

@@ -15,7 +15,8 @@ constexpr Duration kFenceTimeout = std::chrono::seconds(3);
 // A feed must not depend on the publisher's log, so it continues without it after this long.
 constexpr Duration kPublisherTimeout = std::chrono::seconds(3);
 
-// A small segment is also copied to a second node if the first has not stored it after this long.
+// A tail is also copied to a second node if the first has not stored it after this long. That node
+// must be a member unless the segment is small.
 constexpr Duration kTransferHedgeDelay = std::chrono::milliseconds(100);
 constexpr std::uint64_t kMaxHedgedBytes = std::uint64_t{8} << 20;
 
@@ -364,8 +365,11 @@ void Takeover::start_transfer(std::size_t index) {
   }
   // A member needs only the tail; any other node needs the whole segment.
   std::ranges::copy(context_.rank_nodes(segment.id), std::back_inserter(targets));
+  const std::vector<NodeId> members = open_segment.get_nodes();
+  const bool needs_member = has_running_transfer() && segment.extent.byte_count > kMaxHedgedBytes;
   std::erase_if(targets, [&](NodeId node) {
-    return contains_node(complete_nodes, node) || transfers_.contains(node) ||
+    return (needs_member && !contains_node(members, node)) || contains_node(complete_nodes, node) ||
+           transfers_.contains(node) ||
            domains.count_domain_nodes(complete_nodes, node) >= required.get_domain_limit();
   });
   if (targets.empty() && has_running_transfer()) {
@@ -383,7 +387,6 @@ void Takeover::start_transfer(std::size_t index) {
   const NodeId target = targets.front();
   // Only a member's copy justifies deleting a corrupt one, because the next takeover fences no
   // other node. A forced takeover continues without the second copy instead.
-  const std::vector<NodeId> members = open_segment.get_nodes();
   std::erase_if(complete_nodes,
                 [&](NodeId node) { return is_forced_ || !contains_node(members, node); });
   transfers_[target] = std::make_unique<SegmentTransfer>(
@@ -404,7 +407,7 @@ void Takeover::start_transfer(std::size_t index) {
       },
       std::move(complete_nodes));
   // The member that lacks the tail is often the one whose disk is stalled.
-  if (!std::exchange(is_hedge_scheduled_, true) && segment.extent.byte_count <= kMaxHedgedBytes) {
+  if (!std::exchange(is_hedge_scheduled_, true)) {
     environment_.schedule_callback(kTransferHedgeDelay, [this, index] { start_transfer(index); });
   }
 }
