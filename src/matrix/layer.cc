@@ -46,7 +46,8 @@ std::size_t count_keys_below(LinkSpan links, LinkKey key) {
 
 }  // namespace
 
-Layer::Layer(std::vector<LayerChunk> chunks) : chunks_(std::move(chunks)) {
+Layer::Layer(std::vector<LayerChunk> chunks, std::vector<std::weak_ptr<const Layer>> terms)
+    : chunks_(std::move(chunks)), terms_(std::move(terms)) {
   for (const LayerChunk& chunk : chunks_) {
     TRAFMAT_CHECK(chunk.links.size > 0);
     link_count_ += chunk.links.size;
@@ -139,6 +140,12 @@ LayerPtr concatenate_layers(std::span<const LayerPtr> parts) {
     chunks.insert(chunks.end(), part->get_chunks().begin(), part->get_chunks().end());
   }
   return std::make_shared<const Layer>(std::move(chunks));
+}
+
+LayerPtr record_terms(const Layer& sum, std::span<const LayerPtr> terms) {
+  return std::make_shared<const Layer>(
+      std::vector(sum.get_chunks().begin(), sum.get_chunks().end()),
+      std::vector<std::weak_ptr<const Layer>>(terms.begin(), terms.end()));
 }
 
 LinkSpan restrict_links(LinkSpan links, LinkKey first_key, LinkKey last_key) {

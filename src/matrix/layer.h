@@ -73,7 +73,8 @@ struct LayerChunk {
 class Layer {
  public:
   Layer() = default;
-  explicit Layer(std::vector<LayerChunk> chunks);
+  explicit Layer(std::vector<LayerChunk> chunks,
+                 std::vector<std::weak_ptr<const Layer>> terms = {});
 
   [[nodiscard]] std::span<const LayerChunk> get_chunks() const { return chunks_; }
   [[nodiscard]] std::size_t get_link_count() const { return link_count_; }
@@ -82,11 +83,15 @@ class Layer {
   // Either all chunks are packed or none is.
   [[nodiscard]] bool is_packed() const { return !empty() && chunks_.front().is_packed(); }
 
+  // The layers whose sum this one is, if record_terms() has made it.
+  [[nodiscard]] std::span<const std::weak_ptr<const Layer>> get_terms() const { return terms_; }
+
   // Takes O(get_link_count()) time.
   [[nodiscard]] std::uint64_t count_packets() const;
 
  private:
   std::vector<LayerChunk> chunks_;
+  std::vector<std::weak_ptr<const Layer>> terms_;
   std::size_t link_count_ = 0;
   std::size_t memory_bytes_ = 0;
 };
@@ -136,6 +141,10 @@ class LayerBuilder {
 
 // Shares the chunks of `parts`, whose keys must increase from each part to the next.
 [[nodiscard]] LayerPtr concatenate_layers(std::span<const LayerPtr> parts);
+
+// Returns a layer that shares the chunks of `sum`, which must be the sum of `terms`. It refers to
+// them without keeping them alive.
+[[nodiscard]] LayerPtr record_terms(const Layer& sum, std::span<const LayerPtr> terms);
 
 // Returns the part of the sorted `links` with keys in [first_key, last_key].
 [[nodiscard]] LinkSpan restrict_links(LinkSpan links, LinkKey first_key, LinkKey last_key);

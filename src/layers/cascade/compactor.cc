@@ -170,8 +170,8 @@ Task<Status> Compactor::merge_layers(LayerKey input_key) {
     inputs.push_back(std::move(input.layer));
   }
   const LayerKey output_key{input_key.feed, merge->window, input_key.tiles};
-  TRAFMAT_CO_ASSIGN(LayerPtr sum, co_await compute_sum(output_key, std::move(inputs)));
-  add_layer(output_key, std::move(sum));
+  TRAFMAT_CO_ASSIGN(const LayerPtr sum, co_await compute_sum(output_key, inputs));
+  add_layer(output_key, record_terms(*sum, inputs));
   // The DeliveryCache or the log supplies split windows from now on.
   for (const Hierarchy::Segment& input : merge->inputs) {
     if (input.range.size() == get_window_size(kSplitLevel)) {

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "matrix/packed_links.h"
+
 namespace trafmat {
 namespace {
 
@@ -16,6 +18,8 @@ constexpr double kChangedLinkCost = 1.25;
 constexpr double kRetainedLinkCost = 0.35;
 // A full scan also chooses new candidates, so it is preferred at about equal cost.
 constexpr double kMaxUpdateCost = 0.9;
+// No state whose links differ by a larger factor is cheap enough.
+constexpr double kMaxSizeRatio = 2.5;
 
 // A layer can be a term of a sum more than once.
 absl::flat_hash_map<const Layer*, int> count_occurrences(std::span<const LayerPtr> layers) {
@@ -26,19 +30,53 @@ absl::flat_hash_map<const Layer*, int> count_occurrences(std::span<const LayerPt
   return counts;
 }
 
+// Returns nullopt if one of the layers has been freed.
+std::optional<std::vector<LayerPtr>> lock_layers(
+    std::span<const std::weak_ptr<const Layer>> references) {
+  std::vector<LayerPtr> layers;
+  layers.reserve(references.size());
+  for (const std::weak_ptr<const Layer>& reference : references) {
+    if (!layers.emplace_back(reference.lock())) {
+      return std::nullopt;
+    }
+  }
+  return layers;
+}
+
+// A new layer that merges some of the old ones is replaced by its terms.
 LayerChanges compare_layers(std::span<const LayerPtr> old_layers,
                             std::span<const LayerPtr> new_layers) {
   LayerChanges changes;
-  auto unmatched_counts = count_occurrences(new_layers);
-  for (const LayerPtr& layer : old_layers) {
-    (unmatched_counts[layer.get()]-- > 0 ? changes.retained : changes.removed).push_back(layer);
-  }
+  auto unmatched_counts = count_occurrences(old_layers);
+  const auto is_unmatched = [&](const LayerPtr& layer) {
+    const auto entry = unmatched_counts.find(layer.get());
+    return entry != unmatched_counts.end() && entry->second > 0;
+  };
+  const auto match_layer = [&](const LayerPtr& layer) {
+    (unmatched_counts[layer.get()]-- > 0 ? changes.retained : changes.added).push_back(layer);
+  };
   for (const LayerPtr& layer : new_layers) {
+    const auto terms = is_unmatched(layer) ? std::nullopt : lock_layers(layer->get_terms());
+    if (terms && std::ranges::any_of(*terms, is_unmatched) &&
+        std::ranges::none_of(*terms, is_spilled)) {
+      std::ranges::for_each(*terms, match_layer);
+    } else {
+      match_layer(layer);
+    }
+  }
+  for (const LayerPtr& layer : old_layers) {
     if (unmatched_counts[layer.get()]-- > 0) {
-      changes.added.push_back(layer);
+      changes.removed.push_back(layer);
     }
   }
   return changes;
+}
+
+double estimate_update_cost(const LayerChanges& changes) {
+  const std::size_t changed_count =
+      count_stored_links(changes.added) + count_stored_links(changes.removed);
+  return kChangedLinkCost * changed_count +
+         kRetainedLinkCost * count_stored_links(changes.retained);
 }
 
 }  // namespace
@@ -59,52 +97,34 @@ ScanCache::ScanCache(ServiceContext& context, std::size_t min_link_count)
 std::optional<ScanCache::Base> ScanCache::find_base(std::span<const LayerPtr> layers,
                                                     std::uint32_t top_count,
                                                     std::uint32_t prefix_mask) {
-  const auto new_layers = count_occurrences(layers);
-  const std::size_t link_count = count_stored_links(layers);
-  const auto estimate_cost = [&](const Entry& entry) {
-    std::size_t retained_count = 0;
-    std::size_t old_count = 0;
-    for (const LayerReference& old : entry.layers) {
-      old_count += old.link_count;
-      if (new_layers.contains(old.address)) {
-        retained_count += old.link_count;
-      }
-    }
-    const double changed_count = static_cast<double>(link_count + old_count) - 2.0 * retained_count;
-    return kChangedLinkCost * changed_count + kRetainedLinkCost * retained_count;
-  };
-
+  const auto link_count = static_cast<double>(count_stored_links(layers));
+  std::optional<Base> best;
+  double best_cost = kMaxUpdateCost * link_count;
   const std::lock_guard lock(entries_->mutex);
   std::erase_if(entries_->list, [](const Entry& entry) {
-    return std::ranges::any_of(entry.layers, [](const auto& old) { return old.layer.expired(); });
+    return std::ranges::any_of(entry.layers, &std::weak_ptr<const Layer>::expired);
   });
-  const Entry* best = nullptr;
-  double best_cost = kMaxUpdateCost * link_count;
   for (const Entry& entry : entries_->list) {
-    if (entry.state->sketches[kSourceAxis]->can_rank(top_count, prefix_mask)) {
-      if (const double cost = estimate_cost(entry); cost < best_cost) {
-        best = &entry;
+    if (entry.link_count * kMaxSizeRatio < link_count ||
+        entry.link_count > kMaxSizeRatio * link_count ||
+        !entry.state->sketches[kSourceAxis]->can_rank(top_count, prefix_mask)) {
+      continue;
+    }
+    if (const auto old_layers = lock_layers(entry.layers)) {
+      LayerChanges changes = compare_layers(*old_layers, layers);
+      if (const double cost = estimate_update_cost(changes); cost < best_cost) {
+        best = Base{entry.state, std::move(changes)};
         best_cost = cost;
       }
     }
   }
-  if (best == nullptr) {
-    return std::nullopt;
-  }
-  std::vector<LayerPtr> old_layers;
-  for (const LayerReference& old : best->layers) {
-    if (!old_layers.emplace_back(old.layer.lock())) {
-      return std::nullopt;
-    }
-  }
-  update_counter_.Increment();
-  return Base{best->state, compare_layers(old_layers, layers)};
+  update_counter_.Increment(best ? 1 : 0);
+  return best;
 }
 
 void ScanCache::insert_state(std::span<const LayerPtr> layers, ScanStatePtr state) {
-  Entry entry;
+  Entry entry{.layers = {layers.begin(), layers.end()}, .link_count = count_stored_links(layers)};
   for (const LayerPtr& layer : layers) {
-    entry.layers.push_back({layer.get(), layer->get_link_count(), layer});
     if (!layer->is_packed()) {
       entry.pinned_layers.push_back(layer);
       entry.byte_count += layer->get_memory_bytes();

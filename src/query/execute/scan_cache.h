@@ -53,15 +53,10 @@ class ScanCache {
   void replace_state(const ScanStatePtr& state, ScanStatePtr replacement);
 
  private:
-  struct LayerReference {
-    const Layer* address = nullptr;
-    std::size_t link_count = 0;
-    std::weak_ptr<const Layer> layer;
-  };
-
   struct Entry {
     ScanStatePtr state;
-    std::vector<LayerReference> layers;
+    std::vector<std::weak_ptr<const Layer>> layers;
+    std::size_t link_count = 0;
     // Small layers are freed soon after their merge, but an update must subtract them.
     std::vector<LayerPtr> pinned_layers;
     std::size_t byte_count = 0;     // With the pinned layers, which are charged already.

@@ -97,10 +97,23 @@ struct CacheHarness {
         case 2:
           move_random_layer(layers, unused);
           break;
-        case 3: {
+        case 3: {  // A merge, often with a layer that the last cut lacked.
+          if (random() % 2 == 0) {
+            move_random_layer(unused, layers);
+          }
           const reference::Links sum = reference::sum_links(
               reference::list_links(std::vector{layers.front().whole, layers.back().whole}));
-          layers.front() = split_layer(reference::build_layer(sum), shard_count, true);
+          SplitLayer merged = split_layer(reference::build_layer(sum), shard_count, true);
+          for (std::size_t shard = 0; shard < shard_count; ++shard) {
+            merged.parts[shard] =
+                record_terms(*merged.parts[shard],
+                             std::vector{layers.front().parts[shard], layers.back().parts[shard]});
+          }
+          // The terms stay alive as unused layers, or one of them is freed.
+          unused.push_back(std::exchange(layers.front(), merged));
+          if (random() % 4 != 0) {
+            unused.push_back(layers.back());
+          }
           layers.pop_back();
           break;
         }
@@ -164,6 +177,21 @@ TEST_F(ScanCacheTest, LargestLinkIsFoundAfterAllListedLinksAreRemoved) {
   check_evaluation(layers);
   layers.pop_back();
   check_evaluation(layers);
+  EXPECT_EQ(count_updates(), 1U);
+}
+
+TEST_F(ScanCacheTest, MergeOfAllLayersIsAnUpdate) {
+  const std::vector<SplitLayer> layers = generate_layers(Shape::kHeavyTailed, 8, 100'000);
+  check_evaluation({layers.begin(), layers.end() - 1});
+  std::vector<LayerPtr> whole_layers;
+  std::vector<LayerPtr> terms;
+  for (const SplitLayer& layer : layers) {
+    whole_layers.push_back(layer.whole);
+    terms.push_back(layer.parts.front());
+  }
+  const LayerPtr sum =
+      reference::build_layer(reference::sum_links(reference::list_links(whole_layers)));
+  check_evaluation({{sum, {record_terms(*sum, terms)}}});
   EXPECT_EQ(count_updates(), 1U);
 }
 
