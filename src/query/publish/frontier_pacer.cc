@@ -64,6 +64,12 @@ void FrontierPacer::update_lag(const Frontier& published, const ObservedTails& t
   blocked_levels_ &= unpublished_levels;
 }
 
+void FrontierPacer::defer_costly_round(TimePoint time) {
+  if (is_round_costly_) {
+    next_start_time_ = std::max(next_start_time_, time);
+  }
+}
+
 std::optional<EvaluationRound> FrontierPacer::start_candidate(const Frontier& published,
                                                               const ObservedTails& tails,
                                                               SelectorDemand demand,
@@ -102,6 +108,7 @@ Duration FrontierPacer::complete_round(std::uint64_t id, std::vector<CutSummaryP
   next_start_time_ =
       std::min(std::max(next_start_time_, start_time - config_.evaluation_share_period) + cost,
                start_time + limits_.evaluation);
+  is_round_costly_ = cost >= limits_.evaluation;
   round_summaries_.insert(round_summaries_.end(), summaries.begin(), summaries.end());
   return now - start_time;
 }

@@ -39,6 +39,10 @@ class FrontierPacer {
   // Makes the next candidate due at once, even without lag.
   void request_candidate() { is_candidate_requested_ = true; }
 
+  // If rounds are so costly that they run only once per LagLimits::evaluation, the next one starts
+  // before `time` only because of that lag.
+  void defer_costly_round(TimePoint time);
+
   // Starts a candidate at `tails` if one is due. Returns its round, unless it needs no evaluation.
   [[nodiscard]] std::optional<EvaluationRound> start_candidate(const Frontier& published,
                                                                const ObservedTails& tails,
@@ -96,6 +100,7 @@ class FrontierPacer {
   std::map<FeedId, TimePoint> current_times_;
   TimePoint lag_begin_ = TimePoint::max();  // The minimum over the feeds that are behind.
   TimePoint next_start_time_ = TimePoint::min();
+  bool is_round_costly_ = false;
   std::optional<Candidate> candidate_;
   bool is_candidate_requested_ = false;
   std::vector<CutSummaryPtr> round_summaries_;

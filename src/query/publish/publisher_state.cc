@@ -99,6 +99,11 @@ bool PublisherState::record_demand(SelectorDemand demand) {
   return needs_record_ || blocked_levels != 0 || get_demand() != previous;
 }
 
+void PublisherState::report_cut_ahead(int level) {
+  cut_ahead_times_[level] = now_.monotonic;
+  open_pacer_.defer_costly_round(now_.monotonic + config_.sealed_lag.evaluation);
+}
+
 void PublisherState::complete_poll(FeedId feed, const std::optional<PolledTail>& polled) {
   const FeedWatermark lost = get_watermark(feed);
   needs_record_ |= polled && lost.is_lower_bound;

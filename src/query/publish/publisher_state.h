@@ -60,7 +60,8 @@ class PublisherState {
   bool record_demand(SelectorDemand demand);
   // A query needed an open cut of `level` beyond the frontier. The sealed frontier then briefly
   // omits that level's open cut from its rounds, because it would be obsolete before publication.
-  void report_cut_ahead(int level) { cut_ahead_times_[level] = now_.monotonic; }
+  // So would a costly round of the open frontier, which is deferred.
+  void report_cut_ahead(int level);
 
   // The outcomes of the actions. Each must be reported exactly once.
   void complete_poll(FeedId feed, const std::optional<PolledTail>& polled);

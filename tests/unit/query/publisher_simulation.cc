@@ -57,6 +57,9 @@ PublisherSimulation::Observations PublisherSimulation::run_for(Duration duration
     commit_packets();
     publisher_->set_feeds(configured_feeds_);
     publisher_->record_demand(conditions.demand);
+    if (conditions.has_cuts_ahead) {
+      publisher_->report_cut_ahead(kMaxLevel);
+    }
     run_publisher_until(now_ + kStep);
     ++observations_.step_count;
     if (const std::optional<FrontierView> view = publisher_->get_view()) {

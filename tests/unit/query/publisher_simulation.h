@@ -22,7 +22,8 @@ class PublisherSimulation {
     double failure_probability = 0;  // Of each poll and each evaluation.
     std::optional<FeedId> unreachable_feed;
     SelectorDemand demand = {~0u, ~0u, ~0u};
-    bool inherits_view = true;  // Whether the node of a new publisher has served queries.
+    bool has_cuts_ahead = false;  // Whether open queries need cuts beyond the frontier.
+    bool inherits_view = true;    // Whether the node of a new publisher has served queries.
   };
 
   // What queries saw during one call to run_for.

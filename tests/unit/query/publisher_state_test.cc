@@ -43,6 +43,18 @@ TEST_F(PublisherStateTest, CostlyFrontiersAreRareButNeverStale) {
   EXPECT_EQ(observations.stale_count + observations.blocked_count, 0u);
 }
 
+TEST_F(PublisherStateTest, CutsAheadOfTheFrontierSuspendOnlyCostlyOpenRounds) {
+  simulation_.conditions.has_cuts_ahead = true;
+  EXPECT_LE(to_seconds(simulation_.run_for(10s).max_open_lag), 0.1);
+
+  simulation_.conditions.evaluation_delay = 800ms;
+  simulation_.run_for(20s);
+  const auto observations = simulation_.run_for(60s);
+  EXPECT_EQ(observations.stale_count + observations.blocked_count, 0u);
+  simulation_.conditions.has_cuts_ahead = false;
+  EXPECT_GE(simulation_.run_for(60s).round_count, observations.round_count + 6);
+}
+
 TEST_F(PublisherStateTest, SuccessorServesTheEvaluatedFrontierUntilItsOwnIsEvaluated) {
   simulation_.conditions = {.poll_delay = 200ms, .evaluation_delay = 2s, .demand = {}};
   const std::uint64_t sealed_end = simulation_.get_log().back().frontier->feeds[0].sealed_end;
