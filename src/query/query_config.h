@@ -57,6 +57,12 @@ struct QueryConfig {
   Duration recheck_threshold = std::chrono::seconds(5);
   // A batch of queries for `open` waits at most this long for the evaluation of its predecessor.
   Duration open_batch_timeout = std::chrono::milliseconds(1200);
+  // An answer for an index beyond the open cut waits for the next multiple of this on the wall
+  // clock, so that the cut moves less often. That saves evaluations of `index=open`
+  // (journal/differential-scans.md), but is off because it delays newly sealed windows. Turn it on
+  // if clients poll for new indexes, others watch large open windows, and the nodes lack
+  // processors.
+  Duration disclosure_interval{};
   // The share of the memory limit that caches summaries.
   double cache_fraction = 1.0 / 128;
   // The share of the memory limit that one history may take.

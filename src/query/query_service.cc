@@ -94,7 +94,7 @@ class QueryService::State {
                     spawn_task(executor, summaries.prefetch_stored_summaries(std::move(previous),
                                                                              std::move(current)));
                   }),
-        resolver(config.frontier_timeout, cluster, logs, frontiers, publisher_log),
+        resolver(config, cluster, logs, frontiers, publisher_log),
         time_ranges(config.frontier_timeout, context, cluster, logs, resolver),
         summaries(context, executor, config, cluster, logs, evaluator, publisher_log),
         history(context.evaluations, response_memory, resolver, time_ranges, publisher_log,

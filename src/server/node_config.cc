@@ -69,6 +69,7 @@ std::map<std::string_view, Field> get_fields(NodeConfig& config) {
       {"preallocated_memory", &config.preallocated_bytes},
       {"worker_threads", IntegerField{&config.worker_thread_count, 0, 1024}},
       {"io_threads", IntegerField{&config.io_thread_count, 0, 64}},
+      {"disclosure_interval", &config.disclosure_interval},
       {"standby_level", IntegerField{&config.standby_level, 0, 25}},
       {"disk_reserve", &config.store.reserve_bytes},
       {"disk_quota", &config.store.quota_bytes},
@@ -227,6 +228,9 @@ Status validate_config(const NodeConfig& config) {
   if (config.standby_level != 0 && config.standby_level < kSplitLevel) {
     return make_error(ErrorCode::kInvalidArgument, "standby_level={} must be 0 or at least {}",
                       config.standby_level, kSplitLevel);
+  }
+  if (config.disclosure_interval > std::chrono::seconds(2)) {
+    return make_error(ErrorCode::kInvalidArgument, "disclosure_interval must be at most 2s");
   }
   if (config.preallocated_bytes > config.memory_limit_bytes / 4 * 3) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -387,6 +387,10 @@ Task<Status> SelectorResolver::disclose_cut(Cut cut) {
     if (cut.empty()) {
       break;
     }
+    if (consistency == Consistency::kDisclosed && disclosure_interval_ > Duration::zero()) {
+      const Duration now = std::chrono::microseconds(get_unix_micros());
+      co_await sleep_for(disclosure_interval_ - now % disclosure_interval_);
+    }
     const std::vector<Result<LogTail>> tails =
         co_await logs_.get_tails(list_feeds(cut), consistency);
     for (std::size_t index = 0; index < cut.size(); ++index) {
@@ -399,8 +403,8 @@ Task<Status> SelectorResolver::disclose_cut(Cut cut) {
     cut = list_undisclosed_ranges(std::move(cut));
   }
   if (!cut.empty()) {
-    co_return make_error(ErrorCode::kUnavailable, "the log of feed={} was cut back during the query",
-                         cut.front().feed);
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the log of feed={} was cut back during the query", cut.front().feed);
   }
   co_return Status{};
 }

@@ -6,18 +6,21 @@
 
 #include "control/cluster_view.h"
 #include "query/publish/frontier_client.h"
+#include "query/query_config.h"
 #include "query/select/selection.h"
 #include "storage/log/log_service.h"
 
 namespace trafmat {
 
-// Resolves selectors to cuts. Every method retries transient failures until `timeout`, and returns
-// kNotSealed only on the evidence of a confirmed tail or a past frontier. Use it from one executor.
+// Resolves selectors to cuts. Every method retries transient failures until frontier_timeout, and
+// returns kNotSealed only on the evidence of a confirmed tail or a past frontier. Use it from one
+// executor.
 class SelectorResolver {
  public:
-  SelectorResolver(Duration timeout, ClusterView& cluster, LogService& logs,
+  SelectorResolver(const QueryConfig& config, ClusterView& cluster, LogService& logs,
                    FrontierClient& frontiers, PublisherLogReader& publisher_log)
-      : timeout_(timeout),
+      : timeout_(config.frontier_timeout),
+        disclosure_interval_(config.disclosure_interval),
         cluster_(cluster),
         logs_(logs),
         frontiers_(frontiers),
@@ -71,6 +74,7 @@ class SelectorResolver {
   [[nodiscard]] Cut list_undisclosed_ranges(Cut cut);
 
   Duration timeout_;
+  Duration disclosure_interval_;
   ClusterView& cluster_;
   LogService& logs_;
   FrontierClient& frontiers_;

@@ -364,7 +364,8 @@ TEST(QueryServiceTest, OpenPrefixIsNeverBehindAnEarlierAnswerOfAnyNode) {
 
 TEST(QueryServiceTest, IndexQueryMovesTheOpenPrefixOnlyWithAnAnswerBeyondIt) {
   QueryCluster cluster({}, {.publisher = {.sealed_lag = {1h, 1h, 1h}, .open_lag = {1h, 1h, 1h}},
-                            .small_cut_timeout = 1h});
+                            .small_cut_timeout = 1h,
+                            .disclosure_interval = 20ms});
   const auto get_open_end = [&] {
     Result<ResolvedCut> cut;
     EXPECT_TRUE(wait_until([&] {
