@@ -72,7 +72,6 @@ class AxisSketch {
   AxisSketch(const AxisSketch& other);
 
   [[nodiscard]] std::uint32_t get_top_count() const { return top_count_; }
-  [[nodiscard]] bool is_candidate(AddressHash hash) const { return candidates_.contains(hash); }
   [[nodiscard]] bool can_rank(std::uint32_t top_count, std::uint32_t prefix_mask) const {
     return top_count <= top_count_ && prefix_mask == projection_.prefix_mask;
   }

@@ -14,8 +14,6 @@ namespace {
 // More reducers are used only while each has this much work, in total and per shard that it calls.
 constexpr double kMinReducerEntryCount = 1 << 17;
 constexpr double kMinMessageEntryCount = 1 << 11;
-// Finding near contenders costs about as much as a second pass over this many links.
-constexpr double kMinRememberedLinkCount = 1 << 21;
 
 // The estimated number of entries in each partition.
 using PartitionSizes = std::vector<double>;
@@ -46,20 +44,6 @@ AddressRangeSet select_hashes(std::span<const ShardReport> reports, const QueryO
   std::fill_n(sizes.begin() + get_totals_partition(axis, 0), kAxisPartitionCount,
               std::max(entry_count, 0.0) / kAxisPartitionCount);
   return AddressRangeSet({AddressRange{}});
-}
-
-std::vector<AddressHash> find_near_contenders(std::span<const ShardReport> reports, Axis axis,
-                                              std::uint32_t top_count,
-                                              const AddressRangeSet& contenders) {
-  std::vector<AddressHash> hashes;
-  for (const Contender& contender :
-       find_contenders(reports, axis, 2 * top_count + 10).value_or(std::vector<Contender>())) {
-    if (const auto [first, last] = contender.hashes; first == last && !contenders.contains(first)) {
-      hashes.push_back(first);
-    }
-  }
-  std::ranges::sort(hashes);
-  return hashes;
 }
 
 double count_entries(const PartitionSizes& sizes, std::uint32_t begin, std::uint32_t end) {
@@ -151,14 +135,7 @@ ExchangePlan plan_exchange(std::span<const ShardReport> reports, const QueryOpti
     }
     rounds.front().combined_round = std::make_shared<const ExchangeRound>(std::move(combined));
   }
-  const bool is_full = std::ranges::any_of(hashes, &AddressRangeSet::is_full);
-  if (rounds.size() == 1 && !is_full && link_count >= kMinRememberedLinkCount) {
-    for (const Axis axis : kAxes) {
-      rounds.front().near_contenders[axis] =
-          find_near_contenders(reports, axis, options.top_count, hashes[axis]);
-    }
-  }
-  return {std::move(rounds), is_full};
+  return {std::move(rounds), std::ranges::any_of(hashes, &AddressRangeSet::is_full)};
 }
 
 AddressRangeSet restrict_to_partitions(const AddressRangeSet& hashes, Axis axis,

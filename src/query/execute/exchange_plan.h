@@ -20,9 +20,6 @@ struct ExchangeRound {
   // In the first of many rounds: their union, with the reducers of each in turn. It lets a shard
   // collect several rounds in one pass.
   std::shared_ptr<const ExchangeRound> combined_round;
-  // Addresses that are close to a ranking, and may be contenders in a later evaluation. A shard may
-  // send their totals too, which cannot reach a ranking. Empty unless this is the only round.
-  PerAxis<std::vector<AddressHash>> near_contenders;
 
   [[nodiscard]] std::size_t get_reducer_count() const { return partition_boundaries.size() - 1; }
 };

@@ -132,19 +132,6 @@ std::vector<AddressHash> list_single_hashes(const AddressRangeSet& hashes) {
   return single_hashes;
 }
 
-// Returns the union of `selected` and those of `hashes` that are no candidates of `sketch`.
-AddressRangeSet add_uncounted_hashes(const AddressRangeSet& selected,
-                                     std::span<const AddressHash> hashes,
-                                     const AxisSketch& sketch) {
-  std::vector<AddressRange> ranges(selected.get_ranges().begin(), selected.get_ranges().end());
-  for (const AddressHash hash : hashes) {
-    if (!sketch.is_candidate(hash)) {
-      ranges.push_back({hash, hash});
-    }
-  }
-  return AddressRangeSet(std::move(ranges));
-}
-
 // Encodes the selected totals of one axis for one job.
 class SliceEncoder {
  public:
@@ -443,28 +430,16 @@ Task<Status> Shard::encode_totals(const ExchangeRound& round, MessageSink add_me
   std::vector<LinkSelector> selectors;
   bool counts_addresses = cache_ != nullptr;
   const auto create_selectors = [&] {
-    PerAxis<AddressRangeSet> remaining;
     for (const Axis axis : kAxes) {
-      remaining[axis] = encode_candidates(sketches_[axis].get(), axis, round, add_messages);
-      if (cache_ != nullptr) {
-        ContenderHistory& history = cache_->get_contender_history();
-        history.add_contenders(history_key_, axis, round.near_contenders[axis]);
-        history.add_contenders(history_key_, axis, list_single_hashes(round.selected_hashes[axis]));
-      }
-    }
-    if (std::ranges::all_of(remaining, &AddressRangeSet::empty)) {
-      return false;
-    }
-    for (const Axis axis : kAxes) {
-      // An update of this scan can only know the totals of addresses that some pass has counted.
-      if (!cached_state_.expired()) {
-        remaining[axis] =
-            add_uncounted_hashes(remaining[axis], round.near_contenders[axis], *sketches_[axis]);
-      }
-      selectors.emplace_back(get_projection(axis), std::move(remaining[axis]));
+      selectors.emplace_back(get_projection(axis),
+                             encode_candidates(sketches_[axis].get(), axis, round, add_messages));
       counts_addresses &= count_accepted_hashes(selectors.back()) <= kMaxCountedHashCount;
+      if (cache_ != nullptr) {
+        cache_->get_contender_history().add_contenders(
+            history_key_, axis, list_single_hashes(round.selected_hashes[axis]));
+      }
     }
-    return true;
+    return !std::ranges::all_of(selectors, &AddressRangeSet::empty, &LinkSelector::get_accepted);
   };
   PerAxis<CountedAddresses> counted;
   std::mutex mutex;

@@ -164,11 +164,9 @@ Result<ShardReport> decode_shard_report(const wire::EvaluationScanResponse& mess
 
 wire::EvaluationRound encode_exchange_round(const ExchangeRound& round) {
   wire::EvaluationRound message;
-  for (const Axis axis : kAxes) {
+  for (const AddressRangeSet& hashes : round.selected_hashes) {
     wire::EvaluationRound::Ranges& output = *message.add_axes();
-    output.mutable_near_contenders()->Add(round.near_contenders[axis].begin(),
-                                          round.near_contenders[axis].end());
-    for (const AddressRange range : round.selected_hashes[axis].get_ranges()) {
+    for (const AddressRange range : hashes.get_ranges()) {
       output.add_ends(range.first);
       output.add_ends(range.last);
     }
@@ -196,10 +194,6 @@ Result<ExchangeRound> decode_exchange_round(const wire::EvaluationRound& message
     TRAFMAT_ASSIGN(const AddressRangeSet hashes, decode_ranges(message.axes(axis)));
     round.selected_hashes[axis] =
         restrict_to_partitions(hashes, axis, boundaries.front(), boundaries.back());
-    if (boundaries.back() - boundaries.front() == kTotalsPartitionCount) {
-      const auto& near_contenders = message.axes(axis).near_contenders();
-      round.near_contenders[axis].assign(near_contenders.begin(), near_contenders.end());
-    }
   }
   if (message.has_combined_round()) {
     TRAFMAT_ASSIGN(ExchangeRound combined, decode_exchange_round(message.combined_round()));
