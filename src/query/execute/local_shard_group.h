@@ -12,8 +12,11 @@ namespace trafmat {
 // A matrix that is a single shard in this process.
 class LocalShardGroup final : public ShardGroup {
  public:
-  LocalShardGroup(std::vector<LayerPtr> layers, const QueryOptions& options, JobContext context)
-      : shard_(std::move(layers), options, context), options_(options), context_(context) {}
+  LocalShardGroup(std::vector<LayerPtr> layers, const QueryOptions& options, JobContext context,
+                  ScanCache* cache = nullptr, const Cut& cut = {})
+      : shard_(std::move(layers), options, context, nullptr, cache, cut),
+        options_(options),
+        context_(context) {}
 
   Task<Result<std::vector<ShardReport>>> scan_shards() override {
     std::vector<ShardReport> reports(1);

@@ -29,6 +29,8 @@ class ShardServer {
   ShardServer(ServiceContext& context, const EvaluatorConfig& config, ClusterView& cluster,
               LayerSource& layers);
 
+  [[nodiscard]] ScanCache& get_scan_cache() { return scan_cache_; }
+
  private:
   struct Round;
   struct Session;
