@@ -105,8 +105,9 @@ void measure_evaluation(benchmark::State& state, const Input& input, const Query
   }
 }
 
-// Evaluates a cut after one that lacks the last layer of each feed.
-void measure_update(benchmark::State& state, const Input& input) {
+// Evaluates a cut after one that lacks the last layer of each feed. Unless `keeps_scan`, only the
+// contenders of that evaluation are remembered.
+void measure_update(benchmark::State& state, const Input& input, bool keeps_scan) {
   const ShardLayers& layers = get_shards(input);
   report_time_per_link(state, layers);
   ShardLayers earlier(layers.size());
@@ -129,6 +130,9 @@ void measure_update(benchmark::State& state, const Input& input) {
     };
     state.PauseTiming();
     evaluate_layers(earlier);
+    if (!keeps_scan) {
+      std::ignore = context.memory.try_reserve(context.memory.get_limit_bytes());
+    }
     state.ResumeTiming();
     evaluate_layers(layers);
   }
@@ -209,7 +213,8 @@ bool register_benchmarks() {
   for (const auto& [name, input] : inputs) {
     register_case(name + "/top10", &measure_evaluation, input, QueryOptions{});
     register_case(name + "/top100", &measure_evaluation, input, QueryOptions{kStoredTopCount});
-    register_case(name + "/update", &measure_update, input);
+    register_case(name + "/update", &measure_update, input, true);
+    register_case(name + "/known_contenders", &measure_update, input, false);
     register_case(name + "/top10000", &measure_evaluation, input, QueryOptions{kMaxTopCount});
     register_case(name + "/all_metrics", &measure_evaluation, input,
                   QueryOptions{kStoredTopCount, true});
