@@ -39,17 +39,15 @@ class EvaluationThrottleTest : public testing::Test {
  protected:
   using Lease = EvaluationThrottle::Lease;
 
-  // Keeps the general loops of `node` late while is_saturated_.
-  void saturate_loops(NodeId node) {
+  // Keeps the query loop of `node` late while is_saturated_.
+  void saturate_loop(NodeId node) {
     Runtime& runtime = cluster_.get_node(node).context.runtime;
-    for (int index = 0; index < 4; ++index) {
-      spawn_task(runtime.get_next_executor(), [this]() -> Task<> {
-        while (is_saturated_) {
-          std::this_thread::sleep_for(70ms);
-          co_await asio::post(co_await asio::this_coro::executor, asio::use_awaitable);
-        }
-      });
-    }
+    spawn_task(runtime.get_query_executor(), [this]() -> Task<> {
+      while (is_saturated_) {
+        std::this_thread::sleep_for(70ms);
+        co_await asio::post(co_await asio::this_coro::executor, asio::use_awaitable);
+      }
+    });
     ASSERT_TRUE(wait_until([&] { return get_weight(node) == LoopPressure::kMaxWeight; }));
   }
 
@@ -76,21 +74,25 @@ class EvaluationThrottleTest : public testing::Test {
   }
 
   std::atomic<bool> is_saturated_ = true;
-  TestCluster cluster_{{.create_services = [](TestNode& node) {
-    return std::make_shared<EvaluationThrottle>(
-        node.context, node.context.runtime.get_query_executor(), node.view);
-  }}};
+  TestCluster cluster_{{.node_count = 4, .create_services = [](TestNode& node) {
+                          return std::make_shared<EvaluationThrottle>(
+                              node.context, node.context.runtime.get_query_executor(), node.view);
+                        }}};
   const NodeId publisher_ = cluster_.wait_until_converged()->publisher;
-  const NodeId coordinator_ = (publisher_ + 1) % 3;
+  const NodeId coordinator_ = (publisher_ + 1) % 4;
 };
 
-TEST_F(EvaluationThrottleTest, SaturatedNodeStartsFewEvaluationsUntilItsLoopsRecover) {
-  saturate_loops(coordinator_);
+TEST_F(EvaluationThrottleTest, SaturatedNodeStartsFewEvaluationsUntilItsLoopRecovers) {
+  saturate_loop(coordinator_);
   const std::vector<Result<Lease>> leases = acquire_leases(coordinator_, 40);
   EXPECT_THAT(count_successes(leases), testing::AllOf(testing::Ge(1), testing::Le(5)));
   for (const Result<Lease>& lease : leases) {
     if (lease) {
-      get_throttle(coordinator_).release_lease(*lease);
+      TestNode& node = cluster_.get_node(coordinator_);
+      node.run_blocking(call_on(node.context.runtime.get_query_executor(), [&] {
+        get_throttle(coordinator_).release_lease(*lease);
+        return true;
+      }));
     } else {
       EXPECT_EQ(lease.error().code, ErrorCode::kOverloaded);
     }
@@ -101,8 +103,16 @@ TEST_F(EvaluationThrottleTest, SaturatedNodeStartsFewEvaluationsUntilItsLoopsRec
   EXPECT_TRUE(wait_until([&] { return count_successes(acquire_leases(coordinator_, 40)) == 40; }));
 }
 
+TEST_F(EvaluationThrottleTest, IdleCoordinatorWithSlowEvaluationsIsLimitedByThreeSaturatedNodes) {
+  ASSERT_EQ(count_successes(acquire_leases(coordinator_, 1)), 1U);
+  for (const NodeId offset : {1, 2, 3}) {
+    saturate_loop((coordinator_ + offset) % 4);
+  }
+  EXPECT_TRUE(wait_until([&] { return count_successes(acquire_leases(coordinator_, 40)) <= 5; }));
+}
+
 TEST_F(EvaluationThrottleTest, EvaluationsStartWithoutLeasesWhileThePublisherIsUnreachable) {
-  saturate_loops(coordinator_);
+  saturate_loop(coordinator_);
   cluster_.stop_etcd();
   cluster_.stop_node(publisher_);
   EXPECT_EQ(count_successes(acquire_leases(coordinator_, 40)), 40U);
