@@ -21,6 +21,9 @@ namespace {
 constexpr std::size_t kMaxScanBytesPerPacket = 32;
 // A scan holds one frame, or as many as fit this fraction of the budget.
 constexpr std::size_t kFrameMemoryDivisor = 8;
+// Every owner can ask for every range at once. A waiting request takes about 16 KiB, and all of
+// them get a quarter of the budget.
+constexpr std::size_t kBudgetBytesPerRequest = std::size_t{64} << 10;
 
 // The frames take a quarter of kMaxScanBytesPerPacket, and only the selected tiles are decoded.
 std::uint64_t get_scan_weight(const LayerKey& key) {
@@ -57,6 +60,7 @@ LogScanner::LogScanner(ServiceContext& context, const TileConfig& config, RpcSer
       rebuild_cache_(rebuild_cache),
       rebuilds_single_windows_(get_scan_capacity(config, context.memory) <
                                get_window_size(kSplitLevel + 1)),
+      max_request_count_(context.memory.get_limit_bytes() / kBudgetBytesPerRequest),
       small_scan_packets_(get_scan_capacity(config, context.memory) / 4),
       large_scan_packets_(get_scan_capacity(config, context.memory) * 3 / 4),
       scanned_packets_(context.metrics.get_counter(
@@ -90,6 +94,11 @@ Task<RpcResult<wire::TileScanResponse>> LogScanner::handle_scan(
   }
   const LayerKey key{request.message.feed(), range, shared_tiles | tiles};
   const Priority priority = get_scan_priority(key, request.message.is_background());
+  const ConcurrencyLimit::Permit permit = pending_requests_.try_acquire_permit(max_request_count_);
+  if (!permit) {
+    co_return make_error(ErrorCode::kOverloaded, "the scanner has {} pending requests, its limit",
+                         max_request_count_);
+  }
   std::vector<LayerPtr> layers;
   if (range.size() > get_window_size(kMaxScanLevel) || parts_.is_split(key.feed, range)) {
     TRAFMAT_CO_ASSIGN(layers,

@@ -12,6 +12,7 @@
 #include "layers/tile_protocol.h"
 #include "rpc/server.h"
 #include "storage/log/log_service.h"
+#include "storage/log/maintenance/concurrency_limit.h"
 
 namespace trafmat {
 
@@ -49,6 +50,8 @@ class LogScanner {
   LayerStore& rebuild_cache_;  // Large scans.
 
   const bool rebuilds_single_windows_;  // Whether the scan capacity limits steps to kSplitLevel.
+  const std::size_t max_request_count_;
+  ConcurrencyLimit pending_requests_;
   SingleFlight<FeedRange, Result<KeyedLayer>> running_scans_;
   // Scans of up to one split window have their own queue, so they do not wait for a rebuild.
   WeightedSemaphore small_scan_packets_;

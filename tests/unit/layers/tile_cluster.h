@@ -68,6 +68,7 @@ class TileCluster {
   [[nodiscard]] LogService& get_log(NodeId node);
   [[nodiscard]] TileService& get_service(NodeId node);
   [[nodiscard]] ServiceContext& get_context(NodeId node) { return cluster_.get_node(node).context; }
+  [[nodiscard]] ClusterView& get_view(NodeId node) { return cluster_.get_node(node).view; }
   [[nodiscard]] double get_counter(NodeId node, const std::string& name);
   [[nodiscard]] double sum_counters(const std::string& name);
 
