@@ -35,7 +35,8 @@ constexpr int kRespondingSlowdown = 4;
 // The budget for probes and extra heartbeats. Its last messages are reserved for the successors
 // and for the first round of each other peer.
 constexpr double kMessagesPerInterval = 4;
-constexpr double kMinMessageBudget = -static_cast<double>(kLargeSampleSize);
+constexpr double kMaxMessageCost = 16;
+constexpr double kMinMessageBudget = -256;
 constexpr double kMaxMessageBudget = 1024;
 constexpr double kReservedMessageCount = 512;
 
@@ -160,7 +161,7 @@ void FailureDetector::send_heartbeat(NodeId node, Peer& peer) {
   }
   if (!std::exchange(peer.is_heartbeat_pending, true)) {
     actions_.heartbeats.push_back(node);
-    message_budget_ -= peer.is_successor ? 0 : 1;
+    message_budget_ -= peer.is_successor ? 0 : get_message_cost(node);
   }
 }
 
@@ -237,9 +238,11 @@ FailureDetector::Witnesses FailureDetector::select_witnesses(NodeId node, const 
     return {{candidates.end() - kSuccessorCount, candidates.end()}, kSuccessorCount + 1};
   }
 
+  // A copy of the generator repeats a sample, so false alarms reuse open connections.
   std::vector<NodeId> sample;
   if (previous && previous->unreachable_count >= previous->reachable_count) {
-    std::ranges::sample(candidates, std::back_inserter(sample), kLargeSampleSize, random_);
+    std::ranges::sample(candidates, std::back_inserter(sample), kLargeSampleSize,
+                        std::minstd_rand(random_));
     return {sample, (sample.size() / 2) + 1};
   }
   // The peer's whole domain may have failed, and would then prevent a unanimous result.
@@ -247,7 +250,6 @@ FailureDetector::Witnesses FailureDetector::select_witnesses(NodeId node, const 
   if (2 * std::ranges::count_if(candidates, shares_domain) < std::ssize(candidates)) {
     std::erase_if(candidates, shares_domain);
   }
-  // A copy of the generator repeats the sample, so false alarms reuse open connections.
   std::ranges::sample(candidates, std::back_inserter(sample), kSmallSampleSize,
                       std::minstd_rand(random_));
   return {sample, sample.size()};
@@ -266,7 +268,7 @@ void FailureDetector::start_probe_round_if_due(NodeId node, Peer& peer, bool is_
     return;
   }
   const auto [witnesses, required_count] = select_witnesses(node, peer);
-  message_budget_ -= static_cast<double>(witnesses.size());
+  message_budget_ -= get_message_cost(node) * static_cast<double>(witnesses.size());
   if (witnesses.size() > kSmallSampleSize) {
     peer.silence->next_round_time = now_ + (kLargeRoundTimeouts * get_timeout(node));
   }
@@ -317,6 +319,12 @@ void FailureDetector::record_etcd_poll(bool succeeded) {
 }
 
 DetectorActions FailureDetector::take_actions() { return std::exchange(actions_, {}); }
+
+// A message may open a TLS connection, which a saturated cluster can least afford.
+double FailureDetector::get_message_cost(NodeId node) const {
+  const double factor = to_seconds(get_timeout(node)) / to_seconds(config_.failure_timeout);
+  return std::min(factor * factor, kMaxMessageCost);
+}
 
 Duration FailureDetector::get_silence(const Peer& peer) const {
   const Duration silence = now_ - peer.silence->start_time;

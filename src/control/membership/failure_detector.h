@@ -150,6 +150,7 @@ class FailureDetector {
   Witnesses select_witnesses(NodeId node, const Peer& peer);
   void send_heartbeat(NodeId node, Peer& peer);
   void start_probe_round_if_due(NodeId node, Peer& peer, bool is_urgent = false);
+  [[nodiscard]] double get_message_cost(NodeId node) const;
   [[nodiscard]] Duration get_silence(const Peer& peer) const;
   [[nodiscard]] Duration get_weighted_silence(NodeId node, const Peer& peer) const;
   [[nodiscard]] bool is_sending_blocked() const;

@@ -20,7 +20,7 @@ constexpr int kExtensionDecayTicks = 32;
 // not count. The delays of a saturated machine have a long tail.
 constexpr std::size_t kAnswerCount = 32;
 constexpr std::size_t kIgnoredAnswerCount = 2;
-constexpr int kTimeoutPerDelay = 8;
+constexpr int kTimeoutPerDelay = 16;
 
 // A mark-down is refuted if the same process rejoins within this time: waiting would have cost
 // less than moving its roles twice.

@@ -449,7 +449,7 @@ TEST(FailureDetectorOverloadTest, SaturatedClusterMarksNoNodeDownAndSendsBounded
       simulation.run_for(kStep);
     }
     EXPECT_THAT(simulation.get_down_nodes(), IsEmpty()) << "seed=" << seed;
-    EXPECT_LT(simulation.message_count, 90 * kNodeCount * to_seconds(kStepCount * kStep));
+    EXPECT_LT(simulation.message_count, 25 * kNodeCount * to_seconds(kStepCount * kStep));
   }
 }
 
