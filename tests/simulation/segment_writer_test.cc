@@ -151,6 +151,19 @@ TEST_F(SegmentWriterTest, SegmentOfTwoMembersEndsEarlyIfAThirdNodeRefusesCopies)
   EXPECT_EQ(rolling_logs_.size(), 1U);
 }
 
+TEST_F(SegmentWriterTest, SegmentsOfTwoMembersOfAllLogsFitIntoHalfOfTheDiskReserve) {
+  SegmentWriter& writer = start_writer(3, 2);
+  Placement placement = writer.context.get_placement();
+  placement.feeds.resize(255);
+  std::ignore = writer.context.selector.exchange_placement(std::make_shared<Placement>(placement));
+  writer.context.exclude_node(2);
+  record_.payload = SharedBytes::from_string(std::string(2 << 20, 'x'));
+  writer.replicator.append_records({record_});
+  simulator_.run_for(1s);
+  writer.roller.check_segments();
+  EXPECT_EQ(rolling_logs_.size(), 1U);
+}
+
 TEST_F(SegmentWriterTest, TakeoverPrefersASlowerMemberToANewCopy) {
   for (const NodeId member : {1, 2, 3}) {
     LeaderContext& context = start_writer(4, 1).context;

@@ -22,6 +22,8 @@ struct LogConfig {
   Duration retention_delay = std::chrono::seconds(6);
 
   std::uint64_t segment_bytes = std::uint64_t{256} << 20;
+  // That of this node's store. Takeovers may copy segments into the reserve of a full disk.
+  std::uint64_t disk_reserve_bytes = std::uint64_t{1} << 30;
   // Per log: the limit on uncommitted bytes, and on committed bytes that are kept for a lagging
   // member. LogService lowers it to 1/16 of the memory limit.
   std::size_t max_pending_bytes = std::size_t{256} << 20;

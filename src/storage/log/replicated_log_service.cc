@@ -200,6 +200,7 @@ std::unique_ptr<LogService> make_log_service(ServiceContext& context, LogConfig 
   const std::size_t memory_share = context.memory.get_limit_bytes() / kMemoryShareDivisor;
   config.max_pending_bytes = std::min(config.max_pending_bytes, memory_share);
   config.max_cache_bytes = std::min(config.max_cache_bytes, 2 * memory_share);
+  config.disk_reserve_bytes = store.get_status().reserve_bytes;
   // A transfer holds a chunk and one more record, without a reservation.
   constexpr std::size_t kBytesPerTransfer = std::size_t{8} << 20;
   config.max_transfer_count =

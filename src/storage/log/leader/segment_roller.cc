@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kMaxOpenSegments = 16;
 constexpr int kSegmentsPerRetentionLimit = 8;
 constexpr std::uint64_t kMinEarlyRollBytes = std::uint64_t{32} << 20;
+constexpr std::uint64_t kMinPairBytes = std::uint64_t{512} << 10;
 constexpr Duration kFailedRollDelay = std::chrono::milliseconds(500);
 constexpr std::size_t kMaxOptionalRollCount = 4;  // Per process.
 constexpr Duration kPermitPollInterval = std::chrono::milliseconds(50);
@@ -87,9 +88,12 @@ bool SegmentRoller::should_roll() const {
 }
 
 // A group of two has usually left out a full disk, into whose reserve a takeover copies the whole
-// segment if a member fails.
+// segment if a member fails. The segments of all logs together must fit into half of that reserve.
 bool SegmentRoller::exceeds_pair_limit(const SegmentProgress& segment) const {
-  return segment.members.size() == 2 && segment.committed.byte_count >= kMinEarlyRollBytes &&
+  const std::uint64_t log_count = context_.get_placement().feeds.size() + 1;
+  const std::uint64_t max_bytes = std::clamp(context_.config.disk_reserve_bytes / 2 / log_count,
+                                             kMinPairBytes, kMinEarlyRollBytes);
+  return segment.members.size() == 2 && segment.committed.byte_count >= max_bytes &&
          context_.count_up_domains() > 2;
 }
 
