@@ -3,24 +3,76 @@
 #include <algorithm>
 #include <bit>
 
-namespace trafmat {
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "block/codec/column_plan.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "matrix/vector_ops-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace trafmat::HWY_NAMESPACE {
 namespace {
 
 constexpr std::size_t kMaxSampleCount = 128;
-constexpr std::size_t kMinPlannedSize = 16;
 constexpr std::size_t kMaxUnaryTierCount = 3;
 // An additional tier must save this much, to pay for its header and for its processing time.
 constexpr std::size_t kTierCostBits = 256;
 
 struct Sample {
-  std::array<std::uint32_t, kMaxSampleCount> values;
-  std::size_t size = 0;
+  alignas(64) std::array<std::uint32_t, kMaxSampleCount> values;
+  std::size_t stored_count = 0;
+  // The unary tiers end the values below this, and subtract it from the others.
+  std::uint32_t min_value = 0;
+  std::size_t size = 0;       // Of those others.
   std::size_t tier_cost = 0;  // kTierCostBits, scaled from the column to the sample.
 };
 
-// Equals std::bit_width, whose baseline x86 instruction is microcoded on AMD processors.
-int get_bit_length(std::uint32_t value) {
-  return static_cast<int>(std::bit_cast<std::uint64_t>(value + 0.5) >> 52) - 1022;
+std::size_t count_equal_values(const Sample& sample, std::uint32_t value) {
+  const WordTag d;
+  std::size_t count = 0;
+  visit_vectors(sample.stored_count, [&](std::size_t i, WordMask in_range) HWY_ATTR {
+    const WordMask is_equal = hn::Eq(hn::Load(d, &sample.values[i]), hn::Set(d, value));
+    count += hn::CountTrue(d, hn::And(in_range, is_equal));
+  });
+  return count;
+}
+
+// Returns the bit length of each lane, but at least 1.
+HWY_INLINE Words get_bit_lengths(Words values) {
+  const WordTag d;
+  const hn::RebindToSigned<WordTag> signed_tag;
+  // The conversion must neither round up nor see a sign bit.
+  const Words halves = hn::ShiftRight<1>(hn::AndNot(hn::ShiftRight<8>(values), values));
+  const auto floats = hn::ConvertTo(hn::RebindToFloat<WordTag>(), hn::BitCast(signed_tag, halves));
+  return hn::Max(hn::ShiftRight<23>(hn::BitCast(d, floats)), hn::Set(d, 126)) - hn::Set(d, 125);
+}
+
+// Counts the remaining values by bit length, and returns the longest. Zeros have a first digit too,
+// unless there are no other values.
+int count_bit_lengths(const Sample& sample, std::array<std::uint32_t, 33>& length_counts) {
+  const WordTag d;
+  const hn::Rebind<std::uint8_t, WordTag> narrow_tag;
+  alignas(64) std::array<std::uint8_t, kMaxSampleCount> lengths{};
+  Words max_values = hn::Zero(d);
+  visit_vectors(sample.stored_count, [&](std::size_t i, WordMask in_range) HWY_ATTR {
+    const Words stored = hn::Load(d, &sample.values[i]);
+    const Words min_value = hn::Set(d, sample.min_value);
+    const WordMask remains = hn::AndNot(hn::Lt(stored, min_value), in_range);
+    const Words values = hn::IfThenElseZero(remains, stored - min_value);
+    max_values = hn::Max(max_values, values);
+    hn::StoreU(hn::TruncateTo(narrow_tag, hn::IfThenElseZero(remains, get_bit_lengths(values))),
+               narrow_tag, &lengths[i]);
+  });
+  const int max_length = std::bit_width(hn::GetLane(hn::MaxOfLanes(d, max_values)));
+  const hn::CappedTag<std::uint8_t, 64> byte_tag;
+  for (int length = 1; length <= max_length; ++length) {
+    for (std::size_t i = 0; i < lengths.size(); i += hn::Lanes(byte_tag)) {
+      length_counts[length] += hn::CountTrue(
+          byte_tag, hn::Eq(hn::Load(byte_tag, &lengths[i]), hn::Set(byte_tag, length)));
+    }
+  }
+  return max_length;
 }
 
 // A tier of width 0 spends one bit on each value, ends the zeros and decrements the others. It is
@@ -28,20 +80,14 @@ int get_bit_length(std::uint32_t value) {
 // not show.
 void add_unary_tiers(Sample& sample, ColumnPlan& plan) {
   while (plan.width_count < kMaxUnaryTierCount && sample.size > sample.tier_cost) {
-    const auto values = std::span(sample.values).first(sample.size);
-    const std::size_t zero_count = std::ranges::count(values, 0);
+    const std::size_t zero_count = count_equal_values(sample, sample.min_value);
     if (5 * zero_count < 2 * sample.size &&
-        2 * zero_count + std::ranges::count(values, 1) <= sample.size) {
+        2 * zero_count + count_equal_values(sample, sample.min_value + 1) <= sample.size) {
       return;
     }
     plan.widths[plan.width_count++] = 0;
-    std::size_t remaining_count = 0;
-    for (std::size_t i = 0; i < sample.size; ++i) {
-      const std::uint32_t value = sample.values[i];
-      sample.values[remaining_count] = value - 1;
-      remaining_count += value != 0 ? 1 : 0;
-    }
-    sample.size = remaining_count;
+    ++sample.min_value;
+    sample.size -= zero_count;
   }
 }
 
@@ -49,14 +95,7 @@ void add_unary_tiers(Sample& sample, ColumnPlan& plan) {
 // last boundary is the longest sampled length, so that unsampled outliers get a tier of their own.
 void add_binary_tiers(const Sample& sample, ColumnPlan& plan) {
   std::array<std::uint32_t, 33> length_counts{};
-  for (std::size_t i = 0; i < sample.size; ++i) {
-    ++length_counts[get_bit_length(sample.values[i])];
-  }
-  int max_length = 32;
-  while (max_length > 0 && length_counts[max_length] == 0) {
-    --max_length;
-  }
-  length_counts[1] += length_counts[0];  // Zeros have a first digit too.
+  const int max_length = count_bit_lengths(sample, length_counts);
 
   // costs[b] is the size of bits b and above, including the continuation bits of their tiers. As
   // `begin` decreases, more values pay for each digit bit, so the best end cannot increase.
@@ -83,23 +122,36 @@ void add_binary_tiers(const Sample& sample, ColumnPlan& plan) {
   }
 }
 
-}  // namespace
-
-ColumnPlan plan_column(std::span<const std::uint32_t> values) {
-  ColumnPlan plan;
-  if (values.size() < kMinPlannedSize) {
-    return plan;
-  }
+ColumnPlan plan_tiers(std::span<const std::uint32_t> values) {
   Sample sample;
-  sample.size = std::min(values.size(), kMaxSampleCount);
+  sample.size = sample.stored_count = std::min(values.size(), kMaxSampleCount);
   sample.tier_cost = kTierCostBits * sample.size / values.size();
   const std::size_t stride = (values.size() << 16) / sample.size;  // Fixed point.
-  for (std::size_t i = 0; i < sample.size; ++i) {
-    sample.values[i] = values[(i * stride + stride / 2) >> 16];
+  std::size_t position = stride / 2;
+#pragma clang loop vectorize(disable) unroll_count(8)  // Gather instructions are slower.
+  for (std::uint32_t& value : std::span(sample.values).first(sample.size)) {
+    value = values[position >> 16];
+    position += stride;
   }
+  ColumnPlan plan;
   add_unary_tiers(sample, plan);
   add_binary_tiers(sample, plan);
   return plan;
 }
 
+}  // namespace
+}  // namespace trafmat::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace trafmat {
+
+HWY_EXPORT(plan_tiers);
+
+ColumnPlan plan_column(std::span<const std::uint32_t> values) {
+  constexpr std::size_t kMinPlannedSize = 16;
+  return values.size() < kMinPlannedSize ? ColumnPlan{} : HWY_DYNAMIC_DISPATCH(plan_tiers)(values);
+}
+
 }  // namespace trafmat
+#endif
