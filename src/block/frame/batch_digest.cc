@@ -18,32 +18,46 @@ namespace {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
-// Returns the sum over word pairs of (m[2i] + k[2i] mod 2^32) * (m[2i + 1] + k[2i + 1] mod 2^32).
-std::uint64_t compute_nh_sum(const PacketHeader* chunk, const BatchDigester::PassKey& key) {
-  const auto* const message_bytes = reinterpret_cast<const std::uint8_t*>(chunk);
-  const auto* const key_bytes = reinterpret_cast<const std::uint8_t*>(key.data());
+// For each chunk of `headers` and each key, stores the sum over word pairs of
+// (m[2i] + k[2i] mod 2^32) * (m[2i + 1] + k[2i + 1] mod 2^32).
+void compute_nh_sums(HeaderSpan headers, const BatchDigester::PassKeys& keys, std::uint64_t* sums) {
+  for (std::size_t begin = 0; begin < headers.size(); begin += BatchDigester::kChunkSize) {
+    const auto* const message = reinterpret_cast<const std::uint8_t*>(&headers[begin]);
+    const auto get_key_bytes = [&](std::size_t pass) {
+      return reinterpret_cast<const std::uint8_t*>(keys[pass].data());
+    };
 #if HWY_TARGET == HWY_SCALAR
-  const auto load_factor = [&](std::size_t offset) -> std::uint64_t {
-    return load_unaligned<std::uint32_t>(message_bytes + offset) +
-           load_unaligned<std::uint32_t>(key_bytes + offset);
-  };
-  std::uint64_t sum = 0;
-  for (std::size_t offset = 0; offset < sizeof(key); offset += 8) {
-    sum += load_factor(offset) * load_factor(offset + 4);
-  }
-  return sum;
+    for (std::size_t pass = 0; pass < keys.size(); ++pass, ++sums) {
+      const auto load_factor = [&](std::size_t offset) -> std::uint64_t {
+        return load_unaligned<std::uint32_t>(message + offset) +
+               load_unaligned<std::uint32_t>(get_key_bytes(pass) + offset);
+      };
+      *sums = 0;
+      for (std::size_t offset = 0; offset < sizeof(keys[pass]); offset += 8) {
+        *sums += load_factor(offset) * load_factor(offset + 4);
+      }
+    }
 #else
-  const hn::CappedTag<std::uint64_t, 8> d;
-  const hn::Repartition<std::uint32_t, decltype(d)> word_tag;
-  const hn::Repartition<std::uint8_t, decltype(d)> byte_tag;
-  auto sums = hn::Zero(d);
-  for (std::size_t offset = 0; offset < sizeof(key); offset += hn::Lanes(byte_tag)) {
-    const auto factors = hn::Add(hn::BitCast(word_tag, hn::LoadU(byte_tag, message_bytes + offset)),
-                                 hn::BitCast(word_tag, hn::LoadU(byte_tag, key_bytes + offset)));
-    sums = hn::Add(sums, hn::MulEven(factors, hn::Shuffle2301(factors)));
-  }
-  return hn::GetLane(hn::SumOfLanes(d, sums));
+    const hn::CappedTag<std::uint64_t, 8> d;
+    const hn::Repartition<std::uint32_t, decltype(d)> word_tag;
+    const hn::Repartition<std::uint8_t, decltype(d)> byte_tag;
+    std::array lane_sums = {hn::Zero(d), hn::Zero(d)};
+    static_assert(lane_sums.size() == BatchDigester::kPassCount);
+    HWY_UNROLL(6)
+    for (std::size_t offset = 0; offset < sizeof(keys[0]); offset += hn::Lanes(byte_tag)) {
+      const auto words = hn::BitCast(word_tag, hn::LoadU(byte_tag, message + offset));
+      HWY_UNROLL(2)
+      for (std::size_t pass = 0; pass < keys.size(); ++pass) {
+        const auto factors =
+            words + hn::BitCast(word_tag, hn::LoadU(byte_tag, get_key_bytes(pass) + offset));
+        lane_sums[pass] += hn::MulEven(factors, hn::Shuffle2301(factors));
+      }
+    }
+    for (const auto& lanes : lane_sums) {
+      *sums++ = hn::GetLane(hn::SumOfLanes(d, lanes));
+    }
 #endif
+  }
 }
 
 }  // namespace
@@ -53,7 +67,7 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace trafmat {
 
-HWY_EXPORT(compute_nh_sum);
+HWY_EXPORT(compute_nh_sums);
 
 BatchDigester::BatchDigester(const AnonymizationKey& key)
     : poly1305_key_(derive_key(key, "trafmat batch poly1305")),
@@ -83,15 +97,14 @@ BatchDigester::Stream::Stream(const BatchDigester& digester, HeaderSpan batch)
 void BatchDigester::Stream::consume_headers(std::size_t header_count) {
   consumed_count_ = std::min(consumed_count_ + header_count, batch_.size());
   while (hashed_count_ + kChunkSize <= consumed_count_) {
-    std::array<std::uint64_t, 32 * kPassCount> sums;
-    std::size_t sum_count = 0;
-    for (; sum_count < sums.size() && hashed_count_ + kChunkSize <= consumed_count_;
-         hashed_count_ += kChunkSize) {
-      for (const PassKey& pass_key : digester_.pass_keys_) {
-        sums[sum_count++] = HWY_DYNAMIC_DISPATCH(compute_nh_sum)(&batch_[hashed_count_], pass_key);
-      }
-    }
-    append_bytes(sums.data(), sum_count * sizeof(std::uint64_t));
+    constexpr std::size_t kMaxChunkCount = 32;
+    const std::size_t chunk_count =
+        std::min((consumed_count_ - hashed_count_) / kChunkSize, kMaxChunkCount);
+    std::array<std::uint64_t, kMaxChunkCount * kPassCount> sums;
+    HWY_DYNAMIC_DISPATCH(compute_nh_sums)(batch_.subspan(hashed_count_, chunk_count * kChunkSize),
+                                          digester_.pass_keys_, sums.data());
+    append_bytes(sums.data(), chunk_count * kPassCount * sizeof(std::uint64_t));
+    hashed_count_ += chunk_count * kChunkSize;
   }
 }
 

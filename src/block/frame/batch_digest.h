@@ -24,6 +24,7 @@ class BatchDigester {
   static constexpr std::size_t kPassCount = 2;
 
   using PassKey = std::array<AesBlock, kChunkSize * sizeof(PacketHeader) / sizeof(AesBlock)>;
+  using PassKeys = std::array<PassKey, kPassCount>;
 
   // One digest computation, which must not outlive its digester or its batch.
   class Stream {
@@ -49,7 +50,7 @@ class BatchDigester {
   explicit BatchDigester(const AnonymizationKey& key);
 
  private:
-  alignas(64) std::array<PassKey, kPassCount> pass_keys_{};
+  alignas(64) PassKeys pass_keys_{};
   AesKey poly1305_key_;
   AesCipher cipher_;
   std::unique_ptr<EVP_MAC, void (*)(EVP_MAC*)> poly1305_;
