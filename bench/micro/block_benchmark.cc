@@ -9,11 +9,11 @@
 
 #include "block/aggregation/link_table.h"
 #include "block/codec/layer_codec.h"
-#include "block/extraction/link_extraction.h"
-#include "block/frame/frame_builder.h"
-#include "block/frame/frame_encoder.h"
+#include "block/extraction/block_extractor.h"
+#include "block/frame/frame_assembler.h"
 #include "block/frame/frame_part.h"
 #include "block/frame/parity.h"
+#include "common/cpu_time.h"
 #include "workload/traffic_generator.h"
 
 namespace trafmat {
@@ -22,19 +22,33 @@ namespace {
 constexpr std::size_t kBlockSize = get_window_size(kBlockLevel);
 
 // The generator's profiles, followed by shapes that it does not produce.
-constexpr std::array<std::string_view, 9> kShapeNames = {
-    "backbone",        "churn",       "scan",         "flood",     "bursts",
-    "sequential_scan", "single_link", "half_invalid", "one_prefix"};
+constexpr std::array<std::string_view, 10> kShapeNames = {
+    "backbone",        "churn",       "scan",         "flood",      "bursts",
+    "sequential_scan", "single_link", "half_invalid", "one_prefix", "trains"};
+
+// Generates a profile or `trains`, and backbone traffic for any other shape. `trains` has about as
+// many links as backbone traffic, but the packets of each are close together in time.
+void generate_headers(const benchmark::State& state, std::uint64_t first_sequence,
+                      std::span<PacketHeader> headers) {
+  const std::string_view shape = kShapeNames.at(state.range(0));
+  const Result<TrafficProfile> profile = parse_traffic_profile(shape == "trains" ? "churn" : shape);
+  TrafficGenerator(1, state.thread_index(), profile ? *profile : TrafficProfile::kBackbone)
+      .generate_headers(first_sequence, headers);
+  std::mt19937 random(first_sequence);
+  for (std::size_t index = 1; shape == "trains" && index < headers.size(); ++index) {
+    if (random() % 10 < 7) {
+      const std::size_t max_distance = std::min(index, std::size_t{1} << random() % 15);
+      headers[index] = headers[index - 1 - random() % max_distance];
+    }
+  }
+}
 
 // Returns the headers of one whole block.
 std::vector<PacketHeader> make_headers(benchmark::State& state) {
   const std::string_view shape = kShapeNames.at(state.range(0));
   state.SetLabel(std::string(shape));
-  const Result<TrafficProfile> profile = parse_traffic_profile(shape);
-  const TrafficGenerator generator(1, state.thread_index(),
-                                   profile ? *profile : TrafficProfile::kBackbone);
   std::vector<PacketHeader> headers(3 * kBlockSize);
-  generator.generate_headers(0, headers);
+  generate_headers(state, 0, headers);
 
   std::mt19937 random(1);
   std::uint32_t size = 0;
@@ -65,14 +79,16 @@ SharedBytes build_single_batch_frame(HeaderSpan headers) {
   return get_builder().build_frame({}, {&headers, 1});
 }
 
-CountedPackets run_link_table(HeaderSpan headers) {
+std::vector<CountedPackets> run_link_table(HeaderSpan headers) {
   LinkTable table(kBlockSize);
   StatusCounts status_counts{};
   for (std::size_t slice = 0; slice < kMaxSliceCount; ++slice) {
     const std::size_t size = headers.size() / kMaxSliceCount;
     table.add_headers(headers.subspan(slice * size, size), slice, status_counts);
   }
-  return std::move(table).take_entries();
+  std::vector<CountedPackets> packets;
+  packets.push_back(table.take_packets());
+  return packets;
 }
 
 void report_ratio(benchmark::State& state, const std::string& name, double numerator,
@@ -96,8 +112,10 @@ class StageTimer {
   // Attributes the time since the previous call to the stage `name`.
   void finish_stage(const char* name) {
     const double now = read_cpu_nanoseconds();
-    samples_[name].push_back(now - std::exchange(stage_start_, now));
+    add_sample(name, now - std::exchange(stage_start_, now));
   }
+
+  void add_sample(const char* name, double value) { samples_[name].push_back(value); }
 
  private:
   static double read_cpu_nanoseconds() {
@@ -126,11 +144,12 @@ void time_builder_stages(benchmark::State& state) {
     timer.finish_stage("count_valid");
     benchmark::DoNotOptimize(get_builder().compute_batch_digest(headers));
     timer.finish_stage("digest");
-    CountedPackets packets = run_link_table(headers);
+    std::vector<CountedPackets> packets = run_link_table(headers);
     timer.finish_stage("table");
-    BlockLinks links = extract_links(std::move(packets), &get_builder().get_crypto_pan());
+    BlockExtractor extractor(std::move(packets), &get_builder().get_crypto_pan(), nullptr);
+    const BlockLinks links = extractor.extract_next_part();
     timer.finish_stage("anonymize_and_sort");
-    BlockWriter().add_fragment({{0, kBlockSize}, std::move(links)}, BlockLayout::kSingleFragments);
+    BlockWriter().add_links({0, kBlockSize}, links);
     timer.finish_stage("encode");
   }
 }
@@ -185,6 +204,42 @@ void time_split_frame(benchmark::State& state) {
       TRAFMAT_CHECK(decode_part(part, get_window_range(kMinLevel, 1)).ok());
     });
     report_ratio(state, "bytes_with_parity", byte_count, kBlockSize);
+  }
+}
+
+// Builds consecutive frames of one feed as a collector does: from small batches that are still in
+// the cache, with an end shortly after each multiple of 2^frame_level. The other arguments are the
+// part count and frame_level. Counters are nanoseconds or bytes per packet.
+void time_feed(benchmark::State& state) {
+  constexpr std::size_t kBatchSize = 8192;
+  state.SetLabel(std::string(kShapeNames.at(state.range(0))));
+  const TileSplitter splitter = make_splitter(state.range(1));
+  const std::size_t frame_size = get_window_size(state.range(2));
+  std::vector<PacketHeader> batch(kBatchSize);
+  FeedPosition position;
+  StageTimer timer(state, frame_size);
+  for (auto _ : state) {
+    FrameAssembler assembler(get_builder(), position, {});
+    double count_seconds = 0;
+    for (const std::uint64_t end = round_up(position.valid_offset + 1, frame_size);
+         position.valid_offset < end; position = assembler.get_end()) {
+      generate_headers(state, position.sequence, batch);
+      const double start_seconds = read_cpu_seconds(CLOCK_THREAD_CPUTIME_ID);
+      assembler.add_batch(batch);
+      count_seconds += read_cpu_seconds(CLOCK_THREAD_CPUTIME_ID) - start_seconds;
+    }
+    timer.finish_stage("generate_and_count");
+    timer.add_sample("count", 1e9 * count_seconds);
+    const auto frame =
+        std::move(assembler).finish_frame(BlockLayout::kPairedFragments, &splitter, 0);
+    timer.finish_stage("encode");
+    std::size_t byte_count = 0;
+    for (const SharedBytes& bytes : std::span(frame).subspan(1)) {
+      TRAFMAT_CHECK(validate_and_decode_part(*PartView::parse(bytes.span())).ok());
+      byte_count += bytes.size();
+    }
+    timer.finish_stage("validate");
+    timer.add_sample("bytes", byte_count);
   }
 }
 
@@ -290,7 +345,8 @@ BENCHMARK(time_build_frame)
 BENCHMARK(time_build_frame)->Setup(build_prefix_table)->Args({0, 0})->Threads(8)->ThreadPerCpu();
 BENCHMARK(time_split_frame)
     ->Setup(build_prefix_table)
-    ->ArgsProduct({{0, 1, 2, 3, 5, 8}, {6, 32, 400}});
+    ->ArgsProduct({{0, 1, 2, 3, 5, 8, 9}, {6, 32, 400}});
+BENCHMARK(time_feed)->Setup(build_prefix_table)->ArgsProduct({{0, 1, 2, 3, 9}, {6, 32}, {20, 21}});
 BENCHMARK(time_codecs)->ArgsProduct({{0, 1, 2, 3, 4, 5}});
 BENCHMARK(time_small_codecs)->ArgsProduct({{0}, {100, 1000}});
 BENCHMARK(time_crypto_pan)->DenseRange(0, get_supported_aes_targets().size() - 1);

@@ -14,8 +14,8 @@ constexpr std::size_t kMaxSlabBytes = std::size_t{256} << 10;
 
 ChunkedBuckets::ChunkedBuckets(std::size_t max_byte_count, std::size_t bucket_count)
     : index_bits_(std::bit_width(bucket_count) - 1),
-      slab_bytes_(std::clamp(round_up(max_byte_count, kChunkBytes), ByteBuffer::kMinPageAlignedSize,
-                             kMaxSlabBytes)),
+      slab_bytes_(std::min(round_up(max_byte_count + bucket_count * kChunkBytes, kPageSize),
+                           kMaxSlabBytes)),
       full_chunk_counts_(bucket_count),
       ends_(bucket_count) {
   std::ranges::generate(ends_, [&] { return allocate_chunk(); });

@@ -1,10 +1,13 @@
 // Each step is a loop of its own, so that no store address depends on a key comparison.
 #include "block/aggregation/duplicate_merger.h"
 
+#include <algorithm>
 #include <bit>
 #include <span>
+#include <utility>
 
 #include "common/bytes.h"
+#include "common/check.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "block/aggregation/duplicate_merger.cc"
@@ -17,61 +20,67 @@ HWY_BEFORE_NAMESPACE();
 namespace trafmat::HWY_NAMESPACE {
 namespace {
 
-// An entry's index, modulo 2^16. A wrong target only leaves a duplicate unmerged.
-using Slot = std::uint16_t;
+using Slot = std::uint16_t;  // An entry's index.
+constexpr Slot kEmptySlot = DuplicateMerger::kMaxEntryCount;
 
-// Sets targets[i] to the slot of the last key with the hash of keys[i].
-HWY_NOINLINE void find_targets(std::span<const LinkKey> keys, std::span<std::uint32_t> scratch,
-                               std::uint32_t* targets) {
-  hash_keys<Slot>(keys, scratch.size_bytes() / sizeof(Slot), targets);
-  auto* const base = reinterpret_cast<std::byte*>(scratch.data());
-#pragma clang loop vectorize(disable) unroll_count(8)  // Scatter instructions are slower.
-  for (std::size_t i = 0; i < keys.size(); ++i) {
-    store_unaligned<Slot>(base + targets[i], i);
-  }
+// Sets predecessors[i] to the index of the previous key with the hash of keys[i], or kEmptySlot.
+HWY_NOINLINE void find_predecessors(std::span<const LinkKey> keys, std::span<Slot> slots,
+                                    std::uint32_t* predecessors) {
+  std::ranges::fill(slots, kEmptySlot);
+  hash_keys<Slot>(keys, slots.size(), predecessors);
+  auto* const base = reinterpret_cast<std::byte*>(slots.data());
 #pragma clang loop vectorize(disable) unroll_count(8)
   for (std::size_t i = 0; i < keys.size(); ++i) {
-    targets[i] = load_unaligned<Slot>(base + targets[i]);
+    std::byte* const slot = base + predecessors[i];
+    predecessors[i] = load_unaligned<Slot>(slot);
+    store_unaligned<Slot>(slot, i);
   }
 }
 
-// Removes the targets that equal their own index, and lists the indexes of the others.
-HWY_NOINLINE std::span<const std::uint32_t> select_candidates(std::span<std::uint32_t> targets,
-                                                              std::uint32_t* indexes) {
+// Replaces `predecessors` with one word per entry that has one: the entry's index in the high half,
+// and that of its predecessor in the low half.
+HWY_NOINLINE std::span<const std::uint32_t> select_pairs(std::span<std::uint32_t> predecessors) {
   const WordTag d;
-  std::uint32_t* targets_end = targets.data();
-  std::uint32_t* indexes_end = indexes;
-  visit_vectors(targets.size(), [&](std::size_t i, WordMask in_range) HWY_ATTR {
-    const Words target = hn::LoadU(d, &targets[i]);
-    const Words index = hn::Add(hn::Iota(d, 0), hn::Set(d, i));
-    const WordMask is_candidate = hn::And(in_range, hn::Ne(target, index));
-    append_selected(target, is_candidate, targets_end);
-    append_selected(index, is_candidate, indexes_end);
-  });
-  return {indexes, indexes_end};
+  return select_words(
+      predecessors.size(), predecessors.data(), [=](std::size_t i, WordMask in_range) HWY_ATTR {
+        const Words predecessor = hn::LoadU(d, &predecessors[i]);
+        return MaskedWords{hn::ShiftLeft<16>(hn::Iota(d, 0) + hn::Set(d, i)) | predecessor,
+                           hn::And(in_range, hn::Ne(predecessor, hn::Set(d, kEmptySlot)))};
+      });
 }
 
-// Moves the counts of each candidate to its target, if their keys match and no byte can overflow.
-HWY_NOINLINE void move_counts(std::span<const std::uint32_t> indexes, const std::uint32_t* targets,
-                              const LinkKey* keys, PackedSliceCounts* counts) {
-  constexpr PackedSliceCounts kTopBits = 0x8080808080808080;
-  for (std::size_t i = 0; i < indexes.size(); ++i) {
-    const std::size_t index = indexes[i];
-    const std::size_t target = targets[i];
-    const PackedSliceCounts count = counts[index];
-    const PackedSliceCounts target_count = counts[target];
-    const std::uint64_t conflicts =
-        (keys[index] ^ keys[target]) | ((count | target_count) & kTopBits);
-    const PackedSliceCounts moved = __builtin_unpredictable(conflicts == 0) ? count : 0;
-    counts[index] = count - moved;
-    counts[target] = target_count + moved;
+// A sum that would need new wide counts stays two entries, or else every further packet of its link
+// would come here.
+[[clang::preserve_most]] HWY_NOINLINE void move_wide_counts(BlockCounts& from, BlockCounts& to,
+                                                            WideCountTable& wide_counts) {
+  if (has_wide_counts(to)) {
+    to = wide_counts.add_counts(std::exchange(from, 0), to);
+  }
+}
+
+// Moves the counts of each predecessor to its successor, if their keys match.
+HWY_NOINLINE void move_counts(std::span<const std::uint32_t> pairs, const LinkKey* keys,
+                              BlockCounts* counts, WideCountTable& wide_counts) {
+  const auto* const halves = reinterpret_cast<const std::byte*>(pairs.data());
+  for (std::size_t i = 0; i < pairs.size(); ++i) {
+    const std::size_t predecessor = load_unaligned<Slot>(halves + 4 * i);
+    const std::size_t index = load_unaligned<Slot>(halves + 4 * i + 2);
+    if (keys[index] != keys[predecessor]) [[unlikely]] {
+      continue;
+    }
+    if (is_sum_narrow(counts[index], counts[predecessor])) [[likely]] {
+      counts[index] += counts[predecessor];
+      counts[predecessor] = 0;
+    } else {
+      move_wide_counts(counts[predecessor], counts[index], wide_counts);
+    }
   }
 }
 
 HWY_NOINLINE void remove_empty_entries(TableEntries& entries) {
   const KeyTag d;
   LinkKey* const keys = entries.keys.get();
-  PackedSliceCounts* const slice_counts = entries.slice_counts.get();
+  BlockCounts* const slice_counts = entries.slice_counts.get();
   entries.size =
       select_entries(entries.size, keys, slice_counts, [=](std::size_t i, auto in_range) HWY_ATTR {
         const Keys counts = hn::LoadU(d, slice_counts + i);
@@ -80,11 +89,11 @@ HWY_NOINLINE void remove_empty_entries(TableEntries& entries) {
       });
 }
 
-void merge_entries(TableEntries& entries, std::span<std::uint32_t> scratch,
-                   std::uint32_t* targets) {
-  find_targets({entries.keys.get(), entries.size}, scratch, targets);
-  move_counts(select_candidates({targets, entries.size}, scratch.data()), targets,
-              entries.keys.get(), entries.slice_counts.get());
+void merge_entries(TableEntries& entries, std::span<Slot> slots, std::uint32_t* scratch,
+                   WideCountTable& wide_counts) {
+  find_predecessors({entries.keys.get(), entries.size}, slots, scratch);
+  move_counts(select_pairs({scratch, entries.size}), entries.keys.get(), entries.slice_counts.get(),
+              wide_counts);
   remove_empty_entries(entries);
 }
 
@@ -98,21 +107,25 @@ namespace {
 
 HWY_EXPORT(merge_entries);
 
+constexpr std::size_t kSlotsPerEntry = 4;
+
 // Merging continues after this many entries only if it removes one in kMaxEntriesPerDuplicate.
 constexpr std::size_t kSampleSize = 32768;
 constexpr std::size_t kMaxEntriesPerDuplicate = 12;
 
 }  // namespace
 
-void DuplicateMerger::merge_duplicates(TableEntries& entries) {
+void DuplicateMerger::merge_duplicates(TableEntries& entries, WideCountTable& wide_counts) {
+  const std::size_t entry_count = entries.size;
+  TRAFMAT_CHECK(entry_count <= kMaxEntryCount, "entry_count={}", entry_count);
   if (examined_count_ > kSampleSize + removed_count_ * kMaxEntriesPerDuplicate) {
     return;
   }
-  const std::size_t entry_count = entries.size;
-  const std::size_t table_size = std::bit_ceil(entry_count + kLinkPadding);
-  scratch_.resize(std::max(scratch_.size(), table_size + entry_count + kLinkPadding));
-  HWY_DYNAMIC_DISPATCH(merge_entries)(entries, {scratch_.data(), table_size},
-                                      &scratch_[table_size]);
+  const std::size_t slot_count = std::bit_ceil(entry_count + 1) * kSlotsPerEntry;
+  slots_.resize(std::max(slots_.size(), slot_count));
+  scratch_.resize(std::max(scratch_.size(), entry_count + kLinkPadding));
+  HWY_DYNAMIC_DISPATCH(merge_entries)(entries, {slots_.data(), slot_count}, scratch_.data(),
+                                      wide_counts);
   examined_count_ += entry_count;
   removed_count_ += entry_count - entries.size;
 }

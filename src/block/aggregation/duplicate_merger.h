@@ -12,10 +12,14 @@ namespace trafmat {
 // sorting them. Stops once it has seen that few entries are duplicates.
 class DuplicateMerger {
  public:
-  // Preserves each link's packet count in each slice. Takes O(entries.size) time.
-  void merge_duplicates(TableEntries& entries);
+  static constexpr std::size_t kMaxEntryCount = UINT16_MAX;
+
+  // Preserves each link's packet count in each slice. A sum has the position of its last entry.
+  // Takes O(entries.size) time, and is fastest if wide counts come last.
+  void merge_duplicates(TableEntries& entries, WideCountTable& wide_counts);
 
  private:
+  std::vector<std::uint16_t> slots_;
   std::vector<std::uint32_t> scratch_;
   std::size_t examined_count_ = 0;
   std::size_t removed_count_ = 0;

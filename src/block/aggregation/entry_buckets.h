@@ -5,7 +5,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <variant>
 
 #include "block/aggregation/chunked_buckets.h"
 #include "block/codec/slice.h"
@@ -14,33 +13,22 @@
 namespace trafmat {
 
 struct alignas(16) TableEntry {
-  PackedSliceCounts slice_counts;
+  std::uint64_t slice_counts;  // The owner of the entry defines their form.
   LinkKey key;
 };
-
-// Returns how many bits of the source divide `max_count` entries into lists that are small enough
-// to be processed inside the cache.
-[[nodiscard]] constexpr int choose_prefix_bits(std::size_t max_count) {
-  constexpr int kMaxPrefixBits = 8;
-  constexpr std::size_t kMaxBucketSize = 8192;
-  return std::min<int>(std::bit_width(max_count / kMaxBucketSize), kMaxPrefixBits);
-}
 
 // Buckets of TableEntry elements.
 class EntryBuckets : public ChunkedBuckets {
  public:
   static constexpr std::size_t kChunkCapacity = kChunkBytes / sizeof(TableEntry);
 
-  // `max_entry_count` determines the number of buckets, a power of two.
-  explicit EntryBuckets(std::size_t max_entry_count)
-      : EntryBuckets(max_entry_count, std::size_t{1} << choose_prefix_bits(max_entry_count)) {}
   EntryBuckets(std::size_t max_entry_count, std::size_t bucket_count)
       : ChunkedBuckets(max_entry_count * sizeof(TableEntry), bucket_count) {}
 
   // Appends each entry to the bucket get_bucket_index(i), where i is its index in `keys`.
   template <typename Function>
   [[gnu::always_inline]] void append_entries(std::span<const LinkKey> keys,
-                                             const PackedSliceCounts* slice_counts,
+                                             const std::uint64_t* slice_counts,
                                              Function get_bucket_index) {
     using EntryVector [[gnu::vector_size(sizeof(TableEntry))]] = std::uint64_t;  // One store.
     append_elements(keys.size(), get_bucket_index,
@@ -49,9 +37,9 @@ class EntryBuckets : public ChunkedBuckets {
 
   // Appends each entry to the bucket whose index is a prefix of its source.
   [[gnu::always_inline]] void append_by_prefix(std::span<const LinkKey> keys,
-                                               const PackedSliceCounts* slice_counts) {
-    append_entries(keys, slice_counts, [keys, shift = 32 - get_index_bits()](std::size_t i) {
-      return keys[i] >> 32 >> shift;
+                                               const std::uint64_t* slice_counts) {
+    append_entries(keys, slice_counts, [keys, shift = 64 - get_index_bits()](std::size_t i) {
+      return keys[i] >> shift;
     });
   }
 
@@ -66,19 +54,25 @@ inline constexpr int kSliceIndexBits = std::bit_width(kMaxSliceCount - 1);
 // Buckets of PacketWord elements, by a source prefix that includes the bits that they omit.
 class PacketBuckets : public ChunkedBuckets {
  public:
+  static constexpr std::size_t kChunkCapacity = kChunkBytes / sizeof(PacketWord);
   static constexpr int kMinPrefixBits = 5;
+  static constexpr int kMaxPrefixBits = 8;
 
+  // Has enough buckets that each can be processed inside the cache.
   explicit PacketBuckets(std::size_t max_packet_count)
-      : ChunkedBuckets(
-            max_packet_count * sizeof(PacketWord),
-            std::size_t{1} << std::max(choose_prefix_bits(max_packet_count), kMinPrefixBits)) {}
+      : ChunkedBuckets(max_packet_count * sizeof(PacketWord),
+                       std::size_t{1} << std::clamp<int>(std::bit_width(max_packet_count >> 13),
+                                                         kMinPrefixBits, kMaxPrefixBits)) {}
 
   [[gnu::always_inline]] void append_packets(std::span<const LinkKey> keys,
                                              std::size_t slice_index) {
-    append_elements(
-        keys.size(),
-        [keys, shift = 64 - get_index_bits()](std::size_t i) { return keys[i] >> shift; },
-        [=](std::size_t i) { return PacketWord{keys[i] << kSliceIndexBits | slice_index}; });
+    append_by_prefix(keys,
+                     [=](std::size_t i) { return (keys[i] << kSliceIndexBits) + slice_index; });
+  }
+
+  // words[i] is a packet of keys[i].
+  [[gnu::always_inline]] void append_words(std::span<const LinkKey> keys, const PacketWord* words) {
+    append_by_prefix(keys, [=](std::size_t i) { return words[i]; });
   }
 
   // `bucket_first_key` is get_first_key() of the bucket that holds `word`.
@@ -90,13 +84,38 @@ class PacketBuckets : public ChunkedBuckets {
   }
 
   [[nodiscard]] std::size_t count_entries() const { return count_bytes() / sizeof(PacketWord); }
+
+ private:
+  template <typename Function>
+  [[gnu::always_inline]] void append_by_prefix(std::span<const LinkKey> keys, Function get_word) {
+    append_elements(
+        keys.size(),
+        [keys, shift = 64 - get_index_bits()](std::size_t i) { return keys[i] >> shift; },
+        get_word);
+  }
 };
 
-// The packets of a fragment by source prefix. They are single packets if few of them repeat a link.
-using CountedPackets = std::variant<EntryBuckets, PacketBuckets>;
+// The packets of one fragment, by source prefix.
+struct CountedPackets {
+  explicit CountedPackets(std::size_t max_packet_count)
+      : singles(max_packet_count), sums(max_packet_count, singles.get_bucket_count()) {}
 
-[[nodiscard]] inline std::size_t count_entries(const CountedPackets& packets) {
-  return std::visit([](const auto& buckets) { return buckets.count_entries(); }, packets);
+  [[nodiscard]] std::size_t count_entries() const {
+    return singles.count_entries() + sums.count_entries();
+  }
+
+  PacketBuckets singles;
+  EntryBuckets sums;  // Byte i of their slice_counts is the count of slice i.
+  // Few packets repeat a link, as in a scan. `sums` is then empty.
+  bool is_flat = false;
+};
+
+[[nodiscard]] inline std::size_t count_entries(std::span<const CountedPackets> fragments) {
+  std::size_t entry_count = 0;
+  for (const CountedPackets& packets : fragments) {
+    entry_count += packets.count_entries();
+  }
+  return entry_count;
 }
 
 // Returns the elements of a chunk of buckets.

@@ -52,7 +52,7 @@ struct EntryPointer {
   EntryPointer operator+(std::size_t offset) const { return {keys + offset, values + offset}; }
 
   LinkKey* keys;
-  PackedSliceCounts* values;
+  BlockCounts* values;
 };
 
 // The entries at `current` must be sorted into `output`. Ranges finish in key order, so each may
@@ -294,11 +294,36 @@ HWY_INLINE LinkKey sample_median(std::span<const LinkKey> keys, std::uint32_t& r
   }
 }
 
+// Prefetches the bytes of some chunks in order.
+class ChunkPrefetcher {
+ public:
+  explicit ChunkPrefetcher(std::span<const ByteSpan> chunks) : chunks_(chunks) {}
+
+  HWY_INLINE void prefetch_bytes(std::size_t byte_count) {
+    constexpr std::size_t kLineBytes = 64;
+    for (std::size_t line_count = byte_count / kLineBytes + 1;
+         line_count > 0 && (!unfetched_.empty() || !chunks_.empty()); --line_count) {
+      if (unfetched_.empty()) {
+        unfetched_ = chunks_.front();
+        chunks_ = chunks_.subspan(1);
+      }
+      prefetch_to_l2(unfetched_.data());
+      unfetched_ = unfetched_.subspan(std::min(kLineBytes, unfetched_.size()));
+    }
+  }
+
+ private:
+  std::span<const ByteSpan> chunks_;
+  ByteSpan unfetched_;
+};
+
 template <typename Pointer>
-void sort_range(SortRange<Pointer> range, std::uint32_t random_state, int depth) {
+void sort_range(SortRange<Pointer> range, std::uint32_t random_state, int depth,
+                ChunkPrefetcher& prefetcher) {
   constexpr int kMaxSampledDepth = 32;
   for (; range.size > 1 && range.min_key < range.max_key; ++depth) {
     if (range.size <= kNetworkSize) {
+      prefetcher.prefetch_bytes(range.size * sizeof(LinkKey) * (Pointer::kHasValues ? 2 : 1));
       return range.size <= kNetworkSize / 2 ? sort_small_range<kMaxRowCount / 2>(range)
                                             : sort_small_range<kMaxRowCount>(range);
     }
@@ -312,7 +337,7 @@ void sort_range(SortRange<Pointer> range, std::uint32_t random_state, int depth)
     const std::size_t lower_size = partition_entries(range.current, range.spare, range.size, pivot);
     sort_range<Pointer>(
         {range.spare, range.current, range.output, lower_size, range.min_key, pivot}, random_state,
-        depth + 1);
+        depth + 1, prefetcher);
     range = {range.spare + lower_size,
              range.current + lower_size,
              range.output + lower_size,
@@ -342,11 +367,12 @@ HWY_INLINE std::size_t count_leading_keys(std::span<const LinkKey> keys, LinkKey
   return keys.size();
 }
 
-// Each range holds the whole prefixes that fit the network, or a single larger one. Calls
-// start_range(size) before it sorts one.
-template <typename Pointer, typename Function>
+// Each range holds the whole prefixes that fit the network, or a single larger one.
+template <typename Pointer>
 HWY_INLINE void sort_prefix_runs(Pointer entries, std::size_t entry_count, int prefix_bits,
-                                 Pointer scratch, Pointer output, Function start_range) {
+                                 Pointer scratch, Pointer output,
+                                 std::span<const ByteSpan> later_chunks) {
+  ChunkPrefetcher prefetcher(later_chunks);
   const LinkKey suffix_mask = UINT64_MAX >> prefix_bits;
   for (std::size_t begin = 0; begin < entry_count;) {
     std::span<const LinkKey> keys(&entries.keys[begin], entry_count - begin);
@@ -357,46 +383,23 @@ HWY_INLINE void sort_prefix_runs(Pointer entries, std::size_t entry_count, int p
           keys, std::max(next_key - (next_key > 0 ? 1 : 0), min_key | suffix_mask)));
     }
     const LinkKey max_key = keys.back() | suffix_mask;
-    start_range(keys.size());
     sort_range<Pointer>({entries + begin, scratch, output + begin, keys.size(), min_key, max_key},
-                        0, 0);
+                        0, 0, prefetcher);
     begin += keys.size();
   }
 }
 
 void sort_entry_runs(TableEntries& entries, std::size_t entry_count, int prefix_bits,
-                     TableEntries& scratch, TableEntries& output) {
+                     TableEntries& scratch, TableEntries& output,
+                     std::span<const ByteSpan> later_chunks) {
   sort_prefix_runs(get_pointer(entries), entry_count, prefix_bits, get_pointer(scratch),
-                   get_pointer(output), [](std::size_t) {});
+                   get_pointer(output) + output.size, later_chunks);
 }
 
 void sort_word_runs(std::span<std::uint64_t> words, int prefix_bits, std::uint64_t* scratch,
                     std::uint64_t* output, std::span<const ByteSpan> later_chunks) {
-  ByteSpan unfetched;
-  const auto prefetch_words = [&](std::size_t word_count) {
-    constexpr std::size_t kLineBytes = 64;
-    std::size_t line_count =
-        std::min(word_count, kNetworkSize) * sizeof(std::uint64_t) / kLineBytes;
-    for (++line_count; line_count > 0 && (!unfetched.empty() || !later_chunks.empty());
-         --line_count) {
-      if (unfetched.empty()) {
-        unfetched = later_chunks.front();
-        later_chunks = later_chunks.subspan(1);
-      }
-      prefetch_to_l2(unfetched.data());
-      unfetched = unfetched.subspan(std::min(kLineBytes, unfetched.size()));
-    }
-  };
   sort_prefix_runs(WordPointer{words.data()}, words.size(), prefix_bits, WordPointer{scratch},
-                   WordPointer{output}, prefetch_words);
-}
-
-void sort_arrays(TableEntries& entries, LinkKey min_key, LinkKey max_key, TableEntries& scratch,
-                 TableEntries& output) {
-  output.size = std::exchange(entries.size, 0);
-  sort_range<EntryPointer>({get_pointer(entries), get_pointer(scratch), get_pointer(output),
-                            output.size, min_key, max_key},
-                           0, 0);
+                   WordPointer{output}, later_chunks);
 }
 
 }  // namespace
@@ -406,19 +409,15 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace trafmat {
 
-HWY_EXPORT(sort_arrays);
 HWY_EXPORT(sort_entry_runs);
 HWY_EXPORT(sort_word_runs);
 
-void sort_entries(TableEntries& entries, LinkKey min_key, LinkKey max_key, TableEntries& scratch,
-                  TableEntries& output) {
-  HWY_DYNAMIC_DISPATCH(sort_arrays)(entries, min_key, max_key, scratch, output);
-}
-
 void sort_leading_entries(TableEntries& entries, std::size_t entry_count, int prefix_bits,
-                          TableEntries& scratch, TableEntries& output) {
-  HWY_DYNAMIC_DISPATCH(sort_entry_runs)(entries, entry_count, prefix_bits, scratch, output);
-  output.size = entry_count;
+                          TableEntries& scratch, TableEntries& output,
+                          std::span<const ByteSpan> later_chunks) {
+  HWY_DYNAMIC_DISPATCH(sort_entry_runs)(entries, entry_count, prefix_bits, scratch, output,
+                                        later_chunks);
+  output.size += entry_count;
   entries.size -= entry_count;
   if (entry_count > 0) {
     std::shift_left(entries.keys.get(), &entries.keys[entry_count + entries.size], entry_count);

@@ -64,9 +64,16 @@ std::size_t anonymize_keys(std::span<LinkKey> keys, const CryptoPan& crypto_pan,
   const std::size_t miss_count = addresses_end - misses.addresses.data();
   std::copy_n(misses.addresses.data(), miss_count, misses.pseudonyms.data());
   crypto_pan.anonymize_addresses({misses.pseudonyms.data(), miss_count});
-#pragma clang loop vectorize(disable) unroll_count(4)
+  StepArray<std::uint64_t> new_slots;
+  for (std::size_t i = 0; i < miss_count; i += hn::Lanes(d)) {
+    std::uint32_t halves[2 * hn::MaxLanes(d)];
+    hn::StoreInterleaved2(hn::Load(d, &misses.pseudonyms[i]), hn::Load(d, &misses.addresses[i]), d,
+                          halves);
+    hwy::CopyBytes<sizeof(halves)>(halves, &new_slots[i]);
+  }
+#pragma clang loop vectorize(disable) unroll_count(8)
   for (std::size_t i = 0; i < miss_count; ++i) {
-    slots[misses.slot_indexes[i]] = std::uint64_t{misses.addresses[i]} << 32 | misses.pseudonyms[i];
+    slots[misses.slot_indexes[i]] = new_slots[i];
   }
 
   const std::uint32_t* next_pseudonym = misses.pseudonyms.data();

@@ -21,7 +21,7 @@ class FragmentReader {
   FragmentReader(const BlockView& block, std::size_t index, OffsetRange range, bool checks_slices)
       : index_(index),
         scope_(block.scope),
-        min_count_(get_fragment_count(block.valid) == 1 ? 1 : 0),
+        min_count_(get_min_packet_count(block.valid)),
         valid_(get_fragment_range(block.valid, index)),
         range_(intersect_ranges(range, valid_)),
         selects_slices_(!range_.empty() && range_ != valid_),

@@ -2,7 +2,6 @@
 
 #include <optional>
 #include <utility>
-#include <vector>
 
 #include "block/codec/byte_stream.h"
 #include "block/codec/group_codec.h"
@@ -11,21 +10,7 @@
 
 namespace trafmat {
 
-// The packets of a frame in one window of kBlockLevel.
-struct BlockFragment {
-  OffsetRange valid;
-  BlockLinks links;
-};
-
-enum class BlockLayout : std::uint8_t {
-  kSingleFragments,
-  // Two fragments share a block, and so their keys, if they have enough links in common. That
-  // stores 10% fewer bytes of backbone traffic, but doubles the time to decode a fragment
-  // (journal/block-format.md).
-  kPairedFragments,
-};
-
-// Encodes the consecutive fragments of a frame as blocks, one section each.
+// Encodes the consecutive blocks of a frame, one section each.
 class BlockWriter {
  public:
   // Writes the blocks of an unsplit frame.
@@ -33,18 +18,18 @@ class BlockWriter {
   // Writes those of the part that has `tiles`.
   explicit BlockWriter(const TileSet& tiles) : tiles_(std::in_place, tiles) {}
 
-  // May hold `fragment` until the next call, if `layout` is kPairedFragments.
-  void add_fragment(BlockFragment fragment, BlockLayout layout);
+  // `valid` covers one or two fragments. Two share a block only if they have enough links in
+  // common.
+  void add_links(OffsetRange valid, const BlockLinks& links);
 
   // Returns the sections. They are valid while this object exists.
-  [[nodiscard]] ByteSpan finish_blocks();
+  [[nodiscard]] ByteSpan get_blocks() const { return writer_.get_bytes(); }
 
  private:
-  void encode_held_fragment();
+  void encode_block(OffsetRange valid, const BlockLinks& links);
 
   std::optional<RankTable> tiles_;
   ByteWriter writer_;
-  std::vector<BlockFragment> fragments_;
 };
 
 }  // namespace trafmat

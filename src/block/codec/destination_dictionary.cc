@@ -77,7 +77,7 @@ std::uint32_t hash_destination(std::uint32_t destination, std::uint32_t index_ma
 
 }  // namespace
 
-DestinationDictionary::DestinationDictionary(std::span<const LinkSpan> runs,
+DestinationDictionary::DestinationDictionary(std::span<const KeySpan> runs,
                                              std::size_t link_count) {
   const std::size_t sample_size =
       std::clamp(link_count / kLinksPerSample, kMinSampleSize, kMaxSampleSize);
@@ -92,14 +92,14 @@ DestinationDictionary::DestinationDictionary(std::span<const LinkSpan> runs,
   assign_references(sample_runs(runs, link_count, sample_size, slot_count));
 }
 
-std::size_t DestinationDictionary::sample_runs(std::span<const LinkSpan> runs,
+std::size_t DestinationDictionary::sample_runs(std::span<const KeySpan> runs,
                                                std::size_t link_count, std::size_t sample_size,
                                                std::size_t slot_count) {
   slots_.assign(slot_count, {});
   std::size_t vote_count = 0;
-  for (const LinkSpan& run : runs) {
-    const std::size_t size = std::min(run.size, run.size * sample_size / link_count + 1);
-    count_votes({run.keys, size});
+  for (const KeySpan run : runs) {
+    const std::size_t size = std::min(run.size(), run.size() * sample_size / link_count + 1);
+    count_votes(run.first(size));
     vote_count += size;
   }
   return vote_count;

@@ -9,6 +9,8 @@
 
 namespace trafmat {
 
+using KeySpan = std::span<const LinkKey>;
+
 // The destinations that occur in many links, most frequent first. It is estimated from a sample,
 // and is empty if no destination repeats enough to pay for the lookups.
 class DestinationDictionary {
@@ -22,7 +24,7 @@ class DestinationDictionary {
   };
 
   // Samples the start of each of the `runs`, which hold `link_count` links in total.
-  DestinationDictionary(std::span<const LinkSpan> runs, std::size_t link_count);
+  DestinationDictionary(std::span<const KeySpan> runs, std::size_t link_count);
 
   [[nodiscard]] std::span<const std::uint32_t> get_destinations() const { return destinations_; }
 
@@ -32,7 +34,7 @@ class DestinationDictionary {
 
  private:
   // Replaces the slots with the votes of about `sample_size` links. Returns their number.
-  std::size_t sample_runs(std::span<const LinkSpan> runs, std::size_t link_count,
+  std::size_t sample_runs(std::span<const KeySpan> runs, std::size_t link_count,
                           std::size_t sample_size, std::size_t slot_count);
   void count_votes(std::span<const LinkKey> keys);
   void assign_references(std::size_t vote_count);

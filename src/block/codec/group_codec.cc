@@ -249,30 +249,15 @@ Result<bool> read_keys(ByteReader& reader, LinkKey previous_key,
   return is_increasing;
 }
 
-void write_counts(std::span<const std::uint32_t> counts, ByteWriter& writer) {
+void write_counts(std::span<const std::uint32_t> counts, std::uint32_t min_count,
+                  ByteWriter& writer) {
   GroupColumn column;
   const WordTag d;
   for (std::size_t i = 0; i < counts.size(); i += hn::Lanes(d)) {
     prefetch_ahead(&counts[i]);
-    hn::Store(hn::Sub(hn::LoadU(d, &counts[i]), hn::Set(d, 1)), d, &column[i]);
+    hn::Store(hn::Sub(hn::LoadU(d, &counts[i]), hn::Set(d, min_count)), d, &column[i]);
   }
   encode_column(column.first(counts.size()), writer);
-}
-
-std::size_t write_sparse_counts(std::span<const std::uint32_t> masks, std::uint32_t mask_bit,
-                                const std::uint32_t* counts, ByteWriter& writer) {
-  GroupColumn column;
-  const WordTag d;
-  const std::uint32_t* next_count = counts;
-  visit_vectors(masks.size(), [&](std::size_t i, WordMask in_range) HWY_ATTR {
-    prefetch_ahead(&masks[i]);
-    prefetch_ahead(next_count);
-    const WordMask has_count =
-        hn::And(in_range, hn::TestBit(hn::LoadU(d, &masks[i]), hn::Set(d, mask_bit)));
-    hn::Store(hn::IfThenElseZero(has_count, expand_selected(has_count, next_count)), d, &column[i]);
-  });
-  encode_column(column.first(masks.size()), writer);
-  return next_count - counts;
 }
 
 void mark_nonzero_counts(std::span<const std::uint32_t> counts, std::uint8_t* bitmap) {
@@ -304,7 +289,6 @@ namespace trafmat {
 HWY_EXPORT(write_keys);
 HWY_EXPORT(read_keys);
 HWY_EXPORT(write_counts);
-HWY_EXPORT(write_sparse_counts);
 HWY_EXPORT(mark_nonzero_counts);
 HWY_EXPORT(read_counts);
 
@@ -320,13 +304,9 @@ Result<bool> decode_group_keys(ByteReader& reader, LinkKey previous_key,
   return HWY_DYNAMIC_DISPATCH(read_keys)(reader, previous_key, dictionary, tiles, keys);
 }
 
-void encode_group_counts(std::span<const std::uint32_t> counts, ByteWriter& writer) {
-  HWY_DYNAMIC_DISPATCH(write_counts)(counts, writer);
-}
-
-std::size_t encode_sparse_counts(std::span<const std::uint32_t> masks, std::uint32_t mask_bit,
-                                 const std::uint32_t* counts, ByteWriter& writer) {
-  return HWY_DYNAMIC_DISPATCH(write_sparse_counts)(masks, mask_bit, counts, writer);
+void encode_group_counts(std::span<const std::uint32_t> counts, std::uint32_t min_count,
+                         ByteWriter& writer) {
+  HWY_DYNAMIC_DISPATCH(write_counts)(counts, min_count, writer);
 }
 
 Result<std::uint64_t> decode_group_counts(ByteReader& reader, std::uint32_t min_count,

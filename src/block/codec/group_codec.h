@@ -46,13 +46,9 @@ Result<bool> decode_group_keys(ByteReader& reader, LinkKey previous_key,
                                std::span<const std::uint32_t> dictionary, const TileRanks* tiles,
                                std::span<LinkKey> keys);
 
-// Stores each count minus 1.
-void encode_group_counts(std::span<const std::uint32_t> counts, ByteWriter& writer);
-
-// Stores the next of `counts` for each link whose mask has `mask_bit`, and 0 for the others.
-// Returns the number of counts consumed.
-std::size_t encode_sparse_counts(std::span<const std::uint32_t> masks, std::uint32_t mask_bit,
-                                 const std::uint32_t* counts, ByteWriter& writer);
+// Stores each count minus `min_count`.
+void encode_group_counts(std::span<const std::uint32_t> counts, std::uint32_t min_count,
+                         ByteWriter& writer);
 
 // Fills `counts` with the stored values plus `min_count`, and returns their sum. If that is below
 // 2^32, no count has overflowed.

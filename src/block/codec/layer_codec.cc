@@ -13,8 +13,13 @@ constexpr std::uint8_t kLayerVersion = 1;
 SharedBytes encode_layer(const Layer& layer) {
   ByteWriter writer;
   writer.write_value(kLayerVersion);
-  encode_link_stream(list_runs(layer), /*tiles=*/nullptr, writer, [&](LinkSpan group) {
-    encode_group_counts({group.counts, group.size}, writer);
+  const std::span chunks = layer.get_chunks();
+  std::vector<KeySpan> runs;
+  for (const LayerChunk& chunk : chunks) {
+    runs.emplace_back(chunk.links.keys, chunk.links.size);
+  }
+  encode_link_stream(runs, /*tiles=*/nullptr, writer, [&](std::size_t index, OffsetRange group) {
+    encode_group_counts({chunks[index].links.counts + group.begin, group.size()}, 1, writer);
   });
   writer.write_padding();
   return std::move(writer).take_bytes();

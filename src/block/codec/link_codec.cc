@@ -18,23 +18,18 @@ constexpr std::size_t kReservedBytesPerLink = 8;
 
 }  // namespace
 
-std::vector<LinkSpan> list_runs(const Layer& layer) {
-  std::vector<LinkSpan> runs;
-  for (const LayerChunk& chunk : layer.get_chunks()) {
-    runs.push_back(chunk.links);
-  }
-  return runs;
-}
-
-void encode_link_stream(std::span<const LinkSpan> runs, const RankTable* tiles, ByteWriter& writer,
-                        const std::function<void(LinkSpan)>& finish_group) {
-  std::vector<LinkSpan> groups;
+void encode_link_stream(std::span<const KeySpan> runs, const RankTable* tiles, ByteWriter& writer,
+                        const std::function<void(std::size_t, OffsetRange)>& finish_group) {
+  std::vector<KeySpan> groups;
+  std::vector<std::size_t> run_indexes;
   std::size_t link_count = 0;
-  for (const LinkSpan& run : runs) {
-    for (std::size_t offset = 0; offset < run.size; offset += kEncodedGroupSize) {
-      groups.push_back(run.subspan(offset, std::min(kEncodedGroupSize, run.size - offset)));
+  for (std::size_t index = 0; index < runs.size(); ++index) {
+    const KeySpan run = runs[index];
+    for (std::size_t offset = 0; offset < run.size(); offset += kEncodedGroupSize) {
+      groups.push_back(run.subspan(offset, std::min(kEncodedGroupSize, run.size() - offset)));
+      run_indexes.push_back(index);
     }
-    link_count += run.size;
+    link_count += run.size();
   }
 
   const DestinationDictionary dictionary(groups, link_count);
@@ -46,10 +41,12 @@ void encode_link_stream(std::span<const LinkSpan> runs, const RankTable* tiles, 
   }
 
   LinkKey previous_key = 0;
-  for (const LinkSpan& group : groups) {
-    encode_group_keys({group.keys, group.size}, previous_key, dictionary, tiles, writer);
-    finish_group(group);
-    previous_key = group.keys[group.size - 1];
+  for (std::size_t index = 0; index < groups.size(); ++index) {
+    const KeySpan group = groups[index];
+    encode_group_keys(group, previous_key, dictionary, tiles, writer);
+    const std::size_t offset = group.data() - runs[run_indexes[index]].data();
+    finish_group(run_indexes[index], {offset, offset + group.size()});
+    previous_key = group.back();
   }
 }
 

@@ -8,6 +8,7 @@
 
 #include "block/codec/byte_stream.h"
 #include "block/codec/group_codec.h"
+#include "common/cut.h"
 #include "common/result.h"
 #include "matrix/layer.h"
 
@@ -15,12 +16,11 @@
 // dictionary, and the sorted keys in groups of columns. The caller's counts follow each group.
 namespace trafmat {
 
-[[nodiscard]] std::vector<LinkSpan> list_runs(const Layer& layer);
-
-// Appends the keys of the concatenated `runs`, which must strictly increase. Calls `finish_group`
-// after each group. `tiles` is set only in a part.
-void encode_link_stream(std::span<const LinkSpan> runs, const RankTable* tiles, ByteWriter& writer,
-                        const std::function<void(LinkSpan)>& finish_group);
+// Appends the keys of the concatenated `runs`, which must strictly increase. After each group,
+// calls finish_group(run_index, indexes) with its indexes in its run. `tiles` is set only in a
+// part.
+void encode_link_stream(std::span<const KeySpan> runs, const RankTable* tiles, ByteWriter& writer,
+                        const std::function<void(std::size_t, OffsetRange)>& finish_group);
 
 // Decodes a link stream group by group, and checks that its keys strictly increase.
 class LinkStreamDecoder {

@@ -22,13 +22,6 @@ inline constexpr std::size_t kMaxSliceCount = std::size_t{1} << (kBlockLevel - k
 // Packet counts by slice.
 using SliceCounts = std::array<std::uint32_t, kMaxSliceCount>;
 
-// Byte i holds the packet count of slice i.
-using PackedSliceCounts = std::uint64_t;
-static_assert(sizeof(PackedSliceCounts) == kMaxSliceCount);
-
-// PackedSliceCounts can represent every link that has at most this many packets.
-inline constexpr std::uint32_t kMaxPackedCount = 255;
-
 [[nodiscard]] constexpr std::size_t get_slice_index(OffsetRange fragment,
                                                     std::uint64_t valid_offset) {
   return (valid_offset >> kMinLevel) - (fragment.begin >> kMinLevel);
@@ -45,6 +38,11 @@ inline constexpr std::uint32_t kMaxPackedCount = 255;
 
 [[nodiscard]] constexpr std::size_t get_fragment_count(OffsetRange block) {
   return ((block.end - 1) >> kBlockLevel) - (block.begin >> kBlockLevel) + 1;
+}
+
+// Returns the least number of packets that a link of `block` has in each fragment.
+[[nodiscard]] constexpr std::uint32_t get_min_packet_count(OffsetRange block) {
+  return get_fragment_count(block) == 1 ? 1 : 0;
 }
 
 [[nodiscard]] constexpr OffsetRange get_fragment_range(OffsetRange block,

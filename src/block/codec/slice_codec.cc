@@ -28,8 +28,9 @@ struct CountClass {
 constexpr CountClass kSinglePacketClass = {1, 1};
 // Each of these stores a matrix with a column per link and a row per slice but the last. Separate
 // classes let the digit widths fit the counts.
-constexpr std::array<CountClass, 3> kMatrixClasses = {
-    {{2, 15}, {16, kMaxPackedCount}, {kMaxPackedCount + 1, UINT32_MAX}}};
+constexpr std::array<CountClass, 3> kMatrixClasses = {{{2, 15}, {16, 255}, {256, UINT32_MAX}}};
+// The slice counts of its links fit nibbles.
+constexpr CountClass kNibbleClass = kMatrixClasses[0];
 
 using CountMatrix = ColumnArray<kMaxSliceCount * kMaxGroupSize>;
 
@@ -49,72 +50,108 @@ HWY_INLINE std::span<std::uint32_t> select_class(CountSpan counts, CountClass co
   });
 }
 
-std::span<std::uint32_t> select_indexes(CountSpan counts, CountClass count_class,
-                                        GroupColumn& output) {
-  return select_class(counts, count_class, output, [](std::size_t i) HWY_ATTR {
-    return hn::Add(hn::Iota(WordTag(), 0), hn::Set(WordTag(), i));
-  });
-}
-
 std::span<std::uint32_t> select_counts(CountSpan counts, CountClass count_class,
                                        GroupColumn& output) {
   return select_class(counts, count_class, output,
                       [=](std::size_t i) HWY_ATTR { return hn::LoadU(WordTag(), &counts[i]); });
 }
 
-// Returns the slice index of each link that has one packet.
-HWY_INLINE Words find_slice_indexes(const PackedSliceCounts* packed) {
+// One fragment's packets in the links of a group.
+struct FragmentColumns {
+  GroupColumn counts;
+  GroupColumn nibbles;  // By slice. Unspecified for the links above kNibbleClass.
+  // The FragmentCounts of the links in each of the other kMatrixClasses.
+  std::array<GroupColumn, 2> large_links;
+  std::array<std::size_t, 2> large_link_counts;
+};
+
+void fill_columns(std::span<const BlockCounts> block_counts, const WideCountTable& wide_counts,
+                  std::size_t fragment_index, FragmentColumns& columns) {
   const WordTag d;
-  Words low;
-  Words high;
-  prefetch_halves(packed);
-  load_halves(packed, low, high);
-  // Multiplying by 2^(8 * i) moves byte 3 - i of a constant to the top.
-  return hn::ShiftRight<24>(low * hn::Set(d, 0x00010203) + high * hn::Set(d, 0x04050607));
+  GroupColumn indexes;
+  const auto load_narrow_counts = [&](std::size_t i, WordMask in_range) HWY_ATTR {
+    Words first;
+    Words second;
+    load_halves(&block_counts[i], first, second);
+    const Words nibbles = fragment_index == 0 ? first : second;
+    const Words bytes = (nibbles + hn::ShiftRight<kNibbleBits>(nibbles)) & hn::Set(d, 0x0F0F0F0F);
+    const Words counts = hn::ShiftRight<24>(bytes * hn::Set(d, 0x01010101));
+    hn::Store(nibbles, d, &columns.nibbles[i]);
+    hn::Store(counts, d, &columns.counts[i]);
+    const WordMask is_wide_or_large =
+        hn::Gt(counts | (nibbles & hn::Set(d, kWideFlag)), hn::Set(d, kNibbleClass.max_count));
+    return MaskedWords{hn::Iota(d, 0) + hn::Set(d, i), hn::And(in_range, is_wide_or_large)};
+  };
+  const CountSpan large_indexes =
+      select_words(block_counts.size(), indexes.data(), load_narrow_counts);
+  for (const std::size_t i : large_indexes) {
+    wide_counts.prefetch_counts(columns.nibbles[i]);
+  }
+  std::size_t medium_count = 0;
+  std::size_t largest_count = 0;
+  for (const std::size_t i : large_indexes) {
+    const FragmentCounts link = columns.nibbles[i];
+    SliceVector slice_counts;
+    wide_counts.load_counts(link, slice_counts);
+    const std::uint32_t count = columns.counts[i] = __builtin_reduce_add(slice_counts);
+    columns.nibbles[i] = pack_nibbles(slice_counts);
+    columns.large_links[0][medium_count] = columns.large_links[1][largest_count] = link;
+    const bool is_largest = count >= kMatrixClasses[2].min_count;
+    medium_count += (count > kNibbleClass.max_count) != is_largest ? 1 : 0;
+    largest_count += is_largest ? 1 : 0;
+  }
+  columns.large_link_counts = {medium_count, largest_count};
 }
 
-void unpack_matrix(const PackedSliceCounts* packed, CountSpan indexes, std::size_t row_count,
-                   std::uint32_t* HWY_RESTRICT matrix) {
-  // The low and high halves of the packed counts.
-  std::array<GroupColumn, 2> halves;
-#pragma clang loop vectorize(disable) unroll_count(4)  // Gather instructions are slower.
-  for (std::size_t i = 0; i < indexes.size(); ++i) {
-    halves[0][i] = packed[indexes[i]];
-    halves[1][i] = packed[indexes[i]] >> 32;
-  }
-  for (std::size_t row = 0; row < row_count; ++row) {
-    for (std::size_t i = 0; i < indexes.size(); i += hn::Lanes(WordTag())) {
-      const Words shifted =
-          hn::ShiftRightSame(hn::Load(WordTag(), &halves[row / 4][i]), row % 4 * 8);
-      hn::StoreU(hn::And(shifted, hn::Set(WordTag(), 0xFF)), WordTag(),
-                 matrix + row * indexes.size() + i);
-    }
-  }
-}
-
-void write_section(CountSpan counts, std::size_t slice_count, SliceCountCursor& cursor,
-                   ByteWriter& writer) {
+void write_slice_section(const FragmentColumns& columns, std::size_t link_count,
+                         const WideCountTable& wide_counts, std::size_t slice_count,
+                         ByteWriter& writer) {
+  const WordTag d;
+  const CountSpan counts(columns.counts.data(), link_count);
   GroupColumn column;
-  const auto get_slice_indexes = [&, packed = cursor.packed](std::size_t i)
-                                     HWY_ATTR { return find_slice_indexes(packed + i); };
+  const auto load_nibbles = [&](std::size_t i)
+                                HWY_ATTR { return hn::Load(d, &columns.nibbles[i]); };
+  const auto get_slice_indexes = [&](std::size_t i) HWY_ATTR {
+    // Multiplying by 2^(4 * i) moves nibble 7 - i of the constant to the top.
+    return hn::ShiftRight<28>(load_nibbles(i) * hn::Set(d, 0x01234567));
+  };
   encode_column(select_class(counts, kSinglePacketClass, column, get_slice_indexes), writer);
 
   const std::size_t row_count = slice_count - 1;
   CountMatrix matrix;
-  for (const CountClass count_class : kMatrixClasses) {
-    const CountSpan indexes = select_indexes(counts, count_class, column);
-    if (count_class.max_count <= kMaxPackedCount) {
-      unpack_matrix(cursor.packed, indexes, row_count, matrix.data());
-    } else {
-      for (std::size_t i = 0; i < indexes.size(); ++i, ++cursor.wide) {
-        for (std::size_t row = 0; row < row_count; ++row) {
-          matrix[row * indexes.size() + i] = (*cursor.wide)[row];
-        }
+  const std::size_t size = select_class(counts, kNibbleClass, column, load_nibbles).size();
+  for (std::size_t row = 0; row < row_count; ++row) {
+    for (std::size_t i = 0; i < size; i += hn::Lanes(d)) {
+      const Words shifted = hn::ShiftRightSame(hn::Load(d, &column[i]), kNibbleBits * row);
+      hn::StoreU(shifted & hn::Set(d, 0xF), d, &matrix[row * size + i]);
+    }
+  }
+  encode_column(matrix.first(row_count * size), writer);
+
+  for (std::size_t index = 0; index < columns.large_links.size(); ++index) {
+    const std::size_t large_count = columns.large_link_counts[index];
+    for (std::size_t i = 0; i < large_count; ++i) {
+      SliceVector slice_counts;
+      wide_counts.load_counts(columns.large_links[index][i], slice_counts);
+      HWY_UNROLL(7)
+      for (std::size_t row = 0; row + 1 < kMaxSliceCount; ++row) {
+        matrix[row * large_count + i] = slice_counts[row];
       }
     }
-    encode_column(matrix.first(row_count * indexes.size()), writer);
+    encode_column(matrix.first(row_count * large_count), writer);
   }
-  cursor.packed += counts.size();
+}
+
+void write_fragment(std::span<const BlockCounts> block_counts, const WideCountTable& wide_counts,
+                    OffsetRange valid, std::size_t fragment_index, ByteWriter& writer) {
+  FragmentColumns columns;
+  fill_columns(block_counts, wide_counts, fragment_index, columns);
+  encode_group_counts(columns.counts.first(block_counts.size()), get_min_packet_count(valid),
+                      writer);
+  if (const std::size_t slice_count = get_slice_count(get_fragment_range(valid, fragment_index));
+      slice_count > 1) {
+    write_slice_section(columns, block_counts.size(), wide_counts, slice_count, writer);
+  }
 }
 
 // Stores `values`, one per link of the class, at the indexes of those links in `output`.
@@ -219,12 +256,12 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace trafmat {
 
-HWY_EXPORT(write_section);
+HWY_EXPORT(write_fragment);
 HWY_EXPORT(read_section);
 
-void encode_slice_section(std::span<const std::uint32_t> counts, std::size_t slice_count,
-                          SliceCountCursor& cursor, ByteWriter& writer) {
-  HWY_DYNAMIC_DISPATCH(write_section)(counts, slice_count, cursor, writer);
+void encode_fragment_counts(std::span<const BlockCounts> counts, const WideCountTable& wide_counts,
+                            OffsetRange valid, std::size_t fragment_index, ByteWriter& writer) {
+  HWY_DYNAMIC_DISPATCH(write_fragment)(counts, wide_counts, valid, fragment_index, writer);
 }
 
 Status decode_slice_section(ByteReader& reader, std::span<const std::uint32_t> counts,

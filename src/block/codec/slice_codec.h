@@ -6,22 +6,17 @@
 
 #include "block/codec/byte_stream.h"
 #include "block/codec/group_codec.h"
-#include "block/codec/slice.h"
+#include "block/codec/slice_counts.h"
 #include "common/result.h"
 
 // A slice section divides the packet count of each link of a group among two or more slices. In
 // both functions, kLinkPadding elements after `counts` must be readable.
 namespace trafmat {
 
-// The slice counts of consecutive links.
-struct SliceCountCursor {
-  const PackedSliceCounts* packed;  // One per link; unspecified above kMaxPackedCount packets.
-  const SliceCounts* wide;          // One per link above kMaxPackedCount packets.
-};
-
-// Appends the section of the links that have `counts` packets, and advances `cursor` past them.
-void encode_slice_section(std::span<const std::uint32_t> counts, std::size_t slice_count,
-                          SliceCountCursor& cursor, ByteWriter& writer);
+// Appends the counts column of one fragment of the block at `valid` and, if the fragment has two or
+// more slices, its slice section.
+void encode_fragment_counts(std::span<const BlockCounts> counts, const WideCountTable& wide_counts,
+                            OffsetRange valid, std::size_t fragment_index, ByteWriter& writer);
 
 // Receives each link's packet count in slices [begin, end).
 struct SliceSelection {

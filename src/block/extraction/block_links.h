@@ -1,45 +1,39 @@
 #pragma once
 
 #include <cstddef>
-#include <cstdint>
 #include <memory>
-#include <vector>
 
-#include "block/codec/slice.h"
+#include "block/codec/slice_counts.h"
 #include "matrix/layer.h"
 
 namespace trafmat {
 
-// Parallel arrays of links and their slice counts, in which a link may occur more than once.
+// Parallel arrays of links and their counts. A link may occur more than once.
 struct TableEntries {
   // Leaves the arrays uninitialized, with kLinkPadding elements beyond `capacity`.
   explicit TableEntries(std::size_t capacity)
       : keys(std::make_unique_for_overwrite<LinkKey[]>(capacity + kLinkPadding)),
-        slice_counts(std::make_unique_for_overwrite<PackedSliceCounts[]>(capacity + kLinkPadding)) {
-  }
+        slice_counts(std::make_unique_for_overwrite<BlockCounts[]>(capacity + kLinkPadding)) {}
 
   std::unique_ptr<LinkKey[]> keys;
-  std::unique_ptr<PackedSliceCounts[]> slice_counts;
+  std::unique_ptr<BlockCounts[]> slice_counts;
   std::size_t size = 0;
 };
 
 // The distinct links of a block, in increasing order.
 struct BlockLinks {
-  explicit BlockLinks(std::size_t capacity)
-      : entries(capacity),
-        counts(std::make_unique_for_overwrite<std::uint32_t[]>(capacity + kLinkPadding)) {}
-
-  [[nodiscard]] LinkSpan get_links() const {
-    return {entries.keys.get(), counts.get(), entries.size};
-  }
-
-  TableEntries entries;  // Slice counts are unspecified above kMaxPackedCount packets.
-  std::unique_ptr<std::uint32_t[]> counts;
-  std::vector<SliceCounts> wide_slice_counts;  // One per link above kMaxPackedCount packets.
+  TableEntries entries;
+  const WideCountTable& wide_counts;
 };
 
-// Sums the sorted `entries` that have equal keys, and appends the sums to `links`, whose keys must
-// be smaller. Overwrites the padding of `entries`. Takes O(entries.size) time.
-void combine_entries(TableEntries& entries, BlockLinks& links);
+// Replaces the entries from index `begin`, which are sorted, with one sum per key. Overwrites the
+// padding. Takes O(entries.size - begin) time, and is fastest if few keys repeat.
+void combine_entries(TableEntries& entries, std::size_t begin, WideCountTable& wide_counts);
+
+// Returns the links that have packets in one fragment, as a block of only that fragment.
+[[nodiscard]] BlockLinks select_fragment_links(const BlockLinks& links, std::size_t fragment_index);
+
+// Returns the number of links that have packets in both fragments.
+[[nodiscard]] std::size_t count_common_links(const BlockLinks& links);
 
 }  // namespace trafmat

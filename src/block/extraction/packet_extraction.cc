@@ -52,15 +52,16 @@ void split_step(std::span<const PacketWord> words, LinkKey bucket_first_key, Pse
       [&](std::size_t i) { return keys[i]; });
 }
 
-// Writes one entry per word of a sorted segment. Returns whether two of them have the same key.
-bool expand_words(std::span<const std::uint64_t> words, LinkKey first_key,
-                  LinkKey* HWY_RESTRICT keys, PackedSliceCounts* HWY_RESTRICT slice_counts) {
+// Appends one entry per word of a segment. Returns whether two neighbours have the same key.
+bool expand_words(std::span<const std::uint64_t> words, LinkKey first_key, TableEntries& entries) {
   const KeyTag d;
+  LinkKey* const keys = &entries.keys[entries.size];
+  BlockCounts* const slice_counts = &entries.slice_counts[entries.size];
   auto has_repeat = hn::FirstN(d, 0);
   const auto expand_vector = [&](std::size_t i) HWY_ATTR {
     const Keys vector = hn::LoadU(d, &words[i]);
     hn::StoreU(hn::ShiftRight<kSliceIndexBits>(vector) | hn::Set(d, first_key), d, keys + i);
-    hn::StoreU(hn::Set(d, 1) << hn::ShiftLeft<3>(vector & hn::Set(d, kSliceIndexMask)), d,
+    hn::StoreU(hn::Set(d, 1) << hn::ShiftLeft<2>(vector & hn::Set(d, kSliceIndexMask)), d,
                slice_counts + i);
     return vector;
   };
@@ -70,6 +71,7 @@ bool expand_words(std::span<const std::uint64_t> words, LinkKey first_key,
     has_repeat = hn::Or(has_repeat, hn::And(in_range, hn::Eq(differences, hn::Zero(d))));
   });
   expand_vector(words.size() - 1);
+  entries.size += words.size();
   return !hn::AllFalse(d, has_repeat);
 }
 
@@ -84,36 +86,17 @@ namespace {
 HWY_EXPORT(split_step);
 HWY_EXPORT(expand_words);
 
-constexpr std::size_t kChunkCapacity = ChunkedBuckets::kChunkBytes / sizeof(PacketWord);
 constexpr std::size_t kPrefetchedChunkCount = 2;
-
-// Appends the links of the non-empty, sorted `words` of a segment to `links`.
-void append_links(std::span<const std::uint64_t> words, LinkKey first_key, BlockLinks& links) {
-  const auto expand_into = [&](TableEntries& entries) {
-    return HWY_DYNAMIC_DISPATCH(expand_words)(words, first_key, &entries.keys[entries.size],
-                                              &entries.slice_counts[entries.size]);
-  };
-  if (!expand_into(links.entries)) {
-    std::fill_n(&links.counts[links.entries.size], words.size(), 1);
-    links.entries.size += words.size();
-    return;
-  }
-  TableEntries entries(words.size());
-  expand_into(entries);
-  entries.size = words.size();
-  combine_entries(entries, links);
-}
 
 }  // namespace
 
 PacketExtractor::PacketExtractor(PacketBuckets buckets, const CryptoPan* crypto_pan,
-                                 const TileSplitter* splitter)
+                                 const TileSplitter& splitter)
     : packet_count_(buckets.count_entries()),
       prefix_bits_(buckets.get_index_bits()),
-      segment_ends_(splitter != nullptr ? splitter->get_part_count() : 1),
+      segment_ends_(splitter.get_part_count()),
       parts_(buckets.count_bytes(), segment_ends_.size() + 1) {
-  static const TileSplitter single_part(std::array{get_all_tiles()});
-  split_packets(std::move(buckets), crypto_pan, splitter != nullptr ? *splitter : single_part);
+  split_packets(std::move(buckets), crypto_pan, splitter);
   TRAFMAT_CHECK(parts_.count_bucket_bytes(segment_ends_.size()) == 0, "a tile is in no part");
   chunks_ = parts_.list_chunks().chunks;
   std::size_t max_segment_size = 0;
@@ -122,7 +105,7 @@ PacketExtractor::PacketExtractor(PacketBuckets buckets, const CryptoPan* crypto_
       max_segment_size = std::max<std::size_t>(max_segment_size, end - std::exchange(begin, end));
     }
   }
-  const std::size_t capacity = max_segment_size + kChunkCapacity + kLinkPadding;
+  const std::size_t capacity = max_segment_size + PacketBuckets::kChunkCapacity + kLinkPadding;
   storage_ = std::make_unique_for_overwrite<std::uint64_t[]>(3 * capacity);
   words_ = storage_.get();
   scratch_ = words_ + capacity;
@@ -172,7 +155,7 @@ void PacketExtractor::read_words(std::size_t word_count) {
 
 BlockLinks PacketExtractor::extract_next_part() {
   const SegmentEnds& ends = segment_ends_[next_part_++];
-  BlockLinks links(ends.back());
+  TableEntries links(ends.back());
   for (std::size_t segment = 0; segment < kSegmentCount; ++segment) {
     const std::size_t size = ends[segment] - (segment == 0 ? 0 : ends[segment - 1]);
     if (size == 0) {
@@ -181,11 +164,14 @@ BlockLinks PacketExtractor::extract_next_part() {
     read_words(size);
     const std::span later_chunks = std::span(chunks_).subspan(next_chunk_);
     sort_words({words_, size}, prefix_bits_ - kSliceIndexBits, scratch_, sorted_, later_chunks);
-    append_links({sorted_, size}, LinkKey{segment} << (64 - kSegmentBits), links);
+    if (HWY_DYNAMIC_DISPATCH(expand_words)({sorted_, size}, LinkKey{segment} << (64 - kSegmentBits),
+                                           links)) {
+      combine_entries(links, links.size - size, wide_counts_);
+    }
     std::shift_left(words_, words_ + word_count_, static_cast<std::ptrdiff_t>(size));
     word_count_ -= size;
   }
-  return links;
+  return {std::move(links), wide_counts_};
 }
 
 }  // namespace trafmat

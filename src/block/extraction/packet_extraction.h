@@ -17,13 +17,11 @@ namespace trafmat {
 // the bytes that every stage moves.
 class PacketExtractor {
  public:
-  // There is one part if `splitter` is null. Otherwise its tile sets must cover all tiles.
-  // Addresses stay unchanged if `crypto_pan` is null.
-  PacketExtractor(PacketBuckets buckets, const CryptoPan* crypto_pan, const TileSplitter* splitter);
+  // The tile sets of `splitter` must cover all tiles. Addresses stay unchanged if `crypto_pan` is
+  // null.
+  PacketExtractor(PacketBuckets buckets, const CryptoPan* crypto_pan, const TileSplitter& splitter);
 
-  [[nodiscard]] std::size_t get_entry_count() const { return packet_count_; }
-
-  // Call once per part.
+  // Call once per part. The result must not outlive this object.
   [[nodiscard]] BlockLinks extract_next_part();
 
  private:
@@ -41,6 +39,7 @@ class PacketExtractor {
   std::size_t packet_count_;
   int prefix_bits_;  // The packets of a part are ordered by a prefix of this length.
   std::vector<SegmentEnds> segment_ends_;  // By part.
+  WideCountTable wide_counts_;
   ChunkedBuckets parts_;
   std::vector<ByteSpan> chunks_;  // Of all parts, in order.
   std::size_t next_chunk_ = 0;

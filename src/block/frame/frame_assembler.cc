@@ -9,7 +9,7 @@ namespace trafmat {
 namespace {
 
 // Headers that are digested and then counted while they are still in the cache.
-constexpr std::size_t kMaxStepSize = LinkTable::kHeaderPrefetchDistance;
+constexpr std::size_t kMaxStepSize = kHeaderPrefetchDistance;
 
 // After this long without a batch, other work has probably evicted the table from the cache.
 constexpr Duration kTableEvictionTime = std::chrono::microseconds(200);
@@ -23,7 +23,8 @@ FrameAssembler::FrameAssembler(const FrameBuilder& builder, FeedPosition positio
       fragment_begin_(position.valid_offset),
       frame_{.key_fingerprint = builder.get_key_fingerprint(),
              .sequences = {position.sequence, position.sequence},
-             .valid = {position.valid_offset, position.valid_offset}} {
+             .valid = {position.valid_offset, position.valid_offset}},
+      table_(std::min(options.max_header_count, get_window_size(kBlockLevel))) {
   TRAFMAT_CHECK(options.max_header_count <= kMaxFrameHeaderCount, "frame header_count={}",
                 options.max_header_count);
   if (options.eager_encoding) {
@@ -36,9 +37,9 @@ void FrameAssembler::add_batch(HeaderSpan batch) {
                     frame_.sequences.size() + batch.size() <= options_.max_header_count &&
                     frame_.batches.size() < kMaxFrameBatchCount,
                 "batch_index={} has header_count={}", frame_.batches.size(), batch.size());
-  if (table_ && batch.size() >= kMinReloadBatchSize &&
+  if (!frame_.batches.empty() && batch.size() >= kMinReloadBatchSize &&
       Clock::now() > last_batch_time_ + kTableEvictionTime) {
-    table_->load_slots();
+    table_.load_slots();
   }
   BatchDigester::Stream digest_stream(builder_.get_digester(), batch);
   const std::uint64_t first_sequence = frame_.sequences.end;
@@ -72,15 +73,11 @@ std::vector<SharedBytes> FrameAssembler::finish_frame(BlockLayout layout,
 void FrameAssembler::add_headers(HeaderSpan headers) {
   const std::uint64_t slice_end = get_next_window_boundary(frame_.valid.end, kMinLevel);
   const std::uint64_t fragment_end = get_next_window_boundary(frame_.valid.end, kBlockLevel);
-  if (!table_) {
-    if (encoder_) {
-      encoder_->encode_held_fragments();
-    }
-    table_.emplace(std::min(fragment_end - fragment_begin_,
-                            options_.max_header_count - frame_.sequences.size()));
+  if (encoder_ && fragment_begin_ == frame_.valid.end) {
+    encoder_->encode_held_fragments();
   }
-  table_->add_headers(headers, get_slice_index({fragment_begin_, fragment_end}, frame_.valid.end),
-                      frame_.status_counts);
+  table_.add_headers(headers, get_slice_index({fragment_begin_, fragment_end}, frame_.valid.end),
+                     frame_.status_counts);
   frame_.sequences.end += headers.size();
   frame_.valid.end = frame_.valid.begin + frame_.status_counts[0];
   if (frame_.valid.end == slice_end) {
@@ -94,7 +91,7 @@ void FrameAssembler::add_headers(HeaderSpan headers) {
 void FrameAssembler::complete_fragment() {
   counted_fragments_.push_back(
       {{std::exchange(fragment_begin_, frame_.valid.end), frame_.valid.end},
-       std::exchange(table_, std::nullopt).value().take_entries()});
+       table_.take_packets()});
   pass_counted_fragments();
 }
 

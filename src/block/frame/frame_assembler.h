@@ -52,7 +52,7 @@ class FrameAssembler {
   Options options_;
   std::uint64_t fragment_begin_;
   FrameView frame_;  // The tables of the headers added so far.
-  std::optional<LinkTable> table_;
+  LinkTable table_;
   std::vector<CountedFragment> counted_fragments_;
   std::optional<FrameEncoder> encoder_;
   TimePoint last_batch_time_;

@@ -1,7 +1,7 @@
 #include "block/frame/frame_builder.h"
 
 #include "block/aggregation/link_table.h"
-#include "block/extraction/link_extraction.h"
+#include "block/extraction/block_extractor.h"
 #include "block/frame/batch_digest.h"
 #include "block/frame/frame_assembler.h"
 
@@ -45,7 +45,15 @@ LayerPtr aggregate_headers(HeaderSpan headers, const CryptoPan* crypto_pan) {
   LinkTable table(headers.size());
   StatusCounts status_counts{};
   table.add_headers(headers, 0, status_counts);
-  return make_layer(extract_links(std::move(table).take_entries(), crypto_pan).get_links());
+  std::vector<CountedPackets> packets;
+  packets.push_back(table.take_packets());
+  BlockExtractor extractor(std::move(packets), crypto_pan, /*splitter=*/nullptr);
+  const auto [entries, wide_counts] = extractor.extract_next_part();
+  std::vector<std::uint32_t> counts(entries.size);
+  for (std::size_t i = 0; i < entries.size; ++i) {
+    counts[i] = wide_counts.count_slice_packets(get_fragment_counts(entries.slice_counts[i], 0), 0);
+  }
+  return make_layer({entries.keys.get(), counts.data(), entries.size});
 }
 
 }  // namespace trafmat

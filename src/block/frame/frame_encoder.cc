@@ -1,11 +1,8 @@
 #include "block/frame/frame_encoder.h"
 
 #include <utility>
-#include <variant>
 
-#include "block/extraction/link_extraction.h"
-#include "block/extraction/packet_extraction.h"
-#include "block/extraction/part_extraction.h"
+#include "block/extraction/block_extractor.h"
 #include "block/frame/frame_tables.h"
 
 namespace trafmat {
@@ -14,8 +11,15 @@ namespace {
 // An entry of layer 0 becomes about 2 bytes in backbone traffic, and 5 if no link repeats.
 constexpr std::size_t kEstimatedBytesPerEntry = 3;
 
+// A much smaller fragment cannot have enough links in common with its neighbour.
+constexpr std::size_t kMaxPairedSizeRatio = 8;
+
 // Links that rarely repeat within a fragment are not expected in the next one.
-constexpr std::size_t kMinPairedPacketsPerLink = 2;
+bool has_repeated_links(const CountedFragment& fragment) {
+  constexpr double kMaxEntriesPerPacket = 0.6;
+  return !fragment.packets.is_flat &&
+         fragment.packets.count_entries() <= kMaxEntriesPerPacket * fragment.valid.size();
+}
 
 SharedBytes concatenate_bytes(ByteSpan header, ByteSpan blocks) {
   ByteBuffer buffer(header.size() + blocks.size());
@@ -26,7 +30,7 @@ SharedBytes concatenate_bytes(ByteSpan header, ByteSpan blocks) {
 }  // namespace
 
 void FrameEncoder::add_fragment(CountedFragment fragment) {
-  entry_count_ += count_entries(fragment.packets);
+  entry_count_ += fragment.packets.count_entries();
   held_fragments_.push_back(std::move(fragment));
 }
 
@@ -50,7 +54,7 @@ std::vector<SharedBytes> FrameEncoder::finish_frame(FrameView tables) && {
       encode_part_header(tables, encoding_.splitter->get_tiles(index), header);
     }
     BlockWriter writer = std::move(writers_[index]);  // The next writer reuses its memory.
-    outputs.push_back(concatenate_bytes(header.get_bytes(), writer.finish_blocks()));
+    outputs.push_back(concatenate_bytes(header.get_bytes(), writer.get_blocks()));
   });
   return outputs;
 }
@@ -66,42 +70,31 @@ void FrameEncoder::write_held_fragments(const std::function<void(std::size_t)>& 
     writers_.push_back(is_split() ? BlockWriter(encoding_.splitter->get_tiles(writers_.size()))
                                   : BlockWriter());
   }
-  if (!is_split()) {
-    for (auto& [valid, packets] : fragments) {
-      BlockLinks links = extract_links(std::move(packets), &crypto_pan_);
-      const BlockLayout layout = choose_layout(valid, links.entries.size);
-      writers_.front().add_fragment({valid, std::move(links)}, layout);
+  std::vector<std::pair<OffsetRange, BlockExtractor>> blocks;
+  for (auto fragment = fragments.begin(); fragment != fragments.end();) {
+    const bool is_paired = fragment + 1 != fragments.end() && should_pair(fragment[0], fragment[1]);
+    OffsetRange valid = fragment->valid;
+    std::vector<CountedPackets> packets;
+    for (const auto end = fragment + (is_paired ? 2 : 1); fragment != end; ++fragment) {
+      valid.end = fragment->valid.end;
+      packets.push_back(std::move(fragment->packets));
     }
-    finish_writer(0);
-    return;
-  }
-  std::vector<std::variant<PartExtractor, PacketExtractor>> extractors;
-  extractors.reserve(fragments.size());
-  for (CountedFragment& fragment : fragments) {
-    if (auto* const buckets = std::get_if<PacketBuckets>(&fragment.packets)) {
-      extractors.emplace_back(
-          PacketExtractor(std::move(*buckets), &crypto_pan_, encoding_.splitter));
-    } else {
-      extractors.emplace_back(PartExtractor(std::get<EntryBuckets>(std::move(fragment.packets)),
-                                            &crypto_pan_, *encoding_.splitter));
-    }
+    blocks.emplace_back(valid, BlockExtractor(std::move(packets), &crypto_pan_,
+                                              is_split() ? encoding_.splitter : nullptr));
   }
   for (std::size_t part = 0; part < writers_.size(); ++part) {
-    for (std::size_t index = 0; index < fragments.size(); ++index) {
-      const OffsetRange valid = fragments[index].valid;
-      const auto write_fragment = [&](auto& extractor) {
-        writers_[part].add_fragment({valid, extractor.extract_next_part()},
-                                    choose_layout(valid, extractor.get_entry_count()));
-      };
-      std::visit(write_fragment, extractors[index]);
+    for (auto& [valid, extractor] : blocks) {
+      writers_[part].add_links(valid, extractor.extract_next_part());
     }
     finish_writer(part);
   }
 }
 
-BlockLayout FrameEncoder::choose_layout(OffsetRange fragment, std::size_t link_count) const {
-  return link_count * kMinPairedPacketsPerLink <= fragment.size() ? encoding_.layout
-                                                                  : BlockLayout::kSingleFragments;
+bool FrameEncoder::should_pair(const CountedFragment& first, const CountedFragment& second) const {
+  const auto [min_size, max_size] = std::minmax({first.valid.size(), second.valid.size()});
+  return encoding_.layout == BlockLayout::kPairedFragments &&
+         min_size * kMaxPairedSizeRatio >= max_size && has_repeated_links(first) &&
+         has_repeated_links(second);
 }
 
 }  // namespace trafmat

@@ -12,6 +12,14 @@
 
 namespace trafmat {
 
+enum class BlockLayout : std::uint8_t {
+  kSingleFragments,
+  // Two fragments share a block, and so their keys, if they have enough links in common. That
+  // stores 10% fewer bytes of backbone traffic, and anonymizes and sorts those links once, but
+  // doubles the time to decode a fragment (journal/block-format.md).
+  kPairedFragments,
+};
+
 struct FrameEncoding {
   BlockLayout layout = BlockLayout::kSingleFragments;
   // Null for an unsplit frame. Its tile sets must be non-empty and partition all tiles.
@@ -46,7 +54,7 @@ class FrameEncoder {
   [[nodiscard]] bool is_split() const;
   // Calls finish_writer(index) after each writer has received its share.
   void write_held_fragments(const std::function<void(std::size_t)>& finish_writer);
-  [[nodiscard]] BlockLayout choose_layout(OffsetRange fragment, std::size_t link_count) const;
+  [[nodiscard]] bool should_pair(const CountedFragment& first, const CountedFragment& second) const;
 
   const CryptoPan& crypto_pan_;
   FrameEncoding encoding_;

@@ -1,6 +1,4 @@
 #include <algorithm>
-#include <array>
-#include <bit>
 
 #include "block/codec/block_writer.h"
 #include "block/frame/frame_part.h"
@@ -50,16 +48,15 @@ Result<LayerPtr> sum_slice(std::span<const PartView> parts, OffsetRange slice) {
 }
 
 // `slices` has the matrix of each slice of one fragment.
-BlockLinks combine_slices(std::span<const LayerPtr> slices) {
+BlockLinks combine_slices(std::span<const LayerPtr> slices, WideCountTable& wide_counts) {
   const LayerPtr sum = sum_layers(slices);
-  BlockLinks links(sum->get_link_count());
+  BlockLinks links{TableEntries(sum->get_link_count()), wide_counts};
   LinkKey* const keys = links.entries.keys.get();
   for (const LayerChunk& chunk : sum->get_chunks()) {
-    copy_links(chunk.links,
-               {keys + links.entries.size, &links.counts[links.entries.size], chunk.links.size});
+    std::copy_n(chunk.links.keys, chunk.links.size, keys + links.entries.size);
     links.entries.size += chunk.links.size;
   }
-  std::vector<SliceCounts> slice_counts(links.entries.size);
+  std::vector<SliceVector> slice_counts(links.entries.size);
   for (std::size_t slice = 0; slice < slices.size(); ++slice) {
     std::size_t index = 0;
     for (const LayerChunk& chunk : slices[slice]->get_chunks()) {
@@ -70,12 +67,7 @@ BlockLinks combine_slices(std::span<const LayerPtr> slices) {
     }
   }
   for (std::size_t index = 0; index < slice_counts.size(); ++index) {
-    std::array<std::uint8_t, kMaxSliceCount> low_bytes{};
-    std::ranges::copy(slice_counts[index], low_bytes.begin());
-    links.entries.slice_counts[index] = std::bit_cast<PackedSliceCounts>(low_bytes);
-    if (links.counts[index] > kMaxPackedCount) {
-      links.wide_slice_counts.push_back(slice_counts[index]);
-    }
+    links.entries.slice_counts[index] = wide_counts.store_counts(slice_counts[index]);
   }
   return links;
 }
@@ -98,12 +90,13 @@ Result<SharedBytes> join_parts(std::span<const SharedBytes> tables_and_parts) {
     for (std::size_t slice = 0; slice < slices.size(); ++slice) {
       TRAFMAT_ASSIGN(slices[slice], sum_slice(parts, get_slice_range(fragment, slice)));
     }
-    block_writer.add_fragment({fragment, combine_slices(slices)}, BlockLayout::kSingleFragments);
+    WideCountTable wide_counts;
+    block_writer.add_links(fragment, combine_slices(slices, wide_counts));
   }
   tables.is_split = false;
   ByteWriter writer;
   encode_frame_tables(tables, writer);
-  writer.write_bytes(block_writer.finish_blocks());
+  writer.write_bytes(block_writer.get_blocks());
   return std::move(writer).take_bytes();
 }
 

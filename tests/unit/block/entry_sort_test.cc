@@ -16,7 +16,7 @@ void check_sort(std::size_t size, const std::function<LinkKey(std::size_t)>& mak
   }
   TableEntries scratch(size);
   TableEntries entries(size);
-  sort_entries(input, 0, UINT64_MAX, scratch, entries);
+  sort_leading_entries(input, size, 0, scratch, entries);
 
   ASSERT_EQ(entries.size, size);
   ASSERT_TRUE(std::is_sorted(entries.keys.get(), entries.keys.get() + size)) << "size=" << size;

@@ -155,14 +155,14 @@ class SplitFrameTest : public testing::Test {
 
   // Returns the block of `link_count` consecutive links, each with one packet in slice 0.
   static SharedBytes make_dense_block(OffsetRange valid, std::size_t link_count, BlockScope scope) {
-    BlockLinks links(link_count);
+    const WideCountTable wide_counts;
+    BlockLinks links{TableEntries(link_count), wide_counts};
     links.entries.size = link_count;
     std::iota(&links.entries.keys[0], &links.entries.keys[link_count], 1);
     std::fill_n(links.entries.slice_counts.get(), link_count, 1);
-    std::fill_n(links.counts.get(), link_count, 1);
     BlockWriter writer = scope == BlockScope::kPart ? BlockWriter(get_all_tiles()) : BlockWriter();
-    writer.add_fragment({valid, std::move(links)}, BlockLayout::kSingleFragments);
-    return SharedBytes::copy_from(writer.finish_blocks());
+    writer.add_links(valid, links);
+    return SharedBytes::copy_from(writer.get_blocks());
   }
 
   std::mt19937 random_{2};

@@ -84,27 +84,26 @@ TEST_P(FrameTest, ValidationRefusesWrongSliceCounts) {
   // Three slices, of 1, kSliceSize and 1 packets.
   const SharedBytes bytes = build_frame(kSliceSize - 1, std::vector<PacketHeader>(kSliceSize + 2));
   FrameView frame = *FrameView::parse(bytes.span());
-  const auto validate_counts = [&](int single_packet_slice, std::uint32_t wide_count,
-                                   SliceCounts wide_slice_counts) {
-    BlockLinks links(2);
-    links.wide_slice_counts = {wide_slice_counts};
+  // The wide link's packet count is the sum of its slice counts, modulo 2^32.
+  const auto validate_counts = [&](int single_packet_slice, const SliceVector& wide_slice_counts) {
+    WideCountTable wide_counts;
+    BlockLinks links{TableEntries(2), wide_counts};
     links.entries.size = 2;
     links.entries.keys[0] = 1;
     links.entries.keys[1] = 2;
-    links.entries.slice_counts[0] = PackedSliceCounts{1} << 8 * single_packet_slice;
-    links.counts[0] = 1;
-    links.counts[1] = wide_count;
+    links.entries.slice_counts[0] = BlockCounts{1} << kNibbleBits * single_packet_slice;
+    links.entries.slice_counts[1] = wide_counts.store_counts(wide_slice_counts);
     BlockWriter writer;
-    writer.add_fragment({frame.valid, std::move(links)}, BlockLayout::kSingleFragments);
-    frame.blocks[0].bytes = *ByteReader(writer.finish_blocks()).read_section();
+    writer.add_links(frame.valid, links);
+    frame.blocks[0].bytes = *ByteReader(writer.get_blocks()).read_section();
     return get_validation_error(frame);
   };
-  EXPECT_EQ(validate_counts(0, kSliceSize + 1, {0, kSliceSize, 1}), "");
-  EXPECT_THAT(validate_counts(0, kSliceSize, {0, kSliceSize, 0}), HasSubstr("the block at"));
-  EXPECT_THAT(validate_counts(0, kSliceSize + 2, {0, kSliceSize, 2}), HasSubstr("the block at"));
-  EXPECT_THAT(validate_counts(1, kSliceSize + 1, {0, kSliceSize, 1}), HasSubstr("the slice at"));
-  EXPECT_THAT(validate_counts(3, kSliceSize + 1, {1, kSliceSize, 0}), HasSubstr("slice_count=3"));
-  EXPECT_THAT(validate_counts(0, kSliceSize + 1, {UINT32_MAX, kSliceSize, 2}),
+  EXPECT_EQ(validate_counts(0, SliceVector{0, kSliceSize, 1}), "");
+  EXPECT_THAT(validate_counts(0, SliceVector{0, kSliceSize, 0}), HasSubstr("the block at"));
+  EXPECT_THAT(validate_counts(0, SliceVector{0, kSliceSize, 2}), HasSubstr("the block at"));
+  EXPECT_THAT(validate_counts(1, SliceVector{0, kSliceSize, 1}), HasSubstr("the slice at"));
+  EXPECT_THAT(validate_counts(3, SliceVector{1, kSliceSize, 0}), HasSubstr("slice_count=3"));
+  EXPECT_THAT(validate_counts(0, SliceVector{UINT32_MAX, kSliceSize, 2}),
               HasSubstr("exceed its packet count"));
 }
 

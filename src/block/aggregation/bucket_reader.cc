@@ -1,10 +1,10 @@
-#include "block/codec/bucket_reader.h"
+#include "block/aggregation/bucket_reader.h"
 
 #include <algorithm>
 #include <utility>
 
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "block/codec/bucket_reader.cc"
+#define HWY_TARGET_INCLUDE "block/aggregation/bucket_reader.cc"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
@@ -19,7 +19,7 @@ void append_chunk(std::span<const TableEntry> chunk, const TableEntry* later_chu
                   TableEntries& entries) {
   const KeyTag d;
   LinkKey* const output_keys = &entries.keys[entries.size];
-  PackedSliceCounts* const output_counts = &entries.slice_counts[entries.size];
+  BlockCounts* const output_counts = &entries.slice_counts[entries.size];
   for (std::size_t i = 0; i < chunk.size(); i += hn::Lanes(d)) {
     for (std::size_t lane = 0; lane < hn::Lanes(d); lane += 64 / sizeof(TableEntry)) {
       __builtin_prefetch(later_chunk + i + lane);
@@ -45,7 +45,6 @@ HWY_EXPORT(append_chunk);
 
 // In chunks.
 constexpr std::size_t kL1PrefetchDistance = 2;
-constexpr std::size_t kMaxL2PrefetchDistance = 48;
 
 }  // namespace
 
@@ -56,30 +55,12 @@ BucketReader::BucketReader(ChunkedBuckets::ChunkList list)
   }
 }
 
-void BucketReader::read_entries(std::size_t entry_count, TableEntries& entries) {
-  entries.size = 0;
-  append_entries(entry_count, entries);
-}
-
 void BucketReader::append_entries(std::size_t entry_count, TableEntries& entries) {
-  previous_read_count_ = read_count_;
   for (const std::size_t size = entries.size + entry_count; entries.size < size; ++read_count_) {
     const std::size_t later_index = std::min(read_count_ + kL1PrefetchDistance, chunks_.size() - 1);
     HWY_DYNAMIC_DISPATCH(append_chunk)(get_elements<TableEntry>(chunks_[read_count_]),
                                        get_elements<TableEntry>(chunks_[later_index]).data(),
                                        entries);
-  }
-  prefetched_count_ = std::max(prefetched_count_, read_count_);
-}
-
-void BucketReader::prefetch_chunks(std::size_t chunk_count) {
-  const std::size_t end = std::min(
-      {prefetched_count_ + chunk_count, read_count_ + kMaxL2PrefetchDistance, chunks_.size()});
-  for (; prefetched_count_ < end; ++prefetched_count_) {
-    const ByteSpan bytes = chunks_[prefetched_count_];
-    for (std::size_t offset = 0; offset < bytes.size(); offset += 64) {
-      __builtin_prefetch(&bytes[offset], 0, 2);
-    }
   }
 }
 

@@ -25,26 +25,18 @@ class BucketReader {
     return get_elements<TableEntry>(chunk)[entry_index % EntryBuckets::kChunkCapacity].key;
   }
 
-  // Replaces `entries` with the next ones of the current bucket. `entry_count` must be the rest of
-  // that bucket or a multiple of EntryBuckets::kChunkCapacity.
-  void read_entries(std::size_t entry_count, TableEntries& entries);
-  // The same, but keeps the existing `entries`.
+  // Appends the next entries of the current bucket. `entry_count` must be the rest of that bucket
+  // or a multiple of EntryBuckets::kChunkCapacity.
   void append_entries(std::size_t entry_count, TableEntries& entries);
 
-  // The chunks that the last call has read.
-  [[nodiscard]] std::span<const ByteSpan> get_last_chunks() const {
-    return std::span(chunks_).first(read_count_).subspan(previous_read_count_);
+  [[nodiscard]] std::span<const ByteSpan> get_unread_chunks() const {
+    return std::span(chunks_).subspan(read_count_);
   }
-
-  // Prefetches up to `chunk_count` more chunks into the L2 cache.
-  void prefetch_chunks(std::size_t chunk_count);
 
  private:
   std::vector<ByteSpan> chunks_;
   std::vector<std::size_t> bucket_sizes_;
   std::size_t read_count_ = 0;  // Of chunks_.
-  std::size_t previous_read_count_ = 0;
-  std::size_t prefetched_count_ = 0;
 };
 
 }  // namespace trafmat
