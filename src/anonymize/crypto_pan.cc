@@ -19,12 +19,13 @@ class CryptoPan::Implementation {
   // Takes bytes, because an address may be half of a 64-bit link key.
   void anonymize_words(std::span<std::byte> bytes) {
     const PrefixTable* const table = acquire_table(bytes.size() / sizeof(std::uint32_t));
-    Group group{};
+    Group group;
     while (!bytes.empty()) {
       const std::size_t byte_count = std::min(bytes.size(), sizeof(Group));
       const std::size_t address_count =
           round_up(byte_count / sizeof(std::uint32_t), FlipKernel::kAddressMultiple);
       std::memcpy(group.data(), bytes.data(), byte_count);
+      std::fill(group.data() + byte_count / sizeof(std::uint32_t), group.data() + address_count, 0);
       anonymize_group(table, {group.data(), address_count});
       std::memcpy(bytes.data(), group.data(), byte_count);
       bytes = bytes.subspan(byte_count);

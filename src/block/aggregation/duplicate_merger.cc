@@ -6,6 +6,7 @@
 #include <span>
 #include <utility>
 
+#include "block/codec/scalar_loop.h"
 #include "common/bytes.h"
 #include "common/check.h"
 
@@ -29,12 +30,11 @@ HWY_NOINLINE void find_predecessors(std::span<const LinkKey> keys, std::span<Slo
   std::ranges::fill(slots, kEmptySlot);
   hash_keys<Slot>(keys, slots.size(), predecessors);
   auto* const base = reinterpret_cast<std::byte*>(slots.data());
-#pragma clang loop vectorize(disable) unroll_count(8)
-  for (std::size_t i = 0; i < keys.size(); ++i) {
+  visit_indexes(keys.size(), [&](std::size_t i) {
     std::byte* const slot = base + predecessors[i];
     predecessors[i] = load_unaligned<Slot>(slot);
     store_unaligned<Slot>(slot, i);
-  }
+  });
 }
 
 // Replaces `predecessors` with one word per entry that has one: the entry's index in the high half,
@@ -62,11 +62,11 @@ HWY_NOINLINE std::span<const std::uint32_t> select_pairs(std::span<std::uint32_t
 HWY_NOINLINE void move_counts(std::span<const std::uint32_t> pairs, const LinkKey* keys,
                               BlockCounts* counts, WideCountTable& wide_counts) {
   const auto* const halves = reinterpret_cast<const std::byte*>(pairs.data());
-  for (std::size_t i = 0; i < pairs.size(); ++i) {
+  visit_indexes(pairs.size(), [&](std::size_t i) {
     const std::size_t predecessor = load_unaligned<Slot>(halves + 4 * i);
     const std::size_t index = load_unaligned<Slot>(halves + 4 * i + 2);
     if (keys[index] != keys[predecessor]) [[unlikely]] {
-      continue;
+      return;
     }
     if (is_sum_narrow(counts[index], counts[predecessor])) [[likely]] {
       counts[index] += counts[predecessor];
@@ -74,7 +74,7 @@ HWY_NOINLINE void move_counts(std::span<const std::uint32_t> pairs, const LinkKe
     } else {
       move_wide_counts(counts[predecessor], counts[index], wide_counts);
     }
-  }
+  });
 }
 
 HWY_NOINLINE void remove_empty_entries(TableEntries& entries) {

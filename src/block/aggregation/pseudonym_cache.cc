@@ -4,6 +4,8 @@
 #include <array>
 #include <bit>
 
+#include "block/codec/scalar_loop.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "block/aggregation/pseudonym_cache.cc"
 #include <hwy/foreach_target.h>
@@ -44,10 +46,7 @@ std::size_t anonymize_keys(std::span<LinkKey> keys, const CryptoPan& crypto_pan,
     hn::Store(hn::ShiftRightSame(hashes, shift), d, &slot_indexes[i]);
   }
   StepArray<std::uint64_t> found;
-#pragma clang loop vectorize(disable) unroll_count(8)  // Gather instructions are slower.
-  for (std::size_t i = 0; i < address_count; ++i) {
-    found[i] = slots[slot_indexes[i]];
-  }
+  visit_indexes(address_count, [&](std::size_t i) { found[i] = slots[slot_indexes[i]]; });
 
   Misses misses;
   std::uint32_t* addresses_end = misses.addresses.data();
@@ -71,10 +70,7 @@ std::size_t anonymize_keys(std::span<LinkKey> keys, const CryptoPan& crypto_pan,
                           halves);
     hwy::CopyBytes<sizeof(halves)>(halves, &new_slots[i]);
   }
-#pragma clang loop vectorize(disable) unroll_count(8)
-  for (std::size_t i = 0; i < miss_count; ++i) {
-    slots[misses.slot_indexes[i]] = new_slots[i];
-  }
+  visit_indexes(miss_count, [&](std::size_t i) { slots[misses.slot_indexes[i]] = new_slots[i]; });
 
   const std::uint32_t* next_pseudonym = misses.pseudonyms.data();
   for (std::size_t i = 0; i < address_count; i += hn::Lanes(d)) {

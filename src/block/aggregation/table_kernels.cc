@@ -5,6 +5,8 @@
 #include <bit>
 #include <utility>
 
+#include "block/codec/scalar_loop.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "block/aggregation/table_kernels.cc"
 #include <hwy/foreach_target.h>
@@ -255,18 +257,12 @@ HWY_NOINLINE void count_hits(std::span<const std::uint64_t> slot_offsets,
                              const SliceOutput& output) {
   Slot* const slots = output.slots.data();
   auto* const base = reinterpret_cast<std::uint8_t*>(&slots->slice_counts) + output.slice_index;
-  const auto count_hit = [&](std::size_t offset) HWY_ATTR {
+  const auto count_hit = [&](std::size_t offset) {
     if (++base[offset] >= kCountModulus) [[unlikely]] {
       flush_slot(slots[offset / sizeof(Slot)], output.packets.sums);
     }
   };
-  for (; slot_offsets.size() >= kGroupSize; slot_offsets = slot_offsets.subspan(kGroupSize)) {
-    HWY_UNROLL(8)
-    for (std::size_t i = 0; i < kGroupSize; ++i) {
-      count_hit(slot_offsets[i]);
-    }
-  }
-  std::ranges::for_each(slot_offsets, count_hit);
+  visit_indexes(slot_offsets.size(), [&](std::size_t i) { count_hit(slot_offsets[i]); });
 }
 
 // Makes the first of `keys` resident, unless the link in the slot has a count in this slice or the

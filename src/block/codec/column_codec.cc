@@ -67,16 +67,22 @@ std::uint8_t* write_digits(std::span<const std::uint32_t> values, int width, std
 }
 
 // Marks in `bitmap` the values that exceed `width` bits. Returns their next tier's values, which
-// replace the start of `values`.
+// replace the start of `values`, and sets `max_width` to the bit length of the largest.
 std::span<std::uint32_t> split_tier(std::span<std::uint32_t> values, int width,
-                                    std::uint8_t* HWY_RESTRICT bitmap) {
+                                    std::uint8_t* HWY_RESTRICT bitmap, int& max_width) {
   const WordTag d;
-  return select_words(values.size(), values.data(), [=](std::size_t i, WordMask in_range) HWY_ATTR {
-    const Words upper = hn::ShiftRightSame(hn::LoadU(d, &values[i]), width);
-    const WordMask continues = hn::AndNot(hn::Eq(upper, hn::Zero(d)), in_range);
-    store_bitmap_mask(continues, bitmap, i);
-    return MaskedWords{hn::Sub(upper, hn::Set(d, 1)), continues};
-  });
+  Words max_uppers = hn::Set(d, 1);
+  values = select_words(
+      values.size(), values.data(), [&, values](std::size_t i, WordMask in_range) HWY_ATTR {
+        const Words upper =
+            hn::IfThenElseZero(in_range, hn::ShiftRightSame(hn::LoadU(d, &values[i]), width));
+        const WordMask continues = hn::Ne(upper, hn::Zero(d));
+        max_uppers = hn::Max(max_uppers, upper);
+        store_bitmap_mask(continues, bitmap, i);
+        return MaskedWords{hn::Sub(upper, hn::Set(d, 1)), continues};
+      });
+  max_width = std::bit_width(hn::GetLane(hn::MaxOfLanes(d, max_uppers)) - 1);
+  return values;
 }
 
 int find_max_width(std::span<const std::uint32_t> values) {
@@ -90,8 +96,8 @@ int find_max_width(std::span<const std::uint32_t> values) {
 
 std::uint8_t* write_tiers(std::span<std::uint32_t> values, const ColumnPlan& plan,
                           std::uint8_t* output) {
+  int max_width = find_max_width(values);
   for (std::size_t tier = 0;; ++tier) {
-    const int max_width = find_max_width(values);
     const int width = tier < plan.width_count ? plan.widths[tier] : max_width;
     if (max_width <= width + 1) {  // One more digit bit costs no more than a continuation bit.
       *output = max_width;
@@ -100,7 +106,7 @@ std::uint8_t* write_tiers(std::span<std::uint32_t> values, const ColumnPlan& pla
     *output = width | kContinuedFlag;
     std::uint8_t* const bitmap = write_digits(values, width, output + 1);
     output = bitmap + get_bitmap_size(values.size());
-    values = split_tier(values, width, bitmap);
+    values = split_tier(values, width, bitmap, max_width);
   }
 }
 
@@ -120,48 +126,64 @@ std::size_t count_set_bits(const std::uint8_t* bitmap, std::size_t bit_count) {
          hwy::PopCount(load_unaligned<std::uint64_t>(bitmap) & ~(UINT64_MAX << bit_count));
 }
 
-// The inverse of `plane_count` calls of write_bit_plane.
-void read_bit_planes(const std::uint8_t* planes, int plane_count, std::span<std::uint8_t> bytes) {
+// The inverse of kPlaneCount calls of write_bit_plane.
+template <int kPlaneCount>
+void read_bit_planes(const std::uint8_t* planes, std::span<std::uint8_t> bytes) {
   const ByteTag d;
   const std::size_t plane_size = get_bitmap_size(bytes.size());
   for (std::size_t i = 0; i < bytes.size(); i += hn::Lanes(d)) {
     auto result = hn::Zero(d);
-    auto weight = hn::Set(d, 1);
-    for (int bit = 0; bit < plane_count; ++bit) {
+    HWY_UNROLL(7)
+    for (int bit = 0; bit < kPlaneCount; ++bit) {
       const std::uint8_t* const bits = planes + bit * plane_size + i / 8;
       const auto is_set =
           hn::Lanes(d) == 1 ? hn::FirstN(d, *bits >> i % 8 & 1) : hn::LoadMaskBits(d, bits);
-      result = hn::IfThenElse(is_set, hn::Add(result, weight), result);
-      weight = hn::Add(weight, weight);
+      result |= hn::IfThenElseZero(is_set, hn::Set(d, 1 << bit));
     }
     hn::Store(result, d, &bytes[i]);
   }
 }
 
 // Writes the tier's values plus `bias` to `output`. `upper` holds the next tier's values plus 1.
-template <int kBytePlaneCount>
-void read_tier(const Tier& tier, const std::uint32_t* upper, std::uint32_t bias,
-               std::uint32_t* HWY_RESTRICT output) {
+template <int kBytePlaneCount, bool kHasBitPlanes, bool kIsContinued>
+HWY_INLINE void combine_planes(const Tier& tier, const BytePlane& top_bytes,
+                               const std::uint32_t* upper, std::uint32_t bias,
+                               std::uint32_t* HWY_RESTRICT output) {
   const WordTag d;
   const auto [size, width, digits, continuation_bitmap] = tier;
-  BytePlane top_bytes;
-  const bool has_bit_planes = width % 8 != 0;
-  if (has_bit_planes) {
-    read_bit_planes(digits + kBytePlaneCount * size, width % 8, {top_bytes.data(), size});
-  }
+  HWY_UNROLL(2)
   for (std::size_t i = 0; i < size; i += hn::Lanes(d)) {
     Words values =
-        has_bit_planes ? hn::PromoteTo(d, hn::LoadU(NarrowTag(), &top_bytes[i])) : hn::Zero(d);
+        kHasBitPlanes ? hn::PromoteTo(d, hn::LoadU(NarrowTag(), &top_bytes[i])) : hn::Zero(d);
     for (int plane = kBytePlaneCount - 1; plane >= 0; --plane) {
       const Words bytes = hn::PromoteTo(d, hn::LoadU(NarrowTag(), digits + plane * size + i));
       values = hn::Or(hn::ShiftLeft<8>(values), bytes);
     }
-    if (continuation_bitmap != nullptr) {
+    if constexpr (kIsContinued) {
       const WordMask continues = load_bitmap_mask(continuation_bitmap, i);
-      const Words upper_bits = expand_selected(continues, upper) << hn::Set(d, width);
+      const Words upper_bits = expand_selected(continues, upper)
+                               << hn::Set(d, kHasBitPlanes ? width : 8 * kBytePlaneCount);
       values = hn::IfThenElse(continues, hn::Or(values, upper_bits), values);
     }
     hn::StoreU(hn::Add(values, hn::Set(d, bias)), d, output + i);
+  }
+}
+
+template <int kBytePlaneCount, bool kHasBitPlanes>
+void read_tier(const Tier& tier, const std::uint32_t* upper, std::uint32_t bias,
+               std::uint32_t* HWY_RESTRICT output) {
+  constexpr std::array kPlaneReaders = {read_bit_planes<1>, read_bit_planes<2>, read_bit_planes<3>,
+                                        read_bit_planes<4>, read_bit_planes<5>, read_bit_planes<6>,
+                                        read_bit_planes<7>};
+  BytePlane top_bytes;
+  if constexpr (kHasBitPlanes) {
+    kPlaneReaders[tier.width % 8 - 1](tier.digits + kBytePlaneCount * tier.size,
+                                      {top_bytes.data(), tier.size});
+  }
+  if (tier.continuation_bitmap != nullptr) {
+    combine_planes<kBytePlaneCount, kHasBitPlanes, true>(tier, top_bytes, upper, bias, output);
+  } else {
+    combine_planes<kBytePlaneCount, kHasBitPlanes, false>(tier, top_bytes, upper, bias, output);
   }
 }
 
@@ -190,13 +212,15 @@ Result<std::size_t> locate_tiers(ByteReader& reader, std::size_t size, std::span
 Status read_tiers(ByteReader& reader, std::span<std::uint32_t> values) {
   std::array<Tier, kMaxTierCount> tiers;
   TRAFMAT_ASSIGN(const std::size_t tier_count, locate_tiers(reader, values.size(), tiers));
-  constexpr std::array kReaders = {read_tier<0>, read_tier<1>, read_tier<2>, read_tier<3>,
-                                   read_tier<4>};
+  constexpr std::array kReaders = {read_tier<0, false>, read_tier<0, true>,  read_tier<1, false>,
+                                   read_tier<1, true>,  read_tier<2, false>, read_tier<2, true>,
+                                   read_tier<3, false>, read_tier<3, true>,  read_tier<4, false>};
   ColumnArray<kMaxColumnSize> scratch;
   const std::array<std::uint32_t*, 2> buffers = {values.data(), scratch.data()};
   for (std::size_t index = tier_count; index-- > 0;) {
-    kReaders[tiers[index].width / 8](tiers[index], buffers[(index + 1) % 2], index == 0 ? 0 : 1,
-                                     buffers[index % 2]);
+    const int width = tiers[index].width;
+    kReaders[width / 8 * 2 + (width % 8 != 0 ? 1 : 0)](tiers[index], buffers[(index + 1) % 2],
+                                                       index == 0 ? 0 : 1, buffers[index % 2]);
   }
   return {};
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "block/codec/scalar_loop.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "block/codec/column_plan.cc"
 #include <hwy/foreach_target.h>
@@ -127,12 +129,8 @@ ColumnPlan plan_tiers(std::span<const std::uint32_t> values) {
   sample.size = sample.stored_count = std::min(values.size(), kMaxSampleCount);
   sample.tier_cost = kTierCostBits * sample.size / values.size();
   const std::size_t stride = (values.size() << 16) / sample.size;  // Fixed point.
-  std::size_t position = stride / 2;
-#pragma clang loop vectorize(disable) unroll_count(8)  // Gather instructions are slower.
-  for (std::uint32_t& value : std::span(sample.values).first(sample.size)) {
-    value = values[position >> 16];
-    position += stride;
-  }
+  visit_indexes(sample.size,
+                [&](std::size_t i) { sample.values[i] = values[(i * stride + stride / 2) >> 16]; });
   ColumnPlan plan;
   add_unary_tiers(sample, plan);
   add_binary_tiers(sample, plan);

@@ -3,7 +3,10 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <memory>
 #include <numeric>
+
+#include "block/codec/scalar_loop.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "block/codec/destination_dictionary.cc"
@@ -36,10 +39,8 @@ void look_up_references(std::span<const LinkKey> keys,
       hn::Store(destination, d, &destinations[i]);
       hn::Store(hash & hn::Set(d, slots.size() - 1), d, &indexes[i]);
     }
-#pragma clang loop vectorize(disable) unroll_count(8)  // Gather instructions are slower.
-    for (std::size_t i = 0; i < size; ++i) {
-      found[i] = std::bit_cast<std::uint64_t>(slots[indexes[i]]);
-    }
+    visit_indexes(
+        size, [&](std::size_t i) { found[i] = std::bit_cast<std::uint64_t>(slots[indexes[i]]); });
     for (std::size_t i = 0; i < size; i += hn::Lanes(d)) {
       Words destination;
       Words reference;
@@ -48,6 +49,24 @@ void look_up_references(std::span<const LinkKey> keys,
       hn::StoreU(hn::IfThenElseZero(is_equal, reference), d, references + begin + i);
     }
   }
+}
+
+// Copies the slots that have at least `min_vote_count` votes, and resets all votes.
+std::size_t take_frequent_slots(std::span<DestinationDictionary::Slot> slots,
+                                std::uint32_t min_vote_count, DestinationDictionary::Slot* output) {
+  const KeyTag d;
+  std::size_t count = 0;
+  for (std::size_t i = 0; i < slots.size(); i += hn::Lanes(d)) {
+    Keys words;
+    hwy::CopyBytes<sizeof(Keys)>(&slots[i], &words);
+    const auto is_frequent = hn::Gt(hn::ShiftRight<32>(words), hn::Set(d, min_vote_count - 1));
+    const Keys frequent = compress_lanes(words, is_frequent);
+    hwy::CopyBytes<sizeof(Keys)>(&frequent, output + count);
+    count += hn::CountTrue(d, is_frequent);
+    words &= hn::Set(d, UINT32_MAX);
+    hwy::CopyBytes<sizeof(Keys)>(&words, &slots[i]);
+  }
+  return count;
 }
 
 }  // namespace
@@ -59,7 +78,9 @@ namespace trafmat {
 namespace {
 
 HWY_EXPORT(look_up_references);
+HWY_EXPORT(take_frequent_slots);
 
+constexpr std::size_t kMinSlotCount = 8;  // A whole vector.
 constexpr std::size_t kLinksPerSample = 4;
 constexpr std::size_t kMinSampleSize = 1024;
 constexpr std::size_t kMaxSampleSize = 65536;
@@ -88,7 +109,7 @@ DestinationDictionary::DestinationDictionary(std::span<const KeySpan> runs,
     }
   }
   const std::size_t slot_count =
-      std::min(std::bit_ceil(link_count / 4), std::size_t{1} << kMaxSlotBits);
+      std::clamp(std::bit_ceil(link_count / 4), kMinSlotCount, std::size_t{1} << kMaxSlotBits);
   assign_references(sample_runs(runs, link_count, sample_size, slot_count));
 }
 
@@ -122,14 +143,9 @@ void DestinationDictionary::count_votes(std::span<const LinkKey> keys) {
 
 // Orders the frequent destinations by the bit length of their votes, with a counting sort.
 void DestinationDictionary::assign_references(std::size_t vote_count) {
-  std::vector<Slot> frequent(slots_.size() + 1);
-  std::size_t frequent_count = 0;
-  for (Slot& slot : slots_) {
-    frequent[frequent_count] = slot;
-    frequent_count += slot.value >= kMinVoteCount ? 1 : 0;
-    slot.value = 0;
-  }
-  frequent.resize(frequent_count);
+  const auto storage = std::make_unique_for_overwrite<Slot[]>(slots_.size());
+  const std::span frequent(storage.get(), HWY_DYNAMIC_DISPATCH(take_frequent_slots)(
+                                              slots_, kMinVoteCount, storage.get()));
 
   std::array<std::uint32_t, 32> next_indexes{};
   std::size_t hit_count = 0;

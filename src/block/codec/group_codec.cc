@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "block/codec/scalar_loop.h"
 #include "matrix/compress_links.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -59,10 +60,8 @@ void replace_suffixes(std::span<std::uint32_t> values, int from_bits, int to_bit
   const WordTag d;
   GroupColumn elements;
   const std::uint32_t mask = (1U << from_bits) - 1;
-#pragma clang loop vectorize(disable) unroll_count(8)  // Gather instructions are slower.
-  for (std::size_t i = 0; i < (table.empty() ? 0 : values.size()); ++i) {
-    elements[i] = table[values[i] & mask];
-  }
+  visit_indexes(table.empty() ? 0 : values.size(),
+                [&](std::size_t i) { elements[i] = table[values[i] & mask]; });
   for (std::size_t i = 0; i < values.size(); i += hn::Lanes(d)) {
     const Words vector = hn::Load(d, &values[i]);
     const Words suffixes = table.empty() ? hn::Min((vector & hn::Set(d, mask)) + hn::Set(d, offset),
@@ -168,10 +167,8 @@ Status read_key_columns(ByteReader& reader, std::size_t size,
                       dictionary.size());
   }
   const std::size_t referenced_count = referenced_end - referenced.data();
-#pragma clang loop vectorize(disable) unroll_count(8)  // Gather instructions are slower.
-  for (std::uint32_t& value : referenced.first(referenced_count)) {
-    value = dictionary[std::size_t{value} - 1];
-  }
+  visit_indexes(referenced_count,
+                [&](std::size_t i) { referenced[i] = dictionary[std::size_t{referenced[i]} - 1]; });
 
   for (const std::span<std::uint32_t> values :
        {columns.literals.first(size - referenced_count - gap_count),

@@ -166,25 +166,43 @@ void scatter_class(const std::uint32_t* values, CountSpan counts, CountClass cou
   }
 }
 
+// Counts each of `indexes` that is below `slice_count` in `slice_totals`. Returns their number.
+std::size_t add_slice_indexes(CountSpan indexes, std::size_t slice_count,
+                              SliceCounts& slice_totals) {
+  const WordTag d;
+  const hn::Rebind<std::uint8_t, WordTag> narrow_tag;
+  const hn::CappedTag<std::uint8_t, 64> byte_tag;
+  alignas(64) std::array<std::uint8_t, kMaxGroupSize + kColumnPadding> bytes;
+  for (std::size_t i = 0; i < indexes.size(); i += hn::Lanes(d)) {
+    const Words limited = hn::Min(hn::Load(d, &indexes[i]), hn::Set(d, kMaxSliceCount));
+    hn::StoreU(hn::TruncateTo(narrow_tag, limited), narrow_tag, &bytes[i]);
+  }
+  std::fill_n(&bytes[indexes.size()], kColumnPadding, kMaxSliceCount);
+  std::size_t total_count = 0;
+  for (std::size_t slice = 0; slice < slice_count; ++slice) {
+    std::size_t count = 0;
+    for (std::size_t i = 0; i < indexes.size(); i += hn::Lanes(byte_tag)) {
+      count +=
+          hn::CountTrue(byte_tag, hn::Eq(hn::Load(byte_tag, &bytes[i]), hn::Set(byte_tag, slice)));
+    }
+    slice_totals[slice] += count;
+    total_count += count;
+  }
+  return total_count;
+}
+
 Status read_single_packet_class(ByteReader& reader, CountSpan counts, std::size_t slice_count,
                                 SliceCounts& slice_totals, SliceSelection* selection) {
-  const auto count_equal = [](CountSpan values, std::uint32_t expected) HWY_ATTR {
-    std::uint32_t equal_count = 0;
-    for (const std::uint32_t value : values) {
-      equal_count += value == expected ? 1 : 0;
-    }
-    return equal_count;
-  };
+  const WordTag d;
+  std::size_t link_count = 0;
+  visit_vectors(counts.size(), [&](std::size_t i, WordMask in_range) HWY_ATTR {
+    link_count +=
+        hn::CountTrue(d, hn::And(in_range, hn::Eq(hn::LoadU(d, &counts[i]), hn::Set(d, 1))));
+  });
   GroupColumn column;
-  const std::span<std::uint32_t> slice_indexes = column.first(count_equal(counts, 1));
+  const std::span<std::uint32_t> slice_indexes = column.first(link_count);
   TRAFMAT_TRY(decode_column(reader, slice_indexes));
-  std::size_t unassigned_count = slice_indexes.size();
-  for (std::size_t slice = 0; slice < slice_count; ++slice) {
-    const std::uint32_t packet_count = count_equal(slice_indexes, slice);
-    slice_totals[slice] += packet_count;
-    unassigned_count -= packet_count;
-  }
-  if (unassigned_count != 0) {
+  if (add_slice_indexes(slice_indexes, slice_count, slice_totals) != link_count) {
     return make_error(ErrorCode::kInvalidArgument, "slice indexes must be below slice_count={}",
                       slice_count);
   }
