@@ -159,3 +159,5 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [path-delay](path-delay.md) | Handovers between live collectors that receive a packet at different times |
 | [idle-streams](idle-streams.md) | Unobserved time and losses of an interface or a socket without packets |
 | [differential-scans](differential-scans.md) | Updating the scan of a similar cut, remembered contenders, and when an answer moves the open cut |
+| [fault-scenarios](fault-scenarios.md) | One fault schedule for the benchmark, on one machine and on several |
+| [cluster-simulation](cluster-simulation.md) | Unchanged nodes in virtual time, by replacing the C library's blocking calls |
