@@ -18,7 +18,7 @@ class FrameAssembler {
  public:
   struct Options {
     std::size_t max_header_count = kMaxFrameHeaderCount;
-    // If set, add_batch encodes each fragment before it starts the next, which takes less memory,
+    // If set, add_batch encodes each block before it starts the next, which takes less memory,
     // and finish_frame ignores its arguments.
     std::optional<FrameEncoding> eager_encoding;
   };

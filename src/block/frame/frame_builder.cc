@@ -23,7 +23,7 @@ std::vector<SharedBytes> FrameBuilder::build_frame(FeedPosition position,
                                                    std::span<const HeaderSpan> batches,
                                                    const TileSplitter* splitter,
                                                    std::size_t min_split_bytes) const {
-  const FrameEncoding encoding{BlockLayout::kSingleFragments, splitter, min_split_bytes};
+  const FrameEncoding encoding{BlockLayout::kPairedFragments, splitter, min_split_bytes};
   std::size_t header_count = 0;
   for (const HeaderSpan batch : batches) {
     header_count += batch.size();

@@ -40,7 +40,7 @@ class FrameBuilder {
   [[nodiscard]] SharedBytes build_frame(FeedPosition position,
                                         std::span<const HeaderSpan> batches) const;
 
-  // As above, with the result of FrameAssembler::finish_frame.
+  // As above, with the result of FrameAssembler::finish_frame. A split frame pairs its fragments.
   [[nodiscard]] std::vector<SharedBytes> build_frame(FeedPosition position,
                                                      std::span<const HeaderSpan> batches,
                                                      const TileSplitter* splitter,

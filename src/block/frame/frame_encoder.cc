@@ -35,7 +35,9 @@ void FrameEncoder::add_fragment(CountedFragment fragment) {
 }
 
 void FrameEncoder::encode_held_fragments() {
-  if (is_split() || encoding_.splitter == nullptr) {
+  const bool awaits_pair = encoding_.layout == BlockLayout::kPairedFragments &&
+                           held_fragments_.size() == 1 && has_repeated_links(held_fragments_[0]);
+  if (is_split() ? !awaits_pair : encoding_.splitter == nullptr) {
     write_held_fragments([](std::size_t) {});
   }
 }

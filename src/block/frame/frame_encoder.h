@@ -43,7 +43,8 @@ class FrameEncoder {
   // Holds `fragment`. Encoding all fragments of a part together keeps its bytes in the cache.
   void add_fragment(CountedFragment fragment);
 
-  // Encodes the held fragments, to free their memory, unless the frame may or may not be split.
+  // Encodes the held fragments, to free their memory, unless the frame may or may not be split, or
+  // is split and the only one may form a pair with the next.
   void encode_held_fragments();
 
   // Returns the unsplit frame, or its tables followed by one part per tile set. The fragments must

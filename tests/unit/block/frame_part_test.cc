@@ -188,6 +188,39 @@ TEST_F(SplitFrameTest, EagerEncodingSplitsAFrameWhoseFirstFragmentIsSmall) {
                                  &SharedBytes::span));
 }
 
+TEST_F(SplitFrameTest, EagerEncodingPairsFragmentsAsACollectorDoes) {
+  auto headers = make_headers(TrafficShape::kHeavyTailed, 200000, random_);
+  for (PacketHeader& header : headers) {
+    header.destination %= 5;
+  }
+  const HeaderSpan batch = headers;
+  const std::uint64_t offset = kBlockSize - 100000;
+  const auto eager = get_builder().build_frame({offset + 7, offset}, {&batch, 1}, &splitter_, 2000);
+  const auto expected = build_frame(offset, batch, {BlockLayout::kPairedFragments, &splitter_});
+  EXPECT_TRUE(std::ranges::equal(eager, expected, std::ranges::equal, &SharedBytes::span,
+                                 &SharedBytes::span));
+  EXPECT_EQ(PartView::parse(eager.back().span())->blocks.size(), 1U);
+}
+
+TEST_F(SplitFrameTest, PartWithConsecutiveTilesIsRefusedIfALinkIsJustOutsideThem) {
+  constexpr std::size_t kLinkCount = 21;
+  const OffsetRange valid{0, 100};
+  const SharedBytes block = make_dense_block(valid, kLinkCount, BlockScope::kPart);
+  std::vector<std::size_t> link_tiles;
+  for (LinkKey key = 1; key <= kLinkCount; ++key) {
+    link_tiles.push_back(get_tile(key));
+  }
+  const auto get_error = [&](std::size_t first_tile, std::size_t last_tile) {
+    const TileSet tiles = get_all_tiles() >> (kTileCount - 1 - last_tile + first_tile)
+                                                 << first_tile;
+    return get_validation_error(make_part(valid, tiles, block.span()).span());
+  };
+  const auto [first_tile, last_tile] = std::ranges::minmax(link_tiles);
+  EXPECT_EQ(get_error(first_tile, last_tile), "");
+  EXPECT_THAT(get_error(first_tile + 1, last_tile), HasSubstr("outside the tiles"));
+  EXPECT_THAT(get_error(first_tile, last_tile - 1), HasSubstr("outside the tiles"));
+}
+
 TEST_F(SplitFrameTest, WholeWindowsOfChangingTrafficJoinToTheUnsplitFrame) {
   std::vector<PacketHeader> headers;
   for (int shape = 0; shape < kTrafficShapeCount; ++shape) {
