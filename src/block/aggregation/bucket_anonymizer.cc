@@ -121,7 +121,12 @@ BucketAnonymizer::BucketAnonymizer(std::span<const CountedPackets> fragments,
                                    const CryptoPan* crypto_pan, WideCountTable& wide_counts)
     : wide_counts_(wide_counts), prefix_bits_(fragments.front().singles.get_index_bits()) {
   list_chunks(fragments, crypto_pan);
-  step_ = TableEntries(std::min(get_max_run_size(), kMaxStepSize));
+  const std::size_t max_step_size = std::min(get_max_run_size(), kMaxStepSize);
+  step_ = TableEntries(max_step_size);
+  merger_ = DuplicateMerger(max_step_size);
+  for (const CountedPackets& packets : fragments) {
+    wide_counts.reserve_counts(packets.sums.count_entries());
+  }
   if (crypto_pan != nullptr) {
     cache_.emplace(*crypto_pan, count_entries(fragments));
   }

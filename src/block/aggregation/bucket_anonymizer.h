@@ -65,7 +65,7 @@ class BucketAnonymizer {
   std::size_t step_end_ = 0;
   std::size_t prefetch_end_ = 0;
   TableEntries step_{0};
-  DuplicateMerger merger_;
+  DuplicateMerger merger_{0};
   std::optional<PseudonymCache> cache_;
 };
 

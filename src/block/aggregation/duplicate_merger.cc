@@ -107,7 +107,10 @@ namespace {
 
 HWY_EXPORT(merge_entries);
 
-constexpr std::size_t kSlotsPerEntry = 4;
+constexpr std::size_t count_slots(std::size_t entry_count) {
+  constexpr std::size_t kMinSlotsPerEntry = 4;
+  return std::bit_ceil(entry_count) * kMinSlotsPerEntry;
+}
 
 // Merging continues after this many entries only if it removes one in kMaxEntriesPerDuplicate.
 constexpr std::size_t kSampleSize = 32768;
@@ -115,17 +118,21 @@ constexpr std::size_t kMaxEntriesPerDuplicate = 12;
 
 }  // namespace
 
+DuplicateMerger::DuplicateMerger(std::size_t max_entry_count)
+    : max_entry_count_(max_entry_count),
+      slots_(std::make_unique_for_overwrite<std::uint16_t[]>(count_slots(max_entry_count))),
+      scratch_(std::make_unique_for_overwrite<std::uint32_t[]>(max_entry_count + kLinkPadding)) {
+  TRAFMAT_CHECK(max_entry_count <= kMaxEntryCount, "max_entry_count={}", max_entry_count);
+}
+
 void DuplicateMerger::merge_duplicates(TableEntries& entries, WideCountTable& wide_counts) {
   const std::size_t entry_count = entries.size;
-  TRAFMAT_CHECK(entry_count <= kMaxEntryCount, "entry_count={}", entry_count);
+  TRAFMAT_CHECK(entry_count <= max_entry_count_, "entry_count={}", entry_count);
   if (examined_count_ > kSampleSize + removed_count_ * kMaxEntriesPerDuplicate) {
     return;
   }
-  const std::size_t slot_count = std::bit_ceil(entry_count + 1) * kSlotsPerEntry;
-  slots_.resize(std::max(slots_.size(), slot_count));
-  scratch_.resize(std::max(scratch_.size(), entry_count + kLinkPadding));
-  HWY_DYNAMIC_DISPATCH(merge_entries)(entries, {slots_.data(), slot_count}, scratch_.data(),
-                                      wide_counts);
+  HWY_DYNAMIC_DISPATCH(merge_entries)(entries, {slots_.get(), count_slots(entry_count)},
+                                      scratch_.get(), wide_counts);
   examined_count_ += entry_count;
   removed_count_ += entry_count - entries.size;
 }

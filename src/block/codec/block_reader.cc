@@ -150,6 +150,11 @@ class BlockReader {
            get_fragment_count(block_.valid) == 1;
   }
 
+  [[nodiscard]] bool has_required_tiles(std::span<const LinkKey> keys) const {
+    return options_.ranks->is_consecutive() ? are_keys_in_tiles(keys, *options_.ranks)
+                                            : options_.required_tiles->selects_all_links(keys);
+  }
+
   void make_builders(std::size_t link_count) {
     for (const FragmentReader& fragment : fragments_) {
       if (!fragment.get_range().empty()) {
@@ -167,7 +172,7 @@ class BlockReader {
     LinkKey* const keys = keeps_all_links() ? builders_[0].reserve_links(size).keys : buffer.data();
     TRAFMAT_TRY(decoder.decode_keys(reader, {keys, size}));
     if (options_.required_tiles != nullptr && !decoder.implies_tiles() &&
-        !options_.required_tiles->selects_all_links({keys, size})) {
+        !has_required_tiles({keys, size})) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the block at valid_offset={} has a link outside the tiles of its part",
                         block_.valid.begin);

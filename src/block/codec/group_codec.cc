@@ -246,6 +246,20 @@ Result<bool> read_keys(ByteReader& reader, LinkKey previous_key,
   return is_increasing;
 }
 
+bool are_tiles_in_range(std::span<const LinkKey> keys, std::uint32_t first_tile,
+                        std::uint32_t last_tile) {
+  const WordTag d;
+  Words max_offsets = hn::Zero(d);
+  visit_vectors(keys.size(), [&](std::size_t i, WordMask in_range) HWY_ATTR {
+    Words source;
+    Words destination;
+    load_halves(&keys[i], destination, source);
+    const Words offsets = get_tiles(source, destination) - hn::Set(d, first_tile);
+    max_offsets = hn::Max(max_offsets, hn::IfThenElseZero(in_range, offsets));
+  });
+  return hn::GetLane(hn::MaxOfLanes(d, max_offsets)) <= last_tile - first_tile;
+}
+
 void write_counts(std::span<const std::uint32_t> counts, std::uint32_t min_count,
                   ByteWriter& writer) {
   GroupColumn column;
@@ -285,6 +299,7 @@ namespace trafmat {
 
 HWY_EXPORT(write_keys);
 HWY_EXPORT(read_keys);
+HWY_EXPORT(are_tiles_in_range);
 HWY_EXPORT(write_counts);
 HWY_EXPORT(mark_nonzero_counts);
 HWY_EXPORT(read_counts);
@@ -299,6 +314,11 @@ Result<bool> decode_group_keys(ByteReader& reader, LinkKey previous_key,
                                std::span<const std::uint32_t> dictionary, const TileRanks* tiles,
                                std::span<LinkKey> keys) {
   return HWY_DYNAMIC_DISPATCH(read_keys)(reader, previous_key, dictionary, tiles, keys);
+}
+
+bool are_keys_in_tiles(std::span<const LinkKey> keys, const TileRanks& ranks) {
+  return HWY_DYNAMIC_DISPATCH(are_tiles_in_range)(keys, ranks.get_tiles().front(),
+                                                  ranks.get_tiles().back());
 }
 
 void encode_group_counts(std::span<const std::uint32_t> counts, std::uint32_t min_count,

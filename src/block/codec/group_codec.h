@@ -46,6 +46,9 @@ Result<bool> decode_group_keys(ByteReader& reader, LinkKey previous_key,
                                std::span<const std::uint32_t> dictionary, const TileRanks* tiles,
                                std::span<LinkKey> keys);
 
+// Returns whether each of `keys` is in a tile of `ranks`, which must be consecutive.
+[[nodiscard]] bool are_keys_in_tiles(std::span<const LinkKey> keys, const TileRanks& ranks);
+
 // Stores each count minus `min_count`.
 void encode_group_counts(std::span<const std::uint32_t> counts, std::uint32_t min_count,
                          ByteWriter& writer);

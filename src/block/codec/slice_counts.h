@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
-#include <vector>
+#include <memory>
+#include <utility>
 
 #include "block/codec/slice.h"
 
@@ -48,10 +49,18 @@ inline constexpr SliceVector kNibbleShifts = {0, 4, 8, 12, 16, 20, 24, 28};
 // Holds the wide counts of one block. Few links need them, so that most take 16 bytes with the key.
 class WideCountTable {
  public:
+  // Adds capacity for `count` more wide counts.
+  void reserve_counts(std::size_t count) {
+    capacity_ += count;
+    auto storage = std::make_unique_for_overwrite<SliceVector[]>(capacity_);
+    std::copy_n(counts_.get(), size_, storage.get());
+    counts_ = std::move(storage);
+  }
+
   // Returns the narrow form if `counts` have one. The table holds at most 2^24 others.
   [[nodiscard, gnu::always_inline]] FragmentCounts store_counts(const SliceVector& counts) {
-    if (size_ == counts_.size()) [[unlikely]] {
-      counts_.resize(2 * size_ + 1);
+    if (size_ == capacity_) [[unlikely]] {
+      reserve_counts(size_ + 1);
     }
     counts_[size_] = counts;
     const bool is_wide = __builtin_reduce_or(counts) > kMaxNarrowCount;
@@ -70,7 +79,7 @@ class WideCountTable {
   }
 
   void prefetch_counts(FragmentCounts counts) const {
-    __builtin_prefetch(counts_.data() + (counts >= kWideFlag ? counts - kWideFlag : 0));
+    __builtin_prefetch(counts_.get() + (counts >= kWideFlag ? counts - kWideFlag : 0));
   }
 
   [[nodiscard]] std::uint32_t count_slice_packets(FragmentCounts counts, std::size_t slice) const {
@@ -103,8 +112,9 @@ class WideCountTable {
     return larger;
   }
 
-  std::vector<SliceVector> counts_;
-  std::size_t size_ = 0;  // The other elements of counts_ are unused.
+  std::unique_ptr<SliceVector[]> counts_;
+  std::size_t size_ = 0;
+  std::size_t capacity_ = 0;
 };
 
 }  // namespace trafmat
