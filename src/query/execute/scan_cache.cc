@@ -14,7 +14,8 @@ constexpr std::size_t kMemoryLimitDivisor = 32;
 constexpr std::size_t kMaxEntryCount = 48;
 
 // Per stored link, relative to a full scan. journal/differential-scans.md has the measurements.
-constexpr double kChangedLinkCost = 1.25;
+constexpr double kChangedLinkCost = 1.6;
+constexpr double kChangedFlatLinkCost = 1.2;  // Few retained links match those of a scan.
 constexpr double kRetainedLinkCost = 0.35;
 // A full scan also chooses new candidates, so it is preferred at about equal cost.
 constexpr double kMaxUpdateCost = 0.9;
@@ -73,10 +74,14 @@ LayerChanges compare_layers(std::span<const LayerPtr> old_layers,
 }
 
 double estimate_update_cost(const LayerChanges& changes) {
-  const std::size_t changed_count =
-      count_stored_links(changes.added) + count_stored_links(changes.removed);
-  return kChangedLinkCost * changed_count +
-         kRetainedLinkCost * count_stored_links(changes.retained);
+  double cost = kRetainedLinkCost * count_stored_links(changes.retained);
+  for (const std::span layers : {std::span(changes.added), std::span(changes.removed)}) {
+    for (const LayerPtr& layer : layers) {
+      cost += (is_flat_or_spilled(layer) ? kChangedFlatLinkCost : kChangedLinkCost) *
+              layer->get_link_count();
+    }
+  }
+  return cost;
 }
 
 }  // namespace

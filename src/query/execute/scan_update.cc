@@ -16,12 +16,12 @@ ScanUpdate::ScanUpdate(ScanCache::Base base, std::size_t heavy_link_count)
   }
 }
 
-Status ScanUpdate::update_range(KeyRange range) {
+Result<std::vector<LayerPtr>> ScanUpdate::update_range(KeyRange range) {
   LayerChanges slices;
   TRAFMAT_ASSIGN(slices.added, slice_key_range(base_.layers.added, range));
   TRAFMAT_ASSIGN(slices.removed, slice_key_range(base_.layers.removed, range));
   if (slices.added.empty() && slices.removed.empty()) {
-    return {};
+    return std::vector<LayerPtr>();
   }
   TRAFMAT_ASSIGN(slices.retained, slice_key_range(base_.layers.retained, range));
 
@@ -58,7 +58,9 @@ Status ScanUpdate::update_range(KeyRange range) {
   heavy_links_.merge_links(heavy_links);
   changed_keys_.insert(changed_keys_.end(), changed_keys.begin(), changed_keys.end());
   has_overflow_ |= !is_complete;
-  return {};
+  lock.unlock();
+  slices.retained.insert(slices.retained.end(), slices.added.begin(), slices.added.end());
+  return std::move(slices.retained);
 }
 
 std::optional<ScanState> ScanUpdate::finish_update() && {

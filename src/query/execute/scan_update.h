@@ -18,8 +18,9 @@ class ScanUpdate {
  public:
   ScanUpdate(ScanCache::Base base, std::size_t heavy_link_count);
 
-  // Call it once for each range of a partition of the key space. Thread-safe.
-  Status update_range(KeyRange range);
+  // Call it once for each range of a partition of the key space. Returns layers whose sum is the
+  // new matrix in `range`, or none if that range is unchanged. Thread-safe.
+  Result<std::vector<LayerPtr>> update_range(KeyRange range);
 
   // Returns nullopt if the changes do not determine the state, so that a full scan is needed.
   [[nodiscard]] std::optional<ScanState> finish_update() &&;

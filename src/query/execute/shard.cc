@@ -17,6 +17,8 @@ namespace {
 
 constexpr std::size_t kMinJobLinkCount = std::size_t{1} << 16;
 constexpr std::size_t kMaxJobLinkCount = std::size_t{1} << 20;
+// An update costs less per link, but as much per slice.
+constexpr std::size_t kMaxUpdateJobLinkCount = 2 * kMaxJobLinkCount;
 // A job holds up to two copies of its links (filtered and selected), besides tables and buffers.
 constexpr std::size_t kJobBytesPerLink = 24;
 constexpr std::size_t kJobFixedBytes = std::size_t{2} << 20;
@@ -265,7 +267,7 @@ Task<Status> Shard::update_cached_scan(std::optional<ShardReport>& report) {
   base_state_ = base_state;
   std::optional<ScanUpdate> update;
   const auto prepare_update = [&] {
-    create_pieces();
+    create_pieces(kMaxUpdateJobLinkCount);
     sketch_reservation_ = context_.memory.force_reserve(count_sketch_bytes(base_state->sketches));
     const std::uint32_t top_count = base_state->sketches[kSourceAxis]->get_top_count();
     update.emplace(std::move(*base), kHeavyLinksPerRank * top_count);
@@ -280,15 +282,17 @@ Task<Status> Shard::update_cached_scan(std::optional<ShardReport>& report) {
     }
     update.reset();
   };
-  co_return co_await run_pass(
-      {prepare_update, [&](const Piece& piece) { return update->update_range(piece.key_range); },
-       finish_update});
+  const auto update_piece = [&](Piece& piece) -> Status {
+    TRAFMAT_ASSIGN(piece.shared_slices, update->update_range(piece.key_range));
+    return {};
+  };
+  co_return co_await run_pass({prepare_update, update_piece, finish_update});
 }
 
 Task<Status> Shard::scan_all_links(std::optional<ShardReport>& report) {
   PerAxis<std::shared_ptr<AxisSketch>> sketches;
   const auto prepare_scan = [&] {
-    create_pieces();
+    create_pieces(kMaxJobLinkCount);
     sketches = create_sketches();
     return true;
   };
@@ -509,12 +513,12 @@ std::size_t Shard::get_max_round_bytes() const {
       context_.memory.get_limit_bytes() / kMemoryLimitDivisor);
 }
 
-void Shard::create_pieces() {
+void Shard::create_pieces(std::size_t max_job_link_count) {
   pieces_.clear();
   const std::size_t job_bytes =
       context_.memory.get_limit_bytes() / kMemoryLimitDivisor / context_.workers.get_thread_count();
   const std::size_t job_link_count =
-      std::clamp(job_bytes / kJobBytesPerLink, kMinJobLinkCount, kMaxJobLinkCount);
+      std::clamp(job_bytes / kJobBytesPerLink, kMinJobLinkCount, max_job_link_count);
   // Keys are ordered by source, so the source filter only divides the pieces further.
   const AddressRangeSet& sources = filters_[kSourceAxis].get_accepted();
   std::vector<LinkKey> first_keys;

@@ -97,7 +97,7 @@ class Shard {
   // Makes the addresses that a second pass has counted candidates of later scans.
   void promote_contenders(const std::vector<LinkSelector>& selectors,
                           const PerAxis<CountedAddresses>& counted);
-  void create_pieces();
+  void create_pieces(std::size_t max_job_link_count);
   [[nodiscard]] PerAxis<std::shared_ptr<AxisSketch>> create_sketches();
   Result<std::vector<LayerPtr>> load_slices(Piece& piece) const;
   Task<Status> run_pass(Pass pass);
