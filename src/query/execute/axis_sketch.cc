@@ -100,9 +100,10 @@ void AxisSketch::Accumulator::add_changes(const LinkChanges& changes) {
     differences_ = std::make_unique<AddressBatch>();
   }
   for (std::size_t offset = 0; offset < changes.links.size; offset += AddressBatch::kMaxSize) {
-    if ((link_count_ += AddressBatch::kMaxSize) >= kMaxBatchCount * AddressBatch::kMaxSize) {
+    if (link_count_ >= kMaxBatchCount * AddressBatch::kMaxSize) {
       flush_counters();
     }
+    link_count_ += AddressBatch::kMaxSize;
     const std::size_t size = std::min(AddressBatch::kMaxSize, changes.links.size - offset);
     reduce_changes(changes.subspan(offset, size), sketch_.projection_, *differences_);
     add_to_histogram(*differences_, sketch_.candidates_, counters_);

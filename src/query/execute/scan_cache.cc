@@ -162,7 +162,12 @@ void ScanCache::insert_state(std::span<const LayerPtr> layers, ScanStatePtr stat
 void ScanCache::replace_state(const ScanStatePtr& state, ScanStatePtr replacement) {
   const std::lock_guard lock(entries_->mutex);
   const auto entry = std::ranges::find(entries_->list, state, &Entry::state);
-  if (entry != entries_->list.end() && !(entry->state = std::move(replacement))) {
+  if (entry == entries_->list.end()) {
+    return;
+  }
+  if (replacement) {
+    entry->state = std::move(replacement);
+  } else {
     entries_->list.erase(entry);
   }
 }
