@@ -24,6 +24,11 @@ constexpr Duration kMemoryPollInterval = std::chrono::milliseconds(10);
 // It waits this long for dropped windows, so that ingest cannot outpace their reloads.
 constexpr Duration kMaxReloadDelay = std::chrono::seconds(2);
 constexpr std::size_t kMaxPendingReloadCount = 4;
+// A standby is too busy for a hedge while its queries wait this long for a thread and a processor.
+constexpr Duration kBusyQueryDelay = std::chrono::milliseconds(50);
+constexpr Duration kHedgeCheckInterval = std::chrono::milliseconds(100);
+// The owner may have answered with an error, such as that of a full disk.
+constexpr Duration kMaxHedgeDelay = std::chrono::seconds(5);
 // Before a rebuild pass, so that announcements of one failure share it. Doubles after a failure.
 constexpr Duration kMinRebuildDelay = std::chrono::milliseconds(20);
 constexpr Duration kMaxRebuildDelay = std::chrono::seconds(1);
@@ -93,6 +98,8 @@ TileOwner::TileOwner(ServiceContext& context, const TileConfig& config, Executor
       caches_(std::move(caches)),
       received_links_(context.metrics.get_counter(
           "tile_received_links_total", "Links in the windows that this node assembled.")),
+      deferred_hedges_(context.metrics.get_counter(
+          "tile_deferred_hedges_total", "Hedged shards that this busy standby delayed.")),
       reloaded_windows_(context.metrics.get_counter(
           "tile_reloaded_windows_total",
           "Windows read from the log because their fragments did not fit in memory.")),
@@ -107,6 +114,14 @@ TileOwner::TileOwner(ServiceContext& context, const TileConfig& config, Executor
 Task<Result<std::vector<LayerPtr>>> TileOwner::acquire_layers(Cut cut, TileSet tiles,
                                                               Priority priority,
                                                               Future<bool> cancellation) {
+  if (should_defer_hedge(tiles)) {
+    deferred_hedges_.Increment();
+    const TimePoint end_time = Clock::now() + kMaxHedgeDelay;
+    do {
+      co_await sleep_for(kHedgeCheckInterval);
+      TRAFMAT_CO_TRY(check_not_cancelled());
+    } while (!cancellation.is_ready() && Clock::now() < end_time && should_defer_hedge(tiles));
+  }
   const TimePoint deadline = Clock::now() + config_.delivery_wait_timeout;
   std::vector<LayerKey> keys;
   for (const auto& [feed, range] : cut) {
@@ -125,6 +140,18 @@ Task<Result<std::vector<LayerPtr>>> TileOwner::acquire_layers(Cut cut, TileSet t
     co_await compactor_.wait_for_spills(Clock::now() + config_.merge_wait_timeout);
   }
   co_return co_await loader_.load_layers(std::move(keys), priority, std::move(cancellation));
+}
+
+bool TileOwner::should_defer_hedge(const TileSet& tiles) {
+  if (context_.workers.get_queueing_delay(Priority::kQuery) < kBusyQueryDelay || tiles.none()) {
+    return false;
+  }
+  const PlacementPtr placement = cluster_.get_placement();
+  const NodeId owner =
+      placement->is_formed() ? placement->tile_owners[list_tiles(tiles).front()] : kNoNode;
+  return is_subset(tiles, store_.get_standby_tiles()) &&
+         is_subset(tiles, placement->get_owned_tiles(owner)) && owner != cluster_.get_node_id() &&
+         cluster_.check_peer(owner, PeerService::kTileScan) != PeerState::kFailed;
 }
 
 Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(

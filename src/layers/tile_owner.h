@@ -51,6 +51,9 @@ class TileOwner {
  private:
   Task<RpcResult<wire::TileDeliveryResponse>> handle_delivery(
       RpcRequest<wire::TileDeliveryRequest> request);
+  // Whether a request for `tiles` should wait for their owner's answer, which cancels it. A standby
+  // must reconstruct what the owner holds, so on a busy cluster a hedge only delays other queries.
+  [[nodiscard]] bool should_defer_hedge(const TileSet& tiles);
   Task<> add_part(const wire::TileFragment& notice);
   // Reads a window whose fragments were dropped from this node's parts or the log.
   Task<> reload_window(LayerKey key);
@@ -100,6 +103,7 @@ class TileOwner {
   std::atomic<bool> is_rebuilding_ = false;
 
   prometheus::Counter& received_links_;
+  prometheus::Counter& deferred_hedges_;
   prometheus::Counter& reloaded_windows_;
   prometheus::Counter& rebuilds_;
 };

@@ -57,7 +57,7 @@ Task<Result<LayerPtr>> ScanClient::fetch_layer(LayerKey key, Priority priority) 
       [this, key, shared_tiles = shared_key.tiles, priority](NodeId node) {
         return request_scan(node, key, shared_tiles, priority);
       },
-      is_retryable, kScannerCheckInterval);
+      is_retryable, {.check_interval = kScannerCheckInterval, .trusts_suspected_nodes = true});
 }
 
 LayerKey ScanClient::get_shared_key(const LayerKey& key) const {
