@@ -73,6 +73,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [cache-eviction](cache-eviction.md) | Caches evict by memory and value instead of age |
 | [tile-moves](tile-moves.md) | The new owner copies layers before a planned move |
 | [tile-rebuild](tile-rebuild.md) | A lost node's tiles are rebuilt from the log and parts |
+| [standby-layers](standby-layers.md) | Owners push level-25 layers to standbys; one catalog finds layers and directs old cuts |
 
 ## Queries
 

@@ -24,8 +24,6 @@ constexpr Duration kMemoryPollInterval = std::chrono::milliseconds(10);
 // It waits this long for dropped windows, so that ingest cannot outpace their reloads.
 constexpr Duration kMaxReloadDelay = std::chrono::seconds(2);
 constexpr std::size_t kMaxPendingReloadCount = 4;
-// A standby is too busy for a hedge while its queries wait this long for a thread and a processor.
-constexpr Duration kBusyQueryDelay = std::chrono::milliseconds(50);
 constexpr Duration kHedgeCheckInterval = std::chrono::milliseconds(100);
 // The owner may have answered with an error, such as that of a full disk.
 constexpr Duration kMaxHedgeDelay = std::chrono::seconds(5);
@@ -142,8 +140,13 @@ Task<Result<std::vector<LayerPtr>>> TileOwner::acquire_layers(Cut cut, TileSet t
   co_return co_await loader_.load_layers(std::move(keys), priority, std::move(cancellation));
 }
 
+bool TileOwner::is_busy() const {
+  constexpr Duration kBusyQueryDelay = std::chrono::milliseconds(50);
+  return context_.workers.get_queueing_delay(Priority::kQuery) >= kBusyQueryDelay;
+}
+
 bool TileOwner::should_defer_hedge(const TileSet& tiles) {
-  if (context_.workers.get_queueing_delay(Priority::kQuery) < kBusyQueryDelay || tiles.none()) {
+  if (!is_busy() || tiles.none()) {
     return false;
   }
   const PlacementPtr placement = cluster_.get_placement();

@@ -45,6 +45,8 @@ class TileOwner {
   [[nodiscard]] bool is_required(const LayerKey& key) const;
 
   [[nodiscard]] std::uint64_t get_announced_packet_count() const { return announced_packet_count_; }
+  // Whether queries wait long for a thread and a processor, so that optional work should not start.
+  [[nodiscard]] bool is_busy() const;
   [[nodiscard]] bool is_rebuilding() const { return is_rebuilding_; }
   [[nodiscard]] SealLatencyTracker& get_seal_latency_tracker() { return seal_latency_tracker_; }
 

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kCheckInterval = std::chrono::milliseconds(500);
 // A holder that lacks layers is rebuilding them, and frequent requests would slow it down.
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(4);
+// A busy standby fetches no layers for up to this long.
+constexpr Duration kMaxDeferral = std::chrono::seconds(20);
 // A pushed layer takes up to this many times its encoded size while it is decoded and packed.
 constexpr std::size_t kDecodedSizeFactor = 2;
 
@@ -78,6 +80,7 @@ bool StandbyFollower::is_current(std::uint64_t version) const {
 }
 
 Task<> StandbyFollower::follow_tiles(Subscription& subscription) {
+  TimePoint fetch_time = Clock::now();
   for (Duration delay = kCheckInterval;;) {
     while (subscription.tiles.none()) {
       co_await placement_applied_.wait();
@@ -98,8 +101,15 @@ Task<> StandbyFollower::follow_tiles(Subscription& subscription) {
       return store_.has_standby_room() && (key.tiles & subscription.tiles).any() &&
              owner_.is_required(key);
     };
-    const FetchOutcome outcome =
-        co_await fetcher_.fetch_layers(std::move(keys), subscription.purpose, is_needed);
+    // On a busy cluster a push is more often late than lost, and the fetch costs several times
+    // more.
+    const bool is_deferred =
+        &subscription == &standby_ && owner_.is_busy() && Clock::now() < fetch_time + kMaxDeferral;
+    FetchOutcome outcome{.is_temporary = true};
+    if (!is_deferred) {
+      fetch_time = Clock::now();
+      outcome = co_await fetcher_.fetch_layers(std::move(keys), subscription.purpose, is_needed);
+    }
     // After a failed fetch the tiles move anyway, and are rebuilt from the log.
     if (&subscription == &planned_) {
       cluster_.set_prepared_tiles(tiles & planned_.tiles);
@@ -117,7 +127,7 @@ Task<> StandbyFollower::follow_tiles(Subscription& subscription) {
       }
     }
     subscription.is_current = is_current;
-    delay = is_current ? kCheckInterval : std::min(2 * delay, kMaxRetryDelay);
+    delay = is_current || is_deferred ? kCheckInterval : std::min(2 * delay, kMaxRetryDelay);
   }
 }
 
