@@ -53,7 +53,7 @@ HWY_NOINLINE std::span<const std::uint32_t> select_pairs(std::span<std::uint32_t
 // would come here.
 [[clang::preserve_most]] HWY_NOINLINE void move_wide_counts(BlockCounts& from, BlockCounts& to,
                                                             WideCountTable& wide_counts) {
-  if (has_wide_counts(to)) {
+  if (has_wide_counts(from | to)) {
     to = wide_counts.add_counts(std::exchange(from, 0), to);
   }
 }

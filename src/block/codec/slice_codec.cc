@@ -84,12 +84,13 @@ void fill_columns(std::span<const BlockCounts> block_counts, const WideCountTabl
   };
   const CountSpan large_indexes =
       select_words(block_counts.size(), indexes.data(), load_narrow_counts);
-  for (const std::size_t i : large_indexes) {
-    wide_counts.prefetch_counts(columns.nibbles[i]);
-  }
   std::size_t medium_count = 0;
   std::size_t largest_count = 0;
-  for (const std::size_t i : large_indexes) {
+  for (std::size_t position = 0; position < large_indexes.size(); ++position) {
+    constexpr std::size_t kPrefetchDistance = 16;
+    wide_counts.prefetch_counts(columns.nibbles[large_indexes[std::min(position + kPrefetchDistance,
+                                                                       large_indexes.size() - 1)]]);
+    const std::size_t i = large_indexes[position];
     const FragmentCounts link = columns.nibbles[i];
     SliceVector slice_counts;
     wide_counts.load_counts(link, slice_counts);
