@@ -70,3 +70,6 @@ two disks while the leader changes, drain and restore nodes across the limit of 
 It found one fault, in 3 of the first 8,000 seeds: the leader crashes, and the member with the longest, uncommitted tail answers the fence from memory but its disk is stalled.
 Every takeover adopted that tail and could not read it. With a quorum of two that was a second fault, outside the promise. The takeover now fences again without
 that member. Adopting the k-th longest copy would avoid the read's timeout of 10 s, but needs more answers than the fence does; it was not built.
+
+With that fix, 30,000 further seeds of the main run and of the two erased disks passed, as did 8,000 of each other incident, and 5,000 of the part simulation with zones.
+As a check of the checker, a takeover that stores only two copies loses records in 4 of 1,500 seeds, which are now pinned.
