@@ -79,7 +79,31 @@ the repair of half of all parts (9,000 repairs, 0.5 bytes per packet of reads), 
 
 ## Near saturation
 
-SATURATION
+The runs above left the processors about 60% busy. At 70% or more, a kill made the cluster collapse: on a separate machine, `failover` at 240M/s had queries of 36 s and never recovered. I reproduced it with 6 nodes
+on 8 cores. The sign was `tile_scanned_packets_total`: up to ten times the lost node's share of everything ingested. I had made scans hedged calls, so that a paused scanner blocks nobody. But a saturated node is often
+*suspected*, and each standby then chose another scanner, which reconstructed the same parts for a tenth of the tiles. The budget counts such a hedge like any call, although it repeats the work of ten. A hedged shard is similar: it makes a standby
+reconstruct what a merely busy owner holds.
+
+Three changes, of which only the first two were also run without the third (one run: 294 to 113 million packets scanned, and no faster):
+
+1. A scan leaves its scanner only once that has failed, which costs up to 0.4 s more when a scanner is paused.
+2. A standby whose queries wait 50 ms for a processor delays a hedged shard, for up to 5 s, until the owner answers or fails. If only the owner is slow, the standby is not busy and starts at once.
+3. Such a standby also postpones its catch-up.
+
+| One of 6 nodes killed; alternating, equal seeds | Before | After |
+|---|---|---|
+| 8 cores, 8 feeds, 104M/s, about 85% busy: slowest query, s | 3.5, 11.5 | 3.0, 2.1 |
+| Slowest query before the kill, s | 2.4, 1.5 | 1.2, 1.1 |
+| Packets scanned, millions | 918, 1,344 | 509, 566 |
+| 2 cores, 2 feeds, 20M/s, about 90% busy: slowest query, s | 19.3, 9.9, 14.1 | 2.3, 12.6, 8.3 |
+| Packets scanned, millions | 460, 195, 483 | 45, 99, 167 |
+
+At 72M/s on 8 cores, half busy, the slowest query after a kill took 0.3 s even before these changes.
+
+What remains is mostly inherent in level 25: queries about earlier windows below that level reconstruct nearly all of the lost node's recent history, about 400 million packets in the 8-core runs. The profile is otherwise
+flat: evaluation of more layers, filtering, and the first touch of new memory, together 10 to 20% more CPU time for several seconds. A cluster without that reserve builds a queue of late queries. At 90%, two runs built it before the kill.
+
+Running the rebuild at query priority from its start did not help: it took 5 to 12 s instead of under 1 s, in one run that was already saturated. My guess is that it then queues with the newest cuts, which have the same principal. I reverted it before committing.
 
 ## Rollbacks
 

@@ -66,6 +66,8 @@ def test_eight_nodes_on_one_core_recover_within_120_seconds(tmp_path):
 @expect_slow_failure("queries or collectors fall behind")
 @pytest.mark.parametrize("arguments", [
     pytest.param(["crash", "--rate=360M"], id="node_loss"),
+    pytest.param(["rolling-restart", "--rate=200M"], id="rolling_restart"),
+    pytest.param(["resize", "--rate=200M"], id="resize"),
     pytest.param(["scanner", "--rate=96M", "--duration=48s", "--seed=7"], id="scanner"),
     pytest.param(["scan-memory"], id="simultaneous_scans"),
     pytest.param(["exchange"], id="full_rate"),
