@@ -97,3 +97,25 @@ So the three pause rules are deleted, at a cost of up to 1.5 s of margin, and th
 The tables of the part writer, the raw frame router and the copy reader are now the peer health table. Two exclusion maps stay per
 log. An exclusion in `NodeSelector` makes its log roll the open segment, so one timeout would roll every log of the process.
 `HolderTable` excludes the target of a failed repair, so one feed's unreadable part would stop the repairs of all.
+
+## The rebuild exemption came back
+
+With the simplified detector, `LoadControllerTest.RebuildAfterAFailureOverloadsNoNode` failed once tiles went to their standbys: a node that the rebuild slows
+lost its tiles when the cooldown of 5 s ended. In a saturated run the detector also took two of the five remaining nodes. The test was right, so the cooldown after a
+failure now lasts until the rebuild ends. A node that is really slow keeps its roles for that long, behind hedges.
+
+## The whole system
+
+`failover --feeds 8 --rate 24M --duration 34s --checks 0` on 8 contended cores, against the code before standbys, hedges and zones. No run is valid, and the third old run did not finish.
+
+| | New | Old |
+|---|---|---|
+| Slowest query after the kill, s | 2.02, 0.14, 0.78 | 0.33, 1.07 |
+| Slowest query while the publisher is paused, s | 1.69, 1.77, 1.67 | 1.75, 2.09 |
+| Acknowledgement gap in that pause, s | 0.80, 0.76, 0.79 | 1.18, 1.15 |
+| Refusals | 1, 0, 0 | 0, 0 |
+| ns per packet | 167, 156, 160 | 154, 151 |
+
+With a slow node, one run each, the slowest query fell from 3.7 to 2.0 s, and the acknowledgement gap rose from 0.44 to 1.04 s. Shard hedges were 0.2 to 0.4% of the scan calls.
+Their cost under overload was not measured. Three untested suspects there: a winning hedge gets its token back, a false hedge makes its substitutes avoid a healthy node for 1 s, and queries
+wait for a feed leader's takeover.

@@ -24,9 +24,7 @@ constexpr std::array<ServiceBudget, kPeerServiceCount> kServiceBudgets = {{
     {"tile_scan", {}},
     {"part_write", {.tokens_per_success = 0.02}},
     {"part_read", {}},
-    {"part_repair", {}},
     {"raw_frame", {}},
-    {"log_write", {}},
     {"log_read", {}},
 }};
 

@@ -23,12 +23,10 @@ enum class PeerService : std::uint8_t {
   kTileScan,
   kPartWrite,
   kPartRead,
-  kPartRepair,
   kRawFrame,
-  kLogWrite,
   kLogRead,
 };
-inline constexpr std::size_t kPeerServiceCount = 9;
+inline constexpr std::size_t kPeerServiceCount = 7;
 
 // In increasing order of severity.
 enum class PeerState : std::uint8_t {

@@ -77,6 +77,8 @@ bool can_majority_spill(const LoadSample& sample, const std::vector<NodeId>& own
 void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
                                         Placement& placement) {
   update_cooldown(now, placement);
+  is_rebuilding_after_failure_ &= sample.is_recovering || now < cooldown_end_time_;
+  const bool is_cooling_down = now < cooldown_end_time_ || is_rebuilding_after_failure_;
   overloaded_count_ = release_nodes(now, placement);
   std::vector<NodeId> owners = placement.get_eligible_nodes();
   std::erase_if(owners, [&](NodeId id) { return placement.is_node_overloaded(id); });
@@ -109,7 +111,7 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
         is_above_start && !is_busy;
     const bool lacks_disk =
         sample.failed_spill_nodes.contains(id) && can_majority_spill(sample, owners);
-    if ((((is_late || is_congested) && now >= cooldown_end_time_) || lacks_disk) &&
+    if ((((is_late || is_congested) && !is_cooling_down) || lacks_disk) &&
         overloaded_count * kNodesPerOverloadedNode < owners.size() + overloaded_count_) {
       start_overload(id, now);
       ++overloaded_count;
@@ -130,6 +132,7 @@ void OverloadDetector::update_cooldown(TimePoint now, const Placement& placement
   const std::size_t down_count = placement.nodes.size() - placement.get_up_nodes().size();
   if (down_count > std::exchange(down_count_, down_count)) {
     cooldown_end_time_ = std::max(cooldown_end_time_, now + kMinCooldown);
+    is_rebuilding_after_failure_ = true;
   }
 }
 

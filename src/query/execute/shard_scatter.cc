@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "common/future.h"
 
@@ -242,7 +243,8 @@ class Scatter {
     if (tree.is_late && tree.call.shard_index) {
       health_.avoid_peer(node, PeerService::kShard, Clock::now() + kSuspicionPeriod);
     }
-    for (const CallTreePtr& substitute : tree.substitutes) {
+    // A response of `node` that still arrives must not cancel the chosen substitutes.
+    for (const CallTreePtr& substitute : std::exchange(tree.substitutes, {})) {
       take_responses(*substitute, responses);
     }
   }

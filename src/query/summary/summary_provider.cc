@@ -283,7 +283,7 @@ Task<Result<CutSummaryPtr>> SummaryProvider::ask_coordinator(CutSummaryRequest r
   co_return co_await coordinate_request(request);
 }
 
-Task<Result<CutSummaryPtr>> SummaryProvider::call_coordinators(CutSummaryRequest request,
+Task<Result<CutSummaryPtr>> SummaryProvider::call_coordinators(const CutSummaryRequest& request,
                                                                std::vector<NodeId> coordinators) {
   const NodeId self = cluster_.get_node_id();
   const PlacementPtr placement = cluster_.get_placement();

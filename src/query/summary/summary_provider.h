@@ -49,7 +49,7 @@ class SummaryProvider {
   Outcome share_request(PendingRequests& pending, const CutSummaryRequest& request,
                         Task<Result<CutSummaryPtr>> (SummaryProvider::*produce)(CutSummaryRequest));
   Task<Result<CutSummaryPtr>> ask_coordinator(CutSummaryRequest request);
-  Task<Result<CutSummaryPtr>> call_coordinators(CutSummaryRequest request,
+  Task<Result<CutSummaryPtr>> call_coordinators(const CutSummaryRequest& request,
                                                 std::vector<NodeId> coordinators);
   Task<Result<CutSummaryPtr>> send_request(const CutSummaryRequest& request, NodeId next_hop,
                                            NodeId coordinator);

@@ -139,13 +139,21 @@ TEST_F(OverloadDetectorTest, OverloadThatWasNotCommittedIsRepeatedWithTheSameHol
 
 TEST_F(OverloadDetectorTest, NoNodeIsOverloadedJustAfterAFailureOrAnOverload) {
   placement_.find_node(9)->is_up = false;
-  is_recovering_ = true;
   delays_[2] = 1;
   EXPECT_THAT(run_for(5s), IsEmpty());
   EXPECT_THAT(run_for(250ms), ElementsAre(2));
   delays_[15] = 1;
   EXPECT_THAT(run_for(5s), ElementsAre(2));
   EXPECT_THAT(run_for(250ms), ElementsAre(2, 15));
+}
+
+TEST_F(OverloadDetectorTest, NoNodeIsOverloadedUntilTheRebuildAfterAFailureEnds) {
+  placement_.find_node(9)->is_up = false;
+  is_recovering_ = true;
+  delays_[2] = 1;
+  EXPECT_THAT(run_for(60s), IsEmpty());
+  is_recovering_ = false;
+  EXPECT_THAT(run_for(250ms), ElementsAre(2));
 }
 
 TEST_F(OverloadDetectorTest, RebuildThatDelaysManyNodesOverloadsNone) {
