@@ -15,12 +15,13 @@
 // return kInvalidArgument for a message that violates the invariants of its struct.
 namespace trafmat {
 
+// The first three are called on kEvaluationConnectionIndex, so that they delay no small request.
 inline constexpr RpcMethod<wire::EvaluationScanRequest, wire::EvaluationScanResults>
-    kScanShardMethod{"evaluate.scan", TrafficClass::kBulk};
+    kScanShardMethod{"evaluate.scan", TrafficClass::kControl};
 inline constexpr RpcMethod<wire::EvaluationFetchRequest, wire::EvaluationFetchResponse>
-    kFetchTotalsMethod{"evaluate.fetch", TrafficClass::kBulk};
+    kFetchTotalsMethod{"evaluate.fetch", TrafficClass::kControl};
 inline constexpr RpcMethod<wire::EvaluationReduceRequest, wire::EvaluationReduceResponse>
-    kReduceTotalsMethod{"evaluate.reduce", TrafficClass::kBulk};
+    kReduceTotalsMethod{"evaluate.reduce", TrafficClass::kControl};
 inline constexpr RpcMethod<wire::EvaluationProbeRequest, wire::EvaluationProbeResponse>
     kProbeEvaluationMethod{"evaluate.probe", TrafficClass::kControl};
 
