@@ -49,9 +49,8 @@ Executor Runtime::get_next_executor() {
 }
 
 Executor Runtime::get_nearest_executor() {
-  for (std::size_t index = 0; index < loops_.size(); ++index) {
-    if (const auto executor = loops_[index]->get_executor();
-        index != general_loop_count_ && executor.running_in_this_thread()) {
+  for (std::size_t index = 0; index < general_loop_count_; ++index) {
+    if (const auto executor = loops_[index]->get_executor(); executor.running_in_this_thread()) {
       return executor;
     }
   }

@@ -99,7 +99,7 @@ IngestService::IngestService(ServiceContext& context, const AnonymizationKey& ke
       get_start_time_(std::move(get_start_time)),
       raw_frame_bytes_(context.metrics.get_counter(
           "ingest_raw_frame_bytes_total", "Bytes of raw headers from collectors without the key.")),
-      executor_(context.runtime.get_query_executor()) {
+      executor_(context.runtime.get_next_executor()) {
   RpcServer& server = cluster.get_rpc_server();
   server.register_handler(kFindFeedLeaderMethod,
                           std::bind_front(&IngestService::find_leader, this));

@@ -111,7 +111,7 @@ struct RpcServer::State {
       : context(service_context),
         config(std::move(settings)),
         listener(context.runtime),
-        local_executor(context.runtime.get_query_executor()) {}
+        local_executor(context.runtime.get_next_executor()) {}
 
   [[nodiscard]] Result<const Method*> find_method(std::uint32_t method_id,
                                                   const Caller& caller) const {

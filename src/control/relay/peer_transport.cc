@@ -37,7 +37,7 @@ PeerTransport::PeerTransport(Runtime& runtime, PeerHealth& health, NodeId node_i
       server_(server),
       client_(runtime, std::move(client_config)) {
   server_.register_handler(kPeerPingMethod, [](const auto&) { return answer_ping(); });
-  register_call_relay(*this, server_, runtime.get_query_executor());
+  register_call_relay(*this, server_, runtime.get_next_executor());
   placements_.subscribe(
       runtime.get_control_executor(),
       [this, previous = placements_.get_placement()](PlacementPtr current) mutable {

@@ -46,7 +46,7 @@ Distributor::Distributor(ServiceContext& context, const TileConfig& config, Clus
                          LogService& log, LayerStore& scan_cache)
     : context_(context),
       config_(config),
-      executor_(context.runtime.get_query_executor()),
+      executor_(context.runtime.get_next_executor()),
       cluster_(cluster),
       scan_cache_(scan_cache),
       max_backlog_bytes_(get_memory_share(context.memory, config.delivery_memory_fraction)),

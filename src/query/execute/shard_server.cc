@@ -95,7 +95,7 @@ ShardServer::ShardServer(ServiceContext& context, const EvaluatorConfig& config,
       config_(config),
       cluster_(cluster),
       layers_(layers),
-      executor_(context.runtime.get_query_executor()),
+      executor_(context.runtime.get_next_executor()),
       scan_cache_(context),
       session_gauge_(context.metrics.get_gauge("evaluation_sessions",
                                                "Shards held for distributed evaluations.")) {

@@ -15,13 +15,12 @@
 // return kInvalidArgument for a message that violates the invariants of its struct.
 namespace trafmat {
 
-// The first three are called on kEvaluationConnectionIndex, so that they delay no small request.
 inline constexpr RpcMethod<wire::EvaluationScanRequest, wire::EvaluationScanResults>
-    kScanShardMethod{"evaluate.scan", TrafficClass::kControl};
+    kScanShardMethod{"evaluate.scan", TrafficClass::kBulk};
 inline constexpr RpcMethod<wire::EvaluationFetchRequest, wire::EvaluationFetchResponse>
-    kFetchTotalsMethod{"evaluate.fetch", TrafficClass::kControl};
+    kFetchTotalsMethod{"evaluate.fetch", TrafficClass::kBulk};
 inline constexpr RpcMethod<wire::EvaluationReduceRequest, wire::EvaluationReduceResponse>
-    kReduceTotalsMethod{"evaluate.reduce", TrafficClass::kControl};
+    kReduceTotalsMethod{"evaluate.reduce", TrafficClass::kBulk};
 inline constexpr RpcMethod<wire::EvaluationProbeRequest, wire::EvaluationProbeResponse>
     kProbeEvaluationMethod{"evaluate.probe", TrafficClass::kControl};
 

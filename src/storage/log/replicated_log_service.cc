@@ -37,7 +37,7 @@ class ReplicatedLogService final : public LogService {
  public:
   ReplicatedLogService(ServiceContext& context, const LogConfig& config, ClusterView& cluster,
                        SegmentStore& store)
-      : executor_(context.runtime.get_query_executor()),
+      : executor_(context.runtime.get_next_executor()),
         cluster_(cluster),
         store_(store),
         cache_(context.memory, config.max_cache_bytes),

@@ -27,7 +27,7 @@ class PartService::State {
  public:
   State(ServiceContext& context, const LogConfig& config, ClusterView& cluster, LogService& logs,
         PartStore& parts)
-      : executor(context.runtime.get_query_executor()),
+      : executor(context.runtime.get_next_executor()),
         memory(context.memory),
         cluster(cluster),
         store(parts),
