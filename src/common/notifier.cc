@@ -33,10 +33,12 @@ void Notifier::Registration::wake_waiter() const {
       live_waiter->timer.cancel();
     }
   };
-  if (mailbox && mailbox != LoopMailbox::get_current()) {
-    mailbox->post_function(std::move(cancel_timer));
-  } else {
+  if (!mailbox) {
     asio::post(executor, std::move(cancel_timer));
+  } else if (mailbox == LoopMailbox::get_current()) {
+    cancel_timer();  // Only queues the waiter's resumption.
+  } else {
+    mailbox->post_function(std::move(cancel_timer));
   }
 }
 
