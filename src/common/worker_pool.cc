@@ -96,27 +96,54 @@ struct Job {
   std::optional<Duration> queue_time;  // Only for the first job of a call.
 };
 
+// Wakes one worker. Not a condition variable: before glibc 2.41, signalling one can wait for a
+// preempted worker.
+class WakeupSemaphore {
+ public:
+  WakeupSemaphore() { sem_init(&semaphore_, 0, 0); }
+  WakeupSemaphore(const WakeupSemaphore&) = delete;
+  WakeupSemaphore& operator=(const WakeupSemaphore&) = delete;
+  ~WakeupSemaphore() { sem_destroy(&semaphore_); }
+
+  void post_wakeup() { sem_post(&semaphore_); }
+  void wait_for_wakeup() {
+    while (sem_wait(&semaphore_) != 0) {  // Fails only if a signal interrupts it.
+    }
+  }
+
+ private:
+  sem_t semaphore_{};
+};
+
+// The workers that one thread wakes at a time. Unused elements are null.
+using ClaimedWorkers = std::array<WakeupSemaphore*, 2>;
+
+void post_wakeups(const ClaimedWorkers& workers) {
+  for (WakeupSemaphore* const worker : workers) {
+    if (worker != nullptr) {
+      worker->post_wakeup();
+    }
+  }
+}
+
 }  // namespace
 
 class WorkerPool::State {
  public:
   State(std::size_t thread_count, const char* thread_name, int nice_increment)
-      : max_background_count_(static_cast<std::ptrdiff_t>(thread_count + 1) / 2) {
+      : wakeups_(thread_count),
+        max_background_count_(static_cast<std::ptrdiff_t>(thread_count + 1) / 2) {
     TRAFMAT_CHECK(thread_count > 0);
-    sem_init(&wakeups_, 0, 0);
-    for (std::size_t index = 0; index < thread_count; ++index) {
-      threads_.emplace_back([this, nice_increment] {
+    for (WakeupSemaphore& wakeup : wakeups_) {
+      threads_.emplace_back([this, nice_increment, &wakeup] {
         std::ignore = nice(nice_increment);  // On Linux this affects only the calling thread.
-        run_worker();
+        run_worker(wakeup);
       });
       pthread_setname_np(threads_.back().native_handle(), thread_name);
     }
   }
 
-  ~State() {
-    stop();
-    sem_destroy(&wakeups_);
-  }
+  ~State() { stop(); }
 
   [[nodiscard]] std::size_t get_thread_count() const { return threads_.size(); }
 
@@ -151,9 +178,9 @@ class WorkerPool::State {
     std::list<TimePoint>& arrivals = get_statistics(group->requested_priority).arrivals;
     group->arrival = arrivals.insert(arrivals.end(), now);
     enqueue_group(std::move(group));
-    const std::size_t wake_count = claim_idle_threads(1);
+    const ClaimedWorkers claimed = claim_idle_workers(1);
     lock.unlock();
-    post_wakeups(wake_count);
+    post_wakeups(claimed);
   }
 
   void stop() {
@@ -165,7 +192,7 @@ class WorkerPool::State {
       }
       std::swap(discarded, queue_);
     }
-    post_wakeups(threads_.size());
+    std::ranges::for_each(wakeups_, &WakeupSemaphore::post_wakeup);
     for (std::thread& thread : threads_) {
       thread.join();
     }
@@ -178,29 +205,22 @@ class WorkerPool::State {
     std::list<TimePoint> arrivals;  // Of the calls that have not started.
   };
 
-  void post_wakeups(std::size_t count) {
-    for (std::size_t index = 0; index < count; ++index) {
-      sem_post(&wakeups_);
-    }
-  }
-
-  void run_worker() {
+  void run_worker(WakeupSemaphore& wakeup) {
     Duration accounted_time{};
     std::unique_lock lock(mutex_);
     while (!stopped_) {
       std::optional<Job> job = take_job();
       if (!job) {
-        ++idle_count_;
+        idle_workers_.push_back(&wakeup);
         lock.unlock();
-        while (sem_wait(&wakeups_) != 0) {  // Fails only if a signal interrupts it.
-        }
+        wakeup.wait_for_wakeup();
         lock.lock();
         --waking_count_;
         continue;
       }
-      const std::size_t wake_count = claim_idle_threads(2);
+      const ClaimedWorkers claimed = claim_idle_workers(2);
       lock.unlock();
-      post_wakeups(wake_count);
+      post_wakeups(claimed);
       const Priority requested_priority = job->group->requested_priority;
       run_job(std::move(job->group), job->index);
       const Duration cpu_time = get_thread_cpu_time();
@@ -241,17 +261,21 @@ class WorkerPool::State {
                                                              : Priority::kQuery;
   }
 
-  // Returns the number of wakeups to post. Each thread that starts a job wakes further ones only if
-  // jobs are still waiting then, so short jobs share a thread and long ones soon get all of them.
-  std::size_t claim_idle_threads(std::size_t max_count) {
+  // Returns the workers to wake. Each thread that starts a job wakes further ones only if jobs are
+  // still waiting then, so short jobs share a thread and long ones soon get all of them.
+  ClaimedWorkers claim_idle_workers(std::size_t max_count) {
     const std::size_t count =
         queue_.has_item(get_lowest_runnable_priority())
-            ? std::min({max_count, idle_count_,
+            ? std::min({max_count, idle_workers_.size(),
                         queued_job_count_ - std::min(waking_count_, queued_job_count_)})
             : 0;
-    idle_count_ -= count;
+    ClaimedWorkers claimed{};
+    for (std::size_t index = 0; index < count; ++index) {
+      claimed[index] = idle_workers_.back();
+      idle_workers_.pop_back();
+    }
     waking_count_ += count;
-    return count;
+    return claimed;
   }
 
   // The calls of a principal take turns.
@@ -305,9 +329,10 @@ class WorkerPool::State {
   }
 
   std::mutex mutex_;
-  // Not a condition variable: before glibc 2.41, signalling one can wait for a preempted worker.
-  sem_t wakeups_{};
-  std::size_t idle_count_ = 0;    // Workers that wait for a wakeup that has not been posted.
+  std::vector<WakeupSemaphore> wakeups_;  // One per thread.
+  // Workers whose wakeup has not been posted. The last one is woken first, because its stack and
+  // buffers are the most likely to be cached (journal/wakeups.md).
+  std::vector<WakeupSemaphore*> idle_workers_;
   std::size_t waking_count_ = 0;  // Workers whose wakeup has been posted.
   std::size_t queued_job_count_ = 0;
   FairQueue<std::shared_ptr<JobGroup>> queue_{kTypicalJobSeconds, kWorkerClassWeights};
