@@ -39,12 +39,6 @@ DiskPressure get_disk_pressure(const SegmentStore& segments) {
   return segments.is_nearly_full() ? DiskPressure::kNearlyFull : DiskPressure::kNone;
 }
 
-Future<Status> make_ready_future(Status status) {
-  const Future<Status> result;
-  result.set_value(std::move(status));
-  return result;
-}
-
 std::uint64_t count_run_bytes(std::span<const LocatedPart> run) {
   std::uint64_t byte_count = 0;
   for (const LocatedPart& part : run) {
@@ -155,18 +149,26 @@ Status PartStore::check_writable(const PartInfo& info, const SharedBytes& bytes)
   return {};
 }
 
-Future<Status> PartStore::write_part(const PartInfo& info, SharedBytes bytes) {
+Future<Status> PartStore::write_part(const PartInfo& info, SharedBytes bytes,
+                                     Future<Status> result) {
   if (Status status = check_writable(info, bytes); !status) {
-    return make_ready_future(std::move(status));
+    result.set_value(std::move(status));
+    return result;
   }
   const std::uint64_t usable_bytes = segments_.get_status().usable_bytes;
   std::unique_lock lock(mutex_);
   if (pending_writes_.contains(info.id) || index_.find_part(info.id) ||
       !index_.list_unloaded_files(get_frame_start(info.id)).empty()) {
     lock.unlock();
-    return start_task(executor_, repeat_write(info, std::move(bytes)));
+    spawn_task(executor_, [this, info, bytes = std::move(bytes), result]() -> Task<> {
+      result.set_value(co_await repeat_write(info, bytes));
+    });
+  } else if (Status status =
+                 start_write(info, std::move(bytes), usable_bytes, result, std::move(lock));
+             !status) {
+    result.set_value(std::move(status));
   }
-  return start_write(info, std::move(bytes), usable_bytes, std::move(lock));
+  return result;
 }
 
 // A committed manifest may name the stored part, so other bytes must never replace it.
@@ -193,35 +195,30 @@ Task<Status> PartStore::repeat_write(PartInfo info, SharedBytes bytes) {
     } else if (existing && (existing->info.is_relocated || !info.is_relocated)) {
       co_return Status{};
     } else {
-      const Future<Status> result =
-          start_write(info, std::move(bytes), usable_bytes, std::move(lock));
+      const Future<Status> result;
+      TRAFMAT_CO_TRY(start_write(info, std::move(bytes), usable_bytes, result, std::move(lock)));
       co_return co_await result.wait();
     }
   }
 }
 
-Future<Status> PartStore::start_write(const PartInfo& info, SharedBytes bytes,
-                                      std::uint64_t usable_bytes,
-                                      std::unique_lock<std::mutex> lock) {
+Status PartStore::start_write(const PartInfo& info, SharedBytes bytes, std::uint64_t usable_bytes,
+                              const Future<Status>& result, std::unique_lock<std::mutex> lock) {
   if (const std::uint64_t floor = index_.get_floor(info.id.feed); info.valid_end <= floor) {
-    return make_ready_future(make_error(ErrorCode::kExpired, "part {} is below valid_floor={}",
-                                        format_part_id(info.id), floor));
+    return make_error(ErrorCode::kExpired, "part {} is below valid_floor={}",
+                      format_part_id(info.id), floor);
   }
   if (is_index_full()) {
-    return make_ready_future(
-        make_error(ErrorCode::kDiskFull,
-                   "the index of parts has reached max_extent_bytes={}; raise memory_limit",
-                   limits_.max_extent_bytes));
+    return make_error(ErrorCode::kDiskFull,
+                      "the index of parts has reached max_extent_bytes={}; raise memory_limit",
+                      limits_.max_extent_bytes);
   }
   if (pending_bytes_ >= limits_.max_pending_bytes) {
-    return make_ready_future(
-        make_error(ErrorCode::kOverloaded, "pending_bytes={} wait for the disk", pending_bytes_));
+    return make_error(ErrorCode::kOverloaded, "pending_bytes={} wait for the disk", pending_bytes_);
   }
-  if (Status status = info.is_relocated ? Status{} : charge_uncommitted_part(info, usable_bytes);
-      !status) {
-    return make_ready_future(std::move(status));
+  if (!info.is_relocated) {
+    TRAFMAT_TRY(charge_uncommitted_part(info, usable_bytes));
   }
-  const Future<Status> result;
   pending_writes_.emplace(info.id, result);
   pending_bytes_ += info.byte_count;
   lock.unlock();
@@ -241,7 +238,7 @@ Future<Status> PartStore::start_write(const PartInfo& info, SharedBytes bytes,
   };
   (info.is_relocated ? background_appender_ : ingest_appender_)
       .append_part({info, std::move(bytes), finish_write});
-  return result;
+  return {};
 }
 
 Status PartStore::charge_uncommitted_part(const PartInfo& info, std::uint64_t usable_bytes) {

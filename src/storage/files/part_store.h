@@ -62,8 +62,9 @@ class PartStore final : public PartInventory {
   // Succeeds once the part is durable. Concurrent writes of all feeds share one sequential write
   // and one fdatasync. Idempotent, but fails with kConflict if the id names other bytes. Also fails
   // with kInvalidArgument, kExpired below the floor, kDiskFull, or kOverloaded if too
-  // much is queued, or too much is ahead of the logs.
-  Future<Status> write_part(const PartInfo& info, SharedBytes bytes);
+  // much is queued, or too much is ahead of the logs. Returns `result`, which another thread may
+  // already be awaiting.
+  Future<Status> write_part(const PartInfo& info, SharedBytes bytes, Future<Status> result = {});
 
   // Verifies a checksum, and returns any intact copy. Fails with kNotFound, kOverloaded, or
   // kCorrupt. After kCorrupt, the part is not listed until it is written again or a later read
@@ -116,8 +117,9 @@ class PartStore final : public PartInventory {
   Status check_writable(const PartInfo& info, const SharedBytes& bytes) const;
   Task<Status> repeat_write(PartInfo info, SharedBytes bytes);
   // Requires a `lock` of mutex_, and that no write of the part is pending.
-  Future<Status> start_write(const PartInfo& info, SharedBytes bytes, std::uint64_t usable_bytes,
-                             std::unique_lock<std::mutex> lock);
+  // Sets `result` once the write has ended, unless it returns an error.
+  Status start_write(const PartInfo& info, SharedBytes bytes, std::uint64_t usable_bytes,
+                     const Future<Status>& result, std::unique_lock<std::mutex> lock);
 
   // These require mutex_.
   Status charge_uncommitted_part(const PartInfo& info, std::uint64_t usable_bytes);

@@ -73,22 +73,23 @@ Task<RpcResult<wire::PartReceipt>> PartReceiver::handle_write(
   const MemoryReservation reservation = context_.memory.force_reserve(bytes.size());
   received_bytes_.Increment(static_cast<double>(bytes.size()));
   Result<wire::PartReceipt> receipt;
-  Future<Status> write;
-  const auto start_write = [&] {
+  // The loop is woken once, when the part is durable or refused. This frame can end as soon as
+  // `write` is set, so the job holds copies of what it uses from then on.
+  const Future<Status> write;
+  auto start_write = [this, info, bytes, write, &receipt] {
     receipt = validate_part(info, bytes);
     if (receipt.ok()) {
-      write = parts_.get_store().write_part(info, bytes);
+      parts_.get_store().write_part(info, bytes, write);
+    } else {
+      write.set_value(receipt.error());
     }
   };
   if (bytes.size() < kMinWorkerPartBytes) {
     start_write();
   } else {
-    co_await run_in_context(
-        WorkContext::create({Priority::kIngest, get_feed_principal(info.id.feed)}),
-        context_.workers.run(Priority::kIngest, start_write));
-  }
-  if (!receipt.ok()) {
-    co_return receipt.error();
+    const WorkScope scope(
+        WorkContext::create({Priority::kIngest, get_feed_principal(info.id.feed)}));
+    context_.workers.post(Priority::kIngest, std::move(start_write));
   }
   TRAFMAT_CO_TRY(co_await write.wait());
   if (!info.is_parity) {
