@@ -16,6 +16,9 @@
 
 namespace trafmat {
 
+// Of the replication class, so that a server reads the connection on the loop of its shards.
+inline constexpr std::uint32_t kEvaluationConnectionIndex = 3;  // Above those of tile_protocol.h.
+
 // Returns the delay before a shard that has been held for `wait_time` probes its coordinator again.
 // It grows, because the probes of evaluations that wait for a rebuild would take its CPU time.
 [[nodiscard]] constexpr Duration get_probe_delay(Duration wait_time) {
@@ -33,7 +36,7 @@ struct CallGroupOptions {
   // These two are empty, or have one entry per node.
   std::vector<Attachments> attachments;
   std::span<const NodeId> relays;
-  std::uint32_t connection_index = 0;
+  std::uint32_t connection_index = kEvaluationConnectionIndex;
   // If set, the caller can repeat without a silent node the work that it began at this time. The
   // calls then fail once a node has been silent for as long as that work had taken.
   std::optional<TimePoint> restart_time;

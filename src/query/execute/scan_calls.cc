@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "query/execute/call_group.h"
 #include "query/execute/wire_format.h"
 
 namespace trafmat {
@@ -10,9 +11,10 @@ namespace trafmat {
 Task<Result<RpcPayload>> send_scan_request(ClusterView& cluster, NodeId node,
                                            const wire::EvaluationScanRequest& request,
                                            Attachments encoded_layers, TimePoint deadline) {
-  return cluster.send_request(node, kScanShardMethod.name, kScanShardMethod.traffic_class,
-                              serialize_payload(request, std::move(encoded_layers)),
-                              {.timeout = deadline - Clock::now()});
+  return cluster.send_request(
+      node, kScanShardMethod.name, kScanShardMethod.traffic_class,
+      serialize_payload(request, std::move(encoded_layers)),
+      {.timeout = deadline - Clock::now(), .connection_index = kEvaluationConnectionIndex});
 }
 
 Task<Result<ScanResults>> decode_scan_results(

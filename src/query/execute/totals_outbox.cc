@@ -12,11 +12,15 @@
 namespace trafmat {
 namespace {
 
-// A full exchange has its own connections, so that other evaluations do not queue behind it.
-std::uint32_t choose_fetch_connection(const wire::EvaluationFetchRequest& request) {
+// A full exchange uses bulk connections, so that other evaluations do not queue behind it and its
+// bytes do not pass through the loop of the shards.
+auto choose_fetch_method(const wire::EvaluationFetchRequest& request) {
   constexpr double kMinEntriesPerLink = 0.25;
-  constexpr std::uint32_t kFullExchangeConnectionIndex = 64;  // Above those of tile_protocol.h.
-  return request.round().entries_per_link() < kMinEntriesPerLink ? 0 : kFullExchangeConnectionIndex;
+  auto method = kFetchTotalsMethod;
+  if (request.round().entries_per_link() >= kMinEntriesPerLink) {
+    method.traffic_class = TrafficClass::kBulk;
+  }
+  return method;
 }
 
 template <typename Messages>
@@ -80,11 +84,9 @@ Task<Result<FetchedTotals>> fetch_reducer_totals(ClusterView& cluster,
   FetchedTotals totals;
   while (!shards.empty()) {
     const std::vector<NodeId> nodes = list_nodes(shards);
-    TRAFMAT_CO_ASSIGN(
-        auto responses,
-        co_await CallGroup::call_nodes(
-            cluster, nodes, kFetchTotalsMethod, make_fetch,
-            {.deadline = deadline, .connection_index = choose_fetch_connection(request.fetch())}));
+    TRAFMAT_CO_ASSIGN(auto responses, co_await CallGroup::call_nodes(
+                                          cluster, nodes, choose_fetch_method(request.fetch()),
+                                          make_fetch, {.deadline = deadline}));
     std::size_t unfinished_count = 0;
     for (std::size_t index = 0; index < shards.size(); ++index) {
       const bool is_own_shard =
@@ -122,10 +124,9 @@ Task<Result<TotalsOutbox>> fetch_relayed_totals(ClusterView& cluster, MemoryBudg
   std::size_t byte_count = 0;
   while (!shards.empty()) {
     const std::vector<NodeId> nodes = list_nodes(shards);
-    TRAFMAT_CO_ASSIGN(auto responses, co_await CallGroup::call_nodes(
-                                          cluster, nodes, kFetchTotalsMethod, make_fetch,
-                                          {.deadline = deadline,
-                                           .connection_index = choose_fetch_connection(request)}));
+    TRAFMAT_CO_ASSIGN(auto responses,
+                      co_await CallGroup::call_nodes(cluster, nodes, choose_fetch_method(request),
+                                                     make_fetch, {.deadline = deadline}));
     for (std::size_t index = 0; index < shards.size(); ++index) {
       auto& [response, attachments] = responses[index];
       int& served_count = served_counts[shards[index]];

@@ -15,12 +15,13 @@
 // return kInvalidArgument for a message that violates the invariants of its struct.
 namespace trafmat {
 
+// The first three are called on kEvaluationConnectionIndex, so that they delay no log append.
 inline constexpr RpcMethod<wire::EvaluationScanRequest, wire::EvaluationScanResults>
-    kScanShardMethod{"evaluate.scan", TrafficClass::kBulk};
+    kScanShardMethod{"evaluate.scan", TrafficClass::kReplication};
 inline constexpr RpcMethod<wire::EvaluationFetchRequest, wire::EvaluationFetchResponse>
-    kFetchTotalsMethod{"evaluate.fetch", TrafficClass::kBulk};
+    kFetchTotalsMethod{"evaluate.fetch", TrafficClass::kReplication};
 inline constexpr RpcMethod<wire::EvaluationReduceRequest, wire::EvaluationReduceResponse>
-    kReduceTotalsMethod{"evaluate.reduce", TrafficClass::kBulk};
+    kReduceTotalsMethod{"evaluate.reduce", TrafficClass::kReplication};
 inline constexpr RpcMethod<wire::EvaluationProbeRequest, wire::EvaluationProbeResponse>
     kProbeEvaluationMethod{"evaluate.probe", TrafficClass::kControl};
 
