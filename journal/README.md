@@ -162,3 +162,4 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [differential-scans](differential-scans.md) | Updating the scan of a similar cut, remembered contenders, and when an answer moves the open cut |
 | [fault-scenarios](fault-scenarios.md) | One fault schedule for the benchmark, on one machine and on several |
 | [cluster-simulation](cluster-simulation.md) | Unchanged nodes in virtual time, by replacing the C library's blocking calls |
+| [wakeups](wakeups.md) | What the event loops spend per call, fewer thread wakeups, and the options that gained nothing |
