@@ -81,6 +81,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 |---|---|
 | [exact-top-k](exact-top-k.md) | Bounds from sketches, then an exchange of the contenders' totals |
 | [evaluation-cost](evaluation-cost.md) | Kernels on 32-bit columns; reuse between cuts was only estimated |
+| [differential-scans](differential-scans.md) | Updating the scan of a similar cut, remembered contenders, and when an answer moves the open cut |
 | [exchange-and-shard-cost](exchange-and-shard-cost.md) | Cheaper full exchanges, and a lower fixed cost per shard |
 | [flat-traffic](flat-traffic.md) | Scans and floods are evaluated in memory-bounded rounds |
 | [publisher](publisher.md) | Frontiers and summaries are records of one replicated log |
@@ -159,7 +160,6 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 
 | [path-delay](path-delay.md) | Handovers between live collectors that receive a packet at different times |
 | [idle-streams](idle-streams.md) | Unobserved time and losses of an interface or a socket without packets |
-| [differential-scans](differential-scans.md) | Updating the scan of a similar cut, remembered contenders, and when an answer moves the open cut |
 | [fault-scenarios](fault-scenarios.md) | One fault schedule for the benchmark, on one machine and on several |
 | [cluster-simulation](cluster-simulation.md) | Unchanged nodes in virtual time, by replacing the C library's blocking calls |
 | [wakeups](wakeups.md) | What the event loops spend per call, fewer thread wakeups, and the options that gained nothing |
