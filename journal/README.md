@@ -130,6 +130,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 |---|---|
 | [rpc](rpc.md) | Own framing over TCP and TLS, with CUBIC |
 | [send-window](send-window.md) | Bulk data stays out of a slow link's queue |
+| [wakeups](wakeups.md) | What the event loops spend per call, fewer thread wakeups, and the options that gained nothing |
 | [host-name-lookups](host-name-lookups.md) | Lookups are cached, and block no event loop |
 | [scheduler](scheduler.md) | One scheduler shares threads, memory and links between classes of work |
 | [allocator](allocator.md) | When jemalloc returns freed memory |
@@ -162,4 +163,3 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [idle-streams](idle-streams.md) | Unobserved time and losses of an interface or a socket without packets |
 | [fault-scenarios](fault-scenarios.md) | One fault schedule for the benchmark, on one machine and on several |
 | [cluster-simulation](cluster-simulation.md) | Unchanged nodes in virtual time, by replacing the C library's blocking calls |
-| [wakeups](wakeups.md) | What the event loops spend per call, fewer thread wakeups, and the options that gained nothing |
