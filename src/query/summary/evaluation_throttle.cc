@@ -37,7 +37,7 @@ Duration get_report_interval(const Placement& placement) {
 }  // namespace
 
 EvaluationThrottle::EvaluationThrottle(ServiceContext& context, Executor executor,
-                                       ClusterView& cluster)
+                                       ClusterView& cluster, Duration max_worker_delay)
     : executor_(std::move(executor)),
       cluster_(cluster),
       weight_gauge_(context.metrics.get_gauge(
@@ -65,7 +65,7 @@ EvaluationThrottle::EvaluationThrottle(ServiceContext& context, Executor executo
                                                                 request.message.weight()};
                             co_return wire::ThrottleAcknowledgement();
                           });
-  spawn_task(executor_, measure_delays());
+  spawn_task(executor_, measure_delays(context.workers, max_worker_delay));
 }
 
 Task<Result<EvaluationThrottle::Lease>> EvaluationThrottle::acquire_lease() {
@@ -112,7 +112,7 @@ void EvaluationThrottle::release_lease(const Lease& lease) {
   }
 }
 
-Task<> EvaluationThrottle::measure_delays() {
+Task<> EvaluationThrottle::measure_delays(const WorkerPool& workers, Duration max_worker_delay) {
   LoopPressure pressure;
   Report last_report;
   while (true) {
@@ -120,7 +120,9 @@ Task<> EvaluationThrottle::measure_delays() {
     co_await sleep_for(LoopPressure::kSampleInterval);
     const Duration delay = Clock::now() - due_time;
     loop_delay_.Observe(to_seconds(delay));
-    pressure.record_delay(delay);
+    const bool are_workers_late = max_worker_delay > Duration::zero() &&
+                                  workers.get_queueing_delay(Priority::kQuery) > max_worker_delay;
+    pressure.record_delay(are_workers_late ? Duration::max() : delay);
     weight_gauge_.Set(pressure.get_weight());
     const PlacementPtr placement = cluster_.get_placement();
     if ((pressure.get_weight() > 0 || last_report.weight > 0) &&

@@ -24,7 +24,9 @@ class EvaluationThrottle {
     wire::EvaluationLease message;
   };
 
-  EvaluationThrottle(ServiceContext& context, Executor executor, ClusterView& cluster);
+  // `max_worker_delay` is QueryConfig::throttle_worker_delay.
+  EvaluationThrottle(ServiceContext& context, Executor executor, ClusterView& cluster,
+                     Duration max_worker_delay);
 
   // Returns kOverloaded if no lease becomes free soon. If the publisher's node does not answer, the
   // evaluation may start without one. Each success must be followed by release_lease().
@@ -38,7 +40,7 @@ class EvaluationThrottle {
   };
 
   Task<Result<Lease>> request_lease(std::uint32_t weight);
-  Task<> measure_delays();
+  Task<> measure_delays(const WorkerPool& workers, Duration max_worker_delay);
   // The weight that several nodes have reported. One slow node is no reason to limit the others.
   [[nodiscard]] std::uint32_t get_reported_weight();
   Task<RpcResult<wire::EvaluationLease>> grant_lease(std::uint32_t weight);

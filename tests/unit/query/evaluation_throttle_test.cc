@@ -76,7 +76,8 @@ class EvaluationThrottleTest : public testing::Test {
   std::atomic<bool> is_saturated_ = true;
   TestCluster cluster_{{.node_count = 4, .create_services = [](TestNode& node) {
                           return std::make_shared<EvaluationThrottle>(
-                              node.context, node.context.runtime.get_query_executor(), node.view);
+                              node.context, node.context.runtime.get_query_executor(), node.view,
+                              /*max_worker_delay=*/node.view.get_node_id() == 0 ? 1s : 0s);
                         }}};
   const NodeId publisher_ = cluster_.wait_until_converged()->publisher;
   const NodeId coordinator_ = (publisher_ + 1) % 4;
@@ -109,6 +110,19 @@ TEST_F(EvaluationThrottleTest, IdleCoordinatorWithSlowEvaluationsIsLimitedByThre
     saturate_loop((coordinator_ + offset) % 4);
   }
   EXPECT_TRUE(wait_until([&] { return count_successes(acquire_leases(coordinator_, 40)) <= 5; }));
+}
+
+TEST_F(EvaluationThrottleTest, NodeWithAWorkerLimitIsSaturatedWhileItsQueriesWait) {
+  WorkerPool& workers = cluster_.get_node(0).context.workers;
+  for (std::size_t index = 0; index <= workers.get_thread_count(); ++index) {
+    workers.post(Priority::kQuery, [this] {
+      while (is_saturated_) {
+        std::this_thread::sleep_for(10ms);
+      }
+    });
+  }
+  EXPECT_TRUE(wait_until([&] { return get_weight(0) == LoopPressure::kMaxWeight; }));
+  is_saturated_ = false;
 }
 
 TEST_F(EvaluationThrottleTest, EvaluationsStartWithoutLeasesWhileThePublisherIsUnreachable) {
