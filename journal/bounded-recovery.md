@@ -96,6 +96,41 @@ The frames of a backlog are larger, so they crossed the limit of 4 KiB per owner
 every range with both kinds of frames cost each owner a scan. The limit is now 16 KiB (`kMinMeanPartBytes`; 4 KiB until "Split a frame only into parts of 16 KiB or more").
 It changes nothing up to 16 nodes. With 400 nodes, only scans are still split, so a feed's bytes pass through its leader. That was not measured on separate machines.
 
+## Late workers
+
+With few nodes, the workers saturate and the loops do not, so no lease is needed and evaluations still accumulate. `throttle_worker_delay` counts a node as saturated while its queries wait for
+a worker. One pair of `overload --rate 16M --feeds 16 --duration 48s --analysts 30`, with 6 nodes on two cores that other jobs shared:
+
+| `throttle_worker_delay` | Goodput, of `--rate` | Slowest query of the overload | Largest backlog | Refused evaluations |
+|---|---|---|---|---|
+| Off | 175% | 6.0 s | 2.3 s | 0 |
+| 100 ms | 185% | 1.9 s | 1.5 s | 0 |
+
+An earlier run without it, during which all nodes also stalled for seconds, had queries of 24 s and did not recover. It stays off: one pair is little evidence, and a few costly analysts saturate
+the workers permanently, which would limit everyone else to seven evaluations. That was not measured.
+
+## Detection is no slower
+
+`bench/scale.py --nodes 6`, three alternating runs on two cores, in seconds until a distant node has the new placement:
+
+| Build | Kill | Pause |
+|---|---|---|
+| Before | 0.05, 0.07, 0.04 | 0.60, 0.62, 0.54 |
+| After | 0.06, 0.06, 0.03 | 0.56, 0.62, 0.56 |
+
+## 400 nodes still collapse
+
+With all of the above, and with the standbys and hedged reads of the same day, on 16 cores:
+
+| Run | Goodput | Mark-downs | Sockets | Most frequent calls after heartbeats |
+|---|---|---|---|---|
+| 16 `scan` and `churn` feeds, as in the first table | 1.2 million/s, against 2.4 before | 5 in 108 s | 285,000 | 530,000 pings, 295,000 `tile.scan`, 115,000 `tile.push` |
+| `overload --rate 16M --analysts 60` | 3.9 million/s | 1 in 94 s | 284,000 | 434,000 pings, 380,000 `tile.scan`, 171,000 relayed |
+
+Lookups and probes have left the list, and memory stays at 24 GB. But the second run had 112,000 sockets after 14 s and only 23 evaluations, so leases cannot be what is missing. The likely causes, none of
+them isolated, are calls that bypass the relays and open a TLS connection for each pair of nodes: the pings of `check_peer`, which use a connection of their own class, and the scans of owners and standbys.
+The release acknowledged 24 million/s with 400 nodes and 64 feeds, so that day's changes may have made this size worse. A bound on the rate of calls is not enough; the number of peers must be bounded.
+
 ## Takeover copies
 
 A member needs only the tail, but any other node needs the whole segment. Copying only a tail to such a node needs a segment that begins in the middle of another, with a new rule for

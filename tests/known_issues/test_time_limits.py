@@ -85,6 +85,22 @@ def test_benchmark_meets_its_time_limits(tmp_path, arguments):
     check_promise(not violations, violations)
 
 
+@expect_slow_failure("400 saturated nodes spend their processors on connections and scans")
+def test_400_overloaded_nodes_keep_their_goodput(tmp_path):
+    cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:16]))
+    try:
+        report = json.loads(run_program(
+            ["taskset", "--cpu-list", cores, BINARY, "bench", "overload", "--nodes=400",
+             "--rate=16M", "--duration=60s", "--memory-limit=192MiB", "--analysts=60",
+             "--checks=0", "--format=json", "--data-dir", tmp_path], timeout_seconds=1800))
+    finally:
+        shutil.rmtree(tmp_path)
+
+    overload = report["overload"]
+    check_promise(overload["backlog_goodput_percent"] >= 80
+                  and overload["live_nodes_marked_down"] == 0, overload)
+
+
 @expect_slow_failure("costly analysts delay the queries of others")
 def test_costly_analysts_leave_other_queries_under_1_second(tmp_path):
     report = json.loads(run_program(
