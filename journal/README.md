@@ -163,3 +163,4 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [idle-streams](idle-streams.md) | Unobserved time and losses of an interface or a socket without packets |
 | [fault-scenarios](fault-scenarios.md) | One fault schedule for the benchmark, on one machine and on several |
 | [cluster-simulation](cluster-simulation.md) | Unchanged nodes in virtual time, by replacing the C library's blocking calls |
+| [paired-aggregation](paired-aggregation.md) | Both windows of a block are aggregated together; links are not kept across frames |
