@@ -14,6 +14,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [cache-resident-builder](cache-resident-builder.md) | The builder works on buckets that fit in the cache |
 | [flat-frames](flat-frames.md) | Cheaper and smaller frames for scans; collectors always pair windows |
 | [split-frames](split-frames.md) | The builder encodes one part per owner directly |
+| [paired-aggregation](paired-aggregation.md) | Both windows of a block are aggregated together; links are not kept across frames |
 
 ## Collectors
 
@@ -163,4 +164,3 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [idle-streams](idle-streams.md) | Unobserved time and losses of an interface or a socket without packets |
 | [fault-scenarios](fault-scenarios.md) | One fault schedule for the benchmark, on one machine and on several |
 | [cluster-simulation](cluster-simulation.md) | Unchanged nodes in virtual time, by replacing the C library's blocking calls |
-| [paired-aggregation](paired-aggregation.md) | Both windows of a block are aggregated together; links are not kept across frames |
