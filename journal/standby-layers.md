@@ -115,3 +115,16 @@ generation, and so does every transferred layer. A node that is unreachable duri
 With 1,024 feeds, every insertion over the limit listed and sorted all layers, in vain while they were pinned. The sorted list is now kept, and a new one must be earned: 64 visits per insertion and 256 per eviction.
 An index ordered by value would avoid the pass altogether, but values change with time, and layers become evictable without being touched. The scan and tail caches now grow in proportion to the feeds above 64.
 A unit test bounds the visits; the 1,024-feed stress run was not repeated. Choosing a layer to spill still visits all layers.
+
+## Final runs
+
+One run each, 6 nodes and 4 feeds on 8 cores, with all of the above. Neither is valid.
+
+| Scenario | Result |
+|---|---|
+| `failover`, 64M/s, 48 s, with the oracle | All 55 checked answers were exact, through level 27. Slowest queries: 2.8 s before any fault, **8.5 s with 5 refusals after the kill**, 1.2 s after the restart, 1.6 s during the publisher's pause. Longest acknowledgement gap: 0.53 s. |
+| `rolling-restart`, 50M/s, 60 s | Six restarts in 13 s; slowest query 0.86 s. 20 requests were refused; the first ones by nodes that were starting. |
+
+During the `failover` run, other work kept all 32 processors of the machine busy, although the run itself averaged 4.3 of its 8. It scanned 603 million packets, where the killed node's whole history had 88 million.
+My guess is the 215 hedged shards: contention made peers look silent, and each hedge made standbys reconstruct a live owner's tail. The budget charges a hedge one token whatever it reconstructs.
+Charging the packets that it scans is the next thing to try. Not measured either: `slow-node` with deferred hedges, zone losses after the scan fix, and the promise check on 256 MiB nodes.
