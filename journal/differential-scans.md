@@ -56,6 +56,47 @@ An update costs about 0.35 of a full scan per retained link, 1.2 per changed lin
 retained layers. The first guess was 1.25 for both. So an update pays only if less than about half of the links change. That holds for the open cuts of levels 25 to 27 at tens of millions of
 packets/s, but at 300 million/s a level-25 window lasts 1.8 s, and only levels 26 and 27 gain.
 
+## The whole system
+
+**The target, 10 ns per packet in `reference` and half the cost in `uneven` and `scanner`, was missed by far.** "Before" is main before this entry. "After" also
+has that day's other changes, such as standbys and hedged shards. All runs shared the machine with builds and tests, and had no oracle.
+
+One run each on 16 cores, with the same driver:
+
+| | `nodes.query`, ns per packet | Links evaluated, billions | p99 in ms: newest, earlier, one feed, open, subset | Mean of the levels' median seal to answer, ms |
+|---|---|---|---|---|
+| `reference --rate 200M`, 28 s: before | 21.8 | 9.3 | 91, 227, 213, 514, 279 | 156 |
+| After | 19.2 | 9.3 | 85, 307, 329, 675, 702 | 140 |
+| After, `disclosure_interval=1s` | 17.7 | 7.6 | 184, 492, 435, 799, 692 | 544 |
+| `scanner --rate 64M`, 42 s: before | 94.1 | 21.3 | 84, 232, 437, 917, 516 | 127 |
+| After | 76.0 | 21.1 | 235, 445, 520, 1263, 1418 | 149 |
+
+The p99 was higher afterwards in both, and above the limit in `scanner`. These runs cannot tell whether this entry, the other changes or the
+other load caused that. The update's larger jobs are one suspect.
+
+Four feeds on three nodes, with both versions running at once on eight cores, each with its own driver:
+
+| `nodes.query`, ns per packet | Before | After |
+|---|---|---|
+| `reference --rate 32M` | 29.9, 32.3 | 28.6, 33.3 |
+| `uneven --rate 28M` | 27.3 | 27.8 |
+| `scanner --rate 12M`, one scan | 145, 124 | 122, 119 |
+| `reference --rate 22M` with a `disclosure_interval` of 0, 200 ms and 1 s | | 35.9, 36.8, 31.7 |
+| Its seal to answer, ms | | 125, 196, 524 |
+
+So that shape gains only with a scan. Its runs had up to 7% more evaluations afterwards, for a reason that was not found.
+
+Overloaded runs, with p99 of seconds, gave 19.4 and 23.4 before and 18.4 and 21.1 after in `reference`, and 92 and 89 before and 77 and 92 after in `scanner`.
+Two feeds on two cores gave 23.8 and 22.7, and 194 and 168 with a scan.
+
+`disclosure_interval` is off by default: whoever asks for a window that has just sealed is an analyst too, and 1 s saved only 8 to 12%.
+
+## Wrong guesses
+
+- The later disclosure was expected to remove a seventh of the open evaluations, and the suspended rounds a tenth. The links evaluated did not fall.
+- Together, the changes were estimated at 30% in `reference` and 40% in `scanner`. They gave 12% and 19%.
+- Open cuts are about half of the links, not 70%, so even free ones would leave about 10 ns at these rates.
+
 ## Tried or estimated, and not kept
 
 | Option | Outcome |
