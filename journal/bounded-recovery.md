@@ -127,9 +127,20 @@ With all of the above, and with the standbys and hedged reads of the same day, o
 | 16 `scan` and `churn` feeds, as in the first table | 1.2 million/s, against 2.4 before | 5 in 108 s | 285,000 | 530,000 pings, 295,000 `tile.scan`, 115,000 `tile.push` |
 | `overload --rate 16M --analysts 60` | 3.9 million/s | 1 in 94 s | 284,000 | 434,000 pings, 380,000 `tile.scan`, 171,000 relayed |
 
-Lookups and probes have left the list, and memory stays at 24 GB. But the second run had 112,000 sockets after 14 s and only 23 evaluations, so leases cannot be what is missing. The likely causes, none of
-them isolated, are calls that bypass the relays and open a TLS connection for each pair of nodes: the pings of `check_peer`, which use a connection of their own class, and the scans of owners and standbys.
-The release acknowledged 24 million/s with 400 nodes and 64 feeds, so that day's changes may have made this size worse. A bound on the rate of calls is not enough; the number of peers must be bounded.
+Lookups and probes have left the list, and memory stays at 24 GB. But the second run had 112,000 sockets after 14 s and only 23 evaluations, so leases cannot be what is missing. The likely causes
+are calls that bypass the relays and open a TLS connection for each pair of nodes: the pings of `check_peer`, which use a connection of their own class, and the scans of owners and standbys.
+A bound on the rate of calls is not enough; the number of peers must be bounded.
+
+This is a regression. The same `overload`, which has 720 million packets in 60 s, once per row:
+
+| Build | Acknowledged | Sockets | `tile.scan` | Pings |
+|---|---|---|---|---|
+| Before that day's work | All, with a backlog of at most 2.1 s. Queries were timely 36 s after its end. | 78,000 | 194,000 | Under 23,000 |
+| With it | 365 million after 94 s | 284,000 | 380,000 | 434,000 |
+| With it, and `standby_level=0` | 639 million after 96 s | 385,000 | 910,000 | 725,000 |
+| A later build in which `check_peer` sends no ping above 48 nodes | All, with a backlog of up to 15 s and no mark-down | 193,000 | 298,000 | Under 34,000 |
+
+So the pings are one cause, and not the only one. The last change came too late to be tested: without pings, a paused node of a large cluster is bypassed only once it is marked down, which needs etcd.
 
 ## Takeover copies
 
