@@ -47,22 +47,25 @@ def test_starved_publisher_loses_its_role(start_cluster):
         wait_until(lambda: cluster.api.get_status()["publisher"]["leader"] != publisher)
 
 
-@pytest.mark.skipif(not RUNS_SLOW_TESTS, reason="needs TRAFMAT_SLOW_TESTS=1")
-def test_two_slow_nodes_of_eight_lose_their_tiles_within_10_seconds(start_cluster):
-    cluster = start_cluster(node_count=8)
-    cluster.api.addresses = cluster.api.addresses[:6]
+def count_tiles_of_fast_nodes(cluster, fast_node_count):
+    """Throttles all but the first `fast_node_count` nodes for 10 s before it counts."""
+    cluster.api.addresses = cluster.api.addresses[:fast_node_count]
 
     def throttle_nodes():
         for signal_number, seconds in [(signal.SIGSTOP, 0.25), (signal.SIGCONT, 0.01)]:
-            for node in cluster.nodes[6:]:
+            for node in cluster.nodes[fast_node_count:]:
                 os.kill(node["pid"], signal_number)
             time.sleep(seconds)
 
     with repeat_in_background(throttle_nodes):
         time.sleep(10)
-        tile_counts = [node.get("tiles", 0) for node in cluster.api.get_status()["nodes"]]
+        nodes = cluster.api.get_status()["nodes"]
+    return sum(node.get("tiles", 0) for node in nodes[:fast_node_count])
 
-    assert sum(tile_counts[:6]) == TILE_COUNT, tile_counts
+
+@pytest.mark.skipif(not RUNS_SLOW_TESTS, reason="needs TRAFMAT_SLOW_TESTS=1")
+def test_two_slow_nodes_of_eight_lose_their_tiles_within_10_seconds(start_cluster):
+    assert count_tiles_of_fast_nodes(start_cluster(node_count=8), fast_node_count=6) == TILE_COUNT
 
 
 @pytest.mark.skipif(not RUNS_SLOW_TESTS, reason="needs TRAFMAT_SLOW_TESTS=1")
