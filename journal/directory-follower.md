@@ -73,6 +73,12 @@ A second round of the testers and the simulation left these. Each regression tes
 
 The simulation now has unordered last uploads, renamed and compressed `.hdr` files, and small ledgers of `.hdr` inputs.
 
+The first fix made `test_packets_appended_to_an_earlier_file_during_an_outage_are_sent[truncation]` fail. I first suspected a race, but it failed 4 of 4 runs.
+The test closed an earlier file and truncated it 1 s later, and expected an unknown loss, because the follower used to keep such a file open. The follower now reads it to its end
+and closes it, so the truncation reuses a collected file: all 400 packets arrive, and the loss would be false. I changed the test, not the follower.
+`[truncation]` now truncates while the writer has the file open, and still requires exactly one loss; `[truncation_after_close]` has the former sequence, and requires 400 packets and no loss.
+Its helper `has_open_file` also returned false if any other descriptor was closed during its scan; it now skips that descriptor.
+
 ## Costs
 
 - A capture that is deleted while the follower waits for its first session is now a loss; 0.3.0 kept the first file open, and up to 16 MiB of others.

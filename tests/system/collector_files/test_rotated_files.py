@@ -627,13 +627,15 @@ def test_file_deleted_after_its_successor_is_created_is_a_loss(cluster, director
 
 
 def has_open_file(process, path):
-    descriptors = Path(f"/proc/{process.pid}/fd").iterdir()
-    with contextlib.suppress(FileNotFoundError):  # A descriptor was closed meanwhile.
-        return any(descriptor.samefile(path) for descriptor in descriptors)
+    for descriptor in Path(f"/proc/{process.pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):  # The descriptor was closed meanwhile.
+            if descriptor.samefile(path):
+                return True
     return False
 
 
-@pytest.mark.parametrize("ending", ["deletion", "compression", "truncation"])
+@pytest.mark.parametrize(
+    "ending", ["deletion", "compression", "truncation", "truncation_after_close"])
 def test_packets_appended_to_an_earlier_file_during_an_outage_are_sent(cluster, directory, ending):
     path = directory / "0.pcap"
     write_idle_file(path, make_capture(0))
@@ -646,15 +648,20 @@ def test_packets_appended_to_an_earlier_file_during_an_outage_are_sent(cluster, 
             wait_until(lambda: not has_open_file(follower, path))
             file.write(make_records(200, 300))
             wait_until(lambda: has_open_file(follower, path))
-        time.sleep(1)
-        if ending == "truncation":
-            path.write_bytes(b"")
-        else:
-            (compress_file(path) if ending == "compression" else path).unlink()
-        cluster.restart_node(0)
-        if ending == "truncation":  # Packets can have been written directly before it.
-            wait_until(lambda: cluster.api.get_status()["feeds"][0].get("unknown_losses"))
-        wait_for_counts(cluster, 400, int(ending == "truncation"))
+            if ending != "truncation":
+                file.close()
+            time.sleep(1)
+            if ending == "truncation":
+                file.truncate(0)
+            elif ending == "truncation_after_close":
+                wait_until(lambda: not has_open_file(follower, path))
+                path.write_bytes(b"")
+            else:
+                (compress_file(path) if ending == "compression" else path).unlink()
+            cluster.restart_node(0)
+            if ending == "truncation":  # The open writer can have appended directly before it.
+                wait_until(lambda: cluster.api.get_status()["feeds"][0].get("unknown_losses"))
+            wait_for_counts(cluster, 400, int(ending == "truncation"))
 
 
 def test_file_without_packets_is_no_copy_of_a_deleted_one(cluster, directory):
