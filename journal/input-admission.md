@@ -100,3 +100,17 @@ was not tried: in a flood of equal packets it would prove nothing either.
 | A follower that replaced a pipe with 2 s of overlap counted nothing for as long as the file grew | The whole file was refused, and the loss waited for its end | A recent followed file discards only the common period, and a refusal is stated after 1 s. Discarding in every followed file was rejected: a refused file can still be sent with `--overlap`. |
 | A stale partial upload blocked its directory | The entry forgot that file when its compressed version continued it | The ledger marks the contained version |
 | 500 IPFIX records that waited for their rate counted twice; 311,590 others vanished at a stop | A snapshot was shared by a spool and a replacement, or assumed that an open stream states the loss | Such records are discarded with a stated loss. I first wrote a stream's snapshot in every commit, which is exact only below 4 KiB, and took 1,001 snapshots instead of 2. |
+
+## Two tests that failed once in CI
+
+**Consecutive spooled pipes lost packets (a defect).** `test_copies_of_several_spooled_pipes_count_once[growing_copy]` had 169 of 170 packets and one unknown loss. With 12 concurrent runs
+on 2 cores, 9 of 24 failed. We suspected the 750 ms margin, wrongly. A recovered stream gets the clock reading of the session that delivers it, and `convert_range` widens an earlier entry
+by half of both round trips. The test's pipes are 3 ms apart, so a longer round trip discarded the first records of the second one. Two streams that one session delivers have the same
+reading, whose error cancels, so their times are now compared without conversion. `test_spooled_pipes_1_microsecond_apart_lose_no_packet` needs no load: it had 50 of 100 packets before.
+
+Omitting the error for every pair of inputs of one host was rejected: it is the only margin between a stopped pipe and a successor that overlapped it. So a pipe that begins within a
+round trip of one that *another* session delivered still discards those packets, with a stated loss.
+
+**A test depended on wall-clock time.** `test_saved_copy_without_the_spool_directory_is_no_loss[True-50-1]` leaves a crashed stream open, and then pipes 10 packets with the current time. If the steps
+between took under 750 ms, those packets were discarded with a stated loss, which is the documented cost in [path-delay.md](path-delay.md). So it failed when those steps were *fast* (3 of 3 runs; the
+captures were 0.2 s apart in the one that I read). The crashed capture is now 5 s old in the cases that leave its stream open. The assertions are unchanged, and the cases with a complete copy keep the current time.

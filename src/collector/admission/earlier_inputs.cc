@@ -7,6 +7,18 @@
 #include "collector/ledger/key_kernels.h"
 
 namespace trafmat {
+namespace {
+
+// Whether one session delivers both inputs from its spool. They then have one clock reading, whose
+// error cancels, so their times are compared without conversion.
+bool shares_clock_reading(const InputDescription& description, const LedgerEntry& entry) {
+  const std::optional<ClockOffset>& offset = description.clock_offset;
+  return description.origin && description.origin->is_recovered && offset && entry.clock_offset &&
+         offset->microseconds == entry.clock_offset->microseconds &&
+         offset->round_trip_microseconds == entry.clock_offset->round_trip_microseconds;
+}
+
+}  // namespace
 
 std::span<const RecordKey> EarlierInput::find_equal_keys(const RecordKey& key) const {
   return std::ranges::equal_range(
@@ -50,6 +62,9 @@ EarlierInputs::EarlierInputs(const InputLedger& ledger, const InputDescription& 
         // A pipe's times can be those of either clock, and the leaders' clocks can differ.
         ranges_.push_back({range, interface, &inputs_.back()});
         add_delayed_range(range);
+        if (shares_clock_reading(description, *entry)) {
+          continue;
+        }
         CaptureRange converted = entry->convert_range(range, description.clock_offset);
         converted.end = std::min(converted.end, description.session_time);
         if (!converted.is_empty() && converted != range) {

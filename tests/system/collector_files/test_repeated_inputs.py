@@ -10,7 +10,8 @@ import time
 import pytest
 from harness.collection import open_collector, run_collect, wait_for_seen_packets, write_input
 from harness.processes import BINARY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, wait_until
-from system.sampling.test_piped_samples import IPFIX_OPTIONS, make_ipfix_capture
+from system.sampling.test_piped_samples import (
+    IPFIX_OPTIONS, collect_pipe_during_outage, make_ipfix_capture)
 from system.collector_files.test_rotated_files import (
     FILE_HEADER, get_feed_status, make_capture, make_record, write_idle_file)
 
@@ -42,9 +43,9 @@ def count_sent_packets(cluster, *arguments):
     return json.loads(run_collect(cluster, *arguments).stdout)["valid_packets"]
 
 
-def make_recent_records(count):
-    now = int(time.time() * 10**6) - 1_700_000_000 * 10**6
-    return [make_record(now + index, index) for index in range(count)]
+def make_recent_records(count, age_seconds=0):
+    first_time = int((time.time() - age_seconds) * 10**6) - 1_700_000_000 * 10**6
+    return [make_record(first_time + index, index) for index in range(count)]
 
 
 @pytest.mark.parametrize("has_spool, has_outage", [(True, False), (True, True), (False, True)])
@@ -236,6 +237,20 @@ def test_pipe_of_collected_packets_counts_once_after_an_outage(start_cluster, tm
     assert wait_for_seen_packets(cluster, 100)["unknown_losses"] == 0
 
 
+def test_spooled_pipes_1_microsecond_apart_lose_no_packet(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    spool_directory = tmp_path / "spool"
+    records = make_recent_records(100, age_seconds=-3600)  # Live for the whole test.
+    for part in (records[:50], records[50:]):
+        collect_pipe_during_outage(cluster, spool_directory, FILE_HEADER + b"".join(part), [])
+
+    result = run_collect(
+        cluster, "--spool-dir", spool_directory, "--input-format=hdr", "-", input="")
+
+    status = wait_for_seen_packets(cluster, json.loads(result.stdout)["next_sequence"])
+    assert (status["valid_packets"], status["unknown_losses"]) == (100, 0)
+
+
 def spool_crashed_pipe(cluster, spool_directory, parts, acknowledged_part=b""):
     """Leaves one frame for each of `parts` in the spool, or a chunk if the intent was late."""
     with open_collector(cluster, "--spool-dir", spool_directory, "-") as collector:
@@ -358,7 +373,9 @@ def kill_spooling_collector(cluster, spool_directory, records):
 def test_saved_copy_without_the_spool_directory_is_no_loss(
         start_cluster, tmp_path, copy_count, loss_count, has_next_capture):
     cluster = start_cluster(node_count=1)
-    options, records = ["--spool-dir", tmp_path / "spool"], make_recent_records(100)
+    options = ["--spool-dir", tmp_path / "spool"]
+    # If the stream stays open, the next pipe discards packets within 750 ms of these.
+    records = make_recent_records(100, age_seconds=5 * loss_count)
     kill_spooling_collector(cluster, tmp_path / "spool", records)
     path = tmp_path / "saved.pcap"
     path.write_bytes(FILE_HEADER + b"".join(records[:copy_count]))
