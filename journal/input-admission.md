@@ -114,3 +114,10 @@ round trip of one that *another* session delivered still discards those packets,
 **A test depended on wall-clock time.** `test_saved_copy_without_the_spool_directory_is_no_loss[True-50-1]` leaves a crashed stream open, and then pipes 10 packets with the current time. If the steps
 between took under 750 ms, those packets were discarded with a stated loss, which is the documented cost in [path-delay.md](path-delay.md). So it failed when those steps were *fast* (3 of 3 runs; the
 captures were 0.2 s apart in the one that I read). The crashed capture is now 5 s old in the cases that leave its stream open. The assertions are unchanged, and the cases with a complete copy keep the current time.
+
+Running the other spool tests under load showed two more that depended on wall-clock time. Each failed once, and its cause comes from reading the code.
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_socket_continues_the_templates_of_spooled_frames` | It replaced a killed socket on another port, so the margin discarded 10 records if the node restarted within 750 ms. | Both collectors use one port. |
+| `test_spool_survives_restarts_during_an_outage` | A collector that is idle for 500 ms before its stop sends a carrier header, which the expected `next_sequence` lacked. | It allows one reported skipped header, and requires 0 valid and 0 recovered packets. |

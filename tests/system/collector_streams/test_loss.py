@@ -264,9 +264,12 @@ def test_spool_survives_restarts_during_an_outage(start_cluster, start_collector
     # A crash can leave the files of committed frames.
     for path, data in stored.items():
         path.write_bytes(data)
-    status = get_feed(cluster)
+    end_sequence = report["next_sequence"]
     report = start_collector(cluster, "--spool-dir", spool).wait_for_session().stop()
-    assert (report["recovered_packets"], report["next_sequence"]) == (0, status["next_sequence"])
+    assert (report["recovered_packets"], report["valid_packets"]) == (0, 0)
+    # A skipped header records the idle period of a collector that has run for 500 ms.
+    assert report["skipped_packets"] in (0, 1)
+    assert report["next_sequence"] == end_sequence + report["skipped_packets"]
     assert select_quality(get_feed(cluster)) == [0, 0, 1]
 
 

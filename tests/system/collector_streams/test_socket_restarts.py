@@ -1,6 +1,7 @@
 """Sockets and buffered pipes that continue the exporters of an earlier command."""
 
 import contextlib
+import functools
 import json
 import socket
 import time
@@ -9,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness.collection import open_collector, run_collect, wait_for_seen_packets, write_input
 from harness.processes import TIMEOUT_SECONDS, wait_until
+from harness.sflow import find_free_udp_port
 from system.collector_streams.test_collector_faults import make_capture
 from system.sampling.test_piped_samples import (
     IPFIX_OPTIONS, TEMPLATE_SET, collect_spooled_pipe, make_ipfix_message, make_ipfix_sample,
@@ -29,10 +31,8 @@ def open_listener(cluster):  # noqa: F811
     """Each listener yields its collector, and a function that sends from the same source port."""
 
     @contextlib.contextmanager
-    def open_socket_collector(*options, **arguments):
-        with socket.socket(type=socket.SOCK_DGRAM) as probe:
-            probe.bind(("127.0.0.1", 0))
-            address = probe.getsockname()
+    def open_socket_collector(*options, port=None, **arguments):
+        address = ("127.0.0.1", port or find_free_udp_port())
 
         def send_datagrams(datagrams):
             for datagram in datagrams:
@@ -105,6 +105,8 @@ def test_gap_between_a_capture_and_a_socket_is_a_loss(
 def test_socket_continues_the_templates_of_spooled_frames(
         cluster, open_listener, tmp_path):  # noqa: F811
     options = ["--input-format=ipfix", "--spool-dir", tmp_path / "spool"]
+    # Another port would discard datagrams within 750 ms of the killed collector's last one.
+    open_listener = functools.partial(open_listener, port=find_free_udp_port())
     with open_listener(*options) as (_, send_datagrams):
         cluster.kill_node(0)
         send_datagrams([STATE_MESSAGE, *make_data_messages([1])])
