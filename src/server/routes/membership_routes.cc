@@ -71,10 +71,8 @@ Task<HttpResult> remove_drained_node(MembershipServices services, HttpRequest re
     co_return make_error(ErrorCode::kInvalidArgument, "confirm_stopped={} must be true or false",
                          confirmation);
   }
-  if (may_store_segments(co_await services.logs.get_log_statuses(), node)) {
-    co_return make_error(ErrorCode::kConflict, "node={} still stores segments; drain it first",
-                         node);
-  }
+  const std::vector<LogStatus> logs = co_await services.logs.get_log_statuses();
+  TRAFMAT_CO_TRY(check_node_stores_no_segments(*services.cluster.get_placement(), logs, node));
   TRAFMAT_CO_TRY(co_await services.status.check_audit_copies());
   // The removal comes last, because it replaces the ETag and so ends all other attempts.
   if (confirmation == "true") {

@@ -174,6 +174,25 @@ bool may_store_segments(const std::vector<LogStatus>& logs, NodeId node) {
   return may_list_node(logs, &LogStatus::storing_nodes, node);
 }
 
+Status check_node_stores_no_segments(const Placement& placement, const std::vector<LogStatus>& logs,
+                                     NodeId node) {
+  if (!may_store_segments(logs, node)) {
+    return {};
+  }
+  const bool needs_drain = std::ranges::any_of(placement.nodes, [&](const NodeInfo& info) {
+    return info.id == node && !info.rpc_address.empty() && !info.is_draining;
+  });
+  const bool has_confirmed_copy = std::ranges::any_of(logs, [&](const LogStatus& log) {
+    return !log.has_unverified_copies &&
+           std::ranges::find(log.storing_nodes, node) != log.storing_nodes.end();
+  });
+  if (needs_drain || has_confirmed_copy) {
+    return make_error(ErrorCode::kConflict, "node={} still stores segments; drain it first", node);
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "a log's leader has yet to confirm that node={} stores no segments", node);
+}
+
 bool may_lack_audit_copies(const json::object& report) {
   return !is_field_false(report, "audit_copies_pending");
 }

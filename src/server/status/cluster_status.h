@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/result.h"
 #include "control/placement/placement.h"
 #include "storage/log/log_types.h"
 
@@ -22,6 +23,10 @@ inline constexpr std::string_view kRepairPendingField = "disk_repair_pending";
 
 // False only if every log's leader has confirmed that `node` stores none of its segments.
 [[nodiscard]] bool may_store_segments(const std::vector<LogStatus>& logs, NodeId node);
+// Fails if may_store_segments(): with kConflict if `node` is not draining or a leader has confirmed
+// that it stores segments, and otherwise with the retryable kUnavailable.
+[[nodiscard]] Status check_node_stores_no_segments(const Placement& placement,
+                                                   const std::vector<LogStatus>& logs, NodeId node);
 
 // These take the report of a node, which is unfavorable if the node did not answer.
 [[nodiscard]] bool may_lack_audit_copies(const boost::json::object& report);

@@ -113,6 +113,8 @@ struct LogStatus {
   std::uint64_t up_incarnation_sum = 0;
   // Since the last commit. tail.time does not tell that after a clock was ahead.
   double idle_seconds = 0;
+  // If true, `storing_nodes` lists every node, because the leader has yet to examine some copies.
+  bool has_unverified_copies = false;
 };
 
 // The problem of a disk that works, and whose reserve takeovers and the publisher can use.

@@ -363,6 +363,7 @@ wire::log::LogStatus to_wire(const LogStatus& status) {
   message.set_waits_for_disk_space(status.waits_for_disk_space);
   message.set_up_incarnation_sum(status.up_incarnation_sum);
   message.set_idle_seconds(status.idle_seconds);
+  message.set_has_unverified_copies(status.has_unverified_copies);
   return message;
 }
 
@@ -381,7 +382,8 @@ LogStatus from_wire(const wire::log::LogStatus& message) {
           .critical_nodes = {message.critical_nodes().begin(), message.critical_nodes().end()},
           .waits_for_disk_space = message.waits_for_disk_space(),
           .up_incarnation_sum = message.up_incarnation_sum(),
-          .idle_seconds = message.idle_seconds()};
+          .idle_seconds = message.idle_seconds(),
+          .has_unverified_copies = message.has_unverified_copies()};
 }
 
 wire::log::ReplicaRequest to_wire(const ReplicaRequest& request, Attachments& attachments) {

@@ -99,6 +99,7 @@ void PartAuditor::add_status(LogStatus& status) const {
   // Until a range has been examined, any node may hold a part that it depends on.
   const bool is_unknown =
       ledger_.has_unverified_range() || environment_.get_extent().committed_end < in_flight_end_;
+  status.has_unverified_copies |= is_unknown;
   for (const NodeInfo& node : holders_.get_placement().nodes) {
     // A node that cannot be listed may hold relocated parts of a degraded group.
     if (is_unknown ||

@@ -102,5 +102,34 @@ TEST(ClusterStatusTest, PendingRepairOfADrainedNodeIsNotHealthy) {
   EXPECT_FALSE(status.at("healthy").as_bool());
 }
 
+// Returns the code with which the removal of node 3 of four is refused.
+std::optional<ErrorCode> get_removal_error_code(const std::vector<LogStatus>& logs,
+                                                bool is_draining = true) {
+  Placement placement;
+  for (NodeId node = 0; node < 4; ++node) {
+    placement.nodes.push_back({.id = node});
+    placement.nodes.back().rpc_address = "127.0.0.1:1";
+  }
+  placement.nodes[3].is_draining = is_draining;
+  const Status status = check_node_stores_no_segments(placement, logs, 3);
+  return status.ok() ? std::nullopt : std::optional(status.error().code);
+}
+
+TEST(ClusterStatusTest, RemovalOfADrainingNodeIsRetryableWhileItsCopiesAreUnknown) {
+  const LogStatus drained{.tail = {.epoch = 1}, .storing_nodes = {0, 1, 2}};
+  const LogStatus storing{.tail = {.epoch = 1}, .storing_nodes = {1, 2, 3}};
+  const LogStatus unverified{
+      .tail = {.epoch = 1}, .storing_nodes = {0, 1, 2, 3}, .has_unverified_copies = true};
+  const LogStatus unreported;
+
+  EXPECT_EQ(get_removal_error_code({drained}), std::nullopt);
+  EXPECT_EQ(get_removal_error_code({drained, storing}), ErrorCode::kConflict);
+  for (const LogStatus& unknown : {unverified, unreported}) {
+    EXPECT_EQ(get_removal_error_code({drained, unknown}), ErrorCode::kUnavailable);
+    EXPECT_EQ(get_removal_error_code({unknown, storing}), ErrorCode::kConflict);
+    EXPECT_EQ(get_removal_error_code({unknown}, /*is_draining=*/false), ErrorCode::kConflict);
+  }
+}
+
 }  // namespace
 }  // namespace trafmat

@@ -157,6 +157,7 @@ LogStatus Leader::get_status() const {
   if (!repairer_ || !repairer_->try_add_status(status)) {
     // Until every closed segment has been examined, any node may hold a last copy.
     ++status.degraded_segment_count;
+    status.has_unverified_copies = true;
     status.storing_nodes.clear();
     std::ranges::transform(context_.get_placement().nodes, std::back_inserter(status.storing_nodes),
                            &NodeInfo::id);
