@@ -8,6 +8,7 @@
 #include "common/future.h"
 #include "control/cluster_view.h"
 #include "control/placement/failure_domains.h"
+#include "control/placement/redundancy.h"
 #include "protocol/explore.pb.h"
 
 namespace trafmat {
@@ -244,10 +245,13 @@ Task<Status> AuditLog::append_event(boost::json::object event) {
   const PlacementPtr placement = cluster_.get_placement();
   const FailureDomains domains(*placement);
   std::vector<NodeId> candidates = select_replicas(*placement, domains, cluster_.get_node_id());
-  const std::size_t quorum = placement->get_min_write_quorum();
+  const WriteQuorum full_quorum = get_full_write_quorum(*placement);
+  const WriteQuorum quorum = full_quorum.is_reached_by(candidates, domains)
+                                 ? full_quorum
+                                 : WriteQuorum{placement->get_min_write_quorum()};
   std::vector<NodeId> holders;
   std::string cause;
-  while (!candidates.empty() && holders.size() < quorum) {
+  while (!candidates.empty() && holders.size() < quorum.size) {
     std::vector<NodeId> targets = domains.select_one_per_domain(candidates);
     targets.resize(std::min(targets.size(), placement->get_replica_count() - holders.size()));
     std::vector<Task<RpcResult<wire::AuditAppendResponse>>> calls;
@@ -263,9 +267,11 @@ Task<Status> AuditLog::append_event(boost::json::object event) {
         cause = responses[index].error().message;
       }
     }
-    std::erase_if(candidates, [&](NodeId node) { return domains.shares_domain(holders, node); });
+    std::erase_if(candidates, [&](NodeId node) {
+      return domains.count_domain_nodes(holders, node) >= quorum.get_domain_limit();
+    });
   }
-  co_return check_copy_count(holders.size(), quorum, cause);
+  co_return check_copy_count(holders.size(), quorum.size, cause);
 }
 
 Task<AuditPage> AuditLog::read_page(AuditCursor& cursor) {

@@ -122,3 +122,14 @@ def test_large_listings_are_complete_and_within_the_memory_limit(start_cluster):
     for listing in listings:
         assert [record["sequence"] for record in listing["records"]] == list(range(599, 0, -1))
     assert operator.get_json("/v1/node")["peak_resident_bytes"] <= 192 << 20 or is_sanitizer_build()
+
+
+def test_seven_nodes_store_three_copies_before_the_answer_if_a_replica_is_dead(start_cluster):
+    cluster = start_cluster("--set", "failure_timeout=60s", node_count=7)
+    operator, revealer, _ = connect_to_first_node(cluster)
+    wait_until(lambda: operator.get_status()["healthy"])
+    cluster.kill_node(2)
+    assert revealer.request("POST", "/v1/reveal", REVEAL_BODY).status == 200
+
+    assert sum(path.exists() and '"ana"' in path.read_text()
+               for path in list_audit_files(cluster)) >= 3
