@@ -73,3 +73,16 @@ that member. Adopting the k-th longest copy would avoid the read's timeout of 10
 
 With that fix, 30,000 further seeds of the main run and of the two erased disks passed, as did 8,000 of each other incident, and 5,000 of the part simulation with zones.
 As a check of the checker, a takeover that stores only two copies loses records in 4 of 1,500 seeds, which are now pinned.
+
+## Finds of an independent tester (a model)
+
+Three sequences lost acknowledged data with two empty disks of seven nodes.
+
+- **The takeover's two copies were wrong.** The leader and a follower lose power with a batch in flight. The two other members have it, the takeover
+  adopts it, and the retry is acknowledged with two copies. "The cluster has had its two failures" confused crashes with lost disks. A tail beyond `commit_end` now needs
+  the segment's quorum while that is the current one. That supersedes the first item under Takeover. The cost, not measured, is a copy of the whole segment for each
+  such log after two members fail, and `commit_end` lags, so that is most active ones. Two copies still suffice if no third node accepts one, or if the tail is committed.
+- **Audit records waited for two copies.** They now wait for the full write quorum, with its zone limit, if the candidates can reach it.
+  Still open: with two empty disks and the third holder down, a listing lacks the record and names only one unreachable node. A node does not know
+  that its audit file was lost, so only the documented completeness rule changed.
+- **With five of seven nodes down, two acknowledge.** That fallback is deliberate, and the fault model now states it.

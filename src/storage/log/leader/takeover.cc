@@ -312,10 +312,17 @@ void Takeover::replicate_segment(std::size_t index) {
   start_transfer(index);
 }
 
-// Only members that still work count toward a quorum of three, because any other node needs the
-// whole segment. With fewer, the cluster has had its two failures, and repair adds the third copy.
+// A tail beyond `commit_end` may be acknowledged for the first time after this takeover, so it
+// needs the segment's quorum if enough nodes are up. Otherwise only members that still work count
+// toward a quorum of three, because any other node needs the whole segment, and repair adds the
+// third copy.
 WriteQuorum Takeover::get_required_copies(const OpenSegment& segment,
                                           std::uint64_t sequence_end) const {
+  if (sequence_end > head_.commit_end &&
+      segment.quorum ==
+          get_current_write_quorum(context_.get_placement(), context_.get_domains())) {
+    return segment.quorum;
+  }
   const FenceResponses& responses = responses_.at(segment.id);
   const std::size_t working_count = std::ranges::count_if(segment.members, [&](Member member) {
     const auto response = responses.find(member.node);
