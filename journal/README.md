@@ -38,6 +38,8 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [sampling](sampling.md) | How sampled feeds count, alone and with other feeds |
 | [exporter-snapshot](exporter-snapshot.md) | One sample decoder, whose state commits with its packets |
 | [sflow-repeated-traffic](sflow-repeated-traffic.md) | Traffic that two samplers see is counted once |
+| [path-delay](path-delay.md) | Handovers between live collectors that receive a packet at different times |
+| [idle-streams](idle-streams.md) | Unobserved time and losses of an interface or a socket without packets |
 | [collector-simulation](collector-simulation.md) | Seeded capture programs, crashes and outages account for every packet |
 
 ## Ingest and storage
@@ -145,6 +147,9 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 |---|---|
 | [synthetic-traffic](synthetic-traffic.md) | A stateless flow model, which the oracle can replay |
 | [benchmark-driver](benchmark-driver.md) | The benchmark's processes share only a seed and a start time |
+| [fault-scenarios](fault-scenarios.md) | One fault schedule for the benchmark, on one machine and on several |
+| [cluster-simulation](cluster-simulation.md) | Unchanged nodes in virtual time, by replacing the C library's blocking calls |
+| [failover-on-one-machine](failover-on-one-machine.md) | A kill costs under 0.7 s at half load, and collapsed the first version at 70% |
 | [peer-comparison](peer-comparison.md) | How GraphBLAS and ClickHouse are timed |
 | [whole-system-tuning](whole-system-tuning.md) | Priorities, threads and frame sizes for 0.1.0 |
 | [one-machine-costs](one-machine-costs.md) | What parts cost on one machine |

@@ -140,7 +140,7 @@ This is a regression. The same `overload`, which has 720 million packets in 60 s
 | With it, and `standby_level=0` | 639 million after 96 s | 385,000 | 910,000 | 725,000 |
 | A later build in which `check_peer` sends no ping above 48 nodes | All, with a backlog of up to 15 s and no mark-down | 193,000 | 298,000 | Under 34,000 |
 
-So the pings are one cause, and not the only one. The last change came too late to be tested: without pings, a paused node of a large cluster is bypassed only once it is marked down, which needs etcd.
+So the pings are one cause, and not the only one. The last change is the default, on that one run. Its cost was not measured: without pings, a large cluster does not suspect a paused node before it is late or marked down.
 
 ## Takeover copies
 

@@ -3,6 +3,7 @@
 #include "common/future.h"
 #include "control/cluster_methods.h"
 #include "control/relay/call_relay.h"
+#include "control/relay/relay_groups.h"
 #include "rpc/host_resolver.h"
 
 namespace trafmat {
@@ -127,7 +128,9 @@ PeerState PeerTransport::check_peer(NodeId node, PeerService service) {
     if (!placements_.get_placement()->is_node_up(node)) {
       return PeerState::kFailed;
     }
-    if (health_.try_start_probe(node, now, std::ssize(placements_.get_placement()->nodes))) {
+    // With relays, a direct ping would open a connection between every two nodes.
+    if (!uses_relays(*placements_.get_placement()) &&
+        health_.try_start_probe(node, now, std::ssize(placements_.get_placement()->nodes))) {
       spawn_task(probe_executor_, probe_peer(node));
     }
   }

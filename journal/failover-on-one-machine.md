@@ -1,0 +1,46 @@
+# Standbys, hedges and the CPU work together, on 32 cores
+
+## Question
+
+Each mechanism was measured on 8 contended cores. Do they hold together on a whole machine, and is it time for separate machines?
+
+## The first version collapsed
+
+0a2bfc9f, `failover --rate 240M --checks 0`, 120 s, on a machine that ran nothing else but waited for its host. 23 to 24 of the 32 cores were busy on average.
+
+| Run | Wait for the host, core-seconds | Slowest query before the kill | Refusals | Longest acknowledgement gap | ns per packet |
+|---|---|---|---|---|---|
+| 1 | 1,482 | 12 s | 2,397 | 4.5 s | 109 |
+| 2 | 551 | 1.1 s | 3,177 | 3.5 s | 101 |
+| 3 | 443 | 0.39 s | 1,150 | 2.5 s | 99 |
+
+After the kill, queries took 24 s or more in every run, and the cluster did not recover before the next fault. The runs on 8 cores had missed this, because they had more headroom.
+One cause was that standbys chose different scanners for one range, and so reconstructed it several times ([standby-layers.md](standby-layers.md)). The overload detector
+could also remove further nodes during the rebuild ([hedged-shards.md](hedged-shards.md)).
+
+## After those fixes
+
+ca95de75, alternating with 0.3.0, without the oracle. **The rate is lower, the faults are scaled to 60 s and the host was quieter, so this does not show that the collapse is gone.**
+
+| `reference --rate 200M`, ns per packet | 0.3.0 | ca95de75 |
+|---|---|---|
+| All | 93.4, 84.7, 80.4 | 83.1, 76.4, 72.7 |
+| Collectors, with the generator's 4 | 26, 25, 24 | 24, 23, 22 |
+| Evaluation | 37, 38, 36 | 34, 32, 31 |
+| p99 of one feed's windows, ms | 199, 113, 93 | 253, 161, 117 |
+| p99 of open windows, ms | 388, 305, 256 | 684, 220, 169 |
+
+That is 0.89 to 0.90 of the CPU time, against a target of 0.5, and the p99 of single feeds is higher in every pair. Evaluation is still the largest item.
+
+| `failover --rate 200M --duration 60s` | Slowest query, s | Acknowledgement gap, s |
+|---|---|---|
+| Before the kill | 0.16, 0.14, 0.16 | 0.27, 0.20, 0.19 |
+| Kill | 0.36, 0.51, 0.68 | 0.23, 0.19, 0.26 |
+| Restart | 0.72, 0.47, 0.46 | 0.24, 0.19, 0.21 |
+| Paused publisher | 1.86, 1.66, 1.63 | 0.69, 0.64, 0.65 |
+
+Nothing was refused. The paused publisher misses the target of 1.5 s.
+
+## Decision
+
+No separate machines were borrowed. One machine already shows the misses that they would show, so no question is left that only they can answer.
