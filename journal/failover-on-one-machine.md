@@ -14,7 +14,7 @@ Each mechanism was measured on 8 contended cores. Do they hold together on a who
 | 2 | 551 | 1.1 s | 3,177 | 3.5 s | 101 |
 | 3 | 443 | 0.39 s | 1,150 | 2.5 s | 99 |
 
-After the kill, queries took 24 s or more in every run, and the cluster did not recover before the next fault. The runs on 8 cores had missed this, because they had more headroom.
+After the kill, queries took 24 s or more in every run, and the cluster did not recover before the next fault. The runs on 8 cores had not shown this.
 One cause was that standbys chose different scanners for one range, and so reconstructed it several times ([standby-layers.md](standby-layers.md)). The overload detector
 could also remove further nodes during the rebuild ([hedged-shards.md](hedged-shards.md)).
 
