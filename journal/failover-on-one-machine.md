@@ -41,6 +41,18 @@ That is 0.89 to 0.90 of the CPU time, against a target of 0.5, and the p99 of si
 
 Nothing was refused. The paused publisher misses the target of 1.5 s.
 
+## The first command again
+
+c105268b, `failover --rate 240M --checks 0`. The host was quiet, so only 17 to 19 cores were busy, and the two series are not equal tests. Nothing was refused.
+
+| Run | Slowest query after the kill, the restart and the pause, s | Longest acknowledgement gap, s | Worst p99, s | ns per packet |
+|---|---|---|---|---|
+| 1 | 3.33, 0.91, 3.43 | 1.04 | 1.14 | 81 |
+| 2 | 0.65, 0.45, 1.67 | 0.73 | 1.03 | 73 |
+| 3 | 1.11, 0.72, 1.68 | 0.67 | 0.45 | 73 |
+
+Only the third met the timing conditions. The pause costs about 1.7 s whatever the rate, which suggests a chain of timeouts rather than work.
+
 ## Decision
 
 No separate machines were borrowed. One machine already shows the misses that they would show, so no question is left that only they can answer.

@@ -86,3 +86,5 @@ Three sequences lost acknowledged data with two empty disks of seven nodes.
   Still open: with two empty disks and the third holder down, a listing lacks the record and names only one unreachable node. A node does not know
   that its audit file was lost, so only the documented completeness rule changed.
 - **With five of seven nodes down, two acknowledge.** That fallback is deliberate, and the fault model now states it.
+
+The completeness rule of an audit listing was first narrowed to match the code. That was undone: the case is a known issue with an expected failure.

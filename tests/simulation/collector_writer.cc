@@ -224,7 +224,8 @@ std::vector<SentPacket> SimulatedWriter::identify_packets(const FeedCommit& comm
   return packets;
 }
 
-void SimulatedWriter::add_batch(std::vector<SentPacket> packets, std::uint64_t header_count) {
+void SimulatedWriter::add_batch(const std::vector<SentPacket>& packets,
+                                std::uint64_t header_count) {
   const Batch batch = std::exchange(pending_, {});
   pending_.metadata.extent.set_stream_id(stream_id_);
   requires_frame_ = false;

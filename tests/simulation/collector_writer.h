@@ -102,7 +102,7 @@ class SimulatedWriter final : public FeedSink {
 
   [[nodiscard]] std::vector<SentPacket> identify_packets(const FeedCommit& commit);
   // Moves pending_ to the open frame, with `header_count` headers.
-  void add_batch(std::vector<SentPacket> packets, std::uint64_t header_count);
+  void add_batch(const std::vector<SentPacket>& packets, std::uint64_t header_count);
   void close_frame();
   void enqueue_frame(QueuedFrame queued);
   void send_request();
