@@ -148,6 +148,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [synthetic-traffic](synthetic-traffic.md) | A stateless flow model, which the oracle can replay |
 | [benchmark-driver](benchmark-driver.md) | The benchmark's processes share only a seed and a start time |
 | [fault-scenarios](fault-scenarios.md) | One fault schedule for the benchmark, on one machine and on several |
+| [separate-machines-with-standbys](separate-machines-with-standbys.md) | `exchange`, `failover` and `wide` at 2 billion packets/s |
 | [cluster-simulation](cluster-simulation.md) | Unchanged nodes in virtual time, by replacing the C library's blocking calls |
 | [failover-on-one-machine](failover-on-one-machine.md) | A kill costs under 0.7 s at half load, and collapsed the first version at 70% |
 | [peer-comparison](peer-comparison.md) | How GraphBLAS and ClickHouse are timed |
@@ -169,4 +170,5 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [path-delay](path-delay.md) | Handovers between live collectors that receive a packet at different times |
 | [idle-streams](idle-streams.md) | Unobserved time and losses of an interface or a socket without packets |
 | [fault-scenarios](fault-scenarios.md) | One fault schedule for the benchmark, on one machine and on several |
+| [separate-machines-with-standbys](separate-machines-with-standbys.md) | `exchange`, `failover` and `wide` at 2 billion packets/s |
 | [cluster-simulation](cluster-simulation.md) | Unchanged nodes in virtual time, by replacing the C library's blocking calls |

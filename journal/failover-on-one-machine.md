@@ -53,6 +53,18 @@ c105268b, `failover --rate 240M --checks 0`. The host was quiet, so only 17 to 1
 
 Only the third met the timing conditions. The pause costs about 1.7 s whatever the rate, which suggests a chain of timeouts rather than work.
 
+## Worse runs on a contended host
+
+2d2e39ac, one run each, with the oracle. Every checked answer was exact.
+
+| Run | Slowest query, s | Refusals | Longest acknowledgement gap, s | ns per packet |
+|---|---|---|---|---|
+| `reference --rate 200M` (valid) | | 0 | | 87 |
+| `failover --rate 200M --duration 60s` | 15 | 195 | 2.2 | 100 |
+| `zone-loss --rate 160M` | 11; every level after 26 | 15 | 0.6 | |
+
+So a failure near saturation still collapsed queries. The larger takeover copies of 1bca751a were not ruled out as a cause.
+
 ## Decision
 
 No separate machines were borrowed. One machine already shows the misses that they would show, so no question is left that only they can answer.
