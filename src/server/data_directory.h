@@ -32,6 +32,9 @@ class DataDirectory {
   [[nodiscard]] std::filesystem::path get_credentials_file() const {
     return path_ / "credentials.json";
   }
+  [[nodiscard]] std::filesystem::path get_replaced_disk_marker() const {
+    return path_ / "audit.incomplete";
+  }
 
   // Writes and syncs a temporary file. A full disk is no error.
   Status probe_disk() const;

@@ -297,6 +297,10 @@ class Node::Services {
                    context_.runtime.run_blocking(PartStore::open(
                        *store_, context_.runtime.get_next_executor(),
                        PartStoreLimits::from_memory_budget(context_.memory.get_limit_bytes()))));
+    if (!directory_.get_cluster_id() &&
+        cluster_->get_placement()->find_node(config_.cluster.node_id) != nullptr) {
+      TRAFMAT_TRY(write_file_atomically(directory_.get_replaced_disk_marker(), ""));
+    }
     return directory_.set_cluster_id(cluster_->get_cluster_id());
   }
 
@@ -323,7 +327,7 @@ class Node::Services {
         *cluster_, metadata_disk_thread_,
         AuditFile(config_.data_directory / "audit.jsonl",
                   std::bind_front(&AuditCipher::encrypt_stored_pseudonyms, AuditCipher(key_))),
-        config_.log.scrub_interval);
+        directory_.get_replaced_disk_marker(), config_.log.scrub_interval);
     membership_.emplace(*cluster_, *logs_, *store_, metadata_disk_thread_,
                         directory_.get_membership_file(), saved_membership_);
     status_.emplace(StatusSources{context_, *cluster_, *store_, *part_store_, *logs_, *tiles_,

@@ -1,5 +1,6 @@
 #include "query/explore/audit_log.h"
 
+#include <unistd.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -118,10 +119,12 @@ std::uint64_t hash_audit_holders(const Placement& placement) {
 }
 
 AuditLog::AuditLog(ClusterView& cluster, WorkerPool& disk_thread, AuditFile file,
-                   Duration scrub_interval)
+                   std::filesystem::path replaced_disk_marker, Duration scrub_interval)
     : cluster_(cluster),
       disk_thread_(disk_thread),
       file_(std::move(file)),
+      replaced_disk_marker_(std::move(replaced_disk_marker)),
+      has_replaced_disk_(::access(replaced_disk_marker_.c_str(), F_OK) == 0),
       scrub_interval_(scrub_interval) {
   RpcServer& server = cluster.get_rpc_server();
   server.register_handler(kAppendAuditMethod, [this](auto request) {
@@ -138,8 +141,15 @@ AuditLog::AuditLog(ClusterView& cluster, WorkerPool& disk_thread, AuditFile file
     });
   });
   server.register_handler(kListAuditMethod, [this](const auto& request) {
-    return use_file(
-        [this, message = request.message] { return list_local_records(message, file_); });
+    return use_file([this, message = request.message] {
+      auto response = list_local_records(message, file_);
+      if (response) {
+        response->message.set_has_replaced_disk(has_replaced_disk_);
+        response->message.set_has_unconfirmed_copies(
+            has_unconfirmed_copies(message.holders_hash()));
+      }
+      return response;
+    });
   });
   server.register_handler(kCompareAuditMethod, [this](auto request) {
     return use_file([this, message = std::move(request.message)] {
@@ -159,6 +169,9 @@ Task<> AuditLog::repair_continuously() {
     const std::uint64_t holders_hash = hash_audit_holders(*placement);
     const Status status = co_await confirm_copies(placement);
     confirmed_holders_hash_ = status ? holders_hash : 0;
+    if (has_replaced_disk_) {
+      co_await clear_marker_if_repaired(placement);
+    }
     for (const TimePoint deadline = Clock::now() + kRepairInterval;
          Clock::now() < deadline && hash_audit_holders(*placement) == holders_hash;) {
       placement = co_await cluster_.wait_for_placement(placement->version, deadline);
@@ -193,6 +206,22 @@ Task<Status> AuditLog::confirm_copies(PlacementPtr placement) {
     status = status ? check_copy_count(holders.size(), required_count, "") : status;
   }
   co_return status;
+}
+
+Task<> AuditLog::clear_marker_if_repaired(PlacementPtr placement) {
+  if (!std::ranges::all_of(placement->nodes, &NodeInfo::is_up)) {
+    co_return;
+  }
+  wire::AuditListRequest request;
+  request.set_holders_hash(hash_audit_holders(*placement));
+  for (const NodeInfo& node : placement->nodes) {
+    const auto response = co_await cluster_.call(node.id, kListAuditMethod, request);
+    if (!response || response->message.has_unconfirmed_copies()) {
+      co_return;
+    }
+  }
+  co_await use_file([this] { ::unlink(replaced_disk_marker_.c_str()); });
+  has_replaced_disk_ = false;
 }
 
 // Sends `replica` the records of `origin` that it lacks. `digest` is that of this node's.
@@ -282,7 +311,8 @@ Task<AuditPage> AuditLog::read_page(AuditCursor& cursor) {
   AuditPage page(cursor.remaining_count);
   // Asking one node at a time bounds the memory.
   const PlacementPtr placement = cluster_.get_placement();
-  std::vector<NodeId> damaged_nodes;
+  std::set<NodeId> incomplete_nodes;
+  bool has_hidden_records = false;
   for (const NodeInfo& node : placement->nodes) {
     RpcResult<wire::AuditListResponse> response;
     if (node.is_up && !cursor.unreachable_nodes.contains(node.id)) {
@@ -290,10 +320,12 @@ Task<AuditPage> AuditLog::read_page(AuditCursor& cursor) {
     }
     if (!response) {
       cursor.unreachable_nodes.insert(node.id);
+      has_hidden_records = true;
       continue;
     }
-    if (response->message.has_unreadable_lines()) {
-      damaged_nodes.push_back(node.id);
+    has_hidden_records |= response->message.has_unreadable_lines();
+    if (response->message.has_unreadable_lines() || response->message.has_replaced_disk()) {
+      incomplete_nodes.insert(node.id);
     }
     for (std::string& record : *response->message.mutable_records()) {
       if (const auto info = verify_audit_record(record)) {
@@ -301,9 +333,10 @@ Task<AuditPage> AuditLog::read_page(AuditCursor& cursor) {
       }
     }
   }
-  // Every copy of a record may be unreadable.
-  if (damaged_nodes.size() + cursor.unreachable_nodes.size() >= placement->get_replica_count()) {
-    cursor.incomplete_nodes.insert(damaged_nodes.begin(), damaged_nodes.end());
+  // These nodes may include a record's whole write quorum.
+  if (has_hidden_records && incomplete_nodes.size() + cursor.unreachable_nodes.size() >=
+                                placement->get_min_write_quorum()) {
+    cursor.incomplete_nodes.merge(incomplete_nodes);
   }
   if (page.is_full()) {
     cursor.remaining_count -= page.get_records().size();

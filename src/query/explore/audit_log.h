@@ -24,7 +24,7 @@ struct AuditCursor {
   AuditKey before;
   std::size_t remaining_count = 0;  // 0 at the end of the listing.
   std::set<NodeId> unreachable_nodes;
-  std::set<NodeId> incomplete_nodes;  // They could not read records that may have no other copy.
+  std::set<NodeId> incomplete_nodes;  // They may lack records that no reachable node has.
 };
 
 // Identifies the processes that `placement` lets hold audit records.
@@ -37,7 +37,10 @@ class AuditLog {
   static constexpr std::uint32_t kMaxListedRecordCount = 1000;
 
   // Registers RPC handlers. `file` holds this node's copies, and is used on `disk_thread`.
-  AuditLog(ClusterView& cluster, WorkerPool& disk_thread, AuditFile file, Duration scrub_interval);
+  // `replaced_disk_marker` exists if a member has started with an empty disk. It is deleted once
+  // all nodes have confirmed the copies of their records.
+  AuditLog(ClusterView& cluster, WorkerPool& disk_thread, AuditFile file,
+           std::filesystem::path replaced_disk_marker, Duration scrub_interval);
 
   // Keeps copying this node's records to the replicas that lack them.
   void start(const Executor& executor) { spawn_task(executor, repair_continuously()); }
@@ -63,11 +66,14 @@ class AuditLog {
 
   Task<> repair_continuously();
   Task<Status> confirm_copies(PlacementPtr placement);
+  Task<> clear_marker_if_repaired(PlacementPtr placement);
   Task<Status> complete_replica(NodeId replica, NodeId origin, std::uint64_t digest);
 
   ClusterView& cluster_;
   WorkerPool& disk_thread_;
   AuditFile file_;
+  const std::filesystem::path replaced_disk_marker_;
+  std::atomic<bool> has_replaced_disk_;
   const Duration scrub_interval_;
   std::atomic<std::uint64_t> next_sequence_ = 0;
   std::atomic<bool> has_records_ = true;  // Until the file has been read.

@@ -5,10 +5,8 @@ import signal
 
 from harness.api import Api
 from harness.processes import wait_until
-from known_issues.expected_failures import check_promise, expect_slow_failure
 
 
-@expect_slow_failure("a node with an empty disk lists its audit records as complete")
 def test_audit_listing_has_the_record_or_names_the_nodes_with_empty_disks(start_cluster, tmp_path):
     cluster = start_cluster(node_count=7)
     addresses = [node["http_address"] for node in cluster.nodes]
@@ -30,4 +28,12 @@ def test_audit_listing_has_the_record_or_names_the_nodes_with_empty_disks(start_
                == ["up", "up", "down"])
 
     listing = operator.get_json("/v1/audit")
-    check_promise(listing["records"] or len(listing["unreachable_nodes"]) > 1, listing)
+    assert listing["records"] or listing["unreachable_nodes"] == [0, 1, 2], listing
+
+    cluster.restart_node(2)
+    markers = [tmp_path / "cluster" / node["data_directory"] / "audit.incomplete"
+               for node in cluster.nodes]
+    wait_until(lambda: not any(marker.exists() for marker in markers))
+    cluster.kill_node(2)
+    listing = operator.get_json("/v1/audit")
+    assert len(listing["records"]) == 1 and listing["unreachable_nodes"] == [2]
