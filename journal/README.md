@@ -88,6 +88,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [exchange-and-shard-cost](exchange-and-shard-cost.md) | Cheaper full exchanges, and a lower fixed cost per shard |
 | [flat-traffic](flat-traffic.md) | Scans and floods are evaluated in memory-bounded rounds |
 | [publisher](publisher.md) | Frontiers and summaries are records of one replicated log |
+| [horizons-in-seconds](horizons-in-seconds.md) | Summaries are evaluated in a pipeline, and the last 5 s stay in memory at any rate |
 | [query-loop](query-loop.md) | Queries have an event loop without bulk data |
 | [query-recovery](query-recovery.md) | Full admission queues shed load after a stall |
 | [time-ranges](time-ranges.md) | The semantics of `from`, `to` and `follow` |

@@ -74,7 +74,8 @@ struct TileService::Components {
         store(context.memory, {.cascade_levels = config.cascade_levels,
                                .limit_bytes = get_store_limit_bytes(config, context.memory),
                                .max_redundant_bytes = get_memory_share(
-                                   context.memory, config.redundant_layer_fraction)}),
+                                   context.memory, config.redundant_layer_fraction),
+                               .live_horizon = kLiveHorizon}),
         retention(
             cluster.get_node_id(),
             [&log](std::vector<LogId> feeds) {

@@ -132,6 +132,7 @@ bool LayerStore::advance_generation(FeedId feed, std::uint64_t generation) {
   const std::lock_guard lock(mutex_);
   feeds_[feed].generation = generation;
   feeds_[feed].valid_end = 0;
+  feeds_[feed].valid_ends.reset();
   return true;
 }
 
@@ -158,6 +159,10 @@ LayerPtr LayerStore::insert_layer(const LayerKey& key, LayerPtr layer) {
     const std::lock_guard lock(mutex_);
     Feed& feed = feeds_[key.feed];
     feed.valid_end = std::max(feed.valid_end, key.range.end);
+    if (!feed.valid_ends) {
+      feed.valid_ends.emplace(config_.live_horizon, key.range.begin);
+    }
+    feed.valid_ends->record_offset(feed.valid_end, Clock::now());
     Hierarchy* hierarchy = find_hierarchy(key);
     if (hierarchy == nullptr) {
       feed.partitions.push_back({key.tiles, Hierarchy(config_.cascade_levels)});
@@ -412,7 +417,8 @@ std::size_t LayerStore::append_candidates(Feed& feed,
   const TimePoint now = Clock::now();
   const std::uint64_t min_merge_size =
       config_.cascade_levels.empty() ? 0 : get_window_size(config_.cascade_levels.front());
-  const std::uint64_t required_begin = get_newest_window_begin(feed.valid_end, kMaxLevel);
+  const std::uint64_t past_end = feed.valid_ends ? feed.valid_ends->get_past_offset(now) : 0;
+  const std::uint64_t live_begin = get_newest_window_begin(past_end, kMaxLevel);
   for (Partition& partition : feed.partitions) {
     auto& [tiles, hierarchy] = partition;
     const bool has_owned_tiles = (tiles & owned_tiles_).any();
@@ -431,13 +437,14 @@ std::size_t LayerStore::append_candidates(Feed& feed,
                                   .use_time = entry.use_time,
                                   .byte_count = estimate_stored_bytes(layer),
                                   .tier = is_standby ? Tier::kStandby : Tier::kCache,
-                                  .is_old = range.begin < required_begin};
+                                  .is_old = range.begin < live_begin};
       candidate.is_redundant =
           (range.size() < min_merge_size && has_owned_tiles && hierarchy.is_superseded(range)) ||
           (candidate.is_old && is_spilled(entry.layer));
       if (has_owned_tiles && !candidate.is_old) {
         const std::optional<OffsetRange> parent = hierarchy.find_parent_window(range);
-        if (parent && parent->end + parent->size() / 2 > feed.valid_end) {
+        if (!hierarchy.is_superseded(range) ||
+            (parent && parent->end + parent->size() / 2 > past_end)) {
           candidate.tier = Tier::kNewest;
         }
       }

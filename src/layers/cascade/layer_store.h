@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/memory_budget.h"
+#include "common/offset_history.h"
 #include "layers/cascade/layer_key.h"
 #include "matrix/hierarchy.h"
 
@@ -22,6 +23,8 @@ struct LayerStoreConfig {
   std::vector<int> cascade_levels;
   std::size_t limit_bytes = 0;
   std::size_t max_redundant_bytes = SIZE_MAX;
+  // The layers that served a newest window this long ago, or since, are evicted last.
+  Duration live_horizon{};
 };
 
 // Disjoint parts that sum to the matrix of a LayerKey.
@@ -124,13 +127,14 @@ class LayerStore {
     std::list<Partition> partitions;  // Erasing one also requires eviction_mutex_.
     std::uint64_t valid_end = 0;      // The largest end of any layer so far.
     std::uint64_t generation = 0;
+    std::optional<OffsetHistory> valid_ends;
   };
   // In the order of eviction.
   enum class Tier : std::uint8_t {
     kExcessStandby,  // A standby layer without has_standby_room().
     kCache,
     kStandby,
-    kNewest,  // Serves the newest window of some level, however long ago it sealed.
+    kNewest,  // Served the newest window of some level within config.live_horizon.
   };
   struct EvictionCandidate {
     const Feed* feed = nullptr;
@@ -140,7 +144,7 @@ class LayerStore {
     std::size_t byte_count = 0;  // In memory or in a spill file.
     double value = 0;
     Tier tier = Tier::kCache;
-    bool is_old = false;        // Begins before its feed's newest sealed window of kMaxLevel.
+    bool is_old = false;        // Precedes each newest window of config.live_horizon.
     bool is_redundant = false;  // Superseded and smaller than any merge, or old and spilled.
   };
 

@@ -92,7 +92,7 @@ struct Publisher::Session {
   Notifier input_received;
   Notifier actions_started;
   std::map<FrontierKind, std::deque<WorkContextPtr>> round_contexts;  // The last two, oldest first.
-  std::map<int, WorkContextPtr> archive_contexts;                     // The last one, by level.
+  std::map<MergedWindowId, WorkContextPtr> archive_contexts;          // Of the running evaluations.
 };
 
 Publisher::Publisher(ServiceContext& context, Executor executor, const PublisherConfig& config,
@@ -270,12 +270,12 @@ void Publisher::start_actions(const SessionPtr& session, PublisherActions action
       contexts.pop_front();
     }
   }
-  for (const int level : actions.overtaken_archive_levels) {
-    session->archive_contexts.at(level)->cancel();
+  for (const MergedWindowId window : actions.archive.overtaken_windows) {
+    session->archive_contexts.at(window)->cancel();
   }
-  for (ArchiveEvaluation& evaluation : actions.archive_evaluations) {
+  for (ArchiveEvaluation& evaluation : actions.archive.evaluations) {
     const WorkContextPtr context = create_archive_context();
-    session->archive_contexts[evaluation.level] = context;
+    session->archive_contexts[evaluation.window] = context;
     spawn_task(bind_work_context(executor_, context),
                evaluate_window(session, std::move(evaluation)));
   }
@@ -333,7 +333,8 @@ Task<> Publisher::evaluate_round(SessionPtr session, EvaluationRound round) {
 Task<> Publisher::evaluate_window(SessionPtr session, ArchiveEvaluation evaluation) {
   const Result<CutSummaryPtr> result = co_await summaries_.get_summary(
       {.cut = std::move(evaluation.cut), .requester = Requester::kPublisher});
-  session->prepare_input().complete_archive_evaluation(evaluation.level, result);
+  session->archive_contexts.erase(evaluation.window);
+  session->prepare_input().complete_archive_evaluation(evaluation.window, result);
 }
 
 // Returns an empty record for version 0.

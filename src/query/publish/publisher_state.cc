@@ -137,8 +137,9 @@ void PublisherState::complete_round(FrontierKind kind, std::uint64_t id,
   }
 }
 
-void PublisherState::complete_archive_evaluation(int level, const Result<CutSummaryPtr>& result) {
-  materializer_.complete_evaluation(level, result, now_.monotonic);
+void PublisherState::complete_archive_evaluation(MergedWindowId window,
+                                                 const Result<CutSummaryPtr>& result) {
+  materializer_.complete_evaluation(window, result, now_.monotonic);
 }
 
 void PublisherState::confirm_commit() {
@@ -162,8 +163,7 @@ PublisherActions PublisherState::take_actions() {
     }
     Frontier committed = *published_;
     advance_sealed_ends(tracker_.get_tails(), committed);
-    actions.overtaken_archive_levels = materializer_.list_overtaken_levels(committed);
-    actions.archive_evaluations = materializer_.start_evaluations(committed, now_.monotonic);
+    actions.archive = materializer_.take_actions(committed, now_.monotonic);
   }
   if (!pending_) {
     actions.record = build_record();

@@ -25,9 +25,8 @@ struct PublisherTime {
 struct PublisherActions {
   std::optional<TailPoll> poll;
   std::vector<EvaluationRound> rounds;
-  std::vector<ArchiveEvaluation> archive_evaluations;
-  std::vector<int> overtaken_archive_levels;  // Cancel their running evaluations.
-  std::optional<PublisherRecord> record;      // Append it to the publisher's log.
+  ArchiveActions archive;
+  std::optional<PublisherRecord> record;  // Append it to the publisher's log.
 };
 
 // The publisher during one epoch of its log. Performs no I/O: identical constructor arguments and
@@ -66,7 +65,7 @@ class PublisherState {
   // The outcomes of the actions. Each must be reported exactly once.
   void complete_poll(FeedId feed, const std::optional<PolledTail>& polled);
   void complete_round(FrontierKind kind, std::uint64_t id, std::vector<CutSummaryPtr> summaries);
-  void complete_archive_evaluation(int level, const Result<CutSummaryPtr>& result);
+  void complete_archive_evaluation(MergedWindowId window, const Result<CutSummaryPtr>& result);
   void confirm_commit();
 
   // Its inputs are stored in a coming record.

@@ -178,6 +178,21 @@ TEST_F(LayerStoreTest, OldWindowsStayUntilTheBudgetLacksHeadroom) {
   EXPECT_EQ(budget_.get_used_bytes(), work.size() + store_.get_memory_bytes());
 }
 
+TEST(LayerStoreHorizonTest, WindowThatWasNewestWithinTheHorizonIsNotTrimmed) {
+  for (const Duration horizon : {Duration(std::chrono::hours(1)), Duration::zero()}) {
+    MemoryBudget budget(kLimitBytes);
+    LayerStore store(budget,
+                     {.cascade_levels = {27}, .limit_bytes = kLimitBytes, .live_horizon = horizon});
+    store.set_owned_tiles(0b0011);
+    for (std::uint64_t index = 0; index < 4; ++index) {
+      store.insert_layer(make_key(27, index), make_sized_layer(100));
+    }
+    const MemoryReservation reservation = *budget.try_reserve(kLimitBytes * 7 / 8);
+    store.trim_cache();
+    EXPECT_EQ(store.get_layer_count(), horizon == Duration::zero() ? 1U : 4U);
+  }
+}
+
 TEST_F(LayerStoreTest, LeastRecentlyUsedOfEqualLayersIsEvicted) {
   insert_layer(make_key(27, 9));
   insert_layer(make_key(23, 0), 30000);

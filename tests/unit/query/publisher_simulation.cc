@@ -124,11 +124,11 @@ void PublisherSimulation::start_actions(PublisherActions actions) {
       publisher_->complete_round(round.kind, round.id, std::move(summaries));
     });
   }
-  for (const ArchiveEvaluation& evaluation : actions.archive_evaluations) {
+  for (const ArchiveEvaluation& evaluation : actions.archive.evaluations) {
     schedule_event(conditions.evaluation_delay, [this, evaluation] {
       publisher_->complete_archive_evaluation(
-          evaluation.level, draw_failure() ? Result<CutSummaryPtr>(Error{ErrorCode::kUnavailable})
-                                           : make_summary(evaluation.cut));
+          evaluation.window, draw_failure() ? Result<CutSummaryPtr>(Error{ErrorCode::kUnavailable})
+                                            : make_summary(evaluation.cut));
     });
   }
   if (actions.record) {

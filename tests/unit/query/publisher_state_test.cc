@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "support/seeds.h"
 #include "unit/query/publisher_simulation.h"
 
@@ -193,6 +195,25 @@ TEST_F(PublisherStateTest, EveryLargeMergedWindowIsStoredDespiteFailuresAndTakeo
       const auto record = std::ranges::upper_bound(simulation_.get_log(), index, {}, get_count);
       ASSERT_NE(record, simulation_.get_log().end());
       EXPECT_TRUE(find_cut_summary(record->summaries, get_frontier().get_merged_cut(level, index)));
+    }
+  }
+}
+
+TEST(PublisherRateTest, EveryWindowIsStoredIfEvaluationsAreSlowerThanSeals) {
+  PublisherSimulation simulation(1);
+  simulation.conditions.evaluation_delay = 800ms;
+  simulation.add_feed(156e6);  // Level 24 seals every 107 ms.
+  simulation.run_for(30s);
+  std::set<Cut> stored_cuts;
+  for (const PublisherRecord& record : simulation.get_log()) {
+    for (const CutSummaryPtr& summary : record.summaries) {
+      stored_cuts.insert(make_cut(summary->windows));
+    }
+  }
+  for (int level = kMinStoredLevel; level <= kMaxLevel; ++level) {
+    for (std::uint64_t index = 0; index < std::uint64_t{25} * 156'000'000 >> level; ++index) {
+      ASSERT_TRUE(stored_cuts.contains({{0, get_window_range(level, index)}}))
+          << "level=" << level << " index=" << index;
     }
   }
 }
