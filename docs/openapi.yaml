@@ -1042,5 +1042,6 @@ components:
               database_bytes: {$ref: "#/components/schemas/Count"}
               certificate_remaining_seconds: {type: integer}
         publisher: {$ref: "#/components/schemas/LogStatus"}
+        rollups: {$ref: "#/components/schemas/LogStatus"}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
         feeds: {type: array, items: {$ref: "#/components/schemas/FeedStatus"}}

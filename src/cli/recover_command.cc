@@ -52,8 +52,10 @@ Result<DiskInventory> scan_node(const NodeConfig& config) {
 }
 
 Result<LogId> parse_log_id(const FeedNameTable& feed_names, const std::string& name) {
-  if (name == format_log_id(kPublisherLog)) {
-    return kPublisherLog;
+  for (const LogId log : {kPublisherLog, kRollupLog}) {
+    if (name == format_log_id(log)) {
+      return log;
+    }
   }
   TRAFMAT_ASSIGN(const std::string id, feed_names.resolve_names("--force-takeover", name));
   TRAFMAT_ASSIGN(const auto feed, parse_integer("--force-takeover", id, 0, kMaxFeedCount - 1));
@@ -117,6 +119,10 @@ Task<Result<std::vector<LogId>>> resolve_logs(EtcdClient& etcd, std::vector<std:
   std::vector<LogId> logs;
   for (const std::string& name : names) {
     TRAFMAT_CO_ASSIGN(logs.emplace_back(), parse_log_id(feed_names, name));
+  }
+  // The publisher writes both logs.
+  if (std::ranges::count(logs, kPublisherLog) != 0 && std::ranges::count(logs, kRollupLog) == 0) {
+    logs.push_back(kRollupLog);
   }
   co_return logs;
 }

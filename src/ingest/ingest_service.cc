@@ -125,7 +125,7 @@ IngestService::IngestService(ServiceContext& context, const AnonymizationKey& ke
   server.register_handler(kCheckBatchesMethod, executor_,
                           std::bind_front(&IngestService::check_batches, this));
   logs.add_writer_listener([this](std::shared_ptr<LogWriter> writer) {
-    if (writer->get_log() != kPublisherLog) {
+    if (is_feed_log(writer->get_log())) {
       spawn_task(executor_, lead_feed(std::move(writer)));
     }
   });

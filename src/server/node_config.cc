@@ -78,6 +78,8 @@ std::map<std::string_view, Field> get_fields(NodeConfig& config) {
       {"retention_age", &log.feed_retention.max_age},
       {"summary_retention_size", &log.publisher_retention.max_bytes},
       {"summary_retention_age", &log.publisher_retention.max_age},
+      {"rollup_retention_size", &log.rollup_retention.max_bytes},
+      {"rollup_retention_age", &log.rollup_retention.max_age},
       {"segment_size", &log.segment_bytes},
       {"log_members", IntegerField{&log.member_count, 3, 5}},
       {"repair_delay", &log.repair_delay},

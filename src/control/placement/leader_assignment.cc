@@ -136,7 +136,7 @@ void apply_log_handover(Placement& placement, LogId log, NodeId receiver) {
   if (NodeInfo* node = placement.find_node(receiver)) {
     node->is_overloaded = false;
   }
-  if (log == kPublisherLog) {
+  if (!is_feed_log(log)) {
     placement.publisher = receiver;
     return;
   }

@@ -71,8 +71,8 @@ Task<Status> hand_over_log(const MemberContext& context, PlacementReplicator& re
   }));
   if (context.placements.get_placement()->get_log_leader(log) == receiver) {
     spdlog::warn("handed {} over to node={}: this node cannot reach its members={}",
-                 log == kPublisherLog ? "the publisher's log" : fmt::format("feed={}", log),
-                 receiver, fmt::join(unreachable, ","));
+                 !is_feed_log(log) ? "the publisher's log" : fmt::format("feed={}", log), receiver,
+                 fmt::join(unreachable, ","));
   }
   co_return Status{};
 }

@@ -79,7 +79,7 @@ std::strong_ordering Placement::compare_up_nodes_with_half() const {
 }
 
 NodeId Placement::get_log_leader(LogId log) const {
-  if (log == kPublisherLog) {
+  if (!is_feed_log(log)) {
     return publisher;
   }
   const FeedInfo* feed = find_feed(log);

@@ -54,14 +54,14 @@ Distributor::Distributor(ServiceContext& context, const TileConfig& config, Clus
       routing_(std::make_shared<const TileRouting>(std::make_shared<const Placement>())),
       job_bytes_(max_backlog_bytes_) {
   log.add_writer_listener([this](const std::shared_ptr<LogWriter>& writer) {
-    if (writer->get_log() != kPublisherLog) {
+    if (is_feed_log(writer->get_log())) {
       asio::post(executor_, [this, writer, valid_end = writer->get_tail().valid_end] {
         open_feed(writer, valid_end);
       });
     }
   });
   log.add_commit_listener([this](LogId feed, Epoch epoch, const LogRecord& record) {
-    if (feed != kPublisherLog && !record.metadata.valid.empty()) {
+    if (is_feed_log(feed) && !record.metadata.valid.empty()) {
       asio::post(executor_, [=, this, range = record.metadata.valid, payload = record.payload] {
         add_record(feed, epoch, range, payload);
       });

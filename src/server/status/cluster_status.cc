@@ -258,11 +258,12 @@ json::object describe_cluster(std::uint64_t cluster_id, const Placement& placeme
   }
   json::array feeds;
   json::object publisher;
+  json::object rollups;
   std::uint64_t degraded_segment_count = 0;
   std::uint64_t repair_pending_bytes = 0;
   for (const LogStatus& log : logs) {
-    if (log.log == kPublisherLog) {
-      publisher = describe_log(log);
+    if (!is_feed_log(log.log)) {
+      (log.log == kPublisherLog ? publisher : rollups) = describe_log(log);
     } else if (const FeedInfo* feed = placement.find_feed(log.log)) {
       feeds.emplace_back(describe_feed(*feed, log, reports));
     }
@@ -275,6 +276,7 @@ json::object describe_cluster(std::uint64_t cluster_id, const Placement& placeme
           {"degraded_segments", degraded_segment_count},
           {"repair_pending_bytes", repair_pending_bytes},
           {"publisher", publisher},
+          {"rollups", rollups},
           {"nodes", nodes},
           {"feeds", feeds}};
 }

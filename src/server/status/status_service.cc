@@ -240,7 +240,8 @@ Task<std::string> StatusService::get_metrics_text() {
       export_status_fields(describe_feed(*feed, log, reports), "feed", make_feed_labels(log.log),
                            snapshot);
     } else {
-      export_status_fields(describe_log(log), "publisher", {}, snapshot);
+      export_status_fields(describe_log(log), log.log == kRollupLog ? "rollups" : "publisher", {},
+                           snapshot);
     }
   }
   // One node reports for the cluster, so that etcd is not asked once per node.

@@ -17,6 +17,7 @@ struct RetentionLimits {
 struct LogConfig {
   RetentionLimits feed_retention;
   RetentionLimits publisher_retention;
+  RetentionLimits rollup_retention;
   // The newest sealed level-27 window stays for this long after its successor seals, because
   // `at=now` may still resolve to it.
   Duration retention_delay = std::chrono::seconds(6);

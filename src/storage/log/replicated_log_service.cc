@@ -56,7 +56,7 @@ class ReplicatedLogService final : public LogService {
     host_.add_commit_listener([this, &committed_bytes](LogId log, Epoch, const LogRecord& record) {
       committed_bytes.Increment(static_cast<double>(record.payload.size()));
       cache_.insert_record(log, record);
-      if (log != kPublisherLog) {
+      if (is_feed_log(log)) {
         cluster_.record_feed_bytes(log, record.payload.size());
       }
     });

@@ -255,7 +255,7 @@ Task<> ClusterAudit::release_damage_periodically() {
     }
     std::set<FeedId> degraded_feeds;
     for (const LogStatus& status : co_await logs_.get_log_statuses()) {
-      if (status.log != kPublisherLog &&
+      if (is_feed_log(status.log) &&
           (!status.problem.empty() || status.degraded_segment_count != 0 ||
            status.unavailable_segment_count != 0)) {
         degraded_feeds.insert(status.log);

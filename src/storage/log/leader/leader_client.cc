@@ -59,7 +59,7 @@ Task<std::vector<Result<LeaderAnswer>>> query_leaders(ClusterView& cluster,
   std::map<NodeId, LeaderCall> calls;
   for (std::size_t index = 0; index < queries.size(); ++index) {
     const LogId log = queries[index].log();
-    if (log != kPublisherLog && placement->find_feed(log) == nullptr) {
+    if (is_feed_log(log) && placement->find_feed(log) == nullptr) {
       answers[index] = make_error(ErrorCode::kNotFound, "feed {} does not exist", log);
     } else if (const NodeId leader = placement->get_log_leader(log); leader == kNoNode) {
       answers[index] = make_error(ErrorCode::kUnavailable, "log {} has no leader yet", log);

@@ -84,7 +84,10 @@ struct LeaderContext {
   }
 
   [[nodiscard]] RetentionLimits get_retention_limits() const {
-    return log == kPublisherLog ? config.publisher_retention : config.feed_retention;
+    if (is_feed_log(log)) {
+      return config.feed_retention;
+    }
+    return log == kPublisherLog ? config.publisher_retention : config.rollup_retention;
   }
 
   void exclude_node(NodeId node) {

@@ -23,10 +23,11 @@ constexpr Duration kMaxRestartDelay = std::chrono::seconds(2);
 
 std::vector<LogId> list_logs(const Placement& placement) {
   std::vector<LogId> logs;
-  logs.reserve(placement.feeds.size() + 1);
+  logs.reserve(placement.feeds.size() + 2);
   for (const FeedInfo& feed : placement.feeds) {
     logs.push_back(feed.id);
   }
+  logs.push_back(kRollupLog);
   logs.push_back(kPublisherLog);
   return logs;
 }
@@ -191,7 +192,7 @@ void LeaderHost::handle_ready(LogId log, AssignedLog& state) {
   state.restart_delay = {};
   state.writer = std::make_shared<EpochWriter>(executor_, log, *state.leader, cluster_,
                                                config_.max_pending_bytes);
-  if (extension_factory_ && log != kPublisherLog) {
+  if (extension_factory_ && is_feed_log(log)) {
     state.extension =
         extension_factory_({executor_, *state.leader, *state.writer, repair_limiter_, placement_});
   }

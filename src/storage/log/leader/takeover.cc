@@ -239,7 +239,7 @@ void Takeover::finish_fence() {
   const auto is_unproven = [this](const OpenSegment& segment) {
     return !has_original_in_each_quorum(segment, responses_.at(segment.id));
   };
-  if (context_.log == kPublisherLog || find_unfenced_segment() != nullptr ||
+  if (!is_feed_log(context_.log) || find_unfenced_segment() != nullptr ||
       std::ranges::none_of(head_.open_segments, is_unproven)) {
     return adopt_tail();
   }

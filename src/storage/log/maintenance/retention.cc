@@ -95,7 +95,7 @@ void expire_copies(LeaderContext& context, ScopedEnvironment& environment, NodeI
 void RetentionEnforcer::enforce_limits(std::uint64_t valid_end, std::uint64_t stored_bytes) {
   const RetentionInput input{chain_.get_closed_segments(), stored_bytes,
                              context_.get_retention_limits(), context_.environment.get_wall_time()};
-  const RetentionFloor floor = context_.log == kPublisherLog
+  const RetentionFloor floor = !is_feed_log(context_.log)
                                    ? compute_publisher_floor(input)
                                    : compute_feed_floor(input, delay_valid_end(valid_end));
   const LogHead& head = chain_.get_head();

@@ -18,7 +18,10 @@
 namespace trafmat {
 
 [[nodiscard]] inline std::string format_log_id(LogId log) {
-  return log == kPublisherLog ? "publisher" : std::to_string(log);
+  if (is_feed_log(log)) {
+    return std::to_string(log);
+  }
+  return log == kPublisherLog ? "publisher" : "rollups";
 }
 
 [[nodiscard]] inline std::string format_segment_id(SegmentId id) {

@@ -286,7 +286,7 @@ Status restore_feeds(Placement& placement, const std::vector<DiskInventory>& inv
   for (const DiskInventory& inventory : inventories) {
     const Epoch min_epoch = get_min_added_epoch(inventory, loss_epoch);
     for (const CopyState& copy : inventory.copies) {
-      if (copy.id.log != kPublisherLog && placement.find_feed(copy.id.log) == nullptr &&
+      if (is_feed_log(copy.id.log) && placement.find_feed(copy.id.log) == nullptr &&
           copy.id.epoch >= min_epoch) {
         TRAFMAT_TRY(apply_feed_addition(placement, copy.id.log));
       }
@@ -536,7 +536,7 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
       if (is_floor_marker(copy.id) && predates_feed_loss(inventory, earlier_loss_epoch)) {
         continue;
       }
-      if (copy.id.log == kPublisherLog || placement.find_feed(copy.id.log) != nullptr) {
+      if (!is_feed_log(copy.id.log) || placement.find_feed(copy.id.log) != nullptr) {
         copies[copy.id.log][copy.id][inventory.node] = copy;
       }
     }
@@ -600,7 +600,7 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
     if (may_lose_feeds || truncated_logs.contains(log)) {
       head.record_truncation();
     }
-    if (log == kPublisherLog) {
+    if (!is_feed_log(log)) {
       continue;
     }
     if (missing.size() > 1 || truncated_logs.contains(log)) {
