@@ -7,6 +7,7 @@
 #include "protocol/query.pb.h"
 #include "storage/log/leader/leader_client.h"
 #include "storage/log/metadata/metadata_store.h"
+#include "storage/log/replica/probe_batcher.h"
 #include "storage/log/replica/replica_service.h"
 #include "storage/log/replica/transfer_memory.h"
 #include "storage/log/task_callback.h"
@@ -37,6 +38,13 @@ Task<Result<std::uint64_t>> read_published_end(ClusterView& cluster, LogId log, 
 
 }  // namespace
 
+ClusterEnvironment::ClusterEnvironment(Executor executor, ClusterView& cluster,
+                                       const TransferMemory* transfer_memory)
+    : executor_(std::move(executor)),
+      cluster_(cluster),
+      transfer_memory_(transfer_memory),
+      probes_(std::make_shared<ProbeBatcher>(executor_, cluster)) {}
+
 void ClusterEnvironment::schedule_callback(Duration delay, std::function<void()> callback) {
   const auto timer = std::make_shared<asio::steady_timer>(executor_, delay);
   timer->async_wait(
@@ -45,6 +53,9 @@ void ClusterEnvironment::schedule_callback(Duration delay, std::function<void()>
 
 void ClusterEnvironment::call_replica(NodeId node, ReplicaRequest request, Duration timeout,
                                       ReplicaCallback done) {
+  if (request.operation == ReplicaOperation::kProbe) {
+    return probes_->send_probe(node, request, timeout, std::move(done));
+  }
   if (request.operation == ReplicaOperation::kRead && transfer_memory_ != nullptr) {
     return spawn_with_callback(
         executor_,

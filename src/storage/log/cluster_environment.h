@@ -5,6 +5,7 @@
 
 namespace trafmat {
 
+class ProbeBatcher;
 class TransferMemory;
 
 // The real clocks, network and etcd. Callbacks run on `executor`.
@@ -12,8 +13,7 @@ class ClusterEnvironment final : public LeaderEnvironment {
  public:
   // `transfer_memory` may be null if no records are read.
   ClusterEnvironment(Executor executor, ClusterView& cluster,
-                     const TransferMemory* transfer_memory = nullptr)
-      : executor_(std::move(executor)), cluster_(cluster), transfer_memory_(transfer_memory) {}
+                     const TransferMemory* transfer_memory = nullptr);
 
   [[nodiscard]] TimePoint get_time() const override { return Clock::now(); }
   [[nodiscard]] UnixMicros get_wall_time() const override { return get_unix_micros(); }
@@ -32,6 +32,7 @@ class ClusterEnvironment final : public LeaderEnvironment {
   Executor executor_;
   ClusterView& cluster_;
   const TransferMemory* transfer_memory_;
+  std::shared_ptr<ProbeBatcher> probes_;
   MaintenanceLimits maintenance_limits_;
 };
 

@@ -35,18 +35,6 @@ using WireRecords = google::protobuf::RepeatedPtrField<wire::log::Record>;
 constexpr std::size_t kMinAttachmentBytes = kPageSize;
 constexpr std::size_t kMaxReadBytes = std::size_t{32} << 20;
 
-wire::log::SegmentId to_wire(SegmentId id) {
-  wire::log::SegmentId message;
-  message.set_log(id.log);
-  message.set_epoch(id.epoch);
-  message.set_index(id.index);
-  return message;
-}
-
-SegmentId from_wire(const wire::log::SegmentId& message) {
-  return {message.log(), message.epoch(), message.index()};
-}
-
 wire::log::RecordMetadata to_wire(const RecordMetadata& metadata) {
   wire::log::RecordMetadata message;
   *message.mutable_sequences() = to_wire(metadata.sequences);
@@ -138,6 +126,18 @@ Result<std::vector<LogRecord>> decode_records(const WireRecords& messages,
 }
 
 }  // namespace
+
+wire::log::SegmentId to_wire(SegmentId id) {
+  wire::log::SegmentId message;
+  message.set_log(id.log);
+  message.set_epoch(id.epoch);
+  message.set_index(id.index);
+  return message;
+}
+
+SegmentId from_wire(const wire::log::SegmentId& message) {
+  return {message.log(), message.epoch(), message.index()};
+}
 
 wire::log::StoredSegment to_wire(const StoredSegment& segment) {
   wire::log::StoredSegment message;

@@ -11,6 +11,9 @@
 // Converts the log's structs to and from the messages of protocol/log.proto.
 namespace trafmat {
 
+[[nodiscard]] wire::log::SegmentId to_wire(SegmentId id);
+[[nodiscard]] SegmentId from_wire(const wire::log::SegmentId& message);
+
 [[nodiscard]] wire::log::StoredSegment to_wire(const StoredSegment& segment);
 [[nodiscard]] StoredSegment from_wire(const wire::log::StoredSegment& message);
 

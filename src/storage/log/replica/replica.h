@@ -50,6 +50,8 @@ class Replica {
 
   // Calls `respond` exactly once, possibly before returning.
   void handle_request(ReplicaRequest request, ReplicaCallback respond);
+  // Returns the response to a kProbe request.
+  Result<ReplicaResponse> probe_copy(const ReplicaRequest& request) const;
 
   // Returns at most `limit` copies from `first` on, in id order.
   [[nodiscard]] std::vector<CopyState> list_copies(SegmentId first = {},
@@ -86,7 +88,6 @@ class Replica {
   Status check_not_ahead(const ReplicaRequest& request) const;
   Status check_not_fenced(const ReplicaRequest& request) const;
   Status check_not_outdated(const ReplicaRequest& request, const Copy& copy) const;
-  Result<ReplicaResponse> probe_copy(const ReplicaRequest& request) const;
   Result<ReplicaResponse> fence_copy(const ReplicaRequest& request);
   Result<Copy*> admit_write(const ReplicaRequest& request);
   Result<Copy*> admit_creation(const ReplicaRequest& request);

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "storage/log/replica/probe_batcher.h"
 #include "storage/log/task_callback.h"
 #include "storage/log/wire_format.h"
 
@@ -16,17 +17,11 @@ using WireResult = RpcResult<wire::log::ReplicaResponse>;
 constexpr ReplicaMethod kControlMethod{"log.replica.control", TrafficClass::kControl};
 constexpr ReplicaMethod kReplicationMethod{"log.replica.replication", TrafficClass::kReplication};
 constexpr ReplicaMethod kBulkMethod{"log.replica.bulk", TrafficClass::kBulk};
-// Probes are the most frequent requests. On a control connection, each would also wake the query
-// loops of both nodes twice. They have their own connection, so that none waits behind an append.
-constexpr ReplicaMethod kProbeMethod{"log.replica.probe", TrafficClass::kReplication};
-constexpr std::uint32_t kProbeConnectionIndex = 4;  // Above those of tiles and evaluations.
 
 const ReplicaMethod& select_method(const ReplicaRequest& request) {
   switch (request.operation) {
     case ReplicaOperation::kAppend:
       return kReplicationMethod;
-    case ReplicaOperation::kProbe:
-      return kProbeMethod;
     case ReplicaOperation::kRead:
     case ReplicaOperation::kRestore:
     case ReplicaOperation::kReplace:
@@ -68,9 +63,6 @@ Task<Result<ReplicaResponse>> send_replica_request(ClusterView& cluster, NodeId 
                                                    const ReplicaRequest& request,
                                                    Duration timeout) {
   CallOptions options{.timeout = timeout, .allows_down_node = true};
-  if (request.operation == ReplicaOperation::kProbe) {
-    options.connection_index = kProbeConnectionIndex;
-  }
   const wire::log::ReplicaRequest message = to_wire(request, options.attachments);
   return receive_response(cluster, node,
                           cluster.call(node, select_method(request), message, std::move(options)));
@@ -102,10 +94,10 @@ ReplicaService::ReplicaService(Executor executor, ClusterView& cluster, SegmentS
     result.message = to_wire(response, result.attachments);
     co_return result;
   };
-  for (const ReplicaMethod& method :
-       {kControlMethod, kReplicationMethod, kBulkMethod, kProbeMethod}) {
+  for (const ReplicaMethod& method : {kControlMethod, kReplicationMethod, kBulkMethod}) {
     cluster.get_rpc_server().register_handler(method, executor_, handle_call);
   }
+  register_probe_handler(cluster.get_rpc_server(), executor_, replica_);
 }
 
 Task<Result<ReplicaResponse>> ReplicaService::execute_request(ReplicaRequest request) {
