@@ -13,6 +13,9 @@ inline constexpr std::uint32_t kDefaultTopCount = 10;
 inline constexpr std::uint32_t kStoredTopCount = 100;
 inline constexpr std::uint32_t kMaxTopCount = 10'000;
 
+// The unit of the values of top_sources and top_destinations.
+enum class Weight : std::uint8_t { kPackets, kBytes };
+
 struct QueryOptions {
   std::uint32_t top_count = kDefaultTopCount;
   bool count_unique_addresses = false;  // metrics=all
@@ -23,6 +26,7 @@ struct QueryOptions {
   // Every metric describes only the links that pass both filters.
   AddressFilter source_filter = {};
   AddressFilter destination_filter = {};
+  Weight weight = Weight::kPackets;
 
   auto operator<=>(const QueryOptions&) const = default;
 };
@@ -48,6 +52,7 @@ struct Summary {
   Ranking top_destinations;
   Ranking top_fan_out;
   Ranking top_fan_in;
+  std::optional<std::uint64_t> valid_bytes;  // Set for Weight::kBytes.
 
   bool operator==(const Summary&) const = default;
 };

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "block/codec/layer_codec.h"
+#include "block/volume/volume_merge.h"
 #include "common/tile_runs.h"
 
 namespace trafmat {
@@ -65,7 +66,7 @@ std::vector<Delivery> TileRouting::split_layer(const LayerKey& key, const Layer&
   for (const auto& [node, node_tiles] : tiles_by_owner_) {
     if (const TileSet tiles = node_tiles & key.tiles; node != excluded_node && tiles.any()) {
       if (layers.empty()) {
-        layers = splitter_.split_layer(layer);
+        layers = split_and_compact_layer(splitter_, layer);
       }
       Delivery& delivery = deliveries.emplace_back(make_announcement(node, key.feed, key.range));
       delivery.fragment.set_tiles(encode_tile_runs(tiles));

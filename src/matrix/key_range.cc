@@ -5,6 +5,7 @@
 
 #include "matrix/layer_reader.h"
 #include "matrix/packed_links.h"
+#include "matrix/volume.h"
 
 namespace trafmat {
 namespace {
@@ -125,7 +126,7 @@ Result<std::vector<LayerPtr>> slice_key_range(std::span<const LayerPtr> layers, 
       slice = slice_chunks(find_chunks(*layer, range), range);
     }
     if (!slice->empty()) {
-      slices.push_back(std::move(slice));
+      slices.push_back(attach_volume(std::move(slice), slice_volume(layer->get_volume(), range)));
     }
   }
   return slices;

@@ -8,6 +8,7 @@
 
 #include "common/bytes.h"
 #include "common/check.h"
+#include "matrix/volume.h"
 
 namespace trafmat {
 namespace {
@@ -53,6 +54,11 @@ Layer::Layer(std::vector<LayerChunk> chunks, std::vector<std::weak_ptr<const Lay
     link_count_ += chunk.links.size;
     memory_bytes_ += chunk.storage_bytes;
   }
+}
+
+Layer::Layer(const Layer& layer, VolumePtr volume) : Layer(layer.chunks_, layer.terms_) {
+  volume_ = std::move(volume);
+  memory_bytes_ += volume_ ? volume_->get_memory_bytes() : 0;
 }
 
 std::uint64_t Layer::count_packets() const {
@@ -139,13 +145,14 @@ LayerPtr concatenate_layers(std::span<const LayerPtr> parts) {
   for (const LayerPtr& part : parts) {
     chunks.insert(chunks.end(), part->get_chunks().begin(), part->get_chunks().end());
   }
-  return std::make_shared<const Layer>(std::move(chunks));
+  return attach_volume(std::make_shared<const Layer>(std::move(chunks)), sum_volumes(parts));
 }
 
 LayerPtr record_terms(const Layer& sum, std::span<const LayerPtr> terms) {
-  return std::make_shared<const Layer>(
-      std::vector(sum.get_chunks().begin(), sum.get_chunks().end()),
-      std::vector<std::weak_ptr<const Layer>>(terms.begin(), terms.end()));
+  return attach_volume(std::make_shared<const Layer>(
+                           std::vector(sum.get_chunks().begin(), sum.get_chunks().end()),
+                           std::vector<std::weak_ptr<const Layer>>(terms.begin(), terms.end())),
+                       sum.get_volume());
 }
 
 LinkSpan restrict_links(LinkSpan links, LinkKey first_key, LinkKey last_key) {

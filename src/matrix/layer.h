@@ -53,6 +53,8 @@ struct MutableLinkSpan {
 };
 
 class PackedLinks;
+class Volume;
+using VolumePtr = std::shared_ptr<const Volume>;
 
 // A non-empty run of a layer's links. Copies share the storage. A packed chunk has only
 // links.size; load_key_range() in matrix/key_range.h decodes it. Functions accept packed layers
@@ -75,6 +77,8 @@ class Layer {
   Layer() = default;
   explicit Layer(std::vector<LayerChunk> chunks,
                  std::vector<std::weak_ptr<const Layer>> terms = {});
+  // Has the links and the terms of `layer`.
+  Layer(const Layer& layer, VolumePtr volume);
 
   [[nodiscard]] std::span<const LayerChunk> get_chunks() const { return chunks_; }
   [[nodiscard]] std::size_t get_link_count() const { return link_count_; }
@@ -86,12 +90,17 @@ class Layer {
   // The layers whose sum this one is, if record_terms() has made it.
   [[nodiscard]] std::span<const std::weak_ptr<const Layer>> get_terms() const { return terms_; }
 
+  // The bytes and services of the links, or null; see matrix/volume.h. It counts as the layer's
+  // memory. The functions that sum, slice, filter, pack or encode layers carry it along.
+  [[nodiscard]] const VolumePtr& get_volume() const { return volume_; }
+
   // Takes O(get_link_count()) time.
   [[nodiscard]] std::uint64_t count_packets() const;
 
  private:
   std::vector<LayerChunk> chunks_;
   std::vector<std::weak_ptr<const Layer>> terms_;
+  VolumePtr volume_;
   std::size_t link_count_ = 0;
   std::size_t memory_bytes_ = 0;
 };

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "matrix/volume.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "matrix/layer_reader.cc"
@@ -335,7 +336,7 @@ LayerPtr unpack_layer(const LayerPtr& layer) {
        links.set_size(0)) {
     append_columns(links.get_links(), builder);
   }
-  return builder.finish_layer();
+  return attach_volume(builder.finish_layer(), layer->get_volume());
 }
 
 }  // namespace trafmat

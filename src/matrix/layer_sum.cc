@@ -8,6 +8,7 @@
 #include "matrix/layer_reader.h"
 #include "matrix/merge_links.h"
 #include "matrix/packed_builder.h"
+#include "matrix/volume.h"
 
 namespace trafmat {
 namespace {
@@ -165,7 +166,7 @@ LayerPtr sum_layers(std::span<const LayerPtr> layers) {
     }
     builder.commit_links(sum.size);
   }
-  return builder.finish_layer();
+  return attach_volume(builder.finish_layer(), sum_volumes(layers));
 }
 
 LayerPtr sum_and_pack_layers(std::span<const LayerPtr> layers) {
@@ -178,7 +179,7 @@ LayerPtr sum_and_pack_layers(std::span<const LayerPtr> layers) {
   while (merger.has_links()) {
     builder.append_links(merger.merge_batch(output.get_links()));
   }
-  return std::move(builder).finish_layer();
+  return attach_volume(std::move(builder).finish_layer(), sum_volumes(layers));
 }
 
 }  // namespace trafmat

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "matrix/volume.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "matrix/packed_builder.cc"
@@ -230,7 +231,7 @@ LayerPtr pack_layer(const LayerPtr& layer) {
   for (const LayerChunk& chunk : layer->get_chunks()) {
     builder.append_links(chunk.links);
   }
-  return std::move(builder).finish_layer();
+  return attach_volume(std::move(builder).finish_layer(), layer->get_volume());
 }
 
 }  // namespace trafmat

@@ -7,6 +7,7 @@
 #include "common/bytes.h"
 #include "common/check.h"
 #include "matrix/compress_links.h"
+#include "matrix/volume.h"
 
 namespace trafmat {
 namespace {
@@ -137,7 +138,8 @@ std::vector<LayerPtr> TileSplitter::split_layer(const Layer& layer) const {
   std::vector<LayerPtr> parts(builders.size());
   for (std::size_t part = 0; part < parts.size(); ++part) {
     buffers.flush_part(part);
-    parts[part] = builders[part].finish_layer();
+    parts[part] = attach_volume(builders[part].finish_layer(),
+                                filter_volume(layer.get_volume(), parts_[part]));
   }
   return parts;
 }
@@ -196,7 +198,7 @@ LayerPtr filter_layer(const LayerPtr& layer, const TileSet& tiles) {
   for (const LayerChunk& chunk : layer->get_chunks()) {
     filter.append_selected_links(chunk.links, builder);
   }
-  return builder.finish_layer();
+  return attach_volume(builder.finish_layer(), filter_volume(layer->get_volume(), tiles));
 }
 
 }  // namespace trafmat

@@ -116,6 +116,8 @@ class ByteReader {
     return {};
   }
 
+  [[nodiscard]] ByteSpan get_remaining_bytes() const { return bytes_; }
+
   void skip_zeros() { bytes_ = {std::ranges::find_if(bytes_, std::identity()), bytes_.end()}; }
 
   Status expect_end() const {

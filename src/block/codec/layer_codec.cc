@@ -2,17 +2,28 @@
 
 #include "block/codec/byte_stream.h"
 #include "block/codec/link_codec.h"
+#include "block/volume/volume_merge.h"
 
 namespace trafmat {
 namespace {
 
 constexpr std::uint8_t kLayerVersion = 1;
+// A section with a volume table precedes the links.
+constexpr std::uint8_t kVolumeLayerVersion = 2;
 
 }  // namespace
 
 SharedBytes encode_layer(const Layer& layer) {
   ByteWriter writer;
-  writer.write_value(kLayerVersion);
+  // Callers that store the result have loaded the volume. Others need only the links.
+  const Result<SharedBytes> table =
+      layer.get_volume() ? encode_volume_sum(layer.get_volume()->get_runs()) : SharedBytes();
+  if (table.ok() && !table->empty()) {
+    writer.write_value(kVolumeLayerVersion);
+    writer.write_section([&] { writer.write_bytes(table->span()); });
+  } else {
+    writer.write_value(kLayerVersion);
+  }
   const std::span chunks = layer.get_chunks();
   std::vector<KeySpan> runs;
   for (const LayerChunk& chunk : chunks) {
@@ -26,8 +37,16 @@ SharedBytes encode_layer(const Layer& layer) {
 }
 
 Result<LayerPtr> decode_layer(ByteSpan bytes) {
-  TRAFMAT_TRY(ByteReader(bytes).expect_version("layer", kLayerVersion));
+  const bool has_volume = !bytes.empty() && bytes.front() == kVolumeLayerVersion;
+  TRAFMAT_TRY(
+      ByteReader(bytes).expect_version("layer", has_volume ? kVolumeLayerVersion : kLayerVersion));
   TRAFMAT_ASSIGN(ByteReader reader, ByteReader::open_padded(bytes.subspan(sizeof(kLayerVersion))));
+  VolumePtr volume;
+  if (has_volume) {
+    TRAFMAT_ASSIGN(const ByteSpan table, reader.read_section());
+    TRAFMAT_ASSIGN(VolumeRun run, parse_volume_table(SharedBytes::copy_from(table)));
+    volume = make_volume({std::move(run)});
+  }
   TRAFMAT_ASSIGN(LinkStreamDecoder decoder, LinkStreamDecoder::open(reader));
   LayerBuilder builder(decoder.get_link_count());
   std::uint64_t packet_count = 0;
@@ -45,7 +64,7 @@ Result<LayerPtr> decode_layer(ByteSpan bytes) {
     builder.commit_links(group_size);
   }
   TRAFMAT_TRY(reader.expect_end());
-  return builder.finish_layer();
+  return attach_volume(builder.finish_layer(), std::move(volume));
 }
 
 }  // namespace trafmat

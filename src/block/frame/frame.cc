@@ -1,6 +1,7 @@
 #include "block/frame/frame.h"
 
 #include "block/codec/block_reader.h"
+#include "block/volume/volume_section.h"
 
 namespace trafmat {
 
@@ -22,13 +23,16 @@ Status validate_frame(const FrameView& frame) {
   for (const BlockView& block : frame.blocks) {
     TRAFMAT_TRY(validate_block(block));
   }
-  return {};
+  return validate_volume_section(frame.volume, frame.valid, get_all_tiles());
 }
 
 Result<std::vector<LayerPtr>> decode_frame(const FrameView& frame, OffsetRange range,
                                            const TileSet& tiles) {
   TRAFMAT_TRY(expect_blocks(frame));
-  return decode_blocks(frame.blocks, /*ranks=*/nullptr, range, tiles);
+  TRAFMAT_ASSIGN(std::vector<LayerPtr> layers,
+                 decode_blocks(frame.blocks, /*ranks=*/nullptr, range, tiles));
+  TRAFMAT_TRY(attach_volume_section(frame.volume, frame.valid, range, tiles, layers));
+  return layers;
 }
 
 }  // namespace trafmat

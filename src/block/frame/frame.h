@@ -62,6 +62,7 @@ struct FrameView {
   std::vector<std::uint64_t> boundary_sequences;  // As in RecordMetadata.
   std::vector<BlockView> blocks;                  // Partitions `valid`, in order, unless is_split.
   bool is_split = false;  // If so, `valid` is not empty, and the blocks are in the frame's parts.
+  ByteSpan volume;        // Empty unless the blocks are here and a packet has details.
 };
 
 // Checks every block: links are strictly increasing, counts are positive, and the counts of each

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "block/frame/batch_digest.h"
+#include "block/volume/volume_section.h"
 
 namespace trafmat {
 namespace {
@@ -32,7 +33,7 @@ FrameAssembler::FrameAssembler(const FrameBuilder& builder, FeedPosition positio
   }
 }
 
-void FrameAssembler::add_batch(HeaderSpan batch) {
+void FrameAssembler::add_batch(HeaderSpan batch, DetailSpan details) {
   TRAFMAT_CHECK(!batch.empty() && batch.size() <= kMaxBatchHeaderCount &&
                     frame_.sequences.size() + batch.size() <= options_.max_header_count &&
                     frame_.batches.size() < kMaxFrameBatchCount,
@@ -43,6 +44,11 @@ void FrameAssembler::add_batch(HeaderSpan batch) {
   }
   BatchDigester::Stream digest_stream(builder_.get_digester(), batch);
   const std::uint64_t first_sequence = frame_.sequences.end;
+  const BatchDigest details_digest = builder_.compute_details_digest(details);
+  if (!details.empty()) {
+    TRAFMAT_CHECK(details.size() == batch.size(), "detail_count={}", details.size());
+    add_details(batch, details);
+  }
   while (!batch.empty()) {
     const std::size_t slice_space =
         get_next_window_boundary(frame_.valid.end, kMinLevel) - frame_.valid.end;
@@ -51,7 +57,8 @@ void FrameAssembler::add_batch(HeaderSpan batch) {
     add_headers(headers);
     batch = batch.subspan(headers.size());
   }
-  frame_.batches.push_back({{first_sequence, frame_.sequences.end}, digest_stream.finish_digest()});
+  frame_.batches.push_back({{first_sequence, frame_.sequences.end},
+                            combine_digests(digest_stream.finish_digest(), details_digest)});
   last_batch_time_ = Clock::now();
 }
 
@@ -66,7 +73,37 @@ std::vector<SharedBytes> FrameAssembler::finish_frame(BlockLayout layout,
     encoder_.emplace(builder_.get_crypto_pan(), FrameEncoding{layout, splitter, min_split_bytes});
   }
   pass_counted_fragments();
-  return std::move(*encoder_).finish_frame(std::move(frame_));
+  std::vector<SharedBytes> outputs = std::move(*encoder_).finish_frame(frame_);
+  if (volume_) {
+    append_volume_sections(options_.eager_encoding ? options_.eager_encoding->splitter : splitter,
+                           outputs);
+  }
+  return outputs;
+}
+
+// A pass of its own, so that its table and that of the links do not evict each other.
+void FrameAssembler::add_details(HeaderSpan headers, DetailSpan details) {
+  if (!volume_) {
+    volume_.emplace(frame_.valid.begin, options_.max_header_count);
+  }
+  for (std::uint64_t offset = frame_.valid.end; !headers.empty();) {
+    const std::size_t size =
+        std::min(headers.size(), get_next_window_boundary(offset, kMinLevel) - offset);
+    offset += volume_->add_packets(headers.first(size), details.first(size), offset);
+    headers = headers.subspan(size);
+    details = details.subspan(size);
+  }
+}
+
+void FrameAssembler::append_volume_sections(const TileSplitter* splitter,
+                                            std::vector<SharedBytes>& outputs) {
+  const bool is_split = outputs.size() > 1;
+  auto output = outputs.begin() + (is_split ? 1 : 0);
+  for (const std::vector<SharedBytes>& tables : std::move(*volume_).finish_tables(
+           frame_.valid.end, &builder_.get_crypto_pan(), is_split ? splitter : nullptr)) {
+    *output = append_volume_section(output->span(), tables);
+    ++output;
+  }
 }
 
 // `headers` fit into the open slice even if all are valid, so only the last can complete it.

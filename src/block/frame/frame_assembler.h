@@ -8,6 +8,7 @@
 #include "block/aggregation/link_table.h"
 #include "block/frame/frame_builder.h"
 #include "block/frame/frame_encoder.h"
+#include "block/volume/volume_builder.h"
 #include "common/clock.h"
 
 namespace trafmat {
@@ -26,9 +27,9 @@ class FrameAssembler {
   // `position` is that of the first header.
   FrameAssembler(const FrameBuilder& builder, FeedPosition position, Options options);
 
-  // Digests and counts `batch`, and retains at most 16 bytes per header. Aborts if it violates a
-  // limit of FrameBuilder::build_frame.
-  void add_batch(HeaderSpan batch);
+  // Digests and counts `batch`, and retains at most 16 bytes per header, or 40 with `details`.
+  // Aborts if it violates a limit of FrameBuilder::build_frame.
+  void add_batch(HeaderSpan batch, DetailSpan details = {});
 
   [[nodiscard]] FeedPosition get_end() const { return {frame_.sequences.end, frame_.valid.end}; }
 
@@ -45,7 +46,9 @@ class FrameAssembler {
 
  private:
   void add_headers(HeaderSpan headers);
+  void add_details(HeaderSpan headers, DetailSpan details);
   void complete_fragment();
+  void append_volume_sections(const TileSplitter* splitter, std::vector<SharedBytes>& outputs);
   void pass_counted_fragments();
 
   const FrameBuilder& builder_;
@@ -55,6 +58,7 @@ class FrameAssembler {
   LinkTable table_;
   std::vector<CountedFragment> counted_fragments_;
   std::optional<FrameEncoder> encoder_;
+  std::optional<VolumeBuilder> volume_;  // Once a batch has had details.
   TimePoint last_batch_time_;
 };
 

@@ -22,7 +22,8 @@ SharedBytes FrameBuilder::build_frame(FeedPosition position,
 std::vector<SharedBytes> FrameBuilder::build_frame(FeedPosition position,
                                                    std::span<const HeaderSpan> batches,
                                                    const TileSplitter* splitter,
-                                                   std::size_t min_split_bytes) const {
+                                                   std::size_t min_split_bytes,
+                                                   std::span<const DetailSpan> details) const {
   const FrameEncoding encoding{BlockLayout::kPairedFragments, splitter, min_split_bytes};
   std::size_t header_count = 0;
   for (const HeaderSpan batch : batches) {
@@ -30,17 +31,34 @@ std::vector<SharedBytes> FrameBuilder::build_frame(FeedPosition position,
   }
   FrameAssembler assembler(*this, position,
                            {.max_header_count = header_count, .eager_encoding = encoding});
-  for (const HeaderSpan batch : batches) {
-    assembler.add_batch(batch);
+  for (std::size_t index = 0; index < batches.size(); ++index) {
+    assembler.add_batch(batches[index], details.empty() ? DetailSpan() : details[index]);
   }
   return std::move(assembler).finish_frame(encoding.layout, splitter, min_split_bytes);
 }
 
-BatchDigest FrameBuilder::compute_batch_digest(HeaderSpan batch) const {
-  return BatchDigester::Stream(*digester_, batch).finish_digest();
+BatchDigest FrameBuilder::compute_batch_digest(HeaderSpan batch, DetailSpan details) const {
+  return combine_digests(BatchDigester::Stream(*digester_, batch).finish_digest(),
+                         compute_details_digest(details));
 }
 
-LayerPtr aggregate_headers(HeaderSpan headers, const CryptoPan* crypto_pan) {
+BatchDigest FrameBuilder::compute_details_digest(DetailSpan details) const {
+  if (details.empty()) {
+    return {};
+  }
+  const HeaderSpan records(reinterpret_cast<const PacketHeader*>(details.data()), details.size());
+  BatchDigest digest = BatchDigester::Stream(*digester_, records).finish_digest();
+  // Otherwise headers and details with equal bytes would cancel.
+  std::ranges::rotate(digest, digest.begin() + 1);
+  return digest;
+}
+
+BatchDigest combine_digests(BatchDigest headers, const BatchDigest& details) {
+  std::ranges::transform(headers, details, headers.begin(), std::bit_xor<std::uint8_t>());
+  return headers;
+}
+
+LayerPtr aggregate_headers(HeaderSpan headers, const CryptoPan* crypto_pan, DetailSpan details) {
   TRAFMAT_CHECK(headers.size() <= get_window_size(kBlockLevel), "header_count={}", headers.size());
   LinkTable table(headers.size());
   StatusCounts status_counts{};
@@ -53,7 +71,8 @@ LayerPtr aggregate_headers(HeaderSpan headers, const CryptoPan* crypto_pan) {
   for (std::size_t i = 0; i < entries.size; ++i) {
     counts[i] = wide_counts.count_slice_packets(get_fragment_counts(entries.slice_counts[i], 0), 0);
   }
-  return make_layer({entries.keys.get(), counts.data(), entries.size});
+  return attach_volume(make_layer({entries.keys.get(), counts.data(), entries.size}),
+                       aggregate_volume(headers, details, crypto_pan));
 }
 
 }  // namespace trafmat

@@ -10,6 +10,7 @@
 #include "block/aggregation/header_scan.h"
 #include "block/frame/frame.h"
 #include "common/bytes.h"
+#include "common/packet_details.h"
 #include "common/packet_header.h"
 #include "matrix/layer.h"
 
@@ -41,13 +42,15 @@ class FrameBuilder {
                                         std::span<const HeaderSpan> batches) const;
 
   // As above, with the result of FrameAssembler::finish_frame. A split frame pairs its fragments.
-  [[nodiscard]] std::vector<SharedBytes> build_frame(FeedPosition position,
-                                                     std::span<const HeaderSpan> batches,
-                                                     const TileSplitter* splitter,
-                                                     std::size_t min_split_bytes) const;
+  // `details` is empty, or has an element for each batch.
+  [[nodiscard]] std::vector<SharedBytes> build_frame(
+      FeedPosition position, std::span<const HeaderSpan> batches, const TileSplitter* splitter,
+      std::size_t min_split_bytes, std::span<const DetailSpan> details = {}) const;
 
   // Returns the digest that build_frame stores for `batch`.
-  [[nodiscard]] BatchDigest compute_batch_digest(HeaderSpan batch) const;
+  [[nodiscard]] BatchDigest compute_batch_digest(HeaderSpan batch, DetailSpan details = {}) const;
+  // The term of that digest for `details`, which is 0 if there are none.
+  [[nodiscard]] BatchDigest compute_details_digest(DetailSpan details) const;
 
   [[nodiscard]] KeyFingerprint get_key_fingerprint() const { return key_fingerprint_; }
   [[nodiscard]] const CryptoPan& get_crypto_pan() const { return crypto_pan_; }
@@ -59,8 +62,11 @@ class FrameBuilder {
   std::unique_ptr<const BatchDigester> digester_;
 };
 
+[[nodiscard]] BatchDigest combine_digests(BatchDigest headers, const BatchDigest& details);
+
 // Returns the matrix of the valid `headers`, without encoding it. Addresses stay unchanged if
 // `crypto_pan` is null. Aborts if headers.size() > 2^kBlockLevel.
-[[nodiscard]] LayerPtr aggregate_headers(HeaderSpan headers, const CryptoPan* crypto_pan);
+[[nodiscard]] LayerPtr aggregate_headers(HeaderSpan headers, const CryptoPan* crypto_pan,
+                                         DetailSpan details = {});
 
 }  // namespace trafmat

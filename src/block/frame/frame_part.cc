@@ -1,6 +1,7 @@
 #include "block/frame/frame_part.h"
 
 #include "block/codec/block_reader.h"
+#include "block/volume/volume_section.h"
 
 namespace trafmat {
 
@@ -11,14 +12,19 @@ Result<DecodedPart> validate_and_decode_part(const PartView& part) {
   for (const BlockView& block : part.blocks) {
     TRAFMAT_TRY(validate_and_decode_block(block, ranks, tiles, decoded));
   }
+  TRAFMAT_TRY(validate_volume_section(part.volume, part.valid, part.tiles));
+  TRAFMAT_TRY(
+      attach_volume_section(part.volume, part.valid, part.valid, get_all_tiles(), decoded.layers));
   return decoded;
 }
 
 Result<std::vector<LayerPtr>> decode_part(const PartView& part, OffsetRange range,
                                           const TileSet& tiles) {
-  const bool needs_filter = (part.tiles & ~tiles).any();
+  const TileSet& filter = (part.tiles & ~tiles).any() ? tiles : get_all_tiles();
   const TileRanks ranks(part.tiles);
-  return decode_blocks(part.blocks, &ranks, range, needs_filter ? tiles : get_all_tiles());
+  TRAFMAT_ASSIGN(std::vector<LayerPtr> layers, decode_blocks(part.blocks, &ranks, range, filter));
+  TRAFMAT_TRY(attach_volume_section(part.volume, part.valid, range, filter, layers));
+  return layers;
 }
 
 }  // namespace trafmat

@@ -21,6 +21,7 @@ struct PartView {
   OffsetRange valid;              // The frame's. Never empty.
   TileSet tiles;                  // Never empty.
   std::vector<BlockView> blocks;  // Partitions `valid`, in order.
+  ByteSpan volume;                // As in FrameView.
 };
 
 struct DecodedPart {

@@ -5,6 +5,7 @@
 
 #include "block/codec/slice.h"
 #include "block/frame/frame_part.h"
+#include "block/volume/volume_section.h"
 #include "common/tile_runs.h"
 
 namespace trafmat {
@@ -80,7 +81,7 @@ Status parse_boundaries(ByteReader& reader, FrameView& frame) {
 }
 
 Status locate_blocks(ByteReader& reader, OffsetRange valid, BlockScope scope,
-                     std::vector<BlockView>& blocks) {
+                     std::vector<BlockView>& blocks, ByteSpan& volume) {
   for (std::uint64_t begin = valid.begin; begin < valid.end;) {
     TRAFMAT_ASSIGN(const ByteSpan bytes, reader.read_section());
     TRAFMAT_ASSIGN(const std::size_t fragment_count, ByteReader(bytes).read_value<std::uint8_t>());
@@ -94,7 +95,9 @@ Status locate_blocks(ByteReader& reader, OffsetRange valid, BlockScope scope,
     blocks.push_back({{begin, end}, bytes, scope});
     begin = end;
   }
-  return reader.expect_end();
+  volume = reader.get_remaining_bytes();
+  TRAFMAT_TRY(locate_volume_tables(volume, valid.empty() ? 0 : get_fragment_count(valid)));
+  return {};
 }
 
 }  // namespace
@@ -146,7 +149,8 @@ Result<FrameView> FrameView::parse(ByteSpan bytes) {
     return make_error(ErrorCode::kInvalidArgument, "a split frame must have a valid header");
   }
   TRAFMAT_TRY(is_split ? reader.expect_end()
-                       : locate_blocks(reader, frame.valid, BlockScope::kFrame, frame.blocks));
+                       : locate_blocks(reader, frame.valid, BlockScope::kFrame, frame.blocks,
+                                       frame.volume));
   return frame;
 }
 
@@ -178,7 +182,7 @@ Result<PartView> PartView::parse(ByteSpan bytes) {
   if (part.tiles.none()) {
     return make_error(ErrorCode::kInvalidArgument, "a part must have a tile");
   }
-  TRAFMAT_TRY(locate_blocks(reader, part.valid, BlockScope::kPart, part.blocks));
+  TRAFMAT_TRY(locate_blocks(reader, part.valid, BlockScope::kPart, part.blocks, part.volume));
   return part;
 }
 

@@ -3,6 +3,7 @@
 #include "block/codec/block_writer.h"
 #include "block/frame/frame_part.h"
 #include "block/frame/frame_tables.h"
+#include "block/volume/volume_section.h"
 #include "matrix/layer_sum.h"
 
 namespace trafmat {
@@ -97,7 +98,10 @@ Result<SharedBytes> join_parts(std::span<const SharedBytes> tables_and_parts) {
   ByteWriter writer;
   encode_frame_tables(tables, writer);
   writer.write_bytes(block_writer.get_blocks());
-  return std::move(writer).take_bytes();
+  std::vector<ByteSpan> volumes(parts.size());
+  std::ranges::transform(parts, volumes.begin(), &PartView::volume);
+  TRAFMAT_ASSIGN(const auto volume_tables, join_volume_sections(volumes, tables.valid));
+  return append_volume_section(writer.get_bytes(), volume_tables);
 }
 
 }  // namespace trafmat

@@ -11,10 +11,10 @@ Task<Result<LayerPtr>> sum_in_parallel(WorkerPool& workers, Priority priority,
                                        std::vector<LayerPtr> layers, SumOptions options) {
   const auto sum_slices = [&](const std::vector<LayerPtr>& slices) {
     if (options.packs_result && options.tiles.all()) {
-      return sum_and_pack_layers(slices);
+      return compact_volume(sum_and_pack_layers(slices));
     }
     const LayerPtr sum = filter_layer(sum_layers(slices), options.tiles);
-    return options.packs_result ? pack_layer(sum) : sum;
+    return compact_volume(options.packs_result ? pack_layer(sum) : sum);
   };
   TRAFMAT_CO_ASSIGN(
       const std::vector<LayerPtr> parts,

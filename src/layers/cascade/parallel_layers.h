@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "block/volume/volume_merge.h"
 #include "common/bytes.h"
 #include "common/result.h"
 #include "common/tile_set.h"
@@ -41,13 +42,18 @@ Task<Result<std::vector<T>>> map_key_ranges(WorkerPool& workers, Priority priori
                                             std::vector<LayerPtr> layers, Function function) {
   constexpr std::size_t kJobLinkCount = std::size_t{1} << 19;  // About 2 ms of work.
   if (count_stored_links(layers) < kMinWorkerLinkCount &&
+      count_volume_bytes(layers) < kMinWorkerEncodedBytes &&
       std::ranges::none_of(layers, is_spilled)) {
-    co_return std::vector<T>(1, function(layers));
+    TRAFMAT_CO_ASSIGN(T value, Result<T>(function(layers)));
+    co_return std::vector<T>(1, std::move(value));
   }
   const std::vector<KeyRange> ranges = partition_key_space(layers, kJobLinkCount);
   co_return co_await map_in_parallel<T>(
       workers, priority, ranges.size(), [&](std::size_t index) -> Result<T> {
-        TRAFMAT_ASSIGN(const std::vector<LayerPtr> slices, slice_key_range(layers, ranges[index]));
+        TRAFMAT_ASSIGN(std::vector<LayerPtr> slices, slice_key_range(layers, ranges[index]));
+        for (LayerPtr& slice : slices) {
+          TRAFMAT_ASSIGN(slice, load_volume(slice));
+        }
         return function(slices);
       });
 }

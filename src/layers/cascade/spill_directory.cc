@@ -13,6 +13,7 @@
 
 #include "common/file.h"
 #include "matrix/packed_builder.h"
+#include "matrix/volume.h"
 
 namespace trafmat {
 namespace {
@@ -148,10 +149,9 @@ Result<LayerPtr> SpillDirectory::spill_layer(const Layer& layer,
                                              const std::function<void()>& on_read_error) {
   TRAFMAT_ASSIGN(const std::shared_ptr<File> file, get_writable_file());
   std::vector<LayerChunk> chunks;
-  const auto spill_chunk = [&](const LayerChunk& packed) -> Status {
-    TRAFMAT_ASSIGN(const SharedBytes bytes, packed.get_packed_links().read_bytes());
+  const auto write_bytes = [&](const SharedBytes& bytes) -> Result<PackedLinks::ByteReader> {
     TRAFMAT_ASSIGN(Extent extent, report_failure(file->append_bytes(bytes.span()), on_failure_));
-    chunks.push_back(packed.get_packed_links().relocate_bytes(
+    return PackedLinks::ByteReader(
         [file, on_read_error, on_failure = on_failure_, extent = std::move(extent)](
             std::size_t offset, std::size_t length) {
           Result<SharedBytes> result =
@@ -160,7 +160,12 @@ Result<LayerPtr> SpillDirectory::spill_layer(const Layer& layer,
             on_read_error();
           }
           return result;
-        }));
+        });
+  };
+  const auto spill_chunk = [&](const LayerChunk& packed) -> Status {
+    TRAFMAT_ASSIGN(const SharedBytes bytes, packed.get_packed_links().read_bytes());
+    TRAFMAT_ASSIGN(PackedLinks::ByteReader reader, write_bytes(bytes));
+    chunks.push_back(packed.get_packed_links().relocate_bytes(std::move(reader)));
     return {};
   };
   // Packing one chunk at a time needs little memory.
@@ -170,7 +175,19 @@ Result<LayerPtr> SpillDirectory::spill_layer(const Layer& layer,
       TRAFMAT_TRY(spill_chunk(packed_chunk));
     }
   }
-  return std::make_shared<const Layer>(std::move(chunks));
+  std::vector<VolumeRun> runs;
+  if (const VolumePtr& volume = layer.get_volume()) {
+    runs.assign(volume->get_runs().begin(), volume->get_runs().end());
+  }
+  for (VolumeRun& run : runs) {
+    if (!run.table->reader) {
+      TRAFMAT_ASSIGN(VolumeTable::ByteReader reader, write_bytes(run.table->bytes));
+      run.table = std::make_shared<const VolumeTable>(
+          VolumeTable{.blocks = run.table->blocks, .reader = std::move(reader)});
+    }
+  }
+  return attach_volume(std::make_shared<const Layer>(std::move(chunks)),
+                       make_volume(std::move(runs)));
 }
 
 }  // namespace trafmat

@@ -109,7 +109,7 @@ Task<Result<std::vector<LayerBatch>>> LayerTransfer::encode_piece(LayerPiece pie
     Attachments encoded_parts;
     for (const LayerPtr& part : tile_sets.size() == 1
                                     ? std::vector{filter_layer(links, tile_sets.front())}
-                                    : splitter.split_layer(*links)) {
+                                    : split_and_compact_layer(splitter, *links)) {
       encoded_parts.push_back(encode_layer(*part));
     }
     return encoded_parts;

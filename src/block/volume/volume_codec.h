@@ -1,0 +1,110 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "block/codec/byte_stream.h"
+#include "common/address_filter.h"
+#include "common/packet_details.h"
+#include "matrix/volume.h"
+
+// The encoding of a VolumeTable. docs/design/frame-format.md gives the byte layout. The readers
+// accept arbitrary bytes, and report malformed ones as kInvalidArgument.
+namespace trafmat {
+
+struct alignas(32) VolumeEntry {
+  static constexpr int kSliceBits = 3;
+  static constexpr std::uint64_t kSliceMask = (1U << kSliceBits) - 1;
+
+  [[nodiscard]] __uint128_t get_key() const { return __uint128_t{link} << 64 | service_and_slice; }
+  [[nodiscard]] ServiceKey get_service() const { return service_and_slice >> kSliceBits; }
+  [[nodiscard]] std::size_t get_slice() const { return service_and_slice & kSliceMask; }
+  bool operator==(const VolumeEntry&) const = default;
+
+  LinkKey link;
+  // The slice is the index of a window of kMinLevel in a frame's fragment, and otherwise 0.
+  std::uint64_t service_and_slice;
+  std::uint64_t packet_count;  // Positive, and below 2^32.
+  std::uint64_t byte_count;
+};
+
+inline constexpr std::size_t kVolumeBlockSize = 2048;
+// A block grows until it has all slices of its last service.
+inline constexpr std::size_t kMaxVolumeBlockSize = kVolumeBlockSize + VolumeEntry::kSliceMask;
+
+// Encodes entries that arrive in non-decreasing key order, and adds those with equal keys.
+class VolumeEncoder {
+ public:
+  void append_entry(const VolumeEntry& entry) {
+    if (!entries_.empty() && entries_.back().get_key() == entry.get_key()) {
+      entries_.back().packet_count += entry.packet_count;
+      entries_.back().byte_count += entry.byte_count;
+      return;
+    }
+    if (entries_.size() >= kVolumeBlockSize &&
+        (entries_.back().link != entry.link ||
+         entries_.back().get_service() != entry.get_service())) [[unlikely]] {
+      write_block();
+    }
+    entries_.push_back(entry);
+  }
+
+  // Returns no bytes for no entries.
+  [[nodiscard]] SharedBytes finish_table() &&;
+
+ private:
+  void write_block();
+
+  std::vector<VolumeEntry> entries_;
+  ByteWriter writer_;
+};
+
+// Indexes the blocks of the non-empty `bytes` without decoding them.
+Result<VolumeRun> parse_volume_table(SharedBytes bytes);
+
+// Reads the entries of a run in key order.
+class VolumeReader {
+ public:
+  struct Options {
+    bool keeps_slices = false;  // Otherwise they are added.
+    // A hint: blocks without such a destination may be skipped.
+    std::optional<AddressPrefix> destinations;
+  };
+
+  VolumeReader(VolumeRun run, Options options);
+  explicit VolumeReader(VolumeRun run) : VolumeReader(std::move(run), {}) {}
+
+  // Returns the next entries, which are valid until the next call, or none at the end. Blocks if
+  // the table is in a file.
+  Result<std::span<const VolumeEntry>> read_entries();
+
+ private:
+  Status decode_block(const VolumeTable::Block& block);
+  void filter_entries(const VolumeTable::Block& block);
+
+  VolumeRun run_;
+  Options options_;
+  std::span<const VolumeTable::Block> blocks_;
+  std::unique_ptr<VolumeEntry[]> storage_;
+  std::size_t capacity_ = 0;
+  std::span<VolumeEntry> entries_;
+  bool has_slices_ = false;                  // In entries_.
+  std::optional<__uint128_t> previous_key_;  // The last of the previous block, in the last slice.
+};
+
+// Calls `visit(entries)` for consecutive entries of `run`.
+template <typename Visitor>
+Status visit_volume_entries(const VolumeRun& run, VolumeReader::Options options, Visitor visit) {
+  for (VolumeReader reader(run, options);;) {
+    TRAFMAT_ASSIGN(const std::span<const VolumeEntry> entries, reader.read_entries());
+    if (entries.empty()) {
+      return {};
+    }
+    visit(entries);
+  }
+}
+
+}  // namespace trafmat

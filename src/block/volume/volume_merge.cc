@@ -1,0 +1,166 @@
+#include "block/volume/volume_merge.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace trafmat {
+namespace {
+
+using Entries = std::span<const VolumeEntry>;
+
+// Writes the sum of `left` and `right` to `output`, and returns it.
+Entries merge_entries(Entries left, Entries right, VolumeEntry* output) {
+  const VolumeEntry* first = left.data();
+  const VolumeEntry* second = right.data();
+  const VolumeEntry* const first_end = first + left.size();
+  const VolumeEntry* const second_end = second + right.size();
+  VolumeEntry* end = output;
+  while (first != first_end && second != second_end) {
+    const bool takes_first = first->get_key() <= second->get_key();
+    const bool takes_second = second->get_key() <= first->get_key();
+    const std::uint64_t first_mask = -static_cast<std::uint64_t>(takes_first);
+    const std::uint64_t second_mask = -static_cast<std::uint64_t>(takes_second);
+    *end++ = {(first->link & first_mask) | (second->link & second_mask),
+              (first->service_and_slice & first_mask) | (second->service_and_slice & second_mask),
+              (first->packet_count & first_mask) + (second->packet_count & second_mask),
+              (first->byte_count & first_mask) + (second->byte_count & second_mask)};
+    first += static_cast<std::size_t>(takes_first);
+    second += static_cast<std::size_t>(takes_second);
+  }
+  return {output, std::copy(second, second_end, std::copy(first, first_end, end))};
+}
+
+// Adds lists of entries in a balanced tree of merges.
+class BatchMerger {
+ public:
+  // The result is valid until the next call.
+  Entries merge_lists(std::vector<Entries>& lists) {
+    std::size_t entry_count = 0;
+    for (const Entries list : lists) {
+      entry_count += list.size();
+    }
+    if (lists.size() > 1 && entry_count > capacity_) {
+      capacity_ = 2 * entry_count;
+      for (std::unique_ptr<VolumeEntry[]>& buffer : buffers_) {
+        buffer = std::make_unique_for_overwrite<VolumeEntry[]>(capacity_);
+      }
+    }
+    for (; lists.size() > 1; std::swap(buffers_[0], buffers_[1])) {
+      VolumeEntry* output = buffers_[0].get();
+      for (std::size_t index = 0; index < lists.size(); index += 2) {
+        lists[index / 2] = merge_entries(
+            lists[index], index + 1 < lists.size() ? lists[index + 1] : Entries(), output);
+        output += lists[index / 2].size();
+      }
+      lists.resize((lists.size() + 1) / 2);
+    }
+    return lists.front();
+  }
+
+ private:
+  std::array<std::unique_ptr<VolumeEntry[]>, 2> buffers_;
+  std::size_t capacity_ = 0;
+};
+
+Result<VolumePtr> parse_volume(SharedBytes table) {
+  if (table.empty()) {
+    return VolumePtr();
+  }
+  TRAFMAT_ASSIGN(VolumeRun run, parse_volume_table(std::move(table)));
+  return make_volume({std::move(run)});
+}
+
+}  // namespace
+
+Status visit_volume_sum(std::span<const VolumeRun> runs, VolumeReader::Options options,
+                        const std::function<void(Entries)>& visit) {
+  struct Cursor {
+    VolumeReader reader;
+    Entries entries;
+  };
+  std::vector<Cursor> cursors;
+  cursors.reserve(runs.size());
+  for (const VolumeRun& run : runs) {
+    cursors.push_back({VolumeReader(run, options), {}});
+  }
+  BatchMerger merger;
+  for (std::vector<Entries> batch;; batch.clear()) {
+    __uint128_t last_key = ~__uint128_t{0};
+    for (Cursor& cursor : cursors) {
+      if (cursor.entries.empty()) {
+        TRAFMAT_ASSIGN(cursor.entries, cursor.reader.read_entries());
+      }
+      if (!cursor.entries.empty()) {
+        last_key = std::min(last_key, cursor.entries.back().get_key());
+      }
+    }
+    std::erase_if(cursors, [](const Cursor& cursor) { return cursor.entries.empty(); });
+    if (cursors.empty()) {
+      return {};
+    }
+    for (Cursor& cursor : cursors) {
+      if (cursor.entries.front().get_key() <= last_key) {
+        const auto end =
+            std::ranges::upper_bound(cursor.entries, last_key, {}, &VolumeEntry::get_key);
+        batch.emplace_back(cursor.entries.begin(), end);
+        cursor.entries = {end, cursor.entries.end()};
+      }
+    }
+    visit(merger.merge_lists(batch));
+  }
+}
+
+Result<SharedBytes> encode_volume_sum(std::span<const VolumeRun> runs,
+                                      VolumeReader::Options options) {
+  if (runs.size() == 1 && runs.front().is_whole_table() && !runs.front().table->reader) {
+    return runs.front().table->bytes;
+  }
+  VolumeEncoder encoder;
+  TRAFMAT_TRY(visit_volume_sum(runs, options, [&](Entries entries) {
+    for (const VolumeEntry& entry : entries) {
+      encoder.append_entry(entry);
+    }
+  }));
+  return std::move(encoder).finish_table();
+}
+
+Result<LayerPtr> compact_volume(LayerPtr layer) {
+  if (!layer->get_volume()) {
+    return layer;
+  }
+  TRAFMAT_ASSIGN(SharedBytes table, encode_volume_sum(layer->get_volume()->get_runs()));
+  TRAFMAT_ASSIGN(VolumePtr volume, parse_volume(std::move(table)));
+  return attach_volume(std::move(layer), std::move(volume));
+}
+
+std::vector<LayerPtr> split_and_compact_layer(const TileSplitter& splitter, const Layer& layer) {
+  std::vector<LayerPtr> parts = splitter.split_layer(layer);
+  if (!layer.get_volume()) {
+    return parts;
+  }
+  std::vector<VolumeEncoder> encoders(parts.size());
+  const Status status = visit_volume_sum(layer.get_volume()->get_runs(), {}, [&](Entries entries) {
+    for (const VolumeEntry& entry : entries) {
+      if (const std::size_t part = splitter.find_part(get_tile(entry.link)); part < parts.size()) {
+        encoders[part].append_entry(entry);
+      }
+    }
+  });
+  // After a failure, the parts keep their views, and their readers get the error.
+  for (std::size_t part = 0; status.ok() && part < parts.size(); ++part) {
+    parts[part] =
+        attach_volume(parts[part], *parse_volume(std::move(encoders[part]).finish_table()));
+  }
+  return parts;
+}
+
+Result<LayerPtr> load_volume(LayerPtr layer) {
+  const auto is_in_file = [](const VolumeRun& run) { return run.table->reader != nullptr; };
+  if (layer->get_volume() && std::ranges::any_of(layer->get_volume()->get_runs(), is_in_file)) {
+    return compact_volume(std::move(layer));
+  }
+  return layer;
+}
+
+}  // namespace trafmat

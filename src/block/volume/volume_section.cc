@@ -1,0 +1,135 @@
+#include "block/volume/volume_section.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "block/codec/slice.h"
+#include "block/volume/volume_merge.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::uint8_t kVolumeVersion = 1;
+
+// The result must not outlive `table`.
+Result<VolumeRun> view_table(ByteSpan table) { return parse_volume_table({nullptr, table}); }
+
+Status validate_table(ByteSpan table, OffsetRange fragment, const TileSet& tiles) {
+  TRAFMAT_ASSIGN(const VolumeRun run, view_table(table));
+  std::array<std::uint64_t, kMaxSliceCount> remaining_counts{};
+  for (std::size_t slice = 0; slice < get_slice_count(fragment); ++slice) {
+    remaining_counts[slice] = get_slice_range(fragment, slice).size();
+  }
+  for (VolumeReader reader(run, {.keeps_slices = true});;) {
+    TRAFMAT_ASSIGN(const std::span<const VolumeEntry> entries, reader.read_entries());
+    if (entries.empty()) {
+      return {};
+    }
+    bool is_valid = true;
+    for (const VolumeEntry& entry : entries) {
+      std::uint64_t& remaining_count = remaining_counts[entry.get_slice()];
+      is_valid &= entry.packet_count <= remaining_count;
+      is_valid &= entry.packet_count <= entry.byte_count;
+      is_valid &= entry.byte_count <= entry.packet_count * kMaxPacketLength;
+      is_valid &= tiles[get_tile(entry.link)];
+      remaining_count -= entry.packet_count;
+    }
+    if (!is_valid) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the volume at valid_offset={} has too many packets, an impossible "
+                        "byte_count, or a link of another tile",
+                        fragment.begin);
+    }
+  }
+}
+
+}  // namespace
+
+SharedBytes append_volume_section(ByteSpan prefix, std::span<const SharedBytes> tables) {
+  std::size_t byte_count = prefix.size() + sizeof(kVolumeVersion);
+  for (const SharedBytes& table : tables) {
+    byte_count += sizeof(std::uint32_t) + table.size();
+  }
+  ByteWriter writer;
+  writer.reserve_bytes(byte_count);
+  writer.write_bytes(prefix);
+  if (!std::ranges::all_of(tables, &SharedBytes::empty)) {
+    writer.write_value(kVolumeVersion);
+    for (const SharedBytes& table : tables) {
+      writer.write_section([&] { writer.write_bytes(table.span()); });
+    }
+  }
+  return std::move(writer).take_bytes();
+}
+
+Result<std::vector<ByteSpan>> locate_volume_tables(ByteSpan section, std::size_t fragment_count) {
+  std::vector<ByteSpan> tables;
+  if (section.empty()) {
+    return tables;
+  }
+  if (section.front() != kVolumeVersion || fragment_count == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} trailing bytes after fragment_count={} are no volume of version={}",
+                      section.size(), fragment_count, kVolumeVersion);
+  }
+  ByteReader reader(section.subspan(sizeof(kVolumeVersion)));
+  while (tables.size() < fragment_count) {
+    TRAFMAT_ASSIGN(tables.emplace_back(), reader.read_section());
+  }
+  TRAFMAT_TRY(reader.expect_end());
+  return tables;
+}
+
+Status validate_volume_section(ByteSpan section, OffsetRange valid, const TileSet& tiles) {
+  TRAFMAT_ASSIGN(const auto tables, locate_volume_tables(section, get_fragment_count(valid)));
+  for (std::size_t index = 0; index < tables.size(); ++index) {
+    if (!tables[index].empty()) {
+      TRAFMAT_TRY(validate_table(tables[index], get_fragment_range(valid, index), tiles));
+    }
+  }
+  return {};
+}
+
+Status attach_volume_section(ByteSpan section, OffsetRange valid, OffsetRange range,
+                             const TileSet& tiles, std::span<LayerPtr> layers) {
+  TRAFMAT_ASSIGN(const auto tables, locate_volume_tables(section, get_fragment_count(valid)));
+  auto next_layer = layers.begin();
+  for (std::size_t index = 0; index < tables.size(); ++index) {
+    const OffsetRange fragment = get_fragment_range(valid, index);
+    const OffsetRange overlap = intersect_ranges(fragment, range);
+    if (overlap.empty()) {
+      continue;
+    }
+    LayerPtr& layer = *next_layer++;
+    if (tables[index].empty() || layer->empty()) {
+      continue;
+    }
+    TRAFMAT_ASSIGN(VolumeRun run, parse_volume_table(SharedBytes::copy_from(tables[index])));
+    if (overlap != fragment) {
+      run.slice_mask = (2U << get_slice_index(fragment, overlap.end - 1)) -
+                       (1U << get_slice_index(fragment, overlap.begin));
+    }
+    layer = attach_volume(layer, filter_volume(make_volume({std::move(run)}), tiles));
+  }
+  return {};
+}
+
+Result<std::vector<SharedBytes>> join_volume_sections(std::span<const ByteSpan> sections,
+                                                      OffsetRange valid) {
+  std::vector<std::vector<VolumeRun>> runs(get_fragment_count(valid));
+  for (const ByteSpan section : sections) {
+    TRAFMAT_ASSIGN(const auto tables, locate_volume_tables(section, runs.size()));
+    for (std::size_t index = 0; index < tables.size(); ++index) {
+      if (!tables[index].empty()) {
+        TRAFMAT_ASSIGN(runs[index].emplace_back(), view_table(tables[index]));
+      }
+    }
+  }
+  std::vector<SharedBytes> sums;
+  for (const std::vector<VolumeRun>& fragment_runs : runs) {
+    TRAFMAT_ASSIGN(sums.emplace_back(), encode_volume_sum(fragment_runs, {.keeps_slices = true}));
+  }
+  return sums;
+}
+
+}  // namespace trafmat

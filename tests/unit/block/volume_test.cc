@@ -1,0 +1,151 @@
+#include "block/codec/layer_codec.h"
+#include "block/frame/frame_part.h"
+#include "block/volume/volume_merge.h"
+#include "matrix/layer_sum.h"
+#include "matrix/packed_builder.h"
+#include "support/reference_volume.h"
+#include "unit/block/block_test_support.h"
+
+namespace trafmat {
+namespace {
+
+using reference::count_volume;
+using reference::make_details;
+using reference::read_volume;
+using reference::VolumeMap;
+
+const TileSet kLowTiles = get_all_tiles() >> (kTileCount / 3);
+const TileSplitter kSplitter(std::array{kLowTiles, ~kLowTiles});
+
+VolumeMap select_tiles(VolumeMap volume, const TileSet& tiles) {
+  std::erase_if(volume, [&](const auto& entry) { return !tiles[get_tile(entry.first.first)]; });
+  return volume;
+}
+
+class VolumeTest : public testing::Test {
+ protected:
+  // Begins 1,000 packets before a window of kBlockLevel.
+  static constexpr FeedPosition kPosition{5 * kBlockSize, kBlockSize - 1000};
+
+  void generate_packets(TrafficShape shape, std::size_t count) {
+    headers_ = make_headers(shape, count, random_);
+    details_ = make_details(count, random_);
+  }
+
+  [[nodiscard]] std::vector<SharedBytes> build_frame(const TileSplitter* splitter) const {
+    const std::size_t size = headers_.size() / 3;
+    return builder_.build_frame(
+        kPosition, std::array{HeaderSpan(headers_).first(size), HeaderSpan(headers_).subspan(size)},
+        splitter, 0,
+        std::array{DetailSpan(details_).first(size), DetailSpan(details_).subspan(size)});
+  }
+
+  [[nodiscard]] VolumeMap count_range(OffsetRange range) const {
+    return count_volume(headers_, details_, &builder_.get_crypto_pan(),
+                        {range.begin - kPosition.valid_offset, range.end - kPosition.valid_offset});
+  }
+
+  std::mt19937 random_{1};
+  FrameBuilder builder_{kTestKey};
+  std::vector<PacketHeader> headers_;
+  std::vector<PacketDetails> details_;
+};
+
+TEST_F(VolumeTest, FramesAndPartsHaveTheVolumeOfEachSlice) {
+  for (const TrafficShape shape :
+       {TrafficShape::kHeavyTailed, TrafficShape::kSingleLink, TrafficShape::kExtremeAddresses,
+        TrafficShape::kSequentialScan}) {
+    generate_packets(shape, kSliceSize + 9000);
+    const SharedBytes whole = build_frame(nullptr).front();
+    const std::vector<SharedBytes> split = build_frame(&kSplitter);
+    const SharedBytes joined = *join_parts(split);
+    const FrameView frame = *FrameView::parse(whole.span());
+    ASSERT_TRUE(validate_frame(frame).ok());
+    EXPECT_TRUE(std::ranges::equal(FrameView::parse(joined.span())->volume, frame.volume));
+    for (const OffsetRange range : {frame.valid, OffsetRange{kBlockSize, kBlockSize + kSliceSize},
+                                    OffsetRange{kBlockSize + kSliceSize, frame.valid.end}}) {
+      const VolumeMap expected = count_range(range);
+      EXPECT_EQ(read_volume(*decode_frame(frame, range)), expected);
+      EXPECT_EQ(read_volume(*decode_frame(frame, range, ~kLowTiles)),
+                select_tiles(expected, ~kLowTiles));
+      EXPECT_EQ(read_volume(*decode_part(*PartView::parse(split[1].span()), range)),
+                select_tiles(expected, kLowTiles));
+    }
+    EXPECT_EQ(read_volume(validate_and_decode_part(*PartView::parse(split[2].span()))->layers),
+              select_tiles(count_range(frame.valid), ~kLowTiles));
+  }
+}
+
+TEST_F(VolumeTest, PacketsWithoutDetailsAreAbsent) {
+  generate_packets(TrafficShape::kHeavyTailed, 3000);
+  std::fill_n(details_.begin(), 2000, PacketDetails{});
+  const SharedBytes bytes = build_frame(nullptr).front();
+  const FrameView frame = *FrameView::parse(bytes.span());
+  EXPECT_EQ(read_volume(*decode_frame(frame, frame.valid)), count_range(frame.valid));
+
+  std::ranges::fill(details_, PacketDetails{});
+  const SharedBytes plain = build_frame(nullptr).front();
+  EXPECT_TRUE(FrameView::parse(plain.span())->volume.empty());
+}
+
+TEST_F(VolumeTest, DigestCoversTheDetails) {
+  generate_packets(TrafficShape::kUniform, 300);
+  const SharedBytes bytes = build_frame(nullptr).front();
+  const BatchDigest stored = FrameView::parse(bytes.span())->batches.front().digest;
+  const HeaderSpan batch = HeaderSpan(headers_).first(100);
+  EXPECT_EQ(builder_.compute_batch_digest(batch, DetailSpan(details_).first(100)), stored);
+  EXPECT_NE(builder_.compute_batch_digest(batch), stored);
+  details_[99].length ^= 1;
+  EXPECT_NE(builder_.compute_batch_digest(batch, DetailSpan(details_).first(100)), stored);
+}
+
+TEST_F(VolumeTest, LayerOperationsCarryTheVolume) {
+  constexpr std::size_t kLayerSize = 20'000;
+  generate_packets(TrafficShape::kHeavyTailed, 5 * kLayerSize);
+  // One link with more services than a block has entries.
+  for (std::uint16_t port = 0; port < 3 * kVolumeBlockSize; ++port) {
+    headers_[port] = {7, 9, 0};
+    details_[port].service = Service::from_ports(6, 1, port);
+  }
+  std::vector<LayerPtr> layers;
+  for (std::size_t begin = 0; begin < headers_.size(); begin += kLayerSize) {
+    layers.push_back(aggregate_headers(HeaderSpan(headers_).subspan(begin, kLayerSize), nullptr,
+                                       DetailSpan(details_).subspan(begin, kLayerSize)));
+  }
+  const VolumeMap expected = count_volume(headers_, details_, nullptr);
+  const LayerPtr sum = sum_layers(layers);
+  EXPECT_EQ(read_volume(*decode_layer(encode_layer(*sum).span())), expected);
+  EXPECT_EQ(read_volume(record_terms(*pack_layer(sum), layers)), expected);
+  EXPECT_EQ(read_volume(filter_layer(sum, kLowTiles)), select_tiles(expected, kLowTiles));
+  for (const auto& parts :
+       {kSplitter.split_layer(*sum), split_and_compact_layer(kSplitter, *sum)}) {
+    EXPECT_EQ(read_volume(parts[1]), select_tiles(expected, ~kLowTiles));
+  }
+  std::vector<LayerPtr> sums;
+  for (const KeyRange range : partition_key_space(layers, 3000)) {
+    sums.push_back(*compact_volume(sum_and_pack_layers(*slice_key_range(layers, range))));
+    EXPECT_EQ(sums.back()->get_volume()->get_runs().size(), 1);
+  }
+  const LayerPtr merged = concatenate_layers(sums);
+  EXPECT_EQ(read_volume(merged), expected);
+  EXPECT_EQ(read_volume(sum_layers({&merged, 1})), expected);
+  EXPECT_LT(merged->get_volume()->get_memory_bytes(), count_volume_bytes(layers));
+}
+
+TEST_F(VolumeTest, ValidationRefusesTheVolumeOfAnotherPartOrFrame) {
+  generate_packets(TrafficShape::kUniform, 1500);
+  const std::vector<SharedBytes> split = build_frame(&kSplitter);
+  PartView part = *PartView::parse(split[1].span());
+  part.volume = PartView::parse(split[2].span())->volume;
+  EXPECT_FALSE(validate_and_decode_part(part).ok());
+
+  const SharedBytes larger = build_frame(nullptr).front();
+  generate_packets(TrafficShape::kUniform, 1499);
+  const SharedBytes smaller = build_frame(nullptr).front();
+  FrameView frame = *FrameView::parse(smaller.span());
+  frame.volume = FrameView::parse(larger.span())->volume;
+  EXPECT_FALSE(validate_frame(frame).ok());
+}
+
+}  // namespace
+}  // namespace trafmat
