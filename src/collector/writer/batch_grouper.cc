@@ -195,10 +195,10 @@ void BatchGrouper::add_batch(const AnnotatedBatch& batch, const SharedBytes* own
   const bool is_new = ++group.batch_count == 1;
   if (is_new) {
     open_time_ = Clock::now();
+    sizer_.open_frame(get_feed_position(group.begin).valid_offset, open_time_);
     group.annotations.set_sampling_rate(batch.sampling_rate);
   }
-  const bool is_full =
-      std::exchange(is_close_requested_, false) || is_open_group_full(valid_count, buffered_count);
+  const bool is_full = std::exchange(is_close_requested_, false) || is_open_group_full(valid_count);
   const std::uint64_t key = group.key;
   const bool was_idle =
       buffered_count == header_count && open_time_ >= close_time_ + config_.max_batch_delay;
@@ -277,19 +277,9 @@ bool BatchGrouper::try_free_memory(std::uint64_t header_count) {
   return can_free;
 }
 
-bool BatchGrouper::is_open_group_full(std::uint64_t valid_count,
-                                      std::uint64_t buffered_count) const {
+bool BatchGrouper::is_open_group_full(std::uint64_t valid_count) const {
   const std::uint64_t valid_end = get_feed_position(open_group_.end).valid_offset;
-  const auto reaches_boundary = [&](int level) {
-    return align_to_window(valid_end, level) > valid_end - valid_count;
-  };
-  // Ending early at the smaller boundary keeps the timer from splitting a block. While earlier
-  // frames are outstanding, a larger frame's smaller encoding matters more than latency. A frame
-  // costs a message and a write per tile owner, so a fast feed always fills it.
-  const bool is_caught_up = buffered_count == open_group_.get_header_count();
-  return reaches_boundary(config_.frame_level) ||
-         (reaches_boundary(config_.frame_level - 1) &&
-          Clock::now() - open_time_ >= config_.max_batch_delay / (is_caught_up ? 4 : 2)) ||
+  return sizer_.ends_frame({valid_end - valid_count, valid_end}, Clock::now()) ||
          open_group_.get_header_count() > kMaxFrameHeaderCount - kMaxBatchHeaderCount ||
          open_group_.batch_count == kMaxGroupBatchCount;
 }
@@ -381,6 +371,10 @@ Task<> BatchGrouper::enqueue_group(OpenGroup group, std::uint64_t spool_index) {
   }
   for (const SharedBytes& attachment : queued.attachments) {
     descriptor.add_attachment_sizes(attachment.size());
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    sizer_.record_encoding(group.get_header_count(), compute_group_bytes(descriptor));
   }
   state_->access_fields([&](Fields& fields) {
     const std::uint64_t raw_bytes = group.get_header_count() * sizeof(PacketHeader);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "block/frame/frame_assembler.h"
+#include "collector/writer/frame_sizer.h"
 #include "collector/writer/group_queue.h"
 
 namespace trafmat {
@@ -74,8 +75,7 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
   bool try_free_memory(std::uint64_t header_count);
 
   // `valid_count` belongs to the newest batch. Requires mutex_.
-  [[nodiscard]] bool is_open_group_full(std::uint64_t valid_count,
-                                        std::uint64_t buffered_count) const;
+  [[nodiscard]] bool is_open_group_full(std::uint64_t valid_count) const;
   // Whether the timer may close the group with `key`. Runs on executor_.
   [[nodiscard]] bool is_due(std::uint64_t key) const;
   Task<> close_group_after_delay(std::uint64_t key, Duration delay);
@@ -92,6 +92,7 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
 
   mutable std::mutex mutex_;  // Guards the remaining members.
   OpenGroup open_group_;
+  FrameSizer sizer_{config_};
   std::uint64_t stream_group_count_ = 0;     // Of the closed groups.
   TimePoint open_time_;                      // When open_group_ got its first batch.
   TimePoint close_time_ = TimePoint::min();  // Of the previous group.

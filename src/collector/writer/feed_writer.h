@@ -33,9 +33,9 @@ struct FeedWriterConfig {
   std::filesystem::path spool_directory;
   std::uint64_t max_spool_bytes = UINT64_MAX;
   Duration spool_delay = std::chrono::milliseconds(500);
-  // A frame ends with the batch that reaches a multiple of 2^frame_level valid packets. Half that
-  // number suffices after half of max_batch_delay, or a quarter if no frame is outstanding.
-  int frame_level = 21;
+  // A frame ends with the batch that reaches a multiple of 2^frame_level valid packets, or at an
+  // earlier boundary; see FrameSizer.
+  int frame_level = 22;
   // How long a batch waits for others to fill its frame. After a pause of this length, 5 ms.
   Duration max_batch_delay = std::chrono::milliseconds(250);
   // The writer fails after retrying for this long without an acknowledgement.
