@@ -1,26 +1,32 @@
 #pragma once
 
-#include <list>
+#include <cstddef>
+#include <unordered_map>
 #include <utility>
 
 #include "common/future.h"
 
 namespace trafmat {
 
+// For keys of which only a few are in flight at once.
+struct ConstantHash {
+  std::size_t operator()(const auto& /*key*/) const { return 0; }
+};
+
 // Lets concurrent requests for one key share a computation. It runs in a work context of its own,
 // which is as urgent as its most urgent waiter and is cancelled once all of them are. Confined to
 // one event loop.
-template <typename Key, typename Value>
+template <typename Key, typename Value, typename Hash = ConstantHash>
 class SingleFlight {
  public:
   // Runs `task`, or discards it and waits for the running task of `key`. Takes time linear in the
-  // number of running tasks.
+  // number of running tasks whose keys have the same hash.
   Task<Value> run_task(Key key, Task<Value> task) {
     if (const Call* call = join_call(key)) {
       co_return co_await call->result.wait();
     }
-    const auto call = add_call(std::move(key));
-    co_return co_await run_in_context(call->context, finish_call(call, std::move(task)));
+    Entry* const call = add_call(std::move(key));
+    co_return co_await run_in_context(call->second.context, finish_call(call, std::move(task)));
   }
 
   // As run_task(), but `task` runs on `executor` even if nothing awaits the result. A caller that
@@ -29,41 +35,45 @@ class SingleFlight {
     if (const Call* call = join_call(key)) {
       return call->result;
     }
-    const auto call = add_call(std::move(key));
-    return trafmat::start_task(bind_work_context(executor, call->context),
+    Entry* const call = add_call(std::move(key));
+    return trafmat::start_task(bind_work_context(executor, call->second.context),
                                finish_call(call, std::move(task)));
   }
 
  private:
   struct Call {
-    Key key;
     WorkContextPtr context;
     Future<Value> result;
   };
+  using Entry = std::pair<const Key, Call>;
 
   // Returns null unless `key` has a task that is not cancelled.
   const Call* join_call(const Key& key) {
-    for (const Call& call : calls_) {
-      if (call.key == key && call.context->add_waiter(get_work_context())) {
-        return &call;
+    for (auto [entry, end] = calls_.equal_range(key); entry != end; ++entry) {
+      if (entry->second.context->add_waiter(get_work_context())) {
+        return &entry->second;
       }
     }
     return nullptr;
   }
 
-  std::list<Call>::iterator add_call(Key key) {
-    return calls_.insert(calls_.end(),
-                         {std::move(key), WorkContext::create_shared(get_work_context()), {}});
+  Entry* add_call(Key key) {
+    return &*calls_.emplace(std::move(key), Call{WorkContext::create_shared(get_work_context())});
   }
 
-  Task<Value> finish_call(std::list<Call>::iterator call, Task<Value> task) {
+  // A rehash invalidates iterators, but not `call`.
+  Task<Value> finish_call(Entry* call, Task<Value> task) {
     Value result = co_await std::move(task);
-    call->result.set_value(result);
-    calls_.erase(call);
+    call->second.result.set_value(result);
+    auto entry = calls_.equal_range(call->first).first;
+    while (&*entry != call) {
+      ++entry;
+    }
+    calls_.erase(entry);
     co_return result;
   }
 
-  std::list<Call> calls_;
+  std::unordered_multimap<Key, Call, Hash> calls_;
 };
 
 }  // namespace trafmat

@@ -22,6 +22,14 @@ struct LayerKey {
   bool operator==(const LayerKey&) const = default;
 };
 
+// Hashes a LayerKey or a FeedRange. Few keys of one range are in use at once, so it omits the
+// tiles.
+struct RangeHash {
+  std::size_t operator()(const auto& key) const {
+    return (((key.range.begin * 31) + key.range.end) * kMaxFeedCount) + key.feed;
+  }
+};
+
 using KeyPredicate = std::function<bool(const LayerKey&)>;
 
 struct KeyedLayer {

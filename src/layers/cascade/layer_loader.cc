@@ -19,6 +19,8 @@ namespace trafmat {
 namespace {
 
 constexpr std::uint64_t kMaxConcurrentSteps = 64;
+// Further small scans wait here, where those of a cancelled evaluation cost nothing.
+constexpr std::uint64_t kMaxSmallScanCount = 256;
 // A requested scan cannot be cancelled, so all loads of a node together request only about as many
 // packets as this many nodes scan at once.
 constexpr std::uint64_t kMaxBusyScannerCount = 16;
@@ -95,6 +97,7 @@ LayerLoader::LayerLoader(ServiceContext& context, const TileConfig& config, Laye
       parts_(parts),
       scans_(scans),
       scan_capacity_(get_scan_capacity(config, context.memory)),
+      requested_small_scans_(kMaxSmallScanCount),
       requested_packets_(kMaxBusyScannerCount * scan_capacity_),
       unstored_packets_(kMaxReadingLoadCount * scan_capacity_),
       unpinned_tail_packets_(kMaxReadingLoadCount * scan_capacity_) {}
@@ -344,7 +347,7 @@ Task<Result<LayerPtr>> LayerLoader::read_layer(LayerKey key, const Load& load) {
   }
   Task<Result<LayerPtr>> scan =
       is_small_scan(key.range)
-          ? scans_.fetch_layer(key, load.priority)
+          ? requested_small_scans_.run_task(1, fetch_if_needed(key, load), load.priority)
           : requested_packets_.run_task(std::min(key.range.size(), get_window_size(kMaxScanLevel)),
                                         fetch_if_needed(key, load), load.priority);
   TRAFMAT_CO_ASSIGN(const LayerPtr scanned, co_await std::move(scan));

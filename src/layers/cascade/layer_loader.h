@@ -59,7 +59,8 @@ class LayerLoader {
   ScanClient& scans_;
   const std::uint64_t scan_capacity_;
 
-  SingleFlight<LayerKey, Result<LayerPtr>> running_steps_;
+  SingleFlight<LayerKey, Result<LayerPtr>, RangeHash> running_steps_;
+  WeightedSemaphore requested_small_scans_;
   WeightedSemaphore requested_packets_;      // Of large scans.
   WeightedSemaphore unstored_packets_;       // Of the whole windows that are being read.
   WeightedSemaphore unpinned_tail_packets_;  // Separate, so that tails do not wait for a rebuild.

@@ -52,7 +52,7 @@ class LogScanner {
   const bool rebuilds_single_windows_;  // Whether the scan capacity limits steps to kSplitLevel.
   const std::size_t max_request_count_;
   ConcurrencyLimit pending_requests_;
-  SingleFlight<FeedRange, Result<KeyedLayer>> running_scans_;
+  SingleFlight<FeedRange, Result<KeyedLayer>, RangeHash> running_scans_;
   // Scans of up to one split window have their own queue, so they do not wait for a rebuild.
   WeightedSemaphore small_scan_packets_;
   WeightedSemaphore large_scan_packets_;

@@ -49,8 +49,8 @@ class PartScanner {
   WeightedSemaphore running_packets_;
   std::uint64_t max_series_packet_count_;
   prometheus::Counter& scanned_packets_;
-  SingleFlight<FeedRange, Result<ScanInput>> running_reads_;
-  SingleFlight<LayerKey, Result<LayerPtr>> running_series_;
+  SingleFlight<FeedRange, Result<ScanInput>, RangeHash> running_reads_;
+  SingleFlight<LayerKey, Result<LayerPtr>, RangeHash> running_series_;
 };
 
 }  // namespace trafmat

@@ -10,14 +10,11 @@
 #include "block/frame/parity.h"
 #include "storage/files/part_store.h"
 #include "storage/parts/part_layout.h"
-#include "storage/parts/part_wire.h"
 #include "storage/parts/repair_planner.h"
 
 namespace trafmat {
 namespace {
 
-// Long, because a repeated read only adds load to a slow disk.
-constexpr Duration kReadTimeout = std::chrono::seconds(20);
 // A read checks its nodes this many times while its duration doubles.
 constexpr int kChecksPerDoubling = 4;
 // The groups that are being read for reconstruction get this fraction of the budget.
@@ -66,7 +63,8 @@ PartFetcher::PartFetcher(ServiceContext& context, ClusterView& cluster, const Ex
       repair_delay_(repair_delay),
       budget_(cluster.get_peer_health().get_budget(PeerService::kPartRead)),
       reconstruction_bytes_(context.memory.get_limit_bytes() / kMemoryShareDivisor),
-      locator_(cluster, executor) {}
+      locator_(cluster, executor),
+      reads_(cluster, executor) {}
 
 Task<Result<SharedBytes>> PartFetcher::fetch_part(std::shared_ptr<const Manifest> manifest,
                                                   std::uint32_t index) {
@@ -81,10 +79,10 @@ Task<Result<SharedBytes>> PartFetcher::fetch_part(std::shared_ptr<const Manifest
   // A reconstruction costs as much as the reads that earn its token.
   if (bytes && !read->has_requested_reconstruction) {
     budget_.record_success(1.0 / static_cast<double>(read->get_required_count()));
-  } else if (read->has_token && read->target->state != Member::State::kPresent) {
+  } else if (bytes && read->has_token && read->target->state != Member::State::kPresent) {
     budget_.refund();
   }
-  // A request to a stalled node can keep `read` alive until kReadTimeout.
+  // A request to a stalled node can keep `read` alive until it times out.
   for (Member& member : read->members) {
     member.bytes = {};
   }
@@ -101,6 +99,7 @@ Task<Result<SharedBytes>> PartFetcher::complete_read(std::shared_ptr<Read> read)
     if (read->expiry) {
       co_return *read->expiry;
     }
+    TRAFMAT_CO_TRY(check_not_cancelled());
     if (read->target->state == Member::State::kMissing &&
         read->count_members(Member::State::kMissing) > kParityPartCount && !read->retry_time) {
       read->retry_time = Clock::now();
@@ -252,30 +251,27 @@ Task<> PartFetcher::fetch_member(std::shared_ptr<Read> read, Member& member) {
 }
 
 Task<bool> PartFetcher::read_from_node(Read& read, Member& member, NodeId node) {
-  wire::ReadPartRequest request;
-  *request.mutable_id() = to_wire(read.manifest->get_part_id(member.index));
-  request.set_valid_end(read.manifest->valid.end);
+  const ManifestEntry& entry = read.manifest->parts[member.index];
   NodeProgress& progress = progress_[node];
   if (progress.pending_count++ == 0) {
     progress.time = Clock::now();
   }
   member.node = node;
   member.request_time = Clock::now();
-  auto response = co_await cluster_.call(node, kReadPartMethod, request, {.timeout = kReadTimeout});
+  PartReadQueue::Request request{read.manifest->get_part_id(member.index), read.manifest->valid.end,
+                                 entry.byte_count, read.end};
+  Result<SharedBytes> response = co_await reads_.read_part(node, std::move(request));
   member.node = kNoNode;
   --progress.pending_count;
   progress.time = Clock::now();
 
-  if (response && response->attachments.size() == 1 &&
-      matches_entry(response->attachments.front().span(), read.manifest->parts[member.index])) {
-    member.bytes = std::move(response->attachments.front());
+  if (response && matches_entry(response->span(), entry)) {
+    member.bytes = std::move(*response);
     co_return true;
   }
   const Error error = response ? Error{ErrorCode::kCorrupt, "checksum mismatch"} : response.error();
   if (error.code == ErrorCode::kExpired) {
     read.expiry = error;
-  } else if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout) {
-    cluster_.report_unresponsive(node);
   }
   read.has_temporary_failure |= error.code != ErrorCode::kCorrupt &&
                                 error.code != ErrorCode::kNotFound &&

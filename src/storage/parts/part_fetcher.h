@@ -10,6 +10,7 @@
 #include "control/placement/failure_domains.h"
 #include "storage/parts/manifest.h"
 #include "storage/parts/part_locator.h"
+#include "storage/parts/part_read_queue.h"
 
 namespace trafmat {
 
@@ -22,7 +23,8 @@ class PartFetcher {
               Duration repair_delay);
 
   // Verifies the manifest's checksum. Fails with kExpired, with kDataLoss if every node has
-  // answered and too few parts are intact, or with kUnavailable.
+  // answered and too few parts are intact, with kTimeout once its work is cancelled, or with
+  // kUnavailable.
   Task<Result<SharedBytes>> fetch_part(std::shared_ptr<const Manifest> manifest,
                                        std::uint32_t index);
 
@@ -55,6 +57,7 @@ class PartFetcher {
   RetryBudget& budget_;
   WeightedSemaphore reconstruction_bytes_;
   PartLocator locator_;
+  PartReadQueue reads_;
   PlacementPtr domain_placement_;
   FailureDomains domains_;  // Of domain_placement_.
   std::map<NodeId, NodeProgress> progress_;

@@ -21,6 +21,10 @@ constexpr Duration kStallReportInterval = std::chrono::milliseconds(250);
 // A shorter disk operation is no reason to move the node's roles.
 constexpr Duration kMinReportedStall = std::chrono::seconds(1);
 
+struct PartIdHash {
+  std::size_t operator()(const PartId& id) const { return id.attempt + id.index; }
+};
+
 }  // namespace
 
 class PartService::State {
@@ -67,19 +71,38 @@ class PartService::State {
                                         fetcher.fetch_part(manifest, index));
   }
 
-  Task<RpcResult<wire::ReadPartResponse>> serve_read(wire::ReadPartRequest request) {
-    const PartId id = from_wire(request.id());
+  Task<Result<SharedBytes>> read_requested_part(PartId id, std::uint64_t valid_end) {
     Result<SharedBytes> bytes = co_await read_local_part(id);
-    if (bytes) {
-      co_return RpcResponse<wire::ReadPartResponse>({}, {std::move(*bytes)});
-    }
-    if (const std::uint64_t floor = store.get_floor(id.feed); request.valid_end() <= floor) {
+    if (const std::uint64_t floor = store.get_floor(id.feed); !bytes && valid_end <= floor) {
       co_return make_error(
           ErrorCode::kExpired,
           "the data has expired: retention deleted part {}, which is below valid_floor={}",
           format_part_id(id), floor);
     }
-    co_return bytes.error();
+    co_return bytes;
+  }
+
+  Task<RpcResult<wire::ReadPartsResponse>> serve_reads(wire::ReadPartsRequest request) {
+    if (std::cmp_greater(request.parts_size(), kMaxPartsPerRead)) {
+      co_return make_error(ErrorCode::kInvalidArgument, "part_count={} exceeds the limit of {}",
+                           request.parts_size(), kMaxPartsPerRead);
+    }
+    std::vector<Task<Result<SharedBytes>>> reads;
+    for (const wire::ReadPartsRequest::Part& part : request.parts()) {
+      reads.push_back(read_requested_part(from_wire(part.id()), part.valid_end()));
+    }
+    wire::ReadPartsResponse response;
+    Attachments parts;
+    for (Result<SharedBytes>& bytes : co_await gather_results(std::move(reads))) {
+      if (!bytes) {
+        wire::ReadPartsResponse::Failure& failure = *response.add_failures();
+        failure.set_index(static_cast<std::uint32_t>(parts.size()));
+        failure.set_error(std::string(get_error_name(bytes.error().code)));
+        failure.set_message(bytes.error().message);
+      }
+      parts.push_back(bytes ? std::move(*bytes) : SharedBytes());
+    }
+    co_return RpcResponse<wire::ReadPartsResponse>(std::move(response), std::move(parts));
   }
 
   Task<RpcResult<wire::LocatePartsResponse>> serve_location(wire::LocatePartsRequest request) {
@@ -156,15 +179,15 @@ class PartService::State {
   Duration scrub_interval;
   RateLimiter scrub_limiter;
   PartFetcher fetcher;
-  SingleFlight<PartId, Result<SharedBytes>> fetches;
+  SingleFlight<PartId, Result<SharedBytes>, PartIdHash> fetches;
 };
 
 PartService::PartService(ServiceContext& context, const LogConfig& config, ClusterView& cluster,
                          LogService& logs, PartStore& store)
     : state_(std::make_unique<State>(context, config, cluster, logs, store)) {
   RpcServer& server = cluster.get_rpc_server();
-  server.register_handler(kReadPartMethod, [this](RpcRequest<wire::ReadPartRequest> request) {
-    return state_->serve_read(std::move(request.message));
+  server.register_handler(kReadPartsMethod, [this](RpcRequest<wire::ReadPartsRequest> request) {
+    return state_->serve_reads(std::move(request.message));
   });
   server.register_handler(kLocatePartsMethod, [this](RpcRequest<wire::LocatePartsRequest> request) {
     return state_->serve_location(std::move(request.message));

@@ -8,7 +8,9 @@
 // The calls that read and maintain stored parts.
 namespace trafmat {
 
-inline constexpr RpcMethod<wire::ReadPartRequest, wire::ReadPartResponse> kReadPartMethod{
+inline constexpr std::size_t kMaxPartsPerRead = 64;
+
+inline constexpr RpcMethod<wire::ReadPartsRequest, wire::ReadPartsResponse> kReadPartsMethod{
     "part.read", TrafficClass::kBulk};
 inline constexpr RpcMethod<wire::LocatePartsRequest, wire::LocatePartsResponse> kLocatePartsMethod{
     "part.locate"};

@@ -159,6 +159,40 @@ TEST_F(PartServiceTest, PartsOfTwoStoppedNodesAreComputedAndThoseOfThreeAreUnava
   EXPECT_EQ(read_part(4, unread_frame, 0).error().code, ErrorCode::kUnavailable);
 }
 
+TEST_F(PartServiceTest, ConcurrentReadsFromOneNodeKeepTheirOwnResults) {
+  options_.log.repair_delay = 1h;
+  start_cluster();
+  commit_frames(100);
+  // Node 0 lacks this part, so its failure is one entry of a batch.
+  auto unwritten = std::make_shared<Manifest>(*frames_.front().manifest);
+  ++unwritten->attempt;
+  PartService& service = *cluster_->get_log_node(5).parts;
+  std::vector<Task<Result<SharedBytes>>> reads;
+  reads.push_back(service.read_part(unwritten, 0));
+  for (const Frame& frame : frames_) {
+    reads.push_back(service.read_part(frame.manifest, 0));
+  }
+  const auto results = cluster_->get_node(5).run_blocking(gather_results(std::move(reads)));
+  EXPECT_EQ(results.front().error().code, ErrorCode::kDataLoss);
+  for (std::size_t index = 0; index < frames_.size(); ++index) {
+    ASSERT_OK(results[index + 1]);
+    EXPECT_TRUE(std::ranges::equal(results[index + 1]->span(), frames_[index].parts[0].span()));
+  }
+}
+
+TEST_F(PartServiceTest, CancelledReadCallsNoNode) {
+  options_.log.repair_delay = 1h;
+  start_cluster();
+  commit_frames(1);
+  stop_node(0);
+  const Result<SharedBytes> bytes = cluster_->get_node(5).run_blocking(
+      run_in_context(WorkContext::create({.is_cancelled = true}),
+                     cluster_->get_log_node(5).parts->read_part(frames_.front().manifest, 0)));
+  ASSERT_FALSE(bytes.ok());
+  EXPECT_EQ(bytes.error().code, ErrorCode::kTimeout);
+  EXPECT_EQ(count_calls("part.read"), 0);
+}
+
 TEST_F(PartServiceTest, RelocatedPartIsReadFromItsFirstSuccessorWithOneCall) {
   options_.node_count = 12;
   start_cluster();
