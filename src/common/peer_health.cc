@@ -11,6 +11,17 @@ constexpr Duration kProbeDelay = 2 * kPeerCheckInterval;
 constexpr Duration kProbeIntervalPerNode = std::chrono::milliseconds(8);
 constexpr int kRoundTripFactor = 4;
 constexpr int kSmoothingProbeCount = 8;
+// After a peer has recovered from a silence, suspicion needs this many times as much, and a failure
+// as many times that. The limit falls by 1 ms in kSuspicionDecayDivisor ms.
+constexpr int kRecoveredSilenceFactor = 2;
+constexpr Duration kMaxSuspicionSilence = std::chrono::seconds(1);
+constexpr int kSuspicionDecayDivisor = 50;
+
+// Whether a hedge repeats work on the processors, rather than only a transfer.
+bool has_costly_hedges(PeerService service) {
+  return service == PeerService::kShard || service == PeerService::kCoordination ||
+         service == PeerService::kTileScan || service == PeerService::kPartRead;
+}
 
 struct ServiceBudget {
   const char* name;
@@ -30,19 +41,27 @@ constexpr std::array<ServiceBudget, kPeerServiceCount> kServiceBudgets = {{
 
 }  // namespace
 
-PeerHealth::PeerHealth(Metrics& metrics) {
+PeerHealth::PeerHealth(Metrics& metrics, std::function<bool()> is_saturated)
+    : is_saturated_(std::move(is_saturated)) {
   for (const auto& [name, config] : kServiceBudgets) {
     budgets_.emplace_back(config, metrics, name);
   }
 }
 
-PeerState PeerHealth::Peer::get_connection_state(TimePoint now) const {
-  const Duration excess = (now < silence_end_time ? statistics.silence : Duration()) -
-                          (kRoundTripFactor * statistics.round_trip_time);
-  if (now < failure_end_time || excess >= kFailureSilence) {
+PeerState PeerHealth::get_connection_state(const Peer& peer, TimePoint now) const {
+  const Duration excess = (now < peer.silence_end_time ? peer.statistics.silence : Duration()) -
+                          (kRoundTripFactor * peer.statistics.round_trip_time);
+  const Duration suspicion_silence = get_suspicion_silence(now);
+  if (now < peer.failure_end_time ||
+      excess >= std::max(kFailureSilence, kRecoveredSilenceFactor * suspicion_silence)) {
     return PeerState::kFailed;
   }
-  return excess >= kSuspicionSilence ? PeerState::kSuspected : PeerState::kHealthy;
+  return excess >= suspicion_silence ? PeerState::kSuspected : PeerState::kHealthy;
+}
+
+Duration PeerHealth::get_suspicion_silence(TimePoint now) const {
+  return std::max(kSuspicionSilence,
+                  raised_suspicion_silence_ - ((now - raise_time_) / kSuspicionDecayDivisor));
 }
 
 const PeerHealth::Peer& PeerHealth::get_peer(NodeId node) const {
@@ -56,17 +75,21 @@ PeerHealth::Avoidance& PeerHealth::get_avoidance(NodeId node, PeerService servic
 }
 
 PeerState PeerHealth::get_state(NodeId node, PeerService service, TimePoint now) const {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   const Peer& peer = get_peer(node);
   const Avoidance& avoidance = peer.avoidances[static_cast<std::size_t>(service)];
   const bool is_avoided = now < avoidance.end_time || avoidance.overdue_call_count > 0;
-  return std::max(peer.get_connection_state(now),
-                  is_avoided ? PeerState::kSuspected : PeerState::kHealthy);
+  const PeerState state = std::max(get_connection_state(peer, now),
+                                   is_avoided ? PeerState::kSuspected : PeerState::kHealthy);
+  lock.unlock();
+  return state == PeerState::kSuspected && has_costly_hedges(service) && !allows_read_hedges()
+             ? PeerState::kHealthy
+             : state;
 }
 
 PeerState PeerHealth::get_connection_state(NodeId node, TimePoint now) const {
   const std::lock_guard lock(mutex_);
-  return get_peer(node).get_connection_state(now);
+  return get_connection_state(get_peer(node), now);
 }
 
 PeerStatistics PeerHealth::get_statistics(NodeId node) const {
@@ -127,6 +150,13 @@ void PeerHealth::record_call_end(NodeId node, CallOutcome outcome, TimePoint now
   Peer& peer = peers_[node];
   --peer.statistics.pending_call_count;
   if (outcome == CallOutcome::kResponse) {
+    // A longer silence was a pause, which says nothing about the next delay.
+    if (const Duration silence = peer.statistics.silence;
+        peer.is_probed && silence <= kMaxSuspicionSilence &&
+        kRecoveredSilenceFactor * silence > get_suspicion_silence(now)) {
+      raised_suspicion_silence_ = std::min(kRecoveredSilenceFactor * silence, kMaxSuspicionSilence);
+      raise_time_ = now;
+    }
     peer.statistics.last_response_time = now;
     peer.statistics.silence = {};
     peer.failure_end_time = TimePoint::min();

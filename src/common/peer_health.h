@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -52,15 +53,22 @@ struct PeerStatistics {
 // costs a redundant call, and never marks a node down. Performs no I/O. Thread-safe.
 class PeerHealth {
  public:
-  // Each limit on the silence is extended by a multiple of the peer's round-trip time.
+  // Each limit on the silence is extended by a multiple of the peer's round-trip time. Both also
+  // stay above the short silences from which any peer has recently recovered.
   static constexpr Duration kSuspicionSilence = std::chrono::milliseconds(100);
   static constexpr Duration kFailureSilence = std::chrono::milliseconds(500);
   // A connection failure, or the silence of a probe that has ended, counts for this long or until
   // the next response.
   static constexpr Duration kConnectionFailurePeriod = std::chrono::seconds(1);
 
-  explicit PeerHealth(Metrics& metrics);
+  // `is_saturated` tells whether this process lacks processors.
+  explicit PeerHealth(Metrics& metrics, std::function<bool()> is_saturated = [] { return false; });
 
+  // Whether a read may be repeated on another node because its peer is late. If this process is
+  // saturated too, the cause is load, to which a hedge only adds.
+  [[nodiscard]] bool allows_read_hedges() const { return !is_saturated_(); }
+
+  // Suspects no peer of an evaluation or a scan unless allows_read_hedges().
   [[nodiscard]] PeerState get_state(NodeId node, PeerService service, TimePoint now) const;
   // As get_state(), but ignores avoid_peer() and overdue calls.
   [[nodiscard]] PeerState get_connection_state(NodeId node, TimePoint now) const;
@@ -102,8 +110,6 @@ class PeerHealth {
   };
 
   struct Peer {
-    [[nodiscard]] PeerState get_connection_state(TimePoint now) const;
-
     PeerStatistics statistics;
     TimePoint failure_end_time = TimePoint::min();
     TimePoint silence_end_time = TimePoint::min();  // Of the effect of statistics.silence.
@@ -112,13 +118,18 @@ class PeerHealth {
     std::array<Avoidance, kPeerServiceCount> avoidances;
   };
 
-  // These two require mutex_.
+  // These require mutex_.
+  [[nodiscard]] PeerState get_connection_state(const Peer& peer, TimePoint now) const;
+  [[nodiscard]] Duration get_suspicion_silence(TimePoint now) const;
   [[nodiscard]] const Peer& get_peer(NodeId node) const;
   [[nodiscard]] Avoidance& get_avoidance(NodeId node, PeerService service);
 
+  const std::function<bool()> is_saturated_;
   std::deque<RetryBudget> budgets_;  // By service.
   mutable std::mutex mutex_;
   std::map<NodeId, Peer> peers_;
+  Duration raised_suspicion_silence_{};  // It decays from raise_time_ on.
+  TimePoint raise_time_;
 };
 
 }  // namespace trafmat

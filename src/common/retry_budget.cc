@@ -24,22 +24,22 @@ void RetryBudget::record_success(double call_count) {
   add_tokens(call_count * config_.tokens_per_success);
 }
 
-bool RetryBudget::try_spend() {
+bool RetryBudget::try_spend(double token_count) {
   const std::lock_guard lock(mutex_);
-  if (token_count_ < 1) {
+  if (token_count_ < std::min(token_count, config_.max_token_count)) {
     refused_counter_.Increment();
     return false;
   }
   spent_counter_.Increment();
-  --token_count_;
+  token_count_ -= token_count;
   return true;
 }
 
-bool RetryBudget::try_spend_unless(bool has_peer_failed) {
+bool RetryBudget::try_spend_unless(bool has_peer_failed, double token_count) {
   if (has_peer_failed) {
     exempt_counter_.Increment();
   }
-  return has_peer_failed || try_spend();
+  return has_peer_failed || try_spend(token_count);
 }
 
 void RetryBudget::refund() {

@@ -23,13 +23,14 @@ class RetryBudget {
 
   void record_success(double call_count = 1);
 
-  // Takes the token of one extra call. After false, the caller waits or returns its error.
-  [[nodiscard]] bool try_spend();
+  // Takes the tokens of one extra call. After false, the caller waits or returns its error. A call
+  // that costs more than max_token_count needs a full bucket, and leaves a debt.
+  [[nodiscard]] bool try_spend(double token_count = 1);
 
   // As try_spend(), but a call that replaces a failed peer needs no token.
-  [[nodiscard]] bool try_spend_unless(bool has_peer_failed);
+  [[nodiscard]] bool try_spend_unless(bool has_peer_failed, double token_count = 1);
 
-  // Returns the token of an extra call whose result was used, which therefore was no waste.
+  // Returns one token of an extra call whose result was used, which therefore was no waste.
   void refund();
 
  private:

@@ -34,7 +34,7 @@ struct ServiceContext {
   }
 
   Metrics metrics;
-  PeerHealth peer_health{metrics};
+  PeerHealth peer_health{metrics, [this] { return workers.is_saturated(); }};
   MemoryBudget memory;
   EvaluationAdmission evaluations;
   Runtime runtime;

@@ -58,6 +58,40 @@ class DelayAverage {
   TimePoint time_;
 };
 
+// The recent load of a pool, in threads.
+class RecentLoad {
+ public:
+  // `busy_count` threads have had a job since the previous call.
+  void advance_time(std::ptrdiff_t busy_count, Duration elapsed) {
+    const double decay = std::exp(-to_seconds(elapsed) / kAveragingSeconds);
+    busy_count_ = (busy_count_ * decay) + (static_cast<double>(busy_count) * (1 - decay));
+    running_count_ *= decay;
+    waiting_count_ *= decay;
+  }
+
+  void add_job(Duration run_time, Duration cpu_time) {
+    running_count_ += to_seconds(cpu_time) / kAveragingSeconds;
+    waiting_count_ += to_seconds(std::max(run_time, cpu_time) - cpu_time) / kAveragingSeconds;
+  }
+
+  [[nodiscard]] bool lacks_processors() const {
+    return waiting_count_ >= std::max(1.0, kMaxWaitRatio * running_count_);
+  }
+
+  [[nodiscard]] bool lacks_threads(std::size_t thread_count) const {
+    return busy_count_ >= kMaxUtilization * static_cast<double>(thread_count);
+  }
+
+ private:
+  static constexpr double kAveragingSeconds = 0.3;
+  static constexpr double kMaxUtilization = 0.85;
+  static constexpr double kMaxWaitRatio = 1.5;
+
+  double busy_count_ = 0;
+  double running_count_ = 0;
+  double waiting_count_ = 0;  // For a processor, within a job.
+};
+
 // The jobs of one call.
 struct JobGroup {
   JobGroup(Priority priority, std::size_t count, std::function<void(std::size_t)> body)
@@ -166,6 +200,12 @@ class WorkerPool::State {
                     now - (statistics.arrivals.empty() ? now : statistics.arrivals.front()));
   }
 
+  [[nodiscard]] bool is_saturated() {
+    const std::lock_guard lock(mutex_);
+    count_jobs(Priority::kIngest, 0, Clock::now());
+    return load_.lacks_processors() || load_.lacks_threads(threads_.size());
+  }
+
   void add_group(std::shared_ptr<JobGroup> group) {
     group->update_attributes();
     std::unique_lock lock(mutex_);
@@ -255,10 +295,13 @@ class WorkerPool::State {
   }
 
   // Background jobs occupy at most half of the threads, so that a burst of them leaves processors
-  // for messages and for jobs that arrive meanwhile.
+  // for messages and for jobs that arrive meanwhile. With more threads than processors, nothing
+  // queues here and the kernel would give each of those threads a full share, so they get one.
   [[nodiscard]] Priority get_lowest_runnable_priority() const {
-    return running_background_count_ < max_background_count_ ? Priority::kBackgroundQuery
-                                                             : Priority::kQuery;
+    const bool is_contended = load_.lacks_processors() && unfinished_foreground_count_ > 0;
+    return running_background_count_ < (is_contended ? 1 : max_background_count_)
+               ? Priority::kBackgroundQuery
+               : Priority::kQuery;
   }
 
   // Returns the workers to wake. Each thread that starts a job wakes further ones only if jobs are
@@ -307,6 +350,7 @@ class WorkerPool::State {
     const Duration run_time = now - job.start_time;
     running_background_count_ -= is_background(job.priority) ? 1 : 0;
     count_jobs(requested_priority, -1, now);
+    load_.add_job(run_time, cpu_time);
     queue_.charge_cost(job.priority, job.principal,
                        to_seconds(std::max(run_time, kMinJobCost) - kMinJobCost), now);
     get_statistics(std::min(job.priority, Priority::kQuery)).cpu_time += cpu_time;
@@ -319,11 +363,13 @@ class WorkerPool::State {
   // Advances busy_time_, then adds `change` to the unfinished jobs of `priority`.
   void count_jobs(Priority priority, std::ptrdiff_t change, TimePoint now) {
     const std::ptrdiff_t thread_count = std::ssize(threads_);
-    const std::ptrdiff_t runnable_count =
-        unfinished_foreground_count_ +
-        std::min(unfinished_background_count_, max_background_count_);
-    busy_time_ += (now - std::exchange(count_time_, now)) * std::min(runnable_count, thread_count) /
-                  thread_count;
+    const std::ptrdiff_t busy_count =
+        std::min(unfinished_foreground_count_ +
+                     std::min(unfinished_background_count_, max_background_count_),
+                 thread_count);
+    const Duration elapsed = now - std::exchange(count_time_, now);
+    busy_time_ += elapsed * busy_count / thread_count;
+    load_.advance_time(busy_count, elapsed);
     (is_background(priority) ? unfinished_background_count_ : unfinished_foreground_count_) +=
         change;
   }
@@ -342,6 +388,7 @@ class WorkerPool::State {
   std::ptrdiff_t running_background_count_ = 0;
   const std::ptrdiff_t max_background_count_;
   Duration busy_time_{};  // Up to count_time_.
+  RecentLoad load_;       // Likewise.
   TimePoint count_time_;
   bool stopped_ = false;
   std::vector<std::thread> threads_;
@@ -363,6 +410,8 @@ Duration WorkerPool::get_busy_time() { return state_->get_busy_time(); }
 Duration WorkerPool::get_queueing_delay(Priority priority) const {
   return state_->get_queueing_delay(priority);
 }
+
+bool WorkerPool::is_saturated() const { return state_->is_saturated(); }
 
 void WorkerPool::post(Priority priority, std::function<void()> job) {
   state_->add_group(

@@ -39,6 +39,10 @@ class WorkerPool {
   // oldest call that has not started.
   [[nodiscard]] Duration get_queueing_delay(Priority priority) const;
 
+  // Whether further work would delay the current jobs: during the last few hundred milliseconds,
+  // nearly all threads had jobs, or jobs mostly waited for processors that other processes used.
+  [[nodiscard]] bool is_saturated() const;
+
   void post(Priority priority, std::function<void()> job);
 
   // Calls `function` on a worker, then resumes the caller on its own executor.

@@ -203,7 +203,8 @@ class Scatter {
         std::min(priority_, get_work_attributes().priority) == Priority::kBackgroundQuery;
     return timer.reference_time &&
            Clock::now() - timer.start_time - (config_.delay_factor * *timer.reference_time) >=
-               (is_background ? config_.background_delay : config_.delay);
+               (is_background ? config_.background_delay : config_.delay) &&
+           health_.allows_read_hedges();
   }
 
   void start_substitutes(CallTree& tree, bool has_failed) {

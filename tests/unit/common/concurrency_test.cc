@@ -143,6 +143,18 @@ TEST(WorkerPoolTest, BackgroundQueriesLeaveHalfOfTheThreadsFree) {
   all_finished.wait();
 }
 
+TEST(WorkerPoolTest, IsSaturatedWhileAllThreadsHaveJobs) {
+  std::latch release(1);
+  WorkerPool workers(2);
+  EXPECT_FALSE(workers.is_saturated());
+  for (int index = 0; index < 2; ++index) {
+    workers.post(Priority::kQuery, [&] { release.wait(); });
+  }
+  EXPECT_TRUE(wait_until([&] { return workers.is_saturated(); }));
+  release.count_down();
+  EXPECT_TRUE(wait_until([&] { return !workers.is_saturated(); }));
+}
+
 TEST_F(ConcurrencyTest, StopDestroysCoroutinesSuspendedAcrossLoops) {
   Notifier never_notified;
   std::latch suspended(1);

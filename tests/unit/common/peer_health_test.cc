@@ -28,8 +28,17 @@ class PeerHealthTest : public testing::Test {
     health_.finish_probe(kPeer, round_trip_time);
   }
 
+  void recover_from_silence(NodeId node, Duration silence) {
+    ASSERT_TRUE(health_.try_start_probe(node, now_));
+    health_.add_silence(node, silence, now_);
+    health_.record_call_start(node);
+    health_.record_call_end(node, CallOutcome::kResponse, now_);
+    health_.finish_probe(node, silence);
+  }
+
   Metrics metrics_;
-  PeerHealth health_{metrics_};
+  bool is_saturated_ = false;
+  PeerHealth health_{metrics_, [this] { return is_saturated_; }};
   TimePoint now_ = TimePoint() + seconds(1);
 };
 
@@ -54,6 +63,37 @@ TEST_F(PeerHealthTest, SilenceEscalatesUntilAnyResponse) {
   EXPECT_EQ(get_state(PeerService::kPartRead), PeerState::kFailed);
   record_call(CallOutcome::kResponse);
   EXPECT_EQ(get_state(), PeerState::kHealthy);
+}
+
+TEST_F(PeerHealthTest, RecoveredSilenceOfAnyPeerRaisesBothLimitsForAWhile) {
+  recover_from_silence(kPeer + 1, milliseconds(300));
+  health_.add_silence(kPeer, milliseconds(599), now_);
+  EXPECT_EQ(get_state(), PeerState::kHealthy);
+  health_.add_silence(kPeer, milliseconds(600), now_);
+  EXPECT_EQ(get_state(), PeerState::kSuspected);
+  health_.add_silence(kPeer, milliseconds(1), now_);
+  EXPECT_EQ(get_state(), PeerState::kFailed);
+
+  now_ += seconds(30);
+  record_call(CallOutcome::kResponse);
+  health_.add_silence(kPeer, PeerHealth::kSuspicionSilence, now_);
+  EXPECT_EQ(get_state(), PeerState::kSuspected);
+}
+
+TEST_F(PeerHealthTest, EndOfALongPauseRaisesNoLimit) {
+  recover_from_silence(kPeer + 1, seconds(2));
+  health_.add_silence(kPeer, PeerHealth::kSuspicionSilence, now_);
+  EXPECT_EQ(get_state(), PeerState::kSuspected);
+}
+
+TEST_F(PeerHealthTest, SaturatedProcessRepeatsReadsOnlyForAFailedPeer) {
+  is_saturated_ = true;
+  health_.add_silence(kPeer, PeerHealth::kSuspicionSilence, now_);
+  EXPECT_EQ(get_state(PeerService::kShard), PeerState::kHealthy);
+  EXPECT_EQ(get_state(PeerService::kCoordination), PeerState::kHealthy);
+  EXPECT_EQ(get_state(PeerService::kPartWrite), PeerState::kSuspected);
+  health_.add_silence(kPeer, PeerHealth::kFailureSilence, now_);
+  EXPECT_EQ(get_state(PeerService::kShard), PeerState::kFailed);
 }
 
 TEST_F(PeerHealthTest, SilenceExpiresOnceNoProbeWaits) {
@@ -148,6 +188,17 @@ TEST(RetryBudgetTest, WastedCallsAreAFractionOfTheUsefulOnes) {
     budget.record_success();
   }
   EXPECT_EQ(spent_count, 4 + 99);
+}
+
+TEST(RetryBudgetTest, CallThatExceedsTheBucketNeedsAFullOneAndLeavesADebt) {
+  Metrics metrics;
+  RetryBudget budget({.tokens_per_success = 1, .max_token_count = 4}, metrics, "test");
+  EXPECT_TRUE(budget.try_spend(10));
+  budget.record_success(6);
+  EXPECT_FALSE(budget.try_spend());
+  budget.record_success(3);
+  EXPECT_FALSE(budget.try_spend(10));
+  EXPECT_TRUE(budget.try_spend(3));
 }
 
 TEST(RetryBudgetTest, RefundedCallsAreLimitedOnlyInTheirConcurrency) {
