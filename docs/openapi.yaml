@@ -65,6 +65,7 @@ paths:
           description: Complete for the stated cut
           content:
             application/json: {schema: {$ref: "#/components/schemas/QueryAnswer"}}
+        "202": {$ref: "#/components/responses/JobProgress"}
         default: {$ref: "#/components/responses/Error"}
   /v1/history:
     get:
@@ -169,6 +170,7 @@ paths:
           description: Complete for the stated cut
           content:
             application/json: {schema: {$ref: "#/components/schemas/DrillDown"}}
+        "202": {$ref: "#/components/responses/JobProgress"}
         default: {$ref: "#/components/responses/Error"}
   /v1/heat-map:
     get:
@@ -188,6 +190,23 @@ paths:
           description: Complete for the stated cut
           content:
             application/json: {schema: {$ref: "#/components/schemas/HeatMap"}}
+        "202": {$ref: "#/components/responses/JobProgress"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}:
+    parameters:
+      - {name: job, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: pollJob
+      summary: Waits up to a second for the result of a long time range, on the node that runs it
+      responses:
+        "200": {description: The response to the request that started the job}
+        "202": {$ref: "#/components/responses/JobProgress"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelJob
+      summary: Cancels a long time range
+      responses:
+        "200": {description: The job is cancelled}
         default: {$ref: "#/components/responses/Error"}
   /v1/export:
     get:
@@ -239,6 +258,7 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/JsonExport"}}
             application/octet-stream: {}
             application/x-tar: {}
+        "202": {$ref: "#/components/responses/JobProgress"}
         default: {$ref: "#/components/responses/Error"}
   /v1/reveal:
     post:
@@ -595,6 +615,16 @@ components:
       content:
         application/json:
           schema: {type: object, required: [etag], properties: {etag: {type: string}}}
+    JobProgress:
+      description: 'A long time range is running. Only a request with "Prefer: respond-async" starts such a job.'
+      headers:
+        Location: {required: true, schema: {type: string}}
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [job, valid_packets, loaded_packets]
+            properties: {job: {type: string}, valid_packets: {type: integer}, loaded_packets: {type: integer}}
     Probe:
       description: The condition holds. Otherwise the status is 503.
       content:

@@ -4,6 +4,7 @@
 #include <boost/json/parse.hpp>
 
 #include "cli/feed_names.h"
+#include "cli/job_progress_bar.h"
 #include "common/file.h"
 #include "common/text.h"
 
@@ -38,7 +39,9 @@ Result<std::unique_ptr<ApiClient>> ClientOptions::create_client() const {
   if (!token_path.empty()) {
     TRAFMAT_ASSIGN(token, read_text_file(token_path));
   }
-  return ApiClient::create(cluster, std::move(token), timeout);
+  TRAFMAT_ASSIGN(auto client, ApiClient::create(cluster, std::move(token), timeout));
+  client->set_job_observer_factory(create_job_progress_bar);
+  return client;
 }
 
 Result<std::string> ClientOptions::send_request(const ApiRequest& request) const {

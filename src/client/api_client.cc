@@ -40,6 +40,25 @@ Error parse_error_body(unsigned status, std::string_view body) {
   }
 }
 
+Task<Result<HttpClientResponse>> request_header(HttpConnection& connection,
+                                                HttpClientRequest message) {
+  TRAFMAT_CO_TRY(co_await connection.send_request(std::move(message), kConnectTimeout));
+  co_return co_await connection.wait_while_responsive(connection.receive_header(kResponseTimeout),
+                                                      kConnectTimeout);
+}
+
+// Returns whether to continue.
+Result<bool> report_job_progress(std::string_view body, JobObserver* observer) {
+  try {
+    const boost::json::value document = boost::json::parse(body);
+    return observer == nullptr ||
+           observer->report_progress(document.at("loaded_packets").to_number<std::uint64_t>(),
+                                     document.at("valid_packets").to_number<std::uint64_t>());
+  } catch (const std::exception&) {
+    return make_error(ErrorCode::kUnavailable, "unexpected response with HTTP status=202");
+  }
+}
+
 }  // namespace
 
 Result<std::unique_ptr<ApiClient>> ApiClient::create(const ClusterFile& cluster, std::string token,
@@ -92,7 +111,8 @@ Status ApiClient::stream_response(const ApiRequest& request, const BodyConsumer&
 
 Status ApiClient::call_nodes(const ApiRequest& request, const BodyConsumer& consumer,
                              const std::function<bool()>& prepare_retry) {
-  const TimePoint start_time = Clock::now();
+  TimePoint start_time = Clock::now();
+  bool has_lost_job = false;
   std::map<std::string, NodeResponse> responses;
   for (has_retried_ = false;; has_retried_ = true) {
     Status status = runtime_.run_blocking(
@@ -107,6 +127,10 @@ Status ApiClient::call_nodes(const ApiRequest& request, const BodyConsumer& cons
     }
     const bool is_refused = responses[addresses_.front()].refusal.has_value();
     const TimePoint now = Clock::now();
+    // A job can run for longer than retry_timeout_ before its node fails.
+    if (responses[addresses_.front()].has_run_job && !std::exchange(has_lost_job, true)) {
+      start_time = now;
+    }
     const auto get_ready_time = [&](const std::string& address) {
       return std::max(responses[address].ready_time, now);
     };
@@ -126,6 +150,40 @@ Status ApiClient::call_nodes(const ApiRequest& request, const BodyConsumer& cons
   }
 }
 
+HttpClientRequest ApiClient::add_authorization(HttpClientRequest message) const {
+  if (!token_.empty()) {
+    message.headers["Authorization"] = "Bearer " + token_;
+  }
+  return message;
+}
+
+Task<Result<HttpClientResponse>> ApiClient::wait_for_job(HttpConnection& connection,
+                                                         HttpClientResponse response) const {
+  const std::unique_ptr<JobObserver> observer =
+      create_job_observer_ ? create_job_observer_() : nullptr;
+  const std::string target = response.headers["location"];
+  while (response.status == 202) {
+    for (std::size_t size = SIZE_MAX; size != response.body.size();) {
+      size = response.body.size();
+      TRAFMAT_CO_ASSIGN(const std::string part,
+                        co_await connection.receive_body_part(kResponseTimeout));
+      response.body += part;
+    }
+    TRAFMAT_CO_ASSIGN(const bool continues, report_job_progress(response.body, observer.get()));
+    if (!continues) {
+      std::ignore = co_await connection.execute_request(
+          add_authorization({.method = "DELETE", .target = target}), kConnectTimeout);
+      co_return make_error(ErrorCode::kConflict, "the job was cancelled");
+    }
+    TRAFMAT_CO_ASSIGN(response,
+                      co_await request_header(connection, add_authorization({.target = target})));
+  }
+  if (response.status == 404) {
+    co_return make_error(ErrorCode::kUnavailable, "the node has lost the job at {}", target);
+  }
+  co_return response;
+}
+
 Task<Status> ApiClient::call_node(const std::string& address, const ApiRequest& request,
                                   const BodyConsumer& consumer, NodeResponse& node_response) const {
   node_response = {};
@@ -133,16 +191,16 @@ Task<Status> ApiClient::call_node(const std::string& address, const ApiRequest& 
                             .target = encode_target(request),
                             .headers = request.headers,
                             .body = SharedBytes::from_string(request.body)};
-  if (!token_.empty()) {
-    message.headers["Authorization"] = "Bearer " + token_;
-  }
+  message.headers["Prefer"] = "respond-async";
   HttpConnection connection(address, tls_);
   // A paused node still accepts connections. This finds it without waiting for kResponseTimeout.
   TRAFMAT_CO_TRY(co_await connection.execute_request({.target = "/healthz"}, kConnectTimeout));
-  TRAFMAT_CO_TRY(co_await connection.send_request(std::move(message), kConnectTimeout));
   TRAFMAT_CO_ASSIGN(HttpClientResponse response,
-                    co_await connection.wait_while_responsive(
-                        connection.receive_header(kResponseTimeout), kConnectTimeout));
+                    co_await request_header(connection, add_authorization(std::move(message))));
+  if (response.status == 202) {
+    node_response.has_run_job = true;
+    TRAFMAT_CO_ASSIGN(response, co_await wait_for_job(connection, std::move(response)));
+  }
   if (std::uint32_t seconds = 0; response.headers.contains("retry-after") &&
                                  absl::SimpleAtoi(response.headers.at("retry-after"), &seconds)) {
     node_response.ready_time = Clock::now() + std::chrono::seconds(seconds);

@@ -22,6 +22,15 @@ struct ApiRequest {
   std::map<std::string, std::string> headers;
 };
 
+// Follows a request that the server runs as a job. It exists from the first 202 to the job's end.
+class JobObserver {
+ public:
+  virtual ~JobObserver() = default;
+
+  // Returns false to cancel the job.
+  virtual bool report_progress(std::uint64_t loaded_packet_count, std::uint64_t packet_count) = 0;
+};
+
 // A blocking client of the HTTP API. After a retryable error it tries the next node, until
 // `retry_timeout` has passed, and calls no node again before its Retry-After. A response other than
 // 200 is returned as the server's Error, in preference to the failure to reach another node.
@@ -33,6 +42,10 @@ class ApiClient {
 
   static Result<std::unique_ptr<ApiClient>> create(const ClusterFile& cluster, std::string token,
                                                    Duration retry_timeout);
+
+  void set_job_observer_factory(std::function<std::unique_ptr<JobObserver>()> factory) {
+    create_job_observer_ = std::move(factory);
+  }
 
   // Returns the response body. Also retries after a truncated one.
   Result<std::string> send_request(const ApiRequest& request);
@@ -50,6 +63,7 @@ class ApiClient {
   struct NodeResponse {
     TimePoint ready_time;  // From Retry-After.
     std::optional<Error> refusal;
+    bool has_run_job = false;
   };
 
   // Calls `prepare_retry` before each retry, which it can forbid by returning false.
@@ -58,12 +72,17 @@ class ApiClient {
 
   Task<Status> call_node(const std::string& address, const ApiRequest& request,
                          const BodyConsumer& consumer, NodeResponse& node_response) const;
+  // Polls the job of `response`, a 202, and returns the header of its result.
+  Task<Result<HttpClientResponse>> wait_for_job(HttpConnection& connection,
+                                                HttpClientResponse response) const;
+  [[nodiscard]] HttpClientRequest add_authorization(HttpClientRequest message) const;
 
   Runtime runtime_{1};
   std::vector<std::string> addresses_;  // Shuffled, so that clients spread over the nodes.
   TlsContext tls_;
   std::string token_;
   Duration retry_timeout_{};
+  std::function<std::unique_ptr<JobObserver>()> create_job_observer_;
   bool has_retried_ = false;  // In the last call of call_nodes.
 };
 

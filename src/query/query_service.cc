@@ -5,9 +5,12 @@
 #include <variant>
 
 #include "query/answer_json.h"
+#include "query/execute/evaluator.h"
+#include "query/execute/shard_group.h"
 #include "query/history/follow.h"
 #include "query/history/history.h"
 #include "query/history/window_list.h"
+#include "query/jobs/range_jobs.h"
 #include "query/publish/publisher.h"
 #include "query/publish/traffic_metrics.h"
 #include "query/select/cut_quality.h"
@@ -81,10 +84,12 @@ Task<Error> convert_expiry(LogService& logs, PlacementPtr placement, Selector se
 class QueryService::State {
  public:
   State(ServiceContext& service_context, const QueryConfig& query_config, ClusterView& cluster,
-        LogService& log_service, Evaluator& evaluator)
+        LogService& log_service, Evaluator& evaluator, RangeJobs* jobs)
       : context(service_context),
         cluster_view(cluster),
         logs(log_service),
+        job_evaluator(evaluator),
+        range_jobs(jobs),
         config(query_config),
         executor(context.runtime.get_query_executor()),
         response_memory(context.memory, config.response_fraction),
@@ -105,7 +110,8 @@ class QueryService::State {
         open_batcher(executor, config, cluster, resolver, summaries,
                      [this](int level) { publisher.report_cut_ahead(level); }) {}
 
-  Task<Result<Answer>> find_answer(Selector selector, QueryOptions options) {
+  Task<Result<Answer>> find_answer(Selector selector, QueryOptions options,
+                                   JobProgressPtr /*progress*/) {
     const Result<SelectedSummary> selected = co_await get_selected_summary(
         config, resolver, summaries, open_batcher, selector, std::move(options));
     if (!selected) {
@@ -116,9 +122,20 @@ class QueryService::State {
     co_return Answer{selection.make_resolved_cut(summary->windows), summary};
   }
 
-  Task<Result<Answer>> find_answer(TimeRangeSelector selector, QueryOptions options) {
+  Task<Result<Answer>> find_answer(TimeRangeSelector selector, QueryOptions options,
+                                   JobProgressPtr progress) {
     Answer answer;
     TRAFMAT_CO_ASSIGN(answer.cut, co_await time_ranges.resolve_range(std::move(selector)));
+    if (range_jobs != nullptr && range_jobs->needs_job(answer.cut)) {
+      TRAFMAT_CO_TRY(validate_query_options(options));
+      TRAFMAT_CO_ASSIGN(Summary summary, co_await range_jobs->run_job(
+                                             answer.cut, progress,
+                                             job_evaluator.evaluate(answer.cut.get_cut(), options,
+                                                                    Priority::kBackgroundQuery)));
+      answer.summary =
+          std::make_shared<const CutSummary>(CutSummary{.summary = std::move(summary)});
+      co_return answer;
+    }
     CutSummaryRequest request{answer.cut.get_cut(), std::move(options)};
     TRAFMAT_CO_ASSIGN(answer.summary, co_await summaries.get_summary(std::move(request)));
     co_return answer;
@@ -141,6 +158,8 @@ class QueryService::State {
   ServiceContext& context;
   ClusterView& cluster_view;
   LogService& logs;
+  Evaluator& job_evaluator;
+  RangeJobs* range_jobs;
   QueryConfig config;
   Executor executor;
   ResponseMemory response_memory;
@@ -156,18 +175,21 @@ class QueryService::State {
 };
 
 QueryService::QueryService(ServiceContext& context, QueryConfig config, ClusterView& cluster,
-                           LogService& logs, Evaluator& evaluator)
-    : state_(std::make_unique<State>(context, config, cluster, logs, evaluator)) {}
+                           LogService& logs, Evaluator& evaluator, RangeJobs* range_jobs)
+    : state_(std::make_unique<State>(context, config, cluster, logs, evaluator, range_jobs)) {}
 
 QueryService::~QueryService() = default;
 
-Task<Result<SharedBytes>> QueryService::answer_query(Parameters parameters) {
+Task<Result<SharedBytes>> QueryService::answer_query(Parameters parameters,
+                                                     JobProgressPtr progress) {
   TRAFMAT_CO_TRY(check_parameter_names(
       parameters, {"level", "index", "at", "from", "to", "feeds", "top", "metrics", "group",
                    "sources", "destinations", "exclude_sources", "exclude_destinations"}));
   TRAFMAT_CO_ASSIGN(const CutSelector selector, parse_cut_selector(parameters));
   TRAFMAT_CO_ASSIGN(const QueryOptions options, parse_query_options(parameters));
-  const auto find_answer = [&](const auto& value) { return state_->find_answer(value, options); };
+  const auto find_answer = [&](const auto& value) {
+    return state_->find_answer(value, options, progress);
+  };
   TRAFMAT_CO_ASSIGN(const Answer answer,
                     co_await run_on(state_->executor, std::visit(find_answer, selector)));
   ResponseMemory::Grant grant;
@@ -225,6 +247,10 @@ Task<Result<ResolvedCut>> QueryService::resolve_cut(Parameters parameters) {
                     co_await run_on(state_->executor, std::visit(resolve_selector, selector)));
   TRAFMAT_CO_TRY(check_common_sampling_rate(cut.windows));
   co_return cut;
+}
+
+Task<Status> QueryService::check_time_range(ResolvedCut cut) {
+  return run_on(state_->executor, state_->time_ranges.check_range(std::move(cut)));
 }
 
 Task<Status> QueryService::settle_current_time() {

@@ -8,6 +8,7 @@
 #include "common/parameters.h"
 #include "common/result.h"
 #include "common/service_context.h"
+#include "query/jobs/job_progress.h"
 #include "query/query_config.h"
 #include "query/select/resolved_cut.h"
 
@@ -16,6 +17,7 @@ namespace trafmat {
 class ClusterView;
 class Evaluator;
 class LogService;
+class RangeJobs;
 
 struct QueryStatus {
   bool is_publisher = false;
@@ -28,14 +30,15 @@ struct QueryStatus {
 // this node leads kPublisherLog. Callable from any thread.
 class QueryService {
  public:
-  // Construct it before logs.start(). The references must outlive the service.
+  // Construct it before logs.start(). The references must outlive the service. Without
+  // `range_jobs`, every time range is evaluated directly.
   QueryService(ServiceContext& context, QueryConfig config, ClusterView& cluster, LogService& logs,
-               Evaluator& evaluator);
+               Evaluator& evaluator, RangeJobs* range_jobs = nullptr);
   ~QueryService();
 
   // Return the JSON body of a 200 response to GET /v1/query, /v1/history, /v1/follow and
   // /v1/windows. An unknown parameter is kInvalidArgument.
-  Task<Result<SharedBytes>> answer_query(Parameters parameters);
+  Task<Result<SharedBytes>> answer_query(Parameters parameters, JobProgressPtr progress = nullptr);
   Task<Result<SharedBytes>> answer_history(Parameters parameters);
   Task<Result<SharedBytes>> follow_windows(Parameters parameters);
   Task<Result<SharedBytes>> list_windows(Parameters parameters);
@@ -47,6 +50,9 @@ class QueryService {
   // with the same errors, and ignores all others. query/answer_json.h serializes the result.
   // Refuses windows without a common sampling rate, because the callers add their packet counts.
   Task<Result<ResolvedCut>> resolve_cut(Parameters parameters);
+
+  // Returns kExpired if a recovery may have changed the time range of `cut` since it was resolved.
+  Task<Status> check_time_range(ResolvedCut cut);
 
   // Waits for a frontier whose time is not before the call.
   Task<Status> settle_current_time();

@@ -17,6 +17,8 @@
 #include "query/execute/evaluator.h"
 #include "query/explore/audit_log.h"
 #include "query/explore/explore_service.h"
+#include "query/jobs/job_layers.h"
+#include "query/jobs/range_jobs.h"
 #include "query/query_service.h"
 #include "rpc/address.h"
 #include "server/audit_cipher.h"
@@ -27,6 +29,7 @@
 #include "server/feed_name_table.h"
 #include "server/http/http_server.h"
 #include "server/membership_recorder.h"
+#include "server/routes/job_routes.h"
 #include "server/routes/routes.h"
 #include "server/status/etcd_monitor.h"
 #include "server/status/status_service.h"
@@ -320,9 +323,17 @@ class Node::Services {
           return tiles_->has_credit(feed, uncommitted_packet_count);
         },
         [this](FeedId feed) { return queries_->get_feed_start_time(feed); });
-    evaluator_ = make_evaluator(context_, {}, *cluster_, *tiles_);
-    queries_.emplace(context_, make_query_config(config_), *cluster_, *logs_, *evaluator_);
-    explore_.emplace(context_, ExploreConfig(), *cluster_, *tiles_, *evaluator_, *queries_);
+    job_layers_.emplace(context_, *cluster_, *tiles_, directory_.get_spill_directory(), [this] {
+      const auto status = store_->get_status();
+      return status.external_bytes + status.reserve_bytes;
+    });
+    range_jobs_.emplace(context_, *cluster_, *job_layers_,
+                        [this](const ResolvedCut& cut) { return queries_->check_time_range(cut); });
+    evaluator_ = make_evaluator(context_, {}, *cluster_, *job_layers_);
+    queries_.emplace(context_, make_query_config(config_), *cluster_, *logs_, *evaluator_,
+                     &*range_jobs_);
+    explore_.emplace(context_, ExploreConfig(), *cluster_, *job_layers_, *evaluator_, *queries_,
+                     *range_jobs_);
     audit_.emplace(
         *cluster_, metadata_disk_thread_,
         AuditFile(config_.data_directory / "audit.jsonl",
@@ -364,8 +375,9 @@ class Node::Services {
 
   void add_routes() {
     add_batch_routes(router_, *ingest_);
-    add_query_routes(router_, *queries_);
-    add_explore_routes(router_, *explore_, compute_key_fingerprint(key_));
+    http_jobs_.add_routes(router_);
+    add_query_routes(router_, *queries_, http_jobs_);
+    add_explore_routes(router_, http_jobs_, *explore_, compute_key_fingerprint(key_));
     add_reveal_routes(router_, key_, context_.workers, *audit_);
     add_status_routes(router_, *status_);
     add_membership_routes(router_,
@@ -407,6 +419,8 @@ class Node::Services {
   std::unique_ptr<LogService> logs_;
   std::optional<PartService> parts_;
   std::optional<TileService> tiles_;
+  std::optional<JobLayerSource> job_layers_;
+  std::optional<RangeJobs> range_jobs_;
   std::optional<IngestService> ingest_;
   std::unique_ptr<Evaluator> evaluator_;
   std::optional<QueryService> queries_;
@@ -415,6 +429,7 @@ class Node::Services {
   std::optional<MembershipRecorder> membership_;
   std::optional<EtcdMonitor> etcd_monitor_;
   std::optional<StatusService> status_;
+  HttpJobs http_jobs_;
   HttpRouter router_;
   std::optional<HttpServer> http_server_;
 };

@@ -17,6 +17,7 @@ from .links import Links, parse_links
 from .output_files import replace_file, select_export_format
 from .parameters import (
     ExportParameters, Feeds, Filters, MetricOptions, Prefix, QueryParameters, Selector, Time)
+from .progress import ProgressCallback, print_progress
 from .sender import DEFAULT_BATCH_SIZE, BatchSender
 from .transport import Transport
 
@@ -30,21 +31,23 @@ class Client:
 
     After a connection error, a 429, a 503 or `response_timeout` seconds without data, a request is
     repeated on the next node, until `retry_timeout` seconds after its first failure. `ca_file`
-    replaces the system's certificate authorities.
+    replaces the system's certificate authorities. A long time range calls
+    `progress(loaded_packet_count, packet_count)` every second, and an exception cancels it.
     """
 
     def __init__(self, urls: str | Sequence[str], *, token: str | None = None,
                  ca_file: str | Path | None = None, response_timeout: float = 45,
-                 retry_timeout: float = 60) -> None:
+                 retry_timeout: float = 60,
+                 progress: ProgressCallback | None = print_progress) -> None:
         self._transport = Transport(
             [urls] if isinstance(urls, str) else urls, token and token.strip(),
-            str(ca_file) if ca_file else None, response_timeout, retry_timeout)
+            str(ca_file) if ca_file else None, response_timeout, retry_timeout, progress)
         self._follow_timeout = timedelta(
             seconds=min(response_timeout / 2, _MAX_FOLLOW_WAIT_SECONDS))
 
     @classmethod
     def from_cluster_file(cls, path: str | Path | None = None,
-                          token_file: str | Path | None = None, **timeouts: float) -> "Client":
+                          token_file: str | Path | None = None, **options: Any) -> "Client":
         """Reads cluster.json. The defaults are $TRAFMAT_CLUSTER and $TRAFMAT_TOKEN_FILE."""
         path = path or os.environ.get("TRAFMAT_CLUSTER")
         token_file = token_file or os.environ.get("TRAFMAT_TOKEN_FILE")
@@ -57,7 +60,7 @@ class Client:
         scheme = "https" if ca_file else "http"
         return cls([f"{scheme}://{node['http_address']}" for node in cluster["nodes"]],
                    token=Path(token_file).read_text("utf-8-sig") if token_file else None,
-                   ca_file=ca_file, **timeouts)
+                   ca_file=ca_file, **options)
 
     def close(self) -> None:
         """Closes the idle connections."""

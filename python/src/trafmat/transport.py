@@ -1,5 +1,6 @@
 """HTTP requests that fail over between the nodes of a cluster."""
 
+import contextlib
 import functools
 import ipaddress
 import json
@@ -11,16 +12,18 @@ import ssl
 import time
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, TypeVar
-from urllib.parse import urlsplit
+from urllib.parse import urljoin, urlsplit
 
 import urllib3
 
 from .errors import TrafmatError, UnavailableError, parse_error_response
 from .parameters import encode_parameters
+from .progress import ProgressCallback
 
 T = TypeVar("T")
 
 CONNECT_TIMEOUT_SECONDS = 5
+CANCEL_TIMEOUT_SECONDS = 1
 MIN_BACKOFF_SECONDS = 0.02
 MAX_BACKOFF_SECONDS = 1.0
 MAX_IDLE_CONNECTIONS = 16
@@ -47,7 +50,8 @@ class Transport:
     """
 
     def __init__(self, urls: Sequence[str], token: str | None, ca_file: str | None,
-                 response_timeout: float, retry_timeout: float) -> None:
+                 response_timeout: float, retry_timeout: float,
+                 progress: ProgressCallback | None = None) -> None:
         if not urls or not all(re.fullmatch(r"https?://[^/]+/?", url) for url in urls):
             raise ValueError(f"urls={urls} must be of the form http[s]://HOST:PORT")
         for url in urls:
@@ -58,9 +62,11 @@ class Transport:
         self._urls = [url.rstrip("/") for url in urls]
         self._node_index = random.SystemRandom().randrange(len(urls))
         self._retry_timeout = retry_timeout
+        self._progress = progress
         self._create_pool = functools.partial(
             urllib3.PoolManager,
-            headers={"Authorization": f"Bearer {token}"} if token else {},
+            headers={"Prefer": "respond-async",
+                     **({"Authorization": f"Bearer {token}"} if token else {})},
             ca_certs=ca_file,
             maxsize=MAX_IDLE_CONNECTIONS,
             retries=False,
@@ -123,10 +129,41 @@ class Transport:
             self._process_pool = os.getpid(), pool
         return pool
 
-    def _call_node(self, url: str, body: bytes | None, read_body: Callable[[Any], T]) -> T:
-        response: Any = self._get_pool().urlopen(
+    def _open_response(self, url: str, body: bytes | None = None) -> Any:
+        return self._get_pool().urlopen(
             "GET" if body is None else "POST", url, body=body, redirect=False,
             preload_content=False, enforce_content_length=True)
+
+    def _wait_for_job(self, url: str, response: Any) -> Any:
+        """Polls the job of a 202 `response` until its result. Any exception cancels the job."""
+        job_url = None
+        packet_count = 0
+        try:
+            while response.status == 202:
+                job = json.load(response)
+                job_url = urljoin(url, f"/v1/jobs/{job['job']}")
+                packet_count = job["valid_packets"]
+                response.release_conn()
+                if self._progress:
+                    self._progress(min(job["loaded_packets"], packet_count - 1), packet_count)
+                response = self._open_response(job_url)
+        except BaseException:
+            if job_url:
+                with contextlib.suppress(urllib3.exceptions.HTTPError):
+                    self._get_pool().urlopen("DELETE", job_url, redirect=False,
+                                             timeout=CANCEL_TIMEOUT_SECONDS)
+            raise
+        if response.status == 404:
+            response.drain_conn()
+            raise UnavailableError(f"the node has lost the job at {job_url}")
+        if self._progress and response.status == 200:
+            self._progress(packet_count, packet_count)
+        return response
+
+    def _call_node(self, url: str, body: bytes | None, read_body: Callable[[Any], T]) -> T:
+        response = self._open_response(url, body)
+        if response.status == 202:
+            response = self._wait_for_job(url, response)
         try:
             # http.client takes the end of the stream for the end of the header and of such a body.
             if not response.chunked and response.length_remaining is None:

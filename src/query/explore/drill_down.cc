@@ -131,7 +131,7 @@ DrillDownEvaluator::DrillDownEvaluator(JobContext context, ClusterView& cluster,
       evaluator_(evaluator),
       peers_(context.memory, context.memory.get_limit_bytes() / kPeerCacheDivisor) {
   cluster.get_rpc_server().register_handler(kDrillDownMethod, [&layers, context](auto request) {
-    return scan_local_shard(std::move(request.message), layers, context);
+    return scan_local_shard(std::move(request.message), layers, adopt_work_priority(context));
   });
 }
 
@@ -146,7 +146,7 @@ Task<Result<PerAxis<PeerSummary>>> DrillDownEvaluator::evaluate_query(DrillDownQ
 }
 
 Task<Result<PrefixScan>> DrillDownEvaluator::scan_shards(const DrillDownQuery& query) {
-  CutShards shards(cluster_, layers_, query.cut, context_);
+  CutShards shards(cluster_, layers_, query.cut, adopt_work_priority(context_));
   wire::DrillDownRequest request;
   request.set_prefix_address(query.prefix.address);
   request.set_prefix_length(query.prefix.length);
@@ -189,8 +189,9 @@ Task<Result<PeerSummary>> DrillDownEvaluator::summarize_peers(const DrillDownQue
   const bool is_sent = axis == kSourceAxis;
   QueryOptions options{.top_count = query.top_count, .count_unique_addresses = true};
   (is_sent ? options.source_filter : options.destination_filter).included = {query.prefix};
-  TRAFMAT_CO_ASSIGN(Summary metrics,
-                    co_await evaluator_.evaluate(query.cut, options, context_.priority));
+  TRAFMAT_CO_ASSIGN(
+      Summary metrics,
+      co_await evaluator_.evaluate(query.cut, options, adopt_work_priority(context_).priority));
   summary.peer_count = (is_sent ? metrics.unique_destinations : metrics.unique_sources).value_or(0);
   summary.top_peers = std::move(is_sent ? metrics.top_destinations : metrics.top_sources);
   const std::lock_guard lock(mutex_);

@@ -13,6 +13,7 @@
 #include "query/explore/explore_json.h"
 #include "query/explore/export_server.h"
 #include "query/explore/matrix_export.h"
+#include "query/jobs/range_jobs.h"
 #include "query/query_request.h"
 #include "query/query_service.h"
 
@@ -51,8 +52,10 @@ class AdmittedSink final : public ExportSink {
 
 struct ExploreService::State {
   State(ServiceContext& context, const ExploreConfig& config, ClusterView& cluster_view,
-        LayerSource& layer_source, Evaluator& evaluator, QueryService& query_service)
+        LayerSource& layer_source, Evaluator& evaluator, QueryService& query_service,
+        RangeJobs& long_ranges)
       : jobs{context.workers, context.memory, Priority::kQuery},
+        range_jobs(long_ranges),
         cluster(cluster_view),
         layers(layer_source),
         queries(query_service),
@@ -69,8 +72,6 @@ struct ExploreService::State {
 
   template <typename QueryEvaluator, typename Query>
   Task<Result<SharedBytes>> compute_fields(QueryEvaluator& evaluator, const Query& query) {
-    TRAFMAT_CO_ASSIGN(const FairSemaphore::Permit permit,
-                      co_await admission.admit_evaluation(count_packets(query.cut)));
     const TimePoint start_time = Clock::now();
     TRAFMAT_CO_ASSIGN(const auto result, co_await evaluator.evaluate_query(query));
     scan_latency.Observe(to_seconds(Clock::now() - start_time));
@@ -78,12 +79,24 @@ struct ExploreService::State {
                                         [&] { return serialize_fields(query, result); });
   }
 
+  template <typename QueryEvaluator, typename Query>
+  Task<Result<SharedBytes>> admit_and_compute_fields(QueryEvaluator& evaluator,
+                                                     const Query& query) {
+    TRAFMAT_CO_ASSIGN(const FairSemaphore::Permit permit,
+                      co_await admission.admit_evaluation(count_packets(query.cut)));
+    co_return co_await compute_fields(evaluator, query);
+  }
+
   // `question` must determine `query`, apart from its cut.
   template <typename QueryEvaluator, typename Query>
   Task<Result<SharedBytes>> get_fields(QueryEvaluator& evaluator, const Query& query,
-                                       const std::string& question) {
-    return run_on(answer_executor,
-                  answers.get_answer({query.cut, question}, compute_fields(evaluator, query)));
+                                       const std::string& question, const ResolvedCut& cut,
+                                       JobProgressPtr progress) {
+    if (range_jobs.needs_job(cut)) {
+      return range_jobs.run_job(cut, std::move(progress), compute_fields(evaluator, query));
+    }
+    return run_on(answer_executor, answers.get_answer({query.cut, question},
+                                                      admit_and_compute_fields(evaluator, query)));
   }
 
   Task<Status> export_summed_cut(const ResolvedCut& cut, const ExportOptions& options,
@@ -96,23 +109,30 @@ struct ExploreService::State {
         description.stable_erase(name);
       }
     }
-    ClusterLinkReader reader(cluster, layers, cut.get_cut(), options.selection, jobs);
+    const JobContext context = adopt_work_priority(jobs);
+    ClusterLinkReader reader(cluster, layers, cut.get_cut(), options.selection, context);
     Status status =
-        co_await export_matrix(reader, options.format, std::move(description), jobs, sink);
+        co_await export_matrix(reader, options.format, std::move(description), context, sink);
     co_await reader.close_sessions();
     co_return status;
   }
 
-  Task<Status> export_cut(const ResolvedCut& cut, const ExportOptions& options,
-                          ExportSink& output) {
-    TRAFMAT_CO_ASSIGN(FairSemaphore::Permit permit,
-                      co_await admission.admit_evaluation(count_packets(cut.get_cut())));
+  Task<Status> export_cut(const ResolvedCut& cut, const ExportOptions& options, ExportSink& output,
+                          JobProgressPtr progress) {
+    // An archive's members are read one after the other, so their number needs no memory.
+    const bool is_archive = options.format == ExportFormat::kTar;
+    const bool is_job = !is_archive && range_jobs.needs_job(cut);
+    FairSemaphore::Permit permit;
+    if (!is_job) {
+      TRAFMAT_CO_ASSIGN(permit, co_await admission.admit_evaluation(count_packets(cut.get_cut())));
+    }
     AdmittedSink sink(output, std::move(permit));
     running_exports.Increment();
+    Task<Status> task = is_archive
+                            ? export_archive(layers, cut.get_cut(), options.selection, jobs, sink)
+                            : export_summed_cut(cut, options, sink);
     Status status =
-        co_await (options.format == ExportFormat::kTar
-                      ? export_archive(layers, cut.get_cut(), options.selection, jobs, sink)
-                      : export_summed_cut(cut, options, sink));
+        co_await (is_job ? range_jobs.run_job(cut, progress, std::move(task)) : std::move(task));
     running_exports.Decrement();
     if (!status) {  // A response that has begun cannot carry the reason.
       spdlog::info("an export ended early: {}", status.error().message);
@@ -121,6 +141,7 @@ struct ExploreService::State {
   }
 
   JobContext jobs;
+  RangeJobs& range_jobs;
   ClusterView& cluster;
   LayerSource& layers;
   QueryService& queries;
@@ -136,12 +157,14 @@ struct ExploreService::State {
 
 ExploreService::ExploreService(ServiceContext& context, const ExploreConfig& config,
                                ClusterView& cluster, LayerSource& layers, Evaluator& evaluator,
-                               QueryService& queries)
-    : state_(std::make_unique<State>(context, config, cluster, layers, evaluator, queries)) {}
+                               QueryService& queries, RangeJobs& range_jobs)
+    : state_(std::make_unique<State>(context, config, cluster, layers, evaluator, queries,
+                                     range_jobs)) {}
 
 ExploreService::~ExploreService() = default;
 
-Task<Result<std::string>> ExploreService::answer_drill_down(Parameters parameters) {
+Task<Result<std::string>> ExploreService::answer_drill_down(Parameters parameters,
+                                                            JobProgressPtr progress) {
   TRAFMAT_CO_TRY(check_parameter_names(
       parameters, {"level", "index", "at", "from", "to", "feeds", "address", "top"}));
   TRAFMAT_CO_ASSIGN(const std::string_view address, get_required_parameter(parameters, "address"));
@@ -152,12 +175,14 @@ Task<Result<std::string>> ExploreService::answer_drill_down(Parameters parameter
   const DrillDownQuery query{cut.get_cut(), prefix, options.top_count};
   const std::string question =
       fmt::format("drill-down {} {}", format_prefix(prefix), query.top_count);
-  TRAFMAT_CO_ASSIGN(const SharedBytes fields,
-                    co_await state_->get_fields(state_->drill_downs, query, question));
+  TRAFMAT_CO_ASSIGN(
+      const SharedBytes fields,
+      co_await state_->get_fields(state_->drill_downs, query, question, cut, progress));
   co_return prepend_cut(cut, fields);
 }
 
-Task<Result<std::string>> ExploreService::answer_heat_map(Parameters parameters) {
+Task<Result<std::string>> ExploreService::answer_heat_map(Parameters parameters,
+                                                          JobProgressPtr progress) {
   TRAFMAT_CO_TRY(check_parameter_names(
       parameters, {"level", "index", "at", "from", "to", "feeds", "source", "destination"}));
   HeatMapQuery query;
@@ -169,18 +194,19 @@ Task<Result<std::string>> ExploreService::answer_heat_map(Parameters parameters)
   const std::string question =
       fmt::format("heat-map {} {}", format_prefix(query.source), format_prefix(query.destination));
   TRAFMAT_CO_ASSIGN(const SharedBytes fields,
-                    co_await state_->get_fields(state_->heat_maps, query, question));
+                    co_await state_->get_fields(state_->heat_maps, query, question, cut, progress));
   co_return prepend_cut(cut, fields);
 }
 
-Task<Result<RunningExport>> ExploreService::start_export(Parameters parameters) {
+Task<Result<RunningExport>> ExploreService::start_export(Parameters parameters,
+                                                         JobProgressPtr progress) {
   TRAFMAT_CO_TRY(check_parameter_names(
       parameters, {"level", "index", "at", "from", "to", "feeds", "format", "byte_order", "sources",
                    "destinations", "exclude_sources", "exclude_destinations"}));
   TRAFMAT_CO_ASSIGN(const ExportOptions options, parse_export_options(parameters));
   TRAFMAT_CO_ASSIGN(const ResolvedCut cut, co_await state_->queries.resolve_cut(parameters));
-  const auto run_export = [&state = *state_, cut, options](ExportSink& sink) {
-    return state.export_cut(cut, options, sink);
+  const auto run_export = [&state = *state_, cut, options, progress](ExportSink& sink) {
+    return state.export_cut(cut, options, sink, progress);
   };
   TRAFMAT_CO_ASSIGN(ExportStream stream, co_await ExportStream::start_producer(run_export));
   co_return RunningExport{cut, options.format, std::move(stream)};

@@ -7,6 +7,7 @@
 #include "common/service_context.h"
 #include "query/explore/export_format.h"
 #include "query/explore/export_stream.h"
+#include "query/jobs/job_progress.h"
 #include "query/select/resolved_cut.h"
 
 namespace trafmat {
@@ -15,6 +16,7 @@ class ClusterView;
 class Evaluator;
 class LayerSource;
 class QueryService;
+class RangeJobs;
 
 struct ExploreConfig {
   // The share of the memory limit that caches drill-downs and heat maps.
@@ -33,15 +35,16 @@ class ExploreService {
  public:
   // Registers RPC handlers. The references must outlive the service.
   ExploreService(ServiceContext& context, const ExploreConfig& config, ClusterView& cluster,
-                 LayerSource& layers, Evaluator& evaluator, QueryService& queries);
+                 LayerSource& layers, Evaluator& evaluator, QueryService& queries,
+                 RangeJobs& range_jobs);
   ~ExploreService();
 
   // Return the JSON body of a 200 response.
-  Task<Result<std::string>> answer_drill_down(Parameters parameters);
-  Task<Result<std::string>> answer_heat_map(Parameters parameters);
+  Task<Result<std::string>> answer_drill_down(Parameters parameters, JobProgressPtr progress);
+  Task<Result<std::string>> answer_heat_map(Parameters parameters, JobProgressPtr progress);
 
   // Returns once the size of the export is known. Read the stream on the caller's executor.
-  Task<Result<RunningExport>> start_export(Parameters parameters);
+  Task<Result<RunningExport>> start_export(Parameters parameters, JobProgressPtr progress);
 
  private:
   struct State;

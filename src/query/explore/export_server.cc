@@ -74,8 +74,8 @@ Task<Result<ExportServer::ReaderPtr>> ExportServer::open_session(
       co_await layers_.acquire_layers(from_wire(request.shard().cut()), tiles, context_.priority));
   const LinkSelection selection{filters.source_filter, filters.destination_filter,
                                 request.swaps_bytes()};
-  TRAFMAT_CO_ASSIGN(ReaderPtr reader,
-                    co_await open_layer_reader(std::move(layers), selection, context_));
+  TRAFMAT_CO_ASSIGN(ReaderPtr reader, co_await open_layer_reader(std::move(layers), selection,
+                                                                 adopt_work_priority(context_)));
   const auto session = sessions_[key] = std::make_shared<Session>(Session{reader});
   spawn_task(executor_, expire_session(key, session));
   co_return reader;

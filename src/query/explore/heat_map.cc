@@ -92,12 +92,12 @@ Task<RpcResult<wire::HeatMapResponse>> scan_local_shard(wire::HeatMapRequest req
 HeatMapEvaluator::HeatMapEvaluator(JobContext context, ClusterView& cluster, LayerSource& layers)
     : context_(context), cluster_(cluster), layers_(layers) {
   cluster.get_rpc_server().register_handler(kHeatMapMethod, [&layers, context](auto request) {
-    return scan_local_shard(std::move(request.message), layers, context);
+    return scan_local_shard(std::move(request.message), layers, adopt_work_priority(context));
   });
 }
 
 Task<Result<HeatMap>> HeatMapEvaluator::evaluate_query(HeatMapQuery query) {
-  CutShards shards(cluster_, layers_, query.cut, context_);
+  CutShards shards(cluster_, layers_, query.cut, adopt_work_priority(context_));
   wire::HeatMapRequest request;
   request.set_source_address(query.source.address);
   request.set_source_length(query.source.length);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -14,6 +15,14 @@ namespace trafmat {
 // max_link_packets is not transmitted.
 [[nodiscard]] wire::LinkTotals to_wire(const LinkTotals& totals);
 [[nodiscard]] LinkTotals from_wire(const wire::LinkTotals& message);
+
+// Returns `context` with the priority of the current work, which is lower in a range job.
+[[nodiscard]] inline JobContext adopt_work_priority(JobContext context) {
+  if (get_work_context()) {
+    context.priority = std::max(context.priority, get_work_attributes().priority);
+  }
+  return context;
+}
 
 // Sends `request` to each shard, with that shard's tiles in its `shard` field. The tiles of the
 // responses partition the cut.

@@ -56,13 +56,24 @@ Task<Result<RangeWindow>> read_window(LogService& logs, FeedId feed, LogTail tai
   co_return RangeWindow{window, end.next_time || tail.is_closed};
 }
 
+Task<Result<std::vector<LogTail>>> read_tails(LogService& logs, const std::vector<FeedId>& feeds) {
+  std::vector<LogTail> tails;
+  for (Result<LogTail>& tail : co_await logs.get_tails(feeds, Consistency::kDisclosed)) {
+    if (!tail) {
+      co_return make_tail_error(feeds[tails.size()], tail.error());
+    }
+    tails.push_back(std::move(*tail));
+  }
+  co_return tails;
+}
+
 // Fails if one of `feeds`, whose tails are `tails`, may have lost a frame of `range`.
 Status check_lost_periods(TimeRange range, const std::vector<FeedId>& feeds,
-                          const std::vector<Result<LogTail>>& tails) {
+                          const std::vector<LogTail>& tails) {
   std::set<FeedId> incomplete_feeds;
   TimeRange hull{INT64_MAX, 0};
   for (std::size_t index = 0; index < feeds.size(); ++index) {
-    for (const TimeRange period : tails[index]->lost_periods) {
+    for (const TimeRange period : tails[index].lost_periods) {
       if (is_overlapping(period, range)) {
         incomplete_feeds.insert(feeds[index]);
         hull = {std::min(hull.from, period.from), std::max(hull.to, period.to)};
@@ -124,8 +135,19 @@ Task<Result<ResolvedCut>> TimeRangeResolver::resolve_range(TimeRangeSelector sel
     }
   }
   cut.is_open |= is_unsettled();
-  TRAFMAT_CO_TRY(check_packet_limit(count_packets(cut.get_cut())));
   co_return cut;
+}
+
+Task<Status> TimeRangeResolver::check_range(ResolvedCut cut) {
+  std::vector<FeedId> feeds;
+  for (const Window& window : cut.windows) {
+    feeds.push_back(window.feed);
+  }
+  const auto check_tails = [&](TimePoint /*deadline*/) -> Task<Status> {
+    TRAFMAT_CO_ASSIGN(const std::vector<LogTail> tails, co_await read_tails(logs_, feeds));
+    co_return check_lost_periods(*cut.time_range, feeds, tails);
+  };
+  co_return co_await retry_attempt(timeout_, check_tails);
 }
 
 std::vector<TimeRange> TimeRangeResolver::list_lost_periods() const {
@@ -163,16 +185,10 @@ Task<Result<ResolvedCut>> TimeRangeResolver::admit_and_read_cut(
 Task<Result<ResolvedCut>> TimeRangeResolver::read_cut(const TimeRangeSelector& selector,
                                                       const std::vector<FeedId>& feeds,
                                                       const std::optional<FrontierView>& view) {
-  const std::vector<Result<LogTail>> tails =
-      co_await logs_.get_tails(feeds, Consistency::kDisclosed);
+  TRAFMAT_CO_ASSIGN(const std::vector<LogTail> tails, co_await read_tails(logs_, feeds));
   TimeRange range = selector.range;
-  for (std::size_t index = 0; index < tails.size(); ++index) {
-    if (!tails[index]) {
-      co_return make_tail_error(feeds[index], tails[index].error());
-    }
-    if (selector.includes_tails) {
-      range.to = std::max(range.to, tails[index]->time + 1);
-    }
+  for (const LogTail& tail : tails) {
+    range.to = selector.includes_tails ? std::max(range.to, tail.time + 1) : range.to;
   }
   TRAFMAT_CO_TRY(check_lost_periods(range, feeds, tails));
   for (const TimeRange period : view ? list_lost_periods() : std::vector<TimeRange>()) {
@@ -186,7 +202,7 @@ Task<Result<ResolvedCut>> TimeRangeResolver::read_cut(const TimeRangeSelector& s
   std::vector<Task<Result<RangeWindow>>> reads;
   reads.reserve(tails.size());
   for (std::size_t index = 0; index < tails.size(); ++index) {
-    reads.push_back(read_window(logs_, feeds[index], *tails[index], range));
+    reads.push_back(read_window(logs_, feeds[index], tails[index], range));
   }
 
   ResolvedCut cut{.time_range = range};

@@ -34,14 +34,16 @@ class TimeRangeResolver {
       : timeout_(timeout), context_(context), cluster_(cluster), logs_(logs), resolver_(resolver) {}
 
   // The cut includes every frame of the range that was acknowledged before the call. Returns
-  // kExpired if a part of it is below a retention floor or in a lost period, and kTooLarge as
-  // check_packet_limit does.
+  // kExpired if a part of it is below a retention floor or in a lost period.
   Task<Result<ResolvedCut>> resolve_range(TimeRangeSelector selector);
+
+  // Returns kExpired if `cut`, a result of resolve_range, has since come to overlap a lost period.
+  Task<Status> check_range(ResolvedCut cut);
 
   // Returns the periods in which a recovery may have lost whole feeds and the publisher's records.
   [[nodiscard]] std::vector<TimeRange> list_lost_periods() const;
 
-  // Returns kTooLarge if one request may not evaluate `packet_count` packets.
+  // Returns kTooLarge if one history may not evaluate `packet_count` packets.
   Status check_packet_limit(std::uint64_t packet_count) const;
 
  private:

@@ -22,7 +22,8 @@ struct HttpRequest {
   SharedBytes body;
   // Shared by the requests of one connection, whose handlers start in request order.
   std::shared_ptr<std::any> connection_state;
-  AdminRequest admin;  // Set if the route has `is_admin_change`.
+  AdminRequest admin;          // Set if the route has `is_admin_change`.
+  bool prefers_async = false;  // Prefer: respond-async
 };
 
 struct HttpResponse {

@@ -95,7 +95,8 @@ Result<RoutedRequest> HttpRouter::route_request(const HttpRequestHead& head) con
     if (!argument || route.method != method) {
       continue;
     }
-    HttpRequest request{.path_argument = std::string(*argument)};
+    HttpRequest request{.path_argument = std::string(*argument),
+                        .prefers_async = boost::icontains(head.prefer, "respond-async")};
     if (route.authentication != Authentication::kNever) {
       TRAFMAT_TRY(check_same_origin(head));
       TRAFMAT_ASSIGN(request.principal, authorize_request(route, head));

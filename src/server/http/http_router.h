@@ -53,6 +53,7 @@ struct HttpRequestHead {
   std::string_view authorization;
   std::string_view if_match;
   std::string_view idempotency_key;
+  std::string_view prefer;
   std::string_view peer_address;
 };
 

@@ -200,6 +200,7 @@ class HttpSession {
                                          .authorization = header[http::field::authorization],
                                          .if_match = header[http::field::if_match],
                                          .idempotency_key = header["Idempotency-Key"],
+                                         .prefer = header["Prefer"],
                                          .peer_address = peer_address_}));
     if (const Status status = check_body_encoding(parser); !status) {
       exchange->framing.keep_alive = false;  // The end of the body may be unknown.

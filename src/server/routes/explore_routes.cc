@@ -2,15 +2,17 @@
 
 #include "query/explore/explore_service.h"
 #include "query/select/cut_quality.h"
+#include "server/routes/job_routes.h"
 #include "server/routes/routes.h"
 
 namespace trafmat {
 namespace {
 
-using AnswerMethod = Task<Result<std::string>> (ExploreService::*)(Parameters);
+using AnswerMethod = Task<Result<std::string>> (ExploreService::*)(Parameters, JobProgressPtr);
 
-Task<HttpResult> answer_request(ExploreService* explore, AnswerMethod method, HttpRequest request) {
-  TRAFMAT_CO_ASSIGN(std::string body, co_await (explore->*method)(request.parameters));
+Task<HttpResult> answer_request(ExploreService* explore, AnswerMethod method, HttpRequest request,
+                                JobProgressPtr progress) {
+  TRAFMAT_CO_ASSIGN(std::string body, co_await (explore->*method)(request.parameters, progress));
   co_return HttpResponse{.body = SharedBytes::from_string(std::move(body))};
 }
 
@@ -34,9 +36,9 @@ void add_quality_headers(std::span<const Window> windows, HttpResponse& response
 }
 
 Task<HttpResult> stream_export(ExploreService* explore, std::uint64_t key_fingerprint,
-                               HttpRequest request) {
+                               HttpRequest request, JobProgressPtr progress) {
   TRAFMAT_CO_ASSIGN(const RunningExport running,
-                    co_await explore->start_export(request.parameters));
+                    co_await explore->start_export(request.parameters, progress));
   const ExportFormatInfo& format = get_format_info(running.format);
   const ExportSize& size = running.stream.get_size();
   HttpResponse response{.content_type = std::string(format.content_type),
@@ -69,18 +71,19 @@ Task<HttpResult> stream_export(ExploreService* explore, std::uint64_t key_finger
 
 }  // namespace
 
-void add_explore_routes(HttpRouter& router, ExploreService& explore,
+void add_explore_routes(HttpRouter& router, HttpJobs& jobs, ExploreService& explore,
                         std::uint64_t key_fingerprint) {
+  router.add_route({.path = "/v1/drill-down",
+                    .handler = jobs.wrap_handler(std::bind_front(
+                        answer_request, &explore, &ExploreService::answer_drill_down))});
+  router.add_route({.path = "/v1/heat-map",
+                    .handler = jobs.wrap_handler(std::bind_front(
+                        answer_request, &explore, &ExploreService::answer_heat_map))});
   router.add_route(
-      {.path = "/v1/drill-down",
-       .handler = std::bind_front(answer_request, &explore, &ExploreService::answer_drill_down)});
-  router.add_route(
-      {.path = "/v1/heat-map",
-       .handler = std::bind_front(answer_request, &explore, &ExploreService::answer_heat_map)});
-  router.add_route({.path = "/v1/export",
-                    .estimate_response_memory = estimate_large_response,
-                    .timeout = std::nullopt,
-                    .handler = std::bind_front(stream_export, &explore, key_fingerprint)});
+      {.path = "/v1/export",
+       .estimate_response_memory = estimate_large_response,
+       .timeout = std::nullopt,
+       .handler = jobs.wrap_handler(std::bind_front(stream_export, &explore, key_fingerprint))});
 }
 
 }  // namespace trafmat

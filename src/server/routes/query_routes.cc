@@ -1,4 +1,5 @@
 #include "query/query_service.h"
+#include "server/routes/job_routes.h"
 #include "server/routes/routes.h"
 
 namespace trafmat {
@@ -13,10 +14,12 @@ Task<HttpResult> respond_with_json(const QueryService& queries, Task<Result<Shar
 
 }  // namespace
 
-void add_query_routes(HttpRouter& router, QueryService& queries) {
-  router.add_route({.path = "/v1/query", .handler = [&queries](const HttpRequest& request) {
-                      return respond_with_json(queries, queries.answer_query(request.parameters));
-                    }});
+void add_query_routes(HttpRouter& router, QueryService& queries, HttpJobs& jobs) {
+  const auto answer_query = [&queries](const HttpRequest& request, JobProgressPtr progress) {
+    return respond_with_json(queries,
+                             queries.answer_query(request.parameters, std::move(progress)));
+  };
+  router.add_route({.path = "/v1/query", .handler = jobs.wrap_handler(answer_query)});
   router.add_route({.path = "/v1/history",
                     .estimate_response_memory = estimate_large_response,
                     .handler = [&queries](const HttpRequest& request) {

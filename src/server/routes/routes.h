@@ -11,6 +11,7 @@ class ClusterView;
 class CredentialTable;
 class ExploreService;
 class FeedNameTable;
+class HttpJobs;
 class IngestService;
 class LogService;
 class QueryService;
@@ -32,8 +33,9 @@ struct MembershipServices {
 };
 
 void add_batch_routes(HttpRouter& router, IngestService& ingest);
-void add_query_routes(HttpRouter& router, QueryService& queries);
-void add_explore_routes(HttpRouter& router, ExploreService& explore, std::uint64_t key_fingerprint);
+void add_query_routes(HttpRouter& router, QueryService& queries, HttpJobs& jobs);
+void add_explore_routes(HttpRouter& router, HttpJobs& jobs, ExploreService& explore,
+                        std::uint64_t key_fingerprint);
 void add_reveal_routes(HttpRouter& router, const AnonymizationKey& key, WorkerPool& workers,
                        AuditLog& audit);
 void add_status_routes(HttpRouter& router, StatusService& status);
