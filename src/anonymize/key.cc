@@ -1,13 +1,14 @@
 #include "anonymize/key.h"
 
 #include <fcntl.h>
-#include <openssl/hmac.h>
+#include <openssl/evp.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
+#include <memory>
 
 #include "common/bytes.h"
 #include "common/file.h"
@@ -27,6 +28,19 @@ Status publish_key_file(int descriptor, const std::string& temporary_path,
     return make_error(ErrorCode::kInvalidArgument, "key_file={} already exists", path.string());
   }
   return make_system_error(error_number, "create key_file=" + path.string());
+}
+
+using MacContext = std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)>;
+
+MacContext create_hmac_context() {
+  EVP_MAC* const mac = EVP_MAC_fetch(nullptr, "HMAC", nullptr);
+  MacContext context(EVP_MAC_CTX_new(mac), EVP_MAC_CTX_free);
+  EVP_MAC_free(mac);
+  std::string digest_name = "SHA256";
+  const std::array parameters = {OSSL_PARAM_construct_utf8_string("digest", digest_name.data(), 0),
+                                 OSSL_PARAM_construct_end()};
+  TRAFMAT_CHECK(context && EVP_MAC_CTX_set_params(context.get(), parameters.data()) == 1);
+  return context;
 }
 
 }  // namespace
@@ -67,8 +81,12 @@ Status create_key_file(const std::filesystem::path& path, const AnonymizationKey
 
 AesKey derive_key(const AnonymizationKey& key, std::string_view purpose) {
   std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
-  TRAFMAT_CHECK(HMAC(EVP_sha256(), key.bytes.data(), key.bytes.size(), as_byte_span(purpose).data(),
-                     purpose.size(), digest.data(), nullptr) != nullptr);
+  // Every part's receipt is signed with this function, and looking up the algorithms costs more
+  // than running them.
+  thread_local const MacContext kContext = create_hmac_context();
+  TRAFMAT_CHECK(EVP_MAC_init(kContext.get(), key.bytes.data(), key.bytes.size(), nullptr) == 1 &&
+                EVP_MAC_update(kContext.get(), as_byte_span(purpose).data(), purpose.size()) == 1 &&
+                EVP_MAC_final(kContext.get(), digest.data(), nullptr, digest.size()) == 1);
   return load_unaligned<AesKey>(digest.data());
 }
 

@@ -22,7 +22,7 @@
 namespace trafmat {
 namespace {
 
-constexpr std::chrono::milliseconds kGrowingPollInterval(20);
+constexpr std::chrono::milliseconds kGrowingPollInterval(60);
 constexpr std::chrono::milliseconds kSteadyPollInterval(200);
 
 // Gives `arena` one untouched extent, which it then uses from the lowest address up. Returns null

@@ -8,12 +8,15 @@
 namespace trafmat {
 
 // Decides how long a connection's raw batches wait for later ones. A frame that fills a block
-// stores a third fewer bytes than small frames do. Only a fast client's batches wait, and a client
+// stores a third fewer bytes than small frames do, and one of two windows needs half as many
+// messages and disk writes. Only a fast client's batches wait, and a client
 // that sends nothing more until it gets a response is delayed exponentially less often.
 // Performs no I/O. Not thread-safe.
 class RawBatchDelay {
  public:
   static constexpr Duration kMaxDelay = std::chrono::milliseconds(125);
+  // Batches that have completed a window wait for the next one if it is expected within this time.
+  static constexpr Duration kMaxPairDelay = 2 * kMaxDelay;
 
   void record_arrival(std::uint64_t header_count, TimePoint now);
 
@@ -23,12 +26,16 @@ class RawBatchDelay {
                                           TimePoint now);
 
  private:
+  [[nodiscard]] bool expects_pair(OffsetRange valid, TimePoint first_arrival_time) const;
+
   TimePoint last_arrival_time_;
   Duration mean_interval_ = kMaxDelay;
   double mean_header_count_ = 0;
   std::uint64_t backoff_frame_count_ = 1;
   // The frames to build before the next delay. The means converge during the first ones.
   std::uint64_t undelayed_frame_count_ = 32;
+  // The frames to build before the next wait for a pair, because the client's pipeline was shorter.
+  std::uint64_t unpaired_frame_count_ = 0;
 };
 
 }  // namespace trafmat

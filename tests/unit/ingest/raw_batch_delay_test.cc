@@ -21,7 +21,7 @@ std::vector<std::uint64_t> group_batches(std::uint64_t header_count, Duration in
     delay.record_arrival(header_count, now);
     queued.end += header_count;
     const TimePoint deadline = delay.choose_deadline(queued, first_arrival_time, now);
-    EXPECT_LE(deadline, first_arrival_time + RawBatchDelay::kMaxDelay);
+    EXPECT_LE(deadline, first_arrival_time + RawBatchDelay::kMaxPairDelay);
     if (deadline < now + interval) {
       frame_sizes.push_back(queued.size());
       queued.begin = queued.end;
@@ -34,7 +34,32 @@ std::vector<std::uint64_t> group_batches(std::uint64_t header_count, Duration in
 TEST(RawBatchDelayTest, BatchesOfAFastClientFillBlocks) {
   const std::vector<std::uint64_t> frame_sizes = group_batches(1 << 17, 8ms);
   EXPECT_EQ(frame_sizes.front(), 1u << 17);
-  EXPECT_EQ(frame_sizes.back(), 1u << 20);
+  EXPECT_EQ(frame_sizes.back(), 1u << 21);
+  EXPECT_EQ(group_batches(1 << 17, 17ms).back(), 1u << 20);
+}
+
+TEST(RawBatchDelayTest, ClientWithAPipelineOfOneWindowStillFillsItAndLosesUnderOnePercent) {
+  constexpr std::uint64_t kHeaderCount = 1 << 17;
+  RawBatchDelay delay;
+  TimePoint now = kStartTime;
+  OffsetRange queued;
+  while (queued.end < 8000 * kHeaderCount) {
+    queued.begin = queued.end;
+    const TimePoint first_arrival_time = now + 8ms;
+    for (TimePoint deadline = now; deadline != TimePoint::min();) {
+      if (queued.size() < 1 << 20) {
+        delay.record_arrival(kHeaderCount, now += 8ms);
+        queued.end += kHeaderCount;
+      } else {
+        now = deadline;
+      }
+      deadline = delay.choose_deadline(queued, first_arrival_time, now);
+    }
+    if (queued.end > 100 * kHeaderCount) {
+      ASSERT_EQ(queued.size(), 1u << 20);
+    }
+  }
+  EXPECT_LT(now - kStartTime, 8080 * 8ms);
 }
 
 TEST(RawBatchDelayTest, BatchesOfASlowClientAreNotDelayed) {
