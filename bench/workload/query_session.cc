@@ -22,7 +22,9 @@ QuerySession::QuerySession(DriverState& state)
 Task<Result<std::string>> QuerySession::fetch_body(std::string target) {
   const HttpClientRequest request{.target = std::move(target),
                                   .headers = make_authorization_headers(token_)};
+  const TimePoint start_time = Clock::now();
   for (int attempt = 1;; ++attempt) {
+    abandoned_time_ = attempt == 1 ? Duration::zero() : Clock::now() - start_time;
     Result<HttpClientResponse> response = co_await connection_.wait_while_responsive(
         connection_.execute_request(request, kRequestTimeout), attempt * attempt * kSilenceTimeout);
     if (response && response->status == 200) {

@@ -42,11 +42,15 @@ class QuerySession {
   // Adds an answer that the validator rejects to the measurements, and returns the Error.
   Task<Result<ReceivedAnswer>> execute_query(SimulatedQuery query);
 
+  // How long the last request waited for nodes that failed or were silent.
+  [[nodiscard]] Duration get_abandoned_time() const { return abandoned_time_; }
+
  private:
   DriverState& state_;
   std::size_t node_index_;
   std::string token_;
   HttpConnection connection_;
+  Duration abandoned_time_{};
 };
 
 }  // namespace trafmat

@@ -111,6 +111,7 @@ Task<> SimulatedAnalysts::measure_query(QuerySession& session, QueryClass query_
   measurement.set_response_time(state_.scenario.end_time());
   measurement.set_error("no response");
   record_response(*query, co_await session.execute_query(*query), measurement);
+  measurement.set_abandoned_seconds(to_seconds(session.get_abandoned_time()));
 }
 
 void SimulatedAnalysts::record_response(const SimulatedQuery& query,

@@ -30,6 +30,7 @@ struct FaultPeriod {
   double time = 0;
   double completion_time = 0;
   double max_query_seconds = 0;
+  double max_response_seconds = 0;  // Of the node that answered.
   double max_gap_seconds = 0;
   std::map<int, LevelRecovery> levels;
 
@@ -107,6 +108,9 @@ void add_queries(const wire::DriverMeasurements& driver, std::vector<FaultPeriod
     FaultPeriod& period = find_period(periods, query.scheduled_time(), query.response_time());
     period.max_query_seconds =
         std::max(period.max_query_seconds, query.response_time() - query.scheduled_time());
+    period.max_response_seconds =
+        std::max(period.max_response_seconds,
+                 query.response_time() - query.send_time() - query.abandoned_seconds());
     LevelRecovery& level = period.levels[query.level()];
     const bool is_refused = !query.error().empty();
     double& send_time = is_refused ? level.last_refusal_send_time : level.last_answer_send_time;
@@ -162,6 +166,7 @@ json::object describe_period(const std::string& name, const FaultPeriod& period,
           {"time", round_for_report(period.time)},
           {"step_ms", round_for_report(1000 * (period.completion_time - period.time))},
           {"max_query_ms", round_for_report(1000 * period.max_query_seconds)},
+          {"max_response_ms", round_for_report(1000 * period.max_response_seconds)},
           {"slow", slow_count},
           {"refused", refused_count},
           {"max_acknowledgement_gap_ms", round_for_report(1000 * period.max_gap_seconds)},

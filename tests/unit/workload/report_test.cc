@@ -244,7 +244,7 @@ TEST_F(ReportTest, EachFaultIsMeasuredUntilTheNext) {
   apply_fault("10:start");
   acknowledge_batches([](double time) { return time > 4.9 ? std::max(5.7 - time, 0.1) : 0.1; });
   add_query(6.5, 0).set_error("status=503");
-  add_query(7, 0.25);
+  add_query(7, 0.25).set_abandoned_seconds(0.125);
   add_query(9.9, 0.5);  // Most of its time follows the start.
   add_query(12, 0).set_error("status=503");
   const boost::json::value faults = build_report().sections["faults"];
@@ -254,6 +254,7 @@ TEST_F(ReportTest, EachFaultIsMeasuredUntilTheNext) {
   EXPECT_NEAR(faults.at(1).at("max_acknowledgement_gap_ms").as_double(), 700, 30);
   EXPECT_EQ(faults.at(1).at("all_levels_answered_ms"), 1500.0);
   EXPECT_EQ(faults.at(1).at("max_query_ms"), 250.0);
+  EXPECT_EQ(faults.at(1).at("max_response_ms"), 125.0);
   EXPECT_EQ(faults.at(1).at("refused"), 1);
   EXPECT_EQ(faults.at(2).at("max_query_ms"), 500.0);
   EXPECT_EQ(faults.at(2).at("all_levels_answered_ms"), nullptr);
