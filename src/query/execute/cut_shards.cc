@@ -44,7 +44,7 @@ Task<Result<std::vector<RpcPayload>>> CutShards::call_shards(
                                    {.timeout = attempt.deadline - Clock::now(),
                                     .relay = choose_next_hop(attempt.plan, call.node)});
     };
-    return scatter_shards(cluster_, attempt.plan.assignment, send_call, config_.hedging,
+    return scatter_shards(cluster_, cut_, attempt.plan.assignment, send_call, config_.hedging,
                           context_.priority);
   });
 }

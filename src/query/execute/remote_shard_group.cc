@@ -35,13 +35,11 @@ Task<Result<RemoteShardGroup::ScanResponses>> RemoteShardGroup::scan_directly(
     wire::EvaluationScanRequest request) {
   const auto send_call = [&](const ShardCall& call) {
     request.set_tiles(encode_tile_set(call.tiles));
-    request.mutable_replaced_nodes()->Assign(call.replaced_nodes.begin(),
-                                             call.replaced_nodes.end());
     return send_scan_request(cluster_, call.node, request, {}, attempt_.deadline);
   };
   TRAFMAT_CO_ASSIGN(std::vector<RpcPayload> payloads,
-                    co_await scatter_shards(cluster_, attempt_.plan.assignment, send_call, hedging_,
-                                            context_.priority));
+                    co_await scatter_shards(cluster_, evaluation_.cut, attempt_.plan.assignment,
+                                            send_call, hedging_, context_.priority));
   co_return parse_payloads<wire::EvaluationScanResults>(std::move(payloads));
 }
 

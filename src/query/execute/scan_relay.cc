@@ -73,11 +73,10 @@ struct MemberScans {
 
 Task<Result<ScanResults>> scan_members(ClusterView& cluster, MemberScans scans, HedgeConfig config,
                                        JobContext context, TimePoint deadline) {
+  const Cut cut = from_wire(scans.whole_cut);
   const auto send_call = [&](const ShardCall& call) {
     wire::EvaluationScanRequest request = scans.request;
     request.set_tiles(encode_tile_set(call.tiles));
-    request.mutable_replaced_nodes()->Assign(call.replaced_nodes.begin(),
-                                             call.replaced_nodes.end());
     if (!call.shard_index) {
       *request.mutable_cut() = scans.whole_cut;
     }
@@ -87,7 +86,7 @@ Task<Result<ScanResults>> scan_members(ClusterView& cluster, MemberScans scans, 
   };
   TRAFMAT_CO_ASSIGN(
       std::vector<RpcPayload> payloads,
-      co_await scatter_shards(cluster, scans.assignment, send_call, config, context.priority));
+      co_await scatter_shards(cluster, cut, scans.assignment, send_call, config, context.priority));
   TRAFMAT_CO_ASSIGN(auto responses,
                     parse_payloads<wire::EvaluationScanResults>(std::move(payloads)));
   co_return co_await decode_scan_results(std::move(responses), context);

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "common/future.h"
+#include "layers/tile_protocol.h"
 
 namespace trafmat {
 namespace {
@@ -17,6 +18,27 @@ constexpr std::size_t kMaxSubstituteCount = 2;
 constexpr std::size_t kShardsPerLateShard = 4;
 // The shards of a node that was late are hedged at once for this long, or until it is timely.
 constexpr Duration kSuspicionPeriod = std::chrono::seconds(5);
+
+// A hedge takes one further token for this many scans, which is not refunded.
+constexpr std::size_t kScansPerToken = 16;
+// A pending call is awaited for about as long as the scans of its hedge would take.
+constexpr Duration kDelayPerScan = std::chrono::milliseconds(2);
+constexpr Duration kMaxScanDelay = std::chrono::seconds(2);
+// Standbys hold the sealed windows of this level.
+constexpr int kStandbyLevel = 25;
+
+std::size_t count_scanned_ranges(const Cut& cut) {
+  return std::ranges::count_if(cut, [](const FeedRange& entry) {
+    return (entry.range.begin | entry.range.end) % get_window_size(kStandbyLevel) != 0;
+  });
+}
+
+// Whether no node keeps the layers that it scans for `cut`, so that several would gain nothing.
+bool is_below_cascade(const Cut& cut) {
+  return std::ranges::all_of(cut, [](const FeedRange& entry) {
+    return entry.range.size() < get_window_size(kMaxScanLevel);
+  });
+}
 
 // Whether another node could succeed. kOverloaded is not such an error: a retry adds load.
 bool is_node_specific(ErrorCode code) {
@@ -68,6 +90,7 @@ struct CallTree {
   }
 
   ShardCall call;
+  TimePoint start_time = Clock::now();
   WorkContextPtr context = WorkContext::create_shared(get_work_context());
   std::optional<Result<RpcPayload>> result;
   std::vector<std::shared_ptr<CallTree>> substitutes;
@@ -93,9 +116,11 @@ Task<> await_response(CallTreePtr tree, Task<Result<RpcPayload>> response,
 
 class Scatter {
  public:
-  Scatter(ClusterView& cluster, Executor executor, ShardSender send_call, HedgeConfig config,
-          Priority priority)
+  Scatter(ClusterView& cluster, const Cut& cut, Executor executor, ShardSender send_call,
+          HedgeConfig config, Priority priority)
       : cluster_(cluster),
+        scanned_range_count_(count_scanned_ranges(cut)),
+        needs_one_substitute_(is_below_cascade(cut)),
         executor_(std::move(executor)),
         send_call_(std::move(send_call)),
         config_(config),
@@ -213,10 +238,22 @@ class Scatter {
     }
     std::vector<NodeId> asked_nodes = tree.call.replaced_nodes;
     asked_nodes.push_back(tree.call.node);
-    const std::map<NodeId, TileSet> substitutes = choose_substitutes(
+    std::map<NodeId, TileSet> substitutes = choose_substitutes(
         *cluster_.get_placement(), tree.call.tiles, asked_nodes,
         [this](NodeId node) { return health_.get_state(node, PeerService::kShard, Clock::now()); });
-    if (substitutes.empty() || !budget_.try_spend_unless(has_failed)) {
+    if (substitutes.empty()) {
+      return;
+    }
+    if (needs_one_substitute_) {
+      substitutes = {{choose_single_substitute(substitutes), tree.call.tiles}};
+    }
+    const std::size_t scan_count = scanned_range_count_ * substitutes.size();
+    const Duration waited_time =
+        std::max(Clock::now() - tree.start_time, health_.get_statistics(tree.call.node).silence);
+    const std::size_t token_count = 1 + (scan_count / kScansPerToken);
+    if ((!tree.result &&
+         waited_time < std::min<Duration>(kDelayPerScan * scan_count, kMaxScanDelay)) ||
+        !budget_.try_spend_unless(has_failed, static_cast<double>(token_count))) {
       return;
     }
     tree.has_token = !has_failed;
@@ -224,6 +261,11 @@ class Scatter {
     for (const auto& [node, tiles] : substitutes) {
       tree.substitutes.push_back(start_call({node, tiles, std::nullopt, asked_nodes}));
     }
+  }
+
+  // Depends on the coordinator, so that the small cuts of a failed owner reach all its standbys.
+  [[nodiscard]] NodeId choose_single_substitute(const std::map<NodeId, TileSet>& nodes) const {
+    return std::next(nodes.begin(), cluster_.get_node_id() % std::ssize(nodes))->first;
   }
 
   void take_responses(CallTree& tree, std::vector<RpcPayload>& responses) {
@@ -261,6 +303,8 @@ class Scatter {
   ClusterView& cluster_;
   PeerHealth& health_ = cluster_.get_peer_health();
   RetryBudget& budget_ = health_.get_budget(PeerService::kShard);
+  const std::size_t scanned_range_count_;
+  const bool needs_one_substitute_;
   const Executor executor_;
   const ShardSender send_call_;
   const HedgeConfig config_;
@@ -273,11 +317,11 @@ class Scatter {
 
 }  // namespace
 
-Task<Result<std::vector<RpcPayload>>> scatter_shards(ClusterView& cluster,
+Task<Result<std::vector<RpcPayload>>> scatter_shards(ClusterView& cluster, const Cut& cut,
                                                      const ShardAssignment& assignment,
                                                      ShardSender send_call, HedgeConfig config,
                                                      Priority priority) {
-  Scatter scatter(cluster, co_await asio::this_coro::executor, std::move(send_call), config,
+  Scatter scatter(cluster, cut, co_await asio::this_coro::executor, std::move(send_call), config,
                   priority);
   co_return co_await scatter.run_calls(assignment);
 }

@@ -31,8 +31,11 @@ using ShardSender = std::function<Task<Result<RpcPayload>>(const ShardCall& call
 // standbys. Returns responses whose tiles partition those of `assignment`, in its order, and
 // cancels every other call. No node is called twice for one tile.
 //
+// Substitutes scan what they do not hold of `cut`. The more scans that takes, the longer a call is
+// awaited first, and the more tokens its hedge costs.
+//
 // Fails as soon as a shard can get no answer. See journal/hedged-shards.md.
-Task<Result<std::vector<RpcPayload>>> scatter_shards(ClusterView& cluster,
+Task<Result<std::vector<RpcPayload>>> scatter_shards(ClusterView& cluster, const Cut& cut,
                                                      const ShardAssignment& assignment,
                                                      ShardSender send_call, HedgeConfig config,
                                                      Priority priority);

@@ -46,17 +46,6 @@ Attachments encode_sum(const std::vector<LayerPtr>& layers) {
   return terms;
 }
 
-// A substitute would otherwise read the tiles from the node that it replaces, or through it.
-void avoid_replaced_nodes(ClusterView& cluster, const wire::EvaluationScanRequest& request) {
-  constexpr Duration kAvoidancePeriod = std::chrono::seconds(1);
-  for (const NodeId node : request.replaced_nodes()) {
-    for (const PeerService service :
-         {PeerService::kTileScan, PeerService::kPartRead, PeerService::kCoordination}) {
-      cluster.get_peer_health().avoid_peer(node, service, Clock::now() + kAvoidancePeriod);
-    }
-  }
-}
-
 Error make_session_error(std::uint64_t evaluation_id) {
   return make_error(ErrorCode::kUnavailable, "evaluation_id={:x} has no session", evaluation_id);
 }
@@ -122,7 +111,6 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
   const JobContext job_context = make_job_context(request.priority());
   TRAFMAT_CO_ASSIGN(const QueryOptions options, decode_query_options(request.options()));
   TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_set(request.tiles()));
-  avoid_replaced_nodes(cluster_, request);
   const ShardId shard_id = make_shard_id(cluster_.get_node_id(), tiles);
   const SessionKey key(evaluation_id, shard_id.first_tile);
   const auto session = std::make_shared<Session>();

@@ -443,6 +443,8 @@ class HedgedEvaluatorTest : public EvaluatorTest, public testing::WithParamInter
     cluster_.wait_until_converged();
     cluster_.stop_etcd();
     generate_matrix(reference::Shape::kScan, 200'000);
+    // A smaller cut would get a single substitute.
+    matrix_.layers.insert(matrix_.layers.begin(), reference::build_layer({{9, 1 << 22}}));
   }
 
   static EvaluatorConfig make_hedged_config() {
@@ -477,6 +479,34 @@ TEST_P(HedgedEvaluatorTest, StalledShardsAreReplacedByTheirStandbys) {
   matrix_.faulty_node_mask = 1U << 6 | 1U << 7;
   matrix_.fault = Fault::kStall;
   expect_exact_summaries(0);
+  matrix_.fault = Fault::kNone;
+  expect_layers_are_released();
+}
+
+class HedgeCostTest : public HedgedEvaluatorTest {};
+INSTANTIATE_TEST_SUITE_P(Direct, HedgeCostTest, testing::Values(8));
+
+TEST_P(HedgeCostTest, SmallCutGetsOneSubstitute) {
+  matrix_.layers.erase(matrix_.layers.begin());
+  spend_budgets();
+  cluster_.stop_node(7);
+  expect_exact_summary(start_evaluation(0));
+  EXPECT_EQ(matrix_.request_count, 8);
+}
+
+TEST_P(HedgeCostTest, HedgeOfManyFeedsSpendsTheBudgetAlthoughItsAnswerIsUsed) {
+  const std::uint64_t end = matrix_.count_packets();
+  Cut cut = {{0, {0, end - 127}}};
+  for (FeedId feed = 1; feed < 128; ++feed) {
+    cut.push_back({feed, {end - 1, end}});
+  }
+  matrix_.faulty_node_mask = 1U << 7;
+  matrix_.fault = Fault::kStall;
+  TestNode& node = cluster_.get_node(0);
+  expect_exact_summary(
+      start_task(node.context.runtime.get_next_executor(),
+                 node.get_services<Services>().evaluator->evaluate(cut, {}, Priority::kQuery)));
+  EXPECT_FALSE(get_budget(0).try_spend());
   matrix_.fault = Fault::kNone;
   expect_layers_are_released();
 }
