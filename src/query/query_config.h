@@ -63,11 +63,6 @@ struct QueryConfig {
   // if clients poll for new indexes, others watch large open windows, and the nodes lack
   // processors.
   Duration disclosure_interval{};
-  // If not zero, a node also counts as saturated while its queries wait longer for a worker. With
-  // 100 ms, the slowest query of a small overloaded cluster took 1.9 s instead of 6 s. It is off
-  // because a few costly analysts keep workers saturated, and would then get others refused. Turn
-  // it on where evaluations accumulate after a failure or a burst (journal/bounded-recovery.md).
-  Duration throttle_worker_delay{};
   // The share of the memory limit that caches summaries.
   double cache_fraction = 1.0 / 128;
   // The share of the memory limit that one history may take.

@@ -89,8 +89,7 @@ std::size_t get_budget_bytes(std::uint64_t memory_limit_bytes) {
 }
 
 QueryConfig make_query_config(const NodeConfig& node_config) {
-  QueryConfig config{.disclosure_interval = node_config.disclosure_interval,
-                     .throttle_worker_delay = node_config.throttle_worker_delay};
+  QueryConfig config{.disclosure_interval = node_config.disclosure_interval};
   // Each poll is one call per feed leader.
   if (std::min(node_config.cluster.initial_node_count, node_config.cluster.initial_feed_count) >
       kMaxDirectNodeCount) {

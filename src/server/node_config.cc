@@ -70,7 +70,6 @@ std::map<std::string_view, Field> get_fields(NodeConfig& config) {
       {"worker_threads", IntegerField{&config.worker_thread_count, 0, 1024}},
       {"io_threads", IntegerField{&config.io_thread_count, 0, 64}},
       {"disclosure_interval", &config.disclosure_interval},
-      {"throttle_worker_delay", &config.throttle_worker_delay},
       {"standby_level", IntegerField{&config.standby_level, 0, 25}},
       {"disk_reserve", &config.store.reserve_bytes},
       {"disk_quota", &config.store.quota_bytes},

@@ -35,8 +35,7 @@ struct NodeConfig {
   std::uint32_t worker_thread_count = 0;
   std::uint32_t io_thread_count = 0;
   std::uint32_t standby_level = TileConfig().standby_level;
-  Duration disclosure_interval{};    // As in QueryConfig.
-  Duration throttle_worker_delay{};  // As in QueryConfig.
+  Duration disclosure_interval{};  // As in QueryConfig.
   ClusterConfig cluster;
   SegmentStoreConfig store;
   LogConfig log;

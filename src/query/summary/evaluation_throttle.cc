@@ -11,11 +11,11 @@
 namespace trafmat {
 namespace {
 
-constexpr RpcMethod<wire::AcquireEvaluationRequest, wire::EvaluationLease> kAcquireMethod{
+constexpr RpcMethod<wire::LoadReport, wire::EvaluationLease> kAcquireMethod{
     "query.acquire_evaluation"};
 constexpr RpcMethod<wire::EvaluationLease, wire::ThrottleAcknowledgement> kReleaseMethod{
     "query.release_evaluation"};
-constexpr RpcMethod<wire::LoopPressureReport, wire::ThrottleAcknowledgement> kReportMethod{
+constexpr RpcMethod<wire::LoadReport, wire::ThrottleAcknowledgement> kReportMethod{
     "query.report_pressure"};
 
 // At the highest weight, two shared and five other evaluations run at once.
@@ -25,6 +25,10 @@ constexpr Duration kCallTimeout = 2 * kWaitTimeout;
 // Neither a failed coordinator nor a costly evaluation blocks the others for longer.
 constexpr Duration kLeaseLifetime = std::chrono::seconds(30);
 constexpr Duration kSlowEvaluationTime = std::chrono::seconds(1);
+// A backlog consists of small evaluations of this age, of this many principals.
+constexpr Duration kBacklogAge = std::chrono::milliseconds(400);
+constexpr std::size_t kMinBacklogPrincipalCount = 3;
+constexpr Duration kLateWorkerDelay = std::chrono::milliseconds(100);
 constexpr std::size_t kMinReportCount = 3;
 constexpr const char* kResourceName = "an evaluation slot, because the nodes lack processors";
 
@@ -34,10 +38,20 @@ Duration get_report_interval(const Placement& placement) {
                             std::chrono::milliseconds(5) * std::ssize(placement.nodes));
 }
 
+bool is_loaded(const wire::LoadReport& load) {
+  return load.loop_weight() > 0 || load.backlog_weight() > 0 || load.has_late_workers();
+}
+
+// One slow node is no reason to limit the others.
+std::uint32_t find_common_weight(std::vector<std::uint32_t> weights) {
+  std::ranges::sort(weights, std::greater());
+  return weights.size() < kMinReportCount ? 0 : weights[kMinReportCount - 1];
+}
+
 }  // namespace
 
 EvaluationThrottle::EvaluationThrottle(ServiceContext& context, Executor executor,
-                                       ClusterView& cluster, Duration max_worker_delay)
+                                       ClusterView& cluster)
     : executor_(std::move(executor)),
       cluster_(cluster),
       weight_gauge_(context.metrics.get_gauge(
@@ -50,7 +64,7 @@ EvaluationThrottle::EvaluationThrottle(ServiceContext& context, Executor executo
       analyst_slots_(kResourceName, kSlotCount) {
   RpcServer& server = cluster.get_rpc_server();
   server.register_handler(kAcquireMethod, executor_, [this](const auto& request) {
-    return grant_lease(request.message.weight());
+    return grant_lease(compute_weight(request.message));
   });
   server.register_handler(kReleaseMethod, executor_,
                           [this](RpcRequest<wire::EvaluationLease> request)
@@ -59,35 +73,35 @@ EvaluationThrottle::EvaluationThrottle(ServiceContext& context, Executor executo
                             co_return wire::ThrottleAcknowledgement();
                           });
   server.register_handler(kReportMethod, executor_,
-                          [this](RpcRequest<wire::LoopPressureReport> request)
+                          [this](RpcRequest<wire::LoadReport> request)
                               -> Task<RpcResult<wire::ThrottleAcknowledgement>> {
-                            reports_[request.message.node()] = {Clock::now(),
-                                                                request.message.weight()};
+                            reports_[request.message.node()] = {Clock::now(), request.message};
                             co_return wire::ThrottleAcknowledgement();
                           });
-  spawn_task(executor_, measure_delays(context.workers, max_worker_delay));
+  load_.set_node(cluster.get_node_id());
+  spawn_task(executor_, measure_load(context.workers));
 }
 
-Task<Result<EvaluationThrottle::Lease>> EvaluationThrottle::acquire_lease() {
+Task<Result<EvaluationThrottle::Lease>> EvaluationThrottle::acquire_lease(bool is_small) {
   Lease lease;
-  if (const auto weight = static_cast<std::uint32_t>(weight_gauge_.Value());
-      weight > 0 ||
-      (!start_times_.empty() && *start_times_.begin() < Clock::now() - kSlowEvaluationTime)) {
-    TRAFMAT_CO_ASSIGN(lease, co_await request_lease(weight));
+  if (load_.loop_weight() > 0 || load_.backlog_weight() > 0 ||
+      (!evaluations_.empty() &&
+       evaluations_.begin()->start_time < Clock::now() - kSlowEvaluationTime)) {
+    TRAFMAT_CO_ASSIGN(lease, co_await request_lease());
   }
-  lease.start_time = *start_times_.insert(Clock::now());
+  lease.evaluation =
+      *evaluations_.insert({Clock::now(), get_work_attributes().principal, is_small});
   co_return lease;
 }
 
-Task<Result<EvaluationThrottle::Lease>> EvaluationThrottle::request_lease(std::uint32_t weight) {
-  wire::AcquireEvaluationRequest request;
-  request.set_weight(weight);
+Task<Result<EvaluationThrottle::Lease>> EvaluationThrottle::request_lease() {
+  const wire::LoadReport request = load_;
   const NodeId node = cluster_.get_placement()->publisher;
   const auto call = start_task(
       executor_, cluster_.call(node, kAcquireMethod, request, {.timeout = kCallTimeout}));
   while (!co_await call.wait_for(LoopPressure::kSampleInterval)) {
     // A failed publisher may be why the other evaluations are slow.
-    if (weight == 0 &&
+    if (request.loop_weight() == 0 &&
         cluster_.check_peer(node, PeerService::kCoordination) == PeerState::kFailed) {
       co_return Lease();
     }
@@ -105,53 +119,71 @@ Task<Result<EvaluationThrottle::Lease>> EvaluationThrottle::request_lease(std::u
 }
 
 void EvaluationThrottle::release_lease(const Lease& lease) {
-  start_times_.erase(start_times_.find(lease.start_time));
+  evaluations_.erase(evaluations_.find(lease.evaluation));
   if (lease.message.id() != 0) {
     const WorkScope scope(nullptr);
     std::ignore = cluster_.call(lease.node, kReleaseMethod, lease.message);
   }
 }
 
-Task<> EvaluationThrottle::measure_delays(const WorkerPool& workers, Duration max_worker_delay) {
-  LoopPressure pressure;
+bool EvaluationThrottle::has_backlog() const {
+  const TimePoint max_start_time = Clock::now() - kBacklogAge;
+  std::set<PrincipalId> principals;
+  for (const Evaluation& evaluation : evaluations_) {
+    if (evaluation.is_small && evaluation.start_time <= max_start_time) {
+      principals.insert(evaluation.principal);
+    }
+  }
+  return principals.size() >= kMinBacklogPrincipalCount;
+}
+
+Task<> EvaluationThrottle::measure_load(const WorkerPool& workers) {
+  LoopPressure loop_pressure;
+  LoopPressure backlog_pressure;
   Report last_report;
   while (true) {
     const TimePoint due_time = Clock::now() + LoopPressure::kSampleInterval;
     co_await sleep_for(LoopPressure::kSampleInterval);
     const Duration delay = Clock::now() - due_time;
     loop_delay_.Observe(to_seconds(delay));
-    const bool are_workers_late = max_worker_delay > Duration::zero() &&
-                                  workers.get_queueing_delay(Priority::kQuery) > max_worker_delay;
-    pressure.record_delay(are_workers_late ? Duration::max() : delay);
-    weight_gauge_.Set(pressure.get_weight());
+    loop_pressure.record_delay(delay);
+    backlog_pressure.record_sample(has_backlog());
+    load_.set_loop_weight(loop_pressure.get_weight());
+    load_.set_backlog_weight(backlog_pressure.get_weight());
+    load_.set_has_late_workers(workers.get_queueing_delay(Priority::kQuery) > kLateWorkerDelay);
+    weight_gauge_.Set(std::max(load_.loop_weight(), load_.backlog_weight()));
     const PlacementPtr placement = cluster_.get_placement();
-    if ((pressure.get_weight() > 0 || last_report.weight > 0) &&
+    if ((is_loaded(load_) || is_loaded(last_report.load)) &&
         Clock::now() >= last_report.time + get_report_interval(*placement)) {
-      last_report = {Clock::now(), pressure.get_weight()};
-      wire::LoopPressureReport report;
-      report.set_node(cluster_.get_node_id());
-      report.set_weight(last_report.weight);
-      std::ignore = cluster_.call(placement->publisher, kReportMethod, report);
+      last_report = {Clock::now(), load_};
+      std::ignore = cluster_.call(placement->publisher, kReportMethod, load_);
     }
   }
 }
 
-std::uint32_t EvaluationThrottle::get_reported_weight() {
+std::uint32_t EvaluationThrottle::compute_weight(const wire::LoadReport& load) {
   // The reports of the busiest nodes are the latest to arrive.
   const TimePoint min_time = Clock::now() - (4 * get_report_interval(*cluster_.get_placement()));
   std::erase_if(reports_, [&](const auto& entry) {
-    return entry.second.weight == 0 || entry.second.time < min_time;
+    return !is_loaded(entry.second.load) || entry.second.time < min_time;
   });
-  std::vector<std::uint32_t> weights(kMinReportCount);
+  std::vector<std::uint32_t> loop_weights;
+  std::vector<std::uint32_t> backlog_weights;
+  // Evaluations queue on the slowest of their nodes, so the others' workers can be idle.
+  bool has_late_workers = load.has_late_workers();
   for (const auto& [node, report] : reports_) {
-    weights.push_back(report.weight);
+    loop_weights.push_back(report.load.loop_weight());
+    backlog_weights.push_back(report.load.backlog_weight());
+    has_late_workers |= report.load.has_late_workers();
   }
-  std::ranges::sort(weights, std::greater());
-  return weights[kMinReportCount - 1];
+  const std::uint32_t backlog_weight =
+      std::max(load.backlog_weight(), find_common_weight(std::move(backlog_weights)));
+  return std::min(std::max({load.loop_weight(), find_common_weight(std::move(loop_weights)),
+                            has_late_workers ? backlog_weight : 0}),
+                  LoopPressure::kMaxWeight);
 }
 
 Task<RpcResult<wire::EvaluationLease>> EvaluationThrottle::grant_lease(std::uint32_t weight) {
-  weight = std::min(std::max(weight, get_reported_weight()), LoopPressure::kMaxWeight);
   if (weight == 0) {
     co_return wire::EvaluationLease();
   }

@@ -12,37 +12,47 @@
 
 namespace trafmat {
 
-// Limits the evaluations of the whole cluster while their messages saturate event loops, where no
-// scheduler protects ingest. Nodes whose loops are late tell the publisher's node. A coordinator
-// first takes a lease from that node if its own loop is late or one of its evaluations is slow.
-// Otherwise this costs no message. Use it from `executor`.
+// Limits the evaluations of the whole cluster while the nodes lack processors: further ones would
+// only delay each other and, on saturated event loops, ingest. Nodes report their load to the
+// publisher's node. A coordinator first takes a lease from that node if its own loop is late or its
+// evaluations are slow. Otherwise this costs no message. Use it from `executor`.
+//
+// Late workers count only together with a *backlog*: slow small evaluations of several analysts.
+// A few costly analysts make only the workers late, and an unavailable feed causes only a backlog.
 class EvaluationThrottle {
  public:
-  struct Lease {
+  struct Evaluation {
     TimePoint start_time;
+    PrincipalId principal = kSharedPrincipal;
+    bool is_small = false;
+
+    auto operator<=>(const Evaluation&) const = default;
+  };
+  struct Lease {
+    Evaluation evaluation;
     NodeId node = kNoNode;  // That granted it, if one was needed.
     wire::EvaluationLease message;
   };
 
-  // `max_worker_delay` is QueryConfig::throttle_worker_delay.
-  EvaluationThrottle(ServiceContext& context, Executor executor, ClusterView& cluster,
-                     Duration max_worker_delay);
+  EvaluationThrottle(ServiceContext& context, Executor executor, ClusterView& cluster);
 
   // Returns kOverloaded if no lease becomes free soon. If the publisher's node does not answer, the
   // evaluation may start without one. Each success must be followed by release_lease().
-  Task<Result<Lease>> acquire_lease();
+  // `is_small` says that it takes far less than a second unless the cluster is overloaded.
+  Task<Result<Lease>> acquire_lease(bool is_small = false);
   void release_lease(const Lease& lease);
 
  private:
   struct Report {
     TimePoint time;
-    std::uint32_t weight = 0;
+    wire::LoadReport load;
   };
 
-  Task<Result<Lease>> request_lease(std::uint32_t weight);
-  Task<> measure_delays(const WorkerPool& workers, Duration max_worker_delay);
-  // The weight that several nodes have reported. One slow node is no reason to limit the others.
-  [[nodiscard]] std::uint32_t get_reported_weight();
+  Task<Result<Lease>> request_lease();
+  [[nodiscard]] bool has_backlog() const;
+  Task<> measure_load(const WorkerPool& workers);
+  // Returns the weight of an evaluation whose coordinator has `load`.
+  [[nodiscard]] std::uint32_t compute_weight(const wire::LoadReport& load);
   Task<RpcResult<wire::EvaluationLease>> grant_lease(std::uint32_t weight);
   Task<> expire_lease(std::uint64_t id);
 
@@ -51,7 +61,8 @@ class EvaluationThrottle {
   prometheus::Gauge& weight_gauge_;
   prometheus::Histogram& loop_delay_;
   prometheus::Counter& refusal_counter_;
-  std::multiset<TimePoint> start_times_;  // Of the evaluations that this node coordinates.
+  std::multiset<Evaluation> evaluations_;  // That this node coordinates, oldest first.
+  wire::LoadReport load_;
 
   // The rest is used on the publisher's node.
   std::map<NodeId, Report> reports_;

@@ -18,9 +18,11 @@ class LoopPressure {
   static constexpr std::uint32_t kMaxWeight = 20;
 
   // Records how late a timer of kSampleInterval was. A pause of the process is a single sample.
-  void record_delay(Duration delay) {
-    level_ = std::clamp(delay > kTargetDelay ? level_ * kRiseFactor : level_ * kFallFactor,
-                        kMinLevel, static_cast<double>(kMaxWeight));
+  void record_delay(Duration delay) { record_sample(delay > kTargetDelay); }
+  // The same for any other sign of overload.
+  void record_sample(bool is_late) {
+    level_ = std::clamp(level_ * (is_late ? kRiseFactor : kFallFactor), kMinLevel,
+                        static_cast<double>(kMaxWeight));
   }
 
   // Returns 0 unless the loop has been late for about a second, in over a third of the samples.

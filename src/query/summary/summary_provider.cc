@@ -138,7 +138,7 @@ SummaryProvider::SummaryProvider(ServiceContext& context, Executor executor,
       logs_(logs),
       evaluator_(evaluator),
       publisher_log_(publisher_log),
-      throttle_(context, executor_, cluster, config.throttle_worker_delay),
+      throttle_(context, executor_, cluster),
       cache_(context.memory, context.memory.get_limit_bytes() * config.cache_fraction),
       cache_hits_(context.metrics.get_counter("query_cache_hits_total",
                                               "Summaries found in this node's cache.")),
@@ -344,7 +344,9 @@ Task<Result<CutSummaryPtr>> SummaryProvider::admit_and_evaluate(CutSummaryReques
   if (request.requester == Requester::kAnalyst) {
     TRAFMAT_CO_ASSIGN(permit, co_await admission_.admit_evaluation(estimate_cost(request)));
   }
-  TRAFMAT_CO_ASSIGN(const EvaluationThrottle::Lease lease, co_await throttle_.acquire_lease());
+  const bool is_small = request.requester == Requester::kAnalyst && !is_large(request);
+  TRAFMAT_CO_ASSIGN(const EvaluationThrottle::Lease lease,
+                    co_await throttle_.acquire_lease(is_small));
   // The publisher's evaluation becomes more urgent if an analyst joins it.
   const Priority priority =
       request.requester == Requester::kPublisher ? Priority::kBackgroundQuery : Priority::kQuery;

@@ -51,6 +51,33 @@ class EvaluationThrottleTest : public testing::Test {
     ASSERT_TRUE(wait_until([&] { return get_weight(node) == LoopPressure::kMaxWeight; }));
   }
 
+  // Keeps a query waiting for a worker of `node` while is_saturated_.
+  void saturate_workers(NodeId node) {
+    WorkerPool& workers = cluster_.get_node(node).context.workers;
+    for (std::size_t index = 0; index <= workers.get_thread_count(); ++index) {
+      workers.post(Priority::kQuery, [this] {
+        while (is_saturated_) {
+          std::this_thread::sleep_for(10ms);
+        }
+      });
+    }
+  }
+
+  // Starts three evaluations on coordinator_, of different analysts, that never end.
+  void start_slow_evaluations(bool is_small) {
+    TestNode& node = cluster_.get_node(coordinator_);
+    for (const char* name : {"first", "second", "third"}) {
+      const Executor executor =
+          bind_work_context(node.context.runtime.get_query_executor(),
+                            WorkContext::create({.principal = get_analyst_principal(name)}));
+      const auto lease = start_task(executor, get_throttle(coordinator_).acquire_lease(is_small));
+      ASSERT_TRUE(wait_until([&] { return lease.is_ready(); }));
+      ASSERT_TRUE(lease.get_value().ok());
+    }
+  }
+
+  void TearDown() override { is_saturated_ = false; }
+
   double get_weight(NodeId node) {
     Metrics& metrics = cluster_.get_node(node).context.metrics;
     return metrics.get_gauge("evaluation_throttle_weight", "").Value();
@@ -76,8 +103,7 @@ class EvaluationThrottleTest : public testing::Test {
   std::atomic<bool> is_saturated_ = true;
   TestCluster cluster_{{.node_count = 4, .create_services = [](TestNode& node) {
                           return std::make_shared<EvaluationThrottle>(
-                              node.context, node.context.runtime.get_query_executor(), node.view,
-                              /*max_worker_delay=*/node.view.get_node_id() == 0 ? 1s : 0s);
+                              node.context, node.context.runtime.get_query_executor(), node.view);
                         }}};
   const NodeId publisher_ = cluster_.wait_until_converged()->publisher;
   const NodeId coordinator_ = (publisher_ + 1) % 4;
@@ -112,17 +138,19 @@ TEST_F(EvaluationThrottleTest, IdleCoordinatorWithSlowEvaluationsIsLimitedByThre
   EXPECT_TRUE(wait_until([&] { return count_successes(acquire_leases(coordinator_, 40)) <= 5; }));
 }
 
-TEST_F(EvaluationThrottleTest, NodeWithAWorkerLimitIsSaturatedWhileItsQueriesWait) {
-  WorkerPool& workers = cluster_.get_node(0).context.workers;
-  for (std::size_t index = 0; index <= workers.get_thread_count(); ++index) {
-    workers.post(Priority::kQuery, [this] {
-      while (is_saturated_) {
-        std::this_thread::sleep_for(10ms);
-      }
-    });
-  }
-  EXPECT_TRUE(wait_until([&] { return get_weight(0) == LoopPressure::kMaxWeight; }));
-  is_saturated_ = false;
+TEST_F(EvaluationThrottleTest, BacklogLimitsEvaluationsOnlyOnceAnyNodeHasLateWorkers) {
+  start_slow_evaluations(/*is_small=*/true);
+  ASSERT_TRUE(wait_until([&] { return get_weight(coordinator_) == LoopPressure::kMaxWeight; }));
+  EXPECT_TRUE(wait_until([&] { return count_successes(acquire_leases(coordinator_, 40)) == 40; }));
+  saturate_workers((coordinator_ + 1) % 4);
+  EXPECT_TRUE(wait_until([&] { return count_successes(acquire_leases(coordinator_, 40)) <= 5; }));
+}
+
+TEST_F(EvaluationThrottleTest, CostlyEvaluationsOnLateWorkersLimitNoOthers) {
+  start_slow_evaluations(/*is_small=*/false);
+  saturate_workers(coordinator_);
+  std::this_thread::sleep_for(3s);  // A weight would reach its limit meanwhile.
+  EXPECT_TRUE(wait_until([&] { return count_successes(acquire_leases(coordinator_, 40)) == 40; }));
 }
 
 TEST_F(EvaluationThrottleTest, EvaluationsStartWithoutLeasesWhileThePublisherIsUnreachable) {
