@@ -47,7 +47,6 @@ struct PartFetcher::Read {
   Notifier changed;
   bool has_requested_reconstruction = false;
   bool can_reconstruct = false;
-  bool has_token = false;  // Of the retry budget.
   Future<bool> end;
 
   [[nodiscard]] std::size_t count_members(Member::State state) const {
@@ -79,8 +78,6 @@ Task<Result<SharedBytes>> PartFetcher::fetch_part(std::shared_ptr<const Manifest
   // A reconstruction costs as much as the reads that earn its token.
   if (bytes && !read->has_requested_reconstruction) {
     budget_.record_success(1.0 / static_cast<double>(read->get_required_count()));
-  } else if (bytes && read->has_token && read->target->state != Member::State::kPresent) {
-    budget_.refund();
   }
   // A request to a stalled node can keep `read` alive until it times out.
   for (Member& member : read->members) {
@@ -153,8 +150,9 @@ void PartFetcher::start_members(const Executor& executor, const std::shared_ptr<
   }
   if (!read->has_requested_reconstruction) {
     // A node that is only late may still answer, and under overload all nodes are late.
-    read->has_token = read->target->state == Member::State::kPending && budget_.try_spend();
-    if (read->target->state == Member::State::kPending && !read->has_token) {
+    if (read->target->state == Member::State::kPending &&
+        !budget_.try_spend_unless(cluster_.check_peer(read->target->node, PeerService::kPartRead) ==
+                                  PeerState::kFailed)) {
       return;
     }
     read->has_requested_reconstruction = true;
