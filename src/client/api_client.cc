@@ -18,6 +18,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kConnectTimeout = 3s;
+constexpr Duration kFirstConnectTimeout = 500ms;
 constexpr Duration kResponseTimeout = 90s;
 constexpr Duration kRetryInterval = 200ms;
 
@@ -194,7 +195,10 @@ Task<Status> ApiClient::call_node(const std::string& address, const ApiRequest& 
   message.headers["Prefer"] = "respond-async";
   HttpConnection connection(address, tls_);
   // A paused node still accepts connections. This finds it without waiting for kResponseTimeout.
-  TRAFMAT_CO_TRY(co_await connection.execute_request({.target = "/healthz"}, kConnectTimeout));
+  const bool can_try_other_node = !has_retried_ && request.method == "GET" &&
+                                  addresses_.size() > 1 && retry_timeout_ > kConnectTimeout;
+  TRAFMAT_CO_TRY(co_await connection.execute_request(
+      {.target = "/healthz"}, can_try_other_node ? kFirstConnectTimeout : kConnectTimeout));
   TRAFMAT_CO_ASSIGN(HttpClientResponse response,
                     co_await request_header(connection, add_authorization(std::move(message))));
   if (response.status == 202) {

@@ -2,6 +2,7 @@ import http.server
 import os
 import signal
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -112,6 +113,23 @@ def test_sender_fails_over_from_each_paused_node(start_cluster):
             os.kill(node["pid"], signal.SIGCONT)
         wait_until(lambda: cluster.api.get_status()["healthy"])
     check_feed(cluster)
+
+
+def test_query_leaves_a_paused_node_without_waiting_for_response_timeout(start_cluster):
+    cluster = start_cluster()
+    cluster.api.send_headers(0, HEADERS)
+    client = trafmat.Client.from_cluster_file(
+        cluster.cluster_file, response_timeout=100 * TIMEOUT_SECONDS, retry_timeout=TIMEOUT_SECONDS)
+    for node in cluster.nodes:
+        with ThreadPoolExecutor() as executor:
+            os.kill(node["pid"], signal.SIGSTOP)
+            try:
+                future = executor.submit(client.query_cut, level=17, index=0)
+                answer = future.result(TIMEOUT_SECONDS)
+            finally:
+                os.kill(node["pid"], signal.SIGCONT)
+        assert answer.valid_packets == 1 << 17
+        wait_until(lambda: cluster.api.get_status()["healthy"])
 
 
 def test_make_headers_converts_addresses_and_refuses_lossy_values():

@@ -17,6 +17,7 @@ from urllib.parse import urljoin, urlsplit
 import urllib3
 
 from .errors import TrafmatError, UnavailableError, parse_error_response
+from .liveness import LivenessMonitor
 from .parameters import encode_parameters
 from .progress import ProgressCallback
 
@@ -63,7 +64,8 @@ class Transport:
         self._node_index = random.SystemRandom().randrange(len(urls))
         self._retry_timeout = retry_timeout
         self._progress = progress
-        self._create_pool = functools.partial(
+        self._response_timeout = response_timeout
+        self._create_plain_pool = functools.partial(
             urllib3.PoolManager,
             headers={"Prefer": "respond-async",
                      **({"Authorization": f"Bearer {token}"} if token else {})},
@@ -120,6 +122,12 @@ class Transport:
                 raise failure
             time.sleep(max(backoff_seconds, ready_times[node_index] - now))
             backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
+
+    def _create_pool(self) -> urllib3.PoolManager:
+        pool = self._create_plain_pool()
+        if len(self._urls) > 1 and self._retry_timeout > 0:
+            LivenessMonitor(self._create_plain_pool(), self._response_timeout).monitor_pool(pool)
+        return pool
 
     def _get_pool(self) -> urllib3.PoolManager:
         """Processes that shared a connection after fork() would read each other's responses."""
