@@ -128,7 +128,7 @@ def test_query_leaves_a_paused_node_without_waiting_for_response_timeout(start_c
                 answer = future.result(TIMEOUT_SECONDS)
             finally:
                 os.kill(node["pid"], signal.SIGCONT)
-        assert answer.valid_packets == 1 << 17
+        assert answer["valid_packets"] == 1 << 17
         wait_until(lambda: cluster.api.get_status()["healthy"])
 
 
