@@ -39,6 +39,7 @@ Status validate_cluster_config(const ClusterConfig& config) {
   TRAFMAT_TRY(check_range("node_count", config.initial_node_count, 1, kMaxNodeCount));
   TRAFMAT_TRY(check_range("feed_count", config.initial_feed_count, 0, kMaxFeedCount));
   TRAFMAT_TRY(check_range("weight", config.weight, 1, UINT32_MAX));
+  TRAFMAT_TRY(check_range("max_cell_count", config.max_cell_count, 2, kMaxNodeCount));
   TRAFMAT_ASSIGN(const HostPort address, parse_host_port(config.rpc_address));
   if (address.host == "0.0.0.0" || address.host == "::") {
     return make_error(ErrorCode::kInvalidArgument,

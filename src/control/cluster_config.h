@@ -24,6 +24,7 @@ struct ClusterConfig {
   std::map<std::string, std::string> address_overrides;  // As in RpcClientConfig.
   std::uint32_t weight = kDefaultNodeWeight;             // As in NodeInfo.
   std::string zone;                                      // As in NodeInfo.
+  std::uint32_t max_cell_count = kDefaultMaxCellCount;   // As in NodeInfo.
   // While this node is the publisher, it balances the load of all nodes this often, or less often
   // in a large cluster, and looks for overloaded nodes four times as often. Zero means that roles
   // do not follow the load.

@@ -276,6 +276,10 @@ void ClusterView::record_feed_bytes(FeedId feed, std::size_t byte_count) {
   state_->get_member().rebalancer.record_feed_bytes(feed, byte_count);
 }
 
+void ClusterView::record_frame_bytes(std::size_t byte_count) {
+  state_->get_member().rebalancer.record_frame_bytes(byte_count);
+}
+
 void ClusterView::record_delivery_start(NodeId owner) {
   state_->get_member().rebalancer.record_delivery_start(owner);
 }

@@ -126,6 +126,8 @@ class ClusterView {
 
   // Counts bytes that this node handled as the leader of `feed`.
   void record_feed_bytes(FeedId feed, std::size_t byte_count);
+  // Counts the bytes of a whole frame or a data part that this node has committed.
+  void record_frame_bytes(std::size_t byte_count);
   // Time one delivery from this node to the tile owner `owner`.
   void record_delivery_start(NodeId owner);
   void record_delivery_end(NodeId owner);

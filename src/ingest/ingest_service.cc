@@ -146,7 +146,7 @@ Task<RpcResult<wire::FindFeedLeaderResponse>> IngestService::find_leader(
   response.set_rpc_address(placement->find_node(leader)->rpc_address);
   response.set_placement_version(placement->version);
   if (request.message.layout_version() != placement->version) {
-    *response.mutable_layout() = make_part_layout(*placement);
+    *response.mutable_layout() = make_part_layout(placement, request.message.feed());
     for (const NodeInfo& node : placement->nodes) {
       response.add_node_addresses(node.rpc_address);
     }

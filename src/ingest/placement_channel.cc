@@ -13,13 +13,18 @@ Result<NodeId> find_feed_leader(const Placement& placement, FeedId feed) {
   return info->leader;
 }
 
-PartLayoutPtr PartLayoutCache::get_layout() {
-  const PlacementPtr placement = cluster_.get_placement();
+PartLayoutPtr PartLayoutCache::get_layout(FeedId feed) {
   const std::lock_guard lock(mutex_);
-  if (placement->version > layout_->placement_version) {
-    layout_ = PartLayout::parse(make_part_layout(*placement)).value();
+  const PlacementPtr placement = cluster_.get_placement();
+  if (placement->version != placement_version_) {
+    placement_version_ = placement->version;
+    layouts_.clear();
   }
-  return layout_;
+  PartLayoutPtr& layout = layouts_[placement->has_cells() ? feed : 0];
+  if (!layout) {
+    layout = PartLayout::parse(make_part_layout(placement, feed)).value();
+  }
+  return layout;
 }
 
 Task<Status> PlacementChannel::refresh_leader() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <mutex>
 
 #include "control/cluster_view.h"
@@ -11,17 +12,18 @@ namespace trafmat {
 // Returns kNotFound for an unknown feed, or kUnavailable while the feed has no leader.
 Result<NodeId> find_feed_leader(const Placement& placement, FeedId feed);
 
-// The PartLayout of a node's current placement. Thread-safe.
+// The PartLayouts of a node's current placement. Thread-safe.
 class PartLayoutCache {
  public:
   explicit PartLayoutCache(ClusterView& cluster) : cluster_(cluster) {}
 
-  [[nodiscard]] PartLayoutPtr get_layout();
+  [[nodiscard]] PartLayoutPtr get_layout(FeedId feed);
 
  private:
   ClusterView& cluster_;
   std::mutex mutex_;
-  PartLayoutPtr layout_ = std::make_shared<const PartLayout>();
+  std::uint64_t placement_version_ = 0;
+  std::map<FeedId, PartLayoutPtr> layouts_;  // Without cells, all feeds share that of feed 0.
 };
 
 // Reaches a feed's leader from a node, by that node's placement.
@@ -30,7 +32,9 @@ class PlacementChannel final : public LeaderChannel {
   PlacementChannel(ClusterView& cluster, PartLayoutCache& layouts, FeedId feed)
       : cluster_(cluster), layouts_(layouts), feed_(feed) {}
 
-  [[nodiscard]] PartLayoutPtr get_part_layout() const override { return layouts_.get_layout(); }
+  [[nodiscard]] PartLayoutPtr get_part_layout() const override {
+    return layouts_.get_layout(feed_);
+  }
   Task<Result<RpcPayload>> send_to_node(const PartNode& node, const Call& call) override {
     return send_call(node.id, call);
   }

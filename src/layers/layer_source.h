@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -41,6 +42,13 @@ class LayerSource {
   // Returns how many ranges of `cut` are probably stored as parts, so that only the tile owners
   // read them cheaply. Callable from any thread.
   [[nodiscard]] virtual std::size_t count_split_ranges(const Cut& /*cut*/) const { return 0; }
+
+  // With cells, returns the row whose holders probably store the parts of `entry`, if it is split.
+  // Callable from any thread.
+  [[nodiscard]] virtual std::optional<std::uint32_t> find_part_row(
+      const FeedRange& /*entry*/) const {
+    return std::nullopt;
+  }
 
   // Returns a placement with the earlier tile owners, which hold the layers or parts of `cut`, or
   // null if the current owners should evaluate it. Callable from any thread.

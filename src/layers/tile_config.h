@@ -7,7 +7,6 @@
 
 #include "common/clock.h"
 #include "common/memory_budget.h"
-#include "control/relay/relay_groups.h"
 
 namespace trafmat {
 
@@ -50,11 +49,6 @@ struct TileConfig {
   double open_fragment_fraction = 0.15;
   // This long after tiles move, the largest layers that are still required are rewritten.
   Duration repartition_delay = std::chrono::seconds(24);
-
-  // In a larger cluster, a delivery passes through a relay unless it has more than these bytes for
-  // each node. Sending more bytes twice would cost more than the writes and connections it saves.
-  std::size_t max_direct_node_count = kMaxDirectNodeCount;
-  std::size_t relayed_bytes_per_node = 128;
 
   // A feed has no credit while a committed window has waited this long for an owner that has not
   // failed.

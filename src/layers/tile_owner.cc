@@ -5,11 +5,11 @@
 #include <algorithm>
 #include <boost/asio/post.hpp>
 #include <chrono>
+#include <functional>
 #include <utility>
 
 #include "common/tile_runs.h"
 #include "layers/cascade/parallel_layers.h"
-#include "matrix/layer_sum.h"
 #include "matrix/tile_split.h"
 #include "protocol/conversions.h"
 
@@ -56,20 +56,8 @@ Fragment make_fragment(MemoryBudget& budget, const LayerKey& key, LayerPtr layer
           std::make_shared<const MemoryReservation>(budget.force_reserve(byte_count))};
 }
 
-bool is_dropped(const AssembledWindow& window) { return !window.terms.front().fragment.layer; }
-
 bool is_single_fragment(const AssembledWindow& window) {
   return window.terms.size() == 1 && window.terms.front().fragment.key == window.key;
-}
-
-LayerPtr sum_terms(const AssembledWindow& window) {
-  std::vector<LayerPtr> layers;
-  layers.reserve(window.terms.size());
-  for (const auto& [fragment, tiles] : window.terms) {
-    layers.push_back(tiles == fragment.key.tiles ? fragment.layer
-                                                 : filter_layer(fragment.layer, tiles));
-  }
-  return sum_layers(layers);
 }
 
 Task<> raise_priority_after(Duration delay, WorkContextPtr context) {
@@ -82,7 +70,7 @@ Task<> raise_priority_after(Duration delay, WorkContextPtr context) {
 TileOwner::TileOwner(ServiceContext& context, const TileConfig& config, Executor executor,
                      ClusterView& cluster, LayerStore& store, DeliveryCache& deliveries,
                      Compactor& compactor, LayerLoader& loader, PartReceiver& parts,
-                     Distributor& distributor, std::vector<LayerStore*> caches)
+                     PartRows& part_rows, Distributor& distributor, std::vector<LayerStore*> caches)
     : context_(context),
       config_(config),
       executor_(std::move(executor)),
@@ -92,6 +80,7 @@ TileOwner::TileOwner(ServiceContext& context, const TileConfig& config, Executor
       compactor_(compactor),
       loader_(loader),
       parts_(parts),
+      part_rows_(part_rows),
       distributor_(distributor),
       caches_(std::move(caches)),
       received_links_(context.metrics.get_counter(
@@ -173,25 +162,38 @@ Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
       std::vector<LayerPtr> layers,
       co_await decode_in_parallel(context_.workers, Priority::kMerge, request.attachments));
 
+  const bool is_for_holder = forwarder_.is_active() && !request.message.is_within_cell();
   std::size_t index = 0;
   for (const wire::TileFragment& fragment : request.message.fragments()) {
     apply_generation(fragment.feed(), fragment.generation());
     if (fragment.has_tiles()) {
       TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_runs(fragment.tiles()));
-      assembler_.add_fragment(
+      Fragment received =
           make_fragment(context_.memory, {fragment.feed(), from_wire(fragment.range()), tiles},
-                        std::move(layers[index]), std::move(request.attachments[index])));
+                        std::move(layers[index]), std::move(request.attachments[index]));
+      received.part_row =
+          fragment.has_part_row() ? std::optional(fragment.part_row()) : std::nullopt;
       ++index;
+      if (fragment.generation() < store_.get_generation(fragment.feed())) {
+        continue;  // A rollback has overtaken it.
+      }
+      is_for_holder ? forwarder_.add_fragment(std::move(received))
+                    : assembler_.add_fragment(std::move(received));
     } else if (fragment.has_part()) {
-      co_await add_part(fragment);
-      if (assembler_.get_memory_bytes() > max_fragment_bytes_) {
+      co_await add_part(fragment, is_for_holder);
+      if (get_assembler(is_for_holder).get_memory_bytes() > max_fragment_bytes_) {
         co_await store_assembled_windows();
       }
-    } else {
-      assembler_.abandon_before(fragment.feed(), fragment.range().end());
+    } else if (fragment.generation() >= store_.get_generation(fragment.feed())) {
+      get_assembler(is_for_holder).abandon_before(fragment.feed(), fragment.range().end());
     }
   }
-  co_await store_assembled_windows();
+  if (is_for_holder) {
+    co_await forwarder_.forward_windows();
+    co_await forwarder_.wait_for_credit(start_time + kMaxReloadDelay);
+    co_return wire::TileDeliveryResponse();
+  }
+  co_await store_owned_windows();
 
   // A late response slows the leader while this node is short of memory.
   co_await compactor_.wait_for_spills(response_deadline);
@@ -204,14 +206,14 @@ Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
   co_return response;
 }
 
-Task<> TileOwner::add_part(const wire::TileFragment& notice) {
+Task<> TileOwner::add_part(const wire::TileFragment& notice, bool is_for_holder) {
   const FeedId feed = notice.feed();
   Result<PartLayers> part = co_await parts_.take_committed_part(
       {feed, notice.range().begin(), notice.part().attempt(), notice.part().index()});
   if (!part.ok()) {
     spdlog::debug("feed={} has a committed part that is unreadable: {}", feed,
                   part.error().message);
-    assembler_.abandon_before(feed, notice.range().end());
+    get_assembler(is_for_holder).abandon_before(feed, notice.range().end());
     co_return;
   }
   std::uint64_t window_index = part->valid.begin >> kSplitLevel;
@@ -220,29 +222,41 @@ Task<> TileOwner::add_part(const wire::TileFragment& notice) {
     Fragment fragment =
         make_fragment(context_.memory, {feed, intersect_ranges(part->valid, window), part->tiles},
                       std::move(layer));
+    if (is_for_holder) {
+      forwarder_.add_part(std::move(fragment));
+      continue;
+    }
     if (!is_subset(part->tiles, store_.get_owned_tiles())) {
-      distributor_.forward_layer(fragment.key, fragment.layer);
+      distributor_.forward_fragment(fragment, notice.generation());
     }
     assembler_.add_fragment(std::move(fragment));
   }
 }
 
 Task<> TileOwner::store_assembled_windows() {
+  co_await store_owned_windows();
+  co_await forwarder_.forward_windows();
+}
+
+Task<> TileOwner::store_owned_windows() {
   FragmentAssembler::Output output = assembler_.take_output(Clock::now());
   assembler_.drop_largest_windows(max_fragment_bytes_);
   for (const AssembledWindow& window : output.windows) {
-    if (is_dropped(window)) {
+    if (forwarder_.is_active()) {
+      part_rows_.record_window(window.key.feed, window.key.range, window.find_part_row());
+    }
+    if (window.is_dropped()) {
       spawn_task(executor_, reload_window(window.key));
     }
   }
-  std::erase_if(output.windows, is_dropped);
+  std::erase_if(output.windows, std::mem_fn(&AssembledWindow::is_dropped));
 
   std::vector<LayerPtr> sums(output.windows.size());
   const auto sum_window = [&](std::size_t index) {
-    sums[index] = sum_terms(output.windows[index]);
+    sums[index] = output.windows[index].sum_terms();
   };
   if (std::ranges::all_of(output.windows, is_single_fragment)) {
-    std::ranges::transform(output.windows, sums.begin(), sum_terms);
+    std::ranges::transform(output.windows, sums.begin(), &AssembledWindow::sum_terms);
   } else {
     co_await context_.workers.run_parallel(Priority::kMerge, sums.size(), sum_window);
   }
@@ -283,8 +297,9 @@ void TileOwner::reclaim_fragments(std::size_t byte_count) {
   if (!is_reclaiming_.exchange(true)) {
     asio::post(executor_, [this, byte_count] {
       is_reclaiming_ = false;
-      const std::size_t memory_bytes = assembler_.get_memory_bytes();
-      assembler_.drop_largest_windows(memory_bytes - std::min(memory_bytes, byte_count));
+      FragmentAssembler& assembler = get_assembler(forwarder_.is_active());
+      const std::size_t memory_bytes = assembler.get_memory_bytes();
+      assembler.drop_largest_windows(memory_bytes - std::min(memory_bytes, byte_count));
     });
   }
 }
@@ -298,6 +313,8 @@ void TileOwner::apply_generation(FeedId feed, std::uint64_t generation) {
   }
   deliveries_.erase_windows_before(feed, UINT64_MAX);
   assembler_.erase_feed(feed);
+  forwarder_.get_assembler().erase_feed(feed);
+  part_rows_.erase_feed(feed);
   early_windows_.erase(feed);
   announced_packet_count_ -= std::exchange(delivered_ends_[feed], 0);
 }
@@ -330,14 +347,15 @@ void TileOwner::advance_feed(FeedId feed, OffsetRange range) {
   }
 }
 
-void TileOwner::apply_placement(const Placement& placement) {
-  const TileSet tiles = placement.get_owned_tiles(cluster_.get_node_id());
+void TileOwner::apply_placement(const PlacementPtr& placement) {
+  const TileSet tiles = placement->get_owned_tiles(cluster_.get_node_id());
   if (tiles != store_.get_owned_tiles()) {
     request_rebuild();  // First, so that the status never shows the new tiles as complete.
     store_.set_owned_tiles(tiles);
   }
   assembler_.set_tiles(tiles);
-  placement_version_ = placement.version;
+  forwarder_.apply_placement(placement);
+  placement_version_ = placement->version;
   placement_applied_.notify_all();
 }
 

@@ -11,7 +11,7 @@
 #include "layers/cascade/compactor.h"
 #include "layers/cascade/layer_loader.h"
 #include "layers/cascade/repartitioner.h"
-#include "layers/delivery/distributor.h"
+#include "layers/delivery/cell_forwarder.h"
 #include "layers/delivery/fragment_assembler.h"
 #include "layers/delivery/seal_latency_tracker.h"
 #include "layers/tile_protocol.h"
@@ -25,13 +25,13 @@ class TileOwner {
  public:
   TileOwner(ServiceContext& context, const TileConfig& config, Executor executor,
             ClusterView& cluster, LayerStore& store, DeliveryCache& deliveries,
-            Compactor& compactor, LayerLoader& loader, PartReceiver& parts,
+            Compactor& compactor, LayerLoader& loader, PartReceiver& parts, PartRows& part_rows,
             Distributor& distributor, std::vector<LayerStore*> caches);
 
-  void apply_placement(const Placement& placement);
+  void apply_placement(const PlacementPtr& placement);
 
-  // Stores the windows that are complete, gives up those that are overdue, and drops the open ones
-  // that exceed config.open_fragment_fraction.
+  // Stores or forwards the windows that are complete, gives up those that are overdue, and drops
+  // the open ones that exceed config.open_fragment_fraction.
   Task<> store_assembled_windows();
 
   // As LayerSource::acquire_layers_until.
@@ -56,7 +56,12 @@ class TileOwner {
   // Whether a request for `tiles` should wait for their owner's answer, which cancels it. A standby
   // must reconstruct what the owner holds, so on a busy cluster a hedge only delays other queries.
   [[nodiscard]] bool should_defer_hedge(const TileSet& tiles);
-  Task<> add_part(const wire::TileFragment& notice);
+  // `is_for_holder` selects forwarder_ instead of assembler_.
+  Task<> add_part(const wire::TileFragment& notice, bool is_for_holder);
+  [[nodiscard]] FragmentAssembler& get_assembler(bool is_for_holder) {
+    return is_for_holder ? forwarder_.get_assembler() : assembler_;
+  }
+  Task<> store_owned_windows();
   // Reads a window whose fragments were dropped from this node's parts or the log.
   Task<> reload_window(LayerKey key);
   // Drops open windows of about `byte_count` bytes soon. Thread-safe.
@@ -83,9 +88,12 @@ class TileOwner {
   Compactor& compactor_;
   LayerLoader& loader_;
   PartReceiver& parts_;
+  PartRows& part_rows_;
   Distributor& distributor_;
   const std::vector<LayerStore*> caches_;
   Repartitioner repartitioner_{context_, config_, executor_, store_, compactor_};
+
+  CellForwarder forwarder_{context_, config_, executor_, cluster_, store_, loader_, distributor_};
 
   std::uint64_t placement_version_ = 0;
   Notifier placement_applied_;

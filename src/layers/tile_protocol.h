@@ -23,6 +23,9 @@ inline constexpr RpcMethod<wire::TileDeliveryRequest, wire::TileDeliveryResponse
 inline constexpr RpcMethod<wire::TileScanRequest, wire::TileScanResponse> kTileScanMethod{
     "tile.scan", TrafficClass::kBulk};
 
+inline constexpr RpcMethod<wire::CellReadRequest, wire::TileScanResponse> kCellReadMethod{
+    "tile.read_cell", TrafficClass::kBulk};
+
 inline constexpr RpcMethod<wire::LayerFetchRequest, wire::LayerFetchResponse> kLayerFetchMethod{
     "tile.fetch", TrafficClass::kBulk};
 

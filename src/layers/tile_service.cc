@@ -7,6 +7,7 @@
 
 #include "layers/cascade/retention_watcher.h"
 #include "layers/delivery/distributor.h"
+#include "layers/reading/holder_reader.h"
 #include "layers/reading/log_scanner.h"
 #include "layers/standby/standby_follower.h"
 #include "layers/standby/standby_pusher.h"
@@ -96,7 +97,8 @@ struct TileService::Components {
         loader(context, config, store, tails, deliveries, compactor, fetcher, part_reader,
                scan_client),
         owner(context, config, executor, cluster, store, deliveries, compactor, loader,
-              part_receiver, distributor, {&scan_cache, &rebuild_cache, &tails}) {}
+              part_receiver, part_reader.get_rows(), distributor,
+              {&scan_cache, &rebuild_cache, &tails}) {}
 
   [[nodiscard]] std::size_t get_memory_bytes() const {
     return scan_cache.get_memory_bytes() + rebuild_cache.get_memory_bytes() +
@@ -112,7 +114,7 @@ struct TileService::Components {
     scan_cache.set_limit_bytes(get_scan_cache_bytes(config, context.memory, feed_count));
     tails.set_limit_bytes(get_tail_cache_bytes(config, context.memory, feed_count));
     catalog.record_placement(placement, owner.list_required_ranges(), Clock::now());
-    owner.apply_placement(*placement);
+    owner.apply_placement(placement);
     pusher.apply_placement(*placement);
     follower.apply_placement(*placement);
   }
@@ -172,6 +174,12 @@ struct TileService::Components {
   LayerFetcher fetcher;
   LayerLoader loader;
   TileOwner owner;
+  HolderReader holders{context,
+                       config,
+                       executor,
+                       cluster,
+                       part_reader.get_rows(),
+                       std::bind_front(&TileOwner::acquire_layers, &owner)};
   StandbyPusher pusher{context, config, cluster, store, compactor, owner, transfer};
   StandbyFollower follower{context, config, executor, cluster, store, owner, transfer, fetcher};
   // Apart from the compactor's, because a file lasts as long as any of its contents.
@@ -204,7 +212,7 @@ Task<Result<std::vector<LayerPtr>>> TileService::acquire_layers(Cut cut, TileSet
 Task<Result<std::vector<LayerPtr>>> TileService::acquire_layers_until(
     Cut cut, TileSet tiles, Priority priority, const Future<bool>& cancellation) {
   return run_on(components_->executor,
-                components_->owner.acquire_layers(std::move(cut), tiles, priority, cancellation));
+                components_->holders.acquire_layers(std::move(cut), tiles, priority, cancellation));
 }
 
 std::size_t TileService::count_split_ranges(const Cut& cut) const {
@@ -213,6 +221,10 @@ std::size_t TileService::count_split_ranges(const Cut& cut) const {
     const std::uint64_t size = std::min(entry.range.size(), get_window_size(kMaxScanLevel));
     return components_->part_reader.is_split(entry.feed, {entry.range.end - size, entry.range.end});
   });
+}
+
+std::optional<std::uint32_t> TileService::find_part_row(const FeedRange& entry) const {
+  return components_->part_reader.get_rows().find_row(entry.feed, entry.range);
 }
 
 PlacementPtr TileService::find_previous_owners(const Cut& cut) const {

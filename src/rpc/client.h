@@ -49,8 +49,6 @@ struct CallOptions {
   bool allows_down_node = false;
   // For ClusterView::call: a node that forwards the call, unless it is one of the call's ends.
   std::optional<NodeId> relay;
-  // The relay forwards only at multiples of this, so that the calls for one node share a write.
-  Duration relay_hold_period{};
   // If set, the call is recorded in this table as one to `peer`. ClusterView::call sets both.
   PeerHealth* peer_health = nullptr;
   NodeId peer = 0;

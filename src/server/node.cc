@@ -11,7 +11,6 @@
 #include "common/process.h"
 #include "control/cluster_view.h"
 #include "control/membership/process_identity.h"
-#include "control/relay/relay_groups.h"
 #include "ingest/ingest_service.h"
 #include "layers/tile_service.h"
 #include "query/execute/evaluator.h"
@@ -91,8 +90,9 @@ std::size_t get_budget_bytes(std::uint64_t memory_limit_bytes) {
 QueryConfig make_query_config(const NodeConfig& node_config) {
   QueryConfig config{.disclosure_interval = node_config.disclosure_interval};
   // Each poll is one call per feed leader.
+  constexpr std::uint32_t kMaxFrequentlyPolledLeaderCount = 48;
   if (std::min(node_config.cluster.initial_node_count, node_config.cluster.initial_feed_count) >
-      kMaxDirectNodeCount) {
+      kMaxFrequentlyPolledLeaderCount) {
     config.publisher.poll_interval = config.publisher.confirmation_interval;
     config.publisher.idle_poll_interval = config.publisher.confirmation_interval;
   }

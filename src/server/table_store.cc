@@ -7,7 +7,6 @@
 #include "common/file.h"
 #include "common/future.h"
 #include "common/text.h"
-#include "control/relay/relay_groups.h"
 #include "protocol/server.pb.h"
 #include "server/credential_table.h"
 #include "server/feed_name_table.h"
@@ -32,7 +31,7 @@ using ReadMethod = RpcMethod<wire::ReadTableRequest, wire::ReadTableResponse>;
 std::vector<NodeId> get_delegates(const Placement& placement) {
   std::vector<NodeId> nodes = placement.get_eligible_nodes();
   std::ranges::reverse(nodes);  // The lowest ids lead the feeds.
-  nodes.resize(uses_relays(placement) ? std::min(nodes.size(), kDelegateCount) : 0);
+  nodes.resize(placement.has_cells() ? std::min(nodes.size(), kDelegateCount) : 0);
   return nodes;
 }
 

@@ -17,6 +17,7 @@ struct LoadSample {
   std::map<NodeId, double> utilizations;
   std::map<NodeId, double> delays;           // The seconds that work waits at each node.
   std::map<FeedId, double> feed_byte_rates;  // Bytes per second that pass through the leaders.
+  double frame_byte_rate = 0;                // Of all whole frames and data parts.
   // The seconds that packets wait on each node's link, which is then saturated or loses packets.
   std::map<NodeId, double> link_delays;
   std::set<NodeId> failed_spill_nodes;  // They could not write or read a spill file.

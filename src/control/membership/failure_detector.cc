@@ -4,8 +4,6 @@
 #include <iterator>
 #include <utility>
 
-#include "control/relay/relay_groups.h"
-
 namespace trafmat {
 namespace {
 
@@ -411,7 +409,8 @@ DetectorVerdict FailureDetector::get_verdict() const {
   const auto has_removed_others = [&](NodeId node) {
     return peers_.at(node).silence->self_removal_count >= kMaxSelfRemovalCount;
   };
-  if (uses_relays(*placement_) && verdict.disconnected_nodes.size() <= kMaxBlamedPeerCount &&
+  if (placement_->nodes.size() > kDefaultMaxCellCount &&
+      verdict.disconnected_nodes.size() <= kMaxBlamedPeerCount &&
       std::ranges::all_of(verdict.disconnected_nodes, has_removed_others)) {
     std::ranges::copy(std::exchange(verdict.disconnected_nodes, {}),
                       std::back_inserter(verdict.failed_nodes));

@@ -4,7 +4,7 @@
 #include "control/metadata/etcd_client.h"
 #include "control/metadata/history_guard.h"
 #include "control/placement/placement_cache.h"
-#include "control/relay/peer_transport.h"
+#include "control/transport/peer_transport.h"
 
 namespace trafmat {
 

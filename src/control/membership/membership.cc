@@ -95,7 +95,8 @@ Task<Status> Membership::try_join() {
                       .http_address = config.http_address,
                       .incarnation = context_.incarnation,
                       .weight = config.weight,
-                      .zone = config.zone};
+                      .zone = config.zone,
+                      .max_cell_count = config.max_cell_count};
   // Joining through the latest writer lets it commit many joins at once.
   const PlacementPtr placement = context_.placements.get_placement();
   const NodeId writer = placement->writer;

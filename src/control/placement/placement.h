@@ -22,6 +22,8 @@ using Incarnation = std::uint64_t;
 
 inline constexpr std::uint32_t kDefaultNodeWeight = 100;
 inline constexpr std::uint32_t kDefaultFeedWeight = 100;
+inline constexpr std::uint32_t kDefaultMaxCellCount = 32;
+inline constexpr std::uint32_t kNoSlot = 0xFFFFFFFF;
 
 struct NodeInfo {
   NodeId id = 0;
@@ -41,6 +43,10 @@ struct NodeInfo {
   // It delayed the cluster, and for a while gets work only if no other node can take it.
   bool is_overloaded = false;
   std::string zone;  // As configured. Empty means the node's host.
+  // As configured, or 0 until the node joins. The cluster uses the lowest value.
+  std::uint32_t max_cell_count = 0;
+  // Its cell is slot % cell_count, and its row slot / cell_count. It never changes.
+  std::uint32_t slot = kNoSlot;
 
   // Both are empty until the node first joins.
   [[nodiscard]] std::string_view get_host() const {
@@ -95,6 +101,22 @@ struct Placement {
   // Tile -> the node that is collecting its layers, and will then own it.
   std::map<std::uint32_t, NodeId> planned_tiles;
   NodeId writer = kNoNode;  // The node that committed this version.
+  // 0 while every node is a cell of its own. See cells.h.
+  std::uint32_t cell_count = 0;
+  // The feeds are divided among this many consecutive rows, or among all if it is 0.
+  std::uint32_t active_row_count = 0;
+  std::uint32_t first_active_row = 0;
+
+  [[nodiscard]] bool has_cells() const { return cell_count != 0; }
+  // 0 without cells, and for a node that has no slot.
+  [[nodiscard]] std::uint32_t get_cell(NodeId id) const {
+    const NodeInfo* const node = find_node(id);
+    return !has_cells() || node == nullptr || node->slot == kNoSlot ? 0 : node->slot % cell_count;
+  }
+  // Whether `tiles` are as many as most of a cell's, and are not all owned by `node`.
+  [[nodiscard]] bool spans_cell(const TileSet& tiles, NodeId node) const {
+    return 2 * tiles.count() * cell_count > kTileCount && (tiles & ~get_owned_tiles(node)).any();
+  }
 
   [[nodiscard]] bool is_formed() const { return !tile_owners.empty(); }
 

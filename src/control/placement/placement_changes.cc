@@ -23,6 +23,7 @@ void apply_node_join(Placement& placement, NodeInfo node) {
     node.is_draining = position->is_draining;
     node.capacity_percent = position->capacity_percent;
     node.is_overloaded = position->is_overloaded;
+    node.slot = position->slot;
     *position = std::move(node);
   } else {
     placement.nodes.insert(position, std::move(node));

@@ -53,6 +53,10 @@ wire::PlacementNode encode_node_info(const NodeInfo& node) {
   message.set_load_percent(node.load_percent);
   message.set_is_overloaded(node.is_overloaded);
   message.set_zone(node.zone);
+  message.set_max_cell_count(node.max_cell_count);
+  if (node.slot != kNoSlot) {
+    message.set_slot(node.slot);
+  }
   return message;
 }
 
@@ -73,7 +77,9 @@ Result<NodeInfo> decode_node_info(const wire::PlacementNode& message) {
                   .capacity_percent = message.capacity_percent(),
                   .load_percent = message.load_percent(),
                   .is_overloaded = message.is_overloaded(),
-                  .zone = message.zone()};
+                  .zone = message.zone(),
+                  .max_cell_count = message.max_cell_count(),
+                  .slot = message.has_slot() ? message.slot() : kNoSlot};
 }
 
 wire::ClusterPlacement encode_placement(const Placement& placement) {
@@ -99,6 +105,9 @@ wire::ClusterPlacement encode_placement(const Placement& placement) {
                                           placement.planned_tiles.end());
   encode_standby_runs(placement.tile_standbys, message);
   message.set_writer(placement.writer);
+  message.set_cell_count(placement.cell_count);
+  message.set_active_row_count(placement.active_row_count);
+  message.set_first_active_row(placement.first_active_row);
   return message;
 }
 
@@ -109,7 +118,10 @@ Result<Placement> decode_placement(const wire::ClusterPlacement& message) {
       .tile_owners = {message.tile_owners().begin(), message.tile_owners().end()},
       .displaced_tiles = {message.displaced_tiles().begin(), message.displaced_tiles().end()},
       .planned_tiles = {message.planned_tiles().begin(), message.planned_tiles().end()},
-      .writer = message.writer()};
+      .writer = message.writer(),
+      .cell_count = message.cell_count(),
+      .active_row_count = message.active_row_count(),
+      .first_active_row = message.first_active_row()};
   TRAFMAT_ASSIGN(placement.tile_standbys, decode_standby_runs(message));
   for (const wire::PlacementNode& node : message.nodes()) {
     TRAFMAT_ASSIGN(placement.nodes.emplace_back(), decode_node_info(node));
@@ -119,6 +131,7 @@ Result<Placement> decode_placement(const wire::ClusterPlacement& message) {
                                feed.weight(), feed.is_pinned()});
   }
   if (!has_increasing_ids(placement.nodes) || !has_increasing_ids(placement.feeds) ||
+      placement.cell_count > kMaxNodeCount ||
       (placement.is_formed() && placement.tile_owners.size() != kTileCount) ||
       placement.displaced_tiles.lower_bound(kTileCount) != placement.displaced_tiles.end() ||
       placement.planned_tiles.lower_bound(placement.tile_owners.size()) !=

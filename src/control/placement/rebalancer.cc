@@ -8,7 +8,6 @@
 
 #include "common/future.h"
 #include "control/placement/placement_changes.h"
-#include "control/relay/relay_groups.h"
 #include "protocol/conversions.h"
 
 namespace trafmat {
@@ -46,6 +45,11 @@ void log_adjustments(const Placement& before, const Placement& after) {
       spdlog::info("node={} goes from capacity_percent={} to {}, with is_overloaded={}", node.id,
                    previous.capacity_percent, node.capacity_percent, node.is_overloaded);
     }
+  }
+  if (before.active_row_count != after.active_row_count ||
+      before.first_active_row != after.first_active_row) {
+    spdlog::info("the holders are in active_row_count={} rows from first_active_row={}",
+                 after.active_row_count, after.first_active_row);
   }
   for (const FeedInfo& feed : after.feeds) {
     if (feed != *before.find_feed(feed.id)) {
@@ -89,8 +93,11 @@ void Rebalancer::record_delivery_start(NodeId owner) {
 void Rebalancer::record_delivery_end(NodeId owner) {
   const std::lock_guard lock(mutex_);
   Deliveries& deliveries = deliveries_[owner];
-  deliveries.total_time += Clock::now() - *std::exchange(deliveries.start_time, std::nullopt);
-  ++deliveries.count;
+  // Two deliveries can overlap when the cluster gains or loses its cells.
+  if (const std::optional<TimePoint> start_time = std::exchange(deliveries.start_time, {})) {
+    deliveries.total_time += Clock::now() - *start_time;
+    ++deliveries.count;
+  }
 }
 
 void Rebalancer::record_part_delay(NodeId owner, double seconds) {
@@ -125,6 +132,7 @@ Task<RpcResult<wire::NodeLoadResponse>> Rebalancer::measure_load() {
   response.set_utilization(busy_seconds / seconds);
   response.set_is_recovering(is_recovering_);
   response.set_has_failed_spill(has_failed_spill_.exchange(false));
+  response.set_frame_byte_rate(static_cast<double>(frame_bytes_.exchange(0)) / seconds);
   response.set_has_writable_disk(has_writable_disk_);
   response.set_queueing_seconds(
       std::max(to_seconds(std::max({workers_.get_queueing_delay(Priority::kMerge),
@@ -138,10 +146,8 @@ Task<RpcResult<wire::NodeLoadResponse>> Rebalancer::measure_load() {
   for (const auto& [feed, byte_count] : std::exchange(feed_bytes_, {})) {
     (*response.mutable_feed_byte_rates())[feed] = static_cast<double>(byte_count) / seconds;
   }
-  // The time of a relayed delivery says little about its two ends.
-  const bool is_direct = !uses_relays(*context_.placements.get_placement());
   for (auto& [owner, deliveries] : deliveries_) {
-    if (is_direct && (deliveries.count > 0 || deliveries.start_time)) {
+    if (deliveries.count > 0 || deliveries.start_time) {
       (*response.mutable_delivery_seconds())[owner] =
           to_seconds(std::max(deliveries.total_time / std::max<std::int64_t>(deliveries.count, 1),
                               now - deliveries.start_time.value_or(now)));
@@ -231,6 +237,7 @@ Task<Status> Rebalancer::run_interval(PlacementPtr placement, TimePoint preparat
 
 void Rebalancer::follow_load(LoadSample sample, Placement& placement) {
   overloads_.update_placement(sample, Clock::now(), placement);
+  rows_.adjust_placement(sample.frame_byte_rate, sample.is_recovering, Clock::now(), placement);
   samples_.push_back(std::move(sample));
   if (samples_.size() == kSamplesPerBalanceInterval ||
       kSampleIntervalPerNode * std::ssize(placement.nodes) * std::ssize(samples_) >=
@@ -312,6 +319,7 @@ Task<Result<LoadSample>> Rebalancer::collect_sample(PlacementPtr placement) {
   std::erase_if(latest_loads_,
                 [&](const auto& entry) { return !placement->is_node_up(entry.first); });
   for (const auto& [node, load] : latest_loads_) {
+    sample.frame_byte_rate += load.frame_byte_rate();
     if (load.has_writable_disk()) {
       sample.writable_nodes.insert(node);
     }

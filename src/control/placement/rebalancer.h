@@ -12,6 +12,7 @@
 #include "common/worker_pool.h"
 #include "control/load/load_controller.h"
 #include "control/load/overload_detector.h"
+#include "control/load/row_controller.h"
 #include "control/membership/member_context.h"
 #include "control/membership/peer_monitor.h"
 #include "control/placement/placement_replicator.h"
@@ -30,6 +31,7 @@ class Rebalancer {
 
   // As in ClusterView.
   void record_feed_bytes(FeedId feed, std::size_t byte_count);
+  void record_frame_bytes(std::size_t byte_count) { frame_bytes_ += byte_count; }
   void record_delivery_start(NodeId owner);
   void record_delivery_end(NodeId owner);
   void record_part_delay(NodeId owner, double seconds);
@@ -80,7 +82,9 @@ class Rebalancer {
   std::atomic<Duration> disk_delay_ = Duration::zero();
   std::atomic<bool> has_writable_disk_ = false;
   std::atomic<bool> has_failed_spill_ = false;  // Since measurement_time_.
+  std::atomic<std::size_t> frame_bytes_ = 0;    // Since measurement_time_.
   OverloadDetector overloads_;
+  RowController rows_;
   LoadController controller_;
   std::map<NodeId, Poll> polls_;         // Those whose responses no sample has used.
   std::vector<LoadSample> samples_;      // Of the current balance interval.

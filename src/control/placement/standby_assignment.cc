@@ -13,6 +13,8 @@ namespace {
 
 // Up to this many candidates are all used, so that a promotion keeps their shares equal.
 constexpr std::size_t kMaxPartnerCount = kPartnerCount * 3 / 2;
+// With fewer candidates in the owner's cell, a promotion would overload them.
+constexpr std::size_t kMinMemberPartnerCount = 3;
 // An owner's tiles are divided again once a standby has this many times their mean.
 constexpr double kMaxImbalance = 1.25;
 
@@ -29,11 +31,20 @@ std::vector<NodeId> list_standby_candidates(const Placement& placement,
                                             const FailureDomains& domains, NodeId owner) {
   std::vector<NodeId> independent_nodes;
   std::vector<NodeId> other_nodes;
+  // A failure then moves no tile to another cell, so the cells' parts and holders stay useful.
+  std::vector<NodeId> independent_members;
   for (const NodeInfo& node : placement.nodes) {
     if (node.id != owner && node.is_eligible() && !node.is_overloaded) {
       const bool is_independent = domains.get_domain(node.id) != domains.get_domain(owner);
       (is_independent ? independent_nodes : other_nodes).push_back(node.id);
+      if (is_independent && placement.has_cells() &&
+          placement.get_cell(node.id) == placement.get_cell(owner)) {
+        independent_members.push_back(node.id);
+      }
     }
+  }
+  if (independent_members.size() >= kMinMemberPartnerCount) {
+    return independent_members;
   }
   return independent_nodes.empty() ? other_nodes : independent_nodes;
 }

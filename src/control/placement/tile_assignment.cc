@@ -22,6 +22,7 @@ struct Owner {
   std::uint64_t capacity = 1;
   std::uint32_t load_percent = 100;
   Tiles tiles;
+  std::uint32_t cell = 0;
 };
 
 using Group = std::vector<Owner*>;
@@ -34,9 +35,20 @@ auto compare_load(std::size_t added_count) {
   };
 }
 
+// The members of a cell keep the tiles of one that has failed.
+double get_share_tolerance(const Placement& placement) {
+  if (!placement.has_cells() || placement.displaced_tiles.empty()) {
+    return kShareTolerance;
+  }
+  const auto node_count = static_cast<double>(placement.nodes.size());
+  const double promoted_share = 1 / std::max((node_count / placement.cell_count) - 2, 3.0);
+  return kShareTolerance + promoted_share + (node_count / kTileCount);  // And one tile of rounding.
+}
+
 // Returns the owners that are too far from their share, the least busy others as receivers of their
 // excess and of `unassigned_count` tiles, and the busiest others as donors.
-Group select_affected_owners(std::vector<Owner>& owners, std::size_t unassigned_count) {
+Group select_affected_owners(std::vector<Owner>& owners, std::size_t unassigned_count,
+                             double tolerance) {
   double total_capacity = 0;
   for (const Owner& owner : owners) {
     total_capacity += static_cast<double>(owner.capacity);
@@ -48,7 +60,7 @@ Group select_affected_owners(std::vector<Owner>& owners, std::size_t unassigned_
   for (Owner& owner : owners) {
     const double share = kTileCount * static_cast<double>(owner.capacity) / total_capacity;
     const double difference = static_cast<double>(owner.tiles.size()) - share;
-    if (std::abs(difference) <= kShareTolerance * share + 1) {
+    if (std::abs(difference) <= tolerance * share + 1) {
       others.push_back(&owner);
     } else {
       group.push_back(&owner);
@@ -77,7 +89,12 @@ Group select_affected_owners(std::vector<Owner>& owners, std::size_t unassigned_
 // part and manifest lists the runs of its tiles, so these should be few.
 void distribute_tiles(const Tiles& tiles, const std::map<Owner*, std::size_t>& received_counts) {
   auto next_tile = tiles.begin();
-  for (const auto& [receiver, count] : received_counts) {
+  std::vector<std::pair<Owner*, std::size_t>> receivers(received_counts.begin(),
+                                                        received_counts.end());
+  std::ranges::sort(receivers, {}, [](const auto& entry) {
+    return std::pair(entry.first->cell, entry.first->id);
+  });
+  for (const auto& [receiver, count] : receivers) {
     std::copy_n(next_tile, count, receiver->tiles.end() - static_cast<std::ptrdiff_t>(count));
     next_tile += static_cast<std::ptrdiff_t>(count);
   }
@@ -171,6 +188,9 @@ void assign_tiles(Placement& placement) {
   std::vector<Owner> owners = select_candidates<Owner>(placement, [](const NodeInfo& node) {
     return std::pair(!node.is_draining, !node.is_overloaded);
   });
+  for (Owner& owner : owners) {
+    owner.cell = placement.get_cell(owner.id);
+  }
   promote_standbys(placement, owners);
   Tiles unassigned = collect_tiles(placement, owners);
   // Exact shares are not worth moves that compete with the recovery from a failure.
@@ -179,7 +199,9 @@ void assign_tiles(Placement& placement) {
     std::ranges::transform(owners, std::back_inserter(group), [](Owner& owner) { return &owner; });
     balance_group(group, unassigned);
   } else {
-    while (balance_group(select_affected_owners(owners, unassigned.size()), unassigned)) {
+    while (balance_group(
+        select_affected_owners(owners, unassigned.size(), get_share_tolerance(placement)),
+        unassigned)) {
       unassigned.clear();
     }
   }

@@ -4,7 +4,8 @@
 #include <chrono>
 #include <utility>
 
-#include "layers/tile_protocol.h"
+#include "block/codec/layer_codec.h"
+#include "common/tile_runs.h"
 #include "protocol/conversions.h"
 
 namespace trafmat {
@@ -25,10 +26,18 @@ std::size_t get_max_request_bytes(const MemoryBudget& memory) {
   return std::clamp(memory.get_limit_bytes() / 256, std::size_t{512} << 10, std::size_t{2} << 20);
 }
 
-Duration get_coalescing_delay(const Placement& placement) {
-  return std::min<Duration>(
-      Duration(std::chrono::seconds(1)) * placement.nodes.size() / kMaxSmallRequestRate,
-      kMaxCoalescingDelay);
+Duration get_coalescing_delay(const Placement& placement, DeliveryHop hop) {
+  // With cells, every node sends, and to fewer peers.
+  constexpr std::size_t kMaxCellRequestRate = 160;
+  const Duration second = std::chrono::seconds(1);
+  Duration delay = second * placement.nodes.size() / kMaxSmallRequestRate;
+  if (placement.has_cells()) {
+    const std::size_t peer_count = hop == DeliveryHop::kFirst
+                                       ? placement.cell_count
+                                       : placement.nodes.size() / placement.cell_count;
+    delay = second * peer_count / kMaxCellRequestRate;
+  }
+  return std::min(delay, kMaxCoalescingDelay);
 }
 
 }  // namespace
@@ -37,6 +46,17 @@ Delivery make_announcement(NodeId node, FeedId feed, OffsetRange range) {
   Delivery delivery{node};
   delivery.fragment.set_feed(feed);
   *delivery.fragment.mutable_range() = to_wire(range);
+  return delivery;
+}
+
+Delivery make_delivery(NodeId node, const LayerKey& key, const Layer& layer,
+                       std::optional<std::uint32_t> part_row) {
+  Delivery delivery = make_announcement(node, key.feed, key.range);
+  delivery.fragment.set_tiles(encode_tile_runs(key.tiles));
+  if (part_row) {
+    delivery.fragment.set_part_row(*part_row);
+  }
+  delivery.encoded_layer = encode_layer(layer);
   return delivery;
 }
 
@@ -64,11 +84,12 @@ bool DeliveryBacklog::has_credit(FeedId feed, Duration max_feed_lag, std::size_t
 }
 
 DeliveryQueues::DeliveryQueues(ServiceContext& context, const TileConfig& config, Executor executor,
-                               ClusterView& cluster)
+                               ClusterView& cluster, DeliveryHop hop)
     : context_(context),
       config_(config),
       executor_(std::move(executor)),
       cluster_(cluster),
+      hop_(hop),
       sent_bytes_(context.metrics.get_counter("tile_sent_bytes_total",
                                               "Bytes of layers delivered to tile owners.")),
       dropped_deliveries_(context.metrics.get_counter(
@@ -110,10 +131,23 @@ DeliveryBacklog DeliveryQueues::get_backlog(TimePoint now) const {
   return backlog;
 }
 
+bool DeliveryQueues::has_credit(TimePoint min_commit_time, std::size_t max_bytes) const {
+  std::size_t byte_count = 0;
+  for (const auto& [owner, queue] : queues_) {
+    if (queue.is_healthy && !queue.deliveries.empty()) {
+      byte_count += queue.byte_count;
+      if (queue.deliveries.front().commit_time.value_or(min_commit_time) < min_commit_time) {
+        return false;
+      }
+    }
+  }
+  return byte_count <= max_bytes;
+}
+
 Task<> DeliveryQueues::drain_queue(NodeId owner, Queue& queue) {
   while (!queue.deliveries.empty()) {
     if (queue.byte_count < kSmallRequestBytes) {
-      co_await sleep_for(get_coalescing_delay(*cluster_.get_placement()));
+      co_await sleep_for(get_coalescing_delay(*cluster_.get_placement(), hop_));
     }
     if (const Status status = co_await send_request(owner, queue); !status.ok()) {
       cluster_.report_unresponsive(owner);
@@ -129,7 +163,9 @@ Task<> DeliveryQueues::drain_queue(NodeId owner, Queue& queue) {
 
 Task<Status> DeliveryQueues::send_request(NodeId owner, Queue& queue) {
   wire::TileDeliveryRequest request;
-  request.set_placement_version(cluster_.get_placement()->version);
+  const PlacementPtr placement = cluster_.get_placement();
+  request.set_placement_version(placement->version);
+  request.set_is_within_cell(hop_ == DeliveryHop::kWithinCell);
   CallOptions options{.timeout = kRequestTimeout, .connection_index = kDeliveryConnectionIndex};
   std::size_t byte_count = 0;
   for (const Delivery& delivery : queue.deliveries) {
@@ -145,10 +181,16 @@ Task<Status> DeliveryQueues::send_request(NodeId owner, Queue& queue) {
     ++queue.in_flight_count;
   }
 
-  cluster_.record_delivery_start(owner);
+  // A holder answers late while any owner of its cell does.
+  const bool is_timed = request.is_within_cell() || !placement->has_cells();
+  if (is_timed) {
+    cluster_.record_delivery_start(owner);
+  }
   const auto response =
-      co_await send_delivery(config_, cluster_, owner, std::move(request), std::move(options));
-  cluster_.record_delivery_end(owner);
+      co_await cluster_.call(owner, kTileDeliveryMethod, request, std::move(options));
+  if (is_timed) {
+    cluster_.record_delivery_end(owner);
+  }
   const std::size_t sent_count = std::exchange(queue.in_flight_count, 0);
   queue.is_healthy = response.ok() && !response->message.is_rebuilding();
   if (!response.ok()) {

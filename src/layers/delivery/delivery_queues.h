@@ -8,8 +8,8 @@
 
 #include "common/cut.h"
 #include "control/cluster_view.h"
-#include "layers/delivery/delivery_relay.h"
-#include "layers/tile_config.h"
+#include "layers/cascade/layer_key.h"
+#include "layers/tile_protocol.h"
 
 namespace trafmat {
 
@@ -24,6 +24,15 @@ struct Delivery {
 
 // Returns a delivery whose fragment has no content.
 [[nodiscard]] Delivery make_announcement(NodeId node, FeedId feed, OffsetRange range);
+
+// Returns a delivery of `layer`, which is the matrix of `key`.
+[[nodiscard]] Delivery make_delivery(NodeId node, const LayerKey& key, const Layer& layer,
+                                     std::optional<std::uint32_t> part_row);
+
+enum class DeliveryHop : std::uint8_t {
+  kFirst,       // To an owner or, with cells, to a holder.
+  kWithinCell,  // From a holder to the owners of its cell.
+};
 
 // Committed packets that have not reached their owners.
 struct DeliveryBacklog {
@@ -50,12 +59,14 @@ struct DeliveryBacklog {
 class DeliveryQueues {
  public:
   DeliveryQueues(ServiceContext& context, const TileConfig& config, Executor executor,
-                 ClusterView& cluster);
+                 ClusterView& cluster, DeliveryHop hop = DeliveryHop::kFirst);
 
   void enqueue_delivery(Delivery delivery);
 
   // Counts only the owners that may withhold credit.
   [[nodiscard]] DeliveryBacklog get_backlog(TimePoint now) const;
+  // Whether those owners lack at most `max_bytes`, and nothing from before `min_commit_time`.
+  [[nodiscard]] bool has_credit(TimePoint min_commit_time, std::size_t max_bytes) const;
 
  private:
   struct Queue {
@@ -76,6 +87,7 @@ class DeliveryQueues {
   const TileConfig& config_;
   const Executor executor_;
   ClusterView& cluster_;
+  const DeliveryHop hop_;
 
   std::map<NodeId, Queue> queues_;
 

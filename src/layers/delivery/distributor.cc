@@ -73,14 +73,16 @@ void Distributor::start() {
   cluster_.subscribe(executor_, [this](const PlacementPtr&) { update_routing(); });
 }
 
-void Distributor::forward_layer(const LayerKey& key, LayerPtr layer) {
-  spawn_task(executor_, [this, key, layer = std::move(layer)]() -> Task<> {
+void Distributor::forward_fragment(const Fragment& fragment, std::uint64_t generation) {
+  spawn_task(executor_, [this, fragment, generation]() -> Task<> {
     update_routing();
     std::vector<Delivery> deliveries =
         co_await context_.workers.run(Priority::kMerge, [&, routing = routing_] {
-          return routing->split_layer(key, *layer, cluster_.get_node_id());
+          return routing->split_layer(fragment.key, *fragment.layer, cluster_.get_node_id(),
+                                      fragment.part_row);
         });
     for (Delivery& delivery : deliveries) {
+      delivery.fragment.set_generation(generation);
       queues_.enqueue_delivery(std::move(delivery));
     }
   });
@@ -110,9 +112,8 @@ void Distributor::update_routing() {
   const RoutingPtr previous =
       std::exchange(routing_, std::make_shared<const TileRouting>(std::move(placement)));
   // A new or restarted owner learns where each feed stands even if the feed is silent.
-  const std::vector<NodeId> nodes = routing_->list_changed_receivers(*previous);
   for (const auto& [id, feed] : feeds_) {
-    announce_position(*feed, nodes);
+    announce_position(*feed, routing_->list_changed_receivers(*previous, id));
   }
 }
 
@@ -130,7 +131,7 @@ void Distributor::open_feed(const std::shared_ptr<LogWriter>& writer, std::uint6
     set_open_bytes(*previous, 0);
   }
   // A node without tiles may still hold layers from before a truncation.
-  announce_position(*feed, truncations.empty() ? routing_->list_receivers()
+  announce_position(*feed, truncations.empty() ? routing_->list_receivers(feed->id)
                                                : routing_->get_placement().get_up_nodes());
   spawn_task(executor_, [this, feed, loss = writer->get_loss()]() -> Task<> {
     co_await loss.wait();
@@ -156,6 +157,7 @@ void Distributor::add_record(FeedId id, Epoch epoch, OffsetRange range,
     notices.set_value(notify_holders(payload));
     return add_step(feed, range, 0, notices);
   }
+  cluster_.record_frame_bytes(payload.size());
   for (FrameRun& run : feed->assembler.add_frame(payload, range, range.end)) {
     if (run.range.end == align_to_window(run.range.end, kSplitLevel)) {
       end_fragment(feed, std::move(run));
@@ -246,6 +248,7 @@ Distributor::Deliveries Distributor::notify_holders(const SharedBytes& record) c
   bool has_unresponsive_holder = false;
   for (std::uint32_t index = 0; index < manifest.grouping.data_part_count; ++index) {
     const NodeId holder = manifest.parts[index].node;
+    cluster_.record_frame_bytes(manifest.parts[index].byte_count);
     if (!routing_->get_placement().is_node_responsive(holder)) {
       has_unresponsive_holder = true;
       continue;
@@ -256,7 +259,7 @@ Distributor::Deliveries Distributor::notify_holders(const SharedBytes& record) c
     part.set_index(index);
   }
   if (has_unresponsive_holder) {
-    for (const NodeId node : routing_->list_receivers()) {
+    for (const NodeId node : routing_->list_receivers(manifest.feed)) {
       deliveries.push_back(make_announcement(node, manifest.feed, manifest.valid));
     }
   }
@@ -272,7 +275,7 @@ Task<> Distributor::enqueue_steps(std::shared_ptr<Feed> feed) {
     if (!deliveries.ok()) {
       spdlog::warn("feed={} does not deliver the packets before valid_end={}: {}", feed->id,
                    step.range.end, deliveries.error().message);
-      announce_position(*feed, routing_->list_receivers());
+      announce_position(*feed, routing_->list_receivers(feed->id));
       continue;
     }
     for (Delivery& delivery : *deliveries) {
@@ -281,7 +284,7 @@ Task<> Distributor::enqueue_steps(std::shared_ptr<Feed> feed) {
       queues_.enqueue_delivery(std::move(delivery));
     }
     if (step.routing != routing_) {
-      announce_position(*feed, routing_->list_changed_receivers(*step.routing));
+      announce_position(*feed, routing_->list_changed_receivers(*step.routing, feed->id));
     }
   }
 }

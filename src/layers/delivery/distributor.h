@@ -10,6 +10,7 @@
 #include "control/cluster_view.h"
 #include "layers/cascade/layer_store.h"
 #include "layers/delivery/delivery_queues.h"
+#include "layers/delivery/fragment_assembler.h"
 #include "layers/delivery/run_assembler.h"
 #include "layers/tile_routing.h"
 #include "storage/log/log_service.h"
@@ -27,8 +28,8 @@ class Distributor {
 
   void start();
 
-  // Sends the other owners their tiles of `layer`, which lies in one window of kSplitLevel.
-  void forward_layer(const LayerKey& key, LayerPtr layer);
+  // Sends the other owners or holders their tiles of `fragment`.
+  void forward_fragment(const Fragment& fragment, std::uint64_t generation);
 
   [[nodiscard]] bool has_credit(FeedId feed) const;
   [[nodiscard]] std::uint64_t count_undelivered_packets(FeedId feed) const;

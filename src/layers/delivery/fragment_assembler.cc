@@ -1,7 +1,11 @@
 #include "layers/delivery/fragment_assembler.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
+
+#include "matrix/layer_sum.h"
+#include "matrix/tile_split.h"
 
 namespace trafmat {
 namespace {
@@ -49,6 +53,27 @@ AssembledWindow assemble_window(const FragmentsByRange& fragments, const LayerKe
 
 }  // namespace
 
+LayerPtr AssembledWindow::sum_terms() const {
+  std::vector<LayerPtr> layers;
+  layers.reserve(terms.size());
+  for (const auto& [fragment, tiles] : terms) {
+    layers.push_back(tiles == fragment.key.tiles ? fragment.layer
+                                                 : filter_layer(fragment.layer, tiles));
+  }
+  return sum_layers(layers);
+}
+
+std::optional<std::uint32_t> AssembledWindow::find_part_row() const {
+  std::optional<std::uint32_t> row;
+  std::int64_t balance = 0;
+  for (const Term& term : terms) {
+    const auto size = static_cast<std::int64_t>(term.fragment.key.range.size());
+    balance += term.fragment.part_row ? size : -size;
+    row = term.fragment.part_row ? term.fragment.part_row : row;
+  }
+  return balance >= 0 ? row : std::nullopt;
+}
+
 void FragmentAssembler::set_tiles(const TileSet& owned_tiles) {
   owned_tiles_ = owned_tiles;
   for (auto& [id, feed] : feeds_) {
@@ -64,7 +89,7 @@ void FragmentAssembler::add_fragment(Fragment fragment) {
   feed.valid_end = std::max(feed.valid_end, range.end);
   Window& window = feed.windows[range.begin >> kSplitLevel];
   if (window.is_dropped) {
-    fragment = {fragment.key};
+    fragment = {.key = fragment.key, .part_row = fragment.part_row};
   } else if (fragment.reservation) {
     window.memory_bytes += fragment.reservation->size();
     memory_bytes_ += fragment.reservation->size();
@@ -80,10 +105,18 @@ void FragmentAssembler::abandon_before(FeedId id, std::uint64_t valid_end) {
   feed.has_announcement = true;
 }
 
-void FragmentAssembler::erase_feed(FeedId id) {
-  for (const auto& [index, window] : std::exchange(feeds_[id], {}).windows) {
-    memory_bytes_ -= window.memory_bytes;
+std::vector<Fragment> FragmentAssembler::erase_feed(FeedId id) {
+  std::vector<Fragment> erased;
+  if (auto feed = feeds_.extract(id)) {
+    for (auto& [index, window] : feed.mapped().windows) {
+      memory_bytes_ -= window.memory_bytes;
+      for (auto& [range, fragments] : window.fragments) {
+        std::ranges::move(fragments, std::back_inserter(erased));
+      }
+    }
   }
+  std::erase_if(erased, [](const Fragment& fragment) { return !fragment.layer; });
+  return erased;
 }
 
 FragmentAssembler::Output FragmentAssembler::take_output(TimePoint now) {
@@ -126,7 +159,7 @@ void FragmentAssembler::drop_largest_windows(std::size_t max_bytes) {
     window.is_dropped = true;
     for (auto& [range, fragments] : window.fragments) {
       for (Fragment& fragment : fragments) {
-        fragment = {fragment.key};
+        fragment = {.key = fragment.key, .part_row = fragment.part_row};
       }
     }
   }

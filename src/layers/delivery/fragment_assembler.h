@@ -17,6 +17,7 @@ struct Fragment {
   LayerPtr layer;             // Null if it was dropped.
   SharedBytes encoded_layer;  // Empty unless it arrived in this form.
   std::shared_ptr<const MemoryReservation> reservation;
+  std::optional<std::uint32_t> part_row;  // As in wire::TileFragment.
 };
 
 // Some tiles of a whole window of kSplitLevel.
@@ -25,6 +26,12 @@ struct AssembledWindow {
     Fragment fragment;
     TileSet tiles;  // A subset of the fragment's.
   };
+
+  [[nodiscard]] bool is_dropped() const { return !terms.front().fragment.layer; }
+  // Requires !is_dropped().
+  [[nodiscard]] LayerPtr sum_terms() const;
+  // Returns the part_row of its last term that has one, unless most of it came from whole frames.
+  [[nodiscard]] std::optional<std::uint32_t> find_part_row() const;
 
   LayerKey key;
   std::vector<Term> terms;  // The sum of their tiles is the matrix of `key`.
@@ -51,8 +58,8 @@ class FragmentAssembler {
   // Records that feed `id` has reached `valid_end`, and that fragments below it may never arrive.
   void abandon_before(FeedId id, std::uint64_t valid_end);
 
-  // Forgets the fragments and the position of feed `id`.
-  void erase_feed(FeedId id);
+  // Forgets the fragments and the position of feed `id`. Returns those that have layers.
+  std::vector<Fragment> erase_feed(FeedId id);
 
   [[nodiscard]] Output take_output(TimePoint now);
 

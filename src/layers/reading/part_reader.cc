@@ -77,7 +77,8 @@ PartReader::PartReader(ServiceContext& context, const TileConfig& config, Execut
 
 bool PartReader::is_split(FeedId feed, OffsetRange range) const {
   // A few parts may have been late, and then are on other nodes.
-  return 4 * parts_.get_store().estimate_covered_packets({feed, range}) > 3 * range.size();
+  return rows_.find_row(feed, range).has_value() ||
+         4 * parts_.get_store().estimate_covered_packets({feed, range}) > 3 * range.size();
 }
 
 Task<Result<std::vector<LayerPtr>>> PartReader::decode_frames(

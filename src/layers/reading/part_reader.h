@@ -7,6 +7,7 @@
 #include "common/service_context.h"
 #include "common/weighted_semaphore.h"
 #include "layers/cascade/layer_key.h"
+#include "layers/reading/part_rows.h"
 #include "storage/log/log_service.h"
 #include "storage/parts/part_service.h"
 
@@ -21,7 +22,10 @@ class PartReader {
   PartReader(ServiceContext& context, const TileConfig& config, Executor executor, NodeId node,
              LogService& log, PartService& parts);
 
-  // Whether this node has parts for nearly all of `range`. A hint that reads no file.
+  [[nodiscard]] PartRows& get_rows() { return rows_; }
+  [[nodiscard]] const PartRows& get_rows() const { return rows_; }
+
+  // Whether this node or its cell has parts for nearly all of `range`. A hint that reads no file.
   [[nodiscard]] bool is_split(FeedId feed, OffsetRange range) const;
 
   // Returns the manifests of the frames of `range`, or kNotFound if one is not split.
@@ -57,6 +61,7 @@ class PartReader {
   const NodeId node_;
   LogService& log_;
   PartService& parts_;
+  PartRows rows_;
   WeightedSemaphore running_bytes_;  // Confined to executor_.
   prometheus::Counter& decoded_bytes_;
 };

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "control/hedged_call.h"
+#include "control/placement/cells.h"
 #include "layers/cascade/parallel_layers.h"
 #include "layers/tile_config.h"
 #include "layers/tile_protocol.h"
@@ -21,9 +22,10 @@ constexpr std::size_t kDecodedSizeFactor = 3;
 // After a failure, all standbys wait for the same scanners, and each check may send a ping.
 constexpr Duration kScannerCheckInterval = 4 * kPeerCheckInterval;
 
+constexpr std::size_t kAttemptCount = 3;
+
 // Any node can gather parts, so the scans of a feed spread over all owners, as their tiles do.
 std::vector<NodeId> choose_part_scanners(const Placement& placement, const LayerKey& key) {
-  constexpr std::size_t kAttemptCount = 3;
   const auto stripe = static_cast<std::uint32_t>(key.range.begin >> kStripeLevel);
   std::vector<NodeId> nodes;
   for (std::uint32_t attempt = 0;
@@ -38,13 +40,31 @@ std::vector<NodeId> choose_part_scanners(const Placement& placement, const Layer
   return nodes;
 }
 
+// Returns the holders of the cell of key.tiles, or nothing unless those are a part of one cell.
+std::vector<NodeId> list_cell_holders(const PlacementPtr& placement, const LayerKey& key,
+                                      PartRows::Row row) {
+  if (!placement->has_cells() || !row) {
+    return {};
+  }
+  const Cells cells(placement);
+  const std::size_t cell = cells.get_cell(placement->tile_owners[list_tiles(key.tiles).front()]);
+  return is_subset(key.tiles, cells.list_cell_tiles()[cell])
+             ? cells.list_holders(cell, *row, key.feed, kAttemptCount)
+             : std::vector<NodeId>();
+}
+
 }  // namespace
 
 Task<Result<LayerPtr>> ScanClient::fetch_layer(LayerKey key, Priority priority) {
   const LayerKey shared_key = get_shared_key(key);
   std::vector<NodeId> nodes;
   if (parts_.is_split(key.feed, key.range)) {
-    nodes = choose_part_scanners(*cluster_.get_placement(), key);
+    const PlacementPtr placement = cluster_.get_placement();
+    nodes = list_cell_holders(placement, key, parts_.get_rows().find_row(key.feed, key.range));
+    // A holder that lacks the parts needs those of another layout, which other cells share.
+    if (nodes.empty() || placement->spans_cell(key.tiles, cluster_.get_node_id())) {
+      nodes = choose_part_scanners(*placement, key);
+    }
   } else {
     TRAFMAT_CO_ASSIGN(nodes, co_await find_scanners(key, is_rebuild(key, shared_key.tiles)));
   }

@@ -20,10 +20,10 @@ CutShards::CutShards(ClusterView& cluster, const LayerSource& layers, Cut cut, J
 }
 
 NodeId CutShards::choose_next_hop(const ShardPlan& plan, NodeId node) const {
-  if (!plan.relay_groups) {
+  if (!plan.cells) {
     return node;
   }
-  const NodeId relay = plan.relay_groups->choose_next_hop(cluster_.get_node_id(), node);
+  const NodeId relay = plan.cells->choose_next_hop(cluster_.get_node_id(), node);
   return cluster_.check_peer(relay, PeerService::kShard) == PeerState::kHealthy ? relay : node;
 }
 
@@ -63,12 +63,24 @@ void CutShards::update_plan() {
   const NodeId coordinator = cluster_.get_node_id();
   const PlacementPtr placement = cluster_.get_placement();
   const PlacementPtr previous = layers_.find_previous_owners(cut_);
-  ShardPlan plan{placement->version, assign_shards(cut_, layers_.count_split_ranges(cut_),
-                                                   previous ? *previous : *placement, coordinator,
-                                                   config_, context_.memory.get_limit_bytes(),
-                                                   context_.workers.get_thread_count())};
-  if (plan.assignment.nodes.size() > config_.max_direct_shard_count) {
-    plan.relay_groups.emplace(placement);
+  const PlacementPtr& owners = previous ? previous : placement;
+  std::vector<std::uint32_t> part_rows;
+  for (const FeedRange& entry : cut_) {
+    if (const auto row = owners->has_cells() ? layers_.find_part_row(entry) : std::nullopt) {
+      part_rows.push_back(*row);
+    }
+  }
+  ShardPlan plan{placement->version};
+  const std::size_t memory_limit_bytes = context_.memory.get_limit_bytes();
+  const std::uint32_t worker_count = context_.workers.get_thread_count();
+  plan.assignment = assign_to_holders(cut_, part_rows, placement, coordinator, config_,
+                                      memory_limit_bytes, worker_count);
+  if (plan.assignment.nodes.empty()) {
+    plan.assignment = assign_shards(cut_, layers_.count_split_ranges(cut_), *owners, coordinator,
+                                    config_, memory_limit_bytes, worker_count);
+  }
+  if (placement->has_cells() && plan.assignment.nodes.size() > placement->cell_count) {
+    plan.cells.emplace(placement);
   }
   plan_ = std::make_shared<const ShardPlan>(std::move(plan));
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "control/cluster_view.h"
+#include "control/placement/cells.h"
 #include "query/execute/job_context.h"
 #include "query/execute/shard_assignment.h"
 
@@ -16,7 +17,7 @@ namespace trafmat {
 struct ShardPlan {
   std::uint64_t placement_version = 0;
   ShardAssignment assignment;
-  std::optional<RelayGroups> relay_groups;  // If absent, every shard is called directly.
+  std::optional<Cells> cells;  // If absent, every shard is called directly.
 };
 
 struct ShardAttempt {

@@ -9,7 +9,6 @@
 #include "common/result.h"
 #include "common/service_context.h"
 #include "common/summary.h"
-#include "control/relay/relay_groups.h"
 
 namespace trafmat {
 
@@ -34,8 +33,11 @@ struct EvaluatorConfig {
   std::uint64_t min_owner_packets = std::uint64_t{1} << 18;
   // A cut that is read from the log gets one node for this many packets per worker thread.
   std::uint64_t log_packets_per_worker = std::uint64_t{1} << 22;
-  // With more shards than this, the coordinator and the reducers call only relays.
-  std::size_t max_direct_shard_count = kMaxDirectNodeCount;
+  // With cells, the holders evaluate a cut of split frames unless it has more than this many
+  // packets for each owner that they replace. The owners have its layers, but each takes a call.
+  std::uint64_t max_held_packets_per_owner = std::uint64_t{1} << 16;
+  // The coordinator collects such a cut of one row, and of at most this many packets, itself.
+  std::uint64_t max_collected_packets = std::uint64_t{1} << 20;
   // A relay takes over the links of its members if they have fewer than this on average.
   std::size_t min_shard_link_count = std::size_t{1} << 14;
   // How long a failed attempt waits for the cluster to mark a node down and reassign its tiles.

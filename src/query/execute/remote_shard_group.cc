@@ -23,8 +23,8 @@ Task<Result<std::vector<ShardReport>>> RemoteShardGroup::scan_shards() {
   request.set_parent(cluster_.get_node_id());
   request.set_timeout_ms(get_timeout_ms());
   TRAFMAT_CO_ASSIGN(ScanResponses responses,
-                    co_await (attempt_.plan.relay_groups ? scan_through_relays(std::move(request))
-                                                         : scan_directly(std::move(request))));
+                    co_await (attempt_.plan.cells ? scan_through_relays(std::move(request))
+                                                  : scan_directly(std::move(request))));
   TRAFMAT_CO_ASSIGN(ScanResults results,
                     co_await decode_scan_results(std::move(responses), context_));
   shards_ = std::move(results.shards);
@@ -47,7 +47,7 @@ Task<Result<RemoteShardGroup::ScanResponses>> RemoteShardGroup::scan_directly(
 Task<Result<RemoteShardGroup::ScanResponses>> RemoteShardGroup::scan_through_relays(
     wire::EvaluationScanRequest request) {
   const ShardAssignment& assignment = attempt_.plan.assignment;
-  const RelayGroups& relay_groups = *attempt_.plan.relay_groups;
+  const Cells& cells = *attempt_.plan.cells;
   const auto is_suspected = [&](NodeId node) {
     return !cluster_.get_placement()->is_node_up(node) ||
            cluster_.get_peer_health().get_connection_state(node, Clock::now()) !=
@@ -56,13 +56,13 @@ Task<Result<RemoteShardGroup::ScanResponses>> RemoteShardGroup::scan_through_rel
   std::vector<std::vector<NodeId>> groups;
   std::vector<NodeId> relays;
   std::vector<NodeId> orphans;  // The members of groups without a possible relay.
-  for (std::vector<NodeId>& group : relay_groups.group_nodes(assignment.nodes)) {
+  for (std::vector<NodeId>& group : cells.group_nodes(assignment.nodes)) {
     std::vector<NodeId> candidates = group;
     std::erase_if(candidates, is_suspected);
     if (candidates.empty()) {
       orphans.insert(orphans.end(), group.begin(), group.end());
     } else {
-      relays.push_back(relay_groups.choose_relay(candidates, cluster_.get_node_id()));
+      relays.push_back(cells.choose_relay(candidates, cluster_.get_node_id()));
       groups.push_back(std::move(group));
     }
   }
@@ -165,7 +165,7 @@ Task<Result<std::vector<Rankers>>> RemoteShardGroup::exchange_totals(const Excha
 
 std::vector<std::vector<ShardId>> RemoteShardGroup::group_shards() const {
   std::vector<std::vector<ShardId>> groups;
-  if (!attempt_.plan.relay_groups) {
+  if (!attempt_.plan.cells) {
     for (const ShardId shard : shards_) {
       groups.push_back({shard});
     }
@@ -179,7 +179,7 @@ std::vector<std::vector<ShardId>> RemoteShardGroup::group_shards() const {
     }
     shards_by_node[shard.node].push_back(shard);
   }
-  for (const std::vector<NodeId>& members : attempt_.plan.relay_groups->group_nodes(nodes)) {
+  for (const std::vector<NodeId>& members : attempt_.plan.cells->group_nodes(nodes)) {
     std::vector<ShardId>& group = groups.emplace_back();
     for (const NodeId node : members) {
       std::ranges::copy(shards_by_node[node], std::back_inserter(group));
@@ -194,8 +194,7 @@ ShardId RemoteShardGroup::choose_relay(std::span<const ShardId> group, NodeId pe
   }
   std::vector<NodeId> nodes(group.size());
   std::ranges::transform(group, nodes.begin(), &ShardId::node);
-  return *std::ranges::find(group, attempt_.plan.relay_groups->choose_relay(nodes, peer),
-                            &ShardId::node);
+  return *std::ranges::find(group, attempt_.plan.cells->choose_relay(nodes, peer), &ShardId::node);
 }
 
 std::uint32_t RemoteShardGroup::get_timeout_ms() const {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "control/placement/cells.h"
+
 namespace trafmat {
 namespace {
 
@@ -42,29 +44,72 @@ ShardAssignment assign_evenly(std::vector<NodeId> nodes, NodeId coordinator,
   return {std::move(nodes), std::move(tiles)};
 }
 
+std::uint64_t count_tiled_packets(const Cut& cut, const EvaluatorConfig& config) {
+  std::uint64_t packet_count = 0;
+  for (const FeedRange& entry : cut) {
+    packet_count += entry.range.size() >= config.min_tiled_range_packets ? entry.range.size() : 0;
+  }
+  return packet_count;
+}
+
+std::uint64_t get_max_shard_packets(const EvaluatorConfig& config, std::size_t memory_limit_bytes,
+                                    std::uint32_t worker_count) {
+  return std::min(memory_limit_bytes / kMemoryBytesPerPacket,
+                  worker_count * config.log_packets_per_worker) +
+         1;
+}
+
 }  // namespace
+
+ShardAssignment assign_to_holders(const Cut& cut, std::vector<std::uint32_t> part_rows,
+                                  const PlacementPtr& placement, NodeId coordinator,
+                                  const EvaluatorConfig& config, std::size_t memory_limit_bytes,
+                                  std::uint32_t worker_count) {
+  if (!placement->has_cells() || part_rows.empty() || 2 * part_rows.size() < cut.size()) {
+    return {};
+  }
+  std::ranges::sort(part_rows);
+  part_rows.erase(std::ranges::unique(part_rows).begin(), part_rows.end());
+  const std::size_t node_count = placement->nodes.size();
+  const std::size_t holder_count = std::min(node_count, placement->cell_count * part_rows.size());
+  const std::uint64_t packet_count = count_packets(cut);
+  if (count_tiled_packets(cut, config) >
+          (node_count - holder_count) * config.max_held_packets_per_owner ||
+      packet_count / placement->cell_count >=
+          get_max_shard_packets(config, memory_limit_bytes, worker_count)) {
+    return {};
+  }
+  if (part_rows.size() == 1 && packet_count <= config.max_collected_packets) {
+    return {{coordinator}, {get_all_tiles()}};
+  }
+  const Cells cells(placement);
+  const std::vector<TileSet> cell_tiles = cells.list_cell_tiles();
+  const std::uint32_t row = part_rows[coordinator % part_rows.size()];
+  ShardAssignment assignment;
+  for (std::size_t offset = 0; offset < cell_tiles.size(); ++offset) {
+    const std::size_t cell = (cells.get_cell(coordinator) + offset) % cell_tiles.size();
+    if (cell_tiles[cell].any()) {
+      assignment.nodes.push_back(cells.list_holders(cell, row, cut.front().feed, 1).at(0));
+      assignment.tiles.push_back(cell_tiles[cell]);
+    }
+  }
+  return assignment;
+}
 
 ShardAssignment assign_shards(const Cut& cut, std::size_t split_range_count,
                               const Placement& placement, NodeId coordinator,
                               const EvaluatorConfig& config, std::size_t memory_limit_bytes,
                               std::uint32_t worker_count) {
-  std::uint64_t tiled_packet_count = 0;
-  for (const FeedRange& entry : cut) {
-    if (entry.range.size() >= config.min_tiled_range_packets) {
-      tiled_packet_count += entry.range.size();
-    }
-  }
   std::vector<NodeId> nodes = placement.get_eligible_nodes();
   // Owners take a message each for a range of whole frames, and one node as many for a split range.
   const bool is_mostly_split = split_range_count > 0 && 2 * split_range_count >= cut.size();
-  if (placement.is_formed() &&
-      (is_mostly_split ||
-       tiled_packet_count > std::min(nodes.size(), kMaxCountedOwners) * config.min_owner_packets)) {
+  if (placement.is_formed() && (is_mostly_split || count_tiled_packets(cut, config) >
+                                                       std::min(nodes.size(), kMaxCountedOwners) *
+                                                           config.min_owner_packets)) {
     return assign_to_owners(placement, coordinator);
   }
-  const std::size_t max_shard_packets = std::min(memory_limit_bytes / kMemoryBytesPerPacket,
-                                                 worker_count * config.log_packets_per_worker) +
-                                        1;
+  const std::size_t max_shard_packets =
+      get_max_shard_packets(config, memory_limit_bytes, worker_count);
   std::erase_if(nodes, [&](NodeId node) { return placement.is_node_overloaded(node); });
   return assign_evenly(std::move(nodes), coordinator, count_packets(cut) / max_shard_packets + 1);
 }
@@ -82,7 +127,8 @@ std::map<NodeId, TileSet> choose_substitutes(const Placement& placement, const T
   };
   std::map<NodeId, TileSet> substitutes;
   TileSet remaining_tiles = tiles;
-  for (std::size_t tile = 0; tile < placement.tile_standbys.size(); ++tile) {
+  const bool is_cell = placement.spans_cell(tiles, asked_nodes.front());
+  for (std::size_t tile = 0; !is_cell && tile < placement.tile_standbys.size(); ++tile) {
     if (!tiles[tile]) {
       continue;
     }
@@ -97,7 +143,10 @@ std::map<NodeId, TileSet> choose_substitutes(const Placement& placement, const T
     // All coordinators choose the same node, which caches what it has read.
     std::vector<NodeId> nodes = placement.get_eligible_nodes();
     rotate_to_node(nodes, asked_nodes.back());
-    const auto node = std::ranges::min_element(nodes, {}, get_rank);
+    const auto node = std::ranges::min_element(nodes, {}, [&](NodeId id) {
+      return std::pair(get_rank(id),
+                       placement.get_cell(id) != placement.get_cell(asked_nodes.back()));
+    });
     if (node == nodes.end() || get_rank(*node) == PeerState::kFailed) {
       return {};
     }

@@ -30,9 +30,20 @@ struct ShardAssignment {
                                             std::size_t memory_limit_bytes,
                                             std::uint32_t worker_count = UINT32_MAX);
 
+// With cells, assigns a cut that is mostly split to one holder per cell, or to `coordinator` if it
+// is small. Returns no nodes for any other cut, and for one that the owners evaluate at less cost.
+// `part_rows` has the row of each of its split ranges.
+[[nodiscard]] ShardAssignment assign_to_holders(const Cut& cut,
+                                                std::vector<std::uint32_t> part_rows,
+                                                const PlacementPtr& placement, NodeId coordinator,
+                                                const EvaluatorConfig& config,
+                                                std::size_t memory_limit_bytes,
+                                                std::uint32_t worker_count = UINT32_MAX);
+
 // Divides `tiles` among nodes other than the non-empty `asked_nodes`. A tile goes to its owner or
 // its standby, whichever is healthier. If both are asked or have failed, it goes to the next node
-// in id order, which reads it from the log. Returns nothing if no node remains.
+// in id order, which reads it from the log. The shard of a whole cell goes to one node, preferably
+// of the same cell. Returns nothing if no node remains.
 [[nodiscard]] std::map<NodeId, TileSet> choose_substitutes(
     const Placement& placement, const TileSet& tiles, std::span<const NodeId> asked_nodes,
     const std::function<PeerState(NodeId)>& get_state);

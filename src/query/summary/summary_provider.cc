@@ -7,7 +7,7 @@
 
 #include "common/retry.h"
 #include "control/hedged_call.h"
-#include "control/relay/relay_groups.h"
+#include "control/placement/cells.h"
 #include "query/query_wire.h"
 #include "query/select/window_lookup.h"
 
@@ -121,6 +121,23 @@ std::size_t choose_coordinator_slot(const Cut& cut, std::uint64_t cut_hash, bool
          feed / kWideCutCoordinatorCount % 3;
 }
 
+// The slots are evenly spaced among the nodes after the lowest ids, which lead the feeds. Returns
+// kNoNode if no node other than `excluded_nodes` can coordinate.
+NodeId find_slot_node(const Placement& placement, std::size_t slot,
+                      std::span<const NodeId> excluded_nodes) {
+  const std::vector<NodeInfo>& nodes = placement.nodes;
+  const std::size_t begin = placement.feeds.size() < nodes.size() / 2 ? placement.feeds.size() : 0;
+  const std::size_t first = begin + ((nodes.size() - begin) * slot / kCoordinatorSlotCount);
+  for (std::size_t offset = 0; offset < nodes.size(); ++offset) {
+    const NodeInfo& node = nodes[(first + offset) % nodes.size()];
+    if (node.is_eligible() && !node.is_overloaded &&
+        std::ranges::count(excluded_nodes, node.id) == 0) {
+      return node.id;
+    }
+  }
+  return kNoNode;
+}
+
 std::uint64_t combine_hash(std::uint64_t hash, std::uint64_t value) {
   const std::array<std::uint64_t, 2> input = {hash, value};
   return XXH3_64bits(input.data(), sizeof(input));
@@ -197,7 +214,7 @@ Task<> SummaryProvider::prefetch_stored_summaries(FrontierPtr previous, Frontier
       current->now_summary_versions != previous->now_summary_versions ||
       current->archived_window_counts != previous->archived_window_counts;
   if (!has_new_summaries || current->version > previous->version + kMaxPrefetchedVersionCount ||
-      uses_relays(*cluster_.get_placement())) {
+      cluster_.get_placement()->has_cells()) {
     co_return;
   }
   for (std::uint64_t version = current->version; version > previous->version; --version) {
@@ -289,8 +306,8 @@ Task<Result<CutSummaryPtr>> SummaryProvider::call_coordinators(const CutSummaryR
   const PlacementPtr placement = cluster_.get_placement();
   // The substitute is called directly, because the relay may be the node that has failed.
   std::vector<NodeId> next_hops = coordinators;
-  if (uses_relays(*placement)) {
-    const NodeId relay = RelayGroups(placement).choose_next_hop(self, coordinators.front());
+  if (placement->has_cells()) {
+    const NodeId relay = Cells(placement).choose_next_hop(self, coordinators.front());
     next_hops.front() = std::ranges::count(coordinators, relay) == 0 ? relay : coordinators.front();
   }
   const auto make_call = [=, this](NodeId next_hop) {
@@ -384,9 +401,9 @@ NodeId SummaryProvider::choose_coordinator(const CutSummaryRequest& request,
   for (const auto& [feed, range] : request.cut) {
     cut_hash = combine_hash(combine_hash(cut_hash + feed, range.begin), range.end);
   }
-  if (uses_relays(*placement)) {
-    const NodeId node = RelayGroups(placement).choose_coordinator(
-        choose_coordinator_slot(request.cut, cut_hash, is_large(request)), kCoordinatorSlotCount,
+  if (placement->has_cells()) {
+    const NodeId node = find_slot_node(
+        *placement, choose_coordinator_slot(request.cut, cut_hash, is_large(request)),
         excluded_nodes);
     return node == kNoNode ? cluster_.get_node_id() : node;
   }

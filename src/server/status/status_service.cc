@@ -9,7 +9,6 @@
 #include "common/process.h"
 #include "control/cluster_view.h"
 #include "control/placement/redundancy.h"
-#include "control/relay/relay_groups.h"
 #include "layers/tile_service.h"
 #include "protocol/server.pb.h"
 #include "query/explore/audit_log.h"
@@ -157,7 +156,7 @@ Task<json::object> StatusService::get_node_status() {
 
 // In a large cluster, only the publisher's node keeps a connection to every node.
 Task<json::object> StatusService::get_cluster_status() {
-  if (const PlacementPtr placement = sources_.cluster.get_placement(); uses_relays(*placement)) {
+  if (const PlacementPtr placement = sources_.cluster.get_placement(); placement->has_cells()) {
     if (const auto response =
             co_await sources_.cluster.call(placement->publisher, kClusterStatusMethod, {})) {
       co_return json::parse(response->message.json()).as_object();

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/tile_runs.h"
+#include "control/placement/cells.h"
 
 namespace trafmat {
 namespace {
@@ -11,6 +12,34 @@ namespace {
 // Below these sizes, the messages and disk writes of the parts cost more than the bytes they save.
 constexpr std::size_t kMinSplitFrameBytes = std::size_t{256} << 10;
 constexpr std::size_t kMinMeanPartBytes = std::size_t{16} << 10;
+
+// With cells, the parity and the late parts of a feed nearly always go to each cell's next holder,
+// so that a writer has two busy connections per cell.
+constexpr std::uint32_t kNextHolderWeight = 1 << 16;
+
+struct NodeRoles {
+  std::map<NodeId, TileSet> tiles;
+  std::map<NodeId, TileSet> standby_tiles;
+};
+
+NodeRoles list_roles(const PlacementPtr& placement, FeedId feed) {
+  if (!placement->has_cells()) {
+    return {placement->get_tiles_by_owner(), placement->split_by_standby(get_all_tiles())};
+  }
+  const Cells cells(placement);
+  const std::vector<TileSet> cell_tiles = cells.list_cell_tiles();
+  NodeRoles roles;
+  for (std::size_t cell = 0; cell < cell_tiles.size(); ++cell) {
+    const std::vector<NodeId> holders = cells.list_holders(cell, cells.get_feed_row(feed), feed, 2);
+    if (!holders.empty()) {
+      roles.tiles[holders[0]] = cell_tiles[cell];
+    }
+    if (holders.size() > 1) {
+      roles.standby_tiles[holders[1]] = cell_tiles[cell];
+    }
+  }
+  return roles;
+}
 
 }  // namespace
 
@@ -22,7 +51,9 @@ Result<PartLayoutPtr> PartLayout::parse(const wire::PartLayout& message) {
   std::size_t tile_count = 0;
   for (const wire::PartLayout::Node& node : message.nodes()) {
     TRAFMAT_ASSIGN(const TileSet tiles, decode_tile_runs(node.tiles()));
-    const std::size_t weight = node.accepts_parts() ? std::max<std::size_t>(tiles.count(), 1) : 0;
+    const std::size_t weight = !node.accepts_parts() ? 0
+                               : node.weight() != 0  ? node.weight()
+                                                     : std::max<std::size_t>(tiles.count(), 1);
     layout.nodes.push_back({node.id(), node.rpc_address(), tiles, weight});
     if (!node.standby_tiles().empty()) {
       TRAFMAT_ASSIGN(layout.nodes.back().standby_tiles, decode_tile_runs(node.standby_tiles()));
@@ -48,22 +79,24 @@ Result<PartLayoutPtr> PartLayout::parse(const wire::PartLayout& message) {
   return std::make_shared<const PartLayout>(std::move(layout));
 }
 
-wire::PartLayout make_part_layout(const Placement& placement) {
+wire::PartLayout make_part_layout(const PlacementPtr& placement, FeedId feed) {
   wire::PartLayout layout;
-  layout.set_placement_version(placement.version);
-  if (!placement.is_formed() || placement.get_eligible_nodes().size() < kMinLayoutNodeCount) {
+  layout.set_placement_version(placement->version);
+  if (!placement->is_formed() || placement->get_eligible_nodes().size() < kMinLayoutNodeCount) {
     return layout;
   }
-  std::map<NodeId, TileSet> tiles_by_owner = placement.get_tiles_by_owner();
-  const std::map<NodeId, TileSet> tiles_by_standby = placement.split_by_standby(get_all_tiles());
-  const FailureDomains domains(placement);
-  for (const NodeInfo& info : placement.nodes) {
+  NodeRoles roles = list_roles(placement, feed);
+  const FailureDomains domains(*placement);
+  for (const NodeInfo& info : placement->nodes) {
     wire::PartLayout::Node& node = *layout.add_nodes();
     node.set_id(info.id);
     node.set_rpc_address(info.rpc_address);
-    node.set_tiles(encode_tile_runs(tiles_by_owner[info.id]));
-    if (const auto entry = tiles_by_standby.find(info.id); entry != tiles_by_standby.end()) {
+    node.set_tiles(encode_tile_runs(roles.tiles[info.id]));
+    if (const auto entry = roles.standby_tiles.find(info.id); entry != roles.standby_tiles.end()) {
       node.set_standby_tiles(encode_tile_runs(entry->second));
+    }
+    if (placement->has_cells()) {
+      node.set_weight(roles.standby_tiles.contains(info.id) ? kNextHolderWeight : 1);
     }
     node.set_accepts_parts(info.is_eligible() && !info.is_overloaded);
     if (const DomainId domain = domains.get_domain(info.id); domain != info.id) {

@@ -52,6 +52,7 @@ struct PartLayout {
 
 using PartLayoutPtr = std::shared_ptr<const PartLayout>;
 
-[[nodiscard]] wire::PartLayout make_part_layout(const Placement& placement);
+// With cells, the feed's holder has all tiles of each cell. Otherwise all feeds have one layout.
+[[nodiscard]] wire::PartLayout make_part_layout(const PlacementPtr& placement, FeedId feed);
 
 }  // namespace trafmat

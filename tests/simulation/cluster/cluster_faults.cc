@@ -65,8 +65,10 @@ void ClusterFaults::inject_single_faults(TimePoint end_time) {
 void ClusterFaults::inject_crashes_and_zone_pause() {
   const ClusterShape& shape = nodes_.get_shape();
   std::this_thread::sleep_for(4300ms);
-  start_fault(&ClusterFaults::crash_node, 20 % shape.node_count, 5570ms);
-  start_fault(&ClusterFaults::crash_node, 30 % shape.node_count, 2680ms);
+  // With cells, nodes 0 to 2 hold parts of the first feed.
+  const bool has_cells = shape.node_count > shape.max_cell_count;
+  start_fault(&ClusterFaults::crash_node, has_cells ? 1 : 20 % shape.node_count, 5570ms);
+  start_fault(&ClusterFaults::crash_node, has_cells ? 2 : 30 % shape.node_count, 2680ms);
   std::this_thread::sleep_for(720ms);
   for (NodeId node = 0; node < shape.node_count; node += shape.zone_count) {
     start_fault(&ClusterFaults::pause_node, node, 2230ms);

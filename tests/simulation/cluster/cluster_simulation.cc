@@ -53,11 +53,15 @@ void configure_child_process() {
                                                             : spdlog::level::off);
 }
 
-ClusterShape draw_shape(Simulator& simulator) {
+ClusterShape draw_shape(Simulator& simulator, bool has_cells) {
   ClusterShape shape{.node_count = simulator.draw_element<std::uint32_t>({3, 5, 6, 6, 8, 10}),
                      .feed_count = simulator.draw_element<std::uint32_t>({1, 2, 3}),
                      .memory_limit_bytes = simulator.draw_element<std::uint64_t>({192, 1024})
                                            << 20};
+  if (has_cells) {
+    shape.node_count = simulator.draw_element<std::uint32_t>({7, 10, 12});
+    shape.max_cell_count = simulator.draw_element<std::uint32_t>({2, 3, 4});
+  }
   if (shape.node_count >= 6 && simulator.draw_boolean(0.5)) {
     shape.zone_count = shape.node_count / 2;
   }
@@ -80,11 +84,14 @@ ClusterShape draw_shape(Simulator& simulator) {
   };
   KeyBytes key;
   std::ranges::generate(key, [&] { return simulator.draw_integer(0, UINT8_MAX); });
-  const ClusterShape shape = options.shape.value_or(draw_shape(simulator));
-  spdlog::info("node_count={} zone_count={} feed_count={} memory_limit_bytes={}", shape.node_count,
-               shape.zone_count, shape.feed_count, shape.memory_limit_bytes);
+  const ClusterShape shape = options.shape.value_or(draw_shape(simulator, options.has_cells));
+  spdlog::info("node_count={} zone_count={} feed_count={} memory_limit_bytes={} max_cell_count={}",
+               shape.node_count, shape.zone_count, shape.feed_count, shape.memory_limit_bytes,
+               shape.max_cell_count);
   // The frames of the larger number of links are split into parts.
-  const std::size_t split_count = shape.node_count > 16 ? 16'000 * shape.node_count : 60'000;
+  const std::size_t split_count = shape.node_count > 16 && shape.node_count <= shape.max_cell_count
+                                      ? 16'000 * shape.node_count
+                                      : 60'000;
   const auto link_count = simulator.draw_element<std::size_t>({4'000, split_count, split_count});
   NodeGroup nodes(scheduler, directory, shape, key);
   ClusterClients clients(scheduler, nodes, key, link_count);

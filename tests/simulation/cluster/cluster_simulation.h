@@ -12,6 +12,7 @@ namespace trafmat::simulation {
 struct ClusterSimulationOptions {
   std::uint64_t seed = 0;
   std::optional<ClusterShape> shape;  // Drawn from the seed if unset.
+  bool has_cells = false;             // Draws a shape whose cells have several nodes.
   Duration duration = 20s;            // Of the traffic and the faults.
   double packets_per_second = 4e6;    // Of the fastest feed.
   bool has_overlapping_faults = true;

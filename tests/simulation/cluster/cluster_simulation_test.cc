@@ -34,6 +34,12 @@ TEST(ClusterSimulationTest, EveryAnswerIsExactWhileNodesFailAndTilesMove) {
   }
 }
 
+TEST(ClusterSimulationTest, EveryAnswerOfCellsIsExactWhileNodesFailAndTilesMove) {
+  for (const std::uint64_t seed : list_seeds(2)) {
+    run_checked_simulation({.seed = seed, .has_cells = true});
+  }
+}
+
 TEST(ClusterSimulationTest, OtherNodesRefuseNoQueryWhileOneNodeFails) {
   for (const std::uint64_t seed : list_seeds(1)) {
     EXPECT_EQ(

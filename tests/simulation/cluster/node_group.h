@@ -15,6 +15,7 @@ struct ClusterShape {
   std::uint32_t zone_count = 0;  // 0 sets no zones.
   std::uint32_t feed_count = 0;
   std::uint64_t memory_limit_bytes = 0;
+  std::uint32_t max_cell_count = kDefaultMaxCellCount;
 };
 
 // The product's Nodes and a MemoryEtcd, each in a process of the scheduler.

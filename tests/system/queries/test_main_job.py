@@ -44,7 +44,7 @@ def test_every_selector_gives_exact_answers(start_cluster, node_count):
     assert (refusal.status, refusal.json["error"]) == (404, "not_sealed")
 
 
-def test_cluster_with_relay_groups_is_exact_before_and_after_its_publisher_fails(start_cluster):
+def test_cluster_with_cells_is_exact_before_and_after_its_publisher_fails(start_cluster):
     cluster = start_cluster("--memory-limit", "192MiB", node_count=49, feed_count=9)
     traffic = load_feeds(cluster, [1_200_000] * 5 + [140_000] * 4)
 

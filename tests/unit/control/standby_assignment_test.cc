@@ -108,8 +108,15 @@ TEST(StandbyAssignmentTest, GrowthAndOutagesKeepStandbysValidAndSpread) {
       expect_valid_standbys(placement);
     }
     for (const auto& [owner, tiles] : placement.get_tiles_by_owner()) {
+      const std::uint32_t cell = placement.get_cell(owner);
+      const auto is_member = [&](const NodeInfo& node) {
+        return placement.get_cell(node.id) == cell;
+      };
+      const double partner_count =
+          std::min<double>(std::ranges::count_if(placement.nodes, is_member) - 1, kPartnerCount);
       for (const auto& [standby, part] : placement.split_by_standby(tiles)) {
-        EXPECT_LE(part.count(), 3 + (1.25 * tiles.count() / std::min<double>(id, kPartnerCount)));
+        EXPECT_EQ(placement.get_cell(standby), cell);
+        EXPECT_LE(part.count(), 3 + (1.25 * tiles.count() / partner_count));
       }
     }
   }

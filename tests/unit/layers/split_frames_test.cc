@@ -66,7 +66,8 @@ TEST_F(SplitFramesTest, HoldersForwardThePartsOfAnOutdatedLayout) {
   for (std::size_t tile = 0; tile < kTileCount; tile += 3) {
     outdated.tile_owners[tile] = tile / 3 % 4;
   }
-  cluster_.set_layout(PartLayout::parse(make_part_layout(outdated)).value());
+  cluster_.set_layout(
+      PartLayout::parse(make_part_layout(std::make_shared<Placement>(outdated), 0)).value());
   cluster_.commit_packets(0, 2 * kFrameSize, kFrameSize);
   wait_for_owners(cluster_, 2 * kSplitWindow);
   expect_exact_on_owners(cluster_, {{0, {0, 2 * kSplitWindow}}});

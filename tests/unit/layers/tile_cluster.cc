@@ -50,8 +50,6 @@ TestClusterOptions TileCluster::make_cluster_options(const Options& options) {
         .max_push_delay = options.max_push_delay,
         .delivery_cache_fraction =
             options.caches_deliveries ? TileConfig().delivery_cache_fraction : 0,
-        .max_direct_node_count = options.relays_deliveries ? 0 : kMaxDirectNodeCount,
-        .relayed_bytes_per_node = UINT32_MAX,
         .delivery_wait_timeout = std::chrono::minutes(1),
         .urgent_fetch_timeout = options.urgent_fetch_timeout,
         .scanner_silence_timeout = options.scanner_silence_timeout};
@@ -62,7 +60,11 @@ TestClusterOptions TileCluster::make_cluster_options(const Options& options) {
           .key_fingerprint = builder_.get_key_fingerprint(),
           .memory_limit_bytes = options.memory_limit_bytes,
           .create_services = create_services,
-          .start_services = [](TestNode& node) { node.get_services<Services>().tiles.start(); }};
+          .start_services = [](TestNode& node) { node.get_services<Services>().tiles.start(); },
+          .adjust_config =
+              [options](RpcServerConfig&, ClusterConfig& config) {
+                config.max_cell_count = options.max_cell_count;
+              }};
 }
 
 void TileCluster::commit_packets(FeedId feed, std::uint64_t valid_end, std::uint64_t frame_size) {
@@ -90,8 +92,8 @@ void TileCluster::discard_feed(FeedId feed, std::uint64_t valid_end) {
   update_leaders();
 }
 
-PartLayoutPtr TileCluster::get_current_layout() const {
-  return PartLayout::parse(make_part_layout(*placement_)).value();
+PartLayoutPtr TileCluster::get_current_layout(FeedId feed) const {
+  return PartLayout::parse(make_part_layout(placement_, feed)).value();
 }
 
 LogRecord TileCluster::build_record(FeedId feed, OffsetRange range) {

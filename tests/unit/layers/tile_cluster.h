@@ -24,7 +24,7 @@ class TileCluster {
     std::size_t memory_limit_bytes = std::size_t{2} << 30;
     bool can_spill = true;
     bool caches_deliveries = true;
-    bool relays_deliveries = false;
+    std::uint32_t max_cell_count = kDefaultMaxCellCount;
     Duration scanner_silence_timeout = TileConfig().scanner_silence_timeout;
     Duration urgent_fetch_timeout = TileConfig().urgent_fetch_timeout;
     int standby_level = 0;  // By default, the log supplies all lost tiles.
@@ -42,7 +42,7 @@ class TileCluster {
 
   // Later frames are split by `layout`, or stay whole if it is null.
   void set_layout(PartLayoutPtr layout) { layout_ = std::move(layout); }
-  [[nodiscard]] PartLayoutPtr get_current_layout() const;
+  [[nodiscard]] PartLayoutPtr get_current_layout(FeedId feed = 0) const;
 
   // These wait for the new placement, and start an epoch on each new leader.
   void stop_node(NodeId node);

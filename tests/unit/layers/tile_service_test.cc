@@ -26,15 +26,16 @@ TEST(TileServiceTest, OwnersCascadeDeliveredWindowsWithoutReadingTheLog) {
   expect_exact_on_owners(cluster, {{0, get_window_range(21, 1)}, {1, {0, 0}}});
 }
 
-TEST(TileServiceTest, RelayedDeliveriesReachTheOwnersAlsoAfterARelayFails) {
-  TileCluster cluster({.node_count = 4, .relays_deliveries = true});
+TEST(TileServiceTest, ForwardedWindowsReachTheOwnersAlsoAfterAHolderFails) {
+  TileCluster cluster({.node_count = 4, .max_cell_count = 2});
   cluster.set_log_readable(false);
   cluster.commit_packets(0, kSplitWindow);
   expect_exact_on_owners(cluster, {{0, {0, kSplitWindow}}});
-  // The groups are {0, 2} and {1, 3}. Node 3 gets its own delivery directly.
-  EXPECT_EQ(cluster.get_counter(3, R"(rpc_requests_total{method="cluster.relay"})"), 1);
+  // The cells are {0, 2} and {1, 3}, and the holders are 0 and 1.
+  EXPECT_GT(cluster.get_counter(1, "tile_sent_bytes_total"), 0);
+  EXPECT_EQ(cluster.get_counter(3, "tile_sent_bytes_total"), 0);
 
-  cluster.stop_node(3);
+  cluster.stop_node(1);
   cluster.set_log_readable(true);
   cluster.commit_packets(0, 2 * kSplitWindow);
   wait_for_owners(cluster, 2 * kSplitWindow);

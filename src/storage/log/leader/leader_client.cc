@@ -4,8 +4,6 @@
 #include <map>
 #include <utility>
 
-#include "control/relay/relay_groups.h"
-
 namespace trafmat {
 
 namespace {
@@ -86,7 +84,7 @@ Task<std::vector<Result<LeaderAnswer>>> query_leaders(ClusterView& cluster,
 Task<std::vector<Result<LeaderAnswer>>> query_leaders_through_publisher(
     ClusterView& cluster, std::vector<wire::log::LeaderQuery> queries) {
   const PlacementPtr placement = cluster.get_placement();
-  if (uses_relays(*placement) && queries.size() > kMaxDirectQueryCount &&
+  if (placement->has_cells() && queries.size() > kMaxDirectQueryCount &&
       placement->publisher != cluster.get_node_id()) {
     wire::log::LeaderRequest request;
     request.mutable_queries()->Assign(queries.begin(), queries.end());

@@ -118,8 +118,9 @@ EvaluatorConfig make_config(Duration placement_timeout = std::chrono::seconds(60
 
 class EvaluatorTest : public testing::Test {
  protected:
-  explicit EvaluatorTest(EvaluatorConfig config = make_config(), std::uint32_t node_count = 3)
-      : config_(config), node_count_(node_count) {}
+  explicit EvaluatorTest(EvaluatorConfig config = make_config(), std::uint32_t node_count = 3,
+                         std::uint32_t max_cell_count = kDefaultMaxCellCount)
+      : config_(config), node_count_(node_count), max_cell_count_(max_cell_count) {}
 
   void generate_matrix(reference::Shape shape, std::size_t link_count) {
     matrix_.layers = reference::generate_layers(shape, 5, link_count, random_);
@@ -178,14 +179,18 @@ class EvaluatorTest : public testing::Test {
 
   EvaluatorConfig config_;
   std::uint32_t node_count_;
+  std::uint32_t max_cell_count_;
   std::mt19937_64 random_{8};
   SharedMatrix matrix_;
   // The small memory limit divides a full exchange into several rounds.
-  TestCluster cluster_{{.node_count = node_count_,
-                        .memory_limit_bytes = std::size_t{4} << 20,
-                        .create_services = [this](TestNode& node) {
-                          return std::make_shared<Services>(node, matrix_, config_);
-                        }}};
+  TestCluster cluster_{
+      {.node_count = node_count_,
+       .memory_limit_bytes = std::size_t{4} << 20,
+       .create_services =
+           [this](TestNode& node) { return std::make_shared<Services>(node, matrix_, config_); },
+       .adjust_config = [this](
+                            RpcServerConfig&,
+                            ClusterConfig& config) { config.max_cell_count = max_cell_count_; }}};
 };
 
 TEST_F(EvaluatorTest, NodeWithoutFreeMemoryAdmitsOnlyItsOldestEvaluation) {
@@ -325,15 +330,14 @@ TEST_F(ShortTimeoutEvaluatorTest, StalledEvaluationRestartsUntilItIsCancelled) {
   expect_layers_are_released();
 }
 
-// The groups are {0, 3, 6}, {1, 4, 7} and {2, 5}.
+// The cells are {0, 3, 6}, {1, 4, 7} and {2, 5}.
 class RelayedEvaluatorTest : public EvaluatorTest {
  protected:
-  RelayedEvaluatorTest() : EvaluatorTest(make_relayed_config(), 8) {}
+  RelayedEvaluatorTest() : EvaluatorTest(make_relayed_config(), 8, 3) {}
 
   static EvaluatorConfig make_relayed_config() {
     EvaluatorConfig config = make_config();
     config.min_owner_packets = 1;
-    config.max_direct_shard_count = 1;
     return config;
   }
 
@@ -436,10 +440,10 @@ TEST_F(RelayedEvaluatorTest, CrashedCoordinatorLeavesNoLayersHeld) {
 }
 
 // Eight nodes without etcd, so that no node is marked down. The parameter is
-// max_direct_shard_count. With relays, the groups are {0, 3, 6}, {1, 4, 7} and {2, 5}.
+// max_cell_count. With 3, the cells are {0, 3, 6}, {1, 4, 7} and {2, 5}.
 class HedgedEvaluatorTest : public EvaluatorTest, public testing::WithParamInterface<std::size_t> {
  protected:
-  HedgedEvaluatorTest() : EvaluatorTest(make_hedged_config(), 8) {
+  HedgedEvaluatorTest() : EvaluatorTest(make_hedged_config(), 8, GetParam()) {
     cluster_.wait_until_converged();
     cluster_.stop_etcd();
     generate_matrix(reference::Shape::kScan, 200'000);
@@ -450,7 +454,6 @@ class HedgedEvaluatorTest : public EvaluatorTest, public testing::WithParamInter
   static EvaluatorConfig make_hedged_config() {
     EvaluatorConfig config = make_config(Duration::zero());
     config.hedging = {};
-    config.max_direct_shard_count = GetParam();
     config.min_shard_link_count = 1;
     return config;
   }
@@ -473,7 +476,7 @@ class HedgedEvaluatorTest : public EvaluatorTest, public testing::WithParamInter
     }
   }
 };
-INSTANTIATE_TEST_SUITE_P(RelayedAndDirect, HedgedEvaluatorTest, testing::Values(1, 8));
+INSTANTIATE_TEST_SUITE_P(RelayedAndDirect, HedgedEvaluatorTest, testing::Values(3, 8));
 
 TEST_P(HedgedEvaluatorTest, StalledShardsAreReplacedByTheirStandbys) {
   matrix_.faulty_node_mask = 1U << 6 | 1U << 7;
@@ -568,19 +571,18 @@ TEST_P(HedgedEvaluatorTest, NodeThatPausesAfterItsScanIsReplacedInTheExchange) {
   expect_exact_summary(result, options);
 }
 
-// The parameter is max_direct_shard_count.
+// The parameter is max_cell_count.
 class PagedEvaluatorTest : public EvaluatorTest, public testing::WithParamInterface<std::size_t> {
  protected:
-  PagedEvaluatorTest() : EvaluatorTest(make_paged_config(), 5) {}
+  PagedEvaluatorTest() : EvaluatorTest(make_paged_config(), 5, GetParam()) {}
 
   static EvaluatorConfig make_paged_config() {
     EvaluatorConfig config = make_config();
     config.fetch_page_bytes = 1;
-    config.max_direct_shard_count = GetParam();
     return config;
   }
 };
-INSTANTIATE_TEST_SUITE_P(RelayedAndDirect, PagedEvaluatorTest, testing::Values(1, 5));
+INSTANTIATE_TEST_SUITE_P(RelayedAndDirect, PagedEvaluatorTest, testing::Values(2, 5));
 
 TEST_P(PagedEvaluatorTest, FullExchangeWithOneMessagePerPageIsExact) {
   generate_matrix(reference::Shape::kScan, 200'000);

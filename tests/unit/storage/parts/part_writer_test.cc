@@ -40,7 +40,7 @@ Placement assign_hosts(Placement placement, std::uint32_t host_count) {
 }
 
 PartLayoutPtr make_layout(const Placement& placement) {
-  return PartLayout::parse(make_part_layout(placement)).value();
+  return PartLayout::parse(make_part_layout(std::make_shared<Placement>(placement), 0)).value();
 }
 
 wire::PartReceipt make_receipt(NodeId node, const wire::WritePartRequest& request,

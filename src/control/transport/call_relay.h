@@ -2,7 +2,7 @@
 
 #include <string_view>
 
-#include "control/relay/peer_transport.h"
+#include "control/transport/peer_transport.h"
 
 // Implements CallOptions::relay.
 namespace trafmat {

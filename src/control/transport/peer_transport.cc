@@ -1,9 +1,9 @@
-#include "control/relay/peer_transport.h"
+#include "control/transport/peer_transport.h"
 
 #include "common/future.h"
 #include "control/cluster_methods.h"
-#include "control/relay/call_relay.h"
-#include "control/relay/relay_groups.h"
+#include "control/placement/cells.h"
+#include "control/transport/call_relay.h"
 #include "rpc/host_resolver.h"
 
 namespace trafmat {
@@ -128,8 +128,9 @@ PeerState PeerTransport::check_peer(NodeId node, PeerService service) {
     if (!placements_.get_placement()->is_node_up(node)) {
       return PeerState::kFailed;
     }
-    // With relays, a direct ping would open a connection between every two nodes.
-    if (!uses_relays(*placements_.get_placement()) &&
+    // Few nodes call shards, but other pings would open a connection between every two nodes.
+    if ((service == PeerService::kShard ||
+         are_neighbors(*placements_.get_placement(), node_id_, node)) &&
         health_.try_start_probe(node, now, std::ssize(placements_.get_placement()->nodes))) {
       spawn_task(probe_executor_, probe_peer(node));
     }

@@ -1,4 +1,4 @@
-#include "control/relay/call_relay.h"
+#include "control/transport/call_relay.h"
 
 #include "protocol/relay.pb.h"
 
@@ -33,9 +33,6 @@ Task<RpcResult<wire::RelayResponse>> forward_request(PeerTransport* transport,
                                                      RpcRequest<wire::RelayRequest> request) {
   const wire::RelayRequest& route = request.message;
   TRAFMAT_CO_ASSIGN(RpcPayload payload, unwrap_payload(std::move(request.attachments)));
-  if (const Duration period = milliseconds(route.hold_period_ms()); period > Duration::zero()) {
-    co_await sleep_for(period - Clock::now().time_since_epoch() % period);
-  }
   TRAFMAT_CO_ASSIGN(RpcPayload response,
                     co_await transport->send_request(
                         route.node(), route.method_name(),
@@ -61,7 +58,6 @@ Task<Result<RpcPayload>> send_relayed_request(PeerTransport& transport, NodeId n
   route.set_traffic_class(static_cast<std::uint32_t>(traffic_class));
   route.set_connection_index(options.connection_index);
   route.set_timeout_ms(std::max(options.timeout, Duration::zero()) / milliseconds(1));
-  route.set_hold_period_ms(options.relay_hold_period / milliseconds(1));
   return unwrap_response(transport.send_request(
       *options.relay, kRelayMethod.name, traffic_class,
       serialize_payload(route, wrap_payload(std::move(request))),

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <deque>
+
+#include "common/clock.h"
+#include "control/placement/placement.h"
+
+namespace trafmat {
+
+// Chooses the rows whose nodes hold the feeds, in a placement with cells. Each further row adds a
+// request per owner to every delivery round, and one per cell to every small merged cut, so light
+// traffic uses few rows. They take turns, so that all disks fill evenly. Performs no I/O. Not
+// thread-safe.
+class RowController {
+ public:
+  // About a tenth of a core.
+  static constexpr double kHolderByteRate = 8 << 20;
+  // The next rows take over once each holder has received this much.
+  static constexpr double kRotationBytes = 1 << 30;
+
+  // Adds a sample, which ends at `now`, of the bytes per second of all committed frames. Changes
+  // active_row_count and first_active_row.
+  void adjust_placement(double byte_rate, bool is_recovering, TimePoint now, Placement& placement);
+
+ private:
+  struct Sample {
+    TimePoint time;
+    double byte_rate = 0;
+  };
+
+  std::deque<Sample> samples_;  // The recent ones with traffic, oldest first.
+  double holder_bytes_ = 0;     // Since the last rotation.
+};
+
+}  // namespace trafmat

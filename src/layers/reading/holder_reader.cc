@@ -1,0 +1,169 @@
+#include "layers/reading/holder_reader.h"
+
+#include <algorithm>
+#include <iterator>
+#include <map>
+#include <utility>
+
+#include "block/codec/layer_codec.h"
+#include "common/tile_runs.h"
+#include "control/hedged_call.h"
+#include "layers/cascade/parallel_layers.h"
+#include "matrix/layer_sum.h"
+#include "protocol/conversions.h"
+
+namespace trafmat {
+namespace {
+
+// A request is expected to have at most this many packets in its tiles, and has at most UINT32_MAX
+// in all, so that their sum is one layer.
+constexpr std::uint64_t kMaxRequestPacketCount = get_window_size(kMaxScanLevel);
+constexpr std::size_t kAskedHolderCount = 3;
+
+bool is_within_limits(std::uint64_t packet_count, const TileSet& tiles) {
+  return packet_count <= UINT32_MAX &&
+         packet_count * tiles.count() / kTileCount <= kMaxRequestPacketCount;
+}
+
+}  // namespace
+
+HolderReader::HolderReader(ServiceContext& context, const TileConfig& config,
+                           const Executor& executor, ClusterView& cluster, const PartRows& rows,
+                           LocalReader read_locally)
+    : context_(context),
+      config_(config),
+      cluster_(cluster),
+      rows_(rows),
+      read_locally_(std::move(read_locally)) {
+  cluster.get_rpc_server().register_handler(
+      kCellReadMethod, executor,
+      [this](RpcRequest<wire::CellReadRequest> request) { return handle_read(request.message); });
+}
+
+Task<HolderReader::Layers> HolderReader::acquire_layers(Cut cut, TileSet tiles, Priority priority,
+                                                        Future<bool> cancellation) {
+  const PlacementPtr placement = cluster_.get_placement();
+  const auto is_split = [&](const FeedRange& entry) {
+    return rows_.find_row(entry.feed, entry.range).has_value();
+  };
+  if (!placement->spans_cell(tiles, cluster_.get_node_id()) ||
+      std::ranges::none_of(cut, is_split)) {
+    co_return co_await read_locally_(std::move(cut), tiles, priority, cancellation);
+  }
+  const Cells cells(placement);
+  const std::vector<TileSet> cell_tiles = cells.list_cell_tiles();
+  std::vector<Task<Layers>> reads;
+  for (std::size_t cell = 0; cell < cell_tiles.size(); ++cell) {
+    if (const TileSet common_tiles = tiles & cell_tiles[cell]; common_tiles.any()) {
+      append_cell_reads(cells, cell, cut, common_tiles, priority, cancellation, reads);
+    }
+  }
+  // One scan of a range of whole frames serves all cells.
+  Cut whole_ranges;
+  for (const auto& [feed, range] : cut) {
+    for (const PartRows::Segment& segment : rows_.list_segments(feed, range)) {
+      if (!segment.row) {
+        whole_ranges.push_back({feed, segment.range});
+      }
+    }
+  }
+  reads.push_back(read_locally_(std::move(whole_ranges), tiles, priority, cancellation));
+  std::vector<LayerPtr> layers;
+  for (Layers& result : co_await gather_results(std::move(reads))) {
+    TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> read_layers, std::move(result));
+    std::ranges::move(read_layers, std::back_inserter(layers));
+  }
+  co_return layers;
+}
+
+void HolderReader::append_cell_reads(const Cells& cells, std::size_t cell, const Cut& cut,
+                                     const TileSet& tiles, Priority priority,
+                                     const Future<bool>& cancellation,
+                                     std::vector<Task<Layers>>& reads) {
+  struct Request {
+    std::vector<NodeId> holders;
+    Cut cut;
+  };
+  std::multimap<NodeId, Request> requests;
+  Cut large_ranges;
+  for (const auto& [feed, range] : cut) {
+    for (const auto& [segment, row] : rows_.list_segments(feed, range)) {
+      if (!row || segment.empty()) {
+        continue;
+      }
+      std::vector<NodeId> holders = cells.list_holders(cell, *row, feed, kAskedHolderCount);
+      if (holders.empty() || !is_within_limits(segment.size(), tiles)) {
+        large_ranges.push_back({feed, segment});
+        continue;
+      }
+      const NodeId holder = holders.front();
+      auto request = requests.upper_bound(holder);
+      if (request == requests.begin() || (--request)->first != holder ||
+          !is_within_limits(count_packets(request->second.cut) + segment.size(), tiles)) {
+        request = requests.emplace(holder, Request{std::move(holders)});
+      }
+      request->second.cut.push_back({feed, segment});
+    }
+  }
+  if (!large_ranges.empty()) {
+    reads.push_back(read_locally_(std::move(large_ranges), tiles, priority, cancellation));
+  }
+  for (auto& [holder, request] : requests) {
+    reads.push_back(holder == cluster_.get_node_id()
+                        ? read_locally_(std::move(request.cut), tiles, priority, cancellation)
+                        : read_from_holders(std::move(request.holders), std::move(request.cut),
+                                            tiles, priority));
+  }
+}
+
+Task<HolderReader::Layers> HolderReader::read_from_holders(std::vector<NodeId> holders, Cut cut,
+                                                           TileSet tiles, Priority priority) {
+  return call_with_hedges<std::vector<LayerPtr>>(
+      cluster_, PeerService::kTileScan, std::move(holders),
+      [this, cut = std::move(cut), tiles, priority](NodeId holder) {
+        return read_from_holder(holder, cut, tiles, priority);
+      },
+      is_retryable, {.trusts_suspected_nodes = true});
+}
+
+Task<HolderReader::Layers> HolderReader::read_from_holder(NodeId holder, Cut cut, TileSet tiles,
+                                                          Priority priority) {
+  wire::CellReadRequest request;
+  *request.mutable_ranges() = to_wire(cut);
+  request.set_tiles(encode_tile_runs(tiles));
+  request.set_is_background(priority == Priority::kBackgroundQuery);
+  const CallOptions options{.timeout = config_.scanner_silence_timeout,
+                            .connection_index = kScanConnectionIndex};
+  TRAFMAT_CO_ASSIGN(auto response, co_await cluster_.call_while_responsive(holder, kCellReadMethod,
+                                                                           request, options));
+  TRAFMAT_CO_ASSIGN(
+      std::vector<LayerPtr> layers,
+      co_await decode_in_parallel(context_.workers, priority, std::move(response.attachments)));
+  std::erase_if(layers, [](const LayerPtr& layer) { return layer->empty(); });
+  for (LayerPtr& layer : layers) {
+    layer = charge_layer(context_.memory, std::move(layer));
+  }
+  co_return layers;
+}
+
+Task<RpcResult<wire::TileScanResponse>> HolderReader::handle_read(wire::CellReadRequest request) {
+  TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_runs(request.tiles()));
+  Cut cut = from_wire(request.ranges());
+  if (!is_within_limits(count_packets(cut), tiles)) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "packet_count={} is too large for a read of tile_count={}",
+                         count_packets(cut), tiles.count());
+  }
+  const Priority priority = request.is_background() ? Priority::kBackgroundQuery : Priority::kQuery;
+  TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> layers,
+                    co_await read_locally_(std::move(cut), tiles, priority, {}));
+  const auto encode_slices = [](const std::vector<LayerPtr>& slices) {
+    return encode_layer(*sum_layers(slices));
+  };
+  TRAFMAT_CO_ASSIGN(Attachments sums,
+                    co_await map_key_ranges<SharedBytes>(context_.workers, priority,
+                                                         std::move(layers), encode_slices));
+  co_return RpcResponse<wire::TileScanResponse>({}, std::move(sums));
+}
+
+}  // namespace trafmat
