@@ -194,19 +194,24 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{job}:
     parameters:
-      - {name: job, in: path, required: true, schema: {type: string}}
+      - {name: job, in: path, required: true, example: "0", schema: {type: string}}
     get:
       operationId: pollJob
       summary: Waits up to a second for the result of a long time range, on the node that runs it
       responses:
-        "200": {description: The response to the request that started the job}
+        "200":
+          description: The response to the request that started the job, which for an export has that format's type
+          content: {application/json: {}}
         "202": {$ref: "#/components/responses/JobProgress"}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: cancelJob
       summary: Cancels a long time range
       responses:
-        "200": {description: The job is cancelled}
+        "200":
+          description: The job is cancelled
+          content:
+            application/json: {schema: {type: object, required: [job], properties: {job: {type: string}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/export:
     get:

@@ -157,7 +157,9 @@ def test_server_implements_exactly_the_documented_operations(start_cluster):
     wait_until(lambda: caller.call_operation("queryCut", index="latest").status == 200)
     check_mutations(caller, cluster)
     for operation_id, operation in OPERATIONS.items():
-        if operation["method"] == "GET":
+        if "/jobs/" in operation["path"]:  # test_range_jobs.py checks their other responses.
+            caller.check_status(404, operation_id)
+        elif operation["method"] == "GET":
             caller.check_status(200, operation_id)
             for parameter in operation["parameters"]:
                 for value in list_sample_values(parameter):
@@ -165,5 +167,5 @@ def test_server_implements_exactly_the_documented_operations(start_cluster):
                     caller.check_status(200, operation_id, **context, **{parameter["name"]: value})
     caller.check_status(200, "followWindows", cursor="17", metrics="none")
     wait_until(lambda: "peaks_to" in caller.call_operation("getHistory", **{"from": "-1h"}).json)
-    assert caller.succeeded_ids == OPERATIONS.keys()
+    assert caller.succeeded_ids == OPERATIONS.keys() - {"pollJob", "cancelJob"}
     assert caller.call_operation("getOpenApiDocument").body == DOCUMENT_PATH.read_bytes()

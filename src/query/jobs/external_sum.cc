@@ -7,6 +7,7 @@
 #include "layers/cascade/spill_directory.h"
 #include "matrix/column_sum.h"
 #include "matrix/packed_builder.h"
+#include "matrix/volume.h"
 #include "query/explore/link_transform.h"
 
 namespace trafmat {
@@ -48,13 +49,21 @@ Task<Status> ExternalSum::add_layers(Layers layers) {
          runs_[runs_.size() - kMergeFanIn].merge_count == runs_.back().merge_count) {
     TRAFMAT_CO_TRY(co_await merge_runs(runs_.size() - kMergeFanIn));
   }
+  const VolumePtr volume = sum_volumes(layers);
+  for (LayerPtr& layer : layers) {
+    layer = attach_volume(layer, nullptr);
+  }
   TRAFMAT_CO_ASSIGN(LayerPtr sum,
                     co_await sum_in_parallel(context_.workers, context_.priority, std::move(layers),
                                              {.packs_result = true}));
   if (!sum->empty()) {
     Run run;
     Layers pieces = {charge_layer(context_.memory, std::move(sum))};
-    TRAFMAT_CO_TRY(co_await spill_pieces(std::move(pieces), run));
+    TRAFMAT_CO_TRY(co_await spill_pieces(std::move(pieces), run.layers));
+    if (volume) {
+      Layers volume_holder = {attach_volume(std::make_shared<const Layer>(), volume)};
+      TRAFMAT_CO_TRY(co_await spill_pieces(std::move(volume_holder), run.volumes));
+    }
     runs_.push_back(std::move(run));
   }
   co_return Status{};
@@ -66,22 +75,42 @@ Task<Status> ExternalSum::limit_runs(std::size_t max_run_count) {
 
 std::size_t ExternalSum::get_index_bytes() const {
   std::size_t byte_count = 0;
-  for (const LayerPtr& layer : get_layers()) {
-    byte_count += layer->get_memory_bytes();
+  for (const Run& run : runs_) {
+    byte_count += count_volume_bytes(run.volumes);
+    for (const LayerPtr& layer : run.layers) {
+      byte_count += layer->get_memory_bytes();
+    }
   }
   return byte_count;
 }
 
-Layers ExternalSum::get_run_layers(std::size_t first_run) const {
+Layers ExternalSum::get_layers() const {
+  const auto get_first_key = [](const LayerPtr& layer) {
+    return layer->get_chunks().front().get_packed_links().get_lower_bound();
+  };
   Layers layers;
-  for (const Run& run : std::span(runs_).subspan(first_run)) {
-    layers.insert(layers.end(), run.layers.begin(), run.layers.end());
+  for (const Run& run : runs_) {
+    const VolumePtr volume = sum_volumes(run.volumes);
+    // A link that spans layers has its volume in the last of them.
+    for (auto layer = run.layers.begin(); layer != run.layers.end(); ++layer) {
+      const LinkKey first_key = get_first_key(*layer);
+      const bool is_last = std::next(layer) == run.layers.end();
+      const KeyRange range{first_key,
+                           is_last ? KeyRange().last : get_first_key(*std::next(layer)) - 1};
+      const bool has_own_link = is_last || get_first_key(*std::next(layer)) > first_key;
+      layers.push_back(attach_volume(*layer, has_own_link ? slice_volume(volume, range) : nullptr));
+    }
   }
   return layers;
 }
 
 Task<Status> ExternalSum::merge_runs(std::size_t first_run) {
-  const Layers inputs = get_run_layers(first_run);
+  Layers inputs;
+  Run output{.merge_count = runs_[first_run].merge_count + 1};
+  for (const Run& run : std::span(runs_).subspan(first_run)) {
+    inputs.insert(inputs.end(), run.layers.begin(), run.layers.end());
+    output.volumes.insert(output.volumes.end(), run.volumes.begin(), run.volumes.end());
+  }
   const std::size_t max_bytes = context_.memory.get_limit_bytes() / kBudgetDivisor;
   const std::size_t job_link_count =
       std::clamp(max_bytes / kJobBytesPerLink / context_.workers.get_thread_count(),
@@ -91,7 +120,6 @@ Task<Status> ExternalSum::merge_runs(std::size_t first_run) {
   const std::vector<KeyRange> ranges = co_await context_.workers.run(
       context_.priority, [&] { return partition_key_space(inputs, job_link_count); });
 
-  Run output{.merge_count = runs_[first_run].merge_count + 1};
   Layers pending;
   std::uint64_t pending_packet_count = 0;
   std::size_t pending_bytes = 0;
@@ -107,7 +135,7 @@ Task<Status> ExternalSum::merge_runs(std::size_t first_run) {
       // Two pieces with a common key have 2^32 packets or more, so no layer gets both.
       for (const auto& [layer, packet_count] : pieces) {
         if (pending_packet_count + packet_count > UINT32_MAX || pending_bytes > max_bytes) {
-          TRAFMAT_CO_TRY(co_await spill_pieces(std::exchange(pending, {}), output));
+          TRAFMAT_CO_TRY(co_await spill_pieces(std::exchange(pending, {}), output.layers));
           pending_packet_count = pending_bytes = 0;
         }
         pending.push_back(layer);
@@ -116,18 +144,18 @@ Task<Status> ExternalSum::merge_runs(std::size_t first_run) {
       }
     }
   }
-  TRAFMAT_CO_TRY(co_await spill_pieces(std::move(pending), output));
+  TRAFMAT_CO_TRY(co_await spill_pieces(std::move(pending), output.layers));
   runs_.resize(first_run);
   runs_.push_back(std::move(output));
   co_return Status{};
 }
 
-Task<Status> ExternalSum::spill_pieces(Layers pieces, Run& run) const {
+Task<Status> ExternalSum::spill_pieces(Layers pieces, Layers& output) const {
   const auto spill = [&] {
     return context_.spills->spill_layer(*concatenate_layers(pieces), [] {});
   };
   TRAFMAT_CO_ASSIGN(LayerPtr spilled, co_await context_.workers.run(context_.priority, spill));
-  run.layers.push_back(charge_layer(context_.memory, std::move(spilled)));
+  output.push_back(charge_layer(context_.memory, std::move(spilled)));
   co_return Status{};
 }
 

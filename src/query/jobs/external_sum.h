@@ -24,20 +24,22 @@ class ExternalSum {
   Task<Status> limit_runs(std::size_t max_run_count);
 
   // Returns spilled layers whose sum is that of the added ones.
-  [[nodiscard]] std::vector<LayerPtr> get_layers() const { return get_run_layers(0); }
+  [[nodiscard]] std::vector<LayerPtr> get_layers() const;
   [[nodiscard]] std::size_t get_index_bytes() const;
 
  private:
   // A layer holds fewer than 2^32 packets, so a run is a sequence of layers in key order.
   struct Run {
     std::vector<LayerPtr> layers;
+    // Spilled layers without links. A merge would multiply the views of a volume, so `layers` have
+    // none.
+    std::vector<LayerPtr> volumes;
     int merge_count = 0;
   };
 
-  [[nodiscard]] std::vector<LayerPtr> get_run_layers(std::size_t first_run) const;
   Task<Status> merge_runs(std::size_t first_run);
-  // Appends the concatenation of `pieces` to `run`.
-  Task<Status> spill_pieces(std::vector<LayerPtr> pieces, Run& run) const;
+  // Appends the concatenation of `pieces` to `output`.
+  Task<Status> spill_pieces(std::vector<LayerPtr> pieces, std::vector<LayerPtr>& output) const;
 
   JobContext context_;
   std::vector<Run> runs_;  // By decreasing merge_count.

@@ -9,6 +9,7 @@ import trafmat
 from harness.api import Api
 from harness.processes import run_trafmat, wait_until
 from harness.reference import compute_links, compute_metrics, make_headers
+from python_client.test_openapi import OPERATIONS, check_response
 
 ASYNC = {"Prefer": "respond-async"}
 # A range is a job from 64 million packets per node, and each 2^20 packets are a step.
@@ -67,13 +68,16 @@ def test_job_reports_progress_can_be_cancelled_and_survives_a_node(start_cluster
     def start_job():
         response = api.request("GET", "/v1/query?from=-1h&metrics=all", headers=ASYNC)
         assert response.status == 202, response.body
+        check_response(OPERATIONS["queryCut"], response)
         assert response.json["loaded_packets"] <= response.json["valid_packets"] == 408 * 500_009
         return response.headers["Location"]
 
     location = start_job()
     stranger = Api([address], cluster.read_token("operator"))
     assert stranger.request("GET", location).status == 404
-    assert api.request("DELETE", location).status == 200
+    response = api.request("DELETE", location)
+    assert response.status == 200
+    check_response(OPERATIONS["cancelJob"], response)
     assert api.request("GET", location).status == 404
     wait_until(lambda: read_gauge(api, "range_jobs") == 0)
 
@@ -87,8 +91,9 @@ def test_job_reports_progress_can_be_cancelled_and_survives_a_node(start_cluster
     location = start_job()
     cluster.kill_node(2)
     while (response := api.request("GET", location)).status == 202:
-        pass
+        check_response(OPERATIONS["pollJob"], response)
     assert response.status == 200, response.body
+    check_response(OPERATIONS["pollJob"], response)
     check_metrics(response.json, cluster.key, 102)
 
     options = ["query", "--cluster", cluster.cluster_file, "--from=-1h"]
