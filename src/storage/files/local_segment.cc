@@ -52,6 +52,31 @@ std::optional<RecordLocation> LocalSegment::locate_records(
   return index_ ? std::optional(index_->locate_records(request)) : std::nullopt;
 }
 
+std::uint64_t LocalSegment::estimate_record_bytes(const SegmentReadRequest& request) const {
+  const std::lock_guard lock(mutex_);
+  return index_ ? index_->estimate_record_bytes(request) : 0;
+}
+
+std::optional<std::uint64_t> LocalSegment::get_closed_salt() const {
+  const std::lock_guard lock(mutex_);
+  const bool is_complete =
+      index_ && index_->info.is_closed && !index_->info.is_damaged && !index_->entries.empty();
+  return is_complete ? std::optional(index_->salt) : std::nullopt;
+}
+
+bool LocalSegment::record_read() {
+  const std::lock_guard lock(mutex_);
+  was_read_ = true;
+  return index_ && index_->is_released;
+}
+
+void LocalSegment::release_unused_index() {
+  const std::lock_guard lock(mutex_);
+  if (!std::exchange(was_read_, false) && index_ && index_->info.is_closed) {
+    index_->release_entries();
+  }
+}
+
 void LocalSegment::release_index() {
   const std::lock_guard lock(mutex_);
   if (index_ && index_->info.is_closed) {
@@ -63,6 +88,7 @@ void LocalSegment::restore_index(SegmentIndex loaded) {
   const std::lock_guard lock(mutex_);
   if (index_ && index_->info.is_closed && loaded.salt == index_->salt && !loaded.entries.empty()) {
     index_->entries = std::move(loaded.entries);
+    index_->is_released = false;
   }
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <deque>
 #include <functional>
+#include <list>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -43,6 +43,15 @@ class LocalSegment : public std::enable_shared_from_this<LocalSegment> {
   [[nodiscard]] std::optional<RecordLocation> locate_records(
       const SegmentReadRequest& request) const;
 
+  [[nodiscard]] std::uint64_t estimate_record_bytes(const SegmentReadRequest& request) const;
+  // Returns nullopt unless the segment is closed, intact and has records.
+  [[nodiscard]] std::optional<std::uint64_t> get_closed_salt() const;
+
+  // Records a read, and returns whether the index is released.
+  bool record_read();
+  // Releases the index unless it was read since the last call.
+  void release_unused_index();
+
   // These two do nothing unless the segment is closed. `loaded` is from load_segment_file().
   void release_index();
   void restore_index(SegmentIndex loaded);
@@ -72,7 +81,8 @@ class LocalSegment : public std::enable_shared_from_this<LocalSegment> {
   // Changed only by the thread that executes operations, which reads it without the mutex. That
   // thread does not read the entries of a closed segment, which any thread may replace.
   std::optional<SegmentIndex> index_;
-  std::deque<SegmentOperation> queue_;
+  std::list<SegmentOperation> queue_;  // Unlike a deque, it allocates nothing while empty.
+  bool was_read_ = true;
   bool is_scheduled_ = false;
 };
 

@@ -14,13 +14,19 @@ constexpr std::uint64_t kMinFileBytes = std::uint64_t{64} << 20;
 constexpr std::uint64_t kMaxFileBytes = std::uint64_t{256} << 20;
 constexpr std::uint64_t kMinFilesPerQuota = 32;
 constexpr std::uint64_t kTargetFileCount = 256;
+// Each file takes memory, so those of a large store grow further. Beyond this size, loading the
+// directory for the first read of an old part would take too long.
+constexpr std::uint64_t kMaxLargeFileBytes = std::uint64_t{2} << 30;
+constexpr std::uint64_t kTargetLargeFileCount = 4096;
 
 }  // namespace
 
 std::uint64_t choose_part_file_bytes(const SegmentStore& store) {
-  return std::min(
-      std::clamp(store.get_status().file_bytes / kTargetFileCount, kMinFileBytes, kMaxFileBytes),
-      store.get_config().quota_bytes / kMinFilesPerQuota);
+  const std::uint64_t stored_bytes = store.get_status().file_bytes;
+  const std::uint64_t max_bytes =
+      std::clamp(stored_bytes / kTargetLargeFileCount, kMaxFileBytes, kMaxLargeFileBytes);
+  return std::min(std::clamp(stored_bytes / kTargetFileCount, kMinFileBytes, max_bytes),
+                  store.get_config().quota_bytes / kMinFilesPerQuota);
 }
 
 void WritePacer::record_part(FeedId feed, TimePoint now) {

@@ -90,6 +90,31 @@ void close_part_file(SegmentStore& store, PartFileNumber file, std::span<const P
   store.close_segment(make_part_file_id(file));
 }
 
+std::vector<PartExtent> summarize_part_directory(const LogRecord& last_record) {
+  wire::PartDirectory directory;
+  if (!last_record.metadata.checkpoint.empty() ||
+      !directory.ParseFromArray(last_record.payload.data(),
+                                static_cast<int>(last_record.payload.size()))) {
+    return {};
+  }
+  std::map<FeedId, PartExtent> extents_by_feed;
+  for (const wire::StoredPart& message : directory.parts()) {
+    const PartInfo part = decode_part(message);
+    PartExtent& extent =
+        extents_by_feed.try_emplace(part.id.feed, PartExtent{part.id.feed, 0, 0, {UINT64_MAX, 0}})
+            .first->second;
+    extent.valid = {std::min(extent.valid.begin, part.id.valid_begin),
+                    std::max(extent.valid.end, part.valid_end)};
+    ++extent.part_count;
+    extent.byte_count += part.byte_count;
+  }
+  std::vector<PartExtent> extents;
+  for (const auto& [feed, extent] : extents_by_feed) {
+    extents.push_back(extent);
+  }
+  return extents;
+}
+
 Task<Result<PartFileContents>> load_part_file(SegmentStore& store, SegmentInfo file) {
   const auto number = static_cast<PartFileNumber>(file.id.index);
   PartFileContents contents{.is_damaged = file.is_damaged};

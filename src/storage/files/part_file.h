@@ -48,6 +48,10 @@ struct PartFileContents {
   bool is_damaged = false;         // Some bytes that describe parts are unreadable.
 };
 
+// Returns the extents, sorted by feed, of the file that ends with `last_record`. Returns none
+// unless that is a directory.
+[[nodiscard]] std::vector<PartExtent> summarize_part_directory(const LogRecord& last_record);
+
 // Closes `file` if it is open and intact.
 Task<Result<PartFileContents>> load_part_file(SegmentStore& store, SegmentInfo file);
 

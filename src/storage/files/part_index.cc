@@ -12,6 +12,8 @@ constexpr std::uint64_t kBytesPerEntry = 80;
 // A LocalSegment and a File, with their map nodes.
 constexpr std::uint64_t kBytesPerFile = 1400;
 constexpr std::uint64_t kBytesPerExtent = 56;
+// PartInfo::is_committed only spares the read of a manifest, so older files forget it.
+constexpr std::size_t kMaxFilesWithCommitFlags = 1024;
 
 }  // namespace
 
@@ -165,14 +167,53 @@ void PartIndex::unload_file(PartFileNumber file, std::size_t record_count) {
     feeds_[info.id.feed].entries.erase({info.id.valid_begin, info.id.attempt, info.id.index});
   }
   state.extents.shrink_to_fit();
+  state.record_count = parts.empty() ? 0 : parts.back().position.record + 1;
+  if (parts.size() == state.record_count) {
+    state.is_live = std::vector<bool>();
+  }
+  register_extents(file);
+  entry_count_ -= parts.size();
+  std::erase(loaded_files_, file);
+
+  std::erase(recently_unloaded_files_, file);
+  recently_unloaded_files_.push_back(file);
+  if (recently_unloaded_files_.size() > kMaxFilesWithCommitFlags) {
+    if (const auto oldest = files_.find(recently_unloaded_files_.front());
+        oldest != files_.end() && oldest->second.is_unloaded()) {
+      unloaded_file_bytes_ -= oldest->second.count_memory_bytes();
+      oldest->second.is_committed = std::vector<bool>();
+      unloaded_file_bytes_ += oldest->second.count_memory_bytes();
+    }
+    recently_unloaded_files_.pop_front();
+  }
+}
+
+void PartIndex::add_unloaded_file(PartFileNumber file, std::vector<PartExtent> extents) {
+  File& state = files_[file];
+  state.extents = std::move(extents);
+  for (const Extent& extent : state.extents) {
+    state.record_count += extent.part_count;
+    state.usage.live_bytes += extent.byte_count;
+  }
+  part_count_ += state.record_count;
+  live_bytes_ += state.usage.live_bytes;
+  register_extents(file);
+  for (Extent& extent : state.extents) {
+    if (extent.valid.end <= get_floor(extent.feed)) {
+      release_extent(file, extent);
+    }
+  }
+}
+
+void PartIndex::register_extents(PartFileNumber file) {
+  File& state = files_.at(file);
+  state.has_no_entries = true;
   for (const Extent& extent : state.extents) {
     Feed& feed = feeds_[extent.feed];
-    feed.unloaded_extents.emplace(extent.valid.end, file);
+    feed.unloaded_extents.insert(feed.unloaded_extents.end(), {extent.valid.end, file});
     feed.max_extent_size = std::max(feed.max_extent_size, extent.valid.size());
   }
-  entry_count_ -= parts.size();
   unloaded_file_bytes_ += state.count_memory_bytes();
-  std::erase(loaded_files_, file);
 }
 
 PartFileLoad PartIndex::load_file(PartFileNumber file, std::span<const LocatedPart> parts) {
@@ -182,7 +223,10 @@ PartFileLoad PartIndex::load_file(PartFileNumber file, std::span<const LocatedPa
   File& state = files_.at(file);
   unloaded_file_bytes_ -= state.count_memory_bytes();
   std::vector<bool> is_live = std::exchange(state.is_live, {});
-  const std::vector<bool> is_committed = std::exchange(state.is_committed, {});
+  is_live.resize(std::exchange(state.record_count, 0), true);
+  std::vector<bool> is_committed = std::exchange(state.is_committed, {});
+  is_committed.resize(is_live.size());
+  state.has_no_entries = false;
   std::map<FeedId, std::int64_t> missing_counts;
   for (Extent& extent : std::exchange(state.extents, {})) {
     missing_counts[extent.feed] = extent.part_count;

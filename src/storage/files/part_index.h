@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -34,8 +35,8 @@ struct PartFileLoad {
 };
 
 // Locates a node's parts. A loaded file has an entry for each part. An unloaded one has only an
-// extent for each feed and two bits for each part, and no function that takes a PartId or returns
-// parts sees them. Performs no I/O. Not thread-safe.
+// extent for each feed and at most two bits for each part, and no function that takes a PartId or
+// returns parts sees them. Performs no I/O. Not thread-safe.
 class PartIndex {
  public:
   // Whether an entry can represent `info`.
@@ -63,6 +64,8 @@ class PartIndex {
 
   // Drops the entries of `file`, which must get no further part. It has `record_count` records.
   void unload_file(PartFileNumber file, std::size_t record_count);
+  // Adds an unloaded file whose records are the parts of `extents`, and a directory.
+  void add_unloaded_file(PartFileNumber file, std::vector<PartExtent> extents);
   // Restores the entries of an unloaded file from `parts`, which are all that could be read.
   // Does nothing for any other file.
   PartFileLoad load_file(PartFileNumber file, std::span<const LocatedPart> parts);
@@ -130,28 +133,26 @@ class PartIndex {
     std::uint64_t max_extent_size = 0;
   };
 
-  // The parts of one feed in one file.
-  struct Extent {
-    FeedId feed = 0;
-    std::uint32_t part_count = 0;  // This and byte_count are 0 while the file is loaded.
-    std::uint64_t byte_count = 0;
-    OffsetRange valid;  // Contains their frames.
-  };
+  using Extent = PartExtent;  // Its two counts are 0 while the file is loaded.
 
   struct File {
     PartFileUsage usage;
     std::vector<Extent> extents;  // Sorted by feed.
-    // By record. Both are empty while the file is loaded.
-    std::vector<bool> is_live;
-    std::vector<bool> is_committed;
+    // The rest is set only while the file is unloaded.
+    bool has_no_entries = false;
+    std::uint32_t record_count = 0;  // Up to the last live one.
+    std::vector<bool> is_live;       // By record. Empty if all are live.
+    std::vector<bool> is_committed;  // By record. Empty for all but the recently unloaded files.
 
-    [[nodiscard]] bool is_unloaded() const { return !is_live.empty(); }
+    [[nodiscard]] bool is_unloaded() const { return has_no_entries; }
     [[nodiscard]] const Extent* find_extent(FeedId feed) const;
     // Adds the extent if it is absent.
     [[nodiscard]] Extent& get_extent(FeedId feed);
     [[nodiscard]] std::uint64_t count_memory_bytes() const;
   };
 
+  // Makes the extents of `file` its only record of its parts.
+  void register_extents(PartFileNumber file);
   void release_entry(const Entry& entry);
   // Removes `extent` from the unloaded extents, and counts its parts as dead.
   void release_extent(PartFileNumber file, Extent& extent);
@@ -161,6 +162,7 @@ class PartIndex {
   std::map<FeedId, Feed> feeds_;
   std::map<PartFileNumber, File> files_;
   std::vector<PartFileNumber> loaded_files_;
+  std::deque<PartFileNumber> recently_unloaded_files_;
   PartFloors floors_;
   std::uint64_t entry_count_ = 0;
   std::uint64_t unloaded_file_bytes_ = 0;  // The sum of their count_memory_bytes().

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "storage/files/compaction_policy.h"
+#include "storage/files/scrub_order.h"
 #include "storage/files/segment_format.h"
 
 namespace trafmat {
@@ -19,6 +20,8 @@ constexpr std::size_t kLoadBatchSize = 8;
 constexpr Duration kReclaimInterval = std::chrono::seconds(1);
 // Dead files that appear within this time share one floor file.
 constexpr Duration kReclaimDelay = std::chrono::milliseconds(100);
+// Listing the files holds the mutex, which every write needs, for under 1% of this.
+constexpr Duration kReclaimDelayPerFile = std::chrono::microseconds(50);
 constexpr Duration kMinVerificationInterval = std::chrono::seconds(1);
 constexpr Duration kMaxVerificationInterval = std::chrono::seconds(32);
 
@@ -79,12 +82,15 @@ Task<Status> PartStore::load_files() {
     index_.raise_floor(feed, floor);
   }
   std::vector<SegmentInfo> files;
+  std::map<SegmentId, std::vector<PartExtent>> cataloged = segments_.take_cataloged_extents();
   for (SegmentInfo& file : segments_.list_part_files()) {
     const auto number = static_cast<PartFileNumber>(file.id.index);
     next_file_ = std::max(next_file_.load(), number + 1);
     if (file.id == make_floor_file_id(number)) {
       floor_files_.push_back(file.id);
       has_damaged_floor_file_ = has_damaged_floor_file_ || file.is_damaged;
+    } else if (auto entry = cataloged.extract(file.id)) {
+      index_.add_unloaded_file(number, std::move(entry.mapped()));
     } else {
       index_.add_file(number, 0);
       files.push_back(std::move(file));
@@ -485,7 +491,9 @@ Task<std::vector<Result<SharedBytes>>> PartStore::read_run(std::span<const Locat
 
 Task<> PartStore::scrub_parts(std::function<Duration(std::uint64_t)> get_delay) {
   co_await scrub_floor_files();
-  for (const PartFileUsage& usage : list_files()) {
+  std::vector<PartFileUsage> files = list_files();
+  rotate_scrub_order(files);
+  for (const PartFileUsage& usage : files) {
     PartSelection selection{.file = usage.file};
     const Result<PartPin> pin = co_await pin_parts(std::move(selection));
     const Status status = co_await verify_part_file(segments_, make_part_file_id(usage.file));
@@ -518,6 +526,7 @@ Task<> PartStore::reclaim_space_continuously() {
     loader_.unload_excess();
     const std::uint64_t version = parts_removed_.get_version();
     std::vector<PartFileUsage> files = list_unquarantined_files();
+    const Duration delay = std::max(kReclaimDelay, kReclaimDelayPerFile * std::ssize(files));
     std::erase_if(files, [max_bytes = get_max_copy_bytes(segments_)](const PartFileUsage& usage) {
       return usage.live_bytes > max_bytes;
     });
@@ -533,7 +542,7 @@ Task<> PartStore::reclaim_space_continuously() {
       std::ignore = co_await save_floors();
     }
     co_await parts_removed_.wait_for_change(version, Clock::now() + kReclaimInterval);
-    co_await sleep_for(kReclaimDelay);
+    co_await sleep_for(delay);
   }
 }
 

@@ -108,6 +108,8 @@ class PartStore final : public PartInventory {
   [[nodiscard]] FreeSpace get_free_space() const {
     return {segments_.get_status().usable_bytes, segments_.is_nearly_full()};
   }
+  // Of the parts and the segments.
+  [[nodiscard]] std::uint64_t get_file_bytes() const { return segments_.get_status().file_bytes; }
   [[nodiscard]] PartStoreStatus get_status() const;
 
  private:

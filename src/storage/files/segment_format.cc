@@ -291,12 +291,34 @@ Result<SharedBytes> read_record_payload(const PayloadLocation& location, DirectR
                                                   : payload;
 }
 
-void write_footer(const SegmentIndex& index, DirectWrite& output) {
+wire::SegmentFileFooter encode_footer(const SegmentIndex& index) {
   wire::SegmentFileFooter message;
   message.set_records_end(index.records_end);
   message.set_part_bytes(index.info.part_bytes);
   *message.mutable_last_record() = encode_metadata(index.info.last_record);
   message.set_index_entries(index.entries.data(), index.entries.size() * sizeof(SegmentIndexEntry));
+  return message;
+}
+
+void decode_footer(const wire::SegmentFileFooter& message, SegmentIndex& index) {
+  index.entries.resize(message.index_entries().size() / sizeof(SegmentIndexEntry));
+  SegmentInfo& info = index.info;
+  if (!index.entries.empty()) {
+    std::memcpy(index.entries.data(), message.index_entries().data(),
+                index.entries.size() * sizeof(SegmentIndexEntry));
+    info.last_record = decode_metadata(message.last_record());
+    info.sequences = {index.entries[0].sequence_begin, info.last_record.sequences.end};
+    info.valid = {index.entries[0].valid_begin, info.last_record.valid.end};
+    info.first_time = index.entries[0].time;
+    info.byte_count = message.records_end() - index.records_end;
+    info.part_bytes = message.part_bytes();
+    index.records_end = message.records_end();
+  }
+  info.is_closed = true;
+}
+
+void write_footer(const SegmentIndex& index, DirectWrite& output) {
+  const wire::SegmentFileFooter message = encode_footer(index);
 
   ByteBuffer trailer(sizeof(std::uint64_t));
   store_unaligned(trailer.data(), output.get_end_offset());
@@ -313,20 +335,7 @@ Status read_footer(std::uint64_t file_size, DirectReader& input, SegmentIndex& i
   TRAFMAT_TRY(read_entry(index.get_file_key(), {EntryKind::kFooter},
                          load_unaligned<std::uint64_t>(trailer.data()), input, message));
 
-  index.entries.resize(message.index_entries().size() / sizeof(SegmentIndexEntry));
-  SegmentInfo& info = index.info;
-  if (!index.entries.empty()) {
-    std::memcpy(index.entries.data(), message.index_entries().data(),
-                index.entries.size() * sizeof(SegmentIndexEntry));
-    info.last_record = decode_metadata(message.last_record());
-    info.sequences = {index.entries[0].sequence_begin, info.last_record.sequences.end};
-    info.valid = {index.entries[0].valid_begin, info.last_record.valid.end};
-    info.first_time = index.entries[0].time;
-    info.byte_count = message.records_end() - index.records_end;
-    info.part_bytes = message.part_bytes();
-    index.records_end = message.records_end();
-  }
-  info.is_closed = true;
+  decode_footer(message, index);
   return {};
 }
 

@@ -13,6 +13,10 @@
 // function returns kCorrupt for bytes that fail validation.
 namespace trafmat {
 
+namespace wire {
+class SegmentFileFooter;
+}
+
 [[nodiscard]] std::string format_segment_name(SegmentId id);
 [[nodiscard]] std::optional<SegmentId> parse_segment_name(std::string_view name);
 
@@ -64,5 +68,9 @@ Result<std::uint64_t> recover_salt(SegmentId id, std::uint64_t file_size, Direct
 void write_footer(const SegmentIndex& index, DirectWrite& output);
 // Adds all records to `index`, which must describe the empty segment. Leaves it unchanged on error.
 Status read_footer(std::uint64_t file_size, DirectReader& input, SegmentIndex& index);
+
+// The message of a footer. Before decoding, index.records_end must be the first record's offset.
+[[nodiscard]] wire::SegmentFileFooter encode_footer(const SegmentIndex& index);
+void decode_footer(const wire::SegmentFileFooter& message, SegmentIndex& index);
 
 }  // namespace trafmat

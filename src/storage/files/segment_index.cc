@@ -55,6 +55,21 @@ void SegmentIndex::add_record(const RecordMetadata& metadata, std::uint64_t reco
 void SegmentIndex::release_entries() {
   entries.resize(std::min<std::size_t>(entries.size(), 1));
   entries.shrink_to_fit();
+  is_released = true;
+}
+
+std::uint64_t SegmentIndex::estimate_record_bytes(const SegmentReadRequest& request) const {
+  const bool is_by_sequence = request.key == SegmentReadRequest::Key::kSequence;
+  const OffsetRange keys = is_by_sequence ? info.sequences : info.valid;
+  if (!is_released || keys.empty() || request.key == SegmentReadRequest::Key::kTime) {
+    return locate_records(request).file_range.size();
+  }
+  // A range includes the whole records at its ends.
+  const std::uint64_t record_size =
+      (is_by_sequence ? info.last_record.sequences : info.last_record.valid).size();
+  const std::uint64_t key_count =
+      std::min(intersect_ranges(keys, request.range).size() + record_size, keys.size());
+  return static_cast<std::uint64_t>(__uint128_t{info.byte_count} * key_count / keys.size());
 }
 
 RecordLocation SegmentIndex::locate_records(const SegmentReadRequest& request) const {

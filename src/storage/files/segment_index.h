@@ -28,12 +28,21 @@ struct RecordLocation {
   std::uint64_t records_end = 0;  // Of the whole file.
 };
 
+// The parts of one feed in one part file.
+struct PartExtent {
+  FeedId feed = 0;
+  std::uint32_t part_count = 0;
+  std::uint64_t byte_count = 0;
+  OffsetRange valid;  // Contains their frames.
+};
+
 // What is kept in memory about a segment: at most 32 bytes per 32 KiB of records.
 struct SegmentIndex {
   SegmentInfo info;
   std::vector<SegmentIndexEntry> entries;
   std::uint64_t records_end = 0;  // The file offset of the next record.
   std::uint64_t salt = 0;
+  bool is_released = false;  // See release_entries().
 
   [[nodiscard]] SegmentFileKey get_file_key() const { return {info.id, salt}; }
 
@@ -47,6 +56,9 @@ struct SegmentIndex {
 
   // Returns a file range that contains every match. Takes O(log n) time.
   [[nodiscard]] RecordLocation locate_records(const SegmentReadRequest& request) const;
+
+  // Returns about the size of the records that match `request`, whatever its limits.
+  [[nodiscard]] std::uint64_t estimate_record_bytes(const SegmentReadRequest& request) const;
 };
 
 // Whether `next` may follow `previous` in a log.

@@ -1,15 +1,18 @@
 #include "storage/files/segment_store.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 
 #include <atomic>
 #include <cerrno>
+#include <condition_variable>
 #include <map>
 #include <mutex>
 #include <thread>
 
 #include "common/file.h"
+#include "storage/files/file_catalog.h"
 #include "storage/files/local_segment.h"
 #include "storage/files/segment_format.h"
 #include "storage/files/segment_reader.h"
@@ -20,6 +23,9 @@ namespace {
 using Kind = SegmentOperation::Kind;
 
 constexpr std::size_t kLoadThreadCount = 16;
+constexpr std::size_t kCatalogBatchSize = 256;
+// A file's next change must give it another modification time, whose resolution can be 1 s.
+constexpr std::int64_t kMinCatalogedAgeNanoseconds = 2'000'000'000;
 
 Error add_path(const std::filesystem::path& path, const Error& error) {
   return make_error(error.code, "{}: {}", path.string(), error.message);
@@ -59,17 +65,25 @@ Result<std::vector<SegmentId>> list_segment_files(const SegmentStoreConfig& conf
   return ids;
 }
 
-std::vector<Result<LoadedSegment>> load_segment_files(const SegmentStoreConfig& config,
-                                                      const std::vector<SegmentId>& ids) {
+// Removes from `cataloged` the entries that it has not used.
+std::vector<Result<LoadedSegment>> load_segment_files(
+    const SegmentStoreConfig& config, const std::vector<SegmentId>& ids,
+    std::map<SegmentId, CatalogedFile>& cataloged) {
   std::vector<Result<LoadedSegment>> segments(ids.size());
   std::atomic<std::size_t> next_index = 0;
   std::vector<std::jthread> threads;
   while (threads.size() < std::min(kLoadThreadCount, ids.size())) {
     threads.emplace_back([&] {
       for (std::size_t index = next_index++; index < ids.size(); index = next_index++) {
-        segments[index] =
-            load_segment_file(config.directory / format_segment_name(ids[index]), ids[index],
-                              /*repeats_last_write=*/!config.keeps_temporary_files);
+        const std::filesystem::path path = config.directory / format_segment_name(ids[index]);
+        if (const auto entry = cataloged.find(ids[index]);
+            entry != cataloged.end() && entry->second.version == read_file_version(path)) {
+          segments[index] = std::move(entry->second.segment);
+          entry->second.is_used = true;
+          continue;
+        }
+        segments[index] = load_segment_file(path, ids[index],
+                                            /*repeats_last_write=*/!config.keeps_temporary_files);
         if (segments[index] && ids[index].log == kPartLog &&
             segments[index]->index.info.is_closed) {
           segments[index]->index.release_entries();
@@ -78,6 +92,7 @@ std::vector<Result<LoadedSegment>> load_segment_files(const SegmentStoreConfig& 
     });
   }
   threads.clear();
+  std::erase_if(cataloged, [](const auto& entry) { return !entry.second.is_used; });
   return segments;
 }
 
@@ -108,8 +123,9 @@ Status check_identity(const LoadedSegment& segment, StoreIdentity& expected) {
 
 class SegmentStore::State {
  public:
-  State(const SegmentStoreConfig& config, FileDescriptor lock)
+  State(const SegmentStoreConfig& config, FileDescriptor lock, FileCatalog file_catalog)
       : directory(config, std::move(lock)),
+        catalog(std::move(file_catalog)),
         write_threads(config.write_thread_count, "disk-write"),
         read_threads(config.read_thread_count, "disk-read") {}
 
@@ -155,18 +171,96 @@ class SegmentStore::State {
     return result;
   }
 
+  void run_maintenance(const std::stop_token& stop_token) {
+    const SegmentStoreConfig& config = directory.get_config();
+    std::mutex wait_mutex;
+    std::unique_lock wait_lock(wait_mutex);
+    for (std::condition_variable_any timer; !stop_token.stop_requested();) {
+      timer.wait_for(wait_lock, stop_token, config.catalog_interval, [] { return false; });
+      const std::map<SegmentId, std::uint64_t> salts = list_closed_files();
+      if (stop_token.stop_requested() || salts.size() < config.min_cataloged_file_count) {
+        continue;
+      }
+      for (const auto& [id, salt] : salts) {
+        // The PartStore releases the indexes of part files.
+        if (const auto segment = id.log == kPartLog ? nullptr : find_segment(id)) {
+          segment->release_unused_index();
+        }
+      }
+      if (const Status status =
+              directory.get_status().is_full ? Status() : update_catalog(salts, stop_token);
+          !status) {
+        spdlog::warn("cannot update the catalog of files: {}", status.error().message);
+      }
+    }
+  }
+
+  // Returns their salts. Holds the mutex only briefly, because every append needs it.
+  std::map<SegmentId, std::uint64_t> list_closed_files() {
+    std::map<SegmentId, std::uint64_t> salts;
+    for (SegmentId previous;;) {
+      const std::lock_guard lock(mutex);
+      const auto entry = segments.upper_bound(previous);
+      if (entry == segments.end()) {
+        return salts;
+      }
+      previous = entry->first;
+      if (const std::optional<std::uint64_t> salt = entry->second->get_closed_salt()) {
+        salts.emplace_hint(salts.end(), previous, *salt);
+      }
+    }
+  }
+
+  Status update_catalog(const std::map<SegmentId, std::uint64_t>& salts,
+                        const std::stop_token& stop_token) {
+    const auto is_current = [&](SegmentFileKey key) {
+      const auto entry = salts.find(key.id);
+      return entry != salts.end() && entry->second == key.salt;
+    };
+    std::erase_if(cataloged_salts,
+                  [&](const auto& entry) { return !is_current({entry.first, entry.second}); });
+    TRAFMAT_TRY(catalog.drop_obsolete_entries(cataloged_salts.size(), is_current));
+    const std::int64_t max_time = (get_unix_micros() * 1000) - kMinCatalogedAgeNanoseconds;
+    for (auto entry = salts.begin(); entry != salts.end() && !stop_token.stop_requested();) {
+      std::vector<CatalogedFile> batch;
+      for (; entry != salts.end() && batch.size() < kCatalogBatchSize; ++entry) {
+        const SegmentId id = entry->first;
+        std::optional<CatalogedFile> file = cataloged_salts.contains(id)
+                                                ? std::nullopt
+                                                : describe_closed_file(directory.get_path(id), id);
+        if (file && file->version.modification_nanoseconds < max_time) {
+          batch.push_back(std::move(*file));
+        }
+      }
+      TRAFMAT_TRY(batch.empty() ? Status() : catalog.append_entries(batch));
+      for (const CatalogedFile& file : batch) {
+        cataloged_salts[file.segment.index.info.id] = file.segment.index.salt;
+      }
+    }
+    return {};
+  }
+
   StoreDirectory directory;
+  FileCatalog catalog;  // This and cataloged_salts are confined to maintenance_thread.
+  std::map<SegmentId, std::uint64_t> cataloged_salts;
+  std::map<SegmentId, std::vector<PartExtent>> cataloged_extents;
   StallMonitor read_monitor;
   std::mutex mutex;
   std::map<SegmentId, std::shared_ptr<LocalSegment>> segments;
   WorkerPool write_threads;  // Declared last, so that they stop first.
   WorkerPool read_threads;
+  std::jthread maintenance_thread;
 };
 
 Result<std::unique_ptr<SegmentStore>> SegmentStore::open(SegmentStoreConfig config) {
   TRAFMAT_ASSIGN(FileDescriptor lock, lock_directory(config.directory));
   TRAFMAT_ASSIGN(const std::vector<SegmentId> ids, list_segment_files(config));
-  std::vector<Result<LoadedSegment>> loaded = load_segment_files(config, ids);
+  FileCatalog catalog(config.directory);
+  std::map<SegmentId, CatalogedFile> cataloged;
+  if (!config.keeps_temporary_files) {
+    cataloged = catalog.load_entries();
+  }
+  std::vector<Result<LoadedSegment>> loaded = load_segment_files(config, ids, cataloged);
   for (std::size_t index = 0; index < ids.size(); ++index) {
     const Status status =
         loaded[index] ? check_identity(*loaded[index], config.identity) : loaded[index].error();
@@ -174,10 +268,19 @@ Result<std::unique_ptr<SegmentStore>> SegmentStore::open(SegmentStoreConfig conf
       return add_path(config.directory / format_segment_name(ids[index]), status.error());
     }
   }
-  auto state = std::make_unique<State>(config, std::move(lock));
+  auto state = std::make_unique<State>(config, std::move(lock), std::move(catalog));
   for (std::size_t index = 0; index < ids.size(); ++index) {
+    if (auto entry = cataloged.extract(ids[index])) {
+      state->cataloged_salts[ids[index]] = loaded[index]->index.salt;
+      if (ids[index].log == kPartLog) {
+        state->cataloged_extents[ids[index]] = std::move(entry.mapped().part_extents);
+      }
+    }
     state->segments[ids[index]] = std::make_shared<LocalSegment>(
         state->directory, ids[index], std::move(loaded[index]->index), loaded[index]->file_bytes);
+  }
+  if (!config.keeps_temporary_files) {
+    state->maintenance_thread = std::jthread(std::bind_front(&State::run_maintenance, state.get()));
   }
   return std::unique_ptr<SegmentStore>(new SegmentStore(std::move(state)));
 }
@@ -187,6 +290,7 @@ SegmentStore::SegmentStore(std::unique_ptr<State> state) : state_(std::move(stat
 SegmentStore::~SegmentStore() { stop(); }
 
 void SegmentStore::stop() {
+  state_->maintenance_thread = {};
   state_->write_threads.stop();
   state_->read_threads.stop();
 }
@@ -259,6 +363,9 @@ Future<Status> SegmentStore::reload_segment(SegmentId id) {
 Task<Result<std::vector<LogRecord>>> SegmentStore::read_records(SegmentId id,
                                                                 SegmentReadRequest request) {
   const auto segment = state_->find_segment(id);
+  if (segment && id.log != kPartLog && segment->record_read()) {
+    co_await restore_index(id);
+  }
   const auto location = segment ? segment->locate_records(request) : std::nullopt;
   if (!location) {
     co_return make_unknown_segment_error(id);
@@ -291,9 +398,8 @@ std::size_t SegmentStore::estimate_record_bytes(LogId log, OffsetRange valid) co
     if (!info || info->valid.empty() || info->valid.begin >= valid.end) {
       continue;
     }
-    const std::optional<RecordLocation> location = entry->second->locate_records(
-        {.key = SegmentReadRequest::Key::kValidOffset, .range = valid});
-    byte_count += location && info->valid.end > valid.begin ? location->file_range.size() : 0;
+    const SegmentReadRequest request{.key = SegmentReadRequest::Key::kValidOffset, .range = valid};
+    byte_count += info->valid.end > valid.begin ? entry->second->estimate_record_bytes(request) : 0;
     valid.end = info->valid.begin;
   }
   return byte_count;
@@ -302,8 +408,11 @@ std::size_t SegmentStore::estimate_record_bytes(LogId log, OffsetRange valid) co
 std::size_t SegmentStore::estimate_record_bytes(SegmentId id,
                                                 const SegmentReadRequest& request) const {
   const auto segment = state_->find_segment(id);
-  const auto location = segment ? segment->locate_records(request) : std::nullopt;
-  return location ? location->file_range.size() : 0;
+  return segment ? segment->estimate_record_bytes(request) : 0;
+}
+
+std::map<SegmentId, std::vector<PartExtent>> SegmentStore::take_cataloged_extents() {
+  return std::exchange(state_->cataloged_extents, {});
 }
 
 void SegmentStore::release_index(SegmentId id) {

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -13,7 +14,7 @@
 
 #include "common/future.h"
 #include "common/result.h"
-#include "storage/files/segment_types.h"
+#include "storage/files/segment_index.h"
 
 namespace trafmat {
 
@@ -34,6 +35,10 @@ struct SegmentStoreConfig {
   // Leaves the spare files and unfinished replacements of an earlier process, and writes
   // nothing while loading, for a mere inspection.
   bool keeps_temporary_files = false;
+  // From this many closed files, the store lists them in a catalog, which a start reads instead of
+  // the files, and releases the record indexes that are not in use. Both run at this interval.
+  std::size_t min_cataloged_file_count = 256;
+  Duration catalog_interval = std::chrono::seconds(30);
   // The disk counts as stalled while one read or write has been running for this long.
   Duration stall_timeout = std::chrono::seconds(5);
   std::size_t write_thread_count = 10;  // The number of segments that can sync concurrently.
@@ -129,6 +134,9 @@ class SegmentStore {
   // restore_index() has read the footer again. open() releases the indexes of closed part files.
   void release_index(SegmentId id);
   Task<> restore_index(SegmentId id);
+
+  // Returns, once, the extents of the part files that open() found in the catalog.
+  [[nodiscard]] std::map<SegmentId, std::vector<PartExtent>> take_cataloged_extents();
 
   // A segment is listed once its creation is durable. The lists are sorted by id. The first has
   // the segments of logs, and the second those of kPartLog.

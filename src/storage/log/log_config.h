@@ -1,8 +1,11 @@
 #pragma once
 
+#include <algorithm>
+#include <atomic>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 
 #include "common/clock.h"
 
@@ -44,6 +47,8 @@ struct LogConfig {
   Duration repair_delay = std::chrono::seconds(10);
   std::uint64_t repair_bytes_per_second = std::uint64_t{64} << 20;  // Per node.
   std::uint64_t scrub_bytes_per_second = std::uint64_t{16} << 20;   // Per node.
+  // Multiplies both rates. The node's MaintenancePacer sets it.
+  std::shared_ptr<std::atomic<double>> rate_factor = std::make_shared<std::atomic<double>>(1);
   // Per node: concurrent repairs, or half of those of last copies. LogService lowers it to fit
   // memory.
   std::size_t max_transfer_count = 4;
@@ -52,5 +57,16 @@ struct LogConfig {
   // The number of segments that one step of loading, auditing or scanning a chain handles.
   std::size_t segment_batch_size = 512;
 };
+
+// Returns the size, with the parts that it names, at which a segment ends in a log of `log_bytes`.
+// Each segment is a key in etcd, so those of a long log name more parts, while their manifests
+// stay small enough for a takeover to copy (journal/long-retention.md).
+[[nodiscard]] inline std::uint64_t choose_max_stored_bytes(const LogConfig& config,
+                                                           std::uint64_t log_bytes) {
+  constexpr std::uint64_t kMinSegmentCount = 64;
+  constexpr std::uint64_t kMaxSizeFactor = 128;
+  const std::uint64_t factor = log_bytes / kMinSegmentCount / config.segment_bytes;
+  return config.segment_bytes * std::clamp<std::uint64_t>(factor, 1, kMaxSizeFactor);
+}
 
 }  // namespace trafmat

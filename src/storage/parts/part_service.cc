@@ -5,6 +5,7 @@
 
 #include "common/single_flight.h"
 #include "protocol/conversions.h"
+#include "storage/log/maintenance/maintenance_pacer.h"
 #include "storage/log/maintenance/rate_limiter.h"
 #include "storage/parts/cluster_audit.h"
 #include "storage/parts/part_cache.h"
@@ -24,6 +25,8 @@ constexpr Duration kMinReportedStall = std::chrono::seconds(1);
 struct PartIdHash {
   std::size_t operator()(const PartId& id) const { return id.attempt + id.index; }
 };
+// Scrubbing and repair slow down while a job waits this long for the disk or a processor.
+constexpr Duration kBusyDelay = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -33,13 +36,15 @@ class PartService::State {
         PartStore& parts)
       : executor(context.runtime.get_next_executor()),
         memory(context.memory),
+        workers(context.workers),
         cluster(cluster),
         store(parts),
         cache(context.memory, std::min(config.max_cache_bytes,
                                        context.memory.get_limit_bytes() / kCacheShareDivisor)),
         audit(config, cluster, logs, parts),
         scrub_interval(config.scrub_interval),
-        scrub_limiter(config.scrub_bytes_per_second),
+        rate_factor(config.rate_factor),
+        scrub_limiter(config.scrub_bytes_per_second, config.rate_factor),
         fetcher(context, cluster, executor, config.repair_delay) {}
 
   Task<Result<SharedBytes>> read_local_part(PartId id) {
@@ -160,6 +165,16 @@ class PartService::State {
     }
   }
 
+  Task<> pace_maintenance_periodically() {
+    for (MaintenancePacer pacer;;) {
+      co_await sleep_for(kStallReportInterval);
+      const bool is_busy =
+          std::max({store.get_stall_duration(), workers.get_queueing_delay(Priority::kIngest),
+                    workers.get_queueing_delay(Priority::kQuery)}) >= kBusyDelay;
+      *rate_factor = pacer.update_factor(store.get_file_bytes(), is_busy);
+    }
+  }
+
   Task<> scrub_periodically() {
     while (true) {
       co_await store.scrub_parts([this](std::uint64_t byte_count) {
@@ -171,12 +186,14 @@ class PartService::State {
 
   Executor executor;
   MemoryBudget& memory;
+  WorkerPool& workers;
   ClusterView& cluster;
   PartStore& store;
   PartCache cache;
   ClusterAudit audit;
   // The rest is confined to `executor`.
   Duration scrub_interval;
+  std::shared_ptr<std::atomic<double>> rate_factor;
   RateLimiter scrub_limiter;
   PartFetcher fetcher;
   SingleFlight<PartId, Result<SharedBytes>, PartIdHash> fetches;
@@ -203,6 +220,7 @@ PartService::~PartService() = default;
 void PartService::start() {
   state_->audit.start(state_->executor);
   spawn_task(state_->executor, state_->scrub_periodically());
+  spawn_task(state_->executor, state_->pace_maintenance_periodically());
   spawn_task(state_->executor, state_->charge_index_periodically());
   spawn_task(state_->executor, state_->report_stalls_periodically());
 }

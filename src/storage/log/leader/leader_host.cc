@@ -39,7 +39,7 @@ LeaderHost::LeaderHost(const Executor& executor, const LogConfig& config, Cluste
       cluster_(cluster),
       self_{cluster.get_node_id(), cluster.get_incarnation()},
       environment_(executor, cluster, &transfer_memory),
-      repair_limiter_(config.repair_bytes_per_second) {}
+      repair_limiter_(config.repair_bytes_per_second, config.rate_factor) {}
 
 void LeaderHost::add_writer_listener(LogService::WriterListener listener) {
   writer_listeners_.push_back(std::move(listener));

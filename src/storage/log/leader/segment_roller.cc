@@ -107,8 +107,9 @@ bool SegmentRoller::is_segment_full(const SegmentProgress& segment) const {
   const bool exceeds_limit_share =
       age * kSegmentsPerRetentionLimit > limits.max_age ||
       (limits.max_bytes != 0 && byte_count * kSegmentsPerRetentionLimit > limits.max_bytes);
-  return byte_count >= context_.config.segment_bytes || age > limits.max_age ||
-         (byte_count >= kMinEarlyRollBytes && exceeds_limit_share);
+  return segment.committed.byte_count >= context_.config.segment_bytes ||
+         byte_count >= choose_max_stored_bytes(context_.config, chain_.get_closed_bytes()) ||
+         age > limits.max_age || (byte_count >= kMinEarlyRollBytes && exceeds_limit_share);
 }
 
 bool SegmentRoller::has_dead_member(const SegmentProgress& segment) const {

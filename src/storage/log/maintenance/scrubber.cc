@@ -6,6 +6,7 @@
 #include <chrono>
 #include <vector>
 
+#include "storage/files/scrub_order.h"
 #include "storage/log/leader/leader_client.h"
 
 namespace trafmat {
@@ -30,7 +31,8 @@ void Scrubber::start(const Executor& executor) {
 
 Task<> Scrubber::scrub_periodically() {
   while (true) {
-    const std::vector<CopyState> copies = replica_.get_replica().list_copies();
+    std::vector<CopyState> copies = replica_.get_replica().list_copies();
+    rotate_scrub_order(copies);
     for (const CopyState& copy : copies) {
       unaudited_logs_.insert(copy.id.log);
     }

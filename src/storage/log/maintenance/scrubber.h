@@ -18,7 +18,7 @@ class Scrubber {
   Scrubber(const LogConfig& config, ClusterView& cluster, ReplicaService& replica,
            const TransferMemory& transfer_memory)
       : interval_(config.scrub_interval),
-        limiter_(config.scrub_bytes_per_second),
+        limiter_(config.scrub_bytes_per_second, config.rate_factor),
         cluster_(cluster),
         replica_(replica),
         transfer_memory_(transfer_memory) {}
