@@ -240,18 +240,7 @@ struct RecoverCommand {
     CLI::Option* restore =
         command.add_flag("--restore", is_restore, "The data directories are from a backup")
             ->excludes(force, write);
-    CLI::Option* credentials =
-        command
-            .add_option("--credentials", restored_credentials.table_file,
-                        "A node's credentials.json from after the last revocation")
-            ->check(CLI::ExistingFile)
-            ->needs(restore);
-    command
-        .add_option("--new-operator-token", restored_credentials.token_file,
-                    "Revoke all credentials, and write a token for `operator` to this new file")
-        ->check(CLI::NonexistentPath)
-        ->needs(restore)
-        ->excludes(credentials);
+    restored_credentials.add_options(command, restore);
     command.add_flag("--accept-data-loss", accepts_data_loss,
                      "Continue even if acknowledged batches may be missing");
     command.add_flag("--dry-run", is_dry_run, "Print the recovered logs and leave etcd unchanged")
@@ -259,11 +248,7 @@ struct RecoverCommand {
   }
 
   Status run() {
-    if (is_restore && !is_dry_run && restored_credentials.empty()) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "a backup lacks later revocations, so --restore needs --credentials with "
-                        "a current credentials.json, or --new-operator-token");
-    }
+    TRAFMAT_TRY(is_restore && !is_dry_run ? restored_credentials.check_is_set() : Status());
     std::unique_ptr<LocalCluster> local_cluster;
     if (!cluster_directory.empty()) {
       if (LocalCluster::list_node_configs(cluster_directory).empty()) {
@@ -373,4 +358,13 @@ const CommandRegistration kRegistration(
                 &configure_command<RecoverCommand>});
 
 }  // namespace
+
+Status recover_restored_cluster(const Path& cluster_directory,
+                                const RestoredCredentials& credentials) {
+  return RecoverCommand{.cluster_directory = cluster_directory,
+                        .restored_credentials = credentials,
+                        .is_restore = true}
+      .run();
+}
+
 }  // namespace trafmat

@@ -61,6 +61,29 @@ bool is_copied_directory(const DataDirectory& directory, const SavedMembership& 
          segments->id.get_birth_time() != membership.directory_birth_time;
 }
 
+void RestoredCredentials::add_options(CLI::App& command, CLI::Option* required_option) {
+  CLI::Option* table = command
+                           .add_option("--credentials", table_file,
+                                       "A credentials.json from after the last revocation")
+                           ->check(CLI::ExistingFile)
+                           ->needs(required_option);
+  command
+      .add_option("--new-operator-token", token_file,
+                  "Revoke all credentials, and write a token for `operator` to this new file")
+      ->check(CLI::NonexistentPath)
+      ->needs(required_option)
+      ->excludes(table);
+}
+
+Status RestoredCredentials::check_is_set() const {
+  if (empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a backup lacks later revocations, so a restore needs --credentials with a "
+                      "current credentials.json, or --new-operator-token");
+  }
+  return {};
+}
+
 Status RestoredCredentials::replace_tables(std::vector<TableSnapshot>& snapshots) const {
   const CredentialTable backup = find_newest_table(snapshots);
   TRAFMAT_ASSIGN(const CredentialTable table, table_file.empty()

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <CLI/App.hpp>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -25,6 +26,10 @@ struct RestoredCredentials {
 
   [[nodiscard]] bool empty() const { return table_file.empty() && token_file.empty(); }
 
+  // Adds the options for the two paths, which need `required_option`.
+  void add_options(CLI::App& command, CLI::Option* required_option);
+  Status check_is_set() const;
+
   // Replaces the credential table in each of `snapshots`. Returns kConflict if table_file is older
   // than one of them.
   Status replace_tables(std::vector<TableSnapshot>& snapshots) const;
@@ -32,5 +37,9 @@ struct RestoredCredentials {
   // Does nothing without a token_file.
   Status save_token() const;
 };
+
+// Runs `trafmat recover --data-dir CLUSTER_DIRECTORY --restore`.
+Status recover_restored_cluster(const std::filesystem::path& cluster_directory,
+                                const RestoredCredentials& credentials);
 
 }  // namespace trafmat

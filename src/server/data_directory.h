@@ -32,6 +32,7 @@ class DataDirectory {
   [[nodiscard]] std::filesystem::path get_credentials_file() const {
     return path_ / "credentials.json";
   }
+  [[nodiscard]] std::filesystem::path get_audit_file() const { return path_ / "audit.jsonl"; }
   [[nodiscard]] std::filesystem::path get_replaced_disk_marker() const {
     return path_ / "audit.incomplete";
   }

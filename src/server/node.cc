@@ -335,7 +335,7 @@ class Node::Services {
                      *range_jobs_);
     audit_.emplace(
         *cluster_, metadata_disk_thread_,
-        AuditFile(config_.data_directory / "audit.jsonl",
+        AuditFile(directory_.get_audit_file(),
                   std::bind_front(&AuditCipher::encrypt_stored_pseudonyms, AuditCipher(key_))),
         directory_.get_replaced_disk_marker(), config_.log.scrub_interval);
     membership_.emplace(*cluster_, *logs_, *store_, metadata_disk_thread_,
@@ -378,6 +378,8 @@ class Node::Services {
     add_query_routes(router_, *queries_, http_jobs_);
     add_explore_routes(router_, http_jobs_, *explore_, compute_key_fingerprint(key_));
     add_reveal_routes(router_, key_, context_.workers, *audit_);
+    add_backup_routes(router_, {*cluster_, context_.workers, *logs_, *parts_, *queries_, *audit_,
+                                *credentials_, *feed_names_, compute_key_fingerprint(key_)});
     add_status_routes(router_, *status_);
     add_membership_routes(router_,
                           {*cluster_, *logs_, *queries_, *status_, *credentials_, *feed_names_});

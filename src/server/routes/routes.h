@@ -14,6 +14,7 @@ class FeedNameTable;
 class HttpJobs;
 class IngestService;
 class LogService;
+class PartService;
 class QueryService;
 class StatusService;
 template <typename Table>
@@ -32,6 +33,19 @@ struct MembershipServices {
   FeedNameStore& feed_names;
 };
 
+struct BackupServices {
+  ClusterView& cluster;
+  WorkerPool& workers;
+  LogService& logs;
+  PartService& parts;
+  QueryService& queries;
+  AuditLog& audit;
+  CredentialStore& credentials;
+  FeedNameStore& feed_names;
+  std::uint64_t key_fingerprint;
+};
+
+void add_backup_routes(HttpRouter& router, const BackupServices& services);
 void add_batch_routes(HttpRouter& router, IngestService& ingest);
 void add_query_routes(HttpRouter& router, QueryService& queries, HttpJobs& jobs);
 void add_explore_routes(HttpRouter& router, HttpJobs& jobs, ExploreService& explore,

@@ -35,28 +35,6 @@ using WireRecords = google::protobuf::RepeatedPtrField<wire::log::Record>;
 constexpr std::size_t kMinAttachmentBytes = kPageSize;
 constexpr std::size_t kMaxReadBytes = std::size_t{32} << 20;
 
-wire::log::RecordMetadata to_wire(const RecordMetadata& metadata) {
-  wire::log::RecordMetadata message;
-  *message.mutable_sequences() = to_wire(metadata.sequences);
-  *message.mutable_valid() = to_wire(metadata.valid);
-  message.set_time(metadata.time);
-  message.mutable_boundary_sequences()->Add(metadata.boundary_sequences.begin(),
-                                            metadata.boundary_sequences.end());
-  message.set_checkpoint(metadata.checkpoint);
-  message.set_part_bytes(metadata.part_bytes);
-  return message;
-}
-
-RecordMetadata from_wire(const wire::log::RecordMetadata& message) {
-  return {.sequences = trafmat::from_wire(message.sequences()),
-          .valid = trafmat::from_wire(message.valid()),
-          .time = message.time(),
-          .boundary_sequences = {message.boundary_sequences().begin(),
-                                 message.boundary_sequences().end()},
-          .checkpoint = message.checkpoint(),
-          .part_bytes = message.part_bytes()};
-}
-
 wire::log::SegmentExtent to_wire(const SegmentExtent& extent) {
   wire::log::SegmentExtent message;
   *message.mutable_sequences() = to_wire(extent.sequences);
@@ -126,6 +104,28 @@ Result<std::vector<LogRecord>> decode_records(const WireRecords& messages,
 }
 
 }  // namespace
+
+wire::log::RecordMetadata to_wire(const RecordMetadata& metadata) {
+  wire::log::RecordMetadata message;
+  *message.mutable_sequences() = to_wire(metadata.sequences);
+  *message.mutable_valid() = to_wire(metadata.valid);
+  message.set_time(metadata.time);
+  message.mutable_boundary_sequences()->Add(metadata.boundary_sequences.begin(),
+                                            metadata.boundary_sequences.end());
+  message.set_checkpoint(metadata.checkpoint);
+  message.set_part_bytes(metadata.part_bytes);
+  return message;
+}
+
+RecordMetadata from_wire(const wire::log::RecordMetadata& message) {
+  return {.sequences = trafmat::from_wire(message.sequences()),
+          .valid = trafmat::from_wire(message.valid()),
+          .time = message.time(),
+          .boundary_sequences = {message.boundary_sequences().begin(),
+                                 message.boundary_sequences().end()},
+          .checkpoint = message.checkpoint(),
+          .part_bytes = message.part_bytes()};
+}
 
 wire::log::SegmentId to_wire(SegmentId id) {
   wire::log::SegmentId message;

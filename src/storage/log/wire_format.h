@@ -14,6 +14,9 @@ namespace trafmat {
 [[nodiscard]] wire::log::SegmentId to_wire(SegmentId id);
 [[nodiscard]] SegmentId from_wire(const wire::log::SegmentId& message);
 
+[[nodiscard]] wire::log::RecordMetadata to_wire(const RecordMetadata& metadata);
+[[nodiscard]] RecordMetadata from_wire(const wire::log::RecordMetadata& message);
+
 [[nodiscard]] wire::log::StoredSegment to_wire(const StoredSegment& segment);
 [[nodiscard]] StoredSegment from_wire(const wire::log::StoredSegment& message);
 

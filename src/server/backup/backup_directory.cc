@@ -1,0 +1,162 @@
+#include "server/backup/backup_directory.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <set>
+
+#include "common/file.h"
+#include "storage/log/metadata/metadata.h"
+
+namespace trafmat {
+namespace {
+
+using Path = std::filesystem::path;
+
+constexpr std::string_view kManifestPrefix = "manifest-";
+// The limits of a manifest, and of the audit records.
+constexpr std::size_t kMaxTextBytes = std::size_t{2} << 30;
+
+Error add_path(const Path& path, const Error& error) {
+  return make_error(error.code, "{}: {}", path.string(), error.message);
+}
+
+std::vector<Path> list_entries(const Path& directory) {
+  std::vector<Path> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    paths.push_back(entry->path());
+  }
+  std::ranges::sort(paths);
+  return paths;
+}
+
+Result<SharedBytes> read_exactly(int descriptor, std::uint64_t offset, std::size_t length) {
+  ByteBuffer buffer(length);
+  const ssize_t count = ::pread(descriptor, buffer.data(), length, static_cast<off_t>(offset));
+  if (std::cmp_not_equal(count, length)) {
+    return make_system_error(count < 0 ? errno : EIO, fmt::format("read at offset={}", offset));
+  }
+  return std::move(buffer).share();
+}
+
+}  // namespace
+
+Result<wire::BackupManifest> parse_backup_manifest(const std::string& text) {
+  return parse_table_message<wire::BackupManifest>(text, "backup manifest");
+}
+
+Result<wire::BackupManifest> read_backup_manifest(const Path& path) {
+  TRAFMAT_ASSIGN(const std::string text, read_file(path, kMaxTextBytes));
+  Result<wire::BackupManifest> manifest = parse_backup_manifest(text);
+  if (!manifest) {
+    return add_path(path, manifest.error());
+  }
+  return manifest;
+}
+
+Path BackupDirectory::get_manifest_path(const wire::BackupManifest& manifest) const {
+  std::string time = manifest.time();
+  std::erase_if(time, [](char character) { return character == ':' || character == '/'; });
+  return path_ / fmt::format("{}{}.json", kManifestPrefix, time);
+}
+
+Path BackupDirectory::get_log_directory(const BackupLog& log) const {
+  return path_ / "logs" / format_log_id(log.id());
+}
+
+Path BackupDirectory::get_file_path(const BackupLog& log, const BackupFile& file) const {
+  return get_log_directory(log) / fmt::format("{}-{}-{}-{:016x}.records", file.sequence_begin(),
+                                              file.sequence_end(), file.byte_count(),
+                                              file.last_record_id());
+}
+
+Path BackupDirectory::get_audit_path(const wire::BackupManifest& manifest) const {
+  return path_ / "audit" / Path(manifest.audit_sha256() + ".jsonl").filename();
+}
+
+std::vector<Path> BackupDirectory::list_manifests() const {
+  std::vector<Path> paths = list_entries(path_);
+  std::erase_if(paths, [](const Path& path) {
+    return !path.filename().string().starts_with(kManifestPrefix) || path.extension() != ".json";
+  });
+  return paths;
+}
+
+Status BackupDirectory::check_file_size(const BackupLog& log, const BackupFile& file) const {
+  const Path path = get_file_path(log, file);
+  std::error_code error;
+  const std::uint64_t byte_count = std::filesystem::file_size(path, error);
+  if (error) {
+    return make_error(ErrorCode::kNotFound, "{}: {}", path.string(), error.message());
+  }
+  if (byte_count != file.byte_count()) {
+    return make_error(ErrorCode::kCorrupt, "{} has {} bytes, expected {}", path.string(),
+                      byte_count, file.byte_count());
+  }
+  return {};
+}
+
+Status BackupDirectory::read_records(const BackupLog& log, const BackupFile& file,
+                                     const BackupRecordReader::PartFilter& filter,
+                                     const std::function<Status(BackupRecord)>& visit) const {
+  const Path path = get_file_path(log, file);
+  TRAFMAT_ASSIGN(const FileDescriptor input, open_file(path, O_RDONLY));
+  BackupRecordReader reader(std::bind_front(read_exactly, input.get()), file.byte_count());
+  std::uint64_t sequence_end = file.sequence_begin();
+  std::uint64_t last_id = 0;
+  bool is_contiguous = true;
+  while (!reader.is_at_end() && is_contiguous) {
+    Result<BackupRecord> record = reader.read_record(filter);
+    if (!record) {
+      return add_path(path, record.error());
+    }
+    const OffsetRange sequences = record->record.metadata.sequences;
+    is_contiguous = std::exchange(sequence_end, sequences.end) == sequences.begin;
+    last_id = record->id;
+    TRAFMAT_TRY(is_contiguous ? visit(std::move(*record)) : Status());
+  }
+  if (!is_contiguous || sequence_end != file.sequence_end() || last_id != file.last_record_id()) {
+    return make_error(ErrorCode::kCorrupt, "{} has other records than the manifest states",
+                      path.string());
+  }
+  return {};
+}
+
+Result<std::string> BackupDirectory::read_audit_records(
+    const wire::BackupManifest& manifest) const {
+  TRAFMAT_ASSIGN(std::string text, read_file(get_audit_path(manifest), kMaxTextBytes));
+  if (compute_sha256(text) != manifest.audit_sha256()) {
+    return make_error(ErrorCode::kCorrupt, "{} is damaged", get_audit_path(manifest).string());
+  }
+  return text;
+}
+
+Status BackupDirectory::prune_files(const wire::BackupManifest& manifest) const {
+  std::set<Path> kept = {get_manifest_path(manifest), get_audit_path(manifest)};
+  for (const BackupLog& log : manifest.logs()) {
+    for (const BackupFile& file : log.files()) {
+      kept.insert(get_file_path(log, file));
+    }
+  }
+  std::vector<Path> paths = list_manifests();
+  const auto add_files = [&](const Path& directory, std::string_view extension) {
+    std::ranges::copy_if(list_entries(directory), std::back_inserter(paths),
+                         [&](const Path& path) { return path.extension() == extension; });
+  };
+  add_files(path_ / "audit", ".jsonl");
+  for (const Path& directory : list_entries(path_ / "logs")) {
+    add_files(directory, ".records");
+  }
+  for (const Path& path : paths) {
+    if (!kept.contains(path) && ::unlink(path.c_str()) != 0) {
+      return make_system_error(errno, "delete " + path.string());
+    }
+  }
+  return {};
+}
+
+}  // namespace trafmat

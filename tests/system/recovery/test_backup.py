@@ -1,0 +1,193 @@
+"""Backups of a running cluster, and their restore."""
+
+import contextlib
+import json
+import shutil
+import threading
+
+import pytest
+from harness.api import Api
+from harness.cluster import Cluster
+from harness.processes import run_trafmat, wait_until
+from harness.reference import check_answer, make_headers
+from system.recovery.test_forced_takeover import format_current_time
+from system.recovery.test_recover import delete_etcd
+from system.recovery.test_restored_backup import request_status, run_admin
+from system.security.test_reveal import REVEAL_BODY
+
+HEADERS = {0: make_headers(0, 6_000_000), 1: make_headers(1, 400_000)}
+BATCH_SIZE = 1_000_000  # Five nodes split such a frame.
+
+
+def run_backup(cluster, directory, *options, check=True):
+    return run_trafmat("backup", "--cluster", cluster.cluster_file, "--output-dir", directory,
+                       "--token-file", cluster.directory / "tokens" / "operator.token", *options,
+                       check=check)
+
+
+def read_bodies(cluster, targets):
+    responses = [cluster.api.request("GET", target) for target in targets]
+    assert all(response.status == 200 for response in responses), responses
+    return [response.body for response in responses]
+
+
+def list_record_files(directory):
+    return {path: path.stat().st_mtime_ns for path in directory.glob("logs/*/*.records")}
+
+
+def erase_cluster(cluster):
+    delete_etcd(cluster)
+    for node in cluster.nodes:
+        shutil.rmtree(node["data_directory"])
+
+
+@contextlib.contextmanager
+def restore_to_new_cluster(cluster, source, directory, *options):
+    run_trafmat("restore", "--from", source, "--data-dir", directory, "--key-file",
+                cluster.directory / "key", *options)
+    restored = Cluster(directory)
+    restored.start()
+    try:
+        yield restored
+    finally:
+        restored.stop()
+        restored.check_logs()
+
+
+def test_restore_gives_the_same_answers_up_to_the_manifest(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=5, feed_count=3)
+    backup = tmp_path / "backup"
+    start_time = format_current_time()
+    cluster.api.send_headers(0, HEADERS[0], end=2_000_000, batch_size=BATCH_SIZE)
+    run_backup(cluster, backup)
+    first_files = list_record_files(backup)
+    cluster.api.send_headers(1, HEADERS[1], end=200_000)
+    middle_time = format_current_time()
+    cluster.api.send_headers(0, HEADERS[0], 2_000_000, 3_000_000, BATCH_SIZE)
+    cluster.api.send_headers(1, HEADERS[1], begin=200_000)
+    assert any(cluster.directory.glob("node-*/segments/4294967294-*"))
+    run_admin(cluster, "add-feed", "7")
+    run_admin(cluster, "name-feed", "1", "amsterdam")
+    run_admin(cluster, "retire-feed", "1")
+    revoked_token = run_admin(cluster, "add-credential", "ana", "--roles", "analyst")
+    revealer = Api(cluster.api.addresses, cluster.read_token("reveal"))
+    assert revealer.request("POST", "/v1/reveal", REVEAL_BODY).status == 200
+    targets = ["/v1/query?level=21&feeds=0&index=0&metrics=all",
+               "/v1/export?level=18&feeds=0,amsterdam&index=0&format=links",
+               f"/v1/query?level=17&at={middle_time}",
+               f"/v1/query?from={start_time}&to={middle_time}&feeds=0,1"]
+    expected_bodies = read_bodies(cluster, targets)
+
+    # The second backup runs during ingest, without one node, and copies only what is new.
+    cluster.kill_node(4)
+    sender = threading.Thread(target=cluster.api.send_headers, args=(0, HEADERS[0], 3_000_000))
+    sender.start()
+    run_backup(cluster, backup)
+    sender.join()
+    assert first_files.items() < list_record_files(backup).items()
+    lost_time = format_current_time()
+    run_admin(cluster, "remove-credential", "ana")
+    run_backup(cluster, tmp_path / "summaries", "--summaries-only")
+    credentials = ("--credentials", tmp_path / "summaries" / "credentials.json")
+
+    def check_restored_cluster(restored):
+        operator = Api(restored.api.addresses, cluster.read_token("operator"))
+        assert read_bodies(restored, targets) == expected_bodies
+        assert request_status(restored, revoked_token) == 401
+        assert len(operator.get_json("/v1/audit")["records"]) == 1
+        assert restored.api.request("GET", f"/v1/query?from={start_time}&to={lost_time}"
+                                    ).status == 410
+        wait_until(lambda: operator.get_status()["healthy"])
+        feeds = {feed["id"]: feed for feed in operator.get_status()["feeds"]}
+        assert list(feeds) == [0, 1, 2, 7] and feeds[1]["state"] == "retired"
+        restored.api.send_headers(0, HEADERS[0], feeds[0]["sequence_end"])
+        check_answer(restored.api.query(level=22, feeds=0, index=0), cluster.key, HEADERS)
+
+    cluster.stop()
+    with restore_to_new_cluster(cluster, backup, tmp_path / "small", "--nodes", "0-2",
+                                *credentials) as restored:
+        check_restored_cluster(restored)
+
+    # On separate machines, each node restores its own share.
+    result = run_trafmat("restore", "--from", backup, "--config", cluster.nodes[0]["config_path"],
+                         check=False)
+    assert result.returncode == 1 and "has data" in result.stderr
+    erase_cluster(cluster)
+    for node in cluster.nodes:
+        run_trafmat("restore", "--from", backup, "--config", node["config_path"])
+    result = run_trafmat("recover", "--data-dir", cluster.directory, check=False)
+    assert result.returncode == 1 and "--restore" in result.stderr
+    run_trafmat("recover", "--data-dir", cluster.directory, "--restore", *credentials)
+    cluster.start()
+    check_restored_cluster(cluster)
+
+    run_backup(cluster, backup, "--prune")
+    assert len(list(backup.glob("manifest-*"))) == 1
+    assert first_files.items() < list_record_files(backup).items()
+    run_trafmat("restore", "--from", backup, "--verify")
+
+
+def test_backup_of_summaries_restores_history_without_packets(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, feed_count=2)
+    backup = tmp_path / "backup"
+    cluster.api.send_headers(0, HEADERS[0], end=3_000_000)
+    wait_until(lambda: cluster.api.query(level=20)["windows"][0]["index"] == 1)
+    target = f"/v1/query?level=20&at={format_current_time()}"
+    expected_bodies = read_bodies(cluster, [target])
+    run_backup(cluster, backup, "--summaries-only")
+    result = run_backup(cluster, backup, check=False)
+    assert result.returncode == 1 and "another directory" in result.stderr
+    assert sum(path.stat().st_size for path in backup.glob("logs/0/*")) < 500_000
+
+    erase_cluster(cluster)
+    run_trafmat("restore", "--from", backup, "--data-dir", cluster.directory,
+                "--new-operator-token", tmp_path / "new.token")
+    cluster.start()
+    assert request_status(cluster, cluster.read_token("operator")) == 401
+    assert read_bodies(cluster, [target]) == expected_bodies
+    assert cluster.api.request("GET", "/v1/export?level=20&feeds=0&index=1").status == 410
+    cluster.api.send_headers(0, HEADERS[0], begin=3_000_000)
+    check_answer(cluster.api.query(level=20, feeds=0, index=4), cluster.key, HEADERS)
+
+
+def test_backup_replaces_the_records_of_a_rolled_back_log(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    backup = tmp_path / "backup"
+    cluster.api.send_headers(0, HEADERS[0], end=200_000)
+    run_backup(cluster, backup)
+    [first_manifest] = backup.glob("manifest-*")
+    cluster.api.send_headers(0, HEADERS[0], 200_000, 400_000)
+    run_backup(cluster, backup)
+    credentials = ("--credentials", backup / "credentials.json")
+    erase_cluster(cluster)
+    run_trafmat("restore", "--from", first_manifest, "--data-dir", cluster.directory, *credentials)
+    cluster.start()
+    cluster.api.send_headers(0, HEADERS[1], begin=200_000)
+    targets = ["/v1/query?level=18&index=0"]
+    expected_bodies = read_bodies(cluster, targets)
+    run_backup(cluster, backup)
+    with restore_to_new_cluster(cluster, backup, tmp_path / "new", *credentials) as restored:
+        assert read_bodies(restored, targets) == expected_bodies
+
+
+@pytest.mark.parametrize("damage", ["missing", "corrupt"])
+def test_restore_names_a_damaged_file_and_leaves_no_data(start_cluster, tmp_path, damage):
+    cluster = start_cluster(node_count=1)
+    backup = tmp_path / "backup"
+    cluster.api.send_headers(0, HEADERS[1])
+    assert cluster.api.request("GET", "/v1/backup").status == 401
+    run_backup(cluster, backup)
+    [path] = backup.glob("logs/0/*.records")
+    contents = bytearray(path.read_bytes())
+    path.unlink()
+    if damage == "corrupt":
+        contents[len(contents) // 2] ^= 1
+        path.write_bytes(contents)
+    [manifest] = backup.glob("manifest-*")
+    assert json.loads(manifest.read_text())["format_version"] == 1
+
+    erase_cluster(cluster)
+    for options in (["--verify"], ["--config", cluster.nodes[0]["config_path"]]):
+        result = run_trafmat("restore", "--from", backup, *options, check=False)
+        assert result.returncode == 1 and path.name in result.stderr
+    assert not any(cluster.directory.glob("node-*/segments"))
