@@ -14,6 +14,7 @@
 #include "common/file.h"
 #include "protocol/file_catalog.pb.h"
 #include "storage/files/part_file.h"
+#include "storage/files/segment_file_writer.h"
 #include "storage/files/segment_format.h"
 
 namespace trafmat {
@@ -27,6 +28,10 @@ using BatchHeader = std::array<std::uint64_t, 2>;
 
 SegmentId get_segment_id(const wire::CatalogEntry& entry) {
   return {entry.log(), static_cast<Epoch>(entry.epoch()), entry.index()};
+}
+
+FileVersion get_file_version(const wire::CatalogEntry& entry) {
+  return {entry.inode(), entry.file_bytes(), entry.modification_nanoseconds()};
 }
 
 void encode_entry(const CatalogedFile& file, wire::CatalogEntry& entry) {
@@ -56,7 +61,7 @@ void encode_entry(const CatalogedFile& file, wire::CatalogEntry& entry) {
 CatalogedFile decode_entry(const wire::CatalogEntry& entry) {
   const wire::SegmentFileHeader& header = entry.header();
   CatalogedFile file{
-      .version = {entry.inode(), entry.file_bytes(), entry.modification_nanoseconds()},
+      .version = get_file_version(entry),
       .segment = {.identity = StoreIdentity{header.cluster_id(), header.key_fingerprint()},
                   .index = {.info = {.id = get_segment_id(entry), .header = header.log_header()},
                             .salt = header.salt()},
@@ -172,8 +177,8 @@ Status FileCatalog::append_entries(std::span<const CatalogedFile> files) {
   return {};
 }
 
-Status FileCatalog::drop_obsolete_entries(std::size_t current_count,
-                                          const std::function<bool(SegmentFileKey)>& is_current) {
+Status FileCatalog::drop_obsolete_entries(
+    std::size_t current_count, const std::function<bool(SegmentId, FileVersion)>& is_current) {
   if (entry_count_ <= 2 * current_count) {
     return {};
   }
@@ -184,7 +189,7 @@ Status FileCatalog::drop_obsolete_entries(std::size_t current_count,
   visit_batches(path_, [&](wire::CatalogBatch& batch) {
     wire::CatalogBatch kept;
     for (wire::CatalogEntry& entry : *batch.mutable_entries()) {
-      if (is_current({get_segment_id(entry), entry.header().salt()})) {
+      if (is_current(get_segment_id(entry), get_file_version(entry))) {
         *kept.add_entries() = std::move(entry);
       }
     }

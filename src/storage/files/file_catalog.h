@@ -46,10 +46,10 @@ class FileCatalog {
 
   Status append_entries(std::span<const CatalogedFile> files);
 
-  // Rewrites the catalog with the entries whose file and salt `is_current` accepts, if those are
+  // Rewrites the catalog with the entries whose file and version `is_current` accepts, if those are
   // `current_count` and the others are more.
   Status drop_obsolete_entries(std::size_t current_count,
-                               const std::function<bool(SegmentFileKey)>& is_current);
+                               const std::function<bool(SegmentId, FileVersion)>& is_current);
 
  private:
   std::filesystem::path path_;

@@ -27,6 +27,11 @@ constexpr std::size_t kCatalogBatchSize = 256;
 // A file's next change must give it another modification time, whose resolution can be 1 s.
 constexpr std::int64_t kMinCatalogedAgeNanoseconds = 2'000'000'000;
 
+struct CatalogedCopy {
+  std::uint64_t salt = 0;
+  FileVersion version;
+};
+
 Error add_path(const std::filesystem::path& path, const Error& error) {
   return make_error(error.code, "{}: {}", path.string(), error.message);
 }
@@ -213,36 +218,39 @@ class SegmentStore::State {
 
   Status update_catalog(const std::map<SegmentId, std::uint64_t>& salts,
                         const std::stop_token& stop_token) {
-    const auto is_current = [&](SegmentFileKey key) {
-      const auto entry = salts.find(key.id);
-      return entry != salts.end() && entry->second == key.salt;
+    std::erase_if(cataloged_files, [&](const auto& entry) {
+      const auto current = salts.find(entry.first);
+      return current == salts.end() || current->second != entry.second.salt;
+    });
+    const auto is_current = [this](SegmentId id, FileVersion version) {
+      const auto entry = cataloged_files.find(id);
+      return entry != cataloged_files.end() && entry->second.version == version;
     };
-    std::erase_if(cataloged_salts,
-                  [&](const auto& entry) { return !is_current({entry.first, entry.second}); });
-    TRAFMAT_TRY(catalog.drop_obsolete_entries(cataloged_salts.size(), is_current));
+    TRAFMAT_TRY(catalog.drop_obsolete_entries(cataloged_files.size(), is_current));
     const std::int64_t max_time = (get_unix_micros() * 1000) - kMinCatalogedAgeNanoseconds;
     for (auto entry = salts.begin(); entry != salts.end() && !stop_token.stop_requested();) {
       std::vector<CatalogedFile> batch;
       for (; entry != salts.end() && batch.size() < kCatalogBatchSize; ++entry) {
         const SegmentId id = entry->first;
-        std::optional<CatalogedFile> file = cataloged_salts.contains(id)
-                                                ? std::nullopt
-                                                : describe_closed_file(directory.get_path(id), id);
+        std::optional<CatalogedFile> file =
+            stop_token.stop_requested() || cataloged_files.contains(id)
+                ? std::nullopt
+                : describe_closed_file(directory.get_path(id), id);
         if (file && file->version.modification_nanoseconds < max_time) {
           batch.push_back(std::move(*file));
         }
       }
       TRAFMAT_TRY(batch.empty() ? Status() : catalog.append_entries(batch));
       for (const CatalogedFile& file : batch) {
-        cataloged_salts[file.segment.index.info.id] = file.segment.index.salt;
+        cataloged_files[file.segment.index.info.id] = {file.segment.index.salt, file.version};
       }
     }
     return {};
   }
 
   StoreDirectory directory;
-  FileCatalog catalog;  // This and cataloged_salts are confined to maintenance_thread.
-  std::map<SegmentId, std::uint64_t> cataloged_salts;
+  FileCatalog catalog;  // This and cataloged_files are confined to maintenance_thread.
+  std::map<SegmentId, CatalogedCopy> cataloged_files;
   std::map<SegmentId, std::vector<PartExtent>> cataloged_extents;
   StallMonitor read_monitor;
   std::mutex mutex;
@@ -271,7 +279,7 @@ Result<std::unique_ptr<SegmentStore>> SegmentStore::open(SegmentStoreConfig conf
   auto state = std::make_unique<State>(config, std::move(lock), std::move(catalog));
   for (std::size_t index = 0; index < ids.size(); ++index) {
     if (auto entry = cataloged.extract(ids[index])) {
-      state->cataloged_salts[ids[index]] = loaded[index]->index.salt;
+      state->cataloged_files[ids[index]] = {loaded[index]->index.salt, entry.mapped().version};
       if (ids[index].log == kPartLog) {
         state->cataloged_extents[ids[index]] = std::move(entry.mapped().part_extents);
       }

@@ -13,6 +13,7 @@
 #include "common/file.h"
 #include "common/runtime.h"
 #include "storage/files/compaction_policy.h"
+#include "storage/files/file_catalog.h"
 #include "storage/files/segment_format.h"
 #include "support/seeds.h"
 #include "support/test_utilities.h"
@@ -602,6 +603,33 @@ TEST_F(PartStoreTest, DeletedUnloadedFileIsReportedAsCorruption) {
   EXPECT_LT(verify_parts(0), 100U);
   write_frames(1, {0, 100});
   EXPECT_EQ(verify_parts(0), 100U);
+}
+
+TEST_F(PartStoreTest, CatalogedFilesAreListedReadAndExpiredWithoutALoadAtTheStart) {
+  write_frames(3, {0, 100});
+  wait_until_first_file_is_closed();
+  const PartStoreStatus expected = store_->get_status();
+  config_.min_cataloged_file_count = 1;
+  config_.catalog_interval = 10ms;
+  close_store();
+  for (const auto& entry : std::filesystem::directory_iterator(config_.directory)) {
+    std::filesystem::last_write_time(entry, entry.last_write_time() - 1h);
+  }
+  reopen_store();
+  ASSERT_TRUE(wait_until([&] { return FileCatalog(config_.directory).load_entries().size() > 3; }));
+  {
+    const ScopedOpenFault fault(get_file_path(0), EACCES);
+    reopen_store();
+  }
+  EXPECT_EQ(store_->get_status().part_count, expected.part_count);
+  EXPECT_EQ(store_->get_status().part_bytes, expected.part_bytes);
+  EXPECT_EQ(verify_parts(1), 100U);
+  for (FeedId feed = 0; feed < 3; ++feed) {
+    store_->raise_floor(feed, 50 * kFramePacketCount);
+  }
+  EXPECT_TRUE(wait_until([&] { return !std::filesystem::exists(get_file_path(0)); }));
+  reopen_store();
+  EXPECT_EQ(verify_parts(2), 50U);
 }
 
 TEST_F(PartStoreTest, FullIndexRefusesPartsUntilFilesExpire) {
