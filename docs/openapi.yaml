@@ -313,6 +313,41 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/AuditList"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/backup:
+    get:
+      operationId: getBackupPoint
+      summary: For `trafmat backup`, a consistent end of every log. Needs the role operator.
+      security: [token: []]
+      responses:
+        "200":
+          description: A BackupManifest of src/protocol/backup.proto, without files
+          content: {application/json: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backup/logs/{log}:
+    get:
+      operationId: readBackupRecords
+      summary: For `trafmat backup`, the first few megabytes of a range of a log. Needs the role operator.
+      security: [token: []]
+      parameters:
+        - {name: log, in: path, required: true, schema: {type: integer}, example: 0}
+        - {name: begin, in: query, required: true, schema: {type: integer}, example: 0}
+        - {name: end, in: query, required: true, schema: {type: integer}, example: 1}
+        - {name: valid_floor, in: query, schema: {type: integer, default: 0}}
+      responses:
+        "200":
+          description: The records of the sequence numbers from begin, with their parts above valid_floor
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backup/audit:
+    get:
+      operationId: readBackupAudit
+      summary: For `trafmat backup`, all audit records as they are stored. Needs the role operator.
+      security: [token: []]
+      responses:
+        "200":
+          description: One record per line
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
       operationId: getClusterStatus

@@ -11,7 +11,7 @@ from harness.processes import TIMEOUT_SECONDS
 
 
 def is_admin_change(method, target):
-    return method in ("PUT", "DELETE") or (
+    return (method in ("PUT", "DELETE") and not target.startswith("/v1/jobs/")) or (
         method == "POST" and target.startswith("/v1/credentials/"))
 
 

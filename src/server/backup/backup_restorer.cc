@@ -1,5 +1,6 @@
 #include "server/backup/backup_restorer.h"
 
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include <algorithm>

@@ -5,6 +5,7 @@
 #include "control/placement/failure_domains.h"
 #include "protocol/conversions.h"
 #include "query/explore/audit_log.h"
+#include "query/query_request.h"
 #include "query/query_service.h"
 #include "server/backup/backup_directory.h"
 #include "server/credential_table.h"

@@ -92,7 +92,7 @@ Result<std::vector<LogRecord>> decode_records(const WireRecords& messages,
     if (message.is_attached() && attachment == attachments.end()) {
       return make_error(ErrorCode::kInvalidArgument, "record {} has no attachment", records.size());
     }
-    records.push_back({from_wire(message.metadata()),
+    records.push_back({trafmat::from_wire(message.metadata()),
                        message.is_attached()
                            ? *attachment++
                            : SharedBytes::copy_from(as_byte_span(message.payload()))});

@@ -5,6 +5,7 @@ import json
 import shutil
 import threading
 
+import numpy as np
 import pytest
 from harness.api import Api
 from harness.cluster import Cluster
@@ -98,9 +99,9 @@ def test_restore_gives_the_same_answers_up_to_the_manifest(start_cluster, tmp_pa
         assert restored.api.request("GET", f"/v1/query?from={start_time}&to={lost_time}"
                                     ).status == 410
         wait_until(lambda: operator.get_status()["healthy"])
-        feeds = {feed["id"]: feed for feed in operator.get_status()["feeds"]}
-        assert list(feeds) == [0, 1, 2, 7] and feeds[1]["state"] == "retired"
-        restored.api.send_headers(0, HEADERS[0], feeds[0]["sequence_end"])
+        feeds = {feed["feed"]: feed for feed in operator.get_status()["feeds"]}
+        assert list(feeds) == [0, 1, 2, 7] and feeds[1]["retired"]
+        restored.api.send_headers(0, HEADERS[0], feeds[0]["next_sequence"])
         check_answer(restored.api.query(level=22, feeds=0, index=0), cluster.key, HEADERS)
 
     cluster.stop()
@@ -128,11 +129,15 @@ def test_restore_gives_the_same_answers_up_to_the_manifest(start_cluster, tmp_pa
 
 
 def test_backup_of_summaries_restores_history_without_packets(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=1, feed_count=2)
+    cluster = start_cluster(node_count=1)
     backup = tmp_path / "backup"
-    cluster.api.send_headers(0, HEADERS[0], end=3_000_000)
-    wait_until(lambda: cluster.api.query(level=20)["windows"][0]["index"] == 1)
-    target = f"/v1/query?level=20&at={format_current_time()}"
+    headers = np.tile(HEADERS[1], 46)
+    cluster.api.send_headers(0, headers, end=17_500_000)
+    # The publisher stores the peaks of an interval seconds after the summaries of its windows.
+    end_time = format_current_time()
+    wait_until(lambda: cluster.api.get_json("/v1/history", level=24, **{"from": "-1m"})
+               .get("peaks_to", "") > end_time)
+    target = "/v1/query?level=24&index=0"
     expected_bodies = read_bodies(cluster, [target])
     run_backup(cluster, backup, "--summaries-only")
     result = run_backup(cluster, backup, check=False)
@@ -146,8 +151,8 @@ def test_backup_of_summaries_restores_history_without_packets(start_cluster, tmp
     assert request_status(cluster, cluster.read_token("operator")) == 401
     assert read_bodies(cluster, [target]) == expected_bodies
     assert cluster.api.request("GET", "/v1/export?level=20&feeds=0&index=1").status == 410
-    cluster.api.send_headers(0, HEADERS[0], begin=3_000_000)
-    check_answer(cluster.api.query(level=20, feeds=0, index=4), cluster.key, HEADERS)
+    cluster.api.send_headers(0, headers, begin=17_500_000)
+    check_answer(cluster.api.query(level=18, feeds=0, index=67), cluster.key, {0: headers})
 
 
 def test_backup_replaces_the_records_of_a_rolled_back_log(start_cluster, tmp_path):
