@@ -383,6 +383,11 @@ Status LocalCluster::start_etcd_member(std::size_t member,
   const Path socket_directory = options_.directory / "sockets";
   TRAFMAT_TRY(make_directories(socket_directory));
   std::vector<std::string> arguments = {"env", "--chdir", socket_directory, "etcd"};
+  // A lightly loaded member spends a quarter of its CPU time on waking idle threads.
+  constexpr std::size_t kMaxNodeCountPerEtcdThread = 16;
+  if (options_.node_count <= kMaxNodeCountPerEtcdThread) {
+    arguments.insert(arguments.end() - 1, "GOMAXPROCS=1");
+  }
   for (const auto& [flag, value] : get_etcd_flags(settings)) {
     arguments.push_back(fmt::format("--{}={}", flag, value));
   }
