@@ -12,10 +12,9 @@ inline constexpr int kMaxScanLevel = 22;
 // the parts of its tiles.
 inline constexpr int kMaxSplitScanLevel = 25;
 
-// Scans and deliveries have their own connections, so that deliveries do not queue behind a
-// rebuild, nor evaluations behind either.
+// Scans have their own connections, as deliveries do (cells.h), so that deliveries do not queue
+// behind a rebuild, nor evaluations behind either.
 inline constexpr std::uint32_t kScanConnectionIndex = 1;
-inline constexpr std::uint32_t kDeliveryConnectionIndex = 2;
 
 inline constexpr RpcMethod<wire::TileDeliveryRequest, wire::TileDeliveryResponse>
     kTileDeliveryMethod{"tile.deliver", TrafficClass::kReplication};

@@ -9,6 +9,9 @@
 
 namespace trafmat {
 
+// Of the connections, in the replication class, from leaders to holders and from those to owners.
+inline constexpr std::uint32_t kDeliveryConnectionIndex = 2;
+
 // The nodes of a placement that has cells, as a grid. Each column is a cell, whose tiles are those
 // of its members. Each feed has a row, and that row's node is the feed's *holder* in each cell: it
 // stores the cell's parts, and forwards the feed's windows to the other members. Nodes talk mostly

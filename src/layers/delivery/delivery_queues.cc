@@ -6,6 +6,7 @@
 
 #include "block/codec/layer_codec.h"
 #include "common/tile_runs.h"
+#include "control/placement/cells.h"
 #include "protocol/conversions.h"
 
 namespace trafmat {

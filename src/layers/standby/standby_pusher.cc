@@ -9,6 +9,8 @@ namespace {
 
 constexpr Priority kPriority = Priority::kBackgroundQuery;
 constexpr Duration kRoundInterval = std::chrono::milliseconds(100);
+// With cells, a node has few tiles, so more layers share a request.
+constexpr Duration kCellRoundInterval = std::chrono::seconds(1);
 // The next round waits this long for a receiver, and then goes on without it.
 constexpr Duration kMaxRoundDelay = std::chrono::seconds(1);
 constexpr Duration kPushTimeout = std::chrono::seconds(10);
@@ -32,6 +34,7 @@ StandbyPusher::StandbyPusher(ServiceContext& context, const TileConfig& config,
       compactor_(compactor),
       owner_(owner),
       transfer_(transfer),
+      round_interval_(kRoundInterval),
       pushed_bytes_(context.metrics.get_counter("tile_standby_sent_bytes_total",
                                                 "Bytes of layers pushed to standbys.")),
       skipped_pushes_(context.metrics.get_counter(
@@ -39,6 +42,7 @@ StandbyPusher::StandbyPusher(ServiceContext& context, const TileConfig& config,
           "Pushes that a standby missed because it was late or lacked memory.")) {}
 
 void StandbyPusher::apply_placement(const Placement& placement) {
+  round_interval_ = placement.has_cells() ? kCellRoundInterval : kRoundInterval;
   owned_tiles_ = placement.get_owned_tiles(cluster_.get_node_id());
   standbys_ = config_.has_standbys() ? placement.split_by_standby(owned_tiles_) : Receivers();
   standbys_.erase(kNoNode);
@@ -55,7 +59,7 @@ Task<> StandbyPusher::run_rounds() {
   while (true) {
     std::vector<LayerPiece> pieces = take_due_pieces();
     if (pieces.empty()) {
-      co_await sleep_for(kRoundInterval);
+      co_await sleep_for(round_interval_);
       continue;
     }
     const TimePoint start_time = Clock::now();
@@ -75,7 +79,7 @@ Task<> StandbyPusher::run_rounds() {
     }
     // Layers that seal meanwhile share their requests.
     if (next_feed_ == 0) {
-      co_await sleep_for(start_time + kRoundInterval - Clock::now());
+      co_await sleep_for(start_time + round_interval_ - Clock::now());
     }
   }
 }

@@ -56,6 +56,7 @@ class StandbyPusher {
   const TileOwner& owner_;
   LayerTransfer& transfer_;
 
+  Duration round_interval_;
   TileSet owned_tiles_;
   Receivers standbys_;
   Receivers planned_owners_;

@@ -25,6 +25,7 @@ constexpr RpcMethod<wire::AuditRestoreRequest, wire::AuditAppendResponse> kResto
     "audit.restore", TrafficClass::kBulk};
 
 constexpr Duration kRepairInterval = std::chrono::seconds(2);
+constexpr Duration kAllNodesTimeout = std::chrono::seconds(30);
 constexpr std::size_t kRepairChunkBytes = std::size_t{1} << 20;
 constexpr std::size_t kComparedKeyCount = 16384;
 // This many nodes can refuse a record, as with a full disk, and be replaced by their successors.
@@ -140,17 +141,24 @@ AuditLog::AuditLog(ClusterView& cluster, WorkerPool& disk_thread, AuditFile file
       return make_append_response(file_.restore_records(records));
     });
   });
-  server.register_handler(kListAuditMethod, [this](const auto& request) {
-    return use_file([this, message = request.message] {
-      auto response = list_local_records(message, file_);
-      if (response) {
-        response->message.set_has_replaced_disk(has_replaced_disk_);
-        response->message.set_has_unconfirmed_copies(
-            has_unconfirmed_copies(message.holders_hash()));
-      }
-      return response;
-    });
-  });
+  server.register_handler(
+      kListAuditMethod, [this](auto request) -> Task<RpcResult<wire::AuditListResponse>> {
+        const wire::AuditListRequest& message = request.message;
+        if (message.asks_all_nodes()) {
+          wire::AuditListResponse response;
+          response.set_has_unconfirmed_copies(!co_await check_all_copies(message.holders_hash()));
+          co_return response;
+        }
+        co_return co_await use_file([&] {
+          auto response = list_local_records(message, file_);
+          if (response) {
+            response->message.set_has_replaced_disk(has_replaced_disk_);
+            response->message.set_has_unconfirmed_copies(
+                has_unconfirmed_copies(message.holders_hash()));
+          }
+          return response;
+        });
+      });
   server.register_handler(kCompareAuditMethod, [this](auto request) {
     return use_file([this, message = std::move(request.message)] {
       return compare_local_records(message, file_);
@@ -208,17 +216,41 @@ Task<Status> AuditLog::confirm_copies(PlacementPtr placement) {
   co_return status;
 }
 
+Task<bool> AuditLog::check_all_copies(std::uint64_t holders_hash) {
+  if (fully_confirmed_hash_ == holders_hash || is_checking_all_.exchange(true)) {
+    co_return fully_confirmed_hash_ == holders_hash;
+  }
+  const PlacementPtr placement = cluster_.get_placement();
+  wire::AuditListRequest request;
+  request.set_holders_hash(holders_hash);
+  bool is_confirmed = hash_audit_holders(*placement) == holders_hash;
+  for (auto node = placement->nodes.begin(); is_confirmed && node != placement->nodes.end();
+       ++node) {
+    const auto response = co_await cluster_.call(node->id, kListAuditMethod, request);
+    is_confirmed = response && !response->message.has_unconfirmed_copies();
+  }
+  fully_confirmed_hash_ = is_confirmed ? holders_hash : 0;
+  is_checking_all_ = false;
+  co_return is_confirmed;
+}
+
 Task<> AuditLog::clear_marker_if_repaired(PlacementPtr placement) {
   if (!std::ranges::all_of(placement->nodes, &NodeInfo::is_up)) {
     co_return;
   }
-  wire::AuditListRequest request;
-  request.set_holders_hash(hash_audit_holders(*placement));
-  for (const NodeInfo& node : placement->nodes) {
-    const auto response = co_await cluster_.call(node.id, kListAuditMethod, request);
+  const std::uint64_t holders_hash = hash_audit_holders(*placement);
+  // Every disk of a new cluster has the marker, so in a large one a single node asks all others.
+  if (placement->has_cells()) {
+    wire::AuditListRequest request;
+    request.set_holders_hash(holders_hash);
+    request.set_asks_all_nodes(true);
+    const auto response = co_await cluster_.call(placement->publisher, kListAuditMethod, request,
+                                                 {.timeout = kAllNodesTimeout});
     if (!response || response->message.has_unconfirmed_copies()) {
       co_return;
     }
+  } else if (!co_await check_all_copies(holders_hash)) {
+    co_return;
   }
   co_await use_file([this] { ::unlink(replaced_disk_marker_.c_str()); });
   has_replaced_disk_ = false;

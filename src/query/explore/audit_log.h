@@ -66,6 +66,8 @@ class AuditLog {
 
   Task<> repair_continuously();
   Task<Status> confirm_copies(PlacementPtr placement);
+  // Returns whether every node is up and has confirmed its copies for `holders_hash`.
+  Task<bool> check_all_copies(std::uint64_t holders_hash);
   Task<> clear_marker_if_repaired(PlacementPtr placement);
   Task<Status> complete_replica(NodeId replica, NodeId origin, std::uint64_t digest);
 
@@ -78,6 +80,8 @@ class AuditLog {
   std::atomic<std::uint64_t> next_sequence_ = 0;
   std::atomic<bool> has_records_ = true;  // Until the file has been read.
   std::atomic<std::uint64_t> confirmed_holders_hash_ = 0;
+  std::atomic<bool> is_checking_all_ = false;
+  std::atomic<std::uint64_t> fully_confirmed_hash_ = 0;  // The last for which that check succeeded.
   // By replica and origin: this node's digest and the replica's, when that last lacked nothing.
   std::map<std::pair<NodeId, NodeId>, std::pair<std::uint64_t, std::uint64_t>> compared_digests_;
 };

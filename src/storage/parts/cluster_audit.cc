@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "control/placement/cells.h"
 #include "storage/log/cluster_environment.h"
 #include "storage/log/epoch_writer.h"
 #include "storage/log/task_callback.h"
@@ -89,6 +90,25 @@ Task<Result<ManifestBatch>> read_batch(LogService& logs, FeedId feed, OffsetRang
   co_return batch;
 }
 
+// With cells, a request takes the route and the connections of the feed's windows. Otherwise every
+// leader would connect to every node. A direct call decides whether `node` fails to answer.
+Task<RpcResult<wire::AuditPartsResponse>> send_audit_request(ClusterView& cluster, NodeId node,
+                                                             wire::AuditPartsRequest request) {
+  if (const PlacementPtr placement = cluster.get_placement(); placement->has_cells()) {
+    auto response =
+        co_await RpcClient::parse_response<wire::AuditPartsResponse>(cluster.send_request(
+            node, kAuditPartsMethod.name, TrafficClass::kReplication,
+            serialize_payload(request, {}),
+            {.timeout = kAuditTimeout,
+             .connection_index = kDeliveryConnectionIndex,
+             .relay = Cells(placement).get_holder(placement->get_cell(node), request.feed())}));
+    if (response.ok()) {
+      co_return response;
+    }
+  }
+  co_return co_await cluster.call(node, kAuditPartsMethod, request, {.timeout = kAuditTimeout});
+}
+
 }  // namespace
 
 // Connects a PartAuditor to the cluster, on the event loop of the feed's Leader.
@@ -160,7 +180,7 @@ class ClusterAudit::FeedAudit final : public LeaderExtension, private AuditEnvir
   void call_holder(NodeId node, AuditRequest request,
                    std::function<void(Result<AuditResponse>)> done) override {
     run_task(
-        owner_.cluster_.call(node, kAuditPartsMethod, to_wire(request), {.timeout = kAuditTimeout}),
+        send_audit_request(owner_.cluster_, node, to_wire(request)),
         [done = std::move(done)](const RpcResult<wire::AuditPartsResponse>& response) {
           done(response ? Result<AuditResponse>(from_wire(response->message)) : response.error());
         });
