@@ -13,6 +13,8 @@
 #include "query/jobs/range_jobs.h"
 #include "query/publish/publisher.h"
 #include "query/publish/traffic_metrics.h"
+#include "query/rollup/report_json.h"
+#include "query/rollup/rollup_service.h"
 #include "query/select/cut_quality.h"
 #include "query/select/selected_summary.h"
 #include "query/select/selector_resolver.h"
@@ -84,7 +86,7 @@ Task<Error> convert_expiry(LogService& logs, PlacementPtr placement, Selector se
 class QueryService::State {
  public:
   State(ServiceContext& service_context, const QueryConfig& query_config, ClusterView& cluster,
-        LogService& log_service, Evaluator& evaluator, RangeJobs* jobs)
+        LogService& log_service, Evaluator& evaluator, RangeJobs* jobs, LayerSource* layers)
       : context(service_context),
         cluster_view(cluster),
         logs(log_service),
@@ -102,8 +104,9 @@ class QueryService::State {
         resolver(config, cluster, logs, frontiers, publisher_log),
         time_ranges(config.frontier_timeout, context, cluster, logs, resolver),
         summaries(context, executor, config, cluster, logs, evaluator, publisher_log),
+        rollups(context, executor, config, cluster, logs, summaries, layers),
         history(context.evaluations, response_memory, resolver, time_ranges, publisher_log,
-                summaries),
+                summaries, rollups),
         follower(context.evaluations, response_memory, logs, frontiers, resolver, summaries),
         publisher(context, executor, config.publisher, cluster, logs, publisher_log, summaries,
                   frontiers),
@@ -168,6 +171,7 @@ class QueryService::State {
   SelectorResolver resolver;
   TimeRangeResolver time_ranges;
   SummaryProvider summaries;
+  RollupService rollups;
   HistoryReader history;
   WindowFollower follower;
   Publisher publisher;
@@ -175,8 +179,10 @@ class QueryService::State {
 };
 
 QueryService::QueryService(ServiceContext& context, QueryConfig config, ClusterView& cluster,
-                           LogService& logs, Evaluator& evaluator, RangeJobs* range_jobs)
-    : state_(std::make_unique<State>(context, config, cluster, logs, evaluator, range_jobs)) {}
+                           LogService& logs, Evaluator& evaluator, RangeJobs* range_jobs,
+                           LayerSource* layers)
+    : state_(
+          std::make_unique<State>(context, config, cluster, logs, evaluator, range_jobs, layers)) {}
 
 QueryService::~QueryService() = default;
 
@@ -213,6 +219,19 @@ Task<Result<SharedBytes>> QueryService::answer_history(Parameters parameters) {
                     co_await run_on(state_->executor, state_->history.read_history(request)));
   co_return co_await state_->context.workers.run(Priority::kQuery, [&] {
     return std::move(history.grant).finish_building(serialize_history(request, history));
+  });
+}
+
+Task<Result<SharedBytes>> QueryService::answer_report(Parameters parameters) {
+  const UnixMicros interval = state_->rollups.get_interval();
+  TRAFMAT_CO_ASSIGN(const ReportRequest request,
+                    parse_report_request(parameters, get_unix_micros(), interval));
+  const Selector selector{.feeds = request.feeds};
+  TRAFMAT_CO_TRY(co_await run_on(state_->executor, state_->resolver.check_feeds_exist(selector)));
+  TRAFMAT_CO_ASSIGN(const RollupReport report,
+                    co_await run_on(state_->executor, state_->rollups.get_report(request)));
+  co_return co_await state_->context.workers.run(Priority::kQuery, [&] {
+    return SharedBytes::from_string(serialize_report(request, report, interval));
   });
 }
 
@@ -282,7 +301,14 @@ Task<QueryStatus> QueryService::get_status() {
 }
 
 Task<> QueryService::export_metrics(Metrics& metrics) {
-  return run_on(state_->executor, export_traffic_metrics(state_->frontiers, metrics));
+  const auto export_rollup_metrics = [&]() -> Task<bool> {
+    co_await run_on(state_->executor, state_->rollups.export_metrics(metrics));
+    co_return true;
+  };
+  // Both wait for the same node.
+  const auto rollups = start_task(co_await asio::this_coro::executor, export_rollup_metrics());
+  co_await run_on(state_->executor, export_traffic_metrics(state_->frontiers, metrics));
+  co_await rollups.wait();
 }
 
 }  // namespace trafmat

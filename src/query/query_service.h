@@ -16,6 +16,7 @@ namespace trafmat {
 
 class ClusterView;
 class Evaluator;
+class LayerSource;
 class LogService;
 class RangeJobs;
 
@@ -31,15 +32,17 @@ struct QueryStatus {
 class QueryService {
  public:
   // Construct it before logs.start(). The references must outlive the service. Without
-  // `range_jobs`, every time range is evaluated directly.
+  // `range_jobs`, every time range is evaluated directly. Without `layers`, it records no rollups.
   QueryService(ServiceContext& context, QueryConfig config, ClusterView& cluster, LogService& logs,
-               Evaluator& evaluator, RangeJobs* range_jobs = nullptr);
+               Evaluator& evaluator, RangeJobs* range_jobs = nullptr,
+               LayerSource* layers = nullptr);
   ~QueryService();
 
-  // Return the JSON body of a 200 response to GET /v1/query, /v1/history, /v1/follow and
-  // /v1/windows. An unknown parameter is kInvalidArgument.
+  // Return the JSON body of a 200 response to GET /v1/query, /v1/history, /v1/report,
+  // /v1/follow and /v1/windows. An unknown parameter is kInvalidArgument.
   Task<Result<SharedBytes>> answer_query(Parameters parameters, JobProgressPtr progress = nullptr);
   Task<Result<SharedBytes>> answer_history(Parameters parameters);
+  Task<Result<SharedBytes>> answer_report(Parameters parameters);
   Task<Result<SharedBytes>> follow_windows(Parameters parameters);
   Task<Result<SharedBytes>> list_windows(Parameters parameters);
 

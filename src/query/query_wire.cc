@@ -44,14 +44,7 @@ std::string encode_peak_span(const PeakSpan& span) {
   message.set_cut_count(span.peaks.cut_count);
   message.set_skipped_cut_count(span.peaks.skipped_cut_count);
   for (const Peak& peak : span.peaks.values) {
-    wire::Peak& entry = *message.add_peaks();
-    if (peak.value != 0) {
-      entry.set_value(peak.value);
-      entry.set_sampling_rate(peak.sampling_rate);
-      entry.set_address(peak.address);
-      entry.set_from_offset(peak.time.from - span.time.from);
-      entry.set_duration(peak.time.to - peak.time.from);
-    }
+    *message.add_peaks() = encode_peak(peak, span.time.from);
   }
   return message.SerializeAsString();
 }
@@ -63,11 +56,7 @@ PeakSpan decode_peak_span(const wire::PeakSpan& message) {
                 .peaks = {.cut_count = message.cut_count(),
                           .skipped_cut_count = message.skipped_cut_count()}};
   for (int index = 0; index < std::min<int>(message.peaks_size(), kPeakMetrics.size()); ++index) {
-    if (const wire::Peak& entry = message.peaks(index); entry.value() != 0) {
-      const UnixMicros from = span.time.from + entry.from_offset();
-      span.peaks.values[index] = {
-          entry.value(), entry.sampling_rate(), entry.address(), {from, from + entry.duration()}};
-    }
+    span.peaks.values[index] = decode_peak(message.peaks(index), span.time.from);
   }
   return span;
 }
@@ -287,6 +276,46 @@ Result<CutSummaryRequest> from_wire(const wire::CutSummaryRequest& message) {
                            .hint = {message.is_merged_window(), message.summary_version()}};
 }
 
+wire::Peak encode_peak(const Peak& peak, UnixMicros origin) {
+  wire::Peak message;
+  if (peak.value != 0) {
+    message.set_value(peak.value);
+    message.set_sampling_rate(peak.sampling_rate);
+    message.set_address(peak.address);
+    message.set_from_offset(peak.time.from - origin);
+    message.set_duration(peak.time.to - peak.time.from);
+  }
+  return message;
+}
+
+Peak decode_peak(const wire::Peak& message, UnixMicros origin) {
+  if (message.value() == 0) {
+    return {};
+  }
+  const UnixMicros from = origin + message.from_offset();
+  return {message.value(),
+          message.sampling_rate(),
+          message.address(),
+          {from, from + message.duration()}};
+}
+
+wire::IntervalCut to_wire(const IntervalCut& cut) {
+  wire::IntervalCut message;
+  message.set_from(cut.time.from);
+  message.set_to(cut.time.to);
+  message.set_earliest_time(cut.earliest_time);
+  message.set_rollback_version(cut.rollback_version);
+  *message.mutable_cut() = to_wire(CutSummary{.windows = cut.windows});
+  return message;
+}
+
+IntervalCut from_wire(const wire::IntervalCut& message) {
+  return {{message.from(), message.to()},
+          message.earliest_time(),
+          message.rollback_version(),
+          from_wire(message.cut())->windows};
+}
+
 LogRecord encode_publisher_record(const PublisherRecord& record) {
   const Frontier& frontier = *record.frontier;
   wire::PublisherRecord message;
@@ -311,12 +340,7 @@ LogRecord encode_publisher_record(const PublisherRecord& record) {
     message.add_late_index(encode_peak_span(span));
   }
   for (const IntervalCut& cut : record.deferred_intervals) {
-    wire::IntervalCut& entry = *message.add_deferred_intervals();
-    entry.set_from(cut.time.from);
-    entry.set_to(cut.time.to);
-    entry.set_earliest_time(cut.earliest_time);
-    entry.set_rollback_version(cut.rollback_version);
-    *entry.mutable_cut() = to_wire(CutSummary{.windows = cut.windows});
+    *message.add_deferred_intervals() = to_wire(cut);
   }
   for (const auto& [feed, cursor] : record.peak_cursors) {
     wire::PeakCursor& entry = *message.add_peak_cursors();
@@ -359,10 +383,7 @@ Result<PublisherRecord> decode_publisher_record(const LogRecord& record, bool is
     TRAFMAT_ASSIGN(decoded.peak_index, decode_peak_index(message.peak_index(), version));
     TRAFMAT_ASSIGN(decoded.late_index, decode_peak_index(message.late_index(), version));
     for (const wire::IntervalCut& entry : message.deferred_intervals()) {
-      decoded.deferred_intervals.push_back({{entry.from(), entry.to()},
-                                            entry.earliest_time(),
-                                            entry.rollback_version(),
-                                            from_wire(entry.cut())->windows});
+      decoded.deferred_intervals.push_back(from_wire(entry));
     }
     for (const wire::PeakCursor& entry : message.peak_cursors()) {
       decoded.peak_cursors[entry.feed()] = {

@@ -29,6 +29,13 @@ inline constexpr RpcMethod<wire::JoinOpenBatchRequest, wire::JoinOpenBatchRespon
 [[nodiscard]] wire::CutSummaryRequest to_wire(const CutSummaryRequest& request);
 Result<CutSummaryRequest> from_wire(const wire::CutSummaryRequest& message);
 
+// The message's time is relative to `origin`.
+[[nodiscard]] wire::Peak encode_peak(const Peak& peak, UnixMicros origin);
+[[nodiscard]] Peak decode_peak(const wire::Peak& message, UnixMicros origin);
+
+[[nodiscard]] wire::IntervalCut to_wire(const IntervalCut& cut);
+[[nodiscard]] IntervalCut from_wire(const wire::IntervalCut& message);
+
 [[nodiscard]] LogRecord encode_publisher_record(const PublisherRecord& record);
 // `bytes` is the checkpoint of the record `version`, or its payload if it has no checkpoint.
 Result<FrontierPtr> decode_frontier(std::string_view bytes, std::uint64_t version);

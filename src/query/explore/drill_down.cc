@@ -9,6 +9,7 @@
 #include "protocol/conversions.h"
 #include "query/execute/evaluator.h"
 #include "query/explore/ordered_pipeline.h"
+#include "query/explore/scan_jobs.h"
 #include "query/explore/shard_messages.h"
 
 namespace trafmat {
@@ -22,17 +23,6 @@ constexpr RpcMethod<wire::DrillDownRequest, wire::DrillDownResponse> kDrillDownM
 // The peers of a prefix with up to about this many links are computed from the links themselves.
 constexpr std::uint32_t kMaxCollectedLinkCount = 1U << 17;
 constexpr std::size_t kPeerCacheDivisor = 512;
-
-// Each acquisition bounds only its own reads from the log, so large ones run one at a time.
-std::size_t choose_concurrent_feed_count(const Cut& cut, const TileSet& tiles,
-                                         const MemoryBudget& memory) {
-  std::uint64_t max_layer_bytes = 1;
-  for (const FeedRange& entry : cut) {
-    max_layer_bytes =
-        std::max(max_layer_bytes, entry.range.size() * kBytesPerLink * tiles.count() / kTileCount);
-  }
-  return std::clamp<std::size_t>(memory.get_limit_bytes() / 4 / max_layer_bytes, 1, 32);
-}
 
 wire::DrillDownResponse encode_scan(const PrefixScan& scan) {
   wire::DrillDownResponse response;
@@ -88,7 +78,7 @@ Task<RpcResult<wire::DrillDownResponse>> scan_local_shard(wire::DrillDownRequest
   TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_set(request.shard().tiles()));
   const Cut cut = from_wire(request.shard().cut());
   std::vector<Layers> layers_by_feed;
-  PipelineDepth depth(choose_concurrent_feed_count(cut, tiles, context.memory));
+  PipelineDepth depth(choose_concurrent_feed_count(cut, tiles, context.memory, 32));
   TRAFMAT_CO_TRY(co_await run_ordered_pipeline<Layers>(
       cut.size(), depth,
       [&](std::size_t index) {

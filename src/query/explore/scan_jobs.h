@@ -5,6 +5,8 @@
 #include <span>
 #include <vector>
 
+#include "common/cut.h"
+#include "common/tile_set.h"
 #include "matrix/key_range.h"
 #include "query/execute/job_context.h"
 
@@ -24,6 +26,18 @@ inline Task<std::vector<KeyRange>> plan_scan_jobs(std::span<const LayerPtr> laye
       std::clamp(job_bytes / kScanBytesPerLink, kMinLinkCount, max_link_count);
   return context.workers.run(context.priority,
                              [=] { return partition_key_space(layers, link_count); });
+}
+
+// Each acquisition bounds only its own reads from the log, so large ones run one at a time.
+[[nodiscard]] inline std::size_t choose_concurrent_feed_count(const Cut& cut, const TileSet& tiles,
+                                                              const MemoryBudget& memory,
+                                                              std::size_t max_count) {
+  std::uint64_t max_layer_bytes = 1;
+  for (const FeedRange& entry : cut) {
+    max_layer_bytes =
+        std::max(max_layer_bytes, entry.range.size() * kBytesPerLink * tiles.count() / kTileCount);
+  }
+  return std::clamp<std::size_t>(memory.get_limit_bytes() / 4 / max_layer_bytes, 1, max_count);
 }
 
 [[nodiscard]] inline std::vector<LayerPtr> flatten_layers(

@@ -3,6 +3,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "query/answer_json.h"
+#include "query/rollup/rollup_service.h"
 #include "query/summary/summary_batch.h"
 
 namespace trafmat {
@@ -106,7 +107,9 @@ Task<Result<History>> HistoryReader::read_history(HistoryRequest request) {
     }
   }
   if (request.peak_source == PeakSource::kIntervals && !history.points.empty()) {
-    TRAFMAT_CO_TRY(co_await add_interval_peaks(*view.frontier, history));
+    const std::uint32_t prefix_length = request.options.group_prefix_length;
+    TRAFMAT_CO_TRY(co_await (prefix_length == 32 ? add_interval_peaks(*view.frontier, history)
+                                                 : add_prefix_peaks(prefix_length, history)));
   }
   // A point without a cut is only for the peaks and windows of its step, and none precedes the
   // level's first window.
@@ -215,6 +218,20 @@ Task<Status> HistoryReader::add_interval_peaks(const Frontier& frontier, History
     // The index has no intervals for such a period.
     point.peaks.skipped_cut_count += std::ranges::count_if(
         lost_periods, [&](TimeRange period) { return is_overlapping(period, point.step); });
+  }
+  history.recorded_peaks = peaks.recorded;
+  co_return Status{};
+}
+
+Task<Status> HistoryReader::add_prefix_peaks(std::uint32_t prefix_length, History& history) {
+  std::vector<UnixMicros> times = {history.points.front().step.from};
+  for (const HistoryPoint& point : history.points) {
+    times.push_back(point.step.to);
+  }
+  TRAFMAT_CO_ASSIGN(const StepPeaks peaks,
+                    co_await rollups_.get_prefix_peaks(std::move(times), prefix_length));
+  for (std::size_t index = 0; index < history.points.size(); ++index) {
+    history.points[index].peaks = peaks.steps[index];
   }
   history.recorded_peaks = peaks.recorded;
   co_return Status{};

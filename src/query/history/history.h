@@ -14,6 +14,8 @@
 // GET /v1/history: the answers of `at=TIME` at regular times, and the peaks between them.
 namespace trafmat {
 
+class RollupService;
+
 // Consecutive steps that end with the same cut are one point.
 struct HistoryPoint {
   TimeRange step;
@@ -36,13 +38,14 @@ class HistoryReader {
  public:
   HistoryReader(EvaluationAdmission& admission, ResponseMemory& memory, SelectorResolver& resolver,
                 TimeRangeResolver& time_ranges, PublisherLogReader& publisher_log,
-                SummaryProvider& summaries)
+                SummaryProvider& summaries, RollupService& rollups)
       : admission_(admission),
         memory_(memory),
         resolver_(resolver),
         time_ranges_(time_ranges),
         publisher_log_(publisher_log),
-        summaries_(summaries) {}
+        summaries_(summaries),
+        rollups_(rollups) {}
 
   Task<Result<History>> read_history(HistoryRequest request);
 
@@ -54,6 +57,7 @@ class HistoryReader {
   Task<Status> summarize_points(const HistoryRequest& request, const Frontier& current,
                                 Points& points);
   Task<Status> add_interval_peaks(const Frontier& frontier, History& history);
+  Task<Status> add_prefix_peaks(std::uint32_t prefix_length, History& history);
   Task<Status> add_window_peaks(const HistoryRequest& request, const Frontier& current,
                                 Points& points);
 
@@ -63,6 +67,7 @@ class HistoryReader {
   TimeRangeResolver& time_ranges_;
   PublisherLogReader& publisher_log_;
   SummaryProvider& summaries_;
+  RollupService& rollups_;
 };
 
 [[nodiscard]] std::string serialize_history(const HistoryRequest& request, const History& history);

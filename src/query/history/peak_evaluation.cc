@@ -24,12 +24,12 @@ void add_range(CutsByRate& cuts, std::uint32_t rate, FeedRange entry) {
 
 // Adds the ranges between the changes of the sampling rate in `window`, from its end backward.
 Task<Status> split_window(LogService& logs, Window window, Duration retry_timeout,
-                          CutsByRate& cuts) {
+                          std::vector<SampledRange>& ranges) {
   FeedTotals totals = window.end_totals.value_or(FeedTotals{});
   while (true) {
     const std::uint64_t begin = std::max(totals.sampling_begin, window.valid.begin);
     TRAFMAT_CHECK(begin < window.valid.end);
-    add_range(cuts, totals.sampling_rate, {window.feed, {begin, window.valid.end}});
+    ranges.push_back({{window.feed, {begin, window.valid.end}}, totals.sampling_rate});
     if (begin == window.valid.begin) {
       co_return Status{};
     }
@@ -43,6 +43,17 @@ Task<Status> split_window(LogService& logs, Window window, Duration retry_timeou
 }
 
 }  // namespace
+
+Task<Result<std::vector<SampledRange>>> split_by_sampling_rate(LogService& logs,
+                                                               std::vector<Window> windows,
+                                                               Duration retry_timeout) {
+  std::vector<SampledRange> ranges;
+  for (const Window& window : windows) {
+    TRAFMAT_CO_TRY(co_await split_window(logs, window, retry_timeout, ranges));
+  }
+  std::ranges::sort(ranges, {}, &SampledRange::range);
+  co_return ranges;
+}
 
 Task<Result<Peaks>> evaluate_interval_peaks(LogService& logs, SummaryProvider& summaries,
                                             IntervalCut cut, Duration retry_timeout) {
@@ -61,8 +72,10 @@ Task<Result<Peaks>> evaluate_interval_peaks(LogService& logs, SummaryProvider& s
   }
   // The merged cut adds samples to packets, so the ranges of each rate are evaluated again.
   CutsByRate cuts;
-  for (const Window& window : cut.windows) {
-    TRAFMAT_CO_TRY(co_await split_window(logs, window, retry_timeout, cuts));
+  TRAFMAT_CO_ASSIGN(const std::vector<SampledRange> sampled_ranges,
+                    co_await split_by_sampling_rate(logs, cut.windows, retry_timeout));
+  for (const auto& [range, rate] : sampled_ranges) {
+    add_range(cuts, rate, range);
   }
   std::multimap<std::uint32_t, Summary> rate_summaries;
   for (const auto& [rate, ranges] : cuts) {

@@ -2,93 +2,31 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-
-#include "common/retry.h"
 #include "query/history/peak_evaluation.h"
-#include "query/publish/summary_materializer.h"
 
 namespace trafmat {
-namespace {
-
-constexpr Duration kMicrosecond = std::chrono::microseconds(1);
-// An interval is evaluated this fraction of its length after its end, when its frames have
-// committed and their layers are merged.
-constexpr int kDelayDivisor = 5;
-
-}  // namespace
-
-PeakRecorder::PeakRecorder(Duration interval, UnixMicros start_time, PeakCursors cursors,
-                           ClusterView& cluster, LogService& logs, SummaryProvider& summaries)
-    : interval_(interval),
-      interval_micros_(interval / kMicrosecond),
-      next_time_(start_time - (start_time % interval_micros_)),
-      cluster_(cluster),
-      logs_(logs),
-      summaries_(summaries),
-      cursors_(std::move(cursors)) {}
-
-void PeakRecorder::apply_rollbacks(const std::vector<FeedRollback>& rollbacks) {
-  for (const FeedRollback& rollback : rollbacks) {
-    rollback_version_ = rollback.version;
-    const auto entry = cursors_.find(rollback.feed);
-    if (entry == cursors_.end() || entry->second.rollback_version >= rollback.version) {
-      continue;
-    }
-    PeakCursor& cursor = entry->second;
-    cursor.rollback_version = rollback.version;
-    if (cursor.valid_end) {
-      cursor.valid_end = std::min(*cursor.valid_end, rollback.valid.begin);
-    }
-  }
-}
 
 Task<std::optional<RecordedInterval>> PeakRecorder::evaluate_next_interval() {
-  // A clock that was ahead has been corrected.
-  if (const UnixMicros now = get_unix_micros(); next_time_ > now + interval_micros_) {
-    next_time_ = now - (now % interval_micros_);
-    // An empty interval lets a successor continue from the corrected time.
-    co_return RecordedInterval{.span = {.time = {next_time_, next_time_}}, .cursors = cursors_};
-  }
-  const TimeRange time{next_time_, next_time_ + interval_micros_};
-  const UnixMicros settled_time = get_unix_micros() - (interval_micros_ / kDelayDivisor);
-  if (settled_time < time.to) {
-    co_await sleep_for(std::min((time.to - settled_time) * kMicrosecond, interval_));
+  if (const Duration delay = cutter_.get_delay(); delay > Duration::zero()) {
+    co_await sleep_for(delay);
     co_return std::nullopt;
   }
-
-  Interval interval{.cut = {time, time.from, rollback_version_}, .next_frame_time = settled_time};
-  std::vector<FeedId> remaining_feeds;
-  const PeakCursor added_feed_cursor{
-      .valid_end = cursors_.empty() ? std::nullopt : std::optional<std::uint64_t>(0),
-      .rollback_version = rollback_version_};
-  for (const PlacementPtr placement = cluster_.get_placement();
-       const FeedInfo& feed : placement->feeds) {
-    remaining_feeds.push_back(feed.id);
-    std::optional<UnixMicros>& pending_time =
-        cursors_.try_emplace(feed.id, added_feed_cursor).first->second.pending_time;
-    pending_time = pending_time.value_or(time.from);
-  }
-  // A feed that stays unreachable keeps its cursor, and does not delay the next interval.
-  std::ignore = co_await retry_attempt(
-      interval_ / 2, [&](TimePoint) { return add_feeds(remaining_feeds, interval); });
-  next_time_ =
-      std::max(time.to, interval.next_frame_time - (interval.next_frame_time % interval_micros_));
-  if (interval.cut.windows.empty() && !interval.has_expired_packets) {
+  std::optional<CutInterval> interval = co_await cutter_.cut_next_interval();
+  if (!interval) {
     co_return std::nullopt;
   }
-  std::ranges::sort(interval.cut.windows, {}, &Window::feed);
-
-  RecordedInterval recorded{.span = {.time = time, .peaks = {.skipped_cut_count = 1}},
-                            .cursors = cursors_};
-  if (interval.has_expired_packets) {
+  const TimeRange time = interval->cut.time;
+  RecordedInterval recorded{.span = {.time = time}, .cursors = cutter_.get_cursors()};
+  if (time.from == time.to) {
     co_return recorded;
   }
-  // Reading every packet from the log would only add to the load that has delayed the recorder.
-  if (const bool is_late = settled_time >= time.to + interval_micros_;
-      !is_late || !interval.is_overtaken) {
+  recorded.span.peaks.skipped_cut_count = 1;
+  if (interval->has_expired_packets) {
+    co_return recorded;
+  }
+  if (!interval->is_overtaken) {
     const Result<Peaks> peaks =
-        co_await evaluate_interval_peaks(logs_, summaries_, interval.cut, 2 * interval_);
+        co_await evaluate_interval_peaks(logs_, summaries_, interval->cut, 2 * interval_);
     if (peaks) {
       recorded.span.peaks = *peaks;
       co_return recorded;
@@ -96,67 +34,8 @@ Task<std::optional<RecordedInterval>> PeakRecorder::evaluate_next_interval() {
     spdlog::info("deferred the peaks of the interval from={}: {}", format_time(time.from),
                  peaks.error().message);
   }
-  recorded.deferred = std::move(interval.cut);
+  recorded.deferred = std::move(interval->cut);
   co_return recorded;
-}
-
-Task<Status> PeakRecorder::add_feeds(std::vector<FeedId>& remaining_feeds, Interval& interval) {
-  const std::vector<FeedId> feeds = std::exchange(remaining_feeds, {});
-  std::vector<Result<LogTail>> tails = co_await logs_.get_tails(feeds, Consistency::kCommitted);
-  std::vector<Task<Status>> tasks;
-  tasks.reserve(feeds.size());
-  for (std::size_t index = 0; index < feeds.size(); ++index) {
-    tasks.push_back(add_feed(feeds[index], std::move(tails[index]), interval));
-  }
-  const std::vector<Status> outcomes = co_await gather_results(std::move(tasks));
-  Status status;
-  for (std::size_t index = 0; index < feeds.size(); ++index) {
-    if (outcomes[index]) {
-      continue;
-    }
-    if (outcomes[index].error().code == ErrorCode::kExpired) {
-      interval.has_expired_packets = true;
-      interval.next_frame_time = interval.cut.time.to;  // The time of its next frame is unknown.
-      cursors_[feeds[index]] = {.rollback_version = rollback_version_};
-    } else {
-      remaining_feeds.push_back(feeds[index]);
-      status = outcomes[index];
-    }
-  }
-  co_return status;
-}
-
-Task<Status> PeakRecorder::add_feed(FeedId feed, Result<LogTail> tail, Interval& interval) {
-  if (!tail) {
-    co_return tail.error();
-  }
-  PeakCursor& cursor = cursors_.at(feed);
-  const UnixMicros begin_time = cursor.pending_time.value_or(interval.cut.time.from);
-  if (!cursor.valid_end) {
-    TRAFMAT_CO_ASSIGN(const FrameBoundary boundary,
-                      co_await find_frame_boundary(logs_, feed, *tail, begin_time));
-    cursor.valid_end = boundary.previous.valid.end;
-  }
-  const FrameBoundary begin{.previous = {.valid = {.end = *cursor.valid_end}}};
-  // The times of a log never decrease, so after a clock was ahead they say nothing about when its
-  // frames arrived. The current interval then takes all of them.
-  const UnixMicros now = get_unix_micros();
-  const bool takes_tail =
-      tail->time > now + interval_micros_ && interval.cut.time.to + (2 * interval_micros_) > now;
-  const UnixMicros end_time = takes_tail ? tail->time + 1 : interval.cut.time.to;
-  TRAFMAT_CO_ASSIGN(const FrameBoundary end,
-                    co_await find_frame_boundary(logs_, feed, *tail, end_time));
-  if (end.previous.valid.end > begin.previous.valid.end) {
-    interval.cut.windows.push_back(make_window(feed, begin, end));
-    interval.cut.earliest_time = std::min(interval.cut.earliest_time, begin_time);
-    interval.is_overtaken |=
-        tail->valid_end > end.previous.valid.end + SummaryMaterializer::kMaxLeadPackets;
-  }
-  interval.next_frame_time =
-      std::min(interval.next_frame_time, end.next_time.value_or(interval.next_frame_time));
-  cursor = {.valid_end = std::max(begin.previous.valid.end, end.previous.valid.end),
-            .rollback_version = rollback_version_};
-  co_return Status{};
 }
 
 }  // namespace trafmat

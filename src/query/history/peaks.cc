@@ -24,6 +24,9 @@ json::object make_peak_json(const Peak& peak, const PeakMetric& metric,
                  .front()
                  .as_object();
   }
+  if (peak.max_error != 0) {
+    output["max_error"] = peak.max_error;
+  }
   if (peak.sampling_rate > 1) {
     output["sampling_rate"] = peak.sampling_rate;
   } else if (peak.sampling_rate == kMixedSamplingRates) {
@@ -40,11 +43,15 @@ json::object make_peak_json(const Peak& peak, const PeakMetric& metric,
 
 }  // namespace
 
+void Peak::raise_to(const Peak& other) {
+  if (other.value != 0 && is_higher(other, *this)) {
+    *this = other;
+  }
+}
+
 Peaks& Peaks::operator+=(const Peaks& other) {
   for (std::size_t index = 0; index < values.size(); ++index) {
-    if (other.values[index].value != 0 && is_higher(other.values[index], values[index])) {
-      values[index] = other.values[index];
-    }
+    values[index].raise_to(other.values[index]);
   }
   cut_count += other.cut_count;
   skipped_cut_count += other.skipped_cut_count;

@@ -44,7 +44,10 @@ struct Peak {
   std::uint32_t address = 0;  // Of a ranking.
   TimeRange time;
   std::optional<FeedRange> window;  // If the cut is one window. Not stored.
+  std::uint64_t max_error = 0;      // By which the peak of a prefix can be higher. Not stored.
 
+  // Becomes `other` if that is higher, or equal and earlier.
+  void raise_to(const Peak& other);
   [[nodiscard]] std::uint64_t get_represented_value() const {
     return value * std::max(sampling_rate, 1U);
   }

@@ -129,6 +129,7 @@ Result<std::string> QueryCluster::send_request(const std::string& target) {
                  nodes.get_node(node).run_blocking(
                      target.starts_with("query")     ? service.answer_query(parameters)
                      : target.starts_with("history") ? service.answer_history(parameters)
+                     : target.starts_with("report")  ? service.answer_report(parameters)
                      : target.starts_with("follow")  ? service.follow_windows(parameters)
                                                      : service.list_windows(parameters)));
   return std::string(as_string_view(body.span()));

@@ -1,0 +1,251 @@
+#include "query/rollup/address_counter.h"
+
+#include <algorithm>
+#include <memory>
+#include <numeric>
+#include <utility>
+
+#include "matrix/column_sum.h"
+#include "matrix/top_selector.h"
+
+namespace trafmat {
+namespace {
+
+// An address in bits 63..32, and some of its packets in bits 31..0.
+using Entry = std::uint64_t;
+
+constexpr int kListedShareBits = 12;
+constexpr std::size_t kMinListedCount = 128;
+constexpr int kCacheBits = 12;  // 32 KiB, which fits the first-level cache.
+constexpr std::size_t kCacheSize = std::size_t{1} << kCacheBits;
+
+constexpr std::uint32_t get_address(Entry entry) { return static_cast<std::uint32_t>(entry >> 32); }
+constexpr std::uint32_t get_packets(Entry entry) { return static_cast<std::uint32_t>(entry); }
+
+// Reduces links to fewer entries, without a data-dependent branch. There is at most one entry per
+// link and axis.
+class EntryCollector {
+ public:
+  explicit EntryCollector(std::size_t link_count)
+      : entries_{std::make_unique_for_overwrite<Entry[]>(link_count + 1),
+                 std::make_unique_for_overwrite<Entry[]>(link_count + 1)} {}
+
+  void add_links(const LinkColumns& links) {
+    const std::uint32_t packet_count = std::reduce(links.counts, links.counts + links.size);
+    if (cached_packet_count_ + packet_count > UINT32_MAX) {
+      flush_cache();
+    }
+    cached_packet_count_ += packet_count;
+    packet_count_ += packet_count;
+    add_sources(links);
+    add_destinations(links);
+  }
+
+  void flush_cache() {
+    for (Entry& entry : cache_) {
+      entries_[kDestinationAxis][sizes_[kDestinationAxis]] = entry;
+      sizes_[kDestinationAxis] += std::exchange(entry, 0) != 0 ? 1 : 0;
+    }
+    cached_packet_count_ = 0;
+  }
+
+  [[nodiscard]] std::uint64_t get_packet_count() const { return packet_count_; }
+  [[nodiscard]] std::span<Entry> get_entries(Axis axis) {
+    return {entries_[axis].get(), sizes_[axis]};
+  }
+
+ private:
+  // Equal sources are adjacent. Stores the running sum at the end of each row, then subtracts.
+  void add_sources(const LinkColumns links) {
+    Entry* const output = entries_[kSourceAxis].get() + sizes_[kSourceAxis];
+    std::size_t size = 0;
+    std::uint32_t sum = 0;
+    for (std::size_t index = 0; index + 1 < links.size; ++index) {
+      sum += links.counts[index];
+      output[size] = make_link_key(links.sources[index], sum);
+      size += links.sources[index] != links.sources[index + 1] ? 1 : 0;
+    }
+    output[size] = make_link_key(links.sources[links.size - 1], sum + links.counts[links.size - 1]);
+    for (std::size_t index = size; index > 0; --index) {
+      output[index] -= get_packets(output[index - 1]);
+    }
+    sizes_[kSourceAxis] += size + 1;
+  }
+
+  // A direct-mapped cache adds the links of frequent destinations, and evicts on a collision.
+  void add_destinations(const LinkColumns links) {
+    Entry* output = entries_[kDestinationAxis].get() + sizes_[kDestinationAxis];
+    for (std::size_t index = 0; index < links.size; ++index) {
+      const std::uint32_t address = links.destinations[index];
+      Entry& slot = cache_[hash_address(address) >> (32 - kCacheBits)];
+      const Entry cached = slot;
+      const std::uint32_t kept =
+          get_packets(cached) & -std::uint32_t{get_address(cached) == address};
+      *output = cached;
+      output += get_packets(cached) != kept ? 1 : 0;
+      slot = make_link_key(address, kept + links.counts[index]);
+    }
+    sizes_[kDestinationAxis] = output - entries_[kDestinationAxis].get();
+  }
+
+  PerAxis<std::unique_ptr<Entry[]>> entries_;
+  PerAxis<std::size_t> sizes_ = {};
+  std::array<Entry, kCacheSize> cache_ = {};
+  std::uint64_t cached_packet_count_ = 0;
+  std::uint64_t packet_count_ = 0;
+};
+
+// Sorts by address into `output`, and overwrites `entries`.
+void sort_entries(std::span<Entry> entries, Entry* output) {
+  constexpr int kDigitBits = 11;
+  constexpr std::size_t kDigitCount = std::size_t{1} << kDigitBits;
+  constexpr int kPassCount = 3;
+  if (entries.size() < kDigitCount / 8) {
+    std::ranges::sort(entries);
+    std::ranges::copy(entries, output);
+    return;
+  }
+  const auto get_digit = [](Entry entry, int pass) {
+    return (entry >> (32 + (pass * kDigitBits))) % kDigitCount;
+  };
+  std::array<std::array<std::uint32_t, kDigitCount>, kPassCount> offsets = {};
+  for (const Entry entry : entries) {
+    for (int pass = 0; pass < kPassCount; ++pass) {
+      ++offsets[pass][get_digit(entry, pass)];
+    }
+  }
+  Entry* input = entries.data();
+  for (int pass = 0; pass < kPassCount; ++pass) {
+    std::exclusive_scan(offsets[pass].begin(), offsets[pass].end(), offsets[pass].begin(), 0U);
+    for (const Entry entry : std::span(input, entries.size())) {
+      output[offsets[pass][get_digit(entry, pass)]++] = entry;
+    }
+    std::swap(input, output);
+  }
+}
+
+// Distinct, increasing addresses. sums[i] is the total of the first i of them.
+struct CumulativeTotals {
+  std::uint32_t* addresses = nullptr;
+  std::uint64_t* sums = nullptr;
+  std::size_t size = 0;
+
+  [[nodiscard]] std::uint64_t get_total(std::size_t index) const {
+    return sums[index + 1] - sums[index];
+  }
+
+  // `entries` must be sorted by address and not empty.
+  void assign_entries(std::span<const Entry> entries) {
+    std::size_t count = 0;
+    std::uint64_t sum = sums[0] = 0;
+    std::uint32_t previous = get_address(entries.front());
+    for (const Entry entry : entries) {
+      count += std::exchange(previous, get_address(entry)) != get_address(entry) ? 1 : 0;
+      addresses[count] = previous;
+      sums[count + 1] = sum += get_packets(entry);
+    }
+    size = count + 1;
+  }
+
+  void group_addresses(std::uint32_t prefix_length) {
+    const std::uint32_t mask = UINT32_MAX << (32 - prefix_length);
+    std::size_t count = 0;
+    std::uint32_t previous = addresses[0] & mask;
+    for (std::size_t index = 0, end = size; index < end; ++index) {
+      const std::uint32_t prefix = addresses[index] & mask;
+      count += std::exchange(previous, prefix) != prefix ? 1 : 0;
+      addresses[count] = prefix;
+      sums[count + 1] = sums[index + 1];
+    }
+    size = count + 1;
+  }
+};
+
+// Lists the totals above `threshold`.
+BoundedRanking list_large_totals(const CumulativeTotals totals, std::uint64_t threshold) {
+  BoundedRanking ranking;
+  std::uint64_t max_unlisted_value = 0;
+  for (std::size_t index = 0; index < totals.size; ++index) {
+    if (const std::uint64_t total = totals.get_total(index); total > threshold) [[unlikely]] {
+      ranking.entries.push_back({totals.addresses[index], total});
+    } else {
+      max_unlisted_value = std::max(max_unlisted_value, total);
+    }
+  }
+  ranking.max_unlisted_value = max_unlisted_value;
+  return ranking;
+}
+
+BoundedRanking rank_totals(const CumulativeTotals totals) {
+  BoundedRanking ranking = list_large_totals(totals, totals.sums[totals.size] >> kListedShareBits);
+  if (ranking.entries.size() >= std::min(kMinListedCount, totals.size)) {
+    return ranking;
+  }
+  TopSelector selector(kMinListedCount + 1);
+  for (std::size_t index = 0; index < totals.size; ++index) {
+    selector.offer_entry({totals.addresses[index], totals.get_total(index)});
+  }
+  ranking = {};
+  for (const auto [address, total] : selector.get_entries()) {
+    ranking.entries.push_back({static_cast<std::uint32_t>(address), total});
+  }
+  std::ranges::sort(ranking.entries, {}, &BoundedValue::address);
+  ranking.truncate_entries(kMinListedCount);
+  return ranking;
+}
+
+std::vector<std::uint64_t> find_totals(const CumulativeTotals totals,
+                                       std::span<const std::uint32_t> addresses,
+                                       std::uint32_t sampling_rate) {
+  std::vector<std::uint64_t> values(addresses.size());
+  for (std::size_t index = 0; index < addresses.size() && totals.size != 0; ++index) {
+    std::size_t position = 0;
+    for (std::size_t length = totals.size; length > 1; length -= length / 2) {
+      position += totals.addresses[position + (length / 2)] <= addresses[index] ? length / 2 : 0;
+    }
+    if (totals.addresses[position] == addresses[index]) {
+      values[index] = totals.get_total(position) * sampling_rate;
+    }
+  }
+  return values;
+}
+
+}  // namespace
+
+AddressCounts count_addresses(std::span<const LayerPtr> layers, std::uint32_t sampling_rate,
+                              std::span<const WatchList* const> watch_lists) {
+  const auto collector = std::make_unique<EntryCollector>(count_stored_links(layers));
+  stream_each_layer(layers, [&](const LinkColumns& links) { collector->add_links(links); });
+  collector->flush_cache();
+  AddressCounts counts{.packet_count = collector->get_packet_count(),
+                       .watched_values = std::vector<WatchedValues>(watch_lists.size())};
+  const std::size_t max_size = std::max(collector->get_entries(kSourceAxis).size(),
+                                        collector->get_entries(kDestinationAxis).size());
+  const auto sorted = std::make_unique_for_overwrite<Entry[]>(max_size);
+  const auto addresses = std::make_unique_for_overwrite<std::uint32_t[]>(max_size);
+  for (const Axis axis : kAxes) {
+    const std::span<Entry> entries = collector->get_entries(axis);
+    sort_entries(entries, sorted.get());
+    CumulativeTotals totals{addresses.get(), entries.data()};
+    for (const std::uint32_t prefix_length : kRollupPrefixLengths) {
+      const std::size_t index = get_ranking_index(axis, prefix_length);
+      BoundedRanking& ranking = counts.rankings[index];
+      if (!entries.empty()) {
+        prefix_length == 32 ? totals.assign_entries({sorted.get(), entries.size()})
+                            : totals.group_addresses(prefix_length);
+        ranking = rank_totals(totals);
+      }
+      ranking.max_unlisted_value *= sampling_rate;
+      for (BoundedValue& entry : ranking.entries) {
+        entry.value *= sampling_rate;
+      }
+      for (std::size_t list = 0; list < watch_lists.size(); ++list) {
+        counts.watched_values[list][index] =
+            find_totals(totals, (*watch_lists[list])[index], sampling_rate);
+      }
+    }
+  }
+  return counts;
+}
+
+}  // namespace trafmat

@@ -1,0 +1,143 @@
+#include "query/rollup/bounded_ranking.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace trafmat {
+namespace {
+
+// Calls `visit(left_value, right_value)` for each address that either lists, in increasing order.
+template <typename Visitor>
+void join_rankings(const BoundedRanking& left, const BoundedRanking& right, Visitor visit) {
+  auto left_entry = left.entries.begin();
+  auto right_entry = right.entries.begin();
+  while (left_entry != left.entries.end() || right_entry != right.entries.end()) {
+    if (right_entry == right.entries.end() ||
+        (left_entry != left.entries.end() && left_entry->address < right_entry->address)) {
+      visit(*left_entry, BoundedValue{left_entry->address, 0, right.max_unlisted_value});
+      ++left_entry;
+    } else if (left_entry == left.entries.end() || right_entry->address < left_entry->address) {
+      visit(BoundedValue{right_entry->address, 0, left.max_unlisted_value}, *right_entry);
+      ++right_entry;
+    } else {
+      visit(*left_entry++, *right_entry++);
+    }
+  }
+}
+
+bool precedes(std::uint64_t value, std::uint32_t address, const BoundedValue& other) {
+  return std::tuple(value, other.address) > std::tuple(other.value, address);
+}
+
+}  // namespace
+
+BoundedRanking& BoundedRanking::operator+=(const BoundedRanking& other) {
+  std::vector<BoundedValue> sums;
+  sums.reserve(entries.size() + other.entries.size());
+  join_rankings(*this, other, [&](const BoundedValue& left, const BoundedValue& right) {
+    sums.push_back({left.address, left.value + right.value, left.max_error + right.max_error});
+  });
+  entries = std::move(sums);
+  max_unlisted_value += other.max_unlisted_value;
+  return *this;
+}
+
+void BoundedRanking::truncate_entries(std::size_t entry_count) {
+  if (entries.size() <= entry_count) {
+    return;
+  }
+  std::vector<std::uint64_t> bounds(entries.size());
+  std::ranges::transform(entries, bounds.begin(), &BoundedValue::get_upper_bound);
+  const auto first_removed = bounds.begin() + static_cast<std::ptrdiff_t>(entry_count);
+  std::ranges::nth_element(bounds, first_removed, std::ranges::greater());
+  const std::uint64_t threshold = *first_removed;
+  std::ptrdiff_t tie_count = std::count(bounds.begin(), first_removed, threshold);
+  std::vector<BoundedValue> kept;
+  kept.reserve(entry_count);
+  for (const BoundedValue& entry : entries) {
+    const std::uint64_t bound = entry.get_upper_bound();
+    if (bound > threshold || (bound == threshold && tie_count-- > 0)) {
+      kept.push_back(entry);
+    }
+  }
+  entries = std::move(kept);
+  max_unlisted_value = std::max(max_unlisted_value, threshold);
+}
+
+void BoundedRanking::accumulate_ranking(const BoundedRanking& other, std::size_t capacity) {
+  *this += other;
+  if (entries.size() > 2 * capacity) {
+    truncate_entries(capacity);
+  }
+}
+
+void BoundedRanking::add_unranked_packets(std::uint64_t packet_count) {
+  *this += {.max_unlisted_value = packet_count};
+}
+
+void BoundedRanking::remove_addresses(std::span<const std::uint32_t> addresses) {
+  std::erase_if(entries, [&](const BoundedValue& entry) {
+    return std::ranges::binary_search(addresses, entry.address);
+  });
+}
+
+void BoundedRanking::set_exact_values(std::span<const std::uint32_t> addresses,
+                                      std::span<const std::uint64_t> values) {
+  remove_addresses(addresses);
+  for (std::size_t index = 0; index < addresses.size(); ++index) {
+    if (values[index] != 0) {
+      entries.push_back({addresses[index], values[index]});
+    }
+  }
+  std::ranges::sort(entries, {}, &BoundedValue::address);
+}
+
+BoundedValue BoundedRanking::find_value(std::uint32_t address) const {
+  const auto entry = std::ranges::lower_bound(entries, address, {}, &BoundedValue::address);
+  return entry != entries.end() && entry->address == address
+             ? *entry
+             : BoundedValue{address, 0, max_unlisted_value};
+}
+
+std::size_t get_ranking_index(Axis axis, std::uint32_t prefix_length) {
+  const std::size_t level =
+      std::ranges::find(kRollupPrefixLengths, prefix_length) - kRollupPrefixLengths.begin();
+  return (level * kAxes.size()) + axis;
+}
+
+TopValues select_top_values(const BoundedRanking& ranking, std::size_t top_count) {
+  std::vector<BoundedValue> entries = ranking.entries;
+  std::ranges::sort(entries, [](const BoundedValue& left, const BoundedValue& right) {
+    return precedes(left.value, left.address, right);
+  });
+  const auto ranked_end =
+      entries.begin() +
+      std::min(static_cast<std::ptrdiff_t>(top_count),
+               std::ranges::count_if(entries, [](const auto& entry) { return entry.value != 0; }));
+  TopValues top{.entries = {entries.begin(), ranked_end}};
+  // A short ranking is exact only if every other address has nothing.
+  const BoundedValue last = top.entries.size() == top_count ? top.entries.back() : BoundedValue{};
+  top.is_exact =
+      std::ranges::all_of(top.entries, [](const auto& entry) { return entry.max_error == 0; }) &&
+      ranking.max_unlisted_value < std::max<std::uint64_t>(last.value, 1) &&
+      std::none_of(
+          ranked_end, entries.end(),
+          [&](const BoundedValue& entry) {
+            return precedes(entry.get_upper_bound(), entry.address, last);
+          });
+  return top;
+}
+
+BoundedRanking subtract_ranking(const BoundedRanking& current, const BoundedRanking& previous) {
+  BoundedRanking increases{.max_unlisted_value = current.max_unlisted_value};
+  join_rankings(current, previous, [&](const BoundedValue& left, const BoundedValue& right) {
+    if (left.get_upper_bound() > right.value) {
+      const std::uint64_t value = left.value - std::min(left.value, right.get_upper_bound());
+      increases.entries.push_back(
+          {left.address, value, left.get_upper_bound() - right.value - value});
+    }
+  });
+  return increases;
+}
+
+}  // namespace trafmat

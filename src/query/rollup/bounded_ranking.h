@@ -1,0 +1,77 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "matrix/address_totals.h"
+
+namespace trafmat {
+
+// The true value of the address is in [value, value + max_error].
+struct BoundedValue {
+  std::uint32_t address = 0;
+  std::uint64_t value = 0;
+  std::uint64_t max_error = 0;
+
+  [[nodiscard]] std::uint64_t get_upper_bound() const { return value + max_error; }
+  bool operator==(const BoundedValue&) const = default;
+};
+
+// Bounds on the total of every address or prefix. Rankings of disjoint packets can be added.
+struct BoundedRanking {
+  std::vector<BoundedValue> entries;     // By increasing address.
+  std::uint64_t max_unlisted_value = 0;  // No other address has more.
+
+  // Takes O(entries of both) time.
+  BoundedRanking& operator+=(const BoundedRanking& other);
+
+  // Keeps the `entry_count` entries with the highest upper bounds.
+  void truncate_entries(std::size_t entry_count);
+
+  // Adds `other`, and keeps between `capacity` and twice as many entries.
+  void accumulate_ranking(const BoundedRanking& other, std::size_t capacity);
+
+  // Accounts for `packet_count` further packets with unknown addresses.
+  void add_unranked_packets(std::uint64_t packet_count);
+
+  // `addresses` must be increasing. After the first function, the ranking says nothing about them.
+  void remove_addresses(std::span<const std::uint32_t> addresses);
+  void set_exact_values(std::span<const std::uint32_t> addresses,
+                        std::span<const std::uint64_t> values);
+
+  [[nodiscard]] BoundedValue find_value(std::uint32_t address) const;
+
+  bool operator==(const BoundedRanking&) const = default;
+};
+
+// A rollup has a ranking for each axis at each of these prefix lengths. The order is part of the
+// stored format of prefix peaks.
+inline constexpr std::array<std::uint32_t, 4> kRollupPrefixLengths = {32, 24, 20, 16};
+inline constexpr std::size_t kRankingCount = kRollupPrefixLengths.size() * kAxes.size();
+
+using BoundedRankings = std::array<BoundedRanking, kRankingCount>;
+
+// Returns kRankingCount or more unless `prefix_length` is one of kRollupPrefixLengths.
+[[nodiscard]] std::size_t get_ranking_index(Axis axis, std::uint32_t prefix_length);
+[[nodiscard]] constexpr Axis get_ranking_axis(std::size_t index) {
+  return kAxes[index % kAxes.size()];
+}
+[[nodiscard]] constexpr std::uint32_t get_ranking_prefix_length(std::size_t index) {
+  return kRollupPrefixLengths[index / kAxes.size()];
+}
+
+struct TopValues {
+  std::vector<BoundedValue> entries;  // By value descending, then address ascending. None is 0.
+  bool is_exact = false;              // The bounds prove the addresses, their order and values.
+};
+
+[[nodiscard]] TopValues select_top_values(const BoundedRanking& ranking, std::size_t top_count);
+
+// Returns bounds on `current` minus `previous` for the addresses for which that can be positive.
+[[nodiscard]] BoundedRanking subtract_ranking(const BoundedRanking& current,
+                                              const BoundedRanking& previous);
+
+}  // namespace trafmat

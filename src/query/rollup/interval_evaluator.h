@@ -1,0 +1,36 @@
+#pragma once
+
+#include "query/rollup/ranking_scan.h"
+#include "query/summary/summary_provider.h"
+
+namespace trafmat {
+
+// Computes the rollups of intervals. Use it from the executor of `summaries`.
+class IntervalEvaluator {
+ public:
+  // Each read and evaluation is retried for `retry_timeout`.
+  IntervalEvaluator(Duration retry_timeout, LogService& logs, SummaryProvider& summaries,
+                    RankingScanner& scanner)
+      : retry_timeout_(retry_timeout), logs_(logs), summaries_(summaries), scanner_(scanner) {}
+
+  // Returns the peaks and rankings of `cut`, with no totals but ranked_packets.
+  Task<Result<Rollup>> rank_interval(IntervalCut cut);
+
+  // Adds the totals and series of `cut` to `rollup`. Reads no packets.
+  Task<Status> add_totals(const IntervalCut& cut, Rollup& rollup);
+
+  // The addresses that `rollup` ranks get exact values in the next interval.
+  void watch_addresses(Rollup rollup) { watched_ = std::make_shared<Rollup>(std::move(rollup)); }
+
+ private:
+  Task<Result<Rollup>> scan_rankings(std::vector<SampledRange> ranges, std::uint64_t packet_count);
+
+  Duration retry_timeout_;
+  LogService& logs_;
+  SummaryProvider& summaries_;
+  RankingScanner& scanner_;
+  std::shared_ptr<const Rollup> watched_ = std::make_shared<Rollup>();
+  TimePoint next_large_rescan_time_ = TimePoint::min();
+};
+
+}  // namespace trafmat

@@ -1,0 +1,281 @@
+#include "query/rollup/ranking_scan.h"
+
+#include <algorithm>
+#include <functional>
+#include <mutex>
+
+#include "common/cpu_time.h"
+#include "query/explore/ordered_pipeline.h"
+#include "query/explore/scan_jobs.h"
+#include "query/explore/shard_messages.h"
+#include "query/rollup/address_counter.h"
+#include "query/rollup/rollup_format.h"
+
+namespace trafmat {
+namespace {
+
+constexpr RpcMethod<wire::RankingScanRequest, wire::RankingScanResponse> kRankingScanMethod{
+    "rollup.scan", TrafficClass::kBulk};
+
+constexpr std::size_t kMaxJobLinkCount = std::size_t{1} << 17;
+constexpr std::size_t kShardCapacity = 512;  // Of a ranking, while a shard adds its jobs.
+// The feeds' entries in the responses of all shards together.
+constexpr std::size_t kMaxResponseEntryCount = std::size_t{1} << 20;
+constexpr std::size_t kMaxConcurrentFeedCount = 8;
+
+// The counts of one feed, or of all feeds.
+struct SelectionCounts {
+  WatchList watched;
+  WatchedValues watched_values;
+  BoundedRankings rankings;
+
+  void add_watched_values(const WatchedValues& values) {
+    for (std::size_t index = 0; index < kRankingCount; ++index) {
+      std::ranges::transform(watched_values[index], values[index], watched_values[index].begin(),
+                             std::plus());
+    }
+  }
+  void add_rankings(const BoundedRankings& other) {
+    for (std::size_t index = 0; index < kRankingCount; ++index) {
+      rankings[index].accumulate_ranking(other[index], kShardCapacity);
+    }
+  }
+  void truncate_unwatched(std::size_t entry_count) {
+    for (std::size_t index = 0; index < kRankingCount; ++index) {
+      rankings[index].remove_addresses(watched[index]);
+      rankings[index].truncate_entries(entry_count);
+    }
+  }
+};
+
+// Returns the counts of all feeds and then of each feed, which are 0.
+std::vector<SelectionCounts> create_counts(const wire::RankingScanRequest& request) {
+  std::vector<SelectionCounts> selections(request.watched_size() / kRankingCount);
+  for (int position = 0; SelectionCounts & counts : selections) {
+    for (std::size_t index = 0; index < kRankingCount; ++index) {
+      const auto& addresses = request.watched(position++).addresses();
+      counts.watched[index].assign(addresses.begin(), addresses.end());
+      counts.watched_values[index].resize(addresses.size());
+    }
+  }
+  return selections;
+}
+
+// Counts one shard of a request.
+class ShardCounter {
+ public:
+  ShardCounter(wire::RankingScanRequest request, LayerSource& layers, JobContext context,
+               prometheus::Counter& cpu_seconds)
+      : request_(std::move(request)),
+        cut_(from_wire(request_.shard().cut())),
+        layers_(layers),
+        context_(context),
+        cpu_seconds_(cpu_seconds),
+        selections_(create_counts(request_)) {}
+
+  Task<RpcResult<wire::RankingScanResponse>> count_shard() {
+    if (selections_.size() != cut_.size() + 1) {
+      co_return make_error(ErrorCode::kInvalidArgument, "watched has {} lists for feed_count={}",
+                           request_.watched_size(), cut_.size());
+    }
+    TRAFMAT_CO_ASSIGN(tiles_, decode_tile_set(request_.shard().tiles()));
+    PipelineDepth depth(
+        choose_concurrent_feed_count(cut_, tiles_, context_.memory, kMaxConcurrentFeedCount));
+    TRAFMAT_CO_TRY(co_await run_ordered_pipeline<bool>(
+        cut_.size(), depth, [&](std::size_t index) { return count_feed(index); },
+        [](bool) -> Task<Status> { co_return Status{}; }));
+    co_return co_await context_.workers.run(context_.priority, [&] { return encode_response(); });
+  }
+
+ private:
+  Task<Result<bool>> count_feed(std::size_t feed_index) {
+    SelectionCounts& counts = selections_[feed_index + 1];
+    for (const wire::RankingScanRequest::SampledRange& entry : request_.ranges()) {
+      if (entry.range().feed() != cut_[feed_index].feed) {
+        continue;
+      }
+      const Cut range = {{entry.range().feed(), from_wire(entry.range().range())}};
+      TRAFMAT_CO_ASSIGN(const std::vector<LayerPtr> layers,
+                        co_await layers_.acquire_layers(range, tiles_, context_.priority));
+      const std::vector<KeyRange> jobs =
+          co_await plan_scan_jobs(layers, kMaxJobLinkCount, context_);
+      std::vector<Status> statuses(jobs.size());
+      co_await context_.workers.run_parallel(context_.priority, jobs.size(), [&](std::size_t job) {
+        statuses[job] = count_key_range(layers, jobs[job], entry.sampling_rate(), counts);
+      });
+      for (const Status& status : statuses) {
+        TRAFMAT_CO_TRY(status);
+      }
+    }
+    co_await context_.workers.run(context_.priority, [&] {
+      const std::lock_guard lock(mutex_);
+      selections_.front().add_rankings(counts.rankings);
+      counts.truncate_unwatched(request_.feed_entry_count());
+    });
+    co_return true;
+  }
+
+  Status count_key_range(const std::vector<LayerPtr>& layers, KeyRange range,
+                         std::uint32_t sampling_rate, SelectionCounts& feed_counts) {
+    TRAFMAT_TRY(check_not_cancelled());
+    const double start_seconds = read_cpu_seconds(CLOCK_THREAD_CPUTIME_ID);
+    TRAFMAT_ASSIGN(const std::vector<LayerPtr> slices, slice_key_range(layers, range));
+    const MemoryReservation scratch =
+        context_.memory.force_reserve(count_stored_links(slices) * kCounterBytesPerLink);
+    const std::array watch_lists = {&std::as_const(selections_.front().watched),
+                                    &std::as_const(feed_counts.watched)};
+    const AddressCounts counts = count_addresses(slices, sampling_rate, watch_lists);
+    const std::lock_guard lock(mutex_);
+    packet_count_ += counts.packet_count;
+    selections_.front().add_watched_values(counts.watched_values[0]);
+    feed_counts.add_watched_values(counts.watched_values[1]);
+    feed_counts.add_rankings(counts.rankings);
+    cpu_seconds_.Increment(read_cpu_seconds(CLOCK_THREAD_CPUTIME_ID) - start_seconds);
+    return {};
+  }
+
+  wire::RankingScanResponse encode_response() {
+    selections_.front().truncate_unwatched(request_.merged_entry_count());
+    wire::RankingScanResponse response;
+    response.set_scanned_packet_count(packet_count_);
+    for (const SelectionCounts& counts : selections_) {
+      for (std::size_t index = 0; index < kRankingCount; ++index) {
+        response.mutable_watched_values()->Add(counts.watched_values[index].begin(),
+                                               counts.watched_values[index].end());
+        *response.add_rankings() = encode_ranking(counts.rankings[index], index);
+      }
+    }
+    return response;
+  }
+
+  const wire::RankingScanRequest request_;
+  const Cut cut_;
+  TileSet tiles_;
+  LayerSource& layers_;
+  JobContext context_;
+  prometheus::Counter& cpu_seconds_;
+  std::mutex mutex_;  // Guards the counts, but not the watch lists, which are constant.
+  std::vector<SelectionCounts> selections_;
+  std::uint64_t packet_count_ = 0;
+};
+
+void add_watch_list(BoundedRankings rankings, std::size_t address_count,
+                    wire::RankingScanRequest& request) {
+  for (BoundedRanking& ranking : rankings) {
+    ranking.truncate_entries(address_count);
+    wire::WatchedAddresses& watched = *request.add_watched();
+    for (const BoundedValue& entry : ranking.entries) {
+      watched.add_addresses(entry.address);
+    }
+  }
+}
+
+wire::RankingScanRequest make_request(const std::vector<SampledRange>& ranges, const Cut& cut,
+                                      const Rollup& watched, std::size_t shard_count) {
+  wire::RankingScanRequest request;
+  for (const auto& [range, sampling_rate] : ranges) {
+    wire::RankingScanRequest::SampledRange& entry = *request.add_ranges();
+    entry.mutable_range()->set_feed(range.feed);
+    *entry.mutable_range()->mutable_range() = to_wire(range.range);
+    entry.set_sampling_rate(sampling_rate);
+  }
+  // A watched value takes a third of the bytes of an entry.
+  const std::size_t affordable_count =
+      std::max<std::size_t>(kMaxResponseEntryCount / (shard_count * cut.size() * kRankingCount), 4);
+  const std::size_t stored_count = get_feed_entry_count(RollupTier::kInterval, cut.size());
+  request.set_feed_entry_count(std::min(stored_count, affordable_count));
+  request.set_merged_entry_count(get_merged_entry_count(RollupTier::kInterval));
+  add_watch_list(watched.head.traffic.rankings, request.merged_entry_count(), request);
+  for (const FeedRange& entry : cut) {
+    const auto traffic = watched.feed_traffic.find(entry.feed);
+    add_watch_list(
+        traffic == watched.feed_traffic.end() ? BoundedRankings() : traffic->second.rankings,
+        std::min(stored_count, 3 * affordable_count), request);
+  }
+  return request;
+}
+
+Status add_response(const wire::RankingScanResponse& response, std::size_t feed_capacity,
+                    std::vector<SelectionCounts>& selections) {
+  const Error error{ErrorCode::kInternal, "a RankingScanResponse has inconsistent array sizes"};
+  if (std::cmp_not_equal(response.rankings_size(), selections.size() * kRankingCount)) {
+    return error;
+  }
+  int value_index = 0;
+  for (int position = 0; SelectionCounts & counts : selections) {
+    const std::size_t capacity = position == 0 ? kShardCapacity : feed_capacity;
+    for (std::size_t index = 0; index < kRankingCount; ++index) {
+      TRAFMAT_ASSIGN(const BoundedRanking ranking, decode_ranking(response.rankings(position++)));
+      counts.rankings[index].accumulate_ranking(ranking, capacity);
+      for (std::uint64_t& value : counts.watched_values[index]) {
+        if (value_index == response.watched_values_size()) {
+          return error;
+        }
+        value += response.watched_values(value_index++);
+      }
+    }
+  }
+  return {};
+}
+
+BoundedRankings finish_rankings(SelectionCounts counts) {
+  for (std::size_t index = 0; index < kRankingCount; ++index) {
+    counts.rankings[index].set_exact_values(counts.watched[index], counts.watched_values[index]);
+  }
+  return std::move(counts.rankings);
+}
+
+}  // namespace
+
+RankingScanner::RankingScanner(ServiceContext& context, ClusterView& cluster, LayerSource& layers)
+    : context_{context.workers, context.memory, Priority::kBackgroundQuery},
+      cluster_(cluster),
+      layers_(layers) {
+  prometheus::Counter& cpu_seconds = context.metrics.get_counter(
+      "rollup_scan_cpu_seconds_total", "CPU time that this node has spent on rankings of rollups.");
+  cluster.get_rpc_server().register_handler(
+      kRankingScanMethod,
+      [this, &cpu_seconds](RpcRequest<wire::RankingScanRequest> request)
+          -> Task<RpcResult<wire::RankingScanResponse>> {
+        ShardCounter counter(std::move(request.message), layers_, context_, cpu_seconds);
+        co_return co_await counter.count_shard();
+      });
+}
+
+Task<Result<Rollup>> RankingScanner::scan_ranges(const std::vector<SampledRange>& ranges,
+                                                 const Rollup& watched) {
+  Cut cut;
+  for (const auto& [entry, sampling_rate] : ranges) {
+    if (cut.empty() || cut.back().feed != entry.feed) {
+      cut.push_back(entry);
+    }
+    cut.back().range.end = entry.range.end;
+  }
+  CutShards shards(cluster_, layers_, cut, context_);
+  const std::size_t shard_count = shards.get_plan().assignment.nodes.size();
+  const wire::RankingScanRequest request = co_await context_.workers.run(
+      context_.priority, [&] { return make_request(ranges, cut, watched, shard_count); });
+  TRAFMAT_CO_ASSIGN(const auto responses,
+                    co_await call_each_shard(shards, kRankingScanMethod, request));
+  std::vector<SelectionCounts> selections = create_counts(request);
+  std::uint64_t packet_count = 0;
+  for (const auto& response : responses) {
+    packet_count += response.message.scanned_packet_count();
+    TRAFMAT_CO_TRY(co_await context_.workers.run(context_.priority, [&] {
+      return add_response(response.message, 2 * request.feed_entry_count(), selections);
+    }));
+  }
+  TRAFMAT_CO_TRY(shards.check_packet_count(packet_count));
+  co_return co_await context_.workers.run(context_.priority, [&] {
+    Rollup rollup;
+    rollup.head.traffic.rankings = finish_rankings(std::move(selections.front()));
+    for (std::size_t index = 0; index < cut.size(); ++index) {
+      rollup.feed_traffic[cut[index].feed].rankings =
+          finish_rankings(std::move(selections[index + 1]));
+    }
+    rollup.truncate_rankings();
+    return rollup;
+  });
+}
+
+}  // namespace trafmat

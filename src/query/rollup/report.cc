@@ -1,0 +1,293 @@
+#include "query/rollup/report.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <functional>
+#include <ranges>
+
+#include "query/explore/ordered_pipeline.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::size_t kConcurrentReadCount = 16;
+constexpr std::size_t kRankingCapacity = 512;
+
+using Links = std::vector<RollupLink>;
+// Returns the children that must be visited too.
+using Visitor = std::function<Task<Result<Links>>(RollupLink)>;
+
+Task<Status> visit_rollups(Links links, Visitor visit) {
+  PipelineDepth depth(kConcurrentReadCount);
+  while (!links.empty()) {
+    const Links level = std::exchange(links, {});
+    TRAFMAT_CO_TRY(co_await run_ordered_pipeline<Links>(
+        level.size(), depth, [&](std::size_t index) { return visit(level[index]); },
+        [&](Links children) -> Task<Status> {
+          links.insert(links.end(), children.begin(), children.end());
+          co_return Status{};
+        }));
+  }
+  co_return Status{};
+}
+
+// From the first time after every expired rollup to the end of the newest one.
+Task<Result<TimeRange>> find_recorded_period(const RollupReader& reader, const RollupView& view) {
+  const RollupState& state = view.state;
+  TimeRange period{std::max(state.begin_time, state.expired_end), state.next_time};
+  const auto select_partly_expired = [&](const RollupLink& link, Links& links) {
+    period.to = std::max(period.to, link.time.to);
+    if (link.oldest_sequence >= view.sequence_floor) {
+      return;
+    }
+    if (link.sequence < view.sequence_floor || link.tier == RollupTier::kInterval) {
+      period.from = std::max(period.from, link.time.to);
+    } else {
+      links.push_back(link);
+    }
+  };
+  Links roots;
+  for (const RollupLink& root : state.roots) {
+    select_partly_expired(root, roots);
+  }
+  TRAFMAT_CO_TRY(co_await visit_rollups(roots, [&](RollupLink link) -> Task<Result<Links>> {
+    TRAFMAT_CO_ASSIGN(const RollupHead head, co_await reader.read_head(link.sequence));
+    Links children;
+    for (const RollupChild& child : head.children) {
+      select_partly_expired(child.link, children);
+    }
+    co_return children;
+  }));
+  co_return TimeRange{period.from, std::max(period.from, period.to)};
+}
+
+TimeRange clamp_period(TimeRange period, TimeRange limits) {
+  return {std::clamp(period.from, limits.from, limits.to),
+          std::clamp(period.to, limits.from, limits.to)};
+}
+
+// Whether `link` can have an interval that begins in `period`.
+bool is_relevant(const RollupLink& link, TimeRange period) {
+  return link.tier == RollupTier::kInterval
+             ? period.from <= link.time.from && link.time.from < period.to
+             : period.from < period.to && is_overlapping(link.time, period);
+}
+
+// Returns the step that has `time`, or the nearest one.
+std::size_t find_step(const std::vector<UnixMicros>& times, UnixMicros time) {
+  return std::upper_bound(times.begin() + 1, times.end() - 1, time) - times.begin() - 1;
+}
+
+// What one rollup adds to a report.
+struct ReportTerm {
+  std::vector<SeriesPoint> series;  // In any order.
+  PerAxis<BoundedRanking> rankings;
+  RollupHead head;
+};
+
+class PeriodCollector {
+ public:
+  PeriodCollector(const RollupReader& reader, const ReportRequest& request,
+                  std::vector<UnixMicros> step_times)
+      : reader_(reader),
+        request_(request),
+        report_{.time = {step_times.front(), step_times.back()},
+                .step_times = step_times,
+                .step_packets = std::vector<std::uint64_t>(step_times.size() - 1)} {
+    for (std::size_t index = 1; index + 1 < step_times.size(); ++index) {
+      if (step_times[index] % kRatePeriodMicros != 0) {
+        max_tier_ = RollupTier::kHour;
+      }
+    }
+  }
+
+  Task<Result<PeriodReport>> collect_period(const RollupState& state) {
+    // Each rollup is either read for its children or added, and its link tells which.
+    Links links = state.roots;
+    Links terms;
+    const auto sort_links = [&](Links candidates) {
+      std::erase_if(candidates, [&](const RollupLink& link) {
+        const bool is_term = is_relevant(link, report_.time) && can_add(link);
+        if (is_term) {
+          terms.push_back(link);
+        }
+        return is_term || !is_relevant(link, report_.time);
+      });
+      return candidates;
+    };
+    TRAFMAT_CO_TRY(
+        co_await visit_rollups(sort_links(links), [&](RollupLink link) -> Task<Result<Links>> {
+          TRAFMAT_CO_ASSIGN(const RollupHead head, co_await reader_.read_head(link.sequence));
+          Links children(head.children.size());
+          std::ranges::transform(head.children, children.begin(), &RollupChild::link);
+          co_return sort_links(std::move(children));
+        }));
+    // The bounds depend on the order of addition, and must not vary between requests.
+    std::ranges::sort(terms, {}, &RollupLink::sequence);
+    PipelineDepth depth(kConcurrentReadCount);
+    TRAFMAT_CO_TRY(co_await run_ordered_pipeline<std::shared_ptr<ReportTerm>>(
+        terms.size(), depth, [&](std::size_t index) { return read_term(terms[index]); },
+        [&](std::shared_ptr<ReportTerm> term) -> Task<Status> {
+          co_await reader_.run_on_worker([&] { add_term(*term); });
+          co_return Status{};
+        }));
+    co_await reader_.run_on_worker([&] { finish_report(state); });
+    co_return std::move(report_);
+  }
+
+ private:
+  [[nodiscard]] bool can_add(const RollupLink& link) const {
+    return link.tier == RollupTier::kInterval ||
+           (link.tier <= max_tier_ && report_.time.from <= link.time.from &&
+            link.time.to <= report_.time.to);
+  }
+
+  [[nodiscard]] bool is_selected(FeedId feed) const {
+    return !request_.feeds || std::ranges::binary_search(*request_.feeds, feed);
+  }
+
+  Task<Result<std::shared_ptr<ReportTerm>>> read_term(RollupLink link) const {
+    const auto term = std::make_shared<ReportTerm>();
+    TRAFMAT_CO_ASSIGN(term->head, co_await reader_.read_head(link.sequence));
+    const auto add_traffic = [&](FeedId, const RollupTraffic& traffic) {
+      term->series.insert(term->series.end(), traffic.series.begin(), traffic.series.end());
+      for (const Axis axis : kAxes) {
+        term->rankings[axis].accumulate_ranking(
+            traffic.rankings[get_ranking_index(axis, request_.prefix_length)], kRankingCapacity);
+      }
+    };
+    const auto is_feed_selected = std::bind_front(&PeriodCollector::is_selected, this);
+    if (std::ranges::all_of(term->head.feeds | std::views::keys, is_feed_selected)) {
+      add_traffic(0, term->head.traffic);
+    } else {
+      TRAFMAT_CO_TRY(co_await reader_.read_feed_traffic(term->head, is_feed_selected, add_traffic));
+    }
+    co_return term;
+  }
+
+  void add_term(const ReportTerm& term) {
+    for (const auto& [feed, entry] : term.head.feeds) {
+      if (is_selected(feed)) {
+        report_.feeds[feed] += entry.totals;
+        report_.totals += entry.totals;
+      }
+    }
+    report_.peaks += term.head.peaks;
+    for (const Axis axis : kAxes) {
+      report_.rankings[axis].accumulate_ranking(term.rankings[axis], kRankingCapacity);
+    }
+    for (const auto [time, value] : term.series) {
+      report_.step_packets[find_step(report_.step_times, time)] += value;
+      period_packets_[time / kRatePeriodMicros] += value;
+    }
+  }
+
+  void finish_report(const RollupState& state) {
+    for (BoundedRanking& ranking : report_.rankings) {
+      ranking.add_unranked_packets(report_.totals.get_unranked_packets());
+    }
+    report_.p95_period_packets = find_p95_packets();
+    for (const TimeRange period : state.lost_periods) {
+      if (const TimeRange part = clamp_period(period, report_.time); part.from < part.to) {
+        report_.lost_periods.push_back(part);
+      }
+    }
+    for (const auto& [feed, cursor] : state.cursors) {
+      if (is_selected(feed) && cursor.pending_time.value_or(INT64_MAX) < report_.time.to) {
+        report_.pending_feeds.push_back(feed);
+      }
+    }
+  }
+
+  [[nodiscard]] std::optional<std::uint64_t> find_p95_packets() const {
+    const std::int64_t first = (report_.time.from + kRatePeriodMicros - 1) / kRatePeriodMicros;
+    const std::int64_t end = report_.time.to / kRatePeriodMicros;
+    if (first >= end) {
+      return std::nullopt;
+    }
+    std::vector<std::uint64_t> values;  // The other periods have no packets.
+    for (const auto& [index, packets] : period_packets_) {
+      if (first <= index && index < end) {
+        values.push_back(packets);
+      }
+    }
+    const std::int64_t higher_count = (end - first) / 20;
+    if (std::cmp_greater_equal(higher_count, values.size())) {
+      return 0;
+    }
+    std::ranges::nth_element(values, values.begin() + higher_count, std::ranges::greater());
+    return values[higher_count];
+  }
+
+  const RollupReader& reader_;
+  const ReportRequest& request_;
+  RollupTier max_tier_ = RollupTier::kDay;  // Whose series resolve the steps.
+  PeriodReport report_;
+  absl::flat_hash_map<std::int64_t, std::uint64_t> period_packets_;
+};
+
+}  // namespace
+
+Task<Result<RollupReport>> read_report(const RollupReader& reader, const RollupView& view,
+                                       const ReportRequest& request, UnixMicros interval) {
+  TRAFMAT_CO_ASSIGN(const TimeRange recorded, co_await find_recorded_period(reader, view));
+  // After a clock was ahead, `now` includes the intervals that have later times.
+  const TimeRange period =
+      clamp_period({request.time.from, request.ends_now ? INT64_MAX : request.time.to}, recorded);
+  TRAFMAT_CO_ASSIGN(std::vector<UnixMicros> times, list_step_times(request, period, interval));
+  RollupReport report;
+  PeriodCollector current(reader, request, std::move(times));
+  TRAFMAT_CO_ASSIGN(report.current, co_await current.collect_period(view.state));
+  if (const UnixMicros offset = request.compare_offset; offset != 0) {
+    const TimeRange earlier = clamp_period({period.from + offset, period.to + offset}, recorded);
+    PeriodCollector previous(reader, request, {earlier.from, earlier.to});
+    TRAFMAT_CO_ASSIGN(report.previous, co_await previous.collect_period(view.state));
+  }
+  co_return report;
+}
+
+Task<Result<StepPeaks>> read_prefix_peaks(const RollupReader& reader, const RollupView& view,
+                                          std::vector<UnixMicros> times,
+                                          std::uint32_t prefix_length) {
+  TRAFMAT_CO_ASSIGN(const TimeRange recorded, co_await find_recorded_period(reader, view));
+  const TimeRange period = clamp_period({times.front(), times.back()}, recorded);
+  std::vector<RollupPeaks> steps(times.size() - 1);
+  // Returns false if the children of `link` must be added instead.
+  const auto try_add_peaks = [&](const RollupLink& link, const RollupPeaks& peaks) {
+    const std::size_t step = find_step(times, link.time.from);
+    if (!is_relevant(link, period)) {
+      return true;
+    }
+    if (link.tier != RollupTier::kInterval &&
+        (link.time.from < period.from || link.time.to > times[step + 1])) {
+      return false;
+    }
+    steps[step] += peaks;
+    return true;
+  };
+  Links roots = view.state.roots;
+  std::erase_if(roots, [&](const RollupLink& root) { return !is_relevant(root, period); });
+  TRAFMAT_CO_TRY(co_await visit_rollups(roots, [&](RollupLink link) -> Task<Result<Links>> {
+    TRAFMAT_CO_ASSIGN(const RollupHead head, co_await reader.read_head(link.sequence));
+    Links children;
+    if (!try_add_peaks(link, head.peaks)) {
+      for (const RollupChild& child : head.children) {
+        if (!try_add_peaks(child.link, child.peaks)) {
+          children.push_back(child.link);
+        }
+      }
+    }
+    co_return children;
+  }));
+  StepPeaks result{.recorded = recorded};
+  for (std::size_t index = 0; index < steps.size(); ++index) {
+    Peaks& peaks = result.steps.emplace_back(steps[index].get_grouped_peaks(prefix_length));
+    peaks.skipped_cut_count += std::ranges::count_if(view.state.lost_periods, [&](TimeRange lost) {
+      return is_overlapping(lost, {times[index], times[index + 1]});
+    });
+  }
+  co_return result;
+}
+
+}  // namespace trafmat

@@ -1,0 +1,128 @@
+#include "query/rollup/rollup.h"
+
+#include <algorithm>
+
+namespace trafmat {
+namespace {
+
+void add_series(const std::vector<SeriesPoint>& input, UnixMicros resolution,
+                std::vector<SeriesPoint>& sum) {
+  for (const SeriesPoint& point : input) {
+    const UnixMicros time = point.time - (point.time % resolution);
+    auto entry = std::ranges::lower_bound(sum, time, {}, &SeriesPoint::time);
+    if (entry == sum.end() || entry->time != time) {
+      entry = sum.insert(entry, {time, 0});
+    }
+    entry->value += point.value;
+  }
+}
+
+void add_traffic(const RollupTraffic& input, RollupTier tier, std::size_t capacity,
+                 RollupTraffic& sum) {
+  add_series(input.series, tier == RollupTier::kDay ? kRatePeriodMicros : 1, sum.series);
+  for (std::size_t index = 0; index < kRankingCount; ++index) {
+    sum.rankings[index].accumulate_ranking(input.rankings[index], capacity);
+  }
+}
+
+// Hours and days are too few to matter for the size of the log.
+std::size_t get_entry_factor(RollupTier tier) { return tier == RollupTier::kInterval ? 1 : 2; }
+
+}  // namespace
+
+UnixMicros get_tier_period(RollupTier tier) {
+  constexpr std::array<UnixMicros, 5> kMinutes = {0, 1, 60, 1440, 46080};
+  return kMinutes.at(static_cast<std::size_t>(tier)) * kMicrosPerMinute;
+}
+
+std::optional<std::uint32_t> RollupTotals::find_sampling_rate() const {
+  if (min_sampling_rate < max_sampling_rate) {
+    return std::nullopt;
+  }
+  return std::max(max_sampling_rate, 1U);
+}
+
+RollupTotals& RollupTotals::operator+=(const RollupTotals& other) {
+  valid_packets += other.valid_packets;
+  represented_packets += other.represented_packets;
+  ranked_packets += other.ranked_packets;
+  loss += other.loss;
+  min_sampling_rate = std::min(min_sampling_rate, other.min_sampling_rate);
+  max_sampling_rate = std::max(max_sampling_rate, other.max_sampling_rate);
+  return *this;
+}
+
+Peaks RollupPeaks::get_grouped_peaks(std::uint32_t prefix_length) const {
+  Peaks grouped = peaks;
+  grouped.skipped_cut_count -= std::min(grouped.skipped_cut_count, late_cut_count);
+  for (std::size_t index = 0; index < kPeakMetrics.size() && prefix_length != 32; ++index) {
+    const PeakMetric& metric = kPeakMetrics[index];
+    Peak& peak = grouped.values[index];
+    if (metric.ranking != nullptr && metric.counts_packets) {
+      const Axis axis = metric.ranking == &Summary::top_sources ? kSourceAxis : kDestinationAxis;
+      const PrefixPeak& prefix =
+          prefixes.at(get_ranking_index(axis, prefix_length) - kFirstPrefixRanking);
+      const std::uint32_t rate = std::max(prefix.peak.sampling_rate, 1U);
+      peak = prefix.peak;
+      peak.max_error = (prefix.upper_bound - peak.get_represented_value() + rate - 1) / rate;
+    } else if (metric.ranking != nullptr) {
+      peak = {};
+    }
+  }
+  return grouped;
+}
+
+RollupPeaks& RollupPeaks::operator+=(const RollupPeaks& other) {
+  peaks += other.peaks;
+  late_cut_count += other.late_cut_count;
+  for (std::size_t index = 0; index < prefixes.size(); ++index) {
+    prefixes[index].peak.raise_to(other.prefixes[index].peak);
+    prefixes[index].upper_bound =
+        std::max(prefixes[index].upper_bound, other.prefixes[index].upper_bound);
+  }
+  return *this;
+}
+
+void Rollup::add_child(const Rollup& child) {
+  const RollupTier tier = head.link.tier;
+  const RollupLink& link = child.head.link;
+  if (head.children.empty()) {
+    head.link = {tier, link.time, 0, link.oldest_sequence};
+  }
+  head.link.time = {std::min(head.link.time.from, link.time.from),
+                    std::max(head.link.time.to, link.time.to)};
+  head.link.oldest_sequence = std::min(head.link.oldest_sequence, link.oldest_sequence);
+  head.children.push_back({link, child.head.peaks});
+  head.peaks += child.head.peaks;
+  if (tier == RollupTier::kDirectory) {
+    return;
+  }
+  for (const auto& [feed, entry] : child.head.feeds) {
+    head.feeds[feed].totals += entry.totals;
+  }
+  add_traffic(child.head.traffic, tier, 2 * get_merged_entry_count(tier), head.traffic);
+  for (const auto& [feed, traffic] : child.feed_traffic) {
+    add_traffic(traffic, tier, 2 * get_feed_entry_count(tier, head.feeds.size()),
+                feed_traffic[feed]);
+  }
+}
+
+void Rollup::truncate_rankings() {
+  for (BoundedRanking& ranking : head.traffic.rankings) {
+    ranking.truncate_entries(get_merged_entry_count(head.link.tier));
+  }
+  for (auto& [feed, traffic] : feed_traffic) {
+    for (BoundedRanking& ranking : traffic.rankings) {
+      ranking.truncate_entries(get_feed_entry_count(head.link.tier, feed_traffic.size()));
+    }
+  }
+}
+
+std::size_t get_merged_entry_count(RollupTier tier) { return 128 * get_entry_factor(tier); }
+
+std::size_t get_feed_entry_count(RollupTier tier, std::size_t feed_count) {
+  return std::clamp<std::size_t>(512 / std::max<std::size_t>(feed_count, 1), 24, 128) *
+         get_entry_factor(tier);
+}
+
+}  // namespace trafmat

@@ -1,0 +1,218 @@
+#include "query/rollup/rollup_recorder.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/retry.h"
+#include "query/history/peak_writer.h"
+#include "storage/log/metadata/metadata.h"
+
+namespace trafmat {
+namespace {
+
+constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+constexpr Duration kDataLossTimeout = std::chrono::seconds(30);  // A read error can pass.
+
+// An empty log begins a little in the past, because feeds accept packets before it has a writer.
+UnixMicros get_start_time(const RollupState& state) {
+  return state.begin_time != 0 ? state.next_time : get_unix_micros() - kMicrosPerMinute;
+}
+
+}  // namespace
+
+RollupReader make_rollup_reader(LogService& logs, WorkerPool& workers, Priority priority) {
+  const auto read_payload = [](LogService& source,
+                               std::uint64_t sequence) -> Task<Result<SharedBytes>> {
+    TRAFMAT_CO_ASSIGN(const std::vector<LogRecord> records,
+                      co_await source.read_by_sequence(kRollupLog, {sequence, sequence + 1}, 1));
+    co_return records.at(0).payload;
+  };
+  return {std::bind_front(read_payload, std::ref(logs)), workers, priority};
+}
+
+RollupRecorder::RollupRecorder(const RecorderServices& services, Duration interval,
+                               std::shared_ptr<LogWriter> log, RollupState state)
+    : interval_(interval),
+      workers_(services.context.workers),
+      log_(std::move(log)),
+      reader_(make_rollup_reader(services.logs, workers_, Priority::kBackgroundQuery)),
+      writer_(state, log_->get_tail().sequence_end, reader_,
+              std::bind_front(&RollupRecorder::append_records, this)),
+      cutter_(interval, get_start_time(state), state.cursors, RollbackSource::kTails,
+              services.cluster, services.logs),
+      evaluator_(2 * interval, services.logs, services.summaries, services.scanner),
+      recorded_end_(cutter_.get_next_time()),
+      recorded_cursors_(state.cursors),
+      recent_gauges_{{Clock::now(), state.gauges}} {}
+
+Task<> RollupRecorder::record_intervals() {
+  co_await watch_last_interval();
+  Status status;
+  if (writer_.get_state().begin_time == 0) {
+    RollupState first = prepare_state();
+    first.begin_time = first.next_time;
+    status = co_await writer_.commit_state(std::move(first));
+  }
+  while (status && !log_->get_loss().is_ready()) {
+    status = co_await run_step();
+  }
+  if (late_evaluation_) {
+    co_await late_evaluation_->result.wait_until(TimePoint::max());
+  }
+}
+
+Task<> RollupRecorder::watch_last_interval() {
+  const std::vector<RollupLink>& roots = writer_.get_state().roots;
+  if (!roots.empty()) {
+    if (Result<Rollup> last = co_await reader_.read_rollup(roots.back().sequence)) {
+      evaluator_.watch_addresses(std::move(*last));
+    }
+  }
+}
+
+Task<Status> RollupRecorder::run_step() {
+  if (cutter_.get_delay() > Duration::zero()) {
+    co_return co_await advance_late_evaluation();
+  }
+  if (std::optional<CutInterval> interval = co_await cutter_.cut_next_interval()) {
+    TRAFMAT_CO_TRY(co_await record_interval(std::move(*interval)));
+  }
+  // An idle cluster writes no records.
+  const RollupState& stored = writer_.get_state();
+  if (RollupState next = prepare_state();
+      next.gauges != stored.gauges || next.lost_periods != stored.lost_periods) {
+    TRAFMAT_CO_TRY(co_await writer_.commit_state(std::move(next)));
+  }
+  recorded_end_ = cutter_.get_next_time();
+  recorded_cursors_ = cutter_.get_cursors();
+  co_return co_await writer_.merge_roots(log_->get_tail().sequence_floor);
+}
+
+Task<Status> RollupRecorder::record_interval(CutInterval interval) {
+  const IntervalCut& cut = interval.cut;
+  Result<Rollup> rollup = make_error(ErrorCode::kOverloaded, "ingest has overtaken the recorder");
+  if (!cut.windows.empty() && !interval.is_overtaken) {
+    rollup = co_await evaluator_.rank_interval(cut);
+  }
+  if (rollup) {
+    evaluator_.watch_addresses(co_await reader_.run_on_worker([&] { return *rollup; }));
+  } else if (!cut.windows.empty()) {
+    spdlog::info("deferred the rankings of the interval from={}: {}", format_time(cut.time.from),
+                 rollup.error().message);
+    rollup = Rollup{.head = {.link = {.time = cut.time},
+                             .peaks = {.peaks = {.skipped_cut_count = 1}},
+                             .deferred_cut = cut}};
+  }
+  Status totals;
+  if (rollup) {
+    totals = co_await retry_with_backoff(
+        interval_, [&] { return evaluator_.add_totals(cut, *rollup); },
+        [&](const Error&, Duration) { return !log_->get_loss().is_ready(); });
+  }
+  RollupState next = prepare_state(rollup ? rollup->head.peaks : RollupPeaks());
+  if (interval.has_expired_packets || !totals) {
+    add_time_range({cut.earliest_time, cut.time.to}, kMaxLostPeriodCount, next.lost_periods);
+  }
+  if (interval.has_rollback) {  // The offsets of a queued cut may now denote other packets.
+    next.deferred_sequences.clear();
+  }
+  if (rollup && totals) {
+    co_return co_await writer_.commit_rollup(std::move(*rollup), std::move(next));
+  }
+  co_return co_await writer_.commit_state(std::move(next));
+}
+
+// Returns by the time that the next interval is due.
+Task<Status> RollupRecorder::advance_late_evaluation() {
+  const TimePoint deadline = Clock::now() + std::min(cutter_.get_delay(), interval_);
+  const std::vector<std::uint64_t>& queue = writer_.get_state().deferred_sequences;
+  if (!late_evaluation_ && !queue.empty() && Clock::now() >= next_late_time_) {
+    // With the recorder's principal, it would take the share of the next interval.
+    const Executor executor =
+        bind_work_context(co_await asio::this_coro::executor,
+                          WorkContext::create({.principal = get_analyst_principal("/deferred")}));
+    late_evaluation_ = {queue.front(), start_task(executor, evaluate_deferred_cut(queue.front()))};
+  }
+  if (!late_evaluation_) {
+    co_await log_->get_loss().wait_until(deadline);
+    co_return Status{};
+  }
+  if (!co_await late_evaluation_->result.wait_until(deadline)) {
+    co_return Status{};
+  }
+  const auto [sequence, future] = *std::exchange(late_evaluation_, std::nullopt);
+  Result<Rollup>& rollup = future.get_value();
+  if (std::ranges::count(queue, sequence) == 0) {
+    co_return Status{};
+  }
+  RollupState next = prepare_state(rollup ? rollup->head.peaks : RollupPeaks());
+  std::erase(next.deferred_sequences, sequence);
+  if (rollup) {
+    loss_deadline_ = TimePoint::max();
+    rollup->head.peaks.late_cut_count = 1;
+    co_return co_await writer_.commit_rollup(std::move(*rollup), std::move(next));
+  }
+  const ErrorCode code = rollup.error().code;
+  if (code == ErrorCode::kDataLoss) {
+    loss_deadline_ = std::min(loss_deadline_, Clock::now() + kDataLossTimeout);
+  }
+  if (is_retryable(code) || (code == ErrorCode::kDataLoss && Clock::now() < loss_deadline_)) {
+    next.deferred_sequences.push_back(sequence);
+    next_late_time_ = Clock::now() + interval_;
+  } else {
+    spdlog::warn("abandoned the rankings of an interval: {}", rollup.error().message);
+  }
+  co_return next == writer_.get_state() ? Status{} : co_await writer_.commit_state(std::move(next));
+}
+
+Task<Result<Rollup>> RollupRecorder::evaluate_deferred_cut(std::uint64_t sequence) {
+  TRAFMAT_CO_ASSIGN(RollupHead head, co_await reader_.read_head(sequence));
+  if (!head.deferred_cut) {
+    co_return make_error(ErrorCode::kInternal, "the rollup at sequence={} has no cut", sequence);
+  }
+  co_return co_await evaluator_.rank_interval(std::move(*head.deferred_cut));
+}
+
+Task<Status> RollupRecorder::append_records(std::uint64_t first_sequence,
+                                            std::vector<RollupWriter::Record> records) {
+  const UnixMicros time = std::max(log_->get_tail().time, get_unix_micros());
+  Result<Future<Status>> commit = Future<Status>();
+  for (std::uint64_t sequence = first_sequence; RollupWriter::Record & entry : records) {
+    const LogRecord record{{.sequences = {sequence, sequence + 1},
+                            .time = time,
+                            .checkpoint = std::move(entry.checkpoint)},
+                           SharedBytes::from_string(std::move(entry.payload))};
+    while (!(commit = log_->append(record))) {
+      if (co_await log_->get_loss().wait_for(kRetryDelay)) {
+        co_return commit.error();
+      }
+    }
+    ++sequence;
+  }
+  co_return co_await commit->wait();
+}
+
+RollupState RollupRecorder::prepare_state(const RollupPeaks& peaks) {
+  RollupState next = writer_.get_state();
+  next.next_time = cutter_.get_next_time();
+  next.cursors = cutter_.get_cursors();
+  for (const TimeRange period : cutter_.get_lost_periods()) {
+    add_time_range(period, kMaxLostPeriodCount, next.lost_periods);
+  }
+  const TimePoint now = Clock::now();
+  std::erase_if(recent_gauges_,
+                [&](const auto& entry) { return entry.first + PeakWriter::kGaugePeriod <= now; });
+  std::ranges::transform(peaks.prefixes, next.gauges.begin(), [](const PrefixPeak& entry) {
+    return entry.peak.get_represented_value();
+  });
+  if (next.gauges != Gauges{}) {
+    recent_gauges_.emplace_back(now, next.gauges);
+  }
+  for (const auto& [time, gauges] : recent_gauges_) {
+    std::ranges::transform(next.gauges, gauges, next.gauges.begin(), std::ranges::max);
+  }
+  return next;
+}
+
+}  // namespace trafmat

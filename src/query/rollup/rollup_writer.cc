@@ -1,0 +1,106 @@
+#include "query/rollup/rollup_writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+
+namespace trafmat {
+namespace {
+
+// Bounds the size of the state. An older interval stays without peaks and rankings.
+constexpr std::size_t kMaxDeferredCount = 720;
+
+}  // namespace
+
+Task<Status> RollupWriter::commit_state(RollupState next) {
+  std::vector<Record> records = {{encode_empty_rollup_record(), encode_rollup_state(next)}};
+  TRAFMAT_CO_TRY(co_await append_records_(sequence_end_++, std::move(records)));
+  state_ = std::move(next);
+  co_return Status{};
+}
+
+Task<Status> RollupWriter::commit_rollup(Rollup rollup, RollupState next) {
+  std::vector<Record> records;
+  co_await reader_.run_on_worker([&] {
+    const std::string checkpoint = encode_rollup_state(state_);
+    for (std::string& payload : encode_rollup(rollup, sequence_end_)) {
+      records.push_back({std::move(payload), checkpoint});
+    }
+    const RollupLink& link = rollup.head.link;
+    next.roots.push_back(link);
+    next.begin_time = std::min(next.begin_time, link.time.from);
+    if (rollup.head.deferred_cut) {
+      next.deferred_sequences.push_back(link.sequence);
+    }
+    if (next.deferred_sequences.size() > kMaxDeferredCount) {
+      next.deferred_sequences.erase(next.deferred_sequences.begin());
+    }
+    records.back().checkpoint = encode_rollup_state(next);
+  });
+  const std::uint64_t first_sequence = std::exchange(sequence_end_, sequence_end_ + records.size());
+  TRAFMAT_CO_TRY(co_await append_records_(first_sequence, std::move(records)));
+  state_ = std::move(next);
+  co_return Status{};
+}
+
+Task<Status> RollupWriter::merge_roots(std::uint64_t sequence_floor) {
+  if (RollupState next = state_; std::erase_if(next.roots, [&](const RollupLink& root) {
+        const bool has_expired = root.sequence < sequence_floor;
+        next.expired_end = std::max(next.expired_end, has_expired ? root.time.to : 0);
+        return has_expired;
+      })) {
+    TRAFMAT_CO_TRY(co_await commit_state(std::move(next)));
+  }
+  for (const RollupTier tier :
+       {RollupTier::kMinute, RollupTier::kHour, RollupTier::kDay, RollupTier::kDirectory}) {
+    const UnixMicros period = get_tier_period(tier);
+    std::map<UnixMicros, std::vector<RollupLink>> groups;
+    for (const RollupLink& root : state_.roots) {
+      if (root.tier < tier && root.time.from / period != state_.next_time / period) {
+        groups[root.time.from / period].push_back(root);
+      }
+    }
+    for (auto& [index, children] : groups) {
+      // A single root stays one until a higher tier finds others in its period.
+      if (children.size() > 1) {
+        TRAFMAT_CO_TRY(co_await merge_group(tier, std::move(children)));
+      }
+    }
+  }
+  co_return Status{};
+}
+
+Task<Status> RollupWriter::merge_group(RollupTier tier, std::vector<RollupLink> children) {
+  Rollup parent{.head = {.link = {.tier = tier}}};
+  RollupState next = state_;
+  for (const RollupLink& link : children) {
+    Result<Rollup> child = Rollup();
+    if (tier != RollupTier::kDirectory) {
+      child = co_await reader_.read_rollup(link.sequence);
+    } else if (Result<RollupHead> head = co_await reader_.read_head(link.sequence)) {
+      child->head = std::move(*head);
+    } else {
+      child = head.error();
+    }
+    if (child) {
+      co_await reader_.run_on_worker([&] { parent.add_child(*child); });
+      std::erase(next.roots, link);
+    } else if (child.error().code == ErrorCode::kExpired) {
+      next.expired_end = std::max(next.expired_end, link.time.to);
+      std::erase(next.roots, link);
+    } else if (child.error().code == ErrorCode::kDataLoss) {
+      spdlog::debug("cannot merge the rollup from={}: {}", format_time(link.time.from),
+                    child.error().message);
+    } else {
+      co_return Status{};
+    }
+  }
+  if (parent.head.children.size() < 2) {
+    co_return Status{};
+  }
+  co_await reader_.run_on_worker([&] { parent.truncate_rankings(); });
+  co_return co_await commit_rollup(std::move(parent), std::move(next));
+}
+
+}  // namespace trafmat
