@@ -30,8 +30,8 @@ struct TileConfig {
   // suit a cluster with spare capacity (journal/standby-layers.md). At 0, only planned owners get
   // layers, and a failed owner's required windows are rebuilt from the log.
   int standby_level = 25;
-  // Smaller layers are pushed once they are this old.
-  Duration max_standby_age = std::chrono::seconds(10);
+  // Smaller layers are pushed once they are this old. A failover scans as much of a slow feed.
+  Duration max_standby_age = std::chrono::seconds(4);
   // A standby fetches a layer that has not arrived this long after it was due.
   Duration max_push_delay = std::chrono::seconds(3);
 
