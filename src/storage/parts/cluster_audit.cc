@@ -26,6 +26,10 @@ constexpr std::size_t kMaxBatchReadBytes = std::size_t{32} << 20;
 
 constexpr std::size_t kMaxBatchSegmentCount = 16;
 
+// A repair runs on event loops, which preempt queries and ingest. On a saturated node, that of a
+// group that can lose a further part gets this fraction of repair_rate.
+constexpr std::uint64_t kSaturatedRateDivisor = 8;
+
 // `range` lies in one segment, and begins with an unreadable record. Returns the end of that record
 // or, if its header is unreadable too, of the unreadable headers.
 Task<std::uint64_t> find_unreadable_end(LogService& logs, FeedId feed, OffsetRange range) {
@@ -187,6 +191,10 @@ class ClusterAudit::FeedAudit final : public LeaderExtension, private AuditEnvir
   }
 
   void repair_part(const PartRepair& repair, std::function<void(Status)> done) override {
+    if (repair.tolerance > 0 && owner_.workers_.is_saturated()) {
+      std::ignore = access_.repair_limiter.charge_bytes(
+          (kSaturatedRateDivisor - 1) * repair.read_bytes, Clock::now());
+    }
     wire::RepairPartRequest request;
     request.set_index(repair.index);
     run_task(owner_.cluster_.call(repair.target, kRepairPartMethod, request,
@@ -205,9 +213,10 @@ class ClusterAudit::FeedAudit final : public LeaderExtension, private AuditEnvir
   PartAuditor auditor_;
 };
 
-ClusterAudit::ClusterAudit(const LogConfig& config, ClusterView& cluster, LogService& logs,
-                           PartStore& store)
+ClusterAudit::ClusterAudit(const LogConfig& config, const WorkerPool& workers, ClusterView& cluster,
+                           LogService& logs, PartStore& store)
     : config_(config),
+      workers_(workers),
       cluster_(cluster),
       logs_(logs),
       store_(store),

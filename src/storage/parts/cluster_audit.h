@@ -17,7 +17,8 @@ namespace trafmat {
 class ClusterAudit {
  public:
   // Registers RPC handlers and the leader extension of `logs`.
-  ClusterAudit(const LogConfig& config, ClusterView& cluster, LogService& logs, PartStore& store);
+  ClusterAudit(const LogConfig& config, const WorkerPool& workers, ClusterView& cluster,
+               LogService& logs, PartStore& store);
 
   void start(const Executor& executor);
 
@@ -31,6 +32,7 @@ class ClusterAudit {
   Task<> remove_parts_from(FeedId feed, std::uint64_t valid_offset);
 
   const LogConfig config_;
+  const WorkerPool& workers_;
   ClusterView& cluster_;
   LogService& logs_;
   PartStore& store_;

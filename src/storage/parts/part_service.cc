@@ -41,7 +41,7 @@ class PartService::State {
         store(parts),
         cache(context.memory, std::min(config.max_cache_bytes,
                                        context.memory.get_limit_bytes() / kCacheShareDivisor)),
-        audit(config, cluster, logs, parts),
+        audit(config, context.workers, cluster, logs, parts),
         scrub_interval(config.scrub_interval),
         rate_factor(config.rate_factor),
         scrub_limiter(config.scrub_bytes_per_second, config.rate_factor),
