@@ -55,7 +55,12 @@ paths:
         - $ref: "#/components/parameters/feeds"
         - $ref: "#/components/parameters/top"
         - $ref: "#/components/parameters/metrics"
-        - $ref: "#/components/parameters/group"
+        - name: group
+          in: query
+          description: A prefix length as in /v1/history, or the name of a label table, which needs the role labels or reveal
+          schema: {oneOf: [{type: integer, minimum: 1, maximum: 32}, {$ref: "#/components/schemas/FeedName"}]}
+          example: 24
+        - $ref: "#/components/parameters/label_version"
         - $ref: "#/components/parameters/sources"
         - $ref: "#/components/parameters/destinations"
         - $ref: "#/components/parameters/exclude_sources"
@@ -64,7 +69,8 @@ paths:
         "200":
           description: Complete for the stated cut
           content:
-            application/json: {schema: {$ref: "#/components/schemas/QueryAnswer"}}
+            application/json:
+              schema: {anyOf: [{$ref: "#/components/schemas/QueryAnswer"}, {$ref: "#/components/schemas/LabelAnswer"}]}
         "202": {$ref: "#/components/responses/JobProgress"}
         default: {$ref: "#/components/responses/Error"}
   /v1/history:
@@ -191,6 +197,77 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/HeatMap"}}
         "202": {$ref: "#/components/responses/JobProgress"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/matrix:
+    get:
+      operationId: getLabelMatrix
+      summary: The traffic between pairs of labels. Needs the role labels or reveal.
+      parameters:
+        - {name: group, in: query, required: true, schema: {$ref: "#/components/schemas/FeedName"}, example: members}
+        - $ref: "#/components/parameters/label_version"
+        - $ref: "#/components/parameters/cut_level"
+        - $ref: "#/components/parameters/index"
+        - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/range_from"
+        - $ref: "#/components/parameters/range_to"
+        - $ref: "#/components/parameters/feeds"
+        - {name: top, in: query, description: Labels per axis, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - $ref: "#/components/parameters/sources"
+        - $ref: "#/components/parameters/destinations"
+        - $ref: "#/components/parameters/exclude_sources"
+        - $ref: "#/components/parameters/exclude_destinations"
+      responses:
+        "200":
+          description: Complete for the stated cut
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/LabelMatrix"}}
+        "202": {$ref: "#/components/responses/JobProgress"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/labels:
+    get:
+      operationId: listLabelTables
+      summary: The label tables
+      responses:
+        "200":
+          description: By name
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [label_tables]
+                properties:
+                  label_tables: {type: array, items: {$ref: "#/components/schemas/LabelTable"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/labels/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/FeedName"}, example: members}
+      - $ref: "#/components/parameters/if_match"
+      - $ref: "#/components/parameters/idempotency_key"
+    put:
+      operationId: setLabelTable
+      summary: Store or replace a table of real prefixes and their labels. Needs the role operator.
+      requestBody:
+        required: true
+        content:
+          text/plain: {example: "0.0.0.0/1,Example"}
+      responses:
+        "200":
+          description: Every node uses the table
+          content:
+            application/json:
+              schema:
+                type: object
+                allOf: [{$ref: "#/components/schemas/LabelTable"}]
+                required: [skipped_ipv6_rows, etag]
+                properties:
+                  skipped_ipv6_rows: {$ref: "#/components/schemas/Count"}
+                  etag: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeLabelTable
+      summary: Remove the name of a label table. Needs the role operator.
+      responses:
+        "200": {$ref: "#/components/responses/AdminEtag"}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{job}:
     parameters:
@@ -515,7 +592,7 @@ paths:
       parameters:
         - name: roles
           in: query
-          description: Any of analyst, reveal and operator, separated by commas
+          description: Any of analyst, labels, reveal and operator, separated by commas
           schema: {type: string}
           example: analyst,reveal
         - {name: feeds, in: query, description: The feeds that it may write, schema: {type: string}, example: 0-3}
@@ -642,6 +719,11 @@ components:
         Ranks prefixes of this length, each written in CIDR notation. Below 32, top_source_links
         and top_destination_links replace top_fan_out and top_fan_in.
       schema: {type: integer, minimum: 1, maximum: 32, default: 32}
+    label_version:
+      name: label_version
+      in: query
+      description: That of an earlier answer by label. The default is the current table.
+      schema: {type: string}
     sources: {name: sources, in: query, schema: {$ref: "#/components/schemas/PrefixList"}, example: 128.0.0.0/1}
     destinations: {name: destinations, in: query, schema: {$ref: "#/components/schemas/PrefixList"}, example: 128.0.0.0/1}
     exclude_sources: {name: exclude_sources, in: query, schema: {$ref: "#/components/schemas/PrefixList"}, example: 12.0.3.77}
@@ -772,6 +854,57 @@ components:
         top_fan_in: {$ref: "#/components/schemas/Ranking"}
         top_source_links: {$ref: "#/components/schemas/Ranking"}
         top_destination_links: {$ref: "#/components/schemas/Ranking"}
+    LabelRanking:
+      type: array
+      items:
+        type: object
+        required: [label, value]
+        properties: {label: {type: string}, value: {$ref: "#/components/schemas/Count"}}
+    LabelAnswer:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Cut"}]
+      required: [group, label_version, valid_packets, unique_links, max_link_packets, top_sources, top_destinations]
+      properties:
+        group: {type: string}
+        label_version: {type: string}
+        valid_packets: {$ref: "#/components/schemas/Count"}
+        valid_bytes: {$ref: "#/components/schemas/Count"}
+        unique_links: {$ref: "#/components/schemas/Count"}
+        max_link_packets: {$ref: "#/components/schemas/Count"}
+        unique_sources: {$ref: "#/components/schemas/Count"}
+        unique_destinations: {$ref: "#/components/schemas/Count"}
+        top_sources: {$ref: "#/components/schemas/LabelRanking"}
+        top_destinations: {$ref: "#/components/schemas/LabelRanking"}
+        top_source_links: {$ref: "#/components/schemas/LabelRanking"}
+        top_destination_links: {$ref: "#/components/schemas/LabelRanking"}
+    LabelMatrix:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Cut"}]
+      required: [group, label_version, sources, destinations, pairs]
+      properties:
+        group: {type: string}
+        label_version: {type: string}
+        sources: {type: array, items: {type: string}}
+        destinations: {type: array, items: {type: string}}
+        pairs:
+          type: array
+          items:
+            type: object
+            required: [source, destination, packets, bytes, links]
+            properties:
+              source: {type: string, nullable: true, description: Null for the labels that sources omits}
+              destination: {type: string, nullable: true}
+              packets: {$ref: "#/components/schemas/Count"}
+              bytes: {type: integer, format: int64, nullable: true, description: Null if a packet of the cut has no length}
+              links: {$ref: "#/components/schemas/Count"}
+    LabelTable:
+      type: object
+      required: [name, label_version, prefixes, labels]
+      properties:
+        name: {type: string}
+        label_version: {type: string}
+        prefixes: {$ref: "#/components/schemas/Count"}
+        labels: {$ref: "#/components/schemas/Count"}
     Peak:
       type: object
       nullable: true
@@ -958,7 +1091,7 @@ components:
       required: [name, roles, feeds]
       properties:
         name: {type: string}
-        roles: {type: array, items: {type: string, enum: [analyst, reveal, operator]}}
+        roles: {type: array, items: {type: string, enum: [analyst, labels, reveal, operator]}}
         feeds: {$ref: "#/components/schemas/IdList"}
     FeedName: {type: string, pattern: '^[A-Za-z][A-Za-z0-9._-]{0,63}$'}
     FeedList:
@@ -1113,5 +1246,6 @@ components:
               certificate_remaining_seconds: {type: integer}
         publisher: {$ref: "#/components/schemas/LogStatus"}
         rollups: {$ref: "#/components/schemas/LogStatus"}
+        labels: {$ref: "#/components/schemas/LogStatus"}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
         feeds: {type: array, items: {$ref: "#/components/schemas/FeedStatus"}}

@@ -82,13 +82,13 @@ groups:
         annotations:
           summary: "No input covered {{ $value | humanizeDuration }} of feed {{ $labels.feed }}"
       - alert: TrafmatSegmentsDegraded
-        expr: sum({__name__=~"trafmat_(feed|publisher|rollups)_degraded_segments"}) > 0
+        expr: sum({__name__=~"trafmat_(feed|publisher|rollups|labels)_degraded_segments"}) > 0
         for: 15m
         labels: { severity: warning }
         annotations:
           summary: "{{ $value }} segments have too few copies"
       - alert: TrafmatSegmentsUnavailable
-        expr: sum({__name__=~"trafmat_(feed|publisher|rollups)_unavailable_segments"}) > 0
+        expr: sum({__name__=~"trafmat_(feed|publisher|rollups|labels)_unavailable_segments"}) > 0
         for: 1m
         labels: { severity: critical }
         annotations:

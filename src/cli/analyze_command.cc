@@ -6,12 +6,14 @@
 #include "cli/export_options.h"
 #include "cli/input_export.h"
 #include "cli/input_options.h"
+#include "cli/label_input.h"
 #include "cli/resampling_output.h"
 #include "cli/secret_files.h"
 #include "collector/input_matrix.h"
 #include "common/service_context.h"
 #include "common/summary_json.h"
 #include "query/execute/summarize_layers.h"
+#include "query/labels/label_answers.h"
 #include "query/query_request.h"
 
 namespace trafmat {
@@ -21,6 +23,7 @@ struct AnalyzeCommand {
   std::vector<std::string> input_names;
   InputOptions input_options;
   std::string key_path;
+  std::string label_path;
   Parameters parameters = {{"metrics", "all"}};  // As for /v1/query and /v1/export.
   std::string output_path;
   bool shows_real_addresses = false;
@@ -37,13 +40,17 @@ struct AnalyzeCommand {
     input_options.settings.options.allows_unknown_rate = true;
     add_parameter_option(command, parameters, "top",
                          "Entries per ranking: 1 to 10000 (default: 10)");
+    add_parameter_option(command, parameters, "group", "Rank prefixes of this length, such as 24");
+    command.add_option("--labels", label_path, "Rank the labels of this table of real prefixes")
+        ->type_name("FILE")
+        ->excludes("--group");
     add_filter_options(command, parameters);
     add_format_option(command, format);
 
     CLI::Option* export_format = command.add_option_function<std::string>(
         "--export", [this](const std::string& name) { parameters["format"] = name; },
         "Write the matrix instead of its metrics: csv, table, json, mtx, grb, links or tar");
-    export_format->type_name("FORMAT")->excludes("--top", "--format");
+    export_format->type_name("FORMAT")->excludes("--top", "--format", "--group", "--labels");
     for (CLI::Option* option : add_export_options(command, parameters, output_path)) {
       option->needs(export_format);
     }
@@ -54,7 +61,7 @@ struct AnalyzeCommand {
       return load_key_file(key_path);
     }
     // An export must be reproducible, and a filter cannot name the pseudonyms of a random key.
-    if (!check_parameter_names(parameters, {"metrics", "top"})) {
+    if (!check_parameter_names(parameters, {"metrics", "top", "group"})) {
       return make_error(
           ErrorCode::kInvalidArgument,
           "a filter or --export requires --key-file, or --real-addresses to skip anonymization");
@@ -100,19 +107,54 @@ struct AnalyzeCommand {
         shows_real_addresses ? 0600 : 0666);
   }
 
+  // Returns null without --labels.
+  Result<LabelTablePtr> read_labels(const CryptoPan* crypto_pan) const {
+    if (label_path.empty()) {
+      return LabelTablePtr();
+    }
+    TRAFMAT_ASSIGN(const std::string text, read_label_file(label_path));
+    Result<LabelFile> file = parse_label_file(text);
+    if (!file) {
+      return make_error(file.error().code, "{}: {}", label_path, file.error().message);
+    }
+    if (file->ipv6_row_count > 0) {
+      fmt::print(stderr, "{}: skipped {} IPv6 rows\n", label_path, file->ipv6_row_count);
+    }
+    return std::make_shared<const LabelTable>(LabelTable::create(std::move(*file), crypto_pan));
+  }
+
+  Status append_metrics(const std::vector<LayerPtr>& layers, const QueryOptions& query,
+                        const LabelTablePtr& labels, boost::json::object& report) const {
+    ServiceContext context(1, input_options.thread_count, SIZE_MAX);
+    if (!labels) {
+      TRAFMAT_ASSIGN(const Summary summary, context.runtime.run_blocking(
+                                                summarize_layers(layers, query, context.workers)));
+      append_summary_json(summary, query, report);
+      return {};
+    }
+    const LabelScanOptions options{{query.source_filter, query.destination_filter},
+                                   query.weight == Weight::kBytes};
+    TRAFMAT_ASSIGN(const LabelScan scan, context.runtime.run_blocking(scan_labels(
+                                             layers, labels, options,
+                                             {context.workers, context.memory, Priority::kQuery})));
+    if (options.sums_bytes && !scan.has_bytes()) {
+      return Error{ErrorCode::kInvalidArgument, "weight=bytes needs lengths, which an input lacks"};
+    }
+    report["label_file"] = label_path;
+    append_label_summary_json(scan, *labels, query, report);
+    return {};
+  }
+
   Status print_report(std::span<const Input> inputs, const CryptoPan* crypto_pan) const {
     TRAFMAT_ASSIGN(const QueryOptions query, parse_query_options(parameters));
+    TRAFMAT_ASSIGN(const LabelTablePtr labels, read_labels(crypto_pan));
     TRAFMAT_ASSIGN(const InputMatrix matrix,
                    build_input_matrix(inputs, crypto_pan, input_options.thread_count));
-    ServiceContext context(1, input_options.thread_count, SIZE_MAX);
-    TRAFMAT_ASSIGN(const Summary summary, context.runtime.run_blocking(summarize_layers(
-                                              matrix.layers, query, context.workers)));
-
     boost::json::object report{{"anonymized", crypto_pan != nullptr}};
     append_status_counts_json(matrix.status_counts, report);
     append_resampling_json(matrix.resampling, report);
     print_resampling_warnings(matrix.resampling);
-    append_summary_json(summary, query, report);
+    TRAFMAT_TRY(append_metrics(matrix.layers, query, labels, report));
     if (matrix.resampling.is_sampled && report.at("valid_packets") != matrix.status_counts[0]) {
       // A filter selected a part of the input.
       report["represented_packets"] =

@@ -17,20 +17,25 @@ bool is_link_ranking(std::string_view name) {
   return name.starts_with("top_fan_") || name.ends_with("_links");
 }
 
+const char* get_ranked_field(const json::object& answer) {
+  return answer.contains("label_version") || answer.contains("label_file") ? "label" : "address";
+}
+
 // A cut of mixed sampling rates has no packet counts.
 bool is_withheld(const json::object& answer, std::string_view ranking_name) {
   return !is_link_ranking(ranking_name) && answer.at("valid_packets").is_null();
 }
 
 void print_answer_csv(const json::object& answer) {
-  Table table = {{"metric", "rank", "address", "value"}};
+  Table table = {{"metric", "rank", get_ranked_field(answer), "value"}};
   for (const auto& field : answer) {
     if (is_total(field)) {
       table.push_back({field.key(), "", "", format_cell(field.value())});
     } else if (is_ranking(field)) {
       std::size_t rank = 0;
       for (const json::value& entry : field.value().as_array()) {
-        table.push_back({field.key(), std::to_string(++rank), format_cell(entry.at("address")),
+        table.push_back({field.key(), std::to_string(++rank),
+                         format_cell(entry.at(get_ranked_field(answer))),
                          format_cell(entry.at("value"))});
       }
     }
@@ -51,7 +56,8 @@ void print_ranking(const json::object& answer, const json::key_value_pair& ranki
   const auto total = answer.at(counts_links ? "unique_links" : "valid_packets").to_number<double>();
   Table table = {{ranking.key(), counts_links ? "links" : "packets", "share"}};
   for (const json::value& entry : ranking.value().as_array()) {
-    table.push_back({format_cell(entry.at("address")), format_cell(entry.at("value")),
+    table.push_back({format_cell(entry.at(get_ranked_field(answer))),
+                     format_cell(entry.at("value")),
                      fmt::format("{:.2f}%", 100 * entry.at("value").to_number<double>() / total)});
   }
   fmt::print("\n");
@@ -64,7 +70,7 @@ void print_answer_tables(const json::object& answer) {
     fmt::print("\n");
   }
   for (const auto& field : answer) {
-    if (is_total(field)) {
+    if (is_total(field) || field.key() == "label_version") {
       fmt::print("{:<24} {}\n", std::string_view(field.key()), format_cell(field.value()));
     }
   }

@@ -100,11 +100,16 @@ void add_filter_options(CLI::App& command, Parameters& parameters) {
   add_parameter_option(command, parameters, "exclude_destinations", "Omit links to these");
 }
 
+void add_label_version_option(CLI::App& command, Parameters& parameters) {
+  add_parameter_option(command, parameters, "label_version",
+                       "The label table of an earlier answer, instead of the current one");
+}
+
 void add_metric_options(CLI::App& command, Parameters& parameters) {
   add_parameter_option(command, parameters, "metrics",
                        "\"all\" adds unique_sources and unique_destinations");
   add_parameter_option(command, parameters, "group",
-                       "Rank prefixes of this length, such as 24, instead of addresses");
+                       "Rank prefixes of this length, such as 24, or the labels of this table");
   add_filter_options(command, parameters);
 }
 

@@ -17,6 +17,7 @@ struct QueryCommand {
     add_parameter_option(command, request.parameters, "top",
                          "Entries per ranking: 1 to 10000 (default: 10)");
     add_metric_options(command, request.parameters);
+    add_label_version_option(command, request.parameters);
     add_format_option(command, format);
   }
 

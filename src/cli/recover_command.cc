@@ -52,7 +52,7 @@ Result<DiskInventory> scan_node(const NodeConfig& config) {
 }
 
 Result<LogId> parse_log_id(const FeedNameTable& feed_names, const std::string& name) {
-  for (const LogId log : {kPublisherLog, kRollupLog}) {
+  for (const LogId log : {kPublisherLog, kRollupLog, kLabelLog}) {
     if (name == format_log_id(log)) {
       return log;
     }
@@ -120,9 +120,11 @@ Task<Result<std::vector<LogId>>> resolve_logs(EtcdClient& etcd, std::vector<std:
   for (const std::string& name : names) {
     TRAFMAT_CO_ASSIGN(logs.emplace_back(), parse_log_id(feed_names, name));
   }
-  // The publisher writes both logs.
-  if (std::ranges::count(logs, kPublisherLog) != 0 && std::ranges::count(logs, kRollupLog) == 0) {
-    logs.push_back(kRollupLog);
+  // The publisher's node leads these logs too.
+  for (const LogId log : {kRollupLog, kLabelLog}) {
+    if (std::ranges::count(logs, kPublisherLog) != 0 && std::ranges::count(logs, log) == 0) {
+      logs.push_back(log);
+    }
   }
   co_return logs;
 }

@@ -17,6 +17,7 @@ namespace json = boost::json;
 constexpr std::size_t kMaxNameLength = 64;
 // Former names included. The table stays below etcd's limit of 1.5 MiB.
 constexpr std::size_t kMaxNameCount = 8192;
+constexpr std::size_t kMaxLabelTableCount = 256;
 
 }  // namespace
 
@@ -50,6 +51,10 @@ Result<FeedNameTable> FeedNameTable::parse(const std::string& text) {
       table.current_names_[entry.feed()] = entry.name();
     }
   }
+  for (const wire::LabelTableName& entry : message.label_tables()) {
+    table.label_tables_[entry.name()] = {entry.version(), entry.prefix_count(),
+                                         entry.label_count()};
+  }
   return table;
 }
 
@@ -61,6 +66,13 @@ std::string FeedNameTable::serialize() const {
     entry.set_name(name);
     entry.set_feed(feed);
     entry.set_is_former(get_name(feed) != name);
+  }
+  for (const auto& [name, table] : label_tables_) {
+    wire::LabelTableName& entry = *message.add_label_tables();
+    entry.set_name(name);
+    entry.set_version(table.version);
+    entry.set_prefix_count(table.prefix_count);
+    entry.set_label_count(table.label_count);
   }
   return serialize_table_message(std::move(message));
 }
@@ -120,6 +132,24 @@ Status FeedNameTable::set_name(FeedId feed, const std::string& name) {
   }
   feeds_[name] = feed;
   current_names_[feed] = name;
+  ++header.revision;
+  return {};
+}
+
+Status FeedNameTable::set_label_table(const std::string& name, const LabelTableEntry& entry) {
+  if (!label_tables_.contains(name) && label_tables_.size() >= kMaxLabelTableCount) {
+    return make_error(ErrorCode::kTooLarge, "a cluster has at most {} label tables",
+                      kMaxLabelTableCount);
+  }
+  label_tables_[name] = entry;
+  ++header.revision;
+  return {};
+}
+
+Status FeedNameTable::remove_label_table(const std::string& name) {
+  if (label_tables_.erase(name) == 0) {
+    return make_error(ErrorCode::kNotFound, "name={} is no label table", name);
+  }
   ++header.revision;
   return {};
 }

@@ -13,8 +13,14 @@
 
 namespace trafmat {
 
-// The names of a cluster's feeds. A former name still selects its feed, until another feed takes
-// it.
+struct LabelTableEntry {
+  std::string version;  // In the LabelStore.
+  std::uint32_t prefix_count = 0;
+  std::uint32_t label_count = 0;
+};
+
+// The names of a cluster's feeds and label tables. A former name still selects its feed, until
+// another feed takes it.
 class FeedNameTable {
  public:
   static Result<FeedNameTable> parse(const std::string& text);
@@ -31,8 +37,8 @@ class FeedNameTable {
 
   [[nodiscard]] std::uint32_t get_revision() const { return header.revision; }
 
-  // Whether it has never had an entry.
-  [[nodiscard]] bool is_empty() const { return feeds_.empty(); }
+  // Whether it has no entry.
+  [[nodiscard]] bool is_empty() const { return feeds_.empty() && label_tables_.empty(); }
 
   // Returns kConflict if `name` is the current name of another feed.
   Status set_name(FeedId feed, const std::string& name);
@@ -44,11 +50,16 @@ class FeedNameTable {
   // The error for an unknown name refers to the parameter `parameter_name`.
   Result<std::string> resolve_names(std::string_view parameter_name, std::string_view list) const;
 
+  [[nodiscard]] const auto& get_label_tables() const { return label_tables_; }
+  Status set_label_table(const std::string& name, const LabelTableEntry& entry);
+  Status remove_label_table(const std::string& name);
+
   TableHeader header;
 
  private:
   std::map<std::string, FeedId, std::less<>> feeds_;  // By current and former names.
   std::map<FeedId, std::string> current_names_;
+  std::map<std::string, LabelTableEntry, std::less<>> label_tables_;
 };
 
 // Whether `text` is to be read as a name, rather than as an id, a range or "all".

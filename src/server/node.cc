@@ -18,6 +18,7 @@
 #include "query/explore/explore_service.h"
 #include "query/jobs/job_layers.h"
 #include "query/jobs/range_jobs.h"
+#include "query/labels/label_store.h"
 #include "query/query_service.h"
 #include "rpc/address.h"
 #include "server/audit_cipher.h"
@@ -29,6 +30,7 @@
 #include "server/http/http_server.h"
 #include "server/membership_recorder.h"
 #include "server/routes/job_routes.h"
+#include "server/routes/label_routes.h"
 #include "server/routes/routes.h"
 #include "server/status/etcd_monitor.h"
 #include "server/status/status_service.h"
@@ -331,8 +333,9 @@ class Node::Services {
     evaluator_ = make_evaluator(context_, {}, *cluster_, *job_layers_);
     queries_.emplace(context_, make_query_config(config_), *cluster_, *logs_, *evaluator_,
                      &*range_jobs_);
+    labels_.emplace(context_, *cluster_, *logs_);
     explore_.emplace(context_, ExploreConfig(), *cluster_, *job_layers_, *evaluator_, *queries_,
-                     *range_jobs_);
+                     *range_jobs_, *labels_);
     audit_.emplace(
         *cluster_, metadata_disk_thread_,
         AuditFile(directory_.get_audit_file(),
@@ -375,7 +378,9 @@ class Node::Services {
   void add_routes() {
     add_batch_routes(router_, *ingest_);
     http_jobs_.add_routes(router_);
-    add_query_routes(router_, *queries_, http_jobs_);
+    const LabelServices labels{context_, key_, *feed_names_, *labels_, *explore_};
+    add_label_routes(router_, http_jobs_, labels);
+    add_query_routes(router_, *queries_, http_jobs_, labels);
     add_explore_routes(router_, http_jobs_, *explore_, compute_key_fingerprint(key_));
     add_reveal_routes(router_, key_, context_.workers, *audit_);
     add_backup_routes(router_, {*cluster_, context_.workers, *logs_, *parts_, *queries_, *audit_,
@@ -425,6 +430,7 @@ class Node::Services {
   std::optional<IngestService> ingest_;
   std::unique_ptr<Evaluator> evaluator_;
   std::optional<QueryService> queries_;
+  std::optional<LabelStore> labels_;
   std::optional<ExploreService> explore_;
   std::optional<AuditLog> audit_;
   std::optional<MembershipRecorder> membership_;

@@ -16,9 +16,7 @@ namespace trafmat {
 
 // The version that is written. Earlier ones only lack fields.
 template <typename Message>
-inline constexpr std::uint32_t kTableFormatVersion = 2;
-template <>
-inline constexpr std::uint32_t kTableFormatVersion<wire::CredentialTable> = 3;
+inline constexpr std::uint32_t kTableFormatVersion = 3;
 
 [[nodiscard]] inline std::string compute_sha256(std::string_view text) {
   std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};

@@ -92,8 +92,10 @@ class OperationCaller:
             if parameter["in"] == "path":
                 path = path.replace(f"{{{name}}}", str(values.pop(name)))
         if operation.get("requestBody", {}).get("required"):
-            json_body = operation["requestBody"]["content"].get("application/json")
-            body = json.dumps(json_body["example"]) if json_body else bytes(9)
+            content = operation["requestBody"]["content"]
+            body = content.get("text/plain", {}).get("example", bytes(9))
+            if json_body := content.get("application/json"):
+                body = json.dumps(json_body["example"])
         response = self.api.request(operation["method"], f"{path}?{urlencode(values)}", body)
         check_response(operation, response)
         if response.status == 200:
@@ -127,6 +129,7 @@ def check_mutations(caller, cluster):
         caller.check_status(200, operation_id, feed=2)
     caller.check_status(403, "sendBatch")
     for operation_id in ("removeCredential", "revealPseudonyms", "anonymizeAddresses",
+                         "setLabelTable", "removeLabelTable", "setLabelTable",
                          "startDrain", "cancelDrain", "startDrain"):
         caller.check_status(200, operation_id)
     wait_until(lambda: cluster.api.get_status()["nodes"][3]["state"] == "drained")
@@ -162,8 +165,12 @@ def test_server_implements_exactly_the_documented_operations(start_cluster):
         elif operation["method"] == "GET":
             caller.check_status(200, operation_id)
             for parameter in operation["parameters"]:
-                for value in list_sample_values(parameter):
-                    context = REQUIRED_COMPANIONS.get(parameter["name"], {})
+                context = REQUIRED_COMPANIONS.get(parameter["name"], {})
+                values = list_sample_values(parameter)
+                if parameter["name"] == "label_version":
+                    context = {"group": "members"}
+                    values = [caller.call_operation(operation_id, **context).json["label_version"]]
+                for value in values:
                     caller.check_status(200, operation_id, **context, **{parameter["name"]: value})
     caller.check_status(200, "followWindows", cursor="17", metrics="none")
     wait_until(lambda: "peaks_to" in caller.call_operation("getHistory", **{"from": "-1h"}).json)

@@ -13,6 +13,7 @@ from .answers import (
     StepPoint)
 from .export_summary import parse_export_summary
 from .follower import WindowFollower
+from .labels import LabelAnswer, LabelMatrix
 from .links import Links, parse_links
 from .output_files import replace_file, select_export_format
 from .parameters import (
@@ -75,6 +76,22 @@ class Client:
     def query_cut(self, **parameters: Unpack[QueryParameters]) -> QueryAnswer:
         """Returns the exact totals and rankings of a cut."""
         return cast(QueryAnswer, self._transport.request_json("/v1/query", parameters))
+
+    def query_labels(self, group: str, *, label_version: str | None = None, top: int = 10,
+                     weight: Literal["packets", "bytes"] | None = None,
+                     metrics: Literal["default", "all"] = "default",
+                     **parameters: Unpack[ExportParameters]) -> LabelAnswer:
+        """Returns the exact rankings of a cut by the labels of the table `group`."""
+        return cast(LabelAnswer, self._transport.request_json("/v1/query", dict(
+            parameters, group=group, label_version=label_version, top=top, weight=weight,
+            metrics=metrics)))
+
+    def get_label_matrix(self, group: str, *, label_version: str | None = None, top: int = 100,
+                         weight: Literal["packets", "bytes"] | None = None,
+                         **parameters: Unpack[ExportParameters]) -> LabelMatrix:
+        """Returns the traffic between the `top` source and destination labels of a cut."""
+        return cast(LabelMatrix, self._transport.request_json("/v1/matrix", dict(
+            parameters, group=group, label_version=label_version, top=top, weight=weight)))
 
     def get_history(self, *, level: int, feeds: Feeds = "all",
                     start: Time = "-5m", end: Time = "now", step: str | timedelta | None = None,

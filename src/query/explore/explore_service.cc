@@ -6,7 +6,9 @@
 #include <utility>
 
 #include "common/prefix_text.h"
+#include "common/text.h"
 #include "query/answer_json.h"
+#include "query/execute/wire_format.h"
 #include "query/explore/answer_cache.h"
 #include "query/explore/archive_export.h"
 #include "query/explore/cluster_link_reader.h"
@@ -14,6 +16,7 @@
 #include "query/explore/export_server.h"
 #include "query/explore/matrix_export.h"
 #include "query/jobs/range_jobs.h"
+#include "query/labels/label_evaluator.h"
 #include "query/query_request.h"
 #include "query/query_service.h"
 
@@ -53,7 +56,7 @@ class AdmittedSink final : public ExportSink {
 struct ExploreService::State {
   State(ServiceContext& context, const ExploreConfig& config, ClusterView& cluster_view,
         LayerSource& layer_source, Evaluator& evaluator, QueryService& query_service,
-        RangeJobs& long_ranges)
+        RangeJobs& long_ranges, LabelStore& label_tables)
       : jobs{context.workers, context.memory, Priority::kQuery},
         range_jobs(long_ranges),
         cluster(cluster_view),
@@ -64,6 +67,7 @@ struct ExploreService::State {
         answers(context.memory, config.cache_fraction * context.memory.get_limit_bytes()),
         drill_downs(jobs, cluster, layers, evaluator),
         heat_maps(jobs, cluster, layers),
+        labels(jobs, cluster, layers, evaluator, label_tables),
         export_server(context, cluster.get_rpc_server(), layers),
         running_exports(context.metrics.get_gauge("exports", "Exports that this node is sending.")),
         scan_latency(context.metrics.get_latency_histogram(
@@ -77,6 +81,11 @@ struct ExploreService::State {
     scan_latency.Observe(to_seconds(Clock::now() - start_time));
     co_return co_await jobs.workers.run(jobs.priority,
                                         [&] { return serialize_fields(query, result); });
+  }
+
+  static Task<Result<SharedBytes>> compute_fields(LabelEvaluator& evaluator,
+                                                  const LabelQuery& query) {
+    return evaluator.evaluate_query(query);
   }
 
   template <typename QueryEvaluator, typename Query>
@@ -150,6 +159,7 @@ struct ExploreService::State {
   AnswerCache answers;
   DrillDownEvaluator drill_downs;
   HeatMapEvaluator heat_maps;
+  LabelEvaluator labels;
   ExportServer export_server;
   prometheus::Gauge& running_exports;
   prometheus::Histogram& scan_latency;
@@ -157,9 +167,10 @@ struct ExploreService::State {
 
 ExploreService::ExploreService(ServiceContext& context, const ExploreConfig& config,
                                ClusterView& cluster, LayerSource& layers, Evaluator& evaluator,
-                               QueryService& queries, RangeJobs& range_jobs)
+                               QueryService& queries, RangeJobs& range_jobs,
+                               LabelStore& label_tables)
     : state_(std::make_unique<State>(context, config, cluster, layers, evaluator, queries,
-                                     range_jobs)) {}
+                                     range_jobs, label_tables)) {}
 
 ExploreService::~ExploreService() = default;
 
@@ -195,6 +206,31 @@ Task<Result<std::string>> ExploreService::answer_heat_map(Parameters parameters,
       fmt::format("heat-map {} {}", format_prefix(query.source), format_prefix(query.destination));
   TRAFMAT_CO_ASSIGN(const SharedBytes fields,
                     co_await state_->get_fields(state_->heat_maps, query, question, cut, progress));
+  co_return prepend_cut(cut, fields);
+}
+
+Task<Result<std::string>> ExploreService::answer_by_label(Parameters parameters, bool is_matrix,
+                                                          JobProgressPtr progress) {
+  TRAFMAT_CO_TRY(check_parameter_names(
+      parameters,
+      {"level", "index", "at", "from", "to", "feeds", "group", "label_version", "top", "metrics",
+       "weight", "sources", "destinations", "exclude_sources", "exclude_destinations"}));
+  LabelQuery query{.name = parameters.extract("group").mapped(),
+                   .version = parameters.extract("label_version").mapped(),
+                   .is_matrix = is_matrix};
+  if (is_matrix) {
+    parameters.try_emplace("top", std::to_string(kDefaultMatrixLabelCount));
+    TRAFMAT_CO_TRY(parse_integer("top", parameters.at("top"), 1, kMaxMatrixLabelCount));
+  }
+  TRAFMAT_CO_ASSIGN(query.options, parse_query_options(parameters));
+  TRAFMAT_CO_ASSIGN(const ResolvedCut cut, co_await state_->queries.resolve_cut(parameters));
+
+  query.cut = cut.get_cut();
+  const std::string question = fmt::format("labels {} {} {} {} {}", is_matrix, query.name,
+                                           query.version, query.options.weight == Weight::kBytes,
+                                           encode_query_options(query.options).SerializeAsString());
+  TRAFMAT_CO_ASSIGN(const SharedBytes fields,
+                    co_await state_->get_fields(state_->labels, query, question, cut, progress));
   co_return prepend_cut(cut, fields);
 }
 

@@ -1,6 +1,6 @@
 #include "query/query_service.h"
 #include "server/routes/job_routes.h"
-#include "server/routes/routes.h"
+#include "server/routes/label_routes.h"
 
 namespace trafmat {
 namespace {
@@ -14,8 +14,13 @@ Task<HttpResult> respond_with_json(const QueryService& queries, Task<Result<Shar
 
 }  // namespace
 
-void add_query_routes(HttpRouter& router, QueryService& queries, HttpJobs& jobs) {
-  const auto answer_query = [&queries](const HttpRequest& request, JobProgressPtr progress) {
+void add_query_routes(HttpRouter& router, QueryService& queries, HttpJobs& jobs,
+                      const LabelServices& labels) {
+  const auto answer_query = [&queries, labels](const HttpRequest& request,
+                                               JobProgressPtr progress) {
+    if (has_label_group(request.parameters)) {
+      return answer_label_query(labels, request, std::move(progress));
+    }
     return respond_with_json(queries,
                              queries.answer_query(request.parameters, std::move(progress)));
   };

@@ -13,6 +13,7 @@ class ExploreService;
 class FeedNameTable;
 class HttpJobs;
 class IngestService;
+struct LabelServices;
 class LogService;
 class PartService;
 class QueryService;
@@ -47,7 +48,8 @@ struct BackupServices {
 
 void add_backup_routes(HttpRouter& router, const BackupServices& services);
 void add_batch_routes(HttpRouter& router, IngestService& ingest);
-void add_query_routes(HttpRouter& router, QueryService& queries, HttpJobs& jobs);
+void add_query_routes(HttpRouter& router, QueryService& queries, HttpJobs& jobs,
+                      const LabelServices& labels);
 void add_explore_routes(HttpRouter& router, HttpJobs& jobs, ExploreService& explore,
                         std::uint64_t key_fingerprint);
 void add_reveal_routes(HttpRouter& router, const AnonymizationKey& key, WorkerPool& workers,

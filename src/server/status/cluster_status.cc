@@ -257,13 +257,12 @@ json::object describe_cluster(std::uint64_t cluster_id, const Placement& placeme
     nodes.emplace_back(std::move(status));
   }
   json::array feeds;
-  json::object publisher;
-  json::object rollups;
+  std::map<LogId, json::object> other_logs;
   std::uint64_t degraded_segment_count = 0;
   std::uint64_t repair_pending_bytes = 0;
   for (const LogStatus& log : logs) {
     if (!is_feed_log(log.log)) {
-      (log.log == kPublisherLog ? publisher : rollups) = describe_log(log);
+      other_logs[log.log] = describe_log(log);
     } else if (const FeedInfo* feed = placement.find_feed(log.log)) {
       feeds.emplace_back(describe_feed(*feed, log, reports));
     }
@@ -275,8 +274,9 @@ json::object describe_cluster(std::uint64_t cluster_id, const Placement& placeme
           {"healthy", is_healthy && degraded_segment_count == 0},
           {"degraded_segments", degraded_segment_count},
           {"repair_pending_bytes", repair_pending_bytes},
-          {"publisher", publisher},
-          {"rollups", rollups},
+          {"publisher", other_logs[kPublisherLog]},
+          {"rollups", other_logs[kRollupLog]},
+          {"labels", other_logs[kLabelLog]},
           {"nodes", nodes},
           {"feeds", feeds}};
 }

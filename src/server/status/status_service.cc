@@ -22,6 +22,7 @@
 #include "server/table_store.h"
 #include "storage/files/part_store.h"
 #include "storage/log/log_service.h"
+#include "storage/log/metadata/metadata.h"
 
 namespace trafmat {
 namespace {
@@ -239,8 +240,7 @@ Task<std::string> StatusService::get_metrics_text() {
       export_status_fields(describe_feed(*feed, log, reports), "feed", make_feed_labels(log.log),
                            snapshot);
     } else {
-      export_status_fields(describe_log(log), log.log == kRollupLog ? "rollups" : "publisher", {},
-                           snapshot);
+      export_status_fields(describe_log(log), format_log_id(log.log), {}, snapshot);
     }
   }
   // One node reports for the cluster, so that etcd is not asked once per node.

@@ -69,7 +69,7 @@ void append_status_warnings(json::object& status) {
   const std::int64_t unreported_count =
       std::ranges::count_if(status.at("feeds").as_array(), is_unreported) +
       (is_unreported(status.at("publisher")) ? 1 : 0) +
-      (is_unreported(status.at("rollups")) ? 1 : 0);
+      (is_unreported(status.at("rollups")) ? 1 : 0) + (is_unreported(status.at("labels")) ? 1 : 0);
   json::array warnings;
   if (unreported_count > 0) {
     warnings.emplace_back(fmt::format(

@@ -24,7 +24,7 @@ const METRICS: Options = [
 ];
 
 /** Interpolates, by the logarithm of `value`, the gradient that the style sheet defines. */
-function getCellColor(value: number, minimum: number, maximum: number): string {
+export function getCellColor(value: number, minimum: number, maximum: number): string {
   const percent =
     minimum === maximum ? 200 : (200 * Math.log(value / minimum)) / Math.log(maximum / minimum);
   return percent < 100

@@ -87,6 +87,10 @@ struct LeaderContext {
     if (is_feed_log(log)) {
       return config.feed_retention;
     }
+    if (log == kLabelLog) {
+      static constexpr RetentionLimits kNoLimits;
+      return kNoLimits;
+    }
     return log == kPublisherLog ? config.publisher_retention : config.rollup_retention;
   }
 

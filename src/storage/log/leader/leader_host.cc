@@ -23,10 +23,11 @@ constexpr Duration kMaxRestartDelay = std::chrono::seconds(2);
 
 std::vector<LogId> list_logs(const Placement& placement) {
   std::vector<LogId> logs;
-  logs.reserve(placement.feeds.size() + 2);
+  logs.reserve(placement.feeds.size() + 3);
   for (const FeedInfo& feed : placement.feeds) {
     logs.push_back(feed.id);
   }
+  logs.push_back(kLabelLog);
   logs.push_back(kRollupLog);
   logs.push_back(kPublisherLog);
   return logs;

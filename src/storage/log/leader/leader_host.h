@@ -14,7 +14,7 @@
 
 namespace trafmat {
 
-// Returns the ids of all feeds, followed by kRollupLog and kPublisherLog.
+// Returns the ids of all feeds, followed by kLabelLog, kRollupLog and kPublisherLog.
 [[nodiscard]] std::vector<LogId> list_logs(const Placement& placement);
 
 // Runs a Leader for each log that the placement assigns to this node, and starts a new one when

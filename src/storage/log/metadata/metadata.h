@@ -21,6 +21,9 @@ namespace trafmat {
   if (is_feed_log(log)) {
     return std::to_string(log);
   }
+  if (log == kLabelLog) {
+    return "labels";
+  }
   return log == kPublisherLog ? "publisher" : "rollups";
 }
 
