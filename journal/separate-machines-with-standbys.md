@@ -6,3 +6,35 @@ On 32 cores, `reference` is timely, and with headroom a kill delays queries by 0
 That machine carries a tenth of the rate with a quarter of the feeds, over loopback and without TLS, and for 0.3.0 it showed 0.7 s where separate machines showed 3.8 s.
 So only separate machines can say: at 2 billion packets/s, is `exchange` timely with standbys, what does a kill cost, and which stage takes the CPU time?
 The smallest cluster that answers this is that of the 0.3.0 figures: 28 servers of 8 cores and 16 collector machines of 6.
+
+## Before the hedges were bounded
+
+2d2e39ac, one run each on one set of machines, with the oracle up to level 20 or 22. Every checked answer was exact. The hosts were contended: the servers lost 48 to 94 of their 224 cores to other tenants,
+and single ones up to 7.5 of 8. Round trips took at least 2 ms.
+
+| Run | Acknowledged | Median query | Refusals | ns per packet |
+|---|---|---|---|---|
+| `exchange-failover`, 2 billion/s, 120 s | 1.95 billion/s | Over 100 s | 6,464 | 63 |
+| `exchange`, 1.3 billion/s, 35 s, a kill at 20 s | Up to 19 s late | 65 s | 2,301 | 118 |
+| 0.3.0, `exchange`, 2 billion/s, 30 s | 1.78 billion/s | 3 s | 135 | 72 |
+
+**The new code collapsed within 4 s, without a fault, and stayed so on idle processors for a minute after the traffic had ended.** 0.3.0 was invalid too, but only slow. Six nodes with 16 feeds had hidden the cause:
+
+- One hedged shard is ten standbys times 64 feeds: 640 scans and about 1,400 part reads, for one token. The buckets begin full. 1,700 hedges explain all 746,000 scans and 2.4 million part reads of the second run.
+- Nothing cancelled those reads. They were limited by memory, which on nodes of 16 GiB allows thousands at once.
+- `SingleFlight` searched a list, and took half a core on the one event loop that also receives deliveries. Deliveries timed out and were dropped, which started 4,167 rebuilds.
+
+[hedged-shards.md](hedged-shards.md) has the new policy. On the reading side, parts are now read in batches with a bounded window per node, cancelled reads are dropped in the reader, and `SingleFlight` hashes.
+Alone, that changed little on one machine (b39e244c against its parent; 28 nodes, 64 feeds, 224 million/s on 32 saturated cores, a kill at 14 s of 30, alternating):
+
+| | Before | After |
+|---|---|---|
+| `part.read` calls, thousands | 195, 166, 138 | 104, 110, 87 |
+| Slowest query after the kill, s | 27, 21, 16 | 20, 18, 18 |
+| Refusals after the kill | 2,629, 1,752, 1,580 | 2,207, 2,120, 1,221 |
+
+That shape needs all 32 cores before the kill, so one machine cannot show whether the collapse is gone.
+
+## Second question
+
+Is it gone on the same cluster? And with cells, do 400 nodes of one core each carry the load? One machine gives 192 nodes a twenty-fifth of a core each, so it cannot say.
