@@ -50,9 +50,9 @@ void measure_counting(benchmark::State& state, TrafficProfile profile, std::vect
 // The layers of 5 s at about 12 million packets/s.
 BENCHMARK_CAPTURE(measure_counting, backbone, TrafficProfile::kBackbone,
                   {20, 20, 22, 22, 22, 25, 22, 22, 22, 20})
-    ->DenseRange(16, 19);
+    ->DenseRange(18, 20);
 BENCHMARK_CAPTURE(measure_counting, scan, TrafficProfile::kScan, {22, 22, 22, 22})
-    ->DenseRange(16, 19);
+    ->DenseRange(18, 20);
 
 }  // namespace
 }  // namespace trafmat

@@ -6,7 +6,9 @@
 #include <utility>
 
 #include "matrix/column_sum.h"
+#include "matrix/large_values.h"
 #include "matrix/top_selector.h"
+#include "query/rollup/prefix_filter.h"
 
 namespace trafmat {
 namespace {
@@ -14,6 +16,8 @@ namespace {
 // An address in bits 63..32, and some of its packets in bits 31..0.
 using Entry = std::uint64_t;
 
+constexpr std::size_t kMinFilteredLinkCount = std::size_t{1} << 15;
+constexpr std::size_t kSelectedPrefixCount = 512;
 constexpr int kListedShareBits = 12;
 constexpr std::size_t kMinListedCount = 128;
 constexpr int kCacheBits = 12;  // 32 KiB, which fits the first-level cache.
@@ -22,23 +26,80 @@ constexpr std::size_t kCacheSize = std::size_t{1} << kCacheBits;
 constexpr std::uint32_t get_address(Entry entry) { return static_cast<std::uint32_t>(entry >> 32); }
 constexpr std::uint32_t get_packets(Entry entry) { return static_cast<std::uint32_t>(entry); }
 
-// Reduces links to fewer entries, without a data-dependent branch. There is at most one entry per
-// link and axis.
+// As stream_each_layer(), in parts that fit an AddressBatch.
+template <typename Consumer>
+void stream_parts(std::span<const LayerPtr> layers, Consumer consume) {
+  stream_each_layer(layers, [&](const LinkColumns& links) {
+    for (std::size_t offset = 0; offset < links.size; offset += AddressBatch::kMaxSize) {
+      consume(links.subspan(offset, std::min(AddressBatch::kMaxSize, links.size - offset)));
+    }
+  });
+}
+
+// The /16 prefixes whose addresses are counted.
+struct PrefixSelection {
+  PrefixFilter filter;
+  std::uint32_t max_rejected_packets = 0;
+};
+
+// Selects the prefixes with the most packets. That of a rejected one bounds all within it.
+PerAxis<PrefixSelection> select_prefixes(std::span<const LayerPtr> layers) {
+  PerAxis<PrefixSelection> selections;
+  PerAxis<std::vector<std::uint32_t>> histograms;
+  std::uint64_t packet_count = UINT64_MAX;
+  if (count_stored_links(layers) >= kMinFilteredLinkCount) {
+    packet_count = 0;
+    histograms.fill(std::vector<std::uint32_t>(PrefixFilter::kPrefixCount));
+    const auto rows = std::make_unique<AddressBatch>();
+    stream_parts(layers, [&](const LinkColumns links) {
+      reduce_links(links, {kSourceAxis, UINT32_MAX << PrefixFilter::kHostBits, 1}, *rows);
+      for (std::size_t index = 0; index < rows->size; ++index) {
+        const std::uint64_t packets = unpack_totals(rows->totals[index]).packets;
+        histograms[kSourceAxis][rows->hashes[index] >> PrefixFilter::kHostBits] += packets;
+        packet_count += packets;
+      }
+      std::uint32_t* const columns = histograms[kDestinationAxis].data();
+      for (std::size_t index = 0; index < links.size; ++index) {
+        columns[links.destinations[index] >> PrefixFilter::kHostBits] += links.counts[index];
+      }
+    });
+  }
+  for (const Axis axis : kAxes) {
+    auto& [filter, max_rejected_packets] = selections[axis];
+    if (packet_count > UINT32_MAX) {  // There is no histogram, or it may have overflowed.
+      filter.insert_all();
+      continue;
+    }
+    for (const std::uint32_t prefix : find_large_values(histograms[axis], kSelectedPrefixCount)) {
+      filter.insert_address(prefix << PrefixFilter::kHostBits);
+      histograms[axis][prefix] = 0;
+    }
+    max_rejected_packets =
+        std::reduce(histograms[axis].begin(), histograms[axis].end(), 0U, std::ranges::max);
+  }
+  return selections;
+}
+
+// Reduces the selected links to fewer entries, without a data-dependent branch.
 class EntryCollector {
  public:
   explicit EntryCollector(std::size_t link_count)
       : entries_{std::make_unique_for_overwrite<Entry[]>(link_count + 1),
                  std::make_unique_for_overwrite<Entry[]>(link_count + 1)} {}
 
-  void add_links(const LinkColumns& links) {
+  // `links` has at most AddressBatch::kMaxSize links.
+  void add_links(const LinkColumns& links, const PerAxis<PrefixSelection>& selections) {
     const std::uint32_t packet_count = std::reduce(links.counts, links.counts + links.size);
     if (cached_packet_count_ + packet_count > UINT32_MAX) {
       flush_cache();
     }
     cached_packet_count_ += packet_count;
     packet_count_ += packet_count;
-    add_sources(links);
-    add_destinations(links);
+    const auto select_links = [&](Axis axis) {
+      return selections[axis].filter.select_links(links, axis, addresses_.data(), counts_.data());
+    };
+    add_sources(select_links(kSourceAxis));
+    add_destinations(select_links(kDestinationAxis));
   }
 
   void flush_cache() {
@@ -55,41 +116,46 @@ class EntryCollector {
   }
 
  private:
-  // Equal sources are adjacent. Stores the running sum at the end of each row, then subtracts.
-  void add_sources(const LinkColumns links) {
+  // Equal sources are adjacent.
+  void add_sources(std::size_t link_count) {
+    if (link_count == 0) {
+      return;
+    }
+    reduce_links({addresses_.data(), addresses_.data(), counts_.data(), link_count},
+                 {.multiplier = 1}, rows_);
     Entry* const output = entries_[kSourceAxis].get() + sizes_[kSourceAxis];
-    std::size_t size = 0;
-    std::uint32_t sum = 0;
-    for (std::size_t index = 0; index + 1 < links.size; ++index) {
-      sum += links.counts[index];
-      output[size] = make_link_key(links.sources[index], sum);
-      size += links.sources[index] != links.sources[index + 1] ? 1 : 0;
+    for (std::size_t index = 0, size = rows_.size; index < size; ++index) {
+      output[index] =
+          make_link_key(rows_.hashes[index], unpack_totals(rows_.totals[index]).packets);
     }
-    output[size] = make_link_key(links.sources[links.size - 1], sum + links.counts[links.size - 1]);
-    for (std::size_t index = size; index > 0; --index) {
-      output[index] -= get_packets(output[index - 1]);
-    }
-    sizes_[kSourceAxis] += size + 1;
+    sizes_[kSourceAxis] += rows_.size;
   }
 
-  // A direct-mapped cache adds the links of frequent destinations, and evicts on a collision.
-  void add_destinations(const LinkColumns links) {
-    Entry* output = entries_[kDestinationAxis].get() + sizes_[kDestinationAxis];
-    for (std::size_t index = 0; index < links.size; ++index) {
-      const std::uint32_t address = links.destinations[index];
+  // A direct-mapped cache adds the links of frequent destinations, and evicts on a collision. The
+  // evicted entries are compacted separately, so that no store's address depends on the cache.
+  void add_destinations(std::size_t link_count) {
+    for (std::size_t index = 0; index < link_count; ++index) {
+      const std::uint32_t address = addresses_[index];
       Entry& slot = cache_[hash_address(address) >> (32 - kCacheBits)];
       const Entry cached = slot;
-      const std::uint32_t kept =
-          get_packets(cached) & -std::uint32_t{get_address(cached) == address};
-      *output = cached;
-      output += get_packets(cached) != kept ? 1 : 0;
-      slot = make_link_key(address, kept + links.counts[index]);
+      const Entry kept = cached & -Entry{get_address(cached) == address};
+      evicted_[index] = cached ^ kept;
+      slot = make_link_key(address, get_packets(kept) + counts_[index]);
+    }
+    Entry* output = entries_[kDestinationAxis].get() + sizes_[kDestinationAxis];
+    for (const Entry entry : std::span(evicted_).first(link_count)) {
+      *output = entry;
+      output += entry != 0 ? 1 : 0;
     }
     sizes_[kDestinationAxis] = output - entries_[kDestinationAxis].get();
   }
 
   PerAxis<std::unique_ptr<Entry[]>> entries_;
   PerAxis<std::size_t> sizes_ = {};
+  std::array<std::uint32_t, AddressBatch::kCapacity> addresses_ = {};
+  std::array<std::uint32_t, AddressBatch::kCapacity> counts_ = {};
+  std::array<Entry, AddressBatch::kMaxSize> evicted_ = {};
+  AddressBatch rows_;
   std::array<Entry, kCacheSize> cache_ = {};
   std::uint64_t cached_packet_count_ = 0;
   std::uint64_t packet_count_ = 0;
@@ -215,7 +281,15 @@ std::vector<std::uint64_t> find_totals(const CumulativeTotals totals,
 AddressCounts count_addresses(std::span<const LayerPtr> layers, std::uint32_t sampling_rate,
                               std::span<const WatchList* const> watch_lists) {
   const auto collector = std::make_unique<EntryCollector>(count_stored_links(layers));
-  stream_each_layer(layers, [&](const LinkColumns& links) { collector->add_links(links); });
+  PerAxis<PrefixSelection> selections = select_prefixes(layers);
+  for (const WatchList* watched : watch_lists) {
+    for (std::size_t index = 0; index < kRankingCount; ++index) {
+      for (const std::uint32_t address : (*watched)[index]) {
+        selections[get_ranking_axis(index)].filter.insert_address(address);
+      }
+    }
+  }
+  stream_parts(layers, [&](const LinkColumns& links) { collector->add_links(links, selections); });
   collector->flush_cache();
   AddressCounts counts{.packet_count = collector->get_packet_count(),
                        .watched_values = std::vector<WatchedValues>(watch_lists.size())};
@@ -235,7 +309,9 @@ AddressCounts count_addresses(std::span<const LayerPtr> layers, std::uint32_t sa
                             : totals.group_addresses(prefix_length);
         ranking = rank_totals(totals);
       }
-      ranking.max_unlisted_value *= sampling_rate;
+      ranking.max_unlisted_value =
+          sampling_rate * std::max<std::uint64_t>(ranking.max_unlisted_value,
+                                                  selections[axis].max_rejected_packets);
       for (BoundedValue& entry : ranking.entries) {
         entry.value *= sampling_rate;
       }

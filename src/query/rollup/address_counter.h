@@ -24,9 +24,10 @@ struct AddressCounts {
 
 inline constexpr std::size_t kCounterBytesPerLink = 40;  // Scratch memory.
 
-// Sums the packets of `layers`, each times `sampling_rate`, by address and by prefix. A ranking has
-// every entry with over 1/4096 of the packets, and at least the 128 largest. The layers may be
-// packed, but must be in memory. Takes O(stored links) time.
+// Sums the packets of `layers`, each times `sampling_rate`, by address and by prefix. Of many
+// links, it counts only those in the largest /16 prefixes and in those of `watch_lists`. No
+// unlisted value is much above 1/512 of the packets. The layers may be packed, but must be in
+// memory. Takes O(stored links) time.
 [[nodiscard]] AddressCounts count_addresses(std::span<const LayerPtr> layers,
                                             std::uint32_t sampling_rate,
                                             std::span<const WatchList* const> watch_lists);

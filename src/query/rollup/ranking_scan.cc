@@ -17,7 +17,7 @@ namespace {
 constexpr RpcMethod<wire::RankingScanRequest, wire::RankingScanResponse> kRankingScanMethod{
     "rollup.scan", TrafficClass::kBulk};
 
-constexpr std::size_t kMaxJobLinkCount = std::size_t{1} << 17;
+constexpr std::size_t kMaxJobLinkCount = std::size_t{1} << 19;
 constexpr std::size_t kShardCapacity = 512;  // Of a ranking, while a shard adds its jobs.
 // The feeds' entries in the responses of all shards together.
 constexpr std::size_t kMaxResponseEntryCount = std::size_t{1} << 20;

@@ -29,6 +29,7 @@ void expect_counts(const std::vector<Links>& inputs, std::uint32_t sampling_rate
     const LayerPtr layer = builder.finish_layer();
     layers.push_back(layers.size() % 2 == 0 ? layer : pack_layer(layer));
   }
+  const AddressCounts unwatched = count_addresses(layers, sampling_rate, {});
   WatchList watched;
   for (std::size_t index = 0; index < kRankingCount; ++index) {
     ExactTotals addresses = totals[index];
@@ -44,8 +45,9 @@ void expect_counts(const std::vector<Links>& inputs, std::uint32_t sampling_rate
   for (std::size_t index = 0; index < kRankingCount; ++index) {
     BoundedRanking ranking = counts.rankings[index];
     expect_bounds(ranking, totals[index], 10);
+    expect_bounds(unwatched.rankings[index], totals[index], 10);
     EXPECT_GE(ranking.entries.size(), std::min<std::size_t>(totals[index].size(), 128));
-    EXPECT_LE(ranking.max_unlisted_value, packet_count * sampling_rate / 4096);
+    EXPECT_LE(unwatched.rankings[index].max_unlisted_value, packet_count * sampling_rate / 400);
     ranking.set_exact_values(watched[index], counts.watched_values[0][index]);
     EXPECT_EQ(ranking.entries, make_exact_ranking(totals[index]).entries);
   }
@@ -53,7 +55,7 @@ void expect_counts(const std::vector<Links>& inputs, std::uint32_t sampling_rate
 
 TEST(AddressCounterTest, MatchesAMapForSkewedAndFlatLayers) {
   std::mt19937 random(1);
-  for (const std::size_t link_count : {0, 1, 100, 300, 20'000}) {
+  for (const std::size_t link_count : {0, 1, 100, 300, 20'000, 50'000}) {
     for (const bool is_flat : {false, true}) {
       const auto draw_address = [&] {
         return static_cast<std::uint32_t>(is_flat ? random() : random() >> random() % 32);
@@ -69,7 +71,10 @@ TEST(AddressCounterTest, MatchesAMapForSkewedAndFlatLayers) {
 }
 
 TEST(AddressCounterTest, TotalsExceed32Bits) {
-  const Links links = {{0, 1U << 31}, {UINT64_MAX, (1U << 31) - 1}};
+  Links links = {{0, 1U << 31}, {UINT64_MAX, 1U << 30}};
+  for (std::uint32_t index = 1; index < 12'000; ++index) {
+    links[make_link_key(hash_address(index), ~hash_address(index))] = 1;
+  }
   expect_counts({links, links, links}, 4096);
 }
 
