@@ -87,7 +87,7 @@ paths:
           in: query
           description: >-
             The cuts of the peaks. intervals, the default where it applies, are stored for every 5 s of all feeds without
-            group or a filter. windows evaluates every window of the level, at most 8,192.
+            a filter, with a group of 16, 20, 24 or 32. windows evaluates every window of the level, at most 8,192.
           schema: {type: string, enum: [intervals, windows]}
         - $ref: "#/components/parameters/feeds"
         - $ref: "#/components/parameters/from"
@@ -109,6 +109,33 @@ paths:
           description: One point per distinct cut
           content:
             application/json: {schema: {$ref: "#/components/schemas/History"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/report:
+    get:
+      operationId: getReport
+      summary: Totals, rates, bounded rankings and peaks of a period of any length, by default the last day
+      parameters:
+        - $ref: "#/components/parameters/feeds"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - name: step
+          in: query
+          description: A multiple of 5s, for at most 10,000 steps. Beyond 35 days, a multiple of 5m.
+          schema: {type: string}
+          example: 5m
+        - {name: top, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 10}}
+        - {name: group, in: query, schema: {type: integer, enum: [16, 20, 24, 32], default: 32}}
+        - {name: weight, in: query, schema: {type: string, enum: [packets], default: packets}}
+        - name: compare
+          in: query
+          description: The offset of an earlier period of the same length. A negative multiple of 5s.
+          schema: {type: string}
+          example: -1h
+      responses:
+        "200":
+          description: The report of the part of the period that is recorded
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Report"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/follow:
     get:
@@ -914,6 +941,7 @@ components:
         value: {$ref: "#/components/schemas/Count"}
         sampling_rate: {type: integer, minimum: 2}
         mixed_rates: {type: boolean, description: The value counts the represented packets of feeds with different sampling rates}
+        max_error: {type: integer, format: int64, description: By which the peak of a prefix can be higher}
         from: {type: string, format: date-time}
         to: {type: string, format: date-time}
         feed: {$ref: "#/components/schemas/Id"}
@@ -927,19 +955,20 @@ components:
         skipped_windows: {type: integer, format: int64, description: Sealed during the step but not in the point's own cut}
         peak_cuts: {type: integer, format: int64, description: The intervals or windows that peaks covers}
         skipped_peak_cuts: {type: integer, format: int64, description: Those that it omits}
-        peaks:
-          type: object
-          nullable: true
-          properties:
-            valid_packets: {$ref: "#/components/schemas/Peak"}
-            unique_links: {$ref: "#/components/schemas/Peak"}
-            max_link_packets: {$ref: "#/components/schemas/Peak"}
-            max_source_packets: {$ref: "#/components/schemas/Peak"}
-            max_destination_packets: {$ref: "#/components/schemas/Peak"}
-            max_fan_out: {$ref: "#/components/schemas/Peak"}
-            max_fan_in: {$ref: "#/components/schemas/Peak"}
-            max_source_links: {$ref: "#/components/schemas/Peak"}
-            max_destination_links: {$ref: "#/components/schemas/Peak"}
+        peaks: {$ref: "#/components/schemas/Peaks"}
+    Peaks:
+      type: object
+      nullable: true
+      properties:
+        valid_packets: {$ref: "#/components/schemas/Peak"}
+        unique_links: {$ref: "#/components/schemas/Peak"}
+        max_link_packets: {$ref: "#/components/schemas/Peak"}
+        max_source_packets: {$ref: "#/components/schemas/Peak"}
+        max_destination_packets: {$ref: "#/components/schemas/Peak"}
+        max_fan_out: {$ref: "#/components/schemas/Peak"}
+        max_fan_in: {$ref: "#/components/schemas/Peak"}
+        max_source_links: {$ref: "#/components/schemas/Peak"}
+        max_destination_links: {$ref: "#/components/schemas/Peak"}
     StepPoint:
       type: object
       required: [time, step]
@@ -971,6 +1000,76 @@ components:
               - $ref: "#/components/schemas/HistoryPoint"
               - $ref: "#/components/schemas/ExpiredPoint"
               - $ref: "#/components/schemas/StepPoint"
+    Period:
+      type: object
+      required: [from, to]
+      properties:
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+    BoundedRanking:
+      type: array
+      description: By decreasing value and then by address
+      items:
+        type: object
+        required: [address, value, max_error]
+        properties:
+          address: {$ref: "#/components/schemas/Prefix"}
+          value: {type: integer, format: int64, description: A lower bound of the packets or of the size of their change}
+          max_error: {type: integer, format: int64, description: By which the true value can be higher}
+          current: {type: integer, format: int64, description: In a change. A lower bound}
+          previous: {type: integer, format: int64, description: In a change. A lower bound}
+    ReportStep:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Period"}]
+      required: [valid_packets, packets_per_second]
+      properties:
+        valid_packets: {$ref: "#/components/schemas/Count"}
+        packets_per_second: {type: number}
+    ReportPeriod:
+      type: object
+      allOf: [{$ref: "#/components/schemas/ReportStep"}, {$ref: "#/components/schemas/Quality"}]
+      required: [skipped_seconds, unranked_packets, lost_periods, pending_feeds, is_exact]
+      properties:
+        represented_packets: {$ref: "#/components/schemas/Count"}
+        skipped_seconds: {type: number, description: Of the intervals that the peaks and rankings omit}
+        unranked_packets: {type: integer, format: int64, description: Their packets. Every max_error includes them}
+        lost_periods:
+          type: array
+          description: In these, packets may be missing, or counted although a recovery discarded them.
+          items: {$ref: "#/components/schemas/Period"}
+        pending_feeds: {$ref: "#/components/schemas/IdList"}
+        is_exact: {type: object, description: By the name of each ranking, additionalProperties: {type: boolean}}
+    Report:
+      type: object
+      allOf: [{$ref: "#/components/schemas/ReportPeriod"}]
+      required: [p95_packets_per_second, top_sources, top_destinations, peaks, feeds, steps]
+      properties:
+        mixed_rates: {type: boolean, description: Counts outside feeds are then of represented packets}
+        p95_packets_per_second: {type: number, nullable: true, description: Over the whole 5-minute periods. Null if there is none}
+        top_sources: {$ref: "#/components/schemas/BoundedRanking"}
+        top_destinations: {$ref: "#/components/schemas/BoundedRanking"}
+        peaks: {$ref: "#/components/schemas/Peaks"}
+        compare:
+          type: object
+          allOf: [{$ref: "#/components/schemas/ReportPeriod"}]
+          required: [is_covered, rising_sources, rising_destinations, falling_sources, falling_destinations]
+          properties:
+            is_covered: {type: boolean, description: Whether all of the earlier period is recorded}
+            rising_sources: {$ref: "#/components/schemas/BoundedRanking"}
+            rising_destinations: {$ref: "#/components/schemas/BoundedRanking"}
+            falling_sources: {$ref: "#/components/schemas/BoundedRanking"}
+            falling_destinations: {$ref: "#/components/schemas/BoundedRanking"}
+        feeds:
+          type: array
+          items:
+            type: object
+            allOf: [{$ref: "#/components/schemas/Quality"}]
+            required: [feed, valid_packets]
+            properties:
+              feed: {$ref: "#/components/schemas/Id"}
+              valid_packets: {$ref: "#/components/schemas/Count"}
+              represented_packets: {$ref: "#/components/schemas/Count"}
+        steps: {type: array, items: {$ref: "#/components/schemas/ReportStep"}}
     FollowedAnswer:
       type: object
       allOf: [{$ref: "#/components/schemas/QueryAnswer"}]

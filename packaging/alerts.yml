@@ -138,6 +138,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Intervals are not evaluated yet, so the traffic alerts are late"
+      - alert: TrafmatRollupsLate
+        expr: >-
+          max(trafmat_rollup_lag_seconds) > 60 or max(trafmat_rollup_deferred_intervals) > 0
+          or max(trafmat_rollups_problem) == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Reports and prefix peaks are late or incomplete
   # Each gauge is a peak over the 5-second intervals of the last minute, so scrape at least once a
   # minute. An incident is 4 times the median of the last day, or half of all links.
   - name: trafmat-traffic
@@ -151,6 +159,10 @@ groups:
         expr: max(trafmat_traffic_max_fan_in) > 0
       - record: trafmat:destination_packets:peak
         expr: max(trafmat_traffic_max_destination_packets) > 0
+      - record: trafmat:destination_prefix_packets:peak
+        expr: max by (prefix_length) (trafmat_traffic_max_destination_prefix_packets) > 0
+      - record: trafmat:destination_prefix_share:peak
+        expr: trafmat:destination_prefix_packets:peak / scalar(max(trafmat_traffic_valid_packets) > 0)
       - alert: TrafmatScanner
         expr: >-
           trafmat:fan_out:peak > 10000 and (
@@ -174,3 +186,18 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "One destination received {{ $value | humanize }} packets in 5 s; trafmat history names it"
+      # A prefix that also had a large share an hour ago is the network's own. TrafmatPacketFlood
+      # covers a prefix whose packets go mostly to one address.
+      - alert: TrafmatPrefixFlood
+        expr: >-
+          trafmat:destination_prefix_packets:peak > 1e5
+          > 2 * scalar(trafmat:destination_packets:peak) and (
+          trafmat:destination_prefix_packets:peak
+          > 4 * quantile_over_time(0.5, trafmat:destination_prefix_packets:peak[1d])
+          or trafmat:destination_prefix_share:peak > 0.5
+          unless trafmat:destination_prefix_share:peak offset 1h > 0.25)
+        labels: { severity: warning }
+        annotations:
+          summary: >-
+            One /{{ $labels.prefix_length }} received {{ $value | humanize }} packets in 5 s;
+            trafmat history --group {{ $labels.prefix_length }} names it

@@ -332,7 +332,7 @@ class Node::Services {
                         [this](const ResolvedCut& cut) { return queries_->check_time_range(cut); });
     evaluator_ = make_evaluator(context_, {}, *cluster_, *job_layers_);
     queries_.emplace(context_, make_query_config(config_), *cluster_, *logs_, *evaluator_,
-                     &*range_jobs_);
+                     &*range_jobs_, &*tiles_);
     labels_.emplace(context_, *cluster_, *logs_);
     explore_.emplace(context_, ExploreConfig(), *cluster_, *job_layers_, *evaluator_, *queries_,
                      *range_jobs_, *labels_);

@@ -157,6 +157,51 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations: { summary: One source reached 20k destinations in 5 s; trafmat history names it }
       - { eval_time: 5m, alertname: TrafmatFlood, exp_alerts: [] }
+  - name: A flood spread over a /20 raises no address's peak, and is an alert for that length
+    interval: 1m
+    input_series:
+      - { series: trafmat_traffic_valid_packets, values: 1000000x90 1600000x5 }
+      - { series: trafmat_traffic_max_destination_packets, values: 100000x96 }
+      - series: trafmat_traffic_max_destination_prefix_packets{prefix_length="24"}
+        values: 110000x96
+      - series: trafmat_traffic_max_destination_prefix_packets{prefix_length="20"}
+        values: 120000x90 600000x5
+      - series: trafmat_traffic_max_destination_prefix_packets{prefix_length="16"}
+        values: 900000x90 1500000x5
+    alert_rule_test:
+      # The /16 has most packets at all times.
+      - { eval_time: 90m, alertname: TrafmatPrefixFlood, exp_alerts: [] }
+      - { eval_time: 91m, alertname: TrafmatPacketFlood, exp_alerts: [] }
+      - eval_time: 91m
+        alertname: TrafmatPrefixFlood
+        exp_alerts:
+          - exp_labels: { severity: warning, prefix_length: "20" }
+            exp_annotations: { summary: One /20 received 600k packets in 5 s; trafmat history --group 20 names it }
+  - name: A prefix with most packets needs no history, unless one of its addresses has them
+    interval: 1m
+    input_series:
+      - { series: trafmat_traffic_valid_packets, values: 1000000x5 }
+      - { series: trafmat_traffic_max_destination_packets, values: 30000x2 670000x2 }
+      - series: trafmat_traffic_max_destination_prefix_packets{prefix_length="20"}
+        values: 680000x5
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: TrafmatPrefixFlood
+        exp_alerts:
+          - exp_labels: { severity: warning, prefix_length: "20" }
+            exp_annotations: { summary: One /20 received 680k packets in 5 s; trafmat history --group 20 names it }
+      - { eval_time: 5m, alertname: TrafmatPrefixFlood, exp_alerts: [] }
+  - name: Rollups that stay late are an alert
+    interval: 1m
+    input_series:
+      - { series: trafmat_rollup_lag_seconds, values: 6x5 66+60x10 }
+    alert_rule_test:
+      - { eval_time: 8m, alertname: TrafmatRollupsLate, exp_alerts: [] }
+      - eval_time: 12m
+        alertname: TrafmatRollupsLate
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: Reports and prefix peaks are late or incomplete }
   - name: A disk that approaches its quota is filling, although its file system is large
     interval: 1m
     input_series:

@@ -11,6 +11,7 @@ from promises.check_order import check_order
 from promises.check_peaks import check_peaks
 from promises.check_ranges import check_ranges
 from promises.check_refusals import check_refusals
+from promises.check_reports import check_reports
 from promises.check_retention import check_retention
 from promises.history import select_events
 from promises.model import Model, Violation
@@ -20,9 +21,9 @@ from promises.query import parse_queries
 PROMISES = [
     "durability", "exactly_once", "batch_rules", "collector_retries", "window_bounds",
     "exact_answers", "complete_answers", "stated_loss", "immutable_answers", "monotonic_prefixes",
-    "past_times", "freshness", "seal_latency", "listings", "time_ranges", "peaks", "following",
-    "retention", "feed_names", "credentials", "audit", "no_leaks", "explicit_refusals",
-    "bounded_memory", "no_crashes", "recovery"]
+    "past_times", "freshness", "seal_latency", "listings", "time_ranges", "peaks", "reports",
+    "following", "retention", "feed_names", "credentials", "audit", "no_leaks",
+    "explicit_refusals", "bounded_memory", "no_crashes", "recovery"]
 MAX_SEAL_LATENCY_SECONDS = 5
 
 
@@ -77,6 +78,7 @@ def check_history(events, traffic, key):
         *check_listings(events, model),
         *check_ranges(events, model, oracle),
         *check_peaks(events, model, oracle),
+        *check_reports(events, model, oracle),
         *check_following(events, model),
         *check_retention(events, queries, model),
         *check_names(events),

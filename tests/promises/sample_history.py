@@ -176,6 +176,16 @@ def make_time_events():
                  for name in ["valid_packets", "unique_links", "max_fan_out"]}
         return {"peak_cuts": 1, "skipped_peak_cuts": 0, "peaks": peaks} | times | fields
 
+    def make_report(answer):
+        rankings = {name: [entry | {"max_error": 0} for entry in answer[name]]
+                    for name in ["top_sources", "top_destinations"]}
+        total = {"valid_packets": answer["valid_packets"]}
+        return rankings | total | {
+            "is_exact": dict.fromkeys(rankings, True), "steps": [dict(total)], "lost_periods": [],
+            "unranked_packets": 0, "feeds": [
+                {"feed": window["feed"], "valid_packets": window["valid_end"]}
+                for window in answer["windows"]]}
+
     later = {"from": format_time(10), "to": format_time(15)}
     last_step = make_step(first | {"valid_packets": total_count - first["valid_packets"]}, later)
     windows = {index: make_sealed_answer(index) for index in range(4)}
@@ -191,6 +201,9 @@ def make_time_events():
             parameters=times | {"top": 10}),
         "interval_peaks": make_request(20, "interval_peaks", body={"points": [
             {"step": make_step(first, times)}, {"step": last_step | later}]}),
+        "report": make_request(19, "report", body=make_report(first), parameters={}),
+        "final_report": make_request(21, "final_report", parameters={}, body=make_report(
+            make_answer(first_ranges | {0: (0, np.count_nonzero(HEADERS[0]["status"] == 0))}))),
         "window_peaks": make_request(20, "window_peaks", parameters={"level": LEVEL}, body={
             "points": [windows[1] | {"step": {"to": times["from"]}},
                        windows[3] | {"step": window_step}]}),

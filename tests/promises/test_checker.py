@@ -204,6 +204,20 @@ MODIFICATIONS = {
             "window_peaks", "body", "points", 1, "step", "peaks", "unique_links", "value",
             amount=-1),
     },
+    "reports": {
+        "value_is_no_lower_bound": add_to_field(
+            "report", "body", "top_sources", 3, "value", amount=1),
+        "exact_ranking_omits_an_address": lambda events: events["report"]["body"][
+            "top_destinations"].pop(2),
+        "steps_count_a_packet_twice": add_to_field(
+            "report", "body", "steps", 0, "valid_packets", amount=1),
+        "packets_are_never_counted": lambda events: events["final_report"].update(
+            body=events["report"]["body"]),
+        "packets_stay_unranked": set_fields("final_report", "body", unranked_packets=1),
+        "count_decreases": lambda events: events.update(
+            later=events["report"] | {"begin": 22, "end": 23}, report=events["final_report"] | {
+                "type": "report"}),
+    },
     "following": {
         "gap": set_fields("follow", "parameters", cursor="17,0:0"),
         "repeat": set_fields("follow", "parameters", cursor="17,0:2"),

@@ -1,4 +1,4 @@
-"""Clients that ask for time ranges and peaks, and that follow windows as they seal."""
+"""Clients that ask for time ranges, peaks and reports, and that follow windows as they seal."""
 
 import contextlib
 import json
@@ -78,12 +78,37 @@ class RangeAnalyst(TimeClient):
         if peak := history and history["points"][0]["step"]["peaks"]["valid_packets"]:
             self.send_request("range", "query", {"from": peak["from"], "to": peak["to"]})
 
+    def query_whole_report(self, event_type="report", **parameters):
+        """Returns the report of everything since before the run, whatever a clock was, or None."""
+        return self.send_request(event_type, "report", {"from": format_time(0)} | parameters)[1]
+
+    def select_report_options(self):
+        return self.random.choice([{}, self.select_feeds()]) | {
+            "group": self.random.choice([16, 20, 24, 32]), "top": self.random.choice([1, 10, 100])}
+
+    def query_report(self):
+        options, begin = self.select_report_options(), self.select_time()
+        if self.random.random() < 0.3:
+            options |= {"from": format_time(begin - 20), "to": format_time(begin), "step": "10s"}
+        self.query_whole_report(**options)
+
+    def has_whole_report(self, feed_statuses):
+        """Tells whether the rollups have every packet, or retention may have deleted the others."""
+        report = self.query_whole_report()
+        has_expired = any(feed.get("retention_floor") for feed in feed_statuses)
+        if not report or report["unranked_packets"] and not has_expired:
+            return False
+        is_whole = bool(report["lost_periods"]) and has_expired or report["valid_packets"] >= sum(
+            feed["valid_packets"] for feed in feed_statuses)
+        return is_whole and all(self.query_whole_report("final_report", **options)
+                                for options in [{}, self.select_report_options()])
+
     def run_queries(self, mean_interval):
         while not self.context.stopping.wait(
                 self.random.expovariate(self.context.load_factor / mean_interval)):
             self.random.choice([
                 self.query_range, self.query_range, self.query_range, self.query_window_peaks,
-                self.query_interval_and_its_range])()
+                self.query_interval_and_its_range, self.query_report])()
 
     def has_every_interval(self, feed_statuses):
         """Tells whether the intervals have every packet, or state that they omit expired ones.

@@ -203,6 +203,8 @@ class Workload:
             self.wait_until("every window at a follower", lambda: follower.has_every_window(feeds))
         self.wait_until(
             "every packet in an interval", lambda: self.range_analyst.has_every_interval(feeds))
+        self.wait_until(
+            "every packet in a report", lambda: self.range_analyst.has_whole_report(feeds))
         repeatable = self.context.repeatable_queries
         for endpoint, parameters in self.random.sample(repeatable, min(100, len(repeatable))):
             self.query_until_answered(parameters, endpoint=endpoint)

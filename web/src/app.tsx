@@ -7,6 +7,7 @@ import { TokenForm } from "./components/token_form";
 import { FeedContext } from "./feeds";
 import { DrillDownPage } from "./pages/drill_down_page";
 import { HealthPage } from "./pages/health_page";
+import { ReportPage } from "./pages/report_page";
 import { TrafficPage } from "./pages/traffic_page";
 import { getLiveIntervalMs, getStatusIntervalMs } from "./poll_policies";
 import { type Resource, failureCountStore, isUnresponsiveStore, useResource } from "./resource";
@@ -27,7 +28,13 @@ function Page({ status }: { status: Resource<ClusterStatus> }) {
   if (view.page === "health") return <HealthPage status={status} />;
   return (
     <FeedContext.Provider value={status.answer?.feeds ?? []}>
-      {view.address ? <DrillDownPage key={view.address} /> : <TrafficPage />}
+      {view.page === "report" ? (
+        <ReportPage />
+      ) : view.address ? (
+        <DrillDownPage key={view.address} />
+      ) : (
+        <TrafficPage />
+      )}
     </FeedContext.Provider>
   );
 }
@@ -35,6 +42,7 @@ function Page({ status }: { status: Resource<ClusterStatus> }) {
 function Session({ hasToken }: { hasToken: boolean }) {
   const view = useView();
   const isHealthPage = view.page === "health";
+  const isReportPage = view.page === "report";
   const hasFailures = failureCountStore.useValue() > 0;
   const status = useResource<ClusterStatus>(
     "status",
@@ -55,9 +63,12 @@ function Session({ hasToken }: { hasToken: boolean }) {
         <nav onClick={() => setIsSigningIn(false)}>
           <a
             href={makeViewUrl(view, { page: "", address: "", clicked: "" })}
-            aria-current={!isHealthPage && "page"}
+            aria-current={!isHealthPage && !isReportPage && "page"}
           >
             Traffic
+          </a>
+          <a href={makeViewUrl(view, { page: "report" })} aria-current={isReportPage && "page"}>
+            Report
           </a>
           <a href={makeViewUrl(view, { page: "health" })} aria-current={isHealthPage && "page"}>
             Health <Badge state={getHealthLabel(status, hasFailures)} />

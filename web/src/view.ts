@@ -41,6 +41,12 @@ const DEFAULT_VIEW = {
   map_source: "0.0.0.0/0",
   map_destination: "0.0.0.0/0",
   map_metric: "links",
+  /** The report page has its own period, because it can be far longer than a cut. */
+  report_from: "-1d",
+  report_to: "",
+  report_step: "",
+  report_group: "32",
+  report_compare: "",
 };
 
 export type View = typeof DEFAULT_VIEW;

@@ -1,7 +1,13 @@
 """Queries a trafmat cluster, reads its matrices and sends it packet headers."""
 
 from .client import Client
-from .dataframes import make_history_frame, make_peak_frame, make_ranking_frame, make_window_frame
+from .dataframes import (
+    make_history_frame,
+    make_peak_frame,
+    make_ranking_frame,
+    make_report_frames,
+    make_window_frame,
+)
 from .errors import (
     AccessError,
     BatchRefusedError,
@@ -35,6 +41,7 @@ __all__ = [
     "make_history_frame",
     "make_peak_frame",
     "make_ranking_frame",
+    "make_report_frames",
     "make_window_frame",
     "pin_cut",
 ]

@@ -91,6 +91,7 @@ class Peak(_TimeRange):
     address: NotRequired[str]
     sampling_rate: NotRequired[int]
     mixed_rates: NotRequired[bool]
+    max_error: NotRequired[int]  # Of a prefix, if the peak can be higher.
     # With peaks="windows":
     feed: NotRequired[int]
     index: NotRequired[int]
@@ -116,6 +117,56 @@ class HistoryPoint(StepPoint, QueryAnswer):
 
 class ExpiredPoint(StepPoint):
     error: Literal["expired", "not_sealed"]
+
+
+class BoundedAddress(RankedAddress):
+    max_error: int  # The true value is from `value` to `value` + `max_error`.
+
+
+class AddressChange(BoundedAddress):
+    """`value` is the size of the change."""
+
+    current: int
+    previous: int
+
+
+class ReportStep(_TimeRange):
+    valid_packets: int
+    packets_per_second: float
+
+
+class ReportFeed(Quality):
+    feed: int
+    valid_packets: int
+    represented_packets: NotRequired[int]
+
+
+class ReportPeriod(ReportStep, Quality):
+    represented_packets: NotRequired[int]
+    skipped_seconds: float
+    unranked_packets: int
+    lost_periods: list[_TimeRange]
+    pending_feeds: list[int]
+    is_exact: dict[str, bool]  # By the name of each ranking.
+
+
+class Comparison(ReportPeriod):
+    is_covered: bool
+    rising_sources: list[AddressChange]
+    rising_destinations: list[AddressChange]
+    falling_sources: list[AddressChange]
+    falling_destinations: list[AddressChange]
+
+
+class Report(ReportPeriod):
+    mixed_rates: NotRequired[bool]  # Counts outside `feeds` are then of represented packets.
+    p95_packets_per_second: float | None
+    top_sources: list[BoundedAddress]
+    top_destinations: list[BoundedAddress]
+    peaks: dict[str, Peak | None] | None
+    compare: NotRequired[Comparison]
+    feeds: list[ReportFeed]
+    steps: list[ReportStep]
 
 
 class FeedWindows(TypedDict):

@@ -10,7 +10,7 @@ from typing import Any, Literal, Unpack, cast
 
 from .answers import (
     DrillDown, ExpiredPoint, ExportSummary, FeedWindows, HeatMap, HistoryPoint, QueryAnswer,
-    StepPoint)
+    Report, StepPoint)
 from .export_summary import parse_export_summary
 from .follower import WindowFollower
 from .labels import LabelAnswer, LabelMatrix
@@ -103,11 +103,24 @@ class Client:
         return cast(list[HistoryPoint | ExpiredPoint], history["points"])
 
     def get_peaks(self, *, start: Time = "-5m", end: Time = "now",
-                  step: str | timedelta | None = None) -> list[StepPoint]:
+                  step: str | timedelta | None = None,
+                  group: Literal[16, 20, 24] | None = None) -> list[StepPoint]:
         """Returns each step's stored peaks over the 5-second intervals of all feeds."""
         history = self._transport.request_json(
-            "/v1/history", {"start": start, "end": end, "step": step})
+            "/v1/history", {"start": start, "end": end, "step": step, "group": group})
         return cast(list[StepPoint], history["points"])
+
+    def get_report(self, *, start: Time = "-1d", end: Time = "now",
+                   step: str | timedelta | None = None, feeds: Feeds = "all", top: int = 10,
+                   group: Literal[16, 20, 24, 32] = 32,
+                   compare: str | timedelta | None = None) -> Report:
+        """Returns the totals, rates, bounded rankings and peaks of a period of any length.
+
+        `compare` is the negative offset of an earlier period, such as "-1d".
+        """
+        return cast(Report, self._transport.request_json("/v1/report", {
+            "start": start, "end": end, "step": step, "feeds": feeds, "top": top, "group": group,
+            "compare": compare}))
 
     def follow_windows(self, *, level: int, feeds: Feeds = "all",
                        cursor: str | None = None, start: Time | None = None, top: int = 10,

@@ -11,6 +11,7 @@ from .answers import (
     HistoryPoint,
     Quality,
     QueryAnswer,
+    Report,
     StepPoint,
     Window,
 )
@@ -45,6 +46,24 @@ def make_ranking_frame(answer: QueryAnswer | DrillDown) -> "pandas.DataFrame":
     return _make_frame(rows, ["ranking", "rank", "address", "value"]).set_index(["ranking", "rank"])
 
 
+def make_report_frames(report: Report) -> dict[str, "pandas.DataFrame"]:
+    """Returns the tables "steps", "feeds" and "rankings". The last includes any comparison."""
+    periods: list[Mapping[str, Any]] = [report, report.get("compare", {})]
+    rows = [{"ranking": name, "rank": rank, **entry, "is_exact": is_exact}
+            for period in periods for name, is_exact in period.get("is_exact", {}).items()
+            for rank, entry in enumerate(period[name], 1)]
+    columns = ["ranking", "rank", "address", "value", "max_error", "is_exact"]
+    if "compare" in report:
+        columns += ["current", "previous"]
+    return {
+        "steps": _make_frame(report["steps"], [
+            "from", "to", "valid_packets", "packets_per_second"]).set_index("from"),
+        "feeds": _make_frame(report["feeds"], [
+            "feed", "valid_packets", *Quality.__annotations__]).set_index("feed"),
+        "rankings": _make_frame(rows, columns).set_index(["ranking", "rank"]),
+    }
+
+
 def make_window_frame(answer: Cut | FeedWindows) -> "pandas.DataFrame":
     """Returns one row per window."""
     return _make_frame(answer["windows"], sorted(
@@ -77,4 +96,6 @@ def make_peak_frame(points: Iterable[StepPoint]) -> "pandas.DataFrame":
     columns = ["metric", "time", "value", "address", "from", "to", "feed", "index", "sampling_rate"]
     if any(row["mixed_rates"] for row in rows):
         columns.append("mixed_rates")
+    if any("max_error" in row for row in rows):
+        columns.append("max_error")
     return _make_frame(rows, columns).set_index(["metric", "time"]).sort_index()

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/text.h"
+#include "query/rollup/bounded_ranking.h"
 #include "query/summary/cut_summary.h"
 
 namespace trafmat {
@@ -41,6 +42,9 @@ Result<std::vector<UnixMicros>> parse_step_ends(const Parameters& parameters, Un
 Result<PeakSource> parse_peak_source(const Parameters& parameters, const HistoryRequest& request) {
   QueryOptions options = request.options;
   options.count_unique_addresses = false;
+  if (get_ranking_index(kSourceAxis, options.group_prefix_length) < kRankingCount) {
+    options.group_prefix_length = 32;
+  }
   const bool is_stored =
       has_default_metrics(options) && get_parameter_or(parameters, "feeds", "all") == "all";
   if (request.selector && !parameters.contains("peaks")) {
@@ -56,8 +60,8 @@ Result<PeakSource> parse_peak_source(const Parameters& parameters, const History
   }
   if (!is_stored) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "the peaks of intervals are stored only for feeds=all, without group or a "
-                      "filter; use level and peaks=windows");
+                      "the peaks of intervals are stored only for feeds=all, without a filter, "
+                      "and for group=16, 20, 24 or 32; use level and peaks=windows");
   }
   return PeakSource::kIntervals;
 }

@@ -30,6 +30,11 @@ void add_query_routes(HttpRouter& router, QueryService& queries, HttpJobs& jobs,
                     .handler = [&queries](const HttpRequest& request) {
                       return respond_with_json(queries, queries.answer_history(request.parameters));
                     }});
+  router.add_route({.path = "/v1/report",
+                    .estimate_response_memory = estimate_large_response,
+                    .handler = [&queries](const HttpRequest& request) {
+                      return respond_with_json(queries, queries.answer_report(request.parameters));
+                    }});
   // A waiting follower must not hold the memory of a large response.
   router.add_route({.path = "/v1/follow", .handler = [&queries](const HttpRequest& request) {
                       return respond_with_json(queries, queries.follow_windows(request.parameters));

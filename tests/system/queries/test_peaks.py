@@ -71,7 +71,7 @@ def test_short_scan_is_found_later_through_every_interface(start_cluster):
         assert re.search(f"max_fan_out +{SCAN_SIZE} +{scanner}", run_trafmat(*command).stdout)
         rows = csv.DictReader(io.StringIO(run_trafmat(*command, "--format", "csv").stdout))
         assert [row["peak_fan_out_address"] for row in rows if row["peak_fan_out"]] == [scanner]
-    for parameters in ("feeds=0", "group=24", "peaks=windows", "level=17&peaks=intervals&feeds=0"):
+    for parameters in ("feeds=0", "group=8", "peaks=windows", "level=17&peaks=intervals&feeds=0"):
         assert cluster.api.request("GET", f"/v1/history?{parameters}").status == 400
 
 

@@ -1,0 +1,57 @@
+import csv
+import io
+
+from console.test_console import wait_for_statistic
+from harness.processes import run_trafmat, wait_until
+from harness.reference import make_headers
+from harness.reports import wait_for_report
+
+RATE_COLOR = [0x1F, 0x9E, 0x89]
+
+
+def parse_csv(text):
+    """Returns the rows in any order, with numbers as such."""
+    def parse_cell(cell):
+        try:
+            return f"{float(cell):.12g}"
+        except ValueError:
+            return cell
+
+    return sorted(list(map(parse_cell, row)) for row in csv.reader(io.StringIO(text)))
+
+
+def test_report_is_shown_and_downloaded(start_cluster, browser, tmp_path):
+    cluster = start_cluster("--feed-names", "ams,fra", node_count=1)
+    for feed in range(2):
+        cluster.api.send_headers(feed, make_headers(feed, 60_000 >> feed, invalid_share=0))
+    report = wait_for_report(cluster.api, 90_000)
+
+    browser.open_console(cluster.api.addresses[0])
+    browser.click_control("Report")
+    wait_for_statistic(browser, "Valid packets", 90_000)
+    assert [row[:2] for row in browser.read_rows("Top sources")] == [
+        [entry["address"], f"{entry['value']:,}"] for entry in report["top_sources"]]
+    assert [row[:2] for row in browser.read_rows("Feeds")] == [
+        ["0 (ams)", "60,000"], ["1 (fra)", "30,000"]]
+    wait_until(lambda: browser.count_pixel_columns("canvas", RATE_COLOR) > 100)
+
+    browser.select_option("Group by", "20")
+    browser.select_option("Compare with", "-1h")
+    browser.enter_text("To", report["to"])
+    browser.wait_for_text("the earlier period is not fully recorded", ".badge")
+    browser.wait_for_text("/20", 'section[aria-label="Rising destinations"]')
+    browser.driver.execute_cdp_cmd(
+        "Browser.setDownloadBehavior", {"behavior": "allow", "downloadPath": str(tmp_path)})
+    browser.click_control("Download CSV")
+    (path,) = wait_until(lambda: list(tmp_path.glob("trafmat-report-*.csv")))
+    assert parse_csv(path.read_text()) == parse_csv(run_trafmat(
+        "report", "--cluster", cluster.cluster_file, "--to", report["to"], "--group", 20,
+        "--compare=-1h", "--format", "csv").stdout)
+
+    browser.enter_text("Feeds", "fra")
+    wait_for_statistic(browser, "Valid packets", 30_000)
+    browser.wait_for_text("Peaks are stored only for all feeds")
+    browser.enter_text("Feeds", "all")
+    browser.find_element('section[aria-label="Peaks"] a').click()
+    wait_for_statistic(browser, "Valid packets", report["peaks"]["valid_packets"]["value"])
+    assert browser.get_view()["from"] == report["peaks"]["valid_packets"]["from"]

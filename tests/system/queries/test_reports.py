@@ -1,0 +1,156 @@
+import csv
+import io
+import re
+
+import numpy as np
+import pytest
+import trafmat
+from harness.collection import run_collect
+from harness.processes import run_trafmat, wait_until
+from harness.reference import make_headers
+from harness.reports import (
+    RANKED_FIELDS, check_ranking, check_report, count_prefixes, parse_prefix, wait_for_report)
+from system.queries.test_clock_steps import machine  # noqa: F401
+from system.queries.test_peaks import find_highest_peak
+
+
+def count_valid(*parts):
+    return int(sum(np.sum(headers["status"] == 0) for headers in parts))
+
+
+def test_report_matches_the_packets_through_every_interface(start_cluster):
+    cluster = start_cluster("--feed-names", "ams,fra,lon", feed_count=3)
+    feeds = {feed: make_headers(feed, 300_000 >> feed) for feed in range(3)}
+    for feed, headers in feeds.items():
+        cluster.api.send_headers(feed, headers)
+    report = wait_for_report(cluster.api, count_valid(*feeds.values()))
+    assert all(report["is_exact"].values()) and report["skipped_seconds"] == 0
+    for selection in ([0, 1, 2], [1], [0, 2]):
+        for length, top in ((32, 10), (32, 100), (24, 10), (20, 3), (16, 10)):
+            answer = cluster.api.get_json("/v1/report", feeds=",".join(map(str, selection)),
+                                          group=length, top=top, step="5s")
+            selected = {feed: feeds[feed] for feed in selection}
+            check_report(answer, cluster.key, selected, length, top)
+            assert top == 100 or all(answer["is_exact"].values())
+    peak = report["peaks"]["max_fan_out"]
+    exact = cluster.api.query(**{"from": peak["from"], "to": peak["to"]})
+    assert exact["top_fan_out"][0]["value"] == peak["value"]
+
+    cluster.stop()
+    cluster.cluster_file.unlink(missing_ok=True)
+    cluster.start()
+    client = trafmat.Client.from_cluster_file(cluster.cluster_file)
+    assert client.get_report(start=report["from"], end=report["to"]) == report
+    frames = trafmat.make_report_frames(client.get_report(feeds="fra"))
+    assert frames["steps"].valid_packets.sum() == frames["feeds"].valid_packets[1] == count_valid(
+        feeds[1])
+    assert len(frames["rankings"].loc["top_sources"]) == 10
+
+    command = ["report", "--cluster", cluster.cluster_file, "--compare=-1m"]
+    first = report["top_sources"][0]
+    table = run_trafmat(*command).stdout
+    assert re.search(rf"top_sources \(exact\).*\n{first['address']} +{first['value']} +0", table)
+    assert re.search(rf"1 \(fra\) +{count_valid(feeds[1])}", table) and "rising_sources" in table
+    rows = list(csv.DictReader(io.StringIO(run_trafmat(*command, "--format", "csv").stdout)))
+    values = {(row["metric"], row["rank"]): row["value"] for row in rows}
+    assert values["valid_packets", ""] == str(report["valid_packets"])
+    assert values["top_sources", "1"] == str(first["value"])
+    assert sum(int(row["value"]) for row in rows
+               if row["metric"] == "step/valid_packets") == report["valid_packets"]
+    for parameters in ("group=8", "step=1s", "step=0s", "top=101", "feeds=7", "compare=1h",
+                       "compare=-1s", "from=now&to=-1h", "level=20", "weight=links"):
+        assert cluster.api.request("GET", f"/v1/report?{parameters}").status == 400
+
+
+def test_flood_over_a_prefix_is_a_peak_a_gauge_and_the_largest_riser(start_cluster):
+    cluster = start_cluster(feed_count=2)
+    api = cluster.api
+    before, after = make_headers(0, 50_000), make_headers(1, 150_000)
+    after["destination"][:102_000] = 0xC6330000 + np.arange(102_000) % 4096
+    api.send_headers(0, before)
+    middle = wait_for_report(api, count_valid(before))["to"]
+    api.send_headers(1, after, batch_size=len(after))
+    wait_for_report(api, count_valid(before, after))
+
+    ((prefix, packets),) = count_prefixes(cluster.key, after, "destination", 20).most_common(1)
+    client = trafmat.Client.from_cluster_file(cluster.cluster_file)
+    peak = find_highest_peak(client.get_peaks(group=20), "max_destination_packets")
+    assert (parse_prefix(peak["address"]), peak["value"]) == (prefix, packets)
+    assert peak["address"].endswith("/20") and "max_error" not in peak
+    for node in cluster.nodes:
+        api.addresses = [node["http_address"]]
+        assert (f'trafmat_traffic_max_destination_prefix_packets{{prefix_length="20"}} {packets}\n'
+                in api.request("GET", "/metrics").body.decode())
+
+    comparison = client.get_report(
+        start=peak["from"], end=peak["to"], group=20, compare="-5s")["compare"]
+    assert comparison["is_covered"]
+    assert parse_prefix(comparison["rising_destinations"][0]["address"]) == prefix
+    comparison = client.get_report(start=middle, group=20, compare="-1h")["compare"]
+    assert not comparison["is_covered"] and not any(comparison["is_exact"].values())
+
+
+def test_changes_are_within_their_bounds(start_cluster):
+    cluster = start_cluster(node_count=1, feed_count=2)
+    before, after = make_headers(0, 90_000), make_headers(1, 60_000)
+    after["source"] ^= after["source"] % 3
+    times = []
+    for feed, headers in enumerate([before, after]):
+        cluster.api.send_headers(feed, headers)
+        steps = wait_for_report(cluster.api, count_valid(headers), feeds=feed, step="5s")["steps"]
+        (step,) = [step for step in steps if step["valid_packets"]]  # It was one batch.
+        times.append(step)
+    seconds = np.diff([np.datetime64(step["from"][:-1], "s") for step in times])[0].astype(int)
+    comparison = cluster.api.get_json("/v1/report", compare=f"-{seconds}s", **{
+        "from": times[1]["from"], "to": times[1]["to"]})["compare"]
+    assert comparison["valid_packets"] == count_valid(before)
+    for name, field in RANKED_FIELDS.items():
+        old, new = (count_prefixes(cluster.key, headers, field) for headers in (before, after))
+        for ranking, changes in ((f"rising_{name}", new - old), (f"falling_{name}", old - new)):
+            check_ranking(comparison[ranking], comparison["is_exact"][ranking], changes)
+    assert len(comparison["rising_sources"]) == 10
+    assert comparison["is_exact"]["falling_destinations"]
+
+
+@pytest.mark.parametrize("step_seconds", [86_400, -4000])
+def test_each_packet_counts_once_through_a_failover_a_clock_step_and_feed_changes(
+        machine, start_cluster, step_seconds):  # noqa: F811
+    cluster = start_cluster(feed_count=2)
+    api = cluster.api
+    feeds = {feed: make_headers(feed, 90_000) for feed in range(3)}
+    api.send_headers(0, feeds[0], end=30_000)
+    api.send_headers(1, feeds[1])
+    wait_for_report(api, 1)
+    assert api.request("DELETE", "/v1/feeds/1").status == 200
+    machine.control.clock_offset_seconds = step_seconds
+    api.send_headers(0, feeds[0], begin=30_000, end=60_000)
+    wait_for_report(api, count_valid(feeds[0][:60_000], feeds[1]), **{"from": "-7d"})
+    assert api.request("PUT", "/v1/feeds/2").status == 200
+    api.send_headers(2, feeds[2])
+    machine.control.clock_offset_seconds = 0
+    cluster.kill_node(api.get_status()["rollups"]["leader"])
+    api.send_headers(0, feeds[0], begin=60_000)
+
+    report = wait_for_report(api, count_valid(*feeds.values()), **{"from": "-7d"})
+    check_report(report, cluster.key, feeds)
+    assert report["lost_periods"] == []
+
+
+def test_sampled_feeds_are_added_as_represented_packets(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, feed_count=2)
+    headers = make_headers(0, 20_000, invalid_share=0)
+    headers["source"] = 1
+    path = tmp_path / "input.hdr"
+    path.write_bytes(headers.tobytes())
+    run_collect(cluster, "--sampling-rate", 4, path)
+    cluster.api.send_headers(1, headers)
+    sample_count = wait_until(lambda: cluster.api.get_status()["feeds"][0]["valid_packets"])
+
+    report = wait_for_report(cluster.api, 4 * sample_count + len(headers))
+    assert (report["mixed_rates"], report["sampling_rate"]) == (True, None)
+    assert report["valid_packets"] == report["top_sources"][0]["value"] == 4 * sample_count + 20_000
+    assert [(feed["valid_packets"], feed["sampling_rate"]) for feed in report["feeds"]] == [
+        (sample_count, 4), (20_000, 1)]
+    report = cluster.api.get_json("/v1/report", feeds=0)
+    assert (report["sampling_rate"], report["represented_packets"]) == (4, 4 * sample_count)
+    assert report["valid_packets"] == report["top_sources"][0]["value"] == sample_count

@@ -1,0 +1,158 @@
+import {
+  formatInteger,
+  formatLoss,
+  formatSamplingRate,
+  formatShare,
+  formatTime,
+  formatUnobserved,
+} from "../format";
+import type {
+  BoundedAddress,
+  RankingName,
+  Report,
+  ReportFeed,
+  ReportPeak,
+  ReportPeriod,
+} from "../report";
+import { type View, changeView, getPeakChanges, makeViewUrl, useView } from "../view";
+import { FeedLabel } from "./feed_label";
+import { Badge, type Column, Panel, Table } from "./layout";
+import { TimeChart } from "./time_chart";
+
+const PEAK_TITLES: Record<string, string> = {
+  valid_packets: "Packets",
+  unique_links: "Unique links",
+  max_link_packets: "Packets of one link",
+  max_source_packets: "Packets of one source",
+  max_destination_packets: "Packets of one destination",
+  max_fan_out: "Fan-out",
+  max_fan_in: "Fan-in",
+};
+
+const formatError = (error?: number) => (error ? `+${formatInteger(error)}` : "");
+
+export function RatePanel({ report }: { report: Report }) {
+  const { steps, p95_packets_per_second: p95 } = report;
+  const rates = steps.map((step) => step.packets_per_second);
+  const openStep = (index: number) =>
+    changeView({ report_from: steps[index]?.from, report_to: steps[index]?.to, report_step: "" });
+  return (
+    <Panel title="Packets per second" subtitle="the mean of each step">
+      <TimeChart
+        points={steps.map(({ from }) => ({ timeMs: Date.parse(from) }))}
+        spanMs={[Date.parse(report.from), Date.parse(report.to)]}
+        series={[
+          { label: "Packets per second", color: "#1f9e89", values: rates },
+          ...(p95 === null
+            ? []
+            : [{ label: "95th percentile", color: "#e0821f", values: rates.map(() => p95) }]),
+        ]}
+        onSelect={openStep}
+      />
+      <small>Each point is at the start of its step; click to report on it. Times are UTC.</small>
+    </Panel>
+  );
+}
+
+export function BoundedRankingPanel({ period, name }: { period: ReportPeriod; name: RankingName }) {
+  const view = useView();
+  const entries = period[name] ?? [];
+  const isChange = !name.startsWith("top");
+  const sign = name.startsWith("falling") ? "−" : "+";
+  const columns: Column<BoundedAddress>[] = [
+    {
+      title: "Pseudonym",
+      isText: true,
+      renderCell: ({ address, value }) => (
+        <a
+          className="ranked-address"
+          href={makeViewUrl(view, { page: "", address, clicked: "" })}
+          style={{ backgroundSize: formatShare(value, entries[0]?.value ?? 0) }}
+        >
+          {address}
+        </a>
+      ),
+    },
+    {
+      title: isChange ? "Change" : "Packets",
+      renderCell: ({ value }) => (isChange ? sign : "") + formatInteger(value),
+    },
+  ];
+  if (entries.some((entry) => entry.max_error > 0))
+    columns.push({ title: "Further, at most", renderCell: (row) => formatInteger(row.max_error) });
+  if (!isChange)
+    columns.push({
+      title: "Share",
+      renderCell: ({ value }) => <small>{formatShare(value, period.valid_packets)}</small>,
+    });
+  return (
+    <Panel
+      title={name.charAt(0).toUpperCase() + name.slice(1).replace("_", " ")}
+      controls={
+        period.is_exact[name] ? (
+          <Badge state="sealed">exact</Badge>
+        ) : (
+          <Badge state="warning">bounded</Badge>
+        )
+      }
+    >
+      <Table columns={columns} rows={entries} getKey={(entry) => entry.address} />
+    </Panel>
+  );
+}
+
+function listPeakColumns(view: View): Column<ReportPeak & { name: string }>[] {
+  const makeUrl = ({ from, to }: ReportPeak) =>
+    makeViewUrl(view, {
+      ...getPeakChanges(view, from, to),
+      page: "",
+      address: "",
+      group: view.report_group,
+    });
+  return [
+    { title: "Peak", isText: true, renderCell: ({ name }) => PEAK_TITLES[name] ?? name },
+    {
+      title: "Value",
+      renderCell: (peak) =>
+        `${formatInteger(peak.value)} ${formatError(peak.max_error)}` +
+        (peak.sampling_rate ? ` at ${formatSamplingRate(peak.sampling_rate)}` : ""),
+    },
+    { title: "Pseudonym", isText: true, renderCell: ({ address }) => address },
+    {
+      title: "Time (UTC)",
+      renderCell: (peak) => <a href={makeUrl(peak)}>{formatTime(peak.from)}</a>,
+    },
+  ];
+}
+
+export function ReportPeakPanel({ report: { peaks } }: { report: Report }) {
+  const view = useView();
+  const rows = Object.entries(peaks ?? {}).flatMap(([name, peak]) =>
+    peak ? [{ ...peak, name }] : [],
+  );
+  return (
+    <Panel title="Peaks" subtitle="the highest 5 s interval">
+      {peaks ? (
+        <Table columns={listPeakColumns(view)} rows={rows} getKey={({ name }) => name} />
+      ) : (
+        <p className="placeholder">Peaks are stored only for all feeds together</p>
+      )}
+    </Panel>
+  );
+}
+
+const FEED_COLUMNS: Column<ReportFeed>[] = [
+  { title: "Feed", isText: true, renderCell: (row) => <FeedLabel feed={row.feed} /> },
+  { title: "Valid packets", renderCell: (row) => formatInteger(row.valid_packets) },
+  { title: "Lost packets", renderCell: formatLoss },
+  { title: "Sampling", renderCell: (row) => formatSamplingRate(row.sampling_rate) },
+  { title: "Unobserved", renderCell: formatUnobserved },
+];
+
+export function ReportFeedPanel({ report }: { report: Report }) {
+  return (
+    <Panel title="Feeds">
+      <Table columns={FEED_COLUMNS} rows={report.feeds} getKey={(row) => row.feed} />
+    </Panel>
+  );
+}
