@@ -141,8 +141,9 @@ Result<Input> Input::resolve(const std::string& name, const InputSettings& setti
   }
   if (input.kind == InputKind::kUdpSocket) {
     input.format = format == InputFormat::kIpfix ? InputFormat::kIpfix : InputFormat::kSflow;
-  } else if (uncompressed_name.ends_with(".hdr")) {
+  } else if (uncompressed_name.ends_with(".hdr") || uncompressed_name.ends_with(".hdrx")) {
     input.format = InputFormat::kHdr;
+    input.options.is_hdrx |= !format && uncompressed_name.ends_with(".hdrx");
   }
   if (input.is_live() && format && format != input.format) {
     return make_error(ErrorCode::kInvalidArgument,

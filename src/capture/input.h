@@ -61,8 +61,8 @@ struct ListedContent {
 // An input as a user names it.
 struct Input {
   // `name` is "-", "udp://[address]:port", a path or, if no such path exists, a network interface.
-  // Without a format, a socket is sFlow, a name that ends in ".hdr" before any compression suffix
-  // is a .hdr stream, and anything else is a capture.
+  // Without a format, a socket is sFlow, a name that ends in ".hdr" or ".hdrx" before any
+  // compression suffix is such a stream, and anything else is a capture.
   static Result<Input> resolve(const std::string& name, const InputSettings& settings);
   // Does not access the file system, so a file that is open need not have `name` any more.
   static Result<Input> resolve(const std::string& name, const InputSettings& settings,

@@ -22,6 +22,7 @@ Status HeaderReader::decode_batch(HeaderBatch& batch) {
     }
     packets_ = records.packets;
     batch.headers.assign(records.headers.begin(), records.headers.end());
+    batch.details.assign(records.details.begin(), records.details.end());
   }
   if (!packets_.empty()) {
     TRAFMAT_ASSIGN(const std::size_t count, decoder_.decode_records(packets_, batch));
@@ -44,23 +45,24 @@ Status InputReader::open_input(const Input& input, ChecksumOrder order) {
   }
   TRAFMAT_ASSIGN(source_, input.open_records(stop_, order));
   name_ = input.get_display_name();
+  keeps_details_ = input.options.keeps_details;
   reader_ = std::make_unique<HeaderReader>(*source_, *decoder, input.has_successor);
   return {};
 }
 
-Result<std::span<const PacketHeader>> InputReader::read_headers() {
+Result<Resampler::Step> InputReader::read_headers() {
   while (true) {
     if (next_index_ < batch_.headers.size()) {
-      const Resampler::Step step =
-          resampler_.resample(std::span(batch_.headers).subspan(next_index_),
-                              std::span(batch_.sampling_rates)
-                                  .subspan(batch_.sampling_rates.empty() ? 0 : next_index_));
+      const Resampler::Step step = resampler_.resample(
+          std::span(batch_.headers).subspan(next_index_),
+          std::span(batch_.sampling_rates).subspan(batch_.sampling_rates.empty() ? 0 : next_index_),
+          keeps_details_ ? slice_details(batch_.details, next_index_) : DetailSpan());
       next_index_ += step.consumed_count;
       if (!step.headers.empty()) {
-        return step.headers;
+        return step;
       }
     } else if (reader_->is_at_end()) {
-      return std::span<const PacketHeader>();
+      return Resampler::Step{};
     } else {
       next_index_ = 0;
       if (const Status status = reader_->read_batch(batch_); !status.ok()) {

@@ -45,9 +45,9 @@ class InputReader {
   Status open_input(const Input& input, ChecksumOrder order);
   [[nodiscard]] bool has_input() const { return reader_ != nullptr; }
 
-  // Returns the next headers, valid until the next call, or an empty span at the input's end.
+  // Returns the next headers, valid until the next call, or none at the input's end.
   // Errors begin with the input's name.
-  Result<std::span<const PacketHeader>> read_headers();
+  Result<Resampler::Step> read_headers();
 
   InputStatistics close_input();
 
@@ -59,6 +59,7 @@ class InputReader {
   const StopFlag stop_ = false;
   std::map<InputFormat, std::unique_ptr<RecordDecoder>> decoders_;
   std::string name_;
+  bool keeps_details_ = false;
   std::unique_ptr<RecordSource> source_;
   std::unique_ptr<HeaderReader> reader_;
   HeaderBatch batch_;

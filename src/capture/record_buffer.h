@@ -12,7 +12,7 @@
 namespace trafmat {
 
 // A copy of a RecordBatch, without the bytes that neither keys nor decoding need. A plain IPv4
-// packet takes 20 bytes, and a header 9. It includes real addresses.
+// packet takes 24 bytes, and a header 9, or 18 with details. It includes real addresses.
 class RecordBuffer {
  public:
   RecordBuffer() = default;

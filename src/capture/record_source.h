@@ -6,6 +6,7 @@
 
 #include "capture/decoding/captured_packet.h"
 #include "capture/input_statistics.h"
+#include "common/packet_details.h"
 #include "common/packet_header.h"
 #include "common/packet_loss.h"
 #include "common/result.h"
@@ -36,6 +37,7 @@ struct RecordBatch {
   CaptureTime min_time = 0;
   CaptureTime max_time = 0;
   bool is_end = false;  // Set only in a batch without records, which may have a loss.
+  DetailSpan details;   // Of `headers`.
 };
 
 // An input before decoding, so that its record offsets depend on no decoding option. Not

@@ -5,6 +5,7 @@
 
 #include "capture/files/capture_reader.h"
 #include "capture/files/hdr_plausibility.h"
+#include "capture/files/hdrx_source.h"
 
 namespace trafmat {
 namespace {
@@ -109,7 +110,7 @@ Result<const CompressionFormat*> detect_compression(InputBuffer& input, InputFor
       find_compression_by_suffix(file_name) != nullptr) {
     return compression;
   }
-  if (file_name.ends_with(".hdr")) {
+  if (file_name.ends_with(".hdr") || file_name.ends_with(".hdrx")) {
     return nullptr;
   }
   TRAFMAT_TRY(input.read_at_least(kProbeBytes));
@@ -165,7 +166,9 @@ class StreamSource final : public RecordSource {
     TRAFMAT_ASSIGN(const bool has_bytes, input_.read_at_least(1));
     // A capture program creates its next file before it writes the header. An empty pipe means that
     // the program failed.
-    if (format_ == InputFormat::kHdr || (!has_bytes && input_.get_statistics().progress)) {
+    if (format_ == InputFormat::kHdr && options_.is_hdrx) {
+      records_ = make_hdrx_source(std::move(input_), options_.keeps_details);
+    } else if (format_ == InputFormat::kHdr || (!has_bytes && input_.get_statistics().progress)) {
       const bool has_compression_suffix =
           !is_compressed_ && find_compression_by_suffix(file_name_) != nullptr;
       TRAFMAT_TRY(check_hdr_input(input_, has_compression_suffix));

@@ -96,6 +96,7 @@ struct CollectCommand {
   std::string spool_directory;
   std::string spool_size = "16GiB";
   std::uint32_t sampling_rate = 0;
+  DetailLevel detail_level = DetailLevel::kServices;
   int fenced_exit_status = 1;
   std::vector<std::string> sflow_senders;
   OutputFormat format = OutputFormat::kTable;
@@ -125,6 +126,16 @@ struct CollectCommand {
             "Also send the packets that the feed already has")
         ->excludes("--follow", "--overlap");
     input_options.add_options(command);
+    add_choice_option<DetailLevel>(
+        command, "--detail", detail_level,
+        {{"bytes", DetailLevel::kBytes},
+         {"packets", DetailLevel::kPackets},
+         {"services", DetailLevel::kServices}},
+        "What to record per link: packets, also bytes, or also protocols and ports (default: "
+        "services, as far as the input has them)")
+        ->each([this](const std::string& name) {
+          input_options.settings.options.keeps_details = name != "packets";
+        });
     command
         .add_option(
             "--key-file", key_path,
@@ -252,6 +263,7 @@ struct CollectCommand {
                              {.start_writer = start_writer,
                               .policy = overlap_policy,
                               .sampling_rate = sampling_rate,
+                              .detail_level = detail_level,
                               .candidate_paths = inputs.list_file_paths(),
                               .options = input_options.settings.options});
     std::future<Status> result =

@@ -49,7 +49,8 @@ class ArchiveWriter {
   Status add_input(const Input& input) {
     TRAFMAT_TRY(reader_.open_input(input, ChecksumOrder::kBeforeRecords));
     while (true) {
-      TRAFMAT_ASSIGN(const HeaderSpan headers, reader_.read_headers());
+      TRAFMAT_ASSIGN(const Resampler::Step step, reader_.read_headers());
+      const HeaderSpan headers = step.headers;
       if (headers.empty()) {
         print_input_warnings(input, reader_.close_input());
         return {};

@@ -38,13 +38,15 @@ boost::json::object convert_sample_statistics(InputFormat format, const SampleSt
 }  // namespace
 
 void InputOptions::add_options(CLI::App& command) {
-  add_choice_option<InputFormat>(
-      command, "--input-format", settings.format,
-      {{"hdr", InputFormat::kHdr},
-       {"ipfix", InputFormat::kIpfix},
-       {"pcap", InputFormat::kPcap},
-       {"sflow", InputFormat::kSflow}},
-      "Default: hdr for *.hdr, sflow for udp://, otherwise pcap, which includes pcapng and ERF");
+  add_choice_option<InputFormat>(command, "--input-format", settings.format,
+                                 {{"hdr", InputFormat::kHdr},
+                                  {"hdrx", InputFormat::kHdr},
+                                  {"ipfix", InputFormat::kIpfix},
+                                  {"pcap", InputFormat::kPcap},
+                                  {"sflow", InputFormat::kSflow}},
+                                 "Default: hdr for *.hdr, hdrx for *.hdrx, sflow for udp://, "
+                                 "otherwise pcap, which includes pcapng and ERF")
+      ->each([this](const std::string& name) { settings.options.is_hdrx = name == "hdrx"; });
   command.add_flag("--decapsulate", settings.options.decapsulates,
                    "Count the packets inside tunnels, mirror sessions and pseudowires");
   command

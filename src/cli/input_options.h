@@ -12,9 +12,10 @@
 namespace trafmat {
 
 template <typename T, typename Destination>
-void add_choice_option(CLI::App& command, const std::string& name, Destination& destination,
-                       const std::map<std::string, T>& choices, const std::string& description) {
-  command
+CLI::Option* add_choice_option(CLI::App& command, const std::string& name, Destination& destination,
+                               const std::map<std::string, T>& choices,
+                               const std::string& description) {
+  return command
       .add_option_function<std::string>(
           name,
           [&destination, choices](const std::string& text) { destination = choices.at(text); },

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "capture/decoding/captured_packet.h"
+#include "common/packet_details.h"
 #include "common/packet_header.h"
 #include "common/packet_loss.h"
 #include "common/result.h"
@@ -46,6 +47,7 @@ struct FeedCommit {
   bool is_loss_urgent = false;
   // The lowest rate of a sampled input, or 0. It is the unit of a loss that precedes all headers.
   std::uint32_t min_sampling_rate = 0;
+  DetailSpan details;  // Of `headers`.
 };
 
 // The end of a feed. An error is permanent. Not thread-safe.

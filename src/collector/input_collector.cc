@@ -74,7 +74,8 @@ Status InputCollector::start_writer() {
     TRAFMAT_ASSIGN(std::unique_ptr<SessionWriter> writer, config_.start_writer());
     const std::lock_guard lock(mutex_);
     writer_ = std::move(writer);
-    sink_ = std::make_unique<WriterSink>(runtime_, *writer_, config_.sampling_rate);
+    sink_ = std::make_unique<WriterSink>(runtime_, *writer_, config_.sampling_rate,
+                                         config_.detail_level);
   }
   return {};
 }
@@ -128,7 +129,8 @@ Status InputCollector::finish_samples() {
       TRAFMAT_TRY(sink_->submit_commit({.headers = batch.headers,
                                         .sampling_rates = batch.sampling_rates,
                                         .loss = batch.loss,
-                                        .ledger_updates = ledger_->take_updates()}));
+                                        .ledger_updates = ledger_->take_updates(),
+                                        .details = batch.details}));
     }
   }
   return {};

@@ -38,6 +38,7 @@ struct InputCollectorConfig {
   std::function<Result<std::unique_ptr<SessionWriter>>()> start_writer;
   OverlapPolicy policy = OverlapPolicy::kDefault;
   std::uint32_t sampling_rate = 0;  // As for Resampler.
+  DetailLevel detail_level = DetailLevel::kServices;
   // Files that may have the records of an earlier input, besides those that the ledger names and
   // those of the current input's directory.
   std::vector<std::string> candidate_paths;

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "block/frame/frame_builder.h"
+#include "block/volume/volume_merge.h"
 #include "capture/input_reader.h"
 #include "capture/status_counts.h"
 #include "matrix/hierarchy.h"
@@ -23,9 +24,9 @@ class MatrixBuilder {
       : crypto_pan_(crypto_pan), inputs_(inputs) {}
 
   void process_blocks() {
-    std::vector<PacketHeader> block;
-    for (OffsetRange range = read_block(block); !block.empty(); range = read_block(block)) {
-      cascade_layer(range, aggregate_headers(block, crypto_pan_));
+    HeaderBatch block;
+    for (OffsetRange range = read_block(block); !block.headers.empty(); range = read_block(block)) {
+      cascade_layer(range, aggregate_headers(block.headers, crypto_pan_, block.details));
     }
   }
 
@@ -40,31 +41,36 @@ class MatrixBuilder {
 
  private:
   // Leaves `block` empty at the end and after an error.
-  OffsetRange read_block(std::vector<PacketHeader>& block) {
+  OffsetRange read_block(HeaderBatch& block) {
     const std::lock_guard lock(input_mutex_);
-    block.clear();
-    while (read_status_.ok() && !inputs_.empty() && block.size() < kBlockHeaderCount) {
-      block.reserve(kBlockHeaderCount);
+    block.clear_headers();
+    while (read_status_.ok() && !inputs_.empty() && block.headers.size() < kBlockHeaderCount) {
+      block.headers.reserve(kBlockHeaderCount);
       read_status_ = extend_block(block);
     }
     return get_window_range(kBlockLevel, block_count_++);
   }
 
-  Status extend_block(std::vector<PacketHeader>& block) {
+  Status extend_block(HeaderBatch& block) {
     if (!reader_.has_input()) {
       TRAFMAT_TRY(reader_.open_input(inputs_.front(), ChecksumOrder::kAfterRecords));
     }
     if (pending_headers_.empty()) {
-      TRAFMAT_ASSIGN(pending_headers_, reader_.read_headers());
+      TRAFMAT_ASSIGN(const Resampler::Step step, reader_.read_headers());
+      pending_headers_ = step.headers;
+      pending_details_ = step.details;
       add_status_counts(pending_headers_, matrix_.status_counts);
     }
     if (pending_headers_.empty()) {
       matrix_.statistics.push_back(reader_.close_input());
       inputs_ = inputs_.subspan(1);
     }
-    const HeaderSpan headers =
-        pending_headers_.first(std::min(pending_headers_.size(), kBlockHeaderCount - block.size()));
-    block.insert(block.end(), headers.begin(), headers.end());
+    const HeaderSpan headers = pending_headers_.first(
+        std::min(pending_headers_.size(), kBlockHeaderCount - block.headers.size()));
+    append_details(slice_details(pending_details_, 0, headers.size()), headers.size(),
+                   block.headers.size(), block.details);
+    pending_details_ = slice_details(pending_details_, headers.size());
+    block.headers.insert(block.headers.end(), headers.begin(), headers.end());
     pending_headers_ = pending_headers_.subspan(headers.size());
     return {};
   }
@@ -78,7 +84,7 @@ class MatrixBuilder {
         addends.push_back(hierarchy_.erase_layer(segment.range));
       }
       lock.unlock();
-      LayerPtr sum = sum_layers(addends);
+      LayerPtr sum = *compact_volume(sum_layers(addends));
       lock.lock();
       range = merge->window;
       hierarchy_.insert_layer(range, std::move(sum), {});
@@ -91,6 +97,7 @@ class MatrixBuilder {
   std::span<const Input> inputs_;  // Those not yet read to their end.
   InputReader reader_;
   HeaderSpan pending_headers_;
+  DetailSpan pending_details_;
   std::uint64_t block_count_ = 0;
   Status read_status_;
   InputMatrix matrix_;

@@ -217,6 +217,7 @@ Result<bool> InputSender::send_records(const Decision& decision) {
   } else if (!records.packets.empty()) {
     if (!has_samples(config_.format)) {
       batch_.headers.swap(submitted_headers_);
+      batch_.details.swap(submitted_details_);
     }
     const Result<std::size_t> count = decoder_.decode_records(records.packets, batch_);
     if (!count.ok()) {
@@ -249,7 +250,7 @@ Result<bool> InputSender::send_records(const Decision& decision) {
   has_output_ |= !headers.empty() || !batch_.loss.is_empty() || !is_file();
   if (has_output_) {
     advance_entry();
-    TRAFMAT_TRY(submit_commit(is_file(), records.headers));
+    TRAFMAT_TRY(submit_commit(is_file(), records));
   }
   return true;
 }
@@ -540,16 +541,17 @@ void InputSender::advance_entry() {
   advanced_end_ += count;
 }
 
-Status InputSender::submit_commit(bool has_successor, std::span<const PacketHeader> headers,
+Status InputSender::submit_commit(bool has_successor, const RecordBatch& records,
                                   bool closes_streams) {
-  FeedCommit commit{.headers = headers.empty() ? batch_.headers : headers,
+  FeedCommit commit{.headers = records.headers.empty() ? batch_.headers : records.headers,
                     .sampling_rates = batch_.sampling_rates,
                     .loss = batch_.loss,
                     .extent = {.entry_id = admission_.get_entry_id(),
                                .entry_begin = entry_end_,
                                .entry_end = admission_.get_record_count(),
                                .source_end = advanced_end_},
-                    .has_successor = has_successor};
+                    .has_successor = has_successor,
+                    .details = records.headers.empty() ? batch_.details : records.details};
   entry_end_ = commit.extent.entry_end;
   if (const CaptureRange period = std::exchange(sent_period_, {}); !period.is_empty()) {
     commit.extent.min_time = period.begin;
@@ -578,6 +580,7 @@ Status InputSender::submit_commit(bool has_successor, std::span<const PacketHead
   Status status = sink_.submit_commit(commit);
   if (!batch_.headers.empty()) {
     batch_.headers.swap(submitted_headers_);
+    batch_.details.swap(submitted_details_);
   }
   batch_.clear_headers();
   batch_.loss = {};

@@ -121,9 +121,9 @@ class InputSender {
   Status finish_input();
   // Advances Admission past the processed records.
   void advance_entry();
-  // Submits batch_ with the pending updates of the ledger, and clears it. Any `headers` replace its
-  // own.
-  Status submit_commit(bool has_successor, std::span<const PacketHeader> headers = {},
+  // Submits batch_ with the pending updates of the ledger, and clears it. Any headers of `records`
+  // replace its own.
+  Status submit_commit(bool has_successor, const RecordBatch& records = {},
                        bool closes_streams = false);
 
   InputSenderConfig config_;
@@ -160,6 +160,7 @@ class InputSender {
   // The previous headers of batch_. CaptureDecoder overwrites them, which saves initializing an
   // empty vector's new elements for each batch.
   std::vector<PacketHeader> submitted_headers_;
+  std::vector<PacketDetails> submitted_details_;
   HeaderBatch batch_;
   CaptureRange sent_period_;                   // Of a stream's records since the last commit.
   std::uint64_t unobserved_microseconds_ = 0;  // For the next commit.

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "capture/files/decompressor.h"
+#include "capture/files/hdrx_record.h"
 #include "capture/input_list.h"
 #include "collector/admission/chain_matcher.h"
 #include "common/clock.h"
@@ -33,13 +34,16 @@ bool is_compressed_file(const Input& input) {
 // Returns the keys of the headers [begin, end) of a .hdr file, or none unless it has all of them.
 std::vector<RecordKey> read_header_keys(const Input& input, std::uint64_t begin,
                                         std::uint64_t end) {
-  std::vector<PacketHeader> headers(end - begin);
-  const std::size_t byte_count = std::span(headers).size_bytes();
+  const std::size_t record_bytes =
+      input.options.is_hdrx ? sizeof(HdrxRecord) : sizeof(PacketHeader);
+  std::vector<std::uint8_t> bytes((end - begin) * record_bytes);
   std::vector<RecordKey> keys;
-  if (std::cmp_equal(pread(input.listed_file->descriptor.get(), headers.data(), byte_count,
-                           static_cast<off_t>(begin * sizeof(PacketHeader))),
-                     byte_count)) {
-    std::ranges::transform(headers, std::back_inserter(keys), make_header_key);
+  if (std::cmp_equal(pread(input.listed_file->descriptor.get(), bytes.data(), bytes.size(),
+                           static_cast<off_t>(begin * record_bytes)),
+                     bytes.size())) {
+    for (std::size_t offset = 0; offset < bytes.size(); offset += record_bytes) {
+      keys.push_back(make_header_key(load_unaligned<PacketHeader>(&bytes[offset])));
+    }
   }
   return keys;
 }

@@ -43,6 +43,7 @@ RecordBatch RecordWindow::get_records(std::uint64_t begin, std::uint64_t end) {
   const std::size_t count = std::min<std::uint64_t>(batch.get_record_count() - index, end - begin);
   if (batch.packets.empty()) {
     batch.headers = batch.headers.subspan(index, count);
+    batch.details = slice_details(batch.details, index, count);
   } else {
     batch.packets = batch.packets.subspan(index, count);
   }

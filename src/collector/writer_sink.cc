@@ -14,7 +14,8 @@ namespace {
 
 // Reading a capture evicts layer 0 from the cache, so each batch should pay for reloading it.
 constexpr std::size_t kMinFileBatchHeaderCount = 24576;
-static_assert(kMinFileBatchHeaderCount + Resampler::kMaxOutputCount <= kMaxBatchHeaderCount);
+static_assert(kMinFileBatchHeaderCount + Resampler::kMaxOutputCount <=
+              kMaxDetailedBatchHeaderCount);
 // The cluster counts as unavailable after this long without an answer. Until then a live input
 // is buffered; afterward it is drained, because only this process counts drops exactly.
 constexpr Duration kStallTimeout = std::chrono::seconds(1);
@@ -41,10 +42,12 @@ BatchMetadata make_batch_metadata(const FeedCommit& commit, std::uint64_t stream
   return metadata;
 }
 
-WriterSink::WriterSink(Runtime& runtime, SessionWriter& writer, std::uint32_t sampling_rate)
+WriterSink::WriterSink(Runtime& runtime, SessionWriter& writer, std::uint32_t sampling_rate,
+                       DetailLevel detail_level)
     : runtime_(runtime),
       writer_(writer),
       configured_rate_(sampling_rate),
+      detail_level_(detail_level),
       resampler_(sampling_rate, std::random_device()()) {
   statistics_.resampling = resampler_.get_statistics();
 }
@@ -55,6 +58,7 @@ Status WriterSink::submit_commit(const FeedCommit& commit) {
       commit.min_sampling_rate != 0 ? commit.min_sampling_rate : min_sampling_rate_;
   std::span<const PacketHeader> headers = commit.headers;
   std::span<const std::uint32_t> rates = commit.sampling_rates;
+  DetailSpan details = reduce_details(commit.details);
   if (!headers.empty()) {
     choose_sampling_rate(rates);
   }
@@ -66,7 +70,8 @@ Status WriterSink::submit_commit(const FeedCommit& commit) {
   Status status;  // A failed writer still gets all parts, so that it can spool them.
   do {
     const Resampler::Step step =
-        headers.empty() ? Resampler::Step{} : resampler_.resample(headers, rates);
+        headers.empty() ? Resampler::Step{} : resampler_.resample(headers, rates, details);
+    details = slice_details(details, step.consumed_count);
     headers = headers.subspan(step.consumed_count);
     rates = rates.subspan(std::min(step.consumed_count, rates.size()));
     if (!headers.empty() && split_stream == 0) {
@@ -75,7 +80,7 @@ Status WriterSink::submit_commit(const FeedCommit& commit) {
       metadata.open_streams.erase(split_stream);
       metadata.closed_streams.insert(split_stream);
     }
-    const Status step_status = add_headers(step.headers, metadata, may_hold);
+    const Status step_status = add_headers(step.headers, step.details, metadata, may_hold);
     status = status ? step_status : status;
     metadata.ledger_updates.clear();
     metadata.extent.set_entry_begin(metadata.extent.entry_end());
@@ -92,8 +97,18 @@ Status WriterSink::submit_commit(const FeedCommit& commit) {
   return status;
 }
 
-Status WriterSink::add_headers(std::span<const PacketHeader> headers, const BatchMetadata& metadata,
-                               bool may_hold) {
+DetailSpan WriterSink::reduce_details(DetailSpan details) {
+  if (detail_level_ != DetailLevel::kBytes) {
+    return detail_level_ == DetailLevel::kServices ? details : DetailSpan();
+  }
+  reduced_details_.resize(details.size());
+  std::ranges::transform(details, reduced_details_.begin(),
+                         [](const PacketDetails& packet) { return PacketDetails{packet.length}; });
+  return reduced_details_;
+}
+
+Status WriterSink::add_headers(std::span<const PacketHeader> headers, DetailSpan details,
+                               const BatchMetadata& metadata, bool may_hold) {
   const PacketLoss loss = resampler_.has_unconverted_loss() ? PacketLoss{} : resampler_.take_loss();
   if (!headers.empty() && (!loss.is_empty() || !pending_.following_loss.is_empty() ||
                            held_headers_.size() >= kMinFileBatchHeaderCount ||
@@ -103,9 +118,10 @@ Status WriterSink::add_headers(std::span<const PacketHeader> headers, const Batc
   (held_headers_.empty() ? pending_.preceding_loss : pending_.following_loss) += loss;
   pending_.metadata.merge(metadata, !headers.empty());
   if (may_hold || !held_headers_.empty()) {
+    append_details(details, headers.size(), held_headers_.size(), held_details_);
     held_headers_.insert(held_headers_.end(), headers.begin(), headers.end());
   } else if (!headers.empty()) {
-    return submit_batch(headers);
+    return submit_batch(headers, details);
   }
   if (!held_headers_.empty()) {
     return may_hold ? Status{} : submit_held_headers();
@@ -204,15 +220,17 @@ std::uint32_t WriterSink::get_sampling_rate() const {
 }
 
 Status WriterSink::submit_held_headers() {
-  Status status = held_headers_.empty() ? Status{} : submit_batch(held_headers_);
+  Status status = held_headers_.empty() ? Status{} : submit_batch(held_headers_, held_details_);
   held_headers_.clear();
+  held_details_.clear();
   return status;
 }
 
-Status WriterSink::submit_batch(std::span<const PacketHeader> headers) {
+Status WriterSink::submit_batch(std::span<const PacketHeader> headers, DetailSpan details) {
   AnnotatedBatch batch = std::move(pending_);
   clear_pending();
   batch.headers = headers;
+  batch.details = details;
   batch.sampling_rate = earlier_rate_ = get_sampling_rate();
   const Duration stall_timeout = may_drop_ ? kStallTimeout : Duration::max();
   for (Status status; !(status = writer_.try_submit_annotated_batch(batch));) {

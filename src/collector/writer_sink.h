@@ -26,7 +26,8 @@ struct SinkStatistics {
 class WriterSink final : public FeedSink {
  public:
   // `sampling_rate` is as for Resampler. The references must outlive this object.
-  WriterSink(Runtime& runtime, SessionWriter& writer, std::uint32_t sampling_rate);
+  WriterSink(Runtime& runtime, SessionWriter& writer, std::uint32_t sampling_rate,
+             DetailLevel detail_level = DetailLevel::kServices);
 
   Status submit_commit(const FeedCommit& commit) override;
   Status flush() override;
@@ -60,17 +61,21 @@ class WriterSink final : public FeedSink {
 
  private:
   // Takes `metadata` and the resampler's loss, which precede or belong to `headers`.
-  Status add_headers(std::span<const PacketHeader> headers, const BatchMetadata& metadata,
-                     bool may_hold);
+  Status add_headers(std::span<const PacketHeader> headers, DetailSpan details,
+                     const BatchMetadata& metadata, bool may_hold);
   void choose_sampling_rate(std::span<const std::uint32_t> rates);
   [[nodiscard]] std::uint32_t get_sampling_rate() const;
   Status submit_held_headers();
-  Status submit_batch(std::span<const PacketHeader> headers);
+  Status submit_batch(std::span<const PacketHeader> headers, DetailSpan details);
+  // Returns what detail_level_ keeps of `details`, valid until the next call.
+  DetailSpan reduce_details(DetailSpan details);
   void clear_pending();
 
   Runtime& runtime_;
   SessionWriter& writer_;
   std::uint32_t configured_rate_;
+  DetailLevel detail_level_;
+  std::vector<PacketDetails> reduced_details_;
   Resampler resampler_;
   std::uint32_t earlier_rate_ = 0;  // If not 0, that of the last submitted batch.
   std::uint64_t stream_id_ = 0;
@@ -78,6 +83,7 @@ class WriterSink final : public FeedSink {
 
   // What the writer does not have yet.
   std::vector<PacketHeader> held_headers_;
+  std::vector<PacketDetails> held_details_;
   AnnotatedBatch pending_;  // Without headers.
   bool requires_frame_ = false;
   std::uint32_t min_sampling_rate_ = 0;

@@ -88,6 +88,9 @@ void append_details(DetailSpan details, std::size_t added_count, std::size_t ear
   }
 }
 
+// What a collector keeps of each packet.
+enum class DetailLevel : std::uint8_t { kPackets, kBytes, kServices };
+
 // A batch with details has at most this many headers, and counts twice toward a frame's limit.
 inline constexpr std::size_t kMaxDetailedBatchHeaderCount = kMaxBatchHeaderCount / 2;
 

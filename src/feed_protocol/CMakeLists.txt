@@ -1,1 +1,1 @@
-trafmat_add_library(feed_protocol trafmat_storage)
+trafmat_add_library(feed_protocol trafmat_capture trafmat_storage)

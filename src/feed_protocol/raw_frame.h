@@ -6,6 +6,7 @@
 #include "block/frame/frame_builder.h"
 #include "common/async.h"
 #include "common/service_context.h"
+#include "feed_protocol/raw_batch.h"
 #include "storage/parts/part_layout.h"
 
 namespace trafmat {
@@ -21,9 +22,8 @@ inline constexpr std::uint32_t kRawFrameConnectionIndex = 0x100;
          Clock::now() < deadline;
 }
 
-// `batch` must hold whole .hdr records.
-[[nodiscard]] inline HeaderSpan as_header_span(const SharedBytes& batch) {
-  return {reinterpret_cast<const PacketHeader*>(batch.data()), batch.size() / sizeof(PacketHeader)};
+[[nodiscard]] inline HeaderSpan as_header_span(const SharedBytes& raw_batch) {
+  return RawBatchView::from_bytes(raw_batch.span()).headers;
 }
 
 // Runs `function`, which reads `byte_count` bytes, on a worker, unless it is shorter than the two
@@ -38,7 +38,7 @@ Task<std::invoke_result_t<Function&>> run_ingest_job(WorkerPool& workers, std::s
   co_return co_await workers.run(Priority::kIngest, std::move(function));
 }
 
-// Builds the frame of the consecutive .hdr `batches`, split by `layout` if it is large. Returns
+// Builds the frame of the consecutive raw `batches`, split by `layout` if it is large. Returns
 // kInvalidArgument or kTooLarge if they violate the limits of a batch or a frame. The references
 // must outlive the task.
 Task<Result<std::vector<SharedBytes>>> build_raw_frame(ServiceContext& context,

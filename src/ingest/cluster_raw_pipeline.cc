@@ -5,6 +5,7 @@
 #include "capture/files/hdr_plausibility.h"
 #include "control/unknown_feed.h"
 #include "feed_protocol/batch_rules.h"
+#include "feed_protocol/raw_batch.h"
 #include "ingest/raw_batch_queue.h"
 
 namespace trafmat {
@@ -14,8 +15,12 @@ Task<Result<BatchOutcome>> refuse_unknown_feed(ClusterView& cluster, FeedId feed
   co_return co_await explain_unknown_feed(cluster, feed);
 }
 
-// Returns the header count of a client's batch.
-Result<std::size_t> check_body(std::uint64_t first_sequence, const SharedBytes& body) {
+// Replaces a client's `body` with its raw batch, and returns the header count.
+Result<std::size_t> convert_body(std::uint64_t first_sequence, SharedBytes& body, bool is_hdrx) {
+  if (is_hdrx) {
+    TRAFMAT_ASSIGN(body, convert_hdrx_batch(body.span()));
+    return check_raw_batch(first_sequence, body.size());
+  }
   TRAFMAT_TRY(check_hdr_content(body.span()));
   return check_batch_size(first_sequence, body.size());
 }
@@ -31,7 +36,7 @@ class ClusterRawPipeline final : public RawBatchPipeline {
         executor_(context.runtime.get_next_executor()) {}
 
   Future<Result<BatchOutcome>> submit_batch(FeedId feed, std::uint64_t first_sequence,
-                                            SharedBytes body) override {
+                                            SharedBytes body, bool is_hdrx) override {
     if (const auto rejection = rejections_.find(feed); rejection != rejections_.end()) {
       return rejection->second;
     }
@@ -41,7 +46,7 @@ class ClusterRawPipeline final : public RawBatchPipeline {
     }
     Future<Result<BatchOutcome>> outcome;
     const Result<NodeId> leader = find_feed_leader(*placement, feed);
-    const auto header_count = check_body(first_sequence, body);
+    const auto header_count = convert_body(first_sequence, body, is_hdrx);
     if (!leader || !header_count) {
       outcome.set_value(leader ? header_count.error() : leader.error());
       return rejections_[feed] = outcome;

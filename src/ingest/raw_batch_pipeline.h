@@ -17,9 +17,10 @@ class RawBatchPipeline {
  public:
   virtual ~RawBatchPipeline() = default;
 
-  // Submits `body`, a .hdr stream, without copying it. A feed's batches are decided in submission
-  // order, and consecutive ones share frames, so submit the next without awaiting the previous.
-  // The caller bounds the bytes that it has outstanding; `body` is held until the outcome is set.
+  // Submits `body`, a .hdr stream or with `is_hdrx` a .hdrx stream. A feed's batches are decided in
+  // submission order, and consecutive ones share frames, so submit the next without awaiting the
+  // previous. The caller bounds the bytes that it has outstanding; `body` is held until the outcome
+  // is set.
   //
   // A refusal or an error voids every batch of the feed that is submitted after it, at any time.
   // They get the same code, so a retry needs a new pipeline.
@@ -29,7 +30,8 @@ class RawBatchPipeline {
   // which the outcome is unknown. The future is always set within a bounded time.
   [[nodiscard]] virtual Future<Result<BatchOutcome>> submit_batch(FeedId feed,
                                                                   std::uint64_t first_sequence,
-                                                                  SharedBytes body) = 0;
+                                                                  SharedBytes body,
+                                                                  bool is_hdrx = false) = 0;
 };
 
 }  // namespace trafmat

@@ -77,13 +77,15 @@ std::vector<SharedBytes> RawBatchQueue::get_group(std::size_t first_index) const
   const std::uint64_t first_sequence =
       first_index == 0 ? batches_.front().sequences.begin : batches_[first_index - 1].sequences.end;
   OffsetRange sequences{first_sequence, first_sequence};
+  std::size_t byte_count = 0;  // Details count as headers.
   for (std::size_t index = first_index; index < batches_.size(); ++index) {
     const RawBatch& batch = batches_[index];
-    if (batch.sequences.begin != sequences.end || sequences.size() >= kTargetGroupHeaderCount ||
+    if (batch.sequences.begin != sequences.end ||
+        byte_count >= kTargetGroupHeaderCount * sizeof(PacketHeader) ||
         group.size() == kMaxFrameBatchCount) {
       break;
     }
-    group.push_back(batch.body);
+    byte_count += group.emplace_back(batch.body).size();
     sequences.end = batch.sequences.end;
   }
   return group;
@@ -133,8 +135,8 @@ Task<RpcResult<wire::BatchDecision>> RawBatchQueue::check_group(
       batches_[group.size() - 1].sequences.end - request.first_sequence();
   co_await run_ingest_job(context_.workers, header_count * sizeof(PacketHeader), [&] {
     for (const SharedBytes& body : group) {
-      const HeaderSpan headers = as_header_span(body);
-      const BatchDigest digest = builder_.compute_batch_digest(headers);
+      const auto [headers, details] = RawBatchView::from_bytes(body.span());
+      const BatchDigest digest = builder_.compute_batch_digest(headers, details);
       wire::CheckBatchesRequest::Batch& batch = *request.add_batches();
       batch.set_header_count(static_cast<std::uint32_t>(headers.size()));
       batch.set_digest(digest.data(), digest.size());

@@ -64,8 +64,9 @@ void test_input(ByteSpan input) {
     for (const bool decapsulates : {false, true}) {
       const RecordBuffer buffer({.packets = {&packet, 1}}, InputFormat::kPcap, {decapsulates});
       std::vector<CapturedPacket> copies;
-      TRAFMAT_CHECK(decode_packet(buffer.expand_records(copies).packets.front(), decapsulates) ==
-                    decode_packet(packet, decapsulates));
+      TRAFMAT_CHECK(
+          decode_packet_fields(buffer.expand_records(copies).packets.front(), decapsulates) ==
+          decode_packet_fields(packet, decapsulates));
       std::vector<RecordKey> expected_keys;
       std::vector<RecordKey> keys;
       compute_record_keys({&packet, 1}, InputFormat::kPcap, expected_keys);

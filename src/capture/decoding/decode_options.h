@@ -10,7 +10,7 @@
 namespace trafmat {
 
 enum class InputFormat : std::uint8_t {
-  kHdr,
+  kHdr,    // Or .hdrx; see DecodeOptions.
   kPcap,   // pcap, pcapng or ERF.
   kSflow,  // sFlow datagrams: in a capture, or from a UDP socket.
   kIpfix,  // IPFIX messages with packet sections, likewise.
@@ -52,6 +52,10 @@ struct DecodeOptions {
   bool allows_padding = false;
   // Whether a capture gives the headers that release 0.1.0 found, to verify a cursor of it.
   bool decodes_as_first_release = false;
+  // Whether a stream of InputFormat::kHdr has .hdrx records.
+  bool is_hdrx = false;
+  // Whether the caller needs PacketDetails. Samples have them in any case.
+  bool keeps_details = true;
 };
 
 }  // namespace trafmat

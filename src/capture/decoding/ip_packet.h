@@ -1,11 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
 
 #include "common/bytes.h"
+#include "common/packet_details.h"
 #include "common/packet_header.h"
 
 namespace trafmat {
@@ -13,6 +15,7 @@ namespace trafmat {
 inline constexpr std::size_t kMinIpv4HeaderBytes = 20;
 inline constexpr std::size_t kIpv6HeaderBytes = 40;
 inline constexpr std::size_t kUdpHeaderBytes = 8;
+inline constexpr std::size_t kPortPairBytes = 4;
 inline constexpr std::uint8_t kTcpProtocol = 6;
 inline constexpr std::uint8_t kUdpProtocol = 17;
 
@@ -20,11 +23,44 @@ inline constexpr std::uint8_t kUdpProtocol = 17;
   return {boost::endian::load_big_u32(header + 12), boost::endian::load_big_u32(header + 16), 0};
 }
 
+// Whether the total length of an IPv4 header is usable. Segmentation offload leaves it 0.
+[[nodiscard]] inline bool has_ipv4_total_length(const std::uint8_t* header) {
+  return boost::endian::load_big_u16(header + 2) >= kMinIpv4HeaderBytes;
+}
+
+// `packet` has at least the addresses of an IPv4 header, and may end with link-layer padding.
+[[nodiscard, gnu::always_inline]] inline PacketDetails read_ipv4_details(
+    ByteSpan packet, std::size_t uncaptured_bytes) {
+  const std::size_t length =
+      has_ipv4_total_length(packet.data())
+          ? boost::endian::load_big_u16(&packet[2])
+          : std::min<std::size_t>(packet.size() + uncaptured_bytes, kMaxPacketLength);
+  const std::size_t offset = std::size_t{packet[0] & 0xFU} * 4;
+  const bool is_later_fragment = (boost::endian::load_big_u16(&packet[6]) & 0x1FFF) != 0;
+  if (is_later_fragment || offset + kPortPairBytes > std::min(length, packet.size())) {
+    return {static_cast<std::uint32_t>(length), Service::without_ports(packet[9])};
+  }
+  return {static_cast<std::uint32_t>(length),
+          Service::from_ports(packet[9], boost::endian::load_big_u16(&packet[offset]),
+                              boost::endian::load_big_u16(&packet[offset + 2]))};
+}
+
+struct DecodedPacket {
+  bool operator==(const DecodedPacket&) const = default;
+
+  PacketHeader header{};
+  PacketDetails details;
+};
+
 // A packet from its network header on. With kValid, `bytes` has both addresses of an IPv4 header.
 struct NetworkPacket {
   [[nodiscard]] PacketHeader get_header() const {
     return status == HeaderStatus::kValid ? read_ipv4_addresses(bytes.data())
                                           : PacketHeader{0, 0, static_cast<std::uint8_t>(status)};
+  }
+  [[nodiscard]] PacketDetails get_details() const {
+    return status == HeaderStatus::kValid ? read_ipv4_details(bytes, uncaptured_bytes)
+                                          : PacketDetails{};
   }
 
   HeaderStatus status = HeaderStatus::kNotIp;

@@ -34,14 +34,14 @@ bool is_left_to_offload(const NetworkPacket& packet, const IpPayload& payload) {
 
 }  // namespace
 
-std::optional<std::size_t> count_wire_packets(const NetworkPacket& packet, std::uint32_t mtu) {
+std::optional<Segments> count_wire_packets(const NetworkPacket& packet, std::uint32_t mtu) {
   const std::optional<IpPayload> payload = find_ip_payload(packet);
   if (!payload || payload->is_fragment()) {
-    return 1;
+    return Segments{};
   }
   const std::size_t total_bytes = payload->header_bytes + payload->wire_bytes;
   if (total_bytes <= (mtu != 0 ? mtu : kEthernetMtu)) {
-    return 1;
+    return Segments{};
   }
   const bool is_tcp = payload->protocol == kTcpProtocol;
   const std::size_t header_bytes =
@@ -52,7 +52,7 @@ std::optional<std::size_t> count_wire_packets(const NetworkPacket& packet, std::
   const bool is_merged =
       total_bytes > kMaxJumboBytes ||
       ((is_tcp || payload->protocol == kUdpProtocol) && is_left_to_offload(packet, *payload));
-  return is_merged ? std::nullopt : std::optional<std::size_t>(1);
+  return is_merged ? std::nullopt : std::optional(Segments{});
 }
 
 bool is_offloaded_tcp(const NetworkPacket& packet) {
@@ -61,8 +61,8 @@ bool is_offloaded_tcp(const NetworkPacket& packet) {
          is_left_to_offload(packet, *payload);
 }
 
-std::optional<std::size_t> count_segments(std::uint8_t protocol, ByteSpan captured,
-                                          std::size_t wire_bytes, std::size_t segment_bytes) {
+std::optional<Segments> count_segments(std::uint8_t protocol, ByteSpan captured,
+                                       std::size_t wire_bytes, std::size_t segment_bytes) {
   // A corrupt length must not expand one record into millions. Linux merges up to 512 KiB.
   constexpr std::size_t kMaxMergedBytes = std::size_t{1} << 20;
   const std::size_t header_bytes = get_transport_header_bytes(protocol, captured);
@@ -70,7 +70,20 @@ std::optional<std::size_t> count_segments(std::uint8_t protocol, ByteSpan captur
       wire_bytes > kMaxMergedBytes) {
     return std::nullopt;
   }
-  return (wire_bytes - header_bytes + segment_bytes - 1) / segment_bytes;
+  const std::size_t data_bytes = wire_bytes - header_bytes;
+  return Segments{(data_bytes + segment_bytes - 1) / segment_bytes, data_bytes, segment_bytes};
+}
+
+void Segments::divide_length(std::span<PacketDetails> details) const {
+  std::size_t remaining_bytes = data_bytes;
+  for (PacketDetails& segment : details) {
+    const std::size_t own_bytes = std::min(segment_bytes, remaining_bytes);
+    remaining_bytes -= own_bytes;
+    // The length is that of another header than the data's, so a corrupt one can be smaller.
+    if (segment.length > data_bytes) {
+      segment.length -= data_bytes - own_bytes;
+    }
+  }
 }
 
 }  // namespace trafmat

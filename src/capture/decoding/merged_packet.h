@@ -11,20 +11,31 @@ namespace trafmat {
 
 inline constexpr std::uint32_t kEthernetMtu = 1500;
 
-// Returns the number of packets on the wire that `packet` stands for, or nullopt if it is merged
+// The packets on the wire that one captured packet stands for. Each has its own copy of the
+// headers.
+struct Segments {
+  // `details` has `count` copies of those of the merged packet. Gives each its own length.
+  void divide_length(std::span<PacketDetails> details) const;
+
+  std::size_t count = 1;
+  std::size_t data_bytes = 0;     // Of all segments. Unused if there is one.
+  std::size_t segment_bytes = 0;  // The data of each but the last.
+};
+
+// Returns the packets on the wire that `packet` stands for, or nullopt if it is merged
 // from an unknown number. `mtu` is the link's, or 0 if that is unknown.
-[[nodiscard]] std::optional<std::size_t> count_wire_packets(const NetworkPacket& packet,
-                                                            std::uint32_t mtu);
+[[nodiscard]] std::optional<Segments> count_wire_packets(const NetworkPacket& packet,
+                                                         std::uint32_t mtu);
 
 // Returns whether `packet` is TCP that the capturing host left to offload, rather than a copy from
 // the wire. In a tunnel, its segments then share the MTU with the tunnel's headers.
 [[nodiscard]] bool is_offloaded_tcp(const NetworkPacket& packet);
 
-// Returns the number of segments with up to `segment_bytes` of data in a TCP or UDP packet, of
+// Returns the segments with up to `segment_bytes` of data in a TCP or UDP packet, of
 // which `captured` is a prefix of the `wire_bytes` from the transport header on. Returns nullopt if
 // `captured` lacks the header's length.
-[[nodiscard]] std::optional<std::size_t> count_segments(std::uint8_t protocol, ByteSpan captured,
-                                                        std::size_t wire_bytes,
-                                                        std::size_t segment_bytes);
+[[nodiscard]] std::optional<Segments> count_segments(std::uint8_t protocol, ByteSpan captured,
+                                                     std::size_t wire_bytes,
+                                                     std::size_t segment_bytes);
 
 }  // namespace trafmat

@@ -55,15 +55,28 @@ template <typename Visitor>
   return static_cast<std::size_t>(packet - packets.begin());
 }
 
-// Returns the addresses of find_counted_packet(). If that is not IPv4, they are 0 and the status
+// `ipv4_header` is the result of find_plain_ipv4_header(packet).
+[[nodiscard, gnu::always_inline]] inline PacketDetails read_plain_details(
+    const CapturedPacket& packet, const std::uint8_t* ipv4_header) {
+  return read_ipv4_details({ipv4_header, packet.bytes.data() + packet.bytes.size()},
+                           packet.get_uncaptured_bytes());
+}
+
+// Returns the fields of find_counted_packet(). If that is not IPv4, they are 0 and the status
 // gives the reason.
-[[nodiscard, gnu::always_inline]] inline PacketHeader decode_packet(const CapturedPacket& packet,
-                                                                    bool decapsulates = false) {
+[[nodiscard, gnu::always_inline]] inline DecodedPacket decode_packet_fields(
+    const CapturedPacket& packet, bool decapsulates = false) {
   const std::uint8_t* ipv4_header = find_plain_ipv4_header(packet);
   if (ipv4_header != nullptr && !decapsulates) [[likely]] {
-    return read_ipv4_addresses(ipv4_header);
+    return {read_ipv4_addresses(ipv4_header), read_plain_details(packet, ipv4_header)};
   }
-  return find_counted_packet(packet, decapsulates).get_header();
+  const NetworkPacket network = find_counted_packet(packet, decapsulates);
+  return {network.get_header(), network.get_details()};
+}
+
+[[nodiscard]] inline PacketHeader decode_packet(const CapturedPacket& packet,
+                                                bool decapsulates = false) {
+  return decode_packet_fields(packet, decapsulates).header;
 }
 
 }  // namespace trafmat

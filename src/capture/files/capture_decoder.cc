@@ -11,14 +11,21 @@ namespace {
 
 // The fast path: decodes the leading packets that are plain and at most `max_wire_bytes` long, and
 // returns their number.
+template <bool kKeepsDetails>
 std::size_t decode_plain_packets(std::span<const CapturedPacket> packets,
-                                 std::size_t max_wire_bytes, PacketHeader* headers) {
+                                 std::size_t max_wire_bytes, HeaderBatch& batch,
+                                 std::size_t index) {
+  PacketHeader* headers = batch.headers.data() + index;
+  PacketDetails* details = batch.details.data() + (kKeepsDetails ? index : 0);
   return visit_plain_packets(packets,
                              [&](const CapturedPacket& packet, const std::uint8_t* ipv4_header) {
                                if (packet.get_wire_bytes() > max_wire_bytes) [[unlikely]] {
                                  return false;
                                }
                                *headers++ = read_ipv4_addresses(ipv4_header);
+                               if constexpr (kKeepsDetails) {
+                                 *details++ = read_plain_details(packet, ipv4_header);
+                               }
                                return true;
                              });
 }
@@ -38,12 +45,18 @@ std::size_t CaptureDecoder::decode_packets(std::span<const CapturedPacket> packe
                                            HeaderBatch& batch) {
   constexpr std::size_t kMaxAddedHeaderCount = std::size_t{1} << 18;
   const std::size_t max_plain_bytes = get_max_plain_bytes(options_);
-  batch.headers.resize(packets.size());
+  const auto resize_batch = [&](std::size_t size) {
+    batch.headers.resize(size);
+    batch.details.resize(options_.keeps_details ? size : 0);
+  };
+  const auto decode_plain =
+      options_.keeps_details ? decode_plain_packets<true> : decode_plain_packets<false>;
+  resize_batch(packets.size());
   std::size_t packet_count = 0;
   std::size_t added_count = 0;  // The headers beyond one per packet.
   while (added_count <= kMaxAddedHeaderCount) {
-    packet_count += decode_plain_packets(packets.subspan(packet_count), max_plain_bytes,
-                                         batch.headers.data() + packet_count + added_count);
+    packet_count += decode_plain(packets.subspan(packet_count), max_plain_bytes, batch,
+                                 packet_count + added_count);
     if (packet_count == packets.size()) {
       break;
     }
@@ -51,8 +64,8 @@ std::size_t CaptureDecoder::decode_packets(std::span<const CapturedPacket> packe
     const NetworkPacket network = options_.decodes_as_first_release
                                       ? find_first_release_packet(packet)
                                       : find_counted_packet(packet, options_.decapsulates);
-    const std::optional<std::size_t> known_count = count_headers(packet, network);
-    if (!known_count) {
+    const std::optional<Segments> segments = count_headers(packet, network);
+    if (!segments) {
       if (packet_count != 0) {
         break;
       }
@@ -60,14 +73,18 @@ std::size_t CaptureDecoder::decode_packets(std::span<const CapturedPacket> packe
       ++batch.loss.unknown_loss_count;
     }
     const std::size_t index = packet_count++ + added_count;
-    const std::size_t count = known_count.value_or(1);
+    const std::size_t count = segments ? segments->count : 1;
     if (count > 1) {
       added_count += count - 1;
-      batch.headers.resize(packets.size() + added_count);
+      resize_batch(packets.size() + added_count);
     }
     std::fill_n(&batch.headers[index], count, network.get_header());
+    if (options_.keeps_details) {
+      std::fill_n(&batch.details[index], count, network.get_details());
+      segments.value_or(Segments{}).divide_length({&batch.details[index], count});
+    }
   }
-  batch.headers.resize(packet_count + added_count);
+  resize_batch(packet_count + added_count);
   return packet_count;
 }
 
@@ -80,21 +97,21 @@ std::size_t CaptureDecoder::skip_records(std::span<const CapturedPacket> packets
   return header_count;
 }
 
-std::optional<std::size_t> CaptureDecoder::count_headers(const CapturedPacket& packet,
-                                                         const NetworkPacket& network) const {
+std::optional<Segments> CaptureDecoder::count_headers(const CapturedPacket& packet,
+                                                      const NetworkPacket& network) const {
   const std::size_t link_mtu = get_mtu(options_);
   const auto get_size = [](const NetworkPacket& part) {
     return part.bytes.size() + part.uncaptured_bytes;
   };
   if (packet.get_wire_bytes() <= link_mtu && get_size(network) <= link_mtu) {
-    return 1;
+    return Segments{};
   }
   const NetworkPacket outer = options_.decapsulates ? find_network_packet(packet, true) : network;
   const NetworkPacket inner = options_.decapsulates ? network : find_counted_packet(packet, true);
   const std::size_t overhead_bytes = count_mtu_overhead_bytes(packet);
   const auto mtu =
       static_cast<std::uint32_t>(options_.mtu > overhead_bytes ? options_.mtu - overhead_bytes : 0);
-  std::optional<std::size_t> count = 1;
+  std::optional<Segments> count = Segments{};
   if (inner.bytes.data() > outer.bytes.data() && get_size(outer) > link_mtu &&
       is_offloaded_tcp(inner)) {
     const auto tunnel_bytes = static_cast<std::size_t>(inner.bytes.data() - outer.bytes.data());
@@ -105,7 +122,7 @@ std::optional<std::size_t> CaptureDecoder::count_headers(const CapturedPacket& p
     count = count_wire_packets(network, mtu);
   }
   // A skipped packet belongs to no window, however many it stands for.
-  return network.status == HeaderStatus::kValid ? count : count.value_or(1);
+  return network.status == HeaderStatus::kValid ? count : count.value_or(Segments{});
 }
 
 }  // namespace trafmat

@@ -8,6 +8,7 @@
 #include "capture/decoding/captured_packet.h"
 #include "capture/decoding/decode_options.h"
 #include "capture/decoding/ip_packet.h"
+#include "capture/decoding/merged_packet.h"
 #include "capture/record_decoder.h"
 
 namespace trafmat {
@@ -32,10 +33,10 @@ class CaptureDecoder final : public RecordDecoder {
   }
 
  private:
-  // Returns the number of packets that `network`, the counted part of `packet`, stands for, or
+  // Returns the packets that `network`, the counted part of `packet`, stands for, or
   // nullopt if it is unknown.
-  [[nodiscard]] std::optional<std::size_t> count_headers(const CapturedPacket& packet,
-                                                         const NetworkPacket& network) const;
+  [[nodiscard]] std::optional<Segments> count_headers(const CapturedPacket& packet,
+                                                      const NetworkPacket& network) const;
 
   DecodeOptions options_;
   std::uint64_t merged_packet_count_ = 0;

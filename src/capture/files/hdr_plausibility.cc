@@ -7,6 +7,7 @@
 
 #include "capture/files/decompressor.h"
 #include "capture/files/erf_record.h"
+#include "capture/files/hdrx_record.h"
 #include "capture/status_counts.h"
 
 namespace trafmat {
@@ -177,6 +178,10 @@ Status check_hdr_content(ByteSpan bytes, bool has_compression_suffix) {
     return make_error(ErrorCode::kInvalidArgument,
                       "not a .hdr stream but an archive, or compressed data that is corrupt or of "
                       "an unsupported format");
+  }
+  if (resembles_hdrx(bytes.first(std::min(bytes.size(), kProbeBytes))) &&
+      count_undefined_statuses(bytes) != 0) {
+    return make_error(ErrorCode::kInvalidArgument, "not a .hdr stream but one of format hdrx");
   }
   const CompressionFormat* format = find_compression_by_signature(bytes);
   const bool has_foreign_content = has_foreign_signature(bytes) &&

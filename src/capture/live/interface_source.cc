@@ -61,6 +61,7 @@ class InterfaceSource final : public RecordSource {
     }
     has_read_ = true;
     headers_.clear();
+    details_.clear();
     min_time_ = 0;
     if (stop_ && !is_stopped_) {
       TRAFMAT_TRY(stop_capture());
@@ -85,7 +86,8 @@ class InterfaceSource final : public RecordSource {
                        .loss = std::exchange(loss_, {}),
                        .min_time = min_time_ == 0 ? max_time : std::min(min_time_, max_time),
                        .max_time = max_time,
-                       .is_end = headers_.empty() && is_stopped_ && !error_};
+                       .is_end = headers_.empty() && is_stopped_ && !error_,
+                       .details = details_};
   }
 
   InputStatistics get_statistics() override {
@@ -120,13 +122,21 @@ class InterfaceSource final : public RecordSource {
         min_time_ = min_time_ == 0 ? time : std::min(min_time_, time);
       }
       packets_.clear();
-      const std::size_t merged_count = ring->read_block(packets_);
+      std::vector<std::pair<std::size_t, Segments>> merged_packets;
+      const std::size_t merged_count = ring->read_block(packets_, merged_packets);
       merged_count_ += merged_count;
       loss_.unknown_loss_count += merged_count;
       probe_.inspect_packets(packets_);
       for (std::span<const CapturedPacket> packets = packets_; !packets.empty();) {
         packets = packets.subspan(decoder_.decode_packets(packets, block_));
         headers_.insert(headers_.end(), block_.headers.begin(), block_.headers.end());
+        details_.insert(details_.end(), block_.details.begin(), block_.details.end());
+      }
+      if (!details_.empty()) {
+        const std::span block_details = std::span(details_).last(packets_.size());
+        for (const auto& [index, segments] : merged_packets) {
+          segments.divide_length(block_details.subspan(index, segments.count));
+        }
       }
       ring->release_block();
       // Only a ring with blocks to read drops packets, so none goes unnoticed.
@@ -191,6 +201,7 @@ class InterfaceSource final : public RecordSource {
   std::vector<CapturedPacket> packets_;
   HeaderBatch block_;
   std::vector<PacketHeader> headers_;
+  std::vector<PacketDetails> details_;
   CaptureTime min_time_ = 0;  // Of headers_.
   PacketLoss loss_;
   std::uint64_t drop_count_ = 0;
@@ -231,7 +242,9 @@ Result<std::unique_ptr<RecordSource>> open_interface_source(const std::string& n
         ring.set_snapshot_length(options.decapsulates ? kTunnelSnapshotBytes : kSnapshotBytes));
   }
   // The kernel states which packets are merged, so no size is suspect.
-  const DecodeOptions ring_options{.decapsulates = options.decapsulates, .mtu = INT32_MAX};
+  const DecodeOptions ring_options{.decapsulates = options.decapsulates,
+                                   .mtu = INT32_MAX,
+                                   .keeps_details = options.keeps_details};
   return std::make_unique<InterfaceSource>(std::move(interface), std::move(rings), ring_options,
                                            stop);
 }

@@ -57,9 +57,9 @@ bool is_written(const tpacket3_hdr& header) { return (header.tp_status & TP_STAT
 }
 
 // `frame` is from the link header on, and `packet` is the same one for decoding.
-[[gnu::noinline]] std::optional<std::size_t> count_merged_segments(const OffloadHeader& offload,
-                                                                   const CapturedPacket& frame,
-                                                                   const CapturedPacket& packet) {
+[[gnu::noinline]] std::optional<Segments> count_merged_segments(const OffloadHeader& offload,
+                                                                const CapturedPacket& frame,
+                                                                const CapturedPacket& packet) {
   const std::uint8_t protocol =
       offload.segmentation_type == OffloadHeader::kUdpSegmentation ? kUdpProtocol : kTcpProtocol;
   // The checksum starts at the transport header that was merged, even inside a tunnel.
@@ -154,7 +154,9 @@ std::optional<std::uint64_t> PacketRing::find_next_block_time() const {
              : std::uint64_t{first.tp_sec} * 1'000'000'000 + first.tp_nsec;
 }
 
-std::size_t PacketRing::read_block(std::vector<CapturedPacket>& packets) const {
+std::size_t PacketRing::read_block(
+    std::vector<CapturedPacket>& packets,
+    std::vector<std::pair<std::size_t, Segments>>& merged_packets) const {
   // Another core wrote the records, and each one's address depends on the previous length.
   constexpr std::size_t kPrefetchDistanceBytes = 2048;
   const tpacket_hdr_v1& block =
@@ -181,10 +183,13 @@ std::size_t PacketRing::read_block(std::vector<CapturedPacket>& packets) const {
     }
     const auto offload = load_unaligned<OffloadHeader>(bytes - sizeof(OffloadHeader));
     if (offload.segmentation_type != 0) [[unlikely]] {
-      const std::optional<std::size_t> count = count_merged_segments(
+      const std::optional<Segments> segments = count_merged_segments(
           offload, {LinkLayer::kOther, {bytes, header.tp_snaplen}, header.tp_len}, packet);
-      packets.insert(packets.end(), count.value_or(1) - 1, CapturedPacket(packet));
-      uncounted_count += count ? 0 : 1;
+      if (segments) {
+        merged_packets.emplace_back(packets.size() - 1, *segments);
+        packets.insert(packets.end(), segments->count - 1, CapturedPacket(packet));
+      }
+      uncounted_count += segments ? 0 : 1;
     }
     record += header.tp_next_offset;
   }

@@ -6,9 +6,11 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "capture/decoding/captured_packet.h"
+#include "capture/decoding/merged_packet.h"
 #include "common/file.h"
 
 namespace trafmat {
@@ -37,9 +39,11 @@ class PacketRing {
   [[nodiscard]] std::optional<std::uint64_t> find_next_block_time() const;
 
   // Appends the packets of the next block, which must be ready. They are valid until
-  // release_block(). A packet that offload merged is appended once for each of its segments.
-  // Returns the number of such packets whose segments cannot be counted.
-  std::size_t read_block(std::vector<CapturedPacket>& packets) const;
+  // release_block(). A packet that offload merged is appended once for each of its segments,
+  // and listed in `merged_packets` with its first index. Returns the number of such packets whose
+  // segments cannot be counted.
+  std::size_t read_block(std::vector<CapturedPacket>& packets,
+                         std::vector<std::pair<std::size_t, Segments>>& merged_packets) const;
   void release_block();
 
   // Returns the number of packets that found the ring full since the previous call.

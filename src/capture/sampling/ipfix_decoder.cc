@@ -27,17 +27,19 @@ constexpr std::size_t kMaxStateCount = std::size_t{1} << 22;
 constexpr std::size_t kMaxHeldHeaderCount = std::size_t{1} << 20;
 constexpr std::size_t kMaxHeldScopeCount = 4096;
 constexpr std::int64_t kRateTimeoutSeconds = 900;
-// Of the held headers in a snapshot, each of which takes up to 11 bytes.
+// Of the held headers in a snapshot, each of which takes up to 11 bytes. The first of them
+// also keep their details, in 10 more.
 constexpr std::size_t kMaxStoredHeaderCount = std::size_t{1} << 16;
+constexpr std::size_t kMaxStoredDetailCount = std::size_t{1} << 14;
 // If messages are missing during a longer pause, templates and rates may have changed.
 constexpr CaptureTime kMaxUnobservedPause = kRateTimeoutSeconds * kMicrosecondsPerSecond;
 
-constexpr PacketHeader kUnsupportedHeader{
-    .status = static_cast<std::uint8_t>(HeaderStatus::kUnsupportedEncapsulation)};
+constexpr DecodedPacket kUnsupportedHeader{
+    {.status = static_cast<std::uint8_t>(HeaderStatus::kUnsupportedEncapsulation)}};
 
 // Records of one scope whose rate is unknown.
 struct HeldRecords {
-  std::vector<PacketHeader> headers;
+  std::vector<DecodedPacket> headers;
   std::uint64_t record_count = 0;  // Includes those that exceeded a limit on `headers`.
   std::uint64_t stated_count = 0;  // Those for which an unknown loss has been stated.
 };
@@ -104,10 +106,27 @@ struct Domain {
   bool is_restored = false;           // Whether an earlier process decoded its last message.
 };
 
+// A held packet in a snapshot.
+struct StoredPacket {
+  static constexpr std::uint8_t kHasDetails = 0x80;  // Never set in version 1.
+
+  void visit_fields(auto& archive) {
+    archive(source, destination, status);
+    if ((status & kHasDetails) != 0) {
+      archive(length, service);
+    }
+  }
+
+  std::uint32_t source = 0;
+  std::uint32_t destination = 0;
+  std::uint8_t status = 0;
+  std::uint32_t length = 0;
+  ServiceKey service = kUnrecordedService;
+};
+
 // The index of a domain, a scope, HeldRecords::record_count and stated_count, and the headers.
 using StoredRecords =
-    std::tuple<std::size_t, IpfixScope, std::uint64_t, std::uint64_t,
-               std::vector<std::tuple<std::uint32_t, std::uint32_t, std::uint8_t>>>;
+    std::tuple<std::size_t, IpfixScope, std::uint64_t, std::uint64_t, std::vector<StoredPacket>>;
 
 // Calls `visit(set_id, set)` for each set, up to a malformed one. Returns whether there is none.
 template <typename Visitor>
@@ -262,10 +281,14 @@ class IpfixDecoder final : public SampleDecoder {
       for (const auto& [scope, held] : domains_.get_states()[index].held_records) {
         auto& headers = std::get<4>(stored.emplace_back(
             StoredRecords{new_indexes[index], scope, held.record_count, held.stated_count, {}}));
-        for (const PacketHeader header :
+        for (const auto& [header, details] :
              std::span(held.headers)
                  .first(std::min(held.headers.size(), kMaxStoredHeaderCount - header_count))) {
-          headers.emplace_back(header.source, header.destination, header.status);
+          const bool has_details = header_count + headers.size() < kMaxStoredDetailCount;
+          headers.push_back({header.source, header.destination,
+                             static_cast<std::uint8_t>(
+                                 header.status | (has_details ? StoredPacket::kHasDetails : 0)),
+                             details.length, details.service.get_key()});
         }
         header_count += headers.size();
       }
@@ -289,9 +312,12 @@ class IpfixDecoder final : public SampleDecoder {
                                stated_count <= record_count);
       if (index < domains.size()) {
         HeldRecords& held = domains[index].held_records[scope] = {{}, record_count, stated_count};
-        for (const auto& [source, destination, status] : headers) {
-          reader.require_condition(status < kHeaderStatusNames.size());
-          held.headers.push_back({source, destination, status});
+        for (const StoredPacket& packet : headers) {
+          const std::uint8_t status = packet.status & ~StoredPacket::kHasDetails;
+          reader.require_condition(status < kHeaderStatusNames.size() &&
+                                   packet.length <= kMaxPacketLength);
+          held.headers.push_back({{packet.source, packet.destination, status},
+                                  {packet.length, Service::from_key(packet.service)}});
         }
         held_count_ += record_count;
         statistics_.held_sample_count += record_count - stated_count;
@@ -455,8 +481,9 @@ class IpfixDecoder final : public SampleDecoder {
       ++statistics_.headerless_sample_count;
       return;
     }
-    const PacketHeader header =
-        record.is_supported ? decode_packet(*record.packet, decapsulates_) : kUnsupportedHeader;
+    const DecodedPacket header = record.is_supported
+                                     ? decode_packet_fields(*record.packet, decapsulates_)
+                                     : kUnsupportedHeader;
     const std::uint32_t rate =
         record.sampling_rate != 0 ? record.sampling_rate : find_rate(record.scope, domain);
     if (rate != 0) {
@@ -485,12 +512,11 @@ class IpfixDecoder final : public SampleDecoder {
     return rate != 0 ? rate : default_rate_;
   }
 
-  void append_headers(std::span<const PacketHeader> headers, std::uint32_t rate, Domain& domain,
+  void append_headers(std::span<const DecodedPacket> headers, std::uint32_t rate, Domain& domain,
                       HeaderBatch& batch) {
     domain.get_run().sequence.set_sample_weight(rate);
-    for (const PacketHeader& header : headers) {
-      batch.headers.push_back(header);
-      batch.sampling_rates.push_back(rate);
+    for (const DecodedPacket& header : headers) {
+      batch.append_sample(header, rate);
     }
   }
 

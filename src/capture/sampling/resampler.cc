@@ -20,11 +20,12 @@ void Resampler::reset_rate(std::uint32_t rate) {
 }
 
 Resampler::Step Resampler::resample(std::span<const PacketHeader> headers,
-                                    std::span<const std::uint32_t> rates) {
+                                    std::span<const std::uint32_t> rates, DetailSpan details) {
   choose_rate(rates);
   headers = headers.first(std::min(headers.size(), kMaxOutputCount));
+  details = slice_details(details, 0, headers.size());
   if (rates.empty() && rate_ == 1 && !statistics_.is_sampled) {
-    return {headers.size(), headers};
+    return {headers.size(), headers, details};
   }
   statistics_.is_sampled = true;
   if (rates.empty()
@@ -34,14 +35,18 @@ Resampler::Step Resampler::resample(std::span<const PacketHeader> headers,
         std::uint64_t{rate_} *
         static_cast<std::uint64_t>(std::ranges::count_if(
             headers, [](const PacketHeader& header) { return header.status == 0; }));
-    return {headers.size(), headers};
+    return {headers.size(), headers, details};
   }
   output_.clear();
+  output_details_.clear();
   std::size_t index = 0;
   for (; index < headers.size() && output_.size() + kMaxCopyCount <= kMaxOutputCount; ++index) {
     append_copies(headers[index], rates.empty() ? 1 : rates[index]);
+    if (!details.empty()) {
+      output_details_.resize(output_.size(), details[index]);
+    }
   }
-  return {index, output_};
+  return {index, output_, output_details_};
 }
 
 void Resampler::append_copies(const PacketHeader& header, std::uint32_t rate) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "capture/input_statistics.h"
+#include "common/packet_details.h"
 #include "common/packet_header.h"
 #include "common/packet_loss.h"
 
@@ -34,6 +35,7 @@ class Resampler {
   struct Step {
     std::size_t consumed_count = 0;         // At least 1.
     std::span<const PacketHeader> headers;  // May be empty. Valid until the next call.
+    DetailSpan details;                     // Likewise. Empty if the input has none.
   };
 
   // If `rate` is 0, the first call of resample() chooses it.
@@ -51,7 +53,8 @@ class Resampler {
 
   // Converts a prefix of the non-empty `headers` to at most kMaxOutputCount headers. `rates` is as
   // HeaderBatch::sampling_rates. Unsampled headers are not copied.
-  Step resample(std::span<const PacketHeader> headers, std::span<const std::uint32_t> rates);
+  Step resample(std::span<const PacketHeader> headers, std::span<const std::uint32_t> rates,
+                DetailSpan details = {});
 
   // `loss` is in packets on the wire.
   void add_loss(PacketLoss loss) { wire_loss_ += loss; }
@@ -71,6 +74,7 @@ class Resampler {
   std::uint32_t rate_;
   std::mt19937_64 random_;
   std::vector<PacketHeader> output_;
+  std::vector<PacketDetails> output_details_;
   PacketLoss wire_loss_;  // Since the last reset_rate(). statistics_ has the earlier loss.
   PacketLoss taken_loss_;
   ResamplingStatistics statistics_;

@@ -14,7 +14,7 @@
 namespace trafmat {
 namespace {
 
-constexpr std::uint32_t kSnapshotVersion = 1;
+constexpr std::uint32_t kSnapshotVersion = 2;  // Version 1 lacks the details of held packets.
 // A snapshot up to this size is in every commit of a file, so that no record must be read again.
 constexpr std::size_t kMaxRepeatedSnapshotBytes = 4096;
 // SnapshotExtent::recent_count within an input, and at its end.
@@ -112,7 +112,7 @@ class SampleRecordDecoder final : public RecordDecoder {
     SnapshotReader reader(as_byte_span(snapshot_));
     std::uint32_t version = 0;
     reader(version);
-    if (version != kSnapshotVersion) {
+    if (version == 0 || version > kSnapshotVersion) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the feed's exporter snapshot has version={}, but this program reads {}",
                         version, kSnapshotVersion);

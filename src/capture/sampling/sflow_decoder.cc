@@ -258,14 +258,19 @@ class SflowDecoder final : public SampleDecoder {
     return is_well_formed;
   }
 
+  // `record` is at the ports of a sampled_ipv4 record.
+  static PacketDetails read_record_details(std::uint32_t length, std::uint32_t protocol,
+                                           PacketReader record) {
+    const auto [source_port, destination_port] = record.read_words<2>();
+    return {std::min(length, kMaxPacketLength),
+            record.is_overrun() ? Service::without_ports(protocol)
+                                : Service::from_ports(protocol, source_port, destination_port)};
+  }
+
   [[gnu::always_inline]] bool decode_records(PacketReader& reader, std::uint32_t weight,
                                              HeaderBatch& batch) const {
     const std::size_t initial_count = batch.headers.size();
-    const auto append_header = [&](PacketHeader header) {
-      batch.headers.emplace_back() = header;
-      batch.sampling_rates.push_back(weight);
-    };
-    std::optional<PacketHeader> decoded_fields;  // The fallback if there is no raw header.
+    std::optional<DecodedPacket> decoded_fields;  // The fallback if there is no raw header.
     const bool is_well_formed = visit_sflow_elements(reader, [&](std::uint32_t format,
                                                                  ByteSpan data) {
       PacketReader record(data);
@@ -275,23 +280,28 @@ class SflowDecoder final : public SampleDecoder {
         if (!record.is_overrun() && batch.headers.size() == initial_count) {
           const std::optional<LinkLayer> link_layer = find_sflow_link_layer(protocol);
           const ByteSpan header = record.read_bytes(header_bytes);
-          append_header(link_layer
-                            ? decode_packet({*link_layer, header,
-                                             frame_bytes - std::min(stripped_bytes, frame_bytes)},
-                                            decapsulates_)
-                            : NetworkPacket{HeaderStatus::kUnsupportedEncapsulation}.get_header());
+          batch.append_sample(
+              link_layer
+                  ? decode_packet_fields(
+                        {*link_layer, header, frame_bytes - std::min(stripped_bytes, frame_bytes)},
+                        decapsulates_)
+                  : DecodedPacket{NetworkPacket{HeaderStatus::kUnsupportedEncapsulation}
+                                      .get_header()},
+              weight);
         }
       } else if (format == kSflowIpv4Record) {
-        record.skip_bytes(2 * kSflowWordBytes);  // The length and the protocol.
-        const PacketHeader header{record.read_u32(), record.read_u32(), 0};
-        decoded_fields = record.is_overrun() ? decoded_fields : header;
+        const auto [length, protocol, source, destination] = record.read_words<4>();
+        if (!record.is_overrun()) {
+          decoded_fields = {{source, destination, 0},
+                            read_record_details(length, protocol, record)};
+        }
       } else if (format == kSflowIpv6Record) {
-        decoded_fields = NetworkPacket{HeaderStatus::kIpv6}.get_header();
+        decoded_fields = DecodedPacket{NetworkPacket{HeaderStatus::kIpv6}.get_header()};
       }
       return !record.is_overrun();
     });
     if (decoded_fields && batch.headers.size() == initial_count) {
-      append_header(*decoded_fields);
+      batch.append_sample(*decoded_fields, weight);
     }
     return is_well_formed;
   }

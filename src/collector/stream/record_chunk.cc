@@ -75,13 +75,16 @@ std::string serialize_chunk(const RecordChunk& chunk) {
   for (const RecordBuffer& buffer : chunk.batches) {
     RecordBatch batch = buffer.expand_records(packets);
     message.add_header_counts(batch.headers.size());
+    message.add_has_details(!batch.details.empty());
     const std::size_t offset = batches.size();
     if (batch.headers.empty()) {
       batches += buffer.get_bytes();
     } else {
       headers.insert(headers.end(), batch.headers.begin(), batch.headers.end());
       batch.headers = {};
+      const DetailSpan details = std::exchange(batch.details, {});
       batches += RecordBuffer(batch, chunk.input.format, chunk.input.options).get_bytes();
+      batches.append(reinterpret_cast<const char*>(details.data()), details.size_bytes());
     }
     message.add_batch_sizes(batches.size() - offset);
   }
@@ -137,8 +140,15 @@ Result<RecordChunk> parse_chunk(std::string_view bytes) {
   std::span<const PacketHeader> remaining_headers = headers;
   std::vector<CapturedPacket> packets;
   for (int index = 0; index < message.batch_sizes_size(); ++index) {
-    TRAFMAT_ASSIGN(RecordBuffer buffer,
-                   RecordBuffer::parse_bytes(batches.substr(offset, message.batch_sizes(index))));
+    const bool has_details = index < message.has_details_size() && message.has_details(index);
+    const std::size_t detail_count = has_details ? message.header_counts(index) : 0;
+    if (detail_count * sizeof(PacketDetails) > message.batch_sizes(index)) {
+      return corrupt;
+    }
+    const std::size_t size = message.batch_sizes(index) - (detail_count * sizeof(PacketDetails));
+    TRAFMAT_ASSIGN(RecordBuffer buffer, RecordBuffer::parse_bytes(batches.substr(offset, size)));
+    const DetailSpan details(reinterpret_cast<const PacketDetails*>(&batches[offset + size]),
+                             detail_count);
     offset += message.batch_sizes(index);
     if (const std::size_t header_count = message.header_counts(index); header_count != 0) {
       RecordBatch batch = buffer.expand_records(packets);
@@ -146,6 +156,7 @@ Result<RecordChunk> parse_chunk(std::string_view bytes) {
         return corrupt;
       }
       batch.headers = remaining_headers.first(header_count);
+      batch.details = details;
       remaining_headers = remaining_headers.subspan(header_count);
       buffer = RecordBuffer(batch, chunk.input.format, chunk.input.options);
     }

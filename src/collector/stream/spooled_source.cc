@@ -70,6 +70,7 @@ Result<RecordBatch> SpooledSource::read_records() {
       batch.loss = {};
       batch.packets = batch.packets.subspan(std::min(omitted_count, batch.packets.size()));
       batch.headers = batch.headers.subspan(std::min(omitted_count, batch.headers.size()));
+      batch.details = batch.details.subspan(std::min(omitted_count, batch.details.size()));
     }
     if (batch.get_record_count() != 0 || !batch.loss.is_empty()) {
       next_offset_ = batch_offset_;

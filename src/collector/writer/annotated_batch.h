@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 
+#include "common/packet_details.h"
 #include "common/packet_header.h"
 #include "common/packet_loss.h"
 #include "protocol/spool.pb.h"
@@ -40,6 +41,7 @@ struct AnnotatedBatch {
   PacketLoss following_loss;
   std::uint32_t sampling_rate = 1;
   BatchMetadata metadata;
+  DetailSpan details;  // Of at most kMaxDetailedBatchHeaderCount headers.
 };
 
 // Adds a loss at `valid_offset`, which must not precede the last one of `annotations`.

@@ -49,6 +49,7 @@ bool BatchGrouper::try_amend_frame(const AnnotatedBatch& batch) {
 
 bool BatchGrouper::drop_batch(AnnotatedBatch batch) {
   const std::span<const PacketHeader> headers = std::exchange(batch.headers, {});
+  const DetailSpan details = std::exchange(batch.details, {});
   batch.following_loss.packet_count += headers.size();
   if (try_amend_frame(batch)) {
     const std::lock_guard lock(mutex_);
@@ -56,6 +57,7 @@ bool BatchGrouper::drop_batch(AnnotatedBatch batch) {
     return false;
   }
   batch.headers = headers.first(1);
+  batch.details = slice_details(details, 0, 1);
   --batch.following_loss.packet_count;
   add_batch(batch, nullptr, /*is_dropped=*/true);
   return true;
@@ -163,13 +165,14 @@ void BatchGrouper::merge_metadata(const AnnotatedBatch& batch) {
 void BatchGrouper::add_batch(const AnnotatedBatch& batch, const SharedBytes* owner,
                              bool is_dropped) {
   const std::size_t header_count = batch.headers.size();
+  const std::size_t byte_count = batch.headers.size_bytes() + batch.details.size_bytes();
   const std::uint64_t buffered_count = state_->access_fields([&](Fields& fields) {
     TRAFMAT_CHECK(fields.is_open);
     if (fields.buffered_header_count == 0) {
       fields.progress_time = Clock::now();
     }
-    fields.buffered_bytes += batch.headers.size_bytes();
-    fields.unencoded_bytes += batch.headers.size_bytes();
+    fields.buffered_bytes += byte_count;
+    fields.unencoded_bytes += byte_count;
     fields.file_header_count += batch.metadata.extent.stream_id() == 0 ? header_count : 0;
     return fields.buffered_header_count += header_count;
   });
@@ -182,11 +185,12 @@ void BatchGrouper::add_batch(const AnnotatedBatch& batch, const SharedBytes* own
   }
   is_submitting_ = true;
   lock.unlock();
-  const std::uint64_t valid_count = store_headers(batch.headers, owner);
+  const std::uint64_t valid_count = store_headers(batch, owner);
   lock.lock();
   is_submitting_ = false;
   OpenGroup& group = open_group_;
   append_loss(group.get_valid_count(), batch.preceding_loss, group.annotations);
+  group.raw_byte_count += byte_count;
   group.end.sequence += header_count;
   group.end.valid_offset += valid_count;
   append_loss(group.get_valid_count(), batch.following_loss, group.annotations);
@@ -214,7 +218,7 @@ void BatchGrouper::add_batch(const AnnotatedBatch& batch, const SharedBytes* own
   }
 }
 
-std::uint64_t BatchGrouper::store_headers(HeaderSpan headers, const SharedBytes* owner) {
+std::uint64_t BatchGrouper::store_headers(const AnnotatedBatch& batch, const SharedBytes* owner) {
   OpenGroup& group = open_group_;
   if (group.batch_count == 0 && resources_.builder != nullptr) {
     group.assembler = std::make_unique<FrameAssembler>(
@@ -222,12 +226,12 @@ std::uint64_t BatchGrouper::store_headers(HeaderSpan headers, const SharedBytes*
   }
   if (group.assembler) {
     const std::uint64_t valid_begin = group.assembler->get_end().valid_offset;
-    group.assembler->add_batch(headers);
+    group.assembler->add_batch(batch.headers, batch.details);
     return group.assembler->get_end().valid_offset - valid_begin;
   }
-  const ByteSpan bytes(reinterpret_cast<const std::uint8_t*>(headers.data()), headers.size_bytes());
-  group.raw_batches.push_back(owner != nullptr ? *owner : SharedBytes::copy_from(bytes));
-  return count_valid_headers(headers);
+  group.raw_batches.push_back(owner != nullptr ? *owner
+                                               : make_raw_batch(batch.headers, batch.details));
+  return count_valid_headers(batch.headers);
 }
 
 bool BatchGrouper::fits_beside(std::uint64_t header_count, std::uint64_t buffered_count,
@@ -256,8 +260,9 @@ bool BatchGrouper::check_capacity(std::uint64_t header_count) {
   std::unique_lock lock(mutex_);
   const std::uint64_t key = open_group_.key;
   const std::uint64_t open_count = open_group_.get_header_count();
+  const std::uint64_t open_bytes = open_group_.raw_byte_count;
   lock.unlock();
-  if (!fits_beside(header_count, open_count, open_count * sizeof(PacketHeader))) {
+  if (!fits_beside(header_count, open_count, open_bytes)) {
     close_group(key);
   }
   return false;
@@ -280,7 +285,8 @@ bool BatchGrouper::try_free_memory(std::uint64_t header_count) {
 bool BatchGrouper::is_open_group_full(std::uint64_t valid_count) const {
   const std::uint64_t valid_end = get_feed_position(open_group_.end).valid_offset;
   return sizer_.ends_frame({valid_end - valid_count, valid_end}, Clock::now()) ||
-         open_group_.get_header_count() > kMaxFrameHeaderCount - kMaxBatchHeaderCount ||
+         open_group_.raw_byte_count >
+             (kMaxFrameHeaderCount - kMaxBatchHeaderCount) * sizeof(PacketHeader) ||
          open_group_.batch_count == kMaxGroupBatchCount;
 }
 
@@ -377,10 +383,9 @@ Task<> BatchGrouper::enqueue_group(OpenGroup group, std::uint64_t spool_index) {
     sizer_.record_encoding(group.get_header_count(), compute_group_bytes(descriptor));
   }
   state_->access_fields([&](Fields& fields) {
-    const std::uint64_t raw_bytes = group.get_header_count() * sizeof(PacketHeader);
     fields.buffered_bytes += compute_group_bytes(descriptor);
-    fields.buffered_bytes -= raw_bytes;
-    fields.unencoded_bytes -= raw_bytes;
+    fields.buffered_bytes -= group.raw_byte_count;
+    fields.unencoded_bytes -= group.raw_byte_count;
   });
   queue_->add_group(group.key, std::move(queued));
 }

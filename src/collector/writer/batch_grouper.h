@@ -24,7 +24,7 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
         config_(state_->get_config()),
         queue_(std::move(queue)) {}
 
-  // `owner` holds batch.headers, or is null if they must be copied to be retained.
+  // `owner` is the raw batch, or null if that must be copied to be retained.
   Status try_submit_batch(const AnnotatedBatch& batch, const SharedBytes* owner);
   bool try_amend_frame(const AnnotatedBatch& batch);
   bool drop_batch(AnnotatedBatch batch);
@@ -48,6 +48,7 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
     FeedPosition begin;
     FeedPosition end;
     std::size_t batch_count = 0;
+    std::size_t raw_byte_count = 0;             // Of the headers and their details.
     std::unique_ptr<FrameAssembler> assembler;  // Has the batches if the writer has the key.
     std::vector<SharedBytes> raw_batches;
     wire::FrameAnnotations annotations;  // Without the streams.
@@ -61,8 +62,8 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
   [[nodiscard]] bool can_extend_group(const AnnotatedBatch& batch) const;
   // Requires mutex_.
   void merge_metadata(const AnnotatedBatch& batch);
-  // Returns the number of valid `headers`. Requires is_submitting_.
-  std::uint64_t store_headers(HeaderSpan headers, const SharedBytes* owner);
+  // Returns the number of valid headers. Requires is_submitting_.
+  std::uint64_t store_headers(const AnnotatedBatch& batch, const SharedBytes* owner);
 
   // A `header_count` of UINT64_MAX fits only into an empty buffer.
   [[nodiscard]] bool fits_beside(std::uint64_t header_count, std::uint64_t buffered_count,

@@ -98,7 +98,7 @@ class FeedWriter {
  public:
   virtual ~FeedWriter() = default;
 
-  // Submits `headers`, 1 to kMaxBatchHeaderCount PacketHeader records, without copying them.
+  // Submits `headers`, a raw batch as in feed_protocol/raw_batch.h, without copying it.
   // A writer that has the key aggregates them on the calling thread.
   // Returns kOverloaded, retaining nothing, if the buffer is full, or the permanent failure.
   virtual Status try_submit_batch(const SharedBytes& headers) = 0;

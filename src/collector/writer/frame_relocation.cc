@@ -4,7 +4,9 @@
 
 #include "block/frame/frame.h"
 #include "block/frame/frame_part.h"
+#include "block/volume/volume_merge.h"
 #include "collector/writer/packed_headers.h"
+#include "matrix/layer_sum.h"
 
 namespace trafmat {
 namespace {
@@ -13,23 +15,60 @@ std::uint64_t get_window_end(std::uint64_t valid_offset) {
   return align_to_window(valid_offset, kMinLevel) + get_window_size(kMinLevel);
 }
 
-// Appends the first `packet_count` packets of `layers` in the order of their links.
-void append_packets(std::span<const LayerPtr> layers, std::uint64_t packet_count,
-                    const CryptoPan& crypto_pan, std::vector<PacketHeader>& headers) {
-  for (const LayerPtr& layer : layers) {
-    for (const LayerChunk& chunk : layer->get_chunks()) {
-      const std::vector<std::uint64_t> links =
-          reveal_links({reinterpret_cast<const std::uint8_t*>(chunk.links.keys),
-                        chunk.links.size * sizeof(LinkKey)},
-                       crypto_pan);
-      for (std::size_t index = 0; index < links.size(); ++index) {
-        const auto count = std::min<std::uint64_t>(chunk.links.counts[index], packet_count);
-        headers.insert(headers.end(), count,
-                       {get_source(links[index]), get_destination(links[index]), 0});
-        packet_count -= count;
+// Returns the entries of the volume of `layer`, and one without bytes for each link's other
+// packets.
+Result<std::vector<VolumeEntry>> list_entries(const Layer& layer) {
+  std::vector<VolumeEntry> entries;
+  if (const VolumePtr& volume = layer.get_volume()) {
+    TRAFMAT_TRY(visit_volume_sum(volume->get_runs(), {}, [&](std::span<const VolumeEntry> sums) {
+      entries.insert(entries.end(), sums.begin(), sums.end());
+    }));
+  }
+  const std::size_t volume_size = entries.size();
+  std::size_t next_index = 0;
+  for (const LayerChunk& chunk : layer.get_chunks()) {
+    for (std::size_t index = 0; index < chunk.links.size; ++index) {
+      const LinkKey link = chunk.links.keys[index];
+      std::uint64_t count = chunk.links.counts[index];
+      for (; next_index < volume_size && entries[next_index].link <= link; ++next_index) {
+        count -= std::min(count, entries[next_index].packet_count);
+      }
+      if (count > 0) {
+        entries.push_back({link, kUnrecordedService << VolumeEntry::kSliceBits, count, 0});
       }
     }
   }
+  return entries;
+}
+
+// Appends `packet_count` packets of `layer`. Only the sum of an entry's lengths is known, so one
+// with bytes is divided only if the whole ones that fit do not suffice.
+Status append_packets(const Layer& layer, std::uint64_t packet_count, const CryptoPan& crypto_pan,
+                      HeaderBatch& output) {
+  TRAFMAT_ASSIGN(std::vector<VolumeEntry> entries, list_entries(layer));
+  std::vector<LinkKey> links(entries.size());
+  std::ranges::transform(entries, links.begin(), &VolumeEntry::link);
+  links = reveal_links(
+      {reinterpret_cast<const std::uint8_t*>(links.data()), links.size() * sizeof(LinkKey)},
+      crypto_pan);
+  for (const bool may_divide : {false, true}) {
+    for (std::size_t index = 0; index < entries.size(); ++index) {
+      VolumeEntry& entry = entries[index];
+      if (entry.packet_count > packet_count && entry.byte_count != 0 && !may_divide) {
+        continue;
+      }
+      const std::uint64_t count = std::min(entry.packet_count, packet_count);
+      for (std::uint64_t packet = 0; packet < count; ++packet) {
+        output.headers.push_back({get_source(links[index]), get_destination(links[index]), 0});
+        output.details.push_back(
+            {static_cast<std::uint32_t>((entry.byte_count + packet) / entry.packet_count),
+             Service::from_key(entry.get_service())});
+      }
+      packet_count -= count;
+      entry.packet_count -= count;
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -71,9 +110,8 @@ std::vector<RelocatedSlice> relocate_descriptor(std::uint64_t valid_offset,
   return slices;
 }
 
-Result<std::vector<PacketHeader>> expand_frame(const Attachments& frame,
-                                               std::span<const RelocatedSlice> slices,
-                                               const CryptoPan& crypto_pan) {
+Result<HeaderBatch> expand_frame(const Attachments& frame, std::span<const RelocatedSlice> slices,
+                                 const CryptoPan& crypto_pan) {
   SharedBytes bytes = frame.front();
   if (frame.size() > 1) {
     TRAFMAT_ASSIGN(bytes, join_parts(frame));
@@ -85,11 +123,12 @@ Result<std::vector<PacketHeader>> expand_frame(const Attachments& frame,
     invalid_headers.insert(invalid_headers.end(), view.status_counts[status],
                            {.status = static_cast<std::uint8_t>(status)});
   }
-  std::vector<PacketHeader> headers;
+  HeaderBatch output;
   std::size_t invalid_count = 0;
   const auto append_invalid_headers = [&](std::size_t end) {
     for (; invalid_count < std::min(end, invalid_headers.size()); ++invalid_count) {
-      headers.push_back(invalid_headers[invalid_count]);
+      output.headers.push_back(invalid_headers[invalid_count]);
+      output.details.emplace_back();
     }
   };
   for (std::size_t index = 0; index < slices.size(); ++index) {
@@ -99,10 +138,13 @@ Result<std::vector<PacketHeader>> expand_frame(const Attachments& frame,
                                      (slice.valid.end - view.valid.begin)
                                : SIZE_MAX);
     TRAFMAT_ASSIGN(const std::vector<LayerPtr> layers, decode_frame(view, slice.valid));
-    append_packets(layers, slice.kept_count, crypto_pan, headers);
+    TRAFMAT_TRY(append_packets(*sum_layers(layers), slice.kept_count, crypto_pan, output));
   }
   append_invalid_headers(SIZE_MAX);
-  return headers;
+  if (view.volume.empty()) {
+    output.details = {};
+  }
+  return output;
 }
 
 }  // namespace trafmat

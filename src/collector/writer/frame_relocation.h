@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "anonymize/crypto_pan.h"
+#include "capture/header_batch.h"
 #include "common/cut.h"
 #include "common/packet_header.h"
 #include "protocol/spool.pb.h"
@@ -27,9 +28,9 @@ struct RelocatedSlice {
                                                               wire::GroupDescriptor& descriptor);
 
 // Returns the kept packets of `slices` with their real addresses, and all invalid headers. `frame`
-// is a result of encode_frame().
-Result<std::vector<PacketHeader>> expand_frame(const Attachments& frame,
-                                               std::span<const RelocatedSlice> slices,
-                                               const CryptoPan& crypto_pan);
+// is a result of encode_frame(). Packets of one link and service get nearly equal lengths with the
+// stored sum.
+Result<HeaderBatch> expand_frame(const Attachments& frame, std::span<const RelocatedSlice> slices,
+                                 const CryptoPan& crypto_pan);
 
 }  // namespace trafmat

@@ -26,16 +26,17 @@ FeedPosition advance_position(FeedPosition position, const Descriptor& descripto
           position.valid_offset + descriptor.valid_count()};
 }
 
-// Replaces the attachments of `group` with the frame of `headers`.
-void build_frame(const FrameBuilder& builder, const PartLayoutPtr& layout, HeaderSpan headers,
-                 EncodedGroup& group) {
-  const std::size_t header_count = headers.size();
+// Replaces the attachments of `group` with the frame of `packets`.
+void build_frame(const FrameBuilder& builder, const PartLayoutPtr& layout,
+                 const HeaderBatch& packets, EncodedGroup& group) {
+  const std::size_t header_count = packets.headers.size();
   auto assembler =
       std::make_unique<FrameAssembler>(builder, group.begin, FrameAssembler::Options{});
   group.batch_count = 0;
   for (std::size_t offset = 0; offset < header_count; offset += kMaxBatchHeaderCount) {
-    assembler->add_batch(
-        headers.subspan(offset, std::min(kMaxBatchHeaderCount, header_count - offset)));
+    const std::size_t count = std::min(kMaxBatchHeaderCount, header_count - offset);
+    assembler->add_batch(HeaderSpan(packets.headers).subspan(offset, count),
+                         slice_details(packets.details, offset, count));
     ++group.batch_count;
   }
   group.attachments = encode_frame(std::move(assembler), layout);
@@ -227,7 +228,7 @@ Task<> GroupQueue::send_group(EncodedGroup encoded) {
 Task<Status> GroupQueue::load_frame(const QueuedGroup& group, EncodedGroup& encoded) {
   const Descriptor& descriptor = group.descriptor;
   if (descriptor.form() == Descriptor::UNREADABLE) {
-    build_frame(*resources_.builder, get_part_layout(), {&kCarrierHeader, 1}, encoded);
+    build_frame(*resources_.builder, get_part_layout(), {.headers = {kCarrierHeader}}, encoded);
     co_return Status{};
   }
   if (encoded.attachments.empty()) {
@@ -241,12 +242,14 @@ Task<Status> GroupQueue::load_frame(const QueuedGroup& group, EncodedGroup& enco
   co_return co_await resources_.context.workers.run(
       Priority::kIngest, [&, layout = get_part_layout()]() -> Status {
         const CryptoPan& crypto_pan = resources_.builder->get_crypto_pan();
-        TRAFMAT_ASSIGN(
-            const std::vector<PacketHeader> headers,
-            group.relocation
-                ? expand_frame(encoded.attachments, *group.relocation, crypto_pan)
-                : unpack_headers(encoded.attachments, descriptor.header_count(), &crypto_pan));
-        build_frame(*resources_.builder, layout, headers, encoded);
+        HeaderBatch packets;
+        if (group.relocation) {
+          TRAFMAT_ASSIGN(packets, expand_frame(encoded.attachments, *group.relocation, crypto_pan));
+        } else {
+          TRAFMAT_ASSIGN(packets.headers, unpack_headers(encoded.attachments,
+                                                         descriptor.header_count(), &crypto_pan));
+        }
+        build_frame(*resources_.builder, layout, packets, encoded);
         return {};
       });
 }

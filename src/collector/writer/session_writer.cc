@@ -27,8 +27,10 @@ class WriterHandle final : public SessionWriter {
   }
 
   Status try_submit_batch(const SharedBytes& headers) override {
-    TRAFMAT_TRY(check_batch_size(0, headers.size()));
-    return grouper_->try_submit_batch({as_header_span(headers)}, &headers);
+    TRAFMAT_TRY(check_raw_batch(0, headers.size()));
+    const RawBatchView batch = RawBatchView::from_bytes(headers.span());
+    return grouper_->try_submit_batch({.headers = batch.headers, .details = batch.details},
+                                      &headers);
   }
   Status try_submit_annotated_batch(const AnnotatedBatch& batch) override {
     TRAFMAT_TRY(check_batch_size(0, batch.headers.size_bytes()));

@@ -1,6 +1,7 @@
 #include "common/packet_header.h"
 #include "common/text.h"
 #include "ingest/ingest_service.h"
+#include "query/query_request.h"
 #include "server/routes/routes.h"
 
 namespace trafmat {
@@ -17,6 +18,7 @@ RawBatchPipeline& get_pipeline(IngestService& ingest, std::any& connection_state
 struct BatchHead {
   FeedId feed = 0;
   std::uint64_t first_sequence = 0;
+  bool is_hdrx = false;
 };
 
 Result<BatchHead> parse_batch_head(const HttpRequest& request) {
@@ -26,10 +28,14 @@ Result<BatchHead> parse_batch_head(const HttpRequest& request) {
     return make_error(ErrorCode::kPermissionDenied, "credential={} cannot write to feed={}",
                       request.principal.name, feed);
   }
-  TRAFMAT_TRY(check_parameter_names(request.parameters, {"first_sequence"}));
+  TRAFMAT_TRY(check_parameter_names(request.parameters, {"first_sequence", "format"}));
   TRAFMAT_ASSIGN(const auto text, get_required_parameter(request.parameters, "first_sequence"));
   TRAFMAT_ASSIGN(const std::uint64_t first_sequence, parse_integer("first_sequence", text));
-  return BatchHead{feed, first_sequence};
+  const std::string_view format = get_parameter_or(request.parameters, "format", "hdr");
+  if (format != "hdr" && format != "hdrx") {
+    return make_error(ErrorCode::kInvalidArgument, "format={} must be hdr or hdrx", format);
+  }
+  return BatchHead{feed, first_sequence, format == "hdrx"};
 }
 
 Status check_batch_head(const HttpRequest& request) {
@@ -41,7 +47,8 @@ Task<HttpResult> post_batch(IngestService* ingest, HttpRequest request) {
   TRAFMAT_CO_ASSIGN(const BatchHead head, parse_batch_head(request));
   RawBatchPipeline& pipeline = get_pipeline(*ingest, *request.connection_state);
   const Result<BatchOutcome> outcome =
-      co_await pipeline.submit_batch(head.feed, head.first_sequence, std::move(request.body))
+      co_await pipeline
+          .submit_batch(head.feed, head.first_sequence, std::move(request.body), head.is_hdrx)
           .wait();
   if (outcome && !outcome->refusal) {
     co_return make_json_response(

@@ -499,8 +499,8 @@ TEST_P(SampleStreamTest, TruncatedSnapshotAndAnotherVersionAreRefused) {
     EXPECT_FALSE(make_sample_decoder(GetParam(), {}, feed_.snapshot.substr(0, size)).ok()) << size;
   }
   EXPECT_THAT(
-      make_sample_decoder(GetParam(), {}, '\x02' + feed_.snapshot.substr(1)).error().message,
-      HasSubstr("version=2"));
+      make_sample_decoder(GetParam(), {}, '\x03' + feed_.snapshot.substr(1)).error().message,
+      HasSubstr("version=3"));
 }
 
 // Returns one IPFIX message with one sample, after `sets`.

@@ -42,7 +42,7 @@ TEST(FrameRelocationTest, EachSliceStaysInOneWindowAndEveryPacketIsKeptOrLost) {
       descriptor.set_valid_count(stored_links.size());
       const auto slices = relocate_descriptor(offset, descriptor);
       const SharedBytes frame = builder.build_frame({stored_offset, stored_offset}, {&stored, 1});
-      const auto headers = expand_frame({frame}, slices, builder.get_crypto_pan()).value();
+      const auto headers = expand_frame({frame}, slices, builder.get_crypto_pan()).value().headers;
       const std::vector<LinkKey> links = list_valid_links(headers);
       ASSERT_EQ(headers.size(), descriptor.header_count());
       ASSERT_EQ(links.size(), descriptor.valid_count());
