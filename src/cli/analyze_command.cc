@@ -15,6 +15,7 @@
 #include "query/execute/summarize_layers.h"
 #include "query/labels/label_answers.h"
 #include "query/query_request.h"
+#include "query/volume/volume_ranking.h"
 
 namespace trafmat {
 namespace {
@@ -44,6 +45,7 @@ struct AnalyzeCommand {
     command.add_option("--labels", label_path, "Rank the labels of this table of real prefixes")
         ->type_name("FILE")
         ->excludes("--group");
+    add_weight_option(command, parameters);
     add_filter_options(command, parameters);
     add_format_option(command, format);
 
@@ -61,7 +63,7 @@ struct AnalyzeCommand {
       return load_key_file(key_path);
     }
     // An export must be reproducible, and a filter cannot name the pseudonyms of a random key.
-    if (!check_parameter_names(parameters, {"metrics", "top", "group"})) {
+    if (!check_parameter_names(parameters, {"metrics", "top", "group", "weight"})) {
       return make_error(
           ErrorCode::kInvalidArgument,
           "a filter or --export requires --key-file, or --real-addresses to skip anonymization");
@@ -70,8 +72,9 @@ struct AnalyzeCommand {
   }
 
   Status run() const {
-    TRAFMAT_ASSIGN(const std::vector<Input> inputs,
-                   resolve_inputs(input_names, input_options.settings));
+    InputSettings settings = input_options.settings;
+    settings.options.keeps_details = get_parameter_or(parameters, "weight", "") == "bytes";
+    TRAFMAT_ASSIGN(const std::vector<Input> inputs, resolve_inputs(input_names, settings));
     std::unique_ptr<CryptoPan> crypto_pan;
     if (shows_real_addresses) {
       TRAFMAT_TRY(restrict_standard_output());
@@ -123,12 +126,19 @@ struct AnalyzeCommand {
     return std::make_shared<const LabelTable>(LabelTable::create(std::move(*file), crypto_pan));
   }
 
-  Status append_metrics(const std::vector<LayerPtr>& layers, const QueryOptions& query,
+  Status append_metrics(const InputMatrix& matrix, const QueryOptions& query,
                         const LabelTablePtr& labels, boost::json::object& report) const {
+    const std::vector<LayerPtr>& layers = matrix.layers;
     ServiceContext context(1, input_options.thread_count, SIZE_MAX);
     if (!labels) {
-      TRAFMAT_ASSIGN(const Summary summary, context.runtime.run_blocking(
-                                                summarize_layers(layers, query, context.workers)));
+      TRAFMAT_ASSIGN(Summary summary, context.runtime.run_blocking(
+                                          summarize_layers(layers, query, context.workers)));
+      if (query.weight == Weight::kBytes) {
+        TRAFMAT_ASSIGN(const VolumeAnswer bytes, context.runtime.run_blocking(rank_local_volume(
+                                                     layers, make_byte_query(query),
+                                                     matrix.status_counts[0], context.workers)));
+        summary = combine_summaries(std::move(summary), make_byte_summary(bytes));
+      }
       append_summary_json(summary, query, report);
       return {};
     }
@@ -154,11 +164,15 @@ struct AnalyzeCommand {
     append_status_counts_json(matrix.status_counts, report);
     append_resampling_json(matrix.resampling, report);
     print_resampling_warnings(matrix.resampling);
-    TRAFMAT_TRY(append_metrics(matrix.layers, query, labels, report));
+    TRAFMAT_TRY(append_metrics(matrix, query, labels, report));
     if (matrix.resampling.is_sampled && report.at("valid_packets") != matrix.status_counts[0]) {
       // A filter selected a part of the input.
       report["represented_packets"] =
           report.at("valid_packets").to_number<std::uint64_t>() * matrix.resampling.sampling_rate;
+    }
+    if (matrix.resampling.is_sampled && report.contains("valid_bytes")) {
+      report["represented_bytes"] =
+          report.at("valid_bytes").to_number<std::uint64_t>() * matrix.resampling.sampling_rate;
     }
     clear_unknown_rate_json(matrix.statistics, report);
     append_maxima_json(report);

@@ -53,8 +53,9 @@ void print_ranking(const json::object& answer, const json::key_value_pair& ranki
                std::string_view(ranking.key()));
     return;
   }
-  const auto total = answer.at(counts_links ? "unique_links" : "valid_packets").to_number<double>();
-  Table table = {{ranking.key(), counts_links ? "links" : "packets", "share"}};
+  const std::string unit = answer.contains("valid_bytes") ? "bytes" : "packets";
+  const auto total = answer.at(counts_links ? "unique_links" : "valid_" + unit).to_number<double>();
+  Table table = {{ranking.key(), counts_links ? "links" : unit, "share"}};
   for (const json::value& entry : ranking.value().as_array()) {
     table.push_back({format_cell(entry.at(get_ranked_field(answer))),
                      format_cell(entry.at("value")),
@@ -84,12 +85,14 @@ void print_answer_tables(const json::object& answer) {
 }  // namespace
 
 void append_maxima_json(json::object& answer) {
-  for (const auto& [name, ranking_name] : {std::pair("max_source_packets", "top_sources"),
-                                           {"max_destination_packets", "top_destinations"},
-                                           {"max_fan_out", "top_fan_out"},
-                                           {"max_fan_in", "top_fan_in"},
-                                           {"max_source_links", "top_source_links"},
-                                           {"max_destination_links", "top_destination_links"}}) {
+  const bool has_bytes = answer.contains("valid_bytes");
+  for (const auto& [name, ranking_name] :
+       {std::pair(has_bytes ? "max_source_bytes" : "max_source_packets", "top_sources"),
+        {has_bytes ? "max_destination_bytes" : "max_destination_packets", "top_destinations"},
+        {"max_fan_out", "top_fan_out"},
+        {"max_fan_in", "top_fan_in"},
+        {"max_source_links", "top_source_links"},
+        {"max_destination_links", "top_destination_links"}}) {
     if (const json::value* field = answer.if_contains(ranking_name)) {
       const json::array& ranking = field->as_array();
       const auto maximum = ranking.empty() ? 0 : ranking[0].at("value").to_number<std::uint64_t>();

@@ -105,7 +105,13 @@ void add_label_version_option(CLI::App& command, Parameters& parameters) {
                        "The label table of an earlier answer, instead of the current one");
 }
 
+void add_weight_option(CLI::App& command, Parameters& parameters) {
+  add_parameter_option(command, parameters, "weight",
+                       "Rank by packets or bytes (default: packets)");
+}
+
 void add_metric_options(CLI::App& command, Parameters& parameters) {
+  add_weight_option(command, parameters);
   add_parameter_option(command, parameters, "metrics",
                        "\"all\" adds unique_sources and unique_destinations");
   add_parameter_option(command, parameters, "group",

@@ -45,6 +45,7 @@ void add_selector_options(CLI::App& command, Parameters& parameters);
 // Adds --sources, --destinations, --exclude-sources and --exclude-destinations.
 void add_filter_options(CLI::App& command, Parameters& parameters);
 void add_label_version_option(CLI::App& command, Parameters& parameters);
+void add_weight_option(CLI::App& command, Parameters& parameters);
 
 // Adds --metrics, --group and the filter options.
 void add_metric_options(CLI::App& command, Parameters& parameters);

@@ -26,7 +26,8 @@ void append_resampling_json(const ResamplingStatistics& statistics, boost::json:
 
 void clear_unknown_rate_json(std::span<const InputStatistics> inputs, boost::json::object& output) {
   for (const InputStatistics& input : inputs) {
-    for (const std::string_view name : {"sampling_rate", "represented_packets"}) {
+    for (const std::string_view name :
+         {"sampling_rate", "represented_packets", "represented_bytes"}) {
       if (input.samples && input.samples->has_unknown_rate && output.contains(name)) {
         output[name] = nullptr;
       }

@@ -262,7 +262,7 @@ Result<InputOutcome> InputCollector::send_file(const Input& input) {
   const ByteSpan head = as_byte_span(input.listed_file->head);
   config.description.file = *file;
   config.description.is_live = input.is_running_capture;
-  config.description.has_random_statuses = config.description.is_hdr &&
+  config.description.has_random_statuses = config.description.is_hdr && !input.options.is_hdrx &&
                                            find_compression_by_signature(head) == nullptr &&
                                            is_shredded_content(head);
   config.max_held_bytes = kMaxHeldFileBytes;

@@ -16,6 +16,18 @@ namespace {
 
 constexpr std::size_t kBlockHeaderCount = get_window_size(kBlockLevel);
 
+Status check_lengths(const Resampler::Step& step, const Input& input) {
+  for (std::size_t index = 0; index < step.headers.size(); ++index) {
+    if (step.headers[index].status == 0 &&
+        (step.details.empty() || step.details[index].length == 0)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} has packets without lengths, which --weight=bytes needs",
+                        input.get_display_name());
+    }
+  }
+  return {};
+}
+
 // Threads take turns reading a block of headers, then aggregate and merge in parallel. The
 // hierarchy's offsets count all headers, valid or not, because only the total matters.
 class MatrixBuilder {
@@ -59,6 +71,9 @@ class MatrixBuilder {
       TRAFMAT_ASSIGN(const Resampler::Step step, reader_.read_headers());
       pending_headers_ = step.headers;
       pending_details_ = step.details;
+      if (inputs_.front().options.keeps_details) {
+        TRAFMAT_TRY(check_lengths(step, inputs_.front()));
+      }
       add_status_counts(pending_headers_, matrix_.status_counts);
     }
     if (pending_headers_.empty()) {

@@ -22,7 +22,8 @@ struct InputMatrix {
 Status check_inputs_are_finite(std::span<const Input> inputs);
 
 // Reads `inputs` to their ends, in order, on `thread_count` threads. Addresses stay unchanged if
-// `crypto_pan` is null. Returns kInvalidArgument for a live input.
+// `crypto_pan` is null. Returns kInvalidArgument for a live input, and for one whose options keep
+// details that it lacks.
 Result<InputMatrix> build_input_matrix(std::span<const Input> inputs, const CryptoPan* crypto_pan,
                                        std::size_t thread_count);
 

@@ -21,6 +21,9 @@ boost::json::array convert_ranking(const Ranking& ranking, std::size_t top_count
 void append_summary_json(const Summary& summary, const QueryOptions& options,
                          boost::json::object& output) {
   output["valid_packets"] = summary.valid_packets;
+  if (summary.valid_bytes) {
+    output["valid_bytes"] = *summary.valid_bytes;
+  }
   output["unique_links"] = summary.unique_links;
   output["max_link_packets"] = summary.max_link_packets;
   if (summary.unique_sources) {

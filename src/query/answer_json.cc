@@ -96,6 +96,11 @@ void append_answer_json(const ResolvedCut& cut, const Summary& summary, const Qu
   } else if (*rate > 1) {
     output["represented_packets"] = summary.valid_packets * *rate;
   }
+  if (summary.valid_bytes && !rate) {
+    output["valid_bytes"] = nullptr;
+  } else if (summary.valid_bytes && *rate > 1) {
+    output["represented_bytes"] = *summary.valid_bytes * *rate;
+  }
 }
 
 std::string serialize_with_array(json::object fields, std::string_view name, std::size_t item_count,

@@ -156,6 +156,11 @@ Result<QueryOptions> parse_query_options(const Parameters& parameters) {
     return make_error(ErrorCode::kInvalidArgument, "metrics={} must be default or all", metrics);
   }
   options.count_unique_addresses = metrics == "all";
+  const std::string_view weight = get_parameter_or(parameters, "weight", "packets");
+  if (weight != "packets" && weight != "bytes") {
+    return make_error(ErrorCode::kInvalidArgument, "weight={} must be packets or bytes", weight);
+  }
+  options.weight = weight == "bytes" ? Weight::kBytes : Weight::kPackets;
   TRAFMAT_ASSIGN(options.group_prefix_length,
                  parse_integer("group", get_parameter_or(parameters, "group", "32"), 1, 32));
   TRAFMAT_ASSIGN(options.source_filter, parse_filter(parameters, "sources"));

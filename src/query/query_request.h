@@ -38,7 +38,7 @@ Result<std::optional<std::vector<FeedId>>> parse_feeds(const Parameters& paramet
 // Reads `from` and `to`, which default to `-5m` and `now`.
 Result<TimeRange> parse_time_range(const Parameters& parameters, UnixMicros now);
 
-// Reads `top`, `metrics`, `group`, `sources`, `destinations`, `exclude_sources` and
+// Reads `top`, `metrics`, `weight`, `group`, `sources`, `destinations`, `exclude_sources` and
 // `exclude_destinations`.
 Result<QueryOptions> parse_query_options(const Parameters& parameters);
 

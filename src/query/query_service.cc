@@ -21,6 +21,7 @@
 #include "query/select/time_range.h"
 #include "query/select/window_lookup.h"
 #include "query/summary/summary_provider.h"
+#include "query/volume/volume_evaluator.h"
 
 namespace trafmat {
 namespace {
@@ -131,10 +132,11 @@ class QueryService::State {
     TRAFMAT_CO_ASSIGN(answer.cut, co_await time_ranges.resolve_range(std::move(selector)));
     if (range_jobs != nullptr && range_jobs->needs_job(answer.cut)) {
       TRAFMAT_CO_TRY(validate_query_options(options));
-      TRAFMAT_CO_ASSIGN(Summary summary, co_await range_jobs->run_job(
-                                             answer.cut, progress,
-                                             job_evaluator.evaluate(answer.cut.get_cut(), options,
-                                                                    Priority::kBackgroundQuery)));
+      TRAFMAT_CO_ASSIGN(
+          Summary summary,
+          co_await range_jobs->run_job(answer.cut, progress,
+                                       evaluate_all_metrics(job_evaluator, answer.cut.get_cut(),
+                                                            options, Priority::kBackgroundQuery)));
       answer.summary =
           std::make_shared<const CutSummary>(CutSummary{.summary = std::move(summary)});
       co_return answer;
@@ -189,8 +191,8 @@ QueryService::~QueryService() = default;
 Task<Result<SharedBytes>> QueryService::answer_query(Parameters parameters,
                                                      JobProgressPtr progress) {
   TRAFMAT_CO_TRY(check_parameter_names(
-      parameters, {"level", "index", "at", "from", "to", "feeds", "top", "metrics", "group",
-                   "sources", "destinations", "exclude_sources", "exclude_destinations"}));
+      parameters, {"level", "index", "at", "from", "to", "feeds", "top", "metrics", "weight",
+                   "group", "sources", "destinations", "exclude_sources", "exclude_destinations"}));
   TRAFMAT_CO_ASSIGN(const CutSelector selector, parse_cut_selector(parameters));
   TRAFMAT_CO_ASSIGN(const QueryOptions options, parse_query_options(parameters));
   const auto find_answer = [&](const auto& value) {

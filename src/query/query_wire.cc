@@ -224,6 +224,9 @@ wire::CutSummary to_wire(const CutSummary& value) {
     message.set_unique_sources(*summary.unique_sources);
     message.set_unique_destinations(*summary.unique_destinations);
   }
+  if (summary.valid_bytes) {
+    message.set_valid_bytes(*summary.valid_bytes);
+  }
   encode_ranking(summary.top_sources, *message.mutable_top_sources());
   encode_ranking(summary.top_destinations, *message.mutable_top_destinations());
   encode_ranking(summary.top_fan_out, *message.mutable_top_fan_out());
@@ -239,6 +242,9 @@ CutSummaryPtr from_wire(const wire::CutSummary& message) {
                                .top_destinations = decode_ranking(message.top_destinations()),
                                .top_fan_out = decode_ranking(message.top_fan_out()),
                                .top_fan_in = decode_ranking(message.top_fan_in())}};
+  if (message.has_valid_bytes()) {
+    value.summary.valid_bytes = message.valid_bytes();
+  }
   if (message.has_unique_sources()) {
     value.summary.unique_sources = message.unique_sources();
     value.summary.unique_destinations = message.unique_destinations();

@@ -15,6 +15,7 @@
 #include "query/execute/remote_shard_group.h"
 #include "query/execute/shard_server.h"
 #include "query/execute/wire_format.h"
+#include "query/volume/volume_evaluator.h"
 
 namespace trafmat {
 namespace {
@@ -27,7 +28,8 @@ class ClusterEvaluator final : public Evaluator {
         config_(config),
         cluster_(cluster),
         layers_(layers),
-        shard_server_(context, config, cluster, layers) {
+        shard_server_(context, config, cluster, layers),
+        volume_server_(context, cluster, layers) {
     cluster.get_rpc_server().register_handler(
         kProbeEvaluationMethod, context.runtime.get_next_executor(), [this](const auto& request) {
           return handle_probe(request.message.coordinator(), request.message.evaluation_id());
@@ -39,6 +41,10 @@ class ClusterEvaluator final : public Evaluator {
     const TimePoint start_time = Clock::now();
     const JobContext job_context{context_.workers, context_.memory, priority,
                                  layers_.get_evaluation_spills()};
+    if (options.weight == Weight::kBytes) {
+      co_return co_await VolumeEvaluator(cluster_, layers_, cut, job_context)
+          .summarize_bytes(options);
+    }
     CutShards shards(cluster_, layers_, cut, job_context, config_);
     Result<Evaluation> result = co_await shards.run_attempts([&](ShardAttempt& attempt) {
       return attempt.plan.assignment.nodes == std::vector{cluster_.get_node_id()}
@@ -116,6 +122,7 @@ class ClusterEvaluator final : public Evaluator {
   ClusterView& cluster_;
   LayerSource& layers_;
   ShardServer shard_server_;
+  VolumeServer volume_server_;
   SingleFlight<std::uint64_t, Result<bool>> forwarded_probes_;
 
   std::mutex mutex_;  // Guards the next two members.

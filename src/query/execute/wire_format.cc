@@ -104,6 +104,7 @@ wire::EvaluationOptions encode_query_options(const QueryOptions& options) {
   message.set_top_count(options.top_count);
   message.set_count_unique_addresses(options.count_unique_addresses);
   message.set_group_prefix_length(options.group_prefix_length);
+  message.set_weighs_bytes(options.weight == Weight::kBytes);
   encode_filter(options.source_filter, *message.mutable_source_filter());
   encode_filter(options.destination_filter, *message.mutable_destination_filter());
   return message;
@@ -114,7 +115,8 @@ Result<QueryOptions> decode_query_options(const wire::EvaluationOptions& message
                        .count_unique_addresses = message.count_unique_addresses(),
                        .group_prefix_length = message.group_prefix_length(),
                        .source_filter = decode_filter(message.source_filter()),
-                       .destination_filter = decode_filter(message.destination_filter())};
+                       .destination_filter = decode_filter(message.destination_filter()),
+                       .weight = message.weighs_bytes() ? Weight::kBytes : Weight::kPackets};
   TRAFMAT_TRY(validate_query_options(options));
   return options;
 }

@@ -11,6 +11,7 @@
 #include "query/explore/ordered_pipeline.h"
 #include "query/explore/scan_jobs.h"
 #include "query/explore/shard_messages.h"
+#include "query/volume/volume_evaluator.h"
 
 namespace trafmat {
 namespace {
@@ -88,10 +89,14 @@ Task<RpcResult<wire::DrillDownResponse>> scan_local_shard(wire::DrillDownRequest
         layers_by_feed.push_back(std::move(layers));
         co_return Status{};
       }));
+  const bool has_volume = std::ranges::any_of(layers_by_feed, count_volume_bytes);
   const AddressPrefix prefix{request.prefix_address(), request.prefix_length()};
   TRAFMAT_CO_ASSIGN(const PrefixScan scan, co_await scan_prefix(std::move(layers_by_feed), prefix,
                                                                 request.top_link_count(), context));
-  co_return co_await context.workers.run(context.priority, [&] { return encode_scan(scan); });
+  wire::DrillDownResponse response =
+      co_await context.workers.run(context.priority, [&] { return encode_scan(scan); });
+  response.set_has_volume(has_volume);
+  co_return response;
 }
 
 // Sets the peers of `summary` from `links`, whose addresses on `axis` are in the prefix.
@@ -126,16 +131,52 @@ DrillDownEvaluator::DrillDownEvaluator(JobContext context, ClusterView& cluster,
 }
 
 Task<Result<PerAxis<PeerSummary>>> DrillDownEvaluator::evaluate_query(DrillDownQuery query) {
-  TRAFMAT_CO_ASSIGN(const PrefixScan scan, co_await scan_shards(query));
+  bool has_volume = false;
+  TRAFMAT_CO_ASSIGN(const PrefixScan scan, co_await scan_shards(query, has_volume));
   // One at a time, because the request has the slots and the memory of one evaluation.
   PerAxis<PeerSummary> summaries;
   for (const Axis axis : kAxes) {
     TRAFMAT_CO_ASSIGN(summaries[axis], co_await summarize_peers(query, axis, scan.traffic[axis]));
+    if (query.weight == Weight::kBytes || query.needs_services.value_or(has_volume)) {
+      TRAFMAT_CO_TRY(co_await add_volume(query, axis, summaries[axis]));
+    }
   }
   co_return summaries;
 }
 
-Task<Result<PrefixScan>> DrillDownEvaluator::scan_shards(const DrillDownQuery& query) {
+Task<Status> DrillDownEvaluator::add_volume(const DrillDownQuery& query, Axis axis,
+                                            PeerSummary& summary) {
+  const bool is_sent = axis == kSourceAxis;
+  VolumeQuery ranking{{.top_count = query.top_count, .weight = query.weight}};
+  (is_sent ? ranking.options.source_filter : ranking.options.destination_filter).included = {
+      query.prefix};
+  if (query.weight == Weight::kBytes) {
+    ranking.dimensions.push_back(is_sent ? Dimension::kDestination : Dimension::kSource);
+  }
+  const bool ranks_services = query.needs_services.value_or(true);
+  if (ranks_services) {
+    ranking.dimensions.push_back(Dimension::kService);
+  }
+  VolumeEvaluator evaluator(cluster_, layers_, query.cut, adopt_work_priority(context_));
+  TRAFMAT_CO_ASSIGN(VolumeAnswer answer, co_await evaluator.rank_keys(std::move(ranking)));
+  if (query.weight == Weight::kBytes) {
+    TRAFMAT_CO_TRY(co_await evaluator.require_coverage(answer.coverage, DetailLevel::kBytes));
+    summary.top_peers = convert_to_byte_ranking(answer.rankings.front());
+  }
+  if (query.needs_services.value_or(false)) {
+    TRAFMAT_CO_TRY(co_await evaluator.require_coverage(answer.coverage, DetailLevel::kServices));
+  }
+  if (answer.coverage.length_packet_count == count_packets(query.cut)) {
+    summary.byte_count = answer.byte_count;
+  }
+  if (ranks_services && answer.coverage.service_packet_count == count_packets(query.cut)) {
+    summary.top_services = std::move(answer.rankings.back());
+  }
+  co_return Status{};
+}
+
+Task<Result<PrefixScan>> DrillDownEvaluator::scan_shards(const DrillDownQuery& query,
+                                                         bool& has_volume) {
   CutShards shards(cluster_, layers_, query.cut, adopt_work_priority(context_));
   wire::DrillDownRequest request;
   request.set_prefix_address(query.prefix.address);
@@ -149,6 +190,7 @@ Task<Result<PrefixScan>> DrillDownEvaluator::scan_shards(const DrillDownQuery& q
   co_return co_await context_.workers.run(context_.priority, [&]() -> Result<PrefixScan> {
     PrefixScan scan;
     for (const auto& response : responses) {
+      has_volume |= response.message.has_volume();
       TRAFMAT_TRY(add_shard_scan(response.message, query.cut.size(), scan));
     }
     TRAFMAT_TRY(shards.check_packet_count(scan.scanned_packet_count));

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <tuple>
 #include <vector>
 
@@ -11,6 +12,7 @@
 #include "query/execute/job_context.h"
 #include "query/explore/prefix_scan.h"
 #include "query/summary/lru_cache.h"
+#include "query/volume/marginal.h"
 
 namespace trafmat {
 
@@ -23,13 +25,19 @@ struct PeerSummary {
   LinkTotals totals;
   std::vector<LinkTotals> feed_totals;  // Parallel to the cut.
   std::uint64_t peer_count = 0;
-  Ranking top_peers;  // By packets.
+  Ranking top_peers;  // By the query's weight.
+  // Each is set if the whole cut has it.
+  std::optional<std::uint64_t> byte_count;
+  std::optional<std::vector<KeyedVolume>> top_services;
 };
 
 struct DrillDownQuery {
   Cut cut;  // As for Evaluator::evaluate.
   AddressPrefix prefix;
   std::uint32_t top_count = kDefaultTopCount;  // In [1, kMaxTopCount].
+  Weight weight = Weight::kPackets;
+  // True refuses a cut that lacks services. False omits them, and bytes unless they are the weight.
+  std::optional<bool> needs_services;
 };
 
 // Computes the exact traffic of an address or prefix in any cut, and serves this node's shards of
@@ -44,7 +52,8 @@ class DrillDownEvaluator {
   Task<Result<PerAxis<PeerSummary>>> evaluate_query(DrillDownQuery query);
 
  private:
-  Task<Result<PrefixScan>> scan_shards(const DrillDownQuery& query);
+  Task<Result<PrefixScan>> scan_shards(const DrillDownQuery& query, bool& has_volume);
+  Task<Status> add_volume(const DrillDownQuery& query, Axis axis, PeerSummary& summary);
   Task<Result<PeerSummary>> summarize_peers(const DrillDownQuery& query, Axis axis,
                                             const PrefixTraffic& traffic);
 

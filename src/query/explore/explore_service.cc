@@ -176,16 +176,23 @@ ExploreService::~ExploreService() = default;
 
 Task<Result<std::string>> ExploreService::answer_drill_down(Parameters parameters,
                                                             JobProgressPtr progress) {
-  TRAFMAT_CO_TRY(check_parameter_names(
-      parameters, {"level", "index", "at", "from", "to", "feeds", "address", "top"}));
+  TRAFMAT_CO_TRY(check_parameter_names(parameters, {"level", "index", "at", "from", "to", "feeds",
+                                                    "address", "top", "weight", "services"}));
   TRAFMAT_CO_ASSIGN(const std::string_view address, get_required_parameter(parameters, "address"));
   TRAFMAT_CO_ASSIGN(const AddressPrefix prefix, parse_prefix("address", address));
   TRAFMAT_CO_ASSIGN(const QueryOptions options, parse_query_options(parameters));
+  const std::string_view services = get_parameter_or(parameters, "services", "auto");
+  if (services != "auto" && services != "true" && services != "false") {
+    co_return make_error(ErrorCode::kInvalidArgument, "services={} must be auto, true or false",
+                         services);
+  }
   TRAFMAT_CO_ASSIGN(const ResolvedCut cut, co_await state_->queries.resolve_cut(parameters));
 
-  const DrillDownQuery query{cut.get_cut(), prefix, options.top_count};
+  const DrillDownQuery query{cut.get_cut(), prefix, options.top_count, options.weight,
+                             services == "auto" ? std::nullopt : std::optional(services == "true")};
   const std::string question =
-      fmt::format("drill-down {} {}", format_prefix(prefix), query.top_count);
+      fmt::format("drill-down {} {} {} {}", format_prefix(prefix), query.top_count,
+                  static_cast<int>(query.weight), services);
   TRAFMAT_CO_ASSIGN(
       const SharedBytes fields,
       co_await state_->get_fields(state_->drill_downs, query, question, cut, progress));

@@ -97,8 +97,8 @@ std::string format_cursor(int level, const FollowCursor& cursor) {
 
 Result<FollowRequest> parse_follow_request(const Parameters& parameters, UnixMicros now) {
   TRAFMAT_TRY(check_parameter_names(
-      parameters, {"level", "feeds", "cursor", "from", "wait", "limit", "top", "metrics", "group",
-                   "sources", "destinations", "exclude_sources", "exclude_destinations"}));
+      parameters, {"level", "feeds", "cursor", "from", "wait", "limit", "top", "metrics", "weight",
+                   "group", "sources", "destinations", "exclude_sources", "exclude_destinations"}));
   FollowRequest request;
   TRAFMAT_ASSIGN(request.selector, parse_selector(parameters, now));
   if (parameters.contains("cursor")) {

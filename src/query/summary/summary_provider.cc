@@ -10,6 +10,7 @@
 #include "control/placement/cells.h"
 #include "query/query_wire.h"
 #include "query/select/window_lookup.h"
+#include "query/volume/volume_ranking.h"
 
 namespace trafmat {
 namespace {
@@ -343,6 +344,9 @@ Task<Result<CutSummaryPtr>> SummaryProvider::coordinate_request(const CutSummary
 }
 
 Task<Result<CutSummaryPtr>> SummaryProvider::load_or_evaluate(CutSummaryRequest request) {
+  if (request.options.weight == Weight::kBytes) {
+    co_return co_await evaluate_by_bytes(std::move(request));
+  }
   Result<CutSummaryPtr> stored = nullptr;
   if (has_default_metrics(request.options)) {
     stored = co_await publisher_log_.find_summary(request.cut, request.hint);
@@ -354,6 +358,15 @@ Task<Result<CutSummaryPtr>> SummaryProvider::load_or_evaluate(CutSummaryRequest 
   Result<CutSummaryPtr> evaluated = co_await admit_and_evaluate(std::move(request));
   co_return !stored && !evaluated && hides_expiry(stored.error(), evaluated.error()) ? stored
                                                                                      : evaluated;
+}
+
+Task<Result<CutSummaryPtr>> SummaryProvider::evaluate_by_bytes(CutSummaryRequest request) {
+  TRAFMAT_CO_ASSIGN(const CutSummaryPtr bytes, co_await admit_and_evaluate(request));
+  request.options.weight = Weight::kPackets;
+  TRAFMAT_CO_ASSIGN(const CutSummaryPtr packets, co_await get_summary(std::move(request)));
+  CutSummary combined = *packets;
+  combined.summary = combine_summaries(std::move(combined.summary), bytes->summary);
+  co_return std::make_shared<const CutSummary>(std::move(combined));
 }
 
 Task<Result<CutSummaryPtr>> SummaryProvider::admit_and_evaluate(CutSummaryRequest request) {
@@ -384,6 +397,8 @@ Task<Result<CutSummaryPtr>> SummaryProvider::evaluate_cut(Cut cut, QueryOptions 
     evaluations_.Increment();
     evaluated_packets_.Increment(static_cast<double>(count_packets(cut)));
     summary = co_await run_in_context(context, evaluator_.evaluate(cut, options, priority));
+  } else if (options.weight == Weight::kBytes) {
+    summary = Summary{.valid_bytes = 0};
   } else if (options.count_unique_addresses) {
     summary = Summary{.unique_sources = 0, .unique_destinations = 0};
   }

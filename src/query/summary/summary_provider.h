@@ -56,6 +56,8 @@ class SummaryProvider {
   Task<Result<CutSummaryPtr>> relay_request(const CutSummaryRequest& request, NodeId coordinator);
   Task<Result<CutSummaryPtr>> coordinate_request(const CutSummaryRequest& request);
   Task<Result<CutSummaryPtr>> load_or_evaluate(CutSummaryRequest request);
+  // Shares the metrics of packets with the other requests for the cut.
+  Task<Result<CutSummaryPtr>> evaluate_by_bytes(CutSummaryRequest request);
   Task<Result<CutSummaryPtr>> admit_and_evaluate(CutSummaryRequest request);
   Task<Result<CutSummaryPtr>> evaluate_cut(Cut cut, QueryOptions options, Priority priority);
   [[nodiscard]] NodeId choose_coordinator(const CutSummaryRequest& request,

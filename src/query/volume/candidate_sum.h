@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "protocol/volume.pb.h"
+#include "query/volume/marginal.h"
+
+namespace trafmat {
+
+// Bounds on the sum of several marginals, from only their largest keys. The value of a listed key
+// is between its lower bound and the common bound plus its excess. Any other is at most the bound.
+class CandidateSum {
+ public:
+  using Message = wire::VolumeResponse::Candidates;
+
+  // Lists the first `candidate_count` keys, which is at most Marginal::kMaxTopCount.
+  void add_marginal(const Marginal& marginal, std::size_t candidate_count);
+  Status add_message(const Message& message);
+
+  // Lists the `candidate_count` keys with the largest upper bounds.
+  [[nodiscard]] Message make_message(std::size_t candidate_count) const;
+
+  // Returns a superset of the first `top_count` keys, or nullopt if an unlisted key may be one.
+  [[nodiscard]] std::optional<std::vector<std::uint64_t>> find_contenders(
+      std::size_t top_count) const;
+
+  // A key counts once for each marginal that has it.
+  [[nodiscard]] std::uint64_t get_key_count() const { return key_count_; }
+
+ private:
+  struct Bounds {
+    std::uint64_t lower_bound = 0;
+    std::uint64_t excess = 0;
+  };
+
+  void add_candidate(std::uint64_t key, Bounds bounds);
+
+  absl::flat_hash_map<std::uint64_t, Bounds> candidates_;
+  std::uint64_t bound_ = 0;
+  std::uint64_t key_count_ = 0;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,196 @@
+#include "query/volume/marginal.h"
+
+#include <hwy/contrib/sort/vqsort.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "block/volume/volume_codec.h"
+#include "matrix/address_ranges.h"
+
+namespace trafmat {
+namespace {
+
+using Entry = Marginal::Entry;
+
+constexpr int kHashShift = 128 - kServiceKeyBits;
+constexpr std::uint64_t kKeyMask = (std::uint64_t{1} << kServiceKeyBits) - 1;
+constexpr Entry kTotalsMask = (Entry{1} << kHashShift) - 1;
+constexpr std::uint64_t kMultiplier = 0x9E3779B97F;
+constexpr std::uint64_t kInverseMultiplier = [] {
+  std::uint64_t inverse = 1;
+  for (int bit_count = 1; bit_count < kServiceKeyBits; bit_count *= 2) {
+    inverse *= 2 - (kMultiplier * inverse);
+  }
+  return inverse;
+}();
+
+constexpr std::uint64_t hash_key(std::uint64_t key) { return key * kMultiplier & kKeyMask; }
+std::uint64_t get_hash(Entry entry) { return entry >> kHashShift; }
+
+KeyedVolume unpack_entry(Entry entry) {
+  return {
+      get_hash(entry) * kInverseMultiplier & kKeyMask,
+      {static_cast<std::uint32_t>(entry), static_cast<std::uint64_t>((entry & kTotalsMask) >> 32)}};
+}
+
+// Adds the repetitions of recent keys in a direct-mapped table, which shortens the sort.
+class MarginalBuilder {
+ public:
+  MarginalBuilder(Dimension dimension, std::uint32_t prefix_length)
+      : dimension_(dimension), prefix_mask_(get_prefix_mask(prefix_length)) {}
+
+  void add_entries(std::span<const VolumeEntry> entries) {
+    std::array<Entry, kMaxVolumeBlockSize> evicted;
+    std::size_t evicted_count = 0;
+    const int shift = dimension_ == Dimension::kSource ? 32 : 0;
+    for (const VolumeEntry& entry : entries) {
+      const std::uint64_t hash =
+          hash_key(dimension_ == Dimension::kService ? entry.get_service()
+                                                     : entry.link >> shift & prefix_mask_);
+      Entry& slot = slots_[hash >> (kServiceKeyBits - kSlotBits)];
+      const bool is_miss = get_hash(slot) != hash;
+      evicted[evicted_count] = slot;
+      evicted_count += static_cast<std::size_t>(is_miss) &
+                       static_cast<std::size_t>(static_cast<std::uint32_t>(slot) != 0);
+      const auto mask = static_cast<Entry>(static_cast<std::int64_t>(is_miss) - 1);
+      slot = ((slot & mask) | Entry{hash} << kHashShift) +
+             (Entry{entry.byte_count} << 32 | entry.packet_count);
+    }
+    entries_.insert(entries_.end(), evicted.data(), evicted.data() + evicted_count);
+  }
+
+  MarginalPtr finish_marginal(Weight weight) && {
+    std::ranges::copy_if(slots_, std::back_inserter(entries_), std::identity());
+    return std::make_shared<const Marginal>(std::move(entries_), weight);
+  }
+
+ private:
+  static constexpr int kSlotBits = 12;
+
+  Dimension dimension_;
+  std::uint32_t prefix_mask_;
+  std::vector<Entry> slots_ = std::vector<Entry>(std::size_t{1} << kSlotBits);
+  std::vector<Entry> entries_;
+};
+
+// The longest prefix that contains all of the non-empty `addresses`.
+AddressPrefix find_enclosing_prefix(const AddressRangeSet& addresses) {
+  const std::uint32_t first = addresses.get_ranges().front().first;
+  return {first,
+          static_cast<std::uint32_t>(std::countl_zero(first ^ addresses.get_ranges().back().last))};
+}
+
+void add_coverage(std::span<const VolumeEntry> entries, VolumeCoverage& coverage) {
+  VolumeCoverage sum;
+  for (const VolumeEntry& entry : entries) {
+    sum += {entry.packet_count, entry.get_service() != kUnrecordedService ? entry.packet_count : 0};
+  }
+  coverage += sum;
+}
+
+}  // namespace
+
+Marginal::Marginal(std::vector<Entry> entries, Weight weight) : entries_(std::move(entries)) {
+  static_assert(sizeof(Entry) == sizeof(hwy::uint128_t));
+  hwy::Sorter()(reinterpret_cast<hwy::uint128_t*>(entries_.data()), entries_.size(),
+                hwy::SortAscending());
+  std::size_t size = 0;
+  for (const Entry entry : entries_) {
+    if (size > 0 && get_hash(entries_[size - 1]) == get_hash(entry)) {
+      entries_[size - 1] += entry & kTotalsMask;
+    } else {
+      entries_[size++] = entry;
+    }
+  }
+  entries_.resize(size);
+  entries_.shrink_to_fit();
+  TopSelector selector(kMaxTopCount + 1);
+  for (const Entry entry : entries_) {
+    const auto [key, totals] = unpack_entry(entry);
+    byte_count_ += totals.byte_count;
+    selector.offer_entry({key, totals.get_value(weight)});
+  }
+  top_keys_ = selector.get_sorted_entries();
+}
+
+std::size_t Marginal::get_memory_bytes() const {
+  return sizeof(*this) + (entries_.capacity() * sizeof(Entry)) +
+         (top_keys_.capacity() * sizeof(RankedKey));
+}
+
+void Marginal::add_totals(std::span<KeyedVolume> sums) const {
+  for (KeyedVolume& sum : sums) {
+    const auto entry = std::ranges::lower_bound(entries_, hash_key(sum.key), {}, get_hash);
+    if (entry != entries_.end() && get_hash(*entry) == hash_key(sum.key)) {
+      sum.totals += unpack_entry(*entry).totals;
+    }
+  }
+}
+
+std::vector<KeyedVolume> Marginal::read_page(std::uint64_t page_index,
+                                             std::uint64_t page_count) const {
+  const auto find_page = [&](std::uint64_t index) {
+    const auto hash = static_cast<std::uint64_t>((Entry{index} << kServiceKeyBits) / page_count);
+    return std::ranges::lower_bound(entries_, hash, {}, get_hash);
+  };
+  const std::span entries(find_page(page_index), find_page(page_index + 1));
+  std::vector<KeyedVolume> page(entries.size());
+  std::ranges::transform(entries, page.begin(), unpack_entry);
+  return page;
+}
+
+Result<std::vector<MarginalPtr>> compute_marginals(const VolumePtr& volume,
+                                                   const QueryOptions& options,
+                                                   std::span<const Dimension> dimensions,
+                                                   VolumeCoverage* coverage) {
+  const AddressRangeSet sources = AddressRangeSet::from_filter(options.source_filter);
+  const AddressRangeSet destinations = AddressRangeSet::from_filter(options.destination_filter);
+  std::vector<MarginalBuilder> builders;
+  for (const Dimension dimension : dimensions) {
+    builders.emplace_back(dimension, options.group_prefix_length);
+  }
+  const bool selects_none = sources.empty() || destinations.empty();
+  const AddressPrefix source_prefix =
+      selects_none ? AddressPrefix{} : find_enclosing_prefix(sources);
+  const AddressPrefix destination_prefix =
+      selects_none ? AddressPrefix{} : find_enclosing_prefix(destinations);
+  std::vector<VolumeEntry> selected;
+  const auto add_entries = [&](std::span<const VolumeEntry> entries) {
+    if (coverage != nullptr) {
+      add_coverage(entries, *coverage);
+    }
+    if (!sources.is_full() || !destinations.is_full()) {
+      selected.clear();
+      std::ranges::copy_if(entries, std::back_inserter(selected), [&](const VolumeEntry& entry) {
+        const std::uint32_t source = get_source(entry.link);
+        const std::uint32_t destination = get_destination(entry.link);
+        return destination_prefix.contains(destination) && source_prefix.contains(source) &&
+               destinations.contains(destination) && sources.contains(source);
+      });
+      entries = selected;
+    }
+    for (MarginalBuilder& builder : builders) {
+      builder.add_entries(entries);
+    }
+  };
+  VolumePtr scanned = volume;
+  VolumeReader::Options reading;
+  if (coverage == nullptr) {
+    scanned = slice_volume(volume, {make_link_key(source_prefix.get_first_address(), 0),
+                                    make_link_key(source_prefix.get_last_address(), UINT32_MAX)});
+    reading.destinations = destination_prefix;
+  }
+  for (const VolumeRun& run : scanned ? scanned->get_runs() : std::span<const VolumeRun>()) {
+    TRAFMAT_TRY(visit_volume_entries(run, reading, add_entries));
+  }
+  std::vector<MarginalPtr> marginals;
+  marginals.reserve(builders.size());
+  for (MarginalBuilder& builder : builders) {
+    marginals.push_back(std::move(builder).finish_marginal(options.weight));
+  }
+  return marginals;
+}
+
+}  // namespace trafmat

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "common/packet_details.h"
+#include "common/result.h"
+#include "common/summary.h"
+#include "matrix/top_selector.h"
+#include "matrix/volume.h"
+
+// A *marginal* has the totals of one volume by source, destination or service. Unlike counts of
+// links, these add up over any layers, feeds and tiles.
+namespace trafmat {
+
+enum class Dimension : std::uint8_t { kSource, kDestination, kService };
+
+struct VolumeTotals {
+  [[nodiscard]] std::uint64_t get_value(Weight weight) const {
+    return weight == Weight::kBytes ? byte_count : packet_count;
+  }
+  VolumeTotals& operator+=(VolumeTotals other) {
+    packet_count += other.packet_count;
+    byte_count += other.byte_count;
+    return *this;
+  }
+  bool operator==(const VolumeTotals&) const = default;
+
+  std::uint64_t packet_count = 0;
+  std::uint64_t byte_count = 0;
+};
+
+// The key is an address, the first address of a prefix, or a ServiceKey.
+struct KeyedVolume {
+  bool operator==(const KeyedVolume&) const = default;
+
+  std::uint64_t key = 0;
+  VolumeTotals totals;
+};
+
+// The packets of a volume that have a length, and those of them that have a service.
+struct VolumeCoverage {
+  VolumeCoverage& operator+=(VolumeCoverage other) {
+    length_packet_count += other.length_packet_count;
+    service_packet_count += other.service_packet_count;
+    return *this;
+  }
+
+  std::uint64_t length_packet_count = 0;
+  std::uint64_t service_packet_count = 0;
+};
+
+// Immutable.
+class Marginal {
+ public:
+  static constexpr std::size_t kMaxTopCount = 2048;
+
+  // From the most significant bit: a bijective hash of the key, the bytes and the packets.
+  using Entry = __uint128_t;
+
+  // `entries` may repeat a key, and be in any order.
+  Marginal(std::vector<Entry> entries, Weight weight);
+
+  [[nodiscard]] std::size_t get_key_count() const { return entries_.size(); }
+  [[nodiscard]] std::uint64_t get_byte_count() const { return byte_count_; }
+  [[nodiscard]] std::size_t get_memory_bytes() const;
+
+  // The first kMaxTopCount + 1 keys in ranking order.
+  [[nodiscard]] std::span<const RankedKey> get_top_keys() const { return top_keys_; }
+
+  // Adds the totals of each element's key to it. Takes O(log(get_key_count())) time for each.
+  void add_totals(std::span<KeyedVolume> sums) const;
+
+  // Returns one of `page_count` disjoint sets of keys, which are the same in every marginal and
+  // have similar sizes. `page_count` is at most 2^kServiceKeyBits.
+  [[nodiscard]] std::vector<KeyedVolume> read_page(std::uint64_t page_index,
+                                                   std::uint64_t page_count) const;
+
+ private:
+  std::vector<Entry> entries_;  // Sorted, with distinct keys.
+  std::vector<RankedKey> top_keys_;
+  std::uint64_t byte_count_ = 0;
+};
+
+using MarginalPtr = std::shared_ptr<const Marginal>;
+
+// Returns the marginal of each dimension, for the filters, the grouping and the weight of
+// `options`, in one pass. Unless `coverage` is null, it reads every entry and sets that too.
+// `volume` must have fewer than 2^32 packets. Takes O(entries * log(entries)) time.
+Result<std::vector<MarginalPtr>> compute_marginals(const VolumePtr& volume,
+                                                   const QueryOptions& options,
+                                                   std::span<const Dimension> dimensions,
+                                                   VolumeCoverage* coverage);
+
+}  // namespace trafmat

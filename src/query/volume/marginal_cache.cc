@@ -1,0 +1,93 @@
+#include "query/volume/marginal_cache.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace trafmat {
+
+MarginalCache::MarginalCache(MemoryBudget& memory, std::size_t limit_bytes)
+    : memory_(memory), limit_bytes_(limit_bytes) {
+  memory.add_reclaimer([this](std::size_t byte_count) {
+    const std::lock_guard lock(mutex_);
+    evict_slots(byte_count_ - std::min(byte_count_, byte_count));
+  });
+}
+
+Result<MarginalCache::Value> MarginalCache::get_marginals(
+    const VolumePtr& volume, KeyRange links, const QueryOptions& options,
+    const std::vector<Dimension>& dimensions) {
+  const SliceId id(volume->get_id(), links.first, links.last);
+  const Key key(id, dimensions, options);
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<Slot> slot = find_or_add_slot(key, volume);
+  lock.unlock();
+  const std::lock_guard computation_lock(slot->mutex);
+  lock.lock();
+  if (slot->value) {
+    return *slot->value;
+  }
+  // With the coverage of another marginal, a filter can skip blocks.
+  std::optional<VolumeCoverage> coverage;
+  for (auto other = slots_.lower_bound({id, {}, {.top_count = 0}});
+       !coverage && other != slots_.end() && std::get<0>(other->first) == id; ++other) {
+    if (const std::optional<Value>& value = other->second->value) {
+      coverage = value->coverage;
+    }
+  }
+  lock.unlock();
+
+  Value value{coverage.value_or(VolumeCoverage{})};
+  TRAFMAT_ASSIGN(value.marginals,
+                 compute_marginals(slice_volume(volume, links), options, dimensions,
+                                   coverage ? nullptr : &value.coverage));
+  std::size_t byte_count = sizeof(Slot) + (2 * sizeof(Key));
+  for (const AddressFilter* filter : {&options.source_filter, &options.destination_filter}) {
+    byte_count += 2 * sizeof(AddressPrefix) * (filter->included.size() + filter->excluded.size());
+  }
+  for (const MarginalPtr& marginal : value.marginals) {
+    byte_count += marginal->get_memory_bytes();
+  }
+  MemoryReservation reservation = memory_.force_reserve(byte_count);
+
+  lock.lock();
+  slot->value = value;
+  if (const auto stored = slots_.find(key); stored != slots_.end() && stored->second == slot) {
+    slot->reservation = std::move(reservation);
+    byte_count_ += byte_count;
+    evict_slots(limit_bytes_);
+  }
+  lock.unlock();
+  return value;
+}
+
+std::shared_ptr<MarginalCache::Slot> MarginalCache::find_or_add_slot(const Key& key,
+                                                                     const VolumePtr& volume) {
+  if (const auto stored = slots_.find(key); stored != slots_.end()) {
+    use_order_.splice(use_order_.end(), use_order_, stored->second->use_position);
+    return stored->second;
+  }
+  if (additions_until_sweep_-- == 0) {
+    for (auto slot = slots_.begin(); slot != slots_.end();) {
+      slot = slot->second->volume.expired() ? erase_slot(slot) : std::next(slot);
+    }
+    additions_until_sweep_ = slots_.size() / 8;
+  }
+  const auto slot = std::make_shared<Slot>();
+  slot->volume = volume;
+  slot->use_position = use_order_.insert(use_order_.end(), key);
+  return slots_[key] = slot;
+}
+
+MarginalCache::Slots::iterator MarginalCache::erase_slot(Slots::iterator slot) {
+  byte_count_ -= std::exchange(slot->second->reservation, {}).size();
+  use_order_.erase(slot->second->use_position);
+  return slots_.erase(slot);
+}
+
+void MarginalCache::evict_slots(std::size_t max_bytes) {
+  while (byte_count_ > max_bytes) {
+    erase_slot(slots_.find(use_order_.front()));
+  }
+}
+
+}  // namespace trafmat

@@ -1,0 +1,227 @@
+#include "query/volume/volume_ranking.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "query/execute/wire_format.h"
+#include "query/volume/candidate_sum.h"
+#include "query/volume/volume_shard.h"
+
+namespace trafmat {
+namespace {
+
+using Responses = std::vector<wire::VolumeResponse>;
+
+constexpr std::size_t kMinCandidateCount = 256;
+constexpr std::size_t kCandidatesPerRank = 8;
+// A page takes about 100 bytes per key, and 1/16 of the memory budget.
+constexpr std::size_t kBudgetBytesPerPageKey = 1600;
+constexpr std::size_t kMaxPageKeyCount = std::size_t{1} << 20;
+
+Error make_response_error() {
+  return make_error(ErrorCode::kInternal, "a VolumeResponse has inconsistent array sizes");
+}
+
+class VolumeRanker {
+ public:
+  VolumeRanker(VolumeShards shards, VolumeQuery query, std::uint64_t packet_count,
+               JobContext context)
+      : shards_(std::move(shards)),
+        query_(std::move(query)),
+        packet_count_(packet_count),
+        context_(context) {
+    QueryOptions options = query_.options;
+    options.top_count = 1;  // The shards cache marginals by these options.
+    options.count_unique_addresses = false;
+    *request_.mutable_options() = encode_query_options(options);
+    for (const Dimension dimension : query_.dimensions) {
+      request_.add_dimensions(static_cast<std::uint32_t>(dimension));
+    }
+    request_.set_priority(static_cast<std::uint32_t>(context.priority));
+    answer_.rankings.resize(query_.dimensions.size());
+  }
+
+  Task<Result<VolumeAnswer>> compute_answer() {
+    std::size_t candidate_count = std::clamp(kCandidatesPerRank * query_.options.top_count,
+                                             kMinCandidateCount, Marginal::kMaxTopCount);
+    TRAFMAT_CO_TRY(co_await find_contenders(candidate_count));
+    if (unbounded_key_count_ != 0 && candidate_count < Marginal::kMaxTopCount) {
+      TRAFMAT_CO_TRY(co_await find_contenders(Marginal::kMaxTopCount));
+    }
+    wire::VolumeRequest request = request_;
+    if (unbounded_key_count_ != 0) {
+      const std::size_t page_key_count = std::clamp<std::size_t>(
+          context_.memory.get_limit_bytes() / kBudgetBytesPerPageKey, 1, kMaxPageKeyCount);
+      request.set_page_count((key_count_ / page_key_count) + 1);
+      for (std::uint64_t index = 0; index < request.page_count(); ++index) {
+        request.set_page_index(index);
+        TRAFMAT_CO_TRY(co_await rank_totals(request));
+      }
+    } else if (contender_count_ != 0) {
+      *request.mutable_lookups() = lookups_;
+      TRAFMAT_CO_TRY(co_await rank_totals(std::move(request)));
+    }
+    co_return std::move(answer_);
+  }
+
+ private:
+  [[nodiscard]] bool is_covered(Dimension dimension) const {
+    return packet_count_ == (dimension == Dimension::kService
+                                 ? answer_.coverage.service_packet_count
+                                 : answer_.coverage.length_packet_count);
+  }
+
+  Task<Status> find_contenders(std::size_t candidate_count) {
+    wire::VolumeRequest request = request_;
+    request.set_candidate_count(candidate_count);
+    TRAFMAT_CO_ASSIGN(const Responses responses, co_await shards_(std::move(request)));
+    co_return co_await context_.workers.run(context_.priority,
+                                            [&] { return add_candidates(responses); });
+  }
+
+  Status add_candidates(const Responses& responses) {
+    std::vector<CandidateSum> sums(query_.dimensions.size());
+    answer_.coverage = {};
+    answer_.byte_count = 0;
+    for (const wire::VolumeResponse& response : responses) {
+      if (response.coverages_size() != 1 || response.candidates_size() != std::ssize(sums)) {
+        return make_response_error();
+      }
+      answer_.coverage += {response.coverages(0).length_packet_count(),
+                           response.coverages(0).service_packet_count()};
+      answer_.byte_count += response.byte_count();
+      for (int index = 0; index < response.candidates_size(); ++index) {
+        TRAFMAT_TRY(sums[index].add_message(response.candidates(index)));
+      }
+    }
+    lookups_.Clear();
+    key_count_ = unbounded_key_count_ = contender_count_ = 0;
+    for (std::size_t index = 0; index < sums.size(); ++index) {
+      wire::VolumeRequest::Keys& lookup = *lookups_.Add();
+      key_count_ += sums[index].get_key_count();
+      if (!is_covered(query_.dimensions[index])) {
+        continue;
+      }
+      if (const auto keys = sums[index].find_contenders(query_.options.top_count)) {
+        lookup.mutable_keys()->Add(keys->begin(), keys->end());
+        contender_count_ += keys->size();
+      } else {
+        unbounded_key_count_ += sums[index].get_key_count();
+      }
+    }
+    return {};
+  }
+
+  // The keys of consecutive calls must be distinct.
+  Task<Status> rank_totals(wire::VolumeRequest request) {
+    TRAFMAT_CO_TRY(check_not_cancelled());
+    TRAFMAT_CO_ASSIGN(const Responses responses, co_await shards_(std::move(request)));
+    co_return co_await context_.workers.run(context_.priority, [&]() -> Status {
+      for (std::size_t index = 0; index < query_.dimensions.size(); ++index) {
+        if (is_covered(query_.dimensions[index])) {
+          TRAFMAT_TRY(extend_ranking(responses, static_cast<int>(index)));
+        }
+      }
+      return {};
+    });
+  }
+
+  Status extend_ranking(const Responses& responses, int index) {
+    absl::flat_hash_map<std::uint64_t, VolumeTotals> sums;
+    std::uint64_t covered_count = 0;
+    for (const wire::VolumeResponse& response : responses) {
+      if (response.coverages_size() != 1 || index >= response.totals_size()) {
+        return make_response_error();
+      }
+      covered_count += response.coverages(0).length_packet_count();
+      const wire::VolumeResponse::Totals& totals = response.totals(index);
+      if (totals.packet_counts_size() != totals.keys_size() ||
+          totals.byte_counts_size() != totals.keys_size()) {
+        return make_response_error();
+      }
+      for (int entry = 0; entry < totals.keys_size(); ++entry) {
+        sums[totals.keys(entry)] += {totals.packet_counts(entry), totals.byte_counts(entry)};
+      }
+    }
+    if (covered_count != packet_count_) {
+      return make_error(ErrorCode::kInternal, "the volumes hold {} packets, but the cut has {}",
+                        covered_count, packet_count_);
+    }
+    std::vector<KeyedVolume>& ranking = answer_.rankings[index];
+    for (const KeyedVolume& entry : ranking) {
+      sums[entry.key] = entry.totals;
+    }
+    TopSelector selector(query_.options.top_count);
+    for (const auto& [key, totals] : sums) {
+      selector.offer_entry({key, totals.get_value(query_.options.weight)});
+    }
+    ranking.clear();
+    for (const RankedKey entry : selector.get_sorted_entries()) {
+      ranking.push_back({entry.key, sums[entry.key]});
+    }
+    return {};
+  }
+
+  const VolumeShards shards_;
+  const VolumeQuery query_;
+  const std::uint64_t packet_count_;
+  const JobContext context_;
+  wire::VolumeRequest request_;  // The fields that all requests share.
+  VolumeAnswer answer_;
+
+  // Set by find_contenders().
+  google::protobuf::RepeatedPtrField<wire::VolumeRequest::Keys> lookups_;
+  std::uint64_t contender_count_ = 0;
+  std::uint64_t key_count_ = 0;
+  std::uint64_t unbounded_key_count_ = 0;  // Of the dimensions whose contenders are unknown.
+};
+
+}  // namespace
+
+Task<Result<VolumeAnswer>> rank_volume(VolumeShards shards, VolumeQuery query,
+                                       std::uint64_t packet_count, JobContext context) {
+  VolumeRanker ranker(std::move(shards), std::move(query), packet_count, context);
+  co_return co_await ranker.compute_answer();
+}
+
+Task<Result<VolumeAnswer>> rank_local_volume(std::vector<LayerPtr> layers, VolumeQuery query,
+                                             std::uint64_t packet_count, WorkerPool& workers) {
+  MemoryBudget memory(SIZE_MAX / 2);
+  MarginalCache cache(memory, SIZE_MAX);
+  const JobContext context{workers, memory, Priority::kQuery};
+  const auto call_shard = [&](wire::VolumeRequest request) -> Task<Result<Responses>> {
+    TRAFMAT_CO_ASSIGN(wire::VolumeResponse response,
+                      co_await answer_volume_request(request, layers, cache, context));
+    co_return Responses{std::move(response)};
+  };
+  co_return co_await rank_volume(call_shard, std::move(query), packet_count, context);
+}
+
+Ranking convert_to_byte_ranking(const std::vector<KeyedVolume>& entries) {
+  Ranking ranking;
+  for (const auto& [key, totals] : entries) {
+    ranking.push_back({static_cast<std::uint32_t>(key), totals.byte_count});
+  }
+  return ranking;
+}
+
+VolumeQuery make_byte_query(const QueryOptions& options) {
+  return {options, {Dimension::kSource, Dimension::kDestination}};
+}
+
+Summary make_byte_summary(const VolumeAnswer& answer) {
+  return {.top_sources = convert_to_byte_ranking(answer.rankings[0]),
+          .top_destinations = convert_to_byte_ranking(answer.rankings[1]),
+          .valid_bytes = answer.byte_count};
+}
+
+Summary combine_summaries(Summary packets, Summary bytes) {
+  packets.top_sources = std::move(bytes.top_sources);
+  packets.top_destinations = std::move(bytes.top_destinations);
+  packets.valid_bytes = bytes.valid_bytes;
+  return packets;
+}
+
+}  // namespace trafmat
