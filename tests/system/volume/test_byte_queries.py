@@ -141,6 +141,6 @@ def test_parts_merges_spills_and_rebuilds_keep_the_volume(start_cluster, tmp_pat
     assert get_answers() == answers
     for node_id in (0, 2, 3, 4):
         cluster.kill_node(node_id)
-    for node_id in (0, 1, 2, 3):
+    for node_id in range(5):
         cluster.restart_node(node_id)
     assert get_answers() == answers
