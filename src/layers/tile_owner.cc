@@ -53,7 +53,8 @@ Fragment make_fragment(MemoryBudget& budget, const LayerKey& key, LayerPtr layer
                        SharedBytes encoded_layer = {}) {
   const std::size_t byte_count = layer->get_memory_bytes() + encoded_layer.size();
   return {key, std::move(layer), std::move(encoded_layer),
-          std::make_shared<const MemoryReservation>(budget.force_reserve(byte_count))};
+          std::make_shared<const MemoryReservation>(
+              budget.force_reserve(byte_count, MemoryPool::kFragments))};
 }
 
 bool is_single_fragment(const AssembledWindow& window) {
@@ -91,7 +92,8 @@ TileOwner::TileOwner(ServiceContext& context, const TileConfig& config, Executor
           "tile_reloaded_windows_total",
           "Windows read from the log because their fragments did not fit in memory.")),
       rebuilds_(context.metrics.get_counter("tile_rebuilds_total", "Finished tile rebuilds.")) {
-  context.memory.add_reclaimer([this](std::size_t byte_count) { reclaim_fragments(byte_count); });
+  context.memory.add_reclaimer([this](std::size_t byte_count) { reclaim_fragments(byte_count); },
+                               MemoryPool::kFragments);
   cluster.get_rpc_server().register_handler(kTileDeliveryMethod, executor_,
                                             [this](RpcRequest<wire::TileDeliveryRequest> request) {
                                               return handle_delivery(std::move(request));

@@ -66,10 +66,13 @@ struct TileService::Components {
         cluster(cluster_view),
         config(std::move(tile_config)),
         executor(context.runtime.get_next_executor()),
-        scan_cache(context.memory, {.limit_bytes = get_scan_cache_bytes(config, context.memory)}),
+        scan_cache(context.memory, {.limit_bytes = get_scan_cache_bytes(config, context.memory),
+                                    .pool = MemoryPool::kScans}),
         rebuild_cache(context.memory,
-                      {.limit_bytes = get_rebuild_cache_bytes(config, context.memory)}),
-        tails(context.memory, {.limit_bytes = get_tail_cache_bytes(config, context.memory)}),
+                      {.limit_bytes = get_rebuild_cache_bytes(config, context.memory),
+                       .pool = MemoryPool::kScans}),
+        tails(context.memory, {.limit_bytes = get_tail_cache_bytes(config, context.memory),
+                               .pool = MemoryPool::kScans}),
         deliveries(context.memory,
                    get_memory_share(context.memory, config.delivery_cache_fraction)),
         store(context.memory, {.cascade_levels = config.cascade_levels,
@@ -156,7 +159,7 @@ struct TileService::Components {
   ClusterView& cluster;
   const TileConfig config;
   const Executor executor;  // Of `catalog` and the members after it.
-  // These five are reclaimed in this order.
+  // These three are reclaimed in this order.
   LayerStore scan_cache;
   LayerStore rebuild_cache;
   LayerStore tails;

@@ -22,11 +22,11 @@ constexpr std::chrono::seconds kAdmissionTimeout{2};
 // anyway. A longer wait would make a leader replace this replica. After a timeout, no request waits
 // until one fits, because the requests behind it may be the ones that free memory.
 constexpr std::chrono::milliseconds kNodeRequestTimeout{500};
-// A few requests of over this fraction of the budget could exceed memory_limit. Close to it, they
-// wait up to this much longer, even if the leader replaces this replica meanwhile.
+// A few requests of over this fraction of the budget could exceed memory_limit. They then wait as
+// jobs, even if the leader replaces this replica meanwhile.
 constexpr std::size_t kLargestRequestDivisor = 8;
-constexpr std::chrono::seconds kCriticalMemoryTimeout{2};
-constexpr std::chrono::milliseconds kMemoryPollInterval{10};
+constexpr JobTimeouts kLargestRequestTimeouts{.reclaim = std::chrono::seconds(2),
+                                              .blocking = std::chrono::seconds(5)};
 // The requests of each ingest method share this fraction of the budget. One share for all would
 // deadlock, because the handler of a raw frame calls the other methods on other nodes.
 constexpr std::size_t kMethodShareDivisor = 4;
@@ -128,12 +128,16 @@ struct RpcServer::State {
     return &entry->second;
   }
 
-  Task<> wait_for_headroom(std::size_t byte_count) const {
-    const TimePoint deadline = Clock::now() + kCriticalMemoryTimeout;
-    while (byte_count > context.memory.get_limit_bytes() / kLargestRequestDivisor &&
-           context.memory.is_critical(byte_count) && Clock::now() < deadline) {
-      co_await sleep_for(kMemoryPollInterval);
+  Task<MemoryReservation> reserve_node_request(std::size_t byte_count) {
+    MemoryBudget& memory = context.memory;
+    if (byte_count > memory.get_limit_bytes() / kLargestRequestDivisor) {
+      co_return co_await memory.reserve_for_job(byte_count, JobKind::kTransfer,
+                                                kLargestRequestTimeouts);
     }
+    Result<MemoryReservation> reservation = co_await memory.reserve(
+        byte_count, is_memory_exhausted ? Duration::zero() : kNodeRequestTimeout);
+    is_memory_exhausted = !reservation.ok();
+    co_return reservation.ok() ? std::move(*reservation) : memory.force_reserve(byte_count);
   }
 
   Task<Result<RequestAdmission>> admit_request(const Caller* caller, std::uint32_t method_id,
@@ -142,14 +146,7 @@ struct RpcServer::State {
     RequestAdmission admission{method->request_memory.get()};
     if (admission.memory == nullptr) {
       if (context.memory.is_large(byte_count)) {
-        Result<MemoryReservation> reservation = co_await context.memory.reserve(
-            byte_count, is_memory_exhausted ? Duration::zero() : kNodeRequestTimeout);
-        is_memory_exhausted = !reservation.ok();
-        if (!reservation.ok()) {
-          co_await wait_for_headroom(byte_count);
-        }
-        admission.reservation =
-            reservation.ok() ? std::move(*reservation) : context.memory.force_reserve(byte_count);
+        admission.reservation = co_await reserve_node_request(byte_count);
       }
       co_return admission;
     }

@@ -53,10 +53,12 @@ Compactor::Compactor(ServiceContext& context, const TileConfig& config, Executor
                                                 "Input links of cascade merges on this node.")),
       spill_failures_(context.metrics.get_counter("tile_spill_failures_total",
                                                   "Layers dropped because they could not spill.")) {
-  context.memory.add_reclaimer([this](std::size_t byte_count) {
-    const std::size_t memory_bytes = store_.get_memory_bytes();
-    start_spills(memory_bytes - std::min(memory_bytes, byte_count));
-  });
+  context.memory.add_reclaimer(
+      [this](std::size_t byte_count) {
+        const std::size_t memory_bytes = store_.get_memory_bytes();
+        start_spills(memory_bytes - std::min(memory_bytes, byte_count));
+      },
+      MemoryPool::kLayers);
 }
 
 Task<LayerPtr> Compactor::pack_lasting_layer(LayerKey key, LayerPtr layer, Priority priority) {
@@ -79,7 +81,7 @@ bool Compactor::can_pin_layer(const Layer& layer) {
   constexpr std::size_t kMaxHeadroomBytes = std::size_t{256} << 20;
   const std::size_t headroom_bytes =
       std::min(kMaxHeadroomBytes, context_.memory.get_limit_bytes() / 3);
-  return context_.memory.try_reserve(layer.get_memory_bytes() + headroom_bytes).has_value();
+  return context_.memory.try_borrow(layer.get_memory_bytes() + headroom_bytes).has_value();
 }
 
 Task<Result<LayerPtr>> Compactor::add_pinned_layer(LayerKey key, LayerPtr layer,

@@ -57,18 +57,36 @@ struct LayerLoader::Load {
 
   // A step restricts its layer to its key or, if the layer is null, decodes a cached delivery or
   // scans the log.
+  struct PendingStep {
+    OffsetRange range;
+    std::shared_ptr<const TileSet> tiles;  // Shared, because a load can have thousands of steps.
+    LayerPtr layer;
+  };
   struct FeedSteps {
-    std::vector<KeyedLayer> pending;
+    FeedId feed = 0;
+    std::vector<PendingStep> pending;
     std::size_t running_count = 0;
+
+    KeyedLayer pop_step() {
+      KeyedLayer step{{feed, pending.back().range, *pending.back().tiles},
+                      std::move(pending.back().layer)};
+      pending.pop_back();
+      return step;
+    }
   };
   std::map<FeedId, FeedSteps> feeds;
+  std::shared_ptr<const TileSet> last_tiles;
   std::uint64_t step_count = 0;
   std::uint64_t max_step_packet_count = 1;
 
   void add_step(KeyedLayer step) {
     ++step_count;
     max_step_packet_count = std::max(max_step_packet_count, estimate_packet_count(step.key));
-    feeds[step.key.feed].pending.push_back(std::move(step));
+    if (!last_tiles || *last_tiles != step.key.tiles) {
+      last_tiles = std::make_shared<const TileSet>(step.key.tiles);
+    }
+    feeds.try_emplace(step.key.feed, step.key.feed)
+        .first->second.pending.push_back({step.key.range, last_tiles, std::move(step.layer)});
   }
 
   // Returns the unfinished feed with the fewest running steps, or null. This spreads the scans over
@@ -234,8 +252,7 @@ Task<Status> LayerLoader::run_steps(Load& load) {
     TRAFMAT_CO_TRY(check_not_cancelled());
     // Newest first: small windows recover soonest, and all owners ask for a range while it is
     // cached.
-    const KeyedLayer step = std::move(feed->pending.back());
-    feed->pending.pop_back();
+    const KeyedLayer step = feed->pop_step();
     if (!load.is_needed(step.key)) {
       continue;
     }

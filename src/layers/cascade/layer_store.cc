@@ -89,8 +89,8 @@ std::vector<LayerKey> merge_gaps(const std::vector<LayerKey>& gaps) {
 
 }  // namespace
 
-LayerPtr charge_layer(MemoryBudget& budget, LayerPtr layer) {
-  MemoryReservation reservation = budget.force_reserve(layer->get_memory_bytes());
+LayerPtr charge_layer(MemoryBudget& budget, LayerPtr layer, MemoryPool pool) {
+  MemoryReservation reservation = budget.force_reserve(layer->get_memory_bytes(), pool);
   const auto owner = std::make_shared<std::pair<MemoryReservation, LayerPtr>>(
       std::move(reservation), std::move(layer));
   return {owner, owner->second.get()};
@@ -98,7 +98,7 @@ LayerPtr charge_layer(MemoryBudget& budget, LayerPtr layer) {
 
 LayerStore::LayerStore(MemoryBudget& budget, LayerStoreConfig config)
     : budget_(budget), config_(std::move(config)) {
-  budget_.add_reclaimer([this](std::size_t byte_count) { evict_bytes(byte_count); });
+  budget_.add_reclaimer([this](std::size_t byte_count) { evict_bytes(byte_count); }, config_.pool);
 }
 
 void LayerStore::set_owned_tiles(const TileSet& tiles) {
@@ -153,7 +153,7 @@ bool LayerStore::is_required(const LayerKey& key) {
 }
 
 LayerPtr LayerStore::insert_layer(const LayerKey& key, LayerPtr layer) {
-  layer = charge_layer(budget_, std::move(layer));
+  layer = charge_layer(budget_, std::move(layer), config_.pool);
   LayerPtr replaced;
   {
     const std::lock_guard lock(mutex_);
@@ -163,13 +163,14 @@ LayerPtr LayerStore::insert_layer(const LayerKey& key, LayerPtr layer) {
       feed.valid_ends.emplace(config_.live_horizon, key.range.begin);
     }
     feed.valid_ends->record_offset(feed.valid_end, Clock::now());
-    Hierarchy* hierarchy = find_hierarchy(key);
-    if (hierarchy == nullptr) {
-      feed.partitions.push_back({key.tiles, Hierarchy(config_.cascade_levels)});
-      hierarchy = &feed.partitions.back().hierarchy;
+    Partition* partition = find_partition(key);
+    if (partition == nullptr) {
+      partition = &feed.partitions.emplace_back(key.tiles, Hierarchy(config_.cascade_levels));
     }
-    replaced = remove_layer(*hierarchy, key.range);
-    hierarchy->insert_layer(key.range, layer, Clock::now());
+    replaced = remove_layer(partition->hierarchy, key.range);
+    partition->hierarchy.insert_layer(key.range, layer, Clock::now());
+    layers_by_size_.try_emplace({layer->get_memory_bytes(), &partition->hierarchy, key.range},
+                                key.feed, partition);
     ++insertions_since_trim_;
     visit_credit_ += kMaxVisitsPerInsertion;
     if ((key.tiles & standby_tiles_).any()) {
@@ -364,31 +365,32 @@ void LayerStore::evict_candidates(Tier max_tier, std::size_t& byte_count) {
 
 std::optional<KeyedLayer> LayerStore::find_largest_layer(
     const std::function<bool(const LayerPtr&)>& is_candidate) const {
-  std::optional<KeyedLayer> largest;
   const std::lock_guard lock(mutex_);
-  for (const auto& [id, feed] : feeds_) {
-    for (const Partition& partition : feed.partitions) {
-      for (const auto& [range, entry] : partition.hierarchy.get_entries()) {
-        if ((!largest || entry.layer->get_memory_bytes() > largest->layer->get_memory_bytes()) &&
-            is_candidate(entry.layer)) {
-          largest = {{id, range, partition.tiles}, entry.layer};
-        }
-      }
+  for (const auto& [key, location] : std::views::reverse(layers_by_size_)) {
+    if (const LayerPtr& layer = key.hierarchy->get_entries().at(key.range).layer;
+        is_candidate(layer)) {
+      return KeyedLayer{{location.first, key.range, location.second->tiles}, layer};
     }
   }
-  return largest;
+  return std::nullopt;
+}
+
+LayerStore::Partition* LayerStore::find_partition(const LayerKey& key) {
+  std::list<Partition>& partitions = feeds_[key.feed].partitions;
+  const auto partition = std::ranges::find(partitions, key.tiles, &Partition::tiles);
+  return partition == partitions.end() ? nullptr : &*partition;
 }
 
 Hierarchy* LayerStore::find_hierarchy(const LayerKey& key) {
-  std::list<Partition>& partitions = feeds_[key.feed].partitions;
-  const auto partition = std::ranges::find(partitions, key.tiles, &Partition::tiles);
-  return partition == partitions.end() ? nullptr : &partition->hierarchy;
+  Partition* const partition = find_partition(key);
+  return partition == nullptr ? nullptr : &partition->hierarchy;
 }
 
 LayerPtr LayerStore::remove_layer(Hierarchy& hierarchy, OffsetRange range) {
   LayerPtr layer = hierarchy.erase_layer(range);
   if (layer) {
     --layer_count_;
+    layers_by_size_.erase({layer->get_memory_bytes(), &hierarchy, range});
     memory_bytes_ -= layer->get_memory_bytes();
   }
   return layer;
@@ -405,28 +407,25 @@ bool LayerStore::is_required(const Feed& feed, const Partition& partition,
          !(owned->hierarchy.is_superseded(range) || owned->hierarchy.get_entries().contains(range));
 }
 
-bool LayerStore::is_standby_layer(const Feed& feed, const Partition& partition,
-                                  OffsetRange range) const {
-  return range.begin >= get_newest_window_begin(feed.valid_end, kMaxLevel) &&
-         (partition.tiles & standby_tiles_).any() && !partition.hierarchy.is_superseded(range);
-}
-
 std::size_t LayerStore::append_candidates(Feed& feed,
                                           std::vector<EvictionCandidate>& candidates) const {
   std::size_t kept_bytes = 0;
   const TimePoint now = Clock::now();
   const std::uint64_t min_merge_size =
       config_.cascade_levels.empty() ? 0 : get_window_size(config_.cascade_levels.front());
+  const std::uint64_t required_begin = get_newest_window_begin(feed.valid_end, kMaxLevel);
   const std::uint64_t past_end = feed.valid_ends ? feed.valid_ends->get_past_offset(now) : 0;
   const std::uint64_t live_begin = get_newest_window_begin(past_end, kMaxLevel);
   for (Partition& partition : feed.partitions) {
     auto& [tiles, hierarchy] = partition;
     const bool has_owned_tiles = (tiles & owned_tiles_).any();
+    const bool has_standby_tiles = (tiles & standby_tiles_).any();
     const double tile_share = static_cast<double>(tiles.count()) / kTileCount;
     for (const auto& [range, entry] : hierarchy.get_entries()) {
       const Layer& layer = *entry.layer;
       const bool is_required_layer = has_owned_tiles && is_required(feed, partition, range);
-      const bool is_standby = !is_required_layer && is_standby_layer(feed, partition, range);
+      const bool is_standby = has_standby_tiles && !is_required_layer &&
+                              range.begin >= required_begin && !hierarchy.is_superseded(range);
       kept_bytes += is_required_layer || is_standby ? estimate_stored_bytes(layer) : 0;
       if (entry.layer.use_count() > 1 || is_required_layer) {
         continue;

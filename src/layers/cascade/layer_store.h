@@ -17,7 +17,8 @@
 namespace trafmat {
 
 // Returns a pointer to `layer` that charges its memory to `budget` while any copy exists.
-[[nodiscard]] LayerPtr charge_layer(MemoryBudget& budget, LayerPtr layer);
+[[nodiscard]] LayerPtr charge_layer(MemoryBudget& budget, LayerPtr layer,
+                                    MemoryPool pool = MemoryPool::kWork);
 
 struct LayerStoreConfig {
   std::vector<int> cascade_levels;
@@ -25,6 +26,7 @@ struct LayerStoreConfig {
   std::size_t max_redundant_bytes = SIZE_MAX;
   // The layers that served a newest window this long ago, or since, are evicted last.
   Duration live_horizon{};
+  MemoryPool pool = MemoryPool::kLayers;
 };
 
 // Disjoint parts that sum to the matrix of a LayerKey.
@@ -136,6 +138,13 @@ class LayerStore {
     kStandby,
     kNewest,  // Served the newest window of some level within config.live_horizon.
   };
+  struct SizeKey {
+    std::size_t memory_bytes = 0;
+    const Hierarchy* hierarchy = nullptr;
+    OffsetRange range;
+
+    auto operator<=>(const SizeKey&) const = default;
+  };
   struct EvictionCandidate {
     const Feed* feed = nullptr;
     Partition* partition = nullptr;
@@ -149,12 +158,11 @@ class LayerStore {
   };
 
   // These require mutex_. A removed layer is returned, to be freed after mutex_ is released.
+  [[nodiscard]] Partition* find_partition(const LayerKey& key);
   [[nodiscard]] Hierarchy* find_hierarchy(const LayerKey& key);
   [[nodiscard]] LayerPtr remove_layer(Hierarchy& hierarchy, OffsetRange range);
   [[nodiscard]] bool is_required(const Feed& feed, const Partition& partition,
                                  OffsetRange range) const;
-  [[nodiscard]] bool is_standby_layer(const Feed& feed, const Partition& partition,
-                                      OffsetRange range) const;
   // Calls `add_layer(part, layer, stored_tiles)` for disjoint parts of `key`, and returns the gaps.
   template <typename Function>
   [[nodiscard]] std::vector<LayerKey> visit_cover(const LayerKey& key, Function add_layer);
@@ -181,6 +189,7 @@ class LayerStore {
   TileSet owned_tiles_;
   TileSet standby_tiles_;
   std::map<FeedId, Feed> feeds_;
+  std::map<SizeKey, std::pair<FeedId, const Partition*>> layers_by_size_;
   std::atomic<std::size_t> layer_count_ = 0;
   std::atomic<std::size_t> memory_bytes_ = 0;
   std::atomic<std::size_t> insertions_since_trim_ = 0;

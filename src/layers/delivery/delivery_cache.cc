@@ -12,14 +12,15 @@ constexpr std::size_t kEntryOverheadBytes = 256;
 
 DeliveryCache::DeliveryCache(MemoryBudget& budget, std::size_t limit_bytes)
     : budget_(budget), limit_bytes_(limit_bytes) {
-  budget_.add_reclaimer([this](std::size_t byte_count) { evict_windows(byte_count); });
+  budget_.add_reclaimer([this](std::size_t byte_count) { evict_windows(byte_count); },
+                        MemoryPool::kDeliveries);
 }
 
 void DeliveryCache::insert_window(const LayerKey& key, SharedBytes encoded_layer,
                                   bool is_high_cardinality) {
   // The allocator rounds a size up by an eighth on average.
-  MemoryReservation reservation =
-      budget_.force_reserve(encoded_layer.size() * 9 / 8 + kEntryOverheadBytes);
+  MemoryReservation reservation = budget_.force_reserve(
+      encoded_layer.size() * 9 / 8 + kEntryOverheadBytes, MemoryPool::kDeliveries);
   const std::size_t high_cardinality_bytes = is_high_cardinality ? reservation.size() : 0;
   {
     const std::lock_guard lock(mutex_);

@@ -236,7 +236,8 @@ Task<Distributor::Deliveries> Distributor::split_fragment(
     return routing->split_layer(key, *sum);
   };
   const auto reserve_and_run_job = [&]() -> Task<Deliveries> {
-    const MemoryReservation reservation = co_await context_.memory.reserve_for_job(job_bytes);
+    const MemoryReservation reservation =
+        co_await context_.memory.reserve_for_job(job_bytes, JobKind::kCompute);
     co_return co_await context_.workers.run(Priority::kMerge, run_job);
   };
   co_return co_await job_bytes_.run_task(job_bytes, reserve_and_run_job());

@@ -179,7 +179,7 @@ Task<RpcResult<wire::LayerPushResponse>> StandbyFollower::handle_push(
   LayerBatch batch{std::move(request.message), std::move(request.attachments)};
   std::optional<MemoryReservation> reservation;
   if (store_.has_standby_room()) {
-    reservation = context_.memory.try_reserve(kDecodedSizeFactor * batch.count_bytes());
+    reservation = context_.memory.try_borrow(kDecodedSizeFactor * batch.count_bytes());
   }
   if (reservation) {
     TRAFMAT_CO_TRY(co_await transfer_.store_batch(std::move(batch), Priority::kBackgroundQuery));

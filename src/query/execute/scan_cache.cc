@@ -146,7 +146,7 @@ void ScanCache::insert_state(std::span<const LayerPtr> layers, ScanStatePtr stat
   if (entry.byte_count > capacity_bytes || memory_.is_exceeded()) {
     return;
   }
-  entry.reservation = memory_.force_reserve(state_bytes);
+  entry.reservation = memory_.force_reserve(state_bytes, MemoryPool::kCaches);
 
   const std::lock_guard lock(entries_->mutex);
   std::list<Entry>& list = entries_->list;

@@ -313,9 +313,7 @@ Task<Result<MemoryReservation>> ShardServer::reserve_memory(const Session& sessi
       co_return reservation;
     }
     if (std::ranges::none_of(sessions_, is_older)) {
-      // A round waits for other nodes, so it must not hold the reservation of a job.
-      co_await context_.memory.reserve_for_job(byte_count);
-      co_return context_.memory.force_reserve(byte_count);
+      co_return co_await context_.memory.reserve_for_job(byte_count, JobKind::kBuffer);
     }
   }
 }

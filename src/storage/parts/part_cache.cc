@@ -19,7 +19,8 @@ PartCache::PartCache(MemoryBudget& memory, std::size_t max_bytes)
 }
 
 void PartCache::insert_part(const PartId& id, SharedBytes bytes) {
-  MemoryReservation reservation = memory_.force_reserve(bytes.size() + kEntryOverheadBytes);
+  MemoryReservation reservation =
+      memory_.force_reserve(bytes.size() + kEntryOverheadBytes, MemoryPool::kCaches);
   const std::lock_guard lock(mutex_);
   if (const auto [entry, is_new] = entries_.try_emplace(id); is_new) {
     byte_count_ += reservation.size();

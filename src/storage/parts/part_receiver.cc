@@ -135,7 +135,7 @@ void PartReceiver::keep_layers(const PartId& id, PartLayers layers) {
   for (const LayerPtr& layer : layers.layers) {
     byte_count += layer->get_memory_bytes();
   }
-  MemoryReservation reservation = context_.memory.force_reserve(byte_count);
+  MemoryReservation reservation = context_.memory.force_reserve(byte_count, MemoryPool::kCaches);
   if (const std::lock_guard lock(mutex_); !kept_index_.contains(id)) {
     kept_parts_.push_back({id, std::move(layers), std::move(reservation)});
     kept_index_[id] = std::prev(kept_parts_.end());

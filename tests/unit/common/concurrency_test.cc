@@ -196,7 +196,7 @@ TEST_F(ConcurrencyTest, OnlyOneLargeJobExceedsTheMemoryBudget) {
   MemoryBudget& memory = context_.memory;
   const auto start_job = [&](std::size_t byte_count, Duration timeout) {
     return start_task(context_.runtime.get_next_executor(),
-                      memory.reserve_for_job(byte_count, timeout, 1h));
+                      memory.reserve_for_job(byte_count, JobKind::kRead, {timeout, 1h}));
   };
   const auto wait_for_job = [](const Future<MemoryReservation>& job) {
     TRAFMAT_CHECK(wait_until([&] { return job.is_ready(); }));
@@ -210,12 +210,15 @@ TEST_F(ConcurrencyTest, OnlyOneLargeJobExceedsTheMemoryBudget) {
   ASSERT_TRUE(wait_until([&] { return memory.get_waiting_bytes() == 500; }));
   const auto third = start_job(700, 1h);
   EXPECT_FALSE(memory.try_reserve(50));
-  EXPECT_EQ(wait_for_job(start_job(10, 1h)).size(), 10U);
+  EXPECT_EQ(context_.runtime.run_blocking(memory.reserve_for_job(10, JobKind::kCompute)).size(),
+            10U);
   EXPECT_FALSE(second.is_ready());
 
   running = {};
   running = wait_for_job(second);
-  EXPECT_EQ(memory.get_used_bytes(), 1100U);
+  EXPECT_TRUE(
+      wait_until([&] { return memory.get_used_bytes() - memory.get_waiting_bytes() == 1100; }));
+  EXPECT_FALSE(third.is_ready());
   const MemoryReservation buffers = memory.force_reserve(200);
   running = {};
   ASSERT_TRUE(wait_until([&] { return memory.get_waiting_bytes() == 700; }));
@@ -227,7 +230,7 @@ TEST_F(ConcurrencyTest, LargeJobsDoNotWaitAgainForMemoryThatStayedInUse) {
   MemoryBudget& memory = context_.memory;
   const auto start_job = [&](Duration timeout) {
     return start_task(context_.runtime.get_next_executor(),
-                      memory.reserve_for_job(500, timeout, 1h));
+                      memory.reserve_for_job(500, JobKind::kRead, {timeout, 1h}));
   };
   const auto finish_job = [](const Future<MemoryReservation>& job) {
     return wait_until([&] { return job.is_ready(); }) &&
@@ -247,10 +250,10 @@ TEST_F(ConcurrencyTest, LargeJobsDoNotWaitAgainForMemoryThatStayedInUse) {
 TEST_F(ConcurrencyTest, TimeoutOfASmallerJobDoesNotSkipTheWaitOfALargerOne) {
   MemoryBudget& memory = context_.memory;
   MemoryReservation layers = memory.force_reserve(1000);
-  context_.runtime.run_blocking(memory.reserve_for_job(100, 0s, 1h));
+  context_.runtime.run_blocking(memory.reserve_for_job(100, JobKind::kRead, {0s, 1h}));
 
-  const auto job =
-      start_task(context_.runtime.get_next_executor(), memory.reserve_for_job(500, 1h, 1h));
+  const auto job = start_task(context_.runtime.get_next_executor(),
+                              memory.reserve_for_job(500, JobKind::kRead, {1h, 1h}));
   ASSERT_TRUE(wait_until([&] { return job.is_ready() || memory.get_waiting_bytes() == 500; }));
   std::this_thread::sleep_for(50ms);
   EXPECT_FALSE(job.is_ready());
@@ -265,8 +268,8 @@ TEST_F(ConcurrencyTest, JobThatAloneExceedsTheCriticalUseStartsAtItsTimeout) {
   for (const std::size_t layer_bytes : {0, 1000}) {
     const MemoryReservation layers = memory.force_reserve(layer_bytes);
     const TimePoint timeout_time = Clock::now() + 100ms;
-    const auto job =
-        start_task(context_.runtime.get_next_executor(), memory.reserve_for_job(1500, 100ms, 1h));
+    const auto job = start_task(context_.runtime.get_next_executor(),
+                                memory.reserve_for_job(1500, JobKind::kRead, {100ms, 1h}));
     ASSERT_TRUE(wait_until([&] { return job.is_ready(); }));
     EXPECT_GE(Clock::now(), timeout_time);
     EXPECT_EQ(std::exchange(job.get_value(), {}).size(), 1500U);
@@ -277,8 +280,8 @@ TEST_F(ConcurrencyTest, JobAboveTheCriticalUseWaitsUntilMemoryIsFreed) {
   MemoryBudget& memory = context_.memory;
   memory.set_critical_bytes(1020);
   MemoryReservation layers = memory.force_reserve(1000);
-  const auto job =
-      start_task(context_.runtime.get_next_executor(), memory.reserve_for_job(500, 1h, 1h));
+  const auto job = start_task(context_.runtime.get_next_executor(),
+                              memory.reserve_for_job(500, JobKind::kRead, {1h, 1h}));
   ASSERT_TRUE(wait_until([&] { return job.is_ready() || memory.get_waiting_bytes() == 500; }));
   EXPECT_FALSE(memory.is_critical());  // The job has allocated nothing.
 
@@ -294,7 +297,7 @@ TEST_F(ConcurrencyTest, BlockedLargeJobsDelayOthersOnlyForTheMaximumWaitTime) {
   // The first job fits, the second exceeds the limit, and the third finds both running.
   for (int index = 0; index < 3; ++index) {
     jobs.push_back(start_task(context_.runtime.get_next_executor(),
-                              context_.memory.reserve_for_job(800, 1h, 50ms)));
+                              context_.memory.reserve_for_job(800, JobKind::kRead, {1h, 50ms})));
     ASSERT_TRUE(wait_until([&] { return jobs.back().is_ready(); }));
   }
   EXPECT_EQ(context_.memory.get_used_bytes(), 2400U);

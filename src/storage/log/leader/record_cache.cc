@@ -34,7 +34,7 @@ RecordCache::RecordCache(MemoryBudget& memory, std::size_t max_bytes)
 void RecordCache::insert_record(LogId log, const LogRecord& record, Source source) {
   const std::size_t size = SegmentExtent::estimate_record_bytes(record) + kEntryOverheadBytes;
   std::optional<MemoryReservation> reservation =
-      size <= max_bytes_ ? memory_.try_reserve(size) : std::nullopt;
+      size <= max_bytes_ ? memory_.try_borrow(size, MemoryPool::kCaches) : std::nullopt;
   if (!reservation) {
     return;
   }

@@ -8,8 +8,8 @@ namespace trafmat {
 namespace {
 
 // A feed accepts no frames until its takeover ends.
-constexpr Duration kUrgentTimeout = std::chrono::milliseconds(250);
-constexpr Duration kMaxUrgentWaitTime = std::chrono::seconds(1);
+constexpr JobTimeouts kUrgentTimeouts{.reclaim = std::chrono::milliseconds(250),
+                                      .blocking = std::chrono::seconds(1)};
 
 // The last record of a read can exceed max_bytes. The first one stands for its size.
 std::size_t estimate_excess_bytes(const SegmentStore& store, const ReplicaRequest& request) {
@@ -23,13 +23,10 @@ std::size_t estimate_excess_bytes(const SegmentStore& store, const ReplicaReques
 Task<Result<ReplicaResponse>> TransferMemory::run_read(ReplicaRequest request,
                                                        Task<Result<ReplicaResponse>> read) const {
   const std::size_t byte_count = request.query.max_bytes + estimate_excess_bytes(store_, request);
-  // A read can wait for a stalled peer or disk, so it must not hold the reservation of a job.
-  if (request.is_urgent) {
-    co_await memory_.reserve_for_job(byte_count, kUrgentTimeout, kMaxUrgentWaitTime);
-  } else {
-    co_await memory_.reserve_for_job(byte_count);
-  }
-  co_return co_await charge_response(byte_count, std::move(read));
+  MemoryReservation reservation = co_await (
+      request.is_urgent ? memory_.reserve_for_job(byte_count, JobKind::kTransfer, kUrgentTimeouts)
+                        : memory_.reserve_for_job(byte_count, JobKind::kBuffer));
+  co_return co_await charge_response(std::move(reservation), std::move(read));
 }
 
 Task<Result<ReplicaResponse>> TransferMemory::serve_read(ReplicaRequest request,
@@ -40,14 +37,13 @@ Task<Result<ReplicaResponse>> TransferMemory::serve_read(ReplicaRequest request,
     byte_count =
         std::min(byte_count, request.query.max_bytes + estimate_excess_bytes(store_, request));
   }
-  // The wait is short, because the caller holds memory for which this node's reads may wait.
-  co_await memory_.reserve_for_job(byte_count, kUrgentTimeout, kMaxUrgentWaitTime);
-  co_return co_await charge_response(byte_count, std::move(read));
+  co_return co_await charge_response(
+      co_await memory_.reserve_for_job(byte_count, JobKind::kTransfer, kUrgentTimeouts),
+      std::move(read));
 }
 
 Task<Result<ReplicaResponse>> TransferMemory::charge_response(
-    std::size_t estimated_bytes, Task<Result<ReplicaResponse>> read) const {
-  MemoryReservation reservation = memory_.force_reserve(estimated_bytes);
+    MemoryReservation reservation, Task<Result<ReplicaResponse>> read) const {
   TRAFMAT_CO_ASSIGN(ReplicaResponse response, co_await std::move(read));
   reservation = {};
   for (LogRecord& record : response.records) {

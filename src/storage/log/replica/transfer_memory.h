@@ -22,7 +22,7 @@ class TransferMemory {
                                            Task<Result<ReplicaResponse>> read) const;
 
  private:
-  Task<Result<ReplicaResponse>> charge_response(std::size_t estimated_bytes,
+  Task<Result<ReplicaResponse>> charge_response(MemoryReservation reservation,
                                                 Task<Result<ReplicaResponse>> read) const;
 
   MemoryBudget& memory_;
