@@ -15,6 +15,9 @@ constexpr Duration kCheckInterval = std::chrono::milliseconds(500);
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(4);
 // A busy standby fetches no layers for up to this long.
 constexpr Duration kMaxDeferral = std::chrono::seconds(20);
+// After a failure, queries and rebuilds have the processors for this long. A node that only
+// restarts is back by then.
+constexpr Duration kFailoverDeferral = std::chrono::seconds(3);
 // A pushed layer takes up to this many times its encoded size while it is decoded and packed.
 constexpr std::size_t kDecodedSizeFactor = 2;
 
@@ -24,6 +27,7 @@ void StandbyFollower::Subscription::set_tiles(const TileSet& new_tiles) {
   if (!is_subset(new_tiles, std::exchange(tiles, new_tiles))) {
     progress.clear();
     ++gain_count;
+    gain_time = Clock::now();
     is_current = false;
   } else if (tiles.none()) {
     is_current = true;
@@ -101,14 +105,16 @@ Task<> StandbyFollower::follow_tiles(Subscription& subscription) {
       return store_.has_standby_room() && (key.tiles & subscription.tiles).any() &&
              owner_.is_required(key);
     };
-    // On a busy cluster a push is more often late than lost, and the fetch costs several times
-    // more.
-    const bool is_deferred =
-        &subscription == &standby_ && owner_.is_busy() && Clock::now() < fetch_time + kMaxDeferral;
+    const bool is_deferred = &subscription == &standby_ &&
+                             Clock::now() < fetch_time + kMaxDeferral &&
+                             should_defer_standby_fetch();
     FetchOutcome outcome{.is_temporary = true};
     if (!is_deferred) {
       fetch_time = Clock::now();
-      outcome = co_await fetcher_.fetch_layers(std::move(keys), subscription.purpose, is_needed);
+      outcome = co_await (
+          &subscription == &planned_
+              ? fetch_planned_layers(std::move(keys), is_needed)
+              : fetcher_.fetch_layers(std::move(keys), FetchPurpose::kStandby, is_needed));
     }
     // After a failed fetch the tiles move anyway, and are rebuilt from the log.
     if (&subscription == &planned_) {
@@ -129,6 +135,25 @@ Task<> StandbyFollower::follow_tiles(Subscription& subscription) {
     subscription.is_current = is_current;
     delay = is_current || is_deferred ? kCheckInterval : std::min(2 * delay, kMaxRetryDelay);
   }
+}
+
+bool StandbyFollower::should_defer_standby_fetch() const {
+  // On a busy cluster a push is more often late than lost, and the fetch costs several times more.
+  return owner_.is_busy() || context_.workers.is_saturated() ||
+         (!cluster_.get_placement()->displaced_tiles.empty() &&
+          Clock::now() < standby_.gain_time + kFailoverDeferral);
+}
+
+Task<FetchOutcome> StandbyFollower::fetch_planned_layers(std::vector<LayerKey> keys,
+                                                         KeyPredicate is_needed) {
+  const TimePoint deadline = planned_.gain_time + config_.background_rebuild_timeout;
+  const FetchOutcome outcome = co_await fetcher_.fetch_layers(
+      keys, FetchPurpose::kStandby,
+      [&](const LayerKey& key) { return Clock::now() < deadline && is_needed(key); });
+  if (Clock::now() < deadline) {
+    co_return outcome;
+  }
+  co_return co_await fetcher_.fetch_layers(std::move(keys), FetchPurpose::kOwner, is_needed);
 }
 
 Cut StandbyFollower::list_due_ranges(Subscription& subscription) {

@@ -35,10 +35,10 @@ class StandbyFollower {
 
   // The tiles of one role.
   struct Subscription {
-    FetchPurpose purpose = FetchPurpose::kStandby;
     TileSet tiles;
     std::map<FeedId, Progress> progress;  // A feed is absent until its layers have been fetched.
     std::uint64_t gain_count = 0;         // Of the placements that added tiles.
+    TimePoint gain_time;                  // Of the last of them.
     std::atomic<bool> is_current = true;
     // Where the feeds stood at recent times, oldest first.
     std::deque<std::pair<TimePoint, Cut>> positions;
@@ -49,6 +49,10 @@ class StandbyFollower {
   };
 
   Task<> follow_tiles(Subscription& subscription);
+  // Whether the layers of standby_ should leave the processors to the recovery from a failure.
+  [[nodiscard]] bool should_defer_standby_fetch() const;
+  // Fetches as background work, and after config.background_rebuild_timeout ahead of queries.
+  Task<FetchOutcome> fetch_planned_layers(std::vector<LayerKey> keys, KeyPredicate is_needed);
   // Returns the ranges that the owners should have pushed since they were last checked.
   [[nodiscard]] Cut list_due_ranges(Subscription& subscription);
   [[nodiscard]] std::vector<LayerKey> find_gaps(const FeedRange& due, const TileSet& tiles);
@@ -63,8 +67,8 @@ class StandbyFollower {
   LayerTransfer& transfer_;
   LayerFetcher& fetcher_;
 
-  Subscription standby_{FetchPurpose::kStandby};
-  Subscription planned_{FetchPurpose::kOwner};
+  Subscription standby_;
+  Subscription planned_;
   std::atomic<std::uint64_t> placement_version_ = 0;
   Notifier placement_applied_;
 };
