@@ -175,14 +175,14 @@ class Node::Services {
                    DataDirectory::open(config_.data_directory, config_.cluster.node_id));
     // Otherwise a failed disk's node would join at each restart, which postpones repair.
     TRAFMAT_TRY(directory_.probe_disk());
-    TRAFMAT_ASSIGN(TlsContext tls, create_tls_context(config_.tls));
-    http_server_.emplace(context_, router_, std::move(tls));
-    TRAFMAT_TRY(http_server_->listen(get_listen_address(config_, config_.cluster.http_address)));
+    // A node whose port is in use must not join either.
+    TRAFMAT_TRY(Listener(context_.runtime)
+                    .listen(get_listen_address(config_, config_.cluster.http_address),
+                            config_.tls.is_enabled()));
     // Once this process listens, the call could reach it, and would wait for its start.
     TRAFMAT_TRY(context_.runtime.run_blocking(check_node_id_is_free(
         context_.runtime, config_.cluster, config_.tls, config_.cluster.rpc_address, 0)));
     TRAFMAT_TRY(rpc_server_.listen());
-    http_server_->start();
 
     TRAFMAT_TRY(connect_to_cluster());
     TRAFMAT_TRY(open_store());
@@ -197,6 +197,7 @@ class Node::Services {
           retry_until_etcd_answers([this] { return feed_names_->synchronize_after_join(); }));
     }
     add_routes();
+    TRAFMAT_TRY(start_http_server());
     spdlog::info("node={} serves http_address={} (version " TRAFMAT_VERSION ")",
                  config_.cluster.node_id, config_.cluster.http_address);
     return {};
@@ -222,6 +223,17 @@ class Node::Services {
   [[nodiscard]] MemoryBudget& get_memory_budget() { return context_.memory; }
 
  private:
+  // Until then connections are refused, so that clients and proxies try another node at once.
+  Status start_http_server() {
+    if (!http_server_) {
+      TRAFMAT_ASSIGN(TlsContext tls, create_tls_context(config_.tls));
+      http_server_.emplace(context_, router_, std::move(tls));
+      TRAFMAT_TRY(http_server_->listen(get_listen_address(config_, config_.cluster.http_address)));
+      http_server_->start();
+    }
+    return {};
+  }
+
   Status connect_to_cluster() {
     ClusterConfig cluster_config = config_.cluster;
     cluster_config.key_fingerprint = compute_key_fingerprint(key_);
@@ -278,6 +290,8 @@ class Node::Services {
       if (Clock::now() >= next_warning_time) {
         spdlog::warn("waiting for etcd: {}", status.error().message);
         next_warning_time = Clock::now() + kWarningInterval;
+        // Its 503 tells an operator that the node runs.
+        TRAFMAT_TRY(start_http_server());
       }
       std::this_thread::sleep_for(100ms);
     }

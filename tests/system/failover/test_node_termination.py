@@ -6,11 +6,13 @@ import select
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
+from harness.api import Api
 from harness.cluster import Cluster
 from harness.processes import BINARY, TIMEOUT_SECONDS, wait_until
 from harness.reference import make_headers
@@ -38,6 +40,22 @@ def test_snapshots_from_just_before_a_stop_are_detected(
 
     status = restart_until_settled(cluster)
     assert status.get("next_sequence", len(HEADERS)) == len(HEADERS), status
+
+
+def test_starting_node_refuses_connections_instead_of_requests(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(node_count=3)
+    cluster.kill_node(0)
+    cluster.restart_node(0)
+    api = Api([cluster.nodes[0]["http_address"]])
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    response = None
+    while response is None:  # wait_until would sleep through most of the start.
+        assert time.monotonic() < deadline
+        with suppress(ConnectionError):
+            response = api.request_once("GET", "/v1/node")
+    log = (cluster.directory / "logs" / "node-0.log").read_text()
+    assert response.status == 200 or "waiting for etcd" in log, response.body
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
