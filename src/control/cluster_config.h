@@ -25,6 +25,9 @@ struct ClusterConfig {
   std::uint32_t weight = kDefaultNodeWeight;             // As in NodeInfo.
   std::string zone;                                      // As in NodeInfo.
   std::uint32_t max_cell_count = kDefaultMaxCellCount;   // As in NodeInfo.
+  // With 2, a holder also merges and caches its cell's layers, and evaluates larger cuts from them.
+  // With 1, it only forwards windows. See journal/cells.md.
+  std::uint32_t cell_stage_count = 2;
   // While this node is the publisher, it balances the load of all nodes this often, or less often
   // in a large cluster, and looks for overloaded nodes four times as often. Zero means that roles
   // do not follow the load.

@@ -93,7 +93,8 @@ class TileOwner {
   const std::vector<LayerStore*> caches_;
   Repartitioner repartitioner_{context_, config_, executor_, store_, compactor_};
 
-  CellForwarder forwarder_{context_, config_, executor_, cluster_, store_, loader_, distributor_};
+  CellForwarder forwarder_{context_, config_,    executor_, cluster_,
+                           store_,   compactor_, loader_,   distributor_};
 
   std::uint64_t placement_version_ = 0;
   Notifier placement_applied_;

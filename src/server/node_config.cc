@@ -51,6 +51,7 @@ std::map<std::string_view, Field> get_fields(NodeConfig& config) {
       {"weight", IntegerField{&cluster.weight, 0, 100'000}},
       {"zone", &cluster.zone},
       {"max_cell_count", IntegerField{&cluster.max_cell_count, 2, kMaxNodeCount}},
+      {"cell_stage_count", IntegerField{&cluster.cell_stage_count, 1, 2}},
       {"balance_interval", &cluster.balance_interval},
       {"http_address", &cluster.http_address},
       {"rpc_address", &cluster.rpc_address},

@@ -119,6 +119,11 @@ void LayerStore::set_standby_tiles(const TileSet& tiles) {
   standby_tiles_ = tiles;
 }
 
+void LayerStore::set_cell_tiles(const TileSet& tiles) {
+  const std::lock_guard lock(mutex_);
+  cell_tiles_ = tiles;
+}
+
 TileSet LayerStore::get_standby_tiles() const {
   const std::lock_guard lock(mutex_);
   return standby_tiles_;
@@ -282,7 +287,8 @@ std::optional<KeyedLayer> LayerStore::find_superset(const LayerKey& key) {
 std::optional<Hierarchy::Merge> LayerStore::plan_merge(const LayerKey& key) {
   const std::lock_guard lock(mutex_);
   Hierarchy* const hierarchy = find_hierarchy(key);
-  if (hierarchy == nullptr || !is_subset(key.tiles, owned_tiles_ | standby_tiles_)) {
+  if (hierarchy == nullptr ||
+      (key.tiles != cell_tiles_ && !is_subset(key.tiles, owned_tiles_ | standby_tiles_))) {
     return std::nullopt;
   }
   return hierarchy->plan_merge(key.range, Clock::now());

@@ -68,6 +68,8 @@ class LayerStore {
   void set_owned_tiles(const TileSet& tiles);
   // They include the tiles that are planned to move to this node.
   void set_standby_tiles(const TileSet& tiles);
+  // Layers of exactly these tiles are merged too, as a cache.
+  void set_cell_tiles(const TileSet& tiles);
   [[nodiscard]] TileSet get_owned_tiles() const;
   [[nodiscard]] TileSet get_standby_tiles() const;
   // Whether the required and the standby layers take less than half of the limit.
@@ -188,6 +190,7 @@ class LayerStore {
   mutable std::mutex mutex_;
   TileSet owned_tiles_;
   TileSet standby_tiles_;
+  TileSet cell_tiles_;
   std::map<FeedId, Feed> feeds_;
   std::map<SizeKey, std::pair<FeedId, const Partition*>> layers_by_size_;
   std::atomic<std::size_t> layer_count_ = 0;

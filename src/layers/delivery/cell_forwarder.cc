@@ -16,12 +16,14 @@ constexpr Duration kCreditCheckInterval = std::chrono::milliseconds(20);
 }  // namespace
 
 CellForwarder::CellForwarder(ServiceContext& context, const TileConfig& config, Executor executor,
-                             ClusterView& cluster, LayerStore& store, LayerLoader& loader,
-                             Distributor& distributor)
+                             ClusterView& cluster, LayerStore& store, Compactor& compactor,
+                             LayerLoader& loader, Distributor& distributor)
     : context_(context),
       config_(config),
       node_(cluster.get_node_id()),
+      keeps_layers_(cluster.get_config().cell_stage_count > 1),
       store_(store),
+      compactor_(compactor),
       loader_(loader),
       distributor_(distributor),
       queues_(context, config, std::move(executor), cluster, DeliveryHop::kWithinCell) {}
@@ -50,6 +52,7 @@ void CellForwarder::apply_placement(PlacementPtr placement) {
     owners_ = std::make_shared<const Owners>(Owners{std::move(nodes), TileSplitter(tile_sets)});
     assembler_.set_tiles(tiles_);
   }
+  store_.set_cell_tiles(cells_ && keeps_layers_ ? tiles_ : TileSet());
   for (const FeedInfo& feed : placement->feeds) {
     if (!is_holder(feed.id)) {
       for (const Fragment& fragment : assembler_.erase_feed(feed.id)) {
@@ -105,11 +108,21 @@ Task<Status> CellForwarder::forward_output() {
     }
   }
   std::vector<std::vector<Delivery>> deliveries(windows.size());
+  std::vector<LayerPtr> sums(windows.size());
   if (!windows.empty()) {
     co_await context_.workers.run_parallel(
         Priority::kMerge, windows.size(), [&, owners = owners_](std::size_t index) {
-          deliveries[index] = split_window(windows[index], *owners);
+          sums[index] = windows[index].sum_terms();
+          deliveries[index] = split_window(windows[index], *sums[index], *owners);
         });
+  }
+  for (std::size_t index = 0; index < windows.size() && keeps_layers_; ++index) {
+    const LayerKey& key = windows[index].key;
+    // Only split frames make a query ask the holders.
+    if (windows[index].find_part_row() &&
+        generations[key.feed] == store_.get_generation(key.feed)) {
+      compactor_.add_layer(key, std::move(sums[index]));
+    }
   }
   for (const auto& [feed, range] : output.progress) {
     if (range.empty() && range.end > 0) {
@@ -129,10 +142,9 @@ Task<Status> CellForwarder::forward_output() {
   co_return Status{};
 }
 
-std::vector<Delivery> CellForwarder::split_window(const AssembledWindow& window,
+std::vector<Delivery> CellForwarder::split_window(const AssembledWindow& window, const Layer& sum,
                                                   const Owners& owners) {
-  const std::vector<LayerPtr> layers =
-      split_and_compact_layer(owners.splitter, *window.sum_terms());
+  const std::vector<LayerPtr> layers = split_and_compact_layer(owners.splitter, sum);
   std::vector<Delivery> deliveries;
   for (std::size_t index = 0; index < layers.size(); ++index) {
     if (const TileSet tiles = owners.splitter.get_tiles(index) & window.key.tiles; tiles.any()) {

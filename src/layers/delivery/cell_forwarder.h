@@ -11,11 +11,12 @@
 namespace trafmat {
 
 // In a cluster with cells, assembles the cell's tiles of the windows of the feeds that this node
-// holds, and divides each window among the cell's owners. Confined to `executor`.
+// holds, and divides each window among the cell's owners. It also keeps the windows as a cache,
+// whose cascade answers cuts without those owners. Confined to `executor`.
 class CellForwarder {
  public:
   CellForwarder(ServiceContext& context, const TileConfig& config, Executor executor,
-                ClusterView& cluster, LayerStore& store, LayerLoader& loader,
+                ClusterView& cluster, LayerStore& store, Compactor& compactor, LayerLoader& loader,
                 Distributor& distributor);
 
   // Sends the open fragments of the feeds that it no longer holds to their holders.
@@ -45,16 +46,17 @@ class CellForwarder {
 
   [[nodiscard]] bool is_holder(FeedId feed) const;
   Task<Status> forward_output();
-  // `window.terms` have layers.
   [[nodiscard]] static std::vector<Delivery> split_window(const AssembledWindow& window,
-                                                          const Owners& owners);
+                                                          const Layer& sum, const Owners& owners);
   // Reads the layer of a window whose fragments were dropped. Returns whether it succeeded.
   Task<bool> reload_window(AssembledWindow& window);
 
   ServiceContext& context_;
   const TileConfig& config_;
   const NodeId node_;
+  const bool keeps_layers_;
   LayerStore& store_;
+  Compactor& compactor_;
   LayerLoader& loader_;
   Distributor& distributor_;
   DeliveryQueues queues_;

@@ -129,13 +129,24 @@ std::vector<LayerPiece> StandbyPusher::take_due_pieces() {
   return pieces;
 }
 
+// With cells, the slow feeds of a node are due together, at times that differ between the nodes.
+TimePoint StandbyPusher::get_push_time(TimePoint pending_time) const {
+  const PlacementPtr placement = cluster_.get_placement();
+  const Duration age = config_.max_standby_age;
+  if (!placement->has_cells() || age <= Duration::zero()) {
+    return pending_time + age;
+  }
+  const Duration phase = age * cluster_.get_node_id() / std::ssize(placement->nodes);
+  return pending_time + age - ((pending_time.time_since_epoch() + phase) % age);
+}
+
 std::uint64_t StandbyPusher::find_due_end(FeedId feed, std::uint64_t valid_end, Feed& state) {
   if (valid_end <= state.pushed_end) {
     return state.pushed_end;
   }
   const TimePoint now = Clock::now();
   state.pending_time = state.pending_time.value_or(now);
-  const bool is_overdue = now >= *state.pending_time + config_.max_standby_age;
+  const bool is_overdue = now >= get_push_time(*state.pending_time);
   const std::uint64_t sealed_end = align_to_window(valid_end, config_.get_push_level());
   if (sealed_end > state.pushed_end) {
     return sealed_end;

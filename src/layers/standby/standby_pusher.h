@@ -38,6 +38,8 @@ class StandbyPusher {
   // Nodes with disjoint tiles.
   using Receivers = std::map<NodeId, TileSet>;
 
+  // Returns when layers that have been pending since `pending_time` are pushed, however small.
+  [[nodiscard]] TimePoint get_push_time(TimePoint pending_time) const;
   // Returns the end of the layers of `feed` that are due, which may be state.pushed_end.
   [[nodiscard]] std::uint64_t find_due_end(FeedId feed, std::uint64_t valid_end, Feed& state);
   // Whether the newly finished `window` has a layer that no merge will replace.

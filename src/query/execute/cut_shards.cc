@@ -73,8 +73,9 @@ void CutShards::update_plan() {
   ShardPlan plan{placement->version};
   const std::size_t memory_limit_bytes = context_.memory.get_limit_bytes();
   const std::uint32_t worker_count = context_.workers.get_thread_count();
-  plan.assignment = assign_to_holders(cut_, part_rows, placement, coordinator, config_,
-                                      memory_limit_bytes, worker_count);
+  plan.assignment =
+      assign_to_holders(cut_, part_rows, placement, coordinator, config_, memory_limit_bytes,
+                        worker_count, cluster_.get_config().cell_stage_count > 1);
   if (plan.assignment.nodes.empty()) {
     plan.assignment = assign_shards(cut_, layers_.count_split_ranges(cut_), *owners, coordinator,
                                     config_, memory_limit_bytes, worker_count);

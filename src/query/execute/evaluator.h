@@ -36,6 +36,8 @@ struct EvaluatorConfig {
   // With cells, the holders evaluate a cut of split frames unless it has more than this many
   // packets for each owner that they replace. The owners have its layers, but each takes a call.
   std::uint64_t max_held_packets_per_owner = std::uint64_t{1} << 16;
+  // Holders that keep layers decode no parts, and take this many times as many packets.
+  std::uint64_t kept_layer_factor = 4;
   // The coordinator collects such a cut of one row, and of at most this many packets, itself.
   std::uint64_t max_collected_packets = std::uint64_t{1} << 20;
   // A relay takes over the links of its members if they have fewer than this on average.

@@ -64,7 +64,7 @@ std::uint64_t get_max_shard_packets(const EvaluatorConfig& config, std::size_t m
 ShardAssignment assign_to_holders(const Cut& cut, std::vector<std::uint32_t> part_rows,
                                   const PlacementPtr& placement, NodeId coordinator,
                                   const EvaluatorConfig& config, std::size_t memory_limit_bytes,
-                                  std::uint32_t worker_count) {
+                                  std::uint32_t worker_count, bool keeps_layers) {
   if (!placement->has_cells() || part_rows.empty() || 2 * part_rows.size() < cut.size()) {
     return {};
   }
@@ -73,10 +73,13 @@ ShardAssignment assign_to_holders(const Cut& cut, std::vector<std::uint32_t> par
   const std::size_t node_count = placement->nodes.size();
   const std::size_t holder_count = std::min(node_count, placement->cell_count * part_rows.size());
   const std::uint64_t packet_count = count_packets(cut);
-  if (count_tiled_packets(cut, config) >
-          (node_count - holder_count) * config.max_held_packets_per_owner ||
+  const std::uint64_t factor = keeps_layers ? config.kept_layer_factor : 1;
+  // The holders of one row then evaluate their own layers, and send none.
+  const bool is_local = keeps_layers && part_rows.size() == 1;
+  if ((!is_local && count_tiled_packets(cut, config) >
+                        factor * (node_count - holder_count) * config.max_held_packets_per_owner) ||
       packet_count / placement->cell_count >=
-          get_max_shard_packets(config, memory_limit_bytes, worker_count)) {
+          factor * get_max_shard_packets(config, memory_limit_bytes, worker_count)) {
     return {};
   }
   if (part_rows.size() == 1 && packet_count <= config.max_collected_packets) {

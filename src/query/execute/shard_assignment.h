@@ -38,7 +38,7 @@ struct ShardAssignment {
                                                 const PlacementPtr& placement, NodeId coordinator,
                                                 const EvaluatorConfig& config,
                                                 std::size_t memory_limit_bytes,
-                                                std::uint32_t worker_count = UINT32_MAX);
+                                                std::uint32_t worker_count, bool keeps_layers);
 
 // Divides `tiles` among nodes other than the non-empty `asked_nodes`. A tile goes to its owner or
 // its standby, whichever is healthier. If both are asked or have failed, it goes to the next node

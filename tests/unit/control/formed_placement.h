@@ -16,10 +16,13 @@ inline void complete_assignment(Placement& placement) {
 }
 
 inline Placement create_formed_placement(const std::vector<std::uint32_t>& weights,
-                                         std::uint32_t feed_count) {
+                                         std::uint32_t feed_count,
+                                         std::uint32_t max_cell_count = kDefaultMaxCellCount) {
   Placement placement = create_initial_placement(weights.size(), feed_count);
   for (NodeId id = 0; id < weights.size(); ++id) {
-    apply_node_join(placement, {.id = id, .incarnation = 1, .weight = weights[id]});
+    apply_node_join(
+        placement,
+        {.id = id, .incarnation = 1, .weight = weights[id], .max_cell_count = max_cell_count});
   }
   assign_roles(placement);
   return placement;
