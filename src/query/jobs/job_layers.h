@@ -48,6 +48,9 @@ class JobLayerSource final : public LayerSource {
   }
   Task<Result<std::vector<LayerPtr>>> acquire_layers_until(
       Cut cut, TileSet tiles, Priority priority, const Future<bool>& cancellation) override;
+  [[nodiscard]] std::optional<std::uint32_t> find_part_row(const FeedRange& entry) const override {
+    return source_.find_part_row(entry);
+  }
   [[nodiscard]] PlacementPtr find_previous_owners(const Cut& cut) const override;
 
   [[nodiscard]] std::size_t count_split_ranges(const Cut& cut) const override {
