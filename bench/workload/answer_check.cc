@@ -23,6 +23,10 @@ std::vector<std::string> list_differences(const Summary& actual, const Summary& 
           fmt::format("{}={}, expected {}", name, actual.*field, expected.*field));
     }
   }
+  if (actual.valid_bytes != expected.valid_bytes) {
+    differences.push_back(fmt::format("valid_bytes={}, expected {}", actual.valid_bytes.value_or(0),
+                                      expected.valid_bytes.value_or(0)));
+  }
   for (const auto& [name, field] : {std::pair{"top_sources", &Summary::top_sources},
                                     {"top_destinations", &Summary::top_destinations},
                                     {"top_fan_out", &Summary::top_fan_out},
@@ -36,8 +40,13 @@ std::vector<std::string> list_differences(const Summary& actual, const Summary& 
   return differences;
 }
 
+Weight get_weight(const wire::SampledAnswer& sample) {
+  return sample.target().find("weight=bytes") != std::string::npos ? Weight::kBytes
+                                                                   : Weight::kPackets;
+}
+
 QueryOptions make_filter_options(const wire::SampledAnswer& sample, FilterParameter parameter) {
-  QueryOptions options{.top_count = sample.top_count()};
+  QueryOptions options{.top_count = sample.top_count(), .weight = get_weight(sample)};
   const std::array prefix_lists = {
       &options.source_filter.included, &options.destination_filter.included,
       &options.source_filter.excluded, &options.destination_filter.excluded};
@@ -52,7 +61,42 @@ QueryOptions make_query_options(const wire::SampledAnswer& sample) {
     return make_filter_options(sample, static_cast<FilterParameter>(sample.filter().parameter()));
   }
   return {.top_count = sample.top_count(),
-          .group_prefix_length = query_class == QueryClass::kGrouping ? kGroupingPrefixLength : 32};
+          .group_prefix_length = query_class == QueryClass::kGrouping ? kGroupingPrefixLength : 32,
+          .weight = get_weight(sample)};
+}
+
+json::value convert_port(PortClass port) {
+  if (port == kNoPort) {
+    return nullptr;
+  }
+  return port == kHighPort ? json::value("32768-65535") : json::value(port);
+}
+
+json::object compute_service_fields(const Oracle& oracle, const wire::SampledAnswer& sample,
+                                    const Cut& cut) {
+  json::object fields;
+  json::object rankings;
+  for (const auto& [direction, parameter] :
+       {std::pair("sent", FilterParameter::kSources),
+        std::pair("received", FilterParameter::kDestinations)}) {
+    json::array& ranking = rankings[direction].emplace_array();
+    std::uint64_t total_bytes = 0;
+    for (const auto& [key, packet_count, byte_count] :
+         oracle.rank_services(cut, make_filter_options(sample, parameter))) {
+      total_bytes += byte_count;
+      if (const Service service = Service::from_key(key); ranking.size() < sample.top_count()) {
+        ranking.emplace_back(
+            json::object{{"protocol", +service.protocol},
+                         {"source_port", convert_port(service.source_port)},
+                         {"destination_port", convert_port(service.destination_port)},
+                         {"packets", packet_count},
+                         {"bytes", byte_count}});
+      }
+    }
+    fields[fmt::format("{}_bytes", direction)] = total_bytes;
+  }
+  fields["top_services"] = std::move(rankings);
+  return fields;
 }
 
 // Returns the fields of the drill-down of `cut`, except `feeds`.
@@ -80,8 +124,14 @@ std::vector<std::string> list_drill_down_differences(const Oracle& oracle,
                                                      const Cut& cut) {
   std::vector<std::string> differences;
   const json::value answer = json::parse(sample.body());
-  for (const auto& [name, expected] : compute_drill_down(oracle, sample, cut)) {
-    if (answer.at(name) != expected) {
+  json::object fields = compute_drill_down(oracle, sample, cut);
+  if (sample.target().find("services=true") != std::string::npos) {
+    for (const auto& [name, value] : compute_service_fields(oracle, sample, cut)) {
+      fields[name] = value;
+    }
+  }
+  for (const auto& [name, expected] : fields) {
+    if (!answer.as_object().contains(name) || answer.at(name) != expected) {
       differences.push_back(fmt::format("{} differs", std::string_view(name)));
     }
   }

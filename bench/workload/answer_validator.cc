@@ -30,6 +30,9 @@ Status AnswerValidator::validate_answer(const SimulatedQuery& query,
     return make_error(ErrorCode::kCorrupt, "valid_packets={}, but the cut holds {}",
                       answer.summary.valid_packets, count_packets(answer.cut));
   }
+  if (answer.summary.valid_bytes.has_value() != (query.weight == Weight::kBytes)) {
+    return make_error(ErrorCode::kCorrupt, "valid_bytes does not match the query's weight");
+  }
   TRAFMAT_TRY(check_repeatability(answer));
   return check_monotonicity(query, observed_at_send, answer);
 }
@@ -110,7 +113,8 @@ Status AnswerValidator::check_repeatability(const ParsedAnswer& answer) {
                            &summary.top_fan_in}) {
     ranking->resize(std::min<std::size_t>(ranking->size(), kDefaultTopCount));
   }
-  if (summaries_.try_emplace(answer.cut, summary).first->second != summary) {
+  const Weight weight = summary.valid_bytes ? Weight::kBytes : Weight::kPackets;
+  if (summaries_.try_emplace({answer.cut, weight}, summary).first->second != summary) {
     return make_error(ErrorCode::kCorrupt,
                       "the metrics differ from an earlier answer for the same cut");
   }

@@ -38,7 +38,7 @@ class AnswerValidator {
   std::vector<TrafficGenerator> generators_;
   std::vector<FeedId> all_feeds_;
   ObservedOffsets observed_;
-  std::map<Cut, Summary> summaries_;
+  std::map<std::pair<Cut, Weight>, Summary> summaries_;
 };
 
 }  // namespace trafmat

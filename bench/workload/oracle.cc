@@ -181,19 +181,37 @@ Ranking rank_addresses(Ranking candidates, const QueryOptions& options, const Ke
   return candidates;
 }
 
+void run_on_threads(const Oracle& oracle, std::size_t count,
+                    const std::function<void(std::size_t)>& function) {
+  std::atomic<std::size_t> next_index = 0;
+  std::vector<std::jthread> threads;
+  while (threads.size() < std::min(count, oracle.thread_count)) {
+    threads.emplace_back([&] {
+      for (std::size_t index = next_index++; index < count; index = next_index++) {
+        function(index);
+      }
+    });
+  }
+}
+
+std::vector<FeedRange> list_slices(const Cut& cut) {
+  std::vector<FeedRange> slices;
+  for (const auto& [feed, range] : cut) {
+    for (std::uint64_t begin = range.begin; begin < range.end; begin += kSlicePacketCount) {
+      slices.push_back({feed, {begin, std::min(begin + kSlicePacketCount, range.end)}});
+    }
+  }
+  return slices;
+}
+
 class CutSummarizer {
  public:
   CutSummarizer(const Oracle& oracle, const Cut& cut, const QueryOptions& options)
       : oracle_(oracle),
         options_(reveal_filters(options, oracle.key)),
+        slices_(list_slices(cut)),
         bucket_count_(
-            1 + static_cast<std::size_t>(std::sqrt(count_packets(cut) / kPacketsPerBucketPair))) {
-    for (const auto& [feed, range] : cut) {
-      for (std::uint64_t begin = range.begin; begin < range.end; begin += kSlicePacketCount) {
-        slices_.push_back({feed, {begin, std::min(begin + kSlicePacketCount, range.end)}});
-      }
-    }
-  }
+            1 + static_cast<std::size_t>(std::sqrt(count_packets(cut) / kPacketsPerBucketPair))) {}
 
   Summary compute_summary() && {
     // A LinkTotal is released once it has yielded at most one AddressTotal per side.
@@ -221,15 +239,7 @@ class CutSummarizer {
 
  private:
   void run_in_parallel(std::size_t count, const std::function<void(std::size_t)>& function) const {
-    std::atomic<std::size_t> next_index = 0;
-    std::vector<std::jthread> threads;
-    while (threads.size() < std::min(count, oracle_.thread_count)) {
-      threads.emplace_back([&] {
-        for (std::size_t index = next_index++; index < count; index = next_index++) {
-          function(index);
-        }
-      });
-    }
+    run_on_threads(oracle_, count, function);
   }
 
   // Returns the number of entries added to `links`. Above `max_entry_count`, it stops early and
@@ -361,10 +371,104 @@ class CutSummarizer {
   Summary summary_;
 };
 
+// The packets and bytes of each key, in buckets.
+using VolumeSums =
+    std::vector<boost::unordered_flat_map<std::uint64_t, std::array<std::uint64_t, 2>>>;
+
+// Adds the selected packets by `get_key(header, details)`. The filters have real addresses.
+template <typename KeyFunction>
+VolumeSums sum_volume(const Oracle& oracle, const Cut& cut, const QueryOptions& options,
+                      KeyFunction get_key) {
+  constexpr std::size_t kBucketCount = 256;
+  constexpr std::uint64_t kStepSize = 1 << 13;
+  const std::vector<FeedRange> slices = list_slices(cut);
+  VolumeSums sums(kBucketCount);
+  std::vector<std::mutex> mutexes(kBucketCount);
+  run_on_threads(oracle, slices.size(), [&](std::size_t slice_index) {
+    const auto& [feed, range] = slices[slice_index];
+    const TrafficGenerator& generator = oracle.generators.at(feed);
+    std::vector<PacketHeader> headers;
+    std::vector<PacketDetails> details;
+    VolumeSums::value_type slice_sums;
+    const std::uint64_t end = generator.find_sequence_end(range.end);
+    for (std::uint64_t begin = generator.find_sequence_end(range.begin); begin < end;
+         begin += headers.size()) {
+      headers.resize(std::min(kStepSize - (begin % kStepSize), end - begin));
+      details.resize(headers.size());
+      generator.generate_headers(begin, headers);
+      generator.generate_details(begin, headers, DetailLevel::kServices, details);
+      for (std::size_t index = 0; index < headers.size(); ++index) {
+        const PacketHeader header = headers[index];
+        if (header.status == 0 && options.source_filter.accepts(header.source) &&
+            options.destination_filter.accepts(header.destination)) {
+          auto& [packet_count, byte_count] = slice_sums[get_key(header, details[index])];
+          ++packet_count;
+          byte_count += details[index].length;
+        }
+      }
+    }
+    using Entry = std::pair<std::uint64_t, std::array<std::uint64_t, 2>>;
+    const BucketedEntries<Entry> entries(slice_sums, kBucketCount,
+                                         [](auto key, auto totals) { return Entry(key, totals); });
+    for (std::size_t step = 0; step < kBucketCount; ++step) {
+      const std::size_t bucket = (step + (slice_index * 37)) % kBucketCount;
+      const std::lock_guard lock(mutexes[bucket]);
+      for (const auto& [key, totals] : entries.get_bucket(bucket)) {
+        auto& sum = sums[bucket][key];
+        sum = {sum[0] + totals[0], sum[1] + totals[1]};
+      }
+    }
+  });
+  return sums;
+}
+
+void rank_by_bytes(const Oracle& oracle, const Cut& cut, const QueryOptions& options,
+                   Summary& summary) {
+  const std::uint32_t mask = get_prefix_mask(options.group_prefix_length);
+  for (const Side side : {kSource, kDestination}) {
+    const auto get_key = [=](PacketHeader header, PacketDetails) {
+      return (side == kSource ? header.source : header.destination) & mask;
+    };
+    Ranking candidates;
+    summary.valid_bytes = 0;
+    for (const auto& bucket :
+         sum_volume(oracle, cut, reveal_filters(options, oracle.key), get_key)) {
+      for (const auto& [address, totals] : bucket) {
+        candidates.push_back({static_cast<std::uint32_t>(address), totals[1]});
+        *summary.valid_bytes += totals[1];
+      }
+    }
+    (side == kSource ? summary.top_sources : summary.top_destinations) =
+        rank_addresses(std::move(candidates), options, oracle.key);
+  }
+}
+
 }  // namespace
 
 Summary Oracle::summarize_cut(const Cut& cut, const QueryOptions& options) const {
-  return CutSummarizer(*this, cut, options).compute_summary();
+  Summary summary = CutSummarizer(*this, cut, options).compute_summary();
+  if (options.weight == Weight::kBytes) {
+    rank_by_bytes(*this, cut, options, summary);
+  }
+  return summary;
+}
+
+std::vector<Oracle::ServiceTotals> Oracle::rank_services(const Cut& cut,
+                                                         const QueryOptions& options) const {
+  const auto get_key = [](PacketHeader, PacketDetails details) {
+    return details.service.get_key();
+  };
+  std::vector<ServiceTotals> services;
+  for (const auto& bucket : sum_volume(*this, cut, reveal_filters(options, key), get_key)) {
+    for (const auto& [service, totals] : bucket) {
+      services.push_back({service, totals[0], totals[1]});
+    }
+  }
+  std::ranges::sort(services, {}, [&](const ServiceTotals& entry) {
+    return std::pair(~(options.weight == Weight::kBytes ? entry.byte_count : entry.packet_count),
+                     entry.service);
+  });
+  return services;
 }
 
 }  // namespace trafmat

@@ -15,6 +15,12 @@ namespace trafmat {
 // Computes exact answers by generating the traffic again and counting it in hash tables. It shares
 // no matrix or anonymization code with the system that it checks.
 struct Oracle {
+  struct ServiceTotals {
+    ServiceKey service = 0;
+    std::uint64_t packet_count = 0;
+    std::uint64_t byte_count = 0;
+  };
+
   std::vector<TrafficGenerator> generators;  // Indexed by feed.
   KeyBytes key{};
   std::size_t thread_count = get_cpu_count();
@@ -25,6 +31,10 @@ struct Oracle {
   // Requires that each feed received its generator's headers from sequence number 0. Blocks for
   // O(packets) time per pass. Thread-safe.
   [[nodiscard]] Summary summarize_cut(const Cut& cut, const QueryOptions& options) const;
+
+  // Returns every service of the links that the filters of `options` select, in ranking order.
+  [[nodiscard]] std::vector<ServiceTotals> rank_services(const Cut& cut,
+                                                         const QueryOptions& options) const;
 };
 
 }  // namespace trafmat

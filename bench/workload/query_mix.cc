@@ -10,6 +10,8 @@ namespace {
 constexpr UnixMicros kLookbackMicros = 20'000'000;
 constexpr std::array<double, kAnalystClassCount> kClassPercentages = {55, 20, 14, 10, 1};
 constexpr double kLongRankingProbability = 0.2;
+constexpr double kByteRankingProbability = 1.0 / 3;
+constexpr double kServiceDrillDownProbability = 0.01;
 constexpr std::array<std::uint32_t, 3> kPrefixLengths = {32, 24, 16};
 
 bool is_investigator_class(QueryClass query_class) {
@@ -35,6 +37,10 @@ QueryClass QueryMix::draw_investigator_class() {
 }
 
 QueryClass QueryMix::draw_class() {
+  if (detail_level_ == DetailLevel::kServices &&
+      std::bernoulli_distribution(kServiceDrillDownProbability)(random_)) {
+    return QueryClass::kDrillDown;
+  }
   return static_cast<QueryClass>(
       std::discrete_distribution<>(kClassPercentages.begin(), kClassPercentages.end())(random_));
 }
@@ -48,6 +54,12 @@ std::optional<SimulatedQuery> QueryMix::draw_query(QueryClass query_class, UnixM
   }
   const int min_level = level.value_or(kMinLevel);
   SimulatedQuery query{.query_class = query_class, .selector = draw_selector(query_class)};
+  if (detail_level_ != DetailLevel::kPackets &&
+      std::bernoulli_distribution(kByteRankingProbability)(random_)) {
+    query.weight = Weight::kBytes;
+  }
+  query.needs_services =
+      detail_level_ == DetailLevel::kServices && query_class == QueryClass::kDrillDown;
   if (query_class == QueryClass::kSingleFeed || query_class == QueryClass::kOldSingleFeed) {
     query.feeds = draw_feeds(1, min_level);
   } else if (query_class == QueryClass::kFeedSubset || query_class == QueryClass::kOldFeedSubset) {
@@ -143,7 +155,8 @@ UnixMicros QueryMix::draw_time(const SimulatedQuery& query, UnixMicros now) {
       std::ranges::partition_point(history_, [&](const Observation& observation) {
         return get_sealed_end(observation, query) >> query.level == 0;
       });
-  const UnixMicros min_time = is_investigator_class(query.query_class) ? 0 : now - kLookbackMicros;
+  const UnixMicros min_time =
+      is_investigator_class(query.query_class) && !query.needs_services ? 0 : now - kLookbackMicros;
   return std::uniform_int_distribution(std::max(first_sealed->time, min_time), now)(random_);
 }
 

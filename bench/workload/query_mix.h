@@ -14,8 +14,9 @@ namespace trafmat {
 class QueryMix {
  public:
   // With `has_uneven_rates`, sealed merged windows are selected only by `at`.
-  QueryMix(std::uint64_t seed, bool has_uneven_rates)
-      : random_(seed), has_uneven_rates_(has_uneven_rates) {}
+  QueryMix(std::uint64_t seed, bool has_uneven_rates,
+           DetailLevel detail_level = DetailLevel::kPackets)
+      : random_(seed), has_uneven_rates_(has_uneven_rates), detail_level_(detail_level) {}
 
   // `sealed_ends` is indexed by feed and must not decrease between calls.
   void observe_sealed_ends(UnixMicros now, const std::vector<std::uint64_t>& sealed_ends);
@@ -49,6 +50,7 @@ class QueryMix {
 
   std::mt19937_64 random_;
   bool has_uneven_rates_;
+  DetailLevel detail_level_;
   std::vector<Observation> history_;
   Ranking top_sources_;
   Ranking top_destinations_;

@@ -23,11 +23,12 @@ std::string describe_traffic(const wire::Scenario& scenario) {
                             feed.end_time() < scenario.end_time() ? "(silent)" : "");
   }
   return fmt::format(
-      "seed={} start={} rate={} first_feed_rate={:.0f} duration={} raw={} attack_time={} "
+      "seed={} start={} rate={} first_feed_rate={:.0f} duration={} raw={} detail_level={} "
+      "attack_time={} "
       "rate_changes={} profiles={}",
       scenario.seed(), scenario.start_unix_micros(), scenario.rate(), scenario.feeds(0).rate(),
-      scenario.end_time(), scenario.sends_raw_batches(), scenario.attack_time(),
-      scenario.rate_changes_size(), profiles);
+      scenario.end_time(), scenario.sends_raw_batches(), scenario.detail_level(),
+      scenario.attack_time(), scenario.rate_changes_size(), profiles);
 }
 
 }  // namespace

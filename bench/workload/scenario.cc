@@ -126,6 +126,8 @@ std::vector<ScenarioDefinition> list_definitions() {
        .min_seconds = kExchangeSeconds,
        .has_attack = true},
       {.name = "investigation", .rate = 100e6, .min_seconds = 240, .investigator_count = 10},
+      {.name = "volume", .rate = kReferenceRate / 2, .detail_level = DetailLevel::kServices},
+      {.name = "volume-bytes", .rate = kReferenceRate / 2, .detail_level = DetailLevel::kBytes},
       {.name = "hot-row", .rate = 0.4 * kReferenceRate, .profiles = {kScan, kBackbone}},
       {.name = "hot-column", .rate = 0.4 * kReferenceRate, .profiles = {kFlood, kBackbone}},
       {.name = "simultaneous-seal",
@@ -286,6 +288,11 @@ Result<wire::Scenario> make_scenario(const ScenarioOptions& options) {
       apply_override("newest_only", std::optional(options.queries_newest_only), false));
   scenario.set_requires_flat_usage(definition.requires_flat_usage);
   scenario.set_investigator_count(definition.investigator_count);
+  scenario.set_detail_level(static_cast<std::uint32_t>(definition.detail_level));
+  if (scenario.detail_level() != 0 && scenario.sends_raw_batches()) {
+    return make_error(ErrorCode::kInvalidArgument, "scenario={} cannot send raw batches",
+                      options.name);
+  }
   const std::uint32_t feed_count =
       apply_override("feeds", options.feed_count, definition.feed_count);
   const double rate_spread = apply_override("rate_spread", options.rate_spread,
@@ -327,7 +334,7 @@ std::vector<std::string> format_traffic_arguments(const ScenarioOptions& options
                                                   const wire::Scenario& scenario) {
   // Steady traffic is described in terms of `reference`, which every release knows.
   const bool is_steady = scenario.attack_time() == 0 && scenario.rate_changes().empty() &&
-                         !scenario.has_uneven_rates();
+                         !scenario.has_uneven_rates() && scenario.detail_level() == 0;
   std::vector<std::string> arguments = {"--scenario=" + (is_steady ? "reference" : scenario.name()),
                                         "--start-time=" + format_time(scenario.start_unix_micros()),
                                         fmt::format("--raw={}", scenario.sends_raw_batches()),

@@ -40,6 +40,8 @@ struct ScenarioDefinition {
   bool aligns_fault_to_seal = false;
   // Further analysts, who ask about any earlier time. If there are any, all traffic is retained.
   std::uint32_t investigator_count = 0;
+  // From kBytes, a third of the queries rank by bytes. With kServices, 1% are drill-downs.
+  DetailLevel detail_level = DetailLevel::kPackets;
 };
 
 [[nodiscard]] std::vector<std::string> list_scenario_names();

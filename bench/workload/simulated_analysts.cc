@@ -12,7 +12,9 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(100);
 }  // namespace
 
 SimulatedAnalysts::SimulatedAnalysts(DriverState& state)
-    : state_(state), mix_(state.scenario.seed(), state.scenario.has_uneven_rates()) {}
+    : state_(state),
+      mix_(state.scenario.seed(), state.scenario.has_uneven_rates(),
+           static_cast<DetailLevel>(state.scenario.detail_level())) {}
 
 void SimulatedAnalysts::start() {
   // Once the first windows are known, the analysts' own answers reveal later ones.
@@ -33,8 +35,7 @@ Task<> SimulatedAnalysts::complete_sample(std::vector<std::uint64_t> valid_ends,
   TimePoint deadline = Clock::now() + timeout;
   co_await poll_newest_windows(std::move(valid_ends), deadline);
   QuerySession session(state_);
-  const std::size_t class_count = count_query_classes(state_.scenario.investigator_count());
-  for (std::size_t class_index = 0; class_index < class_count; ++class_index) {
+  for (const std::size_t class_index : list_query_classes(state_.scenario)) {
     const auto query_class = static_cast<QueryClass>(class_index);
     for (int level = kMinLevel; level <= kMaxLevel; ++level) {
       const std::optional<SimulatedQuery> query = draw_query(query_class, level);

@@ -9,6 +9,7 @@
 #include "collector/writer/collector_client.h"
 #include "common/cpu_time.h"
 #include "common/process.h"
+#include "feed_protocol/raw_batch.h"
 #include "workload/feed_schedule.h"
 #include "workload/http_feed_writer.h"
 #include "workload/run_clock.h"
@@ -109,7 +110,7 @@ class CollectorGroup {
   Status send_feed(FeedId feed, FeedWriter& writer) {
     pthread_setname_np(pthread_self(), "generator");
     const FeedSchedule schedule(scenario_, feed);
-    auto buffer = std::make_shared<ByteBuffer>(kReadHeaderCount * sizeof(PacketHeader));
+    auto buffer = std::make_shared<ByteBuffer>(count_batch_bytes(kReadHeaderCount));
     for (std::uint64_t index = 0;; ++index) {
       const OffsetRange batch = schedule.get_batch(index);
       if (batch.empty() || !wait_for_arrival(schedule.get_arrival_time(batch.end)) ||
@@ -119,7 +120,7 @@ class CollectorGroup {
       for (OffsetRange part{batch.begin, batch.end}; part.begin < batch.end;
            part.begin = part.end) {
         if (writer.retains_batches()) {
-          buffer = std::make_shared<ByteBuffer>(batch.size() * sizeof(PacketHeader));
+          buffer = std::make_shared<ByteBuffer>(count_batch_bytes(batch.size()));
         } else {
           part.end = std::min(batch.end, round_up(part.begin + 1, kReadHeaderCount));
         }
@@ -144,13 +145,24 @@ class CollectorGroup {
            clock_.get_time() >= scenario_.end_time() + kCollectorBufferSeconds;
   }
 
+  // Of a raw batch.
+  [[nodiscard]] std::size_t count_batch_bytes(std::size_t header_count) const {
+    return get_raw_batch_size(header_count, scenario_.detail_level() != 0);
+  }
+
   ByteSpan generate_batch(const TrafficGenerator& generator, OffsetRange batch,
                           const ByteBuffer& buffer) {
     const double initial_cpu_seconds = read_cpu_seconds(CLOCK_THREAD_CPUTIME_ID);
-    generator.generate_headers(batch.begin,
-                               {reinterpret_cast<PacketHeader*>(buffer.data()), batch.size()});
+    const std::span headers(reinterpret_cast<PacketHeader*>(buffer.data()), batch.size());
+    generator.generate_headers(batch.begin, headers);
+    if (const auto level = static_cast<DetailLevel>(scenario_.detail_level());
+        level != DetailLevel::kPackets) {
+      generator.generate_details(
+          batch.begin, headers, level,
+          {reinterpret_cast<PacketDetails*>(buffer.data() + headers.size_bytes()), batch.size()});
+    }
     generator_cpu_seconds_ += read_cpu_seconds(CLOCK_THREAD_CPUTIME_ID) - initial_cpu_seconds;
-    return buffer.span().first(batch.size() * sizeof(PacketHeader));
+    return buffer.span().first(count_batch_bytes(batch.size()));
   }
 
   void record_outcome(const Status& outcome, const FeedWriterStatus& status,

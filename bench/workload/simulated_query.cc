@@ -63,16 +63,33 @@ ParsedAnswer convert_answer(QueryClass query_class, const json::value& document)
         .top_destinations = get_ranking(document, "top_destinations"),
         .top_fan_out = get_ranking(document, is_grouped ? "top_source_links" : "top_fan_out"),
         .top_fan_in = get_ranking(document, is_grouped ? "top_destination_links" : "top_fan_in")};
+    if (document.as_object().contains("valid_bytes")) {
+      answer.summary.valid_bytes = get_integer(document, "valid_bytes");
+    }
   }
   return answer;
 }
 
 }  // namespace
 
+std::vector<std::size_t> list_query_classes(const wire::Scenario& scenario) {
+  const bool has_services =
+      static_cast<DetailLevel>(scenario.detail_level()) == DetailLevel::kServices;
+  std::vector<std::size_t> classes;
+  for (std::size_t index = 0; index < kQueryClassNames.size(); ++index) {
+    if (index < kAnalystClassCount || scenario.investigator_count() != 0 ||
+        (has_services && static_cast<QueryClass>(index) == QueryClass::kDrillDown)) {
+      classes.push_back(index);
+    }
+  }
+  return classes;
+}
+
 std::string SimulatedQuery::format_target() const {
-  const std::string parameters =
-      fmt::format("level={}&{}&top={}{}{}", level, format_selector(*this), top_count,
-                  feeds.empty() ? "" : "&feeds=", fmt::join(feeds, ","));
+  const std::string parameters = fmt::format(
+      "level={}&{}&top={}{}{}{}{}", level, format_selector(*this), top_count,
+      feeds.empty() ? "" : "&feeds=", fmt::join(feeds, ","),
+      weight == Weight::kBytes ? "&weight=bytes" : "", needs_services ? "&services=true" : "");
   switch (query_class) {
     case QueryClass::kFilter:
       return fmt::format("/v1/query?{}&{}={}", parameters,

@@ -9,7 +9,9 @@
 
 #include "common/clock.h"
 #include "common/cut.h"
+#include "common/packet_details.h"
 #include "common/summary.h"
+#include "protocol/workload.pb.h"
 
 namespace trafmat {
 
@@ -36,10 +38,8 @@ inline constexpr std::array<std::string_view, 12> kQueryClassNames = {
 
 inline constexpr auto kAnalystClassCount = static_cast<std::size_t>(QueryClass::kOldSingleFeed);
 
-// The number of classes that a scenario uses, counted from the first.
-[[nodiscard]] constexpr std::size_t count_query_classes(std::uint32_t investigator_count) {
-  return investigator_count == 0 ? kAnalystClassCount : kQueryClassNames.size();
-}
+// The indexes of the classes that `scenario` uses.
+[[nodiscard]] std::vector<std::size_t> list_query_classes(const wire::Scenario& scenario);
 
 inline constexpr std::uint32_t kGroupingPrefixLength = 24;
 inline constexpr UnixMicros kHistoryRangeMicros = 60'000'000;
@@ -71,6 +71,8 @@ struct SimulatedQuery {
   std::uint32_t top_count = kDefaultTopCount;
   FilterParameter filter_parameter = FilterParameter::kSources;  // For kFilter.
   AddressPrefix prefix;                                          // For kFilter and kDrillDown.
+  Weight weight = Weight::kPackets;
+  bool needs_services = false;  // For kDrillDown.
 
   [[nodiscard]] std::string format_target() const;
 

@@ -37,6 +37,43 @@ void visit_invalid_headers(std::uint64_t feed_key, std::uint64_t chunk_index, Vi
   }
 }
 
+// Equally likely. A port of 1 stands for one that depends on the link.
+constexpr std::array<Service, 16> kServices = [] {
+  constexpr std::uint16_t kHigh = kFirstHighPort;
+  std::array<Service, 16> services;
+  std::ranges::copy(
+      std::array{Service::from_ports(6, 80, kHigh), Service::from_ports(6, kHigh, 80),
+                 Service::from_ports(17, 443, kHigh), Service::from_ports(17, kHigh, 443),
+                 Service::from_ports(17, 53, kHigh), Service::from_ports(17, kHigh, 53),
+                 Service::from_ports(17, kHigh, kHigh), Service::without_ports(1),
+                 Service::from_ports(6, 443, 1), Service::from_ports(6, 1, 443)},
+      services.begin());
+  for (std::size_t index = 10; index < services.size(); ++index) {
+    services[index] =
+        index % 2 == 0 ? Service::from_ports(6, 443, kHigh) : Service::from_ports(6, kHigh, 443);
+  }
+  return services;
+}();
+
+// Half of the links send mostly full packets, and the others small ones.
+std::uint32_t draw_length(std::uint64_t link_random, std::uint64_t packet_random) {
+  constexpr std::uint32_t kMinLength = 40;
+  constexpr std::uint32_t kMaxLength = 1500;
+  const std::uint32_t range = (link_random & 1) != 0 ? 4096 : 256;
+  return std::min(kMinLength + (static_cast<std::uint32_t>(packet_random >> 52) & (range - 1)),
+                  kMaxLength);
+}
+
+Service draw_service(std::uint64_t link_random, std::uint64_t packet_random) {
+  const std::uint64_t service_count = 1 + ((link_random >> 48) * 3 >> 16);
+  const std::uint64_t index = (packet_random >> 32 & 0xFFFF) * service_count >> 16;
+  Service service = kServices[(link_random >> (4 + (4 * index))) % kServices.size()];
+  const auto port = static_cast<PortClass>((link_random >> 16) % kFirstHighPort);
+  service.source_port += static_cast<int>(service.source_port == 1) * (port - 1);
+  service.destination_port += static_cast<int>(service.destination_port == 1) * (port - 1);
+  return service;
+}
+
 }  // namespace
 
 std::string_view get_profile_name(TrafficProfile profile) {
@@ -87,6 +124,19 @@ void TrafficGenerator::generate_headers(std::uint64_t first_sequence,
       }
     });
     sequence += count;
+  }
+}
+
+void TrafficGenerator::generate_details(std::uint64_t first_sequence,
+                                        std::span<const PacketHeader> headers, DetailLevel level,
+                                        std::span<PacketDetails> details) const {
+  for (std::size_t index = 0; index < details.size(); ++index) {
+    const std::uint64_t link_random = get_random_value(
+        shared_key_, std::uint64_t{headers[index].source} << 32 | headers[index].destination);
+    const std::uint64_t packet_random = get_random_value(feed_key_, first_sequence + index);
+    details[index] = {
+        draw_length(link_random, packet_random),
+        level == DetailLevel::kServices ? draw_service(link_random, packet_random) : Service{}};
   }
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/identifiers.h"
+#include "common/packet_details.h"
 #include "common/packet_header.h"
 #include "common/result.h"
 
@@ -45,6 +46,11 @@ class TrafficGenerator {
 
   // Fills `headers` starting at `first_sequence`. Takes O(headers.size() + 1024) time.
   void generate_headers(std::uint64_t first_sequence, std::span<PacketHeader> headers) const;
+
+  // Fills `details` for the `headers` that start at `first_sequence`. A
+  // link has one to three services, and its lengths vary.
+  void generate_details(std::uint64_t first_sequence, std::span<const PacketHeader> headers,
+                        DetailLevel level, std::span<PacketDetails> details) const;
 
   // Returns the number of valid headers with a sequence number below `sequence_end`, in O(1) time.
   [[nodiscard]] std::uint64_t count_valid_headers(std::uint64_t sequence_end) const;

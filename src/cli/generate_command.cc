@@ -1,5 +1,6 @@
 #include <unistd.h>
 
+#include "capture/files/hdrx_record.h"
 #include "cli/command.h"
 #include "common/file.h"
 #include "workload/traffic_generator.h"
@@ -15,7 +16,14 @@ struct GenerateOptions {
   std::uint64_t seed = 0;
   FeedId feed = 0;
   std::string profile = "backbone";
+  std::string format = "hdr";
 };
+
+template <typename Record>
+Status write_records(const std::vector<Record>& records) {
+  return write_all(STDOUT_FILENO, {reinterpret_cast<const std::uint8_t*>(records.data()),
+                                   std::span(records).size_bytes()});
+}
 
 Status write_traffic(const GenerateOptions& options) {
   TRAFMAT_ASSIGN(const TrafficProfile profile, parse_traffic_profile(options.profile));
@@ -31,8 +39,15 @@ Status write_traffic(const GenerateOptions& options) {
        sequence < sequence_end; sequence += headers.size()) {
     headers.resize(std::min(kHeadersPerWrite, sequence_end - sequence));
     generator.generate_headers(sequence, headers);
-    TRAFMAT_TRY(write_all(STDOUT_FILENO, {reinterpret_cast<const std::uint8_t*>(headers.data()),
-                                          std::span(headers).size_bytes()}));
+    if (options.format == "hdr") {
+      TRAFMAT_TRY(write_records(headers));
+      continue;
+    }
+    std::vector<PacketDetails> details(headers.size());
+    generator.generate_details(sequence, headers, DetailLevel::kServices, details);
+    std::vector<HdrxRecord> records(headers.size());
+    std::ranges::transform(headers, details, records.begin(), HdrxRecord::from_packet);
+    TRAFMAT_TRY(write_records(records));
   }
   return {};
 }
@@ -51,12 +66,15 @@ CommandAction configure_command(CLI::App& command) {
       ->capture_default_str();
   command.add_option("--profile", options->profile, "backbone, churn, scan or flood")
       ->capture_default_str();
+  command.add_option("--format", options->format, "hdr, or hdrx for lengths and ports")
+      ->check(CLI::IsMember({"hdr", "hdrx"}).description(""))
+      ->capture_default_str();
   return [options] { return write_traffic(*options); };
 }
 
 const CommandRegistration kRegistration(
     "generate",
-    {"Write synthetic traffic to standard output as a .hdr stream",
+    {"Write synthetic traffic to standard output as a .hdr or .hdrx stream",
      "  trafmat generate --packets 1048576 --profile scan > scan.hdr", &configure_command});
 
 }  // namespace

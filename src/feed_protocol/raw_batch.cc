@@ -16,7 +16,7 @@ bool has_details(std::size_t byte_count) {
 }
 
 ByteBuffer allocate_detailed_batch(std::size_t header_count) {
-  ByteBuffer buffer((header_count * kDetailedRecordBytes) + 1);
+  ByteBuffer buffer(get_raw_batch_size(header_count, true));
   buffer.span().back() = 0;
   return buffer;
 }

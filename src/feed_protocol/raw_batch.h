@@ -20,6 +20,11 @@ struct RawBatchView {
   DetailSpan details;
 };
 
+[[nodiscard]] constexpr std::size_t get_raw_batch_size(std::size_t header_count, bool has_details) {
+  return (header_count * sizeof(PacketHeader)) +
+         (has_details ? (header_count * sizeof(PacketDetails)) + 1 : 0);
+}
+
 [[nodiscard]] SharedBytes make_raw_batch(std::span<const PacketHeader> headers, DetailSpan details);
 
 // Returns the raw batch of a .hdrx stream, kTooLarge, or kInvalidArgument.

@@ -64,7 +64,8 @@ Status add_oracle_section(const wire::RunRecord& record, const AcknowledgementHi
   const std::uint64_t queryable_end = find_queryable_end(record.scenario(), feeds);
   const TimePoint start = Clock::now();
   boost::json::value max_level;
-  const std::size_t class_count = count_query_classes(record.scenario().investigator_count());
+  const std::vector<std::size_t> classes = list_query_classes(record.scenario());
+  const std::size_t class_count = classes.back() + 1;
   for (int level = kMinLevel; level <= kMaxLevel && queryable_end >> level != 0; ++level) {
     if (level > options.max_checked_level) {
       report.add_violation(ViolationKind::kConfiguration,
@@ -74,7 +75,7 @@ Status add_oracle_section(const wire::RunRecord& record, const AcknowledgementHi
     }
     options.callbacks.report_progress(fmt::format("checking level {} against the oracle", level));
     max_level = level;
-    for (std::size_t query_class = 0; query_class < class_count; ++query_class) {
+    for (const std::size_t query_class : classes) {
       const auto answers =
           choose_answers(record.driver(), query_class, level, options.checks_per_class_and_level);
       if (answers.empty()) {

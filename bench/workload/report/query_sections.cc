@@ -27,8 +27,7 @@ void add_latency_section(const wire::RunRecord& record, Report& report) {
     std::size_t refused_count = 0;
   };
   std::map<std::pair<std::size_t, bool>, Group> groups;  // By class and is_large.
-  for (std::size_t query_class = 0;
-       query_class < count_query_classes(record.scenario().investigator_count()); ++query_class) {
+  for (const std::size_t query_class : list_query_classes(record.scenario())) {
     groups[{query_class, false}] = {};
   }
   const auto format_name = [](std::size_t query_class, bool is_large) {
