@@ -13,6 +13,12 @@ namespace {
 
 struct alignas(64) GroupKeys : std::array<LinkKey, kMaxGroupSize + kLinkPadding> {};
 
+void add_counts(std::span<const std::uint32_t> addends, std::uint32_t* __restrict sums) {
+  for (std::size_t i = 0; i < addends.size(); ++i) {
+    sums[i] += addends[i];
+  }
+}
+
 // Decodes and checks the counts of one fragment of a block, group by group.
 class FragmentReader {
  public:
@@ -97,6 +103,7 @@ class FragmentReader {
 struct ReadOptions {
   OffsetRange range;  // Empty, or a union of slices.
   bool checks_slices = false;
+  bool sums_fragments = false;
   const TileRanks* ranks = nullptr;            // Set for a part.
   const TileFilter* filter = nullptr;          // Selects the links of the layers.
   const TileFilter* required_tiles = nullptr;  // Must contain every link.
@@ -116,7 +123,7 @@ class BlockReader {
 
   [[nodiscard]] std::span<const FragmentReader> get_fragments() const { return fragments_; }
 
-  // Appends one layer for each fragment that overlaps the range.
+  // Appends one layer for each fragment that overlaps the range, or one for their sum.
   Status read_layers(std::vector<LayerPtr>& layers) {
     TRAFMAT_ASSIGN(ByteReader reader, ByteReader::open_padded(block_.bytes));
     TRAFMAT_TRY(reader.read_value<std::uint8_t>());  // The parser has checked the fragment count.
@@ -127,7 +134,8 @@ class BlockReader {
                         "block link_count={} is too large for packet_count={} or byte_count={}",
                         decoder.get_link_count(), block_.valid.size(), block_.bytes.size());
     }
-    make_builders(decoder.get_link_count());
+    link_count_ = decoder.get_link_count();
+    make_builders();
     while (decoder.has_more_groups()) {
       TRAFMAT_TRY(read_group(decoder, reader));
     }
@@ -155,13 +163,10 @@ class BlockReader {
                                             : options_.required_tiles->selects_all_links(keys);
   }
 
-  void make_builders(std::size_t link_count) {
+  void make_builders() {
     for (const FragmentReader& fragment : fragments_) {
-      if (!fragment.get_range().empty()) {
-        const std::size_t max_link_count = std::min(link_count, fragment.get_range().size());
-        builders_.push_back(options_.filter != nullptr
-                                ? options_.filter->make_builder(max_link_count)
-                                : LayerBuilder(max_link_count));
+      if (!fragment.get_range().empty() && (builders_.empty() || !options_.sums_fragments)) {
+        builders_.emplace_back(link_count_);
       }
     }
   }
@@ -181,14 +186,18 @@ class BlockReader {
     for (ByteSpan& section : std::span(sections).first(get_fragment_count(block_.valid))) {
       TRAFMAT_ASSIGN(section, reader.read_section());
     }
-    SliceSelection selection;
+    std::array<SliceSelection, kMaxFragmentCount> selections;
     for (std::size_t index = 0; index < fragments_.size(); ++index) {
       FragmentReader& fragment = fragments_[index];
-      TRAFMAT_TRY(fragment.read_section(sections[fragment.get_index()], size, selection));
-      if (!builders_.empty()) {
-        append_links({keys, selection.counts.data(), size}, builders_[index]);
-      }
+      TRAFMAT_TRY(fragment.read_section(sections[fragment.get_index()], size, selections[index]));
     }
+    if (options_.sums_fragments && fragments_.size() > 1) {
+      add_counts(selections[1].counts.first(size), selections[0].counts.data());
+    }
+    for (std::size_t index = 0; index < builders_.size(); ++index) {
+      append_links({keys, selections[index].counts.data(), size}, builders_[index]);
+    }
+    is_first_group_ = false;
     return {};
   }
 
@@ -197,20 +206,33 @@ class BlockReader {
     if (keeps_all_links()) {
       std::copy_n(links.counts, links.size, builder.reserve_links(links.size).counts);
       builder.commit_links(links.size);
-    } else if (options_.filter != nullptr) {
+      return;
+    }
+    const CountedLinks counted(links);
+    const std::size_t count = counted.count_links();
+    if (is_first_group_) {
+      // A capacity slightly above the layer's size avoids the copy that would shrink it.
+      const std::size_t estimate = link_count_ * count / links.size;
+      builder = options_.filter != nullptr
+                    ? options_.filter->make_builder(estimate)
+                    : LayerBuilder(std::min(estimate + (estimate / 14), link_count_));
+    }
+    if (options_.filter != nullptr) {
       GroupKeys keys;
       GroupColumn counts;
       options_.filter->append_selected_links(
-          select_counted_links(links, {keys.data(), counts.data(), links.size}), builder);
-    } else {
-      builder.commit_links(select_counted_links(links, builder.reserve_links(links.size)).size);
+          counted.copy_to({keys.data(), counts.data(), links.size}), builder);
+    } else if (count > 0) {
+      builder.commit_links(counted.copy_to(builder.reserve_links(count)).size);
     }
   }
 
   const BlockView& block_;
   ReadOptions options_;
   std::vector<FragmentReader> fragments_;
-  std::vector<LayerBuilder> builders_;  // One per fragment, unless the range is empty.
+  std::vector<LayerBuilder> builders_;  // One per layer of the result.
+  std::size_t link_count_ = 0;
+  bool is_first_group_ = true;
 };
 
 }  // namespace
@@ -234,7 +256,7 @@ Status validate_and_decode_block(const BlockView& block, const TileRanks& ranks,
 
 Result<std::vector<LayerPtr>> decode_blocks(std::span<const BlockView> blocks,
                                             const TileRanks* ranks, OffsetRange range,
-                                            const TileSet& tiles) {
+                                            const TileSet& tiles, DecodedLayers form) {
   const auto is_slice_boundary = [&](std::uint64_t offset) {
     return offset == align_to_window(offset, kMinLevel) || offset == blocks.front().valid.begin ||
            offset == blocks.back().valid.end;
@@ -252,10 +274,11 @@ Result<std::vector<LayerPtr>> decode_blocks(std::span<const BlockView> blocks,
                         range.begin, range.end, blocks.front().valid.begin, blocks.back().valid.end,
                         kMinLevel);
     }
-    TRAFMAT_TRY(
-        BlockReader(block,
-                    {.range = overlap, .ranks = ranks, .filter = filter ? &*filter : nullptr})
-            .read_layers(layers));
+    TRAFMAT_TRY(BlockReader(block, {.range = overlap,
+                                    .sums_fragments = form == DecodedLayers::kAnyTerms,
+                                    .ranks = ranks,
+                                    .filter = filter ? &*filter : nullptr})
+                    .read_layers(layers));
   }
   return layers;
 }

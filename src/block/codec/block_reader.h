@@ -19,6 +19,6 @@ Status validate_and_decode_block(const BlockView& block, const TileRanks& ranks,
 // Implements decode_frame and decode_part. `ranks` is null for a frame.
 Result<std::vector<LayerPtr>> decode_blocks(std::span<const BlockView> blocks,
                                             const TileRanks* ranks, OffsetRange range,
-                                            const TileSet& tiles);
+                                            const TileSet& tiles, DecodedLayers form);
 
 }  // namespace trafmat

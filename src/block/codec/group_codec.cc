@@ -278,6 +278,14 @@ void mark_nonzero_counts(std::span<const std::uint32_t> counts, std::uint8_t* bi
   }
 }
 
+std::size_t count_marked_links(const std::uint64_t* bitmap, std::size_t link_count) {
+  std::size_t count = 0;
+  for (; link_count >= kBitmapWordBits; link_count -= kBitmapWordBits) {
+    count += std::popcount(*bitmap++);
+  }
+  return count + std::popcount(*bitmap & ~(UINT64_MAX << link_count));
+}
+
 Result<std::uint64_t> read_counts(ByteReader& reader, std::uint32_t min_count,
                                   std::span<std::uint32_t> counts) {
   GroupColumn column;
@@ -302,6 +310,7 @@ HWY_EXPORT(read_keys);
 HWY_EXPORT(are_tiles_in_range);
 HWY_EXPORT(write_counts);
 HWY_EXPORT(mark_nonzero_counts);
+HWY_EXPORT(count_marked_links);
 HWY_EXPORT(read_counts);
 
 void encode_group_keys(std::span<const LinkKey> keys, LinkKey previous_key,
@@ -331,11 +340,17 @@ Result<std::uint64_t> decode_group_counts(ByteReader& reader, std::uint32_t min_
   return HWY_DYNAMIC_DISPATCH(read_counts)(reader, min_count, counts);
 }
 
-LinkSpan select_counted_links(LinkSpan links, MutableLinkSpan output) {
-  std::array<std::uint64_t, kMaxGroupSize / kBitmapWordBits + 1> bitmap{};
+CountedLinks::CountedLinks(LinkSpan links) : links_(links) {
   HWY_DYNAMIC_DISPATCH(mark_nonzero_counts)({links.counts, links.size},
-                                            reinterpret_cast<std::uint8_t*>(bitmap.data()));
-  return output.first(compress_links(links, bitmap.data(), output));
+                                            reinterpret_cast<std::uint8_t*>(bitmap_.data()));
+}
+
+std::size_t CountedLinks::count_links() const {
+  return HWY_DYNAMIC_DISPATCH(count_marked_links)(bitmap_.data(), links_.size);
+}
+
+LinkSpan CountedLinks::copy_to(MutableLinkSpan output) const {
+  return output.first(compress_links(links_, bitmap_.data(), output));
 }
 
 }  // namespace trafmat

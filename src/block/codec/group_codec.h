@@ -58,7 +58,18 @@ void encode_group_counts(std::span<const std::uint32_t> counts, std::uint32_t mi
 Result<std::uint64_t> decode_group_counts(ByteReader& reader, std::uint32_t min_count,
                                           std::span<std::uint32_t> counts);
 
-// Copies the `links` whose count is not 0 to the start of `output`.
-LinkSpan select_counted_links(LinkSpan links, MutableLinkSpan output);
+// The links of a group whose count is not 0.
+class CountedLinks {
+ public:
+  explicit CountedLinks(LinkSpan links);
+
+  [[nodiscard]] std::size_t count_links() const;
+  // Copies them to the start of `output`.
+  [[nodiscard]] LinkSpan copy_to(MutableLinkSpan output) const;
+
+ private:
+  LinkSpan links_;
+  std::array<std::uint64_t, kMaxGroupSize / 64 + 1> bitmap_{};
+};
 
 }  // namespace trafmat

@@ -27,10 +27,11 @@ Status validate_frame(const FrameView& frame) {
 }
 
 Result<std::vector<LayerPtr>> decode_frame(const FrameView& frame, OffsetRange range,
-                                           const TileSet& tiles) {
+                                           const TileSet& tiles, DecodedLayers form) {
   TRAFMAT_TRY(expect_blocks(frame));
   TRAFMAT_ASSIGN(std::vector<LayerPtr> layers,
-                 decode_blocks(frame.blocks, /*ranks=*/nullptr, range, tiles));
+                 decode_blocks(frame.blocks, /*ranks=*/nullptr, range, tiles,
+                               frame.volume.empty() ? form : DecodedLayers::kPerWindow));
   TRAFMAT_TRY(attach_volume_section(frame.volume, frame.valid, range, tiles, layers));
   return layers;
 }

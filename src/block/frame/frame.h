@@ -71,12 +71,18 @@ struct FrameView {
 // decode_frame, it refuses a split frame.
 Status validate_frame(const FrameView& frame);
 
+enum class DecodedLayers : std::uint8_t {
+  kPerWindow,
+  kAnyTerms,  // The windows of a block may share a layer, which is much cheaper than their merge.
+};
+
 // Returns one layer per window of kBlockLevel that overlaps `range`, in offset order. Their sum is
 // the matrix of intersect_ranges(range, frame.valid). Returns kInvalidArgument unless each end of
 // that intersection is a multiple of 2^kMinLevel or an end of frame.valid. Needs no prior
 // validate_frame: each returned layer is sorted and has the exact packet total of its range.
 // The layers are then restricted to `tiles`. Takes O(links of the overlapping blocks) time.
 Result<std::vector<LayerPtr>> decode_frame(const FrameView& frame, OffsetRange range,
-                                           const TileSet& tiles = get_all_tiles());
+                                           const TileSet& tiles = get_all_tiles(),
+                                           DecodedLayers form = DecodedLayers::kPerWindow);
 
 }  // namespace trafmat

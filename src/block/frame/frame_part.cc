@@ -19,10 +19,12 @@ Result<DecodedPart> validate_and_decode_part(const PartView& part) {
 }
 
 Result<std::vector<LayerPtr>> decode_part(const PartView& part, OffsetRange range,
-                                          const TileSet& tiles) {
+                                          const TileSet& tiles, DecodedLayers form) {
   const TileSet& filter = (part.tiles & ~tiles).any() ? tiles : get_all_tiles();
   const TileRanks ranks(part.tiles);
-  TRAFMAT_ASSIGN(std::vector<LayerPtr> layers, decode_blocks(part.blocks, &ranks, range, filter));
+  TRAFMAT_ASSIGN(std::vector<LayerPtr> layers,
+                 decode_blocks(part.blocks, &ranks, range, filter,
+                               part.volume.empty() ? form : DecodedLayers::kPerWindow));
   TRAFMAT_TRY(attach_volume_section(part.volume, part.valid, range, filter, layers));
   return layers;
 }

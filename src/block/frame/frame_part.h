@@ -39,7 +39,8 @@ Result<DecodedPart> validate_and_decode_part(const PartView& part);
 
 // As decode_frame, except that a layer has at most the packet total of its range.
 Result<std::vector<LayerPtr>> decode_part(const PartView& part, OffsetRange range,
-                                          const TileSet& tiles = get_all_tiles());
+                                          const TileSet& tiles = get_all_tiles(),
+                                          DecodedLayers form = DecodedLayers::kPerWindow);
 
 // Validates {tables, part...} and returns their unsplit frame. Decodes each part once per window of
 // kMinLevel, so it is several times slower than the other functions.

@@ -17,7 +17,8 @@ Result<LayerPtr> sum_frames(std::span<const SharedBytes> frames, OffsetRange ran
     if (overlap.begin != missing.begin) {
       break;
     }
-    TRAFMAT_ASSIGN(const std::vector<LayerPtr> blocks, decode_frame(frame, overlap, tiles));
+    TRAFMAT_ASSIGN(const std::vector<LayerPtr> blocks,
+                   decode_frame(frame, overlap, tiles, DecodedLayers::kAnyTerms));
     layers.insert(layers.end(), blocks.begin(), blocks.end());
     missing.begin = overlap.end;
   }

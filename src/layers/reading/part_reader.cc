@@ -18,7 +18,8 @@ Result<LayerPtr> sum_parts(std::span<const SharedBytes> parts, const LayerKey& k
     TRAFMAT_ASSIGN(const PartView part, PartView::parse(bytes.span()));
     TRAFMAT_ASSIGN(std::vector<LayerPtr> blocks,
                    decode_part(part, intersect_ranges(part.valid, key.range),
-                               is_subset(part.tiles, key.tiles) ? get_all_tiles() : key.tiles));
+                               is_subset(part.tiles, key.tiles) ? get_all_tiles() : key.tiles,
+                               DecodedLayers::kAnyTerms));
     std::ranges::move(blocks, std::back_inserter(layers));
   }
   return sum_layers(layers);

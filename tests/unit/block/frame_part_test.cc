@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "block/frame/frame_tables.h"
+#include "matrix/layer_sum.h"
 #include "unit/block/block_test_support.h"
 
 namespace trafmat {
@@ -67,6 +68,13 @@ void expect_restriction(const PartView& part, const FrameView& frame, const Tile
             list_layer_links(*decode_frame(frame, frame.valid, part.tiles)));
   EXPECT_EQ(list_layer_links(*decode_part(part, frame.valid, filter)),
             list_layer_links(*decode_frame(frame, frame.valid, part.tiles & filter)));
+  const OffsetRange without_first_slice{get_slice_range(frame.valid, 0).end, frame.valid.end};
+  for (const OffsetRange range : {frame.valid, without_first_slice}) {
+    const LinkList sum = list_links(*sum_layers(*decode_frame(frame, range, part.tiles)));
+    EXPECT_EQ(
+        list_links(*sum_layers(*decode_part(part, range, part.tiles, DecodedLayers::kAnyTerms))),
+        sum);
+  }
   ASSERT_EQ(decoded->slice_packet_counts.size(), get_slice_count(frame.valid));
   for (std::size_t slice = 0; slice < get_slice_count(frame.valid); ++slice) {
     const OffsetRange range = get_slice_range(frame.valid, slice);
@@ -200,6 +208,20 @@ TEST_F(SplitFrameTest, EagerEncodingPairsFragmentsAsACollectorDoes) {
   EXPECT_TRUE(std::ranges::equal(eager, expected, std::ranges::equal, &SharedBytes::span,
                                  &SharedBytes::span));
   EXPECT_EQ(PartView::parse(eager.back().span())->blocks.size(), 1U);
+}
+
+TEST_F(SplitFrameTest, PairedWindowsDecodeToOneLayerOfTheirSum) {
+  auto headers = make_headers(TrafficShape::kHeavyTailed, 400000, random_);
+  for (PacketHeader& header : headers) {
+    header.destination %= 5;
+  }
+  const std::uint64_t offset = kBlockSize - 200000;
+  const auto split = build_frame(offset, headers, {BlockLayout::kPairedFragments, &splitter_});
+  const PartView part = *PartView::parse(split.at(1).span());
+  ASSERT_EQ(part.blocks.size(), 1);
+  EXPECT_EQ(decode_part(part, part.valid, part.tiles, DecodedLayers::kAnyTerms)->size(), 1);
+  const SharedBytes unsplit = build_frame(offset, headers, {}).front();
+  expect_restriction(part, *FrameView::parse(unsplit.span()), get_all_tiles());
 }
 
 TEST_F(SplitFrameTest, PartWithConsecutiveTilesIsRefusedIfALinkIsJustOutsideThem) {
