@@ -97,8 +97,9 @@ Executor choose_executor(Runtime& runtime, TrafficClass traffic_class) {
   if (traffic_class == TrafficClass::kMembership) {
     return runtime.get_control_executor();
   }
-  return traffic_class == TrafficClass::kControl ? runtime.get_query_executor()
-                                                 : runtime.get_next_executor();
+  return traffic_class == TrafficClass::kControl || traffic_class == TrafficClass::kLookup
+             ? runtime.get_query_executor()
+             : runtime.get_next_executor();
 }
 
 Status check_payload_size(std::size_t byte_count, std::size_t attachment_count) {

@@ -27,6 +27,9 @@ enum class TrafficClass : std::uint8_t {
   kReplication = 1,
   kBulk = 2,
   kMembership = 3,  // Runs on the control loop at both ends. Reserved for ClusterView.
+  // For frequent small calls of queries to one service. The connection runs on the client's query
+  // loop, and on the loop of its first handler.
+  kLookup = 4,
 };
 
 enum class RpcAccess : std::uint8_t { kNodes, kNodesAndCollectors };

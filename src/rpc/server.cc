@@ -263,7 +263,9 @@ struct RpcServer::State {
         });
     channel->send_envelope({.payload = RpcPayload{}});
     Result<Envelope> request = co_await channel->receive_envelope();
-    if (request && client.caller.is_node && client.traffic_class == TrafficClass::kReplication &&
+    if (request && client.caller.is_node &&
+        (client.traffic_class == TrafficClass::kReplication ||
+         client.traffic_class == TrafficClass::kLookup) &&
         channel->is_idle()) {
       const Result<const Method*> method = find_method(request->method_id, client.caller);
       if (method && (*method)->executor) {

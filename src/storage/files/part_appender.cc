@@ -1,6 +1,8 @@
 #include "storage/files/part_appender.h"
 
 #include <algorithm>
+#include <boost/asio/steady_timer.hpp>
+#include <memory>
 #include <utility>
 
 namespace trafmat {
@@ -71,10 +73,10 @@ void PartAppender::schedule_write(std::unique_lock<std::mutex> lock) {
     return start_write(std::move(lock));
   }
   lock.unlock();
-  spawn_task(executor_, [this, delay]() -> Task<> {
-    co_await sleep_for(delay);
-    start_write(std::unique_lock(mutex_));
-  });
+  // Unlike a task, this does not wake the event loop until the timer expires.
+  const auto timer = std::make_shared<asio::steady_timer>(executor_, delay);
+  timer->async_wait(
+      [this, timer](const auto& /*error*/) { start_write(std::unique_lock(mutex_)); });
 }
 
 void PartAppender::start_write(std::unique_lock<std::mutex> lock) {

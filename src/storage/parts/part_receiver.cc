@@ -18,6 +18,9 @@ namespace {
 constexpr std::size_t kMemoryShareDivisor = 16;
 // Validating a smaller part costs about as much as waking a worker and then the event loop again.
 constexpr std::size_t kMinWorkerPartBytes = std::size_t{64} << 10;
+// A parity part needs only its checksums, which cost least while its bytes are in this core's
+// cache.
+constexpr std::size_t kMinWorkerParityBytes = std::size_t{1} << 20;
 
 Result<PartInfo> parse_request(const RpcRequest<wire::WritePartRequest>& request) {
   const wire::PartId& id = request.message.id();
@@ -84,7 +87,7 @@ Task<RpcResult<wire::PartReceipt>> PartReceiver::handle_write(
       write.set_value(receipt.error());
     }
   };
-  if (bytes.size() < kMinWorkerPartBytes) {
+  if (bytes.size() < (info.is_parity ? kMinWorkerParityBytes : kMinWorkerPartBytes)) {
     start_write();
   } else {
     const WorkScope scope(

@@ -8,7 +8,7 @@
 namespace trafmat {
 
 inline constexpr RpcMethod<wire::log::LeaderRequest, wire::log::LeaderResponse> kLeaderMethod{
-    "log.leader", TrafficClass::kControl};
+    "log.leader", TrafficClass::kLookup};
 
 [[nodiscard]] wire::log::LeaderQuery make_leader_query(LogId log);
 [[nodiscard]] wire::log::LeaderAnswer make_error_answer(const Error& error);
