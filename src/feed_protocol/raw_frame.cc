@@ -43,7 +43,8 @@ Task<Result<std::vector<SharedBytes>>> build_raw_frame(ServiceContext& context,
   const std::size_t scratch_bytes =
       std::min(kScratchBytesPerInputByte * byte_count, kMaxScratchBytes) +
       (kScratchBytesPerDetail * detail_count);
-  MemoryReservation scratch = co_await context.memory.reserve_for_job(scratch_bytes);
+  MemoryReservation scratch =
+      co_await context.memory.reserve_for_job(scratch_bytes, JobKind::kCompute);
   const auto build_frame = [&] {
     return builder.build_frame(position, spans, layout->get_splitter(), layout->min_split_bytes,
                                details);

@@ -31,6 +31,18 @@ constexpr Duration kPreparationCheckInterval = 50ms;
 constexpr Duration kPreparationTimeout = 30s;
 // A move would add work to a running rebuild, so it waits up to this much longer for its end.
 constexpr Duration kRecoveryTimeout = 3min;
+// A move to nodes without tiles, such as those that return from a partition, adds their processors
+// and layers to the rebuild. It waits only for a rebuild that ends this soon after the plan.
+constexpr Duration kShortRecoveryTimeout = 10s;
+
+// Returns the time from which the planned moves no longer wait for a rebuild.
+TimePoint get_recovery_deadline(const Placement& placement, TimePoint preparation_deadline) {
+  const std::set<NodeId> owners(placement.tile_owners.begin(), placement.tile_owners.end());
+  const bool has_busy_receiver = std::ranges::any_of(
+      placement.planned_tiles, [&](const auto& move) { return owners.contains(move.second); });
+  return has_busy_receiver ? preparation_deadline + kRecoveryTimeout
+                           : preparation_deadline - kPreparationTimeout + kShortRecoveryTimeout;
+}
 
 // Returns the seconds by which `total` exceeds `previous`, which it then replaces.
 double take_increase(Duration& previous, Duration total) {
@@ -220,8 +232,8 @@ Task<Status> Rebalancer::run_interval(PlacementPtr placement, TimePoint preparat
   }
   TRAFMAT_CO_ASSIGN(LoadSample sample, co_await collect_sample(placement));
   Placement edited = *placement;
-  if (is_move_due &&
-      (!sample.is_recovering || Clock::now() >= preparation_deadline + kRecoveryTimeout)) {
+  if (is_move_due && (!sample.is_recovering ||
+                      Clock::now() >= get_recovery_deadline(*placement, preparation_deadline))) {
     spdlog::info("moving tile_count={}", placement->planned_tiles.size());
     apply_planned_moves(edited);
   } else if (follows_load) {

@@ -47,7 +47,7 @@ Result<MarginalCache::Value> MarginalCache::get_marginals(
   for (const MarginalPtr& marginal : value.marginals) {
     byte_count += marginal->get_memory_bytes();
   }
-  MemoryReservation reservation = memory_.force_reserve(byte_count);
+  MemoryReservation reservation = memory_.force_reserve(byte_count, MemoryPool::kCaches);
 
   lock.lock();
   slot->value = value;

@@ -223,6 +223,14 @@ Task<std::string> StatusService::get_metrics_text() {
     }
     return labels;
   };
+  for (std::size_t index = 0; index < kMemoryPools.size(); ++index) {
+    const std::size_t byte_count =
+        sources_.context.memory.get_pool_bytes(static_cast<MemoryPool>(index));
+    snapshot
+        .get_gauge("memory_pool_bytes", "The part of node_memory_used_bytes in each pool.",
+                   {{"pool", std::string(kMemoryPools[index].name)}})
+        .Set(static_cast<double>(byte_count));
+  }
   // A few nodes list every feed, so that an alert can name one that no node leads.
   constexpr std::ptrdiff_t kFeedListingNodeCount = 8;
   const std::vector<NodeId> up_nodes = placement->get_up_nodes();

@@ -210,6 +210,15 @@ TEST(ClusterViewTest, NodeIsReplacedByAddingDrainingAndRemoving) {
   EXPECT_THAT(placement->get_eligible_nodes(), ElementsAre(0, 2, 7));
 }
 
+TEST(ClusterViewTest, NodeWithoutTilesGetsThemDuringALongRebuild) {
+  TestCluster cluster({.node_count = 3, .feed_count = 3});
+  cluster.wait_until_converged();
+  cluster.get_node(0).view.set_recovering(true);
+  cluster.start_node(3);
+  EXPECT_TRUE(wait_until(
+      [&] { return cluster.get_node(0).view.get_placement()->get_owned_tiles(3).any(); }));
+}
+
 TEST(ClusterViewTest, ConcurrentFeedChangesAllTakeEffect) {
   std::atomic<std::size_t> notified_feed_count = 0;
   TestCluster cluster({.node_count = 3, .feed_count = 1});
