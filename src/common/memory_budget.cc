@@ -135,6 +135,7 @@ Task<MemoryReservation> MemoryBudget::reserve_for_job(std::size_t byte_count, Jo
     }
     timeouts = {Duration::zero(), timeouts.blocking / kSmallJobTimeoutDivisor};
   }
+  reclaim_excess(byte_count);
   const std::uint32_t id = add_job({kind, timeouts, byte_count});
   MemoryReservation reservation(this, 0, {.job_id = id});
   while (true) {
