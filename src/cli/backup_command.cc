@@ -93,6 +93,7 @@ class BackupWriter {
     } else {
       known_.set_has_only_summaries(has_only_summaries);
     }
+    known_.clear_time();  // A checkpoint is no consistent point.
     // Otherwise the newest manifest, which a restore selects, could lack the packets.
     if (known_.has_only_summaries() != has_only_summaries) {
       return make_error(ErrorCode::kConflict,
