@@ -58,6 +58,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [segment-reuse](segment-reuse.md) | Expired segment files are overwritten instead of deleted |
 | [part-store](part-store.md) | Parts share files and syncs; deletions are not logged |
 | [part-index](part-index.md) | The index of old parts is unloaded, so memory is bounded |
+| [long-retention](long-retention.md) | Segments and files grow with the data, and a start reads a catalog |
 | [part-audit](part-audit.md) | Leaders reconcile manifests with the holders' lists, and plan repairs |
 | [lost-parts](lost-parts.md) | A frame without enough parts gets `data_loss`, and nothing is deleted |
 | [free-space](free-space.md) | Copies are placed by free space, so a small disk fills last |
@@ -92,6 +93,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [query-loop](query-loop.md) | Queries have an event loop without bulk data |
 | [query-recovery](query-recovery.md) | Full admission queues shed load after a stall |
 | [time-ranges](time-ranges.md) | The semantics of `from`, `to` and `follow` |
+| [long-ranges](long-ranges.md) | A range that exceeds the memory is summed into spill files by a job |
 | [cursor-frontier-ids](cursor-frontier-ids.md) | A cursor names its frontier, so a rollback is detected |
 | [history-peaks](history-peaks.md) | Peaks of fixed intervals are stored in an index |
 | [deferred-peaks](deferred-peaks.md) | A skipped interval is evaluated later |
@@ -119,6 +121,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [etcd-history](etcd-history.md) | Disks record etcd's history, so an older etcd is refused |
 | [etcd-disk-space](etcd-disk-space.md) | Nodes reserve disk space for a co-located etcd |
 | [recovery-truncations](recovery-truncations.md) | Every recovery records a truncation |
+| [backup](backup.md) | A backup reads the committed logs of a running cluster |
 | [lost-periods](lost-periods.md) | Each log stores the periods that it may have lost, and time ranges in them get 410 |
 | [disks-that-missed-a-restore](disks-that-missed-a-restore.md) | A restore names the disks that it accepts |
 | [admin-compare-and-swap](admin-compare-and-swap.md) | Admin changes carry a revision and a request id |
