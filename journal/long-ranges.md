@@ -40,6 +40,9 @@ Six nodes of 768 MiB on 8 cores, 2.63 billion `backbone` packets in 16 feeds, 15
 No node exceeded 530 MiB. In `reference` at 45 million packets/s on 8 cores, one run each and without the oracle, a build that made every range a job ran 42 jobs of 0.5 to
 1.3 billion packets back to back. It broke no time limit; the slowest query took 0.70 s, against 0.77 s without jobs. 200 million packets/s was not run.
 
+Scans cost far more, since every packet is a link and the ranking needs a full exchange: one node of 192 MiB took 17 s for 149 million, within 168 MiB. It refused
+about 280 million with 413, but only after 47 s, because the number of links is unknown until they are summed. On 52 nodes, a forced job equalled the direct evaluation.
+
 ## Limits
 
 The indexes of the spilled runs stay in memory, at 0.13 bytes per link and a quarter of the budget. By calculation that is two hours at the full rate on 28 nodes of 16 GiB.

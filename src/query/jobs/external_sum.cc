@@ -6,7 +6,6 @@
 #include "layers/cascade/parallel_layers.h"
 #include "layers/cascade/spill_directory.h"
 #include "matrix/column_sum.h"
-#include "matrix/layer_sum.h"
 #include "matrix/packed_builder.h"
 #include "matrix/volume.h"
 #include "query/explore/link_transform.h"
@@ -29,20 +28,6 @@ struct Piece {
   std::uint64_t packet_count = 0;
 };
 
-// As consolidate_layers(), but keeps the volumes. Any two consecutive results have 2^32 packets or
-// more.
-Result<Layers> sum_layers_with_volumes(const Layers& layers) {
-  Layers sums;
-  for (auto begin = layers.begin(), end = begin; begin != layers.end(); begin = end) {
-    for (std::uint64_t packet_count = 0;
-         end != layers.end() && (packet_count += (*end)->count_packets()) <= UINT32_MAX;) {
-      ++end;
-    }
-    TRAFMAT_ASSIGN(sums.emplace_back(), compact_volume(sum_layers({begin, end})));
-  }
-  return sums;
-}
-
 Result<std::vector<Piece>> sum_key_range(const Layers& layers, KeyRange range,
                                          MemoryBudget& memory) {
   TRAFMAT_TRY(check_not_cancelled());
@@ -50,10 +35,7 @@ Result<std::vector<Piece>> sum_key_range(const Layers& layers, KeyRange range,
   const MemoryReservation scratch =
       memory.force_reserve(count_stored_links(slices) * kJobBytesPerLink);
   std::vector<Piece> pieces;
-  TRAFMAT_ASSIGN(const Layers sums, count_volume_bytes(slices) == 0
-                                        ? consolidate_layers(slices)
-                                        : sum_layers_with_volumes(slices));
-  for (const LayerPtr& sum : sums) {
+  for (const LayerPtr& sum : consolidate_layers(slices)) {
     pieces.push_back({charge_layer(memory, pack_layer(sum)), sum->count_packets()});
   }
   return pieces;

@@ -146,7 +146,7 @@ Task<Result<RangeJobs::Job>> RangeJobs::start_job(const ResolvedCut& cut, JobPro
   }
   running_jobs_.Increment();
   Job job{.context = WorkContext::create({.principal = generate_random_id()})};
-  if (const WorkContextPtr caller = get_work_context()) {
+  if (const WorkContextPtr& caller = get_work_context()) {
     const auto follow_caller = [weak_caller = std::weak_ptr(caller), context = job.context] {
       if (const WorkContextPtr current = weak_caller.lock(); !current || current->is_cancelled()) {
         context->cancel();

@@ -26,6 +26,7 @@ constexpr UnixMicros kMaxCommitMicros = 60'000'000;
 
 std::vector<std::pair<FeedId, bool>> list_feed_states(const Placement& placement) {
   std::vector<std::pair<FeedId, bool>> states;
+  states.reserve(placement.feeds.size());
   for (const FeedInfo& feed : placement.feeds) {
     states.emplace_back(feed.id, feed.is_retired);
   }
@@ -116,6 +117,7 @@ Task<Result<std::vector<SharedBytes>>> read_data_parts(PartService& service, Byt
   TRAFMAT_CO_ASSIGN(Manifest parsed, parse_manifest_record(payload));
   const auto manifest = std::make_shared<const Manifest>(std::move(parsed));
   std::vector<Task<Result<SharedBytes>>> reads;
+  reads.reserve(manifest->grouping.data_part_count);
   for (std::uint32_t index = 0; index < manifest->grouping.data_part_count; ++index) {
     reads.push_back(service.read_part(manifest, index));
   }
@@ -170,7 +172,9 @@ Task<HttpResult> read_backup_records(BackupServices services, HttpRequest reques
     std::string body;
     body.reserve(byte_count + (byte_count / 16));
     for (std::size_t index = 0; index < parts.size(); ++index) {
-      TRAFMAT_TRY(parts[index]);
+      if (!parts[index]) {
+        return parts[index].error();
+      }
       append_backup_record(records[index], *parts[index], body);
     }
     return HttpResponse{.content_type = "application/octet-stream",

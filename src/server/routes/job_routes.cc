@@ -75,7 +75,7 @@ Task<HttpResult> HttpJobs::start_request(Handler handler, HttpRequest request) {
   const auto job = std::make_shared<Job>();
   job->credential = request.principal.is_anonymous ? "" : request.principal.name;
   // The work follows this request's context until the response.
-  const WorkContextPtr caller = get_work_context();
+  const WorkContextPtr& caller = get_work_context();
   job->context = WorkContext::create(caller->get_attributes());
   const WorkContext::Subscription subscription =
       caller->subscribe([context = job->context] { context->cancel(); });

@@ -9,6 +9,7 @@ import trafmat
 from harness.api import Api
 from harness.processes import run_trafmat, wait_until
 from harness.reference import compute_links, compute_metrics, make_headers
+from harness.volume import anonymize_records, compute_byte_metrics, make_records, post_records
 from python_client.test_openapi import OPERATIONS, check_response
 
 ASYNC = {"Prefer": "respond-async"}
@@ -57,6 +58,22 @@ def test_every_interface_answers_a_range_that_exceeds_the_memory(start_cluster):
     assert np.sum(client.get_heat_map(start="-1h")["links"]) == answer["unique_links"]
     wait_until(lambda: read_gauge(cluster.api, "range_jobs") == 0)
     wait_until(lambda: read_gauge(cluster.api, "range_job_spilled_bytes") == 0)
+
+
+def test_long_range_is_ranked_by_bytes(start_cluster):
+    cluster = start_cluster(*OPTIONS, node_count=1)
+    records = np.tile(make_records(0, 5_003, invalid_share=0), 100)
+    for index in range(140):
+        assert post_records(cluster.api, 0, index * len(records), records).status == 200
+    response = cluster.api.request("GET", "/v1/query?from=-1h&weight=bytes", headers=ASYNC)
+    location = response.headers["Location"]
+    while response.status == 202:
+        response = cluster.api.request("GET", location)
+    expected = compute_byte_metrics(anonymize_records(cluster.key, records))
+    expected["valid_bytes"] *= np.uint64(140)
+    for entry in expected["top_sources"] + expected["top_destinations"]:
+        entry["value"] *= 140
+    assert {name: response.json[name] for name in expected} == expected
 
 
 def test_job_reports_progress_can_be_cancelled_and_survives_a_node(start_cluster):

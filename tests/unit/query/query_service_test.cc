@@ -670,13 +670,14 @@ TEST(QueryServiceTest, FirstWindowOfASlowFeedIsSelectedWhileThePublisherCannotEv
   EXPECT_EQ(cut->get_cut(), (Cut{{1, {0, kWindow}}}));
 }
 
-TEST(QueryServiceTest, TimeRangeAboveThePacketLimitIsRefusedWithoutAnEvaluation) {
+TEST(QueryServiceTest, HistoryAboveThePacketLimitIsRefusedWithoutAnEvaluation) {
   QueryCluster cluster({.node_count = 1});
   cluster.evaluator.is_failing = true;
   for (int index = 0; index <= 32; ++index) {
     cluster.append_packets(0, get_window_size(kMaxLevel));
   }
-  const Error error = cluster.send_request("query?from=-1h").error();
+  const Error error =
+      cluster.retry_request("history?level=27&peaks=windows&to=2200-01-01T00:00:00Z").error();
   EXPECT_EQ(error.code, ErrorCode::kTooLarge);
   EXPECT_THAT(error.message,
               testing::ContainsRegex("has 4429185024 valid packets.*limit.* is [0-9]+"));
