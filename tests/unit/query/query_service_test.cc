@@ -676,8 +676,14 @@ TEST(QueryServiceTest, HistoryAboveThePacketLimitIsRefusedWithoutAnEvaluation) {
   for (int index = 0; index <= 32; ++index) {
     cluster.append_packets(0, get_window_size(kMaxLevel));
   }
-  const Error error =
-      cluster.retry_request("history?level=27&peaks=windows&to=2200-01-01T00:00:00Z").error();
+  // A history covers the published frontier, which follows the log.
+  Error error;
+  ASSERT_TRUE(wait_until([&] {
+    const auto response =
+        cluster.send_request("history?level=27&peaks=windows&to=2200-01-01T00:00:00Z");
+    error = response ? Error() : response.error();
+    return error.message.find("has 4429185024") != std::string::npos;
+  }));
   EXPECT_EQ(error.code, ErrorCode::kTooLarge);
   EXPECT_THAT(error.message,
               testing::ContainsRegex("has 4429185024 valid packets.*limit.* is [0-9]+"));
