@@ -24,6 +24,7 @@ constexpr Duration kMemoryPollInterval = std::chrono::milliseconds(10);
 // It waits this long for dropped windows, so that ingest cannot outpace their reloads.
 constexpr Duration kMaxReloadDelay = std::chrono::seconds(2);
 constexpr std::size_t kMaxPendingReloadCount = 4;
+constexpr std::int64_t kFullMergeWaitFeedCount = 16;
 constexpr Duration kHedgeCheckInterval = std::chrono::milliseconds(100);
 // The owner may have answered with an error, such as that of a full disk.
 constexpr Duration kMaxHedgeDelay = std::chrono::seconds(5);
@@ -123,7 +124,11 @@ Task<Result<std::vector<LayerPtr>>> TileOwner::acquire_layers(Cut cut, TileSet t
       co_await delivery_received_.wait_until(deadline);
     }
   }
-  co_await compactor_.wait_for_merges(keys, Clock::now() + config_.merge_wait_timeout);
+  // The merges of other feeds can be ahead of those of a few, whose results save little time.
+  co_await compactor_.wait_for_merges(
+      keys, Clock::now() + config_.merge_wait_timeout *
+                               std::min<std::int64_t>(std::ssize(keys), kFullMergeWaitFeedCount) /
+                               kFullMergeWaitFeedCount);
   // An evaluation keeps its layers in memory, also while it waits for a stalled peer.
   if (context_.memory.is_exceeded()) {
     co_await compactor_.wait_for_spills(Clock::now() + config_.merge_wait_timeout);
@@ -179,6 +184,7 @@ Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
       if (fragment.generation() < store_.get_generation(fragment.feed())) {
         continue;  // A rollback has overtaken it.
       }
+      loader_.cache_fragment(received.key, received.layer, fragment.generation());
       is_for_holder ? forwarder_.add_fragment(std::move(received))
                     : assembler_.add_fragment(std::move(received));
     } else if (fragment.has_part()) {
@@ -231,6 +237,7 @@ Task<> TileOwner::add_part(const wire::TileFragment& notice, bool is_for_holder)
     if (!is_subset(part->tiles, store_.get_owned_tiles())) {
       distributor_.forward_fragment(fragment, notice.generation());
     }
+    loader_.cache_fragment(fragment.key, fragment.layer, notice.generation());
     assembler_.add_fragment(std::move(fragment));
   }
 }

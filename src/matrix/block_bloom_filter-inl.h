@@ -20,6 +20,35 @@ HWY_API Words project_addresses(Words addresses, AddressProjection projection) {
                  hn::Set(d, projection.multiplier));
 }
 
+// For a filter that lists all its ranges, and has at least one.
+class RangeProbe {
+ public:
+  HWY_INLINE explicit RangeProbe(const BlockBloomFilter& filter)
+      : ranges_(filter.listed_ranges), projection_(filter.projection) {}
+
+  [[nodiscard]] HWY_INLINE WordMask match_addresses(Words addresses) const {
+    const WordTag d;
+    const Words values = project_addresses(addresses, projection_);
+    WordMask is_rejected = hn::FirstN(d, hn::Lanes(d));
+    for (const auto [first, last] : ranges_) {
+      is_rejected = hn::And(is_rejected,
+                            hn::Gt(hn::Sub(values, hn::Set(d, first)), hn::Set(d, last - first)));
+    }
+    return hn::Not(is_rejected);
+  }
+
+ private:
+  decltype(BlockBloomFilter::listed_ranges) ranges_;
+  AddressProjection projection_;
+};
+
+// For a filter without ranges. The compiler removes the unpacking of its addresses.
+struct EmptyProbe {
+  [[nodiscard]] HWY_INLINE static WordMask match_addresses(Words /*addresses*/) {
+    return hn::FirstN(WordTag(), 0);
+  }
+};
+
 class BloomProbe {
  public:
   HWY_INLINE explicit BloomProbe(const BlockBloomFilter& filter)
@@ -65,6 +94,16 @@ class BloomProbe {
   Words third_;
   AddressProjection projection_;
 };
+
+// Returns visit(probe) for the fastest probe of `filter`.
+template <typename Visitor>
+HWY_INLINE auto visit_probe(const BlockBloomFilter& filter, Visitor visit) {
+  if (filter.range_count == 0) {
+    return visit(EmptyProbe());
+  }
+  return filter.range_count <= BlockBloomFilter::kMaxListedRangeCount ? visit(RangeProbe(filter))
+                                                                      : visit(BloomProbe(filter));
+}
 
 }  // namespace trafmat::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <cstddef>
 #include <cstdint>
 
 #include "matrix/address_ranges.h"
@@ -14,6 +16,7 @@ struct BlockBloomFilter {
   using Table = std::array<std::uint32_t, 16>;
   static constexpr int kBlockShift = 18;
   static constexpr int kTableCount = 3;
+  static constexpr std::size_t kMaxListedRangeCount = 3;
 
   // Each table is indexed by its own 9 bits of hash_address(block).
   [[nodiscard]] static constexpr int get_hash_shift(int table_index) {
@@ -21,6 +24,9 @@ struct BlockBloomFilter {
   }
 
   void insert_range(AddressRange range) {
+    if (range_count++ < kMaxListedRangeCount) {
+      std::fill(listed_ranges.begin() + range_count - 1, listed_ranges.end(), range);
+    }
     constexpr std::uint32_t kSaturatingBlockCount = 1024;
     const std::uint32_t first_block = range.first >> kBlockShift;
     const std::uint32_t last_block = range.last >> kBlockShift;
@@ -39,6 +45,9 @@ struct BlockBloomFilter {
 
   AddressProjection projection;
   std::array<Table, kTableCount> tables = {};
+  // The first ranges, with the last one repeated. Comparing so few is faster than the tables.
+  std::array<AddressRange, kMaxListedRangeCount> listed_ranges = {};
+  std::size_t range_count = 0;
 };
 
 }  // namespace trafmat

@@ -18,6 +18,7 @@ constexpr std::size_t kMaxRangeLinkCount = 16000;
 constexpr std::size_t kStepLinkCount = 512;
 // In links. What hundreds of layers prefetch must stay in the cache until it is read.
 constexpr std::size_t kMinPrefetchDistance = 128;
+constexpr std::size_t kMaxPrefetchDistance = 512;
 constexpr std::ptrdiff_t kPrefetchedReaderCount = 3;
 constexpr std::size_t kFilteredStepLinkCount = 8192;
 // Hashing this many links takes about as long as the prefetches that reading them has started.
@@ -44,7 +45,7 @@ std::vector<LayerReader> open_readers(std::span<const LayerPtr> layers, std::siz
   for (const LayerPtr& layer : layers) {
     const std::size_t run_link_count = layer->get_link_count() / range_count;
     readers.emplace_back(*layer,
-                         std::min(run_link_count / 2 + kMinPrefetchDistance, kMinRangeLinkCount));
+                         std::min(run_link_count / 2 + kMinPrefetchDistance, kMaxPrefetchDistance));
   }
   return readers;
 }

@@ -175,7 +175,7 @@ HWY_INLINE std::span<std::uint32_t> list_matches(std::span<std::uint32_t> first_
   return {output, output_end};
 }
 
-// The two kernels read up to `size` links at `cursor`, and return the number of copies.
+// The kernels read up to `size` links at `cursor`, and return the number of copies.
 
 HWY_FLATTEN std::size_t copy_links_through(const ChunkCursor& cursor, std::size_t size,
                                            std::size_t prefetch_distance, LinkKey last_key,
@@ -206,13 +206,12 @@ HWY_FLATTEN std::size_t copy_links_through(const ChunkCursor& cursor, std::size_
   return link_count;
 }
 
-HWY_FLATTEN std::size_t copy_matching_links(const ChunkCursor& cursor, std::size_t size,
-                                            std::size_t prefetch_distance,
-                                            const PerAxis<BlockBloomFilter>& filters,
-                                            const MutableLinkColumns& columns) {
-  const MutableLinkColumns output = columns;
-  const BloomProbe source_probe(filters[kSourceAxis]);
-  const BloomProbe destination_probe(filters[kDestinationAxis]);
+template <typename SourceProbe, typename DestinationProbe>
+HWY_NOINLINE HWY_FLATTEN std::size_t copy_probed_links(const ChunkCursor& cursor, std::size_t size,
+                                                       std::size_t prefetch_distance,
+                                                       const SourceProbe source_probe,
+                                                       const DestinationProbe destination_probe,
+                                                       const MutableLinkColumns output) {
   // A store whose address depended on the matches would keep later loads from overlapping, so the
   // first loop only records them.
   std::uint32_t* const vector_indexes = output.counts;
@@ -243,6 +242,18 @@ HWY_FLATTEN std::size_t copy_matching_links(const ChunkCursor& cursor, std::size
     output.counts[match] = count;
   }
   return match_indexes.size();
+}
+
+std::size_t copy_matching_links(const ChunkCursor& cursor, std::size_t size,
+                                std::size_t prefetch_distance,
+                                const PerAxis<BlockBloomFilter>& filters,
+                                const MutableLinkColumns& output) {
+  return visit_probe(filters[kSourceAxis], [&](auto source_probe) HWY_ATTR {
+    return visit_probe(filters[kDestinationAxis], [&](auto destination_probe) HWY_ATTR {
+      return copy_probed_links(cursor, size, prefetch_distance, source_probe, destination_probe,
+                               output);
+    });
+  });
 }
 
 }  // namespace

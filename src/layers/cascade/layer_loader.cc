@@ -28,6 +28,8 @@ constexpr std::uint64_t kMaxBusyScannerCount = 16;
 constexpr std::uint64_t kMaxReadingLoadCount = 3;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 constexpr int kMaxAttemptCount = 15;
+// The sum of more cached fragments is evaluated faster than they are.
+constexpr std::size_t kMaxFragmentCount = 8;
 
 // All owners request the same scans at about the same time, so one owner's concurrency is that of
 // the whole cluster's rebuild, and must grow with the cluster. More would only make the newest
@@ -166,6 +168,15 @@ Task<Status> LayerLoader::prefetch_layers(std::vector<LayerKey> keys, KeyPredica
   co_return status;
 }
 
+void LayerLoader::cache_fragment(const LayerKey& key, const LayerPtr& layer,
+                                 std::uint64_t generation) {
+  if (key.range.end != align_to_window(key.range.end, kSplitLevel) &&
+      generation >= store_.get_generation(key.feed) && key.tiles == store_.get_owned_tiles() &&
+      !context_.memory.is_exceeded()) {
+    tails_.insert_layer(key, layer);
+  }
+}
+
 LayerLoader::Load LayerLoader::plan_load(const std::vector<LayerKey>& keys, Priority priority) {
   Load load{.priority = priority, .keeps_layers = true};
   for (const LayerKey& key : keys) {
@@ -187,8 +198,18 @@ void LayerLoader::plan_key(const LayerKey& key, Load& load) {
   for (const LayerKey& gap : cover.gaps) {
     plan_gap(gap, load);
   }
-  plan_scans({key.feed, {key.range.begin, windows.begin}, key.tiles}, load);
-  plan_scans({key.feed, {windows.end, key.range.end}, key.tiles}, load);
+  plan_partial_window({key.feed, {key.range.begin, windows.begin}, key.tiles}, load);
+  plan_partial_window({key.feed, {windows.end, key.range.end}, key.tiles}, load);
+}
+
+void LayerLoader::plan_partial_window(const LayerKey& key, Load& load) const {
+  // Reading a gap would decode about as much as reading all of `key`.
+  LayerCover cover = tails_.find_cover(key);
+  if (cover.gaps.empty() && cover.supersets.empty() && cover.layers.size() <= kMaxFragmentCount) {
+    std::ranges::move(cover.layers, std::back_inserter(load.layers));
+  } else {
+    plan_scans(key, load);
+  }
 }
 
 void LayerLoader::plan_gap(const LayerKey& gap, Load& load) const {

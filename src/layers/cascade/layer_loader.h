@@ -31,11 +31,16 @@ class LayerLoader {
   // kDataLoss is no error: its windows stay missing, so each query of them reads the log again.
   Task<Status> prefetch_layers(std::vector<LayerKey> keys, KeyPredicate is_needed);
 
+  // Keeps a delivered fragment that ends within its window, for the open cuts that end with it or
+  // soon after it. Ignores any other.
+  void cache_fragment(const LayerKey& key, const LayerPtr& layer, std::uint64_t generation);
+
  private:
   struct Load;
 
   [[nodiscard]] Load plan_load(const std::vector<LayerKey>& keys, Priority priority);
   void plan_key(const LayerKey& key, Load& load);
+  void plan_partial_window(const LayerKey& key, Load& load) const;
   void plan_gap(const LayerKey& gap, Load& load) const;
   void plan_scans(const LayerKey& gap, Load& load) const;
   Task<Status> run_load(Load& load);

@@ -12,15 +12,18 @@
 #include "matrix/address_histogram.h"
 #include "matrix/duplicate_finder.h"
 #include "matrix/large_values.h"
+#include "matrix/packed_links.h"
 
 namespace trafmat {
 namespace {
 
 constexpr std::size_t kLinksPerSample = 256;
-constexpr std::size_t kMinSamplesPerRank = 128;
+// The last ranked address then has about ten samples.
+constexpr std::size_t kMinSamplesPerRank = 112;
 constexpr std::size_t kMaxSampleSize = std::size_t{1} << 17;
 // A smaller sample can lack repeats even if the distribution is skewed.
 constexpr std::size_t kMinConclusiveSampleSize = 2048;
+constexpr std::size_t kMinSampleSize = 5 * kMinConclusiveSampleSize / 4;
 constexpr std::size_t kSlotsPerRank = 32;
 
 // Returns how many times the degree of the last ranked address should exceed that of an average
@@ -117,9 +120,12 @@ void AxisSketch::Accumulator::flush_counters() {
 }
 
 std::size_t AxisSketch::choose_sample_stride(std::size_t link_count, std::uint32_t top_count) {
-  const std::size_t min_size = kMinSamplesPerRank * pad_top_count(top_count);
-  return link_count / std::min(std::max(link_count / kLinksPerSample, min_size), kMaxSampleSize) +
-         1;
+  const std::size_t min_size = std::max(kMinSamplesPerRank * top_count, kMinSampleSize);
+  const std::size_t stride =
+      link_count / std::min(std::max(link_count / kLinksPerSample, min_size), kMaxSampleSize) + 1;
+  // The index of a packed layer has the first key of each block. Any other key is a cache miss.
+  constexpr std::size_t kIndexStride = PackedLinks::kBlockLinkCount;
+  return 3 * stride >= 2 * kIndexStride ? std::max(stride, kIndexStride) : stride;
 }
 
 std::size_t AxisSketch::get_max_contender_count(std::uint32_t top_count) {

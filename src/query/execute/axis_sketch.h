@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -78,6 +79,11 @@ class AxisSketch {
 
   [[nodiscard]] std::size_t get_memory_bytes() const {
     return candidates_.get_hashes().size_bytes() + std::span(counters_).size_bytes();
+  }
+
+  [[nodiscard]] bool has_candidates(std::span<const AddressHash> hashes) const {
+    return std::ranges::all_of(hashes,
+                               [this](AddressHash hash) { return candidates_.contains(hash); });
   }
 
   // The remaining functions require that every Accumulator has been flushed.

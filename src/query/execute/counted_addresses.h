@@ -13,6 +13,7 @@ namespace trafmat {
 class CountedAddresses {
  public:
   void add_batch(const AddressBatch& batch);
+  void add_totals(AddressHash hash, AddressTotals totals) { totals_[hash] += totals; }
   void merge_addresses(const CountedAddresses& other);
 
   // Returns the addresses of `selected` that a later scan should count exactly: those that are a

@@ -153,14 +153,15 @@ Task<Result<std::vector<Rankers>>> RemoteShardGroup::exchange_totals(const Excha
                                                 make_request, std::move(call_options));
   attempt_.has_lost_node = !outcome;
   TRAFMAT_CO_ASSIGN(const auto responses, std::move(outcome));
-  co_return co_await context_.workers.run(context_.priority, [&]() -> Result<std::vector<Rankers>> {
-    std::vector<Rankers> results;
-    for (const auto& response : responses) {
-      TRAFMAT_ASSIGN(Rankers rankers, decode_rankers(response.message, top_count));
-      results.push_back(std::move(rankers));
-    }
-    return results;
-  });
+  co_return co_await run_on_rankings(
+      context_, responses.size() * top_count, [&]() -> Result<std::vector<Rankers>> {
+        std::vector<Rankers> results;
+        for (const auto& response : responses) {
+          TRAFMAT_ASSIGN(Rankers rankers, decode_rankers(response.message, top_count));
+          results.push_back(std::move(rankers));
+        }
+        return results;
+      });
 }
 
 std::vector<std::vector<ShardId>> RemoteShardGroup::group_shards() const {

@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <utility>
 
 #include "matrix/packed_links.h"
@@ -11,7 +13,8 @@ namespace trafmat {
 namespace {
 
 constexpr std::size_t kMemoryLimitDivisor = 32;
-constexpr std::size_t kMaxEntryCount = 48;
+// Per power of two of links. Small scans are frequent, and must not displace the large ones.
+constexpr int kMaxEntriesPerSize = 12;
 
 // Per stored link, relative to a full scan. journal/differential-scans.md has the measurements.
 constexpr double kChangedLinkCost = 1.6;
@@ -118,7 +121,7 @@ std::optional<ScanCache::Base> ScanCache::find_base(std::span<const LayerPtr> la
     if (const auto old_layers = lock_layers(entry.layers)) {
       LayerChanges changes = compare_layers(*old_layers, layers);
       if (const double cost = estimate_update_cost(changes); cost < best_cost) {
-        best = Base{entry.state, std::move(changes)};
+        best = Base{entry.state, std::move(changes), cost / link_count};
         best_cost = cost;
       }
     }
@@ -152,10 +155,13 @@ void ScanCache::insert_state(std::span<const LayerPtr> layers, ScanStatePtr stat
   std::list<Entry>& list = entries_->list;
   list.push_front(std::move(entry));
   std::size_t total_bytes = 0;
-  std::size_t entry_count = 0;
+  std::array<int, 65> counts_by_size = {};
   std::erase_if(list, [&](const Entry& kept) {
+    if (++counts_by_size[std::bit_width(kept.link_count)] > kMaxEntriesPerSize) {
+      return true;
+    }
     total_bytes += kept.byte_count;
-    return total_bytes > capacity_bytes || ++entry_count > kMaxEntryCount;
+    return total_bytes > capacity_bytes;
   });
 }
 

@@ -32,7 +32,8 @@ class ScanCache {
  public:
   struct Base {
     ScanStatePtr state;
-    LayerChanges layers;  // From those of `state` to the requested ones.
+    LayerChanges layers;       // From those of `state` to the requested ones.
+    double relative_cost = 1;  // Of the update, estimated, where a full scan costs 1.
   };
 
   // A smaller scan gains less than it takes to copy its state.

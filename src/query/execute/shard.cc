@@ -17,8 +17,6 @@ namespace {
 
 constexpr std::size_t kMinJobLinkCount = std::size_t{1} << 16;
 constexpr std::size_t kMaxJobLinkCount = std::size_t{1} << 20;
-// An update costs less per link, but as much per slice.
-constexpr std::size_t kMaxUpdateJobLinkCount = 2 * kMaxJobLinkCount;
 // A job holds up to two copies of its links (filtered and selected), besides tables and buffers.
 constexpr std::size_t kJobBytesPerLink = 24;
 constexpr std::size_t kJobFixedBytes = std::size_t{2} << 20;
@@ -105,9 +103,10 @@ class RoundOutput {
   std::vector<TotalsMessages> messages_;
 };
 
-// Sends the selected candidates of `sketch` to `add_messages`. Returns the hashes that remain.
+// Adds the selected candidates of `sketch` to `counted`, and sends them to `add_messages`. Returns
+// the hashes that remain.
 AddressRangeSet encode_candidates(const AxisSketch* sketch, Axis axis, const ExchangeRound& round,
-                                  const MessageSink& add_messages) {
+                                  CountedAddresses& counted, const MessageSink& add_messages) {
   const AddressRangeSet& selected = round.selected_hashes[axis];
   // Removing candidates from a single range would only make it slower to match.
   const std::span<const AddressRange> ranges = selected.get_ranges();
@@ -118,20 +117,11 @@ AddressRangeSet encode_candidates(const AxisSketch* sketch, Axis axis, const Exc
   std::vector<AddressRange> encoded;
   for (const auto& [hash, totals] : sketch->find_candidates(selected)) {
     encoder.add_totals(hash, totals);
+    counted.add_totals(hash, totals);
     encoded.push_back({hash, hash});
   }
   add_messages(std::move(encoder).finish_messages());
   return selected.get_difference(AddressRangeSet(std::move(encoded)));
-}
-
-std::vector<AddressHash> list_single_hashes(const AddressRangeSet& hashes) {
-  std::vector<AddressHash> single_hashes;
-  for (const auto [first, last] : hashes.get_ranges()) {
-    if (first == last) {
-      single_hashes.push_back(first);
-    }
-  }
-  return single_hashes;
 }
 
 // Encodes the selected totals of one axis for one job.
@@ -192,9 +182,9 @@ class SliceEncoder {
   ColumnBuffer selected_;
 };
 
-std::uint64_t count_accepted_hashes(const LinkSelector& selector) {
+std::uint64_t count_hashes(const AddressRangeSet& hashes) {
   std::uint64_t hash_count = 0;
-  for (const AddressRange range : selector.get_accepted().get_ranges()) {
+  for (const AddressRange range : hashes.get_ranges()) {
     hash_count += range.last - range.first;
   }
   return hash_count;
@@ -203,7 +193,7 @@ std::uint64_t count_accepted_hashes(const LinkSelector& selector) {
 // Whether `selector` accepts so many hashes that summing the layers before selecting is faster.
 bool is_dense(const LinkSelector& selector) {
   constexpr std::uint64_t kMinDenseHashCount = std::uint64_t{1} << 28;
-  return count_accepted_hashes(selector) >= kMinDenseHashCount;
+  return count_hashes(selector.get_accepted()) >= kMinDenseHashCount;
 }
 
 }  // namespace
@@ -267,7 +257,7 @@ Task<Status> Shard::update_cached_scan(std::optional<ShardReport>& report) {
   base_state_ = base_state;
   std::optional<ScanUpdate> update;
   const auto prepare_update = [&] {
-    create_pieces(kMaxUpdateJobLinkCount);
+    create_pieces(static_cast<std::size_t>(kMaxJobLinkCount / base->relative_cost));
     sketch_reservation_ = context_.memory.force_reserve(count_sketch_bytes(base_state->sketches));
     const std::uint32_t top_count = base_state->sketches[kSourceAxis]->get_top_count();
     update.emplace(std::move(*base), kHeavyLinksPerRank * top_count);
@@ -354,18 +344,20 @@ ShardReport Shard::finish_scan(ScanState state) {
   return report;
 }
 
-void Shard::promote_contenders(const std::vector<LinkSelector>& selectors,
-                               const PerAxis<CountedAddresses>& counted) {
+// The choice is per selected range, not per part of it between candidates. Otherwise each chosen
+// address would split a bucket further, and its small addresses would soon fill the history.
+void Shard::remember_contenders(const ExchangeRound& round,
+                                const PerAxis<CountedAddresses>& counted) {
   const ScanStatePtr cached = cached_state_.lock();
   const auto promoted = cached ? std::make_shared<ScanState>(*cached) : nullptr;
   ContenderHistory& history = cache_->get_contender_history();
   for (const Axis axis : kAxes) {
     const std::vector<KeyedTotals> addresses =
-        counted[axis].choose_contenders(selectors[axis].get_accepted());
+        counted[axis].choose_contenders(round.selected_hashes[axis]);
     std::vector<AddressHash> hashes(addresses.size());
     std::ranges::transform(addresses, hashes.begin(), &KeyedTotals::key);
     history.add_contenders(history_key_, axis, hashes);
-    if (promoted && !addresses.empty()) {
+    if (promoted && !cached->sketches[axis]->has_candidates(hashes)) {
       promoted->sketches[axis] = cached->sketches[axis]->promote_addresses(
           history.get_contenders(history_key_, axis), addresses);
     }
@@ -432,20 +424,19 @@ Task<Status> Shard::spill_totals(const ExchangeRound& round) {
 
 Task<Status> Shard::encode_totals(const ExchangeRound& round, MessageSink add_messages) {
   std::vector<LinkSelector> selectors;
-  bool counts_addresses = cache_ != nullptr;
+  PerAxis<CountedAddresses> counted;
+  const bool counts_addresses =
+      cache_ != nullptr && std::ranges::all_of(round.selected_hashes, [](const auto& hashes) {
+        return count_hashes(hashes) <= kMaxCountedHashCount;
+      });
   const auto create_selectors = [&] {
     for (const Axis axis : kAxes) {
-      selectors.emplace_back(get_projection(axis),
-                             encode_candidates(sketches_[axis].get(), axis, round, add_messages));
-      counts_addresses &= count_accepted_hashes(selectors.back()) <= kMaxCountedHashCount;
-      if (cache_ != nullptr) {
-        cache_->get_contender_history().add_contenders(
-            history_key_, axis, list_single_hashes(round.selected_hashes[axis]));
-      }
+      selectors.emplace_back(
+          get_projection(axis),
+          encode_candidates(sketches_[axis].get(), axis, round, counted[axis], add_messages));
     }
     return !std::ranges::all_of(selectors, &AddressRangeSet::empty, &LinkSelector::get_accepted);
   };
-  PerAxis<CountedAddresses> counted;
   std::mutex mutex;
   const auto encode_piece = [&](Piece& piece) -> Status {
     if (!piece.is_selected) {
@@ -488,7 +479,7 @@ Task<Status> Shard::encode_totals(const ExchangeRound& round, MessageSink add_me
   };
   const auto update_cache = [&] {
     if (counts_addresses) {
-      promote_contenders(selectors, counted);
+      remember_contenders(round, counted);
     } else if (cache_ != nullptr) {
       // The bounds were loose, so the next scan should choose its candidates from a new sample.
       cache_->replace_state(base_state_.lock(), nullptr);
@@ -608,7 +599,9 @@ Task<Status> Shard::run_pass(Pass pass) {
   // Each job waits in the workers' queue, so the pass over a small shard is a single job.
   const std::size_t job_count = co_await context_.workers.run(context_.priority, [&] {
     std::size_t piece_count = pass.prepare_pass() ? pieces_.size() : 0;
-    if (piece_count == 1) {
+    if (piece_count == 0) {
+      pass.finish_pass();
+    } else if (piece_count == 1) {
       run_job(--piece_count);
     }
     return piece_count;

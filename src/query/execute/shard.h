@@ -74,9 +74,9 @@ class Shard {
   };
   // Steps that run on workers.
   struct Pass {
-    std::function<bool()> prepare_pass;  // Returns whether the other steps are necessary.
+    std::function<bool()> prepare_pass;  // Returns whether the pieces must be visited.
     std::function<Status(Piece& piece)> visit_piece;
-    std::function<void()> finish_pass;
+    std::function<void()> finish_pass;  // Runs in either case.
   };
 
   [[nodiscard]] AddressProjection get_projection(Axis axis) const { return {axis, prefix_mask_}; }
@@ -94,9 +94,8 @@ class Shard {
   Task<Status> update_cached_scan(std::optional<ShardReport>& report);
   Task<Status> scan_all_links(std::optional<ShardReport>& report);
   [[nodiscard]] ShardReport finish_scan(ScanState state);
-  // Makes the addresses that a second pass has counted candidates of later scans.
-  void promote_contenders(const std::vector<LinkSelector>& selectors,
-                          const PerAxis<CountedAddresses>& counted);
+  // Makes the largest addresses that `round` selects candidates of later scans.
+  void remember_contenders(const ExchangeRound& round, const PerAxis<CountedAddresses>& counted);
   void create_pieces(std::size_t max_job_link_count);
   [[nodiscard]] PerAxis<std::shared_ptr<AxisSketch>> create_sketches();
   Result<std::vector<LayerPtr>> load_slices(Piece& piece) const;

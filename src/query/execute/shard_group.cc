@@ -75,7 +75,7 @@ Task<Result<Evaluation>> evaluate_shards(ShardGroup& shards, const QueryOptions&
     const bool is_last_round = &round == &plan.rounds.back();
     TRAFMAT_CO_ASSIGN(const std::vector<Rankers> results,
                       co_await shards.exchange_totals(round, is_last_round));
-    co_await context.workers.run(context.priority, [&] {
+    co_await run_on_rankings(context, results.size() * options.top_count, [&] {
       for (const Rankers& result : results) {
         for (const Axis axis : kAxes) {
           rankers[axis].merge_ranker(result[axis]);

@@ -219,8 +219,8 @@ Task<RpcResult<wire::EvaluationReduceResponse>> ShardServer::handle_reduce(
   reservation = context_.memory.force_reserve(totals.received_bytes);
   TRAFMAT_CO_ASSIGN(const Rankers rankers,
                     co_await reduce_totals(std::move(totals.messages), options, job_context));
-  co_return co_await context_.workers.run(job_context.priority,
-                                          [&] { return encode_rankers(rankers); });
+  co_return co_await run_on_rankings(job_context, options.top_count,
+                                     [&] { return encode_rankers(rankers); });
 }
 
 Result<std::shared_ptr<ShardServer::Round>> ShardServer::join_round(

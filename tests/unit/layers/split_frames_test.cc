@@ -30,6 +30,14 @@ TEST_F(SplitFramesTest, OwnersAnswerEveryRangeFromTheirOwnParts) {
   EXPECT_EQ(cluster_.sum_counters(kScannedPackets), 0);
 }
 
+TEST_F(SplitFramesTest, TailOfARecentFrameIsNotDecodedAgain) {
+  cluster_.commit_packets(0, 3 * kFrameSize, kFrameSize);
+  wait_for_owners(cluster_, 3 * kSplitWindow);
+  expect_exact_on_owners(cluster_, {{0, {0, 3 * kFrameSize}}});
+  expect_exact_on_owners(cluster_, {{0, {2 * kSplitWindow, 2 * kFrameSize}}});
+  EXPECT_EQ(cluster_.sum_counters("tile_decoded_part_bytes_total"), 0);
+}
+
 TEST_F(SplitFramesTest, AnyNodeSuppliesTheTilesOfOthers) {
   cluster_.commit_packets(0, 2 * kFrameSize, kFrameSize);
   TileSet tiles;

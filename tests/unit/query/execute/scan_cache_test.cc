@@ -204,6 +204,34 @@ TEST_F(ScanCacheTest, LinkOfMoreThan32BitsIsCountedByAFullScan) {
   EXPECT_GE(count_updates(), 1U);
 }
 
+TEST_F(ScanCacheTest, SmallScansDoNotDisplaceALargeOne) {
+  const std::vector<SplitLayer> layers = generate_layers(Shape::kHeavyTailed, 8, 50'000);
+  check_evaluation({layers.begin(), layers.end() - 1});
+  std::vector<std::vector<SplitLayer>> small_cuts;
+  for (std::uint64_t key = 0; key < 50; ++key) {
+    check_evaluation(
+        small_cuts.emplace_back(1, split_layer(reference::build_layer({{key, 1}}), 1)));
+  }
+  check_evaluation(layers);
+  EXPECT_EQ(count_updates(), 1U);
+}
+
+TEST_F(ScanCacheTest, SelectedBucketAddsOnlyItsLargestAddressesToTheHistory) {
+  const std::vector<LayerPtr> layers =
+      reference::generate_layers(Shape::kHeavyTailed, 1, 200'000, random);
+  const AddressRangeSet hashes({{0, 0x007FFFFF}, {0x80000000, 0x80000000}});
+  const ExchangeRound round{{hashes, {}}, {0, kTotalsPartitionCount}};
+  for (int repetition = 0; repetition < 5; ++repetition) {
+    Shard shard(layers, {}, {context.workers, context.memory, Priority::kQuery}, nullptr, &cache);
+    ASSERT_OK(context.runtime.run_blocking(shard.scan_links()));
+    ASSERT_OK(context.runtime.run_blocking(shard.collect_totals(round, {})));
+  }
+  const std::vector<AddressHash> contenders =
+      cache.get_contender_history().get_contenders(ContenderHistory::make_key({}, {}), kSourceAxis);
+  EXPECT_GE(contenders.size(), 2U);
+  EXPECT_LE(contenders.size(), 3U);
+}
+
 TEST_F(ScanCacheTest, PackedLayersAreNotPinnedAndTheRestIsReclaimed) {
   const LayerPtr whole = reference::generate_layers(Shape::kHeavyTailed, 1, 100'000, random).at(0);
   std::vector<SplitLayer> layers = {split_layer(whole, 1, true),
