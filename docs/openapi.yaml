@@ -125,7 +125,7 @@ paths:
           example: 5m
         - {name: top, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 10}}
         - {name: group, in: query, schema: {type: integer, enum: [16, 20, 24, 32], default: 32}}
-        - {name: weight, in: query, schema: {type: string, enum: [packets], default: packets}}
+        - {name: weight, in: query, schema: {type: string, enum: [packets, bytes], default: packets}}
         - name: compare
           in: query
           description: The offset of an earlier period of the same length. A negative multiple of 5s.
@@ -965,6 +965,9 @@ components:
         max_link_packets: {$ref: "#/components/schemas/Peak"}
         max_source_packets: {$ref: "#/components/schemas/Peak"}
         max_destination_packets: {$ref: "#/components/schemas/Peak"}
+        valid_bytes: {$ref: "#/components/schemas/Peak"}
+        max_source_bytes: {$ref: "#/components/schemas/Peak"}
+        max_destination_bytes: {$ref: "#/components/schemas/Peak"}
         max_fan_out: {$ref: "#/components/schemas/Peak"}
         max_fan_in: {$ref: "#/components/schemas/Peak"}
         max_source_links: {$ref: "#/components/schemas/Peak"}
@@ -1014,7 +1017,7 @@ components:
         required: [address, value, max_error]
         properties:
           address: {$ref: "#/components/schemas/Prefix"}
-          value: {type: integer, format: int64, description: A lower bound of the packets or of the size of their change}
+          value: {type: integer, format: int64, description: A lower bound of the packets or bytes or of the size of their change}
           max_error: {type: integer, format: int64, description: By which the true value can be higher}
           current: {type: integer, format: int64, description: In a change. A lower bound}
           previous: {type: integer, format: int64, description: In a change. A lower bound}
@@ -1025,12 +1028,15 @@ components:
       properties:
         valid_packets: {$ref: "#/components/schemas/Count"}
         packets_per_second: {type: number}
+        valid_bytes: {$ref: "#/components/schemas/Count"}
+        bits_per_second: {type: number}
     ReportPeriod:
       type: object
       allOf: [{$ref: "#/components/schemas/ReportStep"}, {$ref: "#/components/schemas/Quality"}]
       required: [skipped_seconds, unranked_packets, lost_periods, pending_feeds, is_exact]
       properties:
         represented_packets: {$ref: "#/components/schemas/Count"}
+        represented_bytes: {$ref: "#/components/schemas/Count"}
         skipped_seconds: {type: number, description: Of the intervals that the peaks and rankings omit}
         unranked_packets: {type: integer, format: int64, description: Their packets. Every max_error includes them}
         lost_periods:
@@ -1045,6 +1051,8 @@ components:
       required: [p95_packets_per_second, top_sources, top_destinations, peaks, feeds, steps]
       properties:
         mixed_rates: {type: boolean, description: Counts outside feeds are then of represented packets}
+        weight: {type: string, enum: [bytes], description: The fields of bytes and bits are present only with it}
+        p95_bits_per_second: {type: number, nullable: true}
         p95_packets_per_second: {type: number, nullable: true, description: Over the whole 5-minute periods. Null if there is none}
         top_sources: {$ref: "#/components/schemas/BoundedRanking"}
         top_destinations: {$ref: "#/components/schemas/BoundedRanking"}
@@ -1069,6 +1077,8 @@ components:
               feed: {$ref: "#/components/schemas/Id"}
               valid_packets: {$ref: "#/components/schemas/Count"}
               represented_packets: {$ref: "#/components/schemas/Count"}
+              valid_bytes: {$ref: "#/components/schemas/Count"}
+              represented_bytes: {$ref: "#/components/schemas/Count"}
         steps: {type: array, items: {$ref: "#/components/schemas/ReportStep"}}
     FollowedAnswer:
       type: object

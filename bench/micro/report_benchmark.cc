@@ -1,5 +1,5 @@
 // Time of a report over a year of rollups of 64 feeds, in a replicated log on three nodes. Every
-// ranking is as long as a stored one can be.
+// ranking, also by bytes, is as long as a stored one can be.
 #include <benchmark/benchmark.h>
 
 #include <random>
@@ -15,6 +15,7 @@ namespace {
 constexpr FeedId kFeedCount = 64;
 constexpr UnixMicros kInterval = 5'000'000;
 constexpr UnixMicros kDay = 1440 * kMicrosPerMinute;
+constexpr std::uint64_t kMeanLength = 800;
 constexpr std::uint64_t kPacketsPerSecond = 31'250'000;
 
 class RecordedYear {
@@ -60,7 +61,9 @@ class RecordedYear {
     Rollup rollup{.head = {.link = {tier, {from, to}}, .traffic = make_traffic(tier, from, 0)}};
     for (FeedId feed = 0; feed < kFeedCount; ++feed) {
       const std::uint64_t packets = kPacketsPerSecond * (to - from) / 1'000'000;
-      rollup.head.feeds[feed].totals = {packets, packets, packets, {}, 1, 1};
+      rollup.head.feeds[feed].totals = {
+          packets, packets, packets, packets, packets * kMeanLength, packets * kMeanLength,
+          {},      1,       1};
       rollup.feed_traffic[feed] = make_traffic(tier, from, feed + 1);
     }
     rollup.truncate_rankings();
@@ -77,17 +80,18 @@ class RecordedYear {
     const UnixMicros resolution = tier == RollupTier::kDay ? kRatePeriodMicros : kInterval;
     RollupTraffic traffic;
     for (UnixMicros time = from; time < from + get_period(tier); time += resolution) {
-      traffic.series.push_back(
-          {time, (kPacketsPerSecond * resolution / 1'000'000) + random_() % 99});
+      const std::uint64_t packets = kPacketsPerSecond * resolution / 1'000'000;
+      traffic.series.push_back({time, packets, packets * kMeanLength});
     }
-    const std::uint64_t packets = kPacketsPerSecond * get_period(tier) / 1'000'000;
-    for (BoundedRanking& ranking : traffic.rankings) {
+    for (std::size_t index = 0; BoundedRanking & ranking : traffic.rankings) {
+      const std::uint64_t total = kPacketsPerSecond * (get_period(tier) / 1'000'000) *
+                                  (get_ranking_weight(index++) == Weight::kBytes ? kMeanLength : 1);
       std::map<std::uint32_t, BoundedValue> entries;
       for (std::uint32_t rank = 1; rank <= (selection == 0 ? 300 : 60); ++rank) {
         // The lower ranks change from one rollup to the next.
         const std::uint32_t address =
             hash_address(rank < 20 ? (selection * 1000) + rank : random_()) & 0xFFFF0000;
-        entries[address] = {address, packets / 8 / rank, rank < 20 ? 0 : packets / 5000};
+        entries[address] = {address, total / 8 / rank, rank < 20 ? 0 : total / 5000};
       }
       std::ranges::copy(entries | std::views::values, std::back_inserter(ranking.entries));
     }
@@ -136,7 +140,7 @@ void measure_report(benchmark::State& state, int day_count, const std::string& o
                                                 {30, "&step=1h"},
                                                 {365, ""},
                                                 {365, "&step=1h&group=24"},
-                                                {365, "&feeds=7"},
+                                                {365, "&feeds=7&weight=bytes"},
                                                 {365, "&feeds=0-31"}}) {
     benchmark::RegisterBenchmark(fmt::format("report/{}d{}", day_count, options).c_str(),
                                  &measure_report, day_count, options)

@@ -79,7 +79,11 @@ void print_report_csv(const json::object& report) {
     }
   }
   for (const json::value& step : report.at("steps").as_array()) {
-    add_row(step.as_object(), "step/valid_packets")["value"] = step.at("valid_packets");
+    for (const std::string name : {"valid_packets", "valid_bytes"}) {
+      if (const json::value* value = step.as_object().if_contains(name)) {
+        add_row(step.as_object(), "step/" + name)["value"] = *value;
+      }
+    }
   }
   print_table(make_table(rows, {"metric", "feed", "rank", "address", "value", "max_error", "from",
                                 "to", "sampling_rate"}),
@@ -132,10 +136,10 @@ struct ReportCommand {
           {"feeds", "Feeds such as 0-3,7 (default: all)"},
           {"group", "Rank prefixes of this length: 16, 20 or 24"},
           {"top", "Entries per ranking: 1 to 100 (default: 10)"},
-          {"weight", "What to count: packets"},
           {"compare", "Also rank the changes since the period this much earlier, such as -1d"}}) {
       add_parameter_option(command, request.parameters, name, description);
     }
+    add_weight_option(command, request.parameters);
     add_format_option(command, format);
   }
 

@@ -3,8 +3,8 @@ import io
 
 from console.test_console import wait_for_statistic
 from harness.processes import run_trafmat, wait_until
-from harness.reference import make_headers
 from harness.reports import wait_for_report
+from harness.volume import make_records, send_records
 
 RATE_COLOR = [0x1F, 0x9E, 0x89]
 
@@ -23,7 +23,7 @@ def parse_csv(text):
 def test_report_is_shown_and_downloaded(start_cluster, browser, tmp_path):
     cluster = start_cluster("--feed-names", "ams,fra", node_count=1)
     for feed in range(2):
-        cluster.api.send_headers(feed, make_headers(feed, 60_000 >> feed, invalid_share=0))
+        send_records(cluster.api, feed, make_records(feed, 60_000 >> feed, invalid_share=0))
     report = wait_for_report(cluster.api, 90_000)
 
     browser.open_console(cluster.api.addresses[0])
@@ -36,9 +36,11 @@ def test_report_is_shown_and_downloaded(start_cluster, browser, tmp_path):
     wait_until(lambda: browser.count_pixel_columns("canvas", RATE_COLOR) > 100)
 
     browser.select_option("Group by", "20")
+    browser.select_option("Rank by", "bytes")
     browser.select_option("Compare with", "-1h")
     browser.enter_text("To", report["to"])
     browser.wait_for_text("the earlier period is not fully recorded", ".badge")
+    browser.wait_for_text("Bits per second")
     browser.wait_for_text("/20", 'section[aria-label="Rising destinations"]')
     browser.driver.execute_cdp_cmd(
         "Browser.setDownloadBehavior", {"behavior": "allow", "downloadPath": str(tmp_path)})
@@ -46,7 +48,7 @@ def test_report_is_shown_and_downloaded(start_cluster, browser, tmp_path):
     (path,) = wait_until(lambda: list(tmp_path.glob("trafmat-report-*.csv")))
     assert parse_csv(path.read_text()) == parse_csv(run_trafmat(
         "report", "--cluster", cluster.cluster_file, "--to", report["to"], "--group", 20,
-        "--compare=-1h", "--format", "csv").stdout)
+        "--compare=-1h", "--weight=bytes", "--format", "csv").stdout)
 
     browser.enter_text("Feeds", "fra")
     wait_for_statistic(browser, "Valid packets", 30_000)

@@ -13,10 +13,10 @@ Rollup make_interval() {
   Rollup rollup{.head = {.link = {.time = {5'000'000, 10'000'000}}}};
   rollup.head.peaks.prefixes[0] = {{7, 2, 0x01020300, rollup.head.link.time}, 20};
   rollup.head.deferred_cut = {.time = rollup.head.link.time, .windows = {{.valid = {0, 9}}}};
-  RollupTraffic& traffic = rollup.head.traffic = {.series = {{5'000'000, 9}}};
+  RollupTraffic& traffic = rollup.head.traffic = {.series = {{5'000'000, 9, 900}}};
   traffic.rankings.fill({{{0x01020000, 5, 1}, {0xFFFF0000, 3}}, 2});
   for (const FeedId feed : kFeeds) {
-    rollup.head.feeds[feed].totals = {9, 18, 18, {1, 2, 3}, 2, 2};
+    rollup.head.feeds[feed].totals = {9, 18, 18, 18, 900, 1800, {1, 2, 3}, 2, 2};
     rollup.feed_traffic[feed] = traffic;
   }
   return rollup;
@@ -52,7 +52,8 @@ void test_input(ByteSpan input) {
   }
   day.truncate_rankings();
   for (const std::uint32_t prefix_length : kRollupPrefixLengths) {
-    std::ignore = make_peaks_json(day.head.peaks.get_grouped_peaks(prefix_length), {});
+    std::ignore =
+        make_peaks_json(day.head.peaks.get_grouped_peaks(prefix_length, Weight::kBytes), {});
   }
   for (const BoundedRanking& ranking : day.head.traffic.rankings) {
     TRAFMAT_CHECK(select_top_values(subtract_ranking(ranking, {}), 10).entries.size() <= 10);

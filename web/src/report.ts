@@ -23,11 +23,15 @@ export interface ReportFeed extends Quality {
   feed: number;
   valid_packets: number;
   represented_packets?: number;
+  valid_bytes?: number;
 }
 
 export interface ReportStep extends Period {
   valid_packets: number;
   packets_per_second: number;
+  /** Present only with weight=bytes, like the other fields of bytes and bits. */
+  valid_bytes?: number;
+  bits_per_second?: number;
 }
 
 export type RankingName = `${"top" | "rising" | "falling"}_${"sources" | "destinations"}`;
@@ -43,6 +47,7 @@ export interface ReportPeriod
 
 export interface Report extends ReportPeriod {
   p95_packets_per_second: number | null;
+  p95_bits_per_second?: number | null;
   peaks: Record<string, ReportPeak | null> | null;
   compare?: ReportPeriod & { is_covered: boolean };
   feeds: ReportFeed[];
@@ -96,11 +101,11 @@ export function formatReportCsv(report: Report): string {
     ...report.feeds.flatMap(({ feed, ...fields }) =>
       flattenFields(fields, "feed").map((row) => ({ ...row, feed })),
     ),
-    ...report.steps.map((step) => ({
-      ...step,
-      metric: "step/valid_packets",
-      value: step.valid_packets,
-    })),
+    ...report.steps.flatMap((step) =>
+      (["valid_packets", "valid_bytes"] as const)
+        .filter((name) => name in step)
+        .map((name) => ({ ...step, metric: `step/${name}`, value: step[name] })),
+    ),
   ];
   return [CSV_COLUMNS, ...rows.map((row) => CSV_COLUMNS.map((column) => row[column] ?? ""))]
     .map((cells) => `${cells.join()}\r\n`)

@@ -46,6 +46,7 @@ const DEFAULT_VIEW = {
   report_to: "",
   report_step: "",
   report_group: "32",
+  report_weight: "packets",
   report_compare: "",
 };
 

@@ -133,16 +133,22 @@ class AddressChange(BoundedAddress):
 class ReportStep(_TimeRange):
     valid_packets: int
     packets_per_second: float
+    # With weight="bytes", like the other fields of bytes and bits:
+    valid_bytes: NotRequired[int]
+    bits_per_second: NotRequired[float]
 
 
 class ReportFeed(Quality):
     feed: int
     valid_packets: int
     represented_packets: NotRequired[int]
+    valid_bytes: NotRequired[int]
+    represented_bytes: NotRequired[int]
 
 
 class ReportPeriod(ReportStep, Quality):
     represented_packets: NotRequired[int]
+    represented_bytes: NotRequired[int]
     skipped_seconds: float
     unranked_packets: int
     lost_periods: list[_TimeRange]
@@ -160,7 +166,9 @@ class Comparison(ReportPeriod):
 
 class Report(ReportPeriod):
     mixed_rates: NotRequired[bool]  # Counts outside `feeds` are then of represented packets.
+    weight: NotRequired[Literal["bytes"]]
     p95_packets_per_second: float | None
+    p95_bits_per_second: NotRequired[float | None]
     top_sources: list[BoundedAddress]
     top_destinations: list[BoundedAddress]
     peaks: dict[str, Peak | None] | None

@@ -104,15 +104,18 @@ class Client:
 
     def get_peaks(self, *, start: Time = "-5m", end: Time = "now",
                   step: str | timedelta | None = None,
-                  group: Literal[16, 20, 24] | None = None) -> list[StepPoint]:
+                  group: Literal[16, 20, 24] | None = None,
+                  weight: Literal["packets", "bytes"] | None = None) -> list[StepPoint]:
         """Returns each step's stored peaks over the 5-second intervals of all feeds."""
         history = self._transport.request_json(
-            "/v1/history", {"start": start, "end": end, "step": step, "group": group})
+            "/v1/history",
+            {"start": start, "end": end, "step": step, "group": group, "weight": weight})
         return cast(list[StepPoint], history["points"])
 
     def get_report(self, *, start: Time = "-1d", end: Time = "now",
                    step: str | timedelta | None = None, feeds: Feeds = "all", top: int = 10,
                    group: Literal[16, 20, 24, 32] = 32,
+                   weight: Literal["packets", "bytes"] = "packets",
                    compare: str | timedelta | None = None) -> Report:
         """Returns the totals, rates, bounded rankings and peaks of a period of any length.
 
@@ -120,7 +123,7 @@ class Client:
         """
         return cast(Report, self._transport.request_json("/v1/report", {
             "start": start, "end": end, "step": step, "feeds": feeds, "top": top, "group": group,
-            "compare": compare}))
+            "weight": weight, "compare": compare}))
 
     def follow_windows(self, *, level: int, feeds: Feeds = "all",
                        cursor: str | None = None, start: Time | None = None, top: int = 10,

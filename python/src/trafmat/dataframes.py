@@ -55,11 +55,13 @@ def make_report_frames(report: Report) -> dict[str, "pandas.DataFrame"]:
     columns = ["ranking", "rank", "address", "value", "max_error", "is_exact"]
     if "compare" in report:
         columns += ["current", "previous"]
+    byte_columns = ["valid_bytes", "bits_per_second"] if "weight" in report else []
     return {
         "steps": _make_frame(report["steps"], [
-            "from", "to", "valid_packets", "packets_per_second"]).set_index("from"),
+            "from", "to", "valid_packets", "packets_per_second", *byte_columns]).set_index("from"),
         "feeds": _make_frame(report["feeds"], [
-            "feed", "valid_packets", *Quality.__annotations__]).set_index("feed"),
+            "feed", "valid_packets", *byte_columns[:1],
+            *Quality.__annotations__]).set_index("feed"),
         "rankings": _make_frame(rows, columns).set_index(["ranking", "rank"]),
     }
 

@@ -107,9 +107,10 @@ Task<Result<History>> HistoryReader::read_history(HistoryRequest request) {
     }
   }
   if (request.peak_source == PeakSource::kIntervals && !history.points.empty()) {
-    const std::uint32_t prefix_length = request.options.group_prefix_length;
-    TRAFMAT_CO_TRY(co_await (prefix_length == 32 ? add_interval_peaks(*view.frontier, history)
-                                                 : add_prefix_peaks(prefix_length, history)));
+    const bool is_in_rollups =
+        request.options.group_prefix_length != 32 || request.options.weight == Weight::kBytes;
+    TRAFMAT_CO_TRY(co_await (is_in_rollups ? add_prefix_peaks(request.options, history)
+                                           : add_interval_peaks(*view.frontier, history)));
   }
   // A point without a cut is only for the peaks and windows of its step, and none precedes the
   // level's first window.
@@ -223,13 +224,14 @@ Task<Status> HistoryReader::add_interval_peaks(const Frontier& frontier, History
   co_return Status{};
 }
 
-Task<Status> HistoryReader::add_prefix_peaks(std::uint32_t prefix_length, History& history) {
+Task<Status> HistoryReader::add_prefix_peaks(const QueryOptions& options, History& history) {
   std::vector<UnixMicros> times = {history.points.front().step.from};
   for (const HistoryPoint& point : history.points) {
     times.push_back(point.step.to);
   }
   TRAFMAT_CO_ASSIGN(const StepPeaks peaks,
-                    co_await rollups_.get_prefix_peaks(std::move(times), prefix_length));
+                    co_await rollups_.get_prefix_peaks(
+                        std::move(times), options.group_prefix_length, options.weight));
   for (std::size_t index = 0; index < history.points.size(); ++index) {
     history.points[index].peaks = peaks.steps[index];
   }

@@ -57,7 +57,7 @@ class HistoryReader {
   Task<Status> summarize_points(const HistoryRequest& request, const Frontier& current,
                                 Points& points);
   Task<Status> add_interval_peaks(const Frontier& frontier, History& history);
-  Task<Status> add_prefix_peaks(std::uint32_t prefix_length, History& history);
+  Task<Status> add_prefix_peaks(const QueryOptions& options, History& history);
   Task<Status> add_window_peaks(const HistoryRequest& request, const Frontier& current,
                                 Points& points);
 

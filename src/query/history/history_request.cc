@@ -42,7 +42,8 @@ Result<std::vector<UnixMicros>> parse_step_ends(const Parameters& parameters, Un
 Result<PeakSource> parse_peak_source(const Parameters& parameters, const HistoryRequest& request) {
   QueryOptions options = request.options;
   options.count_unique_addresses = false;
-  if (get_ranking_index(kSourceAxis, options.group_prefix_length) < kRankingCount) {
+  options.weight = Weight::kPackets;
+  if (is_rollup_prefix_length(options.group_prefix_length)) {
     options.group_prefix_length = 32;
   }
   const bool is_stored =
@@ -70,8 +71,8 @@ Result<PeakSource> parse_peak_source(const Parameters& parameters, const History
 
 Result<HistoryRequest> parse_history_request(const Parameters& parameters, UnixMicros now) {
   TRAFMAT_TRY(check_parameter_names(
-      parameters, {"level", "feeds", "from", "to", "step", "peaks", "top", "metrics", "group",
-                   "sources", "destinations", "exclude_sources", "exclude_destinations"}));
+      parameters, {"level", "feeds", "from", "to", "step", "peaks", "top", "metrics", "weight",
+                   "group", "sources", "destinations", "exclude_sources", "exclude_destinations"}));
   HistoryRequest request{.ends_now = get_parameter_or(parameters, "to", "now") == "now"};
   if (parameters.contains("level") || parameters.contains("top") ||
       parameters.contains("metrics")) {

@@ -53,6 +53,7 @@ Peaks& Peaks::operator+=(const Peaks& other) {
   for (std::size_t index = 0; index < values.size(); ++index) {
     values[index].raise_to(other.values[index]);
   }
+  valid_bytes.raise_to(other.valid_bytes);
   cut_count += other.cut_count;
   skipped_cut_count += other.skipped_cut_count;
   return *this;
@@ -74,6 +75,10 @@ Peaks make_peaks(std::span<const Window> windows, const Summary& summary, const 
     if (peak.value != 0 && (sampling_rate || !metric.counts_packets)) {
       peaks.values[index] = peak;
     }
+  }
+  if (summary.valid_bytes && sampling_rate) {
+    peaks.valid_bytes.raise_to(
+        {*summary.valid_bytes, *sampling_rate, 0, location.time, location.window});
   }
   return peaks;
 }
@@ -110,13 +115,19 @@ Peaks make_mixed_packet_peaks(const std::multimap<std::uint32_t, Summary>& summa
 
 json::object make_peaks_json(const Peaks& peaks, const QueryOptions& options) {
   json::object output;
+  const auto append_peak = [&](std::string_view name, const Peak& peak, const PeakMetric& metric) {
+    output[name] = peak.value == 0 ? json::value() : make_peak_json(peak, metric, options);
+  };
   for (std::size_t index = 0; index < kPeakMetrics.size(); ++index) {
     const PeakMetric& metric = kPeakMetrics[index];
-    json::value& field =
-        output[options.group_prefix_length == 32 ? metric.name : metric.grouped_name];
-    if (peaks.values[index].value != 0) {
-      field = make_peak_json(peaks.values[index], metric, options);
+    std::string_view name = options.group_prefix_length == 32 ? metric.name : metric.grouped_name;
+    if (options.weight == Weight::kBytes && metric.counts_packets && metric.ranking != nullptr) {
+      name = metric.ranking == &Summary::top_sources ? "max_source_bytes" : "max_destination_bytes";
     }
+    append_peak(name, peaks.values[index], metric);
+  }
+  if (options.weight == Weight::kBytes) {
+    append_peak("valid_bytes", peaks.valid_bytes, {});
   }
   return output;
 }

@@ -58,6 +58,7 @@ struct Peaks {
   std::array<Peak, kPeakMetrics.size()> values;
   std::uint64_t cut_count = 0;
   std::uint64_t skipped_cut_count = 0;  // Cuts that `values` omits.
+  Peak valid_bytes;                     // Only the rollups store it.
 
   // Commutative and associative.
   Peaks& operator+=(const Peaks& other);
@@ -82,7 +83,8 @@ struct TrafficGauges {
 [[nodiscard]] Peaks make_mixed_packet_peaks(const std::multimap<std::uint32_t, Summary>& summaries,
                                             const Peak& location);
 
-// Returns an object with one field per metric, which is null for a value of 0.
+// Returns an object with one field per metric, which is null for a value of 0. With Weight::kBytes,
+// the packets of addresses are named as bytes.
 [[nodiscard]] boost::json::object make_peaks_json(const Peaks& peaks, const QueryOptions& options);
 
 }  // namespace trafmat

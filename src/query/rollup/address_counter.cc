@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <memory>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
+#include "block/volume/volume_codec.h"
 #include "matrix/column_sum.h"
 #include "matrix/large_values.h"
 #include "matrix/top_selector.h"
@@ -13,60 +15,117 @@
 namespace trafmat {
 namespace {
 
-// An address in bits 63..32, and some of its packets in bits 31..0.
+// An address in bits 63..32, and a part of its total in bits 31..0.
 using Entry = std::uint64_t;
 
 constexpr std::size_t kMinFilteredLinkCount = std::size_t{1} << 15;
 constexpr std::size_t kSelectedPrefixCount = 512;
+constexpr int kByteUnitBits = 5;
 constexpr int kListedShareBits = 12;
 constexpr std::size_t kMinListedCount = 128;
 constexpr int kCacheBits = 12;  // 32 KiB, which fits the first-level cache.
 constexpr std::size_t kCacheSize = std::size_t{1} << kCacheBits;
 
 constexpr std::uint32_t get_address(Entry entry) { return static_cast<std::uint32_t>(entry >> 32); }
-constexpr std::uint32_t get_packets(Entry entry) { return static_cast<std::uint32_t>(entry); }
+constexpr std::uint32_t get_count(Entry entry) { return static_cast<std::uint32_t>(entry); }
 
-// As stream_each_layer(), in parts that fit an AddressBatch.
-template <typename Consumer>
-void stream_parts(std::span<const LayerPtr> layers, Consumer consume) {
-  stream_each_layer(layers, [&](const LinkColumns& links) {
-    for (std::size_t offset = 0; offset < links.size; offset += AddressBatch::kMaxSize) {
-      consume(links.subspan(offset, std::min(AddressBatch::kMaxSize, links.size - offset)));
+// Links whose counts are of one weight. A link can repeat.
+struct WeightedLinks {
+  Weight weight = Weight::kPackets;
+  std::size_t size = 0;
+  // Passes batches whose counts sum to less than 2^32. It can be called again.
+  std::function<void(const ColumnConsumer&)> stream_batches;
+
+  // Passes parts that fit an AddressBatch.
+  template <typename Consumer>
+  void stream_parts(Consumer consume) const {
+    stream_batches([&](const LinkColumns& links) {
+      for (std::size_t offset = 0; offset < links.size; offset += AddressBatch::kMaxSize) {
+        consume(links.subspan(offset, std::min(AddressBatch::kMaxSize, links.size - offset)));
+      }
+    });
+  }
+};
+
+// The decoded entries of volumes, with their bytes as counts.
+class ByteColumns {
+ public:
+  void add_entries(std::span<const VolumeEntry> entries) {
+    for (const VolumeEntry& entry : entries) {
+      packet_count_ += entry.packet_count;
+      for (std::uint64_t remainder = entry.byte_count; remainder != 0;) {
+        if (batch_capacity_ == 0) {
+          batch_begins_.push_back(links_.size());
+          batch_capacity_ = UINT32_MAX;
+        }
+        const std::uint64_t count = std::min(remainder, batch_capacity_);
+        const MutableLinkColumns output = links_.reserve_links(1);
+        *output.sources = get_source(entry.link);
+        *output.destinations = get_destination(entry.link);
+        *output.counts = static_cast<std::uint32_t>(count);
+        links_.set_size(links_.size() + 1);
+        remainder -= count;
+        batch_capacity_ -= count;
+      }
     }
-  });
-}
+  }
+
+  [[nodiscard]] std::uint64_t get_packet_count() const { return packet_count_; }
+
+  [[nodiscard]] WeightedLinks get_links() const {
+    return {Weight::kBytes, links_.size(), [this](const ColumnConsumer& consume) {
+              std::size_t end = links_.size();
+              for (const std::size_t begin : batch_begins_ | std::views::reverse) {
+                consume(links_.get_links().subspan(begin, end - begin));
+                end = begin;
+              }
+            }};
+  }
+
+ private:
+  ColumnBuffer links_;
+  std::vector<std::size_t> batch_begins_;
+  std::uint64_t batch_capacity_ = 0;  // The bytes that still fit the last batch.
+  std::uint64_t packet_count_ = 0;
+};
 
 // The /16 prefixes whose addresses are counted.
 struct PrefixSelection {
   PrefixFilter filter;
-  std::uint32_t max_rejected_packets = 0;
+  std::uint64_t max_rejected_value = 0;
 };
 
-// Selects the prefixes with the most packets. That of a rejected one bounds all within it.
-PerAxis<PrefixSelection> select_prefixes(std::span<const LayerPtr> layers) {
+// Selects the prefixes with the largest totals. That of a rejected one bounds all within it.
+PerAxis<PrefixSelection> select_prefixes(const WeightedLinks& input) {
+  // Bytes are rounded up to a larger unit, so that their sums fit 32 bits.
+  const int unit_bits = input.weight == Weight::kBytes ? kByteUnitBits : 0;
+  const auto convert_to_units = [unit_bits](std::uint64_t value) {
+    return (value + (1U << unit_bits) - 1) >> unit_bits;
+  };
   PerAxis<PrefixSelection> selections;
   PerAxis<std::vector<std::uint32_t>> histograms;
-  std::uint64_t packet_count = UINT64_MAX;
-  if (count_stored_links(layers) >= kMinFilteredLinkCount) {
-    packet_count = 0;
+  std::uint64_t max_unit_count = UINT64_MAX;
+  if (input.size >= kMinFilteredLinkCount) {
+    max_unit_count = input.size;
     histograms.fill(std::vector<std::uint32_t>(PrefixFilter::kPrefixCount));
     const auto rows = std::make_unique<AddressBatch>();
-    stream_parts(layers, [&](const LinkColumns links) {
+    input.stream_parts([&](const LinkColumns links) {
       reduce_links(links, {kSourceAxis, UINT32_MAX << PrefixFilter::kHostBits, 1}, *rows);
       for (std::size_t index = 0; index < rows->size; ++index) {
-        const std::uint64_t packets = unpack_totals(rows->totals[index]).packets;
-        histograms[kSourceAxis][rows->hashes[index] >> PrefixFilter::kHostBits] += packets;
-        packet_count += packets;
+        const std::uint64_t units = convert_to_units(unpack_totals(rows->totals[index]).packets);
+        histograms[kSourceAxis][rows->hashes[index] >> PrefixFilter::kHostBits] += units;
+        max_unit_count += units;
       }
       std::uint32_t* const columns = histograms[kDestinationAxis].data();
       for (std::size_t index = 0; index < links.size; ++index) {
-        columns[links.destinations[index] >> PrefixFilter::kHostBits] += links.counts[index];
+        columns[links.destinations[index] >> PrefixFilter::kHostBits] +=
+            convert_to_units(links.counts[index]);
       }
     });
   }
   for (const Axis axis : kAxes) {
-    auto& [filter, max_rejected_packets] = selections[axis];
-    if (packet_count > UINT32_MAX) {  // There is no histogram, or it may have overflowed.
+    auto& [filter, max_rejected_value] = selections[axis];
+    if (max_unit_count > UINT32_MAX) {  // There is no histogram, or it may have overflowed.
       filter.insert_all();
       continue;
     }
@@ -74,8 +133,9 @@ PerAxis<PrefixSelection> select_prefixes(std::span<const LayerPtr> layers) {
       filter.insert_address(prefix << PrefixFilter::kHostBits);
       histograms[axis][prefix] = 0;
     }
-    max_rejected_packets =
-        std::reduce(histograms[axis].begin(), histograms[axis].end(), 0U, std::ranges::max);
+    max_rejected_value = std::uint64_t{std::reduce(histograms[axis].begin(), histograms[axis].end(),
+                                                   0U, std::ranges::max)}
+                         << unit_bits;
   }
   return selections;
 }
@@ -89,12 +149,12 @@ class EntryCollector {
 
   // `links` has at most AddressBatch::kMaxSize links.
   void add_links(const LinkColumns& links, const PerAxis<PrefixSelection>& selections) {
-    const std::uint32_t packet_count = std::reduce(links.counts, links.counts + links.size);
-    if (cached_packet_count_ + packet_count > UINT32_MAX) {
+    const std::uint32_t total = std::reduce(links.counts, links.counts + links.size);
+    if (cached_total_ + total > UINT32_MAX) {
       flush_cache();
     }
-    cached_packet_count_ += packet_count;
-    packet_count_ += packet_count;
+    cached_total_ += total;
+    total_ += total;
     const auto select_links = [&](Axis axis) {
       return selections[axis].filter.select_links(links, axis, addresses_.data(), counts_.data());
     };
@@ -107,10 +167,10 @@ class EntryCollector {
       entries_[kDestinationAxis][sizes_[kDestinationAxis]] = entry;
       sizes_[kDestinationAxis] += std::exchange(entry, 0) != 0 ? 1 : 0;
     }
-    cached_packet_count_ = 0;
+    cached_total_ = 0;
   }
 
-  [[nodiscard]] std::uint64_t get_packet_count() const { return packet_count_; }
+  [[nodiscard]] std::uint64_t get_total() const { return total_; }
   [[nodiscard]] std::span<Entry> get_entries(Axis axis) {
     return {entries_[axis].get(), sizes_[axis]};
   }
@@ -140,7 +200,7 @@ class EntryCollector {
       const Entry cached = slot;
       const Entry kept = cached & -Entry{get_address(cached) == address};
       evicted_[index] = cached ^ kept;
-      slot = make_link_key(address, get_packets(kept) + counts_[index]);
+      slot = make_link_key(address, get_count(kept) + counts_[index]);
     }
     Entry* output = entries_[kDestinationAxis].get() + sizes_[kDestinationAxis];
     for (const Entry entry : std::span(evicted_).first(link_count)) {
@@ -157,8 +217,8 @@ class EntryCollector {
   std::array<Entry, AddressBatch::kMaxSize> evicted_ = {};
   AddressBatch rows_;
   std::array<Entry, kCacheSize> cache_ = {};
-  std::uint64_t cached_packet_count_ = 0;
-  std::uint64_t packet_count_ = 0;
+  std::uint64_t cached_total_ = 0;
+  std::uint64_t total_ = 0;
 };
 
 // Sorts by address into `output`, and overwrites `entries`.
@@ -208,7 +268,7 @@ struct CumulativeTotals {
     for (const Entry entry : entries) {
       count += std::exchange(previous, get_address(entry)) != get_address(entry) ? 1 : 0;
       addresses[count] = previous;
-      sums[count + 1] = sum += get_packets(entry);
+      sums[count + 1] = sum += get_count(entry);
     }
     size = count + 1;
   }
@@ -276,23 +336,23 @@ std::vector<std::uint64_t> find_totals(const CumulativeTotals totals,
   return values;
 }
 
-}  // namespace
-
-AddressCounts count_addresses(std::span<const LayerPtr> layers, std::uint32_t sampling_rate,
-                              std::span<const WatchList* const> watch_lists) {
-  const auto collector = std::make_unique<EntryCollector>(count_stored_links(layers));
-  PerAxis<PrefixSelection> selections = select_prefixes(layers);
+// Sets the rankings and watched values of input.weight, and returns the sum of the counts.
+std::uint64_t count_weight(const WeightedLinks& input, std::uint32_t sampling_rate,
+                           std::span<const WatchList* const> watch_lists, AddressCounts& counts) {
+  PerAxis<PrefixSelection> selections = select_prefixes(input);
   for (const WatchList* watched : watch_lists) {
     for (std::size_t index = 0; index < kRankingCount; ++index) {
+      if (get_ranking_weight(index) != input.weight) {
+        continue;
+      }
       for (const std::uint32_t address : (*watched)[index]) {
         selections[get_ranking_axis(index)].filter.insert_address(address);
       }
     }
   }
-  stream_parts(layers, [&](const LinkColumns& links) { collector->add_links(links, selections); });
+  const auto collector = std::make_unique<EntryCollector>(input.size);
+  input.stream_parts([&](const LinkColumns& links) { collector->add_links(links, selections); });
   collector->flush_cache();
-  AddressCounts counts{.packet_count = collector->get_packet_count(),
-                       .watched_values = std::vector<WatchedValues>(watch_lists.size())};
   const std::size_t max_size = std::max(collector->get_entries(kSourceAxis).size(),
                                         collector->get_entries(kDestinationAxis).size());
   const auto sorted = std::make_unique_for_overwrite<Entry[]>(max_size);
@@ -302,7 +362,7 @@ AddressCounts count_addresses(std::span<const LayerPtr> layers, std::uint32_t sa
     sort_entries(entries, sorted.get());
     CumulativeTotals totals{addresses.get(), entries.data()};
     for (const std::uint32_t prefix_length : kRollupPrefixLengths) {
-      const std::size_t index = get_ranking_index(axis, prefix_length);
+      const std::size_t index = get_ranking_index(axis, prefix_length, input.weight);
       BoundedRanking& ranking = counts.rankings[index];
       if (!entries.empty()) {
         prefix_length == 32 ? totals.assign_entries({sorted.get(), entries.size()})
@@ -310,8 +370,7 @@ AddressCounts count_addresses(std::span<const LayerPtr> layers, std::uint32_t sa
         ranking = rank_totals(totals);
       }
       ranking.max_unlisted_value =
-          sampling_rate * std::max<std::uint64_t>(ranking.max_unlisted_value,
-                                                  selections[axis].max_rejected_packets);
+          sampling_rate * std::max(ranking.max_unlisted_value, selections[axis].max_rejected_value);
       for (BoundedValue& entry : ranking.entries) {
         entry.value *= sampling_rate;
       }
@@ -321,6 +380,25 @@ AddressCounts count_addresses(std::span<const LayerPtr> layers, std::uint32_t sa
       }
     }
   }
+  return collector->get_total();
+}
+
+}  // namespace
+
+Result<AddressCounts> count_addresses(std::span<const LayerPtr> layers, std::uint32_t sampling_rate,
+                                      std::span<const WatchList* const> watch_lists) {
+  AddressCounts counts{.watched_values = std::vector<WatchedValues>(watch_lists.size())};
+  const WeightedLinks packets{Weight::kPackets, count_stored_links(layers),
+                              [&](const auto& consume) { stream_each_layer(layers, consume); }};
+  counts.packet_count = count_weight(packets, sampling_rate, watch_lists, counts);
+  ByteColumns bytes;
+  if (const VolumePtr volume = sum_volumes(layers)) {
+    for (const VolumeRun& run : volume->get_runs()) {
+      TRAFMAT_TRY(visit_volume_entries(run, {}, [&](auto entries) { bytes.add_entries(entries); }));
+    }
+  }
+  counts.length_packet_count = bytes.get_packet_count();
+  counts.byte_count = count_weight(bytes.get_links(), sampling_rate, watch_lists, counts);
   return counts;
 }
 

@@ -1,6 +1,7 @@
 #include "query/rollup/bounded_ranking.h"
 
 #include <algorithm>
+#include <functional>
 #include <tuple>
 
 namespace trafmat {
@@ -25,6 +26,36 @@ void join_rankings(const BoundedRanking& left, const BoundedRanking& right, Visi
   }
 }
 
+// Marks the `count` entries with the highest keys. Requires more entries than that.
+template <typename Key>
+void mark_highest(std::span<const BoundedValue> entries, std::size_t count, Key get_key,
+                  std::vector<bool>& marks) {
+  std::vector<std::uint64_t> keys(entries.size());
+  std::ranges::transform(entries, keys.begin(), get_key);
+  const auto first_unmarked = keys.begin() + static_cast<std::ptrdiff_t>(count);
+  std::ranges::nth_element(keys, first_unmarked, std::ranges::greater());
+  const std::uint64_t threshold = *first_unmarked;
+  std::ptrdiff_t tie_count = std::count(keys.begin(), first_unmarked, threshold);
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    const std::uint64_t key = std::invoke(get_key, entries[index]);
+    if (key > threshold || (key == threshold && tie_count-- > 0)) {
+      marks[index] = true;
+    }
+  }
+}
+
+void remove_unmarked(const std::vector<bool>& marks, BoundedRanking& ranking) {
+  std::vector<BoundedValue> kept;
+  for (std::size_t index = 0; const BoundedValue& entry : ranking.entries) {
+    if (marks[index++]) {
+      kept.push_back(entry);
+    } else {
+      ranking.max_unlisted_value = std::max(ranking.max_unlisted_value, entry.get_upper_bound());
+    }
+  }
+  ranking.entries = std::move(kept);
+}
+
 bool precedes(std::uint64_t value, std::uint32_t address, const BoundedValue& other) {
   return std::tuple(value, other.address) > std::tuple(other.value, address);
 }
@@ -43,36 +74,25 @@ BoundedRanking& BoundedRanking::operator+=(const BoundedRanking& other) {
 }
 
 void BoundedRanking::truncate_entries(std::size_t entry_count) {
-  if (entries.size() <= entry_count) {
-    return;
+  if (entries.size() > entry_count) {
+    std::vector<bool> is_kept(entries.size());
+    mark_highest(entries, entry_count, &BoundedValue::value, is_kept);
+    remove_unmarked(is_kept, *this);
   }
-  std::vector<std::uint64_t> bounds(entries.size());
-  std::ranges::transform(entries, bounds.begin(), &BoundedValue::get_upper_bound);
-  const auto first_removed = bounds.begin() + static_cast<std::ptrdiff_t>(entry_count);
-  std::ranges::nth_element(bounds, first_removed, std::ranges::greater());
-  const std::uint64_t threshold = *first_removed;
-  std::ptrdiff_t tie_count = std::count(bounds.begin(), first_removed, threshold);
-  std::vector<BoundedValue> kept;
-  kept.reserve(entry_count);
-  for (const BoundedValue& entry : entries) {
-    const std::uint64_t bound = entry.get_upper_bound();
-    if (bound > threshold || (bound == threshold && tie_count-- > 0)) {
-      kept.push_back(entry);
-    }
-  }
-  entries = std::move(kept);
-  max_unlisted_value = std::max(max_unlisted_value, threshold);
 }
 
 void BoundedRanking::accumulate_ranking(const BoundedRanking& other, std::size_t capacity) {
   *this += other;
   if (entries.size() > 2 * capacity) {
-    truncate_entries(capacity);
+    std::vector<bool> is_kept(entries.size());
+    mark_highest(entries, capacity, &BoundedValue::value, is_kept);
+    mark_highest(entries, capacity / 2, &BoundedValue::get_upper_bound, is_kept);
+    remove_unmarked(is_kept, *this);
   }
 }
 
-void BoundedRanking::add_unranked_packets(std::uint64_t packet_count) {
-  *this += {.max_unlisted_value = packet_count};
+void BoundedRanking::add_unranked_value(std::uint64_t value) {
+  *this += {.max_unlisted_value = value};
 }
 
 void BoundedRanking::remove_addresses(std::span<const std::uint32_t> addresses) {
@@ -99,10 +119,14 @@ BoundedValue BoundedRanking::find_value(std::uint32_t address) const {
              : BoundedValue{address, 0, max_unlisted_value};
 }
 
-std::size_t get_ranking_index(Axis axis, std::uint32_t prefix_length) {
+bool is_rollup_prefix_length(std::uint32_t prefix_length) {
+  return std::ranges::count(kRollupPrefixLengths, prefix_length) != 0;
+}
+
+std::size_t get_ranking_index(Axis axis, std::uint32_t prefix_length, Weight weight) {
   const std::size_t level =
       std::ranges::find(kRollupPrefixLengths, prefix_length) - kRollupPrefixLengths.begin();
-  return (level * kAxes.size()) + axis;
+  return (weight == Weight::kBytes ? kRankingsPerWeight : 0) + (level * kAxes.size()) + axis;
 }
 
 TopValues select_top_values(const BoundedRanking& ranking, std::size_t top_count) {

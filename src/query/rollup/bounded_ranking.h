@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "common/summary.h"
 #include "matrix/address_totals.h"
 
 namespace trafmat {
@@ -28,14 +29,15 @@ struct BoundedRanking {
   // Takes O(entries of both) time.
   BoundedRanking& operator+=(const BoundedRanking& other);
 
-  // Keeps the `entry_count` entries with the highest upper bounds.
+  // Keeps the `entry_count` entries with the highest values.
   void truncate_entries(std::size_t entry_count);
 
-  // Adds `other`, and keeps between `capacity` and twice as many entries.
+  // Adds `other`, and keeps between `capacity` and twice as many entries. Some are those with the
+  // highest upper bounds, so that repeated calls do not inflate max_unlisted_value.
   void accumulate_ranking(const BoundedRanking& other, std::size_t capacity);
 
-  // Accounts for `packet_count` further packets with unknown addresses.
-  void add_unranked_packets(std::uint64_t packet_count);
+  // Accounts for further traffic of unknown addresses, whose total is at most `value`.
+  void add_unranked_value(std::uint64_t value);
 
   // `addresses` must be increasing. After the first function, the ranking says nothing about them.
   void remove_addresses(std::span<const std::uint32_t> addresses);
@@ -47,20 +49,25 @@ struct BoundedRanking {
   bool operator==(const BoundedRanking&) const = default;
 };
 
-// A rollup has a ranking for each axis at each of these prefix lengths. The order is part of the
-// stored format of prefix peaks.
+// A rollup has a ranking for each weight, each of these prefix lengths and each axis. The order is
+// part of the stored format of prefix peaks.
 inline constexpr std::array<std::uint32_t, 4> kRollupPrefixLengths = {32, 24, 20, 16};
-inline constexpr std::size_t kRankingCount = kRollupPrefixLengths.size() * kAxes.size();
+inline constexpr std::size_t kRankingsPerWeight = kRollupPrefixLengths.size() * kAxes.size();
+inline constexpr std::size_t kRankingCount = 2 * kRankingsPerWeight;
 
 using BoundedRankings = std::array<BoundedRanking, kRankingCount>;
 
-// Returns kRankingCount or more unless `prefix_length` is one of kRollupPrefixLengths.
-[[nodiscard]] std::size_t get_ranking_index(Axis axis, std::uint32_t prefix_length);
+[[nodiscard]] bool is_rollup_prefix_length(std::uint32_t prefix_length);
+// Requires is_rollup_prefix_length(prefix_length).
+[[nodiscard]] std::size_t get_ranking_index(Axis axis, std::uint32_t prefix_length, Weight weight);
 [[nodiscard]] constexpr Axis get_ranking_axis(std::size_t index) {
   return kAxes[index % kAxes.size()];
 }
 [[nodiscard]] constexpr std::uint32_t get_ranking_prefix_length(std::size_t index) {
-  return kRollupPrefixLengths[index / kAxes.size()];
+  return kRollupPrefixLengths[index % kRankingsPerWeight / kAxes.size()];
+}
+[[nodiscard]] constexpr Weight get_ranking_weight(std::size_t index) {
+  return index < kRankingsPerWeight ? Weight::kPackets : Weight::kBytes;
 }
 
 struct TopValues {

@@ -22,17 +22,43 @@ bool has_inexact_value(const BoundedRankings& rankings, std::size_t top_count) {
   });
 }
 
-PrefixPeak find_prefix_peak(const BoundedRanking& ranking, const IntervalCut& cut) {
-  PrefixPeak result{.upper_bound = ranking.max_unlisted_value};
+Peak make_peak(std::uint64_t represented_value, std::uint32_t address, const IntervalCut& cut,
+               std::optional<std::uint32_t> sampling_rate) {
+  return {represented_value / sampling_rate.value_or(1),
+          sampling_rate.value_or(kMixedSamplingRates),
+          address,
+          {cut.earliest_time, cut.time.to}};
+}
+
+void set_scanned_peaks(const IntervalCut& cut, RollupHead& head) {
   const std::optional<std::uint32_t> rate = find_common_sampling_rate(cut.windows);
-  for (const BoundedValue& entry : ranking.entries) {
-    result.upper_bound = std::max(result.upper_bound, entry.get_upper_bound());
-    result.peak.raise_to({entry.value / rate.value_or(1),
-                          rate.value_or(kMixedSamplingRates),
-                          entry.address,
-                          {cut.earliest_time, cut.time.to}});
+  for (std::size_t index = kFirstPrefixRanking; PrefixPeak & prefix : head.peaks.prefixes) {
+    const BoundedRanking& ranking = head.traffic.rankings[index++];
+    prefix.upper_bound = ranking.max_unlisted_value;
+    for (const BoundedValue& entry : ranking.entries) {
+      prefix.upper_bound = std::max(prefix.upper_bound, entry.get_upper_bound());
+      prefix.peak.raise_to(make_peak(entry.value, entry.address, cut, rate));
+    }
   }
-  return result;
+  RollupTotals totals;
+  for (const auto& [feed, entry] : head.feeds) {
+    totals += entry.totals;
+  }
+  head.peaks.peaks.valid_bytes.raise_to(make_peak(totals.represented_bytes, 0, cut, rate));
+  head.peaks.lengthless_cut_count = totals.length_packets < totals.ranked_packets ? 1 : 0;
+}
+
+// An interval has one point, with its totals.
+void set_series(Rollup& rollup) {
+  SeriesPoint sum{rollup.head.link.time.from};
+  for (const auto& [feed, entry] : rollup.head.feeds) {
+    const SeriesPoint point{sum.time, entry.totals.represented_packets,
+                            entry.totals.represented_bytes};
+    rollup.feed_traffic[feed].series = {point};
+    sum.packets += point.packets;
+    sum.bytes += point.bytes;
+  }
+  rollup.head.traffic.series = {sum};
 }
 
 }  // namespace
@@ -49,13 +75,11 @@ Task<Result<Rollup>> IntervalEvaluator::rank_interval(IntervalCut cut) {
   RollupHead& head = rollup.head;
   head.link.time = cut.time;
   head.peaks.peaks = address_peaks;
-  for (std::size_t index = 0; index < kPrefixPeakCount; ++index) {
-    head.peaks.prefixes[index] =
-        find_prefix_peak(head.traffic.rankings[kFirstPrefixRanking + index], cut);
-  }
   for (const auto& [entry, sampling_rate] : ranges) {
     head.feeds[entry.feed].totals.ranked_packets += entry.range.size() * sampling_rate;
   }
+  set_scanned_peaks(cut, head);
+  set_series(rollup);
   co_return rollup;
 }
 
@@ -94,13 +118,10 @@ Task<Status> IntervalEvaluator::add_totals(const IntervalCut& cut, Rollup& rollu
                                       .min_sampling_rate = sampling_rate,
                                       .max_sampling_rate = sampling_rate};
   }
-  head.traffic.series = {{cut.time.from, 0}};
   for (const Window& window : cut.windows) {
-    RollupTotals& totals = head.feeds[window.feed].totals;
-    totals.loss = sum_loss({&window, 1});
-    rollup.feed_traffic[window.feed].series = {{cut.time.from, totals.represented_packets}};
-    head.traffic.series.front().value += totals.represented_packets;
+    head.feeds[window.feed].totals.loss = sum_loss({&window, 1});
   }
+  set_series(rollup);
   co_return Status{};
 }
 

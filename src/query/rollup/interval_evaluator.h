@@ -13,10 +13,10 @@ class IntervalEvaluator {
                     RankingScanner& scanner)
       : retry_timeout_(retry_timeout), logs_(logs), summaries_(summaries), scanner_(scanner) {}
 
-  // Returns the peaks and rankings of `cut`, with no totals but ranked_packets.
+  // Returns the peaks and rankings of `cut`, with only the totals that need a scan.
   Task<Result<Rollup>> rank_interval(IntervalCut cut);
 
-  // Adds the totals and series of `cut` to `rollup`. Reads no packets.
+  // Adds the other totals of `cut` to `rollup`. Reads no packets.
   Task<Status> add_totals(const IntervalCut& cut, Rollup& rollup);
 
   // The addresses that `rollup` ranks get exact values in the next interval.

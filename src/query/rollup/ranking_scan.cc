@@ -19,7 +19,7 @@ constexpr RpcMethod<wire::RankingScanRequest, wire::RankingScanResponse> kRankin
 
 constexpr std::size_t kMaxJobLinkCount = std::size_t{1} << 19;
 constexpr std::size_t kShardCapacity = 512;  // Of a ranking, while a shard adds its jobs.
-// The feeds' entries in the responses of all shards together.
+// The feeds' entries of one weight in the responses of all shards together.
 constexpr std::size_t kMaxResponseEntryCount = std::size_t{1} << 20;
 constexpr std::size_t kMaxConcurrentFeedCount = 8;
 
@@ -28,6 +28,7 @@ struct SelectionCounts {
   WatchList watched;
   WatchedValues watched_values;
   BoundedRankings rankings;
+  RollupTotals totals;  // Only those of a feed's bytes.
 
   void add_watched_values(const WatchedValues& values) {
     for (std::size_t index = 0; index < kRankingCount; ++index) {
@@ -124,9 +125,12 @@ class ShardCounter {
         context_.memory.force_reserve(count_stored_links(slices) * kCounterBytesPerLink);
     const std::array watch_lists = {&std::as_const(selections_.front().watched),
                                     &std::as_const(feed_counts.watched)};
-    const AddressCounts counts = count_addresses(slices, sampling_rate, watch_lists);
+    TRAFMAT_ASSIGN(const AddressCounts counts, count_addresses(slices, sampling_rate, watch_lists));
     const std::lock_guard lock(mutex_);
     packet_count_ += counts.packet_count;
+    feed_counts.totals += {.length_packets = counts.length_packet_count * sampling_rate,
+                           .valid_bytes = counts.byte_count,
+                           .represented_bytes = counts.byte_count * sampling_rate};
     selections_.front().add_watched_values(counts.watched_values[0]);
     feed_counts.add_watched_values(counts.watched_values[1]);
     feed_counts.add_rankings(counts.rankings);
@@ -138,6 +142,9 @@ class ShardCounter {
     selections_.front().truncate_unwatched(request_.merged_entry_count());
     wire::RankingScanResponse response;
     response.set_scanned_packet_count(packet_count_);
+    for (const SelectionCounts& counts : std::span(selections_).subspan(1)) {
+      *response.add_feeds() = to_wire(counts.totals);
+    }
     for (const SelectionCounts& counts : selections_) {
       for (std::size_t index = 0; index < kRankingCount; ++index) {
         response.mutable_watched_values()->Add(counts.watched_values[index].begin(),
@@ -180,8 +187,8 @@ wire::RankingScanRequest make_request(const std::vector<SampledRange>& ranges, c
     entry.set_sampling_rate(sampling_rate);
   }
   // A watched value takes a third of the bytes of an entry.
-  const std::size_t affordable_count =
-      std::max<std::size_t>(kMaxResponseEntryCount / (shard_count * cut.size() * kRankingCount), 4);
+  const std::size_t affordable_count = std::max<std::size_t>(
+      kMaxResponseEntryCount / (shard_count * cut.size() * kRankingsPerWeight), 4);
   const std::size_t stored_count = get_feed_entry_count(RollupTier::kInterval, cut.size());
   request.set_feed_entry_count(std::min(stored_count, affordable_count));
   request.set_merged_entry_count(get_merged_entry_count(RollupTier::kInterval));
@@ -198,8 +205,12 @@ wire::RankingScanRequest make_request(const std::vector<SampledRange>& ranges, c
 Status add_response(const wire::RankingScanResponse& response, std::size_t feed_capacity,
                     std::vector<SelectionCounts>& selections) {
   const Error error{ErrorCode::kInternal, "a RankingScanResponse has inconsistent array sizes"};
-  if (std::cmp_not_equal(response.rankings_size(), selections.size() * kRankingCount)) {
+  if (std::cmp_not_equal(response.rankings_size(), selections.size() * kRankingCount) ||
+      std::cmp_not_equal(response.feeds_size() + 1, selections.size())) {
     return error;
+  }
+  for (int index = 0; index < response.feeds_size(); ++index) {
+    selections[index + 1].totals += from_wire(response.feeds(index));
   }
   int value_index = 0;
   for (int position = 0; SelectionCounts & counts : selections) {
@@ -270,6 +281,7 @@ Task<Result<Rollup>> RankingScanner::scan_ranges(const std::vector<SampledRange>
     Rollup rollup;
     rollup.head.traffic.rankings = finish_rankings(std::move(selections.front()));
     for (std::size_t index = 0; index < cut.size(); ++index) {
+      rollup.head.feeds[cut[index].feed].totals = selections[index + 1].totals;
       rollup.feed_traffic[cut[index].feed].rankings =
           finish_rankings(std::move(selections[index + 1]));
     }

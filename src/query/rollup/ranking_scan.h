@@ -17,8 +17,8 @@ class RankingScanner {
   // Registers the RPC handler, so every node needs one.
   RankingScanner(ServiceContext& context, ClusterView& cluster, LayerSource& layers);
 
-  // Returns an interval that has only rankings. `ranges` must be in feed order, and those of a feed
-  // consecutive. The addresses that `watched` ranks get exact values.
+  // Returns an interval that has only rankings, and totals of bytes. `ranges` must be in feed
+  // order, and those of a feed consecutive. The addresses that `watched` ranks get exact values.
   Task<Result<Rollup>> scan_ranges(const std::vector<SampledRange>& ranges, const Rollup& watched);
 
  private:

@@ -6,6 +6,8 @@
 #include <functional>
 #include <ranges>
 
+#include "common/packet_details.h"
+#include "common/text.h"
 #include "query/explore/ordered_pipeline.h"
 
 namespace trafmat {
@@ -94,7 +96,7 @@ class PeriodCollector {
         request_(request),
         report_{.time = {step_times.front(), step_times.back()},
                 .step_times = step_times,
-                .step_packets = std::vector<std::uint64_t>(step_times.size() - 1)} {
+                .steps = std::vector<SeriesPoint>(step_times.size() - 1)} {
     for (std::size_t index = 1; index + 1 < step_times.size(); ++index) {
       if (step_times[index] % kRatePeriodMicros != 0) {
         max_tier_ = RollupTier::kHour;
@@ -132,6 +134,7 @@ class PeriodCollector {
           co_await reader_.run_on_worker([&] { add_term(*term); });
           co_return Status{};
         }));
+    TRAFMAT_CO_TRY(check_lengths());
     co_await reader_.run_on_worker([&] { finish_report(state); });
     co_return std::move(report_);
   }
@@ -154,7 +157,8 @@ class PeriodCollector {
       term->series.insert(term->series.end(), traffic.series.begin(), traffic.series.end());
       for (const Axis axis : kAxes) {
         term->rankings[axis].accumulate_ranking(
-            traffic.rankings[get_ranking_index(axis, request_.prefix_length)], kRankingCapacity);
+            traffic.rankings[get_ranking_index(axis, request_.prefix_length, request_.weight)],
+            kRankingCapacity);
       }
     };
     const auto is_feed_selected = std::bind_front(&PeriodCollector::is_selected, this);
@@ -177,17 +181,42 @@ class PeriodCollector {
     for (const Axis axis : kAxes) {
       report_.rankings[axis].accumulate_ranking(term.rankings[axis], kRankingCapacity);
     }
-    for (const auto [time, value] : term.series) {
-      report_.step_packets[find_step(report_.step_times, time)] += value;
-      period_packets_[time / kRatePeriodMicros] += value;
+    for (const auto [time, packets, bytes] : term.series) {
+      for (SeriesPoint* sum : {&report_.steps[find_step(report_.step_times, time)],
+                               &periods_[time / kRatePeriodMicros]}) {
+        sum->packets += packets;
+        sum->bytes += bytes;
+      }
     }
   }
 
-  void finish_report(const RollupState& state) {
-    for (BoundedRanking& ranking : report_.rankings) {
-      ranking.add_unranked_packets(report_.totals.get_unranked_packets());
+  Status check_lengths() const {
+    std::vector<FeedId> feeds;
+    for (const auto& [feed, totals] : report_.feeds) {
+      if (request_.weight == Weight::kBytes && totals.length_packets < totals.ranked_packets) {
+        feeds.push_back(feed);
+      }
     }
-    report_.p95_period_packets = find_p95_packets();
+    if (feeds.empty()) {
+      return {};
+    }
+    return make_error(ErrorCode::kInvalidArgument,
+                      "feeds={} have packets without lengths from {} to {}, as from .hdr input or "
+                      "`collect --detail`; select other feeds or another period",
+                      format_id_list(feeds), format_time(report_.time.from),
+                      format_time(report_.time.to));
+  }
+
+  void finish_report(const RollupState& state) {
+    // The limit keeps the bounds below 2^63. No real traffic is as large.
+    const std::uint64_t max_length = request_.weight == Weight::kBytes ? kMaxPacketLength : 1;
+    for (BoundedRanking& ranking : report_.rankings) {
+      ranking.add_unranked_value(
+          std::min(report_.totals.get_unranked_packets(), (INT64_MAX / 2) / max_length) *
+          max_length);
+    }
+    report_.p95_period_packets = find_p95_value(&SeriesPoint::packets);
+    report_.p95_period_bytes = find_p95_value(&SeriesPoint::bytes);
     for (const TimeRange period : state.lost_periods) {
       if (const TimeRange part = clamp_period(period, report_.time); part.from < part.to) {
         report_.lost_periods.push_back(part);
@@ -200,16 +229,17 @@ class PeriodCollector {
     }
   }
 
-  [[nodiscard]] std::optional<std::uint64_t> find_p95_packets() const {
+  [[nodiscard]] std::optional<std::uint64_t> find_p95_value(
+      std::uint64_t SeriesPoint::* field) const {
     const std::int64_t first = (report_.time.from + kRatePeriodMicros - 1) / kRatePeriodMicros;
     const std::int64_t end = report_.time.to / kRatePeriodMicros;
     if (first >= end) {
       return std::nullopt;
     }
     std::vector<std::uint64_t> values;  // The other periods have no packets.
-    for (const auto& [index, packets] : period_packets_) {
+    for (const auto& [index, sum] : periods_) {
       if (first <= index && index < end) {
-        values.push_back(packets);
+        values.push_back(sum.*field);
       }
     }
     const std::int64_t higher_count = (end - first) / 20;
@@ -224,7 +254,7 @@ class PeriodCollector {
   const ReportRequest& request_;
   RollupTier max_tier_ = RollupTier::kDay;  // Whose series resolve the steps.
   PeriodReport report_;
-  absl::flat_hash_map<std::int64_t, std::uint64_t> period_packets_;
+  absl::flat_hash_map<std::int64_t, SeriesPoint> periods_;  // By multiple of kRatePeriodMicros.
 };
 
 }  // namespace
@@ -249,7 +279,7 @@ Task<Result<RollupReport>> read_report(const RollupReader& reader, const RollupV
 
 Task<Result<StepPeaks>> read_prefix_peaks(const RollupReader& reader, const RollupView& view,
                                           std::vector<UnixMicros> times,
-                                          std::uint32_t prefix_length) {
+                                          std::uint32_t prefix_length, Weight weight) {
   TRAFMAT_CO_ASSIGN(const TimeRange recorded, co_await find_recorded_period(reader, view));
   const TimeRange period = clamp_period({times.front(), times.back()}, recorded);
   std::vector<RollupPeaks> steps(times.size() - 1);
@@ -282,7 +312,13 @@ Task<Result<StepPeaks>> read_prefix_peaks(const RollupReader& reader, const Roll
   }));
   StepPeaks result{.recorded = recorded};
   for (std::size_t index = 0; index < steps.size(); ++index) {
-    Peaks& peaks = result.steps.emplace_back(steps[index].get_grouped_peaks(prefix_length));
+    if (weight == Weight::kBytes && steps[index].lengthless_cut_count != 0) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "the step from={} has packets without lengths; a report with "
+                           "weight=bytes names their feeds, and peaks=windows can omit them",
+                           format_time(times[index]));
+    }
+    Peaks& peaks = result.steps.emplace_back(steps[index].get_grouped_peaks(prefix_length, weight));
     peaks.skipped_cut_count += std::ranges::count_if(view.state.lost_periods, [&](TimeRange lost) {
       return is_overlapping(lost, {times[index], times[index + 1]});
     });

@@ -16,7 +16,7 @@ struct RollupView {
   std::uint64_t sequence_floor = 0;
 };
 
-// Packet counts are of represented packets.
+// Counts are of represented packets and bytes.
 struct PeriodReport {
   TimeRange time;
   std::map<FeedId, RollupTotals> feeds;  // The selected ones that have packets.
@@ -24,9 +24,10 @@ struct PeriodReport {
   RollupPeaks peaks;                 // Of all feeds.
   PerAxis<BoundedRanking> rankings;  // Their bounds include the unranked packets.
   std::vector<UnixMicros> step_times;
-  std::vector<std::uint64_t> step_packets;
+  std::vector<SeriesPoint> steps;  // Their times are unused.
   // Of the whole periods of kRatePeriodMicros, by nearest rank. Absent if there is none.
   std::optional<std::uint64_t> p95_period_packets;
+  std::optional<std::uint64_t> p95_period_bytes;
   std::vector<TimeRange> lost_periods;
   std::vector<FeedId> pending_feeds;  // Their packets of the period's end are not yet counted.
 };
@@ -36,13 +37,14 @@ struct RollupReport {
   std::optional<PeriodReport> previous;  // For `compare`. It may cover less time than `current`.
 };
 
-// Both return kExpired only if retention has advanced since `view`.
+// Both return kExpired only if retention has advanced since `view`, and kInvalidArgument for the
+// bytes of packets without lengths.
 Task<Result<RollupReport>> read_report(const RollupReader& reader, const RollupView& view,
                                        const ReportRequest& request, UnixMicros interval);
 
-// As collect_step_peaks, for the peaks of prefixes.
+// As collect_step_peaks, for the peaks of prefixes or bytes.
 Task<Result<StepPeaks>> read_prefix_peaks(const RollupReader& reader, const RollupView& view,
                                           std::vector<UnixMicros> times,
-                                          std::uint32_t prefix_length);
+                                          std::uint32_t prefix_length, Weight weight);
 
 }  // namespace trafmat

@@ -2,6 +2,7 @@
 
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
+#include <climits>
 
 #include "common/prefix_text.h"
 
@@ -34,9 +35,14 @@ class ReportSerializer {
       output["mixed_rates"] = true;
     }
     output["sampling_rate"] = sampling_rate_ ? json::value(*sampling_rate_) : nullptr;
-    output["p95_packets_per_second"] =
-        period.p95_period_packets ? make_rate_json(*period.p95_period_packets, kRatePeriodMicros)
-                                  : nullptr;
+    const auto make_p95_json = [&](std::optional<std::uint64_t> value, int factor) {
+      return value ? json::value(factor * compute_rate(*value, kRatePeriodMicros)) : nullptr;
+    };
+    output["p95_packets_per_second"] = make_p95_json(period.p95_period_packets, 1);
+    if (has_bytes()) {
+      output["weight"] = "bytes";
+      output["p95_bits_per_second"] = make_p95_json(period.p95_period_bytes, CHAR_BIT);
+    }
     json::object exactness;
     for (const Axis axis : kAxes) {
       const std::string name = fmt::format("top_{}", kAxisNames[axis]);
@@ -48,11 +54,13 @@ class ReportSerializer {
       exactness[name] = top.is_exact && is_complete(period);
     }
     output["is_exact"] = std::move(exactness);
-    const QueryOptions options{.group_prefix_length = request_.prefix_length};
+    const QueryOptions options{.group_prefix_length = request_.prefix_length,
+                               .weight = request_.weight};
     output["peaks"] =
         request_.feeds
             ? json::value()
-            : make_peaks_json(period.peaks.get_grouped_peaks(request_.prefix_length), options);
+            : make_peaks_json(
+                  period.peaks.get_grouped_peaks(request_.prefix_length, request_.weight), options);
     if (report_.previous) {
       output["compare"] = make_comparison_json(*report_.previous);
     }
@@ -66,15 +74,36 @@ class ReportSerializer {
     return period.lost_periods.empty() && period.pending_feeds.empty();
   }
 
-  // Counts are in samples if the rate is common, and otherwise in represented packets.
-  [[nodiscard]] std::uint64_t convert_count(std::uint64_t represented_packets) const {
-    return represented_packets / sampling_rate_.value_or(1);
+  // Counts are in samples if the rate is common, and otherwise of the traffic that they represent.
+  [[nodiscard]] std::uint64_t convert_count(std::uint64_t represented_value) const {
+    return represented_value / sampling_rate_.value_or(1);
   }
 
-  [[nodiscard]] json::value make_rate_json(std::uint64_t packets, UnixMicros duration) const {
-    return duration == 0
-               ? 0.0
-               : static_cast<double>(convert_count(packets)) / convert_to_seconds(duration);
+  [[nodiscard]] bool has_bytes() const { return request_.weight == Weight::kBytes; }
+
+  [[nodiscard]] double compute_rate(std::uint64_t represented_value, UnixMicros duration) const {
+    return duration == 0 ? 0
+                         : static_cast<double>(convert_count(represented_value)) /
+                               convert_to_seconds(duration);
+  }
+
+  [[nodiscard]] json::object make_step_json(TimeRange time, std::uint64_t packets,
+                                            std::uint64_t bytes) const {
+    json::object output = make_period_json(time);
+    output["valid_packets"] = convert_count(packets);
+    output["packets_per_second"] = compute_rate(packets, time.to - time.from);
+    if (has_bytes()) {
+      output["valid_bytes"] = convert_count(bytes);
+      output["bits_per_second"] = CHAR_BIT * compute_rate(bytes, time.to - time.from);
+    }
+    return output;
+  }
+
+  void append_represented_json(const RollupTotals& totals, json::object& output) const {
+    output["represented_packets"] = totals.represented_packets;
+    if (has_bytes()) {
+      output["represented_bytes"] = totals.represented_bytes;
+    }
   }
 
   [[nodiscard]] json::object make_entry_json(const BoundedValue& entry) const {
@@ -93,16 +122,16 @@ class ReportSerializer {
   }
 
   [[nodiscard]] json::object describe_period(const PeriodReport& period) const {
-    json::object output = make_period_json(period.time);
-    const std::uint64_t packets = period.totals.represented_packets;
-    output["valid_packets"] = convert_count(packets);
+    json::object output = make_step_json(period.time, period.totals.represented_packets,
+                                         period.totals.represented_bytes);
     if (sampling_rate_ != 1) {
-      output["represented_packets"] = packets;
+      append_represented_json(period.totals, output);
     }
-    output["packets_per_second"] = make_rate_json(packets, period.time.to - period.time.from);
     append_loss_json(period.totals, output);
     output["skipped_seconds"] = convert_to_seconds(
-        static_cast<UnixMicros>(period.peaks.get_grouped_peaks(32).skipped_cut_count) * interval_);
+        static_cast<UnixMicros>(
+            period.peaks.get_grouped_peaks(32, Weight::kPackets).skipped_cut_count) *
+        interval_);
     output["unranked_packets"] = convert_count(period.totals.get_unranked_packets());
     json::array& lost_periods = output["lost_periods"].emplace_array();
     for (const TimeRange time : period.lost_periods) {
@@ -123,8 +152,11 @@ class ReportSerializer {
       json::object entry{{"feed", feed},
                          {"valid_packets", totals.valid_packets},
                          {"sampling_rate", rate ? json::value(*rate) : nullptr}};
+      if (has_bytes()) {
+        entry["valid_bytes"] = totals.valid_bytes;
+      }
       if (rate != 1) {
-        entry["represented_packets"] = totals.represented_packets;
+        append_represented_json(totals, entry);
       }
       append_loss_json(totals, entry);
       output.emplace_back(std::move(entry));
@@ -135,12 +167,9 @@ class ReportSerializer {
   [[nodiscard]] json::array make_steps_json() const {
     const PeriodReport& period = report_.current;
     json::array output;
-    for (std::size_t index = 0; index < period.step_packets.size(); ++index) {
-      const TimeRange time{period.step_times[index], period.step_times[index + 1]};
-      json::object step = make_period_json(time);
-      step["valid_packets"] = convert_count(period.step_packets[index]);
-      step["packets_per_second"] = make_rate_json(period.step_packets[index], time.to - time.from);
-      output.emplace_back(std::move(step));
+    for (std::size_t index = 0; index < period.steps.size(); ++index) {
+      output.emplace_back(make_step_json({period.step_times[index], period.step_times[index + 1]},
+                                         period.steps[index].packets, period.steps[index].bytes));
     }
     return output;
   }

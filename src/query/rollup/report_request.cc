@@ -56,17 +56,15 @@ Result<ReportRequest> parse_report_request(const Parameters& parameters, UnixMic
   TRAFMAT_ASSIGN(request.feeds, parse_feeds(parameters));
   TRAFMAT_ASSIGN(request.top_count, parse_integer("top", get_parameter_or(parameters, "top", "10"),
                                                   1, kStoredTopCount));
-  const Result<QueryOptions> options =
-      parse_query_options({{"group", std::string(get_parameter_or(parameters, "group", "32"))}});
-  if (!options || get_ranking_index(kSourceAxis, options->group_prefix_length) >= kRankingCount) {
+  const std::string_view group = get_parameter_or(parameters, "group", "32");
+  const Result<std::uint64_t> prefix_length = parse_integer("group", group, 1, 32);
+  if (!prefix_length || !is_rollup_prefix_length(*prefix_length)) {
     return make_error(ErrorCode::kInvalidArgument, "group={} must be 16, 20, 24 or 32 in a report",
-                      get_parameter_or(parameters, "group", "32"));
+                      group);
   }
-  request.prefix_length = options->group_prefix_length;
-  if (const std::string_view weight = get_parameter_or(parameters, "weight", "packets");
-      weight != "packets") {
-    return make_error(ErrorCode::kInvalidArgument, "weight={} must be packets in a report", weight);
-  }
+  request.prefix_length = *prefix_length;
+  TRAFMAT_ASSIGN(const QueryOptions options, parse_query_options(parameters));
+  request.weight = options.weight;
   if (parameters.contains("compare")) {
     const std::string_view text = parameters.at("compare");
     if (!text.starts_with('-')) {

@@ -14,6 +14,7 @@ struct ReportRequest {
   UnixMicros step_origin = 0;
   std::optional<std::vector<FeedId>> feeds;  // Sorted and distinct. Absent for `all`.
   std::uint32_t prefix_length = 32;
+  Weight weight = Weight::kPackets;
   std::uint32_t top_count = kDefaultTopCount;
   UnixMicros compare_offset = 0;  // Negative if `compare` is given.
 };

@@ -11,9 +11,10 @@ void add_series(const std::vector<SeriesPoint>& input, UnixMicros resolution,
     const UnixMicros time = point.time - (point.time % resolution);
     auto entry = std::ranges::lower_bound(sum, time, {}, &SeriesPoint::time);
     if (entry == sum.end() || entry->time != time) {
-      entry = sum.insert(entry, {time, 0});
+      entry = sum.insert(entry, {time});
     }
-    entry->value += point.value;
+    entry->packets += point.packets;
+    entry->bytes += point.bytes;
   }
 }
 
@@ -46,26 +47,30 @@ RollupTotals& RollupTotals::operator+=(const RollupTotals& other) {
   valid_packets += other.valid_packets;
   represented_packets += other.represented_packets;
   ranked_packets += other.ranked_packets;
+  length_packets += other.length_packets;
+  valid_bytes += other.valid_bytes;
+  represented_bytes += other.represented_bytes;
   loss += other.loss;
   min_sampling_rate = std::min(min_sampling_rate, other.min_sampling_rate);
   max_sampling_rate = std::max(max_sampling_rate, other.max_sampling_rate);
   return *this;
 }
 
-Peaks RollupPeaks::get_grouped_peaks(std::uint32_t prefix_length) const {
+Peaks RollupPeaks::get_grouped_peaks(std::uint32_t prefix_length, Weight weight) const {
   Peaks grouped = peaks;
   grouped.skipped_cut_count -= std::min(grouped.skipped_cut_count, late_cut_count);
-  for (std::size_t index = 0; index < kPeakMetrics.size() && prefix_length != 32; ++index) {
+  for (std::size_t index = 0; index < kPeakMetrics.size(); ++index) {
     const PeakMetric& metric = kPeakMetrics[index];
     Peak& peak = grouped.values[index];
-    if (metric.ranking != nullptr && metric.counts_packets) {
+    if (metric.ranking != nullptr && metric.counts_packets &&
+        (prefix_length != 32 || weight == Weight::kBytes)) {
       const Axis axis = metric.ranking == &Summary::top_sources ? kSourceAxis : kDestinationAxis;
       const PrefixPeak& prefix =
-          prefixes.at(get_ranking_index(axis, prefix_length) - kFirstPrefixRanking);
+          prefixes.at(get_ranking_index(axis, prefix_length, weight) - kFirstPrefixRanking);
       const std::uint32_t rate = std::max(prefix.peak.sampling_rate, 1U);
       peak = prefix.peak;
       peak.max_error = (prefix.upper_bound - peak.get_represented_value() + rate - 1) / rate;
-    } else if (metric.ranking != nullptr) {
+    } else if (metric.ranking != nullptr && prefix_length != 32) {
       peak = {};
     }
   }
@@ -75,6 +80,7 @@ Peaks RollupPeaks::get_grouped_peaks(std::uint32_t prefix_length) const {
 RollupPeaks& RollupPeaks::operator+=(const RollupPeaks& other) {
   peaks += other.peaks;
   late_cut_count += other.late_cut_count;
+  lengthless_cut_count += other.lengthless_cut_count;
   for (std::size_t index = 0; index < prefixes.size(); ++index) {
     prefixes[index].peak.raise_to(other.prefixes[index].peak);
     prefixes[index].upper_bound =
@@ -112,16 +118,19 @@ void Rollup::truncate_rankings() {
     ranking.truncate_entries(get_merged_entry_count(head.link.tier));
   }
   for (auto& [feed, traffic] : feed_traffic) {
-    for (BoundedRanking& ranking : traffic.rankings) {
-      ranking.truncate_entries(get_feed_entry_count(head.link.tier, feed_traffic.size()));
+    for (std::size_t index = 0; index < kRankingCount; ++index) {
+      traffic.rankings[index].truncate_entries(get_feed_entry_count(
+          head.link.tier, feed_traffic.size(), get_ranking_prefix_length(index)));
     }
   }
 }
 
 std::size_t get_merged_entry_count(RollupTier tier) { return 128 * get_entry_factor(tier); }
 
-std::size_t get_feed_entry_count(RollupTier tier, std::size_t feed_count) {
-  return std::clamp<std::size_t>(512 / std::max<std::size_t>(feed_count, 1), 24, 128) *
+std::size_t get_feed_entry_count(RollupTier tier, std::size_t feed_count,
+                                 std::uint32_t prefix_length) {
+  const std::size_t min_count = prefix_length < 24 ? 16 : 24;
+  return std::clamp<std::size_t>(512 / std::max<std::size_t>(feed_count, 1), min_count, 128) *
          get_entry_factor(tier);
 }
 

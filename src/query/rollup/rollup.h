@@ -13,7 +13,8 @@
 
 // A rollup sums the traffic of a period. The stored rollups are a forest whose leaves are
 // intervals, and every packet is under exactly one root. Periods can overlap, after a clock step or
-// a late evaluation. Series and rankings count represented packets. See docs/design/rollups.md.
+// a late evaluation. Series and rankings count represented packets and bytes. See
+// docs/design/rollups.md.
 namespace trafmat {
 
 // The numeric values are part of the stored format. A kDirectory has only children.
@@ -30,6 +31,10 @@ struct RollupTotals {
   std::uint64_t valid_packets = 0;
   std::uint64_t represented_packets = 0;
   std::uint64_t ranked_packets = 0;  // The represented packets that the rankings cover.
+  // These three are of the ranked packets that have a length.
+  std::uint64_t length_packets = 0;  // Represented.
+  std::uint64_t valid_bytes = 0;
+  std::uint64_t represented_bytes = 0;
   PacketLoss loss;
   std::uint32_t min_sampling_rate = UINT32_MAX;
   std::uint32_t max_sampling_rate = 0;
@@ -46,7 +51,8 @@ struct RollupTotals {
 
 struct SeriesPoint {
   UnixMicros time = 0;  // The start of an interval, or in a day a multiple of kRatePeriodMicros.
-  std::uint64_t value = 0;
+  std::uint64_t packets = 0;
+  std::uint64_t bytes = 0;
 
   bool operator==(const SeriesPoint&) const = default;
 };
@@ -61,7 +67,7 @@ struct RollupTraffic {
 
 struct PrefixPeak {
   Peak peak;
-  std::uint64_t upper_bound = 0;  // No prefix had more represented packets in any interval.
+  std::uint64_t upper_bound = 0;  // No prefix had a higher represented value in any interval.
 
   bool operator==(const PrefixPeak&) const = default;
 };
@@ -73,11 +79,12 @@ inline constexpr std::size_t kPrefixPeakCount = kRankingCount - kFirstPrefixRank
 // Of the intervals of all feeds.
 struct RollupPeaks {
   Peaks peaks;
-  std::uint64_t late_cut_count = 0;  // The skipped cuts that were evaluated later.
+  std::uint64_t late_cut_count = 0;        // The skipped cuts that were evaluated later.
+  std::uint64_t lengthless_cut_count = 0;  // The evaluated cuts with a packet that has no length.
   std::array<PrefixPeak, kPrefixPeakCount> prefixes;
 
-  // Below 32, the result has the packets of prefixes, and no degrees.
-  [[nodiscard]] Peaks get_grouped_peaks(std::uint32_t prefix_length) const;
+  // Below 32, the result has no degrees.
+  [[nodiscard]] Peaks get_grouped_peaks(std::uint32_t prefix_length, Weight weight) const;
 
   RollupPeaks& operator+=(const RollupPeaks& other);
   bool operator==(const RollupPeaks&) const = default;
@@ -132,7 +139,8 @@ struct Rollup {
 
 // How many entries each ranking of a stored rollup has.
 [[nodiscard]] std::size_t get_merged_entry_count(RollupTier tier);
-[[nodiscard]] std::size_t get_feed_entry_count(RollupTier tier, std::size_t feed_count);
+[[nodiscard]] std::size_t get_feed_entry_count(RollupTier tier, std::size_t feed_count,
+                                               std::uint32_t prefix_length = 32);
 
 // The checkpoint of the rollup log.
 struct RollupState {

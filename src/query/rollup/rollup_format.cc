@@ -43,10 +43,15 @@ PacketLoss decode_loss(const Message& message) {
 
 wire::RollupTraffic encode_traffic(const RollupTraffic& traffic) {
   wire::RollupTraffic message;
+  const bool has_bytes = std::ranges::any_of(
+      traffic.series, [](const SeriesPoint& point) { return point.bytes != 0; });
   for (UnixMicros previous = 0; const SeriesPoint& point : traffic.series) {
     const UnixMicros time = point.time / kMicrosPerMillisecond;
     message.add_series_time_deltas(time - std::exchange(previous, time));
-    message.add_series_values(point.value);
+    message.add_series_packets(point.packets);
+    if (has_bytes) {
+      message.add_series_bytes(point.bytes);
+    }
   }
   for (std::size_t index = 0; index < kRankingCount; ++index) {
     if (traffic.rankings[index] != BoundedRanking{}) {
@@ -57,26 +62,28 @@ wire::RollupTraffic encode_traffic(const RollupTraffic& traffic) {
 }
 
 Result<RollupTraffic> decode_traffic(const wire::RollupTraffic& message) {
-  if (message.series_time_deltas_size() != message.series_values_size()) {
+  const bool has_bytes = !message.series_bytes().empty();
+  if (message.series_time_deltas_size() != message.series_packets_size() ||
+      (has_bytes && message.series_bytes_size() != message.series_packets_size())) {
     return make_format_error("series");
   }
   RollupTraffic traffic;
-  traffic.series.reserve(message.series_values_size());
+  traffic.series.reserve(message.series_packets_size());
   UnixMicros time = 0;
-  for (int index = 0; index < message.series_values_size(); ++index) {
+  for (int index = 0; index < message.series_packets_size(); ++index) {
     const std::uint64_t delta = message.series_time_deltas(index);
     if (std::cmp_greater(delta, (kMaxTime - time) / kMicrosPerMillisecond)) {
       return make_format_error("series time");
     }
     time += static_cast<UnixMicros>(delta) * kMicrosPerMillisecond;
-    traffic.series.push_back({time, message.series_values(index)});
+    traffic.series.push_back(
+        {time, message.series_packets(index), has_bytes ? message.series_bytes(index) : 0});
   }
   for (const wire::BoundedRanking& entry : message.rankings()) {
-    if (entry.axis() >= kAxes.size() || entry.weight() != 0) {
-      continue;
-    }
-    if (const std::size_t index = get_ranking_index(kAxes[entry.axis()], entry.prefix_length());
-        index < kRankingCount) {
+    if (entry.axis() < kAxes.size() && is_rollup_prefix_length(entry.prefix_length()) &&
+        entry.weight() <= static_cast<std::uint32_t>(Weight::kBytes)) {
+      const std::size_t index = get_ranking_index(kAxes[entry.axis()], entry.prefix_length(),
+                                                  static_cast<Weight>(entry.weight()));
       TRAFMAT_ASSIGN(traffic.rankings[index], decode_ranking(entry));
     }
   }
@@ -113,6 +120,8 @@ wire::RollupLink encode_child(const RollupChild& child) {
   message.set_cut_count(child.peaks.peaks.cut_count);
   message.set_skipped_cut_count(child.peaks.peaks.skipped_cut_count);
   message.set_late_cut_count(child.peaks.late_cut_count);
+  message.set_lengthless_cut_count(child.peaks.lengthless_cut_count);
+  *message.mutable_valid_bytes() = encode_peak(child.peaks.peaks.valid_bytes, link.from());
   for (const auto& [peak, upper_bound] : child.peaks.prefixes) {
     *message.add_prefix_peaks() = encode_peak(peak, link.from());
     message.add_prefix_peak_errors(upper_bound - peak.get_represented_value());
@@ -127,7 +136,7 @@ Result<RollupChild> decode_child(const wire::RollupLink& link) {
            0 <= peak.duration() && peak.duration() < kMaxTime;
   };
   if (std::cmp_less(message.peaks_size(), kPeakMetrics.size()) ||
-      std::cmp_less(message.prefix_peaks_size(), kPrefixPeakCount) ||
+      !is_valid(message.valid_bytes()) ||
       message.prefix_peak_errors_size() != message.prefix_peaks_size() ||
       !std::all_of(message.peaks().begin(), message.peaks().end(), is_valid) ||
       !std::all_of(message.prefix_peaks().begin(), message.prefix_peaks().end(), is_valid)) {
@@ -135,14 +144,18 @@ Result<RollupChild> decode_child(const wire::RollupLink& link) {
   }
   RollupChild child{.peaks = {.peaks = {.cut_count = message.cut_count(),
                                         .skipped_cut_count = message.skipped_cut_count()},
-                              .late_cut_count = message.late_cut_count()}};
+                              .late_cut_count = message.late_cut_count(),
+                              .lengthless_cut_count = message.lengthless_cut_count()}};
   TRAFMAT_ASSIGN(child.link, decode_link(link));
   for (int index = 0; Peak & peak : child.peaks.peaks.values) {
     peak = decode_peak(message.peaks(index++), link.from());
   }
-  for (int index = 0; auto& [peak, upper_bound] : child.peaks.prefixes) {
-    peak = decode_peak(message.prefix_peaks(index), link.from());
-    upper_bound = peak.get_represented_value() + message.prefix_peak_errors(index++);
+  child.peaks.peaks.valid_bytes = decode_peak(message.valid_bytes(), link.from());
+  for (int index = 0; index < std::min<int>(message.prefix_peaks_size(), kPrefixPeakCount);
+       ++index) {
+    const Peak peak = decode_peak(message.prefix_peaks(index), link.from());
+    child.peaks.prefixes[index] = {
+        peak, peak.get_represented_value() + message.prefix_peak_errors(index)};
   }
   return child;
 }
@@ -151,14 +164,8 @@ wire::RollupHead encode_head(const RollupHead& head) {
   wire::RollupHead message;
   *message.mutable_link() = encode_child({head.link, head.peaks});
   for (const auto& [feed, rollup] : head.feeds) {
-    wire::RollupTotals& entry = *message.add_feeds();
+    wire::RollupTotals& entry = *message.add_feeds() = to_wire(rollup.totals);
     entry.set_feed(feed);
-    entry.set_valid_packets(rollup.totals.valid_packets);
-    entry.set_represented_packets(rollup.totals.represented_packets);
-    entry.set_ranked_packets(rollup.totals.ranked_packets);
-    encode_loss(rollup.totals.loss, entry);
-    entry.set_min_sampling_rate(rollup.totals.min_sampling_rate);
-    entry.set_max_sampling_rate(rollup.totals.max_sampling_rate);
     entry.set_traffic_distance(head.link.sequence - rollup.traffic_sequence);
   }
   *message.mutable_traffic() = encode_traffic(head.traffic);
@@ -181,10 +188,7 @@ Result<RollupHead> decode_head(const wire::RollupHead& message, std::uint64_t se
     if (entry.traffic_distance() > sequence) {
       return make_format_error("traffic_distance");
     }
-    head.feeds[entry.feed()] = {
-        {entry.valid_packets(), entry.represented_packets(), entry.ranked_packets(),
-         decode_loss(entry), entry.min_sampling_rate(), entry.max_sampling_rate()},
-        sequence - entry.traffic_distance()};
+    head.feeds[entry.feed()] = {from_wire(entry), sequence - entry.traffic_distance()};
   }
   TRAFMAT_ASSIGN(head.traffic, decode_traffic(message.traffic()));
   for (const wire::RollupLink& entry : message.children()) {
@@ -209,10 +213,31 @@ wire::RollupRecord create_record() {
 
 }  // namespace
 
+wire::RollupTotals to_wire(const RollupTotals& totals) {
+  wire::RollupTotals message;
+  message.set_valid_packets(totals.valid_packets);
+  message.set_represented_packets(totals.represented_packets);
+  message.set_ranked_packets(totals.ranked_packets);
+  message.set_length_packets(totals.length_packets);
+  message.set_valid_bytes(totals.valid_bytes);
+  message.set_represented_bytes(totals.represented_bytes);
+  encode_loss(totals.loss, message);
+  message.set_min_sampling_rate(totals.min_sampling_rate);
+  message.set_max_sampling_rate(totals.max_sampling_rate);
+  return message;
+}
+
+RollupTotals from_wire(const wire::RollupTotals& message) {
+  return {message.valid_packets(),  message.represented_packets(), message.ranked_packets(),
+          message.length_packets(), message.valid_bytes(),         message.represented_bytes(),
+          decode_loss(message),     message.min_sampling_rate(),   message.max_sampling_rate()};
+}
+
 wire::BoundedRanking encode_ranking(const BoundedRanking& ranking, std::size_t index) {
   wire::BoundedRanking message;
   message.set_axis(get_ranking_axis(index));
   message.set_prefix_length(get_ranking_prefix_length(index));
+  message.set_weight(static_cast<std::uint32_t>(get_ranking_weight(index)));
   message.set_max_unlisted_value(ranking.max_unlisted_value);
   const bool has_error = std::ranges::any_of(
       ranking.entries, [](const BoundedValue& entry) { return entry.max_error != 0; });

@@ -14,6 +14,9 @@ namespace trafmat {
 [[nodiscard]] wire::BoundedRanking encode_ranking(const BoundedRanking& ranking, std::size_t index);
 Result<BoundedRanking> decode_ranking(const wire::BoundedRanking& message);
 
+[[nodiscard]] wire::RollupTotals to_wire(const RollupTotals& totals);
+[[nodiscard]] RollupTotals from_wire(const wire::RollupTotals& message);
+
 struct RollupRecord {
   std::optional<RollupHead> head;
   FeedTraffic feed_traffic;

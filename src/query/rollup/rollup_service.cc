@@ -114,9 +114,10 @@ Task<Result<RollupReport>> RollupService::get_report(ReportRequest request) {
 }
 
 Task<Result<StepPeaks>> RollupService::get_prefix_peaks(std::vector<UnixMicros> times,
-                                                        std::uint32_t prefix_length) {
+                                                        std::uint32_t prefix_length,
+                                                        Weight weight) {
   co_return co_await read_with_view<StepPeaks>([&](const RollupView& view) {
-    return read_prefix_peaks(reader_, view, times, prefix_length);
+    return read_prefix_peaks(reader_, view, times, prefix_length, weight);
   });
 }
 
@@ -128,12 +129,13 @@ Task<> RollupService::export_metrics(Metrics& metrics) {
   const RollupState& state = view->state;
   for (std::size_t index = kFirstPrefixRanking; index < kRankingCount; ++index) {
     const char* const side = get_ranking_axis(index) == kSourceAxis ? "source" : "destination";
+    const char* const unit = get_ranking_weight(index) == Weight::kBytes ? "bytes" : "packets";
     metrics
         .get_gauge(
-            fmt::format("traffic_max_{}_prefix_packets", side),
-            fmt::format("The most packets of one {} prefix in an interval that was stored in "
-                        "the last minute.",
-                        side),
+            fmt::format("traffic_max_{}_prefix_{}", side, unit),
+            fmt::format(
+                "The most {} of one {} prefix in an interval that was stored in the last minute.",
+                unit, side),
             {{"prefix_length", std::to_string(get_ranking_prefix_length(index))}})
         .Set(static_cast<double>(state.gauges[index - kFirstPrefixRanking]));
   }

@@ -23,7 +23,7 @@ class RollupService {
   // Both cover every rollup that was committed before the call.
   Task<Result<RollupReport>> get_report(ReportRequest request);
   Task<Result<StepPeaks>> get_prefix_peaks(std::vector<UnixMicros> times,
-                                           std::uint32_t prefix_length);
+                                           std::uint32_t prefix_length, Weight weight);
 
   // Exports nothing if the log's leader does not answer.
   Task<> export_metrics(Metrics& metrics);

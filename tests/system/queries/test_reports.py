@@ -10,6 +10,7 @@ from harness.processes import run_trafmat, wait_until
 from harness.reference import make_headers
 from harness.reports import (
     RANKED_FIELDS, check_ranking, check_report, count_prefixes, parse_prefix, wait_for_report)
+from harness.volume import anonymize_records, compute_byte_metrics, make_records, send_records
 from system.queries.test_clock_steps import machine  # noqa: F401
 from system.queries.test_peaks import find_highest_peak
 
@@ -58,7 +59,7 @@ def test_report_matches_the_packets_through_every_interface(start_cluster):
     assert sum(int(row["value"]) for row in rows
                if row["metric"] == "step/valid_packets") == report["valid_packets"]
     for parameters in ("group=8", "step=1s", "step=0s", "top=101", "feeds=7", "compare=1h",
-                       "compare=-1s", "from=now&to=-1h", "level=20", "weight=links"):
+                       "compare=-1s", "from=now&to=-1h", "level=20", "weight=bytes"):
         assert cluster.api.request("GET", f"/v1/report?{parameters}").status == 400
 
 
@@ -154,3 +155,54 @@ def test_sampled_feeds_are_added_as_represented_packets(start_cluster, tmp_path)
     report = cluster.api.get_json("/v1/report", feeds=0)
     assert (report["sampling_rate"], report["represented_packets"]) == (4, 4 * sample_count)
     assert report["valid_packets"] == report["top_sources"][0]["value"] == sample_count
+
+
+def test_bytes_are_reported_for_the_feeds_that_have_lengths(start_cluster):
+    cluster = start_cluster(feed_count=3)
+    api = cluster.api
+    feeds = [make_records(0, 100_000), make_records(1, 100_000, max_length=2**24 - 1)]
+    for feed, records in enumerate(feeds):
+        send_records(api, feed, records)
+    wait_for_report(api, count_valid(*feeds))
+    for selection, parts in (("all", feeds), ("0", feeds[:1])):
+        report = api.get_json("/v1/report", weight="bytes", feeds=selection)
+        expected = compute_byte_metrics(anonymize_records(cluster.key, np.concatenate(parts)))
+        assert report["valid_bytes"] == expected.pop("valid_bytes") == sum(
+            step["valid_bytes"] for step in report["steps"]) == sum(
+            feed["valid_bytes"] for feed in report["feeds"])
+        assert all(report["is_exact"].values())
+        for name, entries in expected.items():
+            assert report[name] == [entry | {"max_error": 0} for entry in entries]
+
+    for group in (32, 16):
+        points = api.get_json("/v1/history", weight="bytes", group=group)["points"]
+        peak = find_highest_peak(points, "max_destination_bytes")
+        exact = api.query(weight="bytes", group=group, **{"from": peak["from"], "to": peak["to"]})
+        assert exact["top_destinations"][0].items() <= peak.items() and "max_error" not in peak
+        assert find_highest_peak(points, "valid_bytes")["value"] == exact["valid_bytes"]
+    gauge = re.search(r'destination_prefix_bytes{prefix_length="16"} (.*)',
+                      api.request("GET", "/metrics").body.decode())
+    assert float(gauge[1]) == peak["value"]
+
+    headers = make_headers(2, 1000)
+    api.send_headers(2, headers)
+    wait_for_report(api, count_valid(*feeds, headers))
+    assert "feeds=2 have" in api.request("GET", "/v1/report?weight=bytes").json["message"]
+    assert api.request("GET", "/v1/history?weight=bytes").status == 400
+    assert api.get_json("/v1/report", weight="bytes", feeds="0,1")["valid_bytes"] > 2**32
+
+
+def test_history_has_the_byte_peaks_of_windows(start_cluster):
+    cluster = start_cluster(node_count=1)
+    records = make_records(0, 2 << 17, invalid_share=0)
+    send_records(cluster.api, 0, records, batch_size=len(records))
+    (point,) = wait_until(lambda: cluster.api.get_json(
+        "/v1/history", level=17, weight="bytes", peaks="windows", feeds=0)["points"])
+    windows = [compute_byte_metrics(anonymize_records(cluster.key, part))
+               for part in np.split(records, 2)]
+    assert (point["valid_bytes"], point["top_sources"]) == (
+        windows[1]["valid_bytes"], windows[1]["top_sources"][:1])
+    peaks = point["step"]["peaks"]
+    assert peaks["valid_bytes"]["value"] == max(window["valid_bytes"] for window in windows)
+    assert peaks["max_source_bytes"]["value"] == max(
+        window["top_sources"][0]["value"] for window in windows)

@@ -25,6 +25,9 @@ const PEAK_TITLES: Record<string, string> = {
   max_link_packets: "Packets of one link",
   max_source_packets: "Packets of one source",
   max_destination_packets: "Packets of one destination",
+  valid_bytes: "Bytes",
+  max_source_bytes: "Bytes of one source",
+  max_destination_bytes: "Bytes of one destination",
   max_fan_out: "Fan-out",
   max_fan_in: "Fan-in",
 };
@@ -32,17 +35,18 @@ const PEAK_TITLES: Record<string, string> = {
 const formatError = (error?: number) => (error ? `+${formatInteger(error)}` : "");
 
 export function RatePanel({ report }: { report: Report }) {
-  const { steps, p95_packets_per_second: p95 } = report;
-  const rates = steps.map((step) => step.packets_per_second);
+  const { steps, p95_bits_per_second: p95 = report.p95_packets_per_second } = report;
+  const rates = steps.map((step) => step.bits_per_second ?? step.packets_per_second);
+  const title = "valid_bytes" in report ? "Bits per second" : "Packets per second";
   const openStep = (index: number) =>
     changeView({ report_from: steps[index]?.from, report_to: steps[index]?.to, report_step: "" });
   return (
-    <Panel title="Packets per second" subtitle="the mean of each step">
+    <Panel title={title} subtitle="the mean of each step">
       <TimeChart
         points={steps.map(({ from }) => ({ timeMs: Date.parse(from) }))}
         spanMs={[Date.parse(report.from), Date.parse(report.to)]}
         series={[
-          { label: "Packets per second", color: "#1f9e89", values: rates },
+          { label: title, color: "#1f9e89", values: rates },
           ...(p95 === null
             ? []
             : [{ label: "95th percentile", color: "#e0821f", values: rates.map(() => p95) }]),
@@ -74,7 +78,7 @@ export function BoundedRankingPanel({ period, name }: { period: ReportPeriod; na
       ),
     },
     {
-      title: isChange ? "Change" : "Packets",
+      title: isChange ? "Change" : "valid_bytes" in period ? "Bytes" : "Packets",
       renderCell: ({ value }) => (isChange ? sign : "") + formatInteger(value),
     },
   ];
@@ -83,7 +87,9 @@ export function BoundedRankingPanel({ period, name }: { period: ReportPeriod; na
   if (!isChange)
     columns.push({
       title: "Share",
-      renderCell: ({ value }) => <small>{formatShare(value, period.valid_packets)}</small>,
+      renderCell: ({ value }) => (
+        <small>{formatShare(value, period.valid_bytes ?? period.valid_packets)}</small>
+      ),
     });
   return (
     <Panel
@@ -150,9 +156,12 @@ const FEED_COLUMNS: Column<ReportFeed>[] = [
 ];
 
 export function ReportFeedPanel({ report }: { report: Report }) {
+  const columns = [...FEED_COLUMNS];
+  if ("valid_bytes" in report)
+    columns.splice(2, 0, { title: "Bytes", renderCell: (row) => formatInteger(row.valid_bytes) });
   return (
     <Panel title="Feeds">
-      <Table columns={FEED_COLUMNS} rows={report.feeds} getKey={(row) => row.feed} />
+      <Table columns={columns} rows={report.feeds} getKey={(row) => row.feed} />
     </Panel>
   );
 }

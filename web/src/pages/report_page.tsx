@@ -43,6 +43,10 @@ const GROUPS: Options = [
   ["20", "/20"],
   ["16", "/16"],
 ];
+const WEIGHTS: Options = [
+  ["packets", "Packets"],
+  ["bytes", "Bytes"],
+];
 const BASELINES: Options = [
   ["", "None"],
   ["-1h", "1 hour earlier"],
@@ -105,6 +109,7 @@ function PeriodBadges({ period }: { period: ReportPeriod }) {
 
 function ReportView({ report }: { report: Report }) {
   const { compare: earlier } = report;
+  const unit = "valid_bytes" in report ? "bits/s" : "packets/s";
   return (
     <>
       <section className="panel summary" aria-label="Period">
@@ -123,10 +128,16 @@ function ReportView({ report }: { report: Report }) {
             value={formatCompact(report.represented_packets)}
           />
         )}
-        <Statistic label="Mean packets/s" value={formatInteger(report.packets_per_second)} />
+        {"valid_bytes" in report && (
+          <Statistic label="Bytes" value={formatInteger(report.valid_bytes)} />
+        )}
         <Statistic
-          label="95th percentile of 5-minute rates"
-          value={formatInteger(report.p95_packets_per_second)}
+          label={`Mean ${unit}`}
+          value={formatInteger(report.bits_per_second ?? report.packets_per_second)}
+        />
+        <Statistic
+          label={`95th percentile of 5-minute ${unit}`}
+          value={formatInteger(report.p95_bits_per_second ?? report.p95_packets_per_second)}
         />
         <div className="cut-state">
           <div className="toolbar">
@@ -174,7 +185,16 @@ export function ReportPage() {
   const { report_from: from, report_to: to, report_step: step, feeds, top } = view;
   const report = useResource<Report>(
     "report",
-    { from, to, step, feeds, top, group: view.report_group, compare: view.report_compare },
+    {
+      from,
+      to,
+      step,
+      feeds,
+      top,
+      group: view.report_group,
+      weight: view.report_weight,
+      compare: view.report_compare,
+    },
     getReportIntervalMs,
   );
   return (
@@ -198,6 +218,7 @@ export function ReportPage() {
           findError={findFeedListError}
         />
         <SelectField label="Group by" name="report_group" options={GROUPS} />
+        <SelectField label="Rank by" name="report_weight" options={WEIGHTS} />
         <TopCountField />
         <SelectField label="Compare with" name="report_compare" options={BASELINES} />
       </div>

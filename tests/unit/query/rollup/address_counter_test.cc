@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "block/volume/volume_codec.h"
 #include "matrix/packed_builder.h"
 #include "unit/query/rollup/ranking_reference.h"
 
@@ -14,22 +15,32 @@ void expect_counts(const std::vector<Links>& inputs, std::uint32_t sampling_rate
   std::vector<LayerPtr> layers;
   std::array<ExactTotals, kRankingCount> totals;
   std::uint64_t packet_count = 0;
+  std::uint64_t byte_count = 0;
   for (const Links& links : inputs) {
     LayerBuilder builder;
+    VolumeEncoder volume;
     for (const auto [key, count] : links) {
       builder.append_link(key, count);
+      const std::uint64_t bytes = std::uint64_t{count} * (20 + (key % 1480));
+      volume.append_entry({key, 0, count, bytes});
       packet_count += count;
+      byte_count += bytes;
       for (std::size_t index = 0; index < kRankingCount; ++index) {
         const std::uint32_t address =
             get_ranking_axis(index) == kSourceAxis ? get_source(key) : get_destination(key);
         totals[index][address & (UINT32_MAX << (32 - get_ranking_prefix_length(index)))] +=
-            std::uint64_t{count} * sampling_rate;
+            (get_ranking_weight(index) == Weight::kBytes ? bytes : count) * sampling_rate;
       }
     }
     const LayerPtr layer = builder.finish_layer();
     layers.push_back(layers.size() % 2 == 0 ? layer : pack_layer(layer));
+    if (!links.empty()) {
+      layers.back() = attach_volume(
+          layers.back(),
+          make_volume({parse_volume_table(std::move(volume).finish_table()).value()}));
+    }
   }
-  const AddressCounts unwatched = count_addresses(layers, sampling_rate, {});
+  const AddressCounts unwatched = count_addresses(layers, sampling_rate, {}).value();
   WatchList watched;
   for (std::size_t index = 0; index < kRankingCount; ++index) {
     ExactTotals addresses = totals[index];
@@ -39,15 +50,19 @@ void expect_counts(const std::vector<Links>& inputs, std::uint32_t sampling_rate
     }
   }
 
-  const AddressCounts counts = count_addresses(layers, sampling_rate, {{&watched}});
+  const AddressCounts counts = count_addresses(layers, sampling_rate, {{&watched}}).value();
 
   EXPECT_EQ(counts.packet_count, packet_count);
+  EXPECT_EQ(counts.length_packet_count, packet_count);
+  EXPECT_EQ(counts.byte_count, byte_count);
   for (std::size_t index = 0; index < kRankingCount; ++index) {
     BoundedRanking ranking = counts.rankings[index];
     expect_bounds(ranking, totals[index], 10);
     expect_bounds(unwatched.rankings[index], totals[index], 10);
     EXPECT_GE(ranking.entries.size(), std::min<std::size_t>(totals[index].size(), 128));
-    EXPECT_LE(unwatched.rankings[index].max_unlisted_value, packet_count * sampling_rate / 400);
+    EXPECT_LE(unwatched.rankings[index].max_unlisted_value,
+              (get_ranking_weight(index) == Weight::kBytes ? byte_count : packet_count) *
+                  sampling_rate / 400);
     ranking.set_exact_values(watched[index], counts.watched_values[0][index]);
     EXPECT_EQ(ranking.entries, make_exact_ranking(totals[index]).entries);
   }

@@ -51,7 +51,7 @@ TEST(BoundedRankingTest, SumsAndDifferencesBoundEveryAddressAndAreExactOnlyIfPro
 
 TEST(BoundedRankingTest, UnrankedPacketsMayBelongToAnyAddress) {
   BoundedRanking ranking = make_exact_ranking({{1, 100}});
-  ranking.add_unranked_packets(5);
+  ranking.add_unranked_value(5);
   EXPECT_FALSE(expect_bounds(ranking, {{1, 105}}, 1));
   EXPECT_FALSE(expect_bounds(ranking, {{1, 100}, {2, 5}}, 1));
 }

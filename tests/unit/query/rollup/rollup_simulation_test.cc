@@ -78,8 +78,8 @@ class RollupSimulation {
     }
     check_report(request, report);
     if (report.step_times.size() > 1) {
-      const auto peaks =
-          runtime_.run_blocking(read_prefix_peaks(reader_, view, report.step_times, 16));
+      const auto peaks = runtime_.run_blocking(
+          read_prefix_peaks(reader_, view, report.step_times, 16, Weight::kPackets));
       ASSERT_TRUE(peaks) << peaks.error().message;
       check_peaks(report.step_times, *peaks);
     }
@@ -109,14 +109,16 @@ class RollupSimulation {
       const std::uint64_t packets = sum_values(totals);
       const std::uint64_t counted = is_late ? 0 : packets;
       head.feeds[feed].totals = {counted, counted, interval.is_ranked ? packets : 0};
-      head.traffic.series[0].value += counted;
+      head.traffic.series[0].packets += counted;
       RollupTraffic& traffic = rollup.feed_traffic[feed] = {.series = {{interval.time, counted}}};
-      for (std::size_t index = 0; index < kRankingCount && interval.is_ranked; ++index) {
+      for (std::size_t index = 0; index < kRankingsPerWeight && interval.is_ranked; ++index) {
         head.traffic.rankings[index] += traffic.rankings[index] = make_exact_ranking(totals);
       }
     }
     for (const BoundedValue& entry : head.traffic.rankings[0].entries) {
-      PrefixPeak& prefix = head.peaks.prefixes.back();
+      PrefixPeak& prefix =
+          head.peaks.prefixes[get_ranking_index(kDestinationAxis, 16, Weight::kPackets) -
+                              kFirstPrefixRanking];
       prefix.peak.raise_to({entry.value, 1, entry.address, head.link.time});
       prefix.upper_bound = prefix.peak.value;
     }
@@ -135,7 +137,7 @@ class RollupSimulation {
   void check_report(const ReportRequest& request, const PeriodReport& report) const {
     ExactTotals totals;
     std::map<FeedId, std::uint64_t> feed_packets;
-    std::vector<std::uint64_t> steps(report.step_packets.size());
+    std::vector<SeriesPoint> steps(report.steps.size());
     std::uint64_t unranked_packets = 0;
     const UnixMicros first_period = (report.time.from + kRatePeriodMicros - 1) / kRatePeriodMicros;
     std::vector<std::uint64_t> periods(
@@ -152,14 +154,14 @@ class RollupSimulation {
         const std::uint64_t packets = sum_values(addresses);
         feed_packets[feed] += packets;
         unranked_packets += interval.is_ranked ? 0 : packets;
-        steps[find_step(report.step_times, interval.time)] += packets;
+        steps[find_step(report.step_times, interval.time)].packets += packets;
         if (const std::size_t index = (interval.time / kRatePeriodMicros) - first_period;
             index < periods.size()) {
           periods[index] += packets;
         }
       }
     }
-    EXPECT_EQ(report.step_packets, steps);
+    EXPECT_EQ(report.steps, steps);
     EXPECT_EQ(report.totals.valid_packets, sum_values(totals));
     EXPECT_EQ(report.totals.get_unranked_packets(), unranked_packets);
     for (const auto& [feed, entry] : report.feeds) {
