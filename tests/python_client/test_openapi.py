@@ -170,6 +170,8 @@ def test_server_implements_exactly_the_documented_operations(start_cluster):
                 if parameter["name"] == "label_version":
                     context = {"group": "members"}
                     values = [caller.call_operation(operation_id, **context).json["label_version"]]
+                if (operation_id, parameter["name"]) == ("getReport", "weight"):
+                    context = {"to": "-1h"}  # No packet without a length is that old.
                 for value in values:
                     caller.check_status(200, operation_id, **context, **{parameter["name"]: value})
     caller.check_status(200, "followWindows", cursor="17", metrics="none")

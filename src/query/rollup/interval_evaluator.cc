@@ -8,8 +8,8 @@
 namespace trafmat {
 namespace {
 
-// An interval is scanned again, watching the addresses that the first scan found, if that is cheap
-// and corrects any of the first ranks. A larger one is only to correct a peak, and seldom.
+// An interval is scanned again, watching the addresses that the first scan found, if that corrects
+// one of the first ranks. A large interval seldom is, and only for the rankings of all feeds.
 constexpr std::uint64_t kMaxCheapPacketCount = std::uint64_t{1} << 24;
 constexpr Duration kLargeRescanPeriod = std::chrono::minutes(1);
 
@@ -96,7 +96,7 @@ Task<Result<Rollup>> IntervalEvaluator::scan_rankings(std::vector<SampledRange> 
                      return has_inexact_value(entry.second.rankings, kDefaultTopCount);
                    });
   } else if (Clock::now() >= next_large_rescan_time_ &&
-             has_inexact_value(rollup.head.traffic.rankings, 1)) {
+             has_inexact_value(rollup.head.traffic.rankings, kDefaultTopCount)) {
     needs_rescan = true;
     next_large_rescan_time_ = Clock::now() + kLargeRescanPeriod;
   }
