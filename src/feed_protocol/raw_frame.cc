@@ -11,7 +11,7 @@ namespace {
 // The scratch memory of FrameBuilder when every link is distinct.
 constexpr std::size_t kScratchBytesPerInputByte = 6;
 constexpr std::size_t kScratchBytesPerDetail = 56;
-constexpr std::size_t kMaxScratchBytes = std::size_t{52} << 20;
+constexpr std::size_t kMaxScratchBytes = std::size_t{72} << 20;
 
 }  // namespace
 
