@@ -24,14 +24,6 @@ constexpr std::size_t kScansPerToken = 16;
 // A pending call is awaited for about as long as the scans of its hedge would take.
 constexpr Duration kDelayPerScan = std::chrono::milliseconds(2);
 constexpr Duration kMaxScanDelay = std::chrono::seconds(2);
-// Standbys hold the sealed windows of this level.
-constexpr int kStandbyLevel = 25;
-
-std::size_t count_scanned_ranges(const Cut& cut) {
-  return std::ranges::count_if(cut, [](const FeedRange& entry) {
-    return (entry.range.begin | entry.range.end) % get_window_size(kStandbyLevel) != 0;
-  });
-}
 
 // Whether no node keeps the layers that it scans for `cut`, so that several would gain nothing.
 bool is_below_cascade(const Cut& cut) {
@@ -119,7 +111,7 @@ class Scatter {
   Scatter(ClusterView& cluster, const Cut& cut, Executor executor, ShardSender send_call,
           HedgeConfig config, Priority priority)
       : cluster_(cluster),
-        scanned_range_count_(count_scanned_ranges(cut)),
+        range_count_(cut.size()),
         needs_one_substitute_(is_below_cascade(cut)),
         executor_(std::move(executor)),
         send_call_(std::move(send_call)),
@@ -247,7 +239,8 @@ class Scatter {
     if (needs_one_substitute_) {
       substitutes = {{choose_single_substitute(substitutes), tree.call.tiles}};
     }
-    const std::size_t scan_count = scanned_range_count_ * substitutes.size();
+    // Even a sealed window may need a scan: a late owner is also late with its pushes.
+    const std::size_t scan_count = range_count_ * substitutes.size();
     const Duration waited_time =
         std::max(Clock::now() - tree.start_time, health_.get_statistics(tree.call.node).silence);
     const std::size_t token_count = 1 + (scan_count / kScansPerToken);
@@ -303,7 +296,7 @@ class Scatter {
   ClusterView& cluster_;
   PeerHealth& health_ = cluster_.get_peer_health();
   RetryBudget& budget_ = health_.get_budget(PeerService::kShard);
-  const std::size_t scanned_range_count_;
+  const std::size_t range_count_;
   const bool needs_one_substitute_;
   const Executor executor_;
   const ShardSender send_call_;
