@@ -119,12 +119,15 @@ struct ExportCommand {
         "--format", requested_format,
         "csv, table, json, mtx, grb, links or tar (default: the extension of --output, or csv)");
     const auto [byte_order, output] = add_export_options(command, parameters, output_path);
+    CLI::Option* weight = add_parameter_option(
+        command, parameters, "weight",
+        "bytes adds each link's bytes, or makes them the values of mtx and grb");
     CLI::Option* manifest = command.add_option(
         "--manifest", manifest_path, "Also write the cut, totals and SHA-256 to this JSON file");
     command
         .add_flag("--statistics", prints_statistics,
                   "Print the Graph Challenge's nine quantities instead of the links")
-        ->excludes(byte_order, output, manifest->type_name("FILE"));
+        ->excludes(byte_order, weight, output, manifest->type_name("FILE"));
   }
 
   Status print_statistics(const std::string& format) const {

@@ -14,6 +14,7 @@
 #include "query/explore/archive_export.h"
 #include "query/explore/layer_link_reader.h"
 #include "query/explore/matrix_export.h"
+#include "query/volume/volume_ranking.h"
 
 namespace trafmat {
 namespace {
@@ -136,6 +137,13 @@ Status export_inputs(std::span<const Input> inputs, const CryptoPan* crypto_pan,
   description.erase("represented_packets");  // The export may be filtered.
   clear_unknown_rate_json(matrix.statistics, description);
   ServiceContext context(1, thread_count, SIZE_MAX);
+  if (options.selection.has_bytes) {
+    TRAFMAT_ASSIGN(const VolumeAnswer bytes,
+                   context.runtime.run_blocking(rank_local_volume(
+                       matrix.layers, make_total_query(options.selection.get_filters()),
+                       matrix.status_counts[0], context.workers)));
+    description["valid_bytes"] = bytes.byte_count;
+  }
   OutputSink sink(output);
   return context.runtime.run_blocking(
       export_layers(std::move(matrix.layers), options, std::move(description),

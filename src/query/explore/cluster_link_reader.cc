@@ -18,9 +18,7 @@ ClusterLinkReader::ClusterLinkReader(ClusterView& cluster, const LayerSource& la
       has_filter_(selection.has_filter()) {
   std::random_device device;
   session_request_.set_export_id(std::uniform_int_distribution<std::uint64_t>()(device));
-  *session_request_.mutable_filters() =
-      encode_query_options({.source_filter = selection.source_filter,
-                            .destination_filter = selection.destination_filter});
+  *session_request_.mutable_filters() = encode_query_options(selection.get_filters());
   session_request_.set_swaps_bytes(selection.swaps_bytes);
 }
 

@@ -19,6 +19,7 @@
 #include "query/labels/label_evaluator.h"
 #include "query/query_request.h"
 #include "query/query_service.h"
+#include "query/volume/volume_evaluator.h"
 
 namespace trafmat {
 namespace {
@@ -119,6 +120,11 @@ struct ExploreService::State {
       }
     }
     const JobContext context = adopt_work_priority(jobs);
+    if (options.selection.has_bytes) {
+      VolumeEvaluator evaluator(cluster, layers, cut.get_cut(), context);
+      TRAFMAT_CO_ASSIGN(description["valid_bytes"],
+                        co_await evaluator.count_bytes(options.selection.get_filters()));
+    }
     ClusterLinkReader reader(cluster, layers, cut.get_cut(), options.selection, context);
     Status status =
         co_await export_matrix(reader, options.format, std::move(description), context, sink);
@@ -244,8 +250,8 @@ Task<Result<std::string>> ExploreService::answer_by_label(Parameters parameters,
 Task<Result<RunningExport>> ExploreService::start_export(Parameters parameters,
                                                          JobProgressPtr progress) {
   TRAFMAT_CO_TRY(check_parameter_names(
-      parameters, {"level", "index", "at", "from", "to", "feeds", "format", "byte_order", "sources",
-                   "destinations", "exclude_sources", "exclude_destinations"}));
+      parameters, {"level", "index", "at", "from", "to", "feeds", "format", "byte_order", "weight",
+                   "sources", "destinations", "exclude_sources", "exclude_destinations"}));
   TRAFMAT_CO_ASSIGN(const ExportOptions options, parse_export_options(parameters));
   TRAFMAT_CO_ASSIGN(const ResolvedCut cut, co_await state_->queries.resolve_cut(parameters));
   const auto run_export = [&state = *state_, cut, options, progress](ExportSink& sink) {

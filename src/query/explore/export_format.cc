@@ -26,9 +26,15 @@ Result<ExportOptions> parse_export_options(const Parameters& parameters) {
                       name);
   }
   TRAFMAT_ASSIGN(QueryOptions query, parse_query_options(parameters));
-  return ExportOptions{
-      static_cast<ExportFormat>(format - kExportFormats.begin()),
-      {std::move(query.source_filter), std::move(query.destination_filter), swaps_bytes}};
+  const bool has_bytes = query.weight == Weight::kBytes;
+  if (has_bytes && (swaps_bytes || name == "tar")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "weight=bytes does not apply to format=tar or byte_order=swapped, which are "
+                      "for the Graph Challenge's packet matrices");
+  }
+  return ExportOptions{static_cast<ExportFormat>(format - kExportFormats.begin()),
+                       {std::move(query.source_filter), std::move(query.destination_filter),
+                        swaps_bytes, has_bytes}};
 }
 
 }  // namespace trafmat

@@ -73,7 +73,7 @@ Task<Result<ExportServer::ReaderPtr>> ExportServer::open_session(
       std::vector<LayerPtr> layers,
       co_await layers_.acquire_layers(from_wire(request.shard().cut()), tiles, context_.priority));
   const LinkSelection selection{filters.source_filter, filters.destination_filter,
-                                request.swaps_bytes()};
+                                request.swaps_bytes(), filters.weight == Weight::kBytes};
   TRAFMAT_CO_ASSIGN(ReaderPtr reader, co_await open_layer_reader(std::move(layers), selection,
                                                                  adopt_work_priority(context_)));
   const auto session = sessions_[key] = std::make_shared<Session>(Session{reader});

@@ -34,7 +34,14 @@ LinkIndex index_links(const Layers& layers, std::size_t sample_stride, std::size
 class LayerLinkReader final : public LinkReader {
  public:
   LayerLinkReader(Layers layers, const LinkSelection& selection, JobContext context)
-      : context_(context), layers_(std::move(layers)), filter_(selection) {}
+      : context_(context), layers_(std::move(layers)), filter_(selection) {
+    volume_ = selection.has_bytes ? sum_volumes(layers_) : nullptr;
+    for (LayerPtr& layer : layers_) {
+      if (layer->get_volume()) {
+        charged_layers_.push_back(std::exchange(layer, attach_volume(layer, nullptr)));
+      }
+    }
+  }
 
   Task<> plan_jobs(AddressFilter source_filter) {
     job_ranges_ = co_await plan_scan_jobs(layers_, kMaxJobLinkCount, context_);
@@ -62,6 +69,7 @@ class LayerLinkReader final : public LinkReader {
     TRAFMAT_CO_ASSIGN(const std::vector<Layers> copies,
                       co_await map_jobs<Layers>(job_ranges_, swap_address_bytes));
     layers_ = flatten_layers(copies);
+    charged_layers_.clear();
     filter_ = LinkFilter();
     co_await plan_jobs({});
     co_return Status{};
@@ -93,11 +101,16 @@ class LayerLinkReader final : public LinkReader {
     }
     TRAFMAT_CO_ASSIGN(const std::vector<Layers> sums, co_await sum_job_ranges({begin, end}));
     TRAFMAT_CO_ASSIGN(Layers slices, load_key_range(flatten_layers(sums), range));
-    if (slices.size() <= kMaxResultLayerCount) {
+    if (slices.size() <= kMaxResultLayerCount && !volume_) {
       co_return slices;
     }
-    co_return co_await context_.workers.run(context_.priority,
-                                            [&] { return consolidate_layers(slices); });
+    co_return co_await context_.workers.run(context_.priority, [&]() -> Result<Layers> {
+      Layers sum = consolidate_layers(slices);
+      if (volume_) {
+        TRAFMAT_TRY(attach_link_bytes(volume_, sum));
+      }
+      return sum;
+    });
   }
 
  private:
@@ -146,7 +159,9 @@ class LayerLinkReader final : public LinkReader {
   }
 
   JobContext context_;
-  Layers layers_;
+  Layers layers_;          // Without volumes.
+  Layers charged_layers_;  // Their originals, which hold the memory reservations.
+  VolumePtr volume_;       // Null unless the selection has bytes.
   LinkFilter filter_;
   std::vector<KeyRange> job_ranges_;  // Sorted. They cover all selected links.
   CachedSum cached_sum_;

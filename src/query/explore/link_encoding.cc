@@ -84,6 +84,29 @@ char* write_links_record(char* output, LinkKey key, std::uint64_t count) {
                       count);
 }
 
+// Extends the record of the same format.
+char* write_record_with_bytes(ExportFormat format, char* output, LinkKey key, std::uint64_t count,
+                              std::uint64_t byte_count) {
+  switch (format) {
+    case ExportFormat::kCsv:
+      return fmt::format_to(write_csv_record(output, key, count) - 1, FMT_COMPILE(",{}\n"),
+                            byte_count);
+    case ExportFormat::kTable: {
+      char* const end = write_table_record(output, key, count) - 1;
+      char* const column = std::max(end + 1, output + (3 * kTableColumnWidth));
+      std::fill(end, column, ' ');
+      return fmt::format_to(column, FMT_COMPILE("{}\n"), byte_count);
+    }
+    case ExportFormat::kJson:
+      return fmt::format_to(write_json_record(output, key, count) - 1,
+                            FMT_COMPILE(",\"bytes\":{}}}"), byte_count);
+    case ExportFormat::kMtx:
+      return write_mtx_record(output, key, byte_count);
+    default:
+      return write_binary(write_links_record(output, key, count), byte_count);
+  }
+}
+
 // The template parameter lets the compiler inline the record writer.
 template <auto kWriteRecord>
 EncodedLinks encode_links_with(std::span<const LayerPtr> layers, std::size_t max_record_bytes) {
@@ -91,40 +114,17 @@ EncodedLinks encode_links_with(std::span<const LayerPtr> layers, std::size_t max
                       [](auto... arguments) { return kWriteRecord(arguments...); });
 }
 
-std::string encode_links_header(std::uint64_t link_count, std::string description) {
+std::string encode_links_header(std::uint64_t link_count, std::string description, bool has_bytes) {
   description.resize(round_up(description.size(), 8), ' ');
   std::string header(sizeof(LinksFileHeader), '\0');
-  store_unaligned(header.data(), LinksFileHeader{.description_bytes =
+  store_unaligned(header.data(), LinksFileHeader{.version = has_bytes ? 2U : 1U,
+                                                 .description_bytes =
                                                      static_cast<std::uint32_t>(description.size()),
                                                  .link_count = link_count});
   return header + description;
 }
 
-}  // namespace
-
-std::string encode_header(ExportFormat format, const LinkTotals& totals,
-                          boost::json::object description) {
-  description["valid_packets"] = totals.packet_count;
-  description["unique_links"] = totals.link_count;
-  std::string description_text = boost::json::serialize(description);
-  switch (format) {
-    case ExportFormat::kCsv:
-      return "source,destination,packets\n";
-    case ExportFormat::kTable:
-      return fmt::format("{1:{0}}{2:{0}}packets\n", kTableColumnWidth, "source", "destination");
-    case ExportFormat::kJson:
-      description_text.pop_back();
-      return description_text + R"(,"links":[)";
-    case ExportFormat::kMtx:
-      return fmt::format("%%MatrixMarket matrix coordinate integer general\n{0} {0} {1}\n",
-                         std::uint64_t{1} << 32, totals.link_count);
-    default:
-      TRAFMAT_CHECK(format == ExportFormat::kLinks);
-      return encode_links_header(totals.link_count, std::move(description_text));
-  }
-}
-
-EncodedLinks encode_records(ExportFormat format, std::span<const LayerPtr> layers, bool is_first) {
+EncodedLinks encode_packet_records(ExportFormat format, std::span<const LayerPtr> layers) {
   constexpr std::size_t kMaxLineBytes = 2 * kTableColumnWidth + 21;
   switch (format) {
     case ExportFormat::kCsv:
@@ -138,8 +138,46 @@ EncodedLinks encode_records(ExportFormat format, std::span<const LayerPtr> layer
     default:
       TRAFMAT_CHECK(format == ExportFormat::kJson);
   }
-  EncodedLinks records = encode_links_with<write_json_record>(layers, kMaxLinkRecordBytes);
-  if (is_first && !records.bytes.empty()) {
+  return encode_links_with<write_json_record>(layers, kMaxLinkRecordBytes);
+}
+
+}  // namespace
+
+std::string encode_header(ExportFormat format, const LinkTotals& totals,
+                          boost::json::object description) {
+  description["valid_packets"] = totals.packet_count;
+  description["unique_links"] = totals.link_count;
+  const bool has_bytes = description.contains("valid_bytes");
+  std::string description_text = boost::json::serialize(description);
+  switch (format) {
+    case ExportFormat::kCsv:
+      return has_bytes ? "source,destination,packets,bytes\n" : "source,destination,packets\n";
+    case ExportFormat::kTable:
+      return fmt::format(
+          "{1:{0}}{2:{0}}{3}\n", kTableColumnWidth, "source", "destination",
+          has_bytes ? fmt::format("{:{}}bytes", "packets", kTableColumnWidth) : "packets");
+    case ExportFormat::kJson:
+      description_text.pop_back();
+      return description_text + R"(,"links":[)";
+    case ExportFormat::kMtx:
+      return fmt::format("%%MatrixMarket matrix coordinate integer general\n{0} {0} {1}\n",
+                         std::uint64_t{1} << 32, totals.link_count);
+    default:
+      TRAFMAT_CHECK(format == ExportFormat::kLinks);
+      return encode_links_header(totals.link_count, std::move(description_text), has_bytes);
+  }
+}
+
+EncodedLinks encode_records(ExportFormat format, std::span<const LayerPtr> layers, bool is_first,
+                            std::span<const std::uint64_t> byte_counts) {
+  auto write_record = [format, next = byte_counts.data()](char* output, LinkKey key,
+                                                          std::uint64_t count) mutable {
+    return write_record_with_bytes(format, output, key, count, *next++);
+  };
+  EncodedLinks records = byte_counts.empty()
+                             ? encode_packet_records(format, layers)
+                             : encode_links(layers, kMaxLinkRecordBytes, write_record);
+  if (format == ExportFormat::kJson && is_first && !records.bytes.empty()) {
     records.bytes = records.bytes.slice(1, records.bytes.size() - 1);  // Drops the comma.
   }
   return records;

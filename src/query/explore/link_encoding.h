@@ -16,7 +16,7 @@
 namespace trafmat {
 
 // Bounds the record of every format.
-inline constexpr std::size_t kMaxLinkRecordBytes = 96;
+inline constexpr std::size_t kMaxLinkRecordBytes = 128;
 
 struct EncodedLinks {
   SharedBytes bytes;
@@ -52,13 +52,16 @@ char* write_binary(char* output, T value) {
   return output + sizeof(T);
 }
 
-// Adds `totals` to `description`, for the formats that contain it.
+// Adds `totals` to `description`, for the formats that contain it. If that has valid_bytes, the
+// records have bytes.
 [[nodiscard]] std::string encode_header(ExportFormat format, const LinkTotals& totals,
                                         boost::json::object description);
 
-// `is_first` tells whether the records directly follow the header.
+// `is_first` tells whether the records directly follow the header. `byte_counts` is empty, or has
+// an element for each link.
 [[nodiscard]] EncodedLinks encode_records(ExportFormat format, std::span<const LayerPtr> layers,
-                                          bool is_first);
+                                          bool is_first,
+                                          std::span<const std::uint64_t> byte_counts = {});
 
 [[nodiscard]] std::string encode_footer(ExportFormat format);
 

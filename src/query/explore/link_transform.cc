@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <utility>
 
+#include "block/volume/volume_merge.h"
 #include "matrix/column_sum.h"
 #include "matrix/layer_sum.h"
 #include "matrix/link_sum.h"
@@ -83,6 +84,47 @@ std::vector<LayerPtr> swap_address_bytes(std::span<const LayerPtr> layers) {
     builder.append_link(link.hi, link.lo);
   }
   return builder.finish_layers();
+}
+
+Status attach_link_bytes(const VolumePtr& volume, std::vector<LayerPtr>& layers) {
+  std::vector<VolumeEntry> links;
+  stream_link_sum(layers, LinkOrder::kByKey, [&](const LinkBatch& batch) {
+    for (const LinkKey key : std::span(batch.keys, batch.size)) {
+      links.push_back({key, 0, 1, 0});
+    }
+  });
+  if (links.empty()) {
+    return {};
+  }
+  const VolumePtr slice = slice_volume(volume, {links.front().link, links.back().link});
+  for (const VolumeRun& run : slice ? slice->get_runs() : std::span<const VolumeRun>()) {
+    auto link = links.begin();
+    TRAFMAT_TRY(visit_volume_entries(run, {}, [&](std::span<const VolumeEntry> entries) {
+      for (const VolumeEntry& entry : entries) {
+        while (link->link < entry.link) {
+          ++link;
+        }
+        link->byte_count += link->link == entry.link ? entry.byte_count : 0;
+      }
+    }));
+  }
+  VolumeEncoder encoder;
+  for (const VolumeEntry& link : links) {
+    encoder.append_entry(link);
+  }
+  TRAFMAT_ASSIGN(VolumeRun run, parse_volume_table(std::move(encoder).finish_table()));
+  layers.front() = attach_volume(layers.front(), make_volume({std::move(run)}));
+  return {};
+}
+
+Result<std::vector<std::uint64_t>> read_link_bytes(const VolumePtr& volume) {
+  std::vector<std::uint64_t> byte_counts;
+  if (volume) {
+    TRAFMAT_TRY(visit_volume_sum(volume->get_runs(), {}, [&](std::span<const VolumeEntry> entries) {
+      std::ranges::transform(entries, std::back_inserter(byte_counts), &VolumeEntry::byte_count);
+    }));
+  }
+  return byte_counts;
 }
 
 }  // namespace trafmat

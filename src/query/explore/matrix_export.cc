@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "matrix/volume.h"
 #include "query/explore/graphblas_blob.h"
 #include "query/explore/link_encoding.h"
 #include "query/explore/ordered_pipeline.h"
@@ -16,6 +17,7 @@ namespace trafmat {
 namespace {
 
 using Layers = std::vector<LayerPtr>;
+using ByteCounts = std::span<const std::uint64_t>;
 
 constexpr std::size_t kMinBufferedLinkCount = std::size_t{1} << 12;
 constexpr std::size_t kMaxBufferedLinkCount = std::size_t{3} << 20;
@@ -37,8 +39,12 @@ std::vector<KeyRange> plan_pages(std::vector<LinkKey> sample_keys) {
 // pages concurrently.
 class MatrixWriter {
  public:
-  MatrixWriter(LinkReader& reader, JobContext context, ExportSink& sink)
-      : reader_(reader), context_(context), sink_(sink), cache_(context.memory) {}
+  MatrixWriter(LinkReader& reader, JobContext context, ExportSink& sink, bool has_bytes)
+      : has_bytes_(has_bytes),
+        reader_(reader),
+        context_(context),
+        sink_(sink),
+        cache_(context.memory) {}
 
   Task<Status> prepare_pages() {
     const std::size_t buffered_link_count =
@@ -62,9 +68,10 @@ class MatrixWriter {
     std::string header = encode_header(format, totals_, std::move(description));
     sink_.set_size({totals_, header.size() + estimate_record_bytes(format)});
     TRAFMAT_CO_TRY(co_await write_text(std::move(header)));
-    TRAFMAT_CO_TRY(co_await write_pages([format](const Layers& layers, std::size_t page) {
-      return encode_records(format, layers, page == 0);
-    }));
+    TRAFMAT_CO_TRY(
+        co_await write_pages([format](const Layers& layers, std::size_t page, ByteCounts bytes) {
+          return encode_records(format, layers, page == 0, bytes);
+        }));
     co_return co_await write_text(encode_footer(format));
   }
 
@@ -74,7 +81,9 @@ class MatrixWriter {
     RowSummary matrix;
     std::vector<RowSummary> preceding;  // By page.
     TRAFMAT_CO_TRY(co_await process_pages<RowSummary>(
-        [](const Layers& layers, std::size_t /*page*/) { return summarize_rows(layers); },
+        [](const Layers& layers, std::size_t /*page*/, ByteCounts /*bytes*/) {
+          return summarize_rows(layers);
+        },
         [&](RowSummary rows) -> Task<Status> {
           preceding.push_back(matrix);
           matrix.append_run(rows);
@@ -84,8 +93,15 @@ class MatrixWriter {
     sink_.set_size({totals_, get_blob_size(header)});
     TRAFMAT_CO_TRY(co_await write_text(std::move(header)));
     for (const BlobArray array : kBlobArrays) {
-      TRAFMAT_CO_TRY(co_await write_pages([&](const Layers& layers, std::size_t page) {
-        return encode_array_part(array, layers, preceding[page]);
+      TRAFMAT_CO_TRY(co_await write_pages([&](const Layers& layers, std::size_t page,
+                                              ByteCounts bytes) {
+        if (array != BlobArray::kValues || !has_bytes_) {
+          return encode_array_part(array, layers, preceding[page]);
+        }
+        return encode_links(layers, sizeof(std::uint64_t),
+                            [next = bytes.data()](char* output, LinkKey, std::uint64_t) mutable {
+                              return write_binary(output, *next++);
+                            });
       }));
       TRAFMAT_CO_TRY(co_await write_text(encode_array_footer(array, matrix)));
     }
@@ -107,7 +123,8 @@ class MatrixWriter {
     return sink_.write_part(SharedBytes::from_string(std::move(text)));
   }
 
-  // Calls `transform(layers, page)` on workers and awaits `consume(result)` in page order.
+  // Calls `transform(layers, page, byte_counts)` on workers and awaits `consume(result)` in page
+  // order.
   template <typename T, typename Transform, typename Consumer>
   Task<Status> process_pages(Transform transform, Consumer consume) {
     const auto read_page = [this, transform](std::size_t page) -> Task<Result<T>> {
@@ -117,9 +134,20 @@ class MatrixWriter {
       }
       co_return co_await context_.workers.run(context_.priority, [&]() -> Result<T> {
         TRAFMAT_ASSIGN(const Layers unpacked, load_key_range(layers, {}));
-        const Layers sum = consolidate_layers(unpacked);
+        Layers sum = consolidate_layers(unpacked);
+        TRAFMAT_ASSIGN(const auto byte_counts, read_link_bytes(sum_volumes(unpacked)));
+        if (has_bytes_ && !sum.empty()) {
+          std::size_t link_count = 0;
+          stream_link_sum(sum, LinkOrder::kAny,
+                          [&](const LinkBatch& links) { link_count += links.size; });
+          if (link_count != byte_counts.size()) {
+            return make_error(ErrorCode::kInternal, "a page has {} links, but bytes for {}",
+                              link_count, byte_counts.size());
+          }
+          sum.front() = attach_volume(sum.front(), sum_volumes(unpacked));
+        }
         cache_.offer_page(page, sum);
-        return transform(sum, page);
+        return transform(sum, page, byte_counts);
       });
     };
     return run_ordered_pipeline<T>(pages_.size(), pipeline_depth_, read_page, consume);
@@ -141,6 +169,7 @@ class MatrixWriter {
     co_return Status{};
   }
 
+  const bool has_bytes_;
   LinkReader& reader_;
   JobContext context_;
   ExportSink& sink_;
@@ -154,7 +183,7 @@ class MatrixWriter {
 
 Task<Status> export_matrix(LinkReader& reader, ExportFormat format, boost::json::object description,
                            JobContext context, ExportSink& sink) {
-  MatrixWriter writer(reader, context, sink);
+  MatrixWriter writer(reader, context, sink, description.contains("valid_bytes"));
   TRAFMAT_CO_TRY(co_await writer.prepare_pages());
   if (format == ExportFormat::kGrb) {
     co_return co_await writer.write_graphblas_blob();

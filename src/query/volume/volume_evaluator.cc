@@ -113,6 +113,13 @@ Task<Result<Summary>> VolumeEvaluator::summarize_bytes(QueryOptions options) {
   co_return make_byte_summary(answer);
 }
 
+Task<Result<std::uint64_t>> VolumeEvaluator::count_bytes(QueryOptions options) {
+  TRAFMAT_CO_ASSIGN(const VolumeAnswer answer,
+                    co_await rank_keys(make_total_query(std::move(options))));
+  TRAFMAT_CO_TRY(co_await require_coverage(answer.coverage, DetailLevel::kBytes));
+  co_return answer.byte_count;
+}
+
 Task<Result<Summary>> evaluate_all_metrics(Evaluator& evaluator, Cut cut, QueryOptions options,
                                            Priority priority) {
   TRAFMAT_CO_ASSIGN(Summary summary, co_await evaluator.evaluate(cut, options, priority));

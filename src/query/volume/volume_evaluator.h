@@ -40,6 +40,8 @@ class VolumeEvaluator {
 
   // Returns the result of make_byte_summary(), or the error of require_coverage().
   Task<Result<Summary>> summarize_bytes(QueryOptions options);
+  // The same for only valid_bytes.
+  Task<Result<std::uint64_t>> count_bytes(QueryOptions options);
 
  private:
   Task<Result<std::vector<wire::VolumeResponse>>> call_shards(wire::VolumeRequest request);

@@ -211,6 +211,11 @@ VolumeQuery make_byte_query(const QueryOptions& options) {
   return {options, {Dimension::kSource, Dimension::kDestination}};
 }
 
+VolumeQuery make_total_query(QueryOptions options) {
+  options.group_prefix_length = 1;
+  return {std::move(options), {Dimension::kSource}};
+}
+
 Summary make_byte_summary(const VolumeAnswer& answer) {
   return {.top_sources = convert_to_byte_ranking(answer.rankings[0]),
           .top_destinations = convert_to_byte_ranking(answer.rankings[1]),

@@ -43,6 +43,9 @@ Task<Result<VolumeAnswer>> rank_local_volume(std::vector<LayerPtr> layers, Volum
 [[nodiscard]] VolumeQuery make_byte_query(const QueryOptions& options);
 [[nodiscard]] Summary make_byte_summary(const VolumeAnswer& answer);
 
+// The cheapest query for the bytes of the links that the filters of `options` select.
+[[nodiscard]] VolumeQuery make_total_query(QueryOptions options);
+
 // Returns the Summary for Weight::kBytes, from that for packets and that of make_byte_summary().
 [[nodiscard]] Summary combine_summaries(Summary packets, Summary bytes);
 
