@@ -12,8 +12,9 @@
 namespace trafmat {
 namespace {
 
-constexpr std::size_t kMaxSlotCount = std::size_t{1} << 14;
-constexpr std::size_t kStepSize = 512;
+constexpr std::size_t kMaxSlotCount = std::size_t{1} << 15;
+constexpr std::size_t kStepSize = 128;
+constexpr std::size_t kPrefetchDistance = 32;
 constexpr int kPacketBits = kMinLevel + 1;
 constexpr std::uint64_t kPacketMask = (std::uint64_t{1} << kPacketBits) - 1;
 // A fragment has at most one slot per packet.
@@ -32,32 +33,43 @@ std::size_t VolumeBuilder::add_packets(std::span<const PacketHeader> headers, De
     flush_table();
     slice_offset_ = valid_offset;
     fragments_.resize(get_fragment_count({valid_begin_, valid_offset + 1}));
+    // A fragment that has filled a slice usually fills all, and growing it would copy the slots.
+    fragments_.back().reserve(get_window_size(kBlockLevel) / 2);
   }
   const std::uint64_t slice = get_slice_index(
       {std::max(valid_begin_, align_to_window(valid_offset, kBlockLevel))}, valid_offset);
   const int shift = 64 - std::countr_zero(table_.size());
   Slot* const table = table_.data();
+  std::array<Slot, kStepSize> packets;
+  std::array<Slot*, kStepSize> slots;
   std::array<Slot, kStepSize> evicted;
   std::size_t invalid_count = 0;
   for (std::size_t begin = 0; begin < headers.size(); begin += kStepSize) {
-    std::size_t evicted_count = 0;
+    // Between two batches, other work evicts the table from the cache.
+    std::size_t packet_count = 0;
     for (std::size_t index = begin; index < std::min(begin + kStepSize, headers.size()); ++index) {
+      const PacketHeader& header = headers[index];
       const std::uint64_t length = std::min(+details[index].length, kMaxPacketLength);
-      if (headers[index].status != 0 || length == 0) [[unlikely]] {
-        invalid_count += headers[index].status != 0 ? 1 : 0;
-        continue;
-      }
-      const LinkKey link = make_link_key(headers[index].source, headers[index].destination);
+      const LinkKey link = make_link_key(header.source, header.destination);
       const std::uint64_t tag = details[index].service.get_key() << VolumeEntry::kSliceBits | slice;
-      Slot& slot = table[((link + (tag * 0xD6E8FEB86659FD93)) * 0x9E3779B97F4A7C15) >> shift];
-      const Slot previous = slot;
-      const bool is_miss = ((previous.link ^ link) | (previous.service_and_slice ^ tag)) != 0;
+      Slot* const slot =
+          &table[((link + (tag * 0xD6E8FEB86659FD93)) * 0x9E3779B97F4A7C15) >> shift];
+      __builtin_prefetch(slot, /*rw=*/1);
+      slots[packet_count] = slot;
+      packets[packet_count] = {link, tag, length << kPacketBits | 1};
+      const auto is_invalid = static_cast<std::size_t>(header.status != 0);
+      invalid_count += is_invalid;
+      packet_count += static_cast<std::size_t>(length != 0) & ~is_invalid;
+    }
+    std::size_t evicted_count = 0;
+    for (std::size_t index = 0; index < packet_count; ++index) {
+      const auto [link, tag, totals] = packets[index];
+      const Slot previous = *slots[index];
+      const auto is_miss = static_cast<std::uint64_t>(
+          ((previous.link ^ link) | (previous.service_and_slice ^ tag)) != 0);
       evicted[evicted_count] = previous;
-      evicted_count +=
-          static_cast<std::size_t>(is_miss) & static_cast<std::size_t>(previous.totals != 0);
-      slot = {link, tag,
-              (previous.totals & (static_cast<std::uint64_t>(is_miss) - 1)) +
-                  (length << kPacketBits | 1)};
+      evicted_count += is_miss & static_cast<std::uint64_t>(previous.totals != 0);
+      *slots[index] = {link, tag, (previous.totals & (is_miss - 1)) + totals};
     }
     fragments_.back().insert(fragments_.back().end(), evicted.data(),
                              evicted.data() + evicted_count);
@@ -77,6 +89,9 @@ void VolumeBuilder::flush_table() {
 
 void VolumeBuilder::encode_slots(const Slots& slots, const CryptoPan* crypto_pan,
                                  const TileSplitter* splitter, std::span<VolumeEncoder> encoders) {
+  if (slots.empty()) {
+    return;
+  }
   const auto keys = std::make_unique_for_overwrite<hwy::uint128_t[]>(slots.size());
   for (std::size_t begin = 0; begin < slots.size(); begin += kStepSize) {
     std::array<LinkKey, kStepSize> links;
@@ -91,10 +106,31 @@ void VolumeBuilder::encode_slots(const Slots& slots, const CryptoPan* crypto_pan
     }
   }
   hwy::Sorter()(keys.get(), slots.size(), hwy::SortAscending());
-  for (const hwy::uint128_t key : std::span(keys.get(), slots.size())) {
-    const std::uint64_t totals = slots[key.lo % (1U << kSlotIndexBits)].totals;
-    encoders[splitter != nullptr ? splitter->find_part(get_tile(key.hi)) : 0].append_entry(
-        {key.hi, key.lo >> kSlotIndexBits, totals & kPacketMask, totals >> kPacketBits});
+  const auto get_slot = [&](std::size_t index) {
+    return &slots[keys[index].lo % (1U << kSlotIndexBits)];
+  };
+  // Adds the slots of each key without a branch on the data. The last sum may continue.
+  std::array<Slot, kStepSize + 1> sums;
+  Slot sum{keys[0].hi, keys[0].lo >> kSlotIndexBits, 0};
+  for (std::size_t begin = 0; begin < slots.size(); begin += kStepSize) {
+    const std::size_t end = std::min(begin + kStepSize, slots.size());
+    std::size_t sum_count = 0;
+    for (std::size_t index = begin; index < end; ++index) {
+      __builtin_prefetch(&get_slot(std::min(index + kPrefetchDistance, slots.size() - 1))->totals);
+      const LinkKey link = keys[index].hi;
+      const std::uint64_t tag = keys[index].lo >> kSlotIndexBits;
+      const auto is_new =
+          static_cast<std::uint64_t>(((sum.link ^ link) | (sum.service_and_slice ^ tag)) != 0);
+      sums[sum_count] = sum;
+      sum_count += is_new;
+      sum = {link, tag, (sum.totals & (is_new - 1)) + get_slot(index)->totals};
+    }
+    sums[sum_count] = sum;
+    for (const auto& [link, tag, totals] :
+         std::span(sums).first(sum_count + (end == slots.size() ? 1 : 0))) {
+      encoders[splitter != nullptr ? splitter->find_part(get_tile(link)) : 0].append_entry(
+          {link, tag, totals & kPacketMask, totals >> kPacketBits});
+    }
   }
 }
 

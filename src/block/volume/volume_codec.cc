@@ -25,9 +25,21 @@ enum ColumnIndex : std::uint8_t {
 
 using Columns = std::array<ColumnArray<kMaxVolumeBlockSize>, kColumnCount>;
 
-// The service of a link's first entry is stored as its difference from this one, which makes TCP,
-// kHighPort and kNoPort small numbers.
-constexpr Service kBaseService{kUnrecordedPort, kUnrecordedPort, 6};
+// A service is stored as a code in which TCP, kHighPort, kNoPort and the well-known ports are small
+// numbers: each port plus 3, modulo 2^16, and the protocol XOR 6.
+constexpr std::uint64_t kPortSignBits = 0x8000'8000;
+constexpr std::uint64_t kProtocolMask = std::uint64_t{6} << 32;
+
+// Adds `addends` to both ports, without a carry out of either.
+constexpr std::uint64_t add_to_ports(std::uint64_t key, std::uint64_t addends) {
+  return ((key & ~kPortSignBits) + (addends & ~kPortSignBits)) ^ ((key ^ addends) & kPortSignBits);
+}
+constexpr std::uint64_t encode_service(ServiceKey key) {
+  return add_to_ports(key, 0x0003'0003) ^ kProtocolMask;
+}
+constexpr ServiceKey decode_service(std::uint64_t code) {
+  return add_to_ports(code, 0xFFFD'FFFD) ^ kProtocolMask;
+}
 
 Error make_block_error(const VolumeTable::Block& block, std::string_view problem) {
   return make_error(ErrorCode::kInvalidArgument, "the volume block at byte_offset={} {}",
@@ -42,85 +54,116 @@ Status decode_columns(ByteReader& reader, std::span<Columns::value_type> columns
   return {};
 }
 
-// Replaces the destinations column with the addresses. Returns the last link.
-LinkKey decode_links(LinkKey first_link, Columns& columns, std::span<VolumeEntry> entries) {
-  std::uint32_t source = get_source(first_link);
-  std::uint32_t destination = get_destination(first_link);
-  for (std::size_t index = 0; index < entries.size(); ++index) {
+// The entries of a block whose links pass the filters.
+struct SelectedLinks {
+  std::array<LinkKey, kMaxVolumeBlockSize> links;
+  std::array<std::uint16_t, kMaxVolumeBlockSize> indexes;
+  std::size_t size = 0;
+
+  template <typename Predicate>
+  void keep_links(Predicate predicate) {
+    std::size_t kept_count = 0;
+    for (std::size_t index = 0; index < size; ++index) {
+      const LinkKey link = links[kept_count] = links[index];
+      indexes[kept_count] = indexes[index];
+      kept_count += static_cast<std::size_t>(predicate(link));
+    }
+    size = kept_count;
+  }
+};
+
+// Selects the links with a destination in `prefix`. Returns whether all links are in order, and
+// span exactly `range`.
+bool decode_links(const Columns& columns, std::size_t size, KeyRange range, AddressPrefix prefix,
+                  SelectedLinks& selected) {
+  const std::uint32_t mask = get_prefix_mask(prefix.length);
+  const std::uint32_t first_address = prefix.get_first_address();
+  std::uint64_t source = get_source(range.first);
+  std::uint64_t destination = get_destination(range.first);
+  std::uint64_t carries = 0;
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < size; ++index) {
     const std::uint32_t delta = columns[kSourceDeltas][index];
     source += delta;
     destination =
-        (destination & -static_cast<std::uint32_t>(delta == 0)) + columns[kDestinations][index];
-    columns[kDestinations][index] = destination;
-    entries[index].link = make_link_key(source, destination);
+        (destination & -static_cast<std::uint64_t>(delta == 0)) + columns[kDestinations][index];
+    carries |= destination;
+    selected.links[count] = source << 32 | destination;
+    selected.indexes[count] = index;
+    count += static_cast<std::size_t>((destination & mask) == first_address);
   }
-  return entries.back().link;
+  selected.size = count;
+  return (carries | source) >> 32 == 0 && (source << 32 | destination) == range.last &&
+         (columns[kSourceDeltas][0] | columns[kDestinations][0]) == 0;
 }
 
-// Returns whether the keys strictly increase, and every value is in its range.
-bool decode_values(const Columns& columns, std::span<VolumeEntry> entries) {
-  LinkKey previous_link = ~entries.front().link;
-  std::uint64_t code = 0;
-  for (std::size_t index = 0; index < entries.size(); ++index) {
-    VolumeEntry& entry = entries[index];
-    const bool is_same_link = entry.link == std::exchange(previous_link, entry.link);
-    code = (code & -static_cast<std::uint64_t>(is_same_link)) ^
-           (std::uint64_t{columns[kProtocols][index]} << 32 | columns[kSourcePorts][index] << 16 |
-            columns[kDestinationPorts][index]);
-    const Service offset = Service::from_key(code);
-    const Service service{
-        static_cast<PortClass>(offset.destination_port + kBaseService.destination_port),
-        static_cast<PortClass>(offset.source_port + kBaseService.source_port),
-        static_cast<std::uint8_t>(offset.protocol ^ kBaseService.protocol)};
-    entry.service_and_slice =
-        service.get_key() << VolumeEntry::kSliceBits | columns[kSlices][index];
-    entry.packet_count = std::uint64_t{columns[kPacketCounts][index]} + 1;
-    entry.byte_count =
-        std::uint64_t{columns[kHighByteCounts][index]} << 32 | columns[kLowByteCounts][index];
-  }
+bool has_values_in_range(const Columns& columns, std::size_t size) {
   std::uint32_t excess_bits = 0;
-  for (std::size_t index = 0; index < entries.size(); ++index) {
-    excess_bits |= columns[kProtocols][index] >> 8 | columns[kSourcePorts][index] >> 16 |
-                   columns[kDestinationPorts][index] >> 16 |
+  for (std::size_t index = 0; index < size; ++index) {
+    excess_bits |= columns[kProtocols][index] >> 8 |
+                   (columns[kSourcePorts][index] | columns[kDestinationPorts][index]) >> 16 |
                    columns[kSlices][index] >> VolumeEntry::kSliceBits;
   }
-  bool is_increasing = true;
-  for (std::size_t index = 1; index < entries.size(); ++index) {
-    is_increasing &= entries[index - 1].get_key() < entries[index].get_key();
-  }
-  return excess_bits == 0 && is_increasing;
+  return excess_bits == 0;
 }
 
-bool has_address_in(std::span<const std::uint32_t> addresses, AddressPrefix prefix) {
-  const std::uint32_t mask = get_prefix_mask(prefix.length);
-  const std::uint32_t first_address = prefix.get_first_address();
-  std::uint32_t match_count = 0;
-  for (const std::uint32_t address : addresses) {
-    match_count += (address & mask) == first_address ? 1 : 0;
+// Decodes the selected entries, without a branch on the data.
+// Omits the slices outside `slice_mask`, and adds those that differ only outside `tag_mask`.
+// Returns nullopt unless the keys of each link strictly increase.
+std::optional<std::span<VolumeEntry>> decode_values(const Columns& columns,
+                                                    const SelectedLinks& selected,
+                                                    std::uint64_t slice_mask,
+                                                    std::uint64_t tag_mask, VolumeEntry* output) {
+  const auto make_mask = [](bool condition) { return -static_cast<std::uint64_t>(condition); };
+  VolumeEntry* sum = output;
+  LinkKey previous_link = ~selected.links[0];
+  std::uint64_t previous_tag = 0;
+  std::uint64_t code = 0;
+  std::uint64_t packet_count = 0;
+  std::uint64_t byte_count = 0;
+  std::uint64_t disorder = 0;
+  for (std::size_t position = 0; position < selected.size; ++position) {
+    const std::size_t index = selected.indexes[position];
+    const LinkKey link = selected.links[position];
+    const std::uint64_t same_link = make_mask(link == previous_link);
+    code = (code & same_link) ^
+           (std::uint64_t{columns[kProtocols][index]} << 32 | columns[kSourcePorts][index] << 16 |
+            columns[kDestinationPorts][index]);
+    const std::uint32_t slice = columns[kSlices][index];
+    const std::uint64_t tag = decode_service(code) << VolumeEntry::kSliceBits | slice;
+    disorder |= same_link & make_mask(tag <= previous_tag);
+    const std::uint64_t same_key = same_link & make_mask(((tag ^ previous_tag) & tag_mask) == 0);
+    sum += ~same_key & static_cast<std::uint64_t>(packet_count != 0);
+    const std::uint64_t is_kept = -(slice_mask >> slice & 1);
+    packet_count =
+        (packet_count & same_key) + ((std::uint64_t{columns[kPacketCounts][index]} + 1) & is_kept);
+    byte_count = (byte_count & same_key) + ((std::uint64_t{columns[kHighByteCounts][index]} << 32 |
+                                             columns[kLowByteCounts][index]) &
+                                            is_kept);
+    *sum = {link, tag & tag_mask, packet_count, byte_count};
+    previous_link = link;
+    previous_tag = tag;
   }
-  return match_count != 0;
-}
-
-// Adds the slices of each service without a branch on the data. Returns the number of sums.
-std::size_t add_slices(std::span<VolumeEntry> entries) {
-  std::size_t last_index = 0;
-  VolumeEntry sum = entries.front();
-  sum.service_and_slice &= ~VolumeEntry::kSliceMask;
-  for (VolumeEntry entry : entries.subspan(1)) {
-    entry.service_and_slice &= ~VolumeEntry::kSliceMask;
-    const bool is_new = entry.get_key() != sum.get_key();
-    entries[last_index] = sum;
-    last_index += is_new ? 1 : 0;
-    const std::uint64_t mask = static_cast<std::uint64_t>(is_new) - 1;
-    entry.packet_count += sum.packet_count & mask;
-    entry.byte_count += sum.byte_count & mask;
-    sum = entry;
+  if (disorder != 0) {
+    return std::nullopt;
   }
-  entries[last_index] = sum;
-  return last_index + 1;
+  return std::span(output, sum + (packet_count != 0 ? 1 : 0));
 }
 
 }  // namespace
+
+void VolumeEncoder::append_entries(std::span<const VolumeEntry> entries) {
+  while (!entries.empty()) {
+    const std::size_t count =
+        std::min(entries.size(), kVolumeBlockSize - std::min(entries_.size(), kVolumeBlockSize));
+    entries_.insert(entries_.end(), entries.data(), entries.data() + count);
+    entries = entries.subspan(count);
+    if (!entries.empty()) {
+      append_entry(entries.front());
+      entries = entries.subspan(1);
+    }
+  }
+}
 
 void VolumeEncoder::write_block() {
   Columns columns;
@@ -134,12 +177,7 @@ void VolumeEncoder::write_block() {
     columns[kDestinations][index] =
         get_destination(entry.link) -
         (get_destination(previous_link) & -static_cast<std::uint32_t>(delta == 0));
-    const Service service = Service::from_key(entry.get_service());
-    const std::uint64_t code =
-        Service{static_cast<PortClass>(service.destination_port - kBaseService.destination_port),
-                static_cast<PortClass>(service.source_port - kBaseService.source_port),
-                static_cast<std::uint8_t>(service.protocol ^ kBaseService.protocol)}
-            .get_key();
+    const std::uint64_t code = encode_service(entry.get_service());
     const Service change = Service::from_key(
         code ^ (previous_code & -static_cast<std::uint64_t>(entry.link == previous_link)));
     columns[kProtocols][index] = change.protocol;
@@ -199,10 +237,6 @@ VolumeReader::VolumeReader(VolumeRun run, Options options)
 Result<std::span<const VolumeEntry>> VolumeReader::read_entries() {
   for (entries_ = {}; entries_.empty() && !blocks_.empty(); blocks_ = blocks_.subspan(1)) {
     TRAFMAT_TRY(decode_block(blocks_.front()));
-    filter_entries(blocks_.front());
-    if (has_slices_ && !options_.keeps_slices && !entries_.empty()) {
-      entries_ = entries_.first(add_slices(entries_));
-    }
   }
   return std::span<const VolumeEntry>(entries_);
 }
@@ -223,47 +257,37 @@ Status VolumeReader::decode_block(const VolumeTable::Block& block) {
     capacity_ = size < kVolumeBlockSize ? size : kMaxVolumeBlockSize;
     storage_ = std::make_unique_for_overwrite<VolumeEntry[]>(capacity_);
   }
-  const std::span entries(storage_.get(), size);
   Columns columns;
+  SelectedLinks selected;
   TRAFMAT_TRY(decode_columns(reader, std::span(columns).first(kProtocols), size));
-  if (decode_links(block.links.first, columns, entries) != block.links.last ||
-      entries.front().link != block.links.first) {
+  if (!decode_links(columns, size, block.links, options_.destinations, selected)) {
     return make_block_error(block, "has other links than its header states");
   }
-  if (options_.destinations &&
-      !has_address_in(columns[kDestinations].first(size), *options_.destinations)) {
+  if (const KeyRange range = run_.links;
+      block.links.first < range.first || block.links.last > range.last) {
+    selected.keep_links(
+        [range](LinkKey link) { return range.first <= link && link <= range.last; });
+  }
+  if (const TileSet* const tiles = run_.tiles.get()) {
+    selected.keep_links([tiles](LinkKey link) { return (*tiles)[get_tile(link)]; });
+  }
+  if (selected.size == 0) {
     return {};
   }
   TRAFMAT_TRY(decode_columns(reader, std::span(columns).subspan(kProtocols), size));
-  if (!decode_values(columns, entries) ||
-      (previous_key_ && *previous_key_ >= entries.front().get_key())) {
+  const std::uint64_t tag_mask = options_.keeps_slices ? UINT64_MAX : ~VolumeEntry::kSliceMask;
+  const auto entries =
+      has_values_in_range(columns, size)
+          ? decode_values(columns, selected, run_.slice_mask, tag_mask, storage_.get())
+          : std::nullopt;
+  if (!entries || (!entries->empty() && previous_key_ >= entries->front().get_key())) {
     return make_block_error(block, "has entries that are out of order or out of range");
   }
-  previous_key_ = entries.back().get_key() | VolumeEntry::kSliceMask;
-  has_slices_ = std::ranges::count(columns[kSlices].first(size), 0U) != std::ssize(entries);
-  entries_ = entries;
+  entries_ = *entries;
+  if (!entries_.empty()) {
+    previous_key_ = entries_.back().get_key() | VolumeEntry::kSliceMask;
+  }
   return reader.expect_end();
-}
-
-void VolumeReader::filter_entries(const VolumeTable::Block& block) {
-  if (block.links.first < run_.links.first || block.links.last > run_.links.last) {
-    const auto begin = std::ranges::lower_bound(entries_, run_.links.first, {}, &VolumeEntry::link);
-    entries_ = {begin, std::ranges::upper_bound(entries_, run_.links.last, {}, &VolumeEntry::link)};
-  }
-  const auto keep_entries = [&](auto predicate) {
-    std::size_t size = 0;
-    for (const VolumeEntry entry : entries_) {
-      entries_[size] = entry;
-      size += predicate(entry) ? 1 : 0;
-    }
-    entries_ = entries_.first(size);
-  };
-  if (const unsigned mask = run_.slice_mask; mask != VolumeRun::kAllSlices) {
-    keep_entries([mask](const VolumeEntry& entry) { return (mask >> entry.get_slice() & 1) != 0; });
-  }
-  if (const TileSet* const tiles = run_.tiles.get()) {
-    keep_entries([tiles](const VolumeEntry& entry) { return (*tiles)[get_tile(entry.link)]; });
-  }
 }
 
 }  // namespace trafmat

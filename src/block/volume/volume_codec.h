@@ -35,15 +35,11 @@ inline constexpr std::size_t kVolumeBlockSize = 2048;
 // A block grows until it has all slices of its last service.
 inline constexpr std::size_t kMaxVolumeBlockSize = kVolumeBlockSize + VolumeEntry::kSliceMask;
 
-// Encodes entries that arrive in non-decreasing key order, and adds those with equal keys.
+// Encodes entries that arrive in strictly increasing key order.
 class VolumeEncoder {
  public:
+  void append_entries(std::span<const VolumeEntry> entries);
   void append_entry(const VolumeEntry& entry) {
-    if (!entries_.empty() && entries_.back().get_key() == entry.get_key()) {
-      entries_.back().packet_count += entry.packet_count;
-      entries_.back().byte_count += entry.byte_count;
-      return;
-    }
     if (entries_.size() >= kVolumeBlockSize &&
         (entries_.back().link != entry.link ||
          entries_.back().get_service() != entry.get_service())) [[unlikely]] {
@@ -69,9 +65,8 @@ Result<VolumeRun> parse_volume_table(SharedBytes bytes);
 class VolumeReader {
  public:
   struct Options {
-    bool keeps_slices = false;  // Otherwise they are added.
-    // A hint: blocks without such a destination may be skipped.
-    std::optional<AddressPrefix> destinations;
+    bool keeps_slices = false;                // Otherwise they are added.
+    AddressPrefix destinations{.length = 0};  // Other links are omitted.
   };
 
   VolumeReader(VolumeRun run, Options options);
@@ -83,7 +78,6 @@ class VolumeReader {
 
  private:
   Status decode_block(const VolumeTable::Block& block);
-  void filter_entries(const VolumeTable::Block& block);
 
   VolumeRun run_;
   Options options_;
@@ -91,7 +85,6 @@ class VolumeReader {
   std::unique_ptr<VolumeEntry[]> storage_;
   std::size_t capacity_ = 0;
   std::span<VolumeEntry> entries_;
-  bool has_slices_ = false;                  // In entries_.
   std::optional<__uint128_t> previous_key_;  // The last of the previous block, in the last slice.
 };
 

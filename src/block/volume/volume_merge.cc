@@ -117,11 +117,8 @@ Result<SharedBytes> encode_volume_sum(std::span<const VolumeRun> runs,
     return runs.front().table->bytes;
   }
   VolumeEncoder encoder;
-  TRAFMAT_TRY(visit_volume_sum(runs, options, [&](Entries entries) {
-    for (const VolumeEntry& entry : entries) {
-      encoder.append_entry(entry);
-    }
-  }));
+  TRAFMAT_TRY(
+      visit_volume_sum(runs, options, [&](Entries entries) { encoder.append_entries(entries); }));
   return std::move(encoder).finish_table();
 }
 

@@ -12,13 +12,12 @@ void CandidateSum::add_candidate(std::uint64_t key, Bounds bounds) {
 }
 
 void CandidateSum::add_marginal(const Marginal& marginal, std::size_t candidate_count) {
-  const std::span<const RankedKey> top_keys = marginal.get_top_keys();
-  const std::uint64_t bound =
-      candidate_count < top_keys.size() ? top_keys[candidate_count].value : 0;
-  for (const auto [key, value] : top_keys.first(std::min(candidate_count, top_keys.size()))) {
-    add_candidate(key, {value, value - bound});
+  const std::shared_ptr<const Marginal::Candidates> candidates =
+      marginal.find_candidates(candidate_count);
+  for (const auto [key, value] : candidates->keys) {
+    add_candidate(key, {value, value - candidates->bound});
   }
-  bound_ += bound;
+  bound_ += candidates->bound;
   key_count_ += marginal.get_key_count();
 }
 

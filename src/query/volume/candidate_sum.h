@@ -16,9 +16,10 @@ namespace trafmat {
 // is between its lower bound and the common bound plus its excess. Any other is at most the bound.
 class CandidateSum {
  public:
+  static constexpr std::size_t kMaxCandidateCount = std::size_t{4} * kMaxTopCount;
+
   using Message = wire::VolumeResponse::Candidates;
 
-  // Lists the first `candidate_count` keys, which is at most Marginal::kMaxTopCount.
   void add_marginal(const Marginal& marginal, std::size_t candidate_count);
   Status add_message(const Message& message);
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <utility>
 
 #include "block/volume/volume_codec.h"
@@ -45,11 +46,13 @@ class MarginalBuilder {
     std::array<Entry, kMaxVolumeBlockSize> evicted;
     std::size_t evicted_count = 0;
     const int shift = dimension_ == Dimension::kSource ? 32 : 0;
+    const bool is_service = dimension_ == Dimension::kService;
+    const std::uint32_t prefix_mask = prefix_mask_;
+    Entry* const slots = slots_.data();
     for (const VolumeEntry& entry : entries) {
       const std::uint64_t hash =
-          hash_key(dimension_ == Dimension::kService ? entry.get_service()
-                                                     : entry.link >> shift & prefix_mask_);
-      Entry& slot = slots_[hash >> (kServiceKeyBits - kSlotBits)];
+          hash_key(is_service ? entry.get_service() : entry.link >> shift & prefix_mask);
+      Entry& slot = slots[hash >> (kServiceKeyBits - kSlotBits)];
       const bool is_miss = get_hash(slot) != hash;
       evicted[evicted_count] = slot;
       evicted_count += static_cast<std::size_t>(is_miss) &
@@ -92,32 +95,58 @@ void add_coverage(std::span<const VolumeEntry> entries, VolumeCoverage& coverage
 
 }  // namespace
 
-Marginal::Marginal(std::vector<Entry> entries, Weight weight) : entries_(std::move(entries)) {
+Marginal::Marginal(std::vector<Entry> entries, Weight weight)
+    : entries_(std::move(entries)), weight_(weight) {
   static_assert(sizeof(Entry) == sizeof(hwy::uint128_t));
   hwy::Sorter()(reinterpret_cast<hwy::uint128_t*>(entries_.data()), entries_.size(),
                 hwy::SortAscending());
-  std::size_t size = 0;
+  std::size_t last_index = 0;
+  Entry sum = entries_.empty() ? 0 : entries_.front() & ~kTotalsMask;
   for (const Entry entry : entries_) {
-    if (size > 0 && get_hash(entries_[size - 1]) == get_hash(entry)) {
-      entries_[size - 1] += entry & kTotalsMask;
+    const bool is_new = get_hash(sum) != get_hash(entry);
+    last_index += static_cast<std::size_t>(is_new);
+    sum = (sum & kTotalsMask & static_cast<Entry>(static_cast<std::int64_t>(is_new) - 1)) + entry;
+    entries_[last_index] = sum;
+    byte_count_ += unpack_entry(entry).totals.byte_count;
+  }
+  entries_.resize(std::min(entries_.size(), last_index + 1));
+  entries_.shrink_to_fit();
+  candidates_ = find_candidates(kCachedCandidateCount);
+}
+
+std::shared_ptr<const Marginal::Candidates> Marginal::find_candidates(std::size_t count) const {
+  if (candidates_ && count <= kCachedCandidateCount) {
+    return candidates_;
+  }
+  // A value's class is its exponent and the next four bits.
+  const auto get_value = [this](Entry entry) {
+    return unpack_entry(entry).totals.get_value(weight_);
+  };
+  const auto get_class = [](std::uint64_t value) {
+    return std::bit_cast<std::uint32_t>(static_cast<float>(static_cast<std::int64_t>(value))) >> 19;
+  };
+  std::array<std::uint32_t, 1U << 12> class_sizes{};
+  for (const Entry entry : entries_) {
+    ++class_sizes[get_class(get_value(entry))];
+  }
+  std::size_t min_class = class_sizes.size();
+  for (; min_class > 0 && class_sizes[min_class - 1] <= count; --min_class) {
+    count -= class_sizes[min_class - 1];
+  }
+  Candidates candidates;
+  for (const Entry entry : entries_) {
+    if (const std::uint64_t value = get_value(entry); get_class(value) >= min_class) {
+      candidates.keys.push_back({unpack_entry(entry).key, value});
     } else {
-      entries_[size++] = entry;
+      candidates.bound = std::max(candidates.bound, value);
     }
   }
-  entries_.resize(size);
-  entries_.shrink_to_fit();
-  TopSelector selector(kMaxTopCount + 1);
-  for (const Entry entry : entries_) {
-    const auto [key, totals] = unpack_entry(entry);
-    byte_count_ += totals.byte_count;
-    selector.offer_entry({key, totals.get_value(weight)});
-  }
-  top_keys_ = selector.get_sorted_entries();
+  return std::make_shared<const Candidates>(std::move(candidates));
 }
 
 std::size_t Marginal::get_memory_bytes() const {
   return sizeof(*this) + (entries_.capacity() * sizeof(Entry)) +
-         (top_keys_.capacity() * sizeof(RankedKey));
+         (candidates_->keys.capacity() * sizeof(RankedKey));
 }
 
 void Marginal::add_totals(std::span<KeyedVolume> sums) const {

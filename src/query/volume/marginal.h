@@ -56,7 +56,13 @@ struct VolumeCoverage {
 // Immutable.
 class Marginal {
  public:
-  static constexpr std::size_t kMaxTopCount = 2048;
+  // Enough for rankings of kStoredTopCount.
+  static constexpr std::size_t kCachedCandidateCount = 400;
+
+  struct Candidates {
+    std::vector<RankedKey> keys;  // Unordered.
+    std::uint64_t bound = 0;      // The other keys have at most this value, and these have more.
+  };
 
   // From the most significant bit: a bijective hash of the key, the bytes and the packets.
   using Entry = __uint128_t;
@@ -68,8 +74,9 @@ class Marginal {
   [[nodiscard]] std::uint64_t get_byte_count() const { return byte_count_; }
   [[nodiscard]] std::size_t get_memory_bytes() const;
 
-  // The first kMaxTopCount + 1 keys in ranking order.
-  [[nodiscard]] std::span<const RankedKey> get_top_keys() const { return top_keys_; }
+  // Returns at most max(`count`, kCachedCandidateCount) keys. Takes O(get_key_count()) time unless
+  // the second is larger.
+  [[nodiscard]] std::shared_ptr<const Candidates> find_candidates(std::size_t count) const;
 
   // Adds the totals of each element's key to it. Takes O(log(get_key_count())) time for each.
   void add_totals(std::span<KeyedVolume> sums) const;
@@ -81,7 +88,8 @@ class Marginal {
 
  private:
   std::vector<Entry> entries_;  // Sorted, with distinct keys.
-  std::vector<RankedKey> top_keys_;
+  Weight weight_;
+  std::shared_ptr<const Candidates> candidates_;
   std::uint64_t byte_count_ = 0;
 };
 

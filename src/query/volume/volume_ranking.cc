@@ -14,8 +14,9 @@ namespace {
 
 using Responses = std::vector<wire::VolumeResponse>;
 
-constexpr std::size_t kMinCandidateCount = 256;
-constexpr std::size_t kCandidatesPerRank = 8;
+constexpr std::size_t kCandidatesPerRank = 4;
+// A second attempt lists this many times as many.
+constexpr std::size_t kCandidateGrowthFactor = 8;
 // A page takes about 100 bytes per key, and 1/16 of the memory budget.
 constexpr std::size_t kBudgetBytesPerPageKey = 1600;
 constexpr std::size_t kMaxPageKeyCount = std::size_t{1} << 20;
@@ -44,11 +45,12 @@ class VolumeRanker {
   }
 
   Task<Result<VolumeAnswer>> compute_answer() {
-    std::size_t candidate_count = std::clamp(kCandidatesPerRank * query_.options.top_count,
-                                             kMinCandidateCount, Marginal::kMaxTopCount);
+    const std::size_t candidate_count =
+        std::max(kCandidatesPerRank * query_.options.top_count, Marginal::kCachedCandidateCount);
     TRAFMAT_CO_TRY(co_await find_contenders(candidate_count));
-    if (unbounded_key_count_ != 0 && candidate_count < Marginal::kMaxTopCount) {
-      TRAFMAT_CO_TRY(co_await find_contenders(Marginal::kMaxTopCount));
+    if (unbounded_key_count_ != 0 &&
+        kCandidateGrowthFactor * candidate_count <= CandidateSum::kMaxCandidateCount) {
+      TRAFMAT_CO_TRY(co_await find_contenders(kCandidateGrowthFactor * candidate_count));
     }
     wire::VolumeRequest request = request_;
     if (unbounded_key_count_ != 0) {

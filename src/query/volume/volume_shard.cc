@@ -33,7 +33,9 @@ class ResponseSum {
     coverage_ += value.coverage;
     byte_count_ += value.marginals.empty() ? 0 : value.marginals.front()->get_byte_count();
     for (std::size_t index = 0; index < totals.size(); ++index) {
-      candidates_[index].add_marginal(*value.marginals[index], request_.candidate_count());
+      if (request_.candidate_count() != 0) {
+        candidates_[index].add_marginal(*value.marginals[index], request_.candidate_count());
+      }
       for (const KeyedVolume& entry : totals[index]) {
         totals_[index][entry.key] += entry.totals;
       }
@@ -85,7 +87,7 @@ Result<std::vector<Dimension>> check_request(const wire::VolumeRequest& request)
   const auto is_unknown = [](std::uint32_t value) { return value >= kMaxDimensionCount; };
   if (request.dimensions_size() > kMaxDimensionCount ||
       std::ranges::any_of(request.dimensions(), is_unknown) ||
-      request.candidate_count() > Marginal::kMaxTopCount ||
+      request.candidate_count() > CandidateSum::kMaxCandidateCount ||
       request.page_count() >> kServiceKeyBits != 0 ||
       (request.page_count() != 0 && request.page_index() >= request.page_count())) {
     return make_error(ErrorCode::kInvalidArgument, "a VolumeRequest has a field out of range");
