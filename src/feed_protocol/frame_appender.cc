@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cmath>
 #include <span>
 #include <utility>
 
@@ -13,6 +14,8 @@ namespace {
 
 // More than the consecutive small frames that window boundaries and jitter give a steady feed.
 constexpr std::size_t kForcedSplitFrameCount = 4;
+constexpr double kRateSeconds = 2;  // The time constant of a feed's byte rate.
+constexpr std::size_t kSlowSplitFactor = 8;
 
 bool is_split(const OutgoingFrame& frame) {
   return !frame.request.has_raw_position() && frame.attachments.size() > 1;
@@ -36,13 +39,20 @@ FrameAppender::FrameAppender(ServiceContext& context, FeedId feed,
 
 PartLayoutPtr FrameAppender::get_encoding_layout() {
   const PartLayoutPtr layout = channel_->get_part_layout();
-  if (forced_split_count_ > 0 && layout != copied_layout_) {
+  const bool is_slow =
+      recent_bytes_ < kRateSeconds * static_cast<double>(layout->min_split_byte_rate);
+  if (forced_split_count_ == 0 && !is_slow) {
+    return layout;
+  }
+  const std::size_t min_bytes =
+      forced_split_count_ > 0 ? 0 : kSlowSplitFactor * layout->min_split_bytes;
+  if (layout != copied_layout_ || adjusted_layout_->min_split_bytes != min_bytes) {
     const auto copy = std::make_shared<PartLayout>(*layout);
-    copy->min_split_bytes = 0;
-    forced_split_layout_ = copy;
+    copy->min_split_bytes = min_bytes;
+    adjusted_layout_ = copy;
     copied_layout_ = layout;
   }
-  return forced_split_count_ > 0 ? forced_split_layout_ : layout;
+  return adjusted_layout_;
 }
 
 Task<RpcResult<wire::BatchDecision>> FrameAppender::append_frame(
@@ -92,6 +102,9 @@ std::optional<PartNode> FrameAppender::choose_builder(OutgoingFrame& frame) {
 void FrameAppender::record_frame_size(const OutgoingFrame& frame) {
   // With half the size that starts splitting, a feed near that size does not alternate.
   const std::size_t byte_count = RpcPayload{.attachments = frame.attachments}.get_byte_count();
+  const TimePoint now = Clock::now();
+  recent_bytes_ *= std::exp(-to_seconds(now - std::exchange(last_frame_time_, now)) / kRateSeconds);
+  recent_bytes_ += static_cast<double>(byte_count);
   if (is_split(frame) && 2 * byte_count >= channel_->get_part_layout()->min_split_bytes) {
     forced_split_count_ = kForcedSplitFrameCount;
   } else if (forced_split_count_ > 0) {

@@ -49,8 +49,10 @@ class FrameAppender {
   PartWriter part_writer_;
   RawFrameRouter raw_router_;
   std::size_t forced_split_count_ = 0;  // Of the next frames.
+  double recent_bytes_ = 0;  // Of its frames, with exponential decay until last_frame_time_.
+  TimePoint last_frame_time_;
   PartLayoutPtr copied_layout_;
-  PartLayoutPtr forced_split_layout_;  // copied_layout_ without a minimum size.
+  PartLayoutPtr adjusted_layout_;  // copied_layout_ with another minimum size.
 };
 
 }  // namespace trafmat

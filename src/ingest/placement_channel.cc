@@ -22,7 +22,9 @@ PartLayoutPtr PartLayoutCache::get_layout(FeedId feed) {
   }
   PartLayoutPtr& layout = layouts_[placement->has_cells() ? feed : 0];
   if (!layout) {
-    layout = PartLayout::parse(make_part_layout(placement, feed)).value();
+    wire::PartLayout message = make_part_layout(placement, feed);
+    message.clear_min_split_byte_rate();  // A node builds only some of a feed's frames.
+    layout = PartLayout::parse(message).value();
   }
   return layout;
 }

@@ -7,13 +7,12 @@
 
 namespace trafmat {
 
-// Chooses the rows whose nodes hold the feeds, in a placement with cells. Each further row adds a
-// request per owner to every delivery round, and one per cell to every small merged cut, so light
-// traffic uses few rows. They take turns, so that all disks fill evenly. Performs no I/O. Not
-// thread-safe.
+// Chooses the rows whose nodes hold the feeds, in a placement with cells. Light traffic uses one
+// row, whose holders then answer most merged cuts without any other node. The rows take turns, so
+// that all disks fill evenly. Performs no I/O. Not thread-safe.
 class RowController {
  public:
-  // About a tenth of a core.
+  // Of each holder of a single row. It takes about half of a core, with the queries.
   static constexpr double kHolderByteRate = 8 << 20;
   // The next rows take over once each holder has received this much.
   static constexpr double kRotationBytes = 1 << 30;

@@ -14,7 +14,13 @@ namespace {
 
 constexpr std::uint32_t kMinCellCount = 4;
 
-bool is_available(const NodeInfo* node) { return node->is_eligible() && !node->is_overloaded; }
+// A slower node would delay all owners of its cell.
+constexpr std::uint32_t kMinCapacityPercent = 50;
+
+bool is_available(const NodeInfo* node) {
+  return node->is_eligible() && !node->is_overloaded &&
+         node->capacity_percent >= kMinCapacityPercent;
+}
 
 // A power of two, so that a growing cluster divides each cell in two and its parts stay useful.
 std::uint32_t choose_cell_count(const Placement& placement) {
@@ -77,10 +83,13 @@ std::vector<NodeId> Cells::list_holders(std::size_t cell, std::uint32_t row, Fee
     return members[(row + distance) % members.size()];
   };
   std::vector<NodeId> holders;
-  for (const bool requires_available : {true, false}) {
+  const auto get_tier = [](const NodeInfo* node) {
+    return is_available(node) ? 0 : node->is_eligible() && !node->is_overloaded ? 1 : 2;
+  };
+  for (const int tier : {0, 1, 2}) {
     for (std::size_t rank = 0; rank < members.size() && holders.size() < count; ++rank) {
       const NodeInfo* const node = get_candidate(rank);
-      if (node->is_up && is_available(node) == requires_available) {
+      if (node->is_up && get_tier(node) == tier) {
         holders.push_back(node->id);
       }
     }

@@ -25,6 +25,9 @@ class Cells {
   // The rows that every cell has; at least 1.
   [[nodiscard]] std::uint32_t get_row_count() const { return row_count_; }
   [[nodiscard]] std::size_t get_cell(NodeId node) const { return placement_->get_cell(node); }
+  [[nodiscard]] std::uint32_t get_row(NodeId node) const {
+    return get_slot(node) / members_.size();
+  }
   // Indexed by cell. Takes O(kTileCount) time.
   [[nodiscard]] std::vector<TileSet> list_cell_tiles() const;
 

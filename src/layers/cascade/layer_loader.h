@@ -22,6 +22,8 @@ class LayerLoader {
               LayerStore& tails, DeliveryCache& deliveries, Compactor& compactor,
               LayerFetcher& fetcher, PartReader& parts, ScanClient& scans);
 
+  [[nodiscard]] PartReader& get_part_reader() const { return parts_; }
+
   // Returns non-empty layers whose sum is that of the matrices of `keys`.
   Task<Result<std::vector<LayerPtr>>> load_layers(std::vector<LayerKey> keys, Priority priority,
                                                   Future<bool> cancellation);

@@ -1,6 +1,7 @@
 #include "layers/catalog/layer_catalog.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "layers/tile_protocol.h"
@@ -134,13 +135,20 @@ std::vector<LayerHolder> LayerCatalog::find_holders(const LayerKey& key) const {
       }
     }
   };
-  for (const auto& [node, tiles] : tiles_by_owner_) {
-    add_holder(node, HolderRole::kOwner, tiles);
-  }
+  const std::vector<std::uint32_t> key_tiles = list_tiles(key.tiles);
+  const auto add_current_holders = [&](HolderRole role, const std::vector<NodeId>& nodes_by_tile,
+                                       const std::map<NodeId, TileSet>& tiles_by_node) {
+    std::set<NodeId> nodes;
+    for (std::size_t index = 0; index < key_tiles.size() && !nodes_by_tile.empty(); ++index) {
+      nodes.insert(nodes.end(), nodes_by_tile[key_tiles[index]]);
+    }
+    for (const NodeId node : nodes) {
+      add_holder(node, role, tiles_by_node.at(node));
+    }
+  };
+  add_current_holders(HolderRole::kOwner, placement_->tile_owners, tiles_by_owner_);
   add_former_holders(HolderRole::kFormerOwner);
-  for (const auto& [node, tiles] : tiles_by_standby_) {
-    add_holder(node, HolderRole::kStandby, tiles);
-  }
+  add_current_holders(HolderRole::kStandby, placement_->tile_standbys, tiles_by_standby_);
   add_former_holders(HolderRole::kStandby);
   return holders;
 }

@@ -12,6 +12,7 @@ namespace trafmat {
 namespace {
 
 constexpr Duration kCreditCheckInterval = std::chrono::milliseconds(20);
+constexpr std::size_t kMaxPendingReloadCount = 16;
 
 }  // namespace
 
@@ -91,55 +92,74 @@ Task<> CellForwarder::forward_windows() {
 }
 
 Task<Status> CellForwarder::forward_output() {
-  const TimePoint start_time = Clock::now();
-  FragmentAssembler::Output output = assembler_.take_output(start_time);
+  FragmentAssembler::Output output = assembler_.take_output(Clock::now());
   assembler_.drop_largest_windows(
       get_memory_share(context_.memory, config_.open_fragment_fraction));
-  std::map<FeedId, std::uint64_t> generations;
+  Generations generations;
   for (const FeedRange& entry : output.progress) {
     generations[entry.feed] = store_.get_generation(entry.feed);
   }
+  Cut reloads = std::move(output.incomplete_windows);
+  const auto is_reloaded = [&](FeedId feed, std::uint64_t valid_end) {
+    return std::ranges::any_of(reloads, [&](const FeedRange& entry) {
+      return entry.feed == feed && entry.range.end == valid_end;
+    });
+  };
+  // The empty range of an incomplete window is no announcement.
+  for (const auto& [feed, range] : reloads) {
+    output.progress.erase(
+        std::ranges::find(output.progress, FeedRange{feed, {range.end, range.end}}));
+  }
   std::vector<AssembledWindow> windows;
   for (AssembledWindow& window : output.windows) {
-    if (!window.is_dropped() || co_await reload_window(window)) {
-      windows.push_back(std::move(window));
-    } else {
-      output.progress.push_back({window.key.feed, {window.key.range.end, window.key.range.end}});
+    if (is_reloaded(window.key.feed, window.key.range.end)) {
+      continue;
     }
+    window.is_dropped() ? reloads.push_back({window.key.feed, window.key.range})
+                        : windows.push_back(std::move(window));
   }
-  std::vector<std::vector<Delivery>> deliveries(windows.size());
-  std::vector<LayerPtr> sums(windows.size());
-  if (!windows.empty()) {
-    co_await context_.workers.run_parallel(
-        Priority::kMerge, windows.size(), [&, owners = owners_](std::size_t index) {
-          sums[index] = windows[index].sum_terms();
-          deliveries[index] = split_window(windows[index], *sums[index], *owners);
-        });
+  const Executor executor = co_await asio::this_coro::executor;
+  for (const auto& [feed, range] : reloads) {
+    ++reload_count_;
+    spawn_task(bind_work_context(executor, WorkContext::create({})),
+               reload_window({feed, range, tiles_}, generations[feed]));
   }
-  for (std::size_t index = 0; index < windows.size() && keeps_layers_; ++index) {
-    const LayerKey& key = windows[index].key;
-    // Only split frames make a query ask the holders.
-    if (windows[index].find_part_row() &&
-        generations[key.feed] == store_.get_generation(key.feed)) {
-      compactor_.add_layer(key, std::move(sums[index]));
-    }
-  }
+  co_await send_windows(std::move(windows), generations);
   for (const auto& [feed, range] : output.progress) {
     if (range.empty() && range.end > 0) {
-      std::vector<Delivery>& announcements = deliveries.emplace_back();
-      for (const NodeId receiver : receivers_) {
-        announcements.push_back(make_announcement(receiver, feed, {0, range.end}));
-      }
-    }
-  }
-  for (std::vector<Delivery>& batch : deliveries) {
-    for (Delivery& delivery : batch) {
-      delivery.commit_time = start_time;
-      delivery.fragment.set_generation(generations[delivery.fragment.feed()]);
-      queues_.enqueue_delivery(std::move(delivery));
+      co_await announce_position(feed, range.end, generations[feed]);
     }
   }
   co_return Status{};
+}
+
+Task<> CellForwarder::send_windows(std::vector<AssembledWindow> windows, Generations generations) {
+  if (windows.empty()) {
+    co_return;
+  }
+  const TimePoint start_time = Clock::now();
+  std::vector<std::vector<Delivery>> deliveries(windows.size());
+  std::vector<LayerPtr> sums(windows.size());
+  co_await context_.workers.run_parallel(
+      Priority::kMerge, windows.size(), [&, owners = owners_](std::size_t index) {
+        sums[index] = windows[index].sum_terms();
+        deliveries[index] = split_window(windows[index], *sums[index], *owners);
+      });
+  for (std::size_t index = 0; index < windows.size(); ++index) {
+    const LayerKey& key = windows[index].key;
+    if (generations[key.feed] != store_.get_generation(key.feed)) {
+      continue;
+    }
+    // Only split frames make a query ask the holders.
+    if (keeps_layers_ && windows[index].find_part_row()) {
+      compactor_.add_layer(key, std::move(sums[index]));
+    }
+    for (Delivery& delivery : deliveries[index]) {
+      delivery.commit_time = start_time;
+      delivery.fragment.set_generation(generations[key.feed]);
+      queues_.enqueue_delivery(std::move(delivery));
+    }
+  }
 }
 
 std::vector<Delivery> CellForwarder::split_window(const AssembledWindow& window, const Layer& sum,
@@ -156,25 +176,55 @@ std::vector<Delivery> CellForwarder::split_window(const AssembledWindow& window,
   return deliveries;
 }
 
-Task<bool> CellForwarder::reload_window(AssembledWindow& window) {
-  Result<std::vector<LayerPtr>> layers =
-      co_await loader_.load_layers({window.key}, Priority::kMerge, {});
-  if (!layers.ok()) {
-    co_return false;
-  }
+Task<> CellForwarder::reload_window(LayerKey key, std::uint64_t generation) {
+  Result<std::vector<LayerPtr>> layers = co_await loader_.load_layers({key}, Priority::kMerge, {});
   const Result<LayerPtr> sum =
-      co_await sum_in_parallel(context_.workers, Priority::kMerge, std::move(*layers));
+      layers.ok() ? co_await sum_in_parallel(context_.workers, Priority::kMerge, std::move(*layers))
+                  : layers.error();
   if (sum.ok()) {
-    window.terms = {
-        {{.key = window.key, .layer = *sum, .part_row = window.find_part_row()}, window.key.tiles}};
+    const Fragment fragment{
+        .key = key, .layer = *sum, .part_row = co_await find_last_row(key.feed, key.range.end)};
+    co_await send_windows({{key, {{fragment, key.tiles}}}}, {{key.feed, generation}});
+  } else {
+    co_await announce_position(key.feed, key.range.end, generation);
   }
-  co_return sum.ok();
+  --reload_count_;
+}
+
+Task<> CellForwarder::announce_position(FeedId feed, std::uint64_t valid_end,
+                                        std::uint64_t generation) {
+  const PartRows::Row row = co_await find_last_row(feed, valid_end);
+  for (const NodeId receiver : receivers_) {
+    Delivery announcement = make_announcement(receiver, feed, {0, valid_end});
+    announcement.fragment.set_generation(generation);
+    if (row) {
+      announcement.fragment.set_part_row(*row);
+    }
+    queues_.enqueue_delivery(std::move(announcement));
+  }
+}
+
+Task<PartRows::Row> CellForwarder::find_last_row(FeedId feed, std::uint64_t valid_end) {
+  const OffsetRange range{valid_end - 1, valid_end};
+  if (parts_.get_rows().has_feed(feed)) {
+    co_return parts_.get_rows().find_row(feed, range);
+  }
+  const auto manifests = co_await parts_.read_manifests(feed, range);
+  if (manifests.ok() && cells_) {
+    for (const ManifestEntry& part : manifests->front()->parts) {
+      if ((part.tiles & tiles_).any()) {
+        co_return cells_->get_row(part.node);
+      }
+    }
+  }
+  co_return std::nullopt;
 }
 
 Task<> CellForwarder::wait_for_credit(TimePoint deadline) {
   const std::size_t max_bytes = get_memory_share(context_.memory, config_.delivery_memory_fraction);
   for (TimePoint now = Clock::now(); now < deadline; now = Clock::now()) {
-    if (queues_.has_credit(now - (config_.max_delivery_lag / 2), max_bytes)) {
+    if (reload_count_ <= kMaxPendingReloadCount &&
+        queues_.has_credit(now - (config_.max_delivery_lag / 2), max_bytes)) {
       break;
     }
     co_await sleep_for(kCreditCheckInterval);

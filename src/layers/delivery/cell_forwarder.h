@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "common/weighted_semaphore.h"
@@ -35,10 +37,13 @@ class CellForwarder {
   // Queues the windows that are complete or overdue for their owners.
   Task<> forward_windows();
 
-  // Waits while the queued windows are late or too large, which slows the feeds' leaders.
+  // Waits while the queued windows are late or too large, or many are being reloaded, which slows
+  // the feeds' leaders.
   Task<> wait_for_credit(TimePoint deadline);
 
  private:
+  using Generations = std::map<FeedId, std::uint64_t>;
+
   struct Owners {
     std::vector<NodeId> nodes;
     TileSplitter splitter;  // One part per node.
@@ -46,10 +51,16 @@ class CellForwarder {
 
   [[nodiscard]] bool is_holder(FeedId feed) const;
   Task<Status> forward_output();
+  // The terms of `windows` have layers. `generations` has their feeds.
+  Task<> send_windows(std::vector<AssembledWindow> windows, Generations generations);
   [[nodiscard]] static std::vector<Delivery> split_window(const AssembledWindow& window,
                                                           const Layer& sum, const Owners& owners);
-  // Reads the layer of a window whose fragments were dropped. Returns whether it succeeded.
-  Task<bool> reload_window(AssembledWindow& window);
+  // Reads a window whose fragments were dropped or have not arrived, once for all owners.
+  Task<> reload_window(LayerKey key, std::uint64_t generation);
+  // Tells the owners that windows below `valid_end` may never arrive.
+  Task<> announce_position(FeedId feed, std::uint64_t valid_end, std::uint64_t generation);
+  // Returns the row of the parts before `valid_end`, which owners that have restarted do not know.
+  Task<PartRows::Row> find_last_row(FeedId feed, std::uint64_t valid_end);
 
   ServiceContext& context_;
   const TileConfig& config_;
@@ -58,11 +69,13 @@ class CellForwarder {
   LayerStore& store_;
   Compactor& compactor_;
   LayerLoader& loader_;
+  PartReader& parts_ = loader_.get_part_reader();
   Distributor& distributor_;
   DeliveryQueues queues_;
   FragmentAssembler assembler_{config_.delivery_wait_timeout};
   WeightedSemaphore running_passes_{1};  // An announcement must not overtake a window.
 
+  std::size_t reload_count_ = 0;
   std::optional<Cells> cells_;
   std::size_t cell_ = 0;
   TileSet tiles_;

@@ -68,7 +68,7 @@ std::optional<std::uint32_t> AssembledWindow::find_part_row() const {
   std::int64_t balance = 0;
   for (const Term& term : terms) {
     const auto size = static_cast<std::int64_t>(term.fragment.key.range.size());
-    balance += term.fragment.part_row ? size : -size;
+    balance += term.fragment.part_row ? size : -3 * size;
     row = term.fragment.part_row ? term.fragment.part_row : row;
   }
   return balance >= 0 ? row : std::nullopt;
@@ -174,6 +174,9 @@ bool FragmentAssembler::update_window(FeedId feed, OffsetRange range, bool is_fi
   }
   if (tiles.any()) {
     output.windows.push_back(assemble_window(window.fragments, {feed, range, tiles}));
+  }
+  if (!is_complete) {
+    output.incomplete_windows.push_back({feed, range});
   }
   output.progress.push_back({feed, {is_complete ? range.begin : range.end, range.end}});
   return true;

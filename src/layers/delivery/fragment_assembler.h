@@ -30,7 +30,8 @@ struct AssembledWindow {
   [[nodiscard]] bool is_dropped() const { return !terms.front().fragment.layer; }
   // Requires !is_dropped().
   [[nodiscard]] LayerPtr sum_terms() const;
-  // Returns the part_row of its last term that has one, unless most of it came from whole frames.
+  // Returns the part_row of its last term that has one, unless over a quarter came from whole
+  // frames.
   [[nodiscard]] std::optional<std::uint32_t> find_part_row() const;
 
   LayerKey key;
@@ -46,6 +47,7 @@ class FragmentAssembler {
     // In the order of each feed: the windows whose owned tiles have all been returned, and empty
     // ranges at the ends of those that will stay incomplete.
     Cut progress;
+    Cut incomplete_windows;  // Those that end at one of these empty ranges and had fragments.
   };
 
   // A window stays incomplete if its fragments have not arrived within `timeout` of its last range.

@@ -26,6 +26,11 @@ void PartRows::record_window(FeedId feed, OffsetRange window, Row row) {
   }
 }
 
+bool PartRows::has_feed(FeedId feed) const {
+  const std::lock_guard lock(mutex_);
+  return feeds_.contains(feed);
+}
+
 void PartRows::erase_feed(FeedId feed) {
   const std::lock_guard lock(mutex_);
   feeds_.erase(feed);

@@ -25,6 +25,7 @@ class PartRows {
 
   // Ignores a window that precedes a recorded one.
   void record_window(FeedId feed, OffsetRange window, Row row);
+  [[nodiscard]] bool has_feed(FeedId feed) const;
   void erase_feed(FeedId feed);
 
   // Divides `range` where the row changes. Offsets outside the recorded windows count as the

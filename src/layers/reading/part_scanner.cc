@@ -85,8 +85,11 @@ Task<Status> PartScanner::scan_gap(LayerKey gap, Priority priority, std::vector<
     }
     // These frames are few, and nearly always small.
     for (const FrameRun& run : input.runs) {
-      reads.push_back(context_.workers.run(
-          priority, [&] { return sum_frames(run.frames, run.range, gap.tiles); }));
+      reads.push_back(is_small_scan(gap.range)
+                          ? read_shared_run(gap.feed, run, gap.tiles, priority)
+                          : context_.workers.run(priority, [&] {
+                              return sum_frames(run.frames, run.range, gap.tiles);
+                            }));
     }
     for (Result<LayerPtr>& layer : co_await gather_results(std::move(reads))) {
       TRAFMAT_CO_ASSIGN(layers.emplace_back(), std::move(layer));
@@ -94,6 +97,21 @@ Task<Status> PartScanner::scan_gap(LayerKey gap, Priority priority, std::vector<
     gap.range.begin = input.valid_end;
   }
   co_return Status{};
+}
+
+Task<Result<LayerPtr>> PartScanner::read_shared_run(FeedId feed, const FrameRun& run, TileSet tiles,
+                                                    Priority priority) {
+  const LayerKey key{feed, run.range, get_all_tiles()};
+  const auto sum_run = [this, key, &run]() -> Result<LayerPtr> {
+    if (LayerPtr cached = cache_.find_layer(key)) {
+      return cached;
+    }
+    TRAFMAT_ASSIGN(LayerPtr sum, sum_frames(run.frames, run.range));
+    return cache_.insert_layer(key, std::move(sum));
+  };
+  TRAFMAT_CO_ASSIGN(LayerPtr layer, co_await running_series_.run_task(
+                                        key, context_.workers.run(priority, sum_run)));
+  co_return co_await sum_in_parallel(context_.workers, priority, {layer}, {.tiles = tiles});
 }
 
 Task<Result<LayerPtr>> PartScanner::read_tiles(Series series, TileSet tiles, Priority priority) {

@@ -38,6 +38,9 @@ class PartScanner {
   Task<Status> scan_gaps(std::vector<LayerKey> gaps, Priority priority,
                          std::vector<LayerPtr>& layers);
   Task<Status> scan_gap(LayerKey gap, Priority priority, std::vector<LayerPtr>& layers);
+  // Decodes whole frames once for all who ask for a small range.
+  Task<Result<LayerPtr>> read_shared_run(FeedId feed, const FrameRun& run, TileSet tiles,
+                                         Priority priority);
   Task<Result<LayerPtr>> read_tiles(Series series, TileSet tiles, Priority priority);
   Task<Result<LayerPtr>> decode_series(const Series& series, Priority priority);
 

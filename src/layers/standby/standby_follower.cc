@@ -11,6 +11,7 @@ namespace {
 // After a gain of tiles, a node without tiles first learns where the feeds stand, and the queries
 // about a failed node's tiles go first.
 constexpr Duration kCheckInterval = std::chrono::milliseconds(500);
+constexpr Duration kCellCheckInterval = std::chrono::seconds(3);
 // A holder that lacks layers is rebuilding them, and frequent requests would slow it down.
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(4);
 // A busy standby fetches no layers for up to this long.
@@ -90,7 +91,10 @@ Task<> StandbyFollower::follow_tiles(Subscription& subscription) {
       co_await placement_applied_.wait();
     }
     const std::uint64_t gain_count = subscription.gain_count;
-    co_await sleep_for(delay);
+    // With cells, a fetch takes a request to each of many owners, for few links.
+    co_await sleep_for(&subscription == &standby_ && cluster_.get_placement()->has_cells()
+                           ? std::max(delay, kCellCheckInterval)
+                           : delay);
     if (gain_count != subscription.gain_count) {
       delay = kCheckInterval;
       continue;

@@ -17,6 +17,10 @@ constexpr std::size_t kMinMeanPartBytes = std::size_t{16} << 10;
 // so that a writer has two busy connections per cell.
 constexpr std::uint32_t kNextHolderWeight = 1 << 16;
 
+// A backlog makes the frames of a slow feed large. In a large cluster, splitting them would add the
+// parts' messages and audits to an overload.
+constexpr std::uint64_t kMinCellSplitByteRate = 1 << 20;
+
 struct NodeRoles {
   std::map<NodeId, TileSet> tiles;
   std::map<NodeId, TileSet> standby_tiles;
@@ -44,7 +48,8 @@ NodeRoles list_roles(const PlacementPtr& placement, FeedId feed) {
 }  // namespace
 
 Result<PartLayoutPtr> PartLayout::parse(const wire::PartLayout& message) {
-  PartLayout layout{.placement_version = message.placement_version()};
+  PartLayout layout{.placement_version = message.placement_version(),
+                    .min_split_byte_rate = message.min_split_byte_rate()};
   std::vector<TileSet> tile_sets;
   std::map<NodeId, DomainId> domains;
   TileSet assigned_tiles;
@@ -85,6 +90,7 @@ wire::PartLayout make_part_layout(const PlacementPtr& placement, FeedId feed) {
   if (!placement->is_formed() || placement->get_eligible_nodes().size() < kMinLayoutNodeCount) {
     return layout;
   }
+  layout.set_min_split_byte_rate(placement->has_cells() ? kMinCellSplitByteRate : 0);
   NodeRoles roles = list_roles(placement, feed);
   const FailureDomains domains(*placement);
   for (const NodeInfo& info : placement->nodes) {

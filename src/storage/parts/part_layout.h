@@ -46,8 +46,9 @@ struct PartLayout {
   std::uint64_t placement_version = 0;
   std::vector<PartNode> nodes;
   FailureDomains domains;
-  std::optional<TileSplitter> splitter;  // One tile set per node that has tiles.
-  std::size_t min_split_bytes = 0;       // A smaller frame stays whole.
+  std::optional<TileSplitter> splitter;   // One tile set per node that has tiles.
+  std::size_t min_split_bytes = 0;        // A smaller frame stays whole.
+  std::uint64_t min_split_byte_rate = 0;  // As in wire::PartLayout.
 };
 
 using PartLayoutPtr = std::shared_ptr<const PartLayout>;

@@ -89,9 +89,9 @@ ClusterShape draw_shape(Simulator& simulator, bool has_cells) {
                shape.node_count, shape.zone_count, shape.feed_count, shape.memory_limit_bytes,
                shape.max_cell_count);
   // The frames of the larger number of links are split into parts.
-  const std::size_t split_count = shape.node_count > 16 && shape.node_count <= shape.max_cell_count
-                                      ? 16'000 * shape.node_count
-                                      : 60'000;
+  const std::size_t split_count = shape.node_count > shape.max_cell_count ? 200'000
+                                  : shape.node_count > 16 ? 16'000 * shape.node_count
+                                                          : 60'000;
   const auto link_count = simulator.draw_element<std::size_t>({4'000, split_count, split_count});
   NodeGroup nodes(scheduler, directory, shape, key);
   ClusterClients clients(scheduler, nodes, key, link_count);

@@ -35,9 +35,12 @@ TEST(ClusterSimulationTest, EveryAnswerIsExactWhileNodesFailAndTilesMove) {
 }
 
 TEST(ClusterSimulationTest, EveryAnswerOfCellsIsExactWhileNodesFailAndTilesMove) {
+  double cell_read_count = 0;
   for (const std::uint64_t seed : list_seeds(2)) {
-    run_checked_simulation({.seed = seed, .has_cells = true});
+    cell_read_count += run_checked_simulation({.seed = seed, .has_cells = true})
+                           .max_calls_per_second["tile.read_cell"];
   }
+  EXPECT_GT(cell_read_count, 0);
 }
 
 TEST(ClusterSimulationTest, OtherNodesRefuseNoQueryWhileOneNodeFails) {

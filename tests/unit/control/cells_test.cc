@@ -140,10 +140,11 @@ TEST_F(RowControllerTest, IdleClusterKeepsAllRowsForItsFirstTraffic) {
   EXPECT_EQ(placement_.active_row_count, 0);
 }
 
-TEST_F(RowControllerTest, LightTrafficUsesFewRowsUntilItRises) {
-  add_samples(1.5, 2);
-  EXPECT_EQ(placement_.active_row_count, 2);
-  add_samples(5, 1);
+TEST_F(RowControllerTest, LightTrafficUsesOneRowUntilItRises) {
+  add_samples(0.9, 2);
+  add_samples(1.3, 2);
+  EXPECT_EQ(placement_.active_row_count, 1);
+  add_samples(2, 1);
   EXPECT_EQ(placement_.active_row_count, 0);
   add_samples(20, 1);
   add_samples(1, 20);
