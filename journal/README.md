@@ -155,6 +155,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [separate-machines-with-standbys](separate-machines-with-standbys.md) | `exchange`, `failover` and `wide` at 2 billion packets/s |
 | [cluster-simulation](cluster-simulation.md) | Unchanged nodes in virtual time, by replacing the C library's blocking calls |
 | [failover-on-one-machine](failover-on-one-machine.md) | A kill costs under 0.7 s at half load, and collapsed the first version at 70% |
+| [failover-under-load](failover-under-load.md) | Hedges amplified an overload, and now cost what they scan; a pause's 1.5 s was the analyst's timeout |
 | [peer-comparison](peer-comparison.md) | How GraphBLAS and ClickHouse are timed |
 | [whole-system-tuning](whole-system-tuning.md) | Priorities, threads and frame sizes for 0.1.0 |
 | [one-machine-costs](one-machine-costs.md) | What parts cost on one machine |
