@@ -97,6 +97,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [cursor-frontier-ids](cursor-frontier-ids.md) | A cursor names its frontier, so a rollback is detected |
 | [history-peaks](history-peaks.md) | Peaks of fixed intervals are stored in an index |
 | [deferred-peaks](deferred-peaks.md) | A skipped interval is evaluated later |
+| [rollups](rollups.md) | Bounded rankings of each interval add up to reports of a year |
 | [drill-down](drill-down.md) | Rows, columns and heat maps are selected from the owners' layers |
 | [export-pipeline](export-pipeline.md) | Exports stream in pages, with bounded memory |
 

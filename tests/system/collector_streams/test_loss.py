@@ -13,6 +13,7 @@ import pytest
 from harness.processes import (
     BINARY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, run_trafmat, suspend_process, wait_until)
 from harness.reference import HEADER, anonymize_addresses, check_answer, make_headers
+from harness.reports import wait_for_report
 from harness.sflow import SflowAgent, duplicate_udp_socket, find_free_udp_port, get_queued_bytes
 
 WINDOW_SIZE = 1 << 17
@@ -175,6 +176,8 @@ def test_restart_of_a_live_collector_is_unobserved_time_everywhere(start_cluster
         assert (answer["unobserved_seconds"], answer["windows"]) == (seconds, [windows[1]])
     point = cluster.api.get_json("/v1/history", level=18)["points"][-1]
     assert point["unobserved_seconds"] == seconds
+    report = wait_for_report(cluster.api, cluster.api.get_status()["feeds"][0]["valid_packets"])
+    assert report["unobserved_seconds"] == report["feeds"][0]["unobserved_seconds"] == seconds
     for command in [["query", "--level", 17, "--index", 1], ["windows", "--level", 17],
                     ["history", "--level", 18], ["status"]]:
         output = run_trafmat(*command, "--cluster", cluster.cluster_file).stdout

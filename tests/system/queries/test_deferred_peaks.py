@@ -10,6 +10,7 @@ import numpy as np
 from harness.api import Api
 from harness.processes import suspend_process, wait_until
 from harness.reference import make_headers
+from harness.reports import wait_for_report
 from system.queries.test_peaks import find_highest_peak
 
 SCAN_SIZE = 1 << 20
@@ -58,3 +59,9 @@ def test_scan_in_an_overtaken_interval_reaches_history_and_gauges(start_cluster)
     assert find_highest_peak(list_points(), "max_fan_out")["value"] == SCAN_SIZE
     wait_until(lambda: not any(point["step"]["skipped_peak_cuts"] for point in list_points()))
     wait_until(lambda: read_gauges().get("skipped_intervals") == 0)
+    packet_count = sequence + len(flood)
+    report = wait_for_report(api, packet_count)
+    assert report["valid_packets"] == report["top_sources"][0]["value"] == packet_count
+    assert (report["peaks"]["max_fan_out"]["value"], report["skipped_seconds"]) == (SCAN_SIZE, 0)
+    assert any("deferred the rankings" in path.read_text()
+               for path in cluster.directory.glob("logs/node-*.log"))

@@ -1,13 +1,14 @@
 import csv
 import io
 import re
+import time
 
 import numpy as np
 import pytest
 import trafmat
 from harness.collection import run_collect
 from harness.processes import run_trafmat, wait_until
-from harness.reference import make_headers
+from harness.reference import HEADER, make_headers
 from harness.reports import (
     RANKED_FIELDS, check_ranking, check_report, count_prefixes, parse_prefix, wait_for_report)
 from harness.volume import anonymize_records, compute_byte_metrics, make_records, send_records
@@ -135,6 +136,42 @@ def test_each_packet_counts_once_through_a_failover_a_clock_step_and_feed_change
     report = wait_for_report(api, count_valid(*feeds.values()), **{"from": "-7d"})
     check_report(report, cluster.key, feeds)
     assert report["lost_periods"] == []
+
+
+def test_rollups_outlive_packets_and_summaries(start_cluster):
+    cluster = start_cluster("--set", "retention_age=1s", "--set", "summary_retention_age=1s",
+                            node_count=1)
+    batch = np.full(1 << 22, np.array((1, 2, 0), HEADER))
+    for sequence in range(0, 2 << 27, len(batch)):
+        assert cluster.api.post_batch(0, sequence, batch).status == 200
+    report = wait_for_report(cluster.api, 2 << 27)
+    period = {"from": report["from"], "to": report["to"]}
+    wait_until(lambda: cluster.api.get_status()["feeds"][0].get("retention_floor"))
+
+    cluster.kill_node(0)
+    cluster.restart_node(0)
+    assert cluster.api.request("GET", f"/v1/query?from={report['from']}").status == 410
+    assert cluster.api.get_json("/v1/report", **period) == report
+    assert report["top_sources"][0]["value"] == 2 << 27
+
+
+def test_report_begins_after_the_expired_rollups(start_cluster):
+    api = start_cluster("--set", "rollup_retention_age=1s", node_count=1).api
+    headers = make_headers(0, 1000, invalid_share=0)
+    sent_count = 0
+
+    def get_truncated_report():
+        nonlocal sent_count
+        assert api.post_batch(0, sent_count, headers).status == 200
+        sent_count += len(headers)
+        time.sleep(0.5)
+        report = api.get_json("/v1/report")
+        return report["from"] > first["to"] and report
+
+    first = api.get_json("/v1/report")
+    wait_until(get_truncated_report)
+    assert api.post_batch(0, sent_count, headers).status == 200
+    assert wait_for_report(api, 1)["valid_packets"] <= sent_count  # The first batch has expired.
 
 
 def test_sampled_feeds_are_added_as_represented_packets(start_cluster, tmp_path):

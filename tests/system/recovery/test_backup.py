@@ -11,6 +11,7 @@ from harness.api import Api
 from harness.cluster import Cluster
 from harness.processes import run_trafmat, wait_until
 from harness.reference import check_answer, make_headers
+from harness.reports import wait_for_report
 from system.recovery.test_forced_takeover import format_current_time
 from system.recovery.test_recover import delete_etcd
 from system.recovery.test_restored_backup import request_status, run_admin
@@ -139,6 +140,7 @@ def test_backup_of_summaries_restores_history_without_packets(start_cluster, tmp
                .get("peaks_to", "") > end_time)
     target = "/v1/query?level=24&index=0"
     expected_bodies = read_bodies(cluster, [target])
+    report = wait_for_report(cluster.api, np.sum(headers["status"][:17_500_000] == 0))
     run_backup(cluster, backup, "--summaries-only")
     result = run_backup(cluster, backup, check=False)
     assert result.returncode == 1 and "another directory" in result.stderr
@@ -151,7 +153,11 @@ def test_backup_of_summaries_restores_history_without_packets(start_cluster, tmp
     assert request_status(cluster, cluster.read_token("operator")) == 401
     assert read_bodies(cluster, [target]) == expected_bodies
     assert cluster.api.request("GET", "/v1/export?level=20&feeds=0&index=1").status == 410
+    restored = cluster.api.get_json("/v1/report", **{"from": report["from"], "to": report["to"]})
+    assert all(restored[name] == report[name] for name in ("steps", "top_sources", "peaks"))
     cluster.api.send_headers(0, headers, begin=17_500_000)
+    valid_count = np.sum(headers["status"] == 0)
+    assert wait_for_report(cluster.api, valid_count)["valid_packets"] == valid_count
     check_answer(cluster.api.query(level=18, feeds=0, index=67), cluster.key, {0: headers})
 
 

@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from harness.processes import is_sanitizer_build, run_trafmat, suspend_process, wait_until
 from harness.reference import make_headers
+from harness.reports import wait_for_report
 from promises.machine import Control, build_shim
 from system.metadata.test_etcd_loss import FIRST_COUNT, site  # noqa: F401
 from system.metadata.test_etcd_startup import run_member_etcdctl
@@ -105,6 +106,19 @@ def test_peaks_from_before_the_addition_of_a_discarded_feed_are_kept(start_clust
     discard_feed_log(cluster, 1)
     wait_until(lambda: api.request_once("GET", "/v1/query?level=17&feeds=1").status == 404)
     assert get_peak_links(api) == 7
+
+
+def test_report_counts_the_packets_that_replace_discarded_ones_and_states_the_loss(start_cluster):
+    cluster = start_cluster(feed_count=1)
+    cluster.api.send_headers(0, make_headers(0, 3000, invalid_share=0))
+    wait_for_report(cluster.api, 3000)
+    discard_feed_log(cluster, 0)
+    cluster.api.send_headers(0, make_headers(1, 4000, invalid_share=0))
+
+    wait_until(lambda: cluster.api.get_json("/v1/report")["valid_packets"] > 3000)
+    report = cluster.api.get_json("/v1/report")
+    assert report["valid_packets"] == 7000
+    assert report["lost_periods"] and not any(report["is_exact"].values())
 
 
 def test_cursor_skips_no_window_that_replaced_a_discarded_one(start_cluster):
