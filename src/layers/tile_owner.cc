@@ -62,6 +62,27 @@ bool is_single_fragment(const AssembledWindow& window) {
   return window.terms.size() == 1 && window.terms.front().fragment.key == window.key;
 }
 
+// Most frames end just after a window boundary, so most sums only insert a few links into a copy of
+// a layer. That takes less time than passing the job to a worker and back.
+bool are_sums_cheap(std::span<const AssembledWindow> windows) {
+  constexpr std::size_t kMaxCopiedLinkCount = std::size_t{1} << 16;
+  std::size_t link_count = 0;
+  std::size_t inserted_link_count = 0;
+  for (const AssembledWindow& window : windows) {
+    if (is_single_fragment(window)) {
+      continue;
+    }
+    std::size_t largest_link_count = 0;
+    for (const auto& [fragment, tiles] : window.terms) {
+      inserted_link_count += fragment.layer->get_link_count();
+      largest_link_count = std::max(largest_link_count, fragment.layer->get_link_count());
+    }
+    link_count += largest_link_count;
+    inserted_link_count -= largest_link_count;
+  }
+  return link_count <= kMaxCopiedLinkCount && inserted_link_count < kMinWorkerLinkCount;
+}
+
 Task<> raise_priority_after(Duration delay, WorkContextPtr context) {
   co_await sleep_for(delay);
   context->merge_attributes({.priority = Priority::kQuery});
@@ -264,7 +285,7 @@ Task<> TileOwner::store_owned_windows() {
   const auto sum_window = [&](std::size_t index) {
     sums[index] = output.windows[index].sum_terms();
   };
-  if (std::ranges::all_of(output.windows, is_single_fragment)) {
+  if (are_sums_cheap(output.windows)) {
     std::ranges::transform(output.windows, sums.begin(), &AssembledWindow::sum_terms);
   } else {
     co_await context_.workers.run_parallel(Priority::kMerge, sums.size(), sum_window);

@@ -38,7 +38,7 @@ bool FrameSizer::ends_frame(OffsetRange batch, TimePoint now) const {
   }
   // A short frame is the rest of a window that the timer has divided.
   const Duration age = now - open_frame_.time;
-  if (level < kBlockLevel || age < max_delay_ / 4) {
+  if (level < kBlockLevel || age < max_delay_ / 2) {
     return false;
   }
   const std::uint64_t remaining_count =
