@@ -15,6 +15,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [flat-frames](flat-frames.md) | Cheaper and smaller frames for scans; collectors always pair windows |
 | [split-frames](split-frames.md) | The builder encodes one part per owner directly |
 | [paired-aggregation](paired-aggregation.md) | Both windows of a block are aggregated together; links are not kept across frames |
+| [frame-size](frame-size.md) | A frame ends at the highest window boundary within 250 ms, which halves its messages |
 
 ## Collectors
 
@@ -139,6 +140,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [rpc](rpc.md) | Own framing over TCP and TLS, with CUBIC |
 | [send-window](send-window.md) | Bulk data stays out of a slow link's queue |
 | [wakeups](wakeups.md) | What the event loops spend per call, fewer thread wakeups, and the options that gained nothing |
+| [cold-cores](cold-cores.md) | What a wakeup and a new page cost; profile-guided optimization gained 2% |
 | [host-name-lookups](host-name-lookups.md) | Lookups are cached, and block no event loop |
 | [scheduler](scheduler.md) | One scheduler shares threads, memory and links between classes of work |
 | [allocator](allocator.md) | When jemalloc returns freed memory |
