@@ -77,8 +77,8 @@ bool can_majority_spill(const LoadSample& sample, const std::vector<NodeId>& own
 void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
                                         Placement& placement) {
   update_cooldown(now, placement);
-  is_rebuilding_after_failure_ &= sample.is_recovering || now < cooldown_end_time_;
-  const bool is_cooling_down = now < cooldown_end_time_ || is_rebuilding_after_failure_;
+  is_rebuilding_lost_tiles_ &= sample.is_recovering || now < cooldown_end_time_;
+  const bool is_cooling_down = now < cooldown_end_time_ || is_rebuilding_lost_tiles_;
   overloaded_count_ = release_nodes(now, placement);
   std::vector<NodeId> owners = placement.get_eligible_nodes();
   std::erase_if(owners, [&](NodeId id) { return placement.is_node_overloaded(id); });
@@ -128,11 +128,12 @@ void OverloadDetector::update_cooldown(TimePoint now, const Placement& placement
     const bool is_repeated = now < cooldown_end_time_ + (2 * cooldown_);
     cooldown_ = is_repeated ? std::clamp(2 * cooldown_, kMinCooldown, kMaxCooldown) : kMinCooldown;
     cooldown_end_time_ = now + cooldown_;
+    is_rebuilding_lost_tiles_ = true;
   }
   const std::size_t down_count = placement.nodes.size() - placement.get_up_nodes().size();
   if (down_count > std::exchange(down_count_, down_count)) {
     cooldown_end_time_ = std::max(cooldown_end_time_, now + kMinCooldown);
-    is_rebuilding_after_failure_ = true;
+    is_rebuilding_lost_tiles_ = true;
   }
 }
 

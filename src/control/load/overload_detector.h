@@ -35,7 +35,7 @@ class OverloadDetector {
 
   std::map<NodeId, Node> nodes_;
   // A rebuild delays healthy nodes, and moving their tiles would start another one.
-  bool is_rebuilding_after_failure_ = false;
+  bool is_rebuilding_lost_tiles_ = false;
   std::size_t down_count_ = 0;  // These two describe the previous placement.
   std::size_t overloaded_count_ = 0;
   Duration cooldown_{};  // Of the last overload.

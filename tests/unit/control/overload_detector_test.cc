@@ -156,6 +156,16 @@ TEST_F(OverloadDetectorTest, NoNodeIsOverloadedUntilTheRebuildAfterAFailureEnds)
   EXPECT_THAT(run_for(250ms), ElementsAre(2));
 }
 
+TEST_F(OverloadDetectorTest, NoNodeIsOverloadedUntilTheRebuildAfterAnOverloadEnds) {
+  delays_[2] = 1;
+  ASSERT_THAT(run_for(1s), ElementsAre(2));
+  is_recovering_ = true;
+  delays_[3] = 1;
+  EXPECT_THAT(run_for(20s), ElementsAre(2));
+  is_recovering_ = false;
+  EXPECT_THAT(run_for(250ms), ElementsAre(2, 3));
+}
+
 TEST_F(OverloadDetectorTest, RebuildThatDelaysManyNodesOverloadsNone) {
   placement_.find_node(9)->is_up = false;
   is_recovering_ = true;
