@@ -19,6 +19,8 @@ constexpr std::uint64_t kMaxRequestPacketCount = std::uint64_t{1} << 23;
 constexpr std::size_t kMaxRequestRangeCount = 64;
 // A node has about this many full requests in flight.
 constexpr std::uint64_t kConcurrentRequestCount = 4;
+// A response and its decoded layers, relative to the response.
+constexpr std::size_t kResponseMemoryFactor = 4;
 
 // A former owner usually has a queue of queries, which the move is to relieve. Behind them, each
 // request for its layers would take seconds.
@@ -47,7 +49,8 @@ LayerFetcher::LayerFetcher(ServiceContext& context, const TileConfig& config,
                            const Executor& executor, ClusterView& cluster,
                            const LayerCatalog& catalog, LayerStore& store, LayerTransfer& transfer,
                            std::function<bool()> is_rebuilding)
-    : config_(config),
+    : memory_(context.memory),
+      config_(config),
       cluster_(cluster),
       catalog_(catalog),
       store_(store),
@@ -203,10 +206,12 @@ Task<Result<Cut>> LayerFetcher::call_holder(const Request& request, Fetch& fetch
   }
   TRAFMAT_CO_ASSIGN(auto response, std::move(call.get_value()));
   fetch.outcome.is_temporary |= response.message.is_rebuilding();
+  LayerBatch batch{response.message.batch(), std::move(response.attachments)};
+  const MemoryReservation reservation =
+      co_await memory_.reserve_for_job(kResponseMemoryFactor * batch.count_bytes());
   TRAFMAT_CO_ASSIGN(
       const std::uint64_t link_count,
-      co_await transfer_.store_batch({response.message.batch(), std::move(response.attachments)},
-                                     get_fetch_priority(fetch.purpose)));
+      co_await transfer_.store_batch(std::move(batch), get_fetch_priority(fetch.purpose)));
   copied_links_.Increment(static_cast<double>(link_count));
   co_return from_wire(response.message.remaining_ranges());
 }

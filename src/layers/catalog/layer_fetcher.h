@@ -62,6 +62,7 @@ class LayerFetcher {
   Task<Result<Cut>> call_holder(const Request& request, Fetch& fetch);
   Task<RpcResult<wire::LayerFetchResponse>> handle_fetch(wire::LayerFetchRequest request);
 
+  MemoryBudget& memory_;
   const TileConfig& config_;
   ClusterView& cluster_;
   const LayerCatalog& catalog_;
