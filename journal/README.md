@@ -143,6 +143,8 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [cold-cores](cold-cores.md) | What a wakeup and a new page cost; profile-guided optimization gained 2% |
 | [host-name-lookups](host-name-lookups.md) | Lookups are cached, and block no event loop |
 | [scheduler](scheduler.md) | One scheduler shares threads, memory and links between classes of work |
+| [memory-arbiter](memory-arbiter.md) | Pools with minimums, and a queue of jobs that is ordered by what they can wait for |
+| [overload-backlog](overload-backlog.md) | Evaluations are limited while several analysts' small ones are slow and any workers are late |
 | [allocator](allocator.md) | When jemalloc returns freed memory |
 | [command-output](command-output.md) | Tables and CSV state their cut |
 | [console-and-python-client](console-and-python-client.md) | The libraries and costs of both clients |
