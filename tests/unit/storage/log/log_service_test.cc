@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "unit/storage/log/log_fixture.h"
 
 namespace trafmat {
@@ -45,6 +47,32 @@ TEST_P(LogClusterSizeTest, RecordsSurviveRestartOfAllNodes) {
 }
 
 INSTANTIATE_TEST_SUITE_P(NodeCounts, LogClusterSizeTest, testing::Values(1, 2, 3, 5));
+
+TEST_F(LogServiceTest, ConfirmingManyTailsTakesFewerCallsThanLogs) {
+  constexpr LogId kFeedCount = 60;
+  options_.feed_count = kFeedCount;
+  start_cluster(3);
+  std::vector<LogId> feeds(kFeedCount);
+  std::iota(feeds.begin(), feeds.end(), 0);
+  const auto count_probe_calls = [&] {
+    double call_count = 0;
+    for (NodeId node = 0; node < 3; ++node) {
+      Metrics& metrics = cluster_->get_node(node).context.metrics;
+      call_count +=
+          metrics.get_counter("rpc_requests_total", "", {{"method", "log.replica.probe"}}).Value();
+    }
+    return call_count;
+  };
+  // The leaders' periodic probes can coincide with an attempt.
+  EXPECT_TRUE(wait_until([&] {
+    const double initial_count = count_probe_calls();
+    const auto tails = call_logs(
+        0, [&](LogService& logs) { return logs.get_tails(feeds, Consistency::kConfirmed); });
+    const double call_count = count_probe_calls() - initial_count;
+    return std::ranges::all_of(tails, &Result<LogTail>::ok) && call_count > 0 &&
+           call_count < kFeedCount / 2.0;
+  }));
+}
 
 TEST_F(LogServiceTest, BoundariesAreEqualBeforeAndAfterTakeover) {
   pattern_.valid_count = 3 << (kMinLevel - 1);
