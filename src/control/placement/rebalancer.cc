@@ -25,6 +25,9 @@ constexpr Duration kPollTimeout = 5s;
 // A starved process delays every message, although its workers' queues can be empty. It is stalled
 // while a timer of this duration takes more than twice as long.
 constexpr Duration kStallCheckInterval = 100ms;
+// The queries of an overloaded cluster all queue on its slowest node, however little slower that
+// is. Their delay counts only up to less than what OverloadDetector tolerates in a busy cluster.
+constexpr Duration kMaxQueryDelay = 2s;
 constexpr int kSamplesPerBalanceInterval = 4;
 constexpr Duration kPreparationCheckInterval = 50ms;
 // Tiles then move although their receivers are unprepared.
@@ -146,10 +149,11 @@ Task<RpcResult<wire::NodeLoadResponse>> Rebalancer::measure_load() {
   response.set_has_failed_spill(has_failed_spill_.exchange(false));
   response.set_frame_byte_rate(static_cast<double>(frame_bytes_.exchange(0)) / seconds);
   response.set_has_writable_disk(has_writable_disk_);
-  response.set_queueing_seconds(
-      std::max(to_seconds(std::max({workers_.get_queueing_delay(Priority::kMerge),
-                                    disk_delay_.load(), stall_time_})),
-               starved_share * to_seconds(workers_.get_queueing_delay(Priority::kQuery))));
+  response.set_queueing_seconds(std::max(
+      to_seconds(std::max(
+          {workers_.get_queueing_delay(Priority::kMerge), disk_delay_.load(), stall_time_})),
+      starved_share *
+          to_seconds(std::min(workers_.get_queueing_delay(Priority::kQuery), kMaxQueryDelay))));
   utilization_.Set(response.utilization());
   for (const auto& [peer, delay] : monitor_.get_heartbeat_delays()) {
     (*response.mutable_heartbeat_delay_seconds())[peer] = delay;
