@@ -30,18 +30,23 @@ void join_rankings(const BoundedRanking& left, const BoundedRanking& right, Visi
 template <typename Key>
 void mark_highest(std::span<const BoundedValue> entries, std::size_t count, Key get_key,
                   std::vector<bool>& marks) {
-  std::vector<std::uint64_t> keys(entries.size());
+  std::vector<std::remove_cvref_t<std::invoke_result_t<Key, const BoundedValue&>>> keys(
+      entries.size());
   std::ranges::transform(entries, keys.begin(), get_key);
   const auto first_unmarked = keys.begin() + static_cast<std::ptrdiff_t>(count);
   std::ranges::nth_element(keys, first_unmarked, std::ranges::greater());
-  const std::uint64_t threshold = *first_unmarked;
+  const auto threshold = *first_unmarked;
   std::ptrdiff_t tie_count = std::count(keys.begin(), first_unmarked, threshold);
   for (std::size_t index = 0; index < entries.size(); ++index) {
-    const std::uint64_t key = std::invoke(get_key, entries[index]);
+    const auto key = std::invoke(get_key, entries[index]);
     if (key > threshold || (key == threshold && tie_count-- > 0)) {
       marks[index] = true;
     }
   }
+}
+
+__uint128_t get_tightness(const BoundedValue& entry) {
+  return __uint128_t{~entry.max_error} << 64 | entry.value;
 }
 
 void remove_unmarked(const std::vector<bool>& marks, BoundedRanking& ranking) {
@@ -73,22 +78,43 @@ BoundedRanking& BoundedRanking::operator+=(const BoundedRanking& other) {
   return *this;
 }
 
-void BoundedRanking::truncate_entries(std::size_t entry_count) {
+void BoundedRanking::truncate_entries(std::size_t entry_count,
+                                      std::span<const std::uint32_t> preferred) {
   if (entries.size() > entry_count) {
     std::vector<bool> is_kept(entries.size());
-    mark_highest(entries, entry_count, &BoundedValue::value, is_kept);
+    const auto get_priority = [&](const BoundedValue& entry) {
+      return std::ranges::binary_search(preferred, entry.address) ? UINT64_MAX : entry.value;
+    };
+    mark_highest(entries, entry_count, get_priority, is_kept);
     remove_unmarked(is_kept, *this);
   }
 }
 
 void BoundedRanking::accumulate_ranking(const BoundedRanking& other, std::size_t capacity) {
   *this += other;
-  if (entries.size() > 2 * capacity) {
+  if (entries.size() > 3 * capacity) {
     std::vector<bool> is_kept(entries.size());
     mark_highest(entries, capacity, &BoundedValue::value, is_kept);
     mark_highest(entries, capacity / 2, &BoundedValue::get_upper_bound, is_kept);
+    mark_highest(entries, capacity / 4, get_tightness, is_kept);
     remove_unmarked(is_kept, *this);
   }
+}
+
+std::vector<std::uint32_t> BoundedRanking::list_addresses() const {
+  std::vector<std::uint32_t> addresses(entries.size());
+  std::ranges::transform(entries, addresses.begin(), &BoundedValue::address);
+  return addresses;
+}
+
+std::vector<std::uint32_t> BoundedRanking::list_tightest_addresses(std::size_t count) const {
+  BoundedRanking tightest = *this;
+  if (entries.size() > count) {
+    std::vector<bool> is_kept(entries.size());
+    mark_highest(entries, count, get_tightness, is_kept);
+    remove_unmarked(is_kept, tightest);
+  }
+  return tightest.list_addresses();
 }
 
 void BoundedRanking::add_unranked_value(std::uint64_t value) {
@@ -105,7 +131,7 @@ void BoundedRanking::set_exact_values(std::span<const std::uint32_t> addresses,
                                       std::span<const std::uint64_t> values) {
   remove_addresses(addresses);
   for (std::size_t index = 0; index < addresses.size(); ++index) {
-    if (values[index] != 0) {
+    if (values[index] != 0 || max_unlisted_value != 0) {
       entries.push_back({addresses[index], values[index]});
     }
   }

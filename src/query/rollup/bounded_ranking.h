@@ -29,12 +29,18 @@ struct BoundedRanking {
   // Takes O(entries of both) time.
   BoundedRanking& operator+=(const BoundedRanking& other);
 
-  // Keeps the `entry_count` entries with the highest values.
-  void truncate_entries(std::size_t entry_count);
+  // Keeps `entry_count` entries: those of `preferred`, which must be increasing, and then those
+  // with the highest values.
+  void truncate_entries(std::size_t entry_count, std::span<const std::uint32_t> preferred = {});
 
-  // Adds `other`, and keeps between `capacity` and twice as many entries. Some are those with the
-  // highest upper bounds, so that repeated calls do not inflate max_unlisted_value.
+  // Adds `other`, and keeps between `capacity` and three times as many entries. Some are those with
+  // the highest upper bounds, so that repeated calls do not inflate max_unlisted_value, and some
+  // are those with the smallest errors.
   void accumulate_ranking(const BoundedRanking& other, std::size_t capacity);
+
+  // Both return increasing addresses: all, or the `count` with the smallest errors.
+  [[nodiscard]] std::vector<std::uint32_t> list_addresses() const;
+  [[nodiscard]] std::vector<std::uint32_t> list_tightest_addresses(std::size_t count) const;
 
   // Accounts for further traffic of unknown addresses, whose total is at most `value`.
   void add_unranked_value(std::uint64_t value);

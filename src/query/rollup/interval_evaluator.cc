@@ -85,7 +85,7 @@ Task<Result<Rollup>> IntervalEvaluator::rank_interval(IntervalCut cut) {
 
 Task<Result<Rollup>> IntervalEvaluator::scan_rankings(std::vector<SampledRange> ranges,
                                                       std::uint64_t packet_count) {
-  const std::shared_ptr<const Rollup> watched = watched_;
+  const std::shared_ptr<const WatchedAddresses> watched = watched_;
   TRAFMAT_CO_ASSIGN(Rollup rollup, co_await retry_attempt(retry_timeout_, [&](TimePoint) {
                       return scanner_.scan_ranges(ranges, *watched);
                     }));
@@ -101,7 +101,8 @@ Task<Result<Rollup>> IntervalEvaluator::scan_rankings(std::vector<SampledRange> 
     next_large_rescan_time_ = Clock::now() + kLargeRescanPeriod;
   }
   if (needs_rescan) {
-    if (Result<Rollup> refined = co_await scanner_.scan_ranges(ranges, rollup)) {
+    const WatchedAddresses found{rollup, watched->persistent};
+    if (Result<Rollup> refined = co_await scanner_.scan_ranges(ranges, found)) {
       co_return refined;
     }
   }

@@ -19,8 +19,10 @@ class IntervalEvaluator {
   // Adds the other totals of `cut` to `rollup`. Reads no packets.
   Task<Status> add_totals(const IntervalCut& cut, Rollup& rollup);
 
-  // The addresses that `rollup` ranks get exact values in the next interval.
-  void watch_addresses(Rollup rollup) { watched_ = std::make_shared<Rollup>(std::move(rollup)); }
+  // Applies to the later calls of rank_interval().
+  void watch_addresses(WatchedAddresses watched) {
+    watched_ = std::make_shared<WatchedAddresses>(std::move(watched));
+  }
 
  private:
   Task<Result<Rollup>> scan_rankings(std::vector<SampledRange> ranges, std::uint64_t packet_count);
@@ -29,7 +31,7 @@ class IntervalEvaluator {
   LogService& logs_;
   SummaryProvider& summaries_;
   RankingScanner& scanner_;
-  std::shared_ptr<const Rollup> watched_ = std::make_shared<Rollup>();
+  std::shared_ptr<const WatchedAddresses> watched_ = std::make_shared<WatchedAddresses>();
   TimePoint next_large_rescan_time_ = TimePoint::min();
 };
 

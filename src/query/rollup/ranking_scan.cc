@@ -166,19 +166,18 @@ class ShardCounter {
   std::uint64_t packet_count_ = 0;
 };
 
-void add_watch_list(BoundedRankings rankings, std::size_t address_count,
-                    wire::RankingScanRequest& request) {
-  for (BoundedRanking& ranking : rankings) {
-    ranking.truncate_entries(address_count);
-    wire::WatchedAddresses& watched = *request.add_watched();
-    for (const BoundedValue& entry : ranking.entries) {
-      watched.add_addresses(entry.address);
-    }
+void add_watch_list(BoundedRankings recent, const BoundedRankings& persistent,
+                    std::size_t address_count, wire::RankingScanRequest& request) {
+  for (std::size_t index = 0; index < kRankingCount; ++index) {
+    BoundedRanking& ranking = recent[index] += persistent[index];
+    ranking.truncate_entries(address_count, persistent[index].list_addresses());
+    const std::vector<std::uint32_t> addresses = ranking.list_addresses();
+    request.add_watched()->mutable_addresses()->Assign(addresses.begin(), addresses.end());
   }
 }
 
 wire::RankingScanRequest make_request(const std::vector<SampledRange>& ranges, const Cut& cut,
-                                      const Rollup& watched, std::size_t shard_count) {
+                                      const WatchedAddresses& watched, std::size_t shard_count) {
   wire::RankingScanRequest request;
   for (const auto& [range, sampling_rate] : ranges) {
     wire::RankingScanRequest::SampledRange& entry = *request.add_ranges();
@@ -192,12 +191,12 @@ wire::RankingScanRequest make_request(const std::vector<SampledRange>& ranges, c
   const std::size_t stored_count = get_feed_entry_count(RollupTier::kInterval, cut.size());
   request.set_feed_entry_count(std::min(stored_count, affordable_count));
   request.set_merged_entry_count(get_merged_entry_count(RollupTier::kInterval));
-  add_watch_list(watched.head.traffic.rankings, request.merged_entry_count(), request);
+  add_watch_list(watched.recent.head.traffic.rankings, watched.persistent.head.traffic.rankings,
+                 request.merged_entry_count(), request);
   for (const FeedRange& entry : cut) {
-    const auto traffic = watched.feed_traffic.find(entry.feed);
-    add_watch_list(
-        traffic == watched.feed_traffic.end() ? BoundedRankings() : traffic->second.rankings,
-        std::min(stored_count, 3 * affordable_count), request);
+    add_watch_list(watched.recent.get_feed_rankings(entry.feed),
+                   watched.persistent.get_feed_rankings(entry.feed),
+                   std::min(stored_count, 3 * affordable_count), request);
   }
   return request;
 }
@@ -254,7 +253,7 @@ RankingScanner::RankingScanner(ServiceContext& context, ClusterView& cluster, La
 }
 
 Task<Result<Rollup>> RankingScanner::scan_ranges(const std::vector<SampledRange>& ranges,
-                                                 const Rollup& watched) {
+                                                 const WatchedAddresses& watched) {
   Cut cut;
   for (const auto& [entry, sampling_rate] : ranges) {
     if (cut.empty() || cut.back().feed != entry.feed) {
@@ -285,7 +284,7 @@ Task<Result<Rollup>> RankingScanner::scan_ranges(const std::vector<SampledRange>
       rollup.feed_traffic[cut[index].feed].rankings =
           finish_rankings(std::move(selections[index + 1]));
     }
-    rollup.truncate_rankings();
+    rollup.truncate_rankings(&watched.persistent);
     return rollup;
   });
 }

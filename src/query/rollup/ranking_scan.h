@@ -7,7 +7,7 @@
 #include "layers/layer_source.h"
 #include "query/execute/job_context.h"
 #include "query/history/peak_evaluation.h"
-#include "query/rollup/rollup.h"
+#include "query/rollup/address_watch.h"
 
 namespace trafmat {
 
@@ -18,8 +18,9 @@ class RankingScanner {
   RankingScanner(ServiceContext& context, ClusterView& cluster, LayerSource& layers);
 
   // Returns an interval that has only rankings, and totals of bytes. `ranges` must be in feed
-  // order, and those of a feed consecutive. The addresses that `watched` ranks get exact values.
-  Task<Result<Rollup>> scan_ranges(const std::vector<SampledRange>& ranges, const Rollup& watched);
+  // order, and those of a feed consecutive.
+  Task<Result<Rollup>> scan_ranges(const std::vector<SampledRange>& ranges,
+                                   const WatchedAddresses& watched);
 
  private:
   JobContext context_;

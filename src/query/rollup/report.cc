@@ -81,6 +81,14 @@ std::size_t find_step(const std::vector<UnixMicros>& times, UnixMicros time) {
   return std::upper_bound(times.begin() + 1, times.end() - 1, time) - times.begin() - 1;
 }
 
+RankingMask select_requested_rankings(const ReportRequest& request) {
+  RankingMask rankings;
+  for (const Axis axis : kAxes) {
+    rankings.set(get_ranking_index(axis, request.prefix_length, request.weight));
+  }
+  return rankings;
+}
+
 // What one rollup adds to a report.
 struct ReportTerm {
   std::vector<SeriesPoint> series;  // In any order.
@@ -92,7 +100,7 @@ class PeriodCollector {
  public:
   PeriodCollector(const RollupReader& reader, const ReportRequest& request,
                   std::vector<UnixMicros> step_times)
-      : reader_(reader),
+      : reader_(reader.select_rankings(select_requested_rankings(request))),
         request_(request),
         report_{.time = {step_times.front(), step_times.back()},
                 .step_times = step_times,
@@ -250,7 +258,7 @@ class PeriodCollector {
     return values[higher_count];
   }
 
-  const RollupReader& reader_;
+  const RollupReader reader_;
   const ReportRequest& request_;
   RollupTier max_tier_ = RollupTier::kDay;  // Whose series resolve the steps.
   PeriodReport report_;

@@ -113,16 +113,31 @@ void Rollup::add_child(const Rollup& child) {
   }
 }
 
-void Rollup::truncate_rankings() {
-  for (BoundedRanking& ranking : head.traffic.rankings) {
-    ranking.truncate_entries(get_merged_entry_count(head.link.tier));
-  }
-  for (auto& [feed, traffic] : feed_traffic) {
-    for (std::size_t index = 0; index < kRankingCount; ++index) {
-      traffic.rankings[index].truncate_entries(get_feed_entry_count(
-          head.link.tier, feed_traffic.size(), get_ranking_prefix_length(index)));
+void Rollup::truncate_rankings(const Rollup* preferred) {
+  const RollupTier tier = head.link.tier;
+  const Rollup empty;
+  preferred = preferred == nullptr ? &empty : preferred;
+  const auto truncate_ranking = [&](BoundedRanking& ranking, std::size_t count,
+                                    const BoundedRanking& other) {
+    ranking.truncate_entries(count, tier == RollupTier::kInterval
+                                        ? other.list_addresses()
+                                        : ranking.list_tightest_addresses(count / 2));
+  };
+  for (std::size_t index = 0; index < kRankingCount; ++index) {
+    truncate_ranking(head.traffic.rankings[index], get_merged_entry_count(tier),
+                     preferred->head.traffic.rankings[index]);
+    const std::size_t count =
+        get_feed_entry_count(tier, feed_traffic.size(), get_ranking_prefix_length(index));
+    for (auto& [feed, traffic] : feed_traffic) {
+      truncate_ranking(traffic.rankings[index], count, preferred->get_feed_rankings(feed)[index]);
     }
   }
+}
+
+const BoundedRankings& Rollup::get_feed_rankings(FeedId feed) const {
+  static const BoundedRankings kEmpty;
+  const auto traffic = feed_traffic.find(feed);
+  return traffic == feed_traffic.end() ? kEmpty : traffic->second.rankings;
 }
 
 std::size_t get_merged_entry_count(RollupTier tier) { return 128 * get_entry_factor(tier); }

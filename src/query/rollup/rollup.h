@@ -134,7 +134,12 @@ struct Rollup {
 
   // Adds a rollup of a lower tier. Call truncate_rankings() after the last one.
   void add_child(const Rollup& child);
-  void truncate_rankings();
+  // An interval prefers the addresses that `preferred` ranks. A parent prefers those that all its
+  // children list. An address that is large in the long run thus stays exact while it is small.
+  void truncate_rankings(const Rollup* preferred = nullptr);
+
+  // Returns empty rankings for an unknown feed.
+  [[nodiscard]] const BoundedRankings& get_feed_rankings(FeedId feed) const;
 };
 
 // How many entries each ranking of a stored rollup has.

@@ -55,13 +55,13 @@ wire::RollupTraffic encode_traffic(const RollupTraffic& traffic) {
   }
   for (std::size_t index = 0; index < kRankingCount; ++index) {
     if (traffic.rankings[index] != BoundedRanking{}) {
-      *message.add_rankings() = encode_ranking(traffic.rankings[index], index);
+      message.add_rankings(encode_ranking(traffic.rankings[index], index).SerializeAsString());
     }
   }
   return message;
 }
 
-Result<RollupTraffic> decode_traffic(const wire::RollupTraffic& message) {
+Result<RollupTraffic> decode_traffic(const wire::RollupTraffic& message, RankingMask rankings) {
   const bool has_bytes = !message.series_bytes().empty();
   if (message.series_time_deltas_size() != message.series_packets_size() ||
       (has_bytes && message.series_bytes_size() != message.series_packets_size())) {
@@ -79,13 +79,25 @@ Result<RollupTraffic> decode_traffic(const wire::RollupTraffic& message) {
     traffic.series.push_back(
         {time, message.series_packets(index), has_bytes ? message.series_bytes(index) : 0});
   }
-  for (const wire::BoundedRanking& entry : message.rankings()) {
-    if (entry.axis() < kAxes.size() && is_rollup_prefix_length(entry.prefix_length()) &&
-        entry.weight() <= static_cast<std::uint32_t>(Weight::kBytes)) {
-      const std::size_t index = get_ranking_index(kAxes[entry.axis()], entry.prefix_length(),
-                                                  static_cast<Weight>(entry.weight()));
-      TRAFMAT_ASSIGN(traffic.rankings[index], decode_ranking(entry));
+  wire::RankingKey key;
+  wire::BoundedRanking ranking;
+  for (const std::string& bytes : message.rankings()) {
+    if (!key.ParseFromString(bytes)) {
+      return make_format_error("ranking");
     }
+    if (key.axis() >= kAxes.size() || !is_rollup_prefix_length(key.prefix_length()) ||
+        key.weight() > static_cast<std::uint32_t>(Weight::kBytes)) {
+      continue;
+    }
+    const std::size_t index = get_ranking_index(kAxes[key.axis()], key.prefix_length(),
+                                                static_cast<Weight>(key.weight()));
+    if (!rankings[index]) {
+      continue;
+    }
+    if (!ranking.ParseFromString(bytes)) {
+      return make_format_error("ranking");
+    }
+    TRAFMAT_ASSIGN(traffic.rankings[index], decode_ranking(ranking));
   }
   return traffic;
 }
@@ -178,7 +190,8 @@ wire::RollupHead encode_head(const RollupHead& head) {
   return message;
 }
 
-Result<RollupHead> decode_head(const wire::RollupHead& message, std::uint64_t sequence) {
+Result<RollupHead> decode_head(const wire::RollupHead& message, std::uint64_t sequence,
+                               RankingMask rankings) {
   TRAFMAT_ASSIGN(const RollupChild self, decode_child(message.link()));
   RollupHead head{.link = self.link, .peaks = self.peaks};
   if (head.link.sequence != sequence) {
@@ -190,7 +203,7 @@ Result<RollupHead> decode_head(const wire::RollupHead& message, std::uint64_t se
     }
     head.feeds[entry.feed()] = {from_wire(entry), sequence - entry.traffic_distance()};
   }
-  TRAFMAT_ASSIGN(head.traffic, decode_traffic(message.traffic()));
+  TRAFMAT_ASSIGN(head.traffic, decode_traffic(message.traffic(), rankings));
   for (const wire::RollupLink& entry : message.children()) {
     TRAFMAT_ASSIGN(const RollupChild child, decode_child(entry));
     // A descent therefore ends after one read per tier.
@@ -307,15 +320,15 @@ std::vector<std::string> encode_rollup(Rollup& rollup, std::uint64_t first_seque
 std::string encode_empty_rollup_record() { return create_record().SerializeAsString(); }
 
 Result<RollupRecord> decode_rollup_record(std::string_view payload, std::uint64_t sequence,
-                                          std::span<const FeedId> feeds) {
+                                          std::span<const FeedId> feeds, RankingMask rankings) {
   TRAFMAT_ASSIGN(const auto message, parse_message<wire::RollupRecord>(payload));
   RollupRecord record;
   if (message.has_head()) {
-    TRAFMAT_ASSIGN(record.head, decode_head(message.head(), sequence));
+    TRAFMAT_ASSIGN(record.head, decode_head(message.head(), sequence, rankings));
   }
   for (const wire::RollupTraffic& entry : message.feeds()) {
     if (std::ranges::binary_search(feeds, entry.feed())) {
-      TRAFMAT_ASSIGN(record.feed_traffic[entry.feed()], decode_traffic(entry));
+      TRAFMAT_ASSIGN(record.feed_traffic[entry.feed()], decode_traffic(entry, rankings));
     }
   }
   return record;

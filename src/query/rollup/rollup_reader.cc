@@ -15,7 +15,8 @@ Error make_missing_error(std::uint64_t sequence, std::string_view part) {
 Task<Result<RollupHead>> RollupReader::read_head(std::uint64_t sequence) const {
   TRAFMAT_CO_ASSIGN(const SharedBytes payload, co_await read_payload_(sequence));
   TRAFMAT_CO_ASSIGN(RollupRecord record, co_await run_on_worker([&] {
-                      return decode_rollup_record(as_string_view(payload.span()), sequence, {});
+                      return decode_rollup_record(as_string_view(payload.span()), sequence, {},
+                                                  rankings_);
                     }));
   if (!record.head) {
     co_return make_missing_error(sequence, "a head");
@@ -36,8 +37,8 @@ Task<Status> RollupReader::read_feed_traffic(const RollupHead& head, FeedPredica
   for (const auto& [sequence, feeds] : feeds_by_sequence) {
     TRAFMAT_CO_ASSIGN(const SharedBytes payload, co_await read_payload_(sequence));
     TRAFMAT_CO_TRY(co_await run_on_worker([&]() -> Status {
-      TRAFMAT_ASSIGN(RollupRecord record,
-                     decode_rollup_record(as_string_view(payload.span()), sequence, feeds));
+      TRAFMAT_ASSIGN(RollupRecord record, decode_rollup_record(as_string_view(payload.span()),
+                                                               sequence, feeds, rankings_));
       if (record.feed_traffic.size() != feeds.size()) {
         return make_missing_error(sequence, "the traffic of a feed");
       }

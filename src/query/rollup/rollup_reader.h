@@ -21,6 +21,13 @@ class RollupReader {
   RollupReader(PayloadReader read_payload, WorkerPool& workers, Priority priority)
       : read_payload_(std::move(read_payload)), workers_(workers), priority_(priority) {}
 
+  // Returns a reader that leaves all other rankings empty, which is faster.
+  [[nodiscard]] RollupReader select_rankings(RankingMask rankings) const {
+    RollupReader reader = *this;
+    reader.rankings_ = rankings;
+    return reader;
+  }
+
   Task<Result<RollupHead>> read_head(std::uint64_t sequence) const;
   Task<Status> read_feed_traffic(const RollupHead& head, FeedPredicate is_selected,
                                  TrafficConsumer consume) const;
@@ -35,6 +42,7 @@ class RollupReader {
   PayloadReader read_payload_;
   WorkerPool& workers_;
   Priority priority_;
+  RankingMask rankings_ = kAllRankings;
 };
 
 }  // namespace trafmat

@@ -47,7 +47,7 @@ RollupRecorder::RollupRecorder(const RecorderServices& services, Duration interv
       recent_gauges_{{Clock::now(), state.gauges}} {}
 
 Task<> RollupRecorder::record_intervals() {
-  co_await watch_last_interval();
+  co_await watch_last_roots();
   Status status;
   if (writer_.get_state().begin_time == 0) {
     RollupState first = prepare_state();
@@ -62,13 +62,23 @@ Task<> RollupRecorder::record_intervals() {
   }
 }
 
-Task<> RollupRecorder::watch_last_interval() {
+// The newest hour and minute stand for the predecessor's long-run sum.
+Task<> RollupRecorder::watch_last_roots() {
   const std::vector<RollupLink>& roots = writer_.get_state().roots;
-  if (!roots.empty()) {
-    if (Result<Rollup> last = co_await reader_.read_rollup(roots.back().sequence)) {
-      evaluator_.watch_addresses(std::move(*last));
+  for (const RollupTier tier : {RollupTier::kHour, RollupTier::kMinute, RollupTier::kInterval}) {
+    const auto root = std::ranges::find(roots.rbegin(), roots.rend(), tier, &RollupLink::tier);
+    if (root == roots.rend()) {
+      continue;
+    }
+    if (const Result<Rollup> rollup = co_await reader_.read_rollup(root->sequence)) {
+      co_await watch_addresses(*rollup);
     }
   }
+}
+
+Task<> RollupRecorder::watch_addresses(const Rollup& rollup) {
+  evaluator_.watch_addresses(
+      co_await reader_.run_on_worker([&] { return watch_.add_interval(rollup); }));
 }
 
 Task<Status> RollupRecorder::run_step() {
@@ -96,7 +106,7 @@ Task<Status> RollupRecorder::record_interval(CutInterval interval) {
     rollup = co_await evaluator_.rank_interval(cut);
   }
   if (rollup) {
-    evaluator_.watch_addresses(co_await reader_.run_on_worker([&] { return *rollup; }));
+    co_await watch_addresses(*rollup);
   } else if (!cut.windows.empty()) {
     spdlog::info("deferred the rankings of the interval from={}: {}", format_time(cut.time.from),
                  rollup.error().message);

@@ -46,7 +46,8 @@ class RollupRecorder {
     Future<Result<Rollup>> result;
   };
 
-  Task<> watch_last_interval();
+  Task<> watch_last_roots();
+  Task<> watch_addresses(const Rollup& rollup);
   Task<Status> run_step();
   Task<Status> record_interval(CutInterval interval);
   Task<Status> advance_late_evaluation();
@@ -63,6 +64,7 @@ class RollupRecorder {
   RollupWriter writer_;
   IntervalCutter cutter_;
   IntervalEvaluator evaluator_;
+  AddressWatch watch_;
   UnixMicros recorded_end_;
   PeakCursors recorded_cursors_;
   std::deque<std::pair<TimePoint, Gauges>> recent_gauges_;  // Oldest first.

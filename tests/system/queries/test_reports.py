@@ -138,6 +138,18 @@ def test_each_packet_counts_once_through_a_failover_a_clock_step_and_feed_change
     assert report["lost_periods"] == []
 
 
+def test_sender_stays_exact_while_it_pauses(start_cluster):
+    cluster = start_cluster(node_count=1)
+    parts = [make_headers(seed, 50_000, invalid_share=0) for seed in range(3)]
+    parts[0]["source"][:45_000] = 0x0A000001
+    for index, headers in enumerate(parts):  # Each is in an interval of its own.
+        assert cluster.api.post_batch(0, index * len(headers), headers).status == 200
+        report = wait_for_report(cluster.api, (index + 1) * len(headers), top=1)
+
+    check_report(report, cluster.key, {0: np.concatenate(parts)}, top=1)
+    assert report["is_exact"]["top_sources"] and report["top_sources"][0]["value"] == 45_000
+
+
 def test_rollups_outlive_packets_and_summaries(start_cluster):
     cluster = start_cluster("--set", "retention_age=1s", "--set", "summary_retention_age=1s",
                             node_count=1)

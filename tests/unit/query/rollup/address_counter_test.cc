@@ -64,6 +64,7 @@ void expect_counts(const std::vector<Links>& inputs, std::uint32_t sampling_rate
               (get_ranking_weight(index) == Weight::kBytes ? byte_count : packet_count) *
                   sampling_rate / 400);
     ranking.set_exact_values(watched[index], counts.watched_values[0][index]);
+    std::erase_if(ranking.entries, [](const BoundedValue& entry) { return entry.value == 0; });
     EXPECT_EQ(ranking.entries, make_exact_ranking(totals[index]).entries);
   }
 }
