@@ -54,6 +54,11 @@ Cells::Cells(PlacementPtr placement)
   row_count_ = std::max<std::size_t>(min_size, 1);
 }
 
+bool Cells::is_node_available(NodeId node) const {
+  const NodeInfo* const info = placement_->find_node(node);
+  return info != nullptr && is_available(info);
+}
+
 std::vector<TileSet> Cells::list_cell_tiles() const {
   std::vector<TileSet> tiles(members_.size());
   const std::vector<NodeId>& owners = placement_->tile_owners;

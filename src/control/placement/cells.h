@@ -28,6 +28,8 @@ class Cells {
   [[nodiscard]] std::uint32_t get_row(NodeId node) const {
     return get_slot(node) / members_.size();
   }
+  // Whether `node` is up, not draining and not slow, and so preferred as a holder or a relay.
+  [[nodiscard]] bool is_node_available(NodeId node) const;
   // Indexed by cell. Takes O(kTileCount) time.
   [[nodiscard]] std::vector<TileSet> list_cell_tiles() const;
 

@@ -53,12 +53,21 @@ Task<Result<RemoteShardGroup::ScanResponses>> RemoteShardGroup::scan_through_rel
            cluster_.get_peer_health().get_connection_state(node, Clock::now()) !=
                PeerState::kHealthy;
   };
+  const auto is_slow = [&](NodeId node) {
+    return !cells.is_node_available(node) ||
+           cluster_.get_peer_health().get_state(node, PeerService::kShard, Clock::now()) !=
+               PeerState::kHealthy;
+  };
   std::vector<std::vector<NodeId>> groups;
   std::vector<NodeId> relays;
   std::vector<NodeId> orphans;  // The members of groups without a possible relay.
   for (std::vector<NodeId>& group : cells.group_nodes(assignment.nodes)) {
     std::vector<NodeId> candidates = group;
     std::erase_if(candidates, is_suspected);
+    // No hedge replaces a relay, so a slow member is none.
+    if (!std::ranges::all_of(candidates, is_slow)) {
+      std::erase_if(candidates, is_slow);
+    }
     if (candidates.empty()) {
       orphans.insert(orphans.end(), group.begin(), group.end());
     } else {

@@ -320,9 +320,12 @@ Task<Result<MemoryReservation>> ShardServer::reserve_memory(const Session& sessi
 
 Task<> ShardServer::monitor_coordinator(SessionKey key, NodeId parent, NodeId coordinator,
                                         Future<bool> closure) {
+  // The members of a cell are many, and hold little each.
+  constexpr int kMemberDelayFactor = 4;
+  const int factor = parent == coordinator ? 1 : kMemberDelayFactor;
   const TimePoint start_time = Clock::now();
-  while (!co_await closure.wait_unless_cancelled(Clock::now() +
-                                                 get_probe_delay(Clock::now() - start_time))) {
+  while (!co_await closure.wait_unless_cancelled(
+      Clock::now() + factor * get_probe_delay(Clock::now() - start_time))) {
     Result<bool> is_active = false;
     if (check_not_cancelled()) {
       is_active = co_await probe_evaluation(cluster_, parent, coordinator, key.first);

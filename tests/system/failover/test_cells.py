@@ -1,8 +1,10 @@
 """Cells of several nodes answer exactly from parts and whole frames, also after faults."""
 
+import re
 import shutil
 
 import numpy
+from harness.api import Api
 from harness.processes import wait_until
 from harness.reference import check_answer, make_headers
 
@@ -29,10 +31,17 @@ def check_answers(cluster, top):
         check_answer(answer, cluster.key, TRAFFIC, top=top, all_metrics=True)
 
 
+def count_cell_reads(cluster):
+    pattern = r'rpc_requests_total{method="tile.read_cell"} (\d+)'
+    return sum(int(count) for address in cluster.api.addresses for count in
+               re.findall(pattern, Api([address]).request("GET", "/metrics").body.decode()))
+
+
 def test_cells_survive_the_loss_of_a_holder_and_a_restart(start_cluster):
     cluster = start_cluster(*OPTIONS, "--set", "max_cell_count=3", node_count=9, feed_count=3)
     send_range(cluster, 0, WINDOW_SIZE + 2**19)
     check_answers(cluster, top=10)
+    assert count_cell_reads(cluster) > 0
 
     # Node 1 holds parts of feed 0, and the fragments of its open window.
     cluster.kill_node(1)
@@ -53,3 +62,4 @@ def test_parts_from_before_the_cells_give_the_same_answers(start_cluster):
     cluster.start("--set", "max_cell_count=3")
     send_range(cluster, WINDOW_SIZE + 2**19, len(HEADERS))
     check_answers(cluster, top=10)
+    assert count_cell_reads(cluster) > 0
