@@ -12,6 +12,8 @@ namespace {
 
 // An entry takes 0.5 KiB for each node that lost tiles, and 48 bytes per feed.
 constexpr std::size_t kMaxChangeCount = 32;
+// By default, standbys hold the windows of this level.
+constexpr int kPushLevel = 25;
 
 TileSet find_tiles(const std::map<NodeId, TileSet>& tiles_by_node, NodeId node) {
   const auto entry = tiles_by_node.find(node);
@@ -24,12 +26,21 @@ std::optional<std::uint64_t> find_end(const Cut& delivered, FeedId feed) {
                                                          : std::nullopt;
 }
 
-// No owner keeps layers of such a range, so each one would request its own scan of it.
-bool is_below_cascade(const FeedRange& entry) {
-  return entry.range.size() < get_window_size(kMaxScanLevel);
+bool is_below_level(const Cut& cut, int level) {
+  return std::ranges::all_of(
+      cut, [&](const FeedRange& entry) { return entry.range.size() < get_window_size(level); });
 }
 
 }  // namespace
+
+bool prefers_single_substitute(const Cut& cut, const TileSet& tiles) {
+  // With fewer feeds the scans are few, and their layers serve later cuts on the standbys.
+  constexpr std::size_t kMaxNarrowFeedCount = 16;
+  const bool is_wide =
+      cut.size() > kMaxNarrowFeedCount &&
+      count_packets(cut) / kTileCount * tiles.count() <= get_window_size(kPushLevel);
+  return is_below_level(cut, is_wide ? kPushLevel : kMaxScanLevel);
+}
 
 bool LayerCatalog::Change::is_after(const LayerKey& key) const {
   // The window that was open during the change has fragments on both sides.
@@ -92,8 +103,10 @@ PlacementPtr LayerCatalog::find_cut_holders(const Placement& current, const Cut&
         continue;
       }
       placement = placement ? placement : std::make_shared<Placement>(current);
+      // An overloaded node has no other work left. Its standbys would compute short ranges from
+      // parity.
       if (current.is_process_up(holder.node, incarnation) &&
-          current.is_node_responsive(holder.node)) {
+          (!current.is_node_overloaded(holder.node) || is_below_level(cut, kPushLevel))) {
         for (const std::uint32_t tile : list_tiles(holder.tiles)) {
           placement->tile_owners[tile] = holder.node;
         }
@@ -103,7 +116,7 @@ PlacementPtr LayerCatalog::find_cut_holders(const Placement& current, const Cut&
       }
     }
   }
-  if (lost_tiles.any() && std::ranges::all_of(cut, is_below_cascade)) {
+  if (lost_tiles.any() && prefers_single_substitute(cut, lost_tiles)) {
     const std::vector<std::uint32_t> tiles = list_tiles(lost_tiles);
     const std::size_t hash = get_tile(make_link_key(
         cut.front().feed, static_cast<std::uint32_t>(cut.front().range.end >> kMinLevel)));

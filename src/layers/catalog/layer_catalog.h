@@ -27,6 +27,10 @@ struct LayerHolder {
   bool operator==(const LayerHolder&) const = default;
 };
 
+// Whether one node should evaluate `tiles` of `cut` in place of their holder. The standbys hold no
+// layers of so short ranges, so each of them would request its own scan of every feed.
+[[nodiscard]] bool prefers_single_substitute(const Cut& cut, const TileSet& tiles);
+
 // Tells which nodes probably hold a layer, from the placements that this process has seen. A wrong
 // answer costs a request or a scan, never exactness. Performs no I/O. Thread-safe.
 class LayerCatalog {
@@ -49,8 +53,8 @@ class LayerCatalog {
 
   // Returns `current` with the nodes that owned the tiles when the last of `cut` was delivered, as
   // far as they still hold them, or null if the current owners should evaluate it. Changes before
-  // `min_time` do not count. One node gets all tiles that have lost their holder if no owner keeps
-  // layers of the cut's size.
+  // `min_time` do not count. One node gets all tiles that have lost their holder if
+  // prefers_single_substitute().
   [[nodiscard]] PlacementPtr find_cut_holders(const Placement& current, const Cut& cut,
                                               TimePoint min_time) const;
 

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "common/future.h"
-#include "layers/tile_protocol.h"
+#include "layers/catalog/layer_catalog.h"
 
 namespace trafmat {
 namespace {
@@ -24,13 +24,6 @@ constexpr std::size_t kScansPerToken = 16;
 // A pending call is awaited for about as long as the scans of its hedge would take.
 constexpr Duration kDelayPerScan = std::chrono::milliseconds(2);
 constexpr Duration kMaxScanDelay = std::chrono::seconds(2);
-
-// Whether no node keeps the layers that it scans for `cut`, so that several would gain nothing.
-bool is_below_cascade(const Cut& cut) {
-  return std::ranges::all_of(cut, [](const FeedRange& entry) {
-    return entry.range.size() < get_window_size(kMaxScanLevel);
-  });
-}
 
 // Whether another node could succeed. kOverloaded is not such an error: a retry adds load.
 bool is_node_specific(ErrorCode code) {
@@ -111,8 +104,7 @@ class Scatter {
   Scatter(ClusterView& cluster, const Cut& cut, Executor executor, ShardSender send_call,
           HedgeConfig config, Priority priority)
       : cluster_(cluster),
-        range_count_(cut.size()),
-        needs_one_substitute_(is_below_cascade(cut)),
+        cut_(cut),
         executor_(std::move(executor)),
         send_call_(std::move(send_call)),
         config_(config),
@@ -236,11 +228,11 @@ class Scatter {
     if (substitutes.empty()) {
       return;
     }
-    if (needs_one_substitute_) {
+    if (prefers_single_substitute(cut_, tree.call.tiles)) {
       substitutes = {{choose_single_substitute(substitutes), tree.call.tiles}};
     }
     // Even a sealed window may need a scan: a late owner is also late with its pushes.
-    const std::size_t scan_count = range_count_ * substitutes.size();
+    const std::size_t scan_count = cut_.size() * substitutes.size();
     const Duration waited_time =
         std::max(Clock::now() - tree.start_time, health_.get_statistics(tree.call.node).silence);
     const std::size_t token_count = 1 + (scan_count / kScansPerToken);
@@ -296,8 +288,7 @@ class Scatter {
   ClusterView& cluster_;
   PeerHealth& health_ = cluster_.get_peer_health();
   RetryBudget& budget_ = health_.get_budget(PeerService::kShard);
-  const std::size_t range_count_;
-  const bool needs_one_substitute_;
+  const Cut& cut_;
   const Executor executor_;
   const ShardSender send_call_;
   const HedgeConfig config_;

@@ -98,8 +98,16 @@ TEST_F(LayerCatalogTest, CutGoesToTheOwnersOfItsTimeWhileTheyHoldIt) {
 
   placement_.nodes[0].incarnation = 2;
   EXPECT_THAT(find_evaluators(22, 0), ElementsAre(1, 3));
-  placement_.nodes[1].is_overloaded = true;
+  placement_.nodes[1].is_up = false;
   EXPECT_THAT(find_evaluators(22, 0), ElementsAre(2, 3));
+}
+
+TEST_F(LayerCatalogTest, OverloadedFormerOwnerEvaluatesOnlyWhatItsStandbysLack) {
+  placement_.nodes[0].is_overloaded = true;
+  placement_.tile_owners.assign(kTileCount, 1);
+  record_placement(10, 64);
+  EXPECT_THAT(find_evaluators(24, 0), ElementsAre(0, 0));
+  EXPECT_THAT(find_evaluators(25, 0), ElementsAre(1, 1));
 }
 
 TEST_F(LayerCatalogTest, LostTilesOfASmallCutGoToOneOwnerThatVariesWithTheCut) {
@@ -116,6 +124,21 @@ TEST_F(LayerCatalogTest, LostTilesOfASmallCutGoToOneOwnerThatVariesWithTheCut) {
   }
   EXPECT_THAT(substitutes, ElementsAre(1, 2, 3));
   EXPECT_THAT(find_evaluators(22, 0), ElementsAre(1, 2));
+}
+
+TEST(SingleSubstituteTest, TakesLongerRangesOfManyFeedsUpToALimitOfPackets) {
+  const auto is_preferred = [](FeedId feed_count, int level, std::size_t tile_count) {
+    Cut cut;
+    for (FeedId feed = 0; feed < feed_count; ++feed) {
+      cut.push_back({feed, get_window_range(level, 3)});
+    }
+    return prefers_single_substitute(cut, TileSet().set() >> (kTileCount - tile_count));
+  };
+  EXPECT_TRUE(is_preferred(16, 21, 146));
+  EXPECT_FALSE(is_preferred(16, 22, 146));
+  EXPECT_TRUE(is_preferred(64, 23, 146));
+  EXPECT_FALSE(is_preferred(64, 23, 800));
+  EXPECT_FALSE(is_preferred(64, 25, 1));
 }
 
 TEST_F(LayerCatalogTest, MissingTilesAreThoseThatMovedAfterTheRange) {

@@ -499,8 +499,8 @@ TEST_P(HedgeCostTest, SmallCutGetsOneSubstitute) {
 
 TEST_P(HedgeCostTest, HedgeOfManyFeedsSpendsTheBudgetAlthoughItsAnswerIsUsed) {
   const std::uint64_t end = matrix_.count_packets();
-  Cut cut = {{0, {0, end - 127}}};
-  for (FeedId feed = 1; feed < 128; ++feed) {
+  Cut cut = {{0, {0, end - 639}}};
+  for (FeedId feed = 1; feed < 640; ++feed) {
     cut.push_back({feed, {end - 1, end}});
   }
   matrix_.faulty_node_mask = 1U << 7;
