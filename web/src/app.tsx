@@ -7,6 +7,7 @@ import { TokenForm } from "./components/token_form";
 import { FeedContext } from "./feeds";
 import { DrillDownPage } from "./pages/drill_down_page";
 import { HealthPage } from "./pages/health_page";
+import { LabelPage } from "./pages/label_page";
 import { ReportPage } from "./pages/report_page";
 import { TrafficPage } from "./pages/traffic_page";
 import { getLiveIntervalMs, getStatusIntervalMs } from "./poll_policies";
@@ -30,6 +31,8 @@ function Page({ status }: { status: Resource<ClusterStatus> }) {
     <FeedContext.Provider value={status.answer?.feeds ?? []}>
       {view.page === "report" ? (
         <ReportPage />
+      ) : view.page === "labels" ? (
+        <LabelPage />
       ) : view.address ? (
         <DrillDownPage key={view.address} />
       ) : (
@@ -43,6 +46,7 @@ function Session({ hasToken }: { hasToken: boolean }) {
   const view = useView();
   const isHealthPage = view.page === "health";
   const isReportPage = view.page === "report";
+  const isLabelPage = view.page === "labels";
   const hasFailures = failureCountStore.useValue() > 0;
   const status = useResource<ClusterStatus>(
     "status",
@@ -63,12 +67,15 @@ function Session({ hasToken }: { hasToken: boolean }) {
         <nav onClick={() => setIsSigningIn(false)}>
           <a
             href={makeViewUrl(view, { page: "", address: "", clicked: "" })}
-            aria-current={!isHealthPage && !isReportPage && "page"}
+            aria-current={!isHealthPage && !isReportPage && !isLabelPage && "page"}
           >
             Traffic
           </a>
           <a href={makeViewUrl(view, { page: "report" })} aria-current={isReportPage && "page"}>
             Report
+          </a>
+          <a href={makeViewUrl(view, { page: "labels" })} aria-current={isLabelPage && "page"}>
+            Labels
           </a>
           <a href={makeViewUrl(view, { page: "health" })} aria-current={isHealthPage && "page"}>
             Health <Badge state={getHealthLabel(status, hasFailures)} />

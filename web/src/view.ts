@@ -41,6 +41,9 @@ const DEFAULT_VIEW = {
   map_source: "0.0.0.0/0",
   map_destination: "0.0.0.0/0",
   map_metric: "links",
+  /** The name of a label table; empty for the first. */
+  labels: "",
+  label_metric: "packets",
   /** The report page has its own period, because it can be far longer than a cut. */
   report_from: "-1d",
   report_to: "",

@@ -15,6 +15,7 @@ from .answers import (
     StepPoint,
     Window,
 )
+from .labels import LabelAnswer
 
 if TYPE_CHECKING:
     import pandas
@@ -38,12 +39,13 @@ def _make_frame(rows: Iterable[Mapping[str, object]], columns: Iterable[str]) ->
     return frame
 
 
-def make_ranking_frame(answer: QueryAnswer | DrillDown) -> "pandas.DataFrame":
-    """Returns the columns address and value, indexed by ranking name and 1-based rank."""
+def make_ranking_frame(answer: QueryAnswer | DrillDown | LabelAnswer) -> "pandas.DataFrame":
+    """Returns the columns address (or label) and value, indexed by ranking name and 1-based rank."""
     fields: Mapping[str, Any] = answer
     rows = ({"ranking": name, "rank": rank, **entry}
             for name in _MAXIMUM_BY_RANKING for rank, entry in enumerate(fields.get(name, []), 1))
-    return _make_frame(rows, ["ranking", "rank", "address", "value"]).set_index(["ranking", "rank"])
+    column = "label" if "label_version" in fields else "address"
+    return _make_frame(rows, ["ranking", "rank", column, "value"]).set_index(["ranking", "rank"])
 
 
 def make_report_frames(report: Report) -> dict[str, "pandas.DataFrame"]:

@@ -3,15 +3,17 @@ import csv
 import gzip
 import ipaddress
 import json
-from pathlib import Path
 
 import numpy as np
 import pytest
+import trafmat
 from harness.api import Api
-from harness.processes import run_trafmat, wait_until
+from harness.collection import run_collect
+from harness.processes import SOURCE_DIRECTORY, run_trafmat, wait_until
 from harness.reference import make_headers, select_cut
+from harness.volume import make_records
 
-VOLUME_INPUTS = Path(__file__).parents[4] / "shared" / "volume-inputs"
+VOLUME_INPUTS = SOURCE_DIRECTORY.parent / "shared" / "volume-inputs"
 PREFIXES = {"0.0.0.0/1": "Low", "0.0.0.0/32": 'Zero, "Inc."', "158.0.0.0/8": "Süd",
             "158.55.0.0/16": "Low", "192.0.0.0/3": "007", "255.255.255.255/32": "<b>Last</b>"}
 
@@ -140,6 +142,48 @@ def test_earlier_version_gives_the_same_bytes_after_a_change_and_a_restart(start
     for unknown_version in ["0-" + "0" * 16, "99" + version]:
         assert api.request("GET", f"{target}&label_version={unknown_version}").status == 410
     assert api.request("GET", f"{target}&label_version=1").status == 400
+
+
+def test_bytes_are_exact_or_refused_with_the_feeds_that_lack_them(start_cluster, tmp_path):
+    cluster = start_cluster(feed_count=2)
+    records = make_records(0, 200_000, invalid_share=0)
+    records.tofile(tmp_path / "input.hdrx")
+    run_collect(cluster, tmp_path / "input.hdrx")
+    cluster.api.send_headers(1, make_headers(1, 200_000))
+    prefixes = {f"{first}.0.0.0/3": f"From {first}" for first in (0, 32, 128, 224)}
+    path = write_labels(tmp_path / "members.csv", prefixes)
+    set_labels(cluster, path)
+    api = make_label_api(cluster)
+
+    def sum_bytes(selected):
+        totals = collections.Counter()
+        for source, destination, length in zip(
+                find_labels(selected["source"], prefixes),
+                find_labels(selected["destination"], prefixes), selected["length"].tolist()):
+            totals[source, destination] += length
+        return totals
+
+    selector = {"level": 17, "index": 0, "feeds": 0, "group": "members"}
+    expected = sum_bytes(records[:1 << 17])
+    answer = api.query(weight="bytes", **selector)
+    assert answer["valid_bytes"] == expected.total()
+    assert answer["top_sources"] == rank_labels(expected, 0)
+    assert answer["top_destinations"] == rank_labels(expected, 1)
+    assert {(pair["source"], pair["destination"]): pair["bytes"]
+            for pair in api.get_json("/v1/matrix", **selector)["pairs"]} == expected
+    response = api.request("GET", "/v1/query?level=17&index=0&group=members&weight=bytes")
+    assert response.status == 400 and "feeds=1 have" in response.json["message"]
+    answer = json.loads(run_trafmat("analyze", "--labels", path, "--weight=bytes", "--format=json",
+                                    tmp_path / "input.hdrx").stdout)
+    assert answer["top_sources"] == rank_labels(sum_bytes(records), 0)
+
+    client = trafmat.Client.from_cluster_file(
+        cluster.cluster_file, cluster.directory / "tokens/reveal.token")
+    frame = trafmat.make_ranking_frame(
+        client.query_labels("members", level=17, index=0, feeds=0, weight="bytes"))
+    assert frame.loc["top_sources"].to_dict("records") == rank_labels(expected, 0)
+    matrix = client.get_label_matrix("members", level=17, index=0, feeds=0, top=1)
+    assert sum(pair["bytes"] for pair in matrix["pairs"]) == expected.total()
 
 
 def test_labels_need_a_role_and_a_valid_table(start_cluster, tmp_path):
