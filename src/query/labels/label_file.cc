@@ -55,6 +55,17 @@ struct Layout {
   bool is_routing_table = false;  // pfx2as or iptoasn, whose labels are origins.
 };
 
+std::optional<std::size_t> find_label_column(const Fields& header) {
+  for (const char* name : {"label", "member", "customer", "name", "asn", "as"}) {
+    const auto column = std::ranges::find_if(
+        header, [&](const std::string& title) { return absl::EqualsIgnoreCase(title, name); });
+    if (column != header.end()) {
+      return column - header.begin();
+    }
+  }
+  return std::nullopt;
+}
+
 // Returns nullopt unless the next row has a prefix when it is split at `delimiter`.
 std::optional<Layout> find_layout(std::string_view line, std::string_view header_line,
                                   char delimiter) {
@@ -87,10 +98,9 @@ std::optional<Layout> find_layout(std::string_view line, std::string_view header
   layout.label_column = first_text == prefix ? next_column : first_text - fields.begin();
   Fields header;
   std::ignore = DelimitedTextReader(header_line).read_row(layout.dialect, header);
-  const auto named_column = std::ranges::find_if(
-      header, [](const std::string& name) { return absl::EqualsIgnoreCase(name, "label"); });
-  if (named_column != header.end()) {
-    layout.label_column = named_column - header.begin();
+  if (const std::optional<std::size_t> column = find_label_column(header);
+      column && *column != layout.prefix_column) {
+    layout.label_column = *column;
   } else if (std::ranges::count_if(fields, has_text) > 2 && layout.kind == Layout::Kind::kPrefix) {
     layout.label_column = SIZE_MAX;
   }

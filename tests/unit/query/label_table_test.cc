@@ -42,7 +42,7 @@ TEST(LabelFileTest, SpreadsheetsReadLikeACleanFile) {
            "\xEF\xBB\xBFsep=;\r\nMembers 2027;\r\n;\r\nPrefix;Member;\r\n"
            "192.0.2.0/24;\"Nord, \"\"Süd\"\"\";\r\n;\r\n 198.51.100.7/32 ; 007 ;\r\n",
            "Member\tPrefix\rNord, \"Süd\"\t192.0.2.9/24\r007\t198.51.100.7\r",
-           "id,label,prefix,notes\n1,\"Nord, \"\"Süd\"\"\",192.0.2.0/24,\n"
+           "asn,Member,prefix,notes\n1,\"Nord, \"\"Süd\"\"\",192.0.2.0/24,\n"
            "2,007,198.51.100.7,\"two\nlines\"\n3,007,198.51.100.7,again\n",
            "# comment\n,192.0.2.0/24,\"Nord, \"\"Süd\"\"\"\n,198.51.100.7,007\n",
        }) {
