@@ -77,11 +77,11 @@ LayerPtr Compactor::add_layer(const LayerKey& key, LayerPtr layer) {
   return layer;
 }
 
-bool Compactor::can_pin_layer(const Layer& layer) {
+bool Compactor::can_pin_bytes(std::size_t byte_count) {
   constexpr std::size_t kMaxHeadroomBytes = std::size_t{256} << 20;
   const std::size_t headroom_bytes =
       std::min(kMaxHeadroomBytes, context_.memory.get_limit_bytes() / 3);
-  return context_.memory.try_borrow(layer.get_memory_bytes() + headroom_bytes).has_value();
+  return context_.memory.try_borrow(byte_count + headroom_bytes).has_value();
 }
 
 Task<Result<LayerPtr>> Compactor::add_pinned_layer(LayerKey key, LayerPtr layer,

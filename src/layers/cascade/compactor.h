@@ -34,7 +34,10 @@ class Compactor {
   LayerPtr add_layer(const LayerKey& key, LayerPtr layer);
 
   // Whether `layer` fits in the budget, after reclaiming, with room left for evaluating it.
-  [[nodiscard]] bool can_pin_layer(const Layer& layer);
+  [[nodiscard]] bool can_pin_bytes(std::size_t byte_count);
+  [[nodiscard]] bool can_pin_layer(const Layer& layer) {
+    return can_pin_bytes(layer.get_memory_bytes());
+  }
 
   // As add_layer, for a caller that keeps the result: spills `layer` itself if memory is short.
   // Returns kDiskFull if it fits neither on disk nor in memory.

@@ -28,6 +28,7 @@ constexpr std::uint64_t kMaxBusyScannerCount = 16;
 constexpr std::uint64_t kMaxReadingLoadCount = 3;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 constexpr int kMaxAttemptCount = 15;
+constexpr std::uint64_t kDecodingJobPacketCount = std::uint64_t{1} << 19;
 // The sum of more cached fragments is evaluated faster than they are.
 constexpr std::size_t kMaxFragmentCount = 8;
 
@@ -45,6 +46,12 @@ std::uint64_t get_read_weight(const LayerKey& key, const MemoryBudget& memory) {
   return estimate_packet_count(key) * (memory.is_exceeded() ? kMaxReadingLoadCount : 1);
 }
 
+Task<Status> run_jobs(WorkerPool& workers, Priority priority, std::size_t job_count,
+                      std::function<void(std::size_t)> run_job) {
+  co_await workers.run_parallel(priority, job_count, std::move(run_job));
+  co_return Status{};
+}
+
 }  // namespace
 
 struct LayerLoader::Load {
@@ -55,6 +62,7 @@ struct LayerLoader::Load {
   std::vector<LayerPtr> layers;
   std::size_t index_bytes = 0;            // Of the spilled layers that its steps have added.
   std::vector<LayerKey> missing_windows;  // The split windows among the scans.
+  std::vector<LayerKey> partial_windows;  // Of split frames. They have no steps yet.
   std::optional<Error> data_loss;         // Of the last step that a prefetch has skipped.
 
   // A step restricts its layer to its key or, if the layer is null, decodes a cached delivery or
@@ -139,6 +147,7 @@ Task<Result<std::vector<LayerPtr>>> LayerLoader::load_layers(std::vector<LayerKe
     load = plan_load(keys, priority);
   }
   load.is_needed = is_needed;
+  co_await decode_partial_windows(load);
   TRAFMAT_CO_TRY(co_await run_load(load));
   if (cancellation.is_ready()) {
     co_return Error{ErrorCode::kUnavailable, "the evaluation was cancelled"};
@@ -207,8 +216,44 @@ void LayerLoader::plan_partial_window(const LayerKey& key, Load& load) const {
   LayerCover cover = tails_.find_cover(key);
   if (cover.gaps.empty() && cover.supersets.empty() && cover.layers.size() <= kMaxFragmentCount) {
     std::ranges::move(cover.layers, std::back_inserter(load.layers));
+  } else if (parts_.is_split(key.feed, key.range)) {
+    load.partial_windows.push_back(key);
   } else {
     plan_scans(key, load);
+  }
+}
+
+// A step per feed would cost more on the event loops than the decoding does.
+Task<> LayerLoader::decode_partial_windows(Load& load) {
+  const std::vector<LayerKey> keys = std::exchange(load.partial_windows, {});
+  std::uint64_t packet_count = 0;
+  for (const LayerKey& key : keys) {
+    packet_count += estimate_packet_count(key);
+  }
+  std::vector<LayerPtr> layers(keys.size());
+  if (!keys.empty() && packet_count <= scan_capacity_ &&
+      compactor_.can_pin_bytes(packet_count * kBytesPerLink)) {
+    const std::size_t job_count =
+        std::min<std::size_t>(keys.size(), 1 + (packet_count / kDecodingJobPacketCount));
+    const auto decode_windows = [&](std::size_t job_index) {
+      for (std::size_t index = job_index; index < keys.size(); index += job_count) {
+        layers[index] = parts_.sum_cached_parts(keys[index]);
+      }
+    };
+    std::ignore = co_await unpinned_tail_packets_.run_task(
+        packet_count, run_jobs(context_.workers, load.priority, job_count, decode_windows),
+        load.priority);
+  }
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    const LayerKey& key = keys[index];
+    if (!layers[index]) {
+      plan_scans(key, load);
+    } else if (key.range.end != align_to_window(key.range.end, kMinLevel)) {
+      // The open windows of all levels end with the same range.
+      load.layers.push_back(tails_.insert_layer(key, std::move(layers[index])));
+    } else {
+      load.layers.push_back(charge_layer(context_.memory, std::move(layers[index])));
+    }
   }
 }
 

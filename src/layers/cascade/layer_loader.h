@@ -45,6 +45,8 @@ class LayerLoader {
   void plan_partial_window(const LayerKey& key, Load& load) const;
   void plan_gap(const LayerKey& gap, Load& load) const;
   void plan_scans(const LayerKey& gap, Load& load) const;
+  // Decodes load.partial_windows from the cached parts in a few jobs, and plans steps for the rest.
+  Task<> decode_partial_windows(Load& load);
   Task<Status> run_load(Load& load);
   Task<Status> run_steps(Load& load);
   Task<Result<LayerPtr>> run_step(const KeyedLayer& step, const Load& load);

@@ -96,6 +96,27 @@ Task<Result<std::vector<LayerPtr>>> PartReader::decode_frames(
       });
 }
 
+LayerPtr PartReader::sum_cached_parts(const LayerKey& key) const {
+  std::vector<PartInfo> infos = parts_.get_store().list_parts(key.feed, key.range);
+  std::erase_if(infos, [](const PartInfo& part) { return part.is_parity || !part.is_committed; });
+  std::vector<SharedBytes> parts;
+  std::uint64_t end = key.range.begin;
+  for (const PartInfo& info : infos) {
+    SharedBytes bytes = parts_.find_cached_part(info.id);
+    const Result<PartView> part = PartView::parse(bytes.span());
+    if (part && part->valid.contains(end) && is_subset(key.tiles, part->tiles)) {
+      end = part->valid.end;
+      parts.push_back(std::move(bytes));
+    }
+  }
+  if (end < key.range.end) {
+    return nullptr;
+  }
+  decoded_bytes_.Increment(static_cast<double>(count_bytes(parts)));
+  Result<LayerPtr> layer = sum_parts(parts, key);
+  return layer ? std::move(*layer) : nullptr;
+}
+
 Task<KeyedLayer> PartReader::read_own_tiles(LayerKey key, Priority priority) {
   Result<KeyedLayer> own = co_await sum_own_tiles(key, priority);
   co_return own.ok() ? std::move(*own) : KeyedLayer();

@@ -40,6 +40,10 @@ class PartReader {
   // every frame. It has no tiles and no layer if there are none, or after any failure.
   Task<KeyedLayer> read_own_tiles(LayerKey key, Priority priority);
 
+  // Returns the matrix of `key`, or null unless this node has its committed parts in memory. Blocks
+  // while it decodes them. Callable from any thread.
+  [[nodiscard]] LayerPtr sum_cached_parts(const LayerKey& key) const;
+
  private:
   Task<Result<SharedBytes>> read_part(ManifestPtr manifest, std::uint32_t index);
   Task<Result<std::vector<SharedBytes>>> read_parts(std::span<const ManifestPtr> manifests,

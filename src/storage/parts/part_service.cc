@@ -251,6 +251,10 @@ Task<Result<PartPin>> PartService::pin_local_parts(PartSelection selection) {
   return state_->run_unless_stalled(state_->store.pin_parts(std::move(selection)));
 }
 
+SharedBytes PartService::find_cached_part(const PartId& id) const {
+  return state_->cache.find_part(id);
+}
+
 void PartService::cache_part(const PartId& id, SharedBytes bytes) {
   state_->cache.insert_part(id, std::move(bytes));
 }

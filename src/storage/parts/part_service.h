@@ -36,6 +36,8 @@ class PartService {
   // As PartStore::pin_parts, but fails as read_local_part does if the disk stalls.
   Task<Result<PartPin>> pin_local_parts(PartSelection selection);
 
+  // Returns no bytes unless the part is in memory.
+  [[nodiscard]] SharedBytes find_cached_part(const PartId& id) const;
   // Keeps a part that was just stored in memory, until newer parts or the MemoryBudget evict it.
   void cache_part(const PartId& id, SharedBytes bytes);
 
