@@ -40,7 +40,7 @@ def _make_frame(rows: Iterable[Mapping[str, object]], columns: Iterable[str]) ->
 
 
 def make_ranking_frame(answer: QueryAnswer | DrillDown | LabelAnswer) -> "pandas.DataFrame":
-    """Returns the columns address (or label) and value, indexed by ranking name and 1-based rank."""
+    """Returns the columns address (or label) and value, indexed by ranking and 1-based rank."""
     fields: Mapping[str, Any] = answer
     rows = ({"ranking": name, "rank": rank, **entry}
             for name in _MAXIMUM_BY_RANKING for rank, entry in enumerate(fields.get(name, []), 1))
