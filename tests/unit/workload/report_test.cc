@@ -244,7 +244,9 @@ TEST_F(ReportTest, EachFaultIsMeasuredUntilTheNext) {
   apply_fault("10:start");
   acknowledge_batches([](double time) { return time > 4.9 ? std::max(5.7 - time, 0.1) : 0.1; });
   add_query(6.5, 0).set_error("status=503");
-  add_query(7, 0.25).set_abandoned_seconds(0.125);
+  wire::QueryMeasurement& repeated_query = add_query(7, 0.25);
+  repeated_query.set_send_time(7);
+  repeated_query.set_abandoned_seconds(0.125);
   add_query(9.9, 0.5);  // Most of its time follows the start.
   add_query(12, 0).set_error("status=503");
   const boost::json::value faults = build_report().sections["faults"];
