@@ -55,7 +55,7 @@ Profile-guided optimization was the main guess, since the cost is cache misses i
 `-fprofile-generate`, a thread that called `__llvm_profile_dump`, and a hot threshold of 100 executions.
 
 With AVX2 instead of AVX-512, except for AES, the builder takes 7.4 instead of 6.3 ns, and validation 1.0 instead of 0.65. The largest ratios are the header scan (2.3) and the column
-encoder (2.1), which together lose 0.5 ns. Neither was changed.
+encoder (2.1), which together lose 0.5 ns. Counting statuses only in vectors with an invalid header gained 0.1 ns with AVX2 and lost 0.05 with AVX-512, so it was dropped.
 
 ## New pages
 
