@@ -214,7 +214,11 @@ Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
         co_await store_assembled_windows();
       }
     } else if (fragment.generation() >= store_.get_generation(fragment.feed())) {
-      get_assembler(is_for_holder).abandon_before(fragment.feed(), fragment.range().end());
+      const std::uint64_t valid_end = fragment.range().end();
+      get_assembler(is_for_holder).abandon_before(fragment.feed(), valid_end);
+      if (fragment.has_part_row()) {
+        part_rows_.record_window(fragment.feed(), {valid_end, valid_end}, fragment.part_row());
+      }
     }
   }
   if (is_for_holder) {

@@ -62,10 +62,10 @@ TEST(ClusterSimulationTest, SeedDeterminesEveryContextSwitch) {
 }
 
 // The same traffic and queries must not cost a node more calls in a larger cluster. The limits are
-// about twice the rates of 12 and 36 nodes.
+// about twice the rates of 36 and 100 nodes.
 void expect_bounded_calls(bool has_crashes_and_zone_pause) {
-  constexpr double kMaxMeanCallsPerSecond = 350;
-  constexpr double kMaxCallsPerSecond = 2000;
+  constexpr double kMaxMeanCallsPerSecond = 175;
+  constexpr double kMaxCallsPerSecond = 1000;
   constexpr double kMaxControlCallsPerSecond = 150;  // Of each method.
   const char* text = std::getenv("TRAFMAT_NODE_COUNT");
   const ClusterShape shape{

@@ -74,6 +74,15 @@ TEST_F(CellTilesTest, WindowThatSpansTheFailureOfItsHolderIsRebuilt) {
   expect_exact_on_owners(cluster_, {{0, {0, 3 * kSplitWindow}}});
 }
 
+TEST_F(CellTilesTest, RestartedNodeLearnsTheRowOfASilentFeed) {
+  cluster_.commit_packets(0, 3 * kFrameSize, kFrameSize);
+  wait_for_owners(cluster_, kSplitWindow);
+  cluster_.stop_node(7);
+  cluster_.start_node(7);
+  wait_for_owners(cluster_, kSplitWindow);
+  EXPECT_EQ(cluster_.get_service(7).find_part_row({0, {0, kSplitWindow}}), 0);
+}
+
 TEST(PartRowsTest, OffsetsOutsideTheRecordedWindowsCountAsTheNearestOne) {
   PartRows rows;
   EXPECT_EQ(rows.find_row(0, {0, 10}), std::nullopt);

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "control/placement/cells.h"
+#include "unit/control/formed_placement.h"
+
 namespace trafmat {
 namespace {
 
@@ -74,6 +77,42 @@ TEST(ShardAssignmentTest, UntiledCutIsSpreadIfNodesHaveFewWorkers) {
 
 TEST(ShardAssignmentTest, UnformedClusterUsesTheCoordinator) {
   EXPECT_EQ(assign_windows(16, 27, kLargeMemory, {}).nodes, std::vector<NodeId>{3});
+}
+
+class HolderAssignmentTest : public testing::Test {
+ protected:
+  // Returns 0 for a cut that goes to the owners. Feed i is in row i % `row_count`.
+  [[nodiscard]] std::size_t count_shards(FeedId feed_count, int level, std::uint32_t row_count,
+                                         bool keeps_layers = true) const {
+    Cut cut;
+    std::vector<std::uint32_t> rows;
+    for (FeedId feed = 0; feed < feed_count; ++feed) {
+      cut.push_back({feed, get_window_range(level, 1)});
+      rows.push_back(feed % row_count);
+    }
+    return assign_to_holders(cut, rows, placement_, 70, {}, std::size_t{4} << 30, 1, keeps_layers)
+        .nodes.size();
+  }
+
+  const PlacementPtr placement_ = std::make_shared<const Placement>(
+      create_formed_placement(std::vector<std::uint32_t>(400, 100), 64));
+};
+
+TEST_F(HolderAssignmentTest, NodeCountFollowsTheSizeOfTheCut) {
+  EXPECT_EQ(count_shards(1, 20, 25), 1);
+  EXPECT_EQ(count_shards(1, 27, 25), 16);
+  EXPECT_EQ(count_shards(1, 27, 25, /*keeps_layers=*/false), 0);
+  EXPECT_EQ(count_shards(64, 19, 25), 16);
+  EXPECT_EQ(count_shards(64, 20, 25), 0);
+  EXPECT_EQ(count_shards(64, 21, 1), 16);
+  EXPECT_EQ(count_shards(64, 27, 1), 0);
+}
+
+TEST_F(HolderAssignmentTest, OneOtherMemberSubstitutesForAHolder) {
+  const TileSet tiles = Cells(placement_).list_cell_tiles()[3];
+  const auto substitutes = choose_substitutes(*placement_, tiles, std::array<NodeId, 1>{3},
+                                              [](NodeId) { return PeerState::kHealthy; });
+  EXPECT_EQ(substitutes, (std::map<NodeId, TileSet>{{19, tiles}}));
 }
 
 }  // namespace
