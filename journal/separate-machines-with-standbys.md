@@ -38,3 +38,19 @@ That shape needs all 32 cores before the kill, so one machine cannot show whethe
 ## Second question
 
 Is it gone on the same cluster? And with cells, do 400 nodes of one core each carry the load? One machine gives 192 nodes a twenty-fifth of a core each, so it cannot say.
+
+da6e09d6, one run each on another set of machines, with the oracle up to level 20 or 22. Every checked answer was exact, and everything was acknowledged. None was valid.
+
+| Run | Before the first move or fault | Later | Largest backlog | Refusals | ns per packet |
+|---|---|---|---|---|---|
+| `exchange`, 2 billion/s, 50 s, a kill at 30 s | 0.5 to 0.8 s for 8 s | 3 to 15 s after the first move, up to 19 s after the kill | 2.2 s | 851 | 67 |
+| The same with `balance_interval=0s` | 1.4 s, and rising | Up to 30 s | 5.1 s | 2,294 | 65 |
+| `wide`, 1 billion/s, 30 s | 3 s | Up to 30 s; no node was marked down | 12 s | 1,386 | 197 |
+
+The burst of hedges is gone, but a slow machine is the normal case here. A server needs about 3.2 cores with its tunnel, and two to four of the 28 got only 2.2 to 2.7 from their hosts. My guess that the load controller caused the
+damage was half wrong: without it, the slowest node alone gives queries of 20 s, while the others use 2.3 cores. With it, moving 7% of the tiles raised every node's demand to 5.5 cores, because
+old windows of the moved tiles came from parity (57 GB of part reads). The `wide` run had a bug that sent every cut to all 400 nodes (fixed in bfdb1f53).
+
+## Third question
+
+A slow node now keeps answering for its earlier windows, wide cuts get one substitute, and partial windows are decoded in a few jobs. Do moves off slow machines still cost seconds? And does `wide` work without its bug?
