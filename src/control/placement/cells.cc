@@ -59,6 +59,10 @@ bool Cells::is_node_available(NodeId node) const {
   return info != nullptr && is_available(info);
 }
 
+bool Cells::is_row_available(std::size_t cell, std::uint32_t row) const {
+  return row < members_[cell].size() && is_available(members_[cell][row]);
+}
+
 std::vector<TileSet> Cells::list_cell_tiles() const {
   std::vector<TileSet> tiles(members_.size());
   const std::vector<NodeId>& owners = placement_->tile_owners;

@@ -30,6 +30,8 @@ class Cells {
   }
   // Whether `node` is up, not draining and not slow, and so preferred as a holder or a relay.
   [[nodiscard]] bool is_node_available(NodeId node) const;
+  // As is_node_available, for the node of `row` in `cell`.
+  [[nodiscard]] bool is_row_available(std::size_t cell, std::uint32_t row) const;
   // Indexed by cell. Takes O(kTileCount) time.
   [[nodiscard]] std::vector<TileSet> list_cell_tiles() const;
 

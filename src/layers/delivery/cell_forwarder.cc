@@ -29,7 +29,7 @@ CellForwarder::CellForwarder(ServiceContext& context, const TileConfig& config, 
       distributor_(distributor),
       queues_(context, config, std::move(executor), cluster, DeliveryHop::kWithinCell) {}
 
-void CellForwarder::apply_placement(PlacementPtr placement) {
+void CellForwarder::apply_placement(const PlacementPtr& placement) {
   cells_.reset();
   if (placement->has_cells()) {
     cell_ = cells_.emplace(placement).get_cell(node_);

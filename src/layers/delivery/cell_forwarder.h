@@ -22,7 +22,7 @@ class CellForwarder {
                 Distributor& distributor);
 
   // Sends the open fragments of the feeds that it no longer holds to their holders.
-  void apply_placement(PlacementPtr placement);
+  void apply_placement(const PlacementPtr& placement);
 
   [[nodiscard]] bool is_active() const { return cells_.has_value(); }
 

@@ -36,8 +36,9 @@ HolderReader::HolderReader(ServiceContext& context, const TileConfig& config,
       rows_(rows),
       read_locally_(std::move(read_locally)) {
   cluster.get_rpc_server().register_handler(
-      kCellReadMethod, executor,
-      [this](RpcRequest<wire::CellReadRequest> request) { return handle_read(request.message); });
+      kCellReadMethod, executor, [this](const RpcRequest<wire::CellReadRequest>& request) {
+        return handle_read(request.message);
+      });
 }
 
 Task<HolderReader::Layers> HolderReader::acquire_layers(Cut cut, TileSet tiles, Priority priority,
@@ -84,7 +85,7 @@ void HolderReader::append_cell_reads(const Cells& cells, std::size_t cell, const
     std::vector<NodeId> holders;
     Cut cut;
   };
-  std::multimap<NodeId, Request> requests;
+  std::map<NodeId, std::vector<Request>> requests;
   Cut large_ranges;
   for (const auto& [feed, range] : cut) {
     for (const auto& [segment, row] : rows_.list_segments(feed, range)) {
@@ -96,23 +97,24 @@ void HolderReader::append_cell_reads(const Cells& cells, std::size_t cell, const
         large_ranges.push_back({feed, segment});
         continue;
       }
-      const NodeId holder = holders.front();
-      auto request = requests.upper_bound(holder);
-      if (request == requests.begin() || (--request)->first != holder ||
-          !is_within_limits(count_packets(request->second.cut) + segment.size(), tiles)) {
-        request = requests.emplace(holder, Request{std::move(holders)});
+      std::vector<Request>& queue = requests[holders.front()];
+      if (queue.empty() ||
+          !is_within_limits(count_packets(queue.back().cut) + segment.size(), tiles)) {
+        queue.push_back({std::move(holders)});
       }
-      request->second.cut.push_back({feed, segment});
+      queue.back().cut.push_back({feed, segment});
     }
   }
   if (!large_ranges.empty()) {
     reads.push_back(read_locally_(std::move(large_ranges), tiles, priority, cancellation));
   }
-  for (auto& [holder, request] : requests) {
-    reads.push_back(holder == cluster_.get_node_id()
-                        ? read_locally_(std::move(request.cut), tiles, priority, cancellation)
-                        : read_from_holders(std::move(request.holders), std::move(request.cut),
-                                            tiles, priority));
+  for (auto& [holder, queue] : requests) {
+    for (Request& request : queue) {
+      reads.push_back(holder == cluster_.get_node_id()
+                          ? read_locally_(std::move(request.cut), tiles, priority, cancellation)
+                          : read_from_holders(std::move(request.holders), std::move(request.cut),
+                                              tiles, priority));
+    }
   }
 }
 

@@ -73,6 +73,12 @@ ShardAssignment assign_to_holders(const Cut& cut, std::vector<std::uint32_t> par
   const std::size_t node_count = placement->nodes.size();
   const std::size_t holder_count = std::min(node_count, placement->cell_count * part_rows.size());
   const std::uint64_t packet_count = count_packets(cut);
+  const Cells cells(placement);
+  // The substitute for a holder lacks its earlier layers and parts, whereas the owners have layers.
+  for (std::size_t cell = 0; cell < cells.get_cell_count() && keeps_layers; ++cell) {
+    keeps_layers = std::ranges::all_of(
+        part_rows, [&](std::uint32_t row) { return cells.is_row_available(cell, row); });
+  }
   const std::uint64_t factor = keeps_layers ? config.kept_layer_factor : 1;
   // The holders of one row then evaluate their own layers, and send none.
   const bool is_local = keeps_layers && part_rows.size() == 1;
@@ -85,7 +91,6 @@ ShardAssignment assign_to_holders(const Cut& cut, std::vector<std::uint32_t> par
   if (part_rows.size() == 1 && packet_count <= config.max_collected_packets) {
     return {{coordinator}, {get_all_tiles()}};
   }
-  const Cells cells(placement);
   const std::vector<TileSet> cell_tiles = cells.list_cell_tiles();
   const std::uint32_t row = part_rows[coordinator % part_rows.size()];
   ShardAssignment assignment;

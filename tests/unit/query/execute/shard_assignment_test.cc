@@ -94,7 +94,7 @@ class HolderAssignmentTest : public testing::Test {
         .nodes.size();
   }
 
-  const PlacementPtr placement_ = std::make_shared<const Placement>(
+  const std::shared_ptr<Placement> placement_ = std::make_shared<Placement>(
       create_formed_placement(std::vector<std::uint32_t>(400, 100), 64));
 };
 
@@ -106,6 +106,12 @@ TEST_F(HolderAssignmentTest, NodeCountFollowsTheSizeOfTheCut) {
   EXPECT_EQ(count_shards(64, 20, 25), 0);
   EXPECT_EQ(count_shards(64, 21, 1), 16);
   EXPECT_EQ(count_shards(64, 27, 1), 0);
+}
+
+TEST_F(HolderAssignmentTest, LargeCutOfAFailedHolderGoesToTheOwners) {
+  placement_->find_node(3)->is_up = false;
+  EXPECT_EQ(count_shards(64, 21, 1), 0);
+  EXPECT_EQ(count_shards(64, 19, 1), 16);
 }
 
 TEST_F(HolderAssignmentTest, OneOtherMemberSubstitutesForAHolder) {
