@@ -122,7 +122,7 @@ void measure_update(benchmark::State& state, const Input& input, bool keeps_scan
   const JobContext job_context{context.workers, context.memory, Priority::kQuery};
   const QueryOptions options{kStoredTopCount};
   for ([[maybe_unused]] auto iteration : state) {
-    LayerMarginalCache cache(context);
+    ScanCache cache(context);
     const auto evaluate_layers = [&](const ShardLayers& shard_layers) {
       SimulatedShardGroup shards(shard_layers, options, job_context, UINT64_MAX, &cache);
       TRAFMAT_CHECK(

@@ -65,9 +65,12 @@ void move_counters_kernel(std::span<PackedTotals> counters, AddressTotals* HWY_R
   }
 }
 
-void subtract_counters_kernel(std::span<PackedTotals> counters, AddressTotals* HWY_RESTRICT sums) {
+void move_signed_counters_kernel(std::span<PackedTotals> counters,
+                                 AddressTotals* HWY_RESTRICT sums) {
+  constexpr AddressTotals kBias = {kMaxPackedTotals.packets / 2, kMaxPackedTotals.degree / 2};
   for (std::size_t index = 0; index < counters.size(); ++index) {
-    sums[index] -= unpack_totals(std::exchange(counters[index], 0));
+    sums[index] += unpack_totals(std::exchange(counters[index], 0) + pack_totals(kBias));
+    sums[index] -= kBias;
   }
 }
 
@@ -81,7 +84,7 @@ namespace {
 
 HWY_EXPORT(add_to_histogram_kernel);
 HWY_EXPORT(move_counters_kernel);
-HWY_EXPORT(subtract_counters_kernel);
+HWY_EXPORT(move_signed_counters_kernel);
 
 }  // namespace
 
@@ -94,8 +97,8 @@ void move_counters(std::span<PackedTotals> counters, std::span<AddressTotals> su
   HWY_DYNAMIC_DISPATCH(move_counters_kernel)(counters, sums.data());
 }
 
-void subtract_counters(std::span<PackedTotals> counters, std::span<AddressTotals> sums) {
-  HWY_DYNAMIC_DISPATCH(subtract_counters_kernel)(counters, sums.data());
+void move_signed_counters(std::span<PackedTotals> counters, std::span<AddressTotals> sums) {
+  HWY_DYNAMIC_DISPATCH(move_signed_counters_kernel)(counters, sums.data());
 }
 
 }  // namespace trafmat

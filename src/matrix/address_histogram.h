@@ -17,7 +17,7 @@ void add_to_histogram(const AddressBatch& batch, const CandidateTable& candidate
 // Adds each of `counters` to the same element of `sums`, and zeroes it.
 void move_counters(std::span<PackedTotals> counters, std::span<AddressTotals> sums);
 
-// As move_counters(), but subtracts them, modulo 2^64.
-void subtract_counters(std::span<PackedTotals> counters, std::span<AddressTotals> sums);
+// As move_counters(), for sums of differences that are within half of kMaxPackedTotals.
+void move_signed_counters(std::span<PackedTotals> counters, std::span<AddressTotals> sums);
 
 }  // namespace trafmat

@@ -5,6 +5,8 @@
 
 #include "matrix/key_range.h"
 #include "matrix/layer_reader.h"
+#include "matrix/link_bloom_filter.h"
+#include "matrix/link_totals.h"
 
 namespace trafmat {
 namespace {
@@ -60,31 +62,6 @@ void read_key_range(std::span<LayerReader> readers, LinkKey last_key, ColumnBuff
   }
 }
 
-// Calls visit(links, finder) with the stored links of each of consecutive key ranges. `finder` has
-// hashed a prefix of them.
-template <typename Visitor>
-void visit_key_ranges(std::span<const LayerPtr> layers, Visitor visit) {
-  const std::size_t range_link_count =
-      std::clamp(layers.size() * kRangeLinksPerLayer, kMinRangeLinkCount, kMaxRangeLinkCount);
-  const std::vector<LinkKey> range_ends = choose_range_ends(layers, range_link_count);
-  std::vector<LayerReader> readers = open_readers(layers, range_ends.size());
-  ColumnBuffer buffer;
-  DuplicateFinder finder;
-  for (const LinkKey last_key : range_ends) {
-    buffer.set_size(0);
-    finder.start_keys(range_link_count);
-    std::size_t hashed_count = 0;
-    read_key_range(readers, last_key, buffer, [&] {
-      if (const LinkColumns links = buffer.get_links();
-          links.size >= hashed_count + 2 * kHashedLinkCount) {
-        hashed_count = links.size / kHashedLinkCount * kHashedLinkCount;
-        finder.add_keys({links.sources, links.destinations, hashed_count});
-      }
-    });
-    visit(buffer, finder);
-  }
-}
-
 // As stream_distinct_links(), with a batch for each link. Few key ranges can be this heavy.
 void stream_wide_links(const LinkColumns& links, DuplicateFinder& finder,
                        const ColumnConsumer& consume) {
@@ -120,31 +97,63 @@ void stream_column_sum(std::span<const LayerPtr> layers, const ColumnConsumer& c
     stream_each_layer(layers, consume);
     return;
   }
-  visit_key_ranges(layers, [&](ColumnBuffer& links, DuplicateFinder& finder) {
-    stream_distinct_links(links, finder, consume);
+  const std::size_t range_link_count =
+      std::clamp(layers.size() * kRangeLinksPerLayer, kMinRangeLinkCount, kMaxRangeLinkCount);
+  const std::vector<LinkKey> range_ends = choose_range_ends(layers, range_link_count);
+  std::vector<LayerReader> readers = open_readers(layers, range_ends.size());
+  ColumnBuffer buffer;
+  DuplicateFinder finder;
+  for (const LinkKey last_key : range_ends) {
+    buffer.set_size(0);
+    finder.start_keys(range_link_count);
+    std::size_t hashed_count = 0;
+    read_key_range(readers, last_key, buffer, [&] {
+      if (const LinkColumns links = buffer.get_links();
+          links.size >= hashed_count + 2 * kHashedLinkCount) {
+        hashed_count = links.size / kHashedLinkCount * kHashedLinkCount;
+        finder.add_keys({links.sources, links.destinations, hashed_count});
+      }
+    });
+    stream_distinct_links(buffer, finder, consume);
     if (finish_range) {
       finish_range();
     }
-  });
+  }
 }
 
-LinkTotals stream_repeats(std::span<const LayerPtr> layers, const ColumnConsumer& consume) {
-  constexpr std::size_t kMinBatchSize = 4096;
-  LinkTotals totals;
-  ColumnBuffer repeats;
-  visit_key_ranges(layers, [&](ColumnBuffer& links, DuplicateFinder& finder) {
-    const auto [sources, destinations, counts] = links.get_mutable_links();
-    finder.combine_values({sources, destinations, links.size()}, counts);
-    totals += append_empty_links(links.get_links(), repeats);
-    if (repeats.size() >= kMinBatchSize) {
-      consume(repeats.get_links());
-      repeats.set_size(0);
+bool stream_link_changes(const LayerChanges& layers,
+                         const std::function<void(const LinkChanges&)>& consume) {
+  std::vector<LayerPtr> changed_layers = layers.added;
+  changed_layers.insert(changed_layers.end(), layers.removed.begin(), layers.removed.end());
+  const std::vector<LinkKey> range_ends = choose_range_ends(
+      changed_layers, std::clamp(changed_layers.size() * kRangeLinksPerLayer,
+                                 LinkBloomFilter::kCapacity / 2, LinkBloomFilter::kCapacity));
+  std::vector<LayerReader> added = open_readers(layers.added, range_ends.size());
+  std::vector<LayerReader> removed = open_readers(layers.removed, range_ends.size());
+  std::vector<LayerReader> retained = open_readers(layers.retained, range_ends.size());
+  ColumnBuffer links;
+  ColumnBuffer retained_links;
+  LinkBloomFilter changed_keys;
+  ChangeFinder finder;
+  for (const LinkKey last_key : range_ends) {
+    links.set_size(0);
+    read_key_range(added, last_key, links, [] {});
+    const std::size_t added_end = links.size();
+    read_key_range(removed, last_key, links, [] {});
+    const std::size_t removed_end = links.size();
+    changed_keys.assign_keys(links.get_links());
+    read_key_range(retained, last_key, retained_links, [&] {
+      changed_keys.append_matching_links(retained_links.get_links(), links);
+      retained_links.set_size(0);
+    });
+    if (compute_link_totals(links.get_links()).packet_count > UINT32_MAX) {
+      return false;
     }
-  });
-  if (repeats.size() > 0) {
-    consume(repeats.get_links());
+    if (removed_end > 0) {
+      consume(finder.find_changes(links, added_end, removed_end));
+    }
   }
-  return totals;
+  return true;
 }
 
 void stream_matching_links(std::span<const LayerPtr> layers,

@@ -8,8 +8,8 @@
 
 #include "matrix/block_bloom_filter.h"
 #include "matrix/duplicate_finder.h"
+#include "matrix/link_changes.h"
 #include "matrix/link_columns.h"
-#include "matrix/link_totals.h"
 
 // Sums of layers that are streamed instead of stored. The functions accept packed layers that are
 // in memory. To process large or spilled layers in bounded jobs, call them on the result of
@@ -34,10 +34,19 @@ void stream_distinct_links(ColumnBuffer& links, DuplicateFinder& finder,
 void stream_column_sum(std::span<const LayerPtr> layers, const ColumnConsumer& consume,
                        const std::function<void()>& finish_range = {});
 
-// Passes each occurrence of a link in `layers` but one to `consume`, with a count of 0, and returns
-// the totals of their sum. The layers must hold fewer than 2^32 packets. Unlike the batches of
-// stream_column_sum(), one can hold a link several times.
-LinkTotals stream_repeats(std::span<const LayerPtr> layers, const ColumnConsumer& consume);
+// The old matrix is the sum of `removed` and `retained`, and the new one of `added` and `retained`.
+struct LayerChanges {
+  std::vector<LayerPtr> added;
+  std::vector<LayerPtr> removed;
+  std::vector<LayerPtr> retained;
+};
+
+// Passes every link whose count differs between the two matrices to `consume` exactly once, in
+// batches that are valid only during the call. Returns false, after any number of batches, if a key
+// range has 2^32 packets or more. Takes O(stored links) expected time, but a retained link costs a
+// fraction of what it does in stream_column_sum().
+[[nodiscard]] bool stream_link_changes(const LayerChanges& layers,
+                                       const std::function<void(const LinkChanges&)>& consume);
 
 // Passes one layer after the other, each in key order. For layers that have no key in common, that
 // is a faster stream_column_sum().

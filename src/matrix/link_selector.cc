@@ -41,13 +41,14 @@ std::size_t copy_links_in_ranges(const LinkColumns& input, AddressProjection pro
   return output.counts - columns.counts;
 }
 
-// Writes the indexes of the addresses that pass `filter`. Returns their end.
-std::uint32_t* find_addresses_in_filter(std::span<const std::uint32_t> addresses,
-                                        const BlockBloomFilter& filter, std::uint32_t* indexes) {
+// Writes the indexes of the links that pass `filter`. Returns their end.
+std::uint32_t* find_links_in_filter(const LinkColumns& links, const BlockBloomFilter& filter,
+                                    std::uint32_t* indexes) {
+  const std::uint32_t* const addresses = filter.projection.get_addresses(links);
   const BloomProbe probe(filter);
   Words lane_indexes = hn::Iota(kTag, 0);
-  visit_vectors(addresses.size(), [&](std::size_t index, WordMask in_range) HWY_ATTR {
-    const WordMask is_match = probe.match_addresses(hn::LoadU(kTag, &addresses[index]));
+  visit_vectors(links.size, [&](std::size_t index, WordMask in_range) HWY_ATTR {
+    const WordMask is_match = probe.match_addresses(hn::LoadU(kTag, addresses + index));
     append_selected(lane_indexes, hn::And(in_range, is_match), indexes);
     lane_indexes = hn::Add(lane_indexes, hn::Set(kTag, kLaneCount));
   });
@@ -63,7 +64,7 @@ namespace trafmat {
 namespace {
 
 HWY_EXPORT(copy_links_in_ranges);
-HWY_EXPORT(find_addresses_in_filter);
+HWY_EXPORT(find_links_in_filter);
 
 constexpr int kBlockShift = BlockBloomFilter::kBlockShift;
 constexpr std::size_t kStepLinkCount = 4096;
@@ -134,31 +135,17 @@ void LinkSelector::append_selected_links(const LinkColumns& links, ColumnBuffer&
   }
 }
 
-std::vector<std::uint32_t> LinkSelector::find_selected_addresses(
-    std::span<const std::uint32_t> addresses) const {
-  std::vector<std::uint32_t> selected;
-  std::array<std::uint32_t, kStepLinkCount + kLinkPadding> indexes;
-  for (std::size_t offset = 0; offset < addresses.size(); offset += kStepLinkCount) {
-    const std::size_t size = std::min(kStepLinkCount, addresses.size() - offset);
-    for (const std::uint32_t index :
-         find_matches(addresses.subspan(offset, size), indexes.data())) {
-      selected.push_back(offset + index);
-    }
-  }
-  return selected;
-}
-
-std::span<std::uint32_t> LinkSelector::find_matches(std::span<const std::uint32_t> addresses,
-                                                    std::uint32_t* indexes) const {
+std::size_t LinkSelector::copy_matches(const LinkColumns& links, MutableLinkColumns output) const {
   const std::span<const AddressRange> ranges = accepted_.get_ranges();
+  const std::uint32_t* const addresses = projection_.get_addresses(links);
+  std::array<std::uint32_t, kStepLinkCount + kLinkPadding> indexes;
   std::uint32_t* const indexes_end =
-      HWY_DYNAMIC_DISPATCH(find_addresses_in_filter)(addresses, accepted_blocks_, indexes);
+      HWY_DYNAMIC_DISPATCH(find_links_in_filter)(links, accepted_blocks_, indexes.data());
   std::size_t size = 0;
-  for (const std::uint32_t index : std::span(indexes, indexes_end)) {
+  for (const std::uint32_t index : std::span(indexes.data(), indexes_end)) {
     const std::uint32_t value = projection_.project_address(addresses[index]);
     if (value <= ranges.back().last) {
-      const AddressRange* range =
-          &ranges[first_range_by_block_.empty() ? 0 : first_range_by_block_[value >> kBlockShift]];
+      const AddressRange* range = &ranges[first_range_by_block_[value >> kBlockShift]];
       while (range->last < value) {
         ++range;
       }
@@ -166,13 +153,6 @@ std::span<std::uint32_t> LinkSelector::find_matches(std::span<const std::uint32_
       size += range->first <= value ? 1 : 0;
     }
   }
-  return {indexes, size};
-}
-
-std::size_t LinkSelector::copy_matches(const LinkColumns& links, MutableLinkColumns output) const {
-  std::array<std::uint32_t, kStepLinkCount + kLinkPadding> indexes;
-  const std::size_t size =
-      find_matches({projection_.get_addresses(links), links.size}, indexes.data()).size();
   for (std::size_t match = 0; match < size; ++match) {
     output.sources[match] = links.sources[indexes[match]];
     output.destinations[match] = links.destinations[indexes[match]];

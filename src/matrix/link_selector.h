@@ -30,11 +30,6 @@ class LinkSelector {
   // Appends the selected `links` to `output`, without their extra packets.
   void append_selected_links(const LinkColumns& links, ColumnBuffer& output) const;
 
-  // Returns the indexes of the selected `addresses`, which kLinkPadding readable values must
-  // follow.
-  [[nodiscard]] std::vector<std::uint32_t> find_selected_addresses(
-      std::span<const std::uint32_t> addresses) const;
-
   // Returns a consumer that passes the selected links of each batch, if any, to `consume`. It
   // refers to this selector, and is for one thread.
   [[nodiscard]] ColumnConsumer filter_batches(ColumnConsumer consume) const;
@@ -45,9 +40,6 @@ class LinkSelector {
   [[nodiscard]] const BlockBloomFilter& get_bloom_filter() const { return accepted_blocks_; }
 
  private:
-  // Writes the indexes of the selected `addresses`, and padding. Returns the indexes.
-  std::span<std::uint32_t> find_matches(std::span<const std::uint32_t> addresses,
-                                        std::uint32_t* indexes) const;
   // Copies the selected links, where accepted_ has many ranges, and returns their number.
   [[nodiscard]] std::size_t copy_matches(const LinkColumns& links, MutableLinkColumns output) const;
   [[nodiscard]] LayerPtr select_layer_links(const LayerPtr& layer) const;
@@ -55,7 +47,7 @@ class LinkSelector {
   AddressProjection projection_;
   AddressRangeSet accepted_;
   BlockBloomFilter accepted_blocks_;
-  // Empty if accepted_ has few ranges.
+  // Unused if accepted_ has few ranges.
   std::vector<std::uint32_t> first_range_by_block_;  // The first range that ends in or after it.
 };
 

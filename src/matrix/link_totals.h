@@ -22,8 +22,4 @@ struct LinkTotals {
 [[nodiscard]] LinkTotals compute_link_totals(const LinkBatch& links);
 [[nodiscard]] LinkTotals compute_link_totals(const LinkColumns& links);
 
-// Appends the links whose count is 0 to `output`, and returns the totals of the others. The counts
-// must sum to less than 2^32.
-LinkTotals append_empty_links(const LinkColumns& links, ColumnBuffer& output);
-
 }  // namespace trafmat

@@ -1,26 +1,30 @@
 #include "query/execute/axis_sketch.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <iterator>
 #include <utility>
 
 #include "matrix/address_histogram.h"
 #include "matrix/duplicate_finder.h"
 #include "matrix/large_values.h"
+#include "matrix/packed_links.h"
 
 namespace trafmat {
 namespace {
 
 constexpr std::size_t kLinksPerSample = 256;
-constexpr std::size_t kMinSamplesPerRank = 128;
+// The last ranked address then has about ten samples.
+constexpr std::size_t kMinSamplesPerRank = 112;
 constexpr std::size_t kMaxSampleSize = std::size_t{1} << 17;
 // A smaller sample can lack repeats even if the distribution is skewed.
 constexpr std::size_t kMinConclusiveSampleSize = 2048;
+constexpr std::size_t kMinSampleSize = 5 * kMinConclusiveSampleSize / 4;
 constexpr std::size_t kSlotsPerRank = 32;
-constexpr std::size_t kReportsPerRank = 3;  // Known addresses, for each of the two metrics.
 
 // Returns how many times the degree of the last ranked address should exceed that of an average
 // bucket. Small buckets vary more.
@@ -28,10 +32,6 @@ double get_bucket_margin(double last_degree) { return 4 + 16 / std::sqrt(last_de
 
 // The sizes of tables and reports are proportional to this, which adds slack to small rankings.
 std::size_t pad_top_count(std::uint32_t top_count) { return std::max(top_count + 16, 48U); }
-
-int choose_slot_bits(std::uint32_t top_count) {
-  return std::bit_width(kSlotsPerRank * pad_top_count(top_count));
-}
 
 struct SampleSummary {
   // The addresses that were sampled more than once. A degree is a low estimate of the stored links.
@@ -85,8 +85,8 @@ std::vector<KeyedTotals> extract_large_entries(std::span<AddressTotals> entries,
 
 }  // namespace
 
-AxisSketch::Accumulator::Accumulator(AxisSketch& sketch, Sign sign)
-    : sketch_(sketch), sign_(sign), counters_(sketch.counters_.size()) {}
+AxisSketch::Accumulator::Accumulator(AxisSketch& sketch)
+    : sketch_(sketch), counters_(sketch.counters_.size()) {}
 
 void AxisSketch::Accumulator::add_batch(const AddressBatch& batch) {
   if (link_count_ + batch.link_count > kMaxPackedTotals.degree) {
@@ -96,19 +96,44 @@ void AxisSketch::Accumulator::add_batch(const AddressBatch& batch) {
   add_to_histogram(batch, sketch_.candidates_, counters_);
 }
 
+void AxisSketch::Accumulator::add_changes(const LinkChanges& changes) {
+  // A batch changes a counter by less than 2^32 packets.
+  constexpr std::size_t kMaxBatchCount = kMaxPackedTotals.packets / 2 >> 32;
+  if (!differences_) {
+    differences_ = std::make_unique<AddressBatch>();
+  }
+  for (std::size_t offset = 0; offset < changes.links.size; offset += AddressBatch::kMaxSize) {
+    if (link_count_ >= kMaxBatchCount * AddressBatch::kMaxSize) {
+      flush_counters();
+    }
+    link_count_ += AddressBatch::kMaxSize;
+    const std::size_t size = std::min(AddressBatch::kMaxSize, changes.links.size - offset);
+    reduce_changes(changes.subspan(offset, size), sketch_.projection_, *differences_);
+    add_to_histogram(*differences_, sketch_.candidates_, counters_);
+  }
+}
+
 void AxisSketch::Accumulator::flush_counters() {
   const std::lock_guard lock(sketch_.mutex_);
-  (sign_ == Sign::kPositive ? move_counters : subtract_counters)(counters_, sketch_.counters_);
+  (differences_ ? move_signed_counters : move_counters)(counters_, sketch_.counters_);
   link_count_ = 0;
 }
 
 std::size_t AxisSketch::choose_sample_stride(std::size_t link_count, std::uint32_t top_count) {
-  const std::size_t min_size = kMinSamplesPerRank * pad_top_count(top_count);
-  return link_count / std::min(std::max(link_count / kLinksPerSample, min_size), kMaxSampleSize) +
-         1;
+  const std::size_t min_size = std::max(kMinSamplesPerRank * top_count, kMinSampleSize);
+  const std::size_t stride =
+      link_count / std::min(std::max(link_count / kLinksPerSample, min_size), kMaxSampleSize) + 1;
+  // The index of a packed layer has the first key of each block. Any other key is a cache miss.
+  constexpr std::size_t kIndexStride = PackedLinks::kBlockLinkCount;
+  return 3 * stride >= 2 * kIndexStride ? std::max(stride, kIndexStride) : stride;
+}
+
+std::size_t AxisSketch::get_max_contender_count(std::uint32_t top_count) {
+  return kSlotsPerRank * pad_top_count(top_count) / 5;
 }
 
 AxisSketch::Choice AxisSketch::from_samples(std::span<const LinkSample> samples,
+                                            std::span<const AddressHash> contenders,
                                             AddressProjection projection, std::uint32_t top_count) {
   const SampleSummary summary = summarize_samples(samples, projection);
   const bool is_ranking_sampled = summary.repeated.size() >= top_count;
@@ -134,46 +159,31 @@ AxisSketch::Choice AxisSketch::from_samples(std::span<const LinkSample> samples,
   const std::uint32_t bucket_bits = std::clamp<std::uint32_t>(
       std::bit_width(std::max(bucket_count, kSlotsPerRank * pad_top_count(top_count))),
       kMinBucketBits, kMaxBucketBits);
-  CandidateTable candidates(choose_slot_bits(top_count), {});
-  std::vector<std::uint64_t> frequencies(candidates.size());
-  for (const auto& [hash, totals] : summary.repeated) {
-    if (const std::uint32_t slot = candidates.get_slot(hash); totals.degree > frequencies[slot]) {
-      frequencies[slot] = totals.degree;
-      candidates.insert_hash(hash);
-    }
-  }
-  return {std::make_unique<AxisSketch>(projection, top_count, bucket_bits, std::move(candidates))};
-}
-
-std::unique_ptr<AxisSketch> AxisSketch::from_entries(const AddressEntries& entries, Axis axis,
-                                                     std::uint32_t top_count,
-                                                     std::uint32_t bucket_bits) {
-  std::vector<AddressHash> largest;
-  for (const std::uint32_t index :
-       find_large_totals(entries.totals, kReportsPerRank * pad_top_count(top_count))) {
-    largest.push_back(entries.hashes[index]);
-  }
-  std::ranges::sort(largest);
-  largest.erase(std::unique(largest.begin(), largest.end()), largest.end());
-  auto sketch = std::make_unique<AxisSketch>(AddressProjection{axis}, top_count, bucket_bits,
-                                             CandidateTable(choose_slot_bits(top_count), largest));
-  const CandidateTable& candidates = sketch->candidates_;
-  for (std::size_t index = 0; index < entries.hashes.size(); ++index) {
-    const AddressHash hash = entries.hashes[index];
-    sketch->counters_[candidates.contains(hash) ? candidates.get_slot(hash)
-                                                : candidates.size() + sketch->get_bucket(hash)] +=
-        entries.totals[index];
-  }
-  return sketch;
+  return {std::make_unique<AxisSketch>(projection, top_count, bucket_bits, contenders,
+                                       summary.repeated)};
 }
 
 AxisSketch::AxisSketch(AddressProjection projection, std::uint32_t top_count,
-                       std::uint32_t bucket_bits, CandidateTable candidates)
+                       std::uint32_t bucket_bits, std::span<const AddressHash> contenders,
+                       std::span<const KeyedTotals> frequent_addresses)
     : projection_(projection),
       top_count_(top_count),
       bucket_bits_(bucket_bits),
-      candidates_(std::move(candidates)),
-      counters_(candidates_.size() + (std::size_t{1} << bucket_bits)) {}
+      candidates_(std::bit_width(kSlotsPerRank * pad_top_count(top_count)), contenders),
+      counters_(candidates_.size() + (std::size_t{1} << bucket_bits)) {
+  std::vector<std::uint64_t> frequencies(candidates_.size());
+  for (const AddressHash hash : contenders) {
+    frequencies[candidates_.get_slot(hash)] = UINT64_MAX;
+  }
+  for (const auto& [hash, totals] : frequent_addresses) {
+    if (const std::uint32_t slot = candidates_.get_slot(hash); totals.degree > frequencies[slot]) {
+      frequencies[slot] = totals.degree;
+      candidates_.insert_hash(hash);
+    }
+  }
+}
+
+AxisSketch::AxisSketch(const AxisSketch& other) : AxisSketch(other, other.counters_.size()) {}
 
 AxisSketch::AxisSketch(const AxisSketch& other, std::size_t counter_count)
     : projection_(other.projection_),
@@ -181,6 +191,36 @@ AxisSketch::AxisSketch(const AxisSketch& other, std::size_t counter_count)
       bucket_bits_(other.bucket_bits_),
       candidates_(other.candidates_),
       counters_(other.counters_.data(), other.counters_.data() + counter_count) {}
+
+std::unique_ptr<AxisSketch> AxisSketch::promote_addresses(
+    std::span<const AddressHash> contenders, std::span<const KeyedTotals> counted) const {
+  std::vector<KeyedTotals> known = find_candidates(AddressRangeSet({AddressRange{}}));
+  const std::size_t candidate_count = known.size();
+  absl::flat_hash_set<AddressHash> counted_hashes;
+  for (const KeyedTotals& address : counted) {
+    if (!candidates_.contains(address.key)) {
+      known.push_back(address);
+      counted_hashes.insert(address.key);
+    }
+  }
+  std::vector<AddressHash> known_contenders;
+  std::ranges::copy_if(contenders, std::back_inserter(known_contenders), [&](AddressHash hash) {
+    return candidates_.contains(hash) || counted_hashes.contains(hash);
+  });
+  auto sketch =
+      std::make_unique<AxisSketch>(projection_, top_count_, bucket_bits_, known_contenders, known);
+  const std::span buckets = std::span(sketch->counters_).subspan(candidates_.size());
+  std::ranges::copy(std::span(counters_).subspan(candidates_.size()), buckets.begin());
+  for (const auto& [hash, totals] : std::span(known).subspan(candidate_count)) {
+    buckets[get_bucket(hash)] -= totals;
+  }
+  for (const auto& [hash, totals] : known) {
+    const CandidateTable& table = sketch->candidates_;
+    (table.contains(hash) ? sketch->counters_[table.get_slot(hash)] : buckets[get_bucket(hash)]) +=
+        totals;
+  }
+  return sketch;
+}
 
 std::unique_ptr<AxisSketch> AxisSketch::copy_candidates() const {
   return std::unique_ptr<AxisSketch>(new AxisSketch(*this, candidates_.size()));
@@ -190,10 +230,6 @@ AxisBounds AxisSketch::compute_bounds(std::span<const RankedKey> heavy_links) co
   std::vector<AddressHash> hashes(candidates_.get_hashes().begin(), candidates_.get_hashes().end());
   const auto first_bucket = counters_.begin() + static_cast<std::ptrdiff_t>(candidates_.size());
   std::vector<AddressTotals> addresses(counters_.begin(), first_bucket);
-  // More can have been subtracted from a candidate than added, if its bucket holds the rest.
-  for (AddressTotals& address : addresses) {
-    address.degree = std::max<std::int64_t>(static_cast<std::int64_t>(address.degree), 0);
-  }
   std::vector<AddressTotals> buckets(first_bucket, counters_.end());
   absl::flat_hash_map<AddressHash, std::size_t> address_indexes;
   for (const auto [key, packets] : heavy_links) {
@@ -211,8 +247,7 @@ AxisBounds AxisSketch::compute_bounds(std::span<const RankedKey> heavy_links) co
   }
 
   AxisBounds bounds{.bucket_bits = bucket_bits_};
-  bounds.known_addresses =
-      extract_large_entries(addresses, kReportsPerRank * pad_top_count(top_count_));
+  bounds.known_addresses = extract_large_entries(addresses, 3 * pad_top_count(top_count_));
   for (KeyedTotals& address : bounds.known_addresses) {
     address.key = hashes[address.key];
   }

@@ -69,8 +69,8 @@ class ClusterEvaluator final : public Evaluator {
                       co_await context_.memory.reserve(scan_bytes, kEvaluationMemoryTimeout));
     TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> layers,
                       co_await layers_.acquire_layers(cut, get_all_tiles(), job_context.priority));
-    LocalShardGroup shards(std::move(layers), options, job_context,
-                           &shard_server_.get_marginal_cache());
+    LocalShardGroup shards(std::move(layers), options, job_context, &shard_server_.get_scan_cache(),
+                           cut);
     co_return co_await evaluate_shards(shards, options, job_context);
   }
 

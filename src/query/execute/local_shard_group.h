@@ -13,8 +13,8 @@ namespace trafmat {
 class LocalShardGroup final : public ShardGroup {
  public:
   LocalShardGroup(std::vector<LayerPtr> layers, const QueryOptions& options, JobContext context,
-                  LayerMarginalCache* cache = nullptr)
-      : shard_(std::move(layers), options, context, nullptr, cache),
+                  ScanCache* cache = nullptr, const Cut& cut = {})
+      : shard_(std::move(layers), options, context, nullptr, cache, cut),
         options_(options),
         context_(context) {}
 

@@ -9,6 +9,7 @@
 #include "matrix/column_sum.h"
 #include "matrix/heavy_links.h"
 #include "matrix/packed_links.h"
+#include "query/execute/scan_update.h"
 #include "query/execute/totals_encoder.h"
 
 namespace trafmat {
@@ -16,8 +17,6 @@ namespace {
 
 constexpr std::size_t kMinJobLinkCount = std::size_t{1} << 16;
 constexpr std::size_t kMaxJobLinkCount = std::size_t{1} << 20;
-// A scan with marginals costs less per link, but as much per slice.
-constexpr std::size_t kMaxMarginalJobLinkCount = 2 * kMaxJobLinkCount;
 // A job holds up to two copies of its links (filtered and selected), besides tables and buffers.
 constexpr std::size_t kJobBytesPerLink = 24;
 constexpr std::size_t kJobFixedBytes = std::size_t{2} << 20;
@@ -30,12 +29,12 @@ constexpr std::size_t kMaxRoundBytes = std::size_t{256} << 20;
 constexpr std::size_t kMinRoundBytes = std::size_t{32} << 20;
 
 constexpr std::size_t kHeavyLinksPerRank = 4;
-// With more hashes, a pass over the links is faster than lookups in the marginals.
-constexpr std::uint64_t kMaxLookupHashCount = std::uint64_t{1} << 27;
+// With more hashes, a second pass has too many addresses to remember.
+constexpr std::uint64_t kMaxCountedHashCount = std::uint64_t{1} << 24;
 
 // Adds the links of the sum of `slices` that pass `filter` to `sketches` and `heavy_links`.
 LinkTotals scan_slices(const std::vector<LayerPtr>& slices, const LinkSelector& filter,
-                       const PerAxis<std::unique_ptr<AxisSketch>>& sketches,
+                       const PerAxis<std::shared_ptr<AxisSketch>>& sketches,
                        std::uint32_t prefix_mask, HeavyLinks& heavy_links) {
   if (slices.empty()) {
     return {};
@@ -65,9 +64,10 @@ LinkTotals scan_slices(const std::vector<LayerPtr>& slices, const LinkSelector& 
   return totals;
 }
 
-std::size_t count_sketch_bytes(const PerAxis<std::unique_ptr<AxisSketch>>& sketches) {
+template <typename SketchPtr>
+std::size_t count_sketch_bytes(const PerAxis<SketchPtr>& sketches) {
   std::size_t byte_count = 0;
-  for (const auto& sketch : sketches) {
+  for (const SketchPtr& sketch : sketches) {
     byte_count += sketch ? sketch->get_memory_bytes() : 0;
   }
   return byte_count;
@@ -103,9 +103,10 @@ class RoundOutput {
   std::vector<TotalsMessages> messages_;
 };
 
-// Sends the selected candidates of `sketch` to `add_messages`. Returns the hashes that remain.
+// Adds the selected candidates of `sketch` to `counted`, and sends them to `add_messages`. Returns
+// the hashes that remain.
 AddressRangeSet encode_candidates(const AxisSketch* sketch, Axis axis, const ExchangeRound& round,
-                                  const MessageSink& add_messages) {
+                                  CountedAddresses& counted, const MessageSink& add_messages) {
   const AddressRangeSet& selected = round.selected_hashes[axis];
   // Removing candidates from a single range would only make it slower to match.
   const std::span<const AddressRange> ranges = selected.get_ranges();
@@ -116,6 +117,7 @@ AddressRangeSet encode_candidates(const AxisSketch* sketch, Axis axis, const Exc
   std::vector<AddressRange> encoded;
   for (const auto& [hash, totals] : sketch->find_candidates(selected)) {
     encoder.add_totals(hash, totals);
+    counted.add_totals(hash, totals);
     encoded.push_back({hash, hash});
   }
   add_messages(std::move(encoder).finish_messages());
@@ -125,9 +127,10 @@ AddressRangeSet encode_candidates(const AxisSketch* sketch, Axis axis, const Exc
 // Encodes the selected totals of one axis for one job.
 class SliceEncoder {
  public:
+  // Also adds the totals to `counted`, if it is set.
   SliceEncoder(const LinkSelector& selector, AddressProjection projection,
-               const ExchangeRound& round)
-      : selector_(selector), projection_(projection), round_(round) {}
+               const ExchangeRound& round, CountedAddresses* counted)
+      : selector_(selector), projection_(projection), round_(round), counted_(counted) {}
 
   // Adds links that occur in no other call.
   void add_distinct_links(const LinkColumns& links) {
@@ -165,6 +168,9 @@ class SliceEncoder {
       encoder_.emplace(projection_.axis, round_.partition_boundaries);
     }
     add_reduced_links(links, projection_, addresses_, *encoder_);
+    if (counted_ != nullptr) {
+      add_reduced_links(links, projection_, addresses_, *counted_);
+    }
   }
 
   AddressBatch addresses_;
@@ -172,6 +178,7 @@ class SliceEncoder {
   const LinkSelector& selector_;
   AddressProjection projection_;
   const ExchangeRound& round_;
+  CountedAddresses* counted_;
   ColumnBuffer selected_;
 };
 
@@ -200,7 +207,7 @@ std::size_t estimate_scan_bytes(const MemoryBudget& memory, std::uint64_t packet
 }
 
 Shard::Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobContext context,
-             Deferral* deferral, LayerMarginalCache* cache)
+             Deferral* deferral, ScanCache* cache, const Cut& cut)
     : layers_(std::move(layers)),
       options_(options),
       context_(context),
@@ -209,10 +216,12 @@ Shard::Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobConte
       stored_link_count_(count_stored_links(layers_)),
       filters_{LinkSelector(kSourceAxis, options.source_filter),
                LinkSelector(kDestinationAxis, options.destination_filter)},
-      cache_(cache) {
-  if (!options.source_filter.empty() || !options.destination_filter.empty() ||
-      options.group_prefix_length != 32 || options.count_unique_addresses ||
-      options.top_count > MarginalScan::kMaxTopCount || std::ranges::any_of(layers_, is_spilled)) {
+      cache_(cache),
+      history_key_(ContenderHistory::make_key(cut, options)) {
+  if (cache != nullptr &&
+      (stored_link_count_ < cache->get_min_link_count() || !options.source_filter.empty() ||
+       !options.destination_filter.empty() || options.count_unique_addresses ||
+       std::ranges::any_of(layers_, is_spilled))) {
     cache_ = nullptr;
   }
   std::ranges::partition(std::ranges::partition(layers_, std::not_fn(is_flat_or_spilled)),
@@ -222,7 +231,7 @@ Shard::Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobConte
 Task<Result<ShardReport>> Shard::scan_links() {
   std::optional<ShardReport> report;
   if (cache_ != nullptr) {
-    TRAFMAT_CO_TRY(co_await scan_with_marginals(report));
+    TRAFMAT_CO_TRY(co_await update_cached_scan(report));
   }
   if (!report) {
     TRAFMAT_CO_TRY(co_await scan_all_links(report));
@@ -233,86 +242,62 @@ Task<Result<ShardReport>> Shard::scan_links() {
                          "packet_count={} on one node exceeds the limit of {}",
                          report->links.packet_count, kMaxPackedTotals.packets);
   }
-  link_count_ = report->links.link_count;
   report->max_round_entry_count = get_max_round_bytes() / kTypicalEntryBytes + 1;
   co_return std::move(*report);
 }
 
-Task<Status> Shard::scan_with_marginals(std::optional<ShardReport>& report) {
-  std::vector<LayerPtr> accepted_layers;
-  std::vector<LayerPtr> other_layers;
-  for (const LayerPtr& layer : layers_) {
-    (cache_->accepts_layer(layer) ? accepted_layers : other_layers).push_back(layer);
-  }
-  // The heavy entries of the accepted layers must be representative of the sum.
-  const std::size_t accepted_link_count = count_stored_links(accepted_layers);
-  if (2 * accepted_link_count <= stored_link_count_ || !cache_->has_capacity(stored_link_count_)) {
+Task<Status> Shard::update_cached_scan(std::optional<ShardReport>& report) {
+  std::optional<ScanCache::Base> base =
+      cache_->find_base(layers_, options_.top_count, prefix_mask_);
+  if (!base) {
     co_return Status{};
   }
-  std::vector<LayerMarginalCache::SegmentPtr> segments = cache_->get_segments(accepted_layers);
-  std::vector<LayerMarginalCache::SegmentPtr> missing = segments;
-  std::erase_if(missing, [](const auto& segment) { return segment->find_marginals() != nullptr; });
-  const auto compute_segment = [&](std::size_t index) {
-    cache_->compute_marginals(missing[index]);
-    return Status{};
+  const ScanStatePtr base_state = base->state;
+  const bool replaces_base = !base->layers.removed.empty();
+  base_state_ = base_state;
+  std::optional<ScanUpdate> update;
+  const auto prepare_update = [&] {
+    create_pieces(static_cast<std::size_t>(kMaxJobLinkCount / base->relative_cost));
+    sketch_reservation_ = context_.memory.force_reserve(count_sketch_bytes(base_state->sketches));
+    const std::uint32_t top_count = base_state->sketches[kSourceAxis]->get_top_count();
+    update.emplace(std::move(*base), kHeavyLinksPerRank * top_count);
+    return true;
   };
-  if (!missing.empty()) {
-    TRAFMAT_CO_TRY(co_await run_pass({[&] { return missing.size(); }, compute_segment}));
-  }
-
-  LinkTotals links;
-  std::mutex mutex;
-  const auto prepare_scan = [&]() -> std::size_t {
-    create_pieces(kMaxMarginalJobLinkCount);
-    marginal_scan_.emplace(std::move(segments), other_layers, context_.memory);
-    if (!marginal_scan_->create_sketches(options_.top_count, pieces_.size())) {
-      marginal_scan_.reset();
-      return 0;
+  const auto finish_update = [&] {
+    if (replaces_base) {
+      cache_->replace_state(base_state, nullptr);
     }
-    if (layers_.size() == 1) {
-      links = marginal_scan_->get_layer_totals();
-      return 0;
+    if (std::optional<ScanState> state = std::move(*update).finish_update()) {
+      report = finish_scan(std::move(*state));
     }
-    return pieces_.size();
+    update.reset();
   };
-  const auto scan_piece = [&](std::size_t index) -> Status {
-    TRAFMAT_ASSIGN(const std::vector<LayerPtr> slices, load_slices(pieces_[index]));
-    const LinkTotals totals = marginal_scan_->scan_piece(index, slices);
-    pieces_[index].has_duplicates = totals.link_count != count_stored_links(slices);
-    const std::lock_guard lock(mutex);
-    links += totals;
+  const auto update_piece = [&](Piece& piece) -> Status {
+    TRAFMAT_ASSIGN(piece.shared_slices, update->update_range(piece.key_range));
     return {};
   };
-  const auto make_report = [&] {
-    if (marginal_scan_) {
-      report = {.unfiltered_packet_count = links.packet_count,
-                .links = links,
-                .bounds = {marginal_scan_->compute_bounds(kSourceAxis),
-                           marginal_scan_->compute_bounds(kDestinationAxis)}};
-    }
-  };
-  co_return co_await run_pass({prepare_scan, scan_piece, make_report});
+  co_return co_await run_pass({prepare_update, update_piece, finish_update});
 }
 
 Task<Status> Shard::scan_all_links(std::optional<ShardReport>& report) {
+  PerAxis<std::shared_ptr<AxisSketch>> sketches;
   const auto prepare_scan = [&] {
     create_pieces(kMaxJobLinkCount);
-    create_sketches();
-    return pieces_.size();
+    sketches = create_sketches();
+    return true;
   };
   LinkTotals links;
   std::uint64_t unfiltered_packet_count = 0;
   HeavyLinks heavy_links(kHeavyLinksPerRank * options_.top_count);
   std::mutex mutex;
-  const auto scan_piece = [&](std::size_t index) -> Status {
-    Piece& piece = pieces_[index];
+  const auto scan_piece = [&](Piece& piece) -> Status {
     TRAFMAT_ASSIGN(const std::vector<LayerPtr> slices, load_slices(piece));
     std::unique_lock lock(mutex);
     HeavyLinks job_heavy_links = heavy_links.fork_links();
     lock.unlock();
     const std::vector<LayerPtr> selected = preselect_links(piece, slices);
     const LinkTotals totals =
-        scan_slices(selected, filters_[kDestinationAxis], sketches_, prefix_mask_, job_heavy_links);
+        scan_slices(selected, filters_[kDestinationAxis], sketches, prefix_mask_, job_heavy_links);
     piece.has_duplicates = totals.link_count != count_stored_links(selected);
     piece.is_selected = totals.link_count != 0;
     const bool is_unfiltered = piece.is_selected && options_.destination_filter.empty();
@@ -325,20 +310,60 @@ Task<Status> Shard::scan_all_links(std::optional<ShardReport>& report) {
     return {};
   };
   const auto make_report = [&] {
-    report = {.unfiltered_packet_count = unfiltered_packet_count, .links = links};
-    const std::vector<RankedKey> heavy_keys = heavy_links.extract_links();
-    for (const Axis axis : kAxes) {
-      if (std::unique_ptr<AxisSketch>& sketch = sketches_[axis]) {
-        report->bounds[axis] = sketch->compute_bounds(heavy_keys);
-        sketch = sketch->copy_candidates();
-      } else {
-        report->bounds[axis].residual_bound = {links.packet_count, links.link_count};
-        report->dominant_link_counts[axis] = dominant_shares_[axis] * links.link_count;
-      }
-    }
-    sketch_reservation_.shrink_to(count_sketch_bytes(sketches_));
+    // The initializers run in order, so the bound includes the links that the extraction discards.
+    report = finish_scan(
+        {.links = links,
+         .sketches = {std::move(sketches[kSourceAxis]), std::move(sketches[kDestinationAxis])},
+         .heavy_links = heavy_links.extract_links(),
+         .unlisted_link_bound = heavy_links.get_discarded_bound()});
+    report->unfiltered_packet_count = unfiltered_packet_count;
   };
   co_return co_await run_pass({prepare_scan, scan_piece, make_report});
+}
+
+ShardReport Shard::finish_scan(ScanState state) {
+  link_count_ = state.links.link_count;
+  ShardReport report{.unfiltered_packet_count = state.links.packet_count, .links = state.links};
+  for (const Axis axis : kAxes) {
+    if (const AxisSketch* const sketch = state.sketches[axis].get()) {
+      report.bounds[axis] = sketch->compute_bounds(state.heavy_links);
+      sketches_[axis] = sketch->copy_candidates();
+    } else {
+      report.bounds[axis].residual_bound = {state.links.packet_count, link_count_};
+      report.dominant_link_counts[axis] = dominant_shares_[axis] * link_count_;
+    }
+  }
+  sketch_reservation_.shrink_to(count_sketch_bytes(sketches_));
+  // With more packets, the counts of the heavy links may be incomplete.
+  if (cache_ != nullptr && sketches_[kSourceAxis] && sketches_[kDestinationAxis] &&
+      state.links.packet_count <= UINT32_MAX) {
+    const auto cached = std::make_shared<const ScanState>(std::move(state));
+    cached_state_ = cached;
+    cache_->insert_state(layers_, cached);
+  }
+  return report;
+}
+
+// The choice is per selected range, not per part of it between candidates. Otherwise each chosen
+// address would split a bucket further, and its small addresses would soon fill the history.
+void Shard::remember_contenders(const ExchangeRound& round,
+                                const PerAxis<CountedAddresses>& counted) {
+  const ScanStatePtr cached = cached_state_.lock();
+  const auto promoted = cached ? std::make_shared<ScanState>(*cached) : nullptr;
+  ContenderHistory& history = cache_->get_contender_history();
+  for (const Axis axis : kAxes) {
+    const std::vector<KeyedTotals> addresses =
+        counted[axis].choose_contenders(round.selected_hashes[axis]);
+    std::vector<AddressHash> hashes(addresses.size());
+    std::ranges::transform(addresses, hashes.begin(), &KeyedTotals::key);
+    history.add_contenders(history_key_, axis, hashes);
+    if (promoted && !cached->sketches[axis]->has_candidates(hashes)) {
+      promoted->sketches[axis] = cached->sketches[axis]->promote_addresses(
+          history.get_contenders(history_key_, axis), addresses);
+    }
+  }
+  cache_->replace_state(cached, promoted);
+  cached_state_ = promoted;
 }
 
 std::size_t Shard::estimate_round_bytes(const ExchangeRound& round) const {
@@ -397,67 +422,31 @@ Task<Status> Shard::spill_totals(const ExchangeRound& round) {
   co_return Status{};
 }
 
-Task<Status> Shard::encode_marginal_totals(ExchangeRound& round, const MessageSink& add_messages) {
-  PerAxis<std::optional<MarginalScan::Lookup>> lookups;
-  const auto start_lookups = [&] {
-    for (const Axis axis : kAxes) {
-      AddressRangeSet& hashes = round.selected_hashes[axis];
-      if (!hashes.empty() && count_hashes(hashes) <= kMaxLookupHashCount) {
-        lookups[axis].emplace(*marginal_scan_, axis, std::exchange(hashes, {}));
-      }
-    }
-    return layers_.size() > 1 && (lookups[kSourceAxis] || lookups[kDestinationAxis])
-               ? pieces_.size()
-               : 0;
-  };
-  const auto search_piece = [&](std::size_t index) {
-    for (std::optional<MarginalScan::Lookup>& lookup : lookups) {
-      if (lookup) {
-        lookup->search_piece(index);
-      }
-    }
-    return Status{};
-  };
-  const auto encode_entries = [&] {
-    for (const Axis axis : kAxes) {
-      if (std::optional<MarginalScan::Lookup>& lookup = lookups[axis]) {
-        const AddressEntries entries = std::move(*lookup).finish_entries();
-        TotalsEncoder encoder(axis, round.partition_boundaries);
-        for (std::size_t index = 0; index < entries.hashes.size(); ++index) {
-          encoder.add_totals(entries.hashes[index], entries.totals[index]);
-        }
-        add_messages(std::move(encoder).finish_messages());
-      }
-    }
-  };
-  co_return co_await run_pass({start_lookups, search_piece, encode_entries});
-}
-
-Task<Status> Shard::encode_totals(ExchangeRound round, MessageSink add_messages) {
-  if (marginal_scan_) {
-    TRAFMAT_CO_TRY(co_await encode_marginal_totals(round, add_messages));
-    if (std::ranges::all_of(round.selected_hashes, &AddressRangeSet::empty)) {
-      co_return Status{};
-    }
-  }
+Task<Status> Shard::encode_totals(const ExchangeRound& round, MessageSink add_messages) {
   std::vector<LinkSelector> selectors;
+  PerAxis<CountedAddresses> counted;
+  const bool counts_addresses =
+      cache_ != nullptr && std::ranges::all_of(round.selected_hashes, [](const auto& hashes) {
+        return count_hashes(hashes) <= kMaxCountedHashCount;
+      });
   const auto create_selectors = [&] {
     for (const Axis axis : kAxes) {
-      selectors.emplace_back(get_projection(axis),
-                             encode_candidates(sketches_[axis].get(), axis, round, add_messages));
+      selectors.emplace_back(
+          get_projection(axis),
+          encode_candidates(sketches_[axis].get(), axis, round, counted[axis], add_messages));
     }
-    return std::ranges::all_of(selectors, &AddressRangeSet::empty, &LinkSelector::get_accepted)
-               ? 0
-               : pieces_.size();
+    return !std::ranges::all_of(selectors, &AddressRangeSet::empty, &LinkSelector::get_accepted);
   };
-  const auto encode_piece = [&](std::size_t index) -> Status {
-    Piece& piece = pieces_[index];
+  std::mutex mutex;
+  const auto encode_piece = [&](Piece& piece) -> Status {
     if (!piece.is_selected) {
       return {};
     }
     TRAFMAT_ASSIGN(const std::vector<LayerPtr> slices, load_slices(piece));
+    PerAxis<CountedAddresses> job_counted;
     const auto make_encoder = [&](Axis axis) {
-      return SliceEncoder(selectors[axis], get_projection(axis), round);
+      return SliceEncoder(selectors[axis], get_projection(axis), round,
+                          counts_addresses ? &job_counted[axis] : nullptr);
     };
     PerAxis<SliceEncoder> encoders = {make_encoder(kSourceAxis), make_encoder(kDestinationAxis)};
     const auto make_consumer = [&](auto add_links) {
@@ -482,9 +471,22 @@ Task<Status> Shard::encode_totals(ExchangeRound round, MessageSink add_messages)
     for (SliceEncoder& encoder : encoders) {
       encoder.finish_messages(add_messages);
     }
+    const std::lock_guard lock(mutex);
+    for (const Axis axis : kAxes) {
+      counted[axis].merge_addresses(job_counted[axis]);
+    }
     return {};
   };
-  co_return co_await run_pass({create_selectors, encode_piece});
+  const auto update_cache = [&] {
+    if (counts_addresses) {
+      remember_contenders(round, counted);
+    } else if (cache_ != nullptr) {
+      // The bounds were loose, so the next scan should choose its candidates from a new sample.
+      cache_->replace_state(base_state_.lock(), nullptr);
+      cache_->replace_state(cached_state_.lock(), nullptr);
+    }
+  };
+  co_return co_await run_pass({create_selectors, encode_piece, update_cache});
 }
 
 std::vector<LayerPtr> Shard::preselect_links(const Piece& piece,
@@ -527,9 +529,10 @@ void Shard::create_pieces(std::size_t max_job_link_count) {
   }
 }
 
-void Shard::create_sketches() {
+PerAxis<std::shared_ptr<AxisSketch>> Shard::create_sketches() {
+  PerAxis<std::shared_ptr<AxisSketch>> sketches;
   if (options_.top_count > AxisSketch::kMaxTopCount || options_.count_unique_addresses) {
-    return;
+    return sketches;
   }
   // A common sample with a scan would have too few of the other links.
   const auto flat_begin = std::ranges::find_if(layers_, is_flat_or_spilled);
@@ -548,12 +551,16 @@ void Shard::create_sketches() {
   }
   const MemoryReservation scratch = context_.memory.force_reserve(sample_size * kBytesPerSample);
   for (const Axis axis : kAxes) {
+    const std::vector<AddressHash> contenders =
+        cache_ == nullptr ? std::vector<AddressHash>()
+                          : cache_->get_contender_history().get_contenders(history_key_, axis);
     AxisSketch::Choice choice =
-        AxisSketch::from_samples(samples, get_projection(axis), options_.top_count);
-    sketches_[axis] = std::move(choice.sketch);
+        AxisSketch::from_samples(samples, contenders, get_projection(axis), options_.top_count);
+    sketches[axis] = std::move(choice.sketch);
     dominant_shares_[axis] = choice.dominant_share;
   }
-  sketch_reservation_ = context_.memory.force_reserve(count_sketch_bytes(sketches_));
+  sketch_reservation_ = context_.memory.force_reserve(count_sketch_bytes(sketches));
+  return sketches;
 }
 
 Result<std::vector<LayerPtr>> Shard::load_slices(Piece& piece) const {
@@ -569,8 +576,7 @@ Result<std::vector<LayerPtr>> Shard::load_slices(Piece& piece) const {
 }
 
 Task<Status> Shard::run_pass(Pass pass) {
-  std::size_t job_count = 0;
-  std::atomic<std::size_t> finished_count = 0;
+  std::atomic<std::size_t> visited_count = 0;
   Status status;
   std::mutex mutex;
   const auto run_job = [&](std::size_t index) {
@@ -579,32 +585,31 @@ Task<Status> Shard::run_pass(Pass pass) {
       return;
     }
     const MemoryReservation scratch = context_.memory.force_reserve(
-        kJobFixedBytes +
-        std::min(stored_link_count_ / job_count, kMaxMarginalJobLinkCount) * kJobBytesPerLink);
-    if (const Status result = pass.run_job(index); result.ok()) {
-      if (++finished_count == job_count) {
+        kJobFixedBytes + stored_link_count_ / pieces_.size() * kJobBytesPerLink);
+    if (const Status visited = pass.visit_piece(pieces_[index]); visited.ok()) {
+      if (++visited_count == pieces_.size()) {
         pass.finish_pass();
       }
     } else {
       const std::lock_guard lock(mutex);
-      status = result;
+      status = visited;
       cancel_passes();
     }
   };
   // Each job waits in the workers' queue, so the pass over a small shard is a single job.
-  co_await context_.workers.run(context_.priority, [&] {
-    job_count = pass.prepare_pass();
-    if (job_count == 0) {
+  const std::size_t job_count = co_await context_.workers.run(context_.priority, [&] {
+    std::size_t piece_count = pass.prepare_pass() ? pieces_.size() : 0;
+    if (piece_count == 0) {
       pass.finish_pass();
-    } else if (job_count == 1) {
-      run_job(0);
+    } else if (piece_count == 1) {
+      run_job(--piece_count);
     }
+    return piece_count;
   });
-  const std::size_t queued_count = job_count > 1 ? job_count : 0;
   if (deferral_ == nullptr) {
-    co_await context_.workers.run_parallel(context_.priority, queued_count, run_job);
+    co_await context_.workers.run_parallel(context_.priority, job_count, run_job);
   } else {
-    co_await deferral_->run_jobs(context_, queued_count, run_job);
+    co_await deferral_->run_jobs(context_, job_count, run_job);
   }
   if (status.ok() && is_cancelled_) {
     TRAFMAT_CO_TRY(check_not_cancelled());

@@ -14,10 +14,11 @@
 #include "matrix/key_range.h"
 #include "matrix/link_selector.h"
 #include "query/execute/axis_sketch.h"
+#include "query/execute/counted_addresses.h"
 #include "query/execute/deferral.h"
 #include "query/execute/exchange_plan.h"
 #include "query/execute/job_context.h"
-#include "query/execute/marginal_scan.h"
+#include "query/execute/scan_cache.h"
 #include "query/execute/shard_report.h"
 #include "query/execute/spilled_totals.h"
 #include "query/execute/totals_format.h"
@@ -42,9 +43,10 @@ inline constexpr std::size_t kMaxImmediateRoundBytes = std::size_t{2} << 20;
 // Call scan_links() once, then collect_totals() for one round at a time.
 class Shard {
  public:
-  // `options` must be valid. If `cache` is set, the scan may use and add marginals in it.
+  // `options` must be valid. If `cache` is set, the scan may start from a state in it, and adds
+  // one. `cut` only selects the contenders that it remembers.
   Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobContext context,
-        Deferral* deferral = nullptr, LayerMarginalCache* cache = nullptr);
+        Deferral* deferral = nullptr, ScanCache* cache = nullptr, const Cut& cut = {});
 
   Task<Result<ShardReport>> scan_links();
 
@@ -62,8 +64,6 @@ class Shard {
   void cancel_passes() { is_cancelled_ = true; }
 
  private:
-  using MessageSink = std::function<void(const std::vector<TotalsMessages>&)>;
-
   // The input of one job in every pass.
   struct Piece {
     KeyRange key_range;
@@ -74,9 +74,9 @@ class Shard {
   };
   // Steps that run on workers.
   struct Pass {
-    std::function<std::size_t()> prepare_pass;  // Returns the number of jobs.
-    std::function<Status(std::size_t index)> run_job;
-    std::function<void()> finish_pass = [] {};
+    std::function<bool()> prepare_pass;  // Returns whether the pieces must be visited.
+    std::function<Status(Piece& piece)> visit_piece;
+    std::function<void()> finish_pass;  // Runs in either case.
   };
 
   [[nodiscard]] AddressProjection get_projection(Axis axis) const { return {axis, prefix_mask_}; }
@@ -86,16 +86,18 @@ class Shard {
                                                       const std::vector<LayerPtr>& slices) const;
   [[nodiscard]] std::size_t get_max_round_bytes() const;
   // Calls `add_messages`, on several threads, with messages for each reducer of `round`.
-  Task<Status> encode_totals(ExchangeRound round, MessageSink add_messages);
+  Task<Status> encode_totals(const ExchangeRound& round,
+                             std::function<void(const std::vector<TotalsMessages>&)> add_messages);
   // Sets spilled_totals_ to the totals of `round` and of as many later rounds as it can index.
   Task<Status> spill_totals(const ExchangeRound& round);
-  // Encodes the totals of the axes of `round` that select few hashes, and clears their selections.
-  Task<Status> encode_marginal_totals(ExchangeRound& round, const MessageSink& add_messages);
-  // These two set `report`. The first does not if the marginals cannot be used.
-  Task<Status> scan_with_marginals(std::optional<ShardReport>& report);
+  // These two set `report`. The first does not if a full scan is needed.
+  Task<Status> update_cached_scan(std::optional<ShardReport>& report);
   Task<Status> scan_all_links(std::optional<ShardReport>& report);
+  [[nodiscard]] ShardReport finish_scan(ScanState state);
+  // Makes the largest addresses that `round` selects candidates of later scans.
+  void remember_contenders(const ExchangeRound& round, const PerAxis<CountedAddresses>& counted);
   void create_pieces(std::size_t max_job_link_count);
-  void create_sketches();
+  [[nodiscard]] PerAxis<std::shared_ptr<AxisSketch>> create_sketches();
   Result<std::vector<LayerPtr>> load_slices(Piece& piece) const;
   Task<Status> run_pass(Pass pass);
 
@@ -106,16 +108,18 @@ class Shard {
   std::uint32_t prefix_mask_;
   std::size_t stored_link_count_;
   PerAxis<LinkSelector> filters_;
-  LayerMarginalCache* cache_;  // Null if the options exclude marginals.
+  ScanCache* cache_;  // Null if this scan is not cached.
+  ContenderHistory::Key history_key_;
   std::atomic<bool> is_cancelled_ = false;
 
   // Set by scan_links().
   std::vector<Piece> pieces_;
-  std::optional<MarginalScan> marginal_scan_;
-  PerAxis<std::unique_ptr<AxisSketch>> sketches_;  // Null with marginals, or if bounds cannot help.
+  PerAxis<std::unique_ptr<AxisSketch>> sketches_;  // Null where bounds cannot help.
   PerAxis<double> dominant_shares_ = {};
   MemoryReservation sketch_reservation_;
   std::uint64_t link_count_ = 0;
+  std::weak_ptr<const ScanState> base_state_;
+  std::weak_ptr<const ScanState> cached_state_;
 
   std::shared_ptr<const ExchangeRound> combined_round_;  // Null unless totals are spilled.
   std::unique_ptr<SpilledTotals> spilled_totals_;

@@ -85,7 +85,7 @@ ShardServer::ShardServer(ServiceContext& context, const EvaluatorConfig& config,
       cluster_(cluster),
       layers_(layers),
       executor_(context.runtime.get_next_executor()),
-      marginal_cache_(context),
+      scan_cache_(context),
       session_gauge_(context.metrics.get_gauge("evaluation_sessions",
                                                "Shards held for distributed evaluations.")) {
   RpcServer& server = cluster.get_rpc_server();
@@ -162,8 +162,8 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
   }
   TRAFMAT_CO_ASSIGN(const MemoryReservation reservation,
                     co_await reserve_memory(*session, scan_bytes));
-  session->shard.emplace(std::move(layers), options, job_context, &session->deferral,
-                         &marginal_cache_);
+  session->shard.emplace(std::move(layers), options, job_context, &session->deferral, &scan_cache_,
+                         cut);
   TRAFMAT_CO_ASSIGN(ShardReport report, co_await session->shard->scan_links());
   session->is_scanned = true;
   // A large round has a reducer on every shard, and the largest shard determines the round count.

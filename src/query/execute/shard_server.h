@@ -12,7 +12,7 @@
 #include "protocol/evaluate.pb.h"
 #include "query/execute/evaluator.h"
 #include "query/execute/job_context.h"
-#include "query/execute/marginal_cache.h"
+#include "query/execute/scan_cache.h"
 
 namespace trafmat {
 
@@ -29,7 +29,7 @@ class ShardServer {
   ShardServer(ServiceContext& context, const EvaluatorConfig& config, ClusterView& cluster,
               LayerSource& layers);
 
-  [[nodiscard]] LayerMarginalCache& get_marginal_cache() { return marginal_cache_; }
+  [[nodiscard]] ScanCache& get_scan_cache() { return scan_cache_; }
 
  private:
   struct Round;
@@ -60,7 +60,7 @@ class ShardServer {
   ClusterView& cluster_;
   LayerSource& layers_;
   Executor executor_;
-  LayerMarginalCache marginal_cache_;
+  ScanCache scan_cache_;
   std::map<SessionKey, std::shared_ptr<Session>> sessions_;
   prometheus::Gauge& session_gauge_;
 };

@@ -18,8 +18,7 @@ using ShardLayers = std::vector<std::vector<LayerPtr>>;
 class SimulatedShardGroup final : public ShardGroup {
  public:
   SimulatedShardGroup(const ShardLayers& shards, const QueryOptions& options, JobContext context,
-                      std::uint64_t max_round_entry_count = UINT64_MAX,
-                      LayerMarginalCache* cache = nullptr)
+                      std::uint64_t max_round_entry_count = UINT64_MAX, ScanCache* cache = nullptr)
       : options_(options), max_round_entry_count_(max_round_entry_count), context_(context) {
     for (const std::vector<LayerPtr>& layers : shards) {
       shards_.emplace_back(layers, options, context, nullptr, cache);
