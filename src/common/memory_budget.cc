@@ -223,8 +223,9 @@ void MemoryBudget::release_bytes(std::size_t byte_count, MemoryReservation::Acco
 
 std::uint32_t MemoryBudget::add_job(const Job& job) {
   const std::lock_guard lock(jobs_mutex_);
-  while (++last_job_id_ == 0 || jobs_.contains(last_job_id_)) {
-  }
+  do {
+    ++last_job_id_;
+  } while (last_job_id_ == 0 || jobs_.contains(last_job_id_));
   jobs_.emplace(last_job_id_, job);
   return last_job_id_;
 }
