@@ -212,12 +212,18 @@ void LayerLoader::plan_key(const LayerKey& key, Load& load) {
 }
 
 void LayerLoader::plan_partial_window(const LayerKey& key, Load& load) const {
-  // Reading a gap would decode about as much as reading all of `key`.
   LayerCover cover = tails_.find_cover(key);
-  if (cover.gaps.empty() && cover.supersets.empty() && cover.layers.size() <= kMaxFragmentCount) {
-    std::ranges::move(cover.layers, std::back_inserter(load.layers));
-  } else if (parts_.is_split(key.feed, key.range)) {
+  const bool is_usable =
+      cover.supersets.empty() && cover.layers.size() + cover.gaps.size() <= kMaxFragmentCount;
+  if (!(is_usable && cover.gaps.empty()) && parts_.is_split(key.feed, key.range)) {
+    // Reading a gap of large frames would decode about as much as reading all of `key`.
     load.partial_windows.push_back(key);
+  } else if (is_usable && cover.gaps.size() <= 1) {
+    // The open window of a slow feed grows by a small part between two cuts.
+    std::ranges::move(cover.layers, std::back_inserter(load.layers));
+    for (const LayerKey& gap : cover.gaps) {
+      plan_scans(gap, load);
+    }
   } else {
     plan_scans(key, load);
   }

@@ -61,6 +61,22 @@ TEST(TileServiceTest, AnyNodeSuppliesAnyTilesOfAnyRange) {
   }
 }
 
+TEST(TileServiceTest, GrowingOpenWindowIsScannedOnlyBeyondItsCachedPrefix) {
+  TileCluster cluster({});
+  const TileSet tiles = cluster.get_placement().get_owned_tiles(1);
+  cluster.commit_packets(0, 5000, 5000);
+  const auto prefix = cluster.acquire_layers(1, {{0, {0, 5000}}}, tiles);
+  ASSERT_OK(prefix);
+  cluster.commit_packets(0, 10000, 5000);
+
+  const Cut cut = {{0, {0, 10000}}};
+  const auto layers = cluster.acquire_layers(1, cut, tiles);
+
+  ASSERT_OK(layers);
+  EXPECT_EQ(compute_fingerprint(*layers), cluster.compute_expected(cut, tiles));
+  EXPECT_EQ(std::ranges::count(*layers, prefix->at(0)), 1);
+}
+
 TEST(TileServiceTest, AdjacentScansReadTheirCommonFrameOnce) {
   TileCluster cluster({});
   cluster.commit_packets(0, 3 * kMergedWindow, 3 * kMergedWindow / 10 + 1);
