@@ -14,7 +14,7 @@ constexpr std::size_t kToleranceDivisor = 16;
 constexpr std::size_t kMinQueuedJobDivisor = 1024;
 constexpr int kSmallJobTimeoutDivisor = 10;
 
-// Each rank has its own queue, and lower ranks go first.
+// Each rank has one queue of large jobs and one of small ones. Lower ranks go first.
 int get_rank(JobKind kind) {
   return (kind == JobKind::kTransfer ? 0 : 1) +
          (kind == JobKind::kRead || kind == JobKind::kBuffer ? 1 : 0);
@@ -236,7 +236,8 @@ MemoryBudget::JobStage MemoryBudget::advance_job(std::uint32_t id) {
   Job& job = entry->second;
   const auto is_in_queue = [&](const auto& other) {
     return other.second.stage != JobStage::kRunning &&
-           get_rank(other.second.kind) == get_rank(job.kind);
+           get_rank(other.second.kind) == get_rank(job.kind) &&
+           is_large(other.second.byte_count) == is_large(job.byte_count);
   };
   if (job.stage == JobStage::kQueued) {
     if (job.kind == JobKind::kTransfer || std::none_of(jobs_.begin(), entry, is_in_queue)) {
@@ -266,6 +267,9 @@ bool MemoryBudget::awaits_other_job(const Job& job, TimePoint now) const {
   const bool awaits_io = job.kind != JobKind::kTransfer && now < job.time + job.timeouts.blocking;
   return std::ranges::any_of(jobs_, [&](const auto& entry) {
     const Job& other = entry.second;
+    if (is_large(job.byte_count) && !is_large(other.byte_count)) {
+      return false;
+    }
     if (other.stage != JobStage::kRunning) {
       return awaits_io && get_rank(other.kind) < get_rank(job.kind);
     }

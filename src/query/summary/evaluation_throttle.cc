@@ -28,8 +28,6 @@ constexpr Duration kSlowEvaluationTime = std::chrono::seconds(1);
 // A backlog consists of small evaluations of this age, of this many principals.
 constexpr Duration kBacklogAge = std::chrono::milliseconds(400);
 constexpr std::size_t kMinBacklogPrincipalCount = 3;
-// A backlog limits shared evaluations less, because each answers many queries.
-constexpr std::uint32_t kSharedBacklogDivisor = 4;
 constexpr Duration kLateWorkerDelay = std::chrono::milliseconds(100);
 constexpr std::size_t kMinReportCount = 3;
 constexpr const char* kResourceName = "an evaluation slot, because the nodes lack processors";
@@ -179,8 +177,7 @@ std::uint32_t EvaluationThrottle::compute_weight(const wire::LoadReport& load) {
     has_late_workers |= report.load.has_late_workers();
   }
   const std::uint32_t backlog_weight =
-      std::max(load.backlog_weight(), find_common_weight(std::move(backlog_weights))) /
-      (get_work_attributes().principal == kSharedPrincipal ? kSharedBacklogDivisor : 1);
+      std::max(load.backlog_weight(), find_common_weight(std::move(backlog_weights)));
   return std::min(std::max({load.loop_weight(), find_common_weight(std::move(loop_weights)),
                             has_late_workers ? backlog_weight : 0}),
                   LoopPressure::kMaxWeight);

@@ -123,6 +123,15 @@ TEST_F(MemoryBudgetTest, SmallReadsRunOneAtATimeBeyondTheBudgetButDelayNoSmallIn
   EXPECT_EQ(wait_for_job(next).size(), 20U);
 }
 
+TEST_F(MemoryBudgetTest, SmallReadOvertakesALargeOneThatWaitsForMemory) {
+  MemoryReservation work = memory_.force_reserve(kLimitBytes);
+  const Job large = start_job(500, JobKind::kRead, {1h, 1h});
+  expect_waiting(large, 500);
+  EXPECT_EQ(wait_for_job(start_job(20, JobKind::kRead, {1h, 1h})).size(), 20U);
+  work = {};
+  EXPECT_EQ(wait_for_job(large).size(), 500U);
+}
+
 TEST_F(MemoryBudgetTest, JobsStartInTheOrderOfTheirRequests) {
   MemoryReservation running = wait_for_job(start_job(700, JobKind::kCompute, kNoWait));
   const Job first = start_job(900, JobKind::kCompute, kNoWait);
