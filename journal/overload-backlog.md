@@ -33,7 +33,7 @@ In the rows of 19 and 22 s, the queue was gone after 3 and 7 s. Later seals of h
 With 64 feeds at 130 million on 16 cores, goodput was 194% and nothing was refused, but open windows missed 1 s throughout.
 
 Most refusals of the worst row were for the newest cuts of all feeds, which had two leases. "Limit shared evaluations less during a backlog" gave them four times as many, and was
-reverted. Its two runs at 120 million shared their cores with a test suite, so they prove little: one recovered after 18 s, and one not within 39 s. Their goodput was 147% and 166%.
+reverted. Its two runs at 120 million shared their cores with a test suite, and the disk filled during the second, so they prove little: one recovered after 18 s, and one not within 39 s. Their goodput was 147% and 166%.
 
 In the first of them, the node with the queue had a query delay of 4.8 s, and became overloaded again. That delay now counts only up to 2 s, which a busy cluster tolerates.
 
@@ -46,6 +46,6 @@ In the first of them, the node with the queue had a query delay of 4.8 s, and be
 | 256 feeds, 12.5 million/s, 75 analysts | p99 of 3 to 6 s. Feeds this slow fill a level-20 window in 21 s, so nearly every cut is read from the log: 120,000 scans of 5.6 times the ingested packets. |
 | 16 feeds, 50 million/s, 3,000 analysts | Overloaded, with the newest merged window at a p99 of 10.7 s. This was before the limit above. |
 | The same with 750 analysts | Only open windows (1.5 s) and subsets (1.2 s) miss, at two seals. |
-| `many_feeds_seal_latency.py`, beside a test suite | Its initial packets were not acknowledged within 120 s. |
+| `many_feeds_seal_latency.py`, beside a test suite and on a disk that filled | Its initial packets were not acknowledged within 120 s. |
 
 An owner now keeps the prefix of a growing open window of whole frames, and asks only for the rest. Its gain was not measured.
