@@ -39,7 +39,30 @@ A wrong guess: I first kept the entries with the highest upper bounds, as Space-
 Keeping the highest values raised the positions of a top 100 that match the exact one from 45 and 52 (sources, destinations) to 48 and 60. Scanning the first interval again
 raised them to 66 and 77, and the top 10 from an error of 3.5% to exact. One run of 20 s each, with different seeds.
 
-The bound on unlisted addresses is then 0.15% of an interval's packets. A top 100 is therefore not provable on this traffic, and a sender that is large for only part of a period has that error for the rest.
+The bound on unlisted addresses is then 0.15% of an interval's packets. A top 100 is therefore not provable on this traffic, and a sender has that error for the part of a period before it was large.
+
+With 64 feeds, that bound is as large as the tenth sender, so one that fell below an interval's 128 entries ruined the hour. The largest addresses of the last hour are now stored even while they are small.
+A throwaway program ran the kernel and the merges as one shard on 2^16 packets per feed and interval, sampled across an hour at 31 million packets/s. The largest `max_error` of the top 10 senders of 64 feeds, for seeds 1, 2 and 3:
+
+| Addresses of the last hour | Error |
+|---|---|
+| 0 | 13.4% (seed 1 only) |
+| 24 | 3.93%, 0.99%, 0.17% |
+| **80** | 0.09%, 0.08%, 0.12% |
+
+No real hour was run. In real runs of 70 and 120 s with 64 slow feeds, the top 10 had an entry with an error of 48%, probably a large flow that began during the run.
+
+## Cost
+
+Six nodes on 8 cores, `simulate` without analysts, `trafmat_rollup_scan_cpu_seconds_total` in ns per packet:
+
+| Feeds | Runs |
+|---|---|
+| 16 at 100 million/s in all, for 20 s | 1.33, 1.20, 1.23, 1.61 |
+| 64 at 40 million/s; at 25 million/s | 2.18; 2.84 |
+
+It omits the merges of rankings after the jobs, and is twice the microbenchmark; I did not find out why. The nodes' total was 22.7 and 27.7 ns with rollups, and 23.4 and 21.3 without, which that machine could not resolve.
+Only the last run has the addresses of the last hour, and it has 24.
 
 ## Storage
 

@@ -4,7 +4,7 @@ namespace trafmat {
 namespace {
 
 constexpr std::size_t kHalfLifeIntervalCount = 360;
-constexpr std::size_t kMergedPersistentCount = 24;
+constexpr std::size_t kMergedPersistentCount = 80;
 constexpr std::size_t kFeedPersistentCount = 12;
 constexpr std::size_t kCapacityFactor = 4;
 
