@@ -58,5 +58,5 @@ Two rules of the placement prolonged that:
 | Three nodes returned from a partition of 5 s with all their layers, and got no tiles while the other three rebuilt them for over 120 s | A move to nodes without tiles waits only 10 s for a rebuild |
 | A node was overloaded during the rebuild that another one's overload had caused, and then a third | No node is, until that rebuild ends |
 
-**Neither restored the promise on starved processors.** Two later runs of the check peaked at 229 and 222 MiB, but neither finished its 40 faults. The first had a failover of 178 s and ended at a timeout. The second took 285 s to recover from a power loss, and was stopped. They recovered more slowly than the
+**Neither restored the promise on starved processors.** Two later runs of the check peaked at 236 and 222 MiB, but neither finished its 40 faults. The first had a failover of 178 s and ended at a timeout. The second took 285 s to recover from a power loss, and was stopped. They recovered more slowly than the
 two earlier runs, under a higher load and with other changes of that day, so a cost of the arbiter is not excluded. In both, small reads still queued behind a large one that waited for memory. They now have their own queue.
