@@ -21,7 +21,7 @@ inline std::vector<std::vector<SharedBytes>> make_sample_frames(const TileSplitt
       const std::uint64_t offset = get_window_size(level) - header_count;
       FrameAssembler assembler(builder, {offset + 5, offset}, {});
       assembler.add_batch(headers);
-      assembler.add_batch(headers);
+      assembler.add_batch(headers, make_sample_details(header_count == 20 ? header_count : 0));
       frames.push_back(
           std::move(assembler).finish_frame(BlockLayout::kPairedFragments, splitter, 0));
     }

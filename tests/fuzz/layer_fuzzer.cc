@@ -8,7 +8,9 @@ namespace trafmat {
 std::vector<std::string> make_seed_inputs() {
   std::vector<std::string> layers;
   for (const std::size_t header_count : {0, 1, 20, 2000}) {
-    const LayerPtr layer = aggregate_headers(make_sample_headers(header_count), nullptr);
+    const LayerPtr layer =
+        aggregate_headers(make_sample_headers(header_count), nullptr,
+                          make_sample_details(header_count == 20 ? header_count : 0));
     layers.emplace_back(as_string_view(encode_layer(*layer).span()));
   }
   return layers;

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/check.h"
-#include "common/packet_header.h"
+#include "common/packet_details.h"
 #include "matrix/layer.h"
 
 namespace trafmat {
@@ -23,6 +23,17 @@ inline std::vector<PacketHeader> make_sample_headers(std::size_t count) {
     header = {draw_address(), draw_address(), static_cast<std::uint8_t>(random() % 16 == 0)};
   }
   return headers;
+}
+
+// Returns lengths of every magnitude, and a few services.
+inline std::vector<PacketDetails> make_sample_details(std::size_t count) {
+  std::mt19937 random(2);
+  std::vector<PacketDetails> details(count);
+  for (PacketDetails& packet : details) {
+    packet.length = kMaxPacketLength >> random() % 24;
+    packet.service = Service::from_ports(random() % 2 == 0 ? 17 : 1, 53, 32766 + (random() % 3));
+  }
+  return details;
 }
 
 // Returns the entries of `layer` after checking its invariants.
