@@ -9,7 +9,7 @@ from urllib.parse import urlencode
 from promises.client import OPERATOR_CREDENTIAL
 from promises.connection import Connection
 from promises.query import FILTERS
-from promises.traffic import FEED_COUNT
+from promises.traffic import FEED_COUNT, HDRX_FEEDS
 
 SELECTORS = ["now", "latest", "open", "index", "indexes", "time"]
 ENDPOINT_WEIGHTS = {
@@ -102,6 +102,11 @@ class QueryGenerator:
         """Returns (endpoint, parameters)."""
         feeds = list(range(FEED_COUNT))
         parameters = {"level": self.select_level()}
+        if self.random.random() < 0.15:
+            feeds = sorted(self.random.sample(HDRX_FEEDS, self.random.randint(1, len(HDRX_FEEDS))))
+            endpoint = self.random.choice(["query", "query", "drill-down"])
+            parameters |= {"feeds": ",".join(map(str, feeds)), "weight": "bytes"}
+            return endpoint, parameters | self.make_options(endpoint, parameters["level"], feeds)
         if self.random.random() < 0.5:
             added_feeds = range(FEED_COUNT, len(self.context.valid_counts))
             if added_feeds and self.random.random() < 0.2:

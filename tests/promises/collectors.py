@@ -14,6 +14,7 @@ from pathlib import Path
 from harness.processes import BINARY
 from promises.captures import DROP_INTERVAL, encode_capture, list_drops
 from promises.client import RateLimiter
+from promises.traffic import get_input_format
 
 CHUNK_SIZE = 30_011
 # Of the files without a compressed copy, this share is a capture that records drops.
@@ -43,7 +44,8 @@ class CollectorProcess:
              BINARY, "collect", "--cluster", bundle / "cluster.json", "--feed", str(feed),
              "--token-file", context.site.get_token_path(f"feed-{feed}"), "--threads", "1",
              "--buffer-size", "64MiB", "--format", "json", "--input-format",
-             "pcap" if self.fields["has_drops"] else "hdr", source, *["--follow"] * follows,
+             "pcap" if self.fields["has_drops"] else get_input_format(feed), source,
+             *["--follow"] * follows,
              *(["--spool-dir", self.spool_directory] if self.spool_directory else [])],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=self.stderr)
 
@@ -230,7 +232,7 @@ class StdinCollectorDriver(CollectorDriver):
             while not (collector.count and finished.is_set()):
                 offset = collector.fields["offset"] + collector.count
                 collector.count += CHUNK_SIZE
-                pipe.write(self.stream.read_bytes(offset, CHUNK_SIZE))
+                pipe.write(self.stream.read_input(self.feed, offset, CHUNK_SIZE))
                 rate_limiter.acquire_headers(CHUNK_SIZE)
 
     @contextlib.contextmanager

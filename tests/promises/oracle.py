@@ -7,6 +7,7 @@ import numpy as np
 from harness.reference import anonymize_addresses
 from promises.exports import RECORD, compute_digest
 from promises.query import FILTERS
+from promises.traffic import compute_lengths, compute_source_ports
 
 HEAT_MAP_BITS = 4
 
@@ -54,6 +55,8 @@ class Oracle:
     def __init__(self, traffic, key, contents):
         self.contents = contents
         self.link_count = len(traffic.sources)
+        self.lengths = compute_lengths(traffic.sources, traffic.destinations)
+        self.source_ports = compute_source_ports(traffic.destinations)
         self.axes = {
             name: Axis(anonymize_addresses(key, getattr(traffic, name)).astype(np.int64))
             for name in ["sources", "destinations"]}
@@ -83,6 +86,10 @@ class Oracle:
             "unique_links": len(links),
             "max_link_packets": int(counts.max()),
         }
+        weights = counts[links]
+        if parameters.get("weight") == "bytes":
+            weights = weights * self.lengths[links]
+            metrics["valid_bytes"] = int(weights.sum())
         degree_names = ["fan_out", "fan_in"]
         if group < 32:
             degree_names = ["source_links", "destination_links"]
@@ -90,9 +97,17 @@ class Oracle:
             axis = self.axes[name].group_addresses(group)
             degrees = axis.sum_links(links)
             metrics[f"unique_{name}"] = np.count_nonzero(degrees)
-            metrics[f"top_{name}"] = axis.rank_totals(axis.sum_links(links, counts[links]), top)
+            metrics[f"top_{name}"] = axis.rank_totals(axis.sum_links(links, weights), top)
             metrics[f"top_{degree_name}"] = axis.rank_totals(degrees, top)
         return metrics
+
+    def rank_services(self, counts, top):
+        """Ranks by bytes."""
+        packet_counts, byte_counts = (
+            np.bincount(self.source_ports, weights) for weights in [counts, counts * self.lengths])
+        return [{"protocol": 17, "source_port": int(port), "destination_port": 0,
+                 "packets": int(packet_counts[port]), "bytes": int(byte_counts[port])}
+                for port in np.argsort(-byte_counts, kind="stable")[:top] if byte_counts[port]]
 
     def compute_drill_down(self, cut, parameters):
         answer = {"feeds": [{"feed": feed} for feed, _, _ in cut]}
@@ -107,6 +122,10 @@ class Oracle:
             metrics = self.compute_metrics(cut, filtered)
             answer[degree_name] = metrics[f"unique_{peer_name}"]
             answer[f"top_{peer_name}"] = metrics[f"top_{peer_name}"]
+            if "valid_bytes" in metrics:
+                answer[f"{direction}_bytes"] = metrics["valid_bytes"]
+                answer.setdefault("top_services", {})[direction] = self.rank_services(
+                    self.count_links(cut, filtered), parameters.get("top", 10))
         return answer
 
     def compute_heat_map(self, cut, parameters):

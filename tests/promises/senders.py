@@ -9,7 +9,7 @@ from dataclasses import asdict, dataclass, replace
 
 from promises.client import RateLimiter
 from promises.connection import Connection
-from promises.traffic import CONFLICT_STREAM, FEED_COUNT, GAP_SEQUENCE
+from promises.traffic import CONFLICT_STREAM, FEED_COUNT, GAP_SEQUENCE, get_input_format
 
 # Shorter batches of two streams could be equal by chance.
 MIN_CONFLICT_COUNT = 64
@@ -59,9 +59,11 @@ class BatchSender:
 
     def send_batches(self, connection, batches):
         """Makes one attempt. Returns the status of each batch."""
+        target = f"/v1/feeds/{self.feed}/batches?format={get_input_format(self.feed)}"
+        streams = self.context.traffic.streams
         requests = [
-            ("POST", f"/v1/feeds/{self.feed}/batches?first_sequence={batch.first}",
-             self.context.traffic.streams[batch.stream].read_bytes(batch.first, batch.count))
+            ("POST", f"{target}&first_sequence={batch.first}",
+             streams[batch.stream].read_input(self.feed, batch.first, batch.count))
             for batch in batches]
         begin = self.context.history.get_time()
         statuses = []

@@ -2,6 +2,7 @@
 
 import numpy as np
 from harness.reference import HEADER
+from harness.volume import HDRX
 
 BACKBONE_LINK_COUNT = 1 << 17
 # More than PERIOD, so that no link of a scan repeats within a period.
@@ -14,6 +15,8 @@ CHECKPOINT_INTERVAL = 1 << 16
 INVALID_SHARE = 0.01
 # The permanent feeds. Feeds that are added and retired during a run have higher numbers.
 FEED_COUNT = 4
+# These send .hdrx records, by HTTP and through `collect` with a spool.
+HDRX_FEEDS = (1, 3)
 # Feed N sends stream N % FEED_COUNT. Retries with other content send this one.
 CONFLICT_STREAM = FEED_COUNT
 # No feed reaches this sequence number.
@@ -22,6 +25,27 @@ GAP_SEQUENCE = 1 << 40
 
 def draw_heavy_tailed(generator, limit, count):
     return np.exp(generator.random(count) * np.log(limit + 1)).astype(np.uint64) - np.uint64(1)
+
+
+def compute_lengths(sources, destinations):
+    """A link has one length and one service, so that its packet count determines its volume."""
+    return 20 + (sources ^ destinations >> 3) % 1481
+
+
+def compute_source_ports(destinations):
+    """Each packet is UDP to port 0."""
+    return destinations % 13
+
+
+def convert_to_hdrx(encoded_headers):
+    headers = np.frombuffer(encoded_headers, HEADER)
+    records = np.zeros(len(headers), HDRX)
+    for name in HEADER.names:
+        records[name] = headers[name]
+    records["version"], records["protocol"] = 1, 17
+    records["source_port"] = compute_source_ports(headers["destination"])
+    records["length"] = compute_lengths(headers["source"], headers["destination"])
+    return records.tobytes()
 
 
 def make_backbone_links(generator):
@@ -40,6 +64,10 @@ def add_scan_links(generator, keys):
     new_keys = np.setdiff1d(sources << np.uint64(32) | destinations, keys)
     return np.concatenate(
         [keys, generator.choice(new_keys, SCAN_LINK_COUNT - len(keys), replace=False)])
+
+
+def get_input_format(feed):
+    return "hdrx" if feed in HDRX_FEEDS else "hdr"
 
 
 class Stream:
@@ -69,6 +97,11 @@ class Stream:
             parts.append(self.encoded[begin * HEADER.itemsize:(begin + length) * HEADER.itemsize])
             offset, count = offset + length, count - length
         return b"".join(parts)
+
+    def read_input(self, feed, offset, count):
+        """Returns the headers in the format of feed."""
+        encoded = self.read_bytes(offset, count)
+        return convert_to_hdrx(encoded) if feed in HDRX_FEEDS else encoded
 
     def count_valid_before(self, offset):
         periods, remainder = divmod(offset, PERIOD)
