@@ -21,11 +21,13 @@ paths:
       parameters:
         - $ref: "#/components/parameters/feed"
         - {name: first_sequence, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, example: 0}
+        - {name: format, in: query, schema: {type: string, enum: [hdr, hdrx], default: hdr}}
       requestBody:
         required: true
         description: >-
           1 to 4,194,304 records of 9 bytes: the real source and destination as little-endian u32,
-          and a status that is 0 for a valid packet.
+          and a status that is 0 for a valid packet. With format=hdrx, up to 1,887,436 records of 20
+          bytes, which add the length, the protocol and the ports.
         content:
           application/octet-stream: {schema: {type: string, format: binary}}
       responses:
@@ -65,6 +67,7 @@ paths:
         - $ref: "#/components/parameters/destinations"
         - $ref: "#/components/parameters/exclude_sources"
         - $ref: "#/components/parameters/exclude_destinations"
+        - $ref: "#/components/parameters/weight"
       responses:
         "200":
           description: Complete for the stated cut
@@ -104,6 +107,7 @@ paths:
         - $ref: "#/components/parameters/destinations"
         - $ref: "#/components/parameters/exclude_sources"
         - $ref: "#/components/parameters/exclude_destinations"
+        - $ref: "#/components/parameters/weight"
       responses:
         "200":
           description: One point per distinct cut
@@ -159,6 +163,7 @@ paths:
         - $ref: "#/components/parameters/destinations"
         - $ref: "#/components/parameters/exclude_sources"
         - $ref: "#/components/parameters/exclude_destinations"
+        - $ref: "#/components/parameters/weight"
       responses:
         "200":
           description: One answer per window; none if wait has passed
@@ -198,6 +203,11 @@ paths:
         - $ref: "#/components/parameters/range_to"
         - $ref: "#/components/parameters/feeds"
         - $ref: "#/components/parameters/top"
+        - $ref: "#/components/parameters/weight"
+        - name: services
+          in: query
+          description: Whether to rank services. auto does if the whole cut has them, and true refuses any other cut.
+          schema: {type: string, enum: [auto, "true", "false"], default: auto}
       responses:
         "200":
           description: Complete for the stated cut
@@ -339,6 +349,7 @@ paths:
           in: query
           description: How an address becomes an index in mtx, grb, links and tar
           schema: {type: string, enum: [numeric, swapped], default: numeric}
+        - $ref: "#/components/parameters/weight"
       responses:
         "200":
           description: A chunked stream. After a failure it ends without its final chunk.
@@ -734,6 +745,11 @@ components:
       in: query
       description: The length of each ranking
       schema: {type: integer, minimum: 1, maximum: 10000, default: 10}
+    weight:
+      name: weight
+      in: query
+      description: bytes ranks addresses by their bytes, or adds bytes to an export. A cut that has packets without lengths gets 400.
+      schema: {type: string, enum: [packets, bytes], default: packets}
     metrics:
       name: metrics
       in: query
@@ -871,6 +887,8 @@ components:
       properties:
         valid_packets: {type: integer, format: int64, minimum: 0, nullable: true, description: Null if sampling_rate is.}
         represented_packets: {type: integer, format: int64, minimum: 0, description: valid_packets times a sampling_rate above 1.}
+        valid_bytes: {type: integer, format: int64, minimum: 0, nullable: true, description: With weight=bytes. Null if sampling_rate is.}
+        represented_bytes: {$ref: "#/components/schemas/Count"}
         unique_links: {$ref: "#/components/schemas/Count"}
         max_link_packets: {type: integer, format: int64, minimum: 0, nullable: true, description: Null if sampling_rate is.}
         unique_sources: {$ref: "#/components/schemas/Count"}
@@ -1131,12 +1149,35 @@ components:
       required: [feed]
       properties:
         feed: {$ref: "#/components/schemas/Id"}
+    Port:
+      description: Null in a later fragment, for a protocol without ports, and if the capture ends before them
+      oneOf: [{type: integer, nullable: true, minimum: 0, maximum: 32767}, {type: string, enum: [32768-65535]}]
+    Services:
+      type: array
+      items:
+        type: object
+        required: [protocol, source_port, destination_port, packets, bytes]
+        properties:
+          protocol: {type: integer, minimum: 0, maximum: 255}
+          source_port: {$ref: "#/components/schemas/Port"}
+          destination_port: {$ref: "#/components/schemas/Port"}
+          packets: {$ref: "#/components/schemas/Count"}
+          bytes: {$ref: "#/components/schemas/Count"}
     DrillDown:
       type: object
       allOf: [{$ref: "#/components/schemas/Cut"}, {$ref: "#/components/schemas/Traffic"}]
       required: [address, fan_out, fan_in, top_destinations, top_sources, feeds]
       properties:
         address: {$ref: "#/components/schemas/Prefix"}
+        weight: {type: string, enum: [bytes], description: The unit of top_destinations and top_sources if it is not packets}
+        sent_bytes: {$ref: "#/components/schemas/Count"}
+        received_bytes: {$ref: "#/components/schemas/Count"}
+        top_services:
+          type: object
+          required: [sent, received]
+          properties:
+            sent: {$ref: "#/components/schemas/Services"}
+            received: {$ref: "#/components/schemas/Services"}
         fan_out: {$ref: "#/components/schemas/Count"}
         fan_in: {$ref: "#/components/schemas/Count"}
         top_destinations: {$ref: "#/components/schemas/Ranking"}
@@ -1158,6 +1199,7 @@ components:
         source: {$ref: "#/components/schemas/Address"}
         destination: {$ref: "#/components/schemas/Address"}
         packets: {$ref: "#/components/schemas/Count"}
+        bytes: {$ref: "#/components/schemas/Count"}
     JsonExport:
       type: object
       allOf: [{$ref: "#/components/schemas/Cut"}]
@@ -1165,6 +1207,7 @@ components:
       properties:
         valid_packets: {$ref: "#/components/schemas/Count"}
         unique_links: {$ref: "#/components/schemas/Count"}
+        valid_bytes: {$ref: "#/components/schemas/Count"}
         links: {type: array, items: {$ref: "#/components/schemas/Link"}}
     Mapping:
       type: object

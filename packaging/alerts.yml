@@ -163,6 +163,10 @@ groups:
         expr: max by (prefix_length) (trafmat_traffic_max_destination_prefix_packets) > 0
       - record: trafmat:destination_prefix_share:peak
         expr: trafmat:destination_prefix_packets:peak / scalar(max(trafmat_traffic_valid_packets) > 0)
+      - record: trafmat:destination_prefix_bytes:peak
+        expr: >-
+          max by (prefix_length)
+          (trafmat_traffic_max_destination_prefix_bytes{prefix_length=~"24|32"}) > 0
       - alert: TrafmatScanner
         expr: >-
           trafmat:fan_out:peak > 10000 and (
@@ -186,6 +190,16 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "One destination received {{ $value | humanize }} packets in 5 s; trafmat history names it"
+      # 625 million bytes in 5 s are 1 Gbit/s.
+      - alert: TrafmatByteFlood
+        expr: >-
+          trafmat:destination_prefix_bytes:peak > 625e6
+          > 4 * quantile_over_time(0.5, trafmat:destination_prefix_bytes:peak[1d])
+        labels: { severity: warning }
+        annotations:
+          summary: >-
+            One /{{ $labels.prefix_length }} received {{ $value | humanize }}B in 5 s;
+            trafmat query --from=-1m --weight bytes --group {{ $labels.prefix_length }} names it
       # A prefix that also had a large share an hour ago is the network's own. TrafmatPacketFlood
       # covers a prefix whose packets go mostly to one address.
       - alert: TrafmatPrefixFlood

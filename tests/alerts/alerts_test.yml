@@ -191,6 +191,23 @@ tests:
           - exp_labels: { severity: warning, prefix_length: "20" }
             exp_annotations: { summary: One /20 received 680k packets in 5 s; trafmat history --group 20 names it }
       - { eval_time: 5m, alertname: TrafmatPrefixFlood, exp_alerts: [] }
+  - name: Amplification raises the bytes of a prefix more than its packets
+    interval: 1m
+    input_series:
+      - series: trafmat_traffic_max_destination_prefix_packets{prefix_length="24"}
+        values: 4000000x90 8000000x5
+      - series: trafmat_traffic_max_destination_prefix_bytes{prefix_length="24"}
+        values: 900000000x90 6000000000x5
+      - series: trafmat_traffic_max_destination_prefix_bytes{prefix_length="32"}
+        values: 100000000x90 500000000x5
+    alert_rule_test:
+      - { eval_time: 90m, alertname: TrafmatByteFlood, exp_alerts: [] }
+      - { eval_time: 91m, alertname: TrafmatPrefixFlood, exp_alerts: [] }
+      - eval_time: 91m
+        alertname: TrafmatByteFlood
+        exp_alerts:
+          - exp_labels: { severity: warning, prefix_length: "24" }
+            exp_annotations: { summary: One /24 received 6GB in 5 s; trafmat query --from=-1m --weight bytes --group 24 names it }
   - name: Rollups that stay late are an alert
     interval: 1m
     input_series:

@@ -42,6 +42,8 @@ export interface RankedAddress {
 export interface QueryAnswer extends Cut {
   valid_packets: number | null;
   represented_packets?: number;
+  /** With weight=bytes. The values of top_sources and top_destinations are then bytes. */
+  valid_bytes?: number | null;
   unique_links: number;
   max_link_packets: number | null;
   top_sources: RankedAddress[];
@@ -90,7 +92,20 @@ interface Traffic {
   received_links: number;
 }
 
+/** A port is a number, the range of the high ports, or null. */
+export interface Service {
+  protocol: number;
+  source_port: number | string | null;
+  destination_port: number | string | null;
+  packets: number;
+  bytes: number;
+}
+
 export interface DrillDown extends Cut, Traffic {
+  weight?: "bytes";
+  sent_bytes?: number;
+  received_bytes?: number;
+  top_services?: { sent: Service[]; received: Service[] };
   fan_out: number;
   fan_in: number;
   top_destinations: RankedAddress[];

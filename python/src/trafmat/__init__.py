@@ -18,7 +18,7 @@ from .errors import (
     UnavailableError,
 )
 from .follower import WindowFollower
-from .headers import HEADER_DTYPE, make_headers
+from .headers import HDRX_DTYPE, HEADER_DTYPE, add_details, make_headers
 from .links import LabeledMatrix, Links
 from .parameters import pin_cut
 from .sender import BatchSender
@@ -29,6 +29,7 @@ __all__ = [
     "BatchSender",
     "Client",
     "ExpiredError",
+    "HDRX_DTYPE",
     "HEADER_DTYPE",
     "InvalidArgumentError",
     "LabeledMatrix",
@@ -37,6 +38,7 @@ __all__ = [
     "TrafmatError",
     "UnavailableError",
     "WindowFollower",
+    "add_details",
     "make_headers",
     "make_history_frame",
     "make_peak_frame",

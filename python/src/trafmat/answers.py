@@ -37,6 +37,7 @@ class Cut(_OptionalTimeRange, Quality):
 
 class CutTotals(Cut):
     valid_packets: int
+    valid_bytes: NotRequired[int]  # With weight="bytes".
     unique_links: int
 
 
@@ -69,6 +70,7 @@ class RankedAddress(TypedDict):
 class QueryAnswer(CutTotals):
     max_link_packets: int
     represented_packets: NotRequired[int]
+    represented_bytes: NotRequired[int]
     unique_sources: NotRequired[int]
     unique_destinations: NotRequired[int]
     top_sources: list[RankedAddress]
@@ -196,8 +198,30 @@ class FeedTraffic(Traffic):
     feed: int
 
 
+Port = int | Literal["32768-65535"] | None
+"""None in a later fragment, and for a protocol without ports."""
+
+
+class Service(TypedDict):
+    protocol: int
+    source_port: Port
+    destination_port: Port
+    packets: int
+    bytes: int
+
+
+class ServiceRankings(TypedDict):
+    sent: list[Service]
+    received: list[Service]
+
+
 class DrillDown(Cut, Traffic):
     address: str
+    weight: NotRequired[Literal["bytes"]]
+    # Each of these is present if every packet of the cut has it:
+    sent_bytes: NotRequired[int]
+    received_bytes: NotRequired[int]
+    top_services: NotRequired[ServiceRankings]
     fan_out: int
     fan_in: int
     top_destinations: list[RankedAddress]

@@ -17,7 +17,8 @@ from .labels import LabelAnswer, LabelMatrix
 from .links import Links, parse_links
 from .output_files import replace_file, select_export_format
 from .parameters import (
-    ExportParameters, Feeds, Filters, MetricOptions, Prefix, QueryParameters, Selector, Time)
+    ExportParameters, Feeds, Filters, MetricOptions, Prefix, QueryParameters, Selector, Time,
+    Weight)
 from .progress import ProgressCallback, print_progress
 from .sender import DEFAULT_BATCH_SIZE, BatchSender
 from .transport import Transport
@@ -78,7 +79,7 @@ class Client:
         return cast(QueryAnswer, self._transport.request_json("/v1/query", parameters))
 
     def query_labels(self, group: str, *, label_version: str | None = None, top: int = 10,
-                     weight: Literal["packets", "bytes"] | None = None,
+                     weight: Weight | None = None,
                      metrics: Literal["default", "all"] = "default",
                      **parameters: Unpack[ExportParameters]) -> LabelAnswer:
         """Returns the exact rankings of a cut by the labels of the table `group`."""
@@ -87,7 +88,7 @@ class Client:
             metrics=metrics)))
 
     def get_label_matrix(self, group: str, *, label_version: str | None = None, top: int = 100,
-                         weight: Literal["packets", "bytes"] | None = None,
+                         weight: Weight | None = None,
                          **parameters: Unpack[ExportParameters]) -> LabelMatrix:
         """Returns the traffic between the `top` source and destination labels of a cut."""
         return cast(LabelMatrix, self._transport.request_json("/v1/matrix", dict(
@@ -105,7 +106,7 @@ class Client:
     def get_peaks(self, *, start: Time = "-5m", end: Time = "now",
                   step: str | timedelta | None = None,
                   group: Literal[16, 20, 24] | None = None,
-                  weight: Literal["packets", "bytes"] | None = None) -> list[StepPoint]:
+                  weight: Weight | None = None) -> list[StepPoint]:
         """Returns each step's stored peaks over the 5-second intervals of all feeds."""
         history = self._transport.request_json(
             "/v1/history",
@@ -115,7 +116,7 @@ class Client:
     def get_report(self, *, start: Time = "-1d", end: Time = "now",
                    step: str | timedelta | None = None, feeds: Feeds = "all", top: int = 10,
                    group: Literal[16, 20, 24, 32] = 32,
-                   weight: Literal["packets", "bytes"] = "packets",
+                   weight: Weight = "packets",
                    compare: str | timedelta | None = None) -> Report:
         """Returns the totals, rates, bounded rankings and peaks of a period of any length.
 
@@ -128,11 +129,12 @@ class Client:
     def follow_windows(self, *, level: int, feeds: Feeds = "all",
                        cursor: str | None = None, start: Time | None = None, top: int = 10,
                        metrics: Literal["default", "all", "none"] = "default", group: int = 32,
+                       weight: Weight | None = None,
                        **filters: Unpack[Filters]) -> WindowFollower:
         """Returns the windows that seal after `cursor`, or else after `start` or this call."""
         return WindowFollower(self._transport, dict(
             filters, level=level, feeds=feeds, cursor=cursor, start=start, top=top,
-            metrics=metrics, group=group, wait=self._follow_timeout))
+            metrics=metrics, group=group, weight=weight, wait=self._follow_timeout))
 
     def list_windows(self, *, level: int, feeds: Feeds = "all",
                      limit: int = 10, before: int | None = None, start: Time | None = None,
@@ -143,10 +145,14 @@ class Client:
             "start": start, "end": end})
         return cast(list[FeedWindows], listing["feeds"])
 
-    def get_drill_down(self, address: Prefix, *, top: int = 10,
-                       **selector: Unpack[Selector]) -> DrillDown:
-        """Returns the traffic of one pseudonym or prefix in a cut."""
-        parameters = dict(selector, address=address, top=top)
+    def get_drill_down(self, address: Prefix, *, top: int = 10, weight: Weight | None = None,
+                       services: bool | None = None, **selector: Unpack[Selector]) -> DrillDown:
+        """Returns the traffic of one pseudonym or prefix in a cut.
+
+        By default it has `top_services` if the cut has ports. With services=True, one that lacks
+        them is refused.
+        """
+        parameters = dict(selector, address=address, top=top, weight=weight, services=services)
         return cast(DrillDown, self._transport.request_json("/v1/drill-down", parameters))
 
     def get_heat_map(self, *, source: Prefix = "0.0.0.0/0", destination: Prefix = "0.0.0.0/0",
@@ -155,14 +161,16 @@ class Client:
         parameters = dict(selector, source=source, destination=destination)
         return cast(HeatMap, self._transport.request_json("/v1/heat-map", parameters))
 
-    def read_links(self, **parameters: Unpack[ExportParameters]) -> Links:
-        """Reads every link of a cut into memory, at 16 bytes each."""
-        return self._transport.send_request(
-            "/v1/export", dict(parameters, format="links", byte_order="numeric"), None, parse_links)
+    def read_links(self, *, weight: Weight | None = None,
+                   **parameters: Unpack[ExportParameters]) -> Links:
+        """Reads every link of a cut into memory, at 16 bytes each, or 24 with weight="bytes"."""
+        request = dict(parameters, format="links", byte_order="numeric", weight=weight)
+        return self._transport.send_request("/v1/export", request, None, parse_links)
 
     def export_file(self, path: str | Path, *,
                     format: ExportFormat | None = None,
                     byte_order: Literal["numeric", "swapped"] | None = None,
+                    weight: Weight | None = None,
                     **parameters: Unpack[ExportParameters]) -> ExportSummary:
         """Streams a cut to `path`, which is replaced only by a complete export.
 
@@ -170,7 +178,8 @@ class Client:
         hold. `format` defaults to the extension of `path`.
         """
         request = dict(
-            parameters, format=select_export_format(Path(path), format), byte_order=byte_order)
+            parameters, format=select_export_format(Path(path), format), byte_order=byte_order,
+            weight=weight)
         with replace_file(Path(path)) as file:
             def write_body(response: Any) -> ExportSummary:
                 file.seek(0)

@@ -14,7 +14,6 @@ class LabelAnswer(CutTotals):
     group: str
     label_version: str
     max_link_packets: int
-    valid_bytes: NotRequired[int]
     unique_sources: NotRequired[int]
     unique_destinations: NotRequired[int]
     top_sources: list[RankedLabel]

@@ -17,6 +17,7 @@ if TYPE_CHECKING:
     import scipy.sparse
 
 LINK_DTYPE = np.dtype([("source", "<u4"), ("destination", "<u4"), ("packets", "<u8")])
+_RECORD_DTYPES = {1: LINK_DTYPE, 2: np.dtype([*LINK_DTYPE.descr, ("bytes", "<u8")])}  # By version.
 _PREAMBLE = struct.Struct("<8sIIQ")
 _READ_SIZE_BYTES = 1 << 17
 
@@ -52,18 +53,20 @@ class Links:
     sources: NDArray[np.uint32]
     destinations: NDArray[np.uint32]
     packets: NDArray[np.uint64]
+    bytes: NDArray[np.uint64] | None = None  # With weight="bytes".
 
     def __len__(self) -> int:
         return len(self.packets)
 
     def to_dataframe(self) -> "pandas.DataFrame":
-        """Returns the columns source and destination, as categorical dotted quads, and packets."""
+        """Returns source and destination, as categorical dotted quads, packets and any bytes."""
         import pandas
 
         return pandas.DataFrame({
             "source": pandas.Categorical.from_codes(*_label_addresses(self.sources)),
             "destination": pandas.Categorical.from_codes(*_label_addresses(self.destinations)),
             "packets": self.packets.astype(np.int64),
+            **({} if self.bytes is None else {"bytes": self.bytes.astype(np.int64)}),
         })
 
     def to_sparse(self, *, square: bool = False) -> LabeledMatrix:
@@ -103,10 +106,12 @@ def parse_links(stream: BinaryIO) -> Links:
     """Reads an export with format=links to its end."""
     magic, version, description_size, link_count = _PREAMBLE.unpack(
         _read_bytes(stream, _PREAMBLE.size).data)
-    if (magic, version) != (b"TRAFLINK", 1):
-        raise TrafmatError(f"magic={magic!r} and version={version}, expected TRAFLINK and 1")
+    if magic != b"TRAFLINK" or version not in _RECORD_DTYPES:
+        raise TrafmatError(f"magic={magic!r} and version={version}, expected TRAFLINK, 1 or 2")
     cut = json.loads(_read_bytes(stream, description_size).tobytes())
-    records = _read_bytes(stream, link_count * LINK_DTYPE.itemsize).view(LINK_DTYPE)
+    dtype = _RECORD_DTYPES[version]
+    records = _read_bytes(stream, link_count * dtype.itemsize).view(dtype)
     if stream.read(1):
         raise TrafmatError(f"the export continues after link_count={link_count} links")
-    return Links(cut, records["source"], records["destination"], records["packets"])
+    return Links(cut, records["source"], records["destination"], records["packets"],
+                 records["bytes"] if version == 2 else None)

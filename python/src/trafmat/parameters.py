@@ -13,6 +13,7 @@ Feeds: TypeAlias = int | str | Sequence[int | str]
 """Ids or names of feeds, or text in the API's syntax, such as "0-3,amsterdam"."""
 Time: TypeAlias = str | datetime | timedelta
 """A time in the API's syntax, a datetime with a time zone, or a negative offset from now."""
+Weight: TypeAlias = Literal["packets", "bytes"]
 
 _API_NAMES = {"start": "from", "end": "to"}  # `from` is a keyword of Python.
 
@@ -39,6 +40,7 @@ class MetricOptions(Filters, total=False):
     top: int
     metrics: Literal["default", "all"]
     group: int
+    weight: Weight
 
 
 class QueryParameters(Selector, MetricOptions):
@@ -68,6 +70,8 @@ def pin_cut(answer: Cut) -> Selector:
 
 
 def _format_value(name: str, value: object) -> str:
+    if isinstance(value, bool):
+        return str(value).lower()
     if isinstance(value, datetime):
         if value.utcoffset() is None:
             raise ValueError(f"{name}={value} must have a time zone")

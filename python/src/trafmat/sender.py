@@ -5,11 +5,12 @@ from urllib.parse import quote
 import numpy as np
 from numpy.typing import NDArray
 
-from .headers import HEADER_DTYPE
+from .headers import HDRX_DTYPE, HEADER_DTYPE
 from .transport import Transport
 
 DEFAULT_BATCH_SIZE = 1 << 20
 MAX_BATCH_SIZE = 1 << 22
+_MAX_HDRX_BATCH_SIZE = MAX_BATCH_SIZE * HEADER_DTYPE.itemsize // HDRX_DTYPE.itemsize
 
 
 class BatchSender:
@@ -43,8 +44,9 @@ class BatchSender:
         """Returns once all `headers` are durable. After a failure, call retry_pending()."""
         if self.pending_count:
             raise RuntimeError(f"pending_count={self.pending_count}; call retry_pending() first")
-        if getattr(headers, "dtype", None) != HEADER_DTYPE or headers.ndim != 1:
-            raise ValueError("headers must be a one-dimensional array of HEADER_DTYPE")
+        if getattr(headers, "dtype", None) not in (HEADER_DTYPE, HDRX_DTYPE) or headers.ndim != 1:
+            raise ValueError(
+                "headers must be a one-dimensional array of HEADER_DTYPE or HDRX_DTYPE")
         self._pending = self.next_sequence, headers
         try:
             self.retry_pending()
@@ -57,7 +59,9 @@ class BatchSender:
         """Sends the headers that an interrupted call left unacknowledged."""
         while self.pending_count:
             sequence, headers = self._pending
-            batch = np.ascontiguousarray(headers[:self._batch_size])
-            self._transport.request_json(self._path, {"first_sequence": sequence}, batch.tobytes())
+            is_hdrx = headers.dtype == HDRX_DTYPE
+            batch = headers[:self._batch_size][:_MAX_HDRX_BATCH_SIZE if is_hdrx else None]
+            parameters = {"first_sequence": sequence, "format": "hdrx" if is_hdrx else None}
+            self._transport.request_json(self._path, parameters, batch.tobytes())
             # The response to a duplicate has the end of the log, not the end of this batch.
             self._pending = sequence + len(batch), headers[len(batch):]

@@ -55,6 +55,19 @@ export function RankingPanel({
   );
 }
 
+export function WeightField() {
+  return (
+    <SelectField
+      label="Rank by"
+      name="weight"
+      options={[
+        ["packets", "Packets"],
+        ["bytes", "Bytes"],
+      ]}
+    />
+  );
+}
+
 export function TopCountField() {
   return (
     <SelectField

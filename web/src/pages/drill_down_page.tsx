@@ -6,9 +6,10 @@ import { FeedLabel } from "../components/feed_label";
 import { HistoryPanel } from "../components/history_panel";
 import { type Column, Panel, Statistic, Table } from "../components/layout";
 import { NotSealedNotice } from "../components/not_sealed_notice";
-import { RankingPanel, TopCountField } from "../components/ranking_panel";
+import { RankingPanel, TopCountField, WeightField } from "../components/ranking_panel";
 import { ResourceView } from "../components/resource_view";
 import { RevealButton } from "../components/reveal_button";
+import { ServicePanel } from "../components/service_panel";
 import { formatInteger } from "../format";
 import { getScanIntervalMs } from "../poll_policies";
 import { useResource } from "../resource";
@@ -18,6 +19,7 @@ import {
   getCutParameters,
   getFilterParameters,
   getPin,
+  getWeightParameters,
   isLive,
   useView,
 } from "../view";
@@ -34,6 +36,10 @@ const FEED_COLUMNS: Column<DrillDown["feeds"][number]>[] = [
 
 function Peers({ answer }: { answer: DrillDown }) {
   const { address } = useView();
+  const { weight = "packets", top_services: services } = answer;
+  const valueTitle = weight === "bytes" ? "Bytes" : "Packets";
+  const sentTotal = answer[`sent_${weight}`] ?? 0;
+  const receivedTotal = answer[`received_${weight}`] ?? 0;
   return (
     <>
       <CutSummary cut={answer} exportFilters={[{ sources: address }, { destinations: address }]}>
@@ -41,23 +47,35 @@ function Peers({ answer }: { answer: DrillDown }) {
         <Statistic label="Fan-out" value={formatInteger(answer.fan_out)} />
         <Statistic label="Received packets" value={formatInteger(answer.received_packets)} />
         <Statistic label="Fan-in" value={formatInteger(answer.fan_in)} />
+        {answer.sent_bytes !== undefined && (
+          <>
+            <Statistic label="Sent bytes" value={formatInteger(answer.sent_bytes)} />
+            <Statistic label="Received bytes" value={formatInteger(answer.received_bytes)} />
+          </>
+        )}
       </CutSummary>
+      {services && (
+        <div className="columns">
+          <ServicePanel title="Sent services" services={services.sent} weight={weight} total={sentTotal} />
+          <ServicePanel title="Received services" services={services.received} weight={weight} total={receivedTotal} />
+        </div>
+      )}
       <div className="columns peers">
         <RankingPanel
           title="Sends to"
           subtitle="top destinations"
-          valueTitle="Packets"
+          valueTitle={valueTitle}
           cut={answer}
           entries={answer.top_destinations}
-          total={answer.sent_packets}
+          total={sentTotal}
         />
         <RankingPanel
           title="Receives from"
           subtitle="top sources"
-          valueTitle="Packets"
+          valueTitle={valueTitle}
           cut={answer}
           entries={answer.top_sources}
-          total={answer.received_packets}
+          total={receivedTotal}
         />
         <Panel title="By feed">
           <Table columns={FEED_COLUMNS} rows={answer.feeds} getKey={(row) => row.feed} />
@@ -72,7 +90,7 @@ export function DrillDownPage() {
   const { address, top } = view;
   const drillDown = useResource<DrillDown>(
     "drill-down",
-    { ...getCutParameters(view), address, top },
+    { ...getCutParameters(view), ...getWeightParameters(view), address, top },
     isLive(view) ? getScanIntervalMs : null,
   );
   // A filtered history costs one evaluation per point, so it is loaded on request.
@@ -82,6 +100,7 @@ export function DrillDownPage() {
     <>
       <div className="toolbar">
         <CutSelector cut={drillDown.answer} />
+        <WeightField />
         <TopCountField />
       </div>
       <div className="toolbar">

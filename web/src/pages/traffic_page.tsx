@@ -9,7 +9,7 @@ import { Statistic } from "../components/layout";
 import { Menu } from "../components/menu";
 import { NotSealedNotice } from "../components/not_sealed_notice";
 import { PeakPanel } from "../components/peak_panel";
-import { RankingPanel, TopCountField } from "../components/ranking_panel";
+import { RankingPanel, TopCountField, WeightField } from "../components/ranking_panel";
 import { ResourceView } from "../components/resource_view";
 import { type Options, SelectField, TextField } from "../components/view_fields";
 import { formatTimeSpan } from "../cut";
@@ -17,7 +17,7 @@ import { formatChange, formatCompact, formatInteger } from "../format";
 import { getQueryIntervalMs } from "../poll_policies";
 import { findPrefixListError } from "../prefix";
 import { useResource } from "../resource";
-import { getCutParameters, getFilterParameters, isLive, useView } from "../view";
+import { getCutParameters, getFilterParameters, getWeightParameters, isLive, useView } from "../view";
 
 const GROUPS: Options = [
   ["32", "Address"],
@@ -97,7 +97,8 @@ function BaselineSummary({ baseline }: { baseline: Baseline }) {
 
 function Metrics({ answer, baseline }: { answer: QueryAnswer; baseline?: QueryAnswer }) {
   const { valid_packets: packetCount, represented_packets: representedCount } = answer;
-  const totals = { Packets: packetCount, Links: answer.unique_links };
+  const { valid_bytes: byteCount } = answer;
+  const totals = { Packets: byteCount ?? packetCount, Links: answer.unique_links };
   return (
     <>
       <CutSummary cut={answer} baseline={baseline} exportFilters={[getFilterParameters(useView())]}>
@@ -113,6 +114,9 @@ function Metrics({ answer, baseline }: { answer: QueryAnswer; baseline?: QueryAn
             }
           />
         ))}
+        {byteCount !== undefined && (
+          <Statistic label="Valid bytes" value={formatInteger(byteCount)} />
+        )}
         {representedCount !== undefined && (
           <Statistic label="Represented packets" value={formatCompact(representedCount)} />
         )}
@@ -130,7 +134,7 @@ function Metrics({ answer, baseline }: { answer: QueryAnswer; baseline?: QueryAn
               key={name}
               title={title}
               subtitle={subtitle}
-              valueTitle={unit}
+              valueTitle={unit === "Packets" && byteCount !== undefined ? "Bytes" : unit}
               cut={answer}
               entries={answer[name] ?? []}
               total={totals[unit] ?? 0}
@@ -146,7 +150,7 @@ function Metrics({ answer, baseline }: { answer: QueryAnswer; baseline?: QueryAn
 export function TrafficPage() {
   const view = useView();
   const filters = getFilterParameters(view);
-  const options = { ...filters, group: view.group };
+  const options = { ...filters, group: view.group, ...getWeightParameters(view) };
   const query = useResource<QueryAnswer>(
     "query",
     { ...getCutParameters(view), ...options, top: view.top },
@@ -160,6 +164,7 @@ export function TrafficPage() {
         <CutSelector cut={query.answer} />
         <FilterMenu />
         <SelectField label="Group by" name="group" options={GROUPS} />
+        <WeightField />
         <TopCountField />
         <SelectField
           label="Compare with"
