@@ -32,6 +32,7 @@ const DEFAULT_VIEW = {
   history: "",
   top: "10",
   group: "32",
+  weight: "packets",
   compare: "",
   sources: "",
   destinations: "",
@@ -134,6 +135,10 @@ export function getCutParameters(view: View): Parameters {
 export function getFilterParameters(view: View): Parameters {
   const { sources, destinations, exclude_sources, exclude_destinations } = view;
   return { sources, destinations, exclude_sources, exclude_destinations };
+}
+
+export function getWeightParameters({ weight }: View): Parameters {
+  return weight === DEFAULT_VIEW.weight ? {} : { weight };
 }
 
 /** Returns what selects the end of the cut: an index, a time, or nothing for the present. */

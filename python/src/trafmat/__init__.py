@@ -6,6 +6,7 @@ from .dataframes import (
     make_peak_frame,
     make_ranking_frame,
     make_report_frames,
+    make_service_frame,
     make_window_frame,
 )
 from .errors import (
@@ -44,6 +45,7 @@ __all__ = [
     "make_peak_frame",
     "make_ranking_frame",
     "make_report_frames",
+    "make_service_frame",
     "make_window_frame",
     "pin_cut",
 ]

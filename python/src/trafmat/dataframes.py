@@ -12,6 +12,7 @@ from .answers import (
     Quality,
     QueryAnswer,
     Report,
+    Service,
     StepPoint,
     Window,
 )
@@ -46,6 +47,19 @@ def make_ranking_frame(answer: QueryAnswer | DrillDown | LabelAnswer) -> "pandas
             for name in _MAXIMUM_BY_RANKING for rank, entry in enumerate(fields.get(name, []), 1))
     column = "label" if "label_version" in fields else "address"
     return _make_frame(rows, ["ranking", "rank", column, "value"]).set_index(["ranking", "rank"])
+
+
+def make_service_frame(answer: DrillDown) -> "pandas.DataFrame":
+    """Returns top_services, indexed by direction and 1-based rank. Ports have dtype object."""
+    import pandas
+
+    rankings: Mapping[str, Any] = answer.get("top_services", {})
+    rows = [{"direction": direction, "rank": rank, **service}
+            for direction in rankings for rank, service in enumerate(rankings[direction], 1)]
+    frame = pandas.DataFrame(
+        rows, columns=["direction", "rank", *Service.__annotations__], dtype=object)
+    types = dict.fromkeys(["rank", "protocol", "packets", "bytes"], "int64")
+    return frame.astype(types).set_index(["direction", "rank"])
 
 
 def make_report_frames(report: Report) -> dict[str, "pandas.DataFrame"]:
@@ -89,7 +103,13 @@ def make_history_frame(points: Sequence[HistoryPoint | ExpiredPoint]) -> "pandas
     if any("unique_sources" in point for point in points):
         columns += ["unique_sources", "unique_destinations"]
     columns += [*Quality.__annotations__, "skipped_windows"]
+    has_bytes = any("valid_bytes" in point for point in points)
+    if has_bytes:
+        columns.insert(2, "valid_bytes")
     frame = _make_frame(map(_add_maxima, points), columns).set_index("time")
+    if has_bytes:
+        frame = frame.rename(columns={"max_source_packets": "max_source_bytes",
+                                      "max_destination_packets": "max_destination_bytes"})
     return frame.astype({**dict.fromkeys(frame.columns, "Int64"), "unobserved_seconds": "Float64"})
 
 

@@ -26,6 +26,7 @@ class ResponseSum {
 
   void add_marginals(const MarginalCache::Value& value) {
     std::vector<std::vector<KeyedVolume>> totals;
+    totals.reserve(value.marginals.size());
     for (const MarginalPtr& marginal : value.marginals) {
       totals.push_back(read_totals(*marginal, static_cast<int>(totals.size())));
     }

@@ -56,8 +56,18 @@ function Peers({ answer }: { answer: DrillDown }) {
       </CutSummary>
       {services && (
         <div className="columns">
-          <ServicePanel title="Sent services" services={services.sent} weight={weight} total={sentTotal} />
-          <ServicePanel title="Received services" services={services.received} weight={weight} total={receivedTotal} />
+          <ServicePanel
+            title="Sent services"
+            services={services.sent}
+            weight={weight}
+            total={sentTotal}
+          />
+          <ServicePanel
+            title="Received services"
+            services={services.received}
+            weight={weight}
+            total={receivedTotal}
+          />
         </div>
       )}
       <div className="columns peers">

@@ -17,7 +17,13 @@ import { formatChange, formatCompact, formatInteger } from "../format";
 import { getQueryIntervalMs } from "../poll_policies";
 import { findPrefixListError } from "../prefix";
 import { useResource } from "../resource";
-import { getCutParameters, getFilterParameters, getWeightParameters, isLive, useView } from "../view";
+import {
+  getCutParameters,
+  getFilterParameters,
+  getWeightParameters,
+  isLive,
+  useView,
+} from "../view";
 
 const GROUPS: Options = [
   ["32", "Address"],
