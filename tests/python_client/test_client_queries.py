@@ -114,7 +114,7 @@ def test_refusals_raise_their_own_exceptions(client):
 
 
 @pytest.mark.parametrize("data, message", [
-    (b"TRAFLINK", "16 bytes early"), (b"TRAFLINK\2" + bytes(15), "version=2")])
+    (b"TRAFLINK", "16 bytes early"), (b"TRAFLINK\3" + bytes(15), "version=3")])
 def test_truncated_or_newer_export_is_refused(data, message):
     with pytest.raises(trafmat.TrafmatError, match=message):
         parse_links(io.BytesIO(data))

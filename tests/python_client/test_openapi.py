@@ -9,7 +9,7 @@ import jsonschema
 import yaml
 from harness.api import is_admin_change, make_admin_headers
 from harness.processes import SOURCE_DIRECTORY, wait_until
-from harness.reference import make_headers
+from harness.volume import make_records, send_records
 
 DOCUMENT_PATH = SOURCE_DIRECTORY / "docs" / "openapi.yaml"
 DOCUMENT = yaml.safe_load(DOCUMENT_PATH.read_text())
@@ -156,7 +156,7 @@ def test_server_implements_exactly_the_documented_operations(start_cluster):
             assert cluster.api.request(method.upper(), re.sub(r"{\w+}", "0", path)).status == 404
 
     for feed in range(2):
-        cluster.api.send_headers(feed, make_headers(feed, 140_000))
+        send_records(cluster.api, feed, make_records(feed, 140_000))
     wait_until(lambda: caller.call_operation("queryCut", index="latest").status == 200)
     check_mutations(caller, cluster)
     for operation_id, operation in OPERATIONS.items():
