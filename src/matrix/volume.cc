@@ -1,7 +1,10 @@
 #include "matrix/volume.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <atomic>
+#include <random>
 #include <utility>
 
 namespace trafmat {
@@ -15,12 +18,31 @@ std::span<const VolumeTable::Block> VolumeTable::find_blocks(KeyRange range) con
 }
 
 Volume::Volume(std::vector<VolumeRun> runs) : runs_(std::move(runs)) {
-  static std::atomic<std::uint64_t> next_id = 0;
-  id_ = next_id.fetch_add(1, std::memory_order_relaxed);
   for (const VolumeRun& run : runs_) {
     memory_bytes_ += sizeof(VolumeRun) + sizeof(VolumeTable) + run.table->bytes.size() +
                      (run.table->blocks.size() * sizeof(VolumeTable::Block));
   }
+}
+
+__uint128_t Volume::get_fingerprint() const {
+  std::call_once(fingerprint_flag_, [this] {
+    static const std::uint64_t seed = std::mt19937_64(std::random_device()())();
+    static std::atomic<std::uint64_t> next_spill_id = 1;
+    std::vector<std::uint64_t> words;
+    const auto append_hash = [&](const void* data, std::size_t size) {
+      const XXH128_hash_t hash = XXH3_128bits_withSeed(data, size, seed);
+      words.insert(words.end(), {hash.low64, hash.high64});
+    };
+    for (const VolumeRun& run : runs_) {
+      append_hash(run.table->bytes.data(), run.table->bytes.size());
+      append_hash(run.tiles.get(), run.tiles ? sizeof(TileSet) : 0);
+      words.insert(words.end(), {run.links.first, run.links.last, run.slice_mask,
+                                 run.table->reader ? next_spill_id++ : 0});
+    }
+    append_hash(words.data(), words.size() * sizeof(std::uint64_t));
+    fingerprint_ = __uint128_t{words.back()} << 64 | words[words.size() - 2];
+  });
+  return fingerprint_;
 }
 
 VolumePtr make_volume(std::vector<VolumeRun> runs) {

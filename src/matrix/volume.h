@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <vector>
 
@@ -57,13 +58,15 @@ class Volume {
   [[nodiscard]] std::span<const VolumeRun> get_runs() const { return runs_; }
   // Of the whole tables, which the runs keep alive.
   [[nodiscard]] std::size_t get_memory_bytes() const { return memory_bytes_; }
-  // Unique in this process.
-  [[nodiscard]] std::uint64_t get_id() const { return id_; }
+  // A 128-bit hash with a random seed per process. It is equal for the same views of equal tables
+  // in memory. The first call reads those tables.
+  [[nodiscard]] __uint128_t get_fingerprint() const;
 
  private:
   std::vector<VolumeRun> runs_;
   std::size_t memory_bytes_ = 0;
-  std::uint64_t id_;
+  mutable std::once_flag fingerprint_flag_;
+  mutable __uint128_t fingerprint_ = 0;
 };
 
 // Null for no runs.

@@ -4,6 +4,12 @@
 #include <utility>
 
 namespace trafmat {
+namespace {
+
+// How long an unused marginal outlives its volume.
+constexpr Duration kOrphanTimeout = std::chrono::seconds(10);
+
+}  // namespace
 
 MarginalCache::MarginalCache(MemoryBudget& memory, std::size_t limit_bytes)
     : memory_(memory), limit_bytes_(limit_bytes) {
@@ -16,10 +22,12 @@ MarginalCache::MarginalCache(MemoryBudget& memory, std::size_t limit_bytes)
 Result<MarginalCache::Value> MarginalCache::get_marginals(
     const VolumePtr& volume, KeyRange links, const QueryOptions& options,
     const std::vector<Dimension>& dimensions) {
-  const SliceId id(volume->get_id(), links.first, links.last);
+  const SliceId id(volume->get_fingerprint(), links.first, links.last);
   const Key key(id, dimensions, options);
   std::unique_lock lock(mutex_);
-  const std::shared_ptr<Slot> slot = find_or_add_slot(key, volume);
+  const std::shared_ptr<Slot> slot = find_or_add_slot(key);
+  slot->volume = volume;
+  slot->use_time = Clock::now();
   lock.unlock();
   const std::lock_guard computation_lock(slot->mutex);
   lock.lock();
@@ -60,20 +68,21 @@ Result<MarginalCache::Value> MarginalCache::get_marginals(
   return value;
 }
 
-std::shared_ptr<MarginalCache::Slot> MarginalCache::find_or_add_slot(const Key& key,
-                                                                     const VolumePtr& volume) {
+std::shared_ptr<MarginalCache::Slot> MarginalCache::find_or_add_slot(const Key& key) {
   if (const auto stored = slots_.find(key); stored != slots_.end()) {
     use_order_.splice(use_order_.end(), use_order_, stored->second->use_position);
     return stored->second;
   }
   if (additions_until_sweep_-- == 0) {
+    const TimePoint min_use_time = Clock::now() - kOrphanTimeout;
     for (auto slot = slots_.begin(); slot != slots_.end();) {
-      slot = slot->second->volume.expired() ? erase_slot(slot) : std::next(slot);
+      const bool is_expired =
+          slot->second->volume.expired() && slot->second->use_time < min_use_time;
+      slot = is_expired ? erase_slot(slot) : std::next(slot);
     }
     additions_until_sweep_ = slots_.size() / 8;
   }
   const auto slot = std::make_shared<Slot>();
-  slot->volume = volume;
   slot->use_position = use_order_.insert(use_order_.end(), key);
   return slots_[key] = slot;
 }

@@ -10,13 +10,15 @@
 #include <tuple>
 #include <vector>
 
+#include "common/clock.h"
 #include "common/memory_budget.h"
 #include "query/volume/marginal.h"
 
 namespace trafmat {
 
-// Keeps the marginals of the volumes that still exist, and evicts the least recently used. A layer
-// belongs to many cuts, so it is usually decoded once for all rankings. Thread-safe.
+// Keeps the marginals of the volumes that still exist or were recently used, and evicts the least
+// recently used. A layer belongs to many cuts, so it is usually decoded once for all rankings. The
+// key is the volume's content, because each request gets new copies of small layers. Thread-safe.
 class MarginalCache {
  public:
   struct Value {
@@ -33,13 +35,14 @@ class MarginalCache {
                               const std::vector<Dimension>& dimensions);
 
  private:
-  using SliceId = std::tuple<std::uint64_t, LinkKey, LinkKey>;
+  using SliceId = std::tuple<__uint128_t, LinkKey, LinkKey>;
   using Key = std::tuple<SliceId, std::vector<Dimension>, QueryOptions>;
 
   struct Slot {
-    std::weak_ptr<const Volume> volume;
     std::mutex mutex;  // Held during the computation.
     // The others are guarded by mutex_.
+    std::weak_ptr<const Volume> volume;
+    TimePoint use_time;
     std::optional<Value> value;
     MemoryReservation reservation;
     std::list<Key>::iterator use_position;
@@ -47,7 +50,7 @@ class MarginalCache {
   using Slots = std::map<Key, std::shared_ptr<Slot>>;
 
   // These three require mutex_.
-  std::shared_ptr<Slot> find_or_add_slot(const Key& key, const VolumePtr& volume);
+  std::shared_ptr<Slot> find_or_add_slot(const Key& key);
   Slots::iterator erase_slot(Slots::iterator slot);
   void evict_slots(std::size_t max_bytes);
 

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "block/codec/layer_codec.h"
 #include "block/frame/frame_part.h"
 #include "block/volume/volume_merge.h"
@@ -50,6 +52,30 @@ class VolumeTest : public testing::Test {
   std::vector<PacketHeader> headers_;
   std::vector<PacketDetails> details_;
 };
+
+TEST_F(VolumeTest, FingerprintDependsOnlyOnTablesAndFilters) {
+  generate_packets(TrafficShape::kHeavyTailed, 9000);
+  const auto build_volume = [&] {
+    return aggregate_headers(headers_, nullptr, details_)->get_volume();
+  };
+  const VolumePtr volume = build_volume();
+  EXPECT_TRUE(volume->get_fingerprint() == build_volume()->get_fingerprint());
+
+  details_.assign(details_.size(), details_.front());
+  const VolumeRun run = volume->get_runs().front();
+  VolumeRun first_slice = run;
+  first_slice.slice_mask = 1;
+  VolumeRun spilled = run;
+  spilled.table = std::make_shared<VolumeTable>(VolumeTable{
+      .reader = [](std::size_t, std::size_t) -> Result<SharedBytes> { return SharedBytes(); }});
+  std::set<__uint128_t> fingerprints;
+  for (const VolumePtr& variant :
+       {volume, build_volume(), filter_volume(volume, kLowTiles), filter_volume(volume, ~kLowTiles),
+        slice_volume(volume, {1, UINT64_MAX}), make_volume({first_slice}), make_volume({run, run}),
+        make_volume({spilled}), make_volume({spilled})}) {
+    EXPECT_TRUE(fingerprints.insert(variant->get_fingerprint()).second);
+  }
+}
 
 TEST_F(VolumeTest, FramesAndPartsHaveTheVolumeOfEachSlice) {
   for (const TrafficShape shape :
