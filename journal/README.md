@@ -176,6 +176,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [document-contradictions](document-contradictions.md) | How the contradictions of 0.2.0's manual were resolved |
 | [test-changes-review](test-changes-review.md), [test-changes-ledger](test-changes-ledger.md) | Changed tests, checked by independent reviewers (models) |
 | [test-changes-failover](test-changes-failover.md) | The same check after standbys, hedges and zones; one known issue restored |
+| [test-changes-scale](test-changes-scale.md) | The same check after cells, bytes and reports; one test and two known issues are weaker |
 
 ## Not yet filed
 

@@ -65,3 +65,14 @@ and it would delay the reaction to a slow node after every stall. It was not lan
 With 192 MiB each they took 938 against 612 ns. A profile of 100 nodes showed page faults and unmapping, which
 `cea6bb3` accepted to keep the smallest nodes within their limit. That was not the whole cause: with 384 MiB they took 748
 against 604 ns, although four of five uncached queries were cheaper. The peak evaluations are the next suspect.
+
+## The size of split frames
+
+Bytes per packet for 2^20 generated packets, parity included, from `block_benchmark --benchmark_filter=time_split_frame`:
+
+| Data + parity parts | `backbone` | `churn` | `scan` |
+|---|---|---|---|
+| Unsplit, one copy | 0.70 | 2.29 | 4.67 |
+| 6 + 2 | 1.06 | 3.72 | 6.33 |
+| 32 + 8 | 1.11 | 3.88 | 5.88 |
+| 400 + 100 | 1.38 | 4.45 | 6.27 |
