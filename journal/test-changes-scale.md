@@ -28,5 +28,6 @@ No change hides lost data or a wrong answer, and no validity rule or promise is 
 | The audit listing | The expected failure became a stricter passing test. |
 | 987a8a97 | A truncation with an open writer must still be a loss, and one after the close must be none. |
 | 902419d9, 06b12dbb | Two workloads now avoid the documented 750 ms that a successor discards with a stated loss, which `test_delayed_paths.py` asserts. The real bug got a fix and a test. The one skipped header that is now accepted is accounted for in `next_sequence`. |
+| `RecoveredFloorTest` | Its set-up now waits for each roll, because the newest closed segment is [kept](../docs/design/replication.md#retention) whatever its size. The bound of 512 KiB is unchanged. It no longer covers a segment that appends enlarge during a roll. |
 
 The benchmark's `max_response_ms` omits the wait for a silent node. It is an additional figure: `max_query_ms` and the validity rules still include that wait.
