@@ -87,6 +87,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [exact-top-k](exact-top-k.md) | Bounds from sketches, then an exchange of the contenders' totals |
 | [evaluation-cost](evaluation-cost.md) | Kernels on 32-bit columns; reuse between cuts was only estimated |
 | [differential-scans](differential-scans.md) | Updating the scan of a similar cut, remembered contenders, and when an answer moves the open cut |
+| [layer-marginals](layer-marginals.md) | Row and column totals per layer were slower and were reverted; where the links of evaluations come from |
 | [exchange-and-shard-cost](exchange-and-shard-cost.md) | Cheaper full exchanges, and a lower fixed cost per shard |
 | [flat-traffic](flat-traffic.md) | Scans and floods are evaluated in memory-bounded rounds |
 | [publisher](publisher.md) | Frontiers and summaries are records of one replicated log |
