@@ -15,8 +15,23 @@ class RecoveredFloorTest : public LogFixture {
     options_.log.feed_retention.max_bytes = 512 << 10;
   }
 
+  bool has_full_open_segment() {
+    const std::uint64_t record_count = options_.log.segment_bytes / pattern_.payload_bytes;
+    return std::ranges::any_of(
+        cluster_->get_log_node(0).store->list_segments(), [&](const SegmentInfo& segment) {
+          return segment.id.log == 0 && !segment.is_closed &&
+                 segment.sequences.size() > pattern_.get_sequence(record_count);
+        });
+  }
+
   void fill_until_retention_settles() {
-    append_until(160);
+    // Appends can outrun a roll, and the last closed segment stays however large it is. The last
+    // two segments therefore fill slowly.
+    append_until(120);
+    for (std::uint64_t record_count = 124; record_count <= 160; record_count += 4) {
+      ASSERT_TRUE(wait_until([&] { return !has_full_open_segment(); }));
+      append_until(record_count);
+    }
     ASSERT_TRUE(wait_until([&] {
       const LogStatus status = get_status();
       return status.tail.sequence_floor > 0 && status.stored_bytes <= 512 << 10;
