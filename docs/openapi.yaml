@@ -912,10 +912,12 @@ components:
       properties:
         group: {type: string}
         label_version: {type: string}
-        valid_packets: {$ref: "#/components/schemas/Count"}
-        valid_bytes: {$ref: "#/components/schemas/Count"}
+        valid_packets: {type: integer, format: int64, nullable: true, description: Null if sampling_rate is.}
+        valid_bytes: {type: integer, format: int64, nullable: true}
+        represented_packets: {$ref: "#/components/schemas/Count"}
+        represented_bytes: {$ref: "#/components/schemas/Count"}
         unique_links: {$ref: "#/components/schemas/Count"}
-        max_link_packets: {$ref: "#/components/schemas/Count"}
+        max_link_packets: {type: integer, format: int64, nullable: true}
         unique_sources: {$ref: "#/components/schemas/Count"}
         unique_destinations: {$ref: "#/components/schemas/Count"}
         top_sources: {$ref: "#/components/schemas/LabelRanking"}

@@ -87,19 +87,24 @@ void append_answer_json(const ResolvedCut& cut, const Summary& summary, const Qu
                         json::object& output) {
   append_cut_json(cut, output);
   append_summary_json(summary, options, output);
+  apply_sampling_json(cut, output);
+}
+
+void apply_sampling_json(const ResolvedCut& cut, json::object& answer) {
   const std::optional<std::uint32_t> rate = find_common_sampling_rate(cut.windows);
-  if (!rate) {
-    output["valid_packets"] = nullptr;
-    output["max_link_packets"] = nullptr;
-    output["top_sources"].emplace_array();
-    output["top_destinations"].emplace_array();
-  } else if (*rate > 1) {
-    output["represented_packets"] = summary.valid_packets * *rate;
+  for (const auto& [name, scaled_name] :
+       {std::pair("valid_packets", "represented_packets"), {"valid_bytes", "represented_bytes"}}) {
+    if (answer.contains(name) && !rate) {
+      answer[name] = nullptr;
+    } else if (answer.contains(name) && *rate > 1) {
+      const std::uint64_t scaled = answer.at(name).to_number<std::uint64_t>() * *rate;
+      answer[scaled_name] = scaled;
+    }
   }
-  if (summary.valid_bytes && !rate) {
-    output["valid_bytes"] = nullptr;
-  } else if (summary.valid_bytes && *rate > 1) {
-    output["represented_bytes"] = *summary.valid_bytes * *rate;
+  if (!rate) {
+    answer["max_link_packets"] = nullptr;
+    answer["top_sources"].emplace_array();
+    answer["top_destinations"].emplace_array();
   }
 }
 

@@ -23,6 +23,10 @@ void append_cut_json(const ResolvedCut& cut, boost::json::object& output);
 void append_answer_json(const ResolvedCut& cut, const Summary& summary, const QueryOptions& options,
                         boost::json::object& output);
 
+// Adds the represented totals to the metrics of a sampled `cut`, or withholds those that count
+// packets if its sampling rates differ.
+void apply_sampling_json(const ResolvedCut& cut, boost::json::object& answer);
+
 // Serializes `fields` followed by the array `name` of make_item(0) to make_item(item_count - 1). It
 // holds one item at a time, because a JSON tree is several times larger than its text.
 [[nodiscard]] std::string serialize_with_array(

@@ -261,12 +261,15 @@ Task<Result<SharedBytes>> QueryService::list_windows(Parameters parameters) {
 
 bool QueryService::has_response_waiters() const { return state_->response_memory.has_waiters(); }
 
-Task<Result<ResolvedCut>> QueryService::resolve_cut(Parameters parameters) {
+Task<Result<ResolvedCut>> QueryService::resolve_cut(Parameters parameters,
+                                                    bool allows_mixed_rates) {
   TRAFMAT_CO_ASSIGN(const CutSelector selector, parse_cut_selector(parameters));
   const auto resolve_selector = [this](const auto& value) { return state_->resolve_cut(value); };
   TRAFMAT_CO_ASSIGN(ResolvedCut cut,
                     co_await run_on(state_->executor, std::visit(resolve_selector, selector)));
-  TRAFMAT_CO_TRY(check_common_sampling_rate(cut.windows));
+  if (!allows_mixed_rates) {
+    TRAFMAT_CO_TRY(check_common_sampling_rate(cut.windows));
+  }
   co_return cut;
 }
 

@@ -52,7 +52,7 @@ class QueryService {
   // Resolves the parameters `level`, `index`, `at`, `from`, `to` and `feeds` as answer_query does,
   // with the same errors, and ignores all others. query/answer_json.h serializes the result.
   // Refuses windows without a common sampling rate, because the callers add their packet counts.
-  Task<Result<ResolvedCut>> resolve_cut(Parameters parameters);
+  Task<Result<ResolvedCut>> resolve_cut(Parameters parameters, bool allows_mixed_rates = false);
 
   // Returns kExpired if a recovery may have changed the time range of `cut` since it was resolved.
   Task<Status> check_time_range(ResolvedCut cut);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 #include <utility>
 
@@ -19,6 +21,7 @@
 #include "query/labels/label_evaluator.h"
 #include "query/query_request.h"
 #include "query/query_service.h"
+#include "query/select/cut_quality.h"
 #include "query/volume/volume_evaluator.h"
 
 namespace trafmat {
@@ -236,7 +239,8 @@ Task<Result<std::string>> ExploreService::answer_by_label(Parameters parameters,
     TRAFMAT_CO_TRY(parse_integer("top", parameters.at("top"), 1, kMaxMatrixLabelCount));
   }
   TRAFMAT_CO_ASSIGN(query.options, parse_query_options(parameters));
-  TRAFMAT_CO_ASSIGN(const ResolvedCut cut, co_await state_->queries.resolve_cut(parameters));
+  TRAFMAT_CO_ASSIGN(const ResolvedCut cut,
+                    co_await state_->queries.resolve_cut(parameters, !is_matrix));
 
   query.cut = cut.get_cut();
   const std::string question = fmt::format("labels {} {} {} {} {}", is_matrix, query.name,
@@ -244,7 +248,12 @@ Task<Result<std::string>> ExploreService::answer_by_label(Parameters parameters,
                                            encode_query_options(query.options).SerializeAsString());
   TRAFMAT_CO_ASSIGN(const SharedBytes fields,
                     co_await state_->get_fields(state_->labels, query, question, cut, progress));
-  co_return prepend_cut(cut, fields);
+  if (is_matrix || find_common_sampling_rate(cut.windows) == 1U) {
+    co_return prepend_cut(cut, fields);
+  }
+  boost::json::value answer = boost::json::parse(prepend_cut(cut, fields));
+  apply_sampling_json(cut, answer.as_object());
+  co_return boost::json::serialize(answer);
 }
 
 Task<Result<RunningExport>> ExploreService::start_export(Parameters parameters,

@@ -85,6 +85,10 @@ Task<HttpResult> read_backup_point(BackupServices services, HttpRequest request)
   *manifest.mutable_lost_periods() =
       encode_time_ranges(services.cluster.get_etcd_history().lost_periods);
 
+  // The table names records of kLabelLog, so it precedes that log's tail.
+  TRAFMAT_CO_TRY(co_await services.feed_names.synchronize_table());
+  manifest.set_feed_names(services.feed_names.get_table()->serialize());
+
   // A record names only what was committed before it, so the logs that refer to feeds come first.
   std::vector<LogId> feeds;
   for (const FeedInfo& feed : placement->feeds) {
@@ -102,9 +106,7 @@ Task<HttpResult> read_backup_point(BackupServices services, HttpRequest request)
   TRAFMAT_CO_TRY(co_await add_logs(services, *placement, feeds, manifest));
 
   TRAFMAT_CO_TRY(co_await services.credentials.synchronize_table());
-  TRAFMAT_CO_TRY(co_await services.feed_names.synchronize_table());
   manifest.set_credentials(services.credentials.get_table()->serialize());
-  manifest.set_feed_names(services.feed_names.get_table()->serialize());
   TRAFMAT_CO_TRY(co_await services.cluster.refresh_placement());
   if (list_feed_states(*services.cluster.get_placement()) != list_feed_states(*placement)) {
     co_return make_error(ErrorCode::kUnavailable, "a feed was added or retired meanwhile");

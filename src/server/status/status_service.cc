@@ -274,9 +274,13 @@ Task<Status> StatusService::check_logs_writable() {
   Status disk_space;
   for (const LogStatus& log : co_await sources_.logs.get_log_statuses()) {
     if (log.waits_for_disk_space) {
-      disk_space = make_error(ErrorCode::kDiskFull, "log={}: {}", log.log, log.problem);
+      if (disk_space.ok()) {  // The feeds come first.
+        disk_space =
+            make_error(ErrorCode::kDiskFull, "log={}: {}", format_log_id(log.log), log.problem);
+      }
     } else if (!log.problem.empty()) {
-      co_return make_error(ErrorCode::kUnavailable, "log={}: {}", log.log, log.problem);
+      co_return make_error(ErrorCode::kUnavailable, "log={}: {}", format_log_id(log.log),
+                           log.problem);
     }
   }
   TRAFMAT_CO_TRY(std::move(disk_space));

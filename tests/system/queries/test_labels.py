@@ -186,6 +186,24 @@ def test_bytes_are_exact_or_refused_with_the_feeds_that_lack_them(start_cluster,
     assert sum(pair["bytes"] for pair in matrix["pairs"]) == expected.total()
 
 
+def test_sampled_cuts_have_the_fields_of_a_query_by_prefix(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, feed_count=2)
+    make_records(0, 40_000).tofile(tmp_path / "input.hdrx")
+    run_collect(cluster, "--sampling-rate", 4, tmp_path / "input.hdrx", feed=0)
+    run_collect(cluster, tmp_path / "input.hdrx", feed=1)
+    set_labels(cluster, write_labels(tmp_path / "members.csv", PREFIXES))
+    api = make_label_api(cluster)
+    for feeds in ("0", "0,1"):
+        by_label, by_prefix = (
+            api.query(group=group, feeds=feeds, weight="bytes", **{"from": "-1h"})
+            for group in ("members", 24))
+        assert by_label.keys() == by_prefix.keys() | {"group", "label_version"}
+        for name in ("valid_packets", "valid_bytes", "represented_packets", "represented_bytes",
+                     "unique_links", "max_link_packets"):
+            assert by_label.get(name) == by_prefix.get(name)
+        assert bool(by_label["top_sources"]) == (feeds == "0") and by_label["top_source_links"]
+
+
 def test_labels_need_a_role_and_a_valid_table(start_cluster, tmp_path):
     cluster = start_cluster()
     cluster.api.send_headers(0, make_headers(0, 200_000))

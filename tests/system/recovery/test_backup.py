@@ -1,6 +1,7 @@
 """Backups of a running cluster, and their restore."""
 
 import contextlib
+import itertools
 import json
 import shutil
 import threading
@@ -64,6 +65,7 @@ def test_restore_gives_the_same_answers_up_to_the_manifest(start_cluster, tmp_pa
     run_backup(cluster, backup)
     first_files = list_record_files(backup)
     cluster.api.send_headers(1, HEADERS[1], end=200_000)
+    wait_until(lambda: cluster.api.request("GET", "/v1/query?level=17").status == 200)
     middle_time = format_current_time()
     cluster.api.send_headers(0, HEADERS[0], 2_000_000, 3_000_000, BATCH_SIZE)
     cluster.api.send_headers(1, HEADERS[1], begin=200_000)
@@ -202,3 +204,36 @@ def test_restore_names_a_damaged_file_and_leaves_no_data(start_cluster, tmp_path
         result = run_trafmat("restore", "--from", backup, *options, check=False)
         assert result.returncode == 1 and path.name in result.stderr
     assert not any(cluster.directory.glob("node-*/segments"))
+
+
+def test_backup_has_the_label_table_that_it_names_while_tables_change(start_cluster, tmp_path):
+    cluster = start_cluster(feed_count=16)
+    operator = Api(cluster.api.addresses, cluster.read_token("operator"))
+    is_finished = threading.Event()
+
+    def replace_labels():
+        for index in itertools.takewhile(lambda _: not is_finished.is_set(), itertools.count()):
+            operator.request("PUT", "/v1/labels/as", f"0.0.0.0/1,{index}")
+
+    assert operator.request("PUT", "/v1/labels/as", "0.0.0.0/1,first").status == 200
+    thread = threading.Thread(target=replace_labels)
+    thread.start()
+    try:
+        manifests = [operator.get_json("/v1/backup") for _ in range(200)]
+    finally:
+        is_finished.set()
+        thread.join()
+    for manifest in manifests:
+        label_log = next(log for log in manifest["logs"] if log.get("id") == 0xFFFFFFFC)
+        version = json.loads(manifest["feed_names"])["label_tables"][0]["version"]
+        assert int(version.partition("-")[0]) < int(label_log["sequence_end"])
+
+    cluster.api.send_headers(0, HEADERS[1])
+    target = "/v1/query?level=17&index=0&feeds=0&group=as"
+    expected = Api(cluster.api.addresses, cluster.read_token("reveal")).request("GET", target)
+    run_backup(cluster, tmp_path / "backup")
+    cluster.stop()
+    with restore_to_new_cluster(cluster, tmp_path / "backup", tmp_path / "restored",
+                                "--credentials", tmp_path / "backup/credentials.json") as restored:
+        response = Api(restored.api.addresses, cluster.read_token("reveal")).request("GET", target)
+    assert (response.status, response.body) == (200, expected.body)
