@@ -115,7 +115,8 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [load-shedding](load-shedding.md) | Slow machines get fewer copies and splits |
 | [late-nodes](late-nodes.md) | Without a second copy of layers, going around a late node caused a collapse |
 | [hedged-shards](hedged-shards.md) | Late shards and parts go to standbys, within budgets; one table of peer health |
-| [relay-groups](relay-groups.md) | Relays bound a node's connections in large clusters |
+| [relay-groups](relay-groups.md) | Relays bound a node's connections in large clusters; replaced by cells |
+| [cells](cells.md) | Above 32 nodes, a frame has one part per cell, and holders answer small cuts |
 | [bounded-recovery](bounded-recovery.md) | Budgets, leases and adaptive timeouts keep an overload from feeding itself |
 
 ## Metadata and recovery
