@@ -51,6 +51,8 @@ std::map<std::string_view, Field> get_fields(NodeConfig& config) {
       {"weight", IntegerField{&cluster.weight, 0, 100'000}},
       {"zone", &cluster.zone},
       {"max_cell_count", IntegerField{&cluster.max_cell_count, 2, kMaxNodeCount}},
+      // 1 saves the holders' memory and merges. It is off because queries then use more nodes,
+      // which takes a third more CPU time with 192. Use it if memory is scarce (journal/cells.md).
       {"cell_stage_count", IntegerField{&cluster.cell_stage_count, 1, 2}},
       {"balance_interval", &cluster.balance_interval},
       {"http_address", &cluster.http_address},
