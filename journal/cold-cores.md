@@ -68,6 +68,19 @@ standby copies, 0.75 in cached parts, and the rest in other caches and the alloc
 | Push packed layers instead of encoding them | 0.9 ns on one machine, but a loss between machines, for 70% more bytes |
 | Counts of packed layers with exceptions | 0.25 ns |
 
+## All changes together
+
+`reference --rate 200M` for 20 s on 16 cores, alternating, without the oracle. The new build also has other work on evaluation. Other jobs used the same cores: in the last two pairs both builds had query p99s of 6 to 10 s and refusals,
+and the old collectors were behind, so their frames already had two windows. In the first pair the worst p99 of two merged classes rose from 0.41 to 1.21 s. None of the runs is valid.
+
+| ns per packet | `2d2e39ac` | After |
+|---|---|---|
+| Collectors, with the generator's 1.5 | 10.5, 8.5, 8.9 | 8.4, 8.6, 8.1 |
+| Validation and merges | 2.5, 2.0, 2.0 | 1.8, 2.2, 1.8 |
+| Nodes' loops and disk threads, and etcd | 8.6, 7.4, 7.8 | 6.4, 6.5, 6.2 |
+| Prefaulting | 6.8, 7.1, 7.1 | 4.8, 3.4, 5.6 |
+| All processes | 42.2, 39.5, 40.8 | 32.9, 30.9, 31.2 |
+
 ## A scan's collector
 
 One feed at 31.25 million packets/s for 10 s, with the collector confined to three cores, without TLS: `scan` took 0.80 and 0.92 cores and `flood` 0.93. The oldest unacknowledged header was at most 0.35 s old.
