@@ -39,6 +39,9 @@ My first price exempted cuts of whole level-25 windows, because standbys hold th
 
 The cost is that hedges hide a slow node less. With one of six nodes at 0.3 cores, the slowest query took 2.0 s, against 1.9 s before. The detector removed that node after 11 s instead of 2 s, because hedges kept queries under 1 s until a level-26 seal.
 
+With that node at 0.15 cores, beside other work, the detector took about 3 s. Letting it keep its earlier windows changed the slowest query from 3.5 to 2.8 s, and the end of queries over 1 s from 13 to 4 s,
+in one pair at 42M/s. In a pair at 55M/s that other work saturated, both builds had responses of over 5 s and hundreds of refusals. The `slow-node` scenario itself was not run.
+
 ## The paused publisher was no chain of timeouts
 
 The benchmark's analyst waits 0.75 s for its query and 0.75 s for `/healthz` before it tries another node, so every pause costs its analysts 1.5 s, whichever node it hits. A trace of the other analysts showed 0.7 to 0.8 s:
@@ -58,7 +61,7 @@ The real clients were worse: 3 s for the commands and 45 s for Python. They now 
 
 ## Results
 
-No query was refused in any of these runs.
+No query was refused in the runs of these two tables.
 
 | 32 cores, three runs | Slowest query, s | Without the analyst's timeout | Longest acknowledgement gap, s |
 |---|---|---|---|
