@@ -162,6 +162,8 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [synthetic-traffic](synthetic-traffic.md) | A stateless flow model, which the oracle can replay |
 | [benchmark-driver](benchmark-driver.md) | The benchmark's processes share only a seed and a start time |
 | [fault-scenarios](fault-scenarios.md) | One fault schedule for the benchmark, on one machine and on several |
+| [performance-0.2.0](performance-0.2.0.md) | The manual's figures of that release |
+| [cpu-time-after-cells](cpu-time-after-cells.md) | 0.82 of the CPU time of 0.3.0 in `reference`, and 0.97 in `scanner` |
 | [separate-machines-with-standbys](separate-machines-with-standbys.md) | `exchange`, `failover` and `wide` at 2 billion packets/s |
 | [cluster-simulation](cluster-simulation.md) | Unchanged nodes in virtual time, by replacing the C library's blocking calls |
 | [failover-on-one-machine](failover-on-one-machine.md) | A kill costs under 0.7 s at half load, and collapsed the first version at 70% |

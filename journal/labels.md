@@ -39,3 +39,10 @@ Not tried: one lookup per run of equal sources, and 32-bit cells per job.
 
 Of 113 generated variants of three sample files, one ordinary form was refused: a third column. The usual headers now select the label's column. Without one, the file is still refused, because
 `192.0.2.0/24,Example, Inc.` must not become `Example`. A row that begins with `#` and has its label first is refused too, since it can be a comment or a name.
+
+## What an independent tester (a model) found
+
+- A bad row before the first good one was taken for a header, and dropped silently. My rule only looked for whole fields that resemble a prefix. A header may now contain no address at all.
+- Sampled cuts lacked their represented totals, because the answer took the drill-down's path.
+- A backup read the table of names after the log's tail, and so could name a version that it lacked.
+- Four million rows took a node of 192 MiB to 415 MiB. The reservation was three times the file, but a row takes 80 bytes. Such a file now gets 413.

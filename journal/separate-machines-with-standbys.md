@@ -54,3 +54,16 @@ old windows of the moved tiles came from parity (57 GB of part reads). The `wide
 ## Third question
 
 A slow node now keeps answering for its earlier windows, wide cuts get one substitute, and partial windows are decoded in a few jobs. Do moves off slow machines still cost seconds? And does `wide` work without its bug?
+
+daeed263, one run each on a third set of machines. Every checked answer was exact, and neither run was valid.
+
+| Run | Result | ns per packet |
+|---|---|---|
+| `exchange`, 2 billion/s, 55 s, a kill at 35 s | A starved server lost its tiles at second 1, at a cost of 1.2 s. Until the kill, the slowest query of each 2 s took 0.3 to 2.1 s, and none was refused. After it they rose to 12 s from their actual send and 21 s from their scheduled one, for 29 s, with 199 refusals. One collector machine was starved, and 10 s behind. | 55 |
+| `wide`, 1 billion/s, 40 s | A backlog of 8 s at the cold start, and then mostly under 1 s. The median query took 34 s, with 170 of 400 cores busy and one machine saturated. | 178 |
+
+So an early move off a slow machine is now cheap, and a kill in the steady state is not. I did not find its cause. The processors were not the limit: the busiest server used 5.7 of 8 cores, and its queries waited 8 ms for a worker.
+Evaluations fell from about 100 to 62 per second, while every server read 100 MB/s from its disk. My guess is that the late queries ask about windows whose parts have left the cache of 1 GiB, which makes them later still.
+The frames are now twice as large, and a small window reads whole parts.
+
+These three clusters took 142 core-hours.

@@ -29,7 +29,8 @@ LayerPtr generate_layer(const TrafficGenerator& generator, OffsetRange sequences
 }
 
 // The argument is the level of a job's link count.
-void measure_counting(benchmark::State& state, TrafficProfile profile, std::vector<int> levels) {
+void measure_counting(benchmark::State& state, TrafficProfile profile,
+                      const std::vector<int>& levels) {
   std::vector<LayerPtr> layers;
   for (std::uint64_t begin = 0; const int level : levels) {
     layers.push_back(

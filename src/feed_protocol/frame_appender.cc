@@ -38,7 +38,7 @@ FrameAppender::FrameAppender(ServiceContext& context, FeedId feed,
       raw_router_(context.peer_health, feed, *channel_) {}
 
 PartLayoutPtr FrameAppender::get_encoding_layout() {
-  const PartLayoutPtr layout = channel_->get_part_layout();
+  PartLayoutPtr layout = channel_->get_part_layout();
   const bool is_slow =
       recent_bytes_ < kRateSeconds * static_cast<double>(layout->min_split_byte_rate);
   if (forced_split_count_ == 0 && !is_slow) {

@@ -38,6 +38,26 @@ bool resembles_prefix(const std::string& field) {
          (is_numeric && (dot_count >= 3 || (dot_count > 0 && absl::StrContains(field, '/'))));
 }
 
+// Whether any run of digits and dots in `line` looks like an address, which no header has.
+bool contains_address(std::string_view line) {
+  std::size_t dot_count = 0;
+  char previous = ' ';
+  for (const char character : line) {
+    if (character == '.' && absl::ascii_isdigit(previous)) {
+      ++dot_count;
+    } else if (character == '/' && dot_count > 0) {
+      return true;
+    } else if (!absl::ascii_isdigit(character)) {
+      dot_count = 0;
+    }
+    if (dot_count == 3) {
+      return true;
+    }
+    previous = character;
+  }
+  return false;
+}
+
 bool is_comment(std::string_view line) {
   const std::size_t begin = line.find_first_not_of(" \t");
   return begin != std::string_view::npos && absl::StrContains("#;!", line[begin]);
@@ -130,6 +150,11 @@ Result<Layout> skip_header(DelimitedTextReader& reader) {
     }
     if (resembles_prefix(std::string(line.substr(0, line.find_first_of(" \t,;|"))))) {
       return make_error(ErrorCode::kInvalidArgument, "line {}: the prefix has no label",
+                        reader.get_line_number());
+    }
+    if (contains_address(line)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "line {}: the row has no column that is an IPv4 address or CIDR prefix",
                         reader.get_line_number());
     }
     header_line = line;

@@ -83,9 +83,9 @@ Task<RpcResult<wire::AppendLabelTableResponse>> LabelStore::append_table(Attachm
                                  std::move(attachments.front())}));
   // The next record continues the committed tail, so only one can be pending.
   is_appending_ = true;
-  const Status status = co_await commit.wait();
+  Status status = co_await commit.wait();
   is_appending_ = false;
-  TRAFMAT_CO_TRY(status);
+  TRAFMAT_CO_TRY(std::move(status));
   wire::AppendLabelTableResponse response;
   response.set_sequence(sequence);
   co_return response;

@@ -130,7 +130,7 @@ std::size_t LabelTable::get_memory_bytes() const {
                            (buckets_.size() * sizeof(std::uint32_t)) +
                            (searches_.size() * sizeof(Search));
   for (const std::string& label : labels_) {
-    byte_count += sizeof(label) + label.size();
+    byte_count += sizeof(std::string) + label.size();
   }
   return byte_count;
 }

@@ -140,6 +140,7 @@ Task<Result<ResolvedCut>> TimeRangeResolver::resolve_range(TimeRangeSelector sel
 
 Task<Status> TimeRangeResolver::check_range(ResolvedCut cut) {
   std::vector<FeedId> feeds;
+  feeds.reserve(cut.windows.size());
   for (const Window& window : cut.windows) {
     feeds.push_back(window.feed);
   }

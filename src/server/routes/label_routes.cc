@@ -1,5 +1,7 @@
 #include "server/routes/label_routes.h"
 
+#include <algorithm>
+
 #include "anonymize/crypto_pan.h"
 #include "common/text.h"
 #include "query/explore/explore_service.h"
@@ -13,8 +15,8 @@ namespace {
 
 namespace json = boost::json;
 
-// The memory that building a table takes, relative to its file.
-constexpr std::size_t kBuildSizeFactor = 3;
+// The memory that building a table takes, besides its file.
+constexpr std::size_t kBuildBytesPerRow = 80;
 
 struct BuiltTable {
   SharedBytes bytes;
@@ -53,10 +55,19 @@ Task<HttpResult> set_table(LabelServices services, HttpRequest request) {
   TRAFMAT_CO_TRY(check_parameter_names(request.parameters, {}));
   const std::string& name = request.path_argument;
   TRAFMAT_CO_TRY(validate_feed_name(name));
-  MemoryReservation reservation =
-      co_await services.context.memory.reserve_for_job(kBuildSizeFactor * request.body.size());
+  MemoryBudget& memory = services.context.memory;
+  const ByteSpan text = request.body.span();
+  const std::size_t row_count =
+      std::max(std::ranges::count(text, '\n'), std::ranges::count(text, '\r'));
+  if (const std::size_t byte_count = text.size() + (row_count * kBuildBytesPerRow);
+      byte_count > memory.get_limit_bytes() / 5 * 4) {
+    co_return make_error(ErrorCode::kTooLarge,
+                         "a file of {} rows needs {}, too much for this node; raise memory_limit",
+                         row_count, format_byte_size(byte_count));
+  }
+  MemoryReservation reservation = co_await memory.reserve_for_job(row_count * kBuildBytesPerRow);
   TRAFMAT_CO_ASSIGN(BuiltTable table, co_await services.context.workers.run(Priority::kQuery, [&] {
-    return build_table(request.body.span(), CryptoPan(services.key));
+    return build_table(text, CryptoPan(services.key));
   }));
   reservation.shrink_to(std::min(reservation.size(), table.bytes.size()));
   request.body = {};

@@ -109,6 +109,7 @@ std::vector<PartExtent> summarize_part_directory(const LogRecord& last_record) {
     extent.byte_count += part.byte_count;
   }
   std::vector<PartExtent> extents;
+  extents.reserve(extents_by_feed.size());
   for (const auto& [feed, extent] : extents_by_feed) {
     extents.push_back(extent);
   }

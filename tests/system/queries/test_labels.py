@@ -225,6 +225,14 @@ def test_labels_need_a_role_and_a_valid_table(start_cluster, tmp_path):
     assert make_label_api(cluster).request("GET", targets[0]).status == 400
 
 
+def test_table_that_exceeds_the_memory_limit_is_refused(start_cluster):
+    api = start_cluster("--set", "memory_limit=192MiB", node_count=1).api
+    text = "".join(f"10.{index >> 16}.{index >> 8 & 255}.{index & 255},{index % 9}\n"
+                   for index in range(2_000_000))
+    response = api.request("PUT", "/v1/labels/members", text)
+    assert response.status == 413 and "memory_limit" in response.json["message"]
+
+
 def test_analyze_ranks_the_labels_of_a_file(tmp_path):
     headers = make_headers(0, 300_000)
     headers.tofile(tmp_path / "input.hdr")

@@ -17,7 +17,7 @@ constexpr double kBackboneBytesPerHeader = 0.75;
 // Submits a feed in bursts of 20 ms for 20 s. Returns the packet counts of the frames after the
 // first second, rounded to multiples of 2^17.
 std::vector<std::uint64_t> list_frame_sizes(double packets_per_second, double bytes_per_header,
-                                            FeedWriterConfig config = {
+                                            const FeedWriterConfig& config = {
                                                 .max_buffered_headers = UINT64_MAX}) {
   FrameSizer sizer(config);
   std::vector<std::uint64_t> sizes;

@@ -39,7 +39,7 @@ TEST(LabelFileTest, SpreadsheetsReadLikeACleanFile) {
   const Rows expected = {{"192.0.2.0/24", "Nord, \"Süd\""}, {"198.51.100.7", "007"}};
   for (const char* text : {
            "192.0.2.0/24,\"Nord, \"\"Süd\"\"\"\n198.51.100.7,007",
-           "\xEF\xBB\xBFsep=;\r\nMembers 2027;\r\n;\r\nPrefix;Member;\r\n"
+           "\xEF\xBB\xBFsep=;\r\nMembers of 10.01.2027;\r\n;\r\nPrefix;Member;\r\n"
            "192.0.2.0/24;\"Nord, \"\"Süd\"\"\";\r\n;\r\n 198.51.100.7/32 ; 007 ;\r\n",
            "Member\tPrefix\rNord, \"Süd\"\t192.0.2.9/24\r007\t198.51.100.7\r",
            "asn,Member,prefix,notes\n1,\"Nord, \"\"Süd\"\"\",192.0.2.0/24,\n"
@@ -69,6 +69,8 @@ TEST(LabelFileTest, BadRowIsRefusedWithItsLineAndWithoutItsAddress) {
            {"prefix,name\n10.0.0.0/8,A\n\n10.1.0.0/33,B\n", "line 4: the prefix column"},
            {"10.0.0.0/8,A\nTotal,1\n", "line 2: the prefix column"},
            {"10.0.0.0/8,A\n10.1.0.0/16,\n", "line 2: the label has 0 bytes"},
+           {"prefix,label\n10.0.0.O/24,A\n10.1.0.0/16,B\n", "line 2: the row has no column"},
+           {"10.0.0.0-10.0.0.9,A\n10.1.0.0/16,B\n", "line 1: the row has no column"},
            {"10.0.0.0/8\n", "line 1: the prefix has no label"},
            {"10.0.0.0/8,A\n10.1.0.0/16,B, Inc.\n", "line 2: the row has 3 columns"},
            {"10.0.0.0/8,A,B\n", "line 1: the row has several columns"},
