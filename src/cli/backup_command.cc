@@ -164,6 +164,7 @@ class BackupWriter {
   Status finish_backup(wire::BackupManifest& manifest, const std::string& credentials) const {
     const Path& path = directory_.get_path();
     TRAFMAT_ASSIGN(const std::string audit, client_.send_request({.path = "/v1/backup/audit"}));
+    manifest.set_number(directory_.get_next_manifest_number());
     manifest.set_audit_sha256(compute_sha256(audit));
     TRAFMAT_TRY(make_directories(path / "audit"));
     TRAFMAT_TRY(write_file_atomically(directory_.get_audit_path(manifest), audit));
@@ -217,12 +218,18 @@ struct BackupCommand {
     BackupWriter writer(client, output_directory, thread_count);
     TRAFMAT_ASSIGN(const wire::BackupManifest manifest, writer.write_backup(has_only_summaries));
     const BackupDirectory directory(output_directory);
-    if (const std::uint64_t count = writer.get_counters().lost_part_count; count > 0) {
-      spdlog::warn("the cluster has lost {} parts, which the backup therefore lacks", count);
-    }
     fmt::print("Copied {}. The manifest is {}.\n",
                format_byte_size(writer.get_counters().copied_bytes),
                directory.get_manifest_path(manifest).string());
+    if (const std::vector<std::string> ranges = list_incomplete_ranges(manifest); !ranges.empty()) {
+      for (const std::string& range : ranges) {
+        spdlog::error("{}", range);
+      }
+      // An earlier manifest may name a file that has the parts.
+      return make_error(ErrorCode::kDataLoss,
+                        "the backup is incomplete, but its other data can be restored{}",
+                        prunes_files ? "; --prune deleted nothing" : "");
+    }
     return prunes_files ? directory.prune_files(manifest) : Status();
   }
 };

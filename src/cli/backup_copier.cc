@@ -21,6 +21,15 @@ BackupRecordReader make_reader(const SharedBytes& bytes) {
           bytes.size()};
 }
 
+void add_incomplete_record(const RecordMetadata& metadata, BackupFile& file) {
+  auto& ranges = *file.mutable_incomplete_ranges();
+  if (ranges.empty() || ranges.rbegin()->sequence_end() != metadata.sequences.begin) {
+    ranges.Add()->set_sequence_begin(metadata.sequences.begin);
+  }
+  ranges.rbegin()->set_sequence_end(metadata.sequences.end);
+  ranges.rbegin()->set_valid_end(metadata.valid.end);
+}
+
 }  // namespace
 
 Status LogCopier::copy_log(BackupLog& log, const BackupLog& previous,
@@ -107,7 +116,9 @@ Result<BackupFile> LogCopier::copy_file(const BackupLog& log, std::uint64_t sequ
       file.set_sequence_end(sequences.end);
       file.set_last_record_id(record.id);
       record_bytes += record.record.count_data_bytes();
-      counters_.lost_part_count += record.lost_part_count;
+      if (record.lost_part_count > 0) {
+        add_incomplete_record(record.record.metadata, file);
+      }
     } while (!reader.is_at_end());
     TRAFMAT_TRY(write_all(output.get(), bytes.span()));
     // Starts the write-back, so that dirty pages do not accumulate until the fdatasync.

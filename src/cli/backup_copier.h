@@ -10,7 +10,6 @@ namespace trafmat {
 
 struct BackupCounters {
   std::atomic<std::uint64_t> copied_bytes = 0;
-  std::atomic<std::uint64_t> lost_part_count = 0;
 };
 
 // Brings one log's files in a backup directory up to date. Blocking.

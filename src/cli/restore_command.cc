@@ -77,6 +77,15 @@ struct RestoreCommand {
       return make_error(ErrorCode::kCorrupt, "{} files of {} are missing or damaged",
                         problems.size(), manifests.back().string());
     }
+    const std::vector<std::string> incomplete_ranges = list_incomplete_ranges(manifest);
+    for (const std::string& range : incomplete_ranges) {
+      spdlog::warn("{}", range);
+    }
+    if (only_verifies && !incomplete_ranges.empty()) {
+      return make_error(ErrorCode::kDataLoss,
+                        "the backup of {} is incomplete, but its other data can be restored",
+                        manifest.time());
+    }
     if (only_verifies) {
       fmt::print("The backup of {} is intact.\n", manifest.time());
       return {};

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <charconv>
 #include <set>
 
 #include "common/file.h"
@@ -34,6 +35,14 @@ std::vector<Path> list_entries(const Path& directory) {
   return paths;
 }
 
+// The file name of `path` starts with kManifestPrefix. Returns 0 if no number follows.
+std::uint64_t parse_manifest_number(const Path& path) {
+  const std::string name = path.filename().string();
+  std::uint64_t number = 0;
+  std::from_chars(name.data() + kManifestPrefix.size(), name.data() + name.size(), number);
+  return number;
+}
+
 Result<SharedBytes> read_exactly(int descriptor, std::uint64_t offset, std::size_t length) {
   ByteBuffer buffer(length);
   const ssize_t count = ::pread(descriptor, buffer.data(), length, static_cast<off_t>(offset));
@@ -58,10 +67,26 @@ Result<wire::BackupManifest> read_backup_manifest(const Path& path) {
   return manifest;
 }
 
+std::vector<std::string> list_incomplete_ranges(const wire::BackupManifest& manifest) {
+  std::vector<std::string> messages;
+  for (const BackupLog& log : manifest.logs()) {
+    for (const BackupFile& file : log.files()) {
+      for (const auto& range : file.incomplete_ranges()) {
+        if (range.valid_end() > log.valid_floor()) {
+          messages.push_back(
+              fmt::format("feed={} lacks parts of sequences [{}, {}), which the cluster had lost",
+                          log.id(), range.sequence_begin(), range.sequence_end()));
+        }
+      }
+    }
+  }
+  return messages;
+}
+
 Path BackupDirectory::get_manifest_path(const wire::BackupManifest& manifest) const {
   std::string time = manifest.time();
   std::erase_if(time, [](char character) { return character == ':' || character == '/'; });
-  return path_ / fmt::format("{}{}.json", kManifestPrefix, time);
+  return path_ / fmt::format("{}{:06}-{}.json", kManifestPrefix, manifest.number(), time);
 }
 
 Path BackupDirectory::get_log_directory(const BackupLog& log) const {
@@ -83,7 +108,13 @@ std::vector<Path> BackupDirectory::list_manifests() const {
   std::erase_if(paths, [](const Path& path) {
     return !path.filename().string().starts_with(kManifestPrefix) || path.extension() != ".json";
   });
+  std::ranges::sort(paths, {}, parse_manifest_number);
   return paths;
+}
+
+std::uint64_t BackupDirectory::get_next_manifest_number() const {
+  const std::vector<Path> paths = list_manifests();
+  return paths.empty() ? 1 : parse_manifest_number(paths.back()) + 1;
 }
 
 Status BackupDirectory::check_file_size(const BackupLog& log, const BackupFile& file) const {

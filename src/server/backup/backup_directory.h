@@ -20,6 +20,9 @@ using BackupFile = wire::BackupManifest::File;
 Result<wire::BackupManifest> parse_backup_manifest(const std::string& text);
 Result<wire::BackupManifest> read_backup_manifest(const std::filesystem::path& path);
 
+// Returns a message for each range of unexpired headers in which `manifest` lacks parts.
+[[nodiscard]] std::vector<std::string> list_incomplete_ranges(const wire::BackupManifest& manifest);
+
 // The files of the backups of one cluster (docs/design/segment-format.md). Blocking.
 class BackupDirectory {
  public:
@@ -32,8 +35,9 @@ class BackupDirectory {
                                                     const BackupFile& file) const;
   [[nodiscard]] std::filesystem::path get_audit_path(const wire::BackupManifest& manifest) const;
 
-  // Oldest first.
+  // In ascending order of their numbers.
   [[nodiscard]] std::vector<std::filesystem::path> list_manifests() const;
+  [[nodiscard]] std::uint64_t get_next_manifest_number() const;
 
   // Fails, naming the file, unless it has its size. Reads nothing.
   Status check_file_size(const BackupLog& log, const BackupFile& file) const;

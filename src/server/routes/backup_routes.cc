@@ -184,13 +184,18 @@ Task<HttpResult> read_backup_records(BackupServices services, HttpRequest reques
   });
 }
 
-Task<Result<SharedBytes>> read_audit_page(AuditLog* audit, std::shared_ptr<AuditCursor> cursor) {
+Task<Result<SharedBytes>> read_audit_page(BackupServices services,
+                                          std::shared_ptr<AuditCursor> cursor) {
   if (cursor->remaining_count == 0) {
     co_return SharedBytes();
   }
   cursor->remaining_count = AuditLog::kMaxListedRecordCount + 1;
-  const AuditPage page = co_await audit->read_page(*cursor);
-  if (cursor->unreachable_nodes.size() > 1 || !cursor->incomplete_nodes.empty()) {
+  const AuditPage page = co_await services.audit.read_page(*cursor);
+  // Each write quorum of AuditLog::append_event() spans at least two failure domains.
+  const FailureDomains domains(*services.cluster.get_placement());
+  const std::vector<NodeId> unreachable_nodes(cursor->unreachable_nodes.begin(),
+                                              cursor->unreachable_nodes.end());
+  if (domains.count_domains(unreachable_nodes) > 1 || !cursor->incomplete_nodes.empty()) {
     co_return make_error(ErrorCode::kUnavailable, "some audit records may be unreadable now");
   }
   // A page also ends at a size in bytes.
@@ -206,13 +211,13 @@ Task<HttpResult> read_audit_records(BackupServices services, HttpRequest request
   TRAFMAT_CO_TRY(check_parameter_names(request.parameters, {}));
   const auto cursor = std::make_shared<AuditCursor>(AuditCursor{{INT64_MAX}, 1});
   // The first page is read before the response begins, so that its error has a status.
-  TRAFMAT_CO_ASSIGN(SharedBytes first_page, co_await read_audit_page(&services.audit, cursor));
+  TRAFMAT_CO_ASSIGN(SharedBytes first_page, co_await read_audit_page(services, cursor));
   const auto pending = std::make_shared<SharedBytes>(std::move(first_page));
-  const auto read_part = [audit = &services.audit, cursor, pending]() -> Task<Result<SharedBytes>> {
+  const auto read_part = [services, cursor, pending]() -> Task<Result<SharedBytes>> {
     if (!pending->empty()) {
       co_return std::exchange(*pending, {});
     }
-    co_return co_await read_audit_page(audit, cursor);
+    co_return co_await read_audit_page(services, cursor);
   };
   co_return HttpResponse{.content_type = "application/octet-stream", .body_stream = read_part};
 }

@@ -5,6 +5,7 @@ import itertools
 import json
 import shutil
 import threading
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ from harness.cluster import Cluster
 from harness.processes import run_trafmat, wait_until
 from harness.reference import check_answer, make_headers
 from harness.reports import wait_for_report
+from promises.machine import Machine, build_shim
 from system.recovery.test_forced_takeover import format_current_time
 from system.recovery.test_recover import delete_etcd
 from system.recovery.test_restored_backup import request_status, run_admin
@@ -35,7 +37,7 @@ def read_bodies(cluster, targets):
 
 
 def list_record_files(directory):
-    return {path: path.stat().st_mtime_ns for path in directory.glob("logs/*/*.records")}
+    return {path: path.stat().st_mtime_ns for path in directory.rglob("*.records")}
 
 
 def erase_cluster(cluster):
@@ -181,6 +183,74 @@ def test_backup_replaces_the_records_of_a_rolled_back_log(start_cluster, tmp_pat
     run_backup(cluster, backup)
     with restore_to_new_cluster(cluster, backup, tmp_path / "new", *credentials) as restored:
         assert read_bodies(restored, targets) == expected_bodies
+
+
+def test_restore_selects_the_last_backup_after_a_clock_step(start_cluster, tmp_path, monkeypatch):
+    # No data file is on /proc, so the shim changes only the clock.
+    machine = Machine(Path("/proc"), tmp_path / "shim", build_shim(tmp_path))
+    with monkeypatch.context() as patch:
+        for name, value in machine.environment.items():
+            patch.setenv(name, str(value))
+        cluster = start_cluster(node_count=1)
+    backup = tmp_path / "backup"
+    cluster.api.send_headers(0, HEADERS[1], end=100_000)
+    machine.control.clock_offset_seconds = 86400
+    run_backup(cluster, backup)
+    machine.control.clock_offset_seconds = 0
+    cluster.api.send_headers(0, HEADERS[1], begin=100_000)
+    run_backup(cluster, backup)
+    # The incremental base is the second manifest.
+    files = list_record_files(backup / "logs" / "0")
+    run_backup(cluster, backup)
+    assert len(files) == 2 and list_record_files(backup / "logs" / "0") == files
+    cluster.stop()
+    with restore_to_new_cluster(cluster, backup, tmp_path / "restored", "--credentials",
+                                backup / "credentials.json") as restored:
+        wait_until(lambda: restored.api.get_status()["healthy"])
+        assert restored.api.get_status()["feeds"][0]["next_sequence"] == len(HEADERS[1])
+
+
+def test_backup_has_all_audit_records_while_one_zone_is_down(start_cluster, tmp_path):
+    cluster = start_cluster("--zones", 3, node_count=6)
+    cluster.api.send_headers(0, HEADERS[1])
+    for address in cluster.api.addresses:
+        revealer = Api([address], cluster.read_token("reveal"))
+        assert revealer.request("POST", "/v1/reveal", REVEAL_BODY).status == 200
+    wait_until(lambda: not any(cluster.directory.glob("node-*/audit.incomplete")))
+    operator = Api(cluster.api.addresses[:1], cluster.read_token("operator"))
+    expected_records = operator.request("GET", "/v1/backup/audit").body
+    assert len(expected_records.splitlines()) >= len(cluster.nodes)
+    for node in (2, 5):
+        cluster.kill_node(node)
+    assert operator.request_once("GET", "/v1/backup/audit").status == 200
+    run_backup(cluster, tmp_path / "backup")
+    [audit_path] = tmp_path.glob("backup/audit/*.jsonl")
+    assert audit_path.read_bytes() == expected_records
+
+    # Nodes of two zones can be the whole write quorum of a record.
+    cluster.kill_node(4)
+    assert operator.request_once("GET", "/v1/backup/audit").status == 503
+
+
+def test_backup_and_verify_name_the_parts_that_the_cluster_has_lost(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=5)
+    backup = tmp_path / "backup"
+    cluster.api.send_headers(0, HEADERS[0], end=BATCH_SIZE, batch_size=BATCH_SIZE)
+    cluster.stop()
+    for path in cluster.directory.glob("node-*/segments/4294967294-*"):
+        path.unlink()
+    cluster.start()
+    # The second backup copies no record of the feed.
+    for result in (run_backup(cluster, backup, check=False),
+                   run_backup(cluster, backup, "--prune", check=False),
+                   run_trafmat("restore", "--from", backup, "--verify", check=False)):
+        assert result.returncode == 1 and "intact" not in result.stdout
+        assert f"feed=0 lacks parts of sequences [0, {BATCH_SIZE})" in result.stderr
+    assert len(list(backup.glob("manifest-*"))) == 2
+    result = run_trafmat("restore", "--from", backup, "--data-dir", tmp_path / "restored",
+                         "--key-file", cluster.directory / "key", "--credentials",
+                         backup / "credentials.json")
+    assert "feed=0 lacks parts" in result.stderr
 
 
 @pytest.mark.parametrize("damage", ["missing", "corrupt"])
