@@ -15,6 +15,22 @@ constexpr Duration kMicrosecond = std::chrono::microseconds(1);
 // committed and their layers are merged.
 constexpr int kDelayDivisor = 5;
 
+// Returns the end of an interval that has the packets from `begin` that precede `end_time`. Returns
+// kExpired only if the packet at `begin` has expired.
+Task<Result<FrameBoundary>> find_interval_end(LogService& logs, FeedId feed, const LogTail& tail,
+                                              FrameBoundary begin, UnixMicros end_time) {
+  Result<FrameBoundary> end = co_await find_frame_boundary(logs, feed, tail, end_time);
+  const std::uint64_t offset = begin.previous.valid.end;
+  if (end || end.error().code != ErrorCode::kExpired || offset < tail.valid_floor) {
+    co_return end;
+  }
+  // No stored frame precedes `end_time`, as after a backward clock step: the interval is empty.
+  if (offset < tail.valid_end) {
+    TRAFMAT_CO_ASSIGN(begin.next_time, co_await read_packet_time(logs, feed, offset));
+  }
+  co_return begin;
+}
+
 }  // namespace
 
 IntervalCutter::IntervalCutter(Duration interval, UnixMicros start_time, PeakCursors cursors,
@@ -111,6 +127,7 @@ Task<Status> IntervalCutter::add_feeds(std::vector<FeedId>& remaining_feeds, Int
       interval.next_frame_time = interval.cut.time.to;  // The time of its next frame is unknown.
       interval.cut.earliest_time = std::min(
           interval.cut.earliest_time, cursors_[feeds[index]].pending_time.value_or(INT64_MAX));
+      // The cursor was absent or below the retention floor, and add_feed() derives none below it.
       cursors_[feeds[index]] = {.rollback_version = rollback_version_};
     } else {
       remaining_feeds.push_back(feeds[index]);
@@ -130,6 +147,11 @@ Task<Status> IntervalCutter::add_feed(FeedId feed, Result<LogTail> tail, Interva
   if (!cursor.valid_end) {
     TRAFMAT_CO_ASSIGN(const FrameBoundary boundary,
                       co_await find_frame_boundary(logs_, feed, *tail, begin_time));
+    if (boundary.previous.valid.end < tail->valid_floor) {
+      co_return make_error(ErrorCode::kExpired,
+                           "valid_offset={} of feed={} is below valid_floor={}",
+                           boundary.previous.valid.end, feed, tail->valid_floor);
+    }
     cursor.valid_end = boundary.previous.valid.end;
     cursor.loss =
         CheckpointTotals(boundary.previous.checkpoint).get_at_end().value_or(FeedTotals{}).loss;
@@ -142,7 +164,7 @@ Task<Status> IntervalCutter::add_feed(FeedId feed, Result<LogTail> tail, Interva
       tail->time > now + interval_micros_ && interval.cut.time.to + (2 * interval_micros_) > now;
   const UnixMicros end_time = takes_tail ? tail->time + 1 : interval.cut.time.to;
   TRAFMAT_CO_ASSIGN(const FrameBoundary end,
-                    co_await find_frame_boundary(logs_, feed, *tail, end_time));
+                    co_await find_interval_end(logs_, feed, *tail, begin, end_time));
   if (end.previous.valid.end > begin.previous.valid.end) {
     Window& window = interval.cut.windows.emplace_back(make_window(feed, begin, end));
     // A truncation can have discarded a part of the cursor's loss.
