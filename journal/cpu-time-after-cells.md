@@ -11,3 +11,15 @@
 
 The new code also runs standbys and rollups. In `reference`, every class's p99 was lower in every pair, except for two of subsets (435 against 357 ms, and 172.4 against 172.2) and one of earlier windows (138 against 137).
 In `scanner`, that of single feeds was higher in all three, by 11 to 23 ms. [layer-marginals.md](layer-marginals.md) and [cold-cores.md](cold-cores.md) say why the rest did not come.
+
+## Overload and 3,000 analysts
+
+980bcf30 on a host that made the 32 cores wait for 719, 774 and 345 core-seconds in runs of about 100 s, so all three are worse than a quiet machine would give.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `overload --rate 200M --duration 54s`: goodput, percent | 187 | 189 | 173 |
+| Seconds until the timing conditions held | Not by the end | 5 | 6 |
+| `reference --analysts 3000 --rate 200M --duration 25s`: refusals | 5,537 | 5,965 | 116 |
+
+Ingest kept up with twice the rate, so this overloaded the queries and not the collectors.

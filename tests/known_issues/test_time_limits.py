@@ -70,6 +70,7 @@ def test_eight_nodes_on_one_core_recover_within_120_seconds(tmp_path):
     pytest.param(["resize", "--rate=200M"], id="resize"),
     pytest.param(["scanner", "--rate=96M", "--duration=48s", "--seed=7"], id="scanner"),
     pytest.param(["reference", "--feeds=1024", "--rate=50M", "--duration=60s"], id="many_feeds"),
+    pytest.param(["reference", "--analysts=3000", "--rate=200M"], id="many_analysts"),
     pytest.param(["scan-memory"], id="simultaneous_scans"),
     pytest.param(["exchange"], id="full_rate"),
     pytest.param(["reference", "--nodes=400", "--memory-limit=384MiB", "--feeds=64", "--rate=200M"],
