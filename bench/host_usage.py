@@ -11,7 +11,7 @@ STORAGE_COUNTER_NAMES = ["write_bytes", "read_bytes"]
 
 def read_host_counters() -> dict[str, float]:
     ticks = Path("/proc/stat").read_text().split()[1:9]
-    user, nice, system, _, _, irq, softirq, steal = (int(n) / TICKS_PER_SECOND for n in ticks)
+    user, nice, system, _, iowait, irq, softirq, steal = (int(n) / TICKS_PER_SECOND for n in ticks)
     interfaces = [line.split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
     interfaces = [fields for fields in interfaces if fields[0] != "lo:"]
     names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines()
@@ -20,6 +20,7 @@ def read_host_counters() -> dict[str, float]:
         "user_seconds": user + nice,
         "system_seconds": system + irq + softirq,
         "steal_seconds": steal,
+        "iowait_seconds": iowait,
         # A sum would count tunnelled traffic twice.
         "received_bytes": max((int(fields[1]) for fields in interfaces), default=0),
         "sent_bytes": max((int(fields[9]) for fields in interfaces), default=0),

@@ -67,3 +67,8 @@ Evaluations fell from about 100 to 62 per second, while every server read 100 MB
 The frames are now twice as large, and a small window reads whole parts.
 
 These three clusters took 142 core-hours.
+
+## Fourth question
+
+What do the queries wait for after a kill at 2 billion packets/s, and what do they wait for in `wide`? The metrics of the third run could not say, and one machine is saturated at a seventh of that rate,
+so there everything waits for processors. The nodes now trace the phases of every fifth evaluation. The same two clusters answer it; [where-the-time-goes](where-the-time-goes.md) has the results.

@@ -8,6 +8,7 @@
 #include <functional>
 #include <utility>
 
+#include "common/phase_trace.h"
 #include "common/tile_runs.h"
 #include "layers/cascade/parallel_layers.h"
 #include "matrix/tile_split.h"
@@ -125,6 +126,10 @@ TileOwner::TileOwner(ServiceContext& context, const TileConfig& config, Executor
 Task<Result<std::vector<LayerPtr>>> TileOwner::acquire_layers(Cut cut, TileSet tiles,
                                                               Priority priority,
                                                               Future<bool> cancellation) {
+  PhaseTrace trace("layers", kQuerySamplePeriod);
+  trace.add_value("packets", count_packets(cut));
+  trace.add_value("feeds", cut.size());
+  trace.add_value("tiles", tiles.count());
   if (should_defer_hedge(tiles)) {
     deferred_hedges_.Increment();
     const TimePoint end_time = Clock::now() + kMaxHedgeDelay;
@@ -133,6 +138,7 @@ Task<Result<std::vector<LayerPtr>>> TileOwner::acquire_layers(Cut cut, TileSet t
       TRAFMAT_CO_TRY(check_not_cancelled());
     } while (!cancellation.is_ready() && Clock::now() < end_time && should_defer_hedge(tiles));
   }
+  trace.end_phase("hedge_deferral");
   const TimePoint deadline = Clock::now() + config_.delivery_wait_timeout;
   std::vector<LayerKey> keys;
   for (const auto& [feed, range] : cut) {
@@ -145,6 +151,7 @@ Task<Result<std::vector<LayerPtr>>> TileOwner::acquire_layers(Cut cut, TileSet t
       co_await delivery_received_.wait_until(deadline);
     }
   }
+  trace.end_phase("delivery");
   // The merges of other feeds can be ahead of those of a few, whose results save little time.
   co_await compactor_.wait_for_merges(
       keys, Clock::now() + config_.merge_wait_timeout *
@@ -154,6 +161,7 @@ Task<Result<std::vector<LayerPtr>>> TileOwner::acquire_layers(Cut cut, TileSet t
   if (context_.memory.is_exceeded()) {
     co_await compactor_.wait_for_spills(Clock::now() + config_.merge_wait_timeout);
   }
+  trace.end_phase("merges");
   co_return co_await loader_.load_layers(std::move(keys), priority, std::move(cancellation));
 }
 

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "block/codec/layer_codec.h"
+#include "common/phase_trace.h"
 #include "layers/cascade/parallel_layers.h"
 #include "layers/reading/log_scanner.h"
 #include "matrix/tile_split.h"
@@ -133,7 +134,11 @@ LayerLoader::LayerLoader(ServiceContext& context, const TileConfig& config, Laye
 Task<Result<std::vector<LayerPtr>>> LayerLoader::load_layers(std::vector<LayerKey> keys,
                                                              Priority priority,
                                                              Future<bool> cancellation) {
+  PhaseTrace trace("load", kQuerySamplePeriod);
+  trace.add_value("feeds", keys.size());
+  trace.add_value("first_feed_packets", keys.empty() ? 0 : keys.front().range.size());
   Load load = plan_load(keys, priority);
+  trace.add_value("missing_windows", load.missing_windows.size());
   const KeyPredicate is_needed = [&](const LayerKey&) { return !cancellation.is_ready(); };
   // The tiles of another node are asked for because it is late, or because the cut is small.
   std::erase_if(load.missing_windows,
@@ -147,8 +152,14 @@ Task<Result<std::vector<LayerPtr>>> LayerLoader::load_layers(std::vector<LayerKe
     load = plan_load(keys, priority);
   }
   load.is_needed = is_needed;
+  trace.end_phase("fetch");
+  trace.add_value("partial_windows", load.partial_windows.size());
   co_await decode_partial_windows(load);
-  TRAFMAT_CO_TRY(co_await run_load(load));
+  trace.end_phase("decode");
+  trace.add_value("steps", load.step_count);
+  const Status status = co_await run_load(load);
+  trace.end_phase("steps");
+  TRAFMAT_CO_TRY(status);
   if (cancellation.is_ready()) {
     co_return Error{ErrorCode::kUnavailable, "the evaluation was cancelled"};
   }

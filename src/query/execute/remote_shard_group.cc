@@ -22,11 +22,16 @@ Task<Result<std::vector<ShardReport>>> RemoteShardGroup::scan_shards() {
   request.set_priority(static_cast<std::uint32_t>(context_.priority));
   request.set_parent(cluster_.get_node_id());
   request.set_timeout_ms(get_timeout_ms());
+  trace_.add_value("packets", count_packets(evaluation_.cut));
+  trace_.add_value("feeds", evaluation_.cut.size());
+  trace_.add_value("shards", attempt_.plan.assignment.nodes.size());
+  trace_.add_value("priority", request.priority());
   TRAFMAT_CO_ASSIGN(ScanResponses responses,
                     co_await (attempt_.plan.cells ? scan_through_relays(std::move(request))
                                                   : scan_directly(std::move(request))));
   TRAFMAT_CO_ASSIGN(ScanResults results,
                     co_await decode_scan_results(std::move(responses), context_));
+  trace_.end_phase("scatter");
   shards_ = std::move(results.shards);
   co_return std::move(results.reports);
 }
@@ -160,6 +165,8 @@ Task<Result<std::vector<Rankers>>> RemoteShardGroup::exchange_totals(const Excha
   };
   auto outcome = co_await CallGroup::call_nodes(cluster_, reducer_nodes, kReduceTotalsMethod,
                                                 make_request, std::move(call_options));
+  trace_.add_value("reducers", reducers.size());
+  trace_.end_phase("exchange");
   attempt_.has_lost_node = !outcome;
   TRAFMAT_CO_ASSIGN(const auto responses, std::move(outcome));
   co_return co_await run_on_rankings(

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/cut.h"
+#include "common/phase_trace.h"
 #include "control/cluster_view.h"
 #include "query/execute/cut_shards.h"
 #include "query/execute/shard_group.h"
@@ -52,6 +53,7 @@ class RemoteShardGroup final : public ShardGroup {
   JobContext context_;
   std::vector<ShardId> shards_;  // In the order of their reports.
   std::uint32_t next_round_index_ = 0;
+  PhaseTrace trace_{"evaluation", evaluation_.id, kQuerySamplePeriod};
 };
 
 }  // namespace trafmat

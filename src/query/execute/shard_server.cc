@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "block/codec/layer_codec.h"
+#include "common/phase_trace.h"
 #include "layers/cascade/parallel_layers.h"
 #include "matrix/column_sum.h"
 #include "matrix/layer_reader.h"
@@ -108,6 +109,7 @@ JobContext ShardServer::make_job_context(std::uint32_t wire_priority) const {
 Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
     wire::EvaluationScanRequest request, Attachments encoded_layers) {
   const std::uint64_t evaluation_id = request.evaluation_id();
+  PhaseTrace trace("shard", evaluation_id, kQuerySamplePeriod);
   const JobContext job_context = make_job_context(request.priority());
   TRAFMAT_CO_ASSIGN(const QueryOptions options, decode_query_options(request.options()));
   TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_set(request.tiles()));
@@ -136,6 +138,8 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
       estimate_scan_bytes(context_.memory, count_packets(cut) / kTileCount * tiles.count());
   // Only a gate: shards that wait for a rebuild must not hold the memory that it needs.
   TRAFMAT_CO_TRY(co_await reserve_memory(*session, scan_bytes));
+  trace.add_value("tiles", tiles.count());
+  trace.end_phase("memory");
   std::optional<ScanRelay> relay;
   if (!request.members().empty()) {
     relay.emplace(cluster_, config_, job_context);
@@ -145,7 +149,9 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
                                     : layers_.acquire_layers_until(cut, tiles, job_context.priority,
                                                                    session->closure)));
   TRAFMAT_CO_TRY(co_await append_decoded_layers(std::move(encoded_layers), job_context, layers));
+  trace.end_phase("layers");
   co_await session->deferral.wait_while_required();
+  trace.end_phase("deferral");
   if (!sessions_.contains(key)) {
     co_return make_session_error(evaluation_id);
   }
@@ -154,6 +160,7 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
     TRAFMAT_CO_ASSIGN(const std::vector<Attachments> sums_by_range,
                       co_await map_key_ranges<Attachments>(context_.workers, job_context.priority,
                                                            std::move(layers), encode_sum));
+    trace.end_phase("compute");
     Attachments sums;
     for (const Attachments& range_sums : sums_by_range) {
       sums.insert(sums.end(), range_sums.begin(), range_sums.end());
@@ -162,9 +169,12 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
   }
   TRAFMAT_CO_ASSIGN(const MemoryReservation reservation,
                     co_await reserve_memory(*session, scan_bytes));
+  trace.end_phase("memory");
   session->shard.emplace(std::move(layers), options, job_context, &session->deferral, &scan_cache_,
                          cut);
   TRAFMAT_CO_ASSIGN(ShardReport report, co_await session->shard->scan_links());
+  trace.add_value("links", report.links.link_count);
+  trace.end_phase("compute");
   session->is_scanned = true;
   // A large round has a reducer on every shard, and the largest shard determines the round count.
   const std::size_t shard_count = kTileCount / std::max<std::size_t>(tiles.count(), 1);
@@ -173,6 +183,7 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
   if (relay) {
     TRAFMAT_CO_ASSIGN(wire::EvaluationScanResults results,
                       co_await relay->finish_scans(shard_id, std::move(report)));
+    trace.end_phase("members");
     co_return results;
   }
   co_return encode_scan_results({{shard_id}, {std::move(report)}});

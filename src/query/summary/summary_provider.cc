@@ -5,6 +5,7 @@
 #include <array>
 #include <cmath>
 
+#include "common/phase_trace.h"
 #include "common/retry.h"
 #include "control/hedged_call.h"
 #include "control/placement/cells.h"
@@ -370,17 +371,24 @@ Task<Result<CutSummaryPtr>> SummaryProvider::evaluate_by_bytes(CutSummaryRequest
 }
 
 Task<Result<CutSummaryPtr>> SummaryProvider::admit_and_evaluate(CutSummaryRequest request) {
+  PhaseTrace trace("admission", kQuerySamplePeriod);
+  trace.add_value("packets", count_packets(request.cut));
+  trace.add_value("feeds", request.cut.size());
+  trace.add_value("requester", static_cast<std::uint64_t>(request.requester));
   FairSemaphore::Permit permit;
   if (request.requester == Requester::kAnalyst) {
     TRAFMAT_CO_ASSIGN(permit, co_await admission_.admit_evaluation(estimate_cost(request)));
   }
+  trace.end_phase("slot");
   const bool is_small = request.requester == Requester::kAnalyst && !is_large(request);
   TRAFMAT_CO_ASSIGN(const EvaluationThrottle::Lease lease,
                     co_await throttle_.acquire_lease(is_small));
+  trace.end_phase("lease");
   // The publisher's evaluation becomes more urgent if an analyst joins it.
   const Priority priority =
       request.requester == Requester::kPublisher ? Priority::kBackgroundQuery : Priority::kQuery;
   Result<CutSummaryPtr> summary = co_await evaluate_cut(request.cut, request.options, priority);
+  trace.end_phase("evaluation");
   throttle_.release_lease(lease);
   co_return summary;
 }

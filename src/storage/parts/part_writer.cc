@@ -9,6 +9,7 @@
 #include "block/frame/frame_part.h"
 #include "block/frame/parity.h"
 #include "common/notifier.h"
+#include "common/phase_trace.h"
 #include "common/random_id.h"
 #include "storage/parts/part_placement.h"
 #include "storage/parts/part_wire.h"
@@ -22,6 +23,7 @@ constexpr Duration kWriteTimeout = std::chrono::seconds(15);
 // budget or a spare node in its group, it is late only after kMaxPartDelay.
 constexpr int kHedgeFactor = 3;
 constexpr PeerService kService = PeerService::kPartWrite;
+constexpr std::uint64_t kFrameSamplePeriod = 21;
 // A node that has refused a write gets the next one after this time.
 constexpr Duration kSuspensionTime = std::chrono::milliseconds(500);
 
@@ -126,6 +128,9 @@ class PartWriter::Attempt : public std::enable_shared_from_this<Attempt> {
     }
     if (response.ok()) {
       add_receipt(write.index, std::move(response->message));
+      if (missing_count_ == 0) {
+        trace_.add_value("last_node", write.node);
+      }
     } else if (!write.is_late) {
       replace_write(write.index, response.error());
     }
@@ -135,10 +140,14 @@ class PartWriter::Attempt : public std::enable_shared_from_this<Attempt> {
     *receipts_.mutable_receipts(static_cast<int>(index)) = std::move(receipt);
     has_receipt_[index] = true;
     if (--missing_count_ == parts_.size() / 2) {
+      trace_.end_phase("half");
       median_time_ = Clock::now() - start_time_;
       changed_.notify_all();
     } else if (missing_count_ == 0) {
+      trace_.end_phase("last");
       changed_.notify_all();
+    } else if (missing_count_ == parts_.size() / 10) {
+      trace_.end_phase("ninety_percent");
     }
   }
 
@@ -241,6 +250,7 @@ class PartWriter::Attempt : public std::enable_shared_from_this<Attempt> {
   std::optional<Duration> median_time_;  // Until half of the receipts had arrived.
   std::optional<Error> failure_;
   Notifier changed_;
+  PhaseTrace trace_{"parts", kFrameSamplePeriod};
 };
 
 bool PartWriter::State::is_usable(const PartNode& node) const {
