@@ -10,6 +10,17 @@
 
 // A column is a sequence of u32 values in a variable-length code whose digit widths adapt to the
 // values. Tier t holds digit t of every value that has one, so both directions are vectorized.
+//
+// The reader knows the number of values, n. An empty column has no bytes, and any other has 1 to 8
+// tiers:
+//   u8   bit 7: another tier follows. Bits 6 to 0: the width w, at most 32 in the last tier and 31
+//        in the others.
+//   ...  w / 8 byte planes of n bytes. Plane p holds byte p of each digit.
+//   ...  w % 8 bitmaps of ceil(n / 8) bytes: the remaining bits of each digit, lowest first
+//   ...  except in the last tier, a continuation bitmap. The next tier has one value per set bit.
+// A value is its digit, plus (its value in the next tier + 1) << w if its continuation bit is set.
+// For example, 80 0A 09 00 2B 02 decodes to 0, 1, 0, 300: the first tier has width 0 and continues
+// the second and fourth values, and the second has width 9 and holds 0 and 299.
 namespace trafmat {
 
 inline constexpr std::size_t kMaxColumnSize = std::size_t{1} << 15;

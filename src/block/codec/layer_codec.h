@@ -5,7 +5,9 @@
 #include "matrix/layer.h"
 
 // The compressed form of a layer, for messages and spill files. It has a version and no checksum.
-// docs/design/frame-format.md gives the byte layout. Both functions take O(links) time.
+// Version 1 is a u8 version and a block (block_reader.h) without fragment_count. Each group ends
+// with the counts column of one fragment, outside any section. Version 2 has a section with a
+// volume table before the block. Both functions take O(links) time.
 namespace trafmat {
 
 [[nodiscard]] SharedBytes encode_layer(const Layer& layer);

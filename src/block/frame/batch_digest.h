@@ -12,6 +12,18 @@
 #include "block/aggregation/header_scan.h"
 #include "block/frame/frame.h"
 
+// derive(purpose) is the first 16 bytes of HMAC-SHA256 of `purpose` under the 32-byte anonymization
+// key. The key fingerprint is the first 8 bytes of derive("trafmat key fingerprint").
+//
+// A batch digest covers the batch's 9-byte .hdr records, invalid ones included:
+// 1. Encrypt the 16-byte integers 0 to 143 with AES-128 under derive("trafmat batch nh"). The
+//    result is two NH keys of 288 u32 words each.
+// 2. For each whole chunk m of 128 records, and for each NH key k, output the u64 sum of
+//    ((m[2i] + k[2i]) mod 2^32) * ((m[2i+1] + k[2i+1]) mod 2^32).
+// 3. Append the remaining records, then the batch's header count as a u64.
+// 4. Compute Poly1305 of that output, with r = derive("trafmat batch poly1305") and s = 0.
+// 5. Encrypt the result with AES-128 under derive("trafmat batch digest").
+// A batch with lengths XORs that with a rotation of the digest of its 9-byte PacketDetails.
 namespace trafmat {
 
 // Computes AES(Poly1305(NH(batch))) under three derived keys. NH and Poly1305 are universal hashes,

@@ -14,7 +14,7 @@
 #include "matrix/layer.h"
 
 // A frame is the unit of commit: whole batches of one feed, aggregated and anonymized.
-// docs/design/frame-format.md gives the byte layout. Every function here is thread-safe, accepts
+// block/frame/frame_tables.h gives the byte layout. Every function here is thread-safe, accepts
 // arbitrary bytes and reports malformed ones as kInvalidArgument.
 namespace trafmat {
 

@@ -6,8 +6,8 @@
 
 #include "block/frame/frame.h"
 
-// A split frame is its tables and one part per tile set. docs/design/frame-format.md gives the byte
-// layout. Every function here is thread-safe, accepts arbitrary bytes, reports malformed ones as
+// A split frame is its tables and one part per tile set. frame_tables.h gives the byte layout.
+// Every function here is thread-safe, accepts arbitrary bytes, reports malformed ones as
 // kInvalidArgument, and takes time and memory in proportion to their size.
 namespace trafmat {
 

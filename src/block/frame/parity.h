@@ -8,7 +8,13 @@
 #include "common/bytes.h"
 
 // The Reed-Solomon code of a group of parts, over GF(2^8). Parts differ in size, and count as
-// padded with zeros. docs/design/frame-format.md defines the code. Every function is thread-safe.
+// padded with zeros. Every function is thread-safe.
+//
+// Byte by byte, with the polynomial 0x11D, the parity parts of data parts D[0], D[1], ... are
+//   P = D[0] + D[1] + D[2] + ...
+//   Q = D[0] + 2 D[1] + 4 D[2] + ...
+// A part's linear fingerprint is the remainder of the polynomial whose coefficient i is byte i,
+// modulo x^32 + x^7 + x^6 + x^2 + 1.
 namespace trafmat {
 
 inline constexpr std::size_t kParityPartCount = 2;

@@ -11,7 +11,7 @@
 #include "common/packet_details.h"
 #include "matrix/volume.h"
 
-// The encoding of a VolumeTable. docs/design/frame-format.md gives the byte layout. The readers
+// The encoding of a VolumeTable. block/volume/volume_section.h gives the byte layout. The readers
 // accept arbitrary bytes, and report malformed ones as kInvalidArgument.
 namespace trafmat {
 

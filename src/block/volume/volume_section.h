@@ -8,6 +8,22 @@
 
 // The optional end of a frame or a part: one volume table for each fragment.
 // The readers accept arbitrary bytes, and do nothing for an empty section.
+//
+// The layout is the u8 version 1 and one section per fragment with its table. Wider addresses would
+// take another version. A table is empty, or is blocks followed by 16 zero bytes. Its entries
+// increase by link, service and slice. It may have fewer packets than its fragment, which is how a
+// query finds packets without lengths.
+//
+// A block is its first and last link, each a u64 with the source in the high half, and a section
+// with a u16 entry count (1 to 2,055) and nine columns (codec/column_codec.h):
+//   1    The source minus the previous entry's, or minus the first link's
+//   2    The destination, likewise as a difference if the source is the same
+//   3-5  The protocol XOR 6, and the source and destination port plus 3 modulo 2^16. Within a link,
+//        each is XORed with the previous entry's. Port 65535 is any port from 32768, 65534 is none,
+//        and 65533 an unrecorded service.
+//   6    The index of the slice in the fragment
+//   7    The packets minus 1
+//   8-9  The low and the high 32 bits of the bytes, which are 1 to 2^24 - 1 per packet
 namespace trafmat {
 
 // Returns `prefix` and the section of `tables`, which has an element for each fragment. The section

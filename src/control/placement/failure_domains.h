@@ -16,7 +16,7 @@ using DomainId = NodeId;
 // Two domains commit while the third is down.
 inline constexpr std::size_t kMinDomainCount = 3;
 
-// The policy that spreads data over nodes that fail together (docs/replication.md#zones). A domain
+// The policy that spreads data over nodes that fail together (docs/design/replication.md). A domain
 // gets at most one copy of a closed segment or an audit record, less than a write quorum of an open
 // segment's members, a minority of etcd's, kParityPartCount parts of a group, and either a tile or
 // its standby.

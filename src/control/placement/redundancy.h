@@ -8,7 +8,7 @@
 #include "control/placement/failure_domains.h"
 #include "control/placement/placement.h"
 
-// How many members the logs and etcd have (docs/replication.md#guarantees).
+// How many members the logs and etcd have (docs/design/replication.md#guarantees).
 namespace trafmat {
 
 // From this many nodes that are not draining, any two may fail at once.

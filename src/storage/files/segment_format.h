@@ -11,6 +11,40 @@
 
 // Encodes and decodes the parts of a segment file. See docs/design/segment-format.md. Each read
 // function returns kCorrupt for bytes that fail validation.
+//
+// Segments have format version 1, and part files version 2. Integers are little-endian, a page is
+// 4,096 bytes, and protocol/storage.proto defines the messages. A file has:
+//   At offset 0          The magic number "TRAFSEG\n"
+//   At offset 8          The header entry: a SegmentFileHeader with the log's SegmentHeader
+//   From the next page   The record entries, without gaps: a SegmentFileRecord and a payload each
+//   From the next page   The footer entry: a SegmentFileFooter with the index
+//   In the last 8 bytes  The trailer: the u64 offset of the footer entry
+// Only a closed segment has a footer and a trailer. An open one ends in zeros, or in the earlier
+// contents of a reused file.
+//
+// An entry:
+//   u64  Checksum of the bytes from offset 8 to the end of the message
+//   u32  Message length
+//   u32  Payload length
+//   u64  XXH3-64 of the payload
+//   u64  The salt, which is drawn at random for each copy; 0 in the header entry
+//   ...  The message, then the payload. From 64 KiB up, a payload starts at the next page.
+// The checksum is XXH3-64, seeded with the XXH3-64 of five u64 values: log, epoch, index, entry
+// kind and the entry's file offset. A renamed file or a misdirected write therefore fails
+// validation. The kinds are 1 for the header, 2 for the first record of a write (every earlier
+// record was then durable), 3 for any other record, and 4 for the footer.
+//
+// The index lists the first record, and each that starts at least 32 KiB after the last listed one.
+// Its entries have four 8-byte fields: file offset, first sequence number, first valid offset, and
+// microseconds since the Unix epoch.
+//
+// A log's file of epoch 0 has no records and marks the retention floor: the segments that begin
+// below the sequence number in its index have expired. Its header states the valid floor, unless
+// release 0.2.0 wrote it.
+//
+// In a part file (epoch 1), record N has the sequence number N, a StoredPart as its checkpoint and
+// the part as its payload. The last record of a closed file has no checkpoint, and its payload is a
+// PartDirectory of the others. The header of the file of epoch 0 is a PartFloors.
 namespace trafmat {
 
 namespace wire {
