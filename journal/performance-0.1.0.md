@@ -217,7 +217,7 @@ cores and caches, the same work takes about 1.5 times as long.
 
 | Traffic | ns per packet | Frame bytes per packet |
 |---|---|---|
-| `backbone` | 10.1 to 10.6 | 0.70, or 0.64 with [paired parts](../docs/design/frame-format.md#block) |
+| `backbone` | 10.1 to 10.6 | 0.70, or 0.64 with [paired parts](../docs/design/frame-format.md) |
 | `backbone` with every source in one /8 | 14 to 16 | 0.63 |
 | `backbone` in bursts of about 8 packets | 5.9 to 6.3 | 0.20 |
 | `churn` | 28 to 33 | 2.3 |

@@ -114,7 +114,7 @@ bench/scale.py --nodes 8,32,128,400 --idle-seconds 2 -- reference --rate 16M --d
 
 One run each of commit `2b08ca7` on 32 Zen 5 cores, with 64 feeds, 300 analysts, 192 MiB per node and
 default settings. At this low rate, queries and idle work are most of the CPU time per packet. Above
-48 nodes, calls go through [relay groups](../docs/design/membership.md#relay-groups).
+48 nodes, calls go through [relay groups](relay-groups.md).
 
 | Nodes | 8 | 32 | 128 | 400 |
 |---|---|---|---|---|

@@ -9,4 +9,4 @@
   running, as after a partition directly after `member add`, confirms only once it is restarted or reaches another member.
 - **Tests:** `test_added_member_restarts_with_a_peer_that_missed_its_first_start`, `test_added_member_restarts_with_a_peer_that_missed_its_addition`.
 - **Cost:** each start reads etcd's write-ahead log once more.
-- **Fixed later:** see [etcd-formatting.md](etcd-formatting.md).
+- **Fixed later:** see [etcd-formatting.md](../etcd-formatting.md).

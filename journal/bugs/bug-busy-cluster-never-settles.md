@@ -1,6 +1,6 @@
 # The placement of a busy cluster never settled
 
-Found by a [review of changed tests](test-changes-review.md), in simulation only. With a mean utilization of 62 to 76% and nodes of unequal speed,
+Found by a [review of changed tests](../test-changes-review.md), in simulation only. With a mean utilization of 62 to 76% and nodes of unequal speed,
 10 of 19 seeds still made 6 to 15 moves in the 200 s that began 400 s after the last disturbance. The limit is 3.
 
 | Cause | Fix | Test |

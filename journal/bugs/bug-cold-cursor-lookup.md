@@ -8,4 +8,4 @@
   With the fix, the tester's script lost no sample after either of two restarts, and the socket's samples arrived within 1.1 s on a loaded host.
 - **Cost:** no format changes. A search that ends early neither evicts older cached checkpoints nor sets `expired_file_time`, which only files without timestamps use.
 - **Remaining:** a file has aliases that few inputs share, so its first lookup on a new leader still reads the whole chain: 4.0 and 6.1 s in that run, and under 0.3 s afterwards. A file waits for the lookup.
-  A socket's first lookup still reads up to 1,024 records serially. If that takes over 3 s, the socket counts as one that [begins during an outage](../docs/sampled-input.md).
+  A socket's first lookup still reads up to 1,024 records serially. If that takes over 3 s, the socket counts as one that [begins during an outage](../../docs/operators/sampled-input.md).

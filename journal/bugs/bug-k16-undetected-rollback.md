@@ -39,7 +39,7 @@ The argument above says "an append writes nothing else". That holds until the ac
 | The watermark in the publisher's next record | **Yes, and it was unused:** the publisher logged a warning after the feed had resumed. |
 | The parts of r | No. They are written before r, so the power loss leaves them too. |
 | Spilled layers | No. They are not synced, and a start discards them. |
-| The collector's progress, a follower's cursor | Outside the cluster, and absent at the takeover. A cursor [is checked](cursor-frontier-ids.md) when it returns. |
+| The collector's progress, a follower's cursor | Outside the cluster, and absent at the takeover. A cursor [is checked](../cursor-frontier-ids.md) when it returns. |
 
 A feed's takeover that has no unrestarted member of every quorum now reads the publisher's tail, and raises `commit_end` to the watermark of the same epoch. That covers every
 batch that a stored frontier has published, also during an outage of etcd, whose commit end is then as old as the outage. The test stops etcd, publishes a window, and restores the feed's

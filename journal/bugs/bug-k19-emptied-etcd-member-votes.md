@@ -6,7 +6,7 @@
 - **Fix:** `trafmat etcd` precedes etcd. A file beside the configuration refuses a second bootstrap under one cluster token. If that
   file is lost with its host, the member waits until a majority [answers](bug-emptied-etcd-member-votes-beside-paused-peer.md). `existing` needs a
   peer that lists the member as added and not started. Should a member vote all the same, because etcd was started directly,
-  the nodes exit and refuse that etcd ([etcd-history.md](etcd-history.md)).
+  the nodes exit and refuse that etcd ([etcd-history.md](../etcd-history.md)).
 - **Limits:** without the file, the check depends on a peer that has read its member list 0.5 s after it began to listen, and that
   stays up until etcd asks it. `trafmat up` starts all its members at once, without these checks.
 - **Tests:** `test_emptied_etcd_member_does_not_vote` in `tests/system/test_etcd_startup.py`, whose three cases fail with plain `etcd`, and

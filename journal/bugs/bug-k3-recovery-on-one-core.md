@@ -1,6 +1,6 @@
 # Eight nodes on one core take over 120 s to recover
 
-Found by the promise check; [tile-rebuild.md](tile-rebuild.md) has the earlier attempts. Still open.
+Found by the promise check; [tile-rebuild.md](../tile-rebuild.md) has the earlier attempts. Still open.
 
 | Cause | Change | Test |
 |---|---|---|

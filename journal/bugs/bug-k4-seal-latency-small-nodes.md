@@ -16,7 +16,7 @@ Known from an earlier run; an independent tester (a model) wrote the script. Sti
 On one node of 192 MiB, the query took 9.6 s, with 14 s of system time and 6 s of user time. A busy small node is always within 96 MiB
 of its limit, so it returned every freed page at once. It now does so only above 80% of the limit, and otherwise once per poll.
 Spilled totals also share extents of 32 KiB, so that one pass serves all rounds. Together, these changes gave 3.8 s, with 2.8 s of system time, and
-a peak of 168 instead of 159 MiB. Keeping free extents of up to 8 MiB gave 2.9 s, but had [higher peaks](allocator.md) before.
+a peak of 168 instead of 159 MiB. Keeping free extents of up to 8 MiB gave 2.9 s, but had [higher peaks](../allocator.md) before.
 
 ## Backpressure
 

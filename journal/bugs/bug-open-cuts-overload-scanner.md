@@ -1,6 +1,6 @@
 # On-demand open cuts make the `scanner` benchmark miss its time limits
 
-- **Found by** the measurement in [cost-of-fixes.md](cost-of-fixes.md), in the fix of `open_prefix_behind_earlier_answer`.
+- **Found by** the measurement in [cost-of-fixes.md](../cost-of-fixes.md), in the fix of `open_prefix_behind_earlier_answer`.
 - **Symptom:** invalid in three of three runs at 96 million packets/s, where 0.2.0 is valid. No answer was wrong.
 - **Cause:** every disclosed tail moves the cut of `index=open`, which is then neither shared nor paced. Even a `not_sealed` refusal disclosed the tail.
 - **Partial fix:** a refusal discloses nothing. One run each on another, faster 32-vCPU machine, where both met the time limits: 209 to 188 ns per packet, and an `open_merged` p99 of 669 to 429 ms.

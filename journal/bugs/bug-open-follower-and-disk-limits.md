@@ -1,7 +1,7 @@
 # Open limits of followers, piped archives and unwritable disks
 
 Each remains after an earlier fix or was reported with one, and was reproduced on the real programs. None is fixed.
-The expected failures are in `tests/known_issues`, and the [README](../README.md#known-issues) names them.
+The expected failures are in `tests/known_issues`, and the [README](../../README.md#known-issues) names them.
 
 | Observation | Cause, from reading the code | Test file |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The repeat of an expired batch gets 409 (open, no fix in bounded space)
 
-- **Found by** [comparing the documents](document-contradictions.md): ING2 acknowledges every repeat, and ING3 refuses a batch in deleted data.
+- **Found by** [comparing the documents](../document-contradictions.md): ING2 acknowledges every repeat, and ING3 refuses a batch in deleted data.
 - **Symptom:** after retention and a restart, a repeat gets 409 `overlap` with the log's end. It is not counted again.
 - **Cause:** a batch's range and digest are in its record, which retention deletes.
 - **Test:** `test_repeat_of_an_expired_batch_is_a_duplicate` is expected to fail.

@@ -7,4 +7,4 @@
   run, plain etcd did not join within 45 s either.
 - **Tests:** `EtcdStartupTest.FailedJoinReportsTheLookupTimeout`, and the expected failure
   `test_new_etcd_member_starts_despite_slow_lookups`, which covers `trafmat etcd` but not etcd itself.
-- **Fixed later:** see [host-name-lookups.md](host-name-lookups.md).
+- **Fixed later:** see [host-name-lookups.md](../host-name-lookups.md).

@@ -5,4 +5,4 @@
 - **Cause:** from the code, a node connects to the publisher on first use, which needs a lookup. The command has spent 8 s of its 10 s on its own lookups, and does not retry.
 - **Change:** no fix was attempted before the release. The changelog's claim is corrected.
 - **Test:** `test_first_queries_succeed_despite_slow_lookups`, a slow expected failure.
-- **Fixed later:** see [host-name-lookups.md](host-name-lookups.md).
+- **Fixed later:** see [host-name-lookups.md](../host-name-lookups.md).

@@ -21,4 +21,4 @@ or format changes, and an idle cluster writes nothing.
 **Not covered.** The reads of a starting node are not confirmed, so a stale one can refuse that start.
 `test_node_starts_despite_a_stale_read` shows it as an expected failure: a read of the node's branch key from before
 its creation gives "this node is ahead of etcd". The next start succeeds. No fix was attempted.
-It was [fixed later](etcd-formatting.md#other-assumptions-about-etcd).
+It was [fixed later](../etcd-formatting.md#other-assumptions-about-etcd).

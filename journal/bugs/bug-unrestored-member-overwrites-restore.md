@@ -10,4 +10,4 @@
 - **Tests:** `test_rebuild_after_a_restore_excludes_a_member_with_later_data` passes. Without the rebuild,
   `test_partial_restore_is_not_overwritten`, `test_member_that_joined_with_plain_etcd_cannot_overwrite_a_restore`
   and `test_paused_member_cannot_overwrite_a_restore` fail as expected.
-- **Fixed later:** see [etcd-formatting.md](etcd-formatting.md).
+- **Fixed later:** see [etcd-formatting.md](../etcd-formatting.md).

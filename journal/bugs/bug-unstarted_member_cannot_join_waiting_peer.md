@@ -7,4 +7,4 @@
 - **Rejected by analysis:** exempting unstarted members from the confirmation, or letting member 2 confirm. Member 0 may have been
   restored from a backup that predates member 1. Members 1 and 2 have the same state in that case, and member 1 would overwrite the restore.
 - **Test:** `test_unstarted_member_joins_through_a_restarted_replaced_member`, an expected failure.
-- **Fixed later:** see [etcd-formatting.md](etcd-formatting.md).
+- **Fixed later:** see [etcd-formatting.md](../etcd-formatting.md).
