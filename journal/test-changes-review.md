@@ -7,7 +7,7 @@ accepts a defect that the old one rejected, beyond an intended change of the pro
 
 | Commit | Change | Verdict | Now |
 |---|---|---|---|
-| 28a9227 | The controller's simulation kept a threshold of 35%; the product's became 70%. | Weaker: one case ran the product's value. | Each `LoadControllerTest` runs at both. `PlacementSettlesAtTheDefaultThreshold` runs the random disturbances at 70%. [One variant fails](#open-a-busy-cluster-does-not-settle). |
+| 28a9227 | The controller's simulation kept a threshold of 35%; the product's became 70%. | Weaker: one case ran the product's value. | Each `LoadControllerTest` runs at both. `PlacementSettlesAtTheDefaultThreshold` runs the random disturbances at 70%. [One variant fails](bugs/bug-busy-cluster-never-settles.md). |
 | 28a9227 | No second node had to be overloaded after a rebuild. | Weaker | The assertion is restored, and passes. |
 | 5355dd5 | Exact tile balance of 60 nodes became within 10%. | The tolerance is the product's rule above 20 nodes. Weaker otherwise: leaders and the publisher went unchecked. | Those checks are restored. `TwentyNodesAreExactlyBalancedWhileNoNodeIsDown` is the old test at the largest size that is exact. |
 | 5355dd5 | A busy owner withholds credit. | As strict: exact values of the new rule. | |
