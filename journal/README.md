@@ -154,6 +154,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [command-output](command-output.md) | Tables and CSV state their cut |
 | [console-and-python-client](console-and-python-client.md) | The libraries and costs of both clients |
 | [source-layout](source-layout.md) | Directories by subsystem, with one library each |
+| [manual-size](manual-size.md) | The manual states what readers need; thresholds and byte layouts stay in the code |
 
 ## Measurements and checks
 

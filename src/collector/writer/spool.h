@@ -44,6 +44,14 @@ struct SpoolContents {
 
 // A directory with one file for each frame, and each chunk of undecoded records, that a collector
 // could not deliver in time. All operations block. Thread-safe.
+//
+// The files, whose messages are in protocol/spool.proto:
+//   state                 A SpoolState
+//   RUN-INDEX.group       The size and the XXH3 checksum of a GroupDescriptor as two u64, the
+//                         descriptor, and one frame
+//   STREAM-INDEX.records  The same, with an encrypted RecordChunk in place of the frame
+//   STREAM.open           Empty: the stream was begun
+//   STREAM.closed         Empty: the stream has ended, with all its packets in frames
 class Spool {
  public:
   // Creates or locks the directory and begins a new run, also on a full or read-only disk. Fails if
