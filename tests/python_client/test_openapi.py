@@ -7,8 +7,9 @@ from urllib.parse import urlencode
 
 import jsonschema
 import yaml
-from harness.api import is_admin_change, make_admin_headers
+from harness.api import Api, is_admin_change, make_admin_headers
 from harness.processes import SOURCE_DIRECTORY, wait_until
+from harness.reports import wait_for_report
 from harness.volume import make_records, send_records
 
 DOCUMENT_PATH = SOURCE_DIRECTORY / "docs" / "openapi.yaml"
@@ -16,6 +17,7 @@ DOCUMENT = yaml.safe_load(DOCUMENT_PATH.read_text())
 OPENAPI_SCHEMA_PATH = Path("/usr/share/openapi-specification/schemas/v3.0/schema.json")
 METHODS = {"get", "post", "put", "delete", "patch"}
 REQUIRED_COMPANIONS = {"byte_order": {"format": "links"}, "to": {"from": "-1h"}}
+BATCH_BODIES = {"hdr": bytes(9), "hdrx": make_records(0, 1, invalid_share=0).tobytes()}
 
 
 def resolve_references(value):
@@ -93,7 +95,8 @@ class OperationCaller:
                 path = path.replace(f"{{{name}}}", str(values.pop(name)))
         if operation.get("requestBody", {}).get("required"):
             content = operation["requestBody"]["content"]
-            body = content.get("text/plain", {}).get("example", bytes(9))
+            body = content.get("text/plain", {}).get(
+                "example", BATCH_BODIES[values.get("format", "hdr")])
             if json_body := content.get("application/json"):
                 body = json.dumps(json_body["example"])
         response = self.api.request(operation["method"], f"{path}?{urlencode(values)}", body)
@@ -125,8 +128,10 @@ def check_mutations(caller, cluster):
     token = caller.check_status(
         200, "addCredential", name="all", roles="analyst,reveal,operator", feeds=2).json["token"]
     cluster.api.headers = {"Authorization": f"Bearer {token}"}
-    for operation_id in ("addFeed", "nameFeed", "sendBatch", "retireFeed"):
+    for operation_id in ("addFeed", "nameFeed"):
         caller.check_status(200, operation_id, feed=2)
+    caller.check_status(200, "sendBatch", feed=2, format="hdrx")
+    caller.check_status(200, "retireFeed", feed=2)
     caller.check_status(403, "sendBatch")
     for operation_id in ("removeCredential", "revealPseudonyms", "anonymizeAddresses",
                          "setLabelTable", "removeLabelTable", "setLabelTable",
@@ -159,6 +164,10 @@ def test_server_implements_exactly_the_documented_operations(start_cluster):
         send_records(cluster.api, feed, make_records(feed, 140_000))
     wait_until(lambda: caller.call_operation("queryCut", index="latest").status == 200)
     check_mutations(caller, cluster)
+    # The responses below then have rollups and peaks, whenever the intervals end.
+    valid_count = sum(feed["valid_packets"] for feed in cluster.api.get_status()["feeds"])
+    wait_for_report(cluster.api, valid_count)
+    wait_until(lambda: "peaks_to" in caller.call_operation("getHistory", **{"from": "-1h"}).json)
     for operation_id, operation in OPERATIONS.items():
         if "/jobs/" in operation["path"]:  # test_range_jobs.py checks their other responses.
             caller.check_status(404, operation_id)
@@ -170,11 +179,14 @@ def test_server_implements_exactly_the_documented_operations(start_cluster):
                 if parameter["name"] == "label_version":
                     context = {"group": "members"}
                     values = [caller.call_operation(operation_id, **context).json["label_version"]]
-                if (operation_id, parameter["name"]) == ("getReport", "weight"):
-                    context = {"to": "-1h"}  # No packet without a length is that old.
                 for value in values:
                     caller.check_status(200, operation_id, **context, **{parameter["name"]: value})
     caller.check_status(200, "followWindows", cursor="17", metrics="none")
-    wait_until(lambda: "peaks_to" in caller.call_operation("getHistory", **{"from": "-1h"}).json)
+
+    anonymous_caller = OperationCaller(Api(cluster.api.addresses))
+    anonymous_caller.check_status(200, "sendBatch", feed=0, first_sequence=140_000)
+    wait_for_report(cluster.api, valid_count + 1)
+    for operation_id in ("getHistory", "getReport"):  # That packet has no length.
+        caller.check_status(400, operation_id, weight="bytes")
     assert caller.succeeded_ids == OPERATIONS.keys() - {"pollJob", "cancelJob"}
     assert caller.call_operation("getOpenApiDocument").body == DOCUMENT_PATH.read_bytes()
