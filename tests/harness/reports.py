@@ -1,6 +1,7 @@
 """Checks reports against the packets that were sent."""
 
 import ipaddress
+import re
 from collections import Counter
 
 import numpy as np
@@ -18,6 +19,13 @@ def wait_for_report(api, packet_count, **parameters):
         return is_complete and report
 
     return wait_until(get_report)
+
+
+def wait_for_gauge(api, name):
+    """Returns the first value of a traffic gauge. A scrape omits it if its leader answers late."""
+    pattern = re.compile(rf"^trafmat_traffic_{re.escape(name)} (.*)", re.MULTILINE)
+    return float(wait_until(
+        lambda: pattern.search(api.request("GET", "/metrics").body.decode()))[1])
 
 
 def count_prefixes(key, headers, field, length=32):

@@ -9,6 +9,7 @@ import trafmat
 from harness.collection import run_collect
 from harness.processes import run_trafmat, wait_until
 from harness.reference import anonymize_addresses, compute_metrics, make_headers
+from harness.reports import wait_for_gauge
 
 WINDOW_SIZE = 1 << 17
 SCANNER = 0x0A000001
@@ -42,9 +43,8 @@ def test_short_scan_is_found_later_through_every_interface(start_cluster):
     expected = compute_metrics(cluster.key, headers)
     for node in cluster.nodes:
         cluster.api.addresses = [node["http_address"]]
-        text = cluster.api.request("GET", "/metrics").body.decode()
-        gauges = dict(re.findall(r"^trafmat_traffic_(\w+) (.*)", text, re.MULTILINE))
-        assert [float(gauges[name]) for name in ("unique_links", "max_fan_out", "max_fan_in")] == [
+        assert [wait_for_gauge(cluster.api, name)
+                for name in ("unique_links", "max_fan_out", "max_fan_in")] == [
             expected["unique_links"], SCAN_SIZE, expected["top_fan_in"][0]["value"]]
 
     cluster.stop()
@@ -98,10 +98,9 @@ def test_gauges_include_an_interval_in_which_the_sampling_rate_changed(start_clu
 
     # The second file is sampled, so the total is between those of the first and of both.
     file_size = 1000 << 2 * attempt
-    gauges = wait_until(
-        lambda: (gauges := read_gauges()).get("valid_packets", 0) > file_size and gauges)
+    gauges = wait_until(lambda: (gauges := read_gauges()).get("valid_packets", 0) > file_size
+                        and gauges["skipped_intervals"] == 0 and gauges)
     assert gauges["max_destination_packets"] == gauges["valid_packets"]
-    assert gauges["skipped_intervals"] == 0
     points = cluster.api.get_json("/v1/history", **{"from": "-1m", "step": "5s"})["points"]
     peak = find_highest_peak(points, "valid_packets")
     assert (peak["value"], peak["mixed_rates"]) == (gauges["valid_packets"], True)

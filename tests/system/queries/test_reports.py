@@ -10,7 +10,8 @@ from harness.collection import run_collect
 from harness.processes import run_trafmat, wait_until
 from harness.reference import HEADER, make_headers
 from harness.reports import (
-    RANKED_FIELDS, check_ranking, check_report, count_prefixes, parse_prefix, wait_for_report)
+    RANKED_FIELDS, check_ranking, check_report, count_prefixes, parse_prefix, wait_for_gauge,
+    wait_for_report)
 from harness.volume import anonymize_records, compute_byte_metrics, make_records, send_records
 from system.queries.test_clock_steps import machine  # noqa: F401
 from system.queries.test_peaks import find_highest_peak
@@ -81,8 +82,7 @@ def test_flood_over_a_prefix_is_a_peak_a_gauge_and_the_largest_riser(start_clust
     assert peak["address"].endswith("/20") and "max_error" not in peak
     for node in cluster.nodes:
         api.addresses = [node["http_address"]]
-        assert (f'trafmat_traffic_max_destination_prefix_packets{{prefix_length="20"}} {packets}\n'
-                in api.request("GET", "/metrics").body.decode())
+        assert wait_for_gauge(api, 'max_destination_prefix_packets{prefix_length="20"}') == packets
 
     comparison = client.get_report(
         start=peak["from"], end=peak["to"], group=20, compare="-5s")["compare"]
@@ -154,9 +154,10 @@ def test_rollups_outlive_packets_and_summaries(start_cluster):
     cluster = start_cluster("--set", "retention_age=1s", "--set", "summary_retention_age=1s",
                             node_count=1)
     batch = np.full(1 << 22, np.array((1, 2, 0), HEADER))
-    for sequence in range(0, 2 << 27, len(batch)):
-        assert cluster.api.post_batch(0, sequence, batch).status == 200
-    report = wait_for_report(cluster.api, 2 << 27)
+    for index in range(2):  # The first window is ranked before the second one lets it expire.
+        for sequence in range(index << 27, (index + 1) << 27, len(batch)):
+            assert cluster.api.post_batch(0, sequence, batch).status == 200
+        report = wait_for_report(cluster.api, (index + 1) << 27)
     period = {"from": report["from"], "to": report["to"]}
     wait_until(lambda: cluster.api.get_status()["feeds"][0].get("retention_floor"))
 
@@ -229,9 +230,7 @@ def test_bytes_are_reported_for_the_feeds_that_have_lengths(start_cluster):
         exact = api.query(weight="bytes", group=group, **{"from": peak["from"], "to": peak["to"]})
         assert exact["top_destinations"][0].items() <= peak.items() and "max_error" not in peak
         assert find_highest_peak(points, "valid_bytes")["value"] == exact["valid_bytes"]
-    gauge = re.search(r'destination_prefix_bytes{prefix_length="16"} (.*)',
-                      api.request("GET", "/metrics").body.decode())
-    assert float(gauge[1]) == peak["value"]
+    assert wait_for_gauge(api, 'max_destination_prefix_bytes{prefix_length="16"}') == peak["value"]
 
     headers = make_headers(2, 1000)
     api.send_headers(2, headers)
