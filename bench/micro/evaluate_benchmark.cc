@@ -172,6 +172,8 @@ bool register_benchmarks() {
   std::vector<TrafficProfile> mixed = {kScan, kFlood, kChurn, kChurn};
   mixed.resize(16, kBackbone);
   const std::vector<TrafficProfile> exchange(64, kBackbone);
+  std::vector<TrafficProfile> wide = exchange;
+  wide.front() = kScan;
   std::vector<TrafficProfile> attack = mixed;
   attack.resize(exchange.size(), kBackbone);
   const std::vector<std::pair<std::string, Input>> inputs = {
@@ -179,6 +181,9 @@ bool register_benchmarks() {
       {"exchange_1x25", {{kBackbone}, 25, 1, 32, 32}},
       {"exchange_64x20", {exchange, 20, 1, 32, 32}},
       {"exchange_64x23", {exchange, 22, 2, 32, 32}},
+      {"wide_64x19", {wide, 19, 1, 16, 16}},
+      {"wide_64x20", {wide, 20, 1, 400, 400}},
+      {"wide_64x23", {wide, 22, 2, 400, 400}},
       {"exchange_attack_64x20", {attack, 20, 1, 32, 32}},
       {"exchange_attack_64x23", {attack, 22, 2, 32, 32}},
       {"exchange_subset_2x24", {{kScan, kBackbone}, 22, 4, 32, 32}},

@@ -17,6 +17,8 @@ namespace trafmat {
 namespace {
 
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(500);
+// All nodes together read the retention floors at most 100 times per second.
+constexpr Duration kRetentionIntervalPerNode = std::chrono::milliseconds(10);
 // The caches of small scans and tails have room for at least this many feeds.
 constexpr std::size_t kMinCachedFeedCount = 64;
 // The workers are saturated while a seal waits this long for a thread and a processor.
@@ -125,7 +127,9 @@ struct TileService::Components {
   // Apart from run_maintenance(), because it waits for other nodes.
   Task<> watch_retention() {
     while (true) {
-      co_await sleep_for(kMaintenanceInterval);
+      co_await sleep_for(std::max<Duration>(
+          kMaintenanceInterval,
+          kRetentionIntervalPerNode * std::ssize(cluster.get_placement()->nodes)));
       co_await retention.erase_expired_windows(owner.list_required_ranges());
     }
   }

@@ -26,6 +26,9 @@ constexpr std::size_t kSlotsPerWideCoordinator = 16;
 constexpr std::size_t kCoordinatorSlotCount = kWideCutCoordinatorCount * kSlotsPerWideCoordinator;
 constexpr std::size_t kMaxNarrowCutFeedCount = 8;
 constexpr std::uint64_t kMaxNarrowCutPackets = std::uint64_t{1} << 24;
+// The largest addresses of more feeds are too many for the sample and the bounds of a top 10, which
+// then needs a full exchange.
+constexpr std::size_t kMaxShortRankingFeedCount = 24;
 // The approximate cost of a full exchange of totals, relative to the default metrics.
 constexpr std::uint64_t kFullExchangeCostFactor = 8;
 // A node that skips more versions has few analysts.
@@ -40,7 +43,8 @@ std::uint32_t round_top_count(const CutSummaryRequest& request) {
   // The publisher may be evaluating the same cut.
   const bool may_be_stored = request.cut.size() > kMaxNarrowCutFeedCount &&
                              request.cut.front().range.size() >= get_window_size(kMinStoredLevel);
-  std::uint32_t rounded = request.requester == Requester::kAnalyst && !may_be_stored
+  std::uint32_t rounded = request.requester == Requester::kAnalyst && !may_be_stored &&
+                                  request.cut.size() <= kMaxShortRankingFeedCount
                               ? kDefaultTopCount
                               : kStoredTopCount;
   while (rounded < request.options.top_count) {

@@ -46,8 +46,8 @@ class ReplicatedLogService final : public LogService {
         scrubber_(config, cluster, replica_, transfer_memory_),
         reader_(cluster, cache_, store_, context.memory),
         host_(executor_, config, cluster, transfer_memory_),
-        server_(executor_, cluster.get_rpc_server(), host_, reader_) {
-    register_leader_relay(cluster);
+        server_(executor_, cluster.get_rpc_server(), host_, reader_),
+        relay_(executor_, cluster) {
     prometheus::Counter& takeovers =
         context.metrics.get_counter("log_takeovers_total", "Epochs that this node has started.");
     prometheus::Counter& committed_bytes = context.metrics.get_counter(
@@ -93,8 +93,7 @@ class ReplicatedLogService final : public LogService {
       queries.emplace_back(make_leader_query(log))
           .set_tail_consistency(static_cast<std::uint32_t>(consistency));
     }
-    return query_field<LogTail>(query_leaders_through_publisher(cluster_, std::move(queries)),
-                                &LeaderAnswer::tail);
+    return query_field<LogTail>(relay_.send_queries(std::move(queries)), &LeaderAnswer::tail);
   }
 
   Task<std::vector<Result<Boundary>>> find_boundaries(std::vector<BoundaryKey> keys) override {
@@ -146,8 +145,8 @@ class ReplicatedLogService final : public LogService {
     for (const LogId log : logs) {
       queries.emplace_back(make_leader_query(log)).set_status(true);
     }
-    auto answers = co_await query_field<LogStatus>(
-        query_leaders_through_publisher(cluster_, std::move(queries)), &LeaderAnswer::status);
+    auto answers = co_await query_field<LogStatus>(relay_.send_queries(std::move(queries)),
+                                                   &LeaderAnswer::status);
     std::vector<LogStatus> statuses(logs.size());
     for (std::size_t index = 0; index < logs.size(); ++index) {
       statuses[index] = answers[index].ok() ? std::move(*answers[index])
@@ -191,6 +190,7 @@ class ReplicatedLogService final : public LogService {
   LogReader reader_;
   LeaderHost host_;
   LeaderServer server_;
+  LeaderRelay relay_;
 };
 
 }  // namespace

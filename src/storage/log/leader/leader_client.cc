@@ -1,5 +1,6 @@
 #include "storage/log/leader/leader_client.h"
 
+#include <algorithm>
 #include <chrono>
 #include <map>
 #include <utility>
@@ -16,6 +17,9 @@ constexpr Duration kLeaderTimeout = std::chrono::seconds(3);
 constexpr RpcMethod<wire::log::LeaderRequest, wire::log::LeaderResponse> kLeaderRelayMethod{
     "log.leader_relay", TrafficClass::kControl};
 constexpr std::size_t kMaxDirectQueryCount = 8;
+// The publisher's node sends about 670 calls per second, or more to over 160 leaders.
+constexpr Duration kBatchIntervalPerCall = std::chrono::microseconds(1500);
+constexpr Duration kMaxBatchInterval = std::chrono::milliseconds(250);
 
 struct LeaderCall {
   wire::log::LeaderRequest request;
@@ -81,15 +85,33 @@ Task<std::vector<Result<LeaderAnswer>>> query_leaders(ClusterView& cluster,
   co_return answers;
 }
 
-Task<std::vector<Result<LeaderAnswer>>> query_leaders_through_publisher(
-    ClusterView& cluster, std::vector<wire::log::LeaderQuery> queries) {
-  const PlacementPtr placement = cluster.get_placement();
-  if (placement->has_cells() && queries.size() > kMaxDirectQueryCount &&
-      placement->publisher != cluster.get_node_id()) {
+LeaderRelay::LeaderRelay(Executor executor, ClusterView& cluster)
+    : executor_(std::move(executor)), cluster_(cluster) {
+  cluster.get_rpc_server().register_handler(
+      kLeaderRelayMethod, executor_,
+      [this](RpcRequest<wire::log::LeaderRequest> request) -> Task<LeaderResult> {
+        const auto& queries = request.message.queries();
+        wire::log::LeaderResponse response;
+        for (Result<LeaderAnswer>& answer :
+             co_await join_batch(std::vector(queries.begin(), queries.end()))) {
+          *response.add_answers() =
+              answer.ok() ? std::move(*answer) : make_error_answer(answer.error());
+        }
+        co_return response;
+      });
+}
+
+Task<std::vector<Result<LeaderAnswer>>> LeaderRelay::send_queries(
+    std::vector<wire::log::LeaderQuery> queries) {
+  const PlacementPtr placement = cluster_.get_placement();
+  if (placement->has_cells() && placement->publisher == cluster_.get_node_id()) {
+    co_return co_await run_on(executor_, join_batch(std::move(queries)));
+  }
+  if (placement->has_cells() && queries.size() > kMaxDirectQueryCount) {
     wire::log::LeaderRequest request;
     request.mutable_queries()->Assign(queries.begin(), queries.end());
-    LeaderResult response = co_await cluster.call(placement->publisher, kLeaderRelayMethod, request,
-                                                  {.timeout = 2 * kLeaderTimeout});
+    LeaderResult response = co_await cluster_.call(placement->publisher, kLeaderRelayMethod,
+                                                   request, {.timeout = 2 * kLeaderTimeout});
     if (response.ok()) {
       std::vector<Result<LeaderAnswer>> answers(queries.size());
       for (int index = 0; index < request.queries_size(); ++index) {
@@ -98,22 +120,57 @@ Task<std::vector<Result<LeaderAnswer>>> query_leaders_through_publisher(
       co_return answers;
     }
   }
-  co_return co_await query_leaders(cluster, std::move(queries));
+  co_return co_await query_leaders(cluster_, std::move(queries));
 }
 
-void register_leader_relay(ClusterView& cluster) {
-  cluster.get_rpc_server().register_handler(
-      kLeaderRelayMethod,
-      [&cluster](RpcRequest<wire::log::LeaderRequest> request) -> Task<LeaderResult> {
-        const auto& queries = request.message.queries();
-        wire::log::LeaderResponse response;
-        for (Result<LeaderAnswer>& answer :
-             co_await query_leaders(cluster, std::vector(queries.begin(), queries.end()))) {
-          *response.add_answers() =
-              answer.ok() ? std::move(*answer) : make_error_answer(answer.error());
-        }
-        co_return response;
-      });
+Task<std::vector<Result<LeaderAnswer>>> LeaderRelay::join_batch(
+    std::vector<wire::log::LeaderQuery> queries) {
+  std::vector<Future<Result<LeaderAnswer>>> futures;
+  futures.reserve(queries.size());
+  for (wire::log::LeaderQuery& query : queries) {
+    BatchedQuery& batched = next_batch_[query.SerializeAsString()];
+    batched.query = std::move(query);
+    futures.push_back(batched.answer);
+  }
+  if (!std::exchange(is_sending_, true)) {
+    spawn_task(executor_, send_batches());
+  }
+  std::vector<Result<LeaderAnswer>> answers;
+  answers.reserve(futures.size());
+  for (const Future<Result<LeaderAnswer>>& future : futures) {
+    if (!future.is_ready()) {
+      co_await future.wait_until(TimePoint::max());
+    }
+    answers.push_back(future.get_value());
+  }
+  co_return answers;
+}
+
+// An unresponsive leader delays only the queries for its own logs.
+Task<> LeaderRelay::send_batches() {
+  while (!next_batch_.empty()) {
+    const PlacementPtr placement = cluster_.get_placement();
+    std::map<NodeId, std::vector<BatchedQuery>> queries_by_leader;
+    for (auto& [key, batched] : std::exchange(next_batch_, {})) {
+      const NodeId leader = placement->get_log_leader(batched.query.log());
+      queries_by_leader[leader].push_back(std::move(batched));
+    }
+    for (auto& [leader, queries] : queries_by_leader) {
+      spawn_task(executor_, call_leader(std::move(queries)));
+    }
+    co_await sleep_for(std::min<Duration>(kBatchIntervalPerCall * std::ssize(queries_by_leader),
+                                          kMaxBatchInterval));
+  }
+  is_sending_ = false;
+}
+
+Task<> LeaderRelay::call_leader(std::vector<BatchedQuery> queries) {
+  std::vector<wire::log::LeaderQuery> messages(queries.size());
+  std::ranges::transform(queries, messages.begin(), &BatchedQuery::query);
+  std::vector<Result<LeaderAnswer>> answers = co_await query_leaders(cluster_, std::move(messages));
+  for (std::size_t index = 0; index < queries.size(); ++index) {
+    queries[index].answer.set_value(std::move(answers[index]));
+  }
 }
 
 }  // namespace trafmat
