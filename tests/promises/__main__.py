@@ -9,6 +9,7 @@ import tempfile
 import threading
 from pathlib import Path
 
+from promises.backups import BackupOperator
 from promises.checker import PROMISES, check_history
 from promises.client import ClientContext
 from promises.connection import Site
@@ -43,6 +44,8 @@ def parse_arguments():
     recording.add_argument("--seed", type=int, default=1)
     recording.add_argument("--rate", type=int, default=400_000, help="headers/s of one feed")
     recording.add_argument("--stdin-rate", type=int, help="headers/s of feed 3; default: --rate")
+    recording.add_argument("--stdin-format", choices=["hdr", "hdrx"], default="hdrx",
+                           help="the records of feed 3")
     recording.add_argument("--scans", action="store_true",
                            help="feeds 0 and 3 have a hot row, a hot column and 2^20 links")
     recording.add_argument("--recovery-timeout", type=float, default=120, metavar="SECONDS")
@@ -54,11 +57,14 @@ def parse_arguments():
     run = commands.add_parser("run", parents=[recording], help="inject faults on this machine")
     run.set_defaults(site=None)
     run.add_argument("--nodes", type=int, default=6, choices=range(3, 65), metavar="3..64")
+    run.add_argument("--zones", type=int, metavar="COUNT", help="default: one zone per node")
     run.add_argument("--set", action="append", default=[], metavar="KEY=VALUE",
                      type=lambda text: text.split("=", 1), help="a setting for every node")
     run.add_argument("--in-namespaces", action="store_true", help=argparse.SUPPRESS)
     run.add_argument("--extended-faults", action="store_true",
                      help="let --random-faults also draw the extended faults")
+    run.add_argument("--backups", action="store_true",
+                     help="back up during the faults, and finally restore one backup")
     faults = run.add_mutually_exclusive_group()
     faults.add_argument("--random-faults", type=int, metavar="COUNT")
     faults.add_argument("--rounds", nargs="+", type=parse_round, metavar="FAULT[+FAULT]",
@@ -70,7 +76,11 @@ def parse_arguments():
     record.add_argument("--has-retention", action="store_true", help="the nodes delete old data")
     check = commands.add_parser("check", parents=[common], help="check a recorded history again")
     check.add_argument("--site", type=Path, help="default: OUTPUT_DIRECTORY/site")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.command == "run" and arguments.zones is not None and not (
+            3 <= arguments.zones <= arguments.nodes // 2):
+        run.error(f"--zones={arguments.zones} must be at least 3, with two nodes in each")
+    return arguments
 
 
 def enter_namespaces():
@@ -84,7 +94,8 @@ def create_history(arguments, has_retention):
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     return HistoryWriter(
         arguments.output_directory / HISTORY_NAME, seed=arguments.seed,
-        clock_error=arguments.clock_error, has_retention=has_retention, has_scans=arguments.scans)
+        clock_error=arguments.clock_error, has_retention=has_retention, has_scans=arguments.scans,
+        stdin_format=arguments.stdin_format)
 
 
 def read_key(arguments):
@@ -92,7 +103,7 @@ def read_key(arguments):
 
 
 def create_workload(arguments, history):
-    traffic = Traffic(arguments.seed, arguments.scans)
+    traffic = Traffic(arguments.seed, arguments.scans, arguments.stdin_format)
     context = ClientContext(Site(arguments.site), history, traffic, arguments.seed)
     return Workload(context, arguments.rate, arguments.stdin_rate or arguments.rate,
                     arguments.recovery_timeout)
@@ -103,17 +114,24 @@ def record_local_cluster(arguments):
         enter_namespaces()
     settings = dict(arguments.set)
     history = create_history(arguments, any(name.startswith("retention") for name in settings))
-    cluster = LocalCluster(arguments.output_directory, history, arguments.nodes, settings)
+    cluster = LocalCluster(
+        arguments.output_directory, history, arguments.nodes, settings, arguments.zones)
     tempfile.tempdir = str(RUNTIME_DIRECTORY)
     rounds = arguments.rounds
     if arguments.random_faults is not None:
         rounds = draw_rounds(arguments.seed, arguments.random_faults, arguments.extended_faults)
     workload = create_workload(arguments, history)
-    with contextlib.closing(workload):
-        with contextlib.suppress(RecoveryTimeout):
-            run_rounds(cluster, workload, rounds, arguments.seed)
-        cluster.kill_servers()
-        record_leaks(history, cluster.list_files(), workload.context.traffic, read_key(arguments))
+    backup_operator = BackupOperator(workload) if arguments.backups else None
+    with contextlib.closing(workload), contextlib.suppress(RecoveryTimeout):
+        try:
+            run_rounds(cluster, workload, rounds, arguments.seed, backup_operator)
+        finally:
+            cluster.kill_servers()
+            record_leaks(
+                history, cluster.list_files(), workload.context.traffic, read_key(arguments))
+        if backup_operator:
+            backup_operator.check_restore(cluster)
+            cluster.kill_servers()
 
 
 def record_existing_cluster(arguments):
@@ -145,7 +163,7 @@ def main():
     elif arguments.command == "record":
         record_existing_cluster(arguments)
     events = read_history(history_path)
-    traffic = Traffic(events[0]["seed"], events[0]["has_scans"])
+    traffic = Traffic(events[0]["seed"], events[0]["has_scans"], events[0]["stdin_format"])
     violations = check_history(events, traffic, read_key(arguments))
     print_report(events, violations)
     return int(any(violation.promise not in arguments.ignore for violation in violations))

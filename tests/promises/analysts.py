@@ -9,7 +9,7 @@ from urllib.parse import urlencode
 from promises.client import OPERATOR_CREDENTIAL
 from promises.connection import Connection
 from promises.query import FILTERS
-from promises.traffic import FEED_COUNT, HDRX_FEEDS
+from promises.traffic import FEED_COUNT
 
 SELECTORS = ["now", "latest", "open", "index", "indexes", "time"]
 ENDPOINT_WEIGHTS = {
@@ -98,12 +98,16 @@ class QueryGenerator:
                                    {"group": random.randint(1, 31)}, self.make_filters()]
         return random.choice(options)
 
+    def select_hdrx_feeds(self):
+        feeds = self.context.traffic.hdrx_feeds
+        return sorted(self.random.sample(feeds, self.random.randint(1, len(feeds))))
+
     def make_query(self):
         """Returns (endpoint, parameters)."""
         feeds = list(range(FEED_COUNT))
         parameters = {"level": self.select_level()}
         if self.random.random() < 0.15:
-            feeds = sorted(self.random.sample(HDRX_FEEDS, self.random.randint(1, len(HDRX_FEEDS))))
+            feeds = self.select_hdrx_feeds()
             endpoint = self.random.choice(["query", "query", "drill-down"])
             parameters |= {"feeds": ",".join(map(str, feeds)), "weight": "bytes"}
             return endpoint, parameters | self.make_options(endpoint, parameters["level"], feeds)

@@ -45,22 +45,31 @@ def check_credential(name, events):
             yield Violation("freshness", f"a change of credential={name} is not applied", use)
 
 
-def check_mappings(events, key):
-    pages = select_events(events, "audit", status=200)
+def list_mappings(events):
+    """Returns each answered request to reveal or anonymize, with its mapping."""
+    return [(use, *json.loads(use["body"])["mappings"])
+            for use in select_events(events, "use_credential", status=200)
+            if use["operation"] != "forbidden"]
+
+
+def list_unaudited_uses(events, page_type):
+    pages = select_events(events, page_type, status=200)
     audited = {
         (record["credential"], record["operation"], record["node"], *record["pseudonyms"])
         for page in pages for record in json.loads(page["body"])["records"]}
-    for use in select_events(events, "use_credential", status=200):
-        if use["operation"] == "forbidden":
-            continue
-        [mapping] = json.loads(use["body"])["mappings"]
+    return [use for use, mapping in list_mappings(events) if pages and (
+        use["credential"], use["operation"], use["node"], mapping["pseudonym"]) not in audited]
+
+
+def check_mappings(events, key):
+    for use, mapping in list_mappings(events):
         address = np.array([int(ipaddress.IPv4Address(mapping["address"]))], np.uint32)
         pseudonym = str(ipaddress.IPv4Address(int(anonymize_addresses(key, address)[0])))
         requested = mapping["pseudonym" if use["operation"] == "reveal" else "address"]
         if mapping["pseudonym"] != pseudonym or requested != use["address"]:
             yield Violation("exact_answers", f"{mapping} is not the requested mapping", use)
-        elif pages and (use["credential"], use["operation"], use["node"], pseudonym) not in audited:
-            yield Violation("audit", "the audit log lacks this request", use)
+    for use in list_unaudited_uses(events, "audit"):
+        yield Violation("audit", "the audit log lacks this request", use)
 
 
 def check_access(events, key):

@@ -4,6 +4,7 @@ import json
 
 from promises.history import select_events
 from promises.model import Violation
+from promises.oracle import sort_label_pairs
 
 
 def check_selection(query):
@@ -80,6 +81,8 @@ def check_content(query, model, oracle):
         for feed, window in query.windows.items())
     options = tuple(
         item for item in query.parameters.items() if item[0] not in ("at", "index", "feeds"))
+    if "pairs" in query.answer:
+        query.answer["pairs"] = sort_label_pairs(query.answer["pairs"])
     is_default = query.parameters.get("metrics") != "all"
     for name, expected in oracle.compute_answer(query.endpoint, cut, options).items():
         is_optional = is_default and name in ("unique_sources", "unique_destinations")

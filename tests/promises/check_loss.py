@@ -91,7 +91,7 @@ def check_unobserved_time(feed_values, capture_feeds, event):
 def check_loss(events, model):
     losses = list_losses(events, model)
     capture_feeds = {run["feed"] for run in select_events(events, "collector", has_drops=True)}
-    for event_type in ["query", "range", "follow"]:
+    for event_type in ["query", "range", "follow", "label_query", "restored_query"]:
         for event in select_events(events, event_type, status=200):
             for cut in find_cuts(json.loads(event["body"])):
                 yield from check_cut(cut, event, losses, model)

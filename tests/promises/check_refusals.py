@@ -9,7 +9,7 @@ from promises.model import Violation
 OPERATOR_STATUSES = {
     "add_feed": [412], "retire_feed": [412], "add_credential": [409, 412],
     "remove_credential": [412], "name_feed": [409, 412], "admin_etag": [], "audit": [],
-    "use_name": [400]}
+    "use_name": [400], "set_labels": [412], "restored_audit": []}
 
 
 def check_refusal(event, allowed_statuses):

@@ -2,8 +2,10 @@
 
 from promises.check_access import check_access
 from promises.check_answers import check_answers
+from promises.check_backups import check_backups
 from promises.check_following import check_following, parse_followed_queries
 from promises.check_ingest import check_ingest
+from promises.check_labels import check_labels, parse_label_queries
 from promises.check_listings import check_listings
 from promises.check_loss import check_loss
 from promises.check_names import check_names
@@ -22,8 +24,8 @@ PROMISES = [
     "durability", "exactly_once", "batch_rules", "collector_retries", "window_bounds",
     "exact_answers", "complete_answers", "stated_loss", "immutable_answers", "monotonic_prefixes",
     "past_times", "freshness", "seal_latency", "listings", "time_ranges", "peaks", "reports",
-    "following", "retention", "feed_names", "credentials", "audit", "no_leaks",
-    "explicit_refusals", "bounded_memory", "no_crashes", "recovery"]
+    "following", "retention", "feed_names", "labels", "backups", "credentials", "audit",
+    "no_leaks", "explicit_refusals", "bounded_memory", "no_crashes", "recovery"]
 MAX_SEAL_LATENCY_SECONDS = 5
 
 
@@ -68,7 +70,7 @@ def check_history(events, traffic, key):
     """Returns the violations in history order."""
     model = Model(events, traffic)
     queries = [*parse_queries(select_events(events, "query"), model),
-               *parse_followed_queries(events, model)]
+               *parse_followed_queries(events, model), *parse_label_queries(events, model)]
     oracle = Oracle(traffic, key, model.contents)
     violations = [
         *check_ingest(events, model),
@@ -82,6 +84,8 @@ def check_history(events, traffic, key):
         *check_following(events, model),
         *check_retention(events, queries, model),
         *check_names(events),
+        *check_labels(events),
+        *check_backups(events, model, oracle),
         *check_access(events, key),
         *check_refusals(events, queries, model),
         *check_seal_latency(events),

@@ -14,7 +14,6 @@ from pathlib import Path
 from harness.processes import BINARY
 from promises.captures import DROP_INTERVAL, encode_capture, list_drops
 from promises.client import RateLimiter
-from promises.traffic import get_input_format
 
 CHUNK_SIZE = 30_011
 # Of the files without a compressed copy, this share is a capture that records drops.
@@ -37,15 +36,16 @@ class CollectorProcess:
             "begin": self.history.get_time(), "feed": feed, "offset": offset, "has_key": has_key,
             "input": "stdin" if source == "-" else "file", "killed": False, "contested": False,
             "has_drops": Path(source).suffix == ".pcapng" or Path(source).is_dir()}
+        self.input_format = (
+            "pcap" if self.fields["has_drops"] else context.traffic.get_input_format(feed))
         self.stderr = tempfile.TemporaryFile("w+")
         bundle = context.site.directory / ("collector" if has_key else "client")
         self.process = subprocess.Popen(
             ["setpriv", "--pdeathsig", "KILL",
              BINARY, "collect", "--cluster", bundle / "cluster.json", "--feed", str(feed),
              "--token-file", context.site.get_token_path(f"feed-{feed}"), "--threads", "1",
-             "--buffer-size", "64MiB", "--format", "json", "--input-format",
-             "pcap" if self.fields["has_drops"] else get_input_format(feed), source,
-             *["--follow"] * follows,
+             "--buffer-size", "64MiB", "--format", "json", "--input-format", self.input_format,
+             source, *["--follow"] * follows,
              *(["--spool-dir", self.spool_directory] if self.spool_directory else [])],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=self.stderr)
 
@@ -232,7 +232,7 @@ class StdinCollectorDriver(CollectorDriver):
             while not (collector.count and finished.is_set()):
                 offset = collector.fields["offset"] + collector.count
                 collector.count += CHUNK_SIZE
-                pipe.write(self.stream.read_input(self.feed, offset, CHUNK_SIZE))
+                pipe.write(self.stream.read_input(collector.input_format, offset, CHUNK_SIZE))
                 rate_limiter.acquire_headers(CHUNK_SIZE)
 
     @contextlib.contextmanager

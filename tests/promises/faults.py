@@ -2,6 +2,7 @@
 
 Each is a generator that injects the fault, yields a dictionary of details for the history, and
 removes the fault. Meanwhile one node need not answer: details["node"], or details["peer"] instead.
+Nor need details["second_node"] and details["zone_nodes"].
 """
 
 import contextlib
@@ -24,6 +25,8 @@ from promises.operators import Operator
 from promises.workload import Workload
 
 REPLICA_COUNT = 3
+# From this many nodes, a cluster tolerates the loss of any two.
+LARGE_CLUSTER_NODE_COUNT = 7
 OVERLOAD_FACTOR = 10
 # More than the 64 evaluations that one analyst may have in a queue.
 BURST_QUERY_COUNT = 500
@@ -126,6 +129,19 @@ def restart_node(context):
     yield {"node": node}
 
 
+@register_fault("planned_restart", is_exclusive=True, is_extended=True)
+def restart_node_with_sigterm(context):
+    """The runbook's procedure."""
+    workload, node = context.workload, context.select_node()
+    server = context.cluster.nodes[node]
+    workload.wait_until(
+        f"safe_to_stop of node={node}", lambda: node in workload.list_nodes(safe_to_stop=True))
+    server.terminate_process()
+    workload.wait_until(f"the exit of node={node}", server.has_exited)
+    yield {"node": node}
+    server.start_process()
+
+
 @register_fault("drain")
 def drain_node(context):
     node = context.select_node()
@@ -223,6 +239,55 @@ def cut_power(context, node_count):
     for server in context.random.sample(servers, len(servers)):
         server.start_process()
         time.sleep(context.random.uniform(0, 0.4))
+
+
+@contextlib.contextmanager
+def disable_hosts(context, method, nodes, etcd_members):
+    """Applies one method to all of them at once."""
+    cluster = context.cluster
+    servers = [cluster.nodes[node] for node in nodes] + etcd_members
+    with contextlib.ExitStack() as stack:
+        if method == "pause":
+            for server in servers:
+                stack.enter_context(server.pause_process())
+        elif method == "partition":
+            hosts = [server.host for server in servers]
+            others = [host for host in cluster.node_hosts + cluster.etcd_hosts if host not in hosts]
+            stack.enter_context(cluster.network.partition_hosts(
+                hosts, others + [CLIENT_HOST] * context.random.randint(0, 1)))
+        else:
+            cluster.cut_power(nodes, context.random)
+            for server in servers:
+                server.kill_process()
+                stack.callback(server.start_process)
+            for node in nodes if method == "erase" else []:
+                cluster.machines[node].erase_disk()
+        yield
+
+
+@register_fault("zone_power_loss", is_extended=True, method="cut_power")
+@register_fault("zone_paused", is_extended=True, method="pause")
+@register_fault("zone_partitioned", is_extended=True, method="partition")
+@register_fault("zone_disks_lost", destroys_data=True, is_extended=True, method="erase")
+def disable_zone(context, method):
+    """The zone's etcd member fails too, but keeps its disk."""
+    nodes, etcd_members = context.cluster.list_zone_members(context.select_node())
+    with disable_hosts(context, method, nodes, etcd_members):
+        yield {"zone_nodes": nodes}
+
+
+@register_fault("two_nodes_down", is_extended=True, methods=["cut_power", "pause", "partition"])
+@register_fault("two_disks_lost", is_exclusive=True, is_extended=True, methods=["erase"])
+def disable_two_nodes(context, methods):
+    """Prefers two members of one open segment."""
+    if len(context.cluster.nodes) < LARGE_CLUSTER_NODE_COUNT:
+        yield {"skipped": True}
+        return
+    members = context.random.choice(context.workload.status["feeds"]).get("replicas", [])
+    nodes = context.random.sample(members if len(members) > 1 else context.get_all_nodes(), 2)
+    method = context.random.choice(methods)
+    with disable_hosts(context, method, nodes, []):
+        yield {"node": nodes[0], "second_node": nodes[1], "method": method}
 
 
 @register_fault("pause", seconds=0)
@@ -330,6 +395,7 @@ def erase_etcd(context):
     """Ends with the operator's procedure: `trafmat recover` from all disks but at most one."""
     cluster, nodes = context.cluster, context.get_all_nodes()
     cluster.erase_etcd()
+    cluster.format_etcd()
     for member in cluster.etcd_members:
         member.start_process()
     details = {"disks": context.random.sample(nodes, len(nodes) - context.random.randint(0, 1))}
@@ -364,8 +430,7 @@ def revert_etcd(context, restores_backup):
         cluster.erase_etcd()
         if restores_backup:
             cluster.restore_etcd_backup()
-        for member in cluster.etcd_members:
-            member.start_process()
+        cluster.start_unchecked_etcd()
         time.sleep(context.random.uniform(0, 8))
         with FAULTS["restart"].inject(context):
             time.sleep(8)

@@ -4,7 +4,7 @@ import json
 import threading
 import time
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 
 
 class HistoryWriter:

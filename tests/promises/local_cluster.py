@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import secrets
 import shutil
 import signal
 import subprocess
@@ -16,7 +17,9 @@ from promises.traffic import FEED_COUNT
 RUNTIME_DIRECTORY = Path("/run")
 DATA_DIRECTORY = RUNTIME_DIRECTORY / "data"
 ETCD_BACKUP_DIRECTORY = RUNTIME_DIRECTORY / "etcd-backup"
+BACKUP_DIRECTORY = RUNTIME_DIRECTORY / "backup"
 RPC_PORT = 7501
+WITH_ETCD_ENVIRONMENT = ["sh", "-c", 'set -a; . ./etcd.env; exec "$@"', "sh"]
 # Small segments and fast repair make rolls, scrubbing and repair coincide with the faults.
 SETTINGS = {
     "memory_limit": "512MiB", "worker_threads": 2, "io_threads": 2, "weight": 100,
@@ -28,14 +31,16 @@ class Server:
 
     def __init__(self, host, command, directory, history, environment):
         self.host = host
-        self.command = [
+        self.launcher = [
             "ip", "netns", "exec", host, "env", "--chdir", directory / "site" / host,
-            *(f"{name}={value}" for name, value in environment.items()), *command]
+            *(f"{name}={value}" for name, value in environment.items())]
+        self.command = command
         self.log_path = directory / f"{host}.log"
         self.history = history
         self.process = None
         self.pause_count = 0
         self.may_exit = False
+        self.is_terminating = False
 
     def has_exited(self):
         """Whether the process has exited by itself, and check_process has not noticed yet."""
@@ -44,7 +49,8 @@ class Server:
     def check_process(self):
         """Records a crash if the process has exited by itself."""
         if self.has_exited():
-            if not self.may_exit or self.process.returncode < 0:
+            is_expected = self.is_terminating and self.process.returncode == 0
+            if not (self.may_exit or is_expected) or self.process.returncode < 0:
                 log = self.log_path.read_bytes()[self.log_offset:].decode(errors="replace")
                 self.history.record_event(
                     "crash", begin=self.start_time, host=self.host,
@@ -63,11 +69,12 @@ class Server:
         self.check_process()
         if not self.process:
             self.start_time = self.history.get_time()
+            self.is_terminating = False
             with open(self.log_path, "ab") as log:
                 self.log_offset = log.tell()
                 # In the shell's session, job control would send SIGHUP to a paused server.
                 self.process = subprocess.Popen(
-                    self.command, stdout=log, stderr=log, start_new_session=True)
+                    self.launcher + self.command, stdout=log, stderr=log, start_new_session=True)
 
     def send_signal(self, signal_number):
         self.check_process()
@@ -79,6 +86,11 @@ class Server:
         if self.process:
             self.process.wait()
             self.process = None
+
+    def terminate_process(self):
+        """Sends SIGTERM, and returns at once. Only an exit with another code than 0 is a crash."""
+        self.is_terminating = True
+        self.send_signal(signal.SIGTERM)
 
     @contextlib.contextmanager
     def pause_process(self):
@@ -93,7 +105,10 @@ class Server:
 
 
 class LocalCluster:
-    def __init__(self, directory, history, node_count, settings):
+    """Node N is in zone N % zone_count, by default its own. So is etcd member N."""
+
+    def __init__(self, directory, history, node_count, settings, zone_count=None):
+        self.zones = [node % (zone_count or node_count) for node in range(node_count)]
         self.node_hosts = [f"node-{index}" for index in range(node_count)]
         self.etcd_hosts = [f"etcd-{index}" for index in range(3)]
         mount_tmpfs(RUNTIME_DIRECTORY)
@@ -106,6 +121,8 @@ class LocalCluster:
                 "--hosts", ",".join(self.network.addresses[host] for host in hosts),
                 "--etcd-hosts", ",".join(self.network.addresses[host] for host in self.etcd_hosts),
                 "--data-dir", DATA_DIRECTORY,
+                *[f"--zones={','.join(f'zone-{zone}' for zone in self.zones[:len(hosts)])}"]
+                * bool(zone_count),
                 *(f"--set={name}={value}" for name, value in (SETTINGS | settings).items()))
         library = build_shim(RUNTIME_DIRECTORY)
         self.machines = [
@@ -118,9 +135,29 @@ class LocalCluster:
                    machine.environment)
             for host, machine in zip(self.node_hosts, self.machines)]
         self.etcd_members = [
-            Server(host, ["sh", "-c", "set -a; . ./etcd.env; exec etcd"], directory, history,
-                   {"GOMAXPROCS": 2})
-            for host in self.etcd_hosts]
+            Server(host, None, directory, history, {"GOMAXPROCS": 2}) for host in self.etcd_hosts]
+        self.format_etcd()
+
+    def format_etcd(self):
+        """Prepares the empty members as the runbook does."""
+        self.etcd_token = secrets.token_hex(8)
+        for member in self.etcd_members:
+            member.command = [*WITH_ETCD_ENVIRONMENT, BINARY, "etcd"]
+            subprocess.run([*member.launcher, *member.command, "--format", self.etcd_token],
+                           stdout=subprocess.DEVNULL, check=True)
+
+    def start_unchecked_etcd(self):
+        """Starts etcd itself, with its former token. It accepts empty and restored directories."""
+        for member in self.etcd_members:
+            member.command = [*WITH_ETCD_ENVIRONMENT, "env",
+                              f"ETCD_INITIAL_CLUSTER_TOKEN={self.etcd_token}", "etcd"]
+            member.start_process()
+
+    def list_zone_members(self, node):
+        """Returns the nodes and the etcd members of that node's zone."""
+        zone = self.zones[node]
+        return ([other for other, other_zone in enumerate(self.zones) if other_zone == zone],
+                self.etcd_members[zone:zone + 1])
 
     def start_servers(self):
         """Starts every server that is not running."""
@@ -133,7 +170,8 @@ class LocalCluster:
 
     def list_files(self):
         """Returns every file that a server has written."""
-        paths = [*DATA_DIRECTORY.rglob("*"), *self.directory.glob("*.log")]
+        paths = [*DATA_DIRECTORY.rglob("*"), *BACKUP_DIRECTORY.rglob("*"),
+                 *self.directory.glob("*.log")]
         return [path for path in paths if path.is_file()]
 
     def erase_etcd(self):

@@ -123,8 +123,8 @@ class NameOperator(Operator):
 class CredentialOperator(Operator):
     """Creates credentials with the role `reveal`, and uses them before and after revocation."""
 
-    def __init__(self, context):
-        super().__init__(context, "investigator")
+    def __init__(self, context, name="investigator"):
+        super().__init__(context, name)
         self.tokens = {}
 
     def use_credential(self, connection, name):
@@ -142,6 +142,7 @@ class CredentialOperator(Operator):
     def exceed_role(self, connection, name):
         request = self.random.choice([
             ("GET", "/v1/query?level=17"), ("GET", "/v1/export?level=17"), ("GET", "/v1/audit"),
+            ("GET", "/v1/backup"), ("GET", "/v1/matrix?level=17&group=members"),
             ("POST", f"/v1/feeds/0/batches?first_sequence={GAP_SEQUENCE}", bytes(9))])
         self.send_request(
             connection, "use_credential", *request, credential=name, operation="forbidden")
@@ -167,7 +168,11 @@ class CredentialOperator(Operator):
         for name, token in self.tokens.items():
             with self.connect_to(self.random.choice(self.context.site.nodes), token) as connection:
                 self.exceed_role(connection, name)
+        self.read_audit_log("audit")
+
+    def read_audit_log(self, event_type):
         _, self.token = self.add_credential("roles=operator,reveal")
         target = "/v1/audit?limit=1000"
-        while records := json.loads(self.retry_request("audit", "GET", target).body)["records"]:
+        while records := json.loads(
+                self.retry_request(event_type, "GET", target).body)["records"]:
             target = f"/v1/audit?limit=1000&before={min(record['time'] for record in records)}"

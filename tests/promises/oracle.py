@@ -6,6 +6,7 @@ import ipaddress
 import numpy as np
 from harness.reference import anonymize_addresses
 from promises.exports import RECORD, compute_digest
+from promises.labels import find_labels, make_label_table
 from promises.query import FILTERS
 from promises.traffic import compute_lengths, compute_source_ports
 
@@ -15,6 +16,15 @@ HEAT_MAP_BITS = 4
 @functools.cache
 def format_address(address):
     return str(ipaddress.IPv4Address(int(address)))
+
+
+def rank_indexes(values, top):
+    return [index for index in np.argsort(-values, kind="stable")[:top] if values[index]]
+
+
+def sort_label_pairs(pairs):
+    """The manual gives no order."""
+    return sorted(pairs, key=lambda pair: (pair["source"] or "", pair["destination"] or ""))
 
 
 class Axis:
@@ -53,6 +63,7 @@ class Oracle:
     """A cut is a tuple of (feed, sequence_begin, sequence_end)."""
 
     def __init__(self, traffic, key, contents):
+        self.traffic = traffic
         self.contents = contents
         self.link_count = len(traffic.sources)
         self.lengths = compute_lengths(traffic.sources, traffic.destinations)
@@ -61,6 +72,7 @@ class Oracle:
             name: Axis(anonymize_addresses(key, getattr(traffic, name)).astype(np.int64))
             for name in ["sources", "destinations"]}
         self.count_range = functools.lru_cache(256)(self.count_range)
+        self.label_links = functools.lru_cache(16)(self.label_links)
         self.compute_answer = functools.lru_cache(4096)(self.compute_answer)
 
     def count_range(self, feed, begin, end):
@@ -107,7 +119,7 @@ class Oracle:
             np.bincount(self.source_ports, weights) for weights in [counts, counts * self.lengths])
         return [{"protocol": 17, "source_port": int(port), "destination_port": 0,
                  "packets": int(packet_counts[port]), "bytes": int(byte_counts[port])}
-                for port in np.argsort(-byte_counts, kind="stable")[:top] if byte_counts[port]]
+                for port in rank_indexes(byte_counts, top)]
 
     def compute_drill_down(self, cut, parameters):
         answer = {"feeds": [{"feed": feed} for feed, _, _ in cut]}
@@ -150,8 +162,60 @@ class Oracle:
         return {"valid_packets": int(counts.sum()), "unique_links": len(records),
                 "record_count": len(records), "record_digest": compute_digest(records.tobytes())}
 
+    def label_links(self, table_index):
+        """Returns the labels, and the index of each link's pair of labels in their square."""
+        table = make_label_table(self.traffic, table_index)
+        (labels, rows), (_, columns) = (
+            find_labels(getattr(self.traffic, name), table) for name in self.axes)
+        return labels, rows.astype(np.int32) * len(labels) + columns
+
+    def sum_label_pairs(self, cut, parameters):
+        """Returns the labels, and a matrix of each total with sources as rows."""
+        counts = self.count_links(cut, parameters)
+        labels, pairs = self.label_links(parameters["table_index"])
+        return labels, {
+            name: np.bincount(pairs, weights, len(labels)**2).astype(np.int64).reshape(
+                len(labels), -1)
+            for name, weights in [
+                ("packets", counts), ("bytes", counts * self.lengths), ("links", counts > 0)]}
+
+    def compute_label_metrics(self, cut, parameters):
+        labels, totals = self.sum_label_pairs(cut, parameters)
+        weight, top = parameters.get("weight", "packets"), parameters.get("top", 10)
+        metrics = {f"valid_{name}": int(totals[name].sum()) for name in ["packets", weight]}
+        for summed_axis, name in [(1, "source"), (0, "destination")]:
+            for ranking, total in [(f"top_{name}s", weight), (f"top_{name}_links", "links")]:
+                values = totals[total].sum(summed_axis)
+                metrics[ranking] = [{"label": labels[index], "value": int(values[index])}
+                                    for index in rank_indexes(values, top)]
+        return metrics | {"unique_links": int(totals["links"].sum())}
+
+    def compute_label_matrix(self, cut, parameters):
+        labels, totals = self.sum_label_pairs(cut, parameters)
+        sources, destinations = (
+            [labels[index] for index in rank_indexes(
+                totals[parameters["weight"]].sum(summed_axis), parameters["top"])]
+            for summed_axis in (1, 0))
+        has_lengths = all(feed in self.traffic.hdrx_feeds for feed, begin, end in cut
+                          if np.any(self.count_range(feed, begin, end)))
+        pairs = {}
+        for row, column in np.argwhere(totals["packets"]):
+            key = (labels[row] if labels[row] in sources else None,
+                   labels[column] if labels[column] in destinations else None)
+            pair = pairs.setdefault(key, dict.fromkeys(totals, 0))
+            for name, matrix in totals.items():
+                pair[name] += int(matrix[row, column])
+        return {"sources": sources, "destinations": destinations, "pairs": sort_label_pairs(
+            {"source": source, "destination": destination} | pair | (
+                {} if has_lengths else {"bytes": None})
+            for (source, destination), pair in pairs.items())}
+
     def compute_answer(self, endpoint, cut, parameter_items):
         """Returns the fields that the answer must have besides its cut."""
-        compute = {"query": self.compute_metrics, "drill-down": self.compute_drill_down,
-                   "heat-map": self.compute_heat_map, "export": self.compute_export}[endpoint]
-        return compute(cut, dict(parameter_items))
+        parameters = dict(parameter_items)
+        compute = {
+            "query": self.compute_label_metrics if "table_index" in parameters
+            else self.compute_metrics,
+            "drill-down": self.compute_drill_down, "heat-map": self.compute_heat_map,
+            "export": self.compute_export, "matrix": self.compute_label_matrix}[endpoint]
+        return compute(cut, parameters)

@@ -33,6 +33,7 @@ def print_coverage(events):
             ("Queries by status", select_events(events, "query"), "status"),
             ("Answers by endpoint", select_events(successes, "query"), "endpoint"),
             ("Collectors by exit code", select_events(events, "collector"), "exit_code"),
+            ("Backups by exit code", select_events(events, "backup"), "exit_code"),
             ("Credential uses by status", select_events(events, "use_credential"), "status"),
             ("Successful requests", successes, "type")]:
         print(f"{title} ({len(selected)}): {format_counts(event[field] for event in selected)}")

@@ -1,5 +1,6 @@
 """A correct history for the checker's tests, with answers from the brute-force reference."""
 
+import collections
 import copy
 import ipaddress
 import json
@@ -10,6 +11,7 @@ from harness.reference import HEADER, anonymize_addresses, compute_links, comput
 from promises.check_peaks import get_maximum
 from promises.captures import list_drops
 from promises.exports import RECORD, compute_digest
+from promises.labels import make_label_table
 from promises.traffic import CONFLICT_STREAM, Traffic
 
 KEY = bytes(range(32))
@@ -236,6 +238,68 @@ def make_name_events():
         "use_name": make_request(5, "use_name", body={"feeds": [{"feed": 1}]}, name="ams")}
 
 
+def list_label_pairs(headers, table_index):
+    """Returns the labels of each distinct link's addresses, and its packets."""
+    table = {(prefix.prefixlen, int(prefix[0])): label
+             for prefix, label in make_label_table(TRAFFIC, table_index).items()}
+    lengths = sorted({length for length, _ in table}, reverse=True)
+
+    def find_label(address):
+        keys = ((length, address >> 32 - length << 32 - length) for length in lengths)
+        return next((table[key] for key in keys if key in table), "unmatched")
+
+    links = collections.Counter(zip(headers["source"].tolist(), headers["destination"].tolist()))
+    return [(*map(find_label, link), packet_count) for link, packet_count in links.items()]
+
+
+def make_label_events():
+    ranges = {0: (0, 1 << LEVEL)}
+    links = list_label_pairs(select_headers(ranges), 1)
+
+    def rank_labels(axis, weights):
+        totals = collections.Counter()
+        for link, weight in zip(links, weights):
+            totals[link[axis]] += weight
+        return [{"label": label, "value": value} for label, value in sorted(
+            totals.items(), key=lambda item: (-item[1], item[0]))[:3]]
+
+    cut = make_cut(ranges) | {"label_version": "1-b"}
+    answer = cut | {"valid_packets": 1 << LEVEL, "unique_links": len(links)}
+    for axis, name in enumerate(["source", "destination"]):
+        answer[f"top_{name}s"] = rank_labels(axis, [link[2] for link in links])
+        answer[f"top_{name}_links"] = rank_labels(axis, [1] * len(links))
+    matrix = cut | {name: [entry["label"] for entry in answer[f"top_{name}"]]
+                    for name in ["sources", "destinations"]}
+    pairs = collections.defaultdict(list)
+    for source, destination, packet_count in links:
+        pairs[source if source in matrix["sources"] else None,
+              destination if destination in matrix["destinations"] else None].append(packet_count)
+    matrix["pairs"] = [
+        {"source": source, "destination": destination, "packets": sum(counts), "bytes": None,
+         "links": len(counts)} for (source, destination), counts in pairs.items()]
+    return {
+        "first_labels": make_request(1, "set_labels", body={"label_version": "0-a"}, table_index=0),
+        "later_labels": make_request(3, "set_labels", body={"label_version": "1-b"}, table_index=1),
+        **{f"label_{endpoint}": make_query(
+            16, body, endpoint=endpoint, index="0", group="members", top=3, weight="packets"
+        ) | {"type": "label_query"} for endpoint, body in [("query", answer), ("matrix", matrix)]}}
+
+
+def make_backup_events(audit_page):
+    """The backup begins before the second batch of feed 0, and lacks it."""
+    lengths = [300_000, *map(len, HEADERS[1:])]
+    return {
+        "backup": {"type": "backup", "begin": 8, "end": 9, "exit_code": 0, "manifest": "first"},
+        "restore": {"type": "restore", "manifest": "first"},
+        "restored_status": {"type": "restored_status", "feeds": [
+            {"feed": feed, "next_sequence": length,
+             "valid_packets": np.count_nonzero(HEADERS[feed]["status"][:length] == 0)}
+            for feed, length in enumerate(lengths)]},
+        "restored_query": make_query(50, make_sealed_answer(1), index="1") | {
+            "type": "restored_query"},
+        "restored_audit": audit_page | {"type": "restored_audit"}}
+
+
 def make_credential_events():
     pseudonym = str(ipaddress.IPv4Address(int(anonymize_addresses(KEY, np.uint32([1]))[0])))
     mapping = {"address": "0.0.0.1", "pseudonym": pseudonym}
@@ -293,7 +357,9 @@ def make_named_events():
         **make_time_events(),
         **make_added_feed_events(),
         **make_name_events(),
+        **make_label_events(),
         **make_credential_events(),
+        **make_backup_events(make_credential_events()["audit"]),
         "seal_probe": {"type": "seal_probe", "begin": 10, "end": 15, "names": []},
         "final": {"type": "final", "next_sequences": [len(headers) for headers in HEADERS]},
     }

@@ -59,11 +59,11 @@ def wait_for_scrub(workload):
 
 def wait_for_failover(workload, fault, details):
     affected = [details[name] for name in ["node", "peer", "second_node"] if name in details]
+    affected += details.get("zone_nodes", [])
     nodes = [node for node in workload.context.site.nodes if node not in affected]
     if fault.keeps_ingest:
         workload.wait_for_ingest(nodes)
-    for node in nodes:
-        workload.wait_for_answers([node])
+    workload.wait_for_each_node(nodes)
     if "peer" in details:
         workload.wait_for_answers(affected)
 
@@ -94,7 +94,7 @@ def run_round(context, names):
     workload.probe_seal_latency(names)
 
 
-def run_rounds(cluster, workload, rounds, seed):
+def run_rounds(cluster, workload, rounds, seed, backup_operator):
     """Ends with a power loss on all nodes, so that the final state is read from their disks."""
     for server in cluster.etcd_members + cluster.nodes[:-1]:
         server.start_process()
@@ -108,6 +108,8 @@ def run_rounds(cluster, workload, rounds, seed):
     if not any(machine.control.written_bytes for machine in cluster.machines):
         raise RuntimeError("fault_shim.c intercepted no write, so it cannot simulate disk faults")
     workload.wait_for_recovery()
+    if backup_operator:
+        workload.context.start_client(backup_operator.run_backups)
     for index, names in enumerate(rounds):
         run_round(FaultContext(cluster, workload, Random(f"{seed} {index}")), names)
     workload.stop_clients()

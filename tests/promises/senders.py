@@ -9,7 +9,7 @@ from dataclasses import asdict, dataclass, replace
 
 from promises.client import RateLimiter
 from promises.connection import Connection
-from promises.traffic import CONFLICT_STREAM, FEED_COUNT, GAP_SEQUENCE, get_input_format
+from promises.traffic import CONFLICT_STREAM, FEED_COUNT, GAP_SEQUENCE
 
 # Shorter batches of two streams could be equal by chance.
 MIN_CONFLICT_COUNT = 64
@@ -59,11 +59,12 @@ class BatchSender:
 
     def send_batches(self, connection, batches):
         """Makes one attempt. Returns the status of each batch."""
-        target = f"/v1/feeds/{self.feed}/batches?format={get_input_format(self.feed)}"
+        input_format = self.context.traffic.get_input_format(self.feed)
+        target = f"/v1/feeds/{self.feed}/batches?format={input_format}"
         streams = self.context.traffic.streams
         requests = [
             ("POST", f"{target}&first_sequence={batch.first}",
-             streams[batch.stream].read_input(self.feed, batch.first, batch.count))
+             streams[batch.stream].read_input(input_format, batch.first, batch.count))
             for batch in batches]
         begin = self.context.history.get_time()
         statuses = []

@@ -74,6 +74,21 @@ def omit_retired_feed(acknowledgement_time, included_time=None):
     return modify
 
 
+def apply_all(*modifications):
+    def modify(events):
+        for modification in modifications:
+            modification(events)
+    return modify
+
+
+def state_lost_period(name):
+    return set_fields(name, "body", lost_periods=[{"from": format_time(0), "to": format_time(5)}],
+                      is_exact={"top_sources": False, "top_destinations": False})
+
+
+LOSE_PERIOD = apply_all(state_lost_period("report"), set_fields(takeover={
+    "type": "fault", "begin": 4, "end": 5, "name": "forced_takeover", "forced_feeds": [0]}))
+
 MODIFICATIONS = {
     "durability": {
         "log_is_short": add_to_field("final", "next_sequences", 0, amount=-1),
@@ -123,6 +138,10 @@ MODIFICATIONS = {
         "drill_down_lacks_a_link": add_to_field(
             "drill_down", "body", "feeds", 0, "sent_links", amount=-1),
         "heat_map_lacks_a_packet": add_to_field("heat_map", "body", "packets", 3, 5, amount=-1),
+        "label_lacks_a_link": add_to_field(
+            "label_query", "body", "top_source_links", 2, "value", amount=-1),
+        "label_pair_is_missing": lambda events: events["label_matrix"]["body"]["pairs"].pop(),
+        "labels_are_of_another_version": set_fields("label_query", "body", label_version="0-a"),
         "export_has_other_records": set_fields("export", "body", record_digest=""),
     },
     "complete_answers": {
@@ -214,6 +233,14 @@ MODIFICATIONS = {
         "packets_are_never_counted": lambda events: events["final_report"].update(
             body=events["report"]["body"]),
         "packets_stay_unranked": set_fields("final_report", "body", unranked_packets=1),
+        "lost_period_has_no_cause": state_lost_period("report"),
+        "lost_period_hides_a_wrong_bound": apply_all(LOSE_PERIOD, add_to_field(
+            "report", "body", "top_sources", 3, "value", amount=-1)),
+        "lost_period_hides_a_feed_without_expiry": apply_all(
+            LOSE_PERIOD, copy_body("report", "final_report")),
+        "report_with_an_end_is_no_bound": apply_all(
+            set_fields("report", "parameters", to=format_time(5)),
+            add_to_field("report", "body", "top_sources", 3, "value", amount=-1)),
         "count_decreases": lambda events: events.update(
             later=events["report"] | {"begin": 22, "end": 23}, report=events["final_report"] | {
                 "type": "report"}),
@@ -232,7 +259,22 @@ MODIFICATIONS = {
     "feed_names": {
         "former_feed_is_selected": set_fields("use_name", "body", "feeds", 0, feed=0),
         "name_is_unknown": set_fields("use_name", status=400, body={"error": "invalid_argument"}),
+        "delayed_rename_undoes_a_later_one": apply_all(
+            set_fields("first_name", status=0), set_fields("use_name", "body", "feeds", 0, feed=0)),
         "refused_rename_applies": set_fields("moved_name", status=409),
+    },
+    "labels": {
+        "replaced_table_is_used": move_event("first_labels", 5),
+        "other_version_is_used": set_fields("label_query", "parameters", label_version="0-a"),
+        "table_is_unknown": set_fields("label_query", status=400, body={
+            "error": "invalid_argument", "message": "group=members is no label table"}),
+    },
+    "backups": {
+        "acknowledged_batch_is_missing": move_event("backup", 12),
+        "feed_is_missing": lambda events: events["restored_status"]["feeds"].pop(),
+        "window_differs": add_to_field("restored_query", "body", "unique_links", amount=1),
+        "window_is_lost": set_fields("restored_query", status=500),
+        "audit_record_is_missing": set_fields("restored_audit", "body", records=[]),
     },
     "credentials": {
         "role_is_exceeded": set_fields("forbidden", status=200),
@@ -291,6 +333,10 @@ def test_skipped_interval_may_be_evaluated_later(named_events):
         events["evaluated"] = events.pop("interval_peaks")
 
     assert not find_violated_promises(named_events, modify)
+
+
+def test_report_may_state_a_lost_period_after_a_forced_takeover(named_events):
+    assert not find_violated_promises(named_events, LOSE_PERIOD)
 
 
 def test_time_during_a_recovery_may_expire(named_events):

@@ -39,3 +39,12 @@ def test_parts_survive_damaged_disks(tmp_path):
     events = run_rounds(tmp_path, rounds, "--nodes=6", "--rate=400000")
     assert len(select_events(events, "recovery")) == len(rounds)
     assert select_events(events, "status")[-1]["parts"] > 0
+
+
+def test_hdr_pipe_and_backup_survive_the_loss_of_a_zone(tmp_path):
+    rounds = ["zone_disks_lost+collector_killed", "zone_partitioned+two_collectors"]
+    events = run_rounds(
+        tmp_path, rounds, "--nodes=7", "--zones=3", "--stdin-format=hdr", "--backups")
+    assert len(select_events(events, "recovery")) == len(rounds)
+    assert select_events(events, "restored_query", status=200)
+    assert select_events(events, "label_query", status=200)

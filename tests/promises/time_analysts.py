@@ -55,7 +55,7 @@ class RangeAnalyst(TimeClient):
         random, begin = self.random, self.select_time()
         parameters = {"from": format_time(begin)} | random.choice([{}, self.select_feeds()])
         if self.context.history.unix_origin + self.context.history.get_time() - begin > 3:
-            parameters["to"] = format_time(begin + random.choice([1, 2, 10]))
+            parameters["to"] = format_time(begin + random.choice([1, 1, 2, 2, 10, 10, 300]))
         endpoint = random.choice(["query"] * 5 + ["drill-down", "heat-map", "export"])
         options = QueryGenerator(self.context, random).make_cut_options(endpoint)
         self.send_request("range", endpoint, parameters | options)
@@ -83,13 +83,18 @@ class RangeAnalyst(TimeClient):
         return self.send_request(event_type, "report", {"from": format_time(0)} | parameters)[1]
 
     def select_report_options(self):
-        return self.random.choice([{}, self.select_feeds()]) | {
+        hdrx_feeds = QueryGenerator(self.context, self.random).select_hdrx_feeds()
+        return self.random.choice([
+            {}, self.select_feeds(), {"feeds": ",".join(map(str, hdrx_feeds)), "weight": "bytes"}
+        ]) | {
             "group": self.random.choice([16, 20, 24, 32]), "top": self.random.choice([1, 10, 100])}
 
     def query_report(self):
         options, begin = self.select_report_options(), self.select_time()
         if self.random.random() < 0.3:
             options |= {"from": format_time(begin - 20), "to": format_time(begin), "step": "10s"}
+        elif self.random.random() < 0.3:
+            options["to"] = format_time(begin)
         self.query_whole_report(**options)
 
     def has_whole_report(self, feed_statuses):
@@ -98,8 +103,10 @@ class RangeAnalyst(TimeClient):
         has_expired = any(feed.get("retention_floor") for feed in feed_statuses)
         if not report or report["unranked_packets"] and not has_expired:
             return False
-        is_whole = bool(report["lost_periods"]) and has_expired or report["valid_packets"] >= sum(
-            feed["valid_packets"] for feed in feed_statuses)
+        counts = {entry["feed"]: entry["valid_packets"] for entry in report["feeds"]}
+        is_whole = all(counts.get(feed["feed"], 0) >= feed["valid_packets"]
+                       or report["lost_periods"] and feed.get("retention_floor")
+                       for feed in feed_statuses)
         return is_whole and all(self.query_whole_report("final_report", **options)
                                 for options in [{}, self.select_report_options()])
 

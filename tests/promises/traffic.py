@@ -15,8 +15,10 @@ CHECKPOINT_INTERVAL = 1 << 16
 INVALID_SHARE = 0.01
 # The permanent feeds. Feeds that are added and retired during a run have higher numbers.
 FEED_COUNT = 4
-# These send .hdrx records, by HTTP and through `collect` with a spool.
-HDRX_FEEDS = (1, 3)
+# This one sends .hdrx records by HTTP.
+HDRX_HTTP_FEED = 1
+# This one is a pipe to `collect` with a spool.
+STDIN_FEED = 3
 # Feed N sends stream N % FEED_COUNT. Retries with other content send this one.
 CONFLICT_STREAM = FEED_COUNT
 # No feed reaches this sequence number.
@@ -66,10 +68,6 @@ def add_scan_links(generator, keys):
         [keys, generator.choice(new_keys, SCAN_LINK_COUNT - len(keys), replace=False)])
 
 
-def get_input_format(feed):
-    return "hdrx" if feed in HDRX_FEEDS else "hdr"
-
-
 class Stream:
     """PERIOD random headers, repeated. An offset counts valid and invalid headers."""
 
@@ -98,10 +96,9 @@ class Stream:
             offset, count = offset + length, count - length
         return b"".join(parts)
 
-    def read_input(self, feed, offset, count):
-        """Returns the headers in the format of feed."""
+    def read_input(self, input_format, offset, count):
         encoded = self.read_bytes(offset, count)
-        return convert_to_hdrx(encoded) if feed in HDRX_FEEDS else encoded
+        return convert_to_hdrx(encoded) if input_format == "hdrx" else encoded
 
     def count_valid_before(self, offset):
         periods, remainder = divmod(offset, PERIOD)
@@ -129,7 +126,8 @@ class Stream:
 class Traffic:
     """Streams over one set of links, so that feeds share links."""
 
-    def __init__(self, seed, has_scans=False):
+    def __init__(self, seed, has_scans=False, stdin_format="hdrx"):
+        self.hdrx_feeds = [HDRX_HTTP_FEED] + [STDIN_FEED] * (stdin_format == "hdrx")
         generator = np.random.default_rng(seed)
         self.has_scans = has_scans
         keys = make_backbone_links(generator)
@@ -140,3 +138,6 @@ class Traffic:
         self.streams = [
             Stream(generator, self.sources, self.destinations, has_scans and index in SCAN_STREAMS)
             for index in range(FEED_COUNT + 1)]
+
+    def get_input_format(self, feed):
+        return "hdrx" if feed in self.hdrx_feeds else "hdr"

@@ -2,16 +2,19 @@
 
 import contextlib
 import json
+import math
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from promises.analysts import Analyst, send_queries
 from promises.client import OPERATOR_CREDENTIAL
 from promises.collectors import FileCollectorDriver, StdinCollectorDriver
 from promises.connection import Connection
+from promises.labels import LabelOperator
 from promises.operators import CredentialOperator, FeedOperator, NameOperator
 from promises.senders import BatchSender
 from promises.time_analysts import Follower, RangeAnalyst
-from promises.traffic import FEED_COUNT
+from promises.traffic import FEED_COUNT, STDIN_FEED
 
 # The slow analyst's connection is usually idle when a fault starts, so its next query reaches a
 # node whose state is already stale.
@@ -29,6 +32,15 @@ class RecoveryTimeout(Exception):
     """The cluster did not reach an expected state. The history has the details."""
 
 
+def list_covering_windows(valid_count):
+    """Yields the (level, index) of few sealed windows that cover all sealed packets."""
+    offset = 0
+    for level in range(READ_BACK_LEVEL, 16, -1):
+        while offset + (1 << level) <= valid_count:
+            yield level, offset >> level
+            offset += 1 << level
+
+
 class Workload:
     def __init__(self, context, rate, stdin_rate, recovery_timeout):
         self.context = context
@@ -41,10 +53,12 @@ class Workload:
             BatchSender(context, 1, context.site.read_token("feed-1"), rate // 2,
                         max_batch_size=rate // 25, conflict_share=0.5)]
         self.collectors = [
-            FileCollectorDriver(context, 2, rate), StdinCollectorDriver(context, 3, stdin_rate)]
+            FileCollectorDriver(context, 2, rate),
+            StdinCollectorDriver(context, STDIN_FEED, stdin_rate)]
         self.feed_operator = FeedOperator(context, rate)
         self.credential_operator = CredentialOperator(context)
         self.name_operator = NameOperator(context)
+        self.label_operator = LabelOperator(context)
         self.range_analyst = RangeAnalyst(context, "range analyst")
         self.followers = [Follower(context, 17, "none"), Follower(context, 20, "default")]
         self.status = None
@@ -72,6 +86,7 @@ class Workload:
         start_client(self.feed_operator.run_feeds)
         start_client(self.credential_operator.run_credentials)
         start_client(self.name_operator.run_renames)
+        start_client(self.label_operator.run_replacements)
 
     def wait_until(self, description, condition):
         """Returns the first true result of condition(), or records a timeout and raises."""
@@ -149,10 +164,14 @@ class Workload:
         self.query_until_answered({"level": 17, "at": "now"} | options, nodes, endpoint=endpoint)
         self.query_until_answered({"level": 27, "index": "open"}, nodes)
 
+    def wait_for_each_node(self, nodes):
+        """Asks one node at a time, or several in a large cluster."""
+        with ThreadPoolExecutor(math.ceil(len(nodes) / FULL_RATE_NODE_COUNT)) as executor:
+            list(executor.map(lambda node: self.wait_for_answers([node]), nodes))
+
     def wait_for_recovery(self):
         self.wait_for_ingest(self.context.site.nodes)
-        for node in self.context.site.nodes:
-            self.wait_for_answers([node])
+        self.wait_for_each_node(self.context.site.nodes)
         self.wait_until("a healthy cluster", self.is_healthy)
 
     def probe_seal_latency(self, fault_names):
@@ -182,15 +201,11 @@ class Workload:
             collector.abort_collectors()
 
     def read_feed(self, feed, valid_count):
-        offset = 0
-        for level in range(READ_BACK_LEVEL, 16, -1):
-            while offset + (1 << level) <= valid_count:
-                self.query_until_answered(
-                    {"level": level, "feeds": str(feed), "index": str(offset >> level)})
-                offset += 1 << level
+        for level, index in list_covering_windows(valid_count):
+            self.query_until_answered({"level": level, "feeds": str(feed), "index": str(index)})
         self.query_until_answered(
             {"level": 17, "feeds": str(feed), "index": "open"},
-            accept=lambda answer: answer.get("valid_packets") == valid_count - offset)
+            accept=lambda answer: answer.get("valid_packets") == valid_count % (1 << 17))
 
     def read_final_state(self):
         """Queries every packet of every feed and repeats earlier queries, after stop_clients."""
@@ -208,6 +223,9 @@ class Workload:
         repeatable = self.context.repeatable_queries
         for endpoint, parameters in self.random.sample(repeatable, min(100, len(repeatable))):
             self.query_until_answered(parameters, endpoint=endpoint)
+        analyst = self.label_operator.analyst
+        for parameters in [{}, *({"label_version": version} for version in analyst.versions)]:
+            self.wait_until("an answer by label", lambda: analyst.query_first_window(**parameters))
         for operator in [self.credential_operator, self.name_operator]:
             self.context.start_client(operator.read_final_state)
         self.stop_clients()
