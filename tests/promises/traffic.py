@@ -17,6 +17,8 @@ INVALID_SHARE = 0.01
 FEED_COUNT = 4
 # This one sends .hdrx records by HTTP.
 HDRX_HTTP_FEED = 1
+# This one is files of several formats.
+FILE_FEED = 2
 # This one is a pipe to `collect` with a spool.
 STDIN_FEED = 3
 # Feed N sends stream N % FEED_COUNT. Retries with other content send this one.

@@ -14,7 +14,7 @@ from promises.labels import LabelOperator
 from promises.operators import CredentialOperator, FeedOperator, NameOperator
 from promises.senders import BatchSender
 from promises.time_analysts import Follower, RangeAnalyst
-from promises.traffic import FEED_COUNT, STDIN_FEED
+from promises.traffic import FEED_COUNT, FILE_FEED, STDIN_FEED
 
 # The slow analyst's connection is usually idle when a fault starts, so its next query reaches a
 # node whose state is already stale.
@@ -53,7 +53,7 @@ class Workload:
             BatchSender(context, 1, context.site.read_token("feed-1"), rate // 2,
                         max_batch_size=rate // 25, conflict_share=0.5)]
         self.collectors = [
-            FileCollectorDriver(context, 2, rate),
+            FileCollectorDriver(context, FILE_FEED, rate),
             StdinCollectorDriver(context, STDIN_FEED, stdin_rate)]
         self.feed_operator = FeedOperator(context, rate)
         self.credential_operator = CredentialOperator(context)
