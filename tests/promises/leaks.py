@@ -25,7 +25,10 @@ def record_leaks(history, paths, traffic, key):
     patterns = list_forbidden_patterns(traffic, key)
     leaks, byte_count = [], 0
     for path in paths:
-        content = path.read_bytes()
+        try:
+            content = path.read_bytes()
+        except FileNotFoundError:  # After a timeout, a backup can still be running.
+            continue
         byte_count += len(content)
         leaks += [f"{path} has {name}" for name, pattern in patterns.items() if pattern in content]
     history.record_event("leak_search", searched_bytes=byte_count, leaks=leaks)
