@@ -39,6 +39,10 @@ constexpr Duration kMaxHoldTime = std::chrono::minutes(16);
 // doubles while overloads follow each other, as when a feed is too fast for any leader.
 constexpr Duration kMinCooldown = std::chrono::seconds(5);
 constexpr Duration kMaxCooldown = std::chrono::seconds(160);
+// While at most one node in this many is down or overloaded, only their successors are protected by
+// the cooldown and by a rebuild. A slow machine of a large cluster has several nodes, and the
+// rebuild after the first overload would wait for the others.
+constexpr std::size_t kNodesPerLocalFailure = 32;
 
 double get_or_zero(const std::map<NodeId, double>& values, NodeId node) {
   return values.contains(node) ? values.at(node) : 0;
@@ -79,6 +83,10 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
   update_cooldown(now, placement);
   is_rebuilding_lost_tiles_ &= sample.is_recovering || now < cooldown_end_time_;
   const bool is_cooling_down = now < cooldown_end_time_ || is_rebuilding_lost_tiles_;
+  if (!is_cooling_down && !sample.is_recovering) {
+    successors_.clear();
+  }
+  record_successors(placement);
   overloaded_count_ = release_nodes(now, placement);
   std::vector<NodeId> owners = placement.get_eligible_nodes();
   std::erase_if(owners, [&](NodeId id) { return placement.is_node_overloaded(id); });
@@ -89,29 +97,32 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
                        LoadController::kDefaultBusyUtilization;
   const double max_delay = std::max(is_busy ? kMinBusyLateSeconds : kMinLateSeconds,
                                     kLateRatio * find_upper_quartile(sample.delays, owners));
-  // Copying tiles saturates the link of a healthy node too.
-  const double max_link_delay =
-      sample.is_recovering || !placement.planned_tiles.empty()
-          ? HUGE_VAL
-          : std::max(kRecoveredLinkSeconds,
-                     kCongestedRatio * find_upper_quartile(sample.link_delays, owners));
+  const double max_link_delay = std::max(
+      kRecoveredLinkSeconds, kCongestedRatio * find_upper_quartile(sample.link_delays, owners));
 
   std::ranges::sort(owners, std::greater(),
                     [&](NodeId id) { return std::pair(get_or_zero(sample.delays, id), id); });
   std::size_t overloaded_count = overloaded_count_;
   for (const NodeId id : owners) {
     Node& node = nodes_[id];
+    const bool is_affected =
+        successors_.contains(id) ||
+        (down_count_ + overloaded_count + 1) * kNodesPerLocalFailure > placement.nodes.size() ||
+        !placement.has_cells();
+    // Copying tiles saturates the link of a healthy node too.
+    const bool may_copy_tiles =
+        (sample.is_recovering && is_affected) || !placement.planned_tiles.empty();
     const bool is_late = track_condition(get_or_zero(sample.delays, id) >= max_delay, now,
                                          node.late_time) >= kMinLateTime;
     const double link_delay = get_or_zero(sample.link_delays, id);
     const bool is_above_start = link_delay >= kMinCongestedSeconds;
-    const bool is_congested =
-        track_condition(link_delay >= max_link_delay && (is_above_start || node.congestion_time),
-                        now, node.congestion_time) >= kMinCongestionTime &&
-        is_above_start && !is_busy;
+    const bool is_congested = track_condition(!may_copy_tiles && link_delay >= max_link_delay &&
+                                                  (is_above_start || node.congestion_time),
+                                              now, node.congestion_time) >= kMinCongestionTime &&
+                              is_above_start && !is_busy;
     const bool lacks_disk =
         sample.failed_spill_nodes.contains(id) && can_majority_spill(sample, owners);
-    if ((((is_late || is_congested) && !is_cooling_down) || lacks_disk) &&
+    if ((((is_late || is_congested) && !(is_cooling_down && is_affected)) || lacks_disk) &&
         overloaded_count * kNodesPerOverloadedNode < owners.size() + overloaded_count_) {
       start_overload(id, now);
       ++overloaded_count;
@@ -135,6 +146,19 @@ void OverloadDetector::update_cooldown(TimePoint now, const Placement& placement
     cooldown_end_time_ = std::max(cooldown_end_time_, now + kMinCooldown);
     is_rebuilding_lost_tiles_ = true;
   }
+}
+
+void OverloadDetector::record_successors(const Placement& placement) {
+  std::vector<NodeId> nodes(placement.tile_owners.begin(), placement.tile_owners.end());
+  for (const FeedInfo& feed : placement.feeds) {
+    nodes.push_back(feed.leader);
+  }
+  for (std::size_t index = 0; index < std::min(nodes.size(), role_nodes_.size()); ++index) {
+    if (nodes[index] != role_nodes_[index]) {
+      successors_.insert(nodes[index]);
+    }
+  }
+  role_nodes_ = std::move(nodes);
 }
 
 std::size_t OverloadDetector::release_nodes(TimePoint now, Placement& placement) {

@@ -2,6 +2,8 @@
 
 #include <map>
 #include <optional>
+#include <set>
+#include <vector>
 
 #include "common/clock.h"
 #include "control/load/load_sample.h"
@@ -31,6 +33,8 @@ class OverloadDetector {
   std::size_t release_nodes(TimePoint now, Placement& placement);
   // Starts a cooldown if `placement` shows a new failure or overload.
   void update_cooldown(TimePoint now, const Placement& placement);
+  // Adds the nodes that have gained a tile or a feed since the previous call to `successors_`.
+  void record_successors(const Placement& placement);
   void start_overload(NodeId id, TimePoint now);
 
   std::map<NodeId, Node> nodes_;
@@ -40,6 +44,8 @@ class OverloadDetector {
   std::size_t overloaded_count_ = 0;
   Duration cooldown_{};  // Of the last overload.
   TimePoint cooldown_end_time_ = TimePoint::min();
+  std::vector<NodeId> role_nodes_;  // The previous placement's tile owners and feed leaders.
+  std::set<NodeId> successors_;     // Since the last time without a cooldown or a rebuild.
 };
 
 }  // namespace trafmat

@@ -166,6 +166,46 @@ TEST_F(OverloadDetectorTest, NoNodeIsOverloadedUntilTheRebuildAfterAnOverloadEnd
   EXPECT_THAT(run_for(250ms), ElementsAre(2, 3));
 }
 
+class LargeClusterOverloadTest : public OverloadDetectorTest {
+ protected:
+  LargeClusterOverloadTest() {
+    placement_ = create_formed_placement(std::vector<std::uint32_t>(400, 100), 64);
+    is_recovering_ = true;
+  }
+};
+
+TEST_F(LargeClusterOverloadTest, RebuildDoesNotProtectTheOtherNodesOfASlowMachine) {
+  delays_ = {{35, 0.6}};
+  EXPECT_THAT(run_for(1s), ElementsAre(35));
+  delays_ = {{85, 0.6}};
+  link_delays_ = {{135, 0.15}};
+  EXPECT_THAT(run_for(1s), ElementsAre(35, 85));
+  EXPECT_THAT(run_for(5s), ElementsAre(35, 85, 135));
+}
+
+TEST_F(LargeClusterOverloadTest, SuccessorsAreProtectedUntilTheRebuildEnds) {
+  const NodeId node = placement_.get_log_leader(35);
+  const auto tile =
+      std::ranges::find(placement_.tile_owners, node) - placement_.tile_owners.begin();
+  delays_ = {{node, 0.6}};
+  EXPECT_THAT(run_for(1s), ElementsAre(node));
+  const NodeId leader = placement_.get_log_leader(35);
+  const NodeId owner = placement_.tile_owners[tile];
+  delays_ = {{leader, 0.6}, {owner, 0.6}};
+  EXPECT_THAT(run_for(20s), ElementsAre(node));
+  is_recovering_ = false;
+  EXPECT_THAT(run_for(1s), testing::UnorderedElementsAre(node, leader, owner));
+}
+
+TEST_F(LargeClusterOverloadTest, CooldownProtectsAllNodesOnceOneIn32IsOverloaded) {
+  delays_ = {{100, 0.6}};
+  EXPECT_THAT(run_for(1s), ElementsAre(100));
+  for (NodeId node = 101; node < 160; ++node) {
+    delays_[node] = 0.6;
+  }
+  EXPECT_EQ(run_for(20s).size(), 400U / 32);
+}
+
 TEST_F(OverloadDetectorTest, RebuildThatDelaysManyNodesOverloadsNone) {
   placement_.find_node(9)->is_up = false;
   is_recovering_ = true;
