@@ -18,6 +18,9 @@ constexpr std::size_t kEvictionBatchDivisor = 32;
 // evictions.
 constexpr std::size_t kMaxVisitsPerInsertion = 64;
 constexpr std::size_t kMaxVisitsPerEviction = 256;
+// The owners of a large cluster have many small layers, so while the budget has headroom, a trim
+// waits until the insertions have added this share of the layers or of max_redundant_bytes.
+constexpr std::size_t kTrimGrowthDivisor = 4;
 // Old windows leave this share of the budget free, so that a burst of work seldom has to reclaim.
 constexpr std::size_t kHeadroomDivisor = 4;
 
@@ -177,6 +180,7 @@ LayerPtr LayerStore::insert_layer(const LayerKey& key, LayerPtr layer) {
     layers_by_size_.try_emplace({layer->get_memory_bytes(), &partition->hierarchy, key.range},
                                 key.feed, partition);
     ++insertions_since_trim_;
+    bytes_since_trim_ += estimate_stored_bytes(*layer);
     visit_credit_ += kMaxVisitsPerInsertion;
     if ((key.tiles & standby_tiles_).any()) {
       kept_bytes_ += estimate_stored_bytes(*layer);
@@ -328,10 +332,15 @@ void LayerStore::trim_cache() {
     return budget_.get_used_bytes() >
            budget_.get_limit_bytes() - budget_.get_limit_bytes() / kHeadroomDivisor;
   };
-  if (insertions_since_trim_ <= layer_count_ / kMaxVisitsPerInsertion) {
+  const bool is_due =
+      lacks_headroom() || bytes_since_trim_ * kTrimGrowthDivisor >=
+                              std::min(config_.max_redundant_bytes, get_limit_bytes());
+  if (insertions_since_trim_ <=
+      layer_count_ / (is_due ? kMaxVisitsPerInsertion : kTrimGrowthDivisor)) {
     return;
   }
   insertions_since_trim_ = 0;
+  bytes_since_trim_ = 0;
   const std::lock_guard eviction_lock(eviction_mutex_);
   update_candidates();
   std::size_t redundant_bytes = 0;

@@ -196,6 +196,7 @@ class LayerStore {
   std::atomic<std::size_t> layer_count_ = 0;
   std::atomic<std::size_t> memory_bytes_ = 0;
   std::atomic<std::size_t> insertions_since_trim_ = 0;
+  std::atomic<std::size_t> bytes_since_trim_ = 0;
   std::atomic<std::size_t> visit_credit_ = 0;  // The layers that update_candidates() may visit.
   std::atomic<std::uint64_t> visited_layer_count_ = 0;
   // As append_candidates() last found, plus the standby layers that were added since.
