@@ -607,6 +607,17 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/AdminEtag"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/feature-version/{version}:
+    put:
+      operationId: raiseFeatureVersion
+      summary: Raise the feature version permanently. 409 unless every node supports it. Needs the role operator.
+      parameters:
+        - {name: version, in: path, required: true, schema: {type: integer}, example: 4}
+        - $ref: "#/components/parameters/if_match"
+        - $ref: "#/components/parameters/idempotency_key"
+      responses:
+        "200": {$ref: "#/components/responses/AdminEtag"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/credentials:
     get:
       operationId: listCredentials
@@ -1331,6 +1342,8 @@ components:
         safe_to_stop: {type: boolean}
         weight: {type: number}
         capacity_percent: {type: integer, description: Scales the weight by the observed load.}
+        min_feature_version: {type: integer}
+        max_feature_version: {type: integer}
     LogStatus:
       type: object
       required: [leader, problem]
@@ -1375,6 +1388,8 @@ components:
       properties:
         cluster_id: {type: string}
         healthy: {type: boolean}
+        feature_version: {type: integer}
+        max_feature_version: {type: integer, description: The highest that every node supports.}
         degraded_segments: {$ref: "#/components/schemas/Count"}
         repair_pending_bytes: {$ref: "#/components/schemas/Count"}
         unreported_logs: {type: integer, description: Logs that the previous two totals omit.}

@@ -32,6 +32,9 @@ foreach(directory ${directories})
                        NO_PRETTY_VALUES PROPERTIES TIMEOUT 900 LABELS ${name})
 endforeach()
 
+add_executable(trafmat_other_release compatibility/other_release.cc)
+target_link_libraries(trafmat_other_release PRIVATE trafmat_commands trafmat_allocator)
+
 if(TRAFMAT_FUZZ)
   add_subdirectory(fuzz)
 endif()

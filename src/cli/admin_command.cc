@@ -34,6 +34,8 @@ constexpr auto kOperations = std::to_array<AdminOperation>({
      "Move a node's roles and copies to other nodes"},
     {"undrain-node", "DELETE", "/v1/nodes/*/drain", "NODE", "Return a draining node to service"},
     {"remove-node", "DELETE", "/v1/nodes/*", "NODE", "Remove a drained, stopped node"},
+    {"raise-feature-version", "PUT", "/v1/feature-version/*", "VERSION",
+     "Enable a release's features once every node supports them; permanent"},
     {"add-credential", "POST", "/v1/credentials/*", "NAME",
      "Create a credential and print its token"},
     {"remove-credential", "DELETE", "/v1/credentials/*", "NAME", "Revoke a credential"},

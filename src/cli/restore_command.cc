@@ -94,6 +94,7 @@ struct RestoreCommand {
   }
 
   Status restore_backup(const BackupDirectory& directory, const wire::BackupManifest& manifest) {
+    TRAFMAT_TRY(check_feature_version("the backup", manifest.feature_version()));
     std::vector<NodeId> nodes;
     for (const auto& node : manifest.nodes()) {
       nodes.push_back(node.id());

@@ -60,9 +60,14 @@ void print_status_tables(json::object status) {
              format_cell(status["cluster_id"]),
              status["healthy"].as_bool() ? "healthy" : "degraded",
              format_cell(status["degraded_segments"]), format_cell(status["repair_pending_bytes"]));
-  // Nodes of release 0.3.0 and earlier do not report it.
+  // Nodes of release 0.3.0 and earlier report neither of these.
   if (const json::object* tolerance = status["fault_tolerance"].if_object()) {
     print_fault_tolerance(*tolerance);
+  }
+  if (status.contains("feature_version")) {
+    fmt::print("Feature version {}; the highest that every node supports is {}\n",
+               format_cell(status.at("feature_version")),
+               format_cell(status.at("max_feature_version")));
   }
   // Nodes of release 0.1.0 report neither field.
   if (const json::array* warnings = status["warnings"].if_array()) {

@@ -22,6 +22,7 @@ void export_placement_metrics(Metrics& metrics, NodeId node_id, const Placement&
     metrics.get_gauge(name, help).Set(static_cast<double>(value));
   };
   set_gauge("placement_version", "The version of this node's placement.", placement.version);
+  set_gauge("feature_version", "The cluster's feature version.", placement.feature_version);
   set_gauge("cluster_nodes", "Configured nodes.", placement.nodes.size());
   set_gauge("cluster_nodes_up", "Nodes that are up.", placement.get_up_nodes().size());
   set_gauge("placement_tiles", "Tiles assigned to this node.",
@@ -174,6 +175,7 @@ Task<Status> ClusterView::initialize() {
                                 .address_overrides = state.config.address_overrides};
   TRAFMAT_CO_ASSIGN(client_config.tls, create_tls_context(state.server.get_config().tls));
   state.server.set_cluster_id(history.generation_id);
+  state.server.set_feature_version(record.placement.feature_version);
   state.cluster_id = record.cluster_id;
   HistoryGuard::Callbacks guard_callbacks{
       .on_empty = [&state] { spawn_task(state.executor, state.report_lost_cluster()); },
@@ -189,6 +191,28 @@ Task<Status> ClusterView::initialize() {
   co_return Status{};
 }
 
+Task<Status> ClusterView::record_downgrade() {
+  const FeatureVersionRange supported = get_supported_feature_versions();
+  const NodeId node_id = get_node_id();
+  const auto is_downgraded = [=](const Placement& placement) {
+    const NodeInfo* listed = placement.find_node(node_id);
+    return listed != nullptr && listed->feature_versions.maximum > supported.maximum;
+  };
+  // Any other range is recorded by the join, which many nodes can share.
+  if (!is_downgraded(*get_placement())) {
+    co_return Status{};
+  }
+  const auto change = [=](Placement& next) -> Status {
+    TRAFMAT_TRY(check_feature_version("the cluster", next.feature_version));
+    if (is_downgraded(next)) {
+      next.find_node(node_id)->feature_versions = supported;
+    }
+    return {};
+  };
+  co_return co_await run_on(state_->executor,
+                            state_->get_member().replicator.commit_change(change));
+}
+
 void ClusterView::start() {
   State::Member& member = state_->get_member();
   member.monitor.start();
@@ -198,6 +222,13 @@ void ClusterView::start() {
   member.rebalancer.start();
   subscribe(state_->executor, [this](const PlacementPtr& placement) {
     export_placement_metrics(state_->services.metrics, get_node_id(), *placement);
+    // It can be raised after initialize() if this node is not a member yet.
+    if (const Status status = check_feature_version("the cluster", placement->feature_version);
+        !status) {
+      state_->callbacks.on_superseded(status.error());
+    } else {
+      state_->server.set_feature_version(placement->feature_version);
+    }
   });
 }
 
@@ -334,6 +365,13 @@ Task<Status> ClusterView::set_node_draining(NodeId node, bool is_draining,
 Task<Status> ClusterView::remove_node(NodeId node, std::optional<AdminRequest> request) {
   return state_->commit_change([=](Placement& next) { return apply_node_removal(next, node); },
                                std::move(request));
+}
+
+Task<Status> ClusterView::raise_feature_version(FeatureVersion version,
+                                                std::optional<AdminRequest> request) {
+  return state_->commit_change(
+      [=](Placement& next) { return apply_feature_version_raise(next, version); },
+      std::move(request));
 }
 
 }  // namespace trafmat

@@ -35,7 +35,8 @@ class ClusterView {
   struct Callbacks {
     // Saves get_placement() and get_etcd_history() on the node's disk.
     std::function<Task<Status>()> save_membership = []() -> Task<Status> { co_return Status{}; };
-    // etcd was restored or rebuilt, or this node was removed, so this process can never rejoin.
+    // This process can never rejoin: etcd was restored or rebuilt, this node was removed, or the
+    // cluster's feature version is not supported.
     std::function<void(const Error&)> on_superseded = [](const Error&) {};
   };
 
@@ -43,10 +44,15 @@ class ClusterView {
   ~ClusterView();
 
   // Reads the cluster's identity and placement from etcd, creating them if etcd is empty. Returns
-  // kConflict if the key fingerprint or cluster id differs, etcd lacks config.saved_history, or
-  // this node was removed. Call it again after a retryable error, which means that etcd is
-  // unreachable.
+  // kConflict if the key fingerprint or cluster id differs, etcd lacks config.saved_history,
+  // this node was removed, or the feature version is not supported. Call it again after a retryable
+  // error, which means that etcd is unreachable.
   Task<Status> initialize();
+
+  // Call it between initialize() and RpcServer::start(). After a downgrade of this node, it
+  // prevents a raise to a feature version that only the previous process supported. Fails like
+  // initialize().
+  Task<Status> record_downgrade();
 
   // Joins the cluster in the background, and rejoins whenever this node was marked down.
   void start();
@@ -154,6 +160,9 @@ class ClusterView {
                                  std::optional<AdminRequest> request = {});
   // Deletes a node from the placement. Returns kConflict unless it is draining and down.
   Task<Status> remove_node(NodeId node, std::optional<AdminRequest> request = {});
+  // See apply_feature_version_raise.
+  Task<Status> raise_feature_version(FeatureVersion version,
+                                     std::optional<AdminRequest> request = {});
 
  private:
   struct State;

@@ -1,5 +1,6 @@
 #include "rpc/handshake.h"
 
+#include <algorithm>
 #include <boost/asio/read.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/write.hpp>
@@ -34,13 +35,24 @@ Status check_hello_format(const RpcHello& hello) {
   if (hello.magic != kRpcMagic) {
     return Error{ErrorCode::kInvalidArgument, "this port serves the trafmat RPC protocol"};
   }
-  if (hello.version != kRpcVersion) {
+  const FeatureVersionRange supported = get_supported_feature_versions();
+  if (hello.max_feature_version < supported.minimum) {
     return make_error(choose_mismatch_code(hello.cluster_id),
-                      "RPC version={} is not supported: the server has version {}. Run the same "
-                      "release on all nodes and collectors",
-                      hello.version, kRpcVersion);
+                      "the client's max_feature_version={} is below the server's [{}, {}]; upgrade "
+                      "the client to the server's release",
+                      hello.max_feature_version, supported.minimum, supported.maximum);
   }
   return check_token_size(hello.token_bytes);
+}
+
+// The error is retryable, because the server may not have learned of a raise yet.
+Status check_hello_reply(std::string_view address, ByteSpan reply) {
+  const Status status = check_feature_version("its cluster", reply.empty() ? 0 : reply.front());
+  if (!status) {
+    return make_error(ErrorCode::kUnavailable, "handshake with {}: {}", address,
+                      status.error().message);
+  }
+  return {};
 }
 
 Result<Caller> authenticate_caller(const Stream& stream, const RpcServerConfig& config,
@@ -81,9 +93,11 @@ Task<Result<std::shared_ptr<Channel>>> open_channel(std::string address, Traffic
   Stream& stream = channel->get_stream();
   const StreamTimeout timeout(stream, deadline - Clock::now());
 
-  const RpcHello hello{.traffic_class = traffic_class,
-                       .token_bytes = static_cast<std::uint16_t>(token.size()),
-                       .cluster_id = config->cluster_id};
+  const RpcHello hello{
+      .max_feature_version = static_cast<std::uint8_t>(get_supported_feature_versions().maximum),
+      .traffic_class = traffic_class,
+      .token_bytes = static_cast<std::uint16_t>(token.size()),
+      .cluster_id = config->cluster_id};
   const std::array<asio::const_buffer, 2> buffers = {asio::buffer(&hello, sizeof(hello)),
                                                      asio::buffer(token)};
   boost::system::error_code error;  // After a failed write, the read fails too.
@@ -106,6 +120,7 @@ Task<Result<std::shared_ptr<Channel>>> open_channel(std::string address, Traffic
         refusal.message,
         may_be_rotated ? "; waiting for a new token in " + config->token_path : "");
   }
+  TRAFMAT_CO_TRY(check_hello_reply(address, reply->payload->message.span()));
   *config->was_accepted = true;
   co_return channel;
 }
@@ -123,7 +138,13 @@ Task<Result<AcceptedClient>> receive_hello(Stream* stream, const RpcServerConfig
                          "cluster_id={:016x} differs from the server's {:016x}", hello.cluster_id,
                          cluster_id);
   }
-  co_return AcceptedClient{std::move(caller), hello.traffic_class, std::move(token)};
+  co_return AcceptedClient{std::move(caller), hello.traffic_class, std::move(token),
+                           hello.max_feature_version};
+}
+
+RpcPayload make_hello_reply(const AcceptedClient& client, FeatureVersion feature_version) {
+  const FeatureVersion common_version = std::min(client.max_feature_version, feature_version);
+  return {.message = SharedBytes::from_string(std::string(1, static_cast<char>(common_version)))};
 }
 
 bool is_still_authorized(const AcceptedClient& client, const RpcServerConfig& config) {

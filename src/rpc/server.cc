@@ -261,7 +261,7 @@ struct RpcServer::State {
         [this, caller = client.caller](std::uint32_t method_id, std::size_t byte_count) {
           return admit_request(&caller, method_id, byte_count);
         });
-    channel->send_envelope({.payload = RpcPayload{}});
+    channel->send_envelope({.payload = make_hello_reply(client, feature_version)});
     Result<Envelope> request = co_await channel->receive_envelope();
     if (request && client.caller.is_node &&
         (client.traffic_class == TrafficClass::kReplication ||
@@ -316,6 +316,7 @@ struct RpcServer::State {
       std::make_shared<const Caller>(Caller{.is_node = true, .feeds = {}, .is_local = true});
   TlsContext tls;
   std::uint64_t cluster_id = 0;
+  std::atomic<FeatureVersion> feature_version = get_supported_feature_versions().minimum;
   std::atomic<bool> is_started = false;
   const std::size_t max_connection_count = choose_max_connection_count(context.memory);
   std::map<std::uint64_t, Stream*> handshakes;  // In progress, oldest first.
@@ -350,6 +351,8 @@ const std::string& RpcServer::get_address() const { return state_->listener.get_
 const RpcServerConfig& RpcServer::get_config() const { return state_->config; }
 
 void RpcServer::set_cluster_id(std::uint64_t cluster_id) { state_->cluster_id = cluster_id; }
+
+void RpcServer::set_feature_version(FeatureVersion version) { state_->feature_version = version; }
 
 void RpcServer::register_payload_handler(std::string_view name, RpcAccess access,
                                          std::optional<Executor> executor, PayloadHandler handler) {

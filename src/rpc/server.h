@@ -12,6 +12,7 @@
 #include "common/async.h"
 #include "common/service_context.h"
 #include "common/tls_files.h"
+#include "rpc/feature_version.h"
 #include "rpc/method.h"
 
 namespace trafmat {
@@ -43,6 +44,9 @@ class RpcServer {
 
   // Refuses clients that state another cluster id. Call before start().
   void set_cluster_id(std::uint64_t cluster_id);
+
+  // Sets the cluster's feature version, which later handshakes state. Thread-safe.
+  void set_feature_version(FeatureVersion version);
 
   // `handler` is `Task<RpcResult<Response>>(RpcRequest<Request>)` and lives as long as the server.
   // It runs on `executor`. Requests from one connection start in send order and then run

@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "common/work_context.h"
+#include "rpc/feature_version.h"
 #include "rpc/method.h"
 
 // The byte layouts of an RPC connection, as described in docs/design/rpc.md.
@@ -14,15 +15,13 @@ namespace trafmat {
 static_assert(std::endian::native == std::endian::little);
 
 inline constexpr std::array<char, 4> kRpcMagic = {'T', 'M', 'R', 'P'};
-// Raise it with every incompatible change of a message or of its meaning, such as the tile of a
-// link.
-inline constexpr std::uint8_t kRpcVersion = 3;
 inline constexpr std::size_t kMaxRpcTokenBytes = 1024;
 
-// The first bytes that a client sends. The token follows, and the server answers with an envelope.
+// The first bytes that a client sends, in every release. The token follows. The server answers with
+// an envelope, whose message begins with one byte: the feature version that both ends support.
 struct RpcHello {
   std::array<char, 4> magic = kRpcMagic;
-  std::uint8_t version = kRpcVersion;
+  std::uint8_t max_feature_version = kFirstFeatureVersion;  // 1 or 2 before release 0.4.0.
   TrafficClass traffic_class = TrafficClass::kControl;
   std::uint16_t token_bytes = 0;
   std::uint64_t cluster_id = 0;

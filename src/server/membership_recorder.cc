@@ -17,8 +17,8 @@ constexpr Duration kSaveInterval = std::chrono::seconds(1);
 constexpr Duration kMinCheckInterval = std::chrono::milliseconds(500);
 constexpr Duration kCheckIntervalPerNode = std::chrono::milliseconds(50);
 
-SavedMembership list_nodes(const Placement& placement) {
-  SavedMembership membership;
+SavedMembership select_urgent_fields(const Placement& placement) {
+  SavedMembership membership{.feature_version = placement.feature_version};
   for (const NodeInfo& node : placement.nodes) {
     membership.nodes.push_back(node.id);
     if (node.is_draining) {
@@ -74,7 +74,7 @@ Task<Status> MembershipRecorder::save_membership() {
 
 Status MembershipRecorder::write_if_changed() {
   const PlacementPtr placement = cluster_.get_placement();
-  SavedMembership current = list_nodes(*placement);
+  SavedMembership current = select_urgent_fields(*placement);
   // The next start recognizes a removed node by a file that still lists it.
   if (current.has_node(cluster_.get_node_id())) {
     was_member_ = true;
@@ -109,14 +109,15 @@ Status MembershipRecorder::write_if_changed() {
   return status;
 }
 
-// A change of the nodes is saved at once, and any other within kSaveInterval.
+// A change of the nodes or the feature version is saved at once, and any other within
+// kSaveInterval.
 Task<> MembershipRecorder::record_changes() {
   while (true) {
     PlacementPtr placement = cluster_.get_placement();
-    const SavedMembership nodes = list_nodes(*placement);
+    const SavedMembership urgent_fields = select_urgent_fields(*placement);
     std::ignore = co_await save_membership();
     const TimePoint deadline = Clock::now() + kSaveInterval;
-    while (Clock::now() < deadline && list_nodes(*placement) == nodes) {
+    while (Clock::now() < deadline && select_urgent_fields(*placement) == urgent_fields) {
       placement = co_await cluster_.wait_for_placement(placement->version, deadline);
     }
   }

@@ -239,6 +239,7 @@ class Node::Services {
     cluster_config.key_fingerprint = compute_key_fingerprint(key_);
     cluster_config.expected_cluster_id = directory_.get_cluster_id();
     saved_membership_ = read_membership(directory_.get_membership_file());
+    TRAFMAT_TRY(check_disk_feature_version(saved_membership_));
     if (saved_membership_) {
       cluster_config.expected_cluster_id = saved_membership_->cluster_id;
       cluster_config.saved_history = saved_membership_->history;
@@ -248,6 +249,7 @@ class Node::Services {
     cluster_->set_callbacks({.on_superseded = exit_superseded_process});
     TRAFMAT_TRY(retry_until_etcd_answers([this] { return cluster_->initialize(); }));
     TRAFMAT_TRY(check_disk_without_history());
+    TRAFMAT_TRY(retry_until_etcd_answers([this] { return cluster_->record_downgrade(); }));
     TRAFMAT_ASSIGN(const EtcdConfig etcd_config, create_etcd_config(config_.cluster));
     etcd_monitor_.emplace(context_.runtime.get_next_executor(), etcd_config);
     TRAFMAT_ASSIGN(const CredentialTable credentials,

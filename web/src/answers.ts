@@ -163,6 +163,8 @@ export interface EtcdStatus {
 
 export interface ClusterStatus {
   healthy: boolean;
+  feature_version: number;
+  max_feature_version: number;
   warnings: string[];
   unreported_logs: number;
   fault_tolerance: { nodes: number; zones: number; limits: string[] };

@@ -28,7 +28,9 @@ constexpr std::size_t kUpSampleSize = 4;
 constexpr std::size_t kMajoritySampleSize = 8;
 
 void apply_join(Placement& placement, const NodeInfo& node, bool was_member) {
-  if (!was_member || placement.find_node(node.id) != nullptr) {
+  // A node that is left out exits when it sees the placement.
+  if ((!was_member || placement.find_node(node.id) != nullptr) &&
+      node.feature_versions.contains_version(placement.feature_version)) {
     apply_node_join(placement, node);
   }
 }
@@ -96,7 +98,8 @@ Task<Status> Membership::try_join() {
                       .incarnation = context_.incarnation,
                       .weight = config.weight,
                       .zone = config.zone,
-                      .max_cell_count = config.max_cell_count};
+                      .max_cell_count = config.max_cell_count,
+                      .feature_versions = get_supported_feature_versions()};
   // Joining through the latest writer lets it commit many joins at once.
   const PlacementPtr placement = context_.placements.get_placement();
   const NodeId writer = placement->writer;

@@ -109,12 +109,14 @@ Task<Result<ClusterRecord>> open_cluster_record(EtcdClient& etcd, ClusterConfig 
     TRAFMAT_CO_ASSIGN(auto record, co_await read_cluster_record(etcd));
     if (record) {
       TRAFMAT_CO_TRY(check_identity(*record, config));
+      TRAFMAT_CO_TRY(check_feature_version("the cluster", record->placement.feature_version));
       co_return std::move(*record);
     }
     TRAFMAT_CO_TRY(co_await check_creation_is_intended(etcd, &config));
     ClusterRecord created{
         generate_random_id(), config.key_fingerprint,
         create_initial_placement(config.initial_node_count, config.initial_feed_count)};
+    created.placement.feature_version = get_supported_feature_versions().maximum;
     TRAFMAT_CO_TRY(co_await replace_cluster_record(etcd, std::move(created)));
   }
 }

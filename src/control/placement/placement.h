@@ -11,6 +11,7 @@
 
 #include "common/identifiers.h"
 #include "common/tile_set.h"
+#include "rpc/feature_version.h"
 
 namespace trafmat {
 
@@ -47,6 +48,8 @@ struct NodeInfo {
   std::uint32_t max_cell_count = 0;
   // Its cell is slot % cell_count, and its row slot / cell_count. It never changes.
   std::uint32_t slot = kNoSlot;
+  // Those that its latest process supports. Unknown until it joins, also after a recovery.
+  FeatureVersionRange feature_versions;
 
   // Both are empty until the node first joins.
   [[nodiscard]] std::string_view get_host() const {
@@ -106,6 +109,8 @@ struct Placement {
   // The feeds are divided among this many consecutive rows, or among all if it is 0.
   std::uint32_t active_row_count = 0;
   std::uint32_t first_active_row = 0;
+  // Never decreases, and every node supports it. A node may use its features as soon as it sees it.
+  FeatureVersion feature_version = kFirstFeatureVersion;
 
   [[nodiscard]] bool has_cells() const { return cell_count != 0; }
   // 0 without cells, and for a node that has no slot.

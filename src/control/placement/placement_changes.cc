@@ -98,4 +98,30 @@ Status apply_feed_retirement(Placement& placement, FeedId id) {
   return {};
 }
 
+Status apply_feature_version_raise(Placement& placement, FeatureVersion version) {
+  if (version < placement.feature_version) {
+    return make_error(ErrorCode::kConflict, "feature_version={} cannot be lowered to {}",
+                      placement.feature_version, version);
+  }
+  std::vector<const NodeInfo*> lacking_nodes;
+  for (const NodeInfo& node : placement.nodes) {
+    if (!node.feature_versions.contains_version(version)) {
+      lacking_nodes.push_back(&node);
+    }
+  }
+  if (version > placement.feature_version && !lacking_nodes.empty()) {
+    const NodeInfo& first = *lacking_nodes.front();
+    const FeatureVersionRange range = first.feature_versions;
+    return make_error(
+        ErrorCode::kConflict,
+        "feature_version={} is not supported by {} of {} nodes: node={} {}. Start each with a "
+        "release that supports it, or remove it",
+        version, lacking_nodes.size(), placement.nodes.size(), first.id,
+        range.is_known() ? fmt::format("supports [{}, {}]", range.minimum, range.maximum)
+                         : "has not joined yet");
+  }
+  placement.feature_version = version;
+  return {};
+}
+
 }  // namespace trafmat

@@ -25,4 +25,8 @@ Status apply_node_removal(Placement& placement, NodeId id);
 Status apply_feed_addition(Placement& placement, FeedId id);
 Status apply_feed_retirement(Placement& placement, FeedId id);
 
+// Returns kConflict if `version` is lower than the current one, or if it is higher and any node,
+// up or down, is not known to support it.
+Status apply_feature_version_raise(Placement& placement, FeatureVersion version);
+
 }  // namespace trafmat

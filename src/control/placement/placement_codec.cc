@@ -54,6 +54,8 @@ wire::PlacementNode encode_node_info(const NodeInfo& node) {
   message.set_is_overloaded(node.is_overloaded);
   message.set_zone(node.zone);
   message.set_max_cell_count(node.max_cell_count);
+  message.set_min_feature_version(node.feature_versions.minimum);
+  message.set_max_feature_version(node.feature_versions.maximum);
   if (node.slot != kNoSlot) {
     message.set_slot(node.slot);
   }
@@ -66,20 +68,22 @@ Result<NodeInfo> decode_node_info(const wire::PlacementNode& message) {
                       "invalid placement entry: node={}, weight={}, capacity_percent={}",
                       message.id(), message.weight(), message.capacity_percent());
   }
-  return NodeInfo{.id = message.id(),
-                  .rpc_address = message.rpc_address(),
-                  .http_address = message.http_address(),
-                  .incarnation = message.incarnation(),
-                  .is_up = message.is_up(),
-                  .is_draining = message.is_draining(),
-                  .reaches_etcd = message.reaches_etcd(),
-                  .weight = message.weight(),
-                  .capacity_percent = message.capacity_percent(),
-                  .load_percent = message.load_percent(),
-                  .is_overloaded = message.is_overloaded(),
-                  .zone = message.zone(),
-                  .max_cell_count = message.max_cell_count(),
-                  .slot = message.has_slot() ? message.slot() : kNoSlot};
+  return NodeInfo{
+      .id = message.id(),
+      .rpc_address = message.rpc_address(),
+      .http_address = message.http_address(),
+      .incarnation = message.incarnation(),
+      .is_up = message.is_up(),
+      .is_draining = message.is_draining(),
+      .reaches_etcd = message.reaches_etcd(),
+      .weight = message.weight(),
+      .capacity_percent = message.capacity_percent(),
+      .load_percent = message.load_percent(),
+      .is_overloaded = message.is_overloaded(),
+      .zone = message.zone(),
+      .max_cell_count = message.max_cell_count(),
+      .slot = message.has_slot() ? message.slot() : kNoSlot,
+      .feature_versions = {message.min_feature_version(), message.max_feature_version()}};
 }
 
 wire::ClusterPlacement encode_placement(const Placement& placement) {
@@ -108,6 +112,7 @@ wire::ClusterPlacement encode_placement(const Placement& placement) {
   message.set_cell_count(placement.cell_count);
   message.set_active_row_count(placement.active_row_count);
   message.set_first_active_row(placement.first_active_row);
+  message.set_feature_version(placement.feature_version);
   return message;
 }
 
@@ -121,7 +126,8 @@ Result<Placement> decode_placement(const wire::ClusterPlacement& message) {
       .writer = message.writer(),
       .cell_count = message.cell_count(),
       .active_row_count = message.active_row_count(),
-      .first_active_row = message.first_active_row()};
+      .first_active_row = message.first_active_row(),
+      .feature_version = std::max(message.feature_version(), kFirstFeatureVersion)};
   TRAFMAT_ASSIGN(placement.tile_standbys, decode_standby_runs(message));
   for (const wire::PlacementNode& node : message.nodes()) {
     TRAFMAT_ASSIGN(placement.nodes.emplace_back(), decode_node_info(node));

@@ -55,7 +55,12 @@ Result<SharedBytes> read_exactly(int descriptor, std::uint64_t offset, std::size
 }  // namespace
 
 Result<wire::BackupManifest> parse_backup_manifest(const std::string& text) {
-  return parse_table_message<wire::BackupManifest>(text, "backup manifest");
+  TRAFMAT_ASSIGN(auto manifest, parse_table_message<wire::BackupManifest>(text, "backup manifest"));
+  // A lower version is valid in the earlier manifests of a directory.
+  if (manifest.feature_version() > get_supported_feature_versions().maximum) {
+    TRAFMAT_TRY(check_feature_version("the backup", manifest.feature_version()));
+  }
+  return manifest;
 }
 
 Result<wire::BackupManifest> read_backup_manifest(const Path& path) {

@@ -110,7 +110,8 @@ class BackupRestorer {
         .history = {.recovery_count = 1,
                     .lost_periods = decode_time_ranges(manifest_.lost_periods())},
         .incarnation = 1,
-        .directory_birth_time = 1};
+        .directory_birth_time = 1,
+        .feature_version = manifest_.feature_version()};
     for (const BackupLog& log : manifest_.logs()) {
       if (log.is_feed()) {
         membership.feeds.push_back(

@@ -111,6 +111,7 @@ Task<HttpResult> read_backup_point(BackupServices services, HttpRequest request)
   if (list_feed_states(*services.cluster.get_placement()) != list_feed_states(*placement)) {
     co_return make_error(ErrorCode::kUnavailable, "a feed was added or retired meanwhile");
   }
+  manifest.set_feature_version(services.cluster.get_placement()->feature_version);
   co_return HttpResponse{.body = SharedBytes::from_string(serialize_table_message(manifest))};
 }
 

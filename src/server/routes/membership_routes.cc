@@ -82,6 +82,14 @@ Task<HttpResult> remove_drained_node(MembershipServices services, HttpRequest re
   co_return make_admin_response(request.admin.new_etag);
 }
 
+Task<HttpResult> raise_feature_version(ClusterView* cluster, HttpRequest request) {
+  TRAFMAT_CO_TRY(check_parameter_names(request.parameters, {}));
+  TRAFMAT_CO_ASSIGN(const FeatureVersion version,
+                    parse_integer("version", request.path_argument, 0, kMaxFeatureVersion));
+  TRAFMAT_CO_TRY(co_await cluster->raise_feature_version(version, request.admin));
+  co_return make_admin_response(request.admin.new_etag);
+}
+
 Task<HttpResult> list_nodes(ClusterView* cluster, HttpRequest request) {
   TRAFMAT_CO_TRY(check_parameter_names(request.parameters, {}));
   const PlacementPtr placement = cluster->get_placement();
@@ -118,6 +126,8 @@ void add_membership_routes(HttpRouter& router, const MembershipServices& service
   add_change("PUT", "/v1/nodes/*/drain", std::bind_front(set_node_draining, services, true));
   add_change("DELETE", "/v1/nodes/*/drain", std::bind_front(set_node_draining, services, false));
   add_change("DELETE", "/v1/nodes/*", std::bind_front(remove_drained_node, services));
+  add_change("PUT", "/v1/feature-version/*",
+             std::bind_front(raise_feature_version, &services.cluster));
 }
 
 }  // namespace trafmat

@@ -155,6 +155,10 @@ json::object describe_node(const NodeInfo& node, const Placement& placement,
       {"safe_to_stop", is_safe_to_stop(node, placement, domains, logs, reports, is_etcd_usable)},
       {"weight", node.weight},
       {"capacity_percent", node.capacity_percent}};
+  if (node.feature_versions.is_known()) {
+    output["min_feature_version"] = node.feature_versions.minimum;
+    output["max_feature_version"] = node.feature_versions.maximum;
+  }
   if (const auto report = reports.find(node.id); report != reports.end()) {
     for (const auto& [key, value] : report->second) {
       output[key] = value;
@@ -162,6 +166,15 @@ json::object describe_node(const NodeInfo& node, const Placement& placement,
     output.erase(kIncarnationField);
   }
   return output;
+}
+
+// Returns the highest feature version that every node supports.
+FeatureVersion find_max_feature_version(const Placement& placement) {
+  FeatureVersion version = kMaxFeatureVersion;
+  for (const NodeInfo& node : placement.nodes) {
+    version = std::min(version, node.feature_versions.maximum);
+  }
+  return std::max(version, placement.feature_version);
 }
 
 }  // namespace
@@ -272,6 +285,8 @@ json::object describe_cluster(std::uint64_t cluster_id, const Placement& placeme
   }
   return {{"cluster_id", fmt::format("{:016x}", cluster_id)},
           {"healthy", is_healthy && degraded_segment_count == 0},
+          {"feature_version", placement.feature_version},
+          {"max_feature_version", find_max_feature_version(placement)},
           {"degraded_segments", degraded_segment_count},
           {"repair_pending_bytes", repair_pending_bytes},
           {"publisher", other_logs[kPublisherLog]},

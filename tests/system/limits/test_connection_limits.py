@@ -78,8 +78,9 @@ def test_large_rpc_messages_of_a_token_are_not_allocated(cluster, method_id):
     with contextlib.ExitStack() as stack:
         for call_id in range(2):
             connection = stack.enter_context(connect(cluster, "rpc_address"))
-            connection.sendall(b"TMRP" + struct.pack("<BBHQ", 3, 2, len(token), 0) + token)
-            assert connection.recv(24, socket.MSG_WAITALL) == bytes(24)
+            connection.sendall(b"TMRP" + struct.pack("<BBHQ", 4, 2, len(token), 0) + token)
+            reply = struct.pack("<QIBBHIIB", 0, 0, 0, 0, 0, 1, 0, 4)  # States the feature version.
+            assert connection.recv(len(reply), socket.MSG_WAITALL) == reply
             connection.sendall(struct.pack("<QIBBHII", call_id, method_id, 0, 0, 0, 250 << 20, 0))
             for _ in range(249):
                 connection.sendall(bytes(1 << 20))

@@ -8,6 +8,9 @@
 #include <future>
 
 #include "common/future.h"
+#include "control/cluster_methods.h"
+#include "control/metadata/cluster_record.h"
+#include "control/placement/placement_codec.h"
 #include "support/test_cluster.h"
 #include "support/test_etcd.h"
 
@@ -54,6 +57,66 @@ TEST(ClusterViewTest, FirstPlacementIsBalanced) {
               cluster.get_node(0).view.get_cluster_id());
   }
   EXPECT_TRUE(placement->is_node_up(placement->publisher));
+}
+
+// Changes the stored placement as a node of another release would.
+void edit_stored_placement(TestNode& node, const std::function<void(Placement&)>& edit) {
+  EtcdClient& etcd = node.view.get_etcd();
+  for (bool is_stored = false; !is_stored;) {
+    ClusterRecord record = node.run_blocking(read_cluster_record(etcd))->value_or(ClusterRecord());
+    edit(record.placement);
+    ++record.placement.version;
+    is_stored = *node.run_blocking(replace_cluster_record(etcd, record));
+  }
+}
+
+TEST(ClusterViewTest, JoinOfANodeWithoutTheFeatureVersionHasNoEffect) {
+  TestCluster cluster({.node_count = 1, .feed_count = 1});
+  TestNode& node = cluster.get_node(0);
+  const FeatureVersion version = node.view.get_placement()->feature_version;
+  wire::ClusterJoinRequest request;
+  *request.mutable_node() = encode_node_info({.id = 1, .feature_versions = {1, version - 1}});
+
+  ASSERT_OK(node.run_blocking(node.view.call(0, kClusterJoinMethod, request)));
+
+  EXPECT_EQ(node.view.get_placement()->find_node(1), nullptr);
+}
+
+TEST(ClusterViewTest, RunningNodeIsSupersededByAnUnsupportedFeatureVersion) {
+  TestCluster cluster({.node_count = 1, .feed_count = 1});
+  TestNode& node = cluster.get_node(0);
+  const Future<std::string> reason;
+  node.view.set_callbacks({.on_superseded = [reason](const Error& error) {
+    if (!reason.is_ready()) {
+      reason.set_value(error.message);
+    }
+  }});
+
+  edit_stored_placement(node, [](Placement& placement) { placement.feature_version = 200; });
+
+  EXPECT_THAT(node.run_blocking(reason.wait()), HasSubstr("feature_version=200"));
+}
+
+TEST(ClusterViewTest, DowngradeIsRecordedBeforeTheNodeJoins) {
+  TestCluster cluster({.node_count = 3, .feed_count = 1});
+  const ClusterConfig config = cluster.get_node(2).view.get_config();
+  cluster.stop_node(2);
+  cluster.wait_until_converged();
+  edit_stored_placement(cluster.get_node(0), [](Placement& placement) {
+    for (NodeInfo& node : placement.nodes) {
+      node.feature_versions.maximum = 200;
+    }
+  });
+  const TemporaryDirectory directory;
+  TestNode downgraded(1 << 20, {}, config, directory.get_path());
+  ASSERT_OK(downgraded.run_blocking(downgraded.view.initialize()));
+
+  ASSERT_OK(downgraded.run_blocking(downgraded.view.record_downgrade()));
+
+  TestNode& node = cluster.get_node(0);
+  const Status status = node.run_blocking(node.view.raise_feature_version(200));
+  ASSERT_FALSE(status.ok());
+  EXPECT_THAT(status.error().message, HasSubstr("1 of 3 nodes: node=2 supports"));
 }
 
 TEST(ClusterViewTest, StoppingNodeCommitsNoPlacement) {

@@ -385,5 +385,23 @@ TEST(PinnedFeedTest, FeedLeavesAFailedReceiverAndIsNoLongerPinned) {
   EXPECT_FALSE(placement.find_feed(1)->is_pinned);
 }
 
+TEST(PlacementTest, FeatureVersionRisesOnlyToOneThatEveryNodeSupports) {
+  Placement placement = create_initial_placement(2, 1);
+  apply_node_join(placement, {.id = 0, .feature_versions = {4, 6}});
+  EXPECT_OK(apply_feature_version_raise(placement, 4));
+  EXPECT_THAT(apply_feature_version_raise(placement, 5).error().message,
+              testing::HasSubstr("node=1 has not joined"));
+
+  apply_node_join(placement, {.id = 1, .feature_versions = {4, 5}});
+  placement.find_node(1)->is_up = false;
+  EXPECT_THAT(apply_feature_version_raise(placement, 6).error().message,
+              testing::HasSubstr("node=1 supports [4, 5]"));
+  EXPECT_EQ(placement.feature_version, 4U);
+  EXPECT_OK(apply_feature_version_raise(placement, 5));
+  EXPECT_EQ(apply_feature_version_raise(placement, 4).error().code, ErrorCode::kConflict);
+  EXPECT_EQ(placement.feature_version, 5U);
+  EXPECT_EQ(*decode_placement(encode_placement(placement)), placement);
+}
+
 }  // namespace
 }  // namespace trafmat

@@ -494,8 +494,8 @@ class RpcWireTest : public RpcFixture {
 TEST_F(RpcWireTest, InvalidHelloIsRefusedWithItsReason) {
   const std::vector<std::pair<RpcHello, std::string>> cases = {
       {{.magic = {'G', 'E', 'T', ' '}}, "RPC protocol"},
-      {{.version = 99}, "version=99"},
-      {{.version = 1}, "version=1"},
+      {{.max_feature_version = 2}, "max_feature_version=2 is below the server's [4, "},
+      {{.max_feature_version = 1}, "version=1"},
       {{.token_bytes = 2000}, "token_bytes=2000"}};
   for (const auto& [hello, expected_text] : cases) {
     EXPECT_THAT(runtime_.run_blocking(exchange_bytes(hello)).at(0).payload.error().message,
@@ -504,9 +504,20 @@ TEST_F(RpcWireTest, InvalidHelloIsRefusedWithItsReason) {
 }
 
 TEST_F(RpcWireTest, NodeOfAnotherReleaseGetsARetryableRefusal) {
-  const auto envelopes =
-      runtime_.run_blocking(exchange_bytes(RpcHello{.version = 1, .cluster_id = kClusterId}));
+  const auto envelopes = runtime_.run_blocking(
+      exchange_bytes(RpcHello{.max_feature_version = 1, .cluster_id = kClusterId}));
   EXPECT_EQ(envelopes.at(0).payload.error().code, ErrorCode::kUnavailable);
+}
+
+TEST_F(RpcWireTest, ReplyStatesTheLowerOfTheClustersAndTheClientsFeatureVersion) {
+  server_->server.set_feature_version(6);
+  for (const auto& [client_version, expected_version] : {std::pair(5, 5), {6, 6}, {99, 6}}) {
+    const RpcHello hello{.max_feature_version = static_cast<std::uint8_t>(client_version)};
+    // The oversized envelope makes the server disconnect.
+    const auto envelopes =
+        runtime_.run_blocking(exchange_bytes(hello, EnvelopeHeader{.message_bytes = UINT32_MAX}));
+    EXPECT_THAT(envelopes.at(0).payload->message.span(), testing::ElementsAre(expected_version));
+  }
 }
 
 TEST_F(RpcWireTest, InvalidFragmentsCloseOnlyTheirConnection) {

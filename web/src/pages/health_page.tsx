@@ -132,6 +132,15 @@ function Health(sample: StatusSample) {
           note={note}
         />
         <Statistic label="Can lose" value={formatFaultTolerance(status.fault_tolerance)} />
+        <Statistic
+          label="Feature version"
+          value={String(status.feature_version)}
+          note={
+            status.max_feature_version > status.feature_version
+              ? `can be raised to ${status.max_feature_version}`
+              : undefined
+          }
+        />
       </section>
       {status.publisher.problem && <p className="notice">Publisher: {status.publisher.problem}</p>}
       {status.warnings.map((warning) => (

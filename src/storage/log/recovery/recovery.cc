@@ -208,6 +208,17 @@ void restore_nodes(Placement& placement, const std::vector<DiskInventory>& inven
   }
 }
 
+// A disk that missed a raise has a lower version.
+FeatureVersion find_feature_version(const std::vector<DiskInventory>& inventories) {
+  FeatureVersion version = kFirstFeatureVersion;
+  for (const DiskInventory& inventory : inventories) {
+    if (inventory.membership) {
+      version = std::max(version, inventory.membership->feature_version);
+    }
+  }
+  return version;
+}
+
 Epoch get_accepted_loss_epoch(const DiskInventory& inventory) {
   return inventory.membership ? inventory.membership->history.accepted_loss_epoch : 0;
 }
@@ -429,13 +440,15 @@ Result<DiskInventory> scan_disk(NodeId node, const std::filesystem::path& segmen
   if (std::error_code ignored; !std::filesystem::exists(segment_directory, ignored)) {
     return DiskInventory{.node = node};
   }
+  std::optional<SavedMembership> membership = read_membership(membership_file);
+  TRAFMAT_TRY(check_disk_feature_version(membership));
   TRAFMAT_ASSIGN(const auto store,
                  SegmentStore::open({.directory = segment_directory,
                                      .identity = {.key_fingerprint = key_fingerprint},
                                      .keeps_temporary_files = true}));
   DiskInventory inventory{node, store->get_identity(), list_stored_copies(*store)};
   read_published_feeds(*store, inventory);
-  inventory.membership = read_membership(membership_file);
+  inventory.membership = std::move(membership);
   inventory.part_floors = read_part_floors(*store);
   return inventory;
 }
@@ -509,6 +522,8 @@ Result<DiskInventory> read_inventory(const std::filesystem::path& path) {
 Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories,
                                    InitialClusterSize initial_size, DiskOrigin origin) {
   Placement placement = create_initial_placement(initial_size.node_count, initial_size.feed_count);
+  placement.feature_version = find_feature_version(inventories);
+  TRAFMAT_TRY(check_feature_version("the cluster", placement.feature_version));
   TRAFMAT_ASSIGN(const StoreIdentity identity, find_identity(inventories));
   TRAFMAT_TRY(check_restores(inventories));
   TRAFMAT_TRY(check_files_are_current(inventories));

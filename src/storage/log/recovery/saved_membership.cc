@@ -43,6 +43,7 @@ wire::log::SavedMembership to_wire(const SavedMembership& membership) {
   message.mutable_node_incarnations()->insert(membership.node_incarnations.begin(),
                                               membership.node_incarnations.end());
   message.set_directory_birth_time(membership.directory_birth_time);
+  message.set_feature_version(membership.feature_version);
   for (const FeedInfo& feed : membership.feeds) {
     wire::log::SavedFeed& entry = *message.add_feeds();
     entry.set_id(feed.id);
@@ -68,7 +69,8 @@ SavedMembership from_wire(const wire::log::SavedMembership& message) {
       .incarnation = message.incarnation(),
       .node_incarnations = {message.node_incarnations().begin(), message.node_incarnations().end()},
       .feeds = std::move(feeds),
-      .directory_birth_time = message.directory_birth_time()};
+      .directory_birth_time = message.directory_birth_time(),
+      .feature_version = std::max(message.feature_version(), kFirstFeatureVersion)};
 }
 
 Status write_membership(const std::filesystem::path& path, const SavedMembership& membership) {
@@ -89,6 +91,14 @@ std::optional<SavedMembership> read_membership(const std::filesystem::path& path
     return std::nullopt;
   }
   return from_wire(message);
+}
+
+Status check_disk_feature_version(const std::optional<SavedMembership>& membership) {
+  // An unsupported lower version only shows that the node was down during a raise.
+  if (!membership || membership->feature_version <= get_supported_feature_versions().maximum) {
+    return {};
+  }
+  return check_feature_version("the data directory", membership->feature_version);
 }
 
 }  // namespace trafmat

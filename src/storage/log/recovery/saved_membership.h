@@ -29,6 +29,7 @@ struct SavedMembership {
   std::vector<FeedInfo> feeds;  // Only their ids, is_initial and is_retired are set.
   // Of the segment directory, in nanoseconds since 1970. 0 if it is unknown, as before 0.4.0.
   std::int64_t directory_birth_time = 0;
+  FeatureVersion feature_version = kFirstFeatureVersion;
 
   [[nodiscard]] bool has_node(NodeId node) const;
 
@@ -44,5 +45,8 @@ struct SavedMembership {
 Status write_membership(const std::filesystem::path& path, const SavedMembership& membership);
 // Returns nullopt if the file is missing, damaged or of a later format version.
 [[nodiscard]] std::optional<SavedMembership> read_membership(const std::filesystem::path& path);
+
+// Returns kConflict if the disk may have formats of a later release than this one.
+Status check_disk_feature_version(const std::optional<SavedMembership>& membership);
 
 }  // namespace trafmat
