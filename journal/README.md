@@ -132,6 +132,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [lost-periods](lost-periods.md) | Each log stores the periods that it may have lost, and time ranges in them get 410 |
 | [disks-that-missed-a-restore](disks-that-missed-a-restore.md) | A restore names the disks that it accepts |
 | [admin-compare-and-swap](admin-compare-and-swap.md) | Admin changes carry a revision and a request id |
+| [feature-version](feature-version.md) | The operator raises one number once every node supports it, so later upgrades need no stop |
 | [table-joint-quorums](table-joint-quorums.md) | Credentials and feed names use joint quorums and leases |
 | [credential-saves](credential-saves.md) | A node confirms a credential change only after saving it |
 | [access-control](access-control.md) | Where credentials are stored, and how a local etcd is protected |

@@ -135,7 +135,7 @@ def check_mutations(caller, cluster):
     caller.check_status(403, "sendBatch")
     for operation_id in ("removeCredential", "revealPseudonyms", "anonymizeAddresses",
                          "setLabelTable", "removeLabelTable", "setLabelTable",
-                         "startDrain", "cancelDrain", "startDrain"):
+                         "raiseFeatureVersion", "startDrain", "cancelDrain", "startDrain"):
         caller.check_status(200, operation_id)
     wait_until(lambda: cluster.api.get_status()["nodes"][3]["state"] == "drained")
     cluster.kill_node(3)
