@@ -249,6 +249,7 @@ paths:
         - $ref: "#/components/parameters/range_to"
         - $ref: "#/components/parameters/feeds"
         - {name: top, in: query, description: Labels per axis, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - $ref: "#/components/parameters/weight"
         - $ref: "#/components/parameters/sources"
         - $ref: "#/components/parameters/destinations"
         - $ref: "#/components/parameters/exclude_sources"
