@@ -111,11 +111,14 @@ bool is_open(const Cut& cut) {
 
 // Of each kSlotsPerWideCoordinator slots, the first is for wide cuts, whose shards from the log go
 // to the nodes after it. The last ones are for single feeds and large cuts.
-std::size_t choose_coordinator_slot(const Cut& cut, std::uint64_t cut_hash, bool is_large) {
+std::size_t choose_coordinator_slot(const Placement& placement, const Cut& cut,
+                                    std::uint64_t cut_hash, bool is_large) {
   if (is_large) {
     // The open cuts of a frontier have equal ends. With one coordinator they have the same relays,
-    // which read those ends from the log once.
-    const std::size_t index = is_open(cut) ? 0 : cut_hash % kLargeCutCoordinatorCount;
+    // which read those ends from the log once. Traffic that needs all rows has split frames, whose
+    // ends a relay collects for each cut, so one row of relays would be saturated.
+    const bool shares_relays = is_open(cut) && placement.active_row_count != 0;
+    const std::size_t index = shares_relays ? 0 : cut_hash % kLargeCutCoordinatorCount;
     return (index + 1) * kCoordinatorSlotCount / kLargeCutCoordinatorCount - 1;
   }
   if (cut.size() != 1 || count_packets(cut) > kMaxNarrowCutPackets) {
@@ -430,7 +433,7 @@ NodeId SummaryProvider::choose_coordinator(const CutSummaryRequest& request,
   }
   if (placement->has_cells()) {
     const NodeId node = find_slot_node(
-        *placement, choose_coordinator_slot(request.cut, cut_hash, is_large(request)),
+        *placement, choose_coordinator_slot(*placement, request.cut, cut_hash, is_large(request)),
         excluded_nodes);
     return node == kNoNode ? cluster_.get_node_id() : node;
   }
