@@ -2,9 +2,12 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <mutex>
+#include <optional>
 
 #include "common/cpu_time.h"
+#include "common/future.h"
 #include "query/explore/ordered_pipeline.h"
 #include "query/explore/scan_jobs.h"
 #include "query/explore/shard_messages.h"
@@ -176,10 +179,15 @@ void add_watch_list(BoundedRankings recent, const BoundedRankings& persistent,
   }
 }
 
+// `cut` has some of the `feed_count` feeds of `ranges`.
 wire::RankingScanRequest make_request(const std::vector<SampledRange>& ranges, const Cut& cut,
-                                      const WatchedAddresses& watched, std::size_t shard_count) {
+                                      const WatchedAddresses& watched, std::size_t shard_count,
+                                      std::size_t feed_count) {
   wire::RankingScanRequest request;
   for (const auto& [range, sampling_rate] : ranges) {
+    if (!std::ranges::binary_search(cut, range.feed, {}, &FeedRange::feed)) {
+      continue;
+    }
     wire::RankingScanRequest::SampledRange& entry = *request.add_ranges();
     entry.mutable_range()->set_feed(range.feed);
     *entry.mutable_range()->mutable_range() = to_wire(range.range);
@@ -187,8 +195,8 @@ wire::RankingScanRequest make_request(const std::vector<SampledRange>& ranges, c
   }
   // A watched value takes a third of the bytes of an entry.
   const std::size_t affordable_count = std::max<std::size_t>(
-      kMaxResponseEntryCount / (shard_count * cut.size() * kRankingsPerWeight), 4);
-  const std::size_t stored_count = get_feed_entry_count(RollupTier::kInterval, cut.size());
+      kMaxResponseEntryCount / (shard_count * feed_count * kRankingsPerWeight), 4);
+  const std::size_t stored_count = get_feed_entry_count(RollupTier::kInterval, feed_count);
   request.set_feed_entry_count(std::min(stored_count, affordable_count));
   request.set_merged_entry_count(get_merged_entry_count(RollupTier::kInterval));
   add_watch_list(watched.recent.head.traffic.rankings, watched.persistent.head.traffic.rankings,
@@ -202,22 +210,22 @@ wire::RankingScanRequest make_request(const std::vector<SampledRange>& ranges, c
 }
 
 Status add_response(const wire::RankingScanResponse& response, std::size_t feed_capacity,
-                    std::vector<SelectionCounts>& selections) {
+                    std::span<SelectionCounts* const> selections) {
   const Error error{ErrorCode::kInternal, "a RankingScanResponse has inconsistent array sizes"};
   if (std::cmp_not_equal(response.rankings_size(), selections.size() * kRankingCount) ||
       std::cmp_not_equal(response.feeds_size() + 1, selections.size())) {
     return error;
   }
   for (int index = 0; index < response.feeds_size(); ++index) {
-    selections[index + 1].totals += from_wire(response.feeds(index));
+    selections[index + 1]->totals += from_wire(response.feeds(index));
   }
   int value_index = 0;
-  for (int position = 0; SelectionCounts & counts : selections) {
+  for (int position = 0; SelectionCounts* const counts : selections) {
     const std::size_t capacity = position == 0 ? kShardCapacity : feed_capacity;
     for (std::size_t index = 0; index < kRankingCount; ++index) {
       TRAFMAT_ASSIGN(const BoundedRanking ranking, decode_ranking(response.rankings(position++)));
-      counts.rankings[index].accumulate_ranking(ranking, capacity);
-      for (std::uint64_t& value : counts.watched_values[index]) {
+      counts->rankings[index].accumulate_ranking(ranking, capacity);
+      for (std::uint64_t& value : counts->watched_values[index]) {
         if (value_index == response.watched_values_size()) {
           return error;
         }
@@ -226,6 +234,57 @@ Status add_response(const wire::RankingScanResponse& response, std::size_t feed_
     }
   }
   return {};
+}
+
+// Returns cuts that partition the feeds of `cut`. With cells, the holders of a row have all links
+// of its feeds. An owner would fetch both ends of each feed's range, and rank every feed.
+std::vector<Cut> group_feeds_by_row(ClusterView& cluster, const LayerSource& layers, const Cut& cut,
+                                    JobContext context) {
+  const PlacementPtr placement = cluster.get_placement();
+  std::map<std::optional<std::uint32_t>, Cut> cuts_by_row;
+  for (const FeedRange& entry : cut) {
+    cuts_by_row[placement->has_cells() ? layers.find_part_row(entry) : std::nullopt].push_back(
+        entry);
+  }
+  std::vector<Cut> cuts;
+  Cut remainder;
+  for (auto& [row, row_cut] : cuts_by_row) {
+    if (row && !CutShards(cluster, layers, row_cut, context).get_plan().cells) {
+      cuts.push_back(std::move(row_cut));
+    } else {
+      remainder.insert(remainder.end(), row_cut.begin(), row_cut.end());
+    }
+  }
+  if (!remainder.empty() || cuts.empty()) {
+    std::ranges::sort(remainder, {}, &FeedRange::feed);
+    cuts.push_back(std::move(remainder));
+  }
+  return cuts;
+}
+
+struct GroupScan {
+  wire::RankingScanRequest request;
+  std::vector<RpcResponse<wire::RankingScanResponse>> responses;
+};
+
+Task<Result<GroupScan>> scan_group(ClusterView& cluster, const LayerSource& layers, Cut cut,
+                                   const std::vector<SampledRange>& ranges,
+                                   const WatchedAddresses& watched, std::size_t feed_count,
+                                   JobContext context) {
+  CutShards shards(cluster, layers, cut, context);
+  const std::size_t shard_count = shards.get_plan().assignment.nodes.size();
+  GroupScan scan;
+  scan.request = co_await context.workers.run(context.priority, [&] {
+    return make_request(ranges, cut, watched, shard_count, feed_count);
+  });
+  TRAFMAT_CO_ASSIGN(scan.responses,
+                    co_await call_each_shard(shards, kRankingScanMethod, scan.request));
+  std::uint64_t packet_count = 0;
+  for (const auto& response : scan.responses) {
+    packet_count += response.message.scanned_packet_count();
+  }
+  TRAFMAT_CO_TRY(shards.check_packet_count(packet_count));
+  co_return scan;
 }
 
 BoundedRankings finish_rankings(SelectionCounts counts) {
@@ -261,28 +320,36 @@ Task<Result<Rollup>> RankingScanner::scan_ranges(const std::vector<SampledRange>
     }
     cut.back().range.end = entry.range.end;
   }
-  CutShards shards(cluster_, layers_, cut, context_);
-  const std::size_t shard_count = shards.get_plan().assignment.nodes.size();
-  const wire::RankingScanRequest request = co_await context_.workers.run(
-      context_.priority, [&] { return make_request(ranges, cut, watched, shard_count); });
-  TRAFMAT_CO_ASSIGN(const auto responses,
-                    co_await call_each_shard(shards, kRankingScanMethod, request));
-  std::vector<SelectionCounts> selections = create_counts(request);
-  std::uint64_t packet_count = 0;
-  for (const auto& response : responses) {
-    packet_count += response.message.scanned_packet_count();
-    TRAFMAT_CO_TRY(co_await context_.workers.run(context_.priority, [&] {
-      return add_response(response.message, 2 * request.feed_entry_count(), selections);
-    }));
+  const std::vector<Cut> groups = group_feeds_by_row(cluster_, layers_, cut, context_);
+  std::vector<Task<Result<GroupScan>>> tasks;
+  tasks.reserve(groups.size());
+  for (const Cut& group : groups) {
+    tasks.push_back(scan_group(cluster_, layers_, group, ranges, watched, cut.size(), context_));
   }
-  TRAFMAT_CO_TRY(shards.check_packet_count(packet_count));
+  std::vector<Result<GroupScan>> scans = co_await gather_results(std::move(tasks));
+  std::optional<SelectionCounts> merged_counts;
+  std::map<FeedId, SelectionCounts> feed_counts;
+  for (std::size_t index = 0; index < groups.size(); ++index) {
+    TRAFMAT_CO_ASSIGN(const GroupScan scan, std::move(scans[index]));
+    std::vector<SelectionCounts> empty_counts = create_counts(scan.request);
+    // Every request has the same watch list for all feeds.
+    std::vector selections = {
+        merged_counts ? &*merged_counts : &merged_counts.emplace(std::move(empty_counts.front()))};
+    for (const FeedRange& entry : groups[index]) {
+      selections.push_back(&(feed_counts[entry.feed] = std::move(empty_counts[selections.size()])));
+    }
+    for (const auto& response : scan.responses) {
+      TRAFMAT_CO_TRY(co_await context_.workers.run(context_.priority, [&] {
+        return add_response(response.message, 2 * scan.request.feed_entry_count(), selections);
+      }));
+    }
+  }
   co_return co_await context_.workers.run(context_.priority, [&] {
     Rollup rollup;
-    rollup.head.traffic.rankings = finish_rankings(std::move(selections.front()));
-    for (std::size_t index = 0; index < cut.size(); ++index) {
-      rollup.head.feeds[cut[index].feed].totals = selections[index + 1].totals;
-      rollup.feed_traffic[cut[index].feed].rankings =
-          finish_rankings(std::move(selections[index + 1]));
+    rollup.head.traffic.rankings = finish_rankings(std::move(*merged_counts));
+    for (auto& [feed, counts] : feed_counts) {
+      rollup.head.feeds[feed].totals = counts.totals;
+      rollup.feed_traffic[feed].rankings = finish_rankings(std::move(counts));
     }
     rollup.truncate_rankings(&watched.persistent);
     return rollup;

@@ -7,6 +7,7 @@ import numpy
 from harness.api import Api
 from harness.processes import wait_until
 from harness.reference import check_answer, make_headers
+from harness.reports import check_report, wait_for_report
 
 WINDOW_SIZE = 2**20
 HEADERS = make_headers(0, 3 * WINDOW_SIZE + 2**18, invalid_share=0)
@@ -63,3 +64,20 @@ def test_parts_from_before_the_cells_give_the_same_answers(start_cluster):
     send_range(cluster, WINDOW_SIZE + 2**19, len(HEADERS))
     check_answers(cluster, top=10)
     assert count_cell_reads(cluster) > 0
+
+
+def test_report_adds_the_feeds_of_different_rows(start_cluster):
+    """Without the load controller, the three feeds keep a row each."""
+    cluster = start_cluster(*OPTIONS, "--set", "max_cell_count=3", "--set", "balance_interval=0s",
+                            node_count=9, feed_count=3)
+    feeds = {feed: make_headers(feed, len(HEADERS), invalid_share=0) for feed in range(3)}
+    generator = numpy.random.default_rng(0)
+    for (feed, headers), batch_size in zip(feeds.items(), BATCH_SIZES):
+        for field in ("source", "destination"):  # Enough links for split frames.
+            headers[field][::2] = generator.integers(2**15, size=len(headers) // 2)
+        cluster.api.send_headers(feed, headers, 0, len(headers), batch_size)
+    wait_for_report(cluster.api, sum(map(len, feeds.values())))
+    for selection in ([0, 1, 2], [0], [1], [2]):
+        report = cluster.api.get_json("/v1/report", feeds=",".join(map(str, selection)), step="5s")
+        assert len(report["top_sources"]) == 10
+        check_report(report, cluster.key, {feed: feeds[feed] for feed in selection})
