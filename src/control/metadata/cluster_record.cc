@@ -12,6 +12,7 @@ namespace {
 constexpr std::uint32_t kFormatVersion = 1;
 constexpr const char* kRecordKey = "/trafmat/cluster/record";
 constexpr const char* kVersionKey = "/trafmat/cluster/version";
+constexpr const char* kDomainsVersionKey = "/trafmat/cluster/domains_version";
 constexpr const char* kLostClusterKey = "/trafmat/cluster/lost";
 
 Status check_identity(const ClusterRecord& record, const ClusterConfig& config) {
@@ -95,6 +96,16 @@ Task<Result<bool>> replace_cluster_record(EtcdClient& etcd, ClusterRecord record
 Task<Result<std::uint64_t>> read_placement_version(EtcdClient& etcd) {
   TRAFMAT_CO_ASSIGN(const auto entry, co_await etcd.get_entry(kVersionKey));
   co_return parse_integer(kVersionKey, entry ? entry->value : "0");
+}
+
+EtcdTransaction::Put make_domains_version_put(std::uint64_t version) {
+  return {kDomainsVersionKey, std::to_string(version)};
+}
+
+Task<Result<std::uint64_t>> read_domains_version(EtcdClient& etcd) {
+  TRAFMAT_CO_ASSIGN(const auto entry,
+                    co_await etcd.get_entry(kDomainsVersionKey, EtcdReadMode::kRaftLog));
+  co_return parse_integer(kDomainsVersionKey, entry ? entry->value : "0");
 }
 
 Task<Status> mark_cluster_lost(EtcdClient& etcd, std::uint64_t cluster_id) {

@@ -28,6 +28,11 @@ Task<Result<bool>> replace_cluster_record(EtcdClient& etcd, ClusterRecord record
 // Returns the stored placement's version, or 0, by reading a few bytes.
 Task<Result<std::uint64_t>> read_placement_version(EtcdClient& etcd);
 
+// Returns the write that marks the placement `version` as one that regroups the failure domains.
+[[nodiscard]] EtcdTransaction::Put make_domains_version_put(std::uint64_t version);
+// Returns the version of the last such placement, or 0.
+Task<Result<std::uint64_t>> read_domains_version(EtcdClient& etcd);
+
 // Keeps nodes with empty disks from creating a cluster in an etcd that has lost `cluster_id`. Does
 // nothing if etcd holds a cluster.
 Task<Status> mark_cluster_lost(EtcdClient& etcd, std::uint64_t cluster_id);

@@ -103,4 +103,20 @@ std::vector<NodeId> FailureDomains::interleave_nodes(std::vector<NodeId> nodes) 
   return nodes;
 }
 
+bool has_regrouped_nodes(const Placement& earlier, const Placement& later) {
+  const FailureDomains earlier_domains(earlier);
+  const FailureDomains later_domains(later);
+  std::map<DomainId, DomainId> successors;
+  std::map<DomainId, DomainId> predecessors;
+  return std::ranges::any_of(earlier.nodes, [&](const NodeInfo& node) {
+    if (node.rpc_address.empty() || later.find_node(node.id) == nullptr) {
+      return false;
+    }
+    const DomainId from = earlier_domains.get_domain(node.id);
+    const DomainId to = later_domains.get_domain(node.id);
+    return successors.try_emplace(from, to).first->second != to ||
+           predecessors.try_emplace(to, from).first->second != from;
+  });
+}
+
 }  // namespace trafmat

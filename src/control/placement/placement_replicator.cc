@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/future.h"
+#include "control/placement/failure_domains.h"
 #include "control/placement/placement_codec.h"
 #include "control/placement/role_assignment.h"
 
@@ -105,6 +106,9 @@ Task<Result<bool>> PlacementReplicator::try_commit_change(const Change* change,
   }
   ++next.version;
   next.writer = context_.config.node_id;
+  if (has_regrouped_nodes(*current, next)) {
+    transaction->puts.push_back(make_domains_version_put(next.version));
+  }
 
   TRAFMAT_CO_ASSIGN(const bool is_committed, co_await replace_cluster_record(
                                                  context_.etcd, record, std::move(*transaction)));

@@ -7,7 +7,9 @@
 #include <utility>
 
 #include "common/future.h"
+#include "common/text.h"
 #include "control/cluster_view.h"
+#include "control/metadata/cluster_record.h"
 #include "control/placement/failure_domains.h"
 #include "control/placement/redundancy.h"
 #include "protocol/explore.pb.h"
@@ -23,6 +25,9 @@ constexpr RpcMethod<wire::AuditCompareRequest, wire::AuditCompareResponse> kComp
     "audit.compare", TrafficClass::kBulk};
 constexpr RpcMethod<wire::AuditRestoreRequest, wire::AuditAppendResponse> kRestoreAuditMethod{
     "audit.restore", TrafficClass::kBulk};
+
+// The result of read_domains_version() for which all nodes have confirmed their copies, in decimal.
+constexpr const char* kConfirmedDomainsKey = "/trafmat/audit/domains_version";
 
 constexpr Duration kRepairInterval = std::chrono::seconds(2);
 constexpr Duration kAllNodesTimeout = std::chrono::seconds(30);
@@ -155,6 +160,7 @@ AuditLog::AuditLog(ClusterView& cluster, WorkerPool& disk_thread, AuditFile file
             response->message.set_has_replaced_disk(has_replaced_disk_);
             response->message.set_has_unconfirmed_copies(
                 has_unconfirmed_copies(message.holders_hash()));
+            response->message.set_confirmed_placement_version(confirmed_placement_version_);
           }
           return response;
         });
@@ -177,7 +183,10 @@ Task<> AuditLog::repair_continuously() {
     const std::uint64_t holders_hash = hash_audit_holders(*placement);
     const Status status = co_await confirm_copies(placement);
     confirmed_holders_hash_ = status ? holders_hash : 0;
-    if (has_replaced_disk_) {
+    if (status) {
+      confirmed_placement_version_ = placement->version;
+    }
+    if (co_await confirm_domains(placement) && has_replaced_disk_) {
       co_await clear_marker_if_repaired(placement);
     }
     for (const TimePoint deadline = Clock::now() + kRepairInterval;
@@ -232,6 +241,59 @@ Task<bool> AuditLog::check_all_copies(std::uint64_t holders_hash) {
   fully_confirmed_hash_ = is_confirmed ? holders_hash : 0;
   is_checking_all_ = false;
   co_return is_confirmed;
+}
+
+Task<Status> AuditLog::confirm_domains(PlacementPtr placement) {
+  if (placement->publisher != cluster_.get_node_id() ||
+      placement->version == domains_checked_version_ ||
+      !std::ranges::all_of(placement->nodes, &NodeInfo::is_up) ||
+      !FailureDomains(*placement).has_shared_domain()) {
+    co_return Status{};
+  }
+  EtcdClient& etcd = cluster_.get_etcd();
+  TRAFMAT_CO_ASSIGN(const auto entry, co_await etcd.get_entry(kConfirmedDomainsKey));
+  TRAFMAT_CO_ASSIGN(const std::uint64_t version, co_await read_domains_version(etcd));
+  if (version > placement->version) {
+    co_return make_error(ErrorCode::kUnavailable, "the failure domains have changed again");
+  }
+  if (!entry || entry->value != std::to_string(version)) {
+    for (const NodeInfo& node : placement->nodes) {
+      TRAFMAT_CO_ASSIGN(const auto response, co_await cluster_.call(node.id, kListAuditMethod,
+                                                                    wire::AuditListRequest()));
+      if (response.message.confirmed_placement_version() < std::max<std::uint64_t>(version, 1)) {
+        co_return make_error(ErrorCode::kUnavailable, "node={} has unconfirmed copies", node.id);
+      }
+    }
+    EtcdTransaction transaction{.conditions = {{kConfirmedDomainsKey, entry ? entry->mod_revision : 0}},
+                                .puts = {{kConfirmedDomainsKey, std::to_string(version)}}};
+    TRAFMAT_CO_ASSIGN(const auto result, co_await etcd.commit_transaction(std::move(transaction)));
+    if (!result.succeeded) {
+      co_return make_error(ErrorCode::kUnavailable, "another node has confirmed the domains");
+    }
+  }
+  domains_checked_version_ = placement->version;
+  co_return Status{};
+}
+
+Task<Status> AuditLog::check_copies_outside(std::vector<NodeId> nodes) {
+  if (nodes.size() <= 1) {
+    co_return Status{};
+  }
+  // The first and the last read show that the placement between them has the confirmed domains.
+  EtcdClient& etcd = cluster_.get_etcd();
+  TRAFMAT_CO_ASSIGN(const auto entry, co_await etcd.get_entry(kConfirmedDomainsKey));
+  TRAFMAT_CO_TRY(co_await cluster_.refresh_placement());
+  const PlacementPtr placement = cluster_.get_placement();
+  TRAFMAT_CO_ASSIGN(const std::uint64_t version, co_await read_domains_version(etcd));
+  const bool is_one_domain = FailureDomains(*placement).count_domains(nodes) == 1;
+  if (is_one_domain && entry && entry->value == std::to_string(version) &&
+      placement->version >= version) {
+    co_return Status{};
+  }
+  co_return make_error(ErrorCode::kUnavailable,
+                       "nodes={} are unreachable, and may have all copies of an audit record{}",
+                       format_id_list(nodes),
+                       is_one_domain ? " from before the last change of zones" : "");
 }
 
 Task<> AuditLog::clear_marker_if_repaired(PlacementPtr placement) {
@@ -332,7 +394,10 @@ Task<Status> AuditLog::append_event(boost::json::object event) {
       return domains.count_domain_nodes(holders, node) >= quorum.get_domain_limit();
     });
   }
-  co_return check_copy_count(holders.size(), quorum.size, cause);
+  TRAFMAT_CO_TRY(check_copy_count(holders.size(), quorum.size, cause));
+  // confirm_domains() may have missed a record that was in flight while the domains changed.
+  co_return check_copy_count(FailureDomains(*cluster_.get_placement()).count_domains(holders),
+                             std::min<std::size_t>(quorum.size, 2), "the zones have changed");
 }
 
 Task<AuditPage> AuditLog::read_page(AuditCursor& cursor) {

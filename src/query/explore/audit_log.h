@@ -30,8 +30,8 @@ struct AuditCursor {
 // Identifies the processes that `placement` lets hold audit records.
 [[nodiscard]] std::uint64_t hash_audit_holders(const Placement& placement);
 
-// The cluster's record of revealed addresses (docs/analysts/anonymization.md). It uses neither etcd
-// nor a leader, so it works while any two nodes do. Thread-safe.
+// The cluster's record of revealed addresses (docs/analysts/anonymization.md). Appends and listings use neither etcd
+// nor a leader, so they work while any two nodes do. Thread-safe.
 class AuditLog {
  public:
   static constexpr std::uint32_t kMaxListedRecordCount = 1000;
@@ -52,6 +52,10 @@ class AuditLog {
   // Returns the next records of all nodes, and advances `cursor`.
   Task<AuditPage> read_page(AuditCursor& cursor);
 
+  // Returns kUnavailable unless every answered record has a copy outside of `nodes`. For more than
+  // one node, this needs etcd.
+  Task<Status> check_copies_outside(std::vector<NodeId> nodes);
+
   // False only if this node has no records, or has confirmed their copies on the processes of
   // `holders_hash`, a result of hash_audit_holders().
   [[nodiscard]] bool has_unconfirmed_copies(std::uint64_t holders_hash) const {
@@ -68,6 +72,9 @@ class AuditLog {
   Task<Status> confirm_copies(PlacementPtr placement);
   // Returns whether every node is up and has confirmed its copies for `holders_hash`.
   Task<bool> check_all_copies(std::uint64_t holders_hash);
+  // Stores in etcd that the copies of all records span the current failure domains, once every node
+  // has confirmed that. Only the publisher's node does so.
+  Task<Status> confirm_domains(PlacementPtr placement);
   Task<> clear_marker_if_repaired(PlacementPtr placement);
   Task<Status> complete_replica(NodeId replica, NodeId origin, std::uint64_t digest);
 
@@ -80,6 +87,8 @@ class AuditLog {
   std::atomic<std::uint64_t> next_sequence_ = 0;
   std::atomic<bool> has_records_ = true;  // Until the file has been read.
   std::atomic<std::uint64_t> confirmed_holders_hash_ = 0;
+  std::atomic<std::uint64_t> confirmed_placement_version_ = 0;
+  std::uint64_t domains_checked_version_ = 0;  // Of the placement of the last confirm_domains().
   std::atomic<bool> is_checking_all_ = false;
   std::atomic<std::uint64_t> fully_confirmed_hash_ = 0;  // The last for which that check succeeded.
   // By replica and origin: this node's digest and the replica's, when that last lacked nothing.

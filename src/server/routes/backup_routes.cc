@@ -192,11 +192,9 @@ Task<Result<SharedBytes>> read_audit_page(BackupServices services,
   }
   cursor->remaining_count = AuditLog::kMaxListedRecordCount + 1;
   const AuditPage page = co_await services.audit.read_page(*cursor);
-  // Each write quorum of AuditLog::append_event() spans at least two failure domains.
-  const FailureDomains domains(*services.cluster.get_placement());
-  const std::vector<NodeId> unreachable_nodes(cursor->unreachable_nodes.begin(),
-                                              cursor->unreachable_nodes.end());
-  if (domains.count_domains(unreachable_nodes) > 1 || !cursor->incomplete_nodes.empty()) {
+  TRAFMAT_CO_TRY(co_await services.audit.check_copies_outside(
+      {cursor->unreachable_nodes.begin(), cursor->unreachable_nodes.end()}));
+  if (!cursor->incomplete_nodes.empty()) {
     co_return make_error(ErrorCode::kUnavailable, "some audit records may be unreadable now");
   }
   // A page also ends at a size in bytes.

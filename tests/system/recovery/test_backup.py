@@ -3,7 +3,11 @@
 import contextlib
 import itertools
 import json
+import os
+import re
 import shutil
+import signal
+import subprocess
 import threading
 from pathlib import Path
 
@@ -38,6 +42,14 @@ def read_bodies(cluster, targets):
 
 def list_record_files(directory):
     return {path: path.stat().st_mtime_ns for path in directory.rglob("*.records")}
+
+
+def read_etcd_value(cluster, key):
+    address = json.loads(cluster.cluster_file.read_text())["etcd"][0]["client_address"]
+    return subprocess.run(
+        ["etcdctl", f"--endpoints=https://{address}", "--cacert=ca.pem", "--cert=node.pem",
+         "--key=node-key.pem", "get", key, "--print-value-only"],
+        cwd=cluster.directory / "config", check=True, capture_output=True).stdout
 
 
 def erase_cluster(cluster):
@@ -230,6 +242,50 @@ def test_backup_has_all_audit_records_while_one_zone_is_down(start_cluster, tmp_
     # Nodes of two zones can be the whole write quorum of a record.
     cluster.kill_node(4)
     assert operator.request_once("GET", "/v1/backup/audit").status == 503
+
+
+def test_backup_refuses_to_omit_an_audit_record_from_before_a_change_of_zones(start_cluster):
+    cluster = start_cluster(node_count=7)
+    operator = Api(cluster.api.addresses[3:5], cluster.read_token("operator"))
+    holders = [0, 1, 2]
+
+    def restart_in_zone(nodes, zone):
+        for node in nodes:
+            cluster.kill_node(node)
+            path = Path(cluster.nodes[node]["config_path"])
+            path.write_text(f'zone = "{zone}"\n' + re.sub(r"(?m)^zone = .*\n", "", path.read_text()))
+            cluster.restart_node(node)
+            wait_until(lambda: (status := operator.get_status()["nodes"][node])["state"] == "up"
+                       and status["zone"] == zone)
+
+    def kill_holders():
+        # They must fail together, or the others repair the copies.
+        for node in holders:
+            os.kill(cluster.restarted_nodes[node].pid, signal.SIGSTOP)
+        for node in holders:
+            cluster.kill_node(node)
+
+    # With two zones, each node is a failure domain of its own.
+    restart_in_zone(holders, "first")
+    wait_until(lambda: operator.get_status()["healthy"])
+    wait_until(lambda: not any(cluster.directory.glob("node-*/audit.incomplete")))
+    revealer = Api(cluster.api.addresses[:1], cluster.read_token("reveal"))
+    assert revealer.request("POST", "/v1/reveal", REVEAL_BODY).status == 200
+    expected_records = operator.request("GET", "/v1/backup/audit").body
+    kill_holders()
+    restart_in_zone([6], "third")
+
+    response = operator.request_once("GET", "/v1/backup/audit")
+    assert response.status == 503 or (response.status, response.body) == (200, expected_records)
+    assert set(holders) <= set(operator.get_json("/v1/audit")["unreachable_nodes"])
+
+    # Once all nodes have spread their records, the zone can be down.
+    for node in holders:
+        cluster.restart_node(node)
+    wait_until(lambda: read_etcd_value(cluster, "/trafmat/audit/domains_version")
+               == read_etcd_value(cluster, "/trafmat/cluster/domains_version"))
+    kill_holders()
+    assert operator.request("GET", "/v1/backup/audit").body == expected_records
 
 
 def test_backup_and_verify_name_the_parts_that_the_cluster_has_lost(start_cluster, tmp_path):
