@@ -46,11 +46,17 @@ The head now has two lists. `acceptable` begins as everything below the truncati
 After the loss of 3 of 100 disks, lost and intact frames alternate, so I had planned one etcd key per range. Instead each list is cut at 128 ranges, `acceptable` by joining the rest and `confirmed` by dropping it. Beyond
 the 128th lost range, a new leader therefore behaves as before. A later loss now needs its own acceptance, so `recover --accept-data-loss` always gives one. A rebuild of etcd forgets the lists, and needs that option again.
 
-## What remains
+## The live view passes a loss
 
-- `recover` does not report lost frames, and the open level-27 window gets 500 until the feed has passed it. I would add each
-  disk's part ids and manifests, with their record metadata, to its inventory (about 1/1000 of the data). `plan_recovery` can then list the
-  unreadable frames as a risk that needs `--accept-data-loss`, and end the log before a suffix in which every frame is unreadable, which discards nothing readable.
-  An inventory is one message of at most 1 GiB, which that would exceed at about 1 TB per disk, so it needs a streamed format first.
+One lost frame made every open window that contains it 500, and stopped every follower for good. A restore of summaries did the same with 410, because a silent feed's newest window stays below its floor.
+Both are now one case. A log's tail has its confirmed losses, and the frontier has one range per feed that covers them and any floor that retention cannot have set.
 
-`tests/known_issues/test_lost_parts.py` has a test for it.
+| Who | Behaviour |
+|---|---|
+| `at`, `index=open` | List a feed whose window overlaps that range in `missing_feeds`. The range is in the frontier, so `at=TIME` keeps its cut. |
+| Any other query, and a selection of only such feeds | 410 instead of 500, so histories and the publisher skip the window as an expired one. Exports and drill-downs still get 500. |
+| `follow` | Returns the windows before the first lost one, then 410 with the cursor behind the loss. A new cursor skips an open window that is already incomplete. |
+
+Only confirmed losses count. `acceptable` would have answered sooner, but it covers a whole log until the audit has visited it, and would have hidden a later loss.
+
+`recover` itself still lists no frames: an inventory with all part ids exceeds its limit of 1 GiB at about 1 TB per disk. The status lists them as `lost_ranges` before the cluster becomes `healthy`.

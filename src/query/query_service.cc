@@ -16,6 +16,7 @@
 #include "query/rollup/report_json.h"
 #include "query/rollup/rollup_service.h"
 #include "query/select/cut_quality.h"
+#include "query/select/rollback_check.h"
 #include "query/select/selected_summary.h"
 #include "query/select/selector_resolver.h"
 #include "query/select/time_range.h"
@@ -56,8 +57,8 @@ Result<CutSelector> parse_cut_selector(const Parameters& parameters) {
   return selector;
 }
 
-// Retention can overtake a frontier that lags, but never the next one. Only the gap of a recovery
-// leaves a floor inside or after a feed's newest window, which is then final.
+// Retention or a loss can overtake a frontier that lags, but the next one omits the lost windows.
+// The error is final only if every selected window is lost.
 Task<Error> convert_expiry(LogService& logs, PlacementPtr placement, Selector selector,
                            Error error) {
   const bool is_open = selector.kind == Selector::Kind::kOpen;
@@ -73,10 +74,20 @@ Task<Error> convert_expiry(LogService& logs, PlacementPtr placement, Selector se
   const std::vector<Result<LogTail>> tails =
       co_await logs.get_tails(feeds, Consistency::kCommitted);
   const std::uint64_t distance = is_open ? 0 : get_window_size(selector.level);
-  const bool is_final = std::ranges::any_of(tails, [&](const Result<LogTail>& tail) {
-    return tail && tail->valid_end >= distance &&
-           align_to_window(tail->valid_end - distance, selector.level) < tail->valid_floor;
-  });
+  bool is_final = false;
+  for (const Result<LogTail>& tail : tails) {
+    if (tail && tail->valid_end < distance) {
+      continue;
+    }
+    const std::uint64_t begin =
+        tail ? align_to_window(tail->valid_end - distance, selector.level) : 0;
+    is_final = tail && !intersect_ranges({begin, is_open ? tail->valid_end : begin + distance},
+                                         make_polled_tail(*tail).lost)
+                            .empty();
+    if (!is_final) {
+      break;
+    }
+  }
   error.code = is_final ? ErrorCode::kExpired : ErrorCode::kUnavailable;
   co_return error;
 }

@@ -125,6 +125,9 @@ wire::Frontier to_wire(const Frontier& frontier) {
     if (feed.max_frame_time) {
       entry.set_max_frame_time(*feed.max_frame_time);
     }
+    if (!feed.lost.empty()) {
+      *entry.mutable_lost() = to_wire(feed.lost);
+    }
     wire::FeedWatermark& watermark = *entry.mutable_watermark();
     watermark.set_valid_end(feed.watermark.valid_end);
     watermark.set_sequence_end(feed.watermark.sequence_end);
@@ -184,7 +187,8 @@ FrontierPtr from_wire(const wire::Frontier& message) {
          .watermark = {entry.watermark().valid_end(), entry.watermark().sequence_end(),
                        entry.watermark().time(), entry.watermark().epoch(),
                        entry.watermark().is_lower_bound()},
-         .unknown_membership_end = static_cast<std::uint64_t>(entry.unknown_membership_end())});
+         .unknown_membership_end = static_cast<std::uint64_t>(entry.unknown_membership_end()),
+         .lost = from_wire(entry.lost())});
   }
   for (const wire::FeedRollback& entry : message.rollbacks()) {
     frontier.rollbacks.push_back({entry.feed(),

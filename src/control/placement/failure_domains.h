@@ -77,8 +77,8 @@ class FailureDomains {
   std::map<NodeId, DomainId> domains_;
 };
 
-// Whether two nodes that have joined in `earlier`, and remain in `later`, share a domain in only one
-// of the placements. Takes O(nodes log nodes) time.
+// Whether two nodes that have joined in `earlier`, and remain in `later`, share a domain in only
+// one of the placements. Takes O(nodes log nodes) time.
 [[nodiscard]] bool has_regrouped_nodes(const Placement& earlier, const Placement& later);
 
 }  // namespace trafmat

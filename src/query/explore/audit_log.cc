@@ -264,8 +264,9 @@ Task<Status> AuditLog::confirm_domains(PlacementPtr placement) {
         co_return make_error(ErrorCode::kUnavailable, "node={} has unconfirmed copies", node.id);
       }
     }
-    EtcdTransaction transaction{.conditions = {{kConfirmedDomainsKey, entry ? entry->mod_revision : 0}},
-                                .puts = {{kConfirmedDomainsKey, std::to_string(version)}}};
+    EtcdTransaction transaction{
+        .conditions = {{kConfirmedDomainsKey, entry ? entry->mod_revision : 0}},
+        .puts = {{kConfirmedDomainsKey, std::to_string(version)}}};
     TRAFMAT_CO_ASSIGN(const auto result, co_await etcd.commit_transaction(std::move(transaction)));
     if (!result.succeeded) {
       co_return make_error(ErrorCode::kUnavailable, "another node has confirmed the domains");

@@ -30,8 +30,8 @@ struct AuditCursor {
 // Identifies the processes that `placement` lets hold audit records.
 [[nodiscard]] std::uint64_t hash_audit_holders(const Placement& placement);
 
-// The cluster's record of revealed addresses (docs/analysts/anonymization.md). Appends and listings use neither etcd
-// nor a leader, so they work while any two nodes do. Thread-safe.
+// The cluster's record of revealed addresses (docs/analysts/anonymization.md). Appends and listings
+// use neither etcd nor a leader, so they work while any two nodes do. Thread-safe.
 class AuditLog {
  public:
   static constexpr std::uint32_t kMaxListedRecordCount = 1000;

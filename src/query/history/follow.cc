@@ -37,6 +37,25 @@ std::uint64_t count_kept_windows(const Frontier& current, const Frontier& past, 
                   current.count_sealed_windows(feed, level));
 }
 
+// Returns the index of the first window of `feed` that is not sealed and can still become complete.
+std::uint64_t get_next_complete_index(const Frontier& frontier, FeedId feed, int level) {
+  const std::uint64_t count = frontier.count_sealed_windows(feed, level);
+  const FeedFrontier* entry = frontier.find_feed(feed);
+  return entry != nullptr && entry->lost.end > (count << level) ? count + 1 : count;
+}
+
+// Returns the first index from `index` whose window has no expired or lost packet.
+std::uint64_t skip_expired_windows(const LogTail& tail, int level, std::uint64_t index) {
+  const auto skip_range = [&](OffsetRange range) {
+    if (!intersect_ranges(range, get_window_range(level, index)).empty()) {
+      index = round_up(range.end, get_window_size(level)) >> level;
+    }
+  };
+  skip_range({0, tail.valid_floor});
+  std::ranges::for_each(tail.lost_ranges, skip_range);
+  return index;
+}
+
 // Whether `position` reflects the rollbacks of `feed` in `past`, and none that `current` lacks.
 // Every restore adds a rollback, so a cursor with other rollbacks may have diverged at any index.
 bool has_same_rollbacks(const Frontier& current, const Frontier& past, FeedId feed,
@@ -110,7 +129,7 @@ Result<std::vector<FeedId>> extend_cursor(const Selector& selector, const Fronti
   }
   for (const auto& [feed, position] : cursor.positions) {
     if (const std::uint64_t count = frontier.count_sealed_windows(feed, selector.level);
-        position.index > count) {
+        position.index > get_next_complete_index(frontier, feed, selector.level)) {
       // After the publisher's log was cut back, the frontier can be behind an issued cursor.
       if (const FeedFrontier* entry = frontier.find_feed(feed);
           entry != nullptr && (entry->watermark.is_lower_bound ||
@@ -138,7 +157,7 @@ std::vector<FeedRange> select_windows(const FollowRequest& request, const Fronti
                       : request.limit;
   const auto erase_finished_feeds = [&] {
     std::erase_if(feeds, [&](FeedId feed) {
-      return cursor.positions.at(feed).index == frontier.count_sealed_windows(feed, level);
+      return cursor.positions.at(feed).index >= frontier.count_sealed_windows(feed, level);
     });
   };
   erase_finished_feeds();
@@ -185,7 +204,12 @@ Task<Result<FollowedWindows>> WindowFollower::follow_windows(FollowRequest reque
       TRAFMAT_CO_ASSIGN(followed.grant,
                         co_await memory_.acquire_grant(windows.size() * answer_bytes));
       followed.grant.begin_building(windows.size() * answer_bytes);
-      TRAFMAT_CO_ASSIGN(followed.windows, co_await describe_windows(request, windows));
+      auto summaries = co_await describe_windows(request, windows);
+      if (!summaries && summaries.error().code == ErrorCode::kExpired) {
+        summaries = co_await explain_expiry(summaries.error(), request.selector.level,
+                                            followed.cursor, view.frontier);
+      }
+      TRAFMAT_CO_ASSIGN(followed.windows, std::move(summaries));
       co_return followed;
     }
     if (Clock::now() >= deadline) {
@@ -211,8 +235,11 @@ Task<Result<FollowCursor>> WindowFollower::find_start(const FollowRequest& reque
   TRAFMAT_CO_ASSIGN(const std::vector<FeedId> feeds,
                     extend_cursor(request.selector, *view.frontier, cursor));
   for (const FeedId feed : feeds) {
+    const int level = request.selector.level;
+    const std::uint64_t index = count_kept_windows(*view.frontier, *start, feed, level);
+    const bool is_open = index == view.frontier->count_sealed_windows(feed, level);
     cursor.positions[feed].index =
-        count_kept_windows(*view.frontier, *start, feed, request.selector.level);
+        is_open ? get_next_complete_index(*view.frontier, feed, level) : index;
   }
   co_return cursor;
 }
@@ -293,6 +320,27 @@ Task<Status> WindowFollower::check_cursor_frontier(int level, FollowCursor curso
                        format_time(name->time), format_cursor(level, cursor));
 }
 
+Task<Error> WindowFollower::explain_expiry(Error error, int level, FollowCursor cursor,
+                                           FrontierPtr frontier) {
+  std::vector<FeedId> feeds;
+  for (const auto& [feed, position] : cursor.positions) {
+    if (position.index < frontier->count_sealed_windows(feed, level)) {
+      feeds.push_back(feed);
+    }
+  }
+  const std::vector<Result<LogTail>> tails =
+      co_await logs_.get_tails(feeds, Consistency::kCommitted);
+  for (std::size_t index = 0; index < feeds.size(); ++index) {
+    if (tails[index]) {
+      FollowPosition& position = cursor.positions.at(feeds[index]);
+      position.index = std::min(skip_expired_windows(*tails[index], level, position.index),
+                                get_next_complete_index(*frontier, feeds[index], level));
+    }
+  }
+  co_return make_error(ErrorCode::kExpired, "{}; the remaining windows follow cursor={}",
+                       error.message, format_cursor(level, cursor));
+}
+
 Task<Result<std::vector<CutSummaryPtr>>> WindowFollower::describe_windows(
     const FollowRequest& request, const std::vector<FeedRange>& windows) {
   std::vector<CutSummaryPtr> summaries;
@@ -310,12 +358,14 @@ Task<Result<std::vector<CutSummaryPtr>>> WindowFollower::describe_windows(
     requests.push_back({{window}, *request.options});
   }
   TRAFMAT_CO_ASSIGN(summaries, co_await summarize_cuts(summaries_, std::move(requests)));
-  if (const auto expired = std::ranges::find(summaries, nullptr); expired != summaries.end()) {
-    const FeedRange& window = windows[expired - summaries.begin()];
-    co_return make_error(ErrorCode::kExpired,
-                         "retention has deleted the window index={} of feed={}, which follows "
-                         "cursor",
-                         window.range.begin >> request.selector.level, window.feed);
+  summaries.erase(std::ranges::find(summaries, nullptr), summaries.end());
+  if (summaries.empty()) {
+    const FeedRange& window = windows.front();
+    co_return make_error(
+        ErrorCode::kExpired,
+        "retention or an accepted loss has deleted the window index={} of feed={}, which follows "
+        "cursor",
+        window.range.begin >> request.selector.level, window.feed);
   }
   co_return summaries;
 }

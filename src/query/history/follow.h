@@ -41,6 +41,9 @@ class WindowFollower {
   Task<Result<FrontierPtr>> find_shared_frontier(FrontierPtr past, std::vector<TimeRange> outages,
                                                  const FrontierView& view);
   Task<Status> check_cursor_frontier(int level, FollowCursor cursor, const FrontierView& view);
+  // Appends to `error` the cursor that continues behind the expired windows that follow `cursor`.
+  Task<Error> explain_expiry(Error error, int level, FollowCursor cursor, FrontierPtr frontier);
+  // Stops before the first window that has expired, and returns kExpired if that leaves none.
   Task<Result<std::vector<CutSummaryPtr>>> describe_windows(const FollowRequest& request,
                                                             const std::vector<FeedRange>& windows);
 

@@ -4,6 +4,30 @@
 #include <utility>
 
 namespace trafmat {
+namespace {
+
+Cut list_newest_windows(const Frontier& frontier, int level, const std::vector<FeedId>& selected) {
+  Cut cut;
+  for (const FeedId feed : selected) {
+    if (const std::uint64_t count = frontier.count_sealed_windows(feed, level); count > 0) {
+      cut.push_back({feed, get_window_range(level, count - 1)});
+    }
+  }
+  return cut;
+}
+
+// A cut of only lost windows stays, so that it gets its stored summary or kExpired.
+Cut omit_lost_windows(const Frontier& frontier, Cut cut) {
+  const auto is_lost = [&](const FeedRange& entry) {
+    return !intersect_ranges(entry.range, frontier.find_feed(entry.feed)->lost).empty();
+  };
+  if (!std::ranges::all_of(cut, is_lost)) {
+    std::erase_if(cut, is_lost);
+  }
+  return cut;
+}
+
+}  // namespace
 
 const FeedFrontier* Frontier::find_feed(FeedId feed) const {
   const auto entry = std::ranges::lower_bound(feeds, feed, {}, &FeedFrontier::feed);
@@ -100,7 +124,7 @@ Cut Frontier::get_latest_merged_cut(int level) const {
 }
 
 Cut Frontier::get_latest_cut(int level, const std::vector<FeedId>& selected) const {
-  Cut cut = get_now_cut(level, selected);
+  Cut cut = list_newest_windows(*this, level, selected);
   if (cut.empty() || cut.size() < selected.size()) {
     return {};
   }
@@ -112,14 +136,7 @@ Cut Frontier::get_latest_cut(int level, const std::vector<FeedId>& selected) con
 }
 
 Cut Frontier::get_now_cut(int level, const std::vector<FeedId>& selected) const {
-  Cut cut;
-  for (const FeedId feed : selected) {
-    const FeedFrontier* entry = find_feed(feed);
-    if (entry != nullptr && entry->sealed_end >= get_window_size(level)) {
-      cut.push_back({feed, get_window_range(level, (entry->sealed_end >> level) - 1)});
-    }
-  }
-  return cut;
+  return omit_lost_windows(*this, list_newest_windows(*this, level, selected));
 }
 
 Cut Frontier::get_open_cut(int level, const std::vector<FeedId>& selected) const {
@@ -129,7 +146,7 @@ Cut Frontier::get_open_cut(int level, const std::vector<FeedId>& selected) const
       cut.push_back({feed, {align_to_window(entry->open.valid_end, level), entry->open.valid_end}});
     }
   }
-  return cut;
+  return omit_lost_windows(*this, std::move(cut));
 }
 
 }  // namespace trafmat

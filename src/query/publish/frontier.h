@@ -87,6 +87,9 @@ struct FeedFrontier {
   // Lost records may have had a lower join_offset, so it is unknown whether `feeds=all` included
   // the feed in the windows that end at or before this offset. It is decided with join_offset.
   std::uint64_t unknown_membership_end = 0;
+  // From the first to the last valid offset that a restore or an accepted loss has left without its
+  // packet, although the log continues behind it.
+  OffsetRange lost;
 
   void mark_join_offset_lost() { join_offset = unknown_membership_end = kUndecidedOffset; }
   [[nodiscard]] bool is_active_at(UnixMicros time) const {
@@ -161,7 +164,8 @@ struct Frontier {
   // The cut of `index=K&feeds=all`. Final if the window ends at or before get_merged_end().
   [[nodiscard]] Cut get_merged_cut(int level, std::uint64_t index) const;
 
-  // The cuts of the selectors. The first three are empty if there is no such sealed window.
+  // The cuts of the selectors. The first three are empty if there is no such sealed window. The
+  // last two omit the windows that overlap FeedFrontier::lost, unless that would leave none.
   [[nodiscard]] Cut get_latest_merged_cut(int level) const;
   [[nodiscard]] Cut get_latest_cut(int level, const std::vector<FeedId>& selected) const;
   [[nodiscard]] Cut get_now_cut(int level, const std::vector<FeedId>& selected) const;

@@ -53,7 +53,8 @@ void FrontierPacer::update_lag(const Frontier& published, const ObservedTails& t
         get_sealed_level_mask(tail.prefix.valid_end) & ~get_sealed_level_mask(entry.sealed_end);
     TimePoint& current_time =
         current_times_.try_emplace(entry.feed, TimePoint::min()).first->second;
-    if (!is_behind(entry, tail.prefix)) {
+    const bool has_new_loss = kind_ == FrontierKind::kSealed && entry.lost != tail.lost;
+    if (!is_behind(entry, tail.prefix) && !has_new_loss) {
       current_time = std::max(current_time, tail.confirmed_time);
     } else if (has_demand) {
       lag_begin_ = std::min(lag_begin_, current_time);

@@ -10,7 +10,8 @@ void TailTracker::add_feed(const FeedFrontier& published, TimePoint now) {
   tails_.try_emplace(published.feed,
                      ObservedTail{.prefix = published.open,
                                   .growth_time = published.is_silent ? TimePoint::min() : now,
-                                  .watermark = published.watermark});
+                                  .watermark = published.watermark,
+                                  .lost = published.lost});
 }
 
 std::optional<TailPoll> TailTracker::start_poll(TimePoint now, std::uint64_t frontier_version) {
@@ -45,6 +46,7 @@ void TailTracker::complete_poll(FeedId feed, const std::optional<PolledTail>& po
   if (polled->rollback_end) {
     tail = {};
   }
+  tail.lost = polled->lost;
   if (prefix.valid_end > tail.prefix.valid_end) {
     tail.growth_time = now;
   }
@@ -87,6 +89,7 @@ void advance_sealed_ends(const ObservedTails& tails, Frontier& frontier) {
   for (const auto& [feed, tail] : tails) {
     if (FeedFrontier* entry = frontier.find_feed(feed)) {
       entry->advance_sealed_end(tail.prefix.valid_end);
+      entry->lost = tail.lost;
     }
   }
 }

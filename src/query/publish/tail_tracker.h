@@ -23,6 +23,7 @@ struct PolledTail {
   // Set if the log was cut back below the feed's watermark, or anywhere if that is a lower bound:
   // the end of what it has kept.
   std::optional<FeedWatermark> rollback_end;
+  OffsetRange lost;  // See FeedFrontier.
 };
 
 // The longest committed prefix of a feed that the publisher has seen.
@@ -35,6 +36,7 @@ struct ObservedTail {
   TimePoint growth_time = TimePoint::min();  // When prefix.valid_end last increased.
   FeedWatermark watermark;                   // Includes what earlier publishers saw.
   bool is_closed = false;                    // `prefix` is the whole log, permanently.
+  OffsetRange lost;                          // See FeedFrontier.
 };
 
 using ObservedTails = std::map<FeedId, ObservedTail>;

@@ -7,7 +7,18 @@
 namespace trafmat {
 
 PolledTail make_polled_tail(const LogTail& tail) {
-  return {.prefix = make_feed_prefix(tail), .epoch = tail.epoch, .is_closed = tail.is_closed};
+  PolledTail polled{
+      .prefix = make_feed_prefix(tail), .epoch = tail.epoch, .is_closed = tail.is_closed};
+  if (!tail.lost_ranges.empty()) {
+    polled.lost = {tail.lost_ranges.front().begin, tail.lost_ranges.back().end};
+  }
+  // Retention moves the floor in whole windows of kMaxLevel, and keeps the newest sealed one.
+  if (const std::uint64_t floor = tail.valid_floor;
+      floor != align_to_window(floor, kMaxLevel) ||
+      (floor > 0 && floor + get_window_size(kMaxLevel) > tail.valid_end)) {
+    polled.lost = {0, std::max(polled.lost.end, floor)};
+  }
+  return polled;
 }
 
 Task<std::optional<PolledTail>> check_for_rollback(LogService& logs, FeedId feed,

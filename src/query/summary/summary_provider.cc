@@ -77,6 +77,28 @@ bool hides_expiry(const Error& read_error, const Error& evaluation_error) {
   return is_retryable_or_data_loss(read_error.code) && evaluation_error.code == ErrorCode::kExpired;
 }
 
+// Returns kExpired if `cut` has packets whose loss an operator has accepted, or else `error`.
+Task<Error> explain_data_loss(LogService& logs, Cut cut, Error error) {
+  std::vector<LogId> feeds(cut.size());
+  std::ranges::transform(cut, feeds.begin(), &FeedRange::feed);
+  const std::vector<Result<LogTail>> tails =
+      co_await logs.get_tails(feeds, Consistency::kCommitted);
+  for (std::size_t index = 0; index < cut.size(); ++index) {
+    if (!tails[index]) {
+      continue;
+    }
+    for (const OffsetRange lost : tails[index]->lost_ranges) {
+      if (!intersect_ranges(lost, cut[index].range).empty()) {
+        co_return make_error(
+            ErrorCode::kExpired,
+            "an operator has accepted the loss of the valid offsets [{}, {}) of feed={}",
+            lost.begin, lost.end, feeds[index]);
+      }
+    }
+  }
+  co_return error;
+}
+
 Task<> cancel_after_timeout(WorkContextPtr context, Duration timeout) {
   co_await sleep_for(timeout);
   context->cancel();
@@ -206,7 +228,10 @@ Task<Result<CutSummaryPtr>> SummaryProvider::get_summary(CutSummaryRequest reque
                          "the evaluation is still running after {} s; repeat the query",
                          to_seconds(timeout));
   }
-  const Result<CutSummaryPtr>& result = outcome.get_value();
+  Result<CutSummaryPtr> result = outcome.get_value();
+  if (!result && result.error().code == ErrorCode::kDataLoss) {
+    result = co_await explain_data_loss(logs_, request.cut, result.error());
+  }
   // The request that this one joined may have had no hint of the stored summary.
   if (!result && has_default_metrics(request.options)) {
     const Result<CutSummaryPtr> stored =

@@ -242,6 +242,11 @@ json::object describe_feed(const FeedInfo& feed, const LogStatus& log, const Nod
   }
   append_packet_counts(log.tail, output);
   output["retention_floor"] = log.tail.valid_floor;
+  for (const auto [begin, end] : log.tail.lost_ranges) {
+    json::value& ranges = output["lost_ranges"];
+    (ranges.is_array() ? ranges.get_array() : ranges.emplace_array())
+        .push_back(json::object{{"valid_begin", begin}, {"valid_end", end}});
+  }
   if (log.tail.sequence_end > 0) {
     output["last_acknowledged"] = format_time(log.tail.time);
     output["idle_seconds"] = log.idle_seconds;

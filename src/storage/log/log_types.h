@@ -26,6 +26,9 @@ struct LogTruncation {
 // The valid offsets of the frames whose parts may be lost without making the log degraded. Both
 // lists are sorted.
 struct PartLosses {
+  // Every change of a log's metadata writes both lists again.
+  static constexpr std::size_t kMaxRangeCount = 128;
+
   // They precede an operator's acceptance of data loss, and were not found readable since.
   std::vector<OffsetRange> acceptable;
   std::vector<OffsetRange>
@@ -51,6 +54,9 @@ struct LogTail {
   std::vector<LogTruncation> truncations;  // Oldest first.
   std::uint64_t last_valid_count = 0;      // The valid packets of the last record.
   std::vector<TimeRange> lost_periods;     // See LogHead.
+  // The sorted valid offsets above the floor whose loss an operator has accepted, and every node
+  // has confirmed. The last of PartLosses::kMaxRangeCount ranges also covers all later ones.
+  std::vector<OffsetRange> lost_ranges;
 };
 
 // The numeric values are part of the wire format.

@@ -310,21 +310,28 @@ wire::log::LogTail to_wire(const LogTail& tail) {
   message.set_last_valid_count(tail.last_valid_count);
   encode_truncations(tail.truncations, *message.mutable_truncations());
   *message.mutable_lost_periods() = encode_time_ranges(tail.lost_periods);
+  for (const OffsetRange range : tail.lost_ranges) {
+    *message.add_lost_ranges() = to_wire(range);
+  }
   return message;
 }
 
 LogTail from_wire(const wire::log::LogTail& message) {
-  return {.epoch = message.epoch(),
-          .sequence_end = message.sequence_end(),
-          .valid_end = message.valid_end(),
-          .time = message.time(),
-          .checkpoint = message.checkpoint(),
-          .valid_floor = message.valid_floor(),
-          .sequence_floor = message.sequence_floor(),
-          .is_closed = message.is_closed(),
-          .truncations = decode_truncations(message.truncations()),
-          .last_valid_count = message.last_valid_count(),
-          .lost_periods = decode_time_ranges(message.lost_periods())};
+  LogTail tail{.epoch = message.epoch(),
+               .sequence_end = message.sequence_end(),
+               .valid_end = message.valid_end(),
+               .time = message.time(),
+               .checkpoint = message.checkpoint(),
+               .valid_floor = message.valid_floor(),
+               .sequence_floor = message.sequence_floor(),
+               .is_closed = message.is_closed(),
+               .truncations = decode_truncations(message.truncations()),
+               .last_valid_count = message.last_valid_count(),
+               .lost_periods = decode_time_ranges(message.lost_periods())};
+  for (const wire::OffsetRange& range : message.lost_ranges()) {
+    tail.lost_ranges.push_back(from_wire(range));
+  }
+  return tail;
 }
 
 wire::log::Boundary to_wire(const Boundary& boundary) {

@@ -3,9 +3,6 @@
 namespace trafmat {
 namespace {
 
-// Every change of a log's metadata writes the ranges again.
-constexpr std::size_t kMaxStoredRangeCount = 128;
-
 OffsetSet make_offset_set(const std::vector<OffsetRange>& ranges) {
   OffsetSet offsets;
   for (const OffsetRange range : ranges) {
@@ -16,8 +13,8 @@ OffsetSet make_offset_set(const std::vector<OffsetRange>& ranges) {
 
 std::vector<OffsetRange> list_first_ranges(const OffsetSet& offsets) {
   std::vector<OffsetRange> ranges;
-  for (auto range = offsets.begin(); range != offsets.end() && ranges.size() < kMaxStoredRangeCount;
-       ++range) {
+  for (auto range = offsets.begin();
+       range != offsets.end() && ranges.size() < PartLosses::kMaxRangeCount; ++range) {
     ranges.push_back({range->lower(), range->upper()});
   }
   return ranges;

@@ -44,6 +44,11 @@ def list_record_files(directory):
     return {path: path.stat().st_mtime_ns for path in directory.rglob("*.records")}
 
 
+def list_followed_windows(api, level, cursor):
+    answers = api.get_json("/v1/follow", level=level, cursor=cursor)["answers"]
+    return [(answer["windows"][0]["feed"], answer["windows"][0]["index"]) for answer in answers]
+
+
 def read_etcd_value(cluster, key):
     address = json.loads(cluster.cluster_file.read_text())["etcd"][0]["client_address"]
     return subprocess.run(
@@ -151,7 +156,7 @@ def test_backup_of_summaries_restores_history_without_packets(start_cluster, tmp
     headers = np.tile(HEADERS[1], 46)
     cluster.api.send_headers(0, headers, end=17_500_000)
     # The publisher stores the peaks of an interval seconds after the summaries of its windows.
-    end_time = format_current_time()
+    end_time = wait_until(lambda: cluster.api.get_status()["feeds"][0].get("last_acknowledged"))
     wait_until(lambda: cluster.api.get_json("/v1/history", level=24, **{"from": "-1m"})
                .get("peaks_to", "") > end_time)
     target = "/v1/query?level=24&index=0"
@@ -175,6 +180,45 @@ def test_backup_of_summaries_restores_history_without_packets(start_cluster, tmp
     valid_count = np.sum(headers["status"] == 0)
     assert wait_for_report(cluster.api, valid_count)["valid_packets"] == valid_count
     check_answer(cluster.api.query(level=18, feeds=0, index=67), cluster.key, {0: headers})
+
+
+@pytest.mark.parametrize("packet_count", [300_000, 2**18], ids=["within_window", "at_boundary"])
+def test_silent_feed_does_not_block_the_live_view_after_a_restore_of_summaries(
+        start_cluster, tmp_path, packet_count):
+    cluster = start_cluster(node_count=1, feed_count=2)
+    traffic = {feed: make_headers(feed, 900_000, invalid_share=0) for feed in range(2)}
+    for feed, headers in traffic.items():
+        cluster.api.send_headers(feed, headers, end=packet_count)
+    run_backup(cluster, tmp_path / "backup", "--summaries-only")
+    cluster.stop()
+    with restore_to_new_cluster(cluster, tmp_path / "backup", tmp_path / "restored",
+                                "--new-operator-token", tmp_path / "operator.token") as restored:
+        api = restored.api
+        assert api.request("GET", "/v1/query?level=17").status == 410
+        cursor = api.get_json("/v1/follow", level=17)["cursor"]
+        api.send_headers(0, traffic[0], begin=packet_count)
+        wait_until(lambda: api.request("GET", "/v1/query?level=17&feeds=0").json
+                   .get("windows", [{}])[0].get("index") == 5)
+        live_time = format_current_time()
+        for selector in ({"level": 17}, {"level": 19, "index": "open"}):
+            answer = api.query(**selector)
+            assert answer["missing_feeds"] == [1]
+            check_answer(answer, cluster.key, traffic)
+        assert api.request("GET", "/v1/query?level=17&feeds=1").status == 410
+
+        # A new follower begins with the first whole window, and an old one is told of it.
+        first_index = -(-packet_count // 2**17)
+        expected_windows = [(0, index) for index in range(first_index, 6)]
+        assert list_followed_windows(api, 17, cursor) == expected_windows
+        for metrics in ("default", "none"):
+            response = api.request("GET", f"/v1/follow?level=17&cursor=17,0:1,1:1&{metrics=!s}")
+            assert response.status == 410
+            cursor = response.json["message"].rpartition("cursor=")[2]
+            assert list_followed_windows(api, 17, cursor) == expected_windows
+
+        api.send_headers(1, traffic[1], begin=packet_count)
+        wait_until(lambda: api.query(level=17)["missing_feeds"] == [])
+        assert api.query(level=17, at=live_time)["missing_feeds"] == [1]
 
 
 def test_backup_replaces_the_records_of_a_rolled_back_log(start_cluster, tmp_path):

@@ -154,7 +154,7 @@ def test_cluster_becomes_healthy_after_an_accepted_loss_of_parts(site):
     assert feed["unavailable_segments"] > 0
     response = site.connect_as("ana").request(
         "GET", f"/v1/query?level={LEVEL}&index=0&feeds=0&metrics=all")
-    assert (response.status, response.json["error"]) == (500, "data_loss")
+    assert (response.status, response.json["error"]) == (410, "expired")
     wait_until(lambda: all(node["safe_to_stop"] and not node.get("disk_repair_pending")
                            for node in site.get_status()["nodes"]))
     wait_until(lambda: not any(node["rebuilding_tiles"] for node in site.get_status()["nodes"]))
@@ -168,6 +168,29 @@ def test_cluster_becomes_healthy_after_an_accepted_loss_of_parts(site):
     operator = site.connect_as("operator")
     wait_until(lambda: operator.request("DELETE", "/v1/nodes/0").status == 200)
     site.wait_until_healthy()
+
+
+def test_live_view_and_followers_continue_after_an_accepted_loss_of_parts(site):
+    recover_without_two_hosts(site)
+    site.wait_until_healthy()
+    api = site.connect_as("ana")
+    assert api.request("GET", "/v1/query?level=27&index=open&feeds=0").status == 410
+    lost_ranges = site.get_status()["feeds"][0]["lost_ranges"]
+    assert lost_ranges == [{"valid_begin": 0, "valid_end": 2 * WINDOW_SIZE}]
+
+    site.connect_as("feed-0").send_headers(0, HEADERS, 2 * WINDOW_SIZE, 3 * WINDOW_SIZE)
+    wait_until(lambda: api.request("GET", f"/v1/query?level={LEVEL}&feeds=0").status == 200)
+    key = (site.site / "authority" / "key").read_bytes()
+    answer = api.query(level=27, index="open")
+    assert answer["missing_feeds"] == [0]
+    check_answer(answer, key, {1: HEADERS})
+
+    response = api.request("GET", f"/v1/follow?level={LEVEL}&feeds=0&cursor={LEVEL},0:0")
+    assert response.status == 410
+    cursor = response.json["message"].rpartition("cursor=")[2]
+    [answer] = api.get_json("/v1/follow", level=LEVEL, feeds=0, cursor=cursor)["answers"]
+    assert answer["windows"][0]["index"] == 2
+    check_answer(answer, key, {0: HEADERS})
 
 
 def test_forced_takeover_accepts_the_loss_of_parts(site):

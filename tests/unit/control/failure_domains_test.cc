@@ -48,6 +48,16 @@ TEST(FailureDomainsTest, ZonesReplaceHostsOnceThereAreThree) {
   EXPECT_EQ(FailureDomains(placement), FailureDomains(make_placement("aaacdd")));
 }
 
+TEST(FailureDomainsTest, OnlyAChangeAmongJoinedNodesRegroupsThem) {
+  const Placement earlier = make_placement("aabbcc?");
+  for (const char* hosts : {"xxyyzz?", "aabbcca", "aabbccdd", "aabbc"}) {
+    EXPECT_FALSE(has_regrouped_nodes(earlier, make_placement(hosts))) << hosts;
+  }
+  for (const char* hosts : {"aaabcc?", "adbbcc?", "aaaaccd", "aabb"}) {
+    EXPECT_TRUE(has_regrouped_nodes(earlier, make_placement(hosts))) << hosts;
+  }
+}
+
 TEST(FailureDomainsTest, SelectionTakesOneNodeOfEachDomainBeforeASecond) {
   const FailureDomains domains(make_placement("aaabbc"));
   EXPECT_THAT(domains.select_nodes({0, 1, 2, 3, 4, 5}, 2), ElementsAre(0, 3, 5, 1, 4));

@@ -16,6 +16,16 @@ constexpr Duration kProbeInterval = std::chrono::seconds(2);
 constexpr Duration kMinCommitEndInterval = std::chrono::seconds(1);
 constexpr Duration kCommitEndIntervalPerFeed = std::chrono::milliseconds(100);
 
+std::vector<OffsetRange> list_lost_ranges(const LogHead& head) {
+  const auto& [acceptable, confirmed] = head.part_losses;
+  std::vector<OffsetRange> ranges = confirmed;
+  if (ranges.size() == PartLosses::kMaxRangeCount && !acceptable.empty()) {
+    ranges.back().end = std::max(ranges.back().end, acceptable.back().end);
+  }
+  std::erase_if(ranges, [&](OffsetRange range) { return range.end <= head.valid_floor; });
+  return ranges;
+}
+
 }  // namespace
 
 Leader::Leader(LogId log, Member self, const LogConfig& config, PlacementPtr placement,
@@ -96,7 +106,8 @@ LogTail Leader::get_tail() const {
           .sequence_floor = chain_->get_head().sequence_floor,
           .truncations = chain_->get_head().truncations,
           .last_valid_count = last.valid.size(),
-          .lost_periods = chain_->get_head().lost_periods};
+          .lost_periods = chain_->get_head().lost_periods,
+          .lost_ranges = list_lost_ranges(chain_->get_head())};
 }
 
 LogStatus Leader::get_status() const {
