@@ -186,6 +186,7 @@ struct TileService::Components {
                        executor,
                        cluster,
                        part_reader.get_rows(),
+                       compactor,
                        std::bind_front(&TileOwner::acquire_layers, &owner)};
   StandbyPusher pusher{context, config, cluster, store, compactor, owner, transfer};
   StandbyFollower follower{context, config, executor, cluster, store, owner, transfer, fetcher};

@@ -42,11 +42,6 @@ std::uint64_t get_prefetch_concurrency(const TileSet& owned_tiles) {
   return std::max(kMaxConcurrentSteps, kScansPerOwner * owner_count);
 }
 
-// While the budget is exceeded, all loads together read only as many partial windows as one.
-std::uint64_t get_read_weight(const LayerKey& key, const MemoryBudget& memory) {
-  return estimate_packet_count(key) * (memory.is_exceeded() ? kMaxReadingLoadCount : 1);
-}
-
 Task<Status> run_jobs(WorkerPool& workers, Priority priority, std::size_t job_count,
                       std::function<void(std::size_t)> run_job) {
   co_await workers.run_parallel(priority, job_count, std::move(run_job));
@@ -294,12 +289,14 @@ void LayerLoader::plan_gap(const LayerKey& gap, Load& load) const {
 }
 
 void LayerLoader::plan_scans(const LayerKey& gap, Load& load) const {
-  const int level =
-      std::clamp(static_cast<int>(std::bit_width(scan_capacity_)) - 1, kSplitLevel, kMaxScanLevel);
-  // Such a step, and the parts that it reads, have as many packets as one of `level`.
+  const int capacity_level = static_cast<int>(std::bit_width(scan_capacity_)) - 1;
+  const int level = std::clamp(capacity_level, kSplitLevel, kMaxScanLevel);
+  // Such a step, and the parts that it reads, have at most half of the scan capacity, because the
+  // volumes can double their size.
   const std::size_t tile_count = std::max(gap.tiles.count(), store_.get_owned_tiles().count());
-  const int split_level =
-      std::min<int>(level + std::bit_width(kTileCount / tile_count) - 1, kMaxSplitScanLevel);
+  const int split_level = std::clamp<int>(
+      std::min(capacity_level - 1, kMaxScanLevel) + std::bit_width(kTileCount / tile_count) - 1,
+      level, kMaxSplitScanLevel);
   for (OffsetRange remainder = gap.range; !remainder.empty();) {
     const auto get_prefix = [&](int prefix_level) {
       return intersect_ranges(remainder,
@@ -315,6 +312,21 @@ void LayerLoader::plan_scans(const LayerKey& gap, Load& load) const {
     }
     load.add_step({{gap.feed, range, gap.tiles}, nullptr});
     remainder.begin = range.end;
+  }
+}
+
+// Unless the layers are compact and the budget has room, all loads together read as much as one.
+std::uint64_t LayerLoader::get_read_weight(const LayerKey& key) const {
+  const bool has_room = compact_feeds_.contains(key.feed) && !context_.memory.is_exceeded();
+  return estimate_packet_count(key) * (has_room ? 1 : kMaxReadingLoadCount);
+}
+
+void LayerLoader::record_read_size(const LayerKey& key, const Layer& layer) {
+  if (!layer.get_volume() ||
+      layer.get_memory_bytes() <= estimate_packet_count(key) * kBytesPerLink) {
+    compact_feeds_.insert(key.feed);
+  } else {
+    compact_feeds_.erase(key.feed);
   }
 }
 
@@ -412,10 +424,10 @@ Task<Result<LayerPtr>> LayerLoader::produce_layer(KeyedLayer step, const Load& l
       co_return charge_layer(context_.memory, std::move(layer));
     }
   } else if (get_whole_windows(key.range) == key.range) {
-    co_return co_await unstored_packets_.run_task(estimate_packet_count(key),
+    co_return co_await unstored_packets_.run_task(get_read_weight(key),
                                                   read_and_pin_windows(key, load), priority);
   } else {
-    co_return co_await unpinned_tail_packets_.run_task(get_read_weight(key, context_.memory),
+    co_return co_await unpinned_tail_packets_.run_task(get_read_weight(key),
                                                        read_and_pin_tail(key, load), priority);
   }
   co_return co_await compactor_.add_pinned_layer(key, std::move(layer), priority);
@@ -423,12 +435,14 @@ Task<Result<LayerPtr>> LayerLoader::produce_layer(KeyedLayer step, const Load& l
 
 Task<Result<LayerPtr>> LayerLoader::read_and_pin_windows(LayerKey key, const Load& load) {
   TRAFMAT_CO_ASSIGN(LayerPtr layer, co_await read_layer(key, load));
+  record_read_size(key, *layer);
   co_return co_await compactor_.add_pinned_layer(key, std::move(layer), load.priority);
 }
 
 Task<Result<LayerPtr>> LayerLoader::read_and_pin_tail(LayerKey key, const Load& load) {
   TRAFMAT_CO_TRY(check_not_cancelled());
   TRAFMAT_CO_ASSIGN(LayerPtr layer, co_await read_layer(key, load));
+  record_read_size(key, *layer);
   // The open windows of all levels end with the same range.
   if (!key.tiles.all() && compactor_.can_pin_layer(*layer)) {
     co_return tails_.insert_layer(key, std::move(layer));

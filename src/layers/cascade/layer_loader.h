@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "common/single_flight.h"
@@ -47,6 +48,8 @@ class LayerLoader {
   void plan_scans(const LayerKey& gap, Load& load) const;
   // Decodes load.partial_windows from the cached parts in a few jobs, and plans steps for the rest.
   Task<> decode_partial_windows(Load& load);
+  [[nodiscard]] std::uint64_t get_read_weight(const LayerKey& key) const;
+  void record_read_size(const LayerKey& key, const Layer& layer);
   Task<Status> run_load(Load& load);
   Task<Status> run_steps(Load& load);
   Task<Result<LayerPtr>> run_step(const KeyedLayer& step, const Load& load);
@@ -67,6 +70,8 @@ class LayerLoader {
   PartReader& parts_;
   ScanClient& scans_;
   const std::uint64_t scan_capacity_;
+  // The feeds whose last read had no volume, or at most kBytesPerLink per packet.
+  std::set<FeedId> compact_feeds_;
 
   SingleFlight<LayerKey, Result<LayerPtr>, RangeHash> running_steps_;
   WeightedSemaphore requested_small_scans_;

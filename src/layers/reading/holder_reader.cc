@@ -5,11 +5,10 @@
 #include <map>
 #include <utility>
 
-#include "block/codec/layer_codec.h"
 #include "common/tile_runs.h"
 #include "control/hedged_call.h"
-#include "layers/cascade/parallel_layers.h"
-#include "matrix/layer_sum.h"
+#include "layers/reading/log_scanner.h"
+#include "layers/reading/scan_response.h"
 #include "protocol/conversions.h"
 
 namespace trafmat {
@@ -20,21 +19,26 @@ namespace {
 constexpr std::uint64_t kMaxRequestPacketCount = get_window_size(kMaxScanLevel);
 constexpr std::size_t kAskedHolderCount = 3;
 
-bool is_within_limits(std::uint64_t packet_count, const TileSet& tiles) {
+bool is_within_limits(std::uint64_t packet_count, const TileSet& tiles,
+                      std::uint64_t max_packet_count) {
   return packet_count <= UINT32_MAX &&
-         packet_count * tiles.count() / kTileCount <= kMaxRequestPacketCount;
+         packet_count * tiles.count() / kTileCount <= max_packet_count;
 }
 
 }  // namespace
 
 HolderReader::HolderReader(ServiceContext& context, const TileConfig& config,
                            const Executor& executor, ClusterView& cluster, const PartRows& rows,
-                           LocalReader read_locally)
+                           Compactor& compactor, LocalReader read_locally)
     : context_(context),
       config_(config),
       cluster_(cluster),
       rows_(rows),
-      read_locally_(std::move(read_locally)) {
+      compactor_(compactor),
+      read_locally_(std::move(read_locally)),
+      max_request_packet_count_(
+          std::min(kMaxRequestPacketCount, get_scan_capacity(config, context.memory) / 2)),
+      unpinned_packets_(get_scan_capacity(config, context.memory)) {
   cluster.get_rpc_server().register_handler(
       kCellReadMethod, executor, [this](const RpcRequest<wire::CellReadRequest>& request) {
         return handle_read(request.message);
@@ -93,13 +97,13 @@ void HolderReader::append_cell_reads(const Cells& cells, std::size_t cell, const
         continue;
       }
       std::vector<NodeId> holders = cells.list_holders(cell, *row, feed, kAskedHolderCount);
-      if (holders.empty() || !is_within_limits(segment.size(), tiles)) {
+      if (holders.empty() || !is_within_limits(segment.size(), tiles, max_request_packet_count_)) {
         large_ranges.push_back({feed, segment});
         continue;
       }
       std::vector<Request>& queue = requests[holders.front()];
-      if (queue.empty() ||
-          !is_within_limits(count_packets(queue.back().cut) + segment.size(), tiles)) {
+      if (queue.empty() || !is_within_limits(count_packets(queue.back().cut) + segment.size(),
+                                             tiles, max_request_packet_count_)) {
         queue.push_back({std::move(holders)});
       }
       queue.back().cut.push_back({feed, segment});
@@ -120,16 +124,25 @@ void HolderReader::append_cell_reads(const Cells& cells, std::size_t cell, const
 
 Task<HolderReader::Layers> HolderReader::read_from_holders(std::vector<NodeId> holders, Cut cut,
                                                            TileSet tiles, Priority priority) {
-  return call_with_hedges<std::vector<LayerPtr>>(
-      cluster_, PeerService::kTileScan, std::move(holders),
-      [this, cut = std::move(cut), tiles, priority](NodeId holder) {
-        return read_from_holder(holder, cut, tiles, priority);
-      },
-      is_retryable, {.trusts_suspected_nodes = true});
+  const auto read_and_pin = [&]() -> Task<Result<LayerPtr>> {
+    TRAFMAT_CO_TRY(check_not_cancelled());
+    const auto read_layer = [this, cut, tiles, priority](NodeId holder) {
+      return read_from_holder(holder, cut, tiles, priority);
+    };
+    TRAFMAT_CO_ASSIGN(LayerPtr layer,
+                      co_await call_with_hedges<LayerPtr>(
+                          cluster_, PeerService::kTileScan, std::move(holders), read_layer,
+                          is_retryable, {.trusts_suspected_nodes = true}));
+    co_return co_await compactor_.pin_layer(std::move(layer), priority);
+  };
+  TRAFMAT_CO_ASSIGN(const LayerPtr layer,
+                    co_await unpinned_packets_.run_task(
+                        count_packets(cut) * tiles.count() / kTileCount, read_and_pin(), priority));
+  co_return std::vector<LayerPtr>(layer->empty() ? 0 : 1, layer);
 }
 
-Task<HolderReader::Layers> HolderReader::read_from_holder(NodeId holder, Cut cut, TileSet tiles,
-                                                          Priority priority) {
+Task<Result<LayerPtr>> HolderReader::read_from_holder(NodeId holder, Cut cut, TileSet tiles,
+                                                      Priority priority) {
   wire::CellReadRequest request;
   *request.mutable_ranges() = to_wire(cut);
   request.set_tiles(encode_tile_runs(tiles));
@@ -138,20 +151,14 @@ Task<HolderReader::Layers> HolderReader::read_from_holder(NodeId holder, Cut cut
                             .connection_index = kScanConnectionIndex};
   TRAFMAT_CO_ASSIGN(auto response, co_await cluster_.call_while_responsive(holder, kCellReadMethod,
                                                                            request, options));
-  TRAFMAT_CO_ASSIGN(
-      std::vector<LayerPtr> layers,
-      co_await decode_in_parallel(context_.workers, priority, std::move(response.attachments)));
-  std::erase_if(layers, [](const LayerPtr& layer) { return layer->empty(); });
-  for (LayerPtr& layer : layers) {
-    layer = charge_layer(context_.memory, std::move(layer));
-  }
-  co_return layers;
+  co_return co_await decode_scan_response(context_.workers, context_.memory, priority,
+                                          std::move(response.attachments));
 }
 
 Task<RpcResult<wire::TileScanResponse>> HolderReader::handle_read(wire::CellReadRequest request) {
   TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_runs(request.tiles()));
   Cut cut = from_wire(request.ranges());
-  if (!is_within_limits(count_packets(cut), tiles)) {
+  if (!is_within_limits(count_packets(cut), tiles, kMaxRequestPacketCount)) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "packet_count={} is too large for a read of tile_count={}",
                          count_packets(cut), tiles.count());
@@ -159,12 +166,9 @@ Task<RpcResult<wire::TileScanResponse>> HolderReader::handle_read(wire::CellRead
   const Priority priority = request.is_background() ? Priority::kBackgroundQuery : Priority::kQuery;
   TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> layers,
                     co_await read_locally_(std::move(cut), tiles, priority, {}));
-  const auto encode_slices = [](const std::vector<LayerPtr>& slices) {
-    return encode_layer(*sum_layers(slices));
-  };
   TRAFMAT_CO_ASSIGN(Attachments sums,
-                    co_await map_key_ranges<SharedBytes>(context_.workers, priority,
-                                                         std::move(layers), encode_slices));
+                    co_await encode_scan_response(context_.workers, context_.memory, priority,
+                                                  std::move(layers), get_all_tiles()));
   co_return RpcResponse<wire::TileScanResponse>({}, std::move(sums));
 }
 

@@ -7,11 +7,9 @@
 #include <ranges>
 #include <utility>
 
-#include "block/codec/layer_codec.h"
 #include "layers/cascade/parallel_layers.h"
 #include "layers/reading/frame_sum.h"
-#include "matrix/layer_sum.h"
-#include "matrix/tile_split.h"
+#include "layers/reading/scan_response.h"
 #include "protocol/conversions.h"
 
 namespace trafmat {
@@ -106,12 +104,9 @@ Task<RpcResult<wire::TileScanResponse>> LogScanner::handle_scan(
   } else {
     TRAFMAT_CO_ASSIGN(layers.emplace_back(), co_await get_layer(key, tiles, priority));
   }
-  const auto encode_slices = [&](const std::vector<LayerPtr>& slices) {
-    return encode_layer(*filter_layer(sum_layers(slices), tiles));
-  };
   TRAFMAT_CO_ASSIGN(Attachments parts,
-                    co_await map_key_ranges<SharedBytes>(context_.workers, priority,
-                                                         std::move(layers), encode_slices));
+                    co_await encode_scan_response(context_.workers, context_.memory, priority,
+                                                  std::move(layers), tiles));
   co_return RpcResponse<wire::TileScanResponse>({}, std::move(parts));
 }
 

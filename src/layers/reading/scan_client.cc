@@ -5,7 +5,7 @@
 
 #include "control/hedged_call.h"
 #include "control/placement/cells.h"
-#include "layers/cascade/parallel_layers.h"
+#include "layers/reading/scan_response.h"
 #include "layers/tile_config.h"
 #include "layers/tile_protocol.h"
 #include "matrix/tile_split.h"
@@ -16,8 +16,6 @@ namespace {
 
 // One node scans a whole window of this level. Two nodes read each frame that spans a boundary.
 constexpr int kStripeLevel = 25;
-// The size of a decoded layer, relative to its encoding.
-constexpr std::size_t kDecodedSizeFactor = 3;
 
 // After a failure, all standbys wait for the same scanners, and each check may send a ping.
 constexpr Duration kScannerCheckInterval = 4 * kPeerCheckInterval;
@@ -137,12 +135,8 @@ Task<Result<LayerPtr>> ScanClient::request_scan(NodeId node, LayerKey key, TileS
                             .connection_index = kScanConnectionIndex};
   TRAFMAT_CO_ASSIGN(auto response, co_await cluster_.call_while_responsive(node, kTileScanMethod,
                                                                            request, options));
-  const MemoryReservation reservation = co_await memory_.reserve_for_job(
-      kDecodedSizeFactor * RpcPayload{.attachments = response.attachments}.get_byte_count());
-  TRAFMAT_CO_ASSIGN(
-      const std::vector<LayerPtr> parts,
-      co_await decode_in_parallel(workers_, priority, std::move(response.attachments)));
-  co_return concatenate_layers(parts);
+  co_return co_await decode_scan_response(workers_, memory_, priority,
+                                          std::move(response.attachments));
 }
 
 }  // namespace trafmat
