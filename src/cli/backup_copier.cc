@@ -3,9 +3,12 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "common/file.h"
+#include "protocol/conversions.h"
+#include "storage/log/metadata/metadata.h"
 
 namespace trafmat {
 namespace {
@@ -30,10 +33,45 @@ void add_incomplete_record(const RecordMetadata& metadata, BackupFile& file) {
   ranges.rbegin()->set_valid_end(metadata.valid.end);
 }
 
+template <typename T>
+bool is_data_loss(const Result<T>& result) {
+  return !result && result.error().code == ErrorCode::kDataLoss;
+}
+
+void omit_prefix(BackupLog& log, std::uint64_t sequence_floor) {
+  if (!log.has_omitted_prefix()) {
+    log.mutable_omitted_prefix()->set_begin(log.sequence_floor());
+  }
+  log.mutable_omitted_prefix()->set_end(sequence_floor);
+  log.set_sequence_floor(sequence_floor);
+  log.clear_files();
+}
+
+// Makes `log` end with the record `last`, which is all zero if it has no file.
+void omit_suffix(BackupLog& log, const RecordMetadata& last) {
+  *log.mutable_omitted_suffix() =
+      to_wire(OffsetRange{std::max(last.sequences.end, log.sequence_floor()), log.sequence_end()});
+  log.set_sequence_floor(std::min(log.sequence_floor(), last.sequences.end));
+  log.set_sequence_end(last.sequences.end);
+  log.set_valid_floor(std::min(log.valid_floor(), last.valid.end));
+  log.set_valid_end(last.valid.end);
+  // A feed's last period ends with the backup.
+  if (std::vector<TimeRange> periods = decode_time_ranges(log.lost_periods()); !periods.empty()) {
+    add_time_range({last.time, periods.back().to}, kMaxLostPeriodCount, periods);
+    *log.mutable_lost_periods() = encode_time_ranges(periods);
+  }
+}
+
 }  // namespace
 
-Status LogCopier::copy_log(BackupLog& log, const BackupLog& previous,
-                           const std::function<Status()>& on_progress) {
+Status LogCopier::reuse_files(BackupLog& log, const BackupLog& previous) {
+  if (const std::uint64_t floor = previous.omitted_prefix().end();
+      log.sequence_floor() < floor && floor < log.sequence_end()) {
+    TRAFMAT_ASSIGN(const auto record, fetch_record(log, floor - 1));
+    if (!record) {
+      omit_prefix(log, floor);
+    }
+  }
   auto& files = *log.mutable_files();
   for (const BackupFile& file : previous.files()) {
     if (file.sequence_end() <= log.sequence_floor()) {
@@ -47,23 +85,60 @@ Status LogCopier::copy_log(BackupLog& log, const BackupLog& previous,
     *files.Add() = file;
   }
   // A restore or a forced takeover has replaced the end of the log.
-  for (bool is_current = false; !files.empty() && !is_current;) {
-    TRAFMAT_ASSIGN(is_current, is_in_log(log, *files.rbegin()));
-    if (!is_current) {
-      files.RemoveLast();
+  for (; !files.empty(); files.RemoveLast()) {
+    const BackupFile& file = *files.rbegin();
+    TRAFMAT_ASSIGN(const auto record, fetch_record(log, file.sequence_end() - 1));
+    if (record ? record->id == file.last_record_id()
+               : previous.rollback_epoch() == log.rollback_epoch()) {
+      break;
     }
   }
-  TRAFMAT_TRY(on_progress());
+  return {};
+}
+
+Status LogCopier::copy_log(BackupLog& log, const BackupLog& previous,
+                           const std::function<Status()>& on_progress) {
+  TRAFMAT_TRY(reuse_files(log, previous));
   while (true) {
+    TRAFMAT_TRY(on_progress());
     const std::uint64_t begin =
-        files.empty() ? log.sequence_floor() : files.rbegin()->sequence_end();
+        log.files().empty() ? log.sequence_floor() : log.files().rbegin()->sequence_end();
     if (begin >= log.sequence_end()) {
       return {};
     }
     TRAFMAT_ASSIGN(const BackupFile file, copy_file(log, begin));
-    *files.Add() = file;
-    TRAFMAT_TRY(on_progress());
+    if (file.byte_count() == 0) {
+      TRAFMAT_TRY(omit_lost_records(log, begin));
+    } else {
+      *log.add_files() = file;
+    }
   }
+}
+
+Status LogCopier::omit_lost_records(BackupLog& log, std::uint64_t lost_sequence) {
+  // An exponential and then a binary search for a readable record that follows a lost one.
+  std::uint64_t readable_sequence = log.sequence_end();
+  for (std::uint64_t step = 1; lost_sequence + 1 < readable_sequence;
+       step = std::min(2 * step, log.sequence_end())) {
+    const std::uint64_t sequence =
+        lost_sequence + std::min(step, (readable_sequence - lost_sequence) / 2);
+    TRAFMAT_ASSIGN(const auto record, fetch_record(log, sequence));
+    (record ? readable_sequence : lost_sequence) = sequence;
+  }
+  if (readable_sequence < log.sequence_end()) {
+    omit_prefix(log, readable_sequence);
+    return {};
+  }
+  RecordMetadata last;
+  const auto keep_metadata = [&](const BackupRecord& record) {
+    last = record.record.metadata;
+    return Status();
+  };
+  if (!log.files().empty()) {
+    TRAFMAT_TRY(directory_.read_records(log, *log.files().rbegin(), {}, keep_metadata));
+  }
+  omit_suffix(log, last);
+  return {};
 }
 
 Result<SharedBytes> LogCopier::fetch_records(const BackupLog& log, OffsetRange sequences,
@@ -77,11 +152,17 @@ Result<SharedBytes> LogCopier::fetch_records(const BackupLog& log, OffsetRange s
   return SharedBytes::from_string(std::move(body));
 }
 
-Result<bool> LogCopier::is_in_log(const BackupLog& log, const BackupFile& file) {
-  TRAFMAT_ASSIGN(const SharedBytes bytes,
-                 fetch_records(log, {file.sequence_end() - 1, file.sequence_end()}, INT64_MAX));
-  TRAFMAT_ASSIGN(const BackupRecord record, make_reader(bytes).read_record());
-  return record.id == file.last_record_id();
+Result<std::optional<BackupRecord>> LogCopier::fetch_record(const BackupLog& log,
+                                                            std::uint64_t sequence) {
+  const Result<SharedBytes> bytes = fetch_records(log, {sequence, sequence + 1}, INT64_MAX);
+  if (is_data_loss(bytes)) {
+    return std::optional<BackupRecord>();
+  }
+  if (!bytes) {
+    return bytes.error();
+  }
+  TRAFMAT_ASSIGN(BackupRecord record, make_reader(*bytes).read_record());
+  return std::optional(std::move(record));
 }
 
 Result<BackupFile> LogCopier::copy_file(const BackupLog& log, std::uint64_t sequence_begin) {
@@ -96,9 +177,17 @@ Result<BackupFile> LogCopier::copy_file(const BackupLog& log, std::uint64_t sequ
   for (std::uint64_t record_bytes = 0; file.sequence_end() < log.sequence_end() &&
                                        record_bytes < kMaxRecordBytes &&
                                        file.byte_count() < kMaxFileBytes;) {
-    TRAFMAT_ASSIGN(
-        const SharedBytes bytes,
-        fetch_records(log, {file.sequence_end(), log.sequence_end()}, log.valid_floor()));
+    const std::uint64_t begin = file.sequence_end();
+    Result<SharedBytes> response =
+        fetch_records(log, {begin, log.sequence_end()}, log.valid_floor());
+    // The lost record may be a later one.
+    if (is_data_loss(response)) {
+      response = fetch_records(log, {begin, begin + 1}, log.valid_floor());
+    }
+    if (is_data_loss(response)) {
+      break;
+    }
+    TRAFMAT_ASSIGN(const SharedBytes bytes, std::move(response));
     BackupRecordReader reader = make_reader(bytes);
     do {
       const bool is_first = file.byte_count() == 0 && reader.get_offset() == 0;
@@ -126,6 +215,10 @@ Result<BackupFile> LogCopier::copy_file(const BackupLog& log, std::uint64_t sequ
                       SYNC_FILE_RANGE_WRITE);
     file.set_byte_count(file.byte_count() + bytes.size());
     counters_.copied_bytes += bytes.size();
+  }
+  if (file.byte_count() == 0) {
+    ::unlink(partial_path.c_str());
+    return file;
   }
   if (::fdatasync(output.get()) != 0 ||
       ::rename(partial_path.c_str(), directory_.get_file_path(log, file).c_str()) != 0) {

@@ -75,6 +75,14 @@ Result<wire::BackupManifest> read_backup_manifest(const Path& path) {
 std::vector<std::string> list_incomplete_ranges(const wire::BackupManifest& manifest) {
   std::vector<std::string> messages;
   for (const BackupLog& log : manifest.logs()) {
+    for (const wire::OffsetRange* range : {&log.omitted_prefix(), &log.omitted_suffix()}) {
+      if (range->begin() < range->end()) {
+        messages.push_back(
+            fmt::format("log={} lacks sequences [{}, {}), because the cluster had lost the record "
+                        "of sequence={}",
+                        format_log_id(log.id()), range->begin(), range->end(), range->end() - 1));
+      }
+    }
     for (const BackupFile& file : log.files()) {
       for (const auto& range : file.incomplete_ranges()) {
         if (range.valid_end() > log.valid_floor()) {

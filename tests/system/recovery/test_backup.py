@@ -18,7 +18,9 @@ from harness.cluster import Cluster
 from harness.processes import run_trafmat, wait_until
 from harness.reference import check_answer, make_headers
 from harness.reports import wait_for_report
+from harness.segment_files import FEED_LOG, PUBLISHER_LOG, invert_byte, list_segments
 from promises.machine import Machine, build_shim
+from system.recovery.test_data_loss import PAGE_SIZE
 from system.recovery.test_forced_takeover import format_current_time
 from system.recovery.test_recover import delete_etcd
 from system.recovery.test_restored_backup import request_status, run_admin
@@ -297,7 +299,8 @@ def test_backup_refuses_to_omit_an_audit_record_from_before_a_change_of_zones(st
         for node in nodes:
             cluster.kill_node(node)
             path = Path(cluster.nodes[node]["config_path"])
-            path.write_text(f'zone = "{zone}"\n' + re.sub(r"(?m)^zone = .*\n", "", path.read_text()))
+            settings = re.sub(r"(?m)^zone = .*\n", "", path.read_text())
+            path.write_text(f'zone = "{zone}"\n{settings}')
             cluster.restart_node(node)
             wait_until(lambda: (status := operator.get_status()["nodes"][node])["state"] == "up"
                        and status["zone"] == zone)
@@ -351,6 +354,80 @@ def test_backup_and_verify_name_the_parts_that_the_cluster_has_lost(start_cluste
                          "--key-file", cluster.directory / "key", "--credentials",
                          backup / "credentials.json")
     assert "feed=0 lacks parts" in result.stderr
+
+
+def write_closed_segments(cluster, headers, window_count):
+    """Returns the files of the feed and the publisher for each window of level 17."""
+    known_paths = set()
+    paths_by_window = []
+    for index in range(window_count):
+        cluster.api.send_headers(0, headers, index << 17, (index + 1) << 17, batch_size=2**16)
+        wait_until(lambda: cluster.api.request("GET", "/v1/query?level=17").json
+                   .get("windows", [{}])[0].get("index") == index)
+        cluster.stop()
+        paths = {path for log in (FEED_LOG, PUBLISHER_LOG)
+                 for path in list_segments(cluster.nodes[0], log)}
+        paths_by_window.append(sorted(paths - known_paths))
+        known_paths = paths
+        cluster.start()
+        wait_until(lambda: cluster.api.get_status()["healthy"])
+    return paths_by_window
+
+
+@pytest.mark.parametrize(("damage", "lost_index", "kept_indexes"),
+                         [("missing", 0, [2]), ("corrupt", 1, [2]), ("missing", 2, [0, 1])])
+def test_backup_continues_without_the_records_that_the_cluster_has_lost(
+        start_cluster, tmp_path, damage, lost_index, kept_indexes):
+    cluster = start_cluster(node_count=1)
+    backup = tmp_path / "backup"
+    headers = make_headers(0, 3 << 17, invalid_share=0)
+    lost_paths = write_closed_segments(cluster, headers, 3)[lost_index]
+    cluster.stop()
+    for path in lost_paths:
+        if damage == "missing":
+            path.unlink()
+        elif path.stat().st_size > 16 * PAGE_SIZE:
+            invert_byte(path, 3 * PAGE_SIZE)
+    cluster.start()
+
+    run_backup(cluster, tmp_path / "summaries", "--summaries-only", check=False)
+    assert list(tmp_path.glob("summaries/manifest-*"))
+    result = run_backup(cluster, backup, check=False)
+    assert result.returncode == 1 and "log=0 lacks sequences" in result.stderr, result.stderr
+    files = list_record_files(backup / "logs" / "0")
+    for result in (run_backup(cluster, backup, "--prune", check=False),
+                   run_trafmat("restore", "--from", backup, "--verify", check=False)):
+        assert result.returncode == 1 and "log=0 lacks sequences" in result.stderr
+    assert list_record_files(backup / "logs" / "0") == files
+
+    cluster.stop()
+    with restore_to_new_cluster(cluster, backup, tmp_path / "restored", "--credentials",
+                                backup / "credentials.json") as restored:
+        wait_until(lambda: restored.api.get_status()["healthy"])
+        for index in kept_indexes:
+            answer = restored.api.query(level=17, index=index, metrics="all")
+            check_answer(answer, cluster.key, {0: headers}, all_metrics=True)
+        assert restored.api.request("GET", f"/v1/query?level=17&index={lost_index}").status == (
+            404 if lost_index == 2 else 410)
+        assert restored.api.request("GET", "/v1/query?from=-1h").status == 410
+
+
+def test_backup_keeps_its_copy_of_records_that_the_cluster_has_lost(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    backup = tmp_path / "backup"
+    headers = make_headers(0, 2 << 17, invalid_share=0)
+    [paths] = write_closed_segments(cluster, headers, 1)
+    run_backup(cluster, backup)
+    cluster.stop()
+    for path in paths:
+        path.unlink()
+    cluster.start()
+    cluster.api.send_headers(0, headers, begin=1 << 17)
+    run_backup(cluster, backup)
+    cluster.stop()
+    with restore_to_new_cluster(cluster, backup, tmp_path / "restored", "--credentials",
+                                backup / "credentials.json") as restored:
+        check_answer(restored.api.query(level=18, index=0), cluster.key, {0: headers})
 
 
 @pytest.mark.parametrize("damage", ["missing", "corrupt"])
