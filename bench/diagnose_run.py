@@ -107,7 +107,7 @@ def list_log_events(directory: Path, hosts: list[Row]) -> list[str]:
     """Groups the nodes' log lines during the traffic by their text without numbers."""
     groups: dict[str, list[tuple[int, str]]] = collections.defaultdict(list)
     for path in directory.glob("node-*.log"):
-        for time, text in re.findall(r"^(\S+Z) (.*)", path.read_text(), re.MULTILINE):
+        for time, text in re.findall(r"^(\S+Z) (?!debug)(.*)", path.read_text(), re.MULTILINE):
             log_time = datetime.datetime.fromisoformat(time)
             second = log_time.timestamp() - hosts[0]["start_time"]
             if 0 <= second < len(hosts[0]["samples"]) - 1:

@@ -8,8 +8,12 @@ from collections.abc import Callable
 from typing import Any
 
 from host_usage import (STORAGE_COUNTER_NAMES, read_host_counters, read_program_cpu_seconds,
-                        read_storage_counters, subtract_counters)
+                        read_storage_counters, read_thread_times, subtract_counters)
 from https_client import HttpsClient
+
+THREAD_COUNTER_NAMES = [
+    f"{thread}_{state}_seconds" for state in ["run", "queue"]
+    for thread in ["worker", "io", "query", "disk-write", "disk-read", "prefault"]]
 
 
 def read_metrics(nodes: list[HttpsClient]) -> dict[str, float]:
@@ -34,6 +38,8 @@ class HostSampler:
         self.storage_counters: dict[int, dict[str, float]] = {}  # The last reading of each pid.
         self.counters: list[dict[str, float]] = []
         self.metrics: list[dict[str, float]] = []
+        self.thread_times: dict[tuple[str, str], float] = {}  # The last reading of each thread.
+        self.thread_totals = dict.fromkeys([*THREAD_COUNTER_NAMES, "busiest_loop_seconds"], 0.0)
         self.initial_program_seconds = read_program_cpu_seconds()
         self.stop_event = threading.Event()
         # A node that does not respond must not delay the host's counters.
@@ -48,9 +54,22 @@ class HostSampler:
             action(second)
             second += 1
 
+    def add_thread_times(self) -> None:
+        times = read_thread_times(self.list_node_pids())
+        loop_seconds = [0.0]
+        for (thread, name), seconds in times.items():
+            increase = seconds - self.thread_times.get((thread, name), 0)
+            if name in self.thread_totals:
+                self.thread_totals[name] += increase
+            if name in ("io_run_seconds", "query_run_seconds"):
+                loop_seconds.append(increase)
+        self.thread_totals["busiest_loop_seconds"] += max(loop_seconds)
+        self.thread_times |= times
+
     def sample_counters(self, _second: int) -> None:
         self.storage_counters |= read_storage_counters(self.list_node_pids())
-        self.counters.append(read_host_counters() | {
+        self.add_thread_times()
+        self.counters.append(read_host_counters() | self.thread_totals | {
             name: sum(counters[name] for counters in self.storage_counters.values())
             for name in STORAGE_COUNTER_NAMES})
 

@@ -39,6 +39,21 @@ def read_storage_counters(pids: list[int]) -> dict[int, dict[str, float]]:
     return counters
 
 
+def read_thread_times(pids: list[int]) -> dict[tuple[str, str], float]:
+    """Returns the seconds that each thread of `pids` has run, and has waited for a processor.
+
+    A key is the thread id and a counter name, such as `worker_run_seconds`.
+    """
+    times: dict[tuple[str, str], float] = {}
+    for pid in pids:
+        with contextlib.suppress(OSError):
+            for path in Path(f"/proc/{pid}/task").iterdir():
+                name = (path / "comm").read_text().strip()
+                for state, value in zip(["run", "queue"], (path / "schedstat").read_text().split()):
+                    times[path.name, f"{name}_{state}_seconds"] = int(value) / 1e9
+    return times
+
+
 def list_child_pids(pid: int) -> list[int]:
     children: list[int] = []
     for path in Path(f"/proc/{pid}/task").glob("*/children"):

@@ -151,8 +151,8 @@ class HostRun:
 
     def write_profile(self) -> None:
         with (self.output_directory / f"profile-{self.host}.txt").open("w") as output:
-            for sort_key in ["comm", "sym"]:
-                subprocess.run(["perf", "report", "--stdio", "--quiet", "--percent-limit", "0.1",
+            for sort_key in ["pid", "pid,sym"]:
+                subprocess.run(["perf", "report", "--stdio", "--quiet", "--percent-limit", "0.03",
                                 "--sort", sort_key], cwd=self.output_directory, stdout=output)
 
     def wait_for_shared_value(self, name: str, timeout_seconds: float) -> Any:
