@@ -13,7 +13,7 @@ from https_client import HttpsClient
 
 THREAD_COUNTER_NAMES = [
     f"{thread}_{state}_seconds" for state in ["run", "queue"]
-    for thread in ["worker", "io", "query", "disk-write", "disk-read", "prefault"]]
+    for thread in ["worker", "io", "query", "tiles", "disk-write", "disk-read", "prefault"]]
 
 
 def read_metrics(nodes: list[HttpsClient]) -> dict[str, float]:
@@ -61,7 +61,7 @@ class HostSampler:
             increase = seconds - self.thread_times.get((thread, name), 0)
             if name in self.thread_totals:
                 self.thread_totals[name] += increase
-            if name in ("io_run_seconds", "query_run_seconds"):
+            if name in ("io_run_seconds", "query_run_seconds", "tiles_run_seconds"):
                 loop_seconds.append(increase)
         self.thread_totals["busiest_loop_seconds"] += max(loop_seconds)
         self.thread_times |= times

@@ -31,14 +31,15 @@ class Runtime::EventLoop : public asio::io_context {
   std::thread thread_;
 };
 
-Runtime::Runtime(std::size_t loop_count, bool has_query_loop) : general_loop_count_(loop_count) {
+Runtime::Runtime(std::size_t loop_count, bool has_service_loops) : general_loop_count_(loop_count) {
   TRAFMAT_CHECK(loop_count > 0);
   for (std::size_t index = 0; index < loop_count; ++index) {
     loops_.push_back(std::make_unique<EventLoop>("io"));
   }
   loops_.push_back(std::make_unique<EventLoop>("control"));
-  if (has_query_loop) {
+  if (has_service_loops) {
     loops_.push_back(std::make_unique<EventLoop>("query"));
+    loops_.push_back(std::make_unique<EventLoop>("tiles"));
   }
 }
 
@@ -61,6 +62,11 @@ Executor Runtime::get_control_executor() { return loops_[general_loop_count_]->g
 
 Executor Runtime::get_query_executor() {
   return loops_[(general_loop_count_ + 1) % loops_.size()]->get_executor();
+}
+
+Executor Runtime::get_tile_executor() {
+  const std::size_t index = general_loop_count_ + 2;
+  return index < loops_.size() ? loops_[index]->get_executor() : get_next_executor();
 }
 
 void Runtime::stop() {

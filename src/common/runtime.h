@@ -13,8 +13,9 @@ namespace trafmat {
 // A set of single-threaded event loops, running from construction until stop().
 class Runtime {
  public:
-  // Starts `loop_count` general loops and the control loop, and with `has_query_loop` one more.
-  explicit Runtime(std::size_t loop_count, bool has_query_loop = false);
+  // Starts `loop_count` general loops and the control loop, and with `has_service_loops` one each
+  // for queries and tiles.
+  explicit Runtime(std::size_t loop_count, bool has_service_loops = false);
   ~Runtime();
 
   // Returns the general loops in rotation. Thread-safe.
@@ -26,9 +27,13 @@ class Runtime {
   // The loop reserved for heartbeats and other short, latency-sensitive work.
   [[nodiscard]] Executor get_control_executor();
 
-  // The loop for queries and small messages, which carries no bulk data. Without has_query_loop,
+  // The loop for queries and small messages, which carries no bulk data. Without has_service_loops,
   // the first general loop.
   [[nodiscard]] Executor get_query_executor();
+
+  // The loop of a node's layers. A rebuild triples its work, which must not delay the part writes
+  // of a general loop (journal/where-the-time-goes.md). Without has_service_loops, a general loop.
+  [[nodiscard]] Executor get_tile_executor();
 
   // Joins the threads and destroys all suspended coroutines and pending handlers. Call it, from
   // outside the loops, before destroying the objects that they refer to. Idempotent.
@@ -54,7 +59,7 @@ class Runtime {
   class EventLoop;
 
   std::size_t general_loop_count_;
-  std::vector<std::unique_ptr<EventLoop>> loops_;  // General loops, control loop, query loop.
+  std::vector<std::unique_ptr<EventLoop>> loops_;  // General loops, then control, query, tiles.
   std::atomic<std::size_t> next_index_ = 0;
   bool stopped_ = false;
 };

@@ -23,7 +23,7 @@ struct ServiceContext {
                  int nice_increment = kWorkerNiceIncrement)
       : memory(memory_limit_bytes),
         evaluations(memory_limit_bytes),
-        runtime(loop_count, /*has_query_loop=*/loop_count > 1),
+        runtime(loop_count, /*has_service_loops=*/loop_count > 1),
         workers(worker_count, "worker", nice_increment) {}
   ~ServiceContext() { stop(); }
 

@@ -67,7 +67,7 @@ struct TileService::Components {
       : context(service_context),
         cluster(cluster_view),
         config(std::move(tile_config)),
-        executor(context.runtime.get_next_executor()),
+        executor(context.runtime.get_tile_executor()),
         scan_cache(context.memory, {.limit_bytes = get_scan_cache_bytes(config, context.memory),
                                     .pool = MemoryPool::kScans}),
         rebuild_cache(context.memory,
