@@ -39,10 +39,10 @@ constexpr Duration kMaxHoldTime = std::chrono::minutes(16);
 // doubles while overloads follow each other, as when a feed is too fast for any leader.
 constexpr Duration kMinCooldown = std::chrono::seconds(5);
 constexpr Duration kMaxCooldown = std::chrono::seconds(160);
-// While at most one node in this many is down or overloaded, only their successors are protected by
-// the cooldown and by a rebuild. A slow machine of a large cluster has several nodes, and the
-// rebuild after the first overload would wait for the others.
-constexpr std::size_t kNodesPerLocalFailure = 32;
+// Of 50 machines with 8 nodes each, three have been slow at once.
+constexpr std::size_t kNodesPerLocalFailure = 16;
+// A successor that is still late after this long is slow itself.
+constexpr Duration kMaxTakeoverTime = std::chrono::seconds(15);
 
 double get_or_zero(const std::map<NodeId, double>& values, NodeId node) {
   return values.contains(node) ? values.at(node) : 0;
@@ -78,15 +78,19 @@ bool can_majority_spill(const LoadSample& sample, const std::vector<NodeId>& own
 
 }  // namespace
 
+bool are_failures_local(const Placement& placement) {
+  const std::size_t failed_count = std::ranges::count_if(
+      placement.nodes, [](const NodeInfo& node) { return !node.is_up || node.is_overloaded; });
+  return placement.has_cells() &&
+         (failed_count + 1) * kNodesPerLocalFailure <= placement.nodes.size();
+}
+
 void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
                                         Placement& placement) {
   update_cooldown(now, placement);
   is_rebuilding_lost_tiles_ &= sample.is_recovering || now < cooldown_end_time_;
   const bool is_cooling_down = now < cooldown_end_time_ || is_rebuilding_lost_tiles_;
-  if (!is_cooling_down && !sample.is_recovering) {
-    successors_.clear();
-  }
-  record_successors(placement);
+  record_takeovers(now, placement);
   overloaded_count_ = release_nodes(now, placement);
   std::vector<NodeId> owners = placement.get_eligible_nodes();
   std::erase_if(owners, [&](NodeId id) { return placement.is_node_overloaded(id); });
@@ -103,15 +107,13 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
   std::ranges::sort(owners, std::greater(),
                     [&](NodeId id) { return std::pair(get_or_zero(sample.delays, id), id); });
   std::size_t overloaded_count = overloaded_count_;
+  bool are_local = are_failures_local(placement);
   for (const NodeId id : owners) {
     Node& node = nodes_[id];
-    const bool is_affected =
-        successors_.contains(id) ||
-        (down_count_ + overloaded_count + 1) * kNodesPerLocalFailure > placement.nodes.size() ||
-        !placement.has_cells();
+    const bool is_affected = !are_local || now < node.takeover_end_time;
     // Copying tiles saturates the link of a healthy node too.
     const bool may_copy_tiles =
-        (sample.is_recovering && is_affected) || !placement.planned_tiles.empty();
+        is_affected && (sample.is_recovering || !placement.planned_tiles.empty());
     const bool is_late = track_condition(get_or_zero(sample.delays, id) >= max_delay, now,
                                          node.late_time) >= kMinLateTime;
     const double link_delay = get_or_zero(sample.link_delays, id);
@@ -129,6 +131,7 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
       NodeInfo& info = *placement.find_node(id);
       info.is_overloaded = true;
       info.capacity_percent = std::lround(kMinCapacityPercent);
+      are_local = are_failures_local(placement);
     }
   }
 }
@@ -148,17 +151,28 @@ void OverloadDetector::update_cooldown(TimePoint now, const Placement& placement
   }
 }
 
-void OverloadDetector::record_successors(const Placement& placement) {
+void OverloadDetector::record_takeovers(TimePoint now, const Placement& placement) {
+  const auto record_takeover = [&](NodeId id, TimePoint min_end_time = TimePoint::min()) {
+    TimePoint& end_time = nodes_[id].takeover_end_time;
+    end_time = std::max({end_time, min_end_time, now + kMaxTakeoverTime});
+  };
   std::vector<NodeId> nodes(placement.tile_owners.begin(), placement.tile_owners.end());
   for (const FeedInfo& feed : placement.feeds) {
     nodes.push_back(feed.leader);
   }
-  for (std::size_t index = 0; index < std::min(nodes.size(), role_nodes_.size()); ++index) {
-    if (nodes[index] != role_nodes_[index]) {
-      successors_.insert(nodes[index]);
+  // A new publisher does not know who took over from the nodes that have failed.
+  const bool is_unknown = role_nodes_.empty() && now < cooldown_end_time_;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    if (is_unknown || (index < role_nodes_.size() && nodes[index] != role_nodes_[index])) {
+      // A feed that is too fast for any leader must move ever more rarely.
+      const bool is_feed = index >= placement.tile_owners.size();
+      record_takeover(nodes[index], is_feed ? cooldown_end_time_ : TimePoint::min());
     }
   }
   role_nodes_ = std::move(nodes);
+  for (const auto& [tile, receiver] : placement.planned_tiles) {
+    record_takeover(receiver);
+  }
 }
 
 std::size_t OverloadDetector::release_nodes(TimePoint now, Placement& placement) {

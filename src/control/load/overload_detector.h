@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "common/clock.h"
@@ -10,6 +9,11 @@
 #include "control/placement/placement.h"
 
 namespace trafmat {
+
+// Whether the nodes that are down or overloaded, and one more, are so few that their rebuilds slow
+// only their successors. Some node of such a cluster is nearly always rebuilding, often because it
+// waits for a slow holder, so a rebuild must not postpone the relief of slow nodes.
+[[nodiscard]] bool are_failures_local(const Placement& placement);
 
 // Takes every role from a node that stays far slower than the others, and gives it a small share
 // again later. Hedges hide such a node from queries and writers, but cost more than its standbys'
@@ -27,14 +31,17 @@ class OverloadDetector {
     std::optional<TimePoint> congestion_time;  // Since when its link has been congested.
     std::optional<TimePoint> release_time;     // Of its current or last overload.
     Duration hold_time{};                      // How long that overload lasts.
+    // Until then, roles that it has gained can explain its delay.
+    TimePoint takeover_end_time = TimePoint::min();
   };
 
   // Ends the overloads that are due, and returns the number of the others.
   std::size_t release_nodes(TimePoint now, Placement& placement);
   // Starts a cooldown if `placement` shows a new failure or overload.
   void update_cooldown(TimePoint now, const Placement& placement);
-  // Adds the nodes that have gained a tile or a feed since the previous call to `successors_`.
-  void record_successors(const Placement& placement);
+  // Sets takeover_end_time of the nodes that have gained a tile or a feed since the previous call,
+  // or will gain a tile.
+  void record_takeovers(TimePoint now, const Placement& placement);
   void start_overload(NodeId id, TimePoint now);
 
   std::map<NodeId, Node> nodes_;
@@ -45,7 +52,6 @@ class OverloadDetector {
   Duration cooldown_{};  // Of the last overload.
   TimePoint cooldown_end_time_ = TimePoint::min();
   std::vector<NodeId> role_nodes_;  // The previous placement's tile owners and feed leaders.
-  std::set<NodeId> successors_;     // Since the last time without a cooldown or a rebuild.
 };
 
 }  // namespace trafmat

@@ -236,7 +236,7 @@ Task<Status> Rebalancer::run_interval(PlacementPtr placement, TimePoint preparat
   }
   TRAFMAT_CO_ASSIGN(LoadSample sample, co_await collect_sample(placement));
   Placement edited = *placement;
-  if (is_move_due && (!sample.is_recovering ||
+  if (is_move_due && (!sample.is_recovering || are_failures_local(*placement) ||
                       Clock::now() >= get_recovery_deadline(*placement, preparation_deadline))) {
     spdlog::info("moving tile_count={}", placement->planned_tiles.size());
     apply_planned_moves(edited);
@@ -254,6 +254,7 @@ Task<Status> Rebalancer::run_interval(PlacementPtr placement, TimePoint preparat
 void Rebalancer::follow_load(LoadSample sample, Placement& placement) {
   overloads_.update_placement(sample, Clock::now(), placement);
   rows_.adjust_placement(sample.frame_byte_rate, sample.is_recovering, Clock::now(), placement);
+  sample.is_recovering = sample.is_recovering && !are_failures_local(placement);
   samples_.push_back(std::move(sample));
   if (samples_.size() == kSamplesPerBalanceInterval ||
       kSampleIntervalPerNode * std::ssize(placement.nodes) * std::ssize(samples_) >=

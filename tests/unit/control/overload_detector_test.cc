@@ -183,7 +183,7 @@ TEST_F(LargeClusterOverloadTest, RebuildDoesNotProtectTheOtherNodesOfASlowMachin
   EXPECT_THAT(run_for(5s), ElementsAre(35, 85, 135));
 }
 
-TEST_F(LargeClusterOverloadTest, SuccessorsAreProtectedUntilTheRebuildEnds) {
+TEST_F(LargeClusterOverloadTest, RebuildProtectsSuccessorsFor15Seconds) {
   const NodeId node = placement_.get_log_leader(35);
   const auto tile =
       std::ranges::find(placement_.tile_owners, node) - placement_.tile_owners.begin();
@@ -192,18 +192,47 @@ TEST_F(LargeClusterOverloadTest, SuccessorsAreProtectedUntilTheRebuildEnds) {
   const NodeId leader = placement_.get_log_leader(35);
   const NodeId owner = placement_.tile_owners[tile];
   delays_ = {{leader, 0.6}, {owner, 0.6}};
-  EXPECT_THAT(run_for(20s), ElementsAre(node));
-  is_recovering_ = false;
+  EXPECT_THAT(run_for(15s), ElementsAre(node));
   EXPECT_THAT(run_for(1s), testing::UnorderedElementsAre(node, leader, owner));
 }
 
-TEST_F(LargeClusterOverloadTest, CooldownProtectsAllNodesOnceOneIn32IsOverloaded) {
+TEST_F(LargeClusterOverloadTest, NewPublisherTreatsEveryNodeAsASuccessorOfAFailedOne) {
+  placement_.find_node(100)->is_up = false;
+  assign_roles(placement_);
+  delays_ = {{35, 0.6}};
+  EXPECT_THAT(run_for(15s), IsEmpty());
+  EXPECT_THAT(run_for(1s), ElementsAre(35));
+}
+
+TEST_F(LargeClusterOverloadTest, FeedThatIsTooFastForAnyNodeMovesEverMoreRarely) {
+  is_recovering_ = false;
+  std::vector<int> move_seconds;
+  for (int second = 0; second < 80; ++second) {
+    const NodeId leader = placement_.get_log_leader(0);
+    delays_ = {{leader, 1}};
+    run_for(1s);
+    if (placement_.get_log_leader(0) != leader) {
+      move_seconds.push_back(second);
+    }
+  }
+  EXPECT_THAT(move_seconds, ElementsAre(0, 6, 16, 36, 76));
+}
+
+TEST_F(LargeClusterOverloadTest, PlannedMoveProtectsOnlyTheLinksOfItsReceivers) {
+  placement_.find_node(100)->capacity_percent = 15;
+  assign_roles(placement_);
+  const NodeId receiver = placement_.planned_tiles.begin()->second;
+  link_delays_ = {{receiver, 0.15}, {135, 0.15}};
+  EXPECT_THAT(run_for(6s), ElementsAre(135));
+}
+
+TEST_F(LargeClusterOverloadTest, CooldownProtectsAllNodesOnceOneIn16IsOverloaded) {
   delays_ = {{100, 0.6}};
   EXPECT_THAT(run_for(1s), ElementsAre(100));
   for (NodeId node = 101; node < 160; ++node) {
     delays_[node] = 0.6;
   }
-  EXPECT_EQ(run_for(20s).size(), 400U / 32);
+  EXPECT_EQ(run_for(20s).size(), 400U / 16);
 }
 
 TEST_F(OverloadDetectorTest, RebuildThatDelaysManyNodesOverloadsNone) {
