@@ -29,6 +29,9 @@ constexpr std::int64_t kFullMergeWaitFeedCount = 16;
 constexpr Duration kHedgeCheckInterval = std::chrono::milliseconds(100);
 // The owner may have answered with an error, such as that of a full disk.
 constexpr Duration kMaxHedgeDelay = std::chrono::seconds(5);
+// A holder sends a late window after it has reloaded it, or else an announcement. A rebuild would
+// have every owner of the cell ask that slow holder for the same window.
+constexpr int kHolderWaitFactor = 4;
 // Before a rebuild pass, so that announcements of one failure share it. Doubles after a failure.
 constexpr Duration kMinRebuildDelay = std::chrono::milliseconds(20);
 constexpr Duration kMaxRebuildDelay = std::chrono::seconds(1);
@@ -366,8 +369,10 @@ void TileOwner::record_delivery(FeedId feed, OffsetRange range) {
     return advance_feed(feed, range);
   }
   early_windows_[feed].insert(range.begin);
-  spawn_task(executor_, [this, feed, range, generation = store_.get_generation(feed)]() -> Task<> {
-    co_await sleep_for(config_.delivery_wait_timeout);
+  const Duration timeout =
+      config_.delivery_wait_timeout * (forwarder_.is_active() ? kHolderWaitFactor : 1);
+  spawn_task(executor_, [=, this, generation = store_.get_generation(feed)]() -> Task<> {
+    co_await sleep_for(timeout);
     if (generation == store_.get_generation(feed)) {
       advance_feed(feed, range);
     }
