@@ -14,12 +14,12 @@ namespace {
 
 constexpr std::uint32_t kMinCellCount = 4;
 
-// A slower node would delay all owners of its cell.
+// A node of this or less would delay all owners of its cell. One move at most halves a capacity.
 constexpr std::uint32_t kMinCapacityPercent = 50;
 
 bool is_available(const NodeInfo* node) {
   return node->is_eligible() && !node->is_overloaded &&
-         node->capacity_percent >= kMinCapacityPercent;
+         node->capacity_percent > kMinCapacityPercent;
 }
 
 // A power of two, so that a growing cluster divides each cell in two and its parts stay useful.
