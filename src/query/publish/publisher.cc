@@ -187,7 +187,10 @@ Task<> Publisher::run_epoch(std::shared_ptr<LogWriter> writer) {
   const FrontierPtr published = session->state.get_published_frontier();
   spdlog::info("publishing from frontier version={} in epoch={}", published->version,
                writer->get_epoch());
-  session->get_current_state().inherit_view(frontiers_.get_last_dated_view());
+  // The time of a view that was never confirmed is the clock's epoch: the host's start.
+  if (const DatedView& last = frontiers_.get_last_dated_view(); last.time != TimePoint()) {
+    session->get_current_state().inherit_view(last);
+  }
   session_ = session;
   spawn_task(bind_work_context(executor_, create_archive_context()),
              record_peaks(session, published));
