@@ -3,6 +3,7 @@
 #include <absl/strings/strip.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 #include <iostream>
@@ -11,6 +12,7 @@
 #include "cli/diagnostics.h"
 #include "cli/secret_files.h"
 #include "cli/table.h"
+#include "common/prefix_text.h"
 
 namespace trafmat {
 namespace {
@@ -19,9 +21,11 @@ namespace json = boost::json;
 
 // Omits a UTF-8 byte order mark.
 Result<std::string> read_standard_input() {
-  constexpr std::size_t kMaxBytes = 1 << 20;
-  std::string text(kMaxBytes + 1, '\0');
-  text.resize(std::cin.read(text.data(), std::ssize(text)).gcount());
+  constexpr std::size_t kMaxBytes = 64 << 20;
+  std::string text;
+  for (std::array<char, 1 << 16> buffer{}; std::cin && text.size() <= kMaxBytes;) {
+    text.append(buffer.data(), std::cin.read(buffer.data(), buffer.size()).gcount());
+  }
   if (text.size() > kMaxBytes) {
     return make_error(ErrorCode::kTooLarge, "standard input exceeds max_bytes={}", kMaxBytes);
   }
@@ -31,15 +35,36 @@ Result<std::string> read_standard_input() {
 // `trafmat anonymize` if kHasRealInput, and `trafmat reveal` otherwise.
 template <bool kHasRealInput>
 struct MappingCommand {
+  static constexpr const char* kInputField = kHasRealInput ? "addresses" : "pseudonyms";
+  static constexpr std::size_t kMaxRequestPrefixCount = 1000;
+
   ClientOptions client;
   std::vector<std::string> arguments;
   OutputFormat format = OutputFormat::kTable;
 
   void add_options(CLI::App& command) {
     command.add_option(kHasRealInput ? "ADDRESS" : "PSEUDONYM", arguments,
-                       "Up to 1000 addresses or CIDR prefixes (default: read standard input)");
+                       "Addresses or CIDR prefixes (default: read standard input)");
     client.add_options(command);
     add_format_option(command, format);
+  }
+
+  // The server refuses empty `inputs`.
+  Result<json::array> request_mappings(std::span<const std::string> inputs) const {
+    json::array mappings;
+    do {
+      const auto batch = inputs.first(std::min(inputs.size(), kMaxRequestPrefixCount));
+      inputs = inputs.subspan(batch.size());
+      const json::object document{{kInputField, json::array(batch.begin(), batch.end())}};
+      TRAFMAT_ASSIGN(const std::string body,
+                     client.send_request({.method = "POST",
+                                          .path = kHasRealInput ? "/v1/anonymize" : "/v1/reveal",
+                                          .body = json::serialize(document)}));
+      const json::value response = json::parse(body);
+      const json::array& batch_mappings = response.at("mappings").as_array();
+      mappings.insert(mappings.end(), batch_mappings.begin(), batch_mappings.end());
+    } while (!inputs.empty());
+    return mappings;
   }
 
   Status run() const {
@@ -47,20 +72,18 @@ struct MappingCommand {
     if (arguments.empty()) {
       TRAFMAT_ASSIGN(text, read_standard_input());
     }
-    json::array inputs;
-    for (const auto word : absl::StrSplit(text, absl::ByAnyChar(", \t\r\n"), absl::SkipEmpty())) {
-      inputs.emplace_back(std::string(word));
+    const std::vector<std::string> inputs =
+        absl::StrSplit(text, absl::ByAnyChar(", \t\r\n"), absl::SkipEmpty());
+    // Before any request, because each one is audited.
+    for (std::size_t index = 0; index < inputs.size(); ++index) {
+      TRAFMAT_TRY(parse_prefix(fmt::format("{}[{}]", kInputField, index), inputs[index]));
     }
-    const json::object document{{kHasRealInput ? "addresses" : "pseudonyms", inputs}};
-    TRAFMAT_ASSIGN(const std::string body,
-                   client.send_request({.method = "POST",
-                                        .path = kHasRealInput ? "/v1/anonymize" : "/v1/reveal",
-                                        .body = json::serialize(document)}));
+    TRAFMAT_ASSIGN(json::array mappings, request_mappings(inputs));
     TRAFMAT_TRY(restrict_standard_output());
     if (format == OutputFormat::kJson) {
-      fmt::print("{}\n", body);
+      fmt::print("{}\n", json::serialize(json::object{{"mappings", std::move(mappings)}}));
     } else {
-      print_table(make_table(json::parse(body).at("mappings"), {"pseudonym", "address"}), format);
+      print_table(make_table(std::move(mappings), {"pseudonym", "address"}), format);
     }
     return {};
   }

@@ -26,6 +26,7 @@ from .transport import Transport
 ExportFormat = Literal["csv", "table", "json", "mtx", "grb", "links", "tar"]
 
 _MAX_FOLLOW_WAIT_SECONDS = 20
+_MAX_REQUEST_PREFIX_COUNT = 1000
 
 
 class Client:
@@ -190,11 +191,11 @@ class Client:
             return self._transport.send_request("/v1/export", request, None, write_body)
 
     def reveal_pseudonyms(self, pseudonyms: Iterable[Prefix]) -> list[str]:
-        """Returns the real addresses of 1 to 1,000 pseudonyms. The cluster audits the request."""
+        """Returns the real addresses of `pseudonyms`, with one audited request per 1,000."""
         return self._map_prefixes("/v1/reveal", "pseudonyms", pseudonyms, "address")
 
     def anonymize_addresses(self, addresses: Iterable[Prefix]) -> list[str]:
-        """Returns the pseudonyms of 1 to 1,000 real addresses. The cluster audits the request."""
+        """Returns the pseudonyms of real `addresses`, with one audited request per 1,000."""
         return self._map_prefixes("/v1/anonymize", "addresses", addresses, "pseudonym")
 
     def get_status(self) -> dict[str, Any]:
@@ -213,6 +214,9 @@ class Client:
 
     def _map_prefixes(self, path: str, input_field: str, prefixes: Iterable[Prefix],
                       output_field: str) -> list[str]:
-        body = json.dumps({input_field: list(map(str, prefixes))}).encode()
-        mappings = self._transport.request_json(path, {}, body)["mappings"]
+        texts = list(map(str, prefixes))
+        mappings = []
+        for begin in range(0, len(texts), _MAX_REQUEST_PREFIX_COUNT):
+            body = json.dumps({input_field: texts[begin:begin + _MAX_REQUEST_PREFIX_COUNT]})
+            mappings += self._transport.request_json(path, {}, body.encode())["mappings"]
         return [mapping[output_field] for mapping in mappings]

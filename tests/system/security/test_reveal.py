@@ -4,6 +4,7 @@ import shutil
 from pathlib import Path
 
 import numpy as np
+import trafmat
 from harness.api import Api
 from harness.processes import run_trafmat, wait_until
 from harness.reference import anonymize_addresses
@@ -143,3 +144,27 @@ def test_real_address_sent_as_a_pseudonym_reaches_no_disk_and_no_operator(start_
         assert REAL_ADDRESS not in listing and "1.2.3.4" not in listing
         assert "pseudonym_count" in listing
     assert [record["pseudonym_count"] for record in json.loads(listing)["records"]] == [1, 1]
+
+
+def test_long_lists_are_sent_in_batches(start_cluster):
+    cluster = start_cluster(node_count=1)
+    token_path = cluster.directory / "tokens/reveal.token"
+    operator = Api(cluster.api.addresses, cluster.read_token("operator"))
+    values = np.arange(2500, dtype=np.uint32) * 1_000_003
+    addresses, pseudonyms = ([str(ipaddress.IPv4Address(value)) for value in array.tolist()]
+                             for array in (values, anonymize_addresses(cluster.key, values)))
+    options = ["--cluster", cluster.cluster_file, "--token-file", token_path, "--format=json"]
+
+    result = run_trafmat("anonymize", *options, input="\n".join([*addresses, "x"]), check=False)
+    assert result.returncode != 0 and "addresses[2500]" in result.stderr and not result.stdout
+    for command, inputs in [("anonymize", addresses), ("reveal", pseudonyms)]:
+        # With the padding, the input exceeds 1 MiB.
+        output = run_trafmat(command, *options, input=(" " * 500).join(inputs)).stdout
+        assert json.loads(output)["mappings"] == [
+            {"pseudonym": pseudonym, "address": address}
+            for pseudonym, address in zip(pseudonyms, addresses)]
+    assert [record["pseudonym_count"] for record in operator.get_json("/v1/audit")["records"]
+            ].count(500) >= 2
+    client = trafmat.Client.from_cluster_file(cluster.cluster_file, token_path)
+    assert client.anonymize_addresses(iter(addresses)) == pseudonyms
+    assert client.reveal_pseudonyms(pseudonyms) == addresses
