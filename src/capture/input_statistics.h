@@ -17,6 +17,7 @@ struct SampleStatistics {
   std::uint64_t datagram_count = 0;
   std::uint64_t malformed_datagram_count = 0;  // Of those; their intact records are still used.
   std::uint64_t ignored_packet_count = 0;      // Of another protocol or version, or sender.
+  std::uint64_t netflow_datagram_count = 0;    // Of those; versions 5 and 9.
   // Jumps in an exporter's sequence, and the datagrams (sFlow) or samples (IPFIX) that they
   // skipped.
   std::uint64_t sequence_gap_count = 0;

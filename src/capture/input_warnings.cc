@@ -39,7 +39,12 @@ void add_sample_warnings(const Input& input, const SampleStatistics& samples, Wa
                  "twice; add the ports that connect them to --sflow-exclude-ports");
   list.add_count(samples.unknown_template_set_count,
                  "{} IPFIX data sets arrived before their template and were not counted");
-  list.add_count(samples.ignored_packet_count, "{} packets were not {} from a permitted sender",
+  list.add_count(samples.netflow_datagram_count,
+                 "{} datagrams are NetFlow, whose flow records are not counted; configure the "
+                 "exporter to send {}",
+                 is_sflow ? "sFlow" : "IPFIX with packet sections");
+  list.add_count(samples.ignored_packet_count - samples.netflow_datagram_count,
+                 "{} packets were not {} from a permitted sender",
                  is_sflow ? "sFlow version 5" : "IPFIX");
   list.add_count(samples.unknown_rate_sample_count,
                  "{} IPFIX records were not counted, because their exporter stated no sampling "

@@ -25,6 +25,7 @@ struct AnalyzeCommand {
   InputOptions input_options;
   std::string key_path;
   std::string label_path;
+  Parameters time_parameters;
   Parameters parameters = {{"metrics", "all"}};  // As for /v1/query and /v1/export.
   std::string output_path;
   bool shows_real_addresses = false;
@@ -45,6 +46,11 @@ struct AnalyzeCommand {
     command.add_option("--labels", label_path, "Rank the labels of this table of real prefixes")
         ->type_name("FILE")
         ->excludes("--group");
+    add_parameter_option(command, time_parameters, "from",
+                         "Count only packets captured at or after this time: RFC 3339, or relative "
+                         "such as -1h");
+    add_parameter_option(command, time_parameters, "to",
+                         "Count only packets captured before this time");
     add_weight_option(command, parameters);
     add_filter_options(command, parameters);
     add_format_option(command, format);
@@ -71,10 +77,30 @@ struct AnalyzeCommand {
     return generate_key();
   }
 
+  Result<CountedPeriod> parse_period() const {
+    const UnixMicros now = get_unix_micros();
+    CountedPeriod period;
+    for (const auto& [name, text] : time_parameters) {
+      TRAFMAT_ASSIGN(const UnixMicros time, parse_time_parameter(name, text, now));
+      (name == "from" ? period.from : period.to) = std::max<UnixMicros>(time, 0);
+    }
+    if (period.from >= period.to) {
+      return Error{ErrorCode::kInvalidArgument, "--from must precede --to"};
+    }
+    return period;
+  }
+
   Status run() const {
     InputSettings settings = input_options.settings;
     settings.options.keeps_details = get_parameter_or(parameters, "weight", "") == "bytes";
+    TRAFMAT_ASSIGN(settings.options.period, parse_period());
     TRAFMAT_ASSIGN(const std::vector<Input> inputs, resolve_inputs(input_names, settings));
+    if (const auto input = std::ranges::find(inputs, InputFormat::kHdr, &Input::format);
+        input != inputs.end() && !time_parameters.empty()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} has no timestamps, which --from and --to need",
+                        input->get_display_name());
+    }
     std::unique_ptr<CryptoPan> crypto_pan;
     if (shows_real_addresses) {
       TRAFMAT_TRY(restrict_standard_output());
@@ -193,6 +219,7 @@ const CommandRegistration kRegistration(
     "analyze",
     {"Compute all metrics of capture files, without a cluster",
      "  trafmat analyze capture.pcap.gz\n"
+     "  trafmat analyze --from 2027-01-08T12:00:00Z --to 2027-01-08T12:05:00Z captures/\n"
      "  trafmat analyze --key-file key --format json monday.pcapng tuesday.pcapng\n"
      "  trafmat analyze --key-file key --export tar --byte-order swapped -o 0.tar in.pcap\n"
      "  trafmat analyze --input-format sflow datagrams.pcap",

@@ -77,7 +77,12 @@ void CollectProgress::report_status(const CollectionStatus& status) {
                      status.writer.first_sequence);
   }
   const TimePoint now = Clock::now();
-  if (now < status_time_ + (is_terminal_ ? kRefreshInterval : kLineInterval)) {
+  const bool is_first_netflow = statistics.samples &&
+                                statistics.samples->netflow_datagram_count != 0 &&
+                                !std::exchange(is_netflow_reported_, true);
+  if (is_first_netflow) {
+    next_loss_report_time_ = now;
+  } else if (now < status_time_ + (is_terminal_ ? kRefreshInterval : kLineInterval)) {
     return;
   }
   clear_line();

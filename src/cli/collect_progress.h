@@ -36,6 +36,7 @@ class CollectProgress {
   std::optional<std::string> retry_message_;
 
   bool is_start_reported_ = false;
+  bool is_netflow_reported_ = false;
   TimePoint status_time_ = Clock::now();
   std::uint64_t acknowledged_count_ = 0;  // At status_time_.
   TimePoint next_retry_report_time_;

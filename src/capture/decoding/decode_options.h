@@ -34,6 +34,15 @@ enum class SflowDirection : std::uint8_t {
 
 using SflowPort = std::pair<IpAddress, std::uint64_t>;  // An agent address and an ifIndex.
 
+// Capture times in microseconds since 1970. `to` is exclusive.
+struct CountedPeriod {
+  [[nodiscard]] bool contains_time(std::uint64_t time) const { return from <= time && time < to; }
+  [[nodiscard]] bool is_limited() const { return from != 0 || to != UINT64_MAX; }
+
+  std::uint64_t from = 0;
+  std::uint64_t to = UINT64_MAX;
+};
+
 struct DecodeOptions {
   // Whether a tunnel's innermost packet counts, instead of the outermost.
   bool decapsulates = false;
@@ -56,6 +65,9 @@ struct DecodeOptions {
   bool is_hdrx = false;
   // Whether the caller needs PacketDetails. Samples have them in any case.
   bool keeps_details = true;
+  // Other records give no headers, but their templates, rates and losses apply. Only for a caller
+  // without a ledger, which would take them as sent.
+  CountedPeriod period;
 };
 
 }  // namespace trafmat

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "capture/decoding/link_decoder.h"
+#include "capture/decoding/tunnel_decoder.h"
+
 namespace trafmat {
 namespace {
 
@@ -59,6 +62,24 @@ bool is_offloaded_tcp(const NetworkPacket& packet) {
   const std::optional<IpPayload> payload = find_ip_payload(packet);
   return payload && !payload->is_fragment() && payload->protocol == kTcpProtocol &&
          is_left_to_offload(packet, *payload);
+}
+
+bool has_merged_tunnel_datagrams(const CapturedPacket& packet, const NetworkPacket& innermost) {
+  // The least tunnel, IPv4 and UDP headers. Ethernet's padding and checksum are shorter.
+  constexpr std::size_t kMinDatagramBytes = 36;
+  const std::optional<IpPayload> first = find_ip_payload(innermost);
+  if (!first || first->header_bytes + first->wire_bytes + kMinDatagramBytes >
+                    innermost.bytes.size() + innermost.uncaptured_bytes) {
+    return false;
+  }
+  for (std::optional<CapturedPacket> outer = packet; outer;) {
+    const std::optional<IpPayload> payload = find_ip_payload(find_network_packet(*outer, true));
+    outer = payload ? find_tunneled_packet(*payload) : std::nullopt;
+    if (outer && payload->protocol == kUdpProtocol) {
+      return true;
+    }
+  }
+  return false;
 }
 
 std::optional<Segments> count_segments(std::uint8_t protocol, ByteSpan captured,

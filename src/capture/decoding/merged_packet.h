@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "capture/decoding/captured_packet.h"
 #include "capture/decoding/ip_packet.h"
 
 // Segmentation and receive offload show a capture one large packet for many on the wire.
@@ -30,6 +31,11 @@ struct Segments {
 // Returns whether `packet` is TCP that the capturing host left to offload, rather than a copy from
 // the wire. In a tunnel, its segments then share the MTU with the tunnel's headers.
 [[nodiscard]] bool is_offloaded_tcp(const NetworkPacket& packet);
+
+// Returns whether offload merged several datagrams of a UDP tunnel into `packet`. Each has its own
+// inner packet, of which `innermost` is the first.
+[[nodiscard]] bool has_merged_tunnel_datagrams(const CapturedPacket& packet,
+                                               const NetworkPacket& innermost);
 
 // Returns the segments with up to `segment_bytes` of data in a TCP or UDP packet, of
 // which `captured` is a prefix of the `wire_bytes` from the transport header on. Returns nullopt if

@@ -88,6 +88,19 @@ std::size_t CaptureDecoder::decode_packets(std::span<const CapturedPacket> packe
   return packet_count;
 }
 
+Result<std::size_t> CaptureDecoder::decode_records(std::span<const CapturedPacket> packets,
+                                                   HeaderBatch& batch) {
+  if (!options_.period.is_limited()) {
+    return decode_packets(packets, batch);
+  }
+  const auto is_counted = [&](const CapturedPacket& packet) {
+    return options_.period.contains_time(packet.timestamp);
+  };
+  const auto begin = std::ranges::find_if(packets, is_counted);
+  const auto end = std::find_if_not(begin, packets.end(), is_counted);
+  return static_cast<std::size_t>(begin - packets.begin()) + decode_packets({begin, end}, batch);
+}
+
 std::size_t CaptureDecoder::skip_records(std::span<const CapturedPacket> packets) {
   std::size_t header_count = 0;
   while (!packets.empty()) {
@@ -99,6 +112,9 @@ std::size_t CaptureDecoder::skip_records(std::span<const CapturedPacket> packets
 
 std::optional<Segments> CaptureDecoder::count_headers(const CapturedPacket& packet,
                                                       const NetworkPacket& network) const {
+  if (options_.decapsulates && has_merged_tunnel_datagrams(packet, network)) {
+    return std::nullopt;
+  }
   const std::size_t link_mtu = get_mtu(options_);
   const auto get_size = [](const NetworkPacket& part) {
     return part.bytes.size() + part.uncaptured_bytes;

@@ -24,9 +24,7 @@ class CaptureDecoder final : public RecordDecoder {
 
   void begin_input(const DecodedInputTraits& /*traits*/) override { merged_packet_count_ = 0; }
   Result<std::size_t> decode_records(std::span<const CapturedPacket> packets,
-                                     HeaderBatch& batch) override {
-    return decode_packets(packets, batch);
-  }
+                                     HeaderBatch& batch) override;
   std::size_t skip_records(std::span<const CapturedPacket> packets) override;
   void add_statistics(InputStatistics& statistics) const override {
     statistics.merged_packet_count += merged_packet_count_;

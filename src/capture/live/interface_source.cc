@@ -122,10 +122,9 @@ class InterfaceSource final : public RecordSource {
         min_time_ = min_time_ == 0 ? time : std::min(min_time_, time);
       }
       packets_.clear();
-      std::vector<std::pair<std::size_t, Segments>> merged_packets;
-      const std::size_t merged_count = ring->read_block(packets_, merged_packets);
-      merged_count_ += merged_count;
-      loss_.unknown_loss_count += merged_count;
+      const MergedPackets merged = ring->read_block(decapsulates_, packets_);
+      merged_count_ += merged.unsegmented_count;
+      loss_ += merged.loss;
       probe_.inspect_packets(packets_);
       for (std::span<const CapturedPacket> packets = packets_; !packets.empty();) {
         packets = packets.subspan(decoder_.decode_packets(packets, block_));
@@ -134,7 +133,7 @@ class InterfaceSource final : public RecordSource {
       }
       if (!details_.empty()) {
         const std::span block_details = std::span(details_).last(packets_.size());
-        for (const auto& [index, segments] : merged_packets) {
+        for (const auto& [index, segments] : merged.segmented) {
           segments.divide_length(block_details.subspan(index, segments.count));
         }
       }

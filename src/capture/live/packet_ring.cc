@@ -13,6 +13,7 @@
 
 #include "capture/decoding/link_decoder.h"
 #include "capture/decoding/merged_packet.h"
+#include "capture/decoding/tunnel_decoder.h"
 
 namespace trafmat {
 namespace {
@@ -56,23 +57,45 @@ bool is_written(const tpacket3_hdr& header) { return (header.tp_status & TP_STAT
   return {link_layer, packet.bytes.subspan(header_bytes), packet.wire_bytes - header_bytes};
 }
 
-// `frame` is from the link header on, and `packet` is the same one for decoding.
-[[gnu::noinline]] std::optional<Segments> count_merged_segments(const OffloadHeader& offload,
-                                                                const CapturedPacket& frame,
-                                                                const CapturedPacket& packet) {
+// Returns the protocol, the bytes and the size of the transport packet that was merged. `frame` is
+// from the link header on, and `packet` is the same one for decoding.
+std::optional<IpPayload> find_merged_payload(const OffloadHeader& offload,
+                                             const CapturedPacket& frame,
+                                             const CapturedPacket& packet) {
   const std::uint8_t protocol =
       offload.segmentation_type == OffloadHeader::kUdpSegmentation ? kUdpProtocol : kTcpProtocol;
   // The checksum starts at the transport header that was merged, even inside a tunnel.
   if ((offload.flags & OffloadHeader::kNeedsChecksum) != 0) {
     const std::size_t start = offload.checksum_start;
-    return count_segments(protocol, frame.bytes.subspan(std::min(start, frame.bytes.size())),
-                          frame.wire_bytes - start, offload.segment_bytes);
+    return IpPayload{.protocol = protocol,
+                     .bytes = frame.bytes.subspan(std::min(start, frame.bytes.size())),
+                     .wire_bytes = frame.wire_bytes - start};
   }
   const std::optional<IpPayload> payload = find_ip_payload(find_network_packet(packet));
-  if (!payload || payload->protocol != protocol) {
-    return std::nullopt;
+  return payload && payload->protocol == protocol ? payload : std::nullopt;
+}
+
+// Repeats the merged packets.back() for each of its other segments, or adds them to merged.loss.
+[[gnu::noinline]] void append_segments(const OffloadHeader& offload, const CapturedPacket& frame,
+                                       bool decapsulates, std::vector<CapturedPacket>& packets,
+                                       MergedPackets& merged) {
+  const CapturedPacket packet = packets.back();
+  const std::optional<IpPayload> payload = find_merged_payload(offload, frame, packet);
+  const std::optional<Segments> segments =
+      payload ? count_segments(payload->protocol, payload->bytes, payload->wire_bytes,
+                               offload.segment_bytes)
+              : std::nullopt;
+  if (!segments) {
+    ++merged.unsegmented_count;
+    ++merged.loss.unknown_loss_count;
+  } else if (decapsulates && find_tunneled_packet(*payload)) {
+    // The snapshot ends before the inner packets of the other segments.
+    ++merged.unsegmented_count;
+    merged.loss.packet_count += segments->count - 1;
+  } else {
+    merged.segmented.emplace_back(packets.size() - 1, *segments);
+    packets.insert(packets.end(), segments->count - 1, packet);
   }
-  return count_segments(protocol, payload->bytes, payload->wire_bytes, offload.segment_bytes);
 }
 
 }  // namespace
@@ -154,15 +177,14 @@ std::optional<std::uint64_t> PacketRing::find_next_block_time() const {
              : std::uint64_t{first.tp_sec} * 1'000'000'000 + first.tp_nsec;
 }
 
-std::size_t PacketRing::read_block(
-    std::vector<CapturedPacket>& packets,
-    std::vector<std::pair<std::size_t, Segments>>& merged_packets) const {
+MergedPackets PacketRing::read_block(bool decapsulates,
+                                     std::vector<CapturedPacket>& packets) const {
   // Another core wrote the records, and each one's address depends on the previous length.
   constexpr std::size_t kPrefetchDistanceBytes = 2048;
   const tpacket_hdr_v1& block =
       reinterpret_cast<const tpacket_block_desc*>(get_next_block())->hdr.bh1;
   const std::uint8_t* record = get_next_block() + block.offset_to_first_pkt;
-  std::size_t uncounted_count = 0;
+  MergedPackets merged;
   for (std::uint32_t remaining = block.num_pkts; remaining > 0; --remaining) {
     for (const std::size_t offset : {0, 64, 128}) {
       __builtin_prefetch(record + kPrefetchDistanceBytes + offset);
@@ -183,17 +205,12 @@ std::size_t PacketRing::read_block(
     }
     const auto offload = load_unaligned<OffloadHeader>(bytes - sizeof(OffloadHeader));
     if (offload.segmentation_type != 0) [[unlikely]] {
-      const std::optional<Segments> segments = count_merged_segments(
-          offload, {LinkLayer::kOther, {bytes, header.tp_snaplen}, header.tp_len}, packet);
-      if (segments) {
-        merged_packets.emplace_back(packets.size() - 1, *segments);
-        packets.insert(packets.end(), segments->count - 1, CapturedPacket(packet));
-      }
-      uncounted_count += segments ? 0 : 1;
+      append_segments(offload, {LinkLayer::kOther, {bytes, header.tp_snaplen}, header.tp_len},
+                      decapsulates, packets, merged);
     }
     record += header.tp_next_offset;
   }
-  return uncounted_count;
+  return merged;
 }
 
 void PacketRing::release_block() {

@@ -12,8 +12,16 @@
 #include "capture/decoding/captured_packet.h"
 #include "capture/decoding/merged_packet.h"
 #include "common/file.h"
+#include "common/packet_loss.h"
 
 namespace trafmat {
+
+// The packets of one block that offload merged.
+struct MergedPackets {
+  std::vector<std::pair<std::size_t, Segments>> segmented;  // With the index of the first segment.
+  std::size_t unsegmented_count = 0;                        // These count once each.
+  PacketLoss loss;                                          // Their other segments.
+};
 
 // A packet socket whose packets the kernel writes to shared memory, in blocks (TPACKET_V3).
 class PacketRing {
@@ -40,10 +48,8 @@ class PacketRing {
 
   // Appends the packets of the next block, which must be ready. They are valid until
   // release_block(). A packet that offload merged is appended once for each of its segments,
-  // and listed in `merged_packets` with its first index. Returns the number of such packets whose
-  // segments cannot be counted.
-  std::size_t read_block(std::vector<CapturedPacket>& packets,
-                         std::vector<std::pair<std::size_t, Segments>>& merged_packets) const;
+  // unless their number is unknown, or `decapsulates` is set and each has its own inner packet.
+  MergedPackets read_block(bool decapsulates, std::vector<CapturedPacket>& packets) const;
   void release_block();
 
   // Returns the number of packets that found the ring full since the previous call.

@@ -157,7 +157,8 @@ class IpfixDecoder final : public SampleDecoder {
   explicit IpfixDecoder(const DecodeOptions& options)
       : decapsulates_(options.decapsulates),
         allows_unknown_rate_(options.allows_unknown_rate),
-        default_rate_(options.ipfix_sampling_rate) {}
+        default_rate_(options.ipfix_sampling_rate),
+        period_(options.period) {}
 
   [[nodiscard]] std::unique_ptr<SampleDecoder> clone() const override {
     return std::make_unique<IpfixDecoder>(*this);
@@ -170,7 +171,7 @@ class IpfixDecoder final : public SampleDecoder {
     IpfixSequence::Message message{.export_time = reader.read_u32(), .sequence = reader.read_u32()};
     const std::uint32_t domain_id = reader.read_u32();
     if (version != kVersion || reader.is_overrun() || message_bytes < kMessageHeaderBytes) {
-      ++statistics_.ignored_packet_count;
+      ignore_datagram(datagram);
       return;
     }
     const auto& [address, port] = datagram.sender;
@@ -486,9 +487,13 @@ class IpfixDecoder final : public SampleDecoder {
                                      : kUnsupportedHeader;
     const std::uint32_t rate =
         record.sampling_rate != 0 ? record.sampling_rate : find_rate(record.scope, domain);
+    const bool is_counted = period_.contains_time(time_);
     if (rate != 0) {
       record_known_rate(rate);
-      append_headers({&header, 1}, rate, domain, batch);
+      append_headers({&header, is_counted ? 1U : 0U}, rate, domain, batch);
+      return;
+    }
+    if (!is_counted) {
       return;
     }
     if (domain.held_records.size() >= kMaxHeldScopeCount &&
@@ -577,6 +582,7 @@ class IpfixDecoder final : public SampleDecoder {
   bool decapsulates_;
   bool allows_unknown_rate_;
   std::uint32_t default_rate_;
+  CountedPeriod period_;
   bool has_known_rate_ = false;
   CaptureTime time_ = 0;  // Of the current message.
   // By source address, source port and observation domain id.

@@ -114,6 +114,16 @@ class SampleDecoder {
     }
   }
 
+  // Counts a datagram of another protocol.
+  void ignore_datagram(const SampleDatagram& datagram) {
+    constexpr std::size_t kMinNetflowBytes = 20;
+    const ByteSpan bytes = datagram.bytes;
+    ++statistics_.ignored_packet_count;
+    if (bytes.size() >= kMinNetflowBytes && bytes[0] == 0 && (bytes[1] == 5 || bytes[1] == 9)) {
+      ++statistics_.netflow_datagram_count;
+    }
+  }
+
   // Counts a datagram that is no duplicate once, as malformed unless its last part is well formed.
   void count_datagram(const SampleDatagram& datagram, bool is_malformed) {
     if (datagram.decoded_bytes == 0) {

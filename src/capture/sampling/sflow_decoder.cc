@@ -49,7 +49,8 @@ class SflowDecoder final : public SampleDecoder {
   explicit SflowDecoder(const DecodeOptions& options)
       : decapsulates_(options.decapsulates),
         direction_(options.sflow_direction),
-        excluded_ports_(options.sflow_excluded_ports) {}
+        excluded_ports_(options.sflow_excluded_ports),
+        period_(options.period) {}
 
   [[nodiscard]] std::unique_ptr<SampleDecoder> clone() const override {
     return std::make_unique<SflowDecoder>(*this);
@@ -59,7 +60,7 @@ class SflowDecoder final : public SampleDecoder {
     PacketReader reader(datagram.bytes);
     const auto [version, address_type] = reader.read_words<2>();
     if (version != kVersion || address_type >= kAddressBytes.size()) {
-      ++statistics_.ignored_packet_count;
+      ignore_datagram(datagram);
       return;
     }
     const ByteSpan address = reader.read_bytes(kAddressBytes[address_type]);
@@ -104,7 +105,9 @@ class SflowDecoder final : public SampleDecoder {
     } else {
       stream.track_remainder(sequence);
     }
-    if (!decode_samples(datagram, reader, exporter, batch)) {
+    HeaderBatch uncounted;
+    if (!decode_samples(datagram, reader, exporter,
+                        period_.contains_time(time_) ? batch : uncounted)) {
       stream.track_damage(sequence, get_context());
     }
     open_gap_count_ += index && stream.has_open_gap() ? 1 : 0;
@@ -404,6 +407,7 @@ class SflowDecoder final : public SampleDecoder {
   bool decapsulates_;
   SflowDirection direction_;
   std::optional<std::set<SflowPort>> excluded_ports_;
+  CountedPeriod period_;
   CaptureTime time_ = 0;                                               // Of the current datagram.
   std::map<SubAgent, std::uint32_t> max_sequences_;                    // From all senders.
   ExporterTable<std::pair<SubAgent, IpAddress>, Exporter> exporters_;  // Also by sender.

@@ -164,3 +164,21 @@ def test_merged_packet_in_an_encapsulation_counts_as_its_segments(tmp_path, enca
                                  1_700_000_000, 0, len(frame), len(frame)) + frame)
 
     check_valid_count(analyze_file(path, "--mtu=1500"), 11)
+
+
+@pytest.mark.parametrize("inner_size, datagram_count, trailer_size, expected_loss_count", [
+    (1000, 32, 0, 1), (40, 2, 0, 1), (1400, 1, 0, 0), (20, 1, 30, 0)])
+def test_merged_tunnel_datagrams_are_a_loss(
+        tmp_path, inner_size, datagram_count, trailer_size, expected_loss_count):
+    payload = b"".join(
+        struct.pack(">BBHI", 0x30, 255, inner_size, 1) + make_ip_packet(
+            source, 1, bytes(inner_size - 20)) + bytes(trailer_size)
+        for source in range(datagram_count))
+    packet = make_ip_packet(99, 17, struct.pack(">4H", 2152, 2152, 8 + len(payload), 0) + payload)
+    path = tmp_path / "0.pcap"
+    path.write_bytes(struct.pack("<IHH8I", 0xA1B2C3D4, 2, 4, 0, 0, 64, 101,
+                                 1_700_000_000, 0, len(packet[:64]), len(packet)) + packet[:64])
+
+    report = analyze_file(path, "--decapsulate", "--mtu=1500")
+
+    assert (report["valid_packets"], report.get("unknown_losses", 0)) == (1, expected_loss_count)

@@ -4,6 +4,7 @@
 #include <linux/if_tun.h>
 #include <net/if.h>
 #include <netinet/in.h>
+#include <netinet/udp.h>
 #include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -20,12 +21,12 @@ namespace trafmat {
 namespace {
 
 // Returns a UDP socket that is connected to itself, after enabling the loopback interface.
-FileDescriptor open_loopback_socket() {
+FileDescriptor open_loopback_socket(std::uint16_t port = 5000) {
   FileDescriptor descriptor(socket(AF_INET, SOCK_DGRAM, 0));
   ifreq request{.ifr_ifrn = {"lo"}};
   request.ifr_flags = IFF_UP;
   EXPECT_EQ(ioctl(descriptor.get(), SIOCSIFFLAGS, &request), 0);
-  const sockaddr_in address{AF_INET, htons(5000), {htonl(INADDR_LOOPBACK)}};
+  const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
   const auto* generic_address = reinterpret_cast<const sockaddr*>(&address);
   EXPECT_EQ(bind(descriptor.get(), generic_address, sizeof(address)), 0);
   EXPECT_EQ(connect(descriptor.get(), generic_address, sizeof(address)), 0);
@@ -130,6 +131,39 @@ TEST(InterfaceSourceTest, MergedPacketCountsAsItsSegments) {
                 (std::vector<std::uint32_t>{1, 2, 2, 2, 3, 3, 3, 3}));
     }
   });
+}
+
+TEST(InterfaceSourceTest, MergedTunnelDatagramsAreNotCopiesOfTheFirstInnerPacket) {
+  std::jthread([] {
+    if (unshare(CLONE_NEWNET) != 0) {
+      GTEST_SKIP() << "creating a network namespace requires CAP_SYS_ADMIN";
+    }
+    constexpr std::uint16_t kGtpPort = 2152;
+    std::string datagrams;
+    for (const std::uint32_t source : {1, 2, 3, 4}) {
+      datagrams +=
+          encode_u32({0x30FF0000 + 120, 1}) + make_ipv4_packet(source, 9, 1, std::string(100, 0));
+    }
+    const FileDescriptor sender = open_loopback_socket(kGtpPort);
+    const int segment_bytes = static_cast<int>(datagrams.size() / 4);
+    ASSERT_EQ(setsockopt(sender.get(), SOL_UDP, UDP_SEGMENT, &segment_bytes, sizeof(int)), 0);
+    const auto capture_datagrams = [&](bool decapsulates) {
+      const StopFlag stop = true;
+      const auto source =
+          open_interface_source("lo", stop, {.decapsulates = decapsulates}, {1, 1 << 20}).value();
+      EXPECT_TRUE(write_all(sender.get(), as_byte_span(datagrams)).ok());
+      return read_all_headers(*source);
+    };
+    const DecodedInput outer = capture_datagrams(false);
+    if (outer.statistics.kernel_drop_count == 1U) {
+      GTEST_SKIP() << "a ring describes merged UDP since Linux 6.2";
+    }
+    EXPECT_EQ(list_sources(outer), std::vector<std::uint32_t>(4, INADDR_LOOPBACK));
+    const DecodedInput inner = capture_datagrams(true);
+    EXPECT_EQ(list_sources(inner), std::vector<std::uint32_t>{1});
+    EXPECT_EQ(inner.total_loss, PacketLoss{3});
+    EXPECT_EQ(inner.statistics.merged_packet_count, 1U);
+  }).join();
 }
 
 TEST(InterfaceSourceTest, MergedPacketThatTheKernelCannotDescribeIsLostAndNotInvented) {

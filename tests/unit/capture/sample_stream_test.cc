@@ -76,6 +76,7 @@ class Feed {
     for (std::size_t index = 0; index < batch.headers.size(); ++index) {
       samples.emplace_back(batch.headers[index].source, batch.sampling_rates[index]);
     }
+    std::ranges::copy(batch.details, std::back_inserter(details));
     loss += batch.loss;
     if (decoder->has_changed_state()) {
       snapshot = decoder->serialize_state();
@@ -85,6 +86,7 @@ class Feed {
 
   std::unique_ptr<RecordDecoder> decoder;
   std::vector<std::pair<std::uint32_t, std::uint32_t>> samples;  // Source addresses and rates.
+  std::vector<PacketDetails> details;
   PacketLoss loss;
   std::string snapshot;
   std::size_t snapshot_count = 0;
@@ -401,6 +403,41 @@ TEST(IpfixStreamTest, ReplacementDoesNotSendTheHeldRecordsOfAnUnclosedStream) {
         feed.read_records(make_record(1, make_ipfix_configuration(kRate) + data),
                           {.is_socket = true, .is_stream = true, .follows_unclosed_stream = true}));
     EXPECT_EQ(feed.samples.size(), 1U);
+  }
+}
+
+TEST(IpfixStreamTest, SnapshotKeepsTheDetailsOfTheFirst16384HeldRecords) {
+  constexpr std::uint32_t kDetailCount = 16'384;
+  constexpr std::uint32_t kRecordCount = kDetailCount + 10;
+  std::vector<Record> records;
+  for (std::uint32_t sequence = 0; sequence <= kRecordCount; ++sequence) {
+    const std::string sets =
+        sequence == kRecordCount
+            ? make_ipfix_configuration(kRate)
+            : (sequence == 0 ? make_ipfix_set(2, encode_u16({256, 2, 82, 1, 313, 20})) : "") +
+                  make_ipfix_set(256, "x" + make_ipv4_header(sequence, 9));
+    records.push_back({make_udp_packet(make_ipfix_message(sequence, sets)), kStartTime + sequence});
+  }
+  for (const bool restarts : {false, true}) {
+    Feed feed(InputFormat::kIpfix);
+    ASSERT_OK(feed.read_records(Records(records).first(kRecordCount)));
+    ASSERT_OK(feed.finish_input(true));
+    ASSERT_TRUE(feed.samples.empty());
+    if (restarts) {
+      feed.restart_process();
+    }
+    ASSERT_OK(feed.read_records(Records(records).last(1)));
+    ASSERT_OK(feed.finish_input(false));
+
+    EXPECT_TRUE(feed.loss.is_empty());
+    ASSERT_EQ(feed.samples.size(), kRecordCount);
+    for (std::uint32_t index = 0; index < kRecordCount; ++index) {
+      const PacketDetails expected = restarts && index >= kDetailCount
+                                         ? PacketDetails{}
+                                         : PacketDetails{20, Service::without_ports(17)};
+      ASSERT_EQ(feed.samples[index], std::pair(index, kRate));
+      ASSERT_EQ(feed.details.at(index), expected) << "index=" << index;
+    }
   }
 }
 
