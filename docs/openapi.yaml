@@ -859,6 +859,20 @@ components:
         unknown_losses: {type: integer, format: int64, minimum: 0, description: Further losses whose size is unknown.}
         sampling_rate: {type: integer, minimum: 1, nullable: true, description: Packets on the wire per counted packet. Null if that varies.}
         unobserved_seconds: {type: number, minimum: 0, description: "Time that no continuous input covered, summed over the feeds. Absent in windows of releases up to 0.3.0."}
+        skipped_by_reason:
+          type: object
+          nullable: true
+          description: >-
+            The packets that are in no matrix, in the unit of valid_packets, for each reason that has any. Absent if there are none,
+            and in windows of releases up to 0.3.0. Null in a cut of mixed sampling rates.
+          properties:
+            not_ip: {$ref: "#/components/schemas/Count"}
+            ipv6: {$ref: "#/components/schemas/Count"}
+            truncated: {$ref: "#/components/schemas/Count"}
+            malformed: {$ref: "#/components/schemas/Count"}
+            unsupported_encapsulation: {$ref: "#/components/schemas/Count"}
+            other: {$ref: "#/components/schemas/Count"}
+            unknown: {type: integer, format: int64, minimum: 0, description: In windows that have packets of a release up to 0.3.0}
     Window:
       type: object
       allOf: [{$ref: "#/components/schemas/Quality"}]

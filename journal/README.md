@@ -103,6 +103,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [drill-down](drill-down.md) | Rows, columns and heat maps are selected from the owners' layers |
 | [labels](labels.md) | Label tables are records of a log, and shards return the totals of all labels |
 | [bytes-and-ports](bytes-and-ports.md) | One optional table per layer; two to three times the CPU time, above the targets |
+| [skipped-packets](skipped-packets.md) | Counts by reason at each window boundary, in the frame's tables |
 | [partial-window-reads](partial-window-reads.md) | Small windows are decoded from cached parts in a few jobs, instead of a step per feed |
 | [export-pipeline](export-pipeline.md) | Exports stream in pages, with bounded memory |
 

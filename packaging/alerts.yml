@@ -167,6 +167,15 @@ groups:
         expr: >-
           max by (prefix_length)
           (trafmat_traffic_max_destination_prefix_bytes{prefix_length=~"24|32"}) > 0
+      # The series moves with the feed's leader, so rate() would miss the minute of a failover.
+      - record: trafmat:skipped_packets:rate
+        expr: >-
+          (max by (feed, feed_name, reason) (trafmat_feed_skipped_by_reason)
+          - on (feed, reason) group_left
+          max by (feed, reason) (trafmat_feed_skipped_by_reason offset 1m))
+          * on (feed) group_left max by (feed) (trafmat_feed_sampling_rate) / 60
+          and on (feed) max by (feed) (trafmat_feed_seen_packets)
+          > max by (feed) (trafmat_feed_seen_packets offset 1m)
       - alert: TrafmatScanner
         expr: >-
           trafmat:fan_out:peak > 10000 and (
@@ -200,6 +209,16 @@ groups:
           summary: >-
             One /{{ $labels.prefix_length }} received {{ $value | humanize }}B in 5 s;
             trafmat query --from=-1m --weight bytes --group {{ $labels.prefix_length }} names it
+      # No matrix has these packets, so this is the only alert for an IPv6 flood.
+      - alert: TrafmatSkippedFlood
+        expr: >-
+          trafmat:skipped_packets:rate > 1e5
+          > 4 * quantile_over_time(0.5, trafmat:skipped_packets:rate[1d])
+        labels: { severity: warning }
+        annotations:
+          summary: >-
+            Feed {{ $labels.feed }} skips {{ $value | humanize }} packets/s as {{ $labels.reason }},
+            which no matrix shows
       # A prefix that also had a large share an hour ago is the network's own. TrafmatPacketFlood
       # covers a prefix whose packets go mostly to one address.
       - alert: TrafmatPrefixFlood

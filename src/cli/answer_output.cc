@@ -71,7 +71,7 @@ void print_answer_tables(const json::object& answer) {
     fmt::print("\n");
   }
   for (const auto& field : answer) {
-    if (is_total(field) || field.key() == "label_version") {
+    if (is_total(field) || field.key() == "label_version" || field.key() == "skipped_by_reason") {
       fmt::print("{:<24} {}\n", std::string_view(field.key()), format_cell(field.value()));
     }
   }

@@ -126,7 +126,7 @@ void print_history(bool has_all_metrics, const json::value& response, OutputForm
   if (response.as_object().contains("level")) {
     columns = flatten_answers(points, has_all_metrics);
     columns.insert(columns.end(), {"lost_packets", "unknown_losses", "sampling_rate",
-                                   "skipped_windows", "unobserved_seconds"});
+                                   "skipped_windows", "unobserved_seconds", "skipped_by_reason"});
   }
   for (json::value& point : points) {
     flatten_step(point.as_object());

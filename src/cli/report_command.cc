@@ -74,7 +74,11 @@ void print_report_csv(const json::object& report) {
   for (const json::value& feed : report.at("feeds").as_array()) {
     for (const auto& [name, value] : feed.as_object()) {
       if (name != "feed" && name != "name") {
-        add_row({{"feed", feed.at("feed")}, {"value", value}}, "feed/" + std::string(name));
+        Table fields;
+        flatten_fields(value, "feed/" + std::string(name), fields);
+        for (const auto& field : fields) {
+          add_row({{"feed", feed.at("feed")}, {"value", field[1]}}, field[0]);
+        }
       }
     }
   }

@@ -60,6 +60,11 @@ std::string format_cell(const boost::json::value& value) {
     return absl::StrJoin(value.get_array(), " ",
                          [](std::string* text, const auto& item) { *text += format_cell(item); });
   }
+  if (value.is_object()) {
+    return absl::StrJoin(value.get_object(), " ", [](std::string* text, const auto& field) {
+      *text += fmt::format("{}:{}", std::string_view(field.key()), format_cell(field.value()));
+    });
+  }
   if (value.is_double()) {
     return fmt::format("{}", value.get_double());
   }

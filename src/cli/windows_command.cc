@@ -21,7 +21,8 @@ void print_windows(const json::value& response, OutputFormat format) {
   }
   print_table(make_table(windows, {"feed", "index", "valid_begin", "valid_end", "sequence_begin",
                                    "sequence_end", "time_begin", "time_end", "lost_packets",
-                                   "unknown_losses", "sampling_rate", "unobserved_seconds"}),
+                                   "unknown_losses", "sampling_rate", "unobserved_seconds",
+                                   "skipped_by_reason"}),
               format);
 }
 

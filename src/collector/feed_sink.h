@@ -60,7 +60,7 @@ class FeedSink {
   virtual Status submit_commit(const FeedCommit& commit) = 0;
 
   // Blocks until all headers, losses and closes are acknowledged, and the ledger updates that
-  // require a frame. Other trailing updates stay pending.
+  // require a frame. Other trailing updates accompany a close, and stay pending.
   virtual Status flush() = 0;
 };
 

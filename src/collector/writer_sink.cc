@@ -8,6 +8,7 @@
 
 #include "capture/status_counts.h"
 #include "common/random_id.h"
+#include "feed_protocol/methods.h"
 
 namespace trafmat {
 namespace {
@@ -40,6 +41,27 @@ BatchMetadata make_batch_metadata(const FeedCommit& commit, std::uint64_t stream
     extent.set_max_time(commit.extent.max_time);
   }
   return metadata;
+}
+
+void take_closes(const std::set<std::uint64_t>& open_streams, BatchMetadata& metadata,
+                 wire::OpenSessionRequest& request) {
+  for (const std::uint64_t stream : std::exchange(metadata.closed_streams, {})) {
+    if (open_streams.contains(stream)) {
+      request.add_closed_streams(stream);
+    }
+  }
+  std::size_t update_bytes = 0;
+  for (const auto& [key, value] : metadata.ledger_updates) {
+    update_bytes += kLedgerKeyBytes + value.size();
+  }
+  if (request.closed_streams().empty() || update_bytes > kMaxPendingLedgerBytes / 2) {
+    return;
+  }
+  for (const auto& [key, value] : metadata.ledger_updates) {
+    wire::LedgerUpdate& update = *request.add_ledger_updates();
+    update.set_key(key);
+    update.set_value(value);
+  }
 }
 
 WriterSink::WriterSink(Runtime& runtime, SessionWriter& writer, std::uint32_t sampling_rate,
@@ -150,13 +172,8 @@ Status WriterSink::submit_pending() {
 Status WriterSink::flush() {
   TRAFMAT_TRY(submit_pending());
   TRAFMAT_TRY(runtime_.run_blocking(writer_.flush()));
-  const std::set<std::uint64_t> open_streams = writer_.get_status().open_streams;
   wire::OpenSessionRequest request;
-  for (const std::uint64_t stream : std::exchange(pending_.metadata.closed_streams, {})) {
-    if (open_streams.contains(stream)) {
-      request.add_closed_streams(stream);
-    }
-  }
+  take_closes(writer_.get_status().open_streams, pending_.metadata, request);
   if (request.closed_streams_size() != 0) {
     TRAFMAT_TRY(runtime_.run_blocking(writer_.continue_session(std::move(request))));
   }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <mutex>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -20,6 +21,11 @@ struct SinkStatistics {
 
 // `stream_id` is 0 for a commit of a file.
 [[nodiscard]] BatchMetadata make_batch_metadata(const FeedCommit& commit, std::uint64_t stream_id);
+
+// Moves the closes of `metadata` that `open_streams` has to `request`. With any, it copies the
+// ledger updates, such as an input's last keys, because no frame may follow.
+void take_closes(const std::set<std::uint64_t>& open_streams, BatchMetadata& metadata,
+                 wire::OpenSessionRequest& request);
 
 // Converts commits to the feed's sampling rate, and submits them to a writer. Commits require its
 // open session.

@@ -40,6 +40,8 @@ inline constexpr Duration kLeaderCallTimeout = std::chrono::seconds(15);
 // kLedgerKeyBytes plus the size of its value.
 inline constexpr std::size_t kMaxLedgerBytes = std::size_t{8} << 20;
 inline constexpr std::size_t kLedgerKeyBytes = 80;
+// The limit on the updates that await a record, which etcd stores. A close has at most half of it.
+inline constexpr std::size_t kMaxPendingLedgerBytes = std::size_t{1} << 20;
 // The ledger key that a collector sets once it has imported the feed's wire::LegacyInputs.
 inline constexpr std::uint64_t kLegacyImportKey = 0x6c65'6761'6379'0000;
 // The limit on a feed's open streams, and on each list of stream ids in a request.

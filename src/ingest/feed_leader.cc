@@ -96,6 +96,7 @@ Task<Result<wire::OpenSessionResponse>> FeedLeader::open_session(
     co_return co_await confirm_refusal(session.error());
   }
   state_.change_streams(request);
+  update_ledger_reservation();
   *response.mutable_session() = *session;
   response.set_next_sequence(state_.get_end().sequence);
   response.set_next_valid_offset(state_.get_end().valid_offset);

@@ -18,8 +18,9 @@ std::size_t count_value_bytes(std::string_view value) {
   return value.empty() ? 0 : kLedgerKeyBytes + value.size();
 }
 
-ValueViews select_last_values(const LedgerUpdates& updates) {
-  ValueViews values;
+ValueViews select_last_values(const std::map<std::uint64_t, std::string>& pending_values,
+                              const LedgerUpdates& updates) {
+  ValueViews values(pending_values.begin(), pending_values.end());
   for (const wire::LedgerUpdate& update : updates) {
     values[update.key()] = update.value();
   }
@@ -71,6 +72,31 @@ void FeedLedger::abandon_load() {
   finish_load();
 }
 
+Status FeedLedger::add_pending_updates(const LedgerUpdates& updates) {
+  TRAFMAT_TRY(check_updates(updates));
+  std::size_t pending_bytes = 0;
+  for (const auto& [key, value] : select_last_values(pending_values_, updates)) {
+    pending_bytes += kLedgerKeyBytes + value.size();
+  }
+  if (pending_bytes > kMaxPendingLedgerBytes) {
+    return make_error(ErrorCode::kTooLarge,
+                      "pending ledger updates of {} bytes exceed the limit of {}", pending_bytes,
+                      kMaxPendingLedgerBytes);
+  }
+  for (const wire::LedgerUpdate& update : updates) {
+    pending_values_[update.key()] = update.value();
+  }
+  return {};
+}
+
+LedgerUpdates FeedLedger::copy_pending_updates() const {
+  LedgerUpdates updates;
+  for (const auto& [key, value] : pending_values_) {
+    add_update(key, value, updates);
+  }
+  return updates;
+}
+
 Status FeedLedger::check_updates(const LedgerUpdates& updates) const {
   std::size_t update_bytes = 0;
   for (const wire::LedgerUpdate& update : updates) {
@@ -81,7 +107,7 @@ Status FeedLedger::check_updates(const LedgerUpdates& updates) const {
                       update_bytes, kMaxLedgerBytes);
   }
   std::size_t table_bytes = byte_count_;
-  for (const auto& [key, value] : select_last_values(updates)) {
+  for (const auto& [key, value] : select_last_values(pending_values_, updates)) {
     const auto entry = values_.find(key);
     table_bytes += count_value_bytes(value);
     table_bytes -= entry != values_.end() ? count_value_bytes(entry->second) : 0;
@@ -102,7 +128,7 @@ bool FeedLedger::requires_snapshot(OffsetRange valid) const {
 
 wire::LedgerPosition FeedLedger::write_record(const LedgerUpdates& updates,
                                               LogRecord& record) const {
-  ValueViews values = select_last_values(updates);
+  ValueViews values = select_last_values(pending_values_, updates);
   // A record that overwrites every key of its predecessor replaces it in the chain.
   const bool replaces_last =
       last_record_ && std::ranges::all_of(last_record_->keys,
@@ -148,6 +174,7 @@ void FeedLedger::accept_record(const LogRecord& record, const wire::LedgerPositi
   std::optional<wire::LedgerRecord> message = parse_ledger_record(record);
   TRAFMAT_CHECK(message.has_value());
   position_ = position;
+  pending_values_.clear();
   last_record_ = LastRecord{.previous_sequence_end = message->previous_sequence_end()};
   if (message->previous_sequence_end() == 0) {
     values_.clear();
@@ -161,11 +188,28 @@ void FeedLedger::accept_record(const LogRecord& record, const wire::LedgerPositi
 
 LedgerUpdates FeedLedger::copy_table() const {
   TRAFMAT_CHECK(is_loaded());
+  ValueViews values = select_last_values(pending_values_, {});
+  values.insert(values_.begin(), values_.end());
   LedgerUpdates table;
-  for (const auto& [key, value] : values_) {
-    add_update(key, value, table);
+  for (const auto& [key, value] : values) {
+    if (!value.empty()) {
+      add_update(key, value, table);
+    }
   }
   return table;
+}
+
+bool FeedLedger::has_key(std::uint64_t key) const {
+  const auto pending = pending_values_.find(key);
+  return pending != pending_values_.end() ? !pending->second.empty() : values_.contains(key);
+}
+
+std::size_t FeedLedger::get_byte_count() const {
+  std::size_t byte_count = byte_count_;
+  for (const auto& [key, value] : pending_values_) {
+    byte_count += count_value_bytes(value);
+  }
+  return byte_count;
 }
 
 void FeedLedger::set_value(std::uint64_t key, std::string value) {

@@ -35,6 +35,11 @@ class FeedLedger {
   // Ends the load without that record and its predecessors.
   void abandon_load();
 
+  // Changes the table at once, and leaves the updates to the next record. Returns kTooLarge, and
+  // changes nothing, as check_updates() does or beyond kMaxPendingLedgerBytes.
+  Status add_pending_updates(const LedgerUpdates& updates);
+  [[nodiscard]] LedgerUpdates copy_pending_updates() const;
+
   // Returns kTooLarge if `updates`, or the table that they enlarge, exceed kMaxLedgerBytes.
   [[nodiscard]] Status check_updates(const LedgerUpdates& updates) const;
   // Whether the record of `valid` must have a snapshot, because retention could otherwise delete
@@ -50,12 +55,12 @@ class FeedLedger {
 
   // These two require is_loaded(). The table is ordered by key.
   [[nodiscard]] LedgerUpdates copy_table() const;
-  [[nodiscard]] bool has_key(std::uint64_t key) const { return values_.contains(key); }
+  [[nodiscard]] bool has_key(std::uint64_t key) const;
 
   // As OpenSessionResponse::lost_ledger_time.
   [[nodiscard]] UnixMicros get_lost_time() const { return position_.lost_time(); }
   // Approximates the memory of the table.
-  [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
+  [[nodiscard]] std::size_t get_byte_count() const;
 
  private:
   // The newest record with updates, if this leader wrote it.
@@ -70,7 +75,8 @@ class FeedLedger {
   wire::LedgerPosition position_;
   // Until the load ends, an empty value is a deletion that hides the key's older values.
   std::map<std::uint64_t, std::string> values_;
-  std::size_t byte_count_ = 0;
+  std::size_t byte_count_ = 0;                           // Of values_.
+  std::map<std::uint64_t, std::string> pending_values_;  // They replace or delete those of values_.
   std::uint64_t unloaded_sequence_end_ = 0;
   UnixMicros unloaded_time_ = 0;  // No unloaded record is later.
   std::optional<LastRecord> last_record_;

@@ -1,6 +1,7 @@
 #include "ingest/feed_state.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "feed_protocol/methods.h"
@@ -63,6 +64,18 @@ void record_annotations(const wire::FrameAnnotations& annotations, OffsetRange v
   *checkpoint.mutable_open_streams() = annotations.open_streams();
 }
 
+void record_skipped_suffixes(const FrameView& frame, wire::FeedCheckpoint& checkpoint) {
+  checkpoint.clear_skipped_suffixes();
+  const SkippedCounts total = SkippedCounts::from_statuses(frame.status_counts);
+  std::uint64_t offset = frame.valid.begin;
+  for (const SkippedCounts& preceding : frame.boundary_skipped_counts) {
+    offset = align_to_window(offset, kMinLevel) + get_window_size(kMinLevel);
+    wire::SkippedSuffix& suffix = *checkpoint.add_skipped_suffixes();
+    suffix.set_valid_offset(offset);
+    *suffix.mutable_counts() = encode_skipped_counts(total - preceding);
+  }
+}
+
 // A start after the takeover was measured by a clock that was ahead, and must refuse no collector.
 void discard_future_start_time(UnixMicros takeover_time, wire::FeedCheckpoint& checkpoint) {
   if (checkpoint.newest_session().start_time() > takeover_time) {
@@ -112,6 +125,10 @@ Result<FeedState> FeedState::recover(Epoch epoch, const LogTail& tail, UnixMicro
 
 void FeedState::restore_session(const wire::StoredSession& stored) {
   restore_streams(stored);
+  // After a forced takeover, other records can end at the same sequence.
+  if (stored.sequence_end() == end_.sequence && stored.record_time() == time_) {
+    std::ignore = ledger_.add_pending_updates(stored.ledger_updates());
+  }
   const auto newest = get_order(checkpoint_.newest_session());
   if (stored.session().number() != 0 && get_order(stored.session()) >= newest) {
     checkpoint_.set_is_from_session(checkpoint_.is_from_session() &&
@@ -128,6 +145,8 @@ wire::StoredSession FeedState::make_stored_session(UnixMicros clock_step) const 
   stored.mutable_session()->set_start_time(stored.session().start_time() + clock_step);
   *stored.mutable_open_streams() = checkpoint_.open_streams();
   stored.set_sequence_end(end_.sequence);
+  *stored.mutable_ledger_updates() = ledger_.copy_pending_updates();
+  stored.set_record_time(time_);
   return stored;
 }
 
@@ -174,6 +193,10 @@ void FeedState::change_streams(const wire::OpenSessionRequest& request) {
   auto& streams = *checkpoint_.mutable_open_streams();
   const auto closed = std::ranges::remove_if(
       streams, [&](std::uint64_t stream) { return has_stream(request.closed_streams(), stream); });
+  if (!closed.empty()) {
+    // Without them, the ledger is as after a crash of the collector, which counts nothing twice.
+    std::ignore = ledger_.add_pending_updates(request.ledger_updates());
+  }
   streams.erase(closed.begin(), closed.end());
 }
 
@@ -283,6 +306,7 @@ LogRecord FeedState::make_record(const wire::AppendFrameRequest& request, const 
   }
   annotations.MergeFrom(request.annotations());
   record_annotations(annotations, frame.valid, checkpoint);
+  record_skipped_suffixes(frame, checkpoint);
   record.metadata.checkpoint = checkpoint.SerializeAsString();
   return record;
 }

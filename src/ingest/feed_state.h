@@ -40,8 +40,8 @@ class FeedState {
   // wall clock has been set forward since the takeover.
   [[nodiscard]] wire::StoredSession make_stored_session(UnixMicros clock_step) const;
 
-  // Applies the intents and closes of `request`. Idempotent. Beyond kMaxStreamCount open streams,
-  // the oldest are dropped, so the next record states that many losses.
+  // Applies the intents, closes and ledger updates of `request`. Idempotent. Beyond kMaxStreamCount
+  // open streams, the oldest are dropped, so the next record states that many losses.
   void change_streams(const wire::OpenSessionRequest& request);
   // See OpenSessionRequest::abandoned_stream. A repeat of the last call has no effect.
   void abandon_stream(std::uint64_t stream);

@@ -3,6 +3,16 @@
 #include <algorithm>
 
 namespace trafmat {
+namespace {
+
+// The answers about records of earlier versions must not change.
+constexpr std::uint32_t kFirstVersionWithSkippedCounts = 3;
+
+std::span<const std::uint64_t> as_count_span(const WireCounts& values) {
+  return {values.data(), static_cast<std::size_t>(values.size())};
+}
+
+}  // namespace
 
 wire::FeedTotals to_wire(const FeedTotals& totals) {
   wire::FeedTotals message;
@@ -13,6 +23,12 @@ wire::FeedTotals to_wire(const FeedTotals& totals) {
   }
   message.set_sampling_rate(totals.sampling_rate);
   message.set_sampling_begin(totals.sampling_begin);
+  if (totals.skipped) {
+    *message.mutable_skipped_counts() = encode_skipped_counts(*totals.skipped);
+    if (message.skipped_counts().empty()) {
+      message.add_skipped_counts(0);
+    }
+  }
   return message;
 }
 
@@ -21,7 +37,22 @@ FeedTotals from_wire(const wire::FeedTotals& message) {
                    message.unobserved_microseconds()},
           .sampling_rate = std::max(message.sampling_rate(), 1u),
           .sampling_begin = message.sampling_begin(),
-          .has_unobserved_time = message.has_unobserved_microseconds()};
+          .has_unobserved_time = message.has_unobserved_microseconds(),
+          .skipped = message.skipped_counts().empty()
+                         ? std::nullopt
+                         : std::optional(decode_skipped_counts(message.skipped_counts()))};
+}
+
+WireCounts encode_skipped_counts(const SkippedCounts& counts) {
+  auto end = counts.values.end();
+  while (end != counts.values.begin() && end[-1] == 0) {
+    --end;
+  }
+  return {counts.values.begin(), end};
+}
+
+SkippedCounts decode_skipped_counts(const WireCounts& values) {
+  return SkippedCounts::from_values(as_count_span(values));
 }
 
 PacketLoss get_event_loss(const wire::LossEvent& event) {
@@ -41,7 +72,14 @@ CheckpointTotals::CheckpointTotals(const std::string& checkpoint) {
 }
 
 std::optional<FeedTotals> CheckpointTotals::get_at_end() const {
-  return checkpoint_.has_totals() ? std::optional(from_wire(checkpoint_.totals())) : std::nullopt;
+  if (!checkpoint_.has_totals()) {
+    return std::nullopt;
+  }
+  FeedTotals totals = from_wire(checkpoint_.totals());
+  if (checkpoint_.version() >= kFirstVersionWithSkippedCounts) {
+    totals.skipped = get_skipped_counts();
+  }
+  return totals;
 }
 
 std::optional<FeedTotals> CheckpointTotals::get_at_boundary(std::uint64_t valid_offset) const {
@@ -51,7 +89,20 @@ std::optional<FeedTotals> CheckpointTotals::get_at_boundary(std::uint64_t valid_
       totals->loss = totals->loss - get_event_loss(event);
     }
   }
+  if (totals && totals->skipped) {
+    const auto& suffixes = checkpoint_.skipped_suffixes();
+    const auto suffix =
+        std::ranges::find(suffixes, valid_offset, &wire::SkippedSuffix::valid_offset);
+    totals->skipped =
+        suffix == suffixes.end()
+            ? std::nullopt
+            : std::optional(*totals->skipped - decode_skipped_counts(suffix->counts()));
+  }
   return totals;
+}
+
+SkippedCounts CheckpointTotals::get_skipped_counts() const {
+  return SkippedCounts::from_statuses(as_count_span(checkpoint_.status_counts()));
 }
 
 }  // namespace trafmat

@@ -5,7 +5,6 @@
 #include <boost/json/value.hpp>
 
 #include "common/summary_json.h"
-#include "query/select/cut_quality.h"
 
 namespace trafmat {
 
@@ -40,6 +39,23 @@ void append_unobserved_json(const PacketLoss& loss, json::object& output) {
                                      : json::value(loss.get_unobserved_seconds());
 }
 
+void append_skipped_json(const SkippedPackets& skipped, bool has_common_rate,
+                         json::object& output) {
+  json::object reasons;
+  for (std::size_t status = 1; const std::uint64_t count : skipped.counts.values) {
+    if (count != 0) {
+      reasons[kHeaderStatusNames[status]] = count;
+    }
+    ++status;
+  }
+  if (skipped.unknown_reason_count != 0) {
+    reasons["unknown"] = skipped.unknown_reason_count;
+  }
+  if (!reasons.empty()) {
+    output["skipped_by_reason"] = has_common_rate ? json::value(std::move(reasons)) : nullptr;
+  }
+}
+
 json::object make_window_json(int level, const Window& window) {
   const auto convert_time = [&](UnixMicros time) {
     return window.valid.empty() ? json::value() : json::value(format_time(time));
@@ -53,6 +69,7 @@ json::object make_window_json(int level, const Window& window) {
                       {"time_begin", convert_time(window.time_begin)},
                       {"time_end", convert_time(window.time_end)}};
   append_quality_json({&window, 1}, output);
+  append_skipped_json(sum_skipped_packets({&window, 1}), true, output);
   return output;
 }
 
@@ -72,9 +89,11 @@ void append_cut_json(const ResolvedCut& cut, json::object& output) {
     }
     windows.push_back(std::move(entry));
   }
-  if (!sum_loss(cut.windows).is_empty() || find_common_sampling_rate(cut.windows) != 1u) {
+  const std::optional<std::uint32_t> rate = find_common_sampling_rate(cut.windows);
+  if (!sum_loss(cut.windows).is_empty() || rate != 1u) {
     append_quality_json(cut.windows, output);
   }
+  append_skipped_json(sum_skipped_packets(cut.windows), rate || cut.windows.size() == 1, output);
   if (cut.silent_feeds) {
     output["silent_feeds"] = json::array(cut.silent_feeds->begin(), cut.silent_feeds->end());
   }

@@ -5,12 +5,18 @@
 #include <string>
 
 #include "common/summary.h"
+#include "query/select/cut_quality.h"
 #include "query/select/resolved_cut.h"
 
 namespace trafmat {
 
 // Appends unobserved_seconds.
 void append_unobserved_json(const PacketLoss& loss, boost::json::object& output);
+
+// Appends skipped_by_reason, unless no packet was skipped. It is null unless the counts are of one
+// sampling rate.
+void append_skipped_json(const SkippedPackets& skipped, bool has_common_rate,
+                         boost::json::object& output);
 
 [[nodiscard]] boost::json::object make_window_json(int level, const Window& window);
 

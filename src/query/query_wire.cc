@@ -216,6 +216,7 @@ wire::CutSummary to_wire(const CutSummary& value) {
     entry.set_preceding_lost_packet_count(window.preceding_loss.packet_count);
     entry.set_preceding_unknown_loss_count(window.preceding_loss.unknown_loss_count);
     entry.set_preceding_unobserved_microseconds(window.preceding_loss.unobserved_microseconds);
+    *entry.mutable_preceding_skipped_counts() = encode_skipped_counts(window.preceding_skipped);
     if (window.end_totals) {
       *entry.mutable_end_totals() = to_wire(*window.end_totals);
     }
@@ -263,7 +264,8 @@ CutSummaryPtr from_wire(const wire::CutSummary& message) {
          entry.time_end(),
          {entry.preceding_lost_packet_count(), entry.preceding_unknown_loss_count(),
           entry.preceding_unobserved_microseconds()},
-         entry.has_end_totals() ? std::optional(from_wire(entry.end_totals())) : std::nullopt});
+         entry.has_end_totals() ? std::optional(from_wire(entry.end_totals())) : std::nullopt,
+         decode_skipped_counts(entry.preceding_skipped_counts())});
   }
   return std::make_shared<const CutSummary>(std::move(value));
 }

@@ -45,7 +45,7 @@ Task<Result<ResponseMemory::Grant>> ResponseMemory::acquire_grant(std::size_t by
 std::size_t estimate_answer_bytes(std::size_t window_count, std::size_t top_count) {
   // The text is there twice while its string grows.
   constexpr std::size_t kFixedBytes = 4096;
-  constexpr std::size_t kBytesPerWindow = sizeof(Window) + (std::size_t{2} * 260);
+  constexpr std::size_t kBytesPerWindow = sizeof(Window) + (std::size_t{2} * 340);
   constexpr std::size_t kTextBytesPerRank = std::size_t{2} * 48;
   constexpr std::size_t kRankingCount = 4;
   return kFixedBytes + (window_count * kBytesPerWindow) +

@@ -144,6 +144,28 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning }
             exp_annotations: { summary: One destination received 9M packets in 5 s; trafmat history names it }
+  - name: An IPv6 flood raises an alert across a failover, and steady IPv6 after an idle start does not
+    interval: 1m
+    input_series:
+      # Feed 0 has 1,000 IPv6 samples/s at 1:100, and from minute 20 to 25 ten times as many.
+      - series: trafmat_feed_skipped_by_reason{feed="0",reason="ipv6",instance="a"}
+        values: 0+60000x20 stale
+      - series: trafmat_feed_skipped_by_reason{feed="0",reason="ipv6",instance="b"}
+        values: _x21 1800000+600000x4 4260000+60000x9
+      - { series: 'trafmat_feed_skipped_by_reason{feed="0",reason="not_ip"}', values: 0x20 600+600x14 }
+      - { series: 'trafmat_feed_seen_packets{feed="0"}', values: 0+1000000x35 }
+      - { series: 'trafmat_feed_sampling_rate{feed="0"}', values: 100x35 }
+      - { series: 'trafmat_feed_skipped_by_reason{feed="1",reason="ipv6"}', values: 0x19 60000000+60000000x15 }
+      - { series: 'trafmat_feed_seen_packets{feed="1"}', values: 0x19 90000000+90000000x15 }
+      - { series: 'trafmat_feed_sampling_rate{feed="1"}', values: 1x35 }
+    alert_rule_test:
+      - { eval_time: 20m, alertname: TrafmatSkippedFlood, exp_alerts: [] }
+      - eval_time: 21m
+        alertname: TrafmatSkippedFlood
+        exp_alerts:
+          - exp_labels: { feed: "0", reason: ipv6, severity: warning }
+            exp_annotations: { summary: "Feed 0 skips 1M packets/s as ipv6, which no matrix shows" }
+      - { eval_time: 26m, alertname: TrafmatSkippedFlood, exp_alerts: [] }
   - name: A scan that dominates the traffic needs no history, and a small fan-in is no flood
     interval: 1m
     input_series:

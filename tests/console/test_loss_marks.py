@@ -3,6 +3,7 @@ import time
 from console.test_console import wait_for_statistic
 from harness.processes import run_trafmat, wait_until
 from harness.reference import make_headers
+from harness.reports import wait_for_report
 from harness.sflow import SflowAgent
 from system.collector_streams.test_loss import start_collector, wait_for_total  # noqa: F401
 
@@ -47,3 +48,17 @@ def test_unobserved_time_is_shown(start_cluster, start_collector, browser):  # n
     browser.wait_for_text(f"unobserved: {seconds} s in feed", ".badge")
     browser.click_control("Health")
     assert wait_until(lambda: browser.read_rows("Feeds"))[0][7] == f"{seconds} s"
+
+
+def test_skipped_packets_are_shown(start_cluster, browser):
+    cluster = start_cluster("--feed-names", "ams", node_count=1)
+    headers = make_headers(0, 5000, invalid_share=0)
+    headers["status"][:4000], headers["status"][:7] = 2, 1
+    cluster.api.send_headers(0, headers)
+    wait_for_report(cluster.api, 1000)
+
+    browser.open_console(cluster.api.addresses[0], "from=-1h")
+    browser.wait_for_text("most packets skipped in feed #0 (ams)", ".badge")
+    browser.wait_for_text("skipped: 3,993 ipv6, 7 not_ip", ".badge")
+    browser.click_control("Report")
+    wait_until(lambda: [row[-1] for row in browser.read_rows("Feeds")] == ["3,993 ipv6, 7 not_ip"])

@@ -194,10 +194,10 @@ void SimulatedWriter::send_intent(std::uint64_t stream_id) {
 }
 
 void SimulatedWriter::send_closes() {
-  for (const std::uint64_t stream : std::exchange(pending_.metadata.closed_streams, {})) {
-    if (open_streams_.contains(stream)) {
-      (request_ ? *request_ : begin_continuation()).add_closed_streams(stream);
-    }
+  wire::OpenSessionRequest closes;
+  take_closes(open_streams_, pending_.metadata, closes);
+  if (!closes.closed_streams().empty()) {
+    (request_ ? *request_ : begin_continuation()).MergeFrom(closes);
   }
 }
 

@@ -6,6 +6,7 @@ export interface Quality {
   unknown_losses?: number;
   unobserved_seconds?: number;
   sampling_rate?: number | null;
+  skipped_by_reason?: Record<string, number> | null;
 }
 
 export interface FeedWindow extends Quality {
@@ -147,7 +148,6 @@ export interface FeedStatus extends Quality {
   replicas?: number[];
   valid_packets?: number;
   skipped_packets?: number;
-  skipped_by_reason?: Record<string, number>;
   last_acknowledged?: string;
   lag_seconds?: number;
   stored_bytes?: number;

@@ -44,6 +44,19 @@ export function formatLoss({ lost_packets, unknown_losses }: Quality): string {
   return lost_packets ? `over ${count}` : "an unknown number";
 }
 
+/** Lists the reasons that have packets, the most frequent first. */
+export function formatSkipped({ skipped_by_reason }: Quality): string {
+  const reasons = Object.entries(skipped_by_reason ?? {})
+    .filter(([, count]) => count > 0)
+    .sort(([, left], [, right]) => right - left)
+    .map(([reason, count]) => `${formatInteger(count)} ${reason}`);
+  return reasons.join(", ") || UNKNOWN_VALUE;
+}
+
+export function countSkipped({ skipped_by_reason }: Quality): number {
+  return Object.values(skipped_by_reason ?? {}).reduce((sum, count) => sum + count, 0);
+}
+
 export function formatUnobserved({ unobserved_seconds }: Quality): string {
   return unobserved_seconds === undefined
     ? UNKNOWN_VALUE

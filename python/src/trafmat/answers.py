@@ -12,7 +12,12 @@ class Quality(TypedDict, total=False):
     unobserved_seconds: float  # The sum over the feeds. Absent in windows of releases up to 0.3.0.
 
 
-class Window(Quality):
+class SkippedPackets(TypedDict, total=False):
+    # Absent if no packet was skipped, and None in a cut of mixed sampling rates.
+    skipped_by_reason: dict[str, int] | None
+
+
+class Window(Quality, SkippedPackets):
     feed: int
     index: NotRequired[int]  # Absent in a time range.
     valid_begin: int
@@ -27,7 +32,7 @@ _TimeRange = TypedDict("_TimeRange", {"from": str, "to": str})
 _OptionalTimeRange = TypedDict("_OptionalTimeRange", {"from": str, "to": str}, total=False)
 
 
-class Cut(_OptionalTimeRange, Quality):
+class Cut(_OptionalTimeRange, Quality, SkippedPackets):
     state: Literal["sealed", "open"]
     level: NotRequired[int]  # A time range has `from` and `to` instead.
     windows: list[Window]
@@ -140,7 +145,7 @@ class ReportStep(_TimeRange):
     bits_per_second: NotRequired[float]
 
 
-class ReportFeed(Quality):
+class ReportFeed(Quality, SkippedPackets):
     feed: int
     valid_packets: int
     represented_packets: NotRequired[int]
@@ -148,7 +153,7 @@ class ReportFeed(Quality):
     represented_bytes: NotRequired[int]
 
 
-class ReportPeriod(ReportStep, Quality):
+class ReportPeriod(ReportStep, Quality, SkippedPackets):
     represented_packets: NotRequired[int]
     represented_bytes: NotRequired[int]
     skipped_seconds: float

@@ -31,10 +31,22 @@ _MAXIMUM_BY_RANKING = {
 }
 
 
+def _add_skipped_columns(rows: Sequence[Mapping[str, Any]], frame: "pandas.DataFrame") -> None:
+    """Adds skipped_REASON for each reason that occurs. Expired points and mixed rates have NA."""
+    import pandas
+
+    counts = [None if "error" in row else row.get("skipped_by_reason", {}) for row in rows]
+    for reason in sorted({reason for row in counts for reason in row or {}}):
+        frame[f"skipped_{reason}"] = pandas.array(
+            [None if row is None else row.get(reason, 0) for row in counts], dtype="Int64")
+
+
 def _make_frame(rows: Iterable[Mapping[str, object]], columns: Iterable[str]) -> "pandas.DataFrame":
     import pandas
 
-    frame = pandas.DataFrame(list(rows), columns=list(columns))
+    rows = list(rows)
+    frame = pandas.DataFrame(rows, columns=list(columns))
+    _add_skipped_columns(rows, frame)
     for name in frame.columns.intersection(["time", "time_begin", "time_end", "from", "to"]):
         frame[name] = pandas.to_datetime(frame[name], utc=True)
     return frame
@@ -84,8 +96,8 @@ def make_report_frames(report: Report) -> dict[str, "pandas.DataFrame"]:
 
 def make_window_frame(answer: Cut | FeedWindows) -> "pandas.DataFrame":
     """Returns one row per window."""
-    return _make_frame(answer["windows"], sorted(
-        Window.__annotations__, key=Quality.__annotations__.__contains__))
+    columns = [name for name in Window.__annotations__ if name != "skipped_by_reason"]
+    return _make_frame(answer["windows"], sorted(columns, key=Quality.__annotations__.__contains__))
 
 
 def _add_maxima(point: Mapping[str, Any]) -> Mapping[str, object]:

@@ -10,6 +10,7 @@
 #include "common/cut.h"
 #include "common/packet_header.h"
 #include "common/result.h"
+#include "common/skipped_counts.h"
 #include "common/tile_set.h"
 #include "matrix/layer.h"
 
@@ -60,7 +61,10 @@ struct FrameView {
   StatusCounts status_counts{};     // Sums to sequences.size(); element 0 is valid.size().
   std::vector<BatchEntry> batches;  // Partitions `sequences`, in order.
   std::vector<std::uint64_t> boundary_sequences;  // As in RecordMetadata.
-  std::vector<BlockView> blocks;                  // Partitions `valid`, in order, unless is_split.
+  // The frame's invalid headers before each boundary. Empty if a release up to 0.3.0 built the
+  // frame and it has any.
+  std::vector<SkippedCounts> boundary_skipped_counts;
+  std::vector<BlockView> blocks;  // Partitions `valid`, in order, unless is_split.
   bool is_split = false;  // If so, `valid` is not empty, and the blocks are in the frame's parts.
   ByteSpan volume;        // Empty unless the blocks are here and a packet has details.
 };

@@ -119,6 +119,7 @@ void FrameAssembler::add_headers(HeaderSpan headers) {
   frame_.valid.end = frame_.valid.begin + frame_.status_counts[0];
   if (frame_.valid.end == slice_end) {
     frame_.boundary_sequences.push_back(frame_.sequences.end);
+    frame_.boundary_skipped_counts.push_back(SkippedCounts::from_statuses(frame_.status_counts));
   }
   if (frame_.valid.end == fragment_end) {
     complete_fragment();

@@ -13,6 +13,8 @@ namespace {
 
 constexpr std::uint8_t kFrameVersion = 2;
 constexpr std::uint8_t kSplitFrameVersion = 3;
+// Added to both in a frame that has the table of skipped counts.
+constexpr std::uint8_t kSkippedTableVersionOffset = 2;
 constexpr std::uint8_t kPartVersion = 2;
 
 // Leaves room for sums of offsets.
@@ -80,6 +82,33 @@ Status parse_boundaries(ByteReader& reader, FrameView& frame) {
   return {};
 }
 
+Status parse_skipped_table(ByteReader& reader, FrameView& frame) {
+  const SkippedCounts total = SkippedCounts::from_statuses(frame.status_counts);
+  SkippedCounts counts;
+  std::uint64_t offset = frame.valid.begin;
+  for (const std::uint64_t sequence : frame.boundary_sequences) {
+    offset = get_next_window_boundary(offset, kMinLevel);
+    for (std::size_t reason = 0; reason < SkippedCounts::kReasonCount; ++reason) {
+      TRAFMAT_ASSIGN(const std::uint32_t count, reader.read_value<std::uint32_t>());
+      if (count < counts.values[reason] || count > total.values[reason]) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "skipped_count={} of status={} at valid_offset={} must be in [{}, {}]",
+                          count, reason + 1, offset, counts.values[reason], total.values[reason]);
+      }
+      counts.values[reason] = count;
+    }
+    const std::uint64_t invalid_count =
+        sequence - frame.sequences.begin - (offset - frame.valid.begin);
+    if (counts.get_total() != invalid_count) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the skipped counts at valid_offset={} sum to {} instead of {}", offset,
+                        counts.get_total(), invalid_count);
+    }
+    frame.boundary_skipped_counts.push_back(counts);
+  }
+  return {};
+}
+
 Status locate_blocks(ByteReader& reader, OffsetRange valid, BlockScope scope,
                      std::vector<BlockView>& blocks, ByteSpan& volume) {
   for (std::uint64_t begin = valid.begin; begin < valid.end;) {
@@ -108,7 +137,10 @@ void encode_frame_tables(const FrameView& frame, ByteWriter& writer) {
                      .first_valid_offset = frame.valid.begin,
                      .batch_count = static_cast<std::uint32_t>(frame.batches.size())};
   std::ranges::copy(frame.status_counts, header.status_counts.begin());
-  writer.write_value(frame.is_split ? kSplitFrameVersion : kFrameVersion);
+  const bool has_skipped_table =
+      !frame.boundary_skipped_counts.empty() && frame.sequences.size() != frame.valid.size();
+  writer.write_value<std::uint8_t>((frame.is_split ? kSplitFrameVersion : kFrameVersion) +
+                                   (has_skipped_table ? kSkippedTableVersionOffset : 0));
   writer.write_value(header);
   for (const BatchEntry& batch : frame.batches) {
     writer.write_value<std::uint32_t>(batch.sequences.size());
@@ -117,13 +149,25 @@ void encode_frame_tables(const FrameView& frame, ByteWriter& writer) {
   for (const std::uint64_t sequence : frame.boundary_sequences) {
     writer.write_value<std::uint32_t>(sequence - frame.sequences.begin);
   }
+  if (has_skipped_table) {
+    for (const SkippedCounts& counts : frame.boundary_skipped_counts) {
+      for (const std::uint64_t count : counts.values) {
+        writer.write_value<std::uint32_t>(count);
+      }
+    }
+  }
 }
 
 Result<FrameView> FrameView::parse(ByteSpan bytes) {
   TRAFMAT_TRY(check_byte_count("frame", bytes));
   ByteReader reader(bytes);
-  const bool is_split = !bytes.empty() && bytes.front() == kSplitFrameVersion;
-  TRAFMAT_TRY(reader.expect_version("frame", is_split ? kSplitFrameVersion : kFrameVersion));
+  const std::uint8_t version =
+      std::clamp<std::uint8_t>(bytes.empty() ? 0 : bytes.front(), kFrameVersion,
+                               kSplitFrameVersion + kSkippedTableVersionOffset);
+  TRAFMAT_TRY(reader.expect_version("frame", version));
+  const bool has_skipped_table = version > kSplitFrameVersion;
+  const bool is_split =
+      version == kSplitFrameVersion + (has_skipped_table ? kSkippedTableVersionOffset : 0);
   TRAFMAT_ASSIGN(const FrameHeader header, reader.read_value<FrameHeader>());
   if (header.first_sequence > kMaxFirstSequence ||
       header.first_sequence < header.first_valid_offset) {
@@ -145,6 +189,11 @@ Result<FrameView> FrameView::parse(ByteSpan bytes) {
 
   TRAFMAT_TRY(parse_batches(reader, header.batch_count, frame));
   TRAFMAT_TRY(parse_boundaries(reader, frame));
+  if (has_skipped_table) {
+    TRAFMAT_TRY(parse_skipped_table(reader, frame));
+  } else if (frame.sequences.size() == frame.valid.size()) {
+    frame.boundary_skipped_counts.resize(frame.boundary_sequences.size());
+  }
   if (is_split && frame.valid.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "a split frame must have a valid header");
   }

@@ -8,7 +8,8 @@
 // byte count followed by that many bytes.
 //
 // Frame, of at most 96 MiB:
-//   u8       version: 2 if unsplit, 3 if split. A split frame has at least one valid header.
+//   u8       version: 2 if unsplit, 3 if split; 4 and 5 likewise, for a frame that completes a
+//            window and has an invalid header. A split frame has at least one valid header.
 //   u64      key_fingerprint; see batch_digest.h
 //   u64      first_sequence, at most 2^63
 //   u64      first_valid_offset, at most first_sequence
@@ -17,6 +18,8 @@
 //   u32      batch_count, 1 to 65,536
 //   ...      per batch: u32 header count (1 to 2^22) and a digest of 16 bytes
 //   ...      per level-17 window that the frame completes: u32 sequence_end - first_sequence
+//   ...      in versions 4 and 5, per such window: 6 x u32, the frame's invalid headers before its
+//            end, by status
 //   ...      unless split: one section per block (codec/block_reader.h) until they cover the valid
 //            packets, and an optional volume (volume/volume_section.h)
 //

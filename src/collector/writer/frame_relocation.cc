@@ -71,6 +71,20 @@ Status append_packets(const Layer& layer, std::uint64_t packet_count, const Cryp
   return {};
 }
 
+// Returns them in the order of the frame's slices, as far as it records that.
+std::vector<PacketHeader> list_invalid_headers(const FrameView& frame) {
+  std::vector<SkippedCounts> slice_ends = frame.boundary_skipped_counts;
+  slice_ends.push_back(SkippedCounts::from_statuses(frame.status_counts));
+  std::vector<PacketHeader> headers;
+  for (SkippedCounts preceding; const SkippedCounts& end : slice_ends) {
+    for (std::uint8_t status = 1; const std::uint64_t count : (end - preceding).values) {
+      headers.insert(headers.end(), count, {.status = status++});
+    }
+    preceding = end;
+  }
+  return headers;
+}
+
 }  // namespace
 
 std::vector<RelocatedSlice> relocate_descriptor(std::uint64_t valid_offset,
@@ -117,12 +131,7 @@ Result<HeaderBatch> expand_frame(const Attachments& frame, std::span<const Reloc
     TRAFMAT_ASSIGN(bytes, join_parts(frame));
   }
   TRAFMAT_ASSIGN(const FrameView view, FrameView::parse(bytes.span()));
-  // A frame has the totals of the statuses, and the number of invalid headers in each slice.
-  std::vector<PacketHeader> invalid_headers;
-  for (std::size_t status = 1; status < view.status_counts.size(); ++status) {
-    invalid_headers.insert(invalid_headers.end(), view.status_counts[status],
-                           {.status = static_cast<std::uint8_t>(status)});
-  }
+  const std::vector<PacketHeader> invalid_headers = list_invalid_headers(view);
   HeaderBatch output;
   std::size_t invalid_count = 0;
   const auto append_invalid_headers = [&](std::size_t end) {

@@ -153,8 +153,9 @@ Task<Status> IntervalCutter::add_feed(FeedId feed, Result<LogTail> tail, Interva
                            boundary.previous.valid.end, feed, tail->valid_floor);
     }
     cursor.valid_end = boundary.previous.valid.end;
-    cursor.loss =
-        CheckpointTotals(boundary.previous.checkpoint).get_at_end().value_or(FeedTotals{}).loss;
+    const CheckpointTotals totals(boundary.previous.checkpoint);
+    cursor.loss = totals.get_at_end().value_or(FeedTotals{}).loss;
+    cursor.skipped = totals.get_skipped_counts();
   }
   const FrameBoundary begin{.previous = {.valid = {.end = *cursor.valid_end}}};
   // The times of a log never decrease, so after a clock was ahead they say nothing about when its
@@ -174,6 +175,8 @@ Task<Status> IntervalCutter::add_feed(FeedId feed, Result<LogTail> tail, Interva
         std::min(loss.unknown_loss_count, cursor.loss.unknown_loss_count),
         std::min(loss.unobserved_microseconds, cursor.loss.unobserved_microseconds)};
     cursor.loss = loss;
+    window.preceding_skipped = std::exchange(
+        cursor.skipped, CheckpointTotals(end.previous.checkpoint).get_skipped_counts());
     interval.cut.earliest_time = std::min(interval.cut.earliest_time, begin_time);
     interval.is_overtaken |=
         tail->valid_end > end.previous.valid.end + SummaryMaterializer::kMaxLeadPackets;

@@ -56,9 +56,10 @@ struct PeakCursor {
   std::optional<std::uint64_t> valid_end;  // Absent until it was found by pending_time.
   std::optional<UnixMicros> pending_time;  // The start of the oldest interval that lacks the feed.
   std::uint64_t rollback_version = 0;      // Of the last FeedRollback that it reflects.
-  // Only the rollups store these: the epoch of the last tail, and the loss before valid_end.
+  // Only the rollups store these: the epoch of the last tail, and the totals before valid_end.
   Epoch epoch = 0;
   PacketLoss loss;
+  SkippedCounts skipped;
 
   bool operator==(const PeakCursor&) const = default;
 };

@@ -120,7 +120,9 @@ Task<Status> IntervalEvaluator::add_totals(const IntervalCut& cut, Rollup& rollu
                                       .max_sampling_rate = sampling_rate};
   }
   for (const Window& window : cut.windows) {
-    head.feeds[window.feed].totals.loss = sum_loss({&window, 1});
+    RollupTotals& totals = head.feeds[window.feed].totals;
+    totals.loss = sum_loss({&window, 1});
+    totals.skipped = get_skipped_counts(window);
   }
   set_series(rollup);
   co_return Status{};

@@ -5,6 +5,7 @@
 #include <climits>
 
 #include "common/prefix_text.h"
+#include "query/answer_json.h"
 
 namespace trafmat {
 namespace {
@@ -119,6 +120,7 @@ class ReportSerializer {
                                  : nullptr;
     output["unknown_losses"] = loss.unknown_loss_count;
     output["unobserved_seconds"] = loss.get_unobserved_seconds();
+    append_skipped_json({totals.skipped}, totals.find_sampling_rate().has_value(), output);
   }
 
   [[nodiscard]] json::object describe_period(const PeriodReport& period) const {

@@ -51,6 +51,7 @@ RollupTotals& RollupTotals::operator+=(const RollupTotals& other) {
   valid_bytes += other.valid_bytes;
   represented_bytes += other.represented_bytes;
   loss += other.loss;
+  skipped += other.skipped;
   min_sampling_rate = std::min(min_sampling_rate, other.min_sampling_rate);
   max_sampling_rate = std::max(max_sampling_rate, other.max_sampling_rate);
   return *this;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/packet_loss.h"
+#include "common/skipped_counts.h"
 #include "query/history/peak_index.h"
 #include "query/rollup/bounded_ranking.h"
 
@@ -38,6 +39,7 @@ struct RollupTotals {
   PacketLoss loss;
   std::uint32_t min_sampling_rate = UINT32_MAX;
   std::uint32_t max_sampling_rate = 0;
+  SkippedCounts skipped;
 
   [[nodiscard]] std::uint64_t get_unranked_packets() const {
     return represented_packets - std::min(represented_packets, ranked_packets);

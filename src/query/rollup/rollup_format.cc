@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/checkpoint_totals.h"
 #include "protocol/conversions.h"
 #include "query/query_wire.h"
 
@@ -235,15 +236,18 @@ wire::RollupTotals to_wire(const RollupTotals& totals) {
   message.set_valid_bytes(totals.valid_bytes);
   message.set_represented_bytes(totals.represented_bytes);
   encode_loss(totals.loss, message);
+  *message.mutable_skipped_counts() = encode_skipped_counts(totals.skipped);
   message.set_min_sampling_rate(totals.min_sampling_rate);
   message.set_max_sampling_rate(totals.max_sampling_rate);
   return message;
 }
 
 RollupTotals from_wire(const wire::RollupTotals& message) {
-  return {message.valid_packets(),  message.represented_packets(), message.ranked_packets(),
-          message.length_packets(), message.valid_bytes(),         message.represented_bytes(),
-          decode_loss(message),     message.min_sampling_rate(),   message.max_sampling_rate()};
+  return {message.valid_packets(),     message.represented_packets(),
+          message.ranked_packets(),    message.length_packets(),
+          message.valid_bytes(),       message.represented_bytes(),
+          decode_loss(message),        message.min_sampling_rate(),
+          message.max_sampling_rate(), decode_skipped_counts(message.skipped_counts())};
 }
 
 wire::BoundedRanking encode_ranking(const BoundedRanking& ranking, std::size_t index) {
@@ -354,6 +358,7 @@ std::string encode_rollup_state(const RollupState& state) {
     }
     entry.set_epoch(cursor.epoch);
     encode_loss(cursor.loss, entry);
+    *entry.mutable_skipped_counts() = encode_skipped_counts(cursor.skipped);
   }
   message.mutable_deferred_sequences()->Assign(state.deferred_sequences.begin(),
                                                state.deferred_sequences.end());
@@ -380,7 +385,8 @@ Result<RollupState> decode_rollup_state(std::string_view checkpoint) {
         .pending_time =
             entry.has_pending_time() ? std::optional(entry.pending_time()) : std::nullopt,
         .epoch = entry.epoch(),
-        .loss = decode_loss(entry)};
+        .loss = decode_loss(entry),
+        .skipped = decode_skipped_counts(entry.skipped_counts())};
   }
   state.deferred_sequences.assign(message.deferred_sequences().begin(),
                                   message.deferred_sequences().end());

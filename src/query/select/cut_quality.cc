@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 #include <string>
 #include <vector>
@@ -15,6 +16,10 @@ std::optional<std::uint32_t> find_sampling_rate(const Window& window) {
                                                      : std::nullopt;
 }
 
+bool has_skipped_counts(const Window& window) {
+  return window.end_totals && window.end_totals->skipped;
+}
+
 }  // namespace
 
 PacketLoss sum_loss(std::span<const Window> windows) {
@@ -25,6 +30,28 @@ PacketLoss sum_loss(std::span<const Window> windows) {
     }
   }
   return loss;
+}
+
+SkippedPackets sum_skipped_packets(std::span<const Window> windows) {
+  SkippedPackets skipped;
+  if (std::ranges::none_of(windows, has_skipped_counts)) {
+    return skipped;
+  }
+  for (const Window& window : windows) {
+    // The totals agree only if preceding_skipped and the counts at the end are known.
+    const std::uint64_t total = window.sequences.size() - window.valid.size();
+    if (const SkippedCounts counts = get_skipped_counts(window); counts.get_total() == total) {
+      skipped.counts += counts;
+    } else {
+      skipped.unknown_reason_count += total;
+    }
+  }
+  return skipped;
+}
+
+SkippedCounts get_skipped_counts(const Window& window) {
+  return has_skipped_counts(window) ? *window.end_totals->skipped - window.preceding_skipped
+                                    : SkippedCounts{};
 }
 
 std::optional<std::uint32_t> find_common_sampling_rate(std::span<const Window> windows) {

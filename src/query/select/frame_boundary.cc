@@ -50,8 +50,9 @@ Window make_window(FeedId feed, const FrameBoundary& begin, const FrameBoundary&
   Window window{.feed = feed,
                 .valid = {begin.previous.valid.end, end.previous.valid.end},
                 .sequences = {begin.previous.sequences.end, end.previous.sequences.end}};
-  window.preceding_loss =
-      CheckpointTotals(begin.previous.checkpoint).get_at_end().value_or(FeedTotals{}).loss;
+  const CheckpointTotals preceding(begin.previous.checkpoint);
+  window.preceding_loss = preceding.get_at_end().value_or(FeedTotals{}).loss;
+  window.preceding_skipped = preceding.get_skipped_counts();
   window.end_totals = window.sequences.end == 0
                           ? FeedTotals{}
                           : CheckpointTotals(end.previous.checkpoint).get_at_end();

@@ -22,6 +22,7 @@ struct Window {
   // not record. query/select/cut_quality.h interprets both.
   PacketLoss preceding_loss;
   std::optional<FeedTotals> end_totals;
+  SkippedCounts preceding_skipped;  // Zeros if they are unknown.
 
   bool operator==(const Window&) const = default;
 };

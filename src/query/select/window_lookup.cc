@@ -49,7 +49,9 @@ Task<Result<std::vector<Window>>> read_windows(LogService& logs,
                              range.begin);
       }
       window.sequences.begin = first.sequence_end;
-      window.preceding_loss = first.totals.value_or(FeedTotals{}).loss;
+      const FeedTotals preceding = first.totals.value_or(FeedTotals{});
+      window.preceding_loss = preceding.loss;
+      window.preceding_skipped = preceding.skipped.value_or(SkippedCounts{});
       window.time_begin = range.empty() ? 0 : *first.time_after;
     }
     if (ends_at_boundary(range)) {

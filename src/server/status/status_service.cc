@@ -54,6 +54,12 @@ void export_status_fields(const json::object& status, std::string_view subject,
       set_gauge(value.get_bool() ? 1 : 0);
     } else if (value.is_number() && key != subject) {
       set_gauge(value.to_number<double>());
+    } else if (key == "skipped_by_reason") {
+      for (const auto& [reason, count] : value.as_object()) {
+        prometheus::Labels reason_labels = labels;
+        reason_labels["reason"] = reason;
+        export_status_fields({{key, count}}, subject, reason_labels, metrics);
+      }
     }
   }
 }

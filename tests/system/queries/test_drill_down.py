@@ -76,6 +76,7 @@ def test_heat_map_cells_are_exact(start_cluster):
                 "/v1/heat-map", level=level, index=0, **(prefixes if any(lengths) else {}))
             assert answer == prefixes | {
                 "state": "sealed", "level": level, "windows": cut["windows"],
+                "skipped_by_reason": cut["skipped_by_reason"],
                 "packets": np.histogram2d(*addresses, edges, weights=packets)[0].tolist(),
                 "links": np.histogram2d(*addresses, edges)[0].tolist(),
             }
@@ -108,7 +109,10 @@ def test_commands_print_drill_downs_history_and_windows_in_every_format(start_cl
 
     table, listing, rows = get_outputs("windows", "--limit", 1)
     assert listing["feeds"][0]["windows"] == expected["windows"]
-    assert rows == [{name: str(value) for name, value in expected["windows"][0].items()}]
+    window = expected["windows"][0]
+    reasons = " ".join(f"{name}:{count}" for name, count in window["skipped_by_reason"].items())
+    assert rows == [{name: str(value) for name, value in window.items()}
+                    | {"skipped_by_reason": reasons}]
     assert expected["windows"][0]["time_end"] in table
 
 

@@ -18,6 +18,7 @@ struct ExpectedFrame {
         keys.push_back(make_link_key(headers[i].source, headers[i].destination));
         if (++valid.end % kSliceSize == 0) {
           boundary_sequences.push_back(position.sequence + i + 1);
+          boundary_skipped_counts.push_back(SkippedCounts::from_statuses(status_counts));
         }
       }
     }
@@ -38,6 +39,7 @@ struct ExpectedFrame {
   OffsetRange valid;
   StatusCounts status_counts{};
   std::vector<std::uint64_t> boundary_sequences;
+  std::vector<SkippedCounts> boundary_skipped_counts;
   std::vector<LinkKey> keys;
 };
 
@@ -90,6 +92,7 @@ class FrameBuilderTest : public SimdTargetTest {
     EXPECT_EQ(count_valid_headers(headers), expected.valid.size());
     EXPECT_EQ(frame.status_counts, expected.status_counts);
     EXPECT_EQ(frame.boundary_sequences, expected.boundary_sequences);
+    EXPECT_EQ(frame.boundary_skipped_counts, expected.boundary_skipped_counts);
 
     std::vector<OffsetRange> ranges = {{0, UINT64_MAX}};
     for (const int level : {kMinLevel, kMinLevel + 2}) {

@@ -112,9 +112,21 @@ TEST_P(FrameTest, ValidationRefusesWrongSliceCounts) {
 TEST_P(FrameTest, EveryTargetProducesTheSameBytes) {
   const SharedBytes bytes =
       build_frame(kSliceSize - 9000, make_headers(TrafficShape::kHeavyTailed, 150000, random_));
-  std::array<std::uint8_t, SHA256_DIGEST_LENGTH> hash{};
-  SHA256(bytes.data(), bytes.size(), hash.data());
-  EXPECT_EQ(format_hex(hash), "1907b8c644c08248879191b76a5c1b393bb23817c311778ff905c7206660bcf8");
+  const auto compute_hash = [](ByteSpan frame) {
+    std::array<std::uint8_t, SHA256_DIGEST_LENGTH> hash{};
+    SHA256(frame.data(), frame.size(), hash.data());
+    return format_hex(hash);
+  };
+  EXPECT_EQ(compute_hash(bytes.span()),
+            "846430fa72cabbf4463e8a6e7de51d4c5db0d019c4aa9b82eac0cff66868fc64");
+
+  FrameView frame = *FrameView::parse(bytes.span());
+  frame.boundary_skipped_counts = {};
+  ByteWriter version_2;
+  encode_frame_tables(frame, version_2);
+  version_2.write_section([&] { version_2.write_bytes(frame.blocks.at(0).bytes); });
+  EXPECT_EQ(compute_hash(version_2.get_bytes()),
+            "1907b8c644c08248879191b76a5c1b393bb23817c311778ff905c7206660bcf8");
 }
 
 INSTANTIATE_FOR_SIMD_TARGETS(FrameTest);
@@ -146,7 +158,21 @@ TEST(FrameTablesTest, ParseRefusesEveryTruncationAndOtherVersions) {
   for (std::size_t size = 0; size < bytes.size(); ++size) {
     EXPECT_FALSE(FrameView::parse(bytes.span().first(size)).ok()) << "size=" << size;
   }
-  EXPECT_THAT(FrameView::parse(as_byte_span("\x04")).error().message, HasSubstr("version=4"));
+  EXPECT_THAT(FrameView::parse(as_byte_span("\x06")).error().message, HasSubstr("version=6"));
+}
+
+TEST(FrameTablesTest, SkippedCountsOfBoundariesAreCheckedAndOptional) {
+  const SharedBytes bytes =
+      build_frame(kSliceSize - 1, std::vector<PacketHeader>{{0, 0, 2}, {}, {0, 0, 1}, {}});
+  EXPECT_EQ(bytes.span().front(), 4);
+  FrameView frame = *FrameView::parse(bytes.span());
+  ASSERT_EQ(frame.boundary_skipped_counts, (std::vector{SkippedCounts{{0, 1}}}));
+  frame.boundary_skipped_counts = {{{1, 1}}};
+  EXPECT_THAT(get_validation_error(frame), HasSubstr("sum to 2 instead of 1"));
+  frame.boundary_skipped_counts = {{{0, 0, 1}}};
+  EXPECT_THAT(get_validation_error(frame), HasSubstr("skipped_count=1 of status=3"));
+  frame.boundary_skipped_counts = {};  // As in version 2.
+  EXPECT_EQ(get_validation_error(frame), "");
 }
 
 TEST(FrameTablesTest, ParseRefusesABlockWithMoreFragmentsThanTheFrameHas) {

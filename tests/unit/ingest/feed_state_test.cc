@@ -111,6 +111,57 @@ TEST_F(FeedStateTest, StreamChangesWithoutAFrameSurviveTakeovers) {
   EXPECT_EQ(append_stream_frame(), 1U);
 }
 
+wire::OpenSessionRequest make_close_request(std::uint64_t stream, const std::string& value) {
+  wire::OpenSessionRequest request;
+  request.mutable_continued_session();
+  request.add_closed_streams(stream);
+  wire::LedgerUpdate& update = *request.add_ledger_updates();
+  update.set_key(7);
+  update.set_value(value);
+  return request;
+}
+
+TEST_F(FeedStateTest, LedgerUpdatesOfACloseSurviveTakeoversAndJoinTheNextRecord) {
+  ASSERT_EQ(append_stream_frame({1, 2}), 0U);
+  state.change_streams(make_close_request(1, "first"));
+  state.change_streams(make_close_request(2, "second"));
+  state.change_streams(make_close_request(1, "first"));  // A delayed repeat.
+  const wire::StoredSession stored = store_session();
+  replace_leader();
+  state.restore_session(stored);
+  ASSERT_EQ(state.get_ledger().copy_table().size(), 1);
+  EXPECT_EQ(state.get_ledger().copy_table()[0].value(), "second");
+
+  const LogRecord record = state.make_record({}, make_frame(1), 0);
+  state.accept_record(record);
+  EXPECT_TRUE(store_session().ledger_updates().empty());
+  log.push_back(record.metadata);
+  replace_leader();
+  ASSERT_TRUE(state.get_ledger().load_record(record).ok());
+  EXPECT_EQ(state.get_ledger().copy_table().at(0).value(), "second");
+}
+
+TEST_F(FeedStateTest, LedgerUpdatesOfACloseDoNotApplyToOtherRecords) {
+  ASSERT_EQ(append_stream_frame({1}), 0U);
+  state.change_streams(make_close_request(1, "keys"));
+  const wire::StoredSession stored = store_session();
+  log.clear();
+  replace_leader();
+  state.restore_session(stored);
+  EXPECT_FALSE(state.get_ledger().has_key(7));
+  ASSERT_EQ(*offer_frame({}, 0, /*now=*/5), FrameAction::kAppend);
+  replace_leader();
+  state.restore_session(stored);
+  EXPECT_FALSE(state.get_ledger().has_key(7));
+}
+
+TEST_F(FeedStateTest, CloseAppliesWithoutLedgerUpdatesThatExceedTheLimit) {
+  ASSERT_EQ(append_stream_frame({1}), 0U);
+  state.change_streams(make_close_request(1, std::string(kMaxPendingLedgerBytes, 'k')));
+  EXPECT_FALSE(state.get_ledger().has_key(7));
+  EXPECT_EQ(append_stream_frame(), 0U);
+}
+
 TEST_F(FeedStateTest, StreamsOfAShortenedLogAndOfTheStoredSessionAreLosses) {
   ASSERT_EQ(append_stream_frame({1}), 0U);
   ASSERT_EQ(append_stream_frame({2}, {1}), 0U);
@@ -322,7 +373,7 @@ TEST_F(FeedStateTest, CheckpointRecordsWhereTheSamplingRateChanged) {
   ASSERT_OK(offer_frame(sampled, 1));
   ASSERT_OK(offer_frame(sampled, 2));
   EXPECT_EQ(CheckpointTotals(log.back().checkpoint).get_at_end(),
-            (FeedTotals{.sampling_rate = 512, .sampling_begin = 9}));
+            (FeedTotals{.sampling_rate = 512, .sampling_begin = 9, .skipped = {{{0, 3}}}}));
 }
 
 // Frames arrive in any order, any number of times, while sessions open and leaders fail with

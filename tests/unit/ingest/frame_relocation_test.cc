@@ -1,5 +1,7 @@
 #include "collector/writer/frame_relocation.h"
 
+#include <gmock/gmock.h>
+
 #include <map>
 #include <random>
 
@@ -69,6 +71,59 @@ TEST(FrameRelocationTest, EachSliceStaysInOneWindowAndEveryPacketIsKeptOrLost) {
     }
     EXPECT_LT(lost_count, seed == 0 ? 1 : kWindowSize);
   }
+}
+
+// Returns the packets and the bytes of each source in a frame of two links with 10 packets each,
+// after its relocation to the last `kept_count` offsets of a window.
+std::map<std::uint32_t, std::pair<int, int>> relocate_two_links(std::uint64_t kept_count) {
+  const FrameBuilder builder(AnonymizationKey{{1, 2, 3}});
+  std::vector<PacketHeader> headers;
+  std::vector<PacketDetails> details;
+  for (std::uint32_t index = 0; index < 20; ++index) {
+    headers.push_back({1 + (index % 2), 9, 0});
+    details.push_back({index < 2 ? 1005U : 100U, Service::from_ports(17, 53, 80)});
+  }
+  const HeaderSpan batch = headers;
+  const DetailSpan batch_details = details;
+  wire::GroupDescriptor descriptor;
+  descriptor.set_header_count(headers.size());
+  descriptor.set_valid_count(headers.size());
+  const auto slices = relocate_descriptor(kWindowSize - kept_count, descriptor);
+  const HeaderBatch expanded =
+      expand_frame(builder.build_frame({}, {&batch, 1}, nullptr, 0, {&batch_details, 1}), slices,
+                   builder.get_crypto_pan())
+          .value();
+  std::map<std::uint32_t, std::pair<int, int>> totals;
+  for (std::size_t index = 0; index < expanded.headers.size(); ++index) {
+    auto& [packet_count, byte_count] = totals[std::uint32_t{expanded.headers[index].source}];
+    ++packet_count;
+    byte_count += static_cast<int>(expanded.details.at(index).length);
+    EXPECT_EQ(expanded.details[index].service.get_key(), details[0].service.get_key());
+  }
+  return totals;
+}
+
+TEST(FrameRelocationTest, OnlyTheLinkThatIsDividedHasProratedBytes) {
+  using testing::Pair;
+  const auto is_whole_link = Pair(testing::_, Pair(10, 1905));
+  EXPECT_THAT(relocate_two_links(20), testing::ElementsAre(is_whole_link, is_whole_link));
+  EXPECT_THAT(relocate_two_links(10), testing::ElementsAre(is_whole_link));
+  // 4 of 10 packets have 762 bytes, less the rounding of each length.
+  EXPECT_THAT(relocate_two_links(14),
+              testing::UnorderedElementsAre(is_whole_link, Pair(testing::_, Pair(4, 4 * 190))));
+}
+
+TEST(FrameRelocationTest, SkippedPacketsStayInTheirSlices) {
+  const FrameBuilder builder(AnonymizationKey{{1, 2, 3}});
+  const std::vector<PacketHeader> headers = {{0, 0, 4}, {1, 9, 0}, {0, 0, 2}, {1, 9, 0}};
+  const HeaderSpan batch = headers;
+  wire::GroupDescriptor descriptor;
+  descriptor.mutable_position()->set_valid_offset(kWindowSize - 1);
+  descriptor.set_header_count(4);
+  descriptor.set_valid_count(2);
+  const SharedBytes frame = builder.build_frame({kWindowSize, kWindowSize - 1}, {&batch, 1});
+  const auto slices = relocate_descriptor(kWindowSize - 1, descriptor);
+  EXPECT_EQ(expand_frame({frame}, slices, builder.get_crypto_pan()).value().headers, headers);
 }
 
 }  // namespace

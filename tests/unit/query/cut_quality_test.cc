@@ -50,5 +50,33 @@ TEST(CutQualityTest, StoredSummaryKeepsLossSamplingAndTheirAbsence) {
   EXPECT_FALSE(windows[2].as_object().contains("unobserved_seconds"));
 }
 
+TEST(CutQualityTest, SkippedPacketsOfEarlierReleasesAreOmittedOrOfUnknownReason) {
+  const auto make_skipping_window = [](FeedId feed, SkippedCounts preceding,
+                                       std::optional<SkippedCounts> end) {
+    return Window{.feed = feed,
+                  .valid = {100, 200},
+                  .sequences = {110, 217},
+                  .end_totals = FeedTotals{.skipped = end},
+                  .preceding_skipped = preceding};
+  };
+  const CutSummary summary{
+      .windows = {make_skipping_window(0, {}, std::nullopt),
+                  make_skipping_window(1, {}, {{{6, 11}}}),
+                  make_skipping_window(2, {{4, 6}}, {{{6, 11}}}),
+                  {.feed = 3, .end_totals = FeedTotals{.skipped = SkippedCounts{}}}}};
+  EXPECT_EQ(*from_wire(to_wire(summary)), summary);
+
+  boost::json::object output;
+  append_cut_json({.windows = {summary.windows[0]}}, output);
+  EXPECT_FALSE(output.contains("skipped_by_reason"));
+  append_cut_json({.windows = summary.windows}, output);
+  const boost::json::array& windows = output["windows"].as_array();
+  EXPECT_FALSE(windows[0].as_object().contains("skipped_by_reason"));
+  EXPECT_EQ(windows[1].at("skipped_by_reason"), (boost::json::object{{"unknown", 7}}));
+  EXPECT_EQ(windows[2].at("skipped_by_reason"), (boost::json::object{{"not_ip", 2}, {"ipv6", 5}}));
+  EXPECT_EQ(output.at("skipped_by_reason"),
+            (boost::json::object{{"not_ip", 2}, {"ipv6", 5}, {"unknown", 14}}));
+}
+
 }  // namespace
 }  // namespace trafmat

@@ -5,9 +5,11 @@ import { formatTimeSpan, getExplicitParameters, getFeeds } from "../cut";
 import { describeFeeds, useFeeds } from "../feeds";
 import {
   UNKNOWN_VALUE,
+  countSkipped,
   formatInteger,
   formatLoss,
   formatSamplingRate,
+  formatSkipped,
   formatTime,
   formatUnobserved,
   isUnobserved,
@@ -36,6 +38,7 @@ const WINDOW_COLUMNS: Column<FeedWindow>[] = [
   { title: "Lost packets", renderCell: formatLoss },
   { title: "Sampling", renderCell: (row) => formatSamplingRate(row.sampling_rate) },
   { title: "Unobserved", renderCell: formatUnobserved },
+  { title: "Skipped packets", renderCell: formatSkipped },
   { title: "Valid offsets", renderCell: (row) => formatRange(row.valid_begin, row.valid_end) },
   {
     title: "Sequence numbers",
@@ -75,6 +78,11 @@ export function CoverageBadges({ cut, isCurrent }: { cut: Cut; isCurrent?: boole
     windows: cut.windows.filter((window) => window.lost_packets || window.unknown_losses),
   });
   const unobservedFeeds = getFeeds({ windows: cut.windows.filter(isUnobserved) });
+  const mostlySkippedFeeds = getFeeds({
+    windows: cut.windows.filter(
+      (window) => countSkipped(window) > window.valid_end - window.valid_begin,
+    ),
+  });
   return (
     <>
       {silentFeeds.length > 0 && (
@@ -97,6 +105,12 @@ export function CoverageBadges({ cut, isCurrent }: { cut: Cut; isCurrent?: boole
           unobserved: {formatUnobserved(cut)} in {describeFeeds(feeds, unobservedFeeds)}
         </Badge>
       )}
+      {mostlySkippedFeeds.length > 0 && (
+        <Badge state="warning">
+          most packets skipped in {describeFeeds(feeds, mostlySkippedFeeds)}
+        </Badge>
+      )}
+      {cut.skipped_by_reason && <Badge state="skipped">skipped: {formatSkipped(cut)}</Badge>}
       {rate !== 1 && <Badge state="sampled">sampling: {formatSamplingRate(rate)}</Badge>}
     </>
   );

@@ -3,6 +3,7 @@ import {
   formatLoss,
   formatSamplingRate,
   formatShare,
+  formatSkipped,
   formatTime,
   formatUnobserved,
 } from "../format";
@@ -153,6 +154,7 @@ const FEED_COLUMNS: Column<ReportFeed>[] = [
   { title: "Lost packets", renderCell: formatLoss },
   { title: "Sampling", renderCell: (row) => formatSamplingRate(row.sampling_rate) },
   { title: "Unobserved", renderCell: formatUnobserved },
+  { title: "Skipped packets", renderCell: formatSkipped },
 ];
 
 export function ReportFeedPanel({ report }: { report: Report }) {

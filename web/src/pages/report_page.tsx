@@ -15,6 +15,7 @@ import {
   formatInteger,
   formatLoss,
   formatSamplingRate,
+  formatSkipped,
   formatTime,
   formatUnobserved,
   isUnobserved,
@@ -86,6 +87,7 @@ function PeriodBadges({ period }: { period: ReportPeriod }) {
       {isUnobserved(period) && (
         <Badge state="warning">unobserved: {formatUnobserved(period)}</Badge>
       )}
+      {period.skipped_by_reason && <Badge state="skipped">skipped: {formatSkipped(period)}</Badge>}
       {period.skipped_seconds > 0 && (
         <Badge state="warning">not in rankings and peaks: {period.skipped_seconds} s</Badge>
       )}

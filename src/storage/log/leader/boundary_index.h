@@ -13,7 +13,7 @@ namespace trafmat {
 // The newest window boundaries within consecutive records.
 class BoundaryIndex {
  public:
-  // 2.25 MiB, which is more than two minutes at 31 million packets per second.
+  // 4 MiB, which is more than two minutes at 31 million packets per second.
   static constexpr std::size_t kMaxBoundaryCount = std::size_t{1} << 15;
 
   // `metadata` must continue the valid offsets of the previous call.
