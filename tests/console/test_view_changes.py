@@ -56,11 +56,12 @@ def test_keyboard_selection_keeps_its_time_when_the_chart_changes(cluster, brows
 def test_unapplied_filter_and_the_next_click_both_apply(cluster, browser, selector, field):
     browser.open_console(cluster.api.addresses[0], "level=17&feeds=0")
     wait_for_statistic(browser, "Unique links", 700)
+    browser.wait_for_text("silent", ".cut-state .badge")  # From then on, the pin does not change.
     browser.click_control("Filters")
     browser.find_field("Exclude sources").send_keys("1.2.3.4, ")
     control = browser.find_element(selector)
     browser.click_slowly(control)
-    wait_until(lambda: browser.get_view().get(field) == "0:0")
+    wait_until(lambda: browser.get_view().get(field) == "0:0~silent_feeds:0")
     assert browser.get_view()["exclude_sources"] == "1.2.3.4"
 
 

@@ -25,10 +25,16 @@ class Response:
     status: int
     headers: http.client.HTTPMessage
     body: bytes
+    is_repeat: bool = False  # Whether an earlier attempt of Api.request may have been applied.
 
     @property
     def json(self):
         return json.loads(self.body)
+
+    def check_appended(self, next_sequence):
+        """Only an earlier attempt of the same request may have appended the batch."""
+        assert self.json == {"next_sequence": next_sequence,
+                             "duplicate": self.is_repeat and self.json.get("duplicate")}
 
 
 class Api:
@@ -69,13 +75,16 @@ class Api:
         """Retries after connection errors, 429 and 503, and without `headers` after 412."""
         retried_statuses = (429, 503, 412) if headers is None else (429, 503)
         deadline = time.monotonic() + TIMEOUT_SECONDS
+        is_repeat = False
         while True:
             try:
                 outcome = self.request_once(method, target, body, headers)
                 if outcome.status not in retried_statuses:
+                    outcome.is_repeat = is_repeat
                     return outcome
+                is_repeat |= outcome.status == 503
             except (OSError, http.client.HTTPException) as error:
-                outcome = error
+                outcome, is_repeat = error, True
             assert time.monotonic() < deadline, f"{method} {target}: {outcome}"
             time.sleep(0.05)
 

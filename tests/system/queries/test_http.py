@@ -41,7 +41,7 @@ def exchange_bytes(api, request):
 
 def test_batch_outcomes(api):
     headers = make_headers(1, 300)
-    assert api.post_batch(0, 0, headers[:100]).json == {"next_sequence": 100, "duplicate": False}
+    api.post_batch(0, 0, headers[:100]).check_appended(100)
     assert api.post_batch(0, 0, headers[:100]).json == {"next_sequence": 100, "duplicate": True}
     for first_sequence, error in [(101, "gap"), (50, "overlap"), (0, "conflict")]:
         response = api.post_batch(0, first_sequence, headers[100:200])
@@ -79,7 +79,7 @@ def test_bad_requests_get_errors_and_change_nothing(api):
         assert exchange_bytes(api, request.encode()).startswith(b"HTTP/1.1 400")
     truncated = f"POST {BATCH_TARGET} HTTP/1.1\r\nContent-Length: 18\r\n\r\n".encode() + bytes(9)
     assert exchange_bytes(api, truncated).startswith(b"HTTP/1.1 400")
-    assert api.request("POST", BATCH_TARGET, bytes(9)).json["duplicate"] is False
+    api.request("POST", BATCH_TARGET, bytes(9)).check_appended(1)
 
 
 def test_captures_and_compressed_data_are_refused_as_batches(api):
@@ -100,7 +100,7 @@ def test_captures_and_compressed_data_are_refused_as_batches(api):
         response = api.request("POST", BATCH_TARGET, body + bytes(-len(body) % 9))
         assert response.status == 400 and "not a .hdr stream" in response.json["message"]
     headers["source"][0] = 0xA1B2C3D4
-    assert api.request("POST", BATCH_TARGET, headers.tobytes()).json["duplicate"] is False
+    api.request("POST", BATCH_TARGET, headers.tobytes()).check_appended(len(headers))
 
 
 def test_incompressible_batches_are_refused_if_compressed(api):
@@ -157,7 +157,7 @@ def test_refusal_voids_a_successor_however_late_it_arrives(api):
     with open_socket(api) as connection, connection.makefile("rb") as responses:
         connection.sendall(conflict)
         assert b"conflict" in responses.read()
-    assert api.post_batch(0, 1, headers[1:]).json == {"next_sequence": 2, "duplicate": False}
+    api.post_batch(0, 1, headers[1:]).check_appended(2)
 
 
 def test_head_returns_the_header_of_get_and_keeps_the_connection(api):

@@ -23,5 +23,4 @@ def test_repeat_of_an_expired_batch_is_refused_as_expired(start_cluster):
 
     assert (response.status, response.json["error"]) == (410, "expired")
     assert response.json["next_sequence"] == next_sequence
-    assert cluster.api.post_batch(0, next_sequence, headers).json == {
-        "next_sequence": next_sequence + 100, "duplicate": False}
+    cluster.api.post_batch(0, next_sequence, headers).check_appended(next_sequence + 100)

@@ -101,7 +101,7 @@ def test_cut_that_lacks_details_is_refused_and_names_the_feeds(start_cluster):
 def test_batch_rules_cover_the_details(start_cluster):
     api = start_cluster(node_count=1).api
     records = make_records(0, 900)
-    assert post_records(api, 0, 0, records).json["duplicate"] is False
+    post_records(api, 0, 0, records).check_appended(900)
     assert post_records(api, 0, 0, records).json["duplicate"] is True
     for name, value, status in [("length", 9000, 409), ("protocol", 50, 409), ("version", 0, 400),
                                 ("flags", 4, 400), ("length", 0, 400), ("length", 2**24, 400)]:
