@@ -23,7 +23,12 @@ using Path = std::filesystem::path;
 
 constexpr std::size_t kCopyCount = 3;
 constexpr std::size_t kMaxPendingBytes = std::size_t{64} << 20;
-constexpr Epoch kRestoredEpoch = 1;
+
+// `recover` continues above the segments' epoch whatever its clock is, and the publisher and the
+// rollups accept no epoch below those that their records name.
+SegmentId make_restored_id(const BackupLog& log, int index) {
+  return {log.id(), std::max<Epoch>(log.epoch(), 1), static_cast<std::uint64_t>(index)};
+}
 
 // The files differ from those of the original cluster under equal names, so they get a cluster id
 // of their own. Its etcd and its disks then refuse them, as do those of a different restore.
@@ -91,7 +96,7 @@ class BackupRestorer {
                                .lost_periods = decode_time_ranges(log.lost_periods())};
     // An empty segment shows `recover` that its feed had no frame.
     if (log.files().empty()) {
-      create_segment(select_holders(log, 0), {log.id(), kRestoredEpoch, 0}, header);
+      create_segment(select_holders(log, 0), make_restored_id(log, 0), header);
     }
     for (int index = 0; index < log.files_size(); ++index) {
       TRAFMAT_TRY(restore_file(log, index, header));
@@ -202,7 +207,7 @@ class BackupRestorer {
 
   Status restore_file(const BackupLog& log, int index, const SegmentHeader& header) {
     const std::vector<SegmentStore*> stores = select_holders(log, index);
-    const SegmentId id{log.id(), kRestoredEpoch, static_cast<std::uint64_t>(index)};
+    const SegmentId id = make_restored_id(log, index);
     create_segment(stores, id, header);
     bool needs_floor_marker = index == 0;
     const auto restore_record = [&](const BackupRecord& entry) -> Status {

@@ -50,6 +50,7 @@ Task<Status> add_logs(const BackupServices& services, const Placement& placement
     LogTail tail = *tails[index];
     BackupLog& log = *manifest.add_logs();
     log.set_id(ids[index]);
+    log.set_epoch(tail.epoch);
     log.set_sequence_floor(tail.sequence_floor);
     log.set_sequence_end(tail.sequence_end);
     log.set_valid_floor(tail.valid_floor);

@@ -268,6 +268,31 @@ def test_restore_selects_the_last_backup_after_a_clock_step(start_cluster, tmp_p
         assert restored.api.get_status()["feeds"][0]["next_sequence"] == len(HEADERS[1])
 
 
+def test_reports_continue_after_a_restore_whose_clock_precedes_an_earlier_recovery(
+        start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(node_count=1)
+    headers = make_headers(0, 300_000, invalid_share=0)
+    cluster.api.send_headers(0, headers, end=100_000)
+    delete_etcd(cluster)
+    machine = Machine(Path("/proc"), tmp_path / "shim", build_shim(tmp_path))
+    machine.control.clock_offset_seconds = 3600
+    with monkeypatch.context() as patch:
+        for name, value in machine.environment.items():
+            patch.setenv(name, str(value))
+        run_trafmat("recover", "--data-dir", cluster.directory)
+    cluster.start()
+    cluster.api.send_headers(0, headers, 100_000, 200_000)
+    wait_for_report(cluster.api, 200_000)
+    epoch = wait_until(lambda: cluster.api.get_status()["feeds"][0].get("epoch"))
+    run_backup(cluster, tmp_path / "backup")
+    cluster.stop()
+    with restore_to_new_cluster(cluster, tmp_path / "backup", tmp_path / "restored",
+                                "--credentials", tmp_path / "backup/credentials.json") as restored:
+        restored.api.send_headers(0, headers, begin=200_000)
+        assert wait_until(lambda: restored.api.get_status()["feeds"][0].get("epoch")) > epoch
+        assert wait_for_report(restored.api, len(headers))["valid_packets"] == len(headers)
+
+
 def test_backup_has_all_audit_records_while_one_zone_is_down(start_cluster, tmp_path):
     cluster = start_cluster("--zones", 3, node_count=6)
     cluster.api.send_headers(0, HEADERS[1])
