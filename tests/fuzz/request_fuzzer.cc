@@ -3,8 +3,11 @@
 #include <algorithm>
 
 #include "fuzz/fuzz_target.h"
+#include "query/explore/export_format.h"
 #include "query/history/follow_request.h"
 #include "query/history/history_request.h"
+#include "query/history/window_list.h"
+#include "query/rollup/report_request.h"
 #include "query/select/time_range.h"
 
 namespace trafmat {
@@ -18,6 +21,23 @@ bool check_result(const Result<T>& result) {
   return result.ok();
 }
 
+void check_report_request(const Parameters& parameters) {
+  constexpr UnixMicros kInterval = 5'000'000;
+  constexpr TimeRange kRecorded{kNow - (kInterval << 24), kNow};  // Over two years.
+  const Result<ReportRequest> request = parse_report_request(parameters, kNow, kInterval);
+  if (!check_result(request)) {
+    return;
+  }
+  TRAFMAT_CHECK(request->time.from <= request->time.to && request->compare_offset <= 0);
+  const TimeRange period{std::clamp(request->time.from, kRecorded.from, kRecorded.to),
+                         std::clamp(request->time.to, kRecorded.from, kRecorded.to)};
+  if (const auto times = list_step_times(*request, period, kInterval); check_result(times)) {
+    TRAFMAT_CHECK(times->front() == period.from && times->back() == period.to);
+    TRAFMAT_CHECK(std::ranges::adjacent_find(*times, std::greater_equal()) == times->end());
+    TRAFMAT_CHECK(std::ranges::all_of(*times, [](auto time) { return time % kInterval == 0; }));
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> make_seed_inputs() {
@@ -25,7 +45,12 @@ std::vector<std::string> make_seed_inputs() {
           "level=27&at=2027-01-08T12:00:00.5+01:00&sources=1.2.3.0/24,5.6.7.8",
           "from=-5m&to=now&exclude_destinations=0.0.0.0/1",
           "level=17&from=2027-01-08T12:00:00Z&to=-7d&step=10s&peaks=windows",
-          "level=23&cursor=23@1799-77,0:13,1:40&wait=20s&limit=256&metrics=none"};
+          "level=23&cursor=23@1799-77,0:13,1:40&wait=20s&limit=256&metrics=none",
+          "from=2027-01-08T00:00:00+05:30&to=now&step=15m&group=20&compare=-1d",
+          "from=-400d&to=-1h&feeds=3,5&top=20&weight=bytes",
+          "level=20&group=customers&weight=bytes",
+          "level=20&feeds=0&before=9&limit=5&from=-1h",
+          "format=links&byte_order=swapped&sources=10.0.0.0/8"};
 }
 
 void test_input(ByteSpan input) {
@@ -37,6 +62,9 @@ void test_input(ByteSpan input) {
   }
   check_result(parse_selector(parameters, kNow));
   check_result(parse_query_options(parameters));
+  check_result(parse_export_options(parameters));
+  check_result(parse_window_list_request(parameters, kNow));
+  check_report_request(parameters);
   if (const auto selector = parse_time_range_selector(parameters, kNow); check_result(selector)) {
     TRAFMAT_CHECK(selector->range.from <= selector->range.to);
   }
