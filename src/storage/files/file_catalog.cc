@@ -5,6 +5,7 @@
 #include <unistd.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <fstream>
@@ -58,6 +59,13 @@ void encode_entry(const CatalogedFile& file, wire::CatalogEntry& entry) {
   }
 }
 
+bool has_parallel_extents(const wire::CatalogEntry& entry) {
+  const int count = entry.feeds_size();
+  return entry.part_counts_size() == count && entry.byte_counts_size() == count &&
+         entry.valid_begins_size() == count && entry.valid_counts_size() == count;
+}
+
+// Requires has_parallel_extents(entry).
 CatalogedFile decode_entry(const wire::CatalogEntry& entry) {
   const wire::SegmentFileHeader& header = entry.header();
   CatalogedFile file{
@@ -96,7 +104,8 @@ std::uint64_t visit_batches(const std::filesystem::path& path,
     bytes.resize(header[0]);
     if (!input.read(bytes.data(), std::ssize(bytes)) ||
         XXH3_64bits(bytes.data(), bytes.size()) != header[1] || !batch.ParseFromString(bytes) ||
-        batch.format_version() != kFormatVersion) {
+        batch.format_version() != kFormatVersion ||
+        !std::ranges::all_of(batch.entries(), has_parallel_extents)) {
       break;
     }
     visit(batch);

@@ -1,7 +1,11 @@
 #include "storage/files/file_catalog.h"
 
+#include <xxhash.h>
+
+#include <array>
 #include <fstream>
 
+#include "protocol/file_catalog.pb.h"
 #include "unit/storage/files/read_fault.h"
 #include "unit/storage/files/segment_store_fixture.h"
 
@@ -60,6 +64,19 @@ TEST_F(FileCatalogTest, DamagedCatalogIsIgnoredAndWrittenAgain) {
   reopen_store();
   EXPECT_EQ(get_info(), expected);
   EXPECT_TRUE(wait_until([&] { return count_entries() == 1; }));
+}
+
+TEST_F(FileCatalogTest, MalformedEntryWithAValidChecksumIsIgnored) {
+  store_.reset();
+  wire::CatalogBatch batch;
+  batch.set_format_version(1);
+  batch.add_entries()->add_feeds(0);  // Without the feed's counts.
+  const std::string message = batch.SerializeAsString();
+  const std::array<std::uint64_t, 2> header = {message.size(),
+                                               XXH3_64bits(message.data(), message.size())};
+  std::ofstream(config_.directory / "catalog", std::ios::app)
+      << std::string_view(reinterpret_cast<const char*>(header.data()), sizeof(header)) << message;
+  EXPECT_EQ(count_entries(), 1U);
 }
 
 TEST_F(FileCatalogTest, EntriesOfRemovedFilesAreDropped) {
