@@ -160,7 +160,7 @@ TEST(SflowTest, PacketSampledAtIngressAndEgressCountsByDirection) {
     std::vector<std::uint32_t> sources;
     for (const PacketHeader header :
          decode_datagrams({datagram}, {.sflow_direction = direction}).headers) {
-      sources.push_back(header.source);
+      sources.push_back(std::uint32_t{header.source});
     }
     EXPECT_EQ(sources, expected);
   }

@@ -50,7 +50,7 @@ ReadResult read_all_records(RecordSource& source, std::mt19937* random = nullptr
     batch = source.read_records().value();
     result.loss += batch.loss;
     for (const PacketHeader& header : batch.headers) {
-      result.offsets.push_back(header.source);
+      result.offsets.push_back(std::uint32_t{header.source});
     }
     if (random != nullptr && (*random)() % 64 == 0) {
       std::this_thread::sleep_for(std::chrono::milliseconds(25));
