@@ -1,6 +1,7 @@
 """Writes VERSION-inputs.tar.xz: a data directory, and the files that this version collected.
 
-Run it once per release: PYTHONPATH=tests /usr/bin/python3 tests/compatibility/collected_inputs.py
+Run it once per release:
+PYTHONPATH=tests:python/src /usr/bin/python3 tests/compatibility/collected_inputs.py
 """
 
 import contextlib

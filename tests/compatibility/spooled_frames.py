@@ -1,6 +1,7 @@
 """Writes VERSION-spools.tar.xz: a data directory, and the spools that this version left for it.
 
-Run it once per release: PYTHONPATH=tests /usr/bin/python3 tests/compatibility/spooled_frames.py
+Run it once per release:
+PYTHONPATH=tests:python/src /usr/bin/python3 tests/compatibility/spooled_frames.py
 """
 
 import contextlib
@@ -21,7 +22,9 @@ from harness.collection import write_input
 from harness.processes import TIMEOUT_SECONDS, read_version, suspend_process, wait_until
 from harness.reference import make_headers
 from harness.sflow import SflowAgent, find_free_udp_port
-from harness.streams import HDR_PIPE, PCAP_HEADER, make_capture
+from harness.streams import (
+    HDR_PIPE, PCAP_HEADER, crash_before_session, crash_during_session, make_capture,
+    make_hdr_content)
 
 
 class Scenario:
@@ -112,14 +115,30 @@ def collect_copy_without_spool(scenario):
                           scenario.feed, scenario.directory / "saved.pcap")
 
 
+def spool_records_before_session(scenario):
+    crash_before_session(scenario.cluster, scenario.spool_directory,
+                         [make_hdr_content(200) for _ in range(2)], HDR_PIPE[0],
+                         feed=str(scenario.feed))
+
+
+def spool_frames_during_session(scenario):
+    crash_during_session(scenario.cluster, scenario.spool_directory, make_hdr_content(200),
+                         [make_hdr_content(100) for _ in range(2)], HDR_PIPE[0],
+                         feed=str(scenario.feed))
+
+
 # The first release that can run each scenario. Its index is its feed, so only append to it.
 SCENARIOS = {crash_hdr_pipe: "0.2.0", stop_socket_before_session: "0.2.0",
              crash_running_capture: "0.2.0", collect_copy_without_spool: "0.3.0",
-             restart_socket_during_outage: "0.2.0"}
+             restart_socket_during_outage: "0.2.0", spool_records_before_session: "0.4.0",
+             spool_frames_during_session: "0.4.0"}
 
 
 def supports_scenario(version, scenario):
-    return list(map(int, version.split("."))) >= list(map(int, SCENARIOS[scenario].split(".")))
+    """The scenarios from before 0.4.0 wait for files that its spools no longer have."""
+    release, first_release = (tuple(map(int, text.split(".")))
+                              for text in (version, SCENARIOS[scenario]))
+    return release >= first_release and (release < (0, 4, 0) or first_release >= (0, 4, 0))
 
 
 def run_scenarios(directory, scenarios):

@@ -13,7 +13,7 @@ import time
 import pytest
 from compatibility import collected_inputs as inputs
 from compatibility.collected_inputs import get_feed_status, write_capture
-from compatibility.test_releases import VERSIONS, extract_fixture
+from compatibility.test_releases import LEGACY_VERSIONS, VERSIONS, extract_fixture
 from harness.collection import run_collect
 from harness.processes import BINARY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, start_trafmat, wait_until
 from harness.reference import make_headers
@@ -34,6 +34,13 @@ class UpgradedFeed:
         result = run_collect(self.cluster, *arguments, feed=self.feed, check=False, **options)
         assert result.returncode != 0 and "--overlap" in result.stderr, result.stderr
 
+    def check_repeat(self, *arguments, **options):
+        """A ledger entry proves that the feed has these packets, whereas a cursor does not."""
+        if self.version in LEGACY_VERSIONS:
+            self.check_refusal(*arguments, **options)
+        else:
+            assert self.count_sent_packets(*arguments, **options) == 0
+
     def check_totals(self, valid_count):
         """Also checks that no loss was stated since the upgrade."""
         status = get_feed_status(self.cluster, self.feed)
@@ -42,8 +49,11 @@ class UpgradedFeed:
             assert status[name] == self.initial_status[name]
 
 
-@pytest.fixture(params=[f"{version}-{origin}" for version in VERSIONS
-                        for origin in ["archive", "binary"]])
+def list_origins(versions):
+    return [f"{version}-{origin}" for version in versions for origin in ["archive", "binary"]]
+
+
+@pytest.fixture(params=list_origins(VERSIONS))
 def upgrade_feed(request, start_cluster, tmp_path, monkeypatch):
     version, origin = request.param.split("-")
     binary = SOURCE_DIRECTORY / "build" / f"trafmat-{version}"
@@ -94,6 +104,7 @@ def test_captures_count_once_and_resume(upgrade_feed):
     feed.check_totals(1810)
 
 
+@pytest.mark.parametrize("upgrade_feed", list_origins(LEGACY_VERSIONS), indirect=True)
 def test_other_versions_of_a_capture_send_nothing(upgrade_feed):
     feed = upgrade_feed(inputs.collect_growing_capture)
     path = feed.directory / "0.pcap"
@@ -130,9 +141,9 @@ def test_concatenation_and_excerpt_send_nothing(upgrade_feed, has_originals):
             path.unlink()
     concatenation = feed.directory / "concatenation.pcap"
     concatenation.write_bytes(first + second[24:])
-    feed.check_refusal(concatenation)
+    feed.check_repeat(concatenation)
     excerpt = write_capture(feed.directory / "excerpt.pcap", range(300, 600))
-    feed.check_refusal(excerpt)
+    feed.check_repeat(excerpt)
     assert feed.count_sent_packets("--overlap", "skip", excerpt) == 0
     feed.check_totals(1200)
 
@@ -357,7 +368,8 @@ def test_gap_that_a_follower_left_open_is_stated_once(upgrade_feed):
                       inputs.make_sflow_packet)
         assert feed.count_sent_packets("--input-format=sflow", feed.directory) == 100
         status = get_feed_status(feed.cluster, feed.feed)
-        assert (status["lost_packets"], status["unknown_losses"]) == (0, 1)
+        assert (status["lost_packets"], status["unknown_losses"]) == (
+            (0, 1) if feed.version in LEGACY_VERSIONS else (5, 0))
 
 
 @pytest.mark.parametrize("is_running", [True, False], ids=["running", "archived"])

@@ -52,6 +52,16 @@ def test_frames_of_a_hdr_pipe_are_delivered_once(upgrade_scenario):
     check_single_delivery(scenario, 200, 0)
 
 
+def test_encrypted_records_of_a_pipe_are_delivered_once(upgrade_scenario):
+    _, scenario = upgrade_scenario(spools.spool_records_before_session)
+    check_single_delivery(scenario, 400, 1)
+
+
+def test_frames_of_an_open_stream_are_delivered_once(upgrade_scenario):
+    _, scenario = upgrade_scenario(spools.spool_frames_during_session)
+    check_single_delivery(scenario, 200, 1)
+
+
 def test_packed_headers_of_a_socket_are_delivered_once(upgrade_scenario):
     _, scenario = upgrade_scenario(spools.stop_socket_before_session)
     check_single_delivery(scenario, 400, 0)

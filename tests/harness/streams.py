@@ -142,12 +142,16 @@ def crash_before_session(cluster, spool_directory, parts, *options, feed="0"):
     cluster.restart_node(0)
 
 
-def crash_during_session(cluster, spool_directory, sent_part, spooled_parts, *options):
+def crash_during_session(cluster, spool_directory, sent_part, spooled_parts, *options, feed="0"):
     """Leaves each of `spooled_parts` of a pipe as a frame, and the stream open."""
-    with open_collector(cluster, "--spool-dir", spool_directory, *options, "-") as collector:
-        seen_count = cluster.api.get_status()["feeds"][0]["seen_packets"]
+    def get_seen_count():
+        return cluster.api.get_status()["feeds"][int(feed)]["seen_packets"]
+
+    with open_collector(cluster, "--spool-dir", spool_directory, *options, "-",
+                        feed=feed) as collector:
+        seen_count = get_seen_count()
         write_input(collector, sent_part)
-        wait_until(lambda: cluster.api.get_status()["feeds"][0]["seen_packets"] > seen_count)
+        wait_until(lambda: get_seen_count() > seen_count)
         wait_until(lambda: not list(spool_directory.glob("*.group")))
         cluster.kill_node(0)
         for index, part in enumerate(spooled_parts):
