@@ -89,7 +89,6 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
                                         Placement& placement) {
   update_cooldown(now, placement);
   is_rebuilding_lost_tiles_ &= sample.is_recovering || now < cooldown_end_time_;
-  const bool is_cooling_down = now < cooldown_end_time_ || is_rebuilding_lost_tiles_;
   record_takeovers(now, placement);
   overloaded_count_ = release_nodes(now, placement);
   std::vector<NodeId> owners = placement.get_eligible_nodes();
@@ -124,7 +123,11 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
                               is_above_start && !is_busy;
     const bool lacks_disk =
         sample.failed_spill_nodes.contains(id) && can_majority_spill(sample, owners);
-    if ((((is_late || is_congested) && !(is_cooling_down && is_affected)) || lacks_disk) &&
+    // Late nodes always wait for the cooldown. Overloads that follow each other leave the load
+    // controller no samples, and then cause each other.
+    const bool is_protected = is_affected ? now < cooldown_end_time_ || is_rebuilding_lost_tiles_
+                                          : now < cooldown_end_time_ && !is_congested;
+    if ((((is_late || is_congested) && !is_protected) || lacks_disk) &&
         overloaded_count * kNodesPerOverloadedNode < owners.size() + overloaded_count_) {
       start_overload(id, now);
       ++overloaded_count;
@@ -152,10 +155,6 @@ void OverloadDetector::update_cooldown(TimePoint now, const Placement& placement
 }
 
 void OverloadDetector::record_takeovers(TimePoint now, const Placement& placement) {
-  const auto record_takeover = [&](NodeId id, TimePoint min_end_time = TimePoint::min()) {
-    TimePoint& end_time = nodes_[id].takeover_end_time;
-    end_time = std::max({end_time, min_end_time, now + kMaxTakeoverTime});
-  };
   std::vector<NodeId> nodes(placement.tile_owners.begin(), placement.tile_owners.end());
   for (const FeedInfo& feed : placement.feeds) {
     nodes.push_back(feed.leader);
@@ -164,14 +163,12 @@ void OverloadDetector::record_takeovers(TimePoint now, const Placement& placemen
   const bool is_unknown = role_nodes_.empty() && now < cooldown_end_time_;
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     if (is_unknown || (index < role_nodes_.size() && nodes[index] != role_nodes_[index])) {
-      // A feed that is too fast for any leader must move ever more rarely.
-      const bool is_feed = index >= placement.tile_owners.size();
-      record_takeover(nodes[index], is_feed ? cooldown_end_time_ : TimePoint::min());
+      nodes_[nodes[index]].takeover_end_time = now + kMaxTakeoverTime;
     }
   }
   role_nodes_ = std::move(nodes);
   for (const auto& [tile, receiver] : placement.planned_tiles) {
-    record_takeover(receiver);
+    nodes_[receiver].takeover_end_time = now + kMaxTakeoverTime;
   }
 }
 

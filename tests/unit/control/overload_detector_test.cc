@@ -179,8 +179,12 @@ TEST_F(LargeClusterOverloadTest, RebuildDoesNotProtectTheOtherNodesOfASlowMachin
   EXPECT_THAT(run_for(1s), ElementsAre(35));
   delays_ = {{85, 0.6}};
   link_delays_ = {{135, 0.15}};
-  EXPECT_THAT(run_for(1s), ElementsAre(35, 85));
-  EXPECT_THAT(run_for(5s), ElementsAre(35, 85, 135));
+  EXPECT_THAT(run_for(4s), ElementsAre(35));
+  EXPECT_THAT(run_for(2s), ElementsAre(35, 85, 135));
+  // A congested link does not wait for the cooldown, which now lasts 10 s.
+  delays_ = {{235, 0.6}};
+  link_delays_ = {{185, 0.15}};
+  EXPECT_THAT(run_for(6s), ElementsAre(35, 85, 135, 185));
 }
 
 TEST_F(LargeClusterOverloadTest, RebuildProtectsSuccessorsFor15Seconds) {
@@ -204,20 +208,6 @@ TEST_F(LargeClusterOverloadTest, NewPublisherTreatsEveryNodeAsASuccessorOfAFaile
   EXPECT_THAT(run_for(1s), ElementsAre(35));
 }
 
-TEST_F(LargeClusterOverloadTest, FeedThatIsTooFastForAnyNodeMovesEverMoreRarely) {
-  is_recovering_ = false;
-  std::vector<int> move_seconds;
-  for (int second = 0; second < 80; ++second) {
-    const NodeId leader = placement_.get_log_leader(0);
-    delays_ = {{leader, 1}};
-    run_for(1s);
-    if (placement_.get_log_leader(0) != leader) {
-      move_seconds.push_back(second);
-    }
-  }
-  EXPECT_THAT(move_seconds, ElementsAre(0, 6, 16, 36, 76));
-}
-
 TEST_F(LargeClusterOverloadTest, PlannedMoveProtectsOnlyTheLinksOfItsReceivers) {
   placement_.find_node(100)->capacity_percent = 15;
   assign_roles(placement_);
@@ -226,11 +216,11 @@ TEST_F(LargeClusterOverloadTest, PlannedMoveProtectsOnlyTheLinksOfItsReceivers) 
   EXPECT_THAT(run_for(6s), ElementsAre(135));
 }
 
-TEST_F(LargeClusterOverloadTest, CooldownProtectsAllNodesOnceOneIn16IsOverloaded) {
+TEST_F(LargeClusterOverloadTest, RebuildProtectsAllNodesOnceOneIn16IsOverloaded) {
   delays_ = {{100, 0.6}};
   EXPECT_THAT(run_for(1s), ElementsAre(100));
   for (NodeId node = 101; node < 160; ++node) {
-    delays_[node] = 0.6;
+    link_delays_[node] = 0.15;
   }
   EXPECT_EQ(run_for(20s).size(), 400U / 16);
 }
