@@ -1,6 +1,7 @@
 #include "query/execute/scan_relay.h"
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "block/codec/layer_codec.h"
@@ -17,8 +18,10 @@ namespace {
 
 // The shares of the memory limit for a group's tails, at one link per packet, and for the links
 // that its members return.
-constexpr std::size_t kTailMemoryDivisor = 2;
+constexpr std::size_t kTailMemoryDivisor = 4;
 constexpr std::size_t kReturnedMemoryDivisor = 16;
+// An encoded link and its entry in a volume.
+constexpr std::size_t kTailBytesPerPacket = 2 * kBytesPerLink;
 
 struct CutParts {
   Cut whole_windows;  // What the tile owners hold.
@@ -40,6 +43,18 @@ CutParts separate_tails(const Cut& cut) {
   return parts;
 }
 
+// Encoded tails cannot spill. Without this memory, each member reads its own tails, which can.
+std::optional<MemoryReservation> try_reserve_tails(MemoryBudget& memory, const Cut& tails,
+                                                   const TileSet& tiles) {
+  const std::size_t byte_count =
+      count_packets(tails) * tiles.count() / kTileCount * kTailBytesPerPacket;
+  if (tails.empty() || byte_count > memory.get_limit_bytes() / kTailMemoryDivisor) {
+    return std::nullopt;
+  }
+  return memory.is_large(byte_count) ? memory.try_borrow(byte_count)
+                                     : memory.force_reserve(byte_count);
+}
+
 // Returns the encoded sum of `layers` for each of `tile_sets`, which must be disjoint.
 Task<Result<std::vector<Attachments>>> split_layers(std::vector<LayerPtr> layers,
                                                     std::span<const TileSet> tile_sets,
@@ -58,7 +73,7 @@ Task<Result<std::vector<Attachments>>> split_layers(std::vector<LayerPtr> layers
   std::vector<Attachments> parts_by_set(tile_sets.size());
   for (const Attachments& parts : parts_by_range) {
     for (std::size_t index = 0; index < parts.size(); ++index) {
-      parts_by_set[index].push_back(parts[index]);
+      parts_by_set[index].push_back(charge_bytes(context.memory, parts[index]));
     }
   }
   co_return parts_by_set;
@@ -114,10 +129,8 @@ Task<Result<std::vector<LayerPtr>>> ScanRelay::start_scans(LayerSource& source,
   // One scan of each tail serves the whole group.
   Cut cut = from_wire(request.cut());
   std::vector<Attachments> tails(tile_sets.size());
-  if (CutParts parts = separate_tails(cut);
-      !parts.tails.empty() &&
-      count_packets(parts.tails) * group_tiles.count() / kTileCount * kBytesPerLink <=
-          context_.memory.get_limit_bytes() / kTailMemoryDivisor) {
+  CutParts parts = separate_tails(cut);
+  if (const auto reservation = try_reserve_tails(context_.memory, parts.tails, group_tiles)) {
     TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> layers,
                       co_await source.acquire_layers(parts.tails, group_tiles, context_.priority));
     TRAFMAT_CO_ASSIGN(tails, co_await split_layers(std::move(layers), tile_sets, context_));

@@ -1,4 +1,4 @@
-"""Small nodes stay within memory_limit under scans while a peer is paused."""
+"""Small nodes stay within memory_limit under scans."""
 
 import contextlib
 import os
@@ -7,8 +7,11 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
-from harness.processes import start_trafmat
+from harness.api import Api
+from harness.processes import is_sanitizer_build, start_trafmat
+from harness.volume import make_records, post_records
 from known_issues.expected_failures import RUNS_SLOW_TESTS
 
 
@@ -42,3 +45,30 @@ def test_peers_of_a_paused_node_stay_within_the_smallest_memory_limit(start_clus
 
     peak_bytes = max(node["peak_resident_bytes"] for node in cluster.api.get_status()["nodes"])
     assert peak_bytes <= 192 << 20
+
+
+def test_cells_stay_within_the_smallest_memory_limit_under_scans_with_bytes(start_cluster):
+    feed_count = 36
+    cluster = start_cluster("--memory-limit", "192MiB", "--set", "worker_threads=2",
+                            "--set", "max_cell_count=3", node_count=9, feed_count=feed_count)
+    records = make_records(0, 2**18, invalid_share=0)
+
+    def send_scan(feed):
+        generator = np.random.default_rng(feed)
+        batch = records.copy()
+        for sequence in range(0, 2**19, len(batch)):
+            batch["source"], batch["destination"] = generator.integers(0, 2**32, (2, len(batch)))
+            assert post_records(cluster.api, feed, sequence, batch).status == 200
+
+    def check_window(level, index, top):
+        answer = Api(cluster.api.addresses[:1]).query(level=level, index=index, top=top)
+        assert answer["valid_packets"] == answer["unique_links"] == feed_count << level
+
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(send_scan, range(feed_count)))
+        # These windows are below the split level, so each evaluation reads their parts.
+        for top in (10, 200):
+            list(executor.map(check_window, [19, 18, 18], [0, 0, 1], [top] * 3))
+
+    peak_bytes = [node["peak_resident_bytes"] for node in cluster.api.get_status()["nodes"]]
+    assert max(peak_bytes) <= 192 << 20 or is_sanitizer_build()
