@@ -197,6 +197,14 @@ bool ClusterClients::check_final_windows(NodeId node) {
   return check_query(connection, {.selector = kOpen, .level = kMaxLevel});
 }
 
+void ClusterClients::check_early_windows(NodeId node) {
+  HttpConnection connection = nodes_.get_access().make_connection(node);
+  for (std::uint64_t index = 8; index-- > 0;) {
+    check_query(connection,
+                {.selector = kIndex, .level = 19, .index = index, .feeds = {0}, .top_count = 300});
+  }
+}
+
 bool ClusterClients::is_cluster_healthy() {
   const boost::json::value status = fetch_status(0, 5s);
   return status.is_object() && status.at("healthy") == true;

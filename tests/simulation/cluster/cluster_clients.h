@@ -27,6 +27,10 @@ class ClusterClients {
   // Asks `node` about the last window of each level. Returns whether all were answered.
   bool check_final_windows(NodeId node);
 
+  // Asks `node` about the small windows of the first 2^22 packets of feed 0, which only its frames
+  // can supply.
+  void check_early_windows(NodeId node);
+
   // Returns null unless `node` answers within `timeout`.
   boost::json::value fetch_status(NodeId node, Duration timeout);
 

@@ -73,6 +73,8 @@ void ClusterFaults::inject_crashes_and_zone_pause() {
   for (NodeId node = 0; node < shape.node_count; node += shape.zone_count) {
     start_fault(&ClusterFaults::pause_node, node, 2230ms);
   }
+  // The analysts' random queries may need none of the unreadable groups.
+  clients_.check_early_windows(3);
 }
 
 // Returns one node, the publisher's node or a zone.
