@@ -45,25 +45,38 @@ double get_share_tolerance(const Placement& placement) {
   return kShareTolerance + promoted_share + (node_count / kTileCount);  // And one tile of rounding.
 }
 
+double sum_capacities(const Group& owners) {
+  double capacity = 0;
+  for (const Owner* owner : owners) {
+    capacity += static_cast<double>(owner->capacity);
+  }
+  return capacity;
+}
+
+std::size_t count_tiles(const Group& owners) {
+  std::size_t tile_count = 0;
+  for (const Owner* owner : owners) {
+    tile_count += owner->tiles.size();
+  }
+  return tile_count;
+}
+
 // Returns the owners that are too far from their share, the least busy others as receivers of their
 // excess and of `unassigned_count` tiles, and the busiest others as donors.
-Group select_affected_owners(std::vector<Owner>& owners, std::size_t unassigned_count,
-                             double tolerance) {
-  double total_capacity = 0;
-  for (const Owner& owner : owners) {
-    total_capacity += static_cast<double>(owner.capacity);
-  }
+Group select_affected_owners(const Group& owners, std::size_t unassigned_count, double tolerance) {
+  const double total_capacity = sum_capacities(owners);
+  const auto total_count = static_cast<double>(count_tiles(owners) + unassigned_count);
   Group group;
   Group others;
   auto excess_count = static_cast<double>(unassigned_count);
   double deficit_count = 0;
-  for (Owner& owner : owners) {
-    const double share = kTileCount * static_cast<double>(owner.capacity) / total_capacity;
-    const double difference = static_cast<double>(owner.tiles.size()) - share;
+  for (Owner* const owner : owners) {
+    const double share = total_count * static_cast<double>(owner->capacity) / total_capacity;
+    const double difference = static_cast<double>(owner->tiles.size()) - share;
     if (std::abs(difference) <= tolerance * share + 1) {
-      others.push_back(&owner);
+      others.push_back(owner);
     } else {
-      group.push_back(&owner);
+      group.push_back(owner);
       (difference > 0 ? excess_count : deficit_count) += std::abs(difference);
     }
   }
@@ -74,7 +87,7 @@ Group select_affected_owners(std::vector<Owner>& owners, std::size_t unassigned_
   });
   const auto count_partners = [&](double tile_count) {
     return static_cast<std::size_t>(
-        std::ceil(kPartnerCount * tile_count * static_cast<double>(owners.size()) / kTileCount));
+        std::ceil(kPartnerCount * tile_count * static_cast<double>(owners.size()) / total_count));
   };
   for (std::size_t index = 0; index < others.size(); ++index) {
     if (index < count_partners(excess_count) ||
@@ -129,6 +142,27 @@ bool balance_group(const Group& group, const Tiles& unassigned) {
   }
   distribute_tiles(moved_tiles, received_counts);
   return !unassigned.empty() || !moved_tiles.empty();
+}
+
+// Balances the members of each cell that has about its share of the tiles. A move between two cells
+// makes the stored parts and layers of all their holders incomplete. Returns whether a tile moved.
+bool balance_within_cells(const Group& owners, double tolerance) {
+  std::map<std::uint32_t, Group> cells;
+  for (Owner* const owner : owners) {
+    cells[owner->cell].push_back(owner);
+  }
+  const double total_capacity = sum_capacities(owners);
+  bool has_moved = false;
+  for (const auto& [cell, members] : cells) {
+    const double share = kTileCount * sum_capacities(members) / total_capacity;
+    const double excess = static_cast<double>(count_tiles(members)) - share;
+    // A node that is added takes its tiles from all cells.
+    if (excess <= kShareTolerance * share &&
+        -2 * excess * static_cast<double>(members.size()) <= share) {
+      has_moved |= balance_group(select_affected_owners(members, 0, tolerance), {});
+    }
+  }
+  return has_moved;
 }
 
 // Returning a displaced tile restores the tile sets with which the nodes built their older layers.
@@ -193,15 +227,16 @@ void assign_tiles(Placement& placement) {
   }
   promote_standbys(placement, owners);
   Tiles unassigned = collect_tiles(placement, owners);
+  Group group;
+  std::ranges::transform(owners, std::back_inserter(group), [](Owner& owner) { return &owner; });
   // Exact shares are not worth moves that compete with the recovery from a failure.
   if (owners.size() <= 2 * kPartnerCount && placement.displaced_tiles.empty()) {
-    Group group;
-    std::ranges::transform(owners, std::back_inserter(group), [](Owner& owner) { return &owner; });
     balance_group(group, unassigned);
   } else {
-    while (balance_group(
-        select_affected_owners(owners, unassigned.size(), get_share_tolerance(placement)),
-        unassigned)) {
+    const double tolerance = get_share_tolerance(placement);
+    while (
+        (placement.has_cells() && unassigned.empty() && balance_within_cells(group, tolerance)) ||
+        balance_group(select_affected_owners(group, unassigned.size(), tolerance), unassigned)) {
       unassigned.clear();
     }
   }

@@ -171,6 +171,22 @@ TEST(PlacementTest, FewReceiversGetTilesOfSeveralDonors) {
   EXPECT_THAT(pairs, testing::SizeIs(testing::AllOf(testing::Ge(17), testing::Le(19))));
 }
 
+TEST(PlacementTest, SlowNodeExchangesTilesOnlyWithItsCell) {
+  Placement placement = create_formed_placement(std::vector<std::uint32_t>(400, 100), 64);
+  const std::size_t initial_count = placement.get_owned_tiles(45).count();
+  for (const std::uint32_t percent : {15, 100}) {
+    placement.find_node(45)->capacity_percent = percent;
+    assign_roles(placement);
+    ASSERT_FALSE(placement.planned_tiles.empty());
+    for (const auto& [tile, receiver] : placement.planned_tiles) {
+      EXPECT_EQ(placement.get_cell(receiver), placement.get_cell(placement.tile_owners[tile]));
+    }
+    apply_planned_moves(placement);
+    assign_roles(placement);
+    EXPECT_NEAR(placement.get_owned_tiles(45).count(), initial_count * percent / 100.0, 1);
+  }
+}
+
 TEST(PlacementTest, OverloadedNodeLosesEveryRoleAtOnceAndKeepsThemOnlyIfAlone) {
   Placement placement = create_formed_placement({100, 100, 100, 100}, 8);
   NodeInfo& node = *placement.find_node(placement.publisher);
