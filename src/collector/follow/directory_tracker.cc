@@ -566,7 +566,9 @@ void DirectoryTracker::resolve_failure(File& file, InputLedger& ledger) {
 void DirectoryTracker::resolve_removal(File& file, InputLedger& ledger) {
   Capture& capture = *file.capture;
   const FileHead& head = file.entry.head;
-  if (ledger.find_unchanged_file(file.entry.status) != nullptr) {
+  const FileStatus& status = file.entry.status;
+  if (ledger.find_unchanged_file(status) != nullptr ||
+      (ledger.is_evicted_file(status) && !ledger.is_refused_file(status))) {
     capture.is_collected = true;
     capture.read_bytes = std::max(capture.read_bytes, file.max_content_size.value_or(0));
     return;

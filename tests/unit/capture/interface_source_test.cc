@@ -113,7 +113,7 @@ std::vector<std::uint32_t> list_sources(const DecodedInput& input) {
   std::vector<std::uint32_t> sources;
   for (const PacketHeader header : input.headers) {
     if (header.status == 0) {
-      sources.push_back(header.source);
+      sources.push_back(std::uint32_t{header.source});
     }
   }
   return sources;

@@ -74,7 +74,7 @@ class Feed {
 
   void commit_batch(const HeaderBatch& batch) {
     for (std::size_t index = 0; index < batch.headers.size(); ++index) {
-      samples.emplace_back(batch.headers[index].source, batch.sampling_rates[index]);
+      samples.emplace_back(std::uint32_t{batch.headers[index].source}, batch.sampling_rates[index]);
     }
     std::ranges::copy(batch.details, std::back_inserter(details));
     loss += batch.loss;
