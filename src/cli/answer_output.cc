@@ -71,7 +71,7 @@ void print_answer_tables(const json::object& answer) {
     fmt::print("\n");
   }
   for (const auto& field : answer) {
-    if (is_total(field) || field.key() == "label_version" || field.key() == "skipped_by_reason") {
+    if (is_total(field) || field.key() == "label_version") {
       fmt::print("{:<24} {}\n", std::string_view(field.key()), format_cell(field.value()));
     }
   }
@@ -111,7 +111,19 @@ std::string describe_selection(const json::object& answer) {
 
 void print_cut(const json::object& answer) {
   fmt::print("{}\n", describe_selection(answer));
-  print_table(make_table(answer.at("windows")), OutputFormat::kTable);
+  // The windows' skipped packets make a wide column, so their sum replaces it if there is one.
+  json::value windows = answer.at("windows");
+  const json::value* skipped = answer.if_contains("skipped_by_reason");
+  const bool has_skipped_sum = skipped != nullptr && skipped->is_object();
+  if (has_skipped_sum) {
+    for (json::value& window : windows.as_array()) {
+      window.as_object().stable_erase("skipped_by_reason");
+    }
+  }
+  print_table(make_table(windows), OutputFormat::kTable);
+  if (has_skipped_sum) {
+    fmt::print("skipped_by_reason: {}\n", format_cell(*skipped));
+  }
   for (const auto& field : answer) {
     if (field.key().ends_with("_feeds") && !field.value().as_array().empty()) {
       fmt::print("{}: {}\n", std::string_view(field.key()), format_cell(field.value()));

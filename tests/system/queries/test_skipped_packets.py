@@ -2,7 +2,6 @@
 
 import csv
 import json
-import re
 from collections import Counter
 
 import numpy as np
@@ -97,8 +96,8 @@ def test_flood_without_a_valid_packet_is_visible_in_every_interface(start_cluste
     def run_command(*arguments):
         return run_trafmat(*arguments, "--cluster", cluster.cluster_file).stdout
 
-    assert re.search("^skipped_by_reason +ipv6:50000$",
-                     run_command("query", "--from", start_time), re.MULTILINE)
+    table = run_command("query", "--from", start_time)
+    assert "\nskipped_by_reason: ipv6:50000\n" in table and table.count("ipv6") == 1
     assert "\nskipped_by_reason/ipv6,,,50000\n" in run_command(
         "query", "--from", start_time, "--format=csv")
 
@@ -126,3 +125,5 @@ def test_counts_of_different_sampling_rates_are_not_added(start_cluster, tmp_pat
     assert answer["skipped_by_reason"] is None
     assert [window["skipped_by_reason"] for window in answer["windows"]] == [
         summary["skipped"] for summary in summaries]
+    assert run_trafmat("query", "--cluster", cluster.cluster_file, "--from=-1h").stdout.count(
+        "ipv6:") == 2
