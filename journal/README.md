@@ -119,6 +119,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [hedged-shards](hedged-shards.md) | Late shards and parts go to standbys, within budgets; one table of peer health |
 | [relay-groups](relay-groups.md) | Relays bound a node's connections in large clusters; replaced by cells |
 | [cells](cells.md) | Above 32 nodes, a frame has one part per cell, and holders answer small cuts |
+| [four-hundred-nodes](four-hundred-nodes.md) | Rebuilds no longer keep slow nodes in their roles, and tiles move within a cell |
 | [bounded-recovery](bounded-recovery.md) | Budgets, leases and adaptive timeouts keep an overload from feeding itself |
 
 ## Metadata and recovery

@@ -106,4 +106,4 @@ deliveries by four; hedge relays; and open the connections before the traffic st
 ## The load controller
 
 `PlacementOfABusyClusterSettles` failed for its seed with 400 nodes once standbys and initial tiles followed the cells: one node is relieved and later raised. Without cells that seed passes and another
-fails, so I believe it is the known instability on another trajectory, but I did not count failures over many seeds. It is an expected failure now.
+fails, so I believe it is the known instability on another trajectory, but I did not count failures over many seeds. It is an expected failure now. [Later counts](four-hundred-nodes.md#the-load-controllers-test) confirm this.
