@@ -120,7 +120,10 @@ PlacementPtr LayerCatalog::find_cut_holders(const Placement& current, const Cut&
     const std::vector<std::uint32_t> tiles = list_tiles(lost_tiles);
     const std::size_t hash = get_tile(make_link_key(
         cut.front().feed, static_cast<std::uint32_t>(cut.front().range.end >> kMinLevel)));
-    const NodeId substitute = current.tile_owners[tiles[hash % tiles.size()]];
+    // The new owners have no layers of such a cut either, and are the busiest nodes after a
+    // failure. With cells they are near the holders of its parts.
+    const NodeId substitute =
+        current.tile_owners[current.has_cells() ? tiles[hash % tiles.size()] : hash];
     for (const std::uint32_t tile : tiles) {
       placement->tile_owners[tile] = substitute;
     }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <set>
 
 namespace trafmat {
@@ -124,6 +125,21 @@ TEST_F(LayerCatalogTest, LostTilesOfASmallCutGoToOneOwnerThatVariesWithTheCut) {
   }
   EXPECT_THAT(substitutes, ElementsAre(1, 2, 3));
   EXPECT_THAT(find_evaluators(22, 0), ElementsAre(1, 2));
+}
+
+TEST_F(LayerCatalogTest, EveryOwnerSubstitutesForLostTiles) {
+  for (std::size_t tile = 0; tile < kTileCount; ++tile) {
+    placement_.tile_owners[tile] = tile % 4;
+  }
+  record_placement(2);
+  placement_.nodes[0].is_up = false;
+  std::ranges::replace(placement_.tile_owners, NodeId{0}, NodeId{1});
+  record_placement(10, 64);
+  std::set<NodeId> substitutes;
+  for (std::uint64_t index = 0; index < 64; ++index) {
+    substitutes.insert(find_evaluators(kSplitLevel, index)[0]);
+  }
+  EXPECT_THAT(substitutes, ElementsAre(1, 2, 3));
 }
 
 TEST(SingleSubstituteTest, TakesLongerRangesOfManyFeedsUpToALimitOfPackets) {
