@@ -446,10 +446,11 @@ def force_takeover(context):
     cluster, workload = context.cluster, context.workload
     status = workload.wait_until("a healthy cluster", lambda: workload.is_healthy()
                                  and workload.status)
-    # The publisher is never idle.
+    # The publisher and the rollups are never idle.
     pairs = [pair for feed in status["feeds"]
              for pair in itertools.combinations(feed["replicas"], 2)
-             if not set(pair) <= set(status["publisher"]["replicas"])]
+             if not any(set(pair) <= set(status[log]["replicas"])
+                        for log in ["publisher", "rollups"])]
     details = {"nodes": context.random.choice(pairs or [()]), "forced_feeds": []}
     with cluster.network.partition_hosts([CLIENT_HOST], cluster.node_hosts):
         time.sleep(IDLE_SECONDS)
@@ -460,13 +461,13 @@ def force_takeover(context):
     yield details
 
     def force_waiting_feeds():
-        status = workload.fetch_status() or {"feeds": [], "healthy": False}
+        status = workload.fetch_status() or {"feeds": [], "labels": {}, "healthy": False}
         feeds = [feed["feed"] for feed in status["feeds"]
                  if "force-takeover" in str(feed["problem"])]
-        if feeds:
-            details["forced_feeds"] += feeds
+        details["forced_feeds"] += feeds
+        if logs := feeds + ["labels"] * ("force-takeover" in str(status["labels"].get("problem"))):
             run_trafmat("recover", "--config", cluster.get_config_path(0), "--force-takeover",
-                        *feeds, "--accept-data-loss", check=False)
+                        *logs, "--accept-data-loss", check=False)
         return status["healthy"]
 
     workload.wait_until("the end of the forced takeovers", force_waiting_feeds)
