@@ -70,7 +70,8 @@ def check_duplicates_and_refusals(batches, model):
 
 def check_collectors(runs):
     for run in runs:
-        allowed_codes = [0] + [-9] * run["killed"] + [1] * run["contested"]
+        allowed_codes = [0] + [-9] * run["killed"] + [1] * (
+            run["contested"] or run.get("terminated", False))
         if run["exit_code"] not in allowed_codes:
             yield Violation("collector_retries", f"exit_code={run['exit_code']}", run)
 

@@ -53,6 +53,10 @@ class CollectorProcess:
         self.fields["killed"] = True
         self.process.kill()
 
+    def terminate_process(self):
+        self.fields["terminated"] = True
+        self.process.terminate()
+
     def mark_contested(self, other):
         self.fields["contested"] = other.fields["contested"] = True
 
@@ -75,7 +79,8 @@ class CollectorDriver:
         self.rate = rate
         self.stream = context.traffic.streams[feed]
         self.random = context.make_random(f"collector {feed}")
-        # Holds "kill" or "duplicate". A task is done once a collector has succeeded after it.
+        # Holds "kill", "duplicate" or, for a pipe, "terminate". A task is done once a collector has
+        # succeeded after it.
         self.fault_requests = queue.Queue()
         self.thread = None
         self.process_lock = threading.Lock()
@@ -98,9 +103,10 @@ class CollectorDriver:
         if self.thread:
             self.thread.join()
 
-    def start_process(self, source, offset, count, spool_directory=None, follows=False):
+    def start_process(self, source, offset, count, spool_directory=None, follows=False,
+                      needs_key=False):
         """Only a collector that has the key uses spool_directory."""
-        has_key = self.random.random() < 0.75
+        has_key = self.random.random() < 0.75 or needs_key
         with self.process_lock:
             if self.is_aborted:
                 raise RuntimeError(f"the collectors of feed={self.feed} were aborted")
@@ -239,7 +245,8 @@ class StdinCollectorDriver(CollectorDriver):
     def supply_collector(self, spool_directory=None):
         with tempfile.TemporaryDirectory() as directory:
             offset = next(self.run_offsets)
-            collector = self.start_process("-", offset, 0, spool_directory or directory)
+            collector = self.start_process(
+                "-", offset, 0, spool_directory or directory, needs_key=bool(spool_directory))
             finished = threading.Event()
             threading.Thread(
                 target=self.write_input, args=(collector, finished), daemon=True).start()
@@ -249,8 +256,8 @@ class StdinCollectorDriver(CollectorDriver):
 
     def replace_collector(self, collector, fault):
         spool_directory = None
-        if fault == "kill":
-            collector.kill_process()
+        if fault != "duplicate":
+            (collector.kill_process if fault == "kill" else collector.terminate_process)()
             collector.process.wait()
             spool_directory = collector.spool_directory
         with self.supply_collector(spool_directory) as successor:

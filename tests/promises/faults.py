@@ -654,6 +654,19 @@ def kill_spooling_collectors(context):
     yield {}
 
 
+@register_fault("collector_killed_in_power_loss", keeps_service=False, is_extended=True,
+                request="kill")
+@register_fault("collector_terminated_in_power_loss", keeps_service=False, is_extended=True,
+                request="terminate")
+def stop_collector_without_nodes(context, request):
+    """Paused nodes later commit what their sockets hold. Here only the spool has those frames."""
+    with disable_hosts(context, "cut_power", context.get_all_nodes(), []):
+        time.sleep(3)
+        context.workload.stdin_collector.fault_requests.put(request)
+        time.sleep(context.random.choice([1, 7]))
+    yield {}
+
+
 @register_fault("overload", keeps_service=False)
 def overload_cluster(context):
     """Limits each disk to the busiest disk's present write rate, then multiplies the load."""

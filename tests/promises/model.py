@@ -14,6 +14,8 @@ from promises.traffic import FEED_COUNT, GAP_SEQUENCE
 
 # Retention floors are multiples of 2^FLOOR_LEVEL valid packets.
 FLOOR_LEVEL = 27
+# Headers that a collector has not read: those of one write, and those in a pipe of 1 MiB.
+MAX_UNREAD_COUNT = 150_000
 
 
 @dataclass
@@ -52,6 +54,11 @@ def list_committed_positions(event):
 def list_sent_positions(batch):
     is_gap = batch["first"] == GAP_SEQUENCE
     return [] if is_gap else [(batch["feed"], batch["first"] + batch["count"])]
+
+
+def is_spooled_at_exit(run):
+    """SIGTERM closes the stream, and everything that was read is acknowledged or in the spool."""
+    return run.get("terminated") and run["has_key"]
 
 
 @dataclass(frozen=True)
@@ -154,10 +161,15 @@ class Model:
                 return
             if missing_count:
                 content.append_headers(stream, predecessors[0]["offset"], missing_count)
+            for index, other in enumerate(predecessors):
+                if is_spooled_at_exit(other) and other["count"] - MAX_UNREAD_COUNT > (
+                        missing_count if index == 0 else 0):
+                    yield Violation("stated_loss", f"only {missing_count} headers arrived", other)
             self.unclosed_streams[run["feed"]] += [
                 UnclosedStream(run["summary"]["first_sequence"], content.length,
-                               is_certain=index == 0 and missing_count > 0)
-                for index in range(len(predecessors))]
+                               is_certain=index == 0 and missing_count > 0
+                               and not other.get("terminated"))
+                for index, other in enumerate(predecessors) if not is_spooled_at_exit(other)]
             content.append_headers(stream, run["offset"], run["count"])
             if run["summary"]["next_sequence"] != content.length:
                 yield Violation("exactly_once", f"the input must end at {content.length}", run)

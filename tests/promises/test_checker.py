@@ -160,6 +160,7 @@ MODIFICATIONS = {
         "cut_omits_its_loss": lambda events: events["all_latest"]["body"].pop("lost_packets"),
         "loss_is_invented": set_fields("status", "feeds", 0, unknown_losses=1),
         "unobserved_time_is_invented": set_fields("status", "feeds", 0, unobserved_seconds=1e-6),
+        "closed_pipe_is_a_loss": set_fields("killed_stdin", terminated=True, has_key=True),
         "followed_window_is_sampled": set_fields(
             "follow", "body", "answers", 0, "windows", 0, sampling_rate=2),
     },
@@ -337,6 +338,13 @@ def test_skipped_interval_may_be_evaluated_later(named_events):
 
 def test_report_may_state_a_lost_period_after_a_forced_takeover(named_events):
     assert not find_violated_promises(named_events, LOSE_PERIOD)
+
+
+def test_terminated_collector_must_deliver_what_it_has_read(named_events):
+    events = copy.deepcopy(named_events)
+    events["killed_stdin"].update(terminated=True, has_key=True, count=300_000)
+    violations = check_history(encode_events(events), TRAFFIC, KEY)
+    assert "only 70000 headers arrived" in [violation.message for violation in violations]
 
 
 def test_time_during_a_recovery_may_expire(named_events):

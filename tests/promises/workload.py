@@ -52,9 +52,8 @@ class Workload:
                         max_batch_size=rate // 4, conflict_share=0),
             BatchSender(context, 1, context.site.read_token("feed-1"), rate // 2,
                         max_batch_size=rate // 25, conflict_share=0.5)]
-        self.collectors = [
-            FileCollectorDriver(context, FILE_FEED, rate),
-            StdinCollectorDriver(context, STDIN_FEED, stdin_rate)]
+        self.stdin_collector = StdinCollectorDriver(context, STDIN_FEED, stdin_rate)
+        self.collectors = [FileCollectorDriver(context, FILE_FEED, rate), self.stdin_collector]
         self.feed_operator = FeedOperator(context, rate)
         self.credential_operator = CredentialOperator(context)
         self.name_operator = NameOperator(context)
