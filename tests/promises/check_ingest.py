@@ -4,7 +4,7 @@ import collections
 import json
 
 from promises.history import select_events
-from promises.model import Violation, list_committed_positions
+from promises.model import MAX_UNREAD_COUNT, Violation, list_committed_positions
 
 
 def check_appends(batches, model):
@@ -70,8 +70,10 @@ def check_duplicates_and_refusals(batches, model):
 
 def check_collectors(runs):
     for run in runs:
-        allowed_codes = [0] + [-9] * run["killed"] + [1] * (
-            run["contested"] or run.get("terminated", False))
+        allowed_codes = [0] + [-9] * run["killed"] + [1] * run["contested"]
+        if run.get("terminated"):
+            # A process that has read nothing may not have its signal handler yet.
+            allowed_codes += [1] + [-15] * (run["count"] <= MAX_UNREAD_COUNT)
         if run["exit_code"] not in allowed_codes:
             yield Violation("collector_retries", f"exit_code={run['exit_code']}", run)
 
