@@ -211,7 +211,13 @@ ShardId RemoteShardGroup::choose_relay(std::span<const ShardId> group, NodeId pe
   }
   std::vector<NodeId> nodes(group.size());
   std::ranges::transform(group, nodes.begin(), &ShardId::node);
-  return *std::ranges::find(group, attempt_.plan.cells->choose_relay(nodes, peer), &ShardId::node);
+  const Cells& cells = *attempt_.plan.cells;
+  // As in the scan, a slow member is no relay.
+  const auto is_slow = [&](NodeId node) { return !cells.is_node_available(node); };
+  if (!std::ranges::all_of(nodes, is_slow)) {
+    std::erase_if(nodes, is_slow);
+  }
+  return *std::ranges::find(group, cells.choose_relay(nodes, peer), &ShardId::node);
 }
 
 std::uint32_t RemoteShardGroup::get_timeout_ms() const {
