@@ -10,8 +10,10 @@ trace the phases of every fifth evaluation. This machine had a load average of 1
 | 1, 35 s | 538d19d2, each pinned to one | 26 s | 1,215 | 4.7 s | 224 |
 | 2, 45 s | 62c4f100, each pinned to one | 21 s | 727 | 4.2 s | 237 |
 | 3, 55 s | dd42aaf5, eight share a machine's eight | 0.8 s; open windows 3.0 s | 23 | 4.3 s | 212 |
+| 4, 50 s | 9cc752f9, as run 3 | 0.3 s; open windows 2.2 s | 10 | 2.3 s | 194 |
 
 No run is valid. Each acknowledged all its traffic, and its ten checked answers, up to level 18, were exact. Run 3 changed the code, the pinning and the machines together, so its gain cannot be divided among them.
+Run 4 had the best machines, of which only one lost over a core, and no overloaded node. So no run has tested the final overload rule. Its p99 was 6.7 s, and 9.5 s for open windows.
 
 ## Pinned nodes did not have a core
 
@@ -35,13 +37,14 @@ About a fifth of the nodes were rebuilding at any time, so "some node rebuilds" 
 | The same, until the cooldown has doubled three times | One node still oscillated in that simulation. |
 | **Late nodes wait for the cooldown, but not for the rebuilds of others. Congested links wait for neither.** | Chosen, while at most one node in 16 has failed. Successors keep the old rule for 15 s. Moves and the load controller ignore rebuilds too. |
 
-A node whose capacity had been halved stayed a holder, because the test was `>= 50`. Owners now wait 6 s instead of 1.5 s before they rebuild a window that their holder is still reloading. Neither was measured alone.
+A node whose capacity had been halved stayed a holder, because the test was `>= 50`. Owners now wait 6 s instead of 1.5 s before they rebuild a window that their holder is still reloading. A slow node is no relay of an exchange, as it was none of a scan. None of the three was measured alone, and the last came after run 4.
 
 ## A move between cells
 
 In run 3, the load controller moved ten tiles of one node at second 13, to the least busy nodes of any cell. Parts and holders' layers have the tiles of a cell, so the older ones then lacked some. The share of
 partial-window loads that needed further steps rose from 0.7% to 30%, and was still 9% after second 40. A merged cut below level 20 waits for 384 such loads: its shards' 90th percentile rose from 221 to 552 ms.
 Tiles now move within their cell while that has about its share. An added node still takes tiles from all cells.
+In run 4, that share was 1.0% both before and after a move of four tiles.
 
 ## Work that grew with the cluster
 
@@ -78,6 +81,8 @@ So a top 100 costs half as much again where a top 10 happens to have tight bound
 `PlacementOfABusyClusterSettles` did not regress with cells. Of the 400-node seeds 0, 20, ..., 140, two settle with cells (40 and 120) and two without (0 and 140). In seed 0, one feed takes 87% of a node,
 so its leader is overloaded every 160 s, and each time the controller relieves and raises others. That is the known issue, and it is not fixed.
 
+With 64 nodes, seed 4 of `CallsPerNodeAreBoundedDuringFaults` sent one node 377 `cluster.probe` calls in a second, against the limit of 150. Its answers were exact. I did not find the cause, or run that seed on older code.
+
 ## What stands in the way
 
 The first 13 s of run 3 had no move and no overloaded node. Its servers used about 5.1 of 8 cores over the whole run, of which the nodes' event loops took 1.9 and their workers 1.6.
@@ -85,7 +90,7 @@ The first 13 s of run 3 had no move and no overloaded node. Its servers used abo
 | Measurement | Consequence |
 |---|---|
 | Of 400 shards, the median scan took 2 to 40 ms and the slowest 20 to 570 ms. No node was last in over 2% of the scatters. Threads waited for a processor for 4.7 s per second and machine. | A pass takes the longest of 400 scheduling delays. A large cut has two passes, typically 0.4 and 0.27 s, and an open one first reads its tails. Hedges cannot help: a standby lacks small windows, and gets them from the cell's holders, which include the late node. |
-| An open query waits for the previous evaluation of its level, and then for its own. | It is the slowest class by a factor of three. |
+| An open query waits for the previous evaluation of its level, and then for its own. | In the first 24 s of run 4, an open cut took 0.45 + 0.23 s, and the slowest queries 2.5 to 3 s. This class alone makes a run invalid. |
 | A node receives 960 windows per second, of 400 links each, and deliveries are a third of all calls. The event loop's profile has no function above 6%. | Only fewer messages would lower its cost. Delivering level 22 would divide the windows by four, but make the tails of open cuts four times as long. Not built. |
-| The publisher's loop is 56% busy, against 32% for the busiest loop of an average machine. It is also an owner and a holder. | At 2 billion packets/s it is the first to saturate. It should have no tiles in a large cluster. Not built. |
-| Each set had one to five machines that lost 1.5 to 5 cores. Marking their nodes takes 6 s or more. | A valid run allows about 1 s of slow queries. |
+| The publisher's loop is 56% busy, and 66% in run 4, against about 30% for the busiest loop of an average machine. It is also an owner and a holder. | At 2 billion packets/s it is the first to saturate. It should have no tiles in a large cluster. Not built. |
+| Each set had one to five machines that lost 1.5 to 5 cores. Relieving their nodes takes 6 s or more. From second 29 to 41 of run 4, scans took over twice as long. | A valid run allows about 1 s of slow queries. |
