@@ -72,3 +72,6 @@ These three clusters took 142 core-hours.
 
 What do the queries wait for after a kill at 2 billion packets/s, and what do they wait for in `wide`? The metrics of the third run could not say, and one machine is saturated at a seventh of that rate,
 so there everything waits for processors. The nodes now trace the phases of every fifth evaluation. The same two clusters answer it; [where-the-time-goes](where-the-time-goes.md) has the results.
+
+Each later cluster of that day asked one question that the previous run had raised: which thread is saturated; whether a loop of its own removes the collapse; whether fewer hedges or more substitutes shorten a failover;
+and, for `wide`, whether each of its fixes holds, and at which rate it is timely. The last ones ask what the release needs to state: are `exchange`, `failover`, `attack` and `wide` valid on the frozen code, with the whole oracle?
