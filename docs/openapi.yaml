@@ -1394,6 +1394,14 @@ components:
         sampling_rate: {$ref: "#/components/schemas/Count"}
         skipped_by_reason: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
         retention_floor: {$ref: "#/components/schemas/Count"}
+        lost_ranges:
+          type: array
+          items:
+            type: object
+            required: [valid_begin, valid_end]
+            properties:
+              valid_begin: {$ref: "#/components/schemas/Count"}
+              valid_end: {$ref: "#/components/schemas/Count"}
         last_acknowledged: {type: string, format: date-time}
         idle_seconds: {type: number}
         lag_seconds: {type: number}

@@ -61,7 +61,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [part-index](part-index.md) | The index of old parts is unloaded, so memory is bounded |
 | [long-retention](long-retention.md) | Segments and files grow with the data, and a start reads a catalog |
 | [part-audit](part-audit.md) | Leaders reconcile manifests with the holders' lists, and plan repairs |
-| [lost-parts](lost-parts.md) | A frame without enough parts gets `data_loss`, and nothing is deleted |
+| [lost-parts](lost-parts.md) | A frame without enough parts is kept, and the live view and followers pass its accepted loss |
 | [free-space](free-space.md) | Copies are placed by free space, so a small disk fills last |
 | [failed-disk-repair](failed-disk-repair.md) | Copies leave a disk whose sync failed |
 | [exit-after-failed-sync](exit-after-failed-sync.md) | A node exits after a failed sync |

@@ -39,5 +39,7 @@ The factor of the rates has only a unit test: no disk here holds 16 TiB.
 
 ## Still growing
 
-After a node restarts, the leaders visit every retained frame, and `safe_to_stop` is false until then. With weeks at the full rate I expect that to take days; it was not measured. The
+After a node restarts, the leaders visit every retained frame, and `safe_to_stop` is false until then. On five nodes that shared two cores, the feeds were
+degraded for at most 0.07, 0.08 and 0.16 s after a node with 1/5 of 2,200, 21,826 and 65,700 parts was seen up, in three restarts each. The other nodes took at most 0.11 s of CPU time, and a node sends 25 bytes per part.
+The indexes were in memory, and the polls of the status may have missed the start, so these are lower bounds. Two weeks of 480 frames/s with 35 parts are 2 * 10^10 parts: about ten hours of CPU time over all leaders, without the disks. The
 restarted node would have to prove that it has lost no file, for example with a digest in the audit's checkpoints.

@@ -60,3 +60,24 @@ Two rules of the placement prolonged that:
 
 **Neither restored the promise on starved processors.** Two later runs of the check peaked at 236 and 222 MiB, but neither finished its 40 faults. The first had a failover of 178 s and ended at a timeout. The second took 285 s to recover from a power loss, and was stopped. They recovered more slowly than the
 two earlier runs, under a higher load and with other changes of that day, so a cost of the arbiter is not excluded. In both, small reads still queued behind a large one that waited for memory. They now have their own queue.
+
+## Scans with bytes
+
+Nodes of 192 MiB had reached 242 MiB without a fault. Several limits counted packets at 12 bytes each, and a volume doubles that. My first guess, the fixed size of a holder's read, was not the
+largest cause. Two workloads and jemalloc's profiles at each new peak (`prof_gdump`) showed these:
+
+| Workload | At the peak | Change |
+|---|---|---|
+| A: 12 nodes in 4 cells, 8 scanning feeds, 6 analysts, 45 s | 52 MiB of encoded responses to scans, or 47 MiB of decoded ones beside their sums | Encoding and decoding a response are jobs, and it stays charged until it is sent. A step reads at most half of the scan capacity. Feeds with large volumes take three times the weight. A holder's layers can spill. |
+| B: 9 nodes in 3 cells, three concurrent queries of levels 18 and 19 over 36 scanning feeds | 155 MiB of tails that a relay had encoded for its members | The relay reserves them, up to a quarter of the budget. Otherwise each member reads its own, which can spill. |
+
+The highest peak of each run in MiB, on three cores with a load average of 80 to 170 on the machine:
+
+| Build | A | B |
+|---|---|---|
+| Before | 195, 197 | 244, 246, 256 |
+| First change | 163, 166 | 228, 248 |
+| Both | Not run | 143, 144 |
+
+B's queries ended after 19 to 22 s instead of 42 to 58 s, because no node refuses them any more. The parts of the first change, and the second one alone, were not measured separately. Neither were large nodes,
+where a step keeps its size from a budget of 1.25 GiB. B is `test_cells_stay_within_the_smallest_memory_limit_under_scans_with_bytes`.
