@@ -67,8 +67,8 @@ double parse_float(ByteSpan bytes) {
 struct SamplingParameters {
   [[nodiscard]] std::uint32_t compute_rate() const {
     if (population == 0 && !skipped) {
-      // Some exporters put the rate itself in samplingPacketInterval.
-      return static_cast<std::uint32_t>(std::clamp<double>(selected, 0, UINT32_MAX));
+      // Some exporters put the rate itself in samplingPacketInterval. A probability can be NaN.
+      return selected >= 1 ? static_cast<std::uint32_t>(std::min<double>(selected, UINT32_MAX)) : 0;
     }
     const double rate =
         skipped ? 1 + *skipped / selected : population / (selected != 0 ? selected : 1);

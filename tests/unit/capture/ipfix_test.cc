@@ -61,6 +61,15 @@ TEST(IpfixTest, ReadsIpSectionOfFixedLengthWithItsOwnRate) {
   EXPECT_THAT(input.sampling_rates, ElementsAre(4096, 4096));
 }
 
+TEST(IpfixTest, NanProbabilityStatesNoRate) {
+  // samplingProbability, samplingPopulation and ipHeaderPacketSection.
+  const std::string message = make_message(
+      0, make_ipfix_set(2, encode_u16({256, 3, 311, 4, 310, 4, 313, 20})) +
+             make_ipfix_set(256, encode_u32({0x7FC00000, 0}) + make_ipv4_header(1, 2)));
+  EXPECT_THAT(decode_messages({message}, {.ipfix_sampling_rate = 7}).sampling_rates,
+              ElementsAre(7));
+}
+
 TEST(IpfixTest, MissingRecordsAreLostPacketsUnlessTheyArriveLate) {
   EXPECT_EQ(decode_messages({make_first_message(), make_data_message(6)}).total_loss,
             (PacketLoss{400, 0}));
