@@ -83,5 +83,5 @@ With heap profiling, which takes memory itself, such a run reached 226 MiB. The 
 a read of a record and a split. All of those have reservations, whose waits end after 1 to 10 s. No large allocation without one was found.
 No fix was tried, because a longer wait [stalled other feeds](bug-large-batches-stall-small-node.md). **The bug is still open.**
 
-With the memory arbiter and two clusters on one shared processor, eight runs peaked at 177, 179, 185, 187, 190, 192, 193 and 213 MiB. Two runs of the build before the changes for [scans with bytes](../memory-arbiter.md#scans-with-bytes),
-each beside one of those, peaked at 181 and 193 MiB. No fix was tried.
+With the memory arbiter and two clusters on one shared processor, nine runs peaked at 174, 177, 179, 185, 187, 190, 192, 193 and 213 MiB. Three runs of the build before the changes for [scans with bytes](../memory-arbiter.md#scans-with-bytes),
+each beside one of those, peaked at 180, 181 and 193 MiB. No fix was tried.
