@@ -46,9 +46,9 @@ def get_node_ranges(cluster):
             for node in cluster.api.get_status()["nodes"]]
 
 
-def get_feature_versions(cluster):
-    status = cluster.api.get_status()
-    return status["feature_version"], status["max_feature_version"]
+def wait_for_feature_versions(api, current_version, max_version):
+    wait_until(lambda: (status := api.get_status())["feature_version"] == current_version
+               and status["max_feature_version"] == max_version)
 
 
 def start_node(cluster, node_id, release):
@@ -150,18 +150,18 @@ def test_rolling_upgrade_downgrade_and_raise_keep_every_packet_and_answer(cluste
     with contextlib.ExitStack() as stack:
         load = Load(cluster, stack)
         for node_id in range(NODE_COUNT):
-            assert get_feature_versions(cluster) == (4, 4)
+            wait_for_feature_versions(cluster.api, 4, 4)
             messages = raise_version(cluster, 5, check=False).stderr
             assert f"{NODE_COUNT - node_id} of 3 nodes: node={node_id} supports [4, 4]" in messages
             load.run_step(restart_node, node_id, NEXT_RELEASE)
-        assert get_feature_versions(cluster) == (4, 5)
+        wait_for_feature_versions(cluster.api, 4, 5)
 
         load.run_step(restart_node, 1, THIS_RELEASE)
         assert cluster.api.request("PUT", "/v1/feature-version/5").status == 409
         load.run_step(restart_node, 1, NEXT_RELEASE)
         load.run_step(raise_version, 5)
         for address in cluster.api.addresses:
-            assert Api([address]).get_status()["feature_version"] == 5
+            wait_for_feature_versions(Api([address]), 5, 5)
         # The collector of this release reconnects to a node at the new version.
         load.run_step(restart_node, cluster.api.get_status()["feeds"][1]["leader"], NEXT_RELEASE)
         load.run_step(raise_version, 5)
@@ -187,14 +187,14 @@ def test_raise_counts_a_node_that_is_down_and_compares_the_etag(cluster):
     for headers, expected_status in [(outdated_headers, 412), ({}, 428)]:
         response = cluster.api.request("PUT", "/v1/feature-version/5", headers=headers)
         assert response.status == expected_status
-    assert get_feature_versions(cluster) == (4, 5)
+    wait_for_feature_versions(cluster.api, 4, 5)
     raise_version(cluster, 5)
 
     # Its disk has missed the raise.
     messages = run_refused_node(cluster, 2, THIS_RELEASE)
     assert "the cluster has feature_version=5" in messages and "supports [4, 4]" in messages
     start_node(cluster, 2, LAST_RELEASE)
-    assert get_feature_versions(cluster) == (5, 5)
+    wait_for_feature_versions(cluster.api, 5, 5)
 
 
 def test_collector_below_the_range_of_the_nodes_is_refused(cluster, tmp_path):
