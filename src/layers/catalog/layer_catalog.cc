@@ -118,8 +118,9 @@ PlacementPtr LayerCatalog::find_cut_holders(const Placement& current, const Cut&
   }
   if (lost_tiles.any() && prefers_single_substitute(cut, lost_tiles)) {
     const std::vector<std::uint32_t> tiles = list_tiles(lost_tiles);
+    // get_tile() mixes only the source, and the ends of windows are multiples of a power of two.
     const std::size_t hash = get_tile(make_link_key(
-        cut.front().feed, static_cast<std::uint32_t>(cut.front().range.end >> kMinLevel)));
+        static_cast<std::uint32_t>(cut.front().range.end >> kMinLevel), cut.front().feed));
     // The new owners have no layers of such a cut either, and are the busiest nodes after a
     // failure. With cells they are near the holders of its parts.
     const NodeId substitute =
