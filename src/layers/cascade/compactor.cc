@@ -113,9 +113,11 @@ Result<LayerPtr> Compactor::choose_pinned_form(Result<LayerPtr> spilled, LayerPt
 }
 
 bool Compactor::has_pending_merge(const LayerKey& key) const {
-  return std::ranges::any_of(pending_merges_, [&](const LayerKey& merge) {
-    return merge.feed == key.feed && key.range.contains(merge.range);
-  });
+  const auto merges = pending_merges_.find(key.feed);
+  return merges != pending_merges_.end() &&
+         std::ranges::any_of(merges->second, [&](const LayerKey& merge) {
+           return key.range.contains(merge.range);
+         });
 }
 
 Task<> Compactor::wait_for_merges(const std::vector<LayerKey>& keys, TimePoint deadline) {
@@ -138,14 +140,14 @@ void Compactor::start_merge(const LayerKey& input_key) {
     return;
   }
   const LayerKey output_key{input_key.feed, merge->window, input_key.tiles};
-  if (std::ranges::find(pending_merges_, output_key) == pending_merges_.end()) {
+  std::list<LayerKey>& merges = pending_merges_[input_key.feed];
+  if (std::ranges::find(merges, output_key) == merges.end()) {
     std::uint64_t link_count = 1;
     for (const Hierarchy::Segment& input : merge->inputs) {
       link_count += input.layer->get_link_count();
     }
     spawn_task(executor_,
-               run_merge(input_key, pending_merges_.insert(pending_merges_.end(), output_key),
-                         link_count));
+               run_merge(input_key, merges.insert(merges.end(), output_key), link_count));
   }
 }
 
@@ -157,7 +159,7 @@ Task<> Compactor::run_merge(LayerKey input_key, std::list<LayerKey>::iterator ou
     spdlog::debug("feed={} keeps the inputs of a merge: {}", input_key.feed,
                   status.error().message);
   }
-  pending_merges_.erase(output_key);
+  pending_merges_[input_key.feed].erase(output_key);
   merge_finished_.notify_all();
 }
 

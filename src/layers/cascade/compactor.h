@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <list>
+#include <map>
 
 #include "common/notifier.h"
 #include "common/service_context.h"
@@ -82,7 +83,7 @@ class Compactor {
   SpillDirectory spills_;
 
   WeightedSemaphore merge_slots_;
-  std::list<LayerKey> pending_merges_;
+  std::map<FeedId, std::list<LayerKey>> pending_merges_;
   Notifier merge_finished_;
   std::atomic<bool> is_spilling_ = false;
   Notifier spills_finished_;

@@ -152,9 +152,9 @@ Task<Result<std::vector<LayerPtr>>> LayerLoader::load_layers(std::vector<LayerKe
   co_await decode_partial_windows(load);
   trace.end_phase("decode");
   trace.add_value("steps", load.step_count);
-  const Status status = co_await run_load(load);
+  Status status = co_await run_load(load);
   trace.end_phase("steps");
-  TRAFMAT_CO_TRY(status);
+  TRAFMAT_CO_TRY(std::move(status));
   if (cancellation.is_ready()) {
     co_return Error{ErrorCode::kUnavailable, "the evaluation was cancelled"};
   }
