@@ -145,6 +145,12 @@ void TileCluster::drain_node(NodeId node, const std::function<void()>& while_pla
   update_leaders();
 }
 
+void TileCluster::run_with_fixed_placement(const std::function<void()>& action) {
+  cluster_.stop_etcd();
+  action();
+  cluster_.start_etcd();
+}
+
 void TileCluster::update_leaders() {
   placement_ = cluster_.wait_until_converged();
   for (FeedId id = 0; id < feeds_.size(); ++id) {

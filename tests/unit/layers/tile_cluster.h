@@ -49,6 +49,8 @@ class TileCluster {
   void start_node(NodeId node);
   // Calls `while_planned` once every node has the placement that plans the moves.
   void drain_node(NodeId node, const std::function<void()>& while_planned = [] {});
+  // Calls `action` while etcd is stopped, so that no planned move can be applied.
+  void run_with_fixed_placement(const std::function<void()>& action);
 
   void set_log_readable(bool is_readable) { logs_.is_readable = is_readable; }
   void set_log_blocked(bool is_blocked) { logs_.is_blocked = is_blocked; }
