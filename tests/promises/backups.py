@@ -6,7 +6,7 @@ from urllib.parse import urlencode
 
 from harness.processes import BINARY, run_trafmat
 from promises.client import OPERATOR_CREDENTIAL
-from promises.local_cluster import BACKUP_DIRECTORY
+from promises.local_cluster import BACKUP_DIRECTORY, DATA_DIRECTORY
 from promises.operators import CredentialOperator
 from promises.workload import list_covering_windows
 
@@ -47,7 +47,7 @@ class BackupOperator:
         cluster.kill_servers()
         credentials = cluster.directory / "saved-credentials.json"
         credentials.write_bytes(max(
-            ((machine.disk / "credentials.json").read_bytes() for machine in cluster.machines),
+            (path.read_bytes() for path in DATA_DIRECTORY.glob("node-*/credentials.json")),
             key=lambda text: int(json.loads(text)["revision"])))
         cluster.erase_etcd()
         for machine in cluster.machines:
