@@ -15,6 +15,7 @@ from promises.check_ranges import check_ranges
 from promises.check_refusals import check_refusals
 from promises.check_reports import check_reports
 from promises.check_retention import check_retention
+from promises.check_skipped import check_skipped_packets
 from promises.history import select_events
 from promises.model import Model, Violation
 from promises.oracle import Oracle
@@ -22,10 +23,10 @@ from promises.query import parse_queries
 
 PROMISES = [
     "durability", "exactly_once", "batch_rules", "collector_retries", "window_bounds",
-    "exact_answers", "complete_answers", "stated_loss", "immutable_answers", "monotonic_prefixes",
-    "past_times", "freshness", "seal_latency", "listings", "time_ranges", "peaks", "reports",
-    "following", "retention", "feed_names", "labels", "backups", "credentials", "audit",
-    "no_leaks", "explicit_refusals", "bounded_memory", "no_crashes", "recovery"]
+    "exact_answers", "complete_answers", "stated_loss", "skipped_packets", "immutable_answers",
+    "monotonic_prefixes", "past_times", "freshness", "seal_latency", "listings", "time_ranges",
+    "peaks", "reports", "following", "retention", "feed_names", "labels", "backups", "credentials",
+    "audit", "no_leaks", "explicit_refusals", "bounded_memory", "no_crashes", "recovery"]
 MAX_SEAL_LATENCY_SECONDS = 5
 
 
@@ -76,6 +77,7 @@ def check_history(events, traffic, key):
         *check_ingest(events, model),
         *check_answers(events, queries, model, oracle),
         *check_loss(events, model),
+        *check_skipped_packets(events, model),
         *check_order(events, queries, model),
         *check_listings(events, model),
         *check_ranges(events, model, oracle),

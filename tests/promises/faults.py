@@ -39,6 +39,7 @@ PREALLOCATION_SECONDS = 20
 IDLE_SECONDS = 4
 # A node has reported its damaged copies and parts to their leaders.
 AUDIT_POLL_SECONDS = 5
+DAMAGE_CANDIDATE_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -547,7 +548,10 @@ def damage_running_node(context, method):
     That is the most that a group of parts tolerates, so it shows any part that was not repaired.
     """
     cluster, workload = context.cluster, context.workload
-    node, *others = context.random.sample(context.get_all_nodes(), 3)
+    # In a large cluster, some nodes store too little for scrubbed_bytes to show a pass.
+    largest = sorted(workload.status["nodes"], key=lambda entry: -entry.get("disk_used_bytes", 0))
+    node, *others = context.random.sample(
+        sorted(entry["id"] for entry in largest[:DAMAGE_CANDIDATE_COUNT]), 3)
     machine, path = cluster.machines[node], cluster.get_config_path(node)
     config = path.read_text()
 

@@ -4,7 +4,7 @@ import bisect
 from dataclasses import dataclass
 
 import numpy as np
-from promises.traffic import Stream
+from promises.traffic import SKIP_REASONS, Stream
 
 
 @dataclass(frozen=True)
@@ -16,6 +16,7 @@ class Extent:
     # A prefix total of the feed is the stream's prefix total plus these.
     valid_base: int
     link_base: np.ndarray
+    skipped_base: np.ndarray
 
 
 class FeedContent:
@@ -31,7 +32,8 @@ class FeedContent:
             valid_count = self.count_valid_before(self.length)
             self.extents.append(Extent(
                 stream, shift, valid_count - stream.count_valid_before(offset),
-                self.count_links_before(self.length) - stream.count_links_before(offset)))
+                self.count_links_before(self.length) - stream.count_links_before(offset),
+                self.count_skipped_before(self.length) - stream.count_skipped_before(offset)))
             self.sequence_begins.append(self.length)
             self.valid_begins.append(valid_count)
         self.length += count
@@ -52,6 +54,12 @@ class FeedContent:
             return 0
         extent = self.find_extent(sequence)
         return extent.link_base + extent.stream.count_links_before(sequence + extent.shift)
+
+    def count_skipped_before(self, sequence):
+        if sequence == 0:
+            return np.zeros(len(SKIP_REASONS), np.int64)
+        extent = self.find_extent(sequence)
+        return extent.skipped_base + extent.stream.count_skipped_before(sequence + extent.shift)
 
     def find_sequence_end(self, valid_count):
         """Returns the sequence number that follows the first valid_count valid headers."""

@@ -12,7 +12,7 @@ from promises.check_peaks import get_maximum
 from promises.captures import list_drops
 from promises.exports import RECORD, compute_digest
 from promises.labels import make_label_table
-from promises.traffic import CONFLICT_STREAM, Traffic
+from promises.traffic import CONFLICT_STREAM, SKIP_REASONS, Traffic
 
 KEY = bytes(range(32))
 TRAFFIC = Traffic(1)
@@ -62,6 +62,20 @@ def count_lost_packets(feed, begin, end):
                if feed == 2 and begin <= is_valid[:sequence].sum() < end)
 
 
+def count_skipped_packets(feed, begin=0, end=None):
+    statuses = HEADERS[feed]["status"][begin:end]
+    return collections.Counter(
+        SKIP_REASONS[min(status, len(SKIP_REASONS)) - 1] for status in statuses[statuses > 0])
+
+
+def add_skipped_packets(cut):
+    for window in cut["windows"]:
+        window["skipped_by_reason"] = count_skipped_packets(
+            window["feed"], window["sequence_begin"], window["sequence_end"])
+    return cut | {"skipped_by_reason": sum(
+        (window["skipped_by_reason"] for window in cut["windows"]), collections.Counter())}
+
+
 def make_cut(ranges, state="sealed"):
     windows = []
     for feed, (begin, end) in ranges.items():
@@ -75,8 +89,9 @@ def make_cut(ranges, state="sealed"):
             **make_quality(count_lost_packets(feed, begin, end), int(feed == 3 and begin == 0))})
     unknown_count = sum(window["unknown_losses"] for window in windows)
     lost_count = sum(window["lost_packets"] for window in windows)
-    return {"state": state, "level": LEVEL, "windows": windows, "missing_feeds": [],
-            **(make_quality(lost_count, unknown_count) if lost_count or unknown_count else {})}
+    return add_skipped_packets({
+        "state": state, "level": LEVEL, "windows": windows, "missing_feeds": [],
+        **(make_quality(lost_count, unknown_count) if lost_count or unknown_count else {})})
 
 
 def make_answer(ranges, state="sealed"):
@@ -172,6 +187,7 @@ def make_time_events():
     for window, headers in zip(first["windows"], [HEADERS[0][:300_000], *HEADERS[1:]]):
         window["sequence_end"] = len(headers)
         del window["index"]
+    first = add_skipped_packets(first)
 
     def make_step(metrics, location, **fields):
         peaks = {name: get_maximum(metrics, name) | location
@@ -185,7 +201,8 @@ def make_time_events():
         return rankings | total | {
             "is_exact": dict.fromkeys(rankings, True), "steps": [dict(total)], "lost_periods": [],
             "unranked_packets": 0, "feeds": [
-                {"feed": window["feed"], "valid_packets": window["valid_end"]}
+                {"feed": window["feed"], "valid_packets": window["valid_end"],
+                 "skipped_by_reason": window["skipped_by_reason"]}
                 for window in answer["windows"]]}
 
     later = {"from": format_time(10), "to": format_time(15)}
@@ -347,7 +364,7 @@ def make_named_events():
         "status": {"type": "status", "begin": 17, "end": 18, "feeds": [{
             "feed": 0, "next_sequence": 1_200_000, "seen_packets": 1_200_000,
             "valid_packets": valid_count, "skipped_packets": 1_200_000 - valid_count,
-            **make_quality(0)}]},
+            "skipped_by_reason": count_skipped_packets(0), **make_quality(0)}]},
         "failed_fsync": {"type": "fault", "begin": 30, "end": 35, "name": "failed_fsync",
                          "node": 1, "transient": False},
         "failed_start": {"type": "crash", "begin": 31, "end": 32, "host": "node-1",

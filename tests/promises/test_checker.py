@@ -164,6 +164,16 @@ MODIFICATIONS = {
         "followed_window_is_sampled": set_fields(
             "follow", "body", "answers", 0, "windows", 0, sampling_rate=2),
     },
+    "skipped_packets": {
+        "reason_is_wrong": apply_all(*(
+            add_to_field("window_list", "body", "feeds", 0, "windows", 0, "skipped_by_reason",
+                         reason, amount=amount)
+            for reason, amount in [("ipv6", 1), ("other", -1)])),
+        "cut_omits_them": lambda events: events["merged"]["body"].pop("skipped_by_reason"),
+        "feed_counts_one_twice": add_to_field(
+            "status", "feeds", 0, "skipped_by_reason", "ipv6", amount=1),
+        "report_omits_them": set_fields("final_report", "body", "feeds", 1, skipped_by_reason={}),
+    },
     "immutable_answers": {
         "bytes_change": set_fields("repeated", "body", cached=True),
         "window_time_changes": set_fields("past", "body", "windows", 0, time_end=format_time(1)),

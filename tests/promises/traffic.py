@@ -13,6 +13,8 @@ SCAN_STREAMS = (0, 3)
 PERIOD = 1_000_003
 CHECKPOINT_INTERVAL = 1 << 16
 INVALID_SHARE = 0.01
+# Of the statuses from 1. All higher ones have the last reason.
+SKIP_REASONS = ["not_ip", "ipv6", "truncated", "malformed", "unsupported_encapsulation", "other"]
 # The permanent feeds. Feeds that are added and retired during a run have higher numbers.
 FEED_COUNT = 4
 # This one sends .hdrx records by HTTP.
@@ -82,6 +84,9 @@ class Stream:
         headers["source"], headers["destination"] = sources[links], destinations[links]
         headers["status"] = invalid * generator.integers(1, 9, PERIOD)
         self.encoded = memoryview(headers.tobytes())
+        self.skipped_offsets = [
+            np.flatnonzero(np.minimum(headers["status"], len(SKIP_REASONS)) == index + 1)
+            for index in range(len(SKIP_REASONS))]
         self.valid_prefix = np.concatenate([[0], np.cumsum(~invalid)])
         self.period_valid_count = int(self.valid_prefix[-1])
         self.links = np.where(invalid, self.link_count, links)
@@ -105,6 +110,12 @@ class Stream:
     def count_valid_before(self, offset):
         periods, remainder = divmod(offset, PERIOD)
         return periods * self.period_valid_count + int(self.valid_prefix[remainder])
+
+    def count_skipped_before(self, offset):
+        """Returns one count for each of SKIP_REASONS."""
+        periods, remainder = divmod(offset, PERIOD)
+        return np.array([periods * len(offsets) + offsets.searchsorted(remainder)
+                         for offsets in self.skipped_offsets])
 
     def find_end(self, valid_count):
         """Returns the smallest offset that valid_count valid headers precede."""
