@@ -182,6 +182,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [cost-of-the-ledger](cost-of-the-ledger.md) | No measurable cost in `reference`, and 5,100 more lines |
 | [promise-check](promise-check.md) | Clients' records under faults are checked against each promise |
 | [tester-0.4.0](tester-0.4.0.md) | An independent test of the runbook and of real capture tools, with five finds |
+| [release-0.4.0](release-0.4.0.md) | Loaded upgrades from three releases, a rolling upgrade, the fixtures and the installation |
 | [external-interfaces](external-interfaces.md) | Assumptions about etcd, OpenSSL, Linux and capture formats, checked |
 | [document-contradictions](document-contradictions.md) | How the contradictions of 0.2.0's manual were resolved |
 | [test-changes-review](test-changes-review.md), [test-changes-ledger](test-changes-ledger.md) | Changed tests, checked by independent reviewers (models) |
