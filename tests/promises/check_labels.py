@@ -42,8 +42,9 @@ def check_labels(events):
     faults, restart_time = select_events(events, "fault"), get_restart_time(events)
     for event in select_events(events, "label_query"):
         must_be_current = event["begin"] > restart_time or not may_be_stale(event, faults)
-        # A node may not know the analyst's credential yet; check_access limits that time.
         yield from check_refusal(event, [400, 404, 410] + [401] * (event["begin"] < restart_time))
+        if event["status"] == 401 and must_be_current:
+            yield Violation("freshness", "the analyst's credential is not applied", event)
         answer = json.loads(event["body"]) if event["status"] else {}
         requested = event["parameters"].get("label_version")
         if "is no label table" in answer.get("message", "") and must_be_current:

@@ -196,6 +196,7 @@ MODIFICATIONS = {
     "freshness": {
         "now_is_stale": move_event("lagging_now", 15.6),
         "open_is_stale": move_event("lagging_open", 20.6),
+        "addition_is_late": set_fields("label_query", status=401, body={"error": "refused"}),
         "revocation_is_late": set_fields("revoked", status=403),
         "revocation_is_late_after_a_fault": use_revoked_credential(38.1),
     },
