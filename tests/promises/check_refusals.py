@@ -8,7 +8,7 @@ from promises.model import Violation
 # does not get the token of an addition whose response was lost.
 OPERATOR_STATUSES = {
     "add_feed": [412], "retire_feed": [412], "add_credential": [409, 412],
-    "remove_credential": [412], "name_feed": [409, 412], "admin_etag": [], "audit": [],
+    "name_feed": [409, 412], "admin_etag": [], "audit": [],
     "use_name": [400], "set_labels": [412], "restored_audit": []}
 
 
@@ -30,11 +30,17 @@ def list_batch_statuses(batch, model):
 
 
 def check_refusals(events, queries, model):
+    # A removal without a definite response may have applied. `recover` forgets its request id.
+    maybe_removed = set()
     for event in events:
         if event["type"] == "batch":
             yield from check_refusal(event, list_batch_statuses(event, model))
         elif event["type"] == "use_credential":
             yield from check_refusal(event, [401] + [403] * (event["operation"] == "forbidden"))
+        elif event["type"] == "remove_credential":
+            yield from check_refusal(event, [412] + [404] * (event["credential"] in maybe_removed))
+            if event["status"] in (0, 503):
+                maybe_removed.add(event["credential"])
         elif event["type"] in OPERATOR_STATUSES:
             yield from check_refusal(event, OPERATOR_STATUSES[event["type"]])
         elif event.get("endpoint") in ("history", "windows"):

@@ -296,6 +296,7 @@ MODIFICATIONS = {
     "no_leaks": {"key_is_found": set_fields("leak_search", leaks=["node-0.log has the key"])},
     "explicit_refusals": {
         "retry_after_is_missing": set_fields("unavailable", retry_after=False),
+        "first_removal_finds_no_credential": set_fields("remove_credential", status=404),
         "internal_error": set_fields("refused", status=500),
         "active_feed_is_not_found": move_event("retired_feed_batch", 3),
     },
@@ -356,6 +357,14 @@ def test_terminated_collector_must_deliver_what_it_has_read(named_events):
     events["killed_stdin"].update(terminated=True, has_key=True, count=300_000)
     violations = check_history(encode_events(events), TRAFFIC, KEY)
     assert "only 70000 headers arrived" in [violation.message for violation in violations]
+
+
+def test_repeated_removal_may_find_no_credential(named_events):
+    def modify(events):
+        events["repeat"] = events["remove_credential"] | {"status": 404, "begin": 4.6, "end": 4.9}
+        events["remove_credential"]["status"] = 0
+
+    assert not find_violated_promises(named_events, modify)
 
 
 def test_time_during_a_recovery_may_expire(named_events):
