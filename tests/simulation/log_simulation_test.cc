@@ -1,6 +1,7 @@
 #include "simulation/log_simulation.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <csignal>
 #include <cstdlib>
@@ -54,6 +55,13 @@ void expect_guarantees(ClusterShape shape) {
 
 TEST(LogSimulationTest, EveryQuorumSpansTwoHostsAndTheLogOutlastsOne) {
   expect_guarantees(ClusterShape::kSharedHosts);
+}
+
+// An expected failure (docs/known-issues.md).
+TEST(LogSimulationTest, NextSegmentWithARestartedMemberDoesNotBlockTheTakeover) {
+  const std::string violation =
+      run_log_simulation(20773, Defect::kNone, false, ClusterShape::kSharedHosts).violation;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "node 3 is unreachable, node 1 restarted");
 }
 
 TEST(LargeLogSimulationTest, LogOutlastsAZoneOrTwoNodes) {
