@@ -168,6 +168,8 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [fault-scenarios](fault-scenarios.md) | One fault schedule for the benchmark, on one machine and on several |
 | [performance-0.2.0](performance-0.2.0.md) | The manual's figures of that release |
 | [cpu-time-after-cells](cpu-time-after-cells.md) | 0.82 of the CPU time of 0.3.0 in `reference`, and 0.97 in `scanner` |
+| [where-the-time-goes](where-the-time-goes.md) | The phases of frames and queries at 2 billion packets/s, beside their limits; a slow machine is worse than a dead one |
+| [performance-0.4.0](performance-0.4.0.md) | Every run of that release on one machine |
 | [separate-machines-with-standbys](separate-machines-with-standbys.md) | `exchange`, `failover` and `wide` at 2 billion packets/s |
 | [cluster-simulation](cluster-simulation.md) | Unchanged nodes in virtual time, by replacing the C library's blocking calls |
 | [failover-on-one-machine](failover-on-one-machine.md) | A kill costs under 0.7 s at half load, and collapsed the first version at 70% |
@@ -189,11 +191,3 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [test-changes-failover](test-changes-failover.md) | The same check after standbys, hedges and zones; one known issue restored |
 | [test-changes-scale](test-changes-scale.md) | The same check after cells, bytes and reports; one test and two known issues are weaker |
 | [checks-0.4.0](checks-0.4.0.md) | Sanitizers, fuzzers, simulations, bug scripts and changed tests before 0.4.0; two fixes and one open liveness bug |
-
-## Not yet filed
-
-| [path-delay](path-delay.md) | Handovers between live collectors that receive a packet at different times |
-| [idle-streams](idle-streams.md) | Unobserved time and losses of an interface or a socket without packets |
-| [fault-scenarios](fault-scenarios.md) | One fault schedule for the benchmark, on one machine and on several |
-| [separate-machines-with-standbys](separate-machines-with-standbys.md) | `exchange`, `failover` and `wide` at 2 billion packets/s |
-| [cluster-simulation](cluster-simulation.md) | Unchanged nodes in virtual time, by replacing the C library's blocking calls |
