@@ -10,7 +10,7 @@ All 649 faults ran on 4268141d: 283 on 3 nodes, 316 on 8 and 50 on 60. Each of t
 The records have 314,356 acknowledgements, 120,566 answers and 4.2 billion headers, of which 8.8 million came from spools.
 13 runs ended with the restore of a backup. The slowest timed window took 4.2 s, and the slowest recovery 84 s.
 
-Five to eight clusters shared 12 to 18 busy cores, so the rates are low and the runs short. The 60-node runs stored few parts.
+Five to eight clusters shared 12 to 18 busy cores, so the rates are low and the runs short. Only one 60-node run stored parts.
 After the first ten runs began, I chose cheaper ones to reach 500 faults in time: no backups in most, and no extended faults on 3 nodes.
 
 | Option | Meaning |
