@@ -49,3 +49,48 @@ The host withheld more from 0.3.0 in seven of the eight pairs of rounds 1 and 2,
 0.81, 0.87, 0.91 and 1.01. The target was 0.5. In that round, 0.4.0 was worse in memory, in network bytes, in the acknowledgement p99 of `reference` and `raw`, and in the worst query p99 of all but `reference`.
 
 Before these, one run of `reference --rate 300M --duration 10s` with the main branch of ten minutes earlier checked the command line. It was valid, with 55.8 ns and a worst p99 of 175 ms.
+
+## Against the baseline
+
+This and the later sections used `4268141d`, the frozen source, on a second such machine. The commit in `bench/BASELINE` (`3c60cf43`) ran its own benchmark, which is older, so the analysts and probes may differ.
+Each round ran `trafmat bench SCENARIO --rate RATE --duration 12s --checks 0 --seed SEED` for the three scenarios with the baseline, and then with 0.4.0. The seeds were 159457902, 2000961774 and 1566949943.
+No query was refused, and all runs were timely except the baseline's second `scanner` (p99). Cells list the three rounds. These low rates favor the baseline, because 0.4.0's queries are mostly a cost per second.
+
+| Scenario, rate | Version | Steal | ns per packet | Collectors | Nodes' queries | Nodes' seals | p99s, ms |
+|---|---|---|---|---|---|---|---|
+| `reference`, 120M | Baseline | 0, 133, 8 | 100, 120, 107 | 36, 45, 40 | 17, 17, 14 | 32, 35, 36 | 45/127/365/87/473, 343/575/906/489/768, 61/184/632/81/482 |
+|  | 0.4.0 | 4, 44, 0 | 83, 87, 75 | 22, 24, 20 | 35, 34, 32 | 4, 4, 4 | 41/57/64/99/86, 99/173/123/368/248, 34/57/47/63/52 |
+| `uneven`, 120M | Baseline | 0, 10, 0 | 88, 89, 87 | 34, 34, 33 | 7, 7, 7 | 31, 31, 30 | 29/16/71/67/81, 32/16/116/86/99, 31/21/189/66/78 |
+|  | 0.4.0 | 93, 7, 3 | 92, 81, 84 | 24, 20, 21 | 36, 35, 36 | 3, 3, 3 | 111/83/226/359/278, 30/28/51/75/57, 33/46/46/88/49 |
+| `scanner`, 48M | Baseline | 0, 96, 2 | 233, 287, 247 | 55, 68, 58 | 56, 63, 55 | 86, 106, 94 | 35/166/312/82/481, 174/777/924/161/1165, 56/136/251/77/268 |
+|  | 0.4.0 | 77, 1, 3 | 217, 184, 195 | 37, 32, 32 | 109, 94, 102 | 9, 8, 9 | 118/218/262/496/533, 38/54/71/124/49, 27/51/53/140/61 |
+
+## 0.4.0 alone
+
+Each row is `trafmat bench ARGUMENTS --checks 0`, except that the run at 400M had the oracle, whose 55 checked answers were exact. No run had a correctness violation. A dash is an infinite p99.
+`FEEDS` is `reference --feeds 64 --rate 96M --duration 15s`.
+
+| Arguments | Seed | Result | Steal | ns per packet: all, collectors, nodes | p99s, ms | Refusals | Largest backlog, s | Disk, network bytes per packet |
+|---|---|---|---|---|---|---|---|---|
+| `failover --rate 200M --duration 60s` | 1648619935 | Late: backlog, p99 | 47 | 84, 22, 60 | 772/1014/945/1494/491 | 0 | 3.3 | 1.45, 2.33 |
+|  | 4255267535 | Timely | 1 | 71, 20, 50 | 322/226/616/542/402 | 0 | 0.8 | 1.44, 2.22 |
+|  | 3539173562 | Timely | 1 | 74, 21, 52 | 491/355/567/698/320 | 0 | 1.0 | 1.44, 2.25 |
+| `zone-loss --duration 30s` (200M) | 2128779180 | Timely | 37 | 98, 23, 72 | 268/400/423/740/384 | 0 | 0.5 | 1.19, 2.83 |
+|  | 2863133611 | Timely | 1 | 88, 21, 64 | 167/328/323/723/403 | 0 | 0.5 | 1.19, 2.85 |
+|  | 3743878614 | Timely | 0 | 89, 21, 65 | 112/299/287/426/418 | 0 | 0.4 | 1.20, 2.81 |
+| `reference --rate 64M --duration 15s` | 383689506 | Timely | 0 | 89, 21, 64 | 15/35/26/41/84 | 0 | 0.4 | 1.44, 2.05 |
+| `volume-bytes --rate 64M --duration 15s` | 2655124021 | Timely | 1 | 249, 79, 166 | 142/145/172/280/272 | 0 | 0.4 | 4.05, 5.52 |
+| `volume --rate 64M --duration 15s` | 3547693122 | Timely | 0 | 303, 92, 206 | 219/154/168/532/344, and 509 for services | 0 | 0.5 | 4.87, 6.72 |
+| `reference --rate 400M` | 2531746115 | Invalid: backlog, p99 | 2 | 56, 21, 34 | 139/467/508/1016/509 | 0 | 3.5 | 1.21, 1.56 |
+| `FEEDS --nodes 12` | 365749386 | Timely | 0 | 130, 30, 95 | 46/62/79/202/117 | 0 | 0.5 | 1.54, 2.39 |
+| `FEEDS --nodes 48` | 1917962113 | Timely | 1 | 216, 31, 173 | 143/334/372/839/475 | 0 | 0.5 | 1.83, 6.89 |
+| `FEEDS --nodes 192 --memory-limit 512MiB` | 820127821 | Saturated at 78M | 6 | 439, 34, 388 | 9895/10074/9221/-/- | 76 | 4.1 | 2.85, 8.63 |
+| `FEEDS --nodes 400 --memory-limit 512MiB` | 2383606713 | Saturated at 75M | 4 | 495, 30, 449 | -/-/14474/-/- | 454 | Some headers were never acknowledged | 3.02, 7.58 |
+| `overload --rate 300M --duration 54s` | 4255883510 | Late: p99 | 4 | 103, 24, 77 | 560/549/528/1171/1171 | 0 | 0.7 | 1.46, 1.91 |
+| `reference --analysts 3000 --rate 200M --duration 20s` | 1208716747 | Timely | 4 | 129, 21, 104 | 182/256/248/547/534 | 0 | 0.3 | 1.25, 1.84 |
+| `reference --feeds 1024 --rate 50M --duration 15s` | 1574404170 | Late: backlog from the start, p99, seals | 10 | 465, 135, 294 | 6345/6624/6339/7305/4687 | 0 | 6.6 | 5.78, 11.9 |
+
+The manual has the figures of each fault. `overload` had a goodput of 195%, marked no node down and rebuilt no tile, so twice the rate for 9 s again did not overload ingest.
+With 192 and 400 nodes the processors were full and queries were refused, so those CPU times are lower bounds. The generator takes 4, 9 and 14 ns of the three runs at 64M. The cause of the backlog at 400M was not examined.
+
+Not run, for lack of time: the full durations of everything but `reference`, rates between 300M and 400M, and `bench/peers`. `bench/plot_scaling.py` plots rates against cores, so it does not fit the node counts.
