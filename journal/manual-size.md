@@ -49,3 +49,9 @@ These undecidable cases complete [undecidable-defaults](undecidable-defaults.md)
 
 The extrapolation of live capture to 31 million packets/s rests on 0.6 to 0.7 µs per packet for the kernel's copy, 25 to 28 ns for the reading thread, and 13 to 18 ns for the other threads.
 A packet takes about 190 bytes of a ring, so 256 MiB last 45 ms. The rates were measured before frames were built on a second thread, which left the total CPU time about equal.
+
+## A newcomer's trial
+
+A model that had not seen the project deployed five nodes with TLS at the first attempt, and traced a generated DNS amplification to the exact packets, bytes and ports. It needed three pages beyond the README and the architecture page:
+deployment, bytes and ports, and drill-down. It named four of five directories correctly, two of those with doubts, and chose `control/placement` for the zones of parity parts, which are in `storage/parts`.
+The architecture page now names those three, and the deployment page has what it missed: a `curl` example, `simulate` with tokens, and that `init` creates no `reveal` credential. The trial was not repeated.
