@@ -18,7 +18,7 @@ from system.recovery.test_recover import delete_etcd
 
 OTHER_BINARY = Path(BINARY).parent / "tests" / "trafmat_other_release"
 # Each release is its range of supported feature versions.
-THIS_RELEASE, NEXT_RELEASE, LAST_RELEASE = (4, 4), (4, 5), (5, 6)
+PREVIOUS_RELEASE, THIS_RELEASE, NEXT_RELEASE = (4, 4), (4, 5), (5, 6)
 NODE_COUNT = 3
 BATCH_SIZE = 20_000
 MAX_BATCHES_PER_STEP = 8
@@ -89,7 +89,7 @@ class Load:
         self.api = Api(cluster.api.addresses)
         self.traffic = [np.zeros(0, HEADER)] * 3
         self.collectors = {}
-        for feed, release in [(1, THIS_RELEASE), (2, NEXT_RELEASE)]:
+        for feed, release in [(1, PREVIOUS_RELEASE), (2, THIS_RELEASE)]:
             self.collectors[feed] = stack.enter_context(start_release(
                 release, "collect", "--cluster", cluster.cluster_file, "--feed", feed,
                 "--input-format=hdr", "-", stdin=subprocess.PIPE))
@@ -135,14 +135,18 @@ class Load:
 
 
 @pytest.fixture
-def cluster(start_cluster):
+def cluster(start_cluster, monkeypatch):
+    """A cluster of the previous release."""
     assert OTHER_BINARY.exists(), f"build the target {OTHER_BINARY.name}"
-    return start_cluster(node_count=NODE_COUNT, feed_count=3)
+    with monkeypatch.context() as patch:
+        patch.setattr("harness.processes.BINARY", OTHER_BINARY)
+        patch.setenv("TRAFMAT_TEST_FEATURE_VERSIONS", "{} {}".format(*PREVIOUS_RELEASE))
+        return start_cluster(node_count=NODE_COUNT, feed_count=3)
 
 
 def upgrade_cluster(cluster):
     for node_id in range(NODE_COUNT):
-        restart_node(cluster, node_id, NEXT_RELEASE)
+        restart_node(cluster, node_id, THIS_RELEASE)
     raise_version(cluster, 5)
 
 
@@ -153,17 +157,17 @@ def test_rolling_upgrade_downgrade_and_raise_keep_every_packet_and_answer(cluste
             wait_for_feature_versions(cluster.api, 4, 4)
             messages = raise_version(cluster, 5, check=False).stderr
             assert f"{NODE_COUNT - node_id} of 3 nodes: node={node_id} supports [4, 4]" in messages
-            load.run_step(restart_node, node_id, NEXT_RELEASE)
+            load.run_step(restart_node, node_id, THIS_RELEASE)
         wait_for_feature_versions(cluster.api, 4, 5)
 
-        load.run_step(restart_node, 1, THIS_RELEASE)
+        load.run_step(restart_node, 1, PREVIOUS_RELEASE)
         assert cluster.api.request("PUT", "/v1/feature-version/5").status == 409
-        load.run_step(restart_node, 1, NEXT_RELEASE)
+        load.run_step(restart_node, 1, THIS_RELEASE)
         load.run_step(raise_version, 5)
         for address in cluster.api.addresses:
             wait_for_feature_versions(Api([address]), 5, 5)
         # The collector of this release reconnects to a node at the new version.
-        load.run_step(restart_node, cluster.api.get_status()["feeds"][1]["leader"], NEXT_RELEASE)
+        load.run_step(restart_node, cluster.api.get_status()["feeds"][1]["leader"], THIS_RELEASE)
         load.run_step(raise_version, 5)
         load.finish_feeds()
 
@@ -174,13 +178,13 @@ def test_rolling_upgrade_downgrade_and_raise_keep_every_packet_and_answer(cluste
 
 def test_raise_counts_a_node_that_is_down_and_compares_the_etag(cluster):
     for node_id in (0, 1):
-        restart_node(cluster, node_id, NEXT_RELEASE)
+        restart_node(cluster, node_id, THIS_RELEASE)
     cluster.kill_node(2)
     wait_until(lambda: cluster.api.get_status()["nodes"][2]["state"] == "down")
     assert "node=2 supports [4, 4]" in raise_version(cluster, 5, check=False).stderr
-    assert "feature_version=4, but" in run_refused_node(cluster, 2, LAST_RELEASE)
+    assert "feature_version=4, but" in run_refused_node(cluster, 2, NEXT_RELEASE)
 
-    start_node(cluster, 2, NEXT_RELEASE)
+    start_node(cluster, 2, THIS_RELEASE)
     cluster.kill_node(2)
     outdated_headers = cluster.api.get_admin_headers()
     raise_version(cluster, 4)
@@ -191,31 +195,31 @@ def test_raise_counts_a_node_that_is_down_and_compares_the_etag(cluster):
     raise_version(cluster, 5)
 
     # Its disk has missed the raise.
-    messages = run_refused_node(cluster, 2, THIS_RELEASE)
+    messages = run_refused_node(cluster, 2, PREVIOUS_RELEASE)
     assert "the cluster has feature_version=5" in messages and "supports [4, 4]" in messages
-    start_node(cluster, 2, LAST_RELEASE)
+    start_node(cluster, 2, NEXT_RELEASE)
     wait_for_feature_versions(cluster.api, 5, 5)
 
 
 def test_collector_below_the_range_of_the_nodes_is_refused(cluster, tmp_path):
     upgrade_cluster(cluster)
     for node_id in range(NODE_COUNT):
-        restart_node(cluster, node_id, LAST_RELEASE)
+        restart_node(cluster, node_id, NEXT_RELEASE)
     make_headers(0, 10).tofile(tmp_path / "input.hdr")
     collect = ["collect", "--cluster", cluster.cluster_file, "--feed", 0, tmp_path / "input.hdr"]
 
-    status, messages = run_release(THIS_RELEASE, *collect)
+    status, messages = run_release(PREVIOUS_RELEASE, *collect)
     assert status == 1 and "max_feature_version=4 is below the server's [5, 6]" in messages
-    assert run_release(NEXT_RELEASE, *collect)[0] == 0
+    assert run_release(THIS_RELEASE, *collect)[0] == 0
 
 
 def test_collector_above_the_feature_version_waits_for_the_raise(cluster, tmp_path):
     for node_id in range(NODE_COUNT):
-        restart_node(cluster, node_id, NEXT_RELEASE)
+        restart_node(cluster, node_id, THIS_RELEASE)
     make_headers(0, 10).tofile(tmp_path / "input.hdr")
     log_path = tmp_path / "collector.log"
     with open(log_path, "w") as log, start_release(
-            LAST_RELEASE, "collect", "--cluster", cluster.cluster_file, "--feed", 0,
+            NEXT_RELEASE, "collect", "--cluster", cluster.cluster_file, "--feed", 0,
             tmp_path / "input.hdr", stderr=log) as collector:
         try:
             wait_until(lambda: "its cluster has feature_version=4" in log_path.read_text())
@@ -227,10 +231,10 @@ def test_collector_above_the_feature_version_waits_for_the_raise(cluster, tmp_pa
 
 
 @contextlib.contextmanager
-def run_next_release(directory):
+def run_this_release(directory):
     """Yields the API of a stopped cluster, once `trafmat up` has started it."""
     cluster_file = directory / "cluster.json"
-    with start_release(NEXT_RELEASE, "up", "--data-dir", directory, "--base-port", 0) as supervisor:
+    with start_release(THIS_RELEASE, "up", "--data-dir", directory, "--base-port", 0) as supervisor:
         try:
             wait_until(lambda: cluster_file.exists() or supervisor.poll() is not None)
             yield Api([node["http_address"]
@@ -245,23 +249,23 @@ def test_feature_version_survives_a_rebuild_of_etcd_and_a_restore(cluster, tmp_p
     upgrade_cluster(cluster)
     backup = ["backup", "--cluster", cluster.cluster_file, "--output-dir", tmp_path / "backup",
               "--token-file", cluster.directory / "tokens" / "operator.token"]
-    assert "the backup has feature_version=5" in run_release(THIS_RELEASE, *backup)[1]
-    assert run_release(NEXT_RELEASE, *backup)[0] == 0
+    assert "the backup has feature_version=5" in run_release(PREVIOUS_RELEASE, *backup)[1]
+    assert run_release(THIS_RELEASE, *backup)[0] == 0
     delete_etcd(cluster)
 
     recover = ["recover", "--data-dir", cluster.directory]
     expected_message = "the data directory has feature_version=5"
-    assert expected_message in run_refused_node(cluster, 0, THIS_RELEASE)
-    assert expected_message in run_release(THIS_RELEASE, *recover)[1]
+    assert expected_message in run_refused_node(cluster, 0, PREVIOUS_RELEASE)
+    assert expected_message in run_release(PREVIOUS_RELEASE, *recover)[1]
     shutil.rmtree(cluster.nodes[0]["data_directory"])
-    assert run_release(NEXT_RELEASE, *recover)[0] == 0
+    assert run_release(THIS_RELEASE, *recover)[0] == 0
 
     restore = ["restore", "--from", tmp_path / "backup", "--data-dir", tmp_path / "restored",
                "--key-file", cluster.directory / "key", "--new-operator-token", tmp_path / "token"]
-    assert "the backup has feature_version=5" in run_release(THIS_RELEASE, *restore)[1]
-    assert run_release(NEXT_RELEASE, *restore)[0] == 0
+    assert "the backup has feature_version=5" in run_release(PREVIOUS_RELEASE, *restore)[1]
+    assert run_release(THIS_RELEASE, *restore)[0] == 0
 
     for directory in (cluster.directory, tmp_path / "restored"):
-        with run_next_release(directory) as api:
+        with run_this_release(directory) as api:
             assert api.get_status()["feature_version"] == 5
             check_answer(api.query(level=17, index=0, feeds=0), cluster.key, [headers])
