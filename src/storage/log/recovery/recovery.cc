@@ -108,6 +108,10 @@ bool has_records(const DiskInventory& inventory) {
                              [](const CopyState& copy) { return !copy.extent.empty(); });
 }
 
+bool is_newly_restored(const DiskInventory& inventory) {
+  return inventory.membership && inventory.membership->is_newly_restored();
+}
+
 // Fails unless every disk is consistent with the latest restore that any of them has seen.
 Status check_restores(const std::vector<DiskInventory>& inventories) {
   const EtcdHistory* restored = nullptr;
@@ -119,10 +123,24 @@ Status check_restores(const std::vector<DiskInventory>& inventories) {
     }
   }
   std::set<NodeId> abandoned_nodes;
+  std::set<NodeId> started_nodes;
+  bool has_later_restore = false;
   for (const DiskInventory& inventory : inventories) {
     if (restored != nullptr && is_disk_abandoned(inventory, *restored)) {
       abandoned_nodes.insert(inventory.node);
+      has_later_restore |= is_newly_restored(inventory);
+    } else if (inventory.membership) {
+      started_nodes.insert(inventory.node);
     }
+  }
+  if (has_later_restore) {
+    return make_error(
+        ErrorCode::kConflict,
+        "the disks of nodes {} continue the restore of time={}, but those of nodes {} "
+        "are from another one; erase the disks that you do not mean to continue",
+        fmt::join(started_nodes, ", "),
+        format_time(static_cast<UnixMicros>(restored->restore_epoch)),
+        fmt::join(abandoned_nodes, ", "));
   }
   if (abandoned_nodes.empty()) {
     return {};
@@ -333,6 +351,10 @@ std::set<NodeId> list_missing_disks(const Placement& placement,
     if (is_complete && !is_outdated(inventory, inventories)) {
       nodes.erase(inventory.node);
     }
+    // A restore gives draining nodes no data.
+    if (is_newly_restored(inventory)) {
+      std::ranges::for_each(saved->draining_nodes, [&](NodeId node) { nodes.erase(node); });
+    }
   }
   return nodes;
 }
@@ -400,6 +422,26 @@ UnixMicros find_backup_end_time(const LogHead& head, const SegmentCopies& copies
   }
   const UnixMicros last_time = head.last_closed_record.time;
   return copy_time - last_time < kMinIdleMicros ? last_time : copy_time + 1;
+}
+
+// Returns, by feed, the earliest time of a frame that the backup of `trafmat restore` can lack. Its
+// segments state that as their last lost period. Empty for other disks.
+std::map<LogId, UnixMicros> find_stated_end_times(const std::vector<DiskInventory>& inventories,
+                                                  const std::map<LogId, LogMetadata>& logs,
+                                                  UnixMicros loss_time) {
+  std::map<LogId, UnixMicros> times;
+  if (std::ranges::all_of(inventories, [](const DiskInventory& inventory) {
+        return is_newly_restored(inventory) || inventory.copies.empty();
+      })) {
+    for (const auto& [log, metadata] : logs) {
+      // The backup's clock may have been ahead.
+      const std::vector<TimeRange>& periods = metadata.head.lost_periods;
+      if (is_feed_log(log) && !periods.empty() && periods.back().from < loss_time) {
+        times[log] = periods.back().from;
+      }
+    }
+  }
+  return times;
 }
 
 void record_restore(EtcdHistory& history, const std::vector<DiskInventory>& inventories) {
@@ -592,10 +634,14 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
   }
   // The recovery's clock may be behind that of the nodes.
   const UnixMicros loss_time = std::max(now, std::ranges::max(disk_times | std::views::values) + 1);
+  const auto stated_end_times = find_stated_end_times(inventories, plan.logs, loss_time);
   if (may_lose_feeds) {
     // An added feed accepts no frame before a record of the publisher lists it.
-    add_time_range({plan.logs[kPublisherLog].head.last_closed_record.time + 1, loss_time},
-                   kMaxLostPeriodCount, plan.history.lost_periods);
+    UnixMicros begin_time = plan.logs[kPublisherLog].head.last_closed_record.time + 1;
+    if (!stated_end_times.empty()) {
+      begin_time = std::max(begin_time, std::ranges::min(stated_end_times | std::views::values));
+    }
+    add_time_range({begin_time, loss_time}, kMaxLostPeriodCount, plan.history.lost_periods);
   }
   plan.initial_head.lost_periods = plan.history.lost_periods;
   // The first takeover of an added feed discards its segments from before an accepted loss. Any
@@ -620,6 +666,8 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
     }
     if (missing.size() > 1 || truncated_logs.contains(log)) {
       head.add_lost_period({head.last_closed_record.time, loss_time});
+    } else if (stated_end_times.contains(log)) {
+      head.add_lost_period({stated_end_times.at(log), loss_time});
     } else if (origin == DiskOrigin::kBackup) {
       head.add_lost_period({find_backup_end_time(head, copies[log], disk_times), loss_time});
     }

@@ -16,6 +16,9 @@ namespace trafmat {
 
 // What a node's disk records about the cluster's nodes and etcd, for checking and rebuilding etcd.
 struct SavedMembership {
+  // The directory_birth_time that `trafmat restore` writes. No directory has it.
+  static constexpr std::int64_t kRestoredBirthTime = 1;
+
   std::uint64_t cluster_id = 0;
   std::uint64_t placement_version = 0;  // Of a placement with the following nodes.
   std::vector<NodeId> nodes;            // Sorted.
@@ -32,6 +35,12 @@ struct SavedMembership {
   FeatureVersion feature_version = kFirstFeatureVersion;
 
   [[nodiscard]] bool has_node(NodeId node) const;
+
+  // Whether `trafmat restore` wrote the disk, and no node has joined with it since. Its history is
+  // one branch that no other disk has. Release 0.4.0 wrote no branch.
+  [[nodiscard]] bool is_newly_restored() const {
+    return directory_birth_time == kRestoredBirthTime && !history.branches.empty();
+  }
 
   // Whether this disk of `node` predates the process `listed`, which a later placement lists.
   [[nodiscard]] bool predates_process(NodeId node, Incarnation listed) const;

@@ -389,6 +389,49 @@ TEST(RecoveryPlanTest, RestoreExcludesOnlyDisksThatItsBackupLacks) {
   }
 }
 
+// As `trafmat restore` writes it, for a feed that was idle until a backup at time 900.
+DiskInventory make_restored_disk(NodeId node, std::uint64_t branch_id) {
+  CopyState copy = make_copy(1, 0, {0, 9}, true);
+  copy.header.lost_periods = {{900, 1000}};
+  const SavedMembership saved{
+      .cluster_id = 5,
+      .placement_version = 1,
+      .nodes = {0, 1, 2, 3},
+      .draining_nodes = {3},
+      .history = {.recovery_count = 1, .branch_count = 1, .branches = {{.id = branch_id}}},
+      .incarnation = 1,
+      .feeds = {{.id = 0}},
+      .directory_birth_time = SavedMembership::kRestoredBirthTime};
+  return {node, {5, 6}, {copy}, {}, saved};
+}
+
+TEST(RecoveryPlanTest, RestoreLosesOnlyTimesSinceItsBackupAndNeedsNoDiskOfADrainingNode) {
+  const RecoveryPlan plan = plan_recovery({make_restored_disk(0, 10), make_restored_disk(1, 11)},
+                                          {3, 1}, DiskOrigin::kBackup)
+                                .value();
+
+  EXPECT_THAT(plan.risks, IsEmpty());
+  EXPECT_TRUE(plan.cluster.placement.find_node(3)->is_draining);
+  EXPECT_EQ(plan.logs.at(0).head.lost_periods.at(0).from, 900);
+  EXPECT_GT(plan.logs.at(0).head.lost_periods.at(0).to, 1000);
+  EXPECT_EQ(plan.history.lost_periods.at(0).from, 900);
+}
+
+TEST(RecoveryPlanTest, SecondRestoreOfOneBackupExcludesTheStartedDisksOfTheFirst) {
+  DiskInventory started = make_restored_disk(0, 10);
+  const DiskInventory unstarted = make_restored_disk(1, 11);
+  started.membership->history =
+      plan_recovery({started, unstarted}, {3, 1}, DiskOrigin::kBackup)->history;
+  started.membership->directory_birth_time = 77;
+
+  for (const DiskOrigin origin : {DiskOrigin::kCurrent, DiskOrigin::kBackup}) {
+    EXPECT_TRUE(plan_recovery({started, unstarted}, {3, 1}, origin).ok());
+    const auto plan = plan_recovery({started, make_restored_disk(1, 21)}, {3, 1}, origin);
+    ASSERT_FALSE(plan.ok());
+    EXPECT_THAT(plan.error().message, HasSubstr("nodes 1 are from another one"));
+  }
+}
+
 TEST(RecoveryPlanTest, RecoveredLogsReuseNoEpochOfAMissingDisk) {
   const RecoveryPlan plan = plan_recovery({{0, {5, 6}, {make_copy(4, 0, {0, 9})}}}, {3, 2}).value();
 
