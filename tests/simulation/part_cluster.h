@@ -39,7 +39,7 @@ class PartNodeState final : public PartInventory {
   [[nodiscard]] InventorySummary take_summary(FeedId feed) override;
   void set_committed_end(FeedId, std::uint64_t) override {}
   void remove_parts(std::span<const PartId> ids) override;
-  void raise_floor(FeedId feed, std::uint64_t floor) override { index.raise_floor(feed, floor); }
+  void set_floor(FeedId feed, std::uint64_t floor) override { index.raise_floor(feed, floor); }
 
   PartIndex index;
   PartIndex snapshot;  // What an old disk has.

@@ -75,10 +75,6 @@ CatalogedFile decode_entry(const wire::CatalogEntry& entry) {
                             .salt = header.salt()},
                   .file_bytes = entry.file_bytes()}};
   SegmentIndex& index = file.segment.index;
-  if (const std::string& entries = entry.footer().index_entries();
-      entries.size() >= sizeof(SegmentIndexEntry)) {
-    index.records_end = load_unaligned<SegmentIndexEntry>(entries.data()).file_offset;
-  }
   decode_footer(entry.footer(), index);
   index.release_entries();
   file.part_extents.reserve(entry.feeds_size());

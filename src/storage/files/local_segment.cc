@@ -280,11 +280,16 @@ Status LocalSegment::remove_file() {
   if (!index_) {
     return {};
   }
-  {
-    const std::lock_guard lock(mutex_);
-    index_.reset();
+  // Readers must not use the index once another segment can overwrite the file.
+  std::unique_lock lock(mutex_);
+  std::optional<SegmentIndex> index = std::exchange(index_, std::nullopt);
+  lock.unlock();
+  Status status = writer_.remove_file();
+  if (!status) {
+    lock.lock();
+    index_ = std::move(index);
   }
-  return writer_.remove_file();
+  return status;
 }
 
 Status LocalSegment::reload_file() {

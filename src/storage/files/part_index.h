@@ -54,8 +54,9 @@ class PartIndex {
   // These two do nothing for an unknown id.
   void mark_committed(const PartId& id);
   void remove_part(const PartId& id);
-  // Removes the parts that end at or below `valid_floor`. A floor never decreases.
+  // Removes the parts that end at or below `valid_floor`. Ignores a lower floor.
   void raise_floor(FeedId feed, std::uint64_t valid_floor);
+  void lower_floor(FeedId feed, std::uint64_t valid_floor) { floors_[feed] = valid_floor; }
 
   // Makes `file` known even if it has no part, and adds to its dead bytes.
   void add_file(PartFileNumber file, std::uint64_t dead_bytes);

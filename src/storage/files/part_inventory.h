@@ -39,8 +39,9 @@ class PartInventory {
 
   // These two free the space in the background. Until then, a restart can restore the parts.
   virtual void remove_parts(std::span<const PartId> ids) = 0;
-  // Removes the parts that end at or below `valid_floor`. A floor never decreases.
-  virtual void raise_floor(FeedId feed, std::uint64_t valid_floor) = 0;
+  // Removes the parts that end at or below `valid_floor`. A lower floor, which follows a truncation
+  // of the log, takes effect once it is durable.
+  virtual void set_floor(FeedId feed, std::uint64_t valid_floor) = 0;
 };
 
 }  // namespace trafmat

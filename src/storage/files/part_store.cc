@@ -416,14 +416,25 @@ void PartStore::remove_parts(std::span<const PartId> ids) {
   }
 }
 
-void PartStore::raise_floor(FeedId feed, std::uint64_t valid_floor) {
+void PartStore::set_floor(FeedId feed, std::uint64_t valid_floor) {
   std::unique_lock lock(mutex_);
-  if (valid_floor > index_.get_floor(feed)) {
+  lowered_floors_.erase(feed);
+  if (valid_floor == index_.get_floor(feed)) {
+    return;
+  }
+  if (valid_floor < index_.get_floor(feed)) {
+    lowered_floors_[feed] = valid_floor;
+  } else {
     index_.raise_floor(feed, valid_floor);
     quarantine_.raise_floor(feed, valid_floor);
-    lock.unlock();
-    parts_removed_.notify_all();
   }
+  lock.unlock();
+  parts_removed_.notify_all();
+}
+
+bool PartStore::has_lowered_floors() const {
+  const std::lock_guard lock(mutex_);
+  return !lowered_floors_.empty();
 }
 
 std::uint64_t PartStore::get_floor(FeedId feed) const {
@@ -538,7 +549,7 @@ Task<> PartStore::reclaim_space_continuously() {
     if (file && co_await copy_live_parts(*file) && co_await remove_dead_files()) {
       continue;
     }
-    if (has_damaged_floor_file_) {
+    if (has_damaged_floor_file_ || has_lowered_floors()) {
       std::ignore = co_await save_floors();
     }
     co_await parts_removed_.wait_for_change(version, Clock::now() + kReclaimInterval);
@@ -650,8 +661,10 @@ Task<bool> PartStore::reload_floor_files() {
   }
   bool has_raised_floor = false;
   for (const auto& [feed, floor] : read_part_floors(segments_)) {
-    has_raised_floor |= floor > get_floor(feed);
-    raise_floor(feed, floor);
+    if (floor > get_floor(feed)) {
+      has_raised_floor = true;
+      set_floor(feed, floor);
+    }
   }
   co_return has_raised_floor;
 }
@@ -659,21 +672,31 @@ Task<bool> PartStore::reload_floor_files() {
 // Rebuilding etcd needs the floors to tell expired parts from missing ones.
 Task<Status> PartStore::save_floors() {
   std::unique_lock lock(mutex_);
-  PartFloors floors = index_.get_floors();
+  const PartFloors lowered_floors = lowered_floors_;
+  PartFloors floors = lowered_floors;
+  floors.insert(index_.get_floors().begin(), index_.get_floors().end());
   lock.unlock();
-  if (floors != saved_floors_ || has_damaged_floor_file_) {
+  if (floors != saved_floors_ || has_damaged_floor_file_ || floor_files_.size() > 1) {
     const SegmentId id = make_floor_file_id(next_file_++);
     TRAFMAT_CO_TRY(co_await segments_.create_segment(id, encode_part_floors(floors)).wait());
     // The new file was read back, so a read error of the whole disk has passed.
-    if (has_damaged_floor_file_ && co_await reload_floor_files()) {
-      floor_files_.push_back(id);
-      co_return Status{};  // The next call writes the adopted floors.
+    const bool has_adopted_floors = has_damaged_floor_file_ && co_await reload_floor_files();
+    floor_files_.push_back(id);
+    if (has_adopted_floors) {
+      co_return Status{};  // The next call writes them.
     }
-    for (const SegmentId older : std::exchange(floor_files_, {id})) {
-      segments_.remove_segment(older);
+    for (; floor_files_.size() > 1; floor_files_.erase(floor_files_.begin())) {
+      TRAFMAT_CO_TRY(co_await segments_.remove_segment(floor_files_.front()).wait());
     }
     has_damaged_floor_file_ = false;
     saved_floors_ = std::move(floors);
+  }
+  lock.lock();
+  for (const auto& [feed, floor] : lowered_floors) {
+    if (const auto entry = lowered_floors_.find(feed);
+        entry != lowered_floors_.end() && entry->second >= floor) {
+      index_.lower_floor(feed, lowered_floors_.extract(entry).mapped());
+    }
   }
   co_return Status{};
 }

@@ -84,7 +84,7 @@ class PartStore final : public PartInventory {
   [[nodiscard]] InventorySummary take_summary(FeedId feed) override;
   void set_committed_end(FeedId feed, std::uint64_t valid_end) override;
   void remove_parts(std::span<const PartId> ids) override;
-  void raise_floor(FeedId feed, std::uint64_t valid_floor) override;
+  void set_floor(FeedId feed, std::uint64_t valid_floor) override;
 
   [[nodiscard]] std::uint64_t get_floor(FeedId feed) const;
   // Sets PartInfo::is_committed, if the part exists.
@@ -152,6 +152,7 @@ class PartStore final : public PartInventory {
   // Adopts the floors of the files that were unreadable at the start. Returns whether any rose.
   Task<bool> reload_floor_files();
   Task<Status> save_floors();
+  [[nodiscard]] bool has_lowered_floors() const;
 
   SegmentStore& segments_;
   const Executor executor_;
@@ -170,6 +171,9 @@ class PartStore final : public PartInventory {
   PartIndex index_;
   PartIndexLoader loader_;
   PartQuarantine quarantine_;
+  // A restart with the earlier floors would delete the parts below them, so index_ gets these only
+  // once they are durable.
+  PartFloors lowered_floors_;
   std::set<PartFileNumber> damaged_files_;  // Their live parts must move to another file.
   std::map<PartId, Future<Status>> pending_writes_;
   std::uint64_t pending_bytes_ = 0;

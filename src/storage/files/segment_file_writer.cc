@@ -33,7 +33,8 @@ Result<SegmentIndex> SegmentFileWriter::create_file(const std::string& log_heade
                                                     std::uint64_t expected_bytes,
                                                     bool writes_sync_markers) {
   writes_sync_markers_ = writes_sync_markers;
-  partial_page_ = {};  // A discarded replacement may have left one.
+  partial_page_ = {};  // A discarded replacement may have left these two.
+  failed_write_end_ = 0;
   const std::filesystem::path path = get_path();
   const std::optional<SpareFile> spare = directory_.get_spare_files().take_file(expected_bytes);
   Result<FileDescriptor> file = spare ? open_file(spare->path, O_RDWR | O_DIRECT | O_CREAT)
@@ -46,6 +47,7 @@ Result<SegmentIndex> SegmentFileWriter::create_file(const std::string& log_heade
   initialized_end_ = file_bytes_;
   Result<SegmentIndex> index = initialize_file(log_header, spare);
   if (!index) {
+    file_.reset();
     ::unlink(path.c_str());
     if (spare) {
       ::unlink(spare->path.c_str());
@@ -92,28 +94,34 @@ Result<std::vector<std::uint64_t>> SegmentFileWriter::append_records(
     record_ends.push_back(output.get_end_offset());
   }
   const std::uint64_t write_end = round_up(output.get_end_offset(), kPageSize);
-  TRAFMAT_TRY(preallocate_space(write_end + (writes_sync_markers_ ? kPageSize : 0), use_reserve));
+  const std::uint64_t marker_end = write_end + (writes_sync_markers_ ? kPageSize : 0);
+  TRAFMAT_TRY(preallocate_space(std::max(marker_end, failed_write_end_), use_reserve));
   const bool is_small = output.get_end_offset() - index.records_end <= kMaxSmallAppendBytes;
   // Bounded by `write_end`, so that a segment with few records writes few zeros.
-  const std::uint64_t zero_bytes =
+  std::uint64_t zero_bytes =
       is_small && write_end > initialized_end_
           ? std::min({kMaxZeroBytes, write_end, (file_bytes_ - write_end) / kPageSize * kPageSize})
           : 0;
-  TRAFMAT_ASSIGN(partial_page_, output.write_to(file_->get(), zero_bytes));
+  zero_bytes = std::max(write_end + zero_bytes, failed_write_end_) - write_end;
+  failed_write_end_ = std::max(failed_write_end_, marker_end);
+  TRAFMAT_ASSIGN(SharedBytes partial_page, output.write_to(file_->get(), zero_bytes));
   directory_.sync_file(id_, file_->get(), write_end + zero_bytes - write_begin);
   initialized_end_ = std::max(initialized_end_, write_end + zero_bytes);
   if (writes_sync_markers_) {
-    TRAFMAT_TRY(write_sync_marker(index.get_file_key(), record_ends.back()));
+    TRAFMAT_TRY(write_sync_marker(index.get_file_key(), record_ends.back(), partial_page));
   }
+  partial_page_ = std::move(partial_page);
+  failed_write_end_ = 0;
   return record_ends;
 }
 
 // An empty leading record. It is never loaded, because it does not continue its predecessor. It
 // needs no sync: only corruption of the records makes it matter.
-Status SegmentFileWriter::write_sync_marker(SegmentFileKey key, std::uint64_t records_end) {
-  const std::uint64_t write_begin = records_end - partial_page_.size();
+Status SegmentFileWriter::write_sync_marker(SegmentFileKey key, std::uint64_t records_end,
+                                            const SharedBytes& partial_page) {
+  const std::uint64_t write_begin = records_end - partial_page.size();
   DirectWrite output(write_begin);
-  output.add_bytes(write_begin, partial_page_);
+  output.add_bytes(write_begin, partial_page);
   write_record(key, {}, /*is_leading=*/true, output);
   TRAFMAT_TRY(output.write_to(file_->get()));
   return {};
@@ -124,6 +132,7 @@ Status SegmentFileWriter::close_file(const SegmentIndex& index) {
   const std::uint64_t footer_offset = round_up(index.records_end, kPageSize);
   DirectWrite output(footer_offset);
   write_footer(index, output);
+  failed_write_end_ = std::max(failed_write_end_, output.get_end_offset());
   TRAFMAT_TRY(output.write_to(file_->get()));
   if (::ftruncate(file_->get(), static_cast<off_t>(output.get_end_offset())) != 0) {
     return make_system_error(errno, "ftruncate");
@@ -137,7 +146,9 @@ Status SegmentFileWriter::close_file(const SegmentIndex& index) {
 
 Status SegmentFileWriter::remove_file() {
   file_.reset();
-  return directory_.get_spare_files().release_file(get_path(), std::exchange(file_bytes_, 0));
+  TRAFMAT_TRY(directory_.get_spare_files().release_file(get_path(), file_bytes_));
+  file_bytes_ = 0;
+  return {};
 }
 
 Status SegmentFileWriter::replace_file(SegmentFileWriter& replacement) {
@@ -148,6 +159,7 @@ Status SegmentFileWriter::replace_file(SegmentFileWriter& replacement) {
   set_file_size(0);
   file_bytes_ = std::exchange(replacement.file_bytes_, 0);
   initialized_end_ = replacement.initialized_end_;
+  failed_write_end_ = 0;
   replacement.file_.reset();
   return {};
 }

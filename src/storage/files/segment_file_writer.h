@@ -17,7 +17,8 @@ namespace trafmat {
 // Of a file that is to replace the segment file of the same stem.
 inline constexpr std::string_view kReplacementExtension = ".replacement";
 
-// Blocking, durable writes to one segment file. Not thread-safe.
+// Blocking, durable writes to one segment file. After an error, the next call continues from the
+// last successful one. Not thread-safe.
 class SegmentFileWriter {
  public:
   // `file_bytes` is the size of the existing file, or 0.
@@ -47,7 +48,8 @@ class SegmentFileWriter {
   Status open_at(std::uint64_t records_end);
   Result<SegmentIndex> initialize_file(const std::string& log_header,
                                        const std::optional<SpareFile>& spare);
-  Status write_sync_marker(SegmentFileKey key, std::uint64_t records_end);
+  Status write_sync_marker(SegmentFileKey key, std::uint64_t records_end,
+                           const SharedBytes& partial_page);
   Status preallocate_space(std::uint64_t required_bytes, bool use_reserve);
 
   StoreDirectory& directory_;
@@ -55,6 +57,8 @@ class SegmentFileWriter {
   bool is_replacement_;
   std::uint64_t file_bytes_ = 0;
   std::uint64_t initialized_end_ = 0;  // The blocks below this offset have been written.
+  // Failed writes may have left valid entries below this offset, which the next append overwrites.
+  std::uint64_t failed_write_end_ = 0;
   bool writes_sync_markers_ = false;
   std::optional<FileDescriptor> file_;
   SharedBytes partial_page_;  // The durable bytes after the last page boundary.

@@ -257,13 +257,17 @@ Result<RecordSearch> find_record(SegmentFileKey key, OffsetRange file_range, boo
 
 // The checksum covers the salt and is seeded with the file's id and the entry's offset.
 Result<std::uint64_t> recover_salt(SegmentId id, std::uint64_t file_size, DirectReader& input) {
-  // Exceeds the message of a part's record, and excludes most other offsets without a checksum.
-  constexpr std::uint32_t kMaxCandidateMessageBytes = 256;
+  // These exclude most other offsets without a checksum. The first record starts a page.
+  constexpr std::uint32_t kMaxUnalignedMessageBytes = 64 << 10;
+  constexpr std::uint32_t kMaxAlignedMessageBytes = 4 << 20;
   Result<std::uint64_t> salt = make_error(ErrorCode::kCorrupt, "the file has no valid record");
   const auto search_chunk = [&](std::uint64_t begin, ByteSpan chunk) -> Result<bool> {
     for (std::size_t index = 0; index + sizeof(EntryPrefix) <= chunk.size(); ++index) {
       const auto prefix = load_unaligned<EntryPrefix>(chunk.data() + index);
-      if (prefix.message_bytes == 0 || prefix.message_bytes > kMaxCandidateMessageBytes) {
+      const std::uint32_t max_message_bytes =
+          (begin + index) % kPageSize == 0 ? kMaxAlignedMessageBytes : kMaxUnalignedMessageBytes;
+      if (prefix.message_bytes == 0 || prefix.message_bytes > max_message_bytes ||
+          prefix.payload_bytes > file_size || prefix.salt == 0) {
         continue;
       }
       TRAFMAT_ASSIGN(const bool is_record, is_record_at({id, prefix.salt}, begin + index,
@@ -310,7 +314,7 @@ void decode_footer(const wire::SegmentFileFooter& message, SegmentIndex& index) 
     info.sequences = {index.entries[0].sequence_begin, info.last_record.sequences.end};
     info.valid = {index.entries[0].valid_begin, info.last_record.valid.end};
     info.first_time = index.entries[0].time;
-    info.byte_count = message.records_end() - index.records_end;
+    info.byte_count = message.records_end() - index.entries[0].file_offset;
     info.part_bytes = message.part_bytes();
     index.records_end = message.records_end();
   }

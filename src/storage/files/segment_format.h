@@ -95,7 +95,8 @@ struct RecordSearch {
 Result<RecordSearch> find_record(SegmentFileKey key, OffsetRange file_range, bool must_be_leading,
                                  DirectReader& input);
 
-// Returns the salt of the first valid record header of a file whose own header is invalid.
+// Returns the salt of the first valid record header of a file whose own header is invalid. Passes
+// over a record whose message exceeds 64 KiB, or 4 MiB at the start of a page.
 Result<std::uint64_t> recover_salt(SegmentId id, std::uint64_t file_size, DirectReader& input);
 
 // Leaves `output` at a page boundary, which must become the end of the file.
@@ -103,7 +104,7 @@ void write_footer(const SegmentIndex& index, DirectWrite& output);
 // Adds all records to `index`, which must describe the empty segment. Leaves it unchanged on error.
 Status read_footer(std::uint64_t file_size, DirectReader& input, SegmentIndex& index);
 
-// The message of a footer. Before decoding, index.records_end must be the first record's offset.
+// The message of a footer.
 [[nodiscard]] wire::SegmentFileFooter encode_footer(const SegmentIndex& index);
 void decode_footer(const wire::SegmentFileFooter& message, SegmentIndex& index);
 

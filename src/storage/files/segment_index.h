@@ -47,7 +47,7 @@ struct SegmentIndex {
   [[nodiscard]] SegmentFileKey get_file_key() const { return {info.id, salt}; }
 
   // Adds the record that occupies the file offsets [records_end, record_end). One that follows
-  // invalid bytes always gets an entry, because a read cannot pass them.
+  // invalid bytes always gets an entry, so that its reads need no search.
   void add_record(const RecordMetadata& metadata, std::uint64_t record_end,
                   bool follows_gap = false);
 

@@ -29,46 +29,59 @@ Result<bool> check_intact(const Result<T>& result) {
   return result.ok();
 }
 
-// Adds the record at `offset` to `segment`. Returns kCorrupt if it is invalid or out of order.
+// Adds the record at `offset` to `segment`. Returns kCorrupt if it is invalid or out of order, or a
+// sync marker.
 Status load_record(std::uint64_t offset, DirectReader& input, LoadedSegment& segment) {
   SegmentIndex& index = segment.index;
   TRAFMAT_ASSIGN(const DecodedRecordHeader header,
                  read_record_header(index.get_file_key(), offset, input));
   const bool follows_gap = offset != index.records_end;
-  if (!index.entries.empty() &&
-      (follows_gap ? header.metadata.sequences.begin < index.info.sequences.end
-                   : !is_continuation(index.info.last_record, header.metadata))) {
+  if (header.metadata.sequences.end == 0 ||
+      (!index.entries.empty() &&
+       (follows_gap ? header.metadata.sequences.begin < index.info.sequences.end
+                    : !is_continuation(index.info.last_record, header.metadata)))) {
     return make_error(ErrorCode::kCorrupt, "the record at offset={} is out of order", offset);
   }
   TRAFMAT_TRY(read_record_payload(header.payload, input));
-  index.info.byte_count += offset - std::exchange(index.records_end, offset);
+  // The first entry includes the gap, so that a read of the records in it fails.
+  if (index.entries.empty()) {
+    index.info.may_lack_first_records = follows_gap;
+  } else {
+    index.info.byte_count += offset - std::exchange(index.records_end, offset);
+  }
   index.add_record(header.metadata, header.payload.file_range.end, follows_gap);
+  index.info.may_lack_last_records = false;
   if (header.payload.is_leading) {
     segment.last_write_offset = offset;
   }
   return {};
 }
 
-// Adds the valid records to `segment`. A log's copy ends at the first invalid one. The records of a
-// part file are independent, so its scan continues.
+// Adds the valid records to `segment`. A log's copy ends where its last write is torn. The records
+// of a part file are independent, so its scan continues there too.
 Status scan_records(DirectReader& input, LoadedSegment& segment) {
   SegmentIndex& index = segment.index;
-  const bool is_part_file = index.info.id.log == kPartLog;
   for (std::uint64_t offset = index.records_end;;) {
     TRAFMAT_ASSIGN(const bool is_valid, check_intact(load_record(offset, input, segment)));
     if (is_valid) {
       offset = index.records_end;
       continue;
     }
+    const auto find_next_record = [&](bool must_be_leading) {
+      return find_record(index.get_file_key(), {offset + 1, segment.file_bytes}, must_be_leading,
+                         input);
+    };
     // Only the last write can be torn, so an invalid record before another write is corruption.
-    TRAFMAT_ASSIGN(const RecordSearch next,
-                   find_record(index.get_file_key(), {offset + 1, segment.file_bytes},
-                               /*must_be_leading=*/!is_part_file, input));
-    index.info.is_damaged |= next.offset || next.has_read_error;
-    if (!is_part_file || !next.offset) {
+    TRAFMAT_ASSIGN(const RecordSearch later, find_next_record(index.info.id.log != kPartLog));
+    if (later.offset || later.has_read_error) {
+      index.info.is_damaged = true;
+      index.info.may_lack_last_records = true;
+    }
+    if (!later.offset) {
       return {};
     }
-    offset = *next.offset;
+    TRAFMAT_ASSIGN(const RecordSearch next, find_next_record(/*must_be_leading=*/false));
+    offset = next.offset.value_or(*later.offset);
   }
 }
 
@@ -150,11 +163,18 @@ class RecordScanner {
         input_(descriptor, remaining_.end, get_read_ahead_bytes(remaining_, request)) {}
 
   Result<std::vector<LogRecord>> read_by_range() {
+    const auto get_keys = [this](const RecordMetadata& metadata) {
+      return request_.key == SegmentReadRequest::Key::kSequence ? metadata.sequences
+                                                                : metadata.valid;
+    };
+    std::uint64_t next_key = request_.range.begin;
+    const auto follows_no_match = [&](const RecordMetadata& metadata) {
+      return get_keys(metadata).begin <= next_key;
+    };
     while (!is_finished()) {
-      TRAFMAT_ASSIGN(DecodedRecordHeader header, read_next_header());
-      const OffsetRange keys = request_.key == SegmentReadRequest::Key::kSequence
-                                   ? header.metadata.sequences
-                                   : header.metadata.valid;
+      TRAFMAT_ASSIGN(DecodedRecordHeader header, read_next_header(follows_no_match));
+      const OffsetRange keys = get_keys(header.metadata);
+      next_key = std::max(next_key, keys.end);
       if (is_within_limit() && !intersect_ranges(keys, request_.range).empty()) {
         TRAFMAT_TRY(add_record(std::move(header)));
       }
@@ -168,8 +188,11 @@ class RecordScanner {
 
   Result<std::vector<LogRecord>> read_by_time() {
     std::optional<DecodedRecordHeader> match;
+    const auto is_later_match = [this](const RecordMetadata& metadata) {
+      return metadata.time <= request_.time && metadata.sequences.end <= request_.sequence_limit;
+    };
     while (!is_finished()) {
-      TRAFMAT_ASSIGN(DecodedRecordHeader header, read_next_header());
+      TRAFMAT_ASSIGN(DecodedRecordHeader header, read_next_header(is_later_match));
       if (header.metadata.time > request_.time || !is_within_limit()) {
         break;
       }
@@ -191,10 +214,27 @@ class RecordScanner {
   }
   [[nodiscard]] bool is_within_limit() const { return sequence_end_ <= request_.sequence_limit; }
 
-  Result<DecodedRecordHeader> read_next_header() {
-    TRAFMAT_ASSIGN(DecodedRecordHeader header, read_record_header(key_, remaining_.begin, input_));
-    remaining_.begin = header.payload.file_range.end;
-    sequence_end_ = header.metadata.sequences.end;
+  // Skips corrupt records if `may_follow_gap` holds for the next valid one, which must prove that
+  // the result has none of them.
+  template <typename Predicate>
+  Result<DecodedRecordHeader> read_next_header(const Predicate& may_follow_gap) {
+    Result<DecodedRecordHeader> header = read_record_header(key_, remaining_.begin, input_);
+    TRAFMAT_ASSIGN(const bool is_valid, check_intact(header));
+    if (!is_valid) {
+      TRAFMAT_ASSIGN(const RecordSearch search,
+                     find_record(key_, {remaining_.begin + 1, remaining_.end},
+                                 /*must_be_leading=*/false, input_));
+      if (!search.offset) {
+        return header;
+      }
+      TRAFMAT_ASSIGN(DecodedRecordHeader next, read_record_header(key_, *search.offset, input_));
+      if (!may_follow_gap(next.metadata)) {
+        return header;
+      }
+      header = std::move(next);
+    }
+    remaining_.begin = header->payload.file_range.end;
+    sequence_end_ = header->metadata.sequences.end;
     return header;
   }
 
@@ -231,6 +271,7 @@ Result<LoadedSegment> load_segment_file(const std::filesystem::path& path, Segme
   TRAFMAT_ASSIGN(const bool has_inode, check_intact(file_bytes));
   if (!has_inode) {
     index.info.is_damaged = true;
+    index.info.may_lack_last_records = true;
     return segment;
   }
   const FileDescriptor& file = *opened;
@@ -244,14 +285,12 @@ Result<LoadedSegment> load_segment_file(const std::filesystem::path& path, Segme
     index.records_end = header->records_begin;
     index.salt = header->salt;
   } else {
+    // The header states nothing but the salt that the records need.
     index.info.is_damaged = true;
-    // The header of a part file states nothing else that its records need.
-    if (id.log != kPartLog) {
-      return segment;
-    }
     const Result<std::uint64_t> salt = recover_salt(id, segment.file_bytes, metadata_input);
     TRAFMAT_ASSIGN(const bool has_salt, check_intact(salt));
     if (!has_salt) {
+      index.info.may_lack_last_records = segment.file_bytes != kPageSize;
       return segment;
     }
     index.records_end = kPageSize;
@@ -268,7 +307,7 @@ Result<LoadedSegment> load_segment_file(const std::filesystem::path& path, Segme
       if (const Status status = repeat_last_write(path, segment);
           status || status.error().code != ErrorCode::kDiskFull) {
         TRAFMAT_ASSIGN(const bool is_readable, check_intact(status));
-        index.info.is_damaged = !is_readable;
+        index.info.is_damaged = index.info.may_lack_last_records = !is_readable;
       }
     }
     if (::fdatasync(file.get()) != 0) {

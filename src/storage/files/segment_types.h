@@ -40,10 +40,12 @@ struct SegmentInfo {
   std::uint64_t byte_count = 0;  // Of the records in the file. Equal in equal copies.
   std::uint64_t part_bytes = 0;  // The sum of RecordMetadata::part_bytes.
   bool is_closed = false;
-  // Loading found a corrupt file header or a corrupt record that was once durable. The records
-  // before it are readable, and in a part file also the intact ones after it. Of the write
-  // operations, only remove_segment and replace_segment succeed.
+  // Loading found a corrupt file header or a corrupt record that was once durable. Every intact
+  // record is readable. Of the write operations, only remove_segment and replace_segment succeed.
   bool is_damaged = false;
+  // Corrupt records may precede or follow those that the other fields describe.
+  bool may_lack_first_records = false;
+  bool may_lack_last_records = false;
 
   bool operator==(const SegmentInfo&) const = default;
 };

@@ -284,6 +284,10 @@ wire::log::CopyState to_wire(const CopyState& copy) {
   message.set_is_closed(copy.is_closed);
   message.set_is_corrupt(copy.is_corrupt);
   *message.mutable_header() = to_wire(copy.header);
+  message.set_has_known_end(copy.has_known_end);
+  if (!copy.extent_after_gap.empty()) {
+    *message.mutable_extent_after_gap() = to_wire(copy.extent_after_gap);
+  }
   return message;
 }
 
@@ -294,7 +298,9 @@ CopyState from_wire(const wire::log::CopyState& message) {
           .is_original = message.is_original(),
           .is_closed = message.is_closed(),
           .is_corrupt = message.is_corrupt(),
-          .header = from_wire(message.header())};
+          .header = from_wire(message.header()),
+          .has_known_end = message.has_known_end(),
+          .extent_after_gap = from_wire(message.extent_after_gap())};
 }
 
 wire::log::LogTail to_wire(const LogTail& tail) {

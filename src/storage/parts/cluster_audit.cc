@@ -126,6 +126,11 @@ class ClusterAudit::FeedAudit final : public LeaderExtension, private AuditEnvir
         scope_(cluster_environment_),
         auditor_(feed_, access.writer.get_epoch(), owner.config_, access.placement, *this,
                  access.repair_limiter) {
+    // A truncation can have lowered the floor, and a node refuses parts until it has learned that.
+    if (const LogTail tail = access.leader.get_tail();
+        !tail.truncations.empty() && tail.valid_floor > 0) {
+      owner_.audit_requests_[feed_] = true;
+    }
     check_audit_requests();
   }
 

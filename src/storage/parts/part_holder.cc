@@ -16,7 +16,7 @@ Result<AuditResponse> PartHolder::handle_request(const AuditRequest& request) {
   }
   feed.stamp = request.stamp;
   feed.is_audited = true;
-  inventory_.raise_floor(request.feed, request.valid_floor);
+  inventory_.set_floor(request.feed, request.valid_floor);
   inventory_.set_committed_end(request.feed, request.committed_end);
   inventory_.remove_parts(request.removals);
   // In this order, a part that changes meanwhile is reported again by the next response.

@@ -48,14 +48,14 @@ def discard_feed_log(cluster, feed, kept_paths=(), next_sequence=0):
     api = cluster.api
     for node in cluster.nodes:  # A takeover would close the open segment.
         suspend_process(node["pid"])
-    for node_id in range(3):
-        cluster.kill_node(node_id)
+    for node in cluster.nodes:
+        cluster.kill_node(node["id"])
     for node in cluster.nodes:
         for path in Path(node["data_directory"], "segments").glob(f"{feed:04}-*.segment"):
             if path not in kept_paths:
                 path.unlink()
-    for node_id in range(3):
-        cluster.restart_node(node_id)
+    for node in cluster.nodes:
+        cluster.restart_node(node["id"])
     wait_until(lambda: f"--force-takeover {feed}"
                in str(api.get_status()["feeds"][feed]["problem"]))
     run_trafmat("recover", "--config", cluster.nodes[0]["config_path"],

@@ -58,8 +58,14 @@ Task<Result<Boundary>> BoundaryFinder::read_boundaries(BoundaryKey key, std::uin
   BoundaryIndex index;
   Boundary first_boundary;
   while (query.range.begin < query.range.end) {
-    TRAFMAT_CO_ASSIGN(const auto records, co_await reader_.read_records(key.log, query));
-    for (const LogRecord& record : records) {
+    const auto records = co_await reader_.read_records(key.log, query);
+    if (!records && query.range.begin > offset) {
+      break;  // Only the read-ahead has failed.
+    }
+    if (!records) {
+      co_return records.error();
+    }
+    for (const LogRecord& record : *records) {
       index.add_record(record.metadata);
       first_boundary.time_after = first_boundary.time_after.value_or(record.metadata.time);
       query.range.begin = record.metadata.valid.end;

@@ -30,9 +30,7 @@ void SegmentRoller::record_takeover(const RecoveredTail& tail, std::function<voi
   }
   has_new_lost_period_ = tail.may_lack_records;
   const auto replace_open_segments = [tail, now = environment_.get_wall_time()](LogHead& head) {
-    head.open_segments.clear();
-    head.last_closed_record = tail.last_record;
-    head.commit_end = tail.last_record.sequences.end;
+    head.set_end(tail.last_record);
     if (tail.may_lack_records) {
       head.record_truncation();
       head.add_lost_period({tail.last_record.time, std::max(now, tail.last_record.time + 1)});

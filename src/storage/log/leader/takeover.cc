@@ -58,7 +58,8 @@ bool is_fence_complete(const OpenSegment& segment, const FenceResponses& respons
   std::size_t intact_count = 0;
   for (const auto& [node, copy] : responses) {
     const bool is_intact =
-        copy && (copy->is_original || (!copy->is_corrupt && !copy->is_partly_restored()));
+        copy && (copy->is_original ||
+                 ((!copy->is_corrupt || copy->has_known_end) && !copy->is_partly_restored()));
     intact_count += is_intact ? 1 : 0;
   }
   const std::size_t max_silent_count = has_timed_out && segment.quorum.size > 2 ? 1 : 0;
@@ -285,16 +286,35 @@ void Takeover::adopt_tail() {
 // that begins after it holds nothing committed, because records commit in order.
 void Takeover::adopt_segment(const OpenSegment& segment) {
   const CopyState* longest = nullptr;
+  const RecordMetadata& previous = tail_.last_record;
+  std::optional<SegmentExtent> first_records;
   for (const auto& [node, copy] : responses_.at(segment.id)) {
-    if (copy && !copy->extent.empty() &&
-        (longest == nullptr || copy->extent.sequences.end > longest->extent.sequences.end)) {
+    if (copy && copy->get_stored_extent().sequences.end >
+                    (longest == nullptr ? 0 : longest->get_stored_extent().sequences.end)) {
       longest = &*copy;
     }
+    if (copy && !copy->extent.empty()) {
+      first_records = copy->extent;
+    }
   }
-  if (longest == nullptr || longest->extent.sequences.begin > tail_.last_record.sequences.end) {
+  if (longest == nullptr) {
     return;
   }
-  const SegmentExtent& extent = longest->extent;
+  SegmentExtent extent = longest->get_stored_extent();
+  // If the first records are corrupt in every copy, they fill the gap after the predecessor.
+  if (!first_records && extent.sequences.begin > previous.sequences.end) {
+    first_records = {.sequences = {previous.sequences.end},
+                     .valid = {previous.valid.end},
+                     .first_time = previous.time};
+  }
+  if (first_records) {
+    extent.sequences.begin = first_records->sequences.begin;
+    extent.valid.begin = first_records->valid.begin;
+    extent.first_time = first_records->first_time;
+  }
+  if (extent.sequences.begin > previous.sequences.end) {
+    return;
+  }
   TRAFMAT_CHECK(extent.sequences.begin >= head_.last_closed_record.sequences.end);
   splice_segment(tail_.segments, {segment.id, extent, segment.get_nodes()});
   tail_.last_record = longest->last_record;
@@ -405,6 +425,8 @@ void Takeover::start_transfer(std::size_t index) {
           std::erase(segment.nodes, target);
           segment.nodes.insert(segment.nodes.begin(), target);
           is_hedge_scheduled_ = false;
+        } else if (status.error().code == ErrorCode::kCorrupt && is_stored_by_quorum(segment)) {
+          return replicate_segment(index + 1);
         } else if (status.error().code == ErrorCode::kCorrupt && !is_forced_) {
           return has_running_transfer() ? void() : handle_unreadable_tail(index, status.error());
         } else if (transfers_.size() <= kMaxReportedTransfers) {
@@ -417,6 +439,20 @@ void Takeover::start_transfer(std::size_t index) {
   if (!std::exchange(is_hedge_scheduled_, true)) {
     environment_.schedule_callback(kTransferHedgeDelay, [this, index] { start_transfer(index); });
   }
+}
+
+// A record that is corrupt in every copy must not block the others.
+bool Takeover::is_stored_by_quorum(const StoredSegment& segment) const {
+  const std::uint64_t end = segment.extent.sequences.end;
+  std::vector<NodeId> nodes;
+  for (const auto& [node, copy] : responses_.at(segment.id)) {
+    if (copy && (!copy->is_corrupt || copy->has_known_end) &&
+        copy->get_stored_extent().sequences.end >= end) {
+      nodes.push_back(node);
+    }
+  }
+  return std::ranges::find(head_.open_segments, segment.id, &OpenSegment::id)
+      ->quorum.is_reached_by(nodes, context_.get_domains());
 }
 
 // The longest copy may end with uncommitted records, on a disk that has stalled since. If the other

@@ -20,7 +20,8 @@ using FenceResponses = std::map<NodeId, std::optional<CopyState>>;
 // The incarnation rule: whether `responses` include every committed record of `segment` and prove
 // that no more can commit. That takes an original copy in every possible write quorum, or a
 // response from every member and an intact copy in every possible write quorum. A partly restored
-// copy is not intact: it may lack records that its node acknowledged.
+// copy is not intact: it may lack records that its node acknowledged. A corrupt one counts if its
+// end is known.
 //
 // A copy that is not original may come from an old disk. A quorum of three outlasts that and one
 // silent member, so after `has_timed_out` the second case needs one response less.
@@ -72,6 +73,8 @@ class Takeover {
                                                 std::uint64_t sequence_end) const;
   // Copies the segment to one more node, or continues with the next segment if a quorum has it.
   void start_transfer(std::size_t index);
+  // Whether the copies that reach the end of `segment`, corrupt or not, form a write quorum.
+  [[nodiscard]] bool is_stored_by_quorum(const StoredSegment& segment) const;
   void handle_unreadable_tail(std::size_t index, const Error& error);
   [[nodiscard]] bool has_running_transfer() const;
   void abandon_transfers(const Status& status);

@@ -138,8 +138,23 @@ struct LogHead {
     add_time_range(period, kMaxLostPeriodCount, lost_periods);
   }
 
+  // Makes `last` the log's last record, and moves back whatever lay beyond it. The disks' floors
+  // follow valid_floor, also downward.
+  void set_end(const RecordMetadata& last) {
+    open_segments.clear();
+    last_closed_record = last;
+    commit_end = last.sequences.end;
+    raise_valid_floor(valid_floor);
+  }
+
+  // A floor above the end would expire records as they commit. Requires that no segment is open.
+  void raise_valid_floor(std::uint64_t floor) {
+    valid_floor = std::min(std::max(valid_floor, floor), last_closed_record.valid.end);
+  }
+
   // Records that committed records may have followed last_closed_record before `epoch`.
   void record_truncation() {
+    set_end(last_closed_record);
     truncations.push_back({epoch, last_closed_record.sequences.end, last_closed_record.valid.end});
     accept_part_losses();
   }

@@ -51,6 +51,18 @@ void Replica::handle_request(ReplicaRequest request, ReplicaCallback respond) {
     case ReplicaOperation::kFenceOpen:
       return respond(fence_copy(request));
     case ReplicaOperation::kMarkFloor:
+      if (const auto entry = copies_.find(request.segment);
+          entry != copies_.end() &&
+          (entry->second.state.is_corrupt ||
+           entry->second.state.header.valid_floor > request.header.valid_floor)) {
+        request.operation = ReplicaOperation::kRemove;
+        request.incarnation = incarnation_;
+        respond = [respond](const Result<ReplicaResponse>& response) {
+          respond(response.ok() ? Error{ErrorCode::kUnavailable, "the floor marker was outdated"}
+                                : response.error());
+        };
+        break;
+      }
       respond = [this, marker = request.segment, respond](const Result<ReplicaResponse>& response) {
         if (response.ok()) {
           remove_older_markers(marker);

@@ -37,7 +37,8 @@ enum class ReplicaOperation : std::uint8_t {
   // Returns the states of the first `copy_limit` copies of `segment.log` from `segment` on.
   kList = 9,
   kRead = 10,
-  // Makes the floor marker `segment` durable, and then removes the log's older markers.
+  // Makes the floor marker `segment` durable, and then removes the log's older markers. Removes a
+  // marker that is corrupt or has a higher valid floor, and then fails, so that a retry writes it.
   kMarkFloor = 11,
   // Adds `records` to a second file for the segment. That file atomically replaces the copy once it
   // has all of `sequences`, and starts anew with their first record. It is closed if the copy is.
@@ -112,9 +113,16 @@ struct CopyState {
   bool is_closed = false;
   bool is_corrupt = false;
   SegmentHeader header;
+  // The start of the process found the file's last record, even if the copy is corrupt.
+  bool has_known_end = false;
+  // In place of `extent` if the first records are corrupt, so that the copy's begin is unknown.
+  SegmentExtent extent_after_gap;
 
+  [[nodiscard]] const SegmentExtent& get_stored_extent() const {
+    return extent.empty() ? extent_after_gap : extent;
+  }
   [[nodiscard]] bool is_partly_restored() const {
-    return extent.sequences.end < header.restored_end;
+    return get_stored_extent().sequences.end < header.restored_end;
   }
   [[nodiscard]] bool covers(std::uint64_t sequence_end) const {
     return !is_corrupt && extent.sequences.end >= sequence_end;

@@ -48,13 +48,16 @@ Task<Result<ReplicaResponse>> receive_response(ClusterView& cluster, NodeId node
 CopyState make_copy_state(const SegmentInfo& info) {
   wire::log::SegmentHeader header;
   const bool is_header_valid = header.ParseFromString(info.header);
+  const SegmentExtent extent{info.sequences,        info.valid,      info.first_time,
+                             info.last_record.time, info.byte_count, info.part_bytes};
   return {.id = info.id,
-          .extent = {info.sequences, info.valid, info.first_time, info.last_record.time,
-                     info.byte_count, info.part_bytes},
+          .extent = info.may_lack_first_records ? SegmentExtent{} : extent,
           .last_record = info.last_record,
           .is_closed = info.is_closed,
           .is_corrupt = info.is_damaged || !is_header_valid,
-          .header = from_wire(header)};
+          .header = from_wire(header),
+          .has_known_end = !info.may_lack_last_records,
+          .extent_after_gap = info.may_lack_first_records ? extent : SegmentExtent{}};
 }
 
 }  // namespace

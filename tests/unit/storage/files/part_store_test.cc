@@ -229,7 +229,7 @@ TEST_F(PartStoreTest, BacklogWithinAQuarterOfTheBudgetIsWrittenInOrder) {
 TEST_F(PartStoreTest, SlowFeedPinsNoFileAndFloorsSurviveRestart) {
   write_frames(8, {0, 60});
   for (FeedId feed = 1; feed < 8; ++feed) {
-    store_->raise_floor(feed, 60 * kFramePacketCount);
+    store_->set_floor(feed, 60 * kFramePacketCount);
   }
   ASSERT_TRUE(wait_until([&] { return count_file_bytes() < 3 * store_->get_status().part_bytes; }));
   EXPECT_EQ(verify_parts(0), 60U);
@@ -240,6 +240,20 @@ TEST_F(PartStoreTest, SlowFeedPinsNoFileAndFloorsSurviveRestart) {
   EXPECT_EQ(write_part(make_info(7, 59)).error().code, ErrorCode::kExpired);
 }
 
+TEST_F(PartStoreTest, PartsAboveALoweredFloorSurviveARestart) {
+  write_frames(1, {0, 60});
+  store_->set_floor(0, 60 * kFramePacketCount);
+  ASSERT_TRUE(wait_until([&] { return !read_part_floors(*segments_).empty(); }));
+
+  store_->set_floor(0, 59 * kFramePacketCount);
+  PartInfo info = make_info(0, 59);
+  ++info.id.attempt;
+  ASSERT_TRUE(wait_until([&] { return write_part(info).ok(); }));
+  reopen_store();
+  EXPECT_EQ(store_->get_floor(0), 59 * kFramePacketCount);
+  EXPECT_OK(runtime_->run_blocking(store_->read_part(info.id)));
+}
+
 TEST_F(PartStoreTest, FullDiskRecoversOnceAThirdOfEveryFileHasExpired) {
   std::uint64_t count = 0;
   Status status;
@@ -247,7 +261,7 @@ TEST_F(PartStoreTest, FullDiskRecoversOnceAThirdOfEveryFileHasExpired) {
     ++count;
   }
   EXPECT_EQ(status.error().code, ErrorCode::kDiskFull);
-  store_->raise_floor(0, count * kFramePacketCount);
+  store_->set_floor(0, count * kFramePacketCount);
   for (std::uint64_t frame = 0; frame < 30; ++frame) {
     ASSERT_TRUE(wait_until([&] { return write_part(make_info(3, frame, 100'000)).ok(); }));
   }
@@ -277,7 +291,7 @@ TEST_F(PartStoreTest, FileWhoseLivePartsExceedTheReserveIsNotCompacted) {
     }
     EXPECT_TRUE(segments_->is_full());
     EXPECT_GT(segments_->get_status().available_bytes, 1U << 20);
-    store_->raise_floor(0, count * kFramePacketCount);
+    store_->set_floor(0, count * kFramePacketCount);
     EXPECT_FALSE(wait_until(
         [&] {
           return store_->get_status().compacted_bytes > 0 ||
@@ -381,7 +395,7 @@ TEST_F(PartStoreTest, ScrubReplacesAFileWithACorruptHeaderDirectoryOrFooter) {
 
 TEST_F(PartStoreTest, ScrubReplacesACorruptFloorFile) {
   write_frames(1, {0, 60});
-  store_->raise_floor(0, 59 * kFramePacketCount);
+  store_->set_floor(0, 59 * kFramePacketCount);
   ASSERT_TRUE(wait_until([&] { return !std::filesystem::exists(get_file_path(0)); }));
   const std::filesystem::path path =
       config_.directory / format_segment_name(segments_->list_part_files().front().id);
@@ -440,7 +454,7 @@ TEST_F(PartStoreTest, PartsReturnOnceAReadErrorAtTheStartHasPassed) {
 TEST_F(PartStoreTest, FloorReturnsOnceAReadErrorAtTheStartHasPassed) {
   write_frames(1, {0, 60});
   wait_until_first_file_is_closed();
-  store_->raise_floor(0, 60 * kFramePacketCount);
+  store_->set_floor(0, 60 * kFramePacketCount);
   ASSERT_TRUE(wait_until([&] { return !std::filesystem::exists(get_file_path(0)); }));
   close_store();
   {
@@ -459,7 +473,7 @@ TEST_F(PartStoreTest, UnreadableFileIsDeletedOnlyOnceNoFeedIsDegraded) {
   reopen_store();
   store_->release_damage(Clock::now(), {5});
   // The deletion of the other files shows that space has been reclaimed.
-  store_->raise_floor(0, 60 * kFramePacketCount);
+  store_->set_floor(0, 60 * kFramePacketCount);
   ASSERT_TRUE(wait_until([&] { return !std::filesystem::exists(get_file_path(1)); }));
   EXPECT_TRUE(std::filesystem::exists(get_file_path(0)));
   store_->release_damage(Clock::now(), {});
@@ -625,7 +639,7 @@ TEST_F(PartStoreTest, CatalogedFilesAreListedReadAndExpiredWithoutALoadAtTheStar
   EXPECT_EQ(store_->get_status().part_bytes, expected.part_bytes);
   EXPECT_EQ(verify_parts(1), 100U);
   for (FeedId feed = 0; feed < 3; ++feed) {
-    store_->raise_floor(feed, 50 * kFramePacketCount);
+    store_->set_floor(feed, 50 * kFramePacketCount);
   }
   EXPECT_TRUE(wait_until([&] { return !std::filesystem::exists(get_file_path(0)); }));
   reopen_store();
@@ -643,7 +657,7 @@ TEST_F(PartStoreTest, FullIndexRefusesPartsUntilFilesExpire) {
   EXPECT_EQ(status.error().code, ErrorCode::kDiskFull);
   EXPECT_FALSE(segments_->is_full());
   EXPECT_TRUE(store_->take_summary(0).is_full);
-  store_->raise_floor(0, frame * kFramePacketCount);
+  store_->set_floor(0, frame * kFramePacketCount);
   EXPECT_TRUE(wait_until([&] { return write_part(make_info(0, frame)).ok(); }));
 }
 
@@ -676,7 +690,7 @@ TEST_F(PartStoreTest, PinnedListsEqualThoseOfAMap) {
       store_->mark_committed(info.id);
       expected[info.id].is_committed = true;
     } else if (action == 84 && feed != 2) {
-      store_->raise_floor(feed, info.id.valid_begin);
+      store_->set_floor(feed, info.id.valid_begin);
       expected.erase(expected.lower_bound({feed}), expected.lower_bound(info.id));
     } else {
       std::vector<PartInfo> parts;

@@ -7,6 +7,10 @@
 namespace trafmat {
 namespace {
 
+SegmentInfo describe_unreadable_file(SegmentId id) {
+  return {.id = id, .is_damaged = true, .may_lack_last_records = true};
+}
+
 class SegmentRecoveryTest : public SegmentStoreTest {
  protected:
   [[nodiscard]] std::uint64_t get_records_end() const { return kPageSize + get_info().byte_count; }
@@ -57,7 +61,9 @@ TEST_F(SegmentRecoveryTest, EveryFlippedByteBeforeTheLastWriteIsReportedAsDamage
     EXPECT_EQ(read_records().error().code, ErrorCode::kCorrupt);
     reopen_store();
     EXPECT_TRUE(get_info().is_damaged) << "offset=" << offset;
-    expect_records(read_records(), std::span(records_).first(1));
+    EXPECT_EQ(read_records().error().code, ErrorCode::kCorrupt);
+    expect_records(read_records({.range = records_[0].metadata.sequences}), {&records_[0], 1});
+    expect_records(read_records({.range = records_[2].metadata.sequences}), {&records_[2], 1});
     EXPECT_EQ(wait_for_result(store_->close_segment(kSegment)).error().code, ErrorCode::kCorrupt);
     flip_bit(offset);
     reopen_store();
@@ -129,7 +135,7 @@ TEST_F(SegmentRecoveryTest, UnreadableInodeIsDamageButAMissingPermissionPrevents
     const ScopedOpenFault fault(get_path(), EIO);
     ASSERT_OK(SegmentStore::open(config_));
     reopen_store();
-    EXPECT_EQ(get_info(), (SegmentInfo{.id = kSegment, .is_damaged = true}));
+    EXPECT_EQ(get_info(), describe_unreadable_file(kSegment));
   }
   ASSERT_OK(wait_for_result(store_->reload_segment(kSegment)));
   expect_records(read_records(), records_);
@@ -152,7 +158,8 @@ TEST_F(SegmentRecoveryTest, SegmentWithACorruptHeaderIsListedAsDamagedUntilRemov
   ASSERT_OK(append_record(10));
   flip_bit(40);
   reopen_store();
-  EXPECT_EQ(get_info(), (SegmentInfo{.id = kSegment, .is_damaged = true}));
+  EXPECT_TRUE(get_info().is_damaged);
+  expect_records(read_records(), records_);
   EXPECT_EQ(append_record(10).error().code, ErrorCode::kCorrupt);
   ASSERT_OK(wait_for_result(store_->remove_segment(kSegment)));
   EXPECT_FALSE(std::filesystem::exists(get_path()));
@@ -165,7 +172,7 @@ TEST_F(SegmentRecoveryTest, RenamedAndEmptyFilesAreDamagedAndOtherFilesAreIgnore
   reopen_store();
   EXPECT_EQ(store_->list_segments(),
             (std::vector<SegmentInfo>{{.id = {.log = 1}, .is_damaged = true},
-                                      {.id = kSegment, .is_damaged = true}}));
+                                      describe_unreadable_file(kSegment)}));
 }
 
 TEST_F(SegmentRecoveryTest, DirectoryOfAnotherClusterKeyOrProcessIsRefused) {

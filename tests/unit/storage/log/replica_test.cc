@@ -90,6 +90,17 @@ TEST_F(ReplicaTest, FloorMarkerReplacesOlderOnesOnceItIsDurable) {
   EXPECT_EQ(mark_floor(200, {}), 200u);
 }
 
+TEST_F(ReplicaTest, FloorMarkerIsWrittenAgainAfterATruncationBelowItsValidFloor) {
+  ReplicaRequest request{.operation = kMarkFloor, .segment = make_floor_marker(3, 100)};
+  request.header.valid_floor = 500;
+  ASSERT_OK(execute_request(request));
+
+  request.header.valid_floor = 200;
+  EXPECT_FALSE(execute_request(request).ok());
+  ASSERT_OK(execute_request(request));
+  EXPECT_EQ(replica_->list_copies().front().header.valid_floor, 200U);
+}
+
 TEST_F(ReplicaTest, ReadThatLosesItsFileToARemovalFindsNoCorruption) {
   const Error missing{ErrorCode::kNotFound, "injected"};
   ASSERT_OK(execute_request(make_append(0, 2)));
