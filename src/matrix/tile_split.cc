@@ -138,8 +138,7 @@ std::vector<LayerPtr> TileSplitter::split_layer(const Layer& layer) const {
   std::vector<LayerPtr> parts(builders.size());
   for (std::size_t part = 0; part < parts.size(); ++part) {
     buffers.flush_part(part);
-    parts[part] = attach_volume(builders[part].finish_layer(),
-                                filter_volume(layer.get_volume(), parts_[part]));
+    parts[part] = attach_filtered_volume(builders[part].finish_layer(), layer, parts_[part]);
   }
   return parts;
 }
@@ -198,7 +197,7 @@ LayerPtr filter_layer(const LayerPtr& layer, const TileSet& tiles) {
   for (const LayerChunk& chunk : layer->get_chunks()) {
     filter.append_selected_links(chunk.links, builder);
   }
-  return attach_volume(builder.finish_layer(), filter_volume(layer->get_volume(), tiles));
+  return attach_filtered_volume(builder.finish_layer(), *layer, tiles);
 }
 
 }  // namespace trafmat

@@ -42,7 +42,7 @@ void test_input(ByteSpan input) {
   const auto entries = read_table(*run, {.keeps_slices = true});
   VolumeRun subset = *run;
   subset.slice_mask = 2;
-  subset.links.first = UINT64_MAX / 2;
+  subset.keys.first = make_volume_key(UINT64_MAX / 2, 0);
   // A valid table can be committed, so one that cannot be filtered would block its windows.
   TRAFMAT_CHECK(read_table(subset, {.destinations = {.length = 1}}).ok() || !entries.ok());
   if (entries.ok() && std::ranges::all_of(*entries, [](const VolumeEntry& entry) {

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
+#include <numeric>
+#include <ranges>
 #include <utility>
 
 #include "block/codec/column_codec.h"
@@ -150,6 +153,22 @@ std::optional<std::span<VolumeEntry>> decode_values(const Columns& columns,
   return std::span(output, sum + (packet_count != 0 ? 1 : 0));
 }
 
+// `reader` is at the columns of a block in which all `size` entries have `link`.
+Result<VolumeRange> decode_key_range(ByteReader reader, std::size_t size, LinkKey link) {
+  Columns columns;
+  TRAFMAT_TRY(decode_columns(reader, std::span(columns).first(kSlices), size));
+  const auto decode_key = [&](std::size_t count) {
+    const auto combine_changes = [&](ColumnIndex column) -> std::uint64_t {
+      return std::reduce(columns[column].data(), columns[column].data() + count, 0U,
+                         std::bit_xor());
+    };
+    return make_volume_key(link, decode_service(combine_changes(kProtocols) << 32 |
+                                                combine_changes(kSourcePorts) << 16 |
+                                                combine_changes(kDestinationPorts)));
+  };
+  return VolumeRange{decode_key(1), decode_key(size)};
+}
+
 }  // namespace
 
 void VolumeEncoder::append_entries(std::span<const VolumeEntry> entries) {
@@ -213,16 +232,39 @@ SharedBytes VolumeEncoder::finish_table() && {
 Result<VolumeRun> parse_volume_table(SharedBytes bytes) {
   VolumeTable table;
   TRAFMAT_ASSIGN(ByteReader reader, ByteReader::open_padded(bytes.span()));
+  std::optional<VolumeKey> decoded_key;  // The last that is exact.
+  std::uint32_t entry_count = 0;
   for (std::size_t end = 0; table.blocks.empty() || end + kStreamPadding < bytes.size();) {
-    VolumeTable::Block block;
-    TRAFMAT_ASSIGN(block.links.first, reader.read_value<LinkKey>());
-    TRAFMAT_ASSIGN(block.links.last, reader.read_value<LinkKey>());
+    KeyRange links;
+    TRAFMAT_ASSIGN(links.first, reader.read_value<LinkKey>());
+    TRAFMAT_ASSIGN(links.last, reader.read_value<LinkKey>());
     TRAFMAT_ASSIGN(const ByteSpan columns, reader.read_section());
-    block.byte_offset = columns.data() - bytes.data();
-    block.byte_count = columns.size();
-    if (block.links.first > block.links.last ||
-        (!table.blocks.empty() && table.blocks.back().links.last > block.links.first)) {
+    ByteReader column_reader(columns);
+    TRAFMAT_ASSIGN(const std::size_t size, column_reader.read_value<std::uint16_t>());
+    VolumeTable::Block block{VolumeRange::from_links(links),
+                             static_cast<std::size_t>(columns.data() - bytes.data()),
+                             static_cast<std::uint32_t>(columns.size()), entry_count += size};
+    if (size == 0 || size > kMaxVolumeBlockSize) {
+      return make_block_error(block, fmt::format("has entry_count={}", size));
+    }
+    if (links.first > links.last ||
+        (!table.blocks.empty() && table.blocks.back().keys.get_links().last > links.first)) {
       return make_block_error(block, "is out of order");
+    }
+    if (links.first == links.last && size >= kVolumeBlockSize) {
+      TRAFMAT_ASSIGN(block.keys, decode_key_range(column_reader, size, links.first));
+      if (block.keys.first > block.keys.last || decoded_key >= block.keys.first) {
+        return make_block_error(block, "has services that are out of order");
+      }
+      decoded_key = block.keys.last;
+      for (VolumeTable::Block& earlier : std::views::reverse(table.blocks)) {
+        if (earlier.keys.last <= block.keys.first) {
+          break;
+        }
+        earlier.keys.last = block.keys.first;
+      }
+    } else {
+      block.keys.first = std::max(block.keys.first, decoded_key.value_or(0));
     }
     end = block.byte_offset + block.byte_count;
     table.blocks.push_back(block);
@@ -232,7 +274,7 @@ Result<VolumeRun> parse_volume_table(SharedBytes bytes) {
 }
 
 VolumeReader::VolumeReader(VolumeRun run, Options options)
-    : run_(std::move(run)), options_(options), blocks_(run_.table->find_blocks(run_.links)) {}
+    : run_(std::move(run)), options_(options), blocks_(run_.find_blocks()) {}
 
 Result<std::span<const VolumeEntry>> VolumeReader::read_entries() {
   for (entries_ = {}; entries_.empty() && !blocks_.empty(); blocks_ = blocks_.subspan(1)) {
@@ -250,9 +292,6 @@ Status VolumeReader::decode_block(const VolumeTable::Block& block) {
   ByteReader reader(table.reader ? file_bytes.span().first(block.byte_count)
                                  : table.bytes.span().subspan(block.byte_offset, block.byte_count));
   TRAFMAT_ASSIGN(const std::size_t size, reader.read_value<std::uint16_t>());
-  if (size == 0 || size > kMaxVolumeBlockSize) {
-    return make_block_error(block, fmt::format("has entry_count={}", size));
-  }
   if (size > capacity_) {
     capacity_ = size < kVolumeBlockSize ? size : kMaxVolumeBlockSize;
     storage_ = std::make_unique_for_overwrite<VolumeEntry[]>(capacity_);
@@ -260,11 +299,12 @@ Status VolumeReader::decode_block(const VolumeTable::Block& block) {
   Columns columns;
   SelectedLinks selected;
   TRAFMAT_TRY(decode_columns(reader, std::span(columns).first(kProtocols), size));
-  if (!decode_links(columns, size, block.links, options_.destinations, selected)) {
+  const KeyRange links = block.keys.get_links();
+  if (!decode_links(columns, size, links, options_.destinations, selected)) {
     return make_block_error(block, "has other links than its header states");
   }
-  if (const KeyRange range = run_.links;
-      block.links.first < range.first || block.links.last > range.last) {
+  if (const KeyRange range = run_.keys.get_links();
+      links.first < range.first || links.last > range.last) {
     selected.keep_links(
         [range](LinkKey link) { return range.first <= link && link <= range.last; });
   }
@@ -286,6 +326,11 @@ Status VolumeReader::decode_block(const VolumeTable::Block& block) {
   entries_ = *entries;
   if (!entries_.empty()) {
     previous_key_ = entries_.back().get_key() | VolumeEntry::kSliceMask;
+  }
+  if (block.keys.first < run_.keys.first || block.keys.last > run_.keys.last) {
+    const auto get_key = &VolumeEntry::get_volume_key;
+    entries_ = {std::ranges::lower_bound(entries_, run_.keys.first, {}, get_key),
+                std::ranges::upper_bound(entries_, run_.keys.last, {}, get_key)};
   }
   return reader.expect_end();
 }

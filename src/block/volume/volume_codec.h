@@ -20,6 +20,7 @@ struct alignas(32) VolumeEntry {
   static constexpr std::uint64_t kSliceMask = (1U << kSliceBits) - 1;
 
   [[nodiscard]] __uint128_t get_key() const { return __uint128_t{link} << 64 | service_and_slice; }
+  [[nodiscard]] VolumeKey get_volume_key() const { return make_volume_key(link, get_service()); }
   [[nodiscard]] ServiceKey get_service() const { return service_and_slice >> kSliceBits; }
   [[nodiscard]] std::size_t get_slice() const { return service_and_slice & kSliceMask; }
   bool operator==(const VolumeEntry&) const = default;
@@ -27,7 +28,7 @@ struct alignas(32) VolumeEntry {
   LinkKey link;
   // The slice is the index of a window of kMinLevel in a frame's fragment, and otherwise 0.
   std::uint64_t service_and_slice;
-  std::uint64_t packet_count;  // Positive, and below 2^32.
+  std::uint64_t packet_count;  // Positive. A table holds less than 2^32, but a sum can have more.
   std::uint64_t byte_count;
 };
 
@@ -58,7 +59,8 @@ class VolumeEncoder {
   ByteWriter writer_;
 };
 
-// Indexes the blocks of the non-empty `bytes` without decoding them.
+// Indexes the blocks of the non-empty `bytes`. It decodes only the services of full blocks of one
+// link.
 Result<VolumeRun> parse_volume_table(SharedBytes bytes);
 
 // Reads the entries of a run in key order.

@@ -117,8 +117,17 @@ Result<SharedBytes> encode_volume_sum(std::span<const VolumeRun> runs,
     return runs.front().table->bytes;
   }
   VolumeEncoder encoder;
-  TRAFMAT_TRY(
-      visit_volume_sum(runs, options, [&](Entries entries) { encoder.append_entries(entries); }));
+  std::uint64_t packet_count_bits = 0;
+  TRAFMAT_TRY(visit_volume_sum(runs, options, [&](Entries entries) {
+    for (const VolumeEntry& entry : entries) {
+      packet_count_bits |= entry.packet_count;
+    }
+    encoder.append_entries(entries);
+  }));
+  if (packet_count_bits > UINT32_MAX) {
+    return make_error(ErrorCode::kTooLarge,
+                      "the packet_count of a volume entry must be below 2^32");
+  }
   return std::move(encoder).finish_table();
 }
 

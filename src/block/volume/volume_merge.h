@@ -15,7 +15,8 @@ namespace trafmat {
 Status visit_volume_sum(std::span<const VolumeRun> runs, VolumeReader::Options options,
                         const std::function<void(std::span<const VolumeEntry>)>& visit);
 
-// Returns the sum of `runs` as one table, which has no bytes if it is empty.
+// Returns the sum of `runs` as one table, which has no bytes if it is empty. Returns kTooLarge if
+// an entry has 2^32 packets or more, which only the layers of a range job can have.
 Result<SharedBytes> encode_volume_sum(std::span<const VolumeRun> runs,
                                       VolumeReader::Options options = {});
 

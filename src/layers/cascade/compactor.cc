@@ -9,6 +9,7 @@
 
 #include "layers/cascade/parallel_layers.h"
 #include "matrix/layer_sum.h"
+#include "rpc/method.h"
 
 namespace trafmat {
 namespace {
@@ -18,6 +19,9 @@ constexpr std::uint64_t kMaxConcurrentMerges = 4;
 // A merge of fewer links takes a part of a slot. With many nodes, a merge is so small that it
 // spends most of its time waiting for threads, and whole slots would limit the rate of merges.
 constexpr std::uint64_t kLinksPerMergeSlot = std::uint64_t{1} << 19;
+
+// A layer is the unit of a transfer to another node.
+constexpr std::size_t kMaxEncodedSumBytes = kMaxRpcMessageBytes / 4 * 3;
 
 // Flat layers are merged only if their sum has at most this share of their links.
 constexpr double kMaxFlatSumRatio = 0.7;
@@ -36,6 +40,36 @@ Result<double> estimate_sum_ratio(const std::vector<LayerPtr>& layers) {
     sum_link_count += sum_layers(slices)->get_link_count();
   }
   return static_cast<double>(sum_link_count) / static_cast<double>(input_link_count);
+}
+
+// As estimate_sum_ratio(), for the entries of `volume`.
+Result<double> estimate_volume_sum_ratio(const VolumePtr& volume, std::size_t entry_count) {
+  constexpr std::size_t kRangeCount = 128;
+  constexpr std::size_t kRangeStride = 32;
+  const std::vector<VolumeRange> ranges = partition_volume(volume, entry_count / kRangeCount);
+  std::size_t input_entry_count = 1;
+  std::size_t sum_entry_count = 0;
+  for (std::size_t index = std::min(kRangeStride, ranges.size()) / 2; index < ranges.size();
+       index += kRangeStride) {
+    const VolumePtr slice = slice_volume(volume, ranges[index]);
+    if (!slice) {
+      continue;
+    }
+    for (const VolumeRun& run : slice->get_runs()) {
+      TRAFMAT_TRY(visit_volume_entries(run, {},
+                                       [&](auto entries) { input_entry_count += entries.size(); }));
+    }
+    TRAFMAT_TRY(visit_volume_sum(slice->get_runs(), {},
+                                 [&](auto entries) { sum_entry_count += entries.size(); }));
+  }
+  return static_cast<double>(sum_entry_count) / static_cast<double>(input_entry_count);
+}
+
+// Whether services make up most of the size of `layers`, as in a port scan.
+bool has_many_services(std::span<const LayerPtr> layers, std::size_t entry_count) {
+  constexpr std::size_t kMinEntryCount = std::size_t{1} << 18;
+  constexpr std::size_t kMinEntriesPerLink = 8;
+  return entry_count >= std::max(kMinEntryCount, kMinEntriesPerLink * count_stored_links(layers));
 }
 
 }  // namespace
@@ -144,7 +178,7 @@ void Compactor::start_merge(const LayerKey& input_key) {
   if (std::ranges::find(merges, output_key) == merges.end()) {
     std::uint64_t link_count = 1;
     for (const Hierarchy::Segment& input : merge->inputs) {
-      link_count += input.layer->get_link_count();
+      link_count += estimate_sum_bytes({&input.layer, 1}) / kBytesPerLink;
     }
     spawn_task(executor_,
                run_merge(input_key, merges.insert(merges.end(), output_key), link_count));
@@ -186,15 +220,27 @@ Task<Status> Compactor::merge_layers(LayerKey input_key) {
 }
 
 Task<Result<LayerPtr>> Compactor::compute_sum(LayerKey output_key, std::vector<LayerPtr> inputs) {
-  if (std::ranges::any_of(inputs, is_flat_or_spilled)) {
-    const auto estimate_ratio = [&] { return estimate_sum_ratio(inputs); };
+  const VolumeSize volume_size = measure_volumes(inputs);
+  const bool samples_volume = has_many_services(inputs, volume_size.entry_count);
+  if (samples_volume || std::ranges::any_of(inputs, is_flat_or_spilled)) {
+    const auto estimate_ratio = [&] {
+      return samples_volume
+                 ? estimate_volume_sum_ratio(sum_volumes(inputs), volume_size.entry_count)
+                 : estimate_sum_ratio(inputs);
+    };
     TRAFMAT_CO_ASSIGN(const double sum_ratio,
                       co_await context_.workers.run(Priority::kMerge, estimate_ratio));
     if (sum_ratio > kMaxFlatSumRatio) {
       co_return make_error(ErrorCode::kTooLarge, "sum_ratio={:.2f} saves too little", sum_ratio);
     }
   }
-  const std::size_t max_sum_bytes = count_stored_links(inputs) * kBytesPerLink;
+  if (const std::size_t encoded_bytes =
+          (count_stored_links(inputs) * kPackedBytesPerLink) + volume_size.encoded_bytes;
+      encoded_bytes > kMaxEncodedSumBytes) {
+    co_return make_error(ErrorCode::kTooLarge, "encoded_bytes={} is too large for one message",
+                         encoded_bytes);
+  }
+  const std::size_t max_sum_bytes = estimate_sum_bytes(inputs);
   if (max_sum_bytes > context_.memory.get_limit_bytes() / (2 * kMaxConcurrentMerges)) {
     co_return make_error(ErrorCode::kTooLarge, "max_sum_bytes={} is too large for limit_bytes={}",
                          max_sum_bytes, context_.memory.get_limit_bytes());

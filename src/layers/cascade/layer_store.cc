@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "matrix/packed_links.h"
+#include "matrix/volume.h"
 
 namespace trafmat {
 namespace {
@@ -25,7 +26,6 @@ constexpr std::size_t kTrimGrowthDivisor = 4;
 constexpr std::size_t kHeadroomDivisor = 4;
 
 constexpr std::size_t kEntryOverheadBytes = 256;
-constexpr std::size_t kPackedBytesPerLink = 5;
 // A rebuild decodes windows of kSplitLevel, which have about this many more links than their sum.
 constexpr double kRepeatedLinksPerPacket = 0.08;
 // A layer without owned tiles serves only failures and moves.
@@ -38,8 +38,24 @@ bool has_layer_in_range(const Hierarchy& hierarchy, OffsetRange range) {
 
 // Includes the bytes in a spill file.
 std::size_t estimate_stored_bytes(const Layer& layer) {
-  return std::max(layer.get_memory_bytes(), layer.get_link_count() * kPackedBytesPerLink) +
+  const VolumePtr& volume = layer.get_volume();
+  const bool has_spilled_volume = volume && volume->get_runs().front().table->reader;
+  return std::max(layer.get_memory_bytes(),
+                  (layer.get_link_count() * kPackedBytesPerLink) +
+                      (has_spilled_volume ? measure_volume(volume).encoded_bytes : 0)) +
          kEntryOverheadBytes;
+}
+
+// Returns LayerPiece::link_count for `tile_count` of the `stored_tile_count` tiles of `layer`.
+std::uint64_t estimate_piece_links(const Layer& layer, std::size_t tile_count,
+                                   std::size_t stored_tile_count) {
+  const std::uint64_t volume_count =
+      measure_volume(layer.get_volume()).encoded_bytes / kBytesPerLink;
+  // Links are spread evenly over the tiles, but one of them can have most of a large volume.
+  const std::uint64_t even_count =
+      std::min<std::uint64_t>(volume_count, 2 * layer.get_link_count());
+  return ((layer.get_link_count() + even_count) * tile_count / stored_tile_count) + volume_count -
+         even_count;
 }
 
 // Removes the parts of `gaps` that `hierarchy`, whose layers have `held_tiles`, can supply with
@@ -254,7 +270,8 @@ LayerPieces LayerStore::find_pieces(const LayerKey& key) {
   LayerPieces held;
   const std::lock_guard lock(mutex_);
   held.gaps = visit_cover(key, [&](const LayerKey& part, LayerPtr layer, const TileSet& tiles) {
-    const std::uint64_t link_count = layer->get_link_count() * part.tiles.count() / tiles.count();
+    const std::uint64_t link_count =
+        estimate_piece_links(*layer, part.tiles.count(), tiles.count());
     held.pieces.push_back({part, std::move(layer), link_count, feeds_[key.feed].generation});
   });
   return held;

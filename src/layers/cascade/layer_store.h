@@ -16,6 +16,9 @@
 
 namespace trafmat {
 
+// An estimate, also for an encoded layer.
+inline constexpr std::size_t kPackedBytesPerLink = 5;
+
 // Returns a pointer to `layer` that charges its memory to `budget` while any copy exists.
 [[nodiscard]] LayerPtr charge_layer(MemoryBudget& budget, LayerPtr layer,
                                     MemoryPool pool = MemoryPool::kWork);
@@ -40,7 +43,8 @@ struct LayerCover {
 struct LayerPiece {
   LayerKey key;
   LayerPtr layer;
-  std::uint64_t link_count = 0;  // An estimate for key.tiles.
+  // An estimate for key.tiles, in which each kBytesPerLink of the encoded volume count as a link.
+  std::uint64_t link_count = 0;
   std::uint64_t generation = 0;  // Of its feed.
 };
 

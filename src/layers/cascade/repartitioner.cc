@@ -73,9 +73,9 @@ Task<Status> Repartitioner::store_sum(LayerKey key) {
     co_return Status{};
   }
   LayerCover cover = store_.find_cover(key);
-  std::size_t byte_count = count_stored_links(cover.layers) * kBytesPerLink;
+  std::size_t byte_count = estimate_sum_bytes(cover.layers);
   for (const KeyedLayer& superset : cover.supersets) {
-    byte_count += superset.layer->get_link_count() * kBytesPerLink;
+    byte_count += estimate_sum_bytes({&superset.layer, 1});
   }
   if (byte_count > context_.memory.get_limit_bytes() / kMemoryShareDivisor) {
     co_return make_error(ErrorCode::kTooLarge, "byte_count={} is too large for the memory limit",

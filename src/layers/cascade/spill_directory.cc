@@ -182,8 +182,9 @@ Result<LayerPtr> SpillDirectory::spill_layer(const Layer& layer,
   for (VolumeRun& run : runs) {
     if (!run.table->reader) {
       TRAFMAT_ASSIGN(VolumeTable::ByteReader reader, write_bytes(run.table->bytes));
-      run.table = std::make_shared<const VolumeTable>(
-          VolumeTable{.blocks = run.table->blocks, .reader = std::move(reader)});
+      static std::atomic<std::uint64_t> last_spill_id = 0;
+      run.table = std::make_shared<const VolumeTable>(VolumeTable{
+          .blocks = run.table->blocks, .reader = std::move(reader), .spill_id = ++last_spill_id});
     }
   }
   return attach_volume(std::make_shared<const Layer>(std::move(chunks)),

@@ -15,6 +15,7 @@
 #include "query/execute/remote_shard_group.h"
 #include "query/execute/shard_server.h"
 #include "query/execute/wire_format.h"
+#include "query/volume/exchange_shard.h"
 #include "query/volume/volume_evaluator.h"
 
 namespace trafmat {
@@ -39,20 +40,14 @@ class ClusterEvaluator final : public Evaluator {
   Task<Result<Summary>> evaluate(Cut cut, QueryOptions options, Priority priority) override {
     TRAFMAT_CO_TRY(validate_query_options(options));
     const TimePoint start_time = Clock::now();
-    const JobContext job_context{context_.workers, context_.memory, priority,
-                                 layers_.get_evaluation_spills()};
+    const JobContext job_context = make_job_context(priority);
     if (options.weight == Weight::kBytes) {
-      co_return co_await VolumeEvaluator(cluster_, layers_, cut, job_context)
+      co_return co_await VolumeEvaluator(cluster_, layers_, *this, cut, job_context)
           .summarize_bytes(options);
     }
-    CutShards shards(cluster_, layers_, cut, job_context, config_);
-    Result<Evaluation> result = co_await shards.run_attempts([&](ShardAttempt& attempt) {
-      return attempt.plan.assignment.nodes == std::vector{cluster_.get_node_id()}
-                 ? evaluate_locally(cut, options, job_context)
-                 : evaluate_remotely(cut, options, attempt, job_context);
-    });
-    retry_counter_.Increment(shards.get_retry_count());
-    TRAFMAT_CO_ASSIGN(Evaluation evaluation, std::move(result));
+    CutShards shards(cluster_, layers_, std::move(cut), job_context, config_);
+    TRAFMAT_CO_ASSIGN(Evaluation evaluation,
+                      co_await run_attempts(shards, options, {}, job_context));
     TRAFMAT_CO_TRY(shards.check_packet_count(evaluation.unfiltered_packet_count));
     latency_.Observe(to_seconds(Clock::now() - start_time));
     link_counter_.Increment(evaluation.summary.unique_links);
@@ -60,8 +55,36 @@ class ClusterEvaluator final : public Evaluator {
     co_return std::move(evaluation.summary);
   }
 
+  Task<Result<Summary>> exchange_volume(Cut cut, QueryOptions options,
+                                        std::vector<Dimension> dimensions,
+                                        Priority priority) override {
+    const JobContext job_context = make_job_context(priority);
+    CutShards shards(cluster_, layers_, std::move(cut), job_context, config_);
+    TRAFMAT_CO_ASSIGN(Evaluation evaluation,
+                      co_await run_attempts(shards, options, std::move(dimensions), job_context));
+    full_exchange_counter_.Increment();
+    co_return std::move(evaluation.summary);
+  }
+
  private:
+  [[nodiscard]] JobContext make_job_context(Priority priority) const {
+    return {context_.workers, context_.memory, priority, layers_.get_evaluation_spills()};
+  }
+
+  Task<Result<Evaluation>> run_attempts(CutShards& shards, const QueryOptions& options,
+                                        std::vector<Dimension> dimensions, JobContext job_context) {
+    const Cut& cut = shards.get_cut();
+    Result<Evaluation> result = co_await shards.run_attempts([&](ShardAttempt& attempt) {
+      return attempt.plan.assignment.nodes == std::vector{cluster_.get_node_id()}
+                 ? evaluate_locally(cut, options, dimensions, job_context)
+                 : evaluate_remotely(cut, options, dimensions, attempt, job_context);
+    });
+    retry_counter_.Increment(shards.get_retry_count());
+    co_return result;
+  }
+
   Task<Result<Evaluation>> evaluate_locally(const Cut& cut, const QueryOptions& options,
+                                            const std::vector<Dimension>& dimensions,
                                             JobContext job_context) {
     const std::shared_ptr<void> latency_tracking = track_seal_latency(layers_, cut, options);
     const std::size_t scan_bytes = estimate_scan_bytes(context_.memory, count_packets(cut));
@@ -69,16 +92,22 @@ class ClusterEvaluator final : public Evaluator {
                       co_await context_.memory.reserve(scan_bytes, kEvaluationMemoryTimeout));
     TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> layers,
                       co_await layers_.acquire_layers(cut, get_all_tiles(), job_context.priority));
-    LocalShardGroup shards(std::move(layers), options, job_context, &shard_server_.get_scan_cache(),
-                           cut);
+    LocalShardGroup shards =
+        dimensions.empty()
+            ? LocalShardGroup(std::move(layers), options, job_context,
+                              &shard_server_.get_scan_cache(), cut)
+            : LocalShardGroup(std::make_unique<VolumeExchangeShard>(std::move(layers), options,
+                                                                    dimensions, job_context),
+                              options, job_context);
     co_return co_await evaluate_shards(shards, options, job_context);
   }
 
   Task<Result<Evaluation>> evaluate_remotely(const Cut& cut, const QueryOptions& options,
+                                             const std::vector<Dimension>& dimensions,
                                              ShardAttempt& attempt, JobContext job_context) {
     const std::uint64_t evaluation_id = register_evaluation();
-    RemoteShardGroup shards(cluster_, config_.hedging, {evaluation_id, cut, options}, attempt,
-                            job_context);
+    RemoteShardGroup shards(cluster_, config_.hedging, {evaluation_id, cut, options, dimensions},
+                            attempt, job_context);
     const WorkContextPtr context = WorkContext::create_shared(get_work_context());
     Result<Evaluation> result =
         co_await run_in_context(context, evaluate_shards(shards, options, job_context));

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include "common/async.h"
 #include "common/cut.h"
@@ -14,6 +15,7 @@ namespace trafmat {
 
 class ClusterView;
 class LayerSource;
+enum class Dimension : std::uint8_t;
 
 // A shard is late after `delay` plus `delay_factor` times the time in which most others answered.
 struct HedgeConfig {
@@ -62,6 +64,11 @@ class Evaluator {
   // the retention floor, or a retryable error. Nothing is cached or shared between calls, and the
   // caller limits their number. Callable from any thread.
   virtual Task<Result<Summary>> evaluate(Cut cut, QueryOptions options, Priority priority) = 0;
+
+  // As evaluate(), for the totals of a VolumeExchangeShard. Requires feature version 5.
+  virtual Task<Result<Summary>> exchange_volume(Cut cut, QueryOptions options,
+                                                std::vector<Dimension> dimensions,
+                                                Priority priority) = 0;
 };
 
 // Registers the RPC handlers, so every node needs one. The references must outlive the result.

@@ -19,6 +19,9 @@ Task<Result<std::vector<ShardReport>>> RemoteShardGroup::scan_shards() {
   request.set_coordinator(cluster_.get_node_id());
   *request.mutable_cut() = to_wire(evaluation_.cut);
   *request.mutable_options() = encode_query_options(evaluation_.options);
+  for (const Dimension dimension : evaluation_.volume_dimensions) {
+    request.add_volume_dimensions(static_cast<std::uint32_t>(dimension));
+  }
   request.set_priority(static_cast<std::uint32_t>(context_.priority));
   request.set_parent(cluster_.get_node_id());
   request.set_timeout_ms(get_timeout_ms());

@@ -17,6 +17,7 @@ struct RemoteEvaluation {
   std::uint64_t id = 0;  // New for each attempt.
   Cut cut;
   QueryOptions options;
+  std::vector<Dimension> volume_dimensions;  // Empty for the metrics of packets.
 };
 
 // The shards of a cut on the ShardServers of several nodes. The scan is hedged, and decides which

@@ -1,11 +1,11 @@
 #include "query/execute/shard.h"
 
 #include <algorithm>
+#include <atomic>
 #include <mutex>
 #include <optional>
 #include <utility>
 
-#include "layers/cascade/parallel_layers.h"
 #include "matrix/column_sum.h"
 #include "matrix/heavy_links.h"
 #include "matrix/packed_links.h"
@@ -21,12 +21,6 @@ constexpr std::size_t kMaxJobLinkCount = std::size_t{1} << 20;
 constexpr std::size_t kJobBytesPerLink = 24;
 constexpr std::size_t kJobFixedBytes = std::size_t{2} << 20;
 constexpr std::size_t kBytesPerSample = 72;
-// All running jobs together, and one round of an exchange, each use this fraction of the memory.
-constexpr std::size_t kMemoryLimitDivisor = 10;
-
-// Each round reads all links again, so within these limits its buffer holds a whole axis.
-constexpr std::size_t kMaxRoundBytes = std::size_t{256} << 20;
-constexpr std::size_t kMinRoundBytes = std::size_t{32} << 20;
 
 constexpr std::size_t kHeavyLinksPerRank = 4;
 // With more hashes, a second pass has too many addresses to remember.
@@ -72,36 +66,6 @@ std::size_t count_sketch_bytes(const PerAxis<SketchPtr>& sketches) {
   }
   return byte_count;
 }
-
-using MessageSink = std::function<void(const std::vector<TotalsMessages>&)>;
-
-// Gathers the output of the encoders of one round and moves its memory charge from the round's
-// reservation to the messages. Thread-safe.
-class RoundOutput {
- public:
-  RoundOutput(std::size_t reducer_count, MemoryBudget& memory, MemoryReservation reservation)
-      : memory_(memory), reservation_(std::move(reservation)), messages_(reducer_count) {}
-
-  void add_messages(const std::vector<TotalsMessages>& messages) {
-    const std::lock_guard lock(mutex_);
-    for (std::size_t reducer = 0; reducer < messages.size(); ++reducer) {
-      for (const SharedBytes& message : messages[reducer]) {
-        reservation_.shrink_to(reservation_.size() - std::min(reservation_.size(), message.size()));
-        messages_[reducer].emplace_back(std::make_shared<std::pair<SharedBytes, MemoryReservation>>(
-                                            message, memory_.force_reserve(message.size())),
-                                        message.span());
-      }
-    }
-  }
-
-  std::vector<TotalsMessages> take_messages() { return std::move(messages_); }
-
- private:
-  MemoryBudget& memory_;
-  std::mutex mutex_;
-  MemoryReservation reservation_;
-  std::vector<TotalsMessages> messages_;
-};
 
 // Adds the selected candidates of `sketch` to `counted`, and sends them to `add_messages`. Returns
 // the hashes that remain.
@@ -208,10 +172,9 @@ std::size_t estimate_scan_bytes(const MemoryBudget& memory, std::uint64_t packet
 
 Shard::Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobContext context,
              Deferral* deferral, ScanCache* cache, const Cut& cut)
-    : layers_(std::move(layers)),
+    : ShardBase(context, deferral),
+      layers_(std::move(layers)),
       options_(options),
-      context_(context),
-      deferral_(deferral),
       prefix_mask_(get_prefix_mask(options.group_prefix_length)),
       stored_link_count_(count_stored_links(layers_)),
       filters_{LinkSelector(kSourceAxis, options.source_filter),
@@ -242,7 +205,7 @@ Task<Result<ShardReport>> Shard::scan_links() {
                          "packet_count={} on one node exceeds the limit of {}",
                          report->links.packet_count, kMaxPackedTotals.packets);
   }
-  report->max_round_entry_count = get_max_round_bytes() / kTypicalEntryBytes + 1;
+  prepare_exchange(stored_link_count_, std::ranges::any_of(layers_, is_spilled), *report);
   co_return std::move(*report);
 }
 
@@ -322,15 +285,15 @@ Task<Status> Shard::scan_all_links(std::optional<ShardReport>& report) {
 }
 
 ShardReport Shard::finish_scan(ScanState state) {
-  link_count_ = state.links.link_count;
+  const std::uint64_t link_count = state.links.link_count;
   ShardReport report{.unfiltered_packet_count = state.links.packet_count, .links = state.links};
   for (const Axis axis : kAxes) {
     if (const AxisSketch* const sketch = state.sketches[axis].get()) {
       report.bounds[axis] = sketch->compute_bounds(state.heavy_links);
       sketches_[axis] = sketch->copy_candidates();
     } else {
-      report.bounds[axis].residual_bound = {state.links.packet_count, link_count_};
-      report.dominant_link_counts[axis] = dominant_shares_[axis] * link_count_;
+      report.bounds[axis].residual_bound = {state.links.packet_count, link_count};
+      report.dominant_link_counts[axis] = dominant_shares_[axis] * link_count;
     }
   }
   sketch_reservation_.shrink_to(count_sketch_bytes(sketches_));
@@ -364,62 +327,6 @@ void Shard::remember_contenders(const ExchangeRound& round,
   }
   cache_->replace_state(cached, promoted);
   cached_state_ = promoted;
-}
-
-std::size_t Shard::estimate_round_bytes(const ExchangeRound& round) const {
-  return std::min<double>(round.entries_per_link * link_count_ * kTypicalEntryBytes,
-                          get_max_round_bytes());
-}
-
-Task<Result<std::vector<TotalsMessages>>> Shard::collect_totals(const ExchangeRound& round,
-                                                                MemoryReservation reservation) {
-  // Reading spilled layers again for each round would take time quadratic in their links.
-  if (round.combined_round && context_.spills != nullptr &&
-      std::ranges::any_of(layers_, is_spilled)) {
-    combined_round_ = round.combined_round;
-  }
-  if (combined_round_ && !(spilled_totals_ && spilled_totals_->has_round(round))) {
-    TRAFMAT_CO_TRY(co_await spill_totals(round));
-  }
-  RoundOutput output(round.get_reducer_count(), context_.memory, std::move(reservation));
-  if (spilled_totals_ && spilled_totals_->has_round(round)) {
-    const auto messages = co_await map_in_parallel<TotalsMessages>(
-        context_.workers, context_.priority, round.get_reducer_count(), [&](std::size_t reducer) {
-          return spilled_totals_->take_messages(round.partition_boundaries[reducer]);
-        });
-    if (messages.ok()) {
-      output.add_messages(*messages);
-      co_return output.take_messages();
-    }
-  }
-  combined_round_.reset();
-  spilled_totals_.reset();
-  TRAFMAT_CO_TRY(
-      co_await encode_totals(round, std::bind_front(&RoundOutput::add_messages, &output)));
-  co_return output.take_messages();
-}
-
-Task<Status> Shard::spill_totals(const ExchangeRound& round) {
-  spilled_totals_.reset();
-  const auto max_reducer_count =
-      static_cast<std::ptrdiff_t>(SpilledTotals::get_max_reducer_count(context_.memory));
-  const std::vector<std::uint32_t>& all_boundaries = combined_round_->partition_boundaries;
-  const auto begin = std::ranges::lower_bound(all_boundaries, round.partition_boundaries.front());
-  const auto end = begin + std::min(all_boundaries.end() - begin, max_reducer_count + 1);
-  if (end - begin < std::ssize(round.partition_boundaries)) {
-    co_return Status{};
-  }
-  ExchangeRound series{.partition_boundaries = {begin, end}};
-  for (const Axis axis : kAxes) {
-    series.selected_hashes[axis] =
-        restrict_to_partitions(combined_round_->selected_hashes[axis], axis, *begin, *(end - 1));
-  }
-  spilled_totals_ = std::make_unique<SpilledTotals>(*context_.spills, context_.memory,
-                                                    series.partition_boundaries);
-  TRAFMAT_CO_TRY(co_await encode_totals(
-      series, std::bind_front(&SpilledTotals::add_messages, spilled_totals_.get())));
-  co_await context_.workers.run(context_.priority, [this] { spilled_totals_->flush_messages(); });
-  co_return Status{};
 }
 
 Task<Status> Shard::encode_totals(const ExchangeRound& round, MessageSink add_messages) {
@@ -498,12 +405,6 @@ std::vector<LayerPtr> Shard::preselect_links(const Piece& piece,
                                               : filters_[kDestinationAxis].select_links(slices);
 }
 
-std::size_t Shard::get_max_round_bytes() const {
-  return std::min(
-      std::clamp(stored_link_count_ * kTypicalEntryBytes, kMinRoundBytes, kMaxRoundBytes),
-      context_.memory.get_limit_bytes() / kMemoryLimitDivisor);
-}
-
 void Shard::create_pieces(std::size_t max_job_link_count) {
   pieces_.clear();
   const std::size_t job_bytes =
@@ -580,7 +481,7 @@ Task<Status> Shard::run_pass(Pass pass) {
   Status status;
   std::mutex mutex;
   const auto run_job = [&](std::size_t index) {
-    if (is_cancelled_ || !check_not_cancelled()) {
+    if (!check_passes()) {
       cancel_passes();
       return;
     }
@@ -606,16 +507,8 @@ Task<Status> Shard::run_pass(Pass pass) {
     }
     return piece_count;
   });
-  if (deferral_ == nullptr) {
-    co_await context_.workers.run_parallel(context_.priority, job_count, run_job);
-  } else {
-    co_await deferral_->run_jobs(context_, job_count, run_job);
-  }
-  if (status.ok() && is_cancelled_) {
-    TRAFMAT_CO_TRY(check_not_cancelled());
-    co_return make_error(ErrorCode::kUnavailable, "the evaluation was cancelled");
-  }
-  co_return status;
+  co_await run_jobs(job_count, run_job);
+  co_return status.ok() ? check_passes() : status;
 }
 
 }  // namespace trafmat

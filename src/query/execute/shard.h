@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -15,13 +14,8 @@
 #include "matrix/link_selector.h"
 #include "query/execute/axis_sketch.h"
 #include "query/execute/counted_addresses.h"
-#include "query/execute/deferral.h"
-#include "query/execute/exchange_plan.h"
-#include "query/execute/job_context.h"
 #include "query/execute/scan_cache.h"
-#include "query/execute/shard_report.h"
-#include "query/execute/spilled_totals.h"
-#include "query/execute/totals_format.h"
+#include "query/execute/shard_base.h"
 
 namespace trafmat {
 
@@ -39,29 +33,14 @@ inline constexpr std::size_t kMaxImmediateRoundBytes = std::size_t{2} << 20;
 
 // One process's part of a matrix under evaluation. No link occurs in two shards of a matrix. Each
 // pass streams the sum of the layers by key range, in parallel, and keeps none of it.
-//
-// Call scan_links() once, then collect_totals() for one round at a time.
-class Shard {
+class Shard final : public ShardBase {
  public:
   // `options` must be valid. If `cache` is set, the scan may start from a state in it, and adds
   // one. `cut` only selects the contenders that it remembers.
   Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobContext context,
         Deferral* deferral = nullptr, ScanCache* cache = nullptr, const Cut& cut = {});
 
-  Task<Result<ShardReport>> scan_links();
-
-  // The size of the messages of collect_totals().
-  [[nodiscard]] std::size_t estimate_round_bytes(const ExchangeRound& round) const;
-
-  // Returns the exact totals in this shard of the addresses that `round` selects, indexed by
-  // reducer. A shard with spilled layers spills those of round.combined_round for later calls.
-  // The messages replace `reservation` and stay charged to the memory budget until they
-  // are destroyed.
-  Task<Result<std::vector<TotalsMessages>>> collect_totals(const ExchangeRound& round,
-                                                           MemoryReservation reservation);
-
-  // Makes running and later passes fail with kUnavailable. Thread-safe.
-  void cancel_passes() { is_cancelled_ = true; }
+  Task<Result<ShardReport>> scan_links() override;
 
  private:
   // The input of one job in every pass.
@@ -84,12 +63,7 @@ class Shard {
   // more than filtering the streamed sum, which the caller must therefore do.
   [[nodiscard]] std::vector<LayerPtr> preselect_links(const Piece& piece,
                                                       const std::vector<LayerPtr>& slices) const;
-  [[nodiscard]] std::size_t get_max_round_bytes() const;
-  // Calls `add_messages`, on several threads, with messages for each reducer of `round`.
-  Task<Status> encode_totals(const ExchangeRound& round,
-                             std::function<void(const std::vector<TotalsMessages>&)> add_messages);
-  // Sets spilled_totals_ to the totals of `round` and of as many later rounds as it can index.
-  Task<Status> spill_totals(const ExchangeRound& round);
+  Task<Status> encode_totals(const ExchangeRound& round, MessageSink add_messages) override;
   // These two set `report`. The first does not if a full scan is needed.
   Task<Status> update_cached_scan(std::optional<ShardReport>& report);
   Task<Status> scan_all_links(std::optional<ShardReport>& report);
@@ -103,26 +77,19 @@ class Shard {
 
   std::vector<LayerPtr> layers_;  // The flat ones follow the others, and the spilled ones are last.
   QueryOptions options_;
-  JobContext context_;
-  Deferral* deferral_;  // Suspends the passes, if set.
   std::uint32_t prefix_mask_;
   std::size_t stored_link_count_;
   PerAxis<LinkSelector> filters_;
   ScanCache* cache_;  // Null if this scan is not cached.
   ContenderHistory::Key history_key_;
-  std::atomic<bool> is_cancelled_ = false;
 
   // Set by scan_links().
   std::vector<Piece> pieces_;
   PerAxis<std::unique_ptr<AxisSketch>> sketches_;  // Null where bounds cannot help.
   PerAxis<double> dominant_shares_ = {};
   MemoryReservation sketch_reservation_;
-  std::uint64_t link_count_ = 0;
   std::weak_ptr<const ScanState> base_state_;
   std::weak_ptr<const ScanState> cached_state_;
-
-  std::shared_ptr<const ExchangeRound> combined_round_;  // Null unless totals are spilled.
-  std::unique_ptr<SpilledTotals> spilled_totals_;
 };
 
 }  // namespace trafmat

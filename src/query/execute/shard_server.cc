@@ -21,6 +21,7 @@
 #include "query/execute/totals_outbox.h"
 #include "query/execute/totals_reducer.h"
 #include "query/execute/wire_format.h"
+#include "query/volume/exchange_shard.h"
 
 namespace trafmat {
 namespace {
@@ -71,7 +72,7 @@ struct ShardServer::Round {
 struct ShardServer::Session {
   std::pair<std::int64_t, std::uint64_t> start_order;  // The start time and the evaluation id.
   Deferral deferral;
-  std::optional<Shard> shard;  // Set once the layers are acquired.
+  std::unique_ptr<ShardBase> shard;  // Set once the layers are acquired.
   bool is_scanned = false;
   LargeExchange exchange;        // Its round_bytes is 0 until a round is large.
   std::shared_ptr<Round> round;  // The latest.
@@ -113,6 +114,7 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
   const JobContext job_context = make_job_context(request.priority());
   TRAFMAT_CO_ASSIGN(const QueryOptions options, decode_query_options(request.options()));
   TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_set(request.tiles()));
+  TRAFMAT_CO_ASSIGN(const auto dimensions, decode_dimensions(request.volume_dimensions()));
   const ShardId shard_id = make_shard_id(cluster_.get_node_id(), tiles);
   const SessionKey key(evaluation_id, shard_id.first_tile);
   const auto session = std::make_shared<Session>();
@@ -155,11 +157,11 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
   if (!sessions_.contains(key)) {
     co_return make_session_error(evaluation_id);
   }
-  if (count_stored_links(layers) < request.returned_link_limit()) {
+  if (dimensions.empty() && count_stored_links(layers) < request.returned_link_limit()) {
     close_session(key);
     TRAFMAT_CO_ASSIGN(const std::vector<Attachments> sums_by_range,
                       co_await map_key_ranges<Attachments>(context_.workers, job_context.priority,
-                                                           std::move(layers), encode_sum));
+                                                           omit_volumes(layers), encode_sum));
     trace.end_phase("compute");
     Attachments sums;
     for (const Attachments& range_sums : sums_by_range) {
@@ -170,8 +172,13 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
   TRAFMAT_CO_ASSIGN(const MemoryReservation reservation,
                     co_await reserve_memory(*session, scan_bytes));
   trace.end_phase("memory");
-  session->shard.emplace(std::move(layers), options, job_context, &session->deferral, &scan_cache_,
-                         cut);
+  if (dimensions.empty()) {
+    session->shard = std::make_unique<Shard>(std::move(layers), options, job_context,
+                                             &session->deferral, &scan_cache_, cut);
+  } else {
+    session->shard = std::make_unique<VolumeExchangeShard>(std::move(layers), options, dimensions,
+                                                           job_context, &session->deferral);
+  }
   TRAFMAT_CO_ASSIGN(ShardReport report, co_await session->shard->scan_links());
   trace.add_value("links", report.links.link_count);
   trace.end_phase("compute");

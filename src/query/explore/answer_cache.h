@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
+#include <map>
 #include <string>
 #include <utility>
 
@@ -17,19 +19,24 @@ class AnswerCache {
  public:
   using Key = std::pair<Cut, std::string>;  // The string identifies the question.
 
-  // A computation that has run for `long_task_time` continues for up to kLongTaskTimeout without
-  // a request. Otherwise one that outlasts a request's deadline would fail on every retry.
+  // A computation that has run for `long_task_time` awaits a retry for `retry_timeout` after the
+  // end of its last request. Otherwise one that outlasts a request's deadline would always fail.
   AnswerCache(MemoryBudget& memory, std::size_t capacity_bytes,
-              Duration long_task_time = std::chrono::seconds(20))
-      : answers_(memory, capacity_bytes), long_task_time_(long_task_time) {}
+              Duration long_task_time = std::chrono::seconds(20),
+              Duration retry_timeout = std::chrono::seconds(5))
+      : answers_(memory, capacity_bytes),
+        long_task_time_(long_task_time),
+        retry_timeout_(retry_timeout) {}
 
   // Runs `task`, whose bytes must not be empty, unless the answer is cached or being computed.
   Task<Result<SharedBytes>> get_answer(Key key, Task<Result<SharedBytes>> task) {
     if (SharedBytes cached = answers_.find_value(key); !cached.empty()) {
       co_return cached;
     }
+    const auto request = requests_.emplace(key, get_work_context());
     Result<SharedBytes> answer =
-        co_await running_tasks_.run_task(key, run_and_extend(std::move(task)));
+        co_await running_tasks_.run_task(key, run_and_extend(key, std::move(task)));
+    requests_.erase(request);
     if (answer) {
       answers_.insert_value(key, *answer, answer->size() + key.first.size() * sizeof(FeedRange));
     }
@@ -37,23 +44,37 @@ class AnswerCache {
   }
 
  private:
-  static constexpr Duration kLongTaskTimeout = std::chrono::minutes(10);
+  [[nodiscard]] bool has_request(const Key& key) const {
+    const auto [begin, end] = requests_.equal_range(key);
+    return std::any_of(begin, end, [](const auto& request) {
+      return !request.second || !request.second->is_cancelled();
+    });
+  }
 
-  Task<Result<SharedBytes>> run_and_extend(Task<Result<SharedBytes>> task) const {
+  Task<Result<SharedBytes>> run_and_extend(Key key, Task<Result<SharedBytes>> task) const {
     const Executor executor = co_await asio::this_coro::executor;
     // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the reference is per thread.
     const WorkContextPtr context = get_work_context();
     const auto answer = start_task(bind_work_context(executor, context), std::move(task));
     if (!co_await answer.wait_for(long_task_time_)) {
       WorkAttributes attributes = context->get_attributes();
-      attributes.deadline = Clock::now() + kLongTaskTimeout;
+      attributes.deadline = TimePoint::max();
       static_cast<void>(context->add_waiter(WorkContext::create(attributes)));
+      for (TimePoint request_time = Clock::now(); !co_await answer.wait_for(retry_timeout_ / 10);) {
+        if (has_request(key)) {
+          request_time = Clock::now();
+        } else if (Clock::now() >= request_time + retry_timeout_) {
+          context->cancel();
+        }
+      }
     }
     co_return co_await answer.wait();
   }
 
   LruCache<Key, SharedBytes> answers_;
   Duration long_task_time_;
+  Duration retry_timeout_;
+  std::multimap<Key, WorkContextPtr> requests_;  // Those that await a computation.
   SingleFlight<Key, Result<SharedBytes>> running_tasks_;
 };
 

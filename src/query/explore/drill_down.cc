@@ -157,7 +157,8 @@ Task<Status> DrillDownEvaluator::add_volume(const DrillDownQuery& query, Axis ax
   if (ranks_services) {
     ranking.dimensions.push_back(Dimension::kService);
   }
-  VolumeEvaluator evaluator(cluster_, layers_, query.cut, adopt_work_priority(context_));
+  VolumeEvaluator evaluator(cluster_, layers_, evaluator_, query.cut,
+                            adopt_work_priority(context_));
   TRAFMAT_CO_ASSIGN(VolumeAnswer answer, co_await evaluator.rank_keys(std::move(ranking)));
   if (query.weight == Weight::kBytes) {
     TRAFMAT_CO_TRY(co_await evaluator.require_coverage(answer.coverage, DetailLevel::kBytes));

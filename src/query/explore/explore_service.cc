@@ -65,6 +65,7 @@ struct ExploreService::State {
         range_jobs(long_ranges),
         cluster(cluster_view),
         layers(layer_source),
+        cut_evaluator(evaluator),
         queries(query_service),
         admission(context.evaluations),
         answer_executor(context.runtime.get_next_executor()),
@@ -124,7 +125,7 @@ struct ExploreService::State {
     }
     const JobContext context = adopt_work_priority(jobs);
     if (options.selection.has_bytes) {
-      VolumeEvaluator evaluator(cluster, layers, cut.get_cut(), context);
+      VolumeEvaluator evaluator(cluster, layers, cut_evaluator, cut.get_cut(), context);
       TRAFMAT_CO_ASSIGN(description["valid_bytes"],
                         co_await evaluator.count_bytes(options.selection.get_filters()));
     }
@@ -162,6 +163,7 @@ struct ExploreService::State {
   RangeJobs& range_jobs;
   ClusterView& cluster;
   LayerSource& layers;
+  Evaluator& cut_evaluator;
   QueryService& queries;
   EvaluationAdmission& admission;
   Executor answer_executor;

@@ -96,7 +96,7 @@ Status attach_link_bytes(const VolumePtr& volume, std::vector<LayerPtr>& layers)
   if (links.empty()) {
     return {};
   }
-  const VolumePtr slice = slice_volume(volume, {links.front().link, links.back().link});
+  const VolumePtr slice = slice_volume(volume, KeyRange{links.front().link, links.back().link});
   for (const VolumeRun& run : slice ? slice->get_runs() : std::span<const VolumeRun>()) {
     auto link = links.begin();
     TRAFMAT_TRY(visit_volume_entries(run, {}, [&](std::span<const VolumeEntry> entries) {

@@ -15,15 +15,20 @@ namespace trafmat {
 // A job holds up to three copies of its links: unpacked, selected and summed.
 inline constexpr std::size_t kScanBytesPerLink = 3 * kBytesPerLink;
 
-// Divides `layers` into key ranges of at most about `max_link_count` links, so that one running job
-// per worker uses about a tenth of the memory at most.
-inline Task<std::vector<KeyRange>> plan_scan_jobs(std::span<const LayerPtr> layers,
-                                                  std::size_t max_link_count, JobContext context) {
-  constexpr std::size_t kMinLinkCount = std::size_t{1} << 14;
+// Returns how many items of `item_bytes` a job takes, so that one running job per worker uses about
+// a tenth of the memory at most.
+[[nodiscard]] inline std::size_t choose_job_size(std::size_t item_bytes, std::size_t max_item_count,
+                                                 JobContext context) {
+  constexpr std::size_t kMinItemCount = std::size_t{1} << 14;
   const std::size_t job_bytes =
       context.memory.get_limit_bytes() / 10 / context.workers.get_thread_count();
-  const std::size_t link_count =
-      std::clamp(job_bytes / kScanBytesPerLink, kMinLinkCount, max_link_count);
+  return std::clamp(job_bytes / item_bytes, kMinItemCount, max_item_count);
+}
+
+// Divides `layers` into key ranges of at most about `max_link_count` links.
+inline Task<std::vector<KeyRange>> plan_scan_jobs(std::span<const LayerPtr> layers,
+                                                  std::size_t max_link_count, JobContext context) {
+  const std::size_t link_count = choose_job_size(kScanBytesPerLink, max_link_count, context);
   return context.workers.run(context.priority,
                              [=] { return partition_key_space(layers, link_count); });
 }

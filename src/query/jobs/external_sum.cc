@@ -50,13 +50,9 @@ Task<Status> ExternalSum::add_layers(Layers layers) {
     TRAFMAT_CO_TRY(co_await merge_runs(runs_.size() - kMergeFanIn));
   }
   const VolumePtr volume = sum_volumes(layers);
-  Layers links;
-  for (const LayerPtr& layer : layers) {
-    links.push_back(attach_volume(layer, nullptr));
-  }
   TRAFMAT_CO_ASSIGN(LayerPtr sum,
-                    co_await sum_in_parallel(context_.workers, context_.priority, std::move(links),
-                                             {.packs_result = true}));
+                    co_await sum_in_parallel(context_.workers, context_.priority,
+                                             omit_volumes(layers), {.packs_result = true}));
   if (!sum->empty()) {
     Run run;
     Layers pieces = {charge_layer(context_.memory, std::move(sum))};

@@ -47,13 +47,20 @@ struct WeightedLinks {
   }
 };
 
-// The decoded entries of volumes, with their bytes as counts.
+// The links of volumes, with their bytes as counts.
 class ByteColumns {
  public:
+  explicit ByteColumns(std::size_t entry_count) { std::ignore = links_.reserve_links(entry_count); }
+
   void add_entries(std::span<const VolumeEntry> entries) {
+    std::uint64_t remainder = 0;
     for (const VolumeEntry& entry : entries) {
       packet_count_ += entry.packet_count;
-      for (std::uint64_t remainder = entry.byte_count; remainder != 0;) {
+      remainder += entry.byte_count;
+      if (&entry != &entries.back() && (&entry + 1)->link == entry.link) {
+        continue;
+      }
+      while (remainder != 0) {
         if (batch_capacity_ == 0) {
           batch_begins_.push_back(links_.size());
           batch_capacity_ = UINT32_MAX;
@@ -385,13 +392,18 @@ std::uint64_t count_weight(const WeightedLinks& input, std::uint32_t sampling_ra
 
 }  // namespace
 
+std::size_t estimate_counter_bytes(std::span<const LayerPtr> layers) {
+  return std::max(count_stored_links(layers), measure_volumes(layers).entry_count) *
+         kCounterBytesPerLink;
+}
+
 Result<AddressCounts> count_addresses(std::span<const LayerPtr> layers, std::uint32_t sampling_rate,
                                       std::span<const WatchList* const> watch_lists) {
   AddressCounts counts{.watched_values = std::vector<WatchedValues>(watch_lists.size())};
   const WeightedLinks packets{Weight::kPackets, count_stored_links(layers),
                               [&](const auto& consume) { stream_each_layer(layers, consume); }};
   counts.packet_count = count_weight(packets, sampling_rate, watch_lists, counts);
-  ByteColumns bytes;
+  ByteColumns bytes(measure_volumes(layers).entry_count);
   if (const VolumePtr volume = sum_volumes(layers)) {
     for (const VolumeRun& run : volume->get_runs()) {
       TRAFMAT_TRY(visit_volume_entries(run, {}, [&](auto entries) { bytes.add_entries(entries); }));

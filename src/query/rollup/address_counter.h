@@ -26,12 +26,16 @@ struct AddressCounts {
   std::vector<WatchedValues> watched_values;
 };
 
-inline constexpr std::size_t kCounterBytesPerLink = 40;  // Scratch memory.
+// Scratch memory, for each link or each entry of a volume.
+inline constexpr std::size_t kCounterBytesPerLink = 40;
+
+// Returns the scratch memory of count_addresses().
+[[nodiscard]] std::size_t estimate_counter_bytes(std::span<const LayerPtr> layers);
 
 // Sums the packets and bytes of `layers`, each times `sampling_rate`, by address and by prefix. Of
 // many links, it counts only those in the largest /16 prefixes and in those of `watch_lists`. No
 // unlisted value is much above 1/512 of the total. The layers may be packed, but their links must
-// be in memory. Fails only if a volume is unreadable. Takes O(stored links) time.
+// be in memory. Fails only if a volume is unreadable. Takes O(stored links + volume entries) time.
 Result<AddressCounts> count_addresses(std::span<const LayerPtr> layers, std::uint32_t sampling_rate,
                                       std::span<const WatchList* const> watch_lists);
 

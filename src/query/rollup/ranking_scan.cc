@@ -8,6 +8,7 @@
 
 #include "common/cpu_time.h"
 #include "common/future.h"
+#include "matrix/layer_jobs.h"
 #include "query/explore/ordered_pipeline.h"
 #include "query/explore/scan_jobs.h"
 #include "query/explore/shard_messages.h"
@@ -21,6 +22,7 @@ constexpr RpcMethod<wire::RankingScanRequest, wire::RankingScanResponse> kRankin
     "rollup.scan", TrafficClass::kBulk};
 
 constexpr std::size_t kMaxJobLinkCount = std::size_t{1} << 19;
+constexpr std::size_t kMaxJobEntryCount = 2 * kMaxJobLinkCount;
 constexpr std::size_t kShardCapacity = 512;  // Of a ranking, while a shard adds its jobs.
 // The feeds' entries of one weight in the responses of all shards together.
 constexpr std::size_t kMaxResponseEntryCount = std::size_t{1} << 20;
@@ -101,11 +103,14 @@ class ShardCounter {
       const Cut range = {{entry.range().feed(), from_wire(entry.range().range())}};
       TRAFMAT_CO_ASSIGN(const std::vector<LayerPtr> layers,
                         co_await layers_.acquire_layers(range, tiles_, context_.priority));
-      const std::vector<KeyRange> jobs =
-          co_await plan_scan_jobs(layers, kMaxJobLinkCount, context_);
+      const std::vector<LayerJob> jobs = co_await context_.workers.run(context_.priority, [&] {
+        return plan_layer_jobs(layers,
+                               choose_job_size(kScanBytesPerLink, kMaxJobLinkCount, context_),
+                               choose_job_size(kCounterBytesPerLink, kMaxJobEntryCount, context_));
+      });
       std::vector<Status> statuses(jobs.size());
       co_await context_.workers.run_parallel(context_.priority, jobs.size(), [&](std::size_t job) {
-        statuses[job] = count_key_range(layers, jobs[job], entry.sampling_rate(), counts);
+        statuses[job] = count_job(layers, jobs[job], entry.sampling_rate(), counts);
       });
       for (const Status& status : statuses) {
         TRAFMAT_CO_TRY(status);
@@ -119,13 +124,12 @@ class ShardCounter {
     co_return true;
   }
 
-  Status count_key_range(const std::vector<LayerPtr>& layers, KeyRange range,
-                         std::uint32_t sampling_rate, SelectionCounts& feed_counts) {
+  Status count_job(const std::vector<LayerPtr>& layers, const LayerJob& job,
+                   std::uint32_t sampling_rate, SelectionCounts& feed_counts) {
     TRAFMAT_TRY(check_not_cancelled());
     const double start_seconds = read_cpu_seconds(CLOCK_THREAD_CPUTIME_ID);
-    TRAFMAT_ASSIGN(const std::vector<LayerPtr> slices, slice_key_range(layers, range));
-    const MemoryReservation scratch =
-        context_.memory.force_reserve(count_stored_links(slices) * kCounterBytesPerLink);
+    TRAFMAT_ASSIGN(const std::vector<LayerPtr> slices, slice_layer_job(layers, job));
+    const MemoryReservation scratch = context_.memory.force_reserve(estimate_counter_bytes(slices));
     const std::array watch_lists = {&std::as_const(selections_.front().watched),
                                     &std::as_const(feed_counts.watched)};
     TRAFMAT_ASSIGN(const AddressCounts counts, count_addresses(slices, sampling_rate, watch_lists));

@@ -2,8 +2,24 @@
 
 #include <algorithm>
 #include <functional>
+#include <tuple>
 
 namespace trafmat {
+namespace {
+
+// A sum of marginals drops its smaller candidates once it has twice this many.
+std::size_t get_kept_count(std::size_t candidate_count) {
+  return std::max<std::size_t>(candidate_count, 1 << 15);
+}
+
+}  // namespace
+
+std::size_t CandidateSum::estimate_memory_bytes(std::size_t marginal_count,
+                                                std::size_t candidate_count) {
+  constexpr std::size_t kBytesPerCandidate = 80;  // In the table, and in make_message().
+  return kBytesPerCandidate * std::min(marginal_count * candidate_count,
+                                       (2 * get_kept_count(candidate_count)) + candidate_count);
+}
 
 void CandidateSum::add_candidate(std::uint64_t key, Bounds bounds) {
   Bounds& sum = candidates_[key];
@@ -19,6 +35,11 @@ void CandidateSum::add_marginal(const Marginal& marginal, std::size_t candidate_
   }
   bound_ += candidates->bound;
   key_count_ += marginal.get_key_count();
+  if (const std::size_t count = get_kept_count(candidate_count); candidates_.size() >= 2 * count) {
+    const Message message = make_message(count);
+    *this = {};
+    std::ignore = add_message(message);
+  }
 }
 
 Status CandidateSum::add_message(const Message& message) {

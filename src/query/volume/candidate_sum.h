@@ -20,6 +20,10 @@ class CandidateSum {
 
   using Message = wire::VolumeResponse::Candidates;
 
+  // Bounds the memory of a sum of `marginal_count` marginals.
+  [[nodiscard]] static std::size_t estimate_memory_bytes(std::size_t marginal_count,
+                                                         std::size_t candidate_count);
+
   void add_marginal(const Marginal& marginal, std::size_t candidate_count);
   Status add_message(const Message& message);
 

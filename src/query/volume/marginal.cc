@@ -7,8 +7,7 @@
 #include <bit>
 #include <utility>
 
-#include "block/volume/volume_codec.h"
-#include "matrix/address_ranges.h"
+#include "common/check.h"
 
 namespace trafmat {
 namespace {
@@ -39,19 +38,17 @@ KeyedVolume unpack_entry(Entry entry) {
 // Adds the repetitions of recent keys in a direct-mapped table, which shortens the sort.
 class MarginalBuilder {
  public:
-  MarginalBuilder(Dimension dimension, std::uint32_t prefix_length)
-      : dimension_(dimension), prefix_mask_(get_prefix_mask(prefix_length)) {}
+  MarginalBuilder(KeyProjection projection, std::size_t max_entry_count) : projection_(projection) {
+    entries_.reserve(max_entry_count);
+  }
 
   void add_entries(std::span<const VolumeEntry> entries) {
     std::array<Entry, kMaxVolumeBlockSize> evicted;
     std::size_t evicted_count = 0;
-    const int shift = dimension_ == Dimension::kSource ? 32 : 0;
-    const bool is_service = dimension_ == Dimension::kService;
-    const std::uint32_t prefix_mask = prefix_mask_;
+    const KeyProjection projection = projection_;
     Entry* const slots = slots_.data();
     for (const VolumeEntry& entry : entries) {
-      const std::uint64_t hash =
-          hash_key(is_service ? entry.get_service() : entry.link >> shift & prefix_mask);
+      const std::uint64_t hash = hash_key(projection.get_key(entry));
       Entry& slot = slots[hash >> (kServiceKeyBits - kSlotBits)];
       const bool is_miss = get_hash(slot) != hash;
       evicted[evicted_count] = slot;
@@ -72,26 +69,10 @@ class MarginalBuilder {
  private:
   static constexpr int kSlotBits = 12;
 
-  Dimension dimension_;
-  std::uint32_t prefix_mask_;
+  KeyProjection projection_;
   std::vector<Entry> slots_ = std::vector<Entry>(std::size_t{1} << kSlotBits);
   std::vector<Entry> entries_;
 };
-
-// The longest prefix that contains all of the non-empty `addresses`.
-AddressPrefix find_enclosing_prefix(const AddressRangeSet& addresses) {
-  const std::uint32_t first = addresses.get_ranges().front().first;
-  return {first,
-          static_cast<std::uint32_t>(std::countl_zero(first ^ addresses.get_ranges().back().last))};
-}
-
-void add_coverage(std::span<const VolumeEntry> entries, VolumeCoverage& coverage) {
-  VolumeCoverage sum;
-  for (const VolumeEntry& entry : entries) {
-    sum += {entry.packet_count, entry.get_service() != kUnrecordedService ? entry.packet_count : 0};
-  }
-  coverage += sum;
-}
 
 }  // namespace
 
@@ -144,6 +125,14 @@ std::shared_ptr<const Marginal::Candidates> Marginal::find_candidates(std::size_
   return std::make_shared<const Candidates>(std::move(candidates));
 }
 
+bool Marginal::is_flat() const {
+  constexpr std::ptrdiff_t kMinLargeKeyCount = kDefaultTopCount;
+  constexpr std::uint64_t kLargeValueFactor = 4;
+  return candidates_->bound != 0 && std::ranges::count_if(candidates_->keys, [&](RankedKey key) {
+                                      return key.value > kLargeValueFactor * candidates_->bound;
+                                    }) < kMinLargeKeyCount;
+}
+
 std::size_t Marginal::get_memory_bytes() const {
   return sizeof(*this) + (entries_.capacity() * sizeof(Entry)) +
          (candidates_->keys.capacity() * sizeof(RankedKey));
@@ -170,55 +159,58 @@ std::vector<KeyedVolume> Marginal::read_page(std::uint64_t page_index,
   return page;
 }
 
+std::size_t estimate_marginal_bytes(std::size_t entry_count, std::size_t dimension_count) {
+  constexpr std::size_t kFixedBytes = std::size_t{384} << 10;
+  // One marginal at a time is copied to its final size.
+  return kFixedBytes +
+         (dimension_count == 0 ? 0 : entry_count * (dimension_count + 1) * sizeof(Entry));
+}
+
 Result<std::vector<MarginalPtr>> compute_marginals(const VolumePtr& volume,
                                                    const QueryOptions& options,
                                                    std::span<const Dimension> dimensions,
                                                    VolumeCoverage* coverage) {
-  const AddressRangeSet sources = AddressRangeSet::from_filter(options.source_filter);
-  const AddressRangeSet destinations = AddressRangeSet::from_filter(options.destination_filter);
+  const VolumeSelection selection(options);
+  std::size_t remaining_entry_count =
+      measure_volume(selection.restrict_sources(volume)).entry_count;
+  std::vector<MarginalPtr> marginals;
   std::vector<MarginalBuilder> builders;
-  for (const Dimension dimension : dimensions) {
-    builders.emplace_back(dimension, options.group_prefix_length);
-  }
-  const bool selects_none = sources.empty() || destinations.empty();
-  const AddressPrefix source_prefix =
-      selects_none ? AddressPrefix{} : find_enclosing_prefix(sources);
-  const AddressPrefix destination_prefix =
-      selects_none ? AddressPrefix{} : find_enclosing_prefix(destinations);
-  std::vector<VolumeEntry> selected;
-  const auto add_entries = [&](std::span<const VolumeEntry> entries) {
-    if (coverage != nullptr) {
-      add_coverage(entries, *coverage);
+  std::uint64_t packet_count = 0;  // In the builders.
+  const auto start_marginals = [&] {
+    for (const Dimension dimension : dimensions) {
+      builders.emplace_back(KeyProjection(dimension, options.group_prefix_length),
+                            remaining_entry_count);
     }
-    if (!sources.is_full() || !destinations.is_full()) {
-      selected.clear();
-      std::ranges::copy_if(entries, std::back_inserter(selected), [&](const VolumeEntry& entry) {
-        const std::uint32_t source = get_source(entry.link);
-        const std::uint32_t destination = get_destination(entry.link);
-        return destination_prefix.contains(destination) && source_prefix.contains(source) &&
-               destinations.contains(destination) && sources.contains(source);
-      });
-      entries = selected;
-    }
-    for (MarginalBuilder& builder : builders) {
-      builder.add_entries(entries);
+    packet_count = 0;
+  };
+  const auto finish_marginals = [&] {
+    for (MarginalBuilder& builder : std::exchange(builders, {})) {
+      marginals.push_back(std::move(builder).finish_marginal(options.weight));
     }
   };
-  VolumePtr scanned = volume;
-  VolumeReader::Options reading;
-  if (coverage == nullptr) {
-    scanned = slice_volume(volume, {make_link_key(source_prefix.get_first_address(), 0),
-                                    make_link_key(source_prefix.get_last_address(), UINT32_MAX)});
-    reading.destinations = destination_prefix;
-  }
-  for (const VolumeRun& run : scanned ? scanned->get_runs() : std::span<const VolumeRun>()) {
-    TRAFMAT_TRY(visit_volume_entries(run, reading, add_entries));
-  }
-  std::vector<MarginalPtr> marginals;
-  marginals.reserve(builders.size());
-  for (MarginalBuilder& builder : builders) {
-    marginals.push_back(std::move(builder).finish_marginal(options.weight));
-  }
+  const auto add_entries = [&](std::span<const VolumeEntry> entries) {
+    while (true) {
+      std::size_t count = 0;
+      for (; count < entries.size() && packet_count + entries[count].packet_count <= UINT32_MAX;
+           ++count) {
+        packet_count += entries[count].packet_count;
+      }
+      for (MarginalBuilder& builder : builders) {
+        builder.add_entries(entries.first(count));
+      }
+      remaining_entry_count -= count;
+      entries = entries.subspan(count);
+      if (entries.empty()) {
+        return;
+      }
+      TRAFMAT_CHECK(packet_count != 0, "packet_count={} of one entry", entries[0].packet_count);
+      finish_marginals();
+      start_marginals();
+    }
+  };
+  start_marginals();
+  TRAFMAT_TRY(selection.visit_entries(volume, coverage, add_entries));
+  finish_marginals();
   return marginals;
 }
 

@@ -10,13 +10,11 @@
 #include "common/result.h"
 #include "common/summary.h"
 #include "matrix/top_selector.h"
-#include "matrix/volume.h"
+#include "query/volume/volume_selection.h"
 
 // A *marginal* has the totals of one volume by source, destination or service. Unlike counts of
 // links, these add up over any layers, feeds and tiles.
 namespace trafmat {
-
-enum class Dimension : std::uint8_t { kSource, kDestination, kService };
 
 struct VolumeTotals {
   [[nodiscard]] std::uint64_t get_value(Weight weight) const {
@@ -41,19 +39,7 @@ struct KeyedVolume {
   VolumeTotals totals;
 };
 
-// The packets of a volume that have a length, and those of them that have a service.
-struct VolumeCoverage {
-  VolumeCoverage& operator+=(VolumeCoverage other) {
-    length_packet_count += other.length_packet_count;
-    service_packet_count += other.service_packet_count;
-    return *this;
-  }
-
-  std::uint64_t length_packet_count = 0;
-  std::uint64_t service_packet_count = 0;
-};
-
-// Immutable.
+// Immutable, and has fewer than 2^32 packets.
 class Marginal {
  public:
   // Enough for rankings of kStoredTopCount.
@@ -78,6 +64,9 @@ class Marginal {
   // the second is larger.
   [[nodiscard]] std::shared_ptr<const Candidates> find_candidates(std::size_t count) const;
 
+  // Whether even the largest keys are close to the bound of the candidates, as in a flood.
+  [[nodiscard]] bool is_flat() const;
+
   // Adds the totals of each element's key to it. Takes O(log(get_key_count())) time for each.
   void add_totals(std::span<KeyedVolume> sums) const;
 
@@ -95,9 +84,13 @@ class Marginal {
 
 using MarginalPtr = std::shared_ptr<const Marginal>;
 
+// The peak memory of compute_marginals().
+[[nodiscard]] std::size_t estimate_marginal_bytes(std::size_t entry_count,
+                                                  std::size_t dimension_count);
+
 // Returns the marginal of each dimension, for the filters, the grouping and the weight of
-// `options`, in one pass. Unless `coverage` is null, it reads every entry and sets that too.
-// `volume` must have fewer than 2^32 packets. Takes O(entries * log(entries)) time.
+// `options`, in one pass. Each 2^32 packets begin a further such group of marginals. `coverage` is
+// as for VolumeSelection. Takes O(entries * log(entries)) time.
 Result<std::vector<MarginalPtr>> compute_marginals(const VolumePtr& volume,
                                                    const QueryOptions& options,
                                                    std::span<const Dimension> dimensions,

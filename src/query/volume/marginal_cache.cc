@@ -19,14 +19,20 @@ MarginalCache::MarginalCache(MemoryBudget& memory, std::size_t limit_bytes)
   });
 }
 
+bool MarginalCache::has_marginals(const Part& part, const QueryOptions& options,
+                                  const std::vector<Dimension>& dimensions) {
+  const Key key({part.whole->get_fingerprint(), part.index}, dimensions, options);
+  const std::lock_guard lock(mutex_);
+  return slots_.contains(key);
+}
+
 Result<MarginalCache::Value> MarginalCache::get_marginals(
-    const VolumePtr& volume, KeyRange links, const QueryOptions& options,
-    const std::vector<Dimension>& dimensions) {
-  const SliceId id(volume->get_fingerprint(), links.first, links.last);
+    const Part& part, const QueryOptions& options, const std::vector<Dimension>& dimensions) {
+  const SliceId id(part.whole->get_fingerprint(), part.index);
   const Key key(id, dimensions, options);
   std::unique_lock lock(mutex_);
   const std::shared_ptr<Slot> slot = find_or_add_slot(key);
-  slot->volume = volume;
+  slot->volume = part.whole;
   slot->use_time = Clock::now();
   lock.unlock();
   const std::lock_guard computation_lock(slot->mutex);
@@ -44,10 +50,12 @@ Result<MarginalCache::Value> MarginalCache::get_marginals(
   }
   lock.unlock();
 
+  // The caller's parts are small enough that every worker can have one.
+  MemoryReservation scratch = memory_.force_reserve(
+      estimate_marginal_bytes(measure_volume(part.volume).entry_count, dimensions.size()));
   Value value{coverage.value_or(VolumeCoverage{})};
-  TRAFMAT_ASSIGN(value.marginals,
-                 compute_marginals(slice_volume(volume, links), options, dimensions,
-                                   coverage ? nullptr : &value.coverage));
+  TRAFMAT_ASSIGN(value.marginals, compute_marginals(part.volume, options, dimensions,
+                                                    coverage ? nullptr : &value.coverage));
   std::size_t byte_count = sizeof(Slot) + (2 * sizeof(Key));
   for (const AddressFilter* filter : {&options.source_filter, &options.destination_filter}) {
     byte_count += 2 * sizeof(AddressPrefix) * (filter->included.size() + filter->excluded.size());
@@ -55,14 +63,23 @@ Result<MarginalCache::Value> MarginalCache::get_marginals(
   for (const MarginalPtr& marginal : value.marginals) {
     byte_count += marginal->get_memory_bytes();
   }
-  MemoryReservation reservation = memory_.force_reserve(byte_count, MemoryPool::kCaches);
+  scratch.shrink_to(byte_count);
+  std::optional<MemoryReservation> reservation =
+      memory_.try_borrow(byte_count, MemoryPool::kCaches);
+  if (!reservation) {
+    value.reservation = std::make_shared<MemoryReservation>(std::move(scratch));
+  }
 
   lock.lock();
   slot->value = value;
   if (const auto stored = slots_.find(key); stored != slots_.end() && stored->second == slot) {
-    slot->reservation = std::move(reservation);
-    byte_count_ += byte_count;
-    evict_slots(limit_bytes_);
+    if (reservation) {
+      slot->reservation = std::move(*reservation);
+      byte_count_ += byte_count;
+      evict_slots(limit_bytes_);
+    } else {
+      erase_slot(stored);
+    }
   }
   lock.unlock();
   return value;

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <optional>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "common/clock.h"
@@ -24,18 +25,31 @@ class MarginalCache {
   struct Value {
     VolumeCoverage coverage;
     std::vector<MarginalPtr> marginals;
+    std::shared_ptr<MemoryReservation> reservation;  // Set unless the cache holds the marginals.
   };
 
   // Registers a reclaimer with `memory`.
   MarginalCache(MemoryBudget& memory, std::size_t limit_bytes);
 
-  // As compute_marginals() for `links` of `volume`. May block while another thread computes the
-  // same.
-  Result<Value> get_marginals(const VolumePtr& volume, KeyRange links, const QueryOptions& options,
+  // One of the results of divide_volume(), whose other argument must not vary.
+  struct Part {
+    VolumePtr whole;
+    std::size_t index = 0;
+    VolumePtr volume;
+  };
+
+  [[nodiscard]] std::size_t get_limit_bytes() const { return limit_bytes_; }
+
+  // Whether get_marginals() would compute nothing itself.
+  [[nodiscard]] bool has_marginals(const Part& part, const QueryOptions& options,
+                                   const std::vector<Dimension>& dimensions);
+
+  // As compute_marginals() for part.volume. May block while another thread computes the same.
+  Result<Value> get_marginals(const Part& part, const QueryOptions& options,
                               const std::vector<Dimension>& dimensions);
 
  private:
-  using SliceId = std::tuple<__uint128_t, LinkKey, LinkKey>;
+  using SliceId = std::pair<__uint128_t, std::size_t>;
   using Key = std::tuple<SliceId, std::vector<Dimension>, QueryOptions>;
 
   struct Slot {

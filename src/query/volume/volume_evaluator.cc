@@ -16,6 +16,7 @@ namespace {
 constexpr RpcMethod<wire::VolumeRequest, wire::VolumeResponse> kVolumeMethod{"volume.rank",
                                                                              TrafficClass::kBulk};
 constexpr std::size_t kCacheBudgetDivisor = 6;
+constexpr FeatureVersion kVolumeExchangeFeatureVersion = 5;
 
 }  // namespace
 
@@ -68,9 +69,16 @@ Task<Result<std::vector<wire::VolumeResponse>>> VolumeEvaluator::call_shards(
 }
 
 Task<Result<VolumeAnswer>> VolumeEvaluator::rank_keys(VolumeQuery query) {
+  VolumeExchange exchange;
+  if (cluster_.get_placement()->feature_version >= kVolumeExchangeFeatureVersion) {
+    exchange = [this](VolumeQuery part) {
+      return evaluator_.exchange_volume(cut_, std::move(part.options), std::move(part.dimensions),
+                                        context_.priority);
+    };
+  }
   return rank_volume(
       [this](wire::VolumeRequest request) { return call_shards(std::move(request)); },
-      std::move(query), count_packets(cut_), context_);
+      std::move(exchange), std::move(query), count_packets(cut_), context_);
 }
 
 Task<Status> VolumeEvaluator::require_coverage(VolumeCoverage coverage, DetailLevel level) {

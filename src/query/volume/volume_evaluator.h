@@ -29,8 +29,13 @@ class VolumeServer {
 class VolumeEvaluator {
  public:
   // `cut` is as for Evaluator::evaluate. The references must outlive this object.
-  VolumeEvaluator(ClusterView& cluster, const LayerSource& layers, Cut cut, JobContext context)
-      : cluster_(cluster), layers_(layers), cut_(std::move(cut)), context_(context) {}
+  VolumeEvaluator(ClusterView& cluster, const LayerSource& layers, Evaluator& evaluator, Cut cut,
+                  JobContext context)
+      : cluster_(cluster),
+        layers_(layers),
+        evaluator_(evaluator),
+        cut_(std::move(cut)),
+        context_(context) {}
 
   Task<Result<VolumeAnswer>> rank_keys(VolumeQuery query);
 
@@ -48,6 +53,7 @@ class VolumeEvaluator {
 
   ClusterView& cluster_;
   const LayerSource& layers_;
+  Evaluator& evaluator_;
   const Cut cut_;
   const JobContext context_;
 };

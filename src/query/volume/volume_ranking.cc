@@ -3,10 +3,13 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
+#include "query/execute/local_shard_group.h"
 #include "query/execute/wire_format.h"
 #include "query/volume/candidate_sum.h"
+#include "query/volume/exchange_shard.h"
 #include "query/volume/volume_shard.h"
 
 namespace trafmat {
@@ -17,6 +20,8 @@ using Responses = std::vector<wire::VolumeResponse>;
 constexpr std::size_t kCandidatesPerRank = 4;
 // A second attempt lists this many times as many.
 constexpr std::size_t kCandidateGrowthFactor = 8;
+// For more, an exchange is faster.
+constexpr std::size_t kMaxListedCandidateCount = 4000;
 // A page takes about 100 bytes per key, and 1/16 of the memory budget.
 constexpr std::size_t kBudgetBytesPerPageKey = 1600;
 constexpr std::size_t kMaxPageKeyCount = std::size_t{1} << 20;
@@ -27,9 +32,10 @@ Error make_response_error() {
 
 class VolumeRanker {
  public:
-  VolumeRanker(VolumeShards shards, VolumeQuery query, std::uint64_t packet_count,
-               JobContext context)
+  VolumeRanker(VolumeShards shards, VolumeExchange exchange, VolumeQuery query,
+               std::uint64_t packet_count, JobContext context)
       : shards_(std::move(shards)),
+        exchange_(std::move(exchange)),
         query_(std::move(query)),
         packet_count_(packet_count),
         context_(context) {
@@ -42,78 +48,156 @@ class VolumeRanker {
     }
     request_.set_priority(static_cast<std::uint32_t>(context.priority));
     answer_.rankings.resize(query_.dimensions.size());
+    contenders_.resize(query_.dimensions.size());
   }
 
   Task<Result<VolumeAnswer>> compute_answer() {
-    const std::size_t candidate_count =
+    const std::size_t count =
         std::max(kCandidatesPerRank * query_.options.top_count, Marginal::kCachedCandidateCount);
-    TRAFMAT_CO_TRY(co_await find_contenders(candidate_count));
-    if (unbounded_key_count_ != 0 &&
-        kCandidateGrowthFactor * candidate_count <= CandidateSum::kMaxCandidateCount) {
-      TRAFMAT_CO_TRY(co_await find_contenders(kCandidateGrowthFactor * candidate_count));
-    }
-    wire::VolumeRequest request = request_;
-    if (unbounded_key_count_ != 0) {
-      const std::size_t page_key_count = std::clamp<std::size_t>(
-          context_.memory.get_limit_bytes() / kBudgetBytesPerPageKey, 1, kMaxPageKeyCount);
-      request.set_page_count((key_count_ / page_key_count) + 1);
-      for (std::uint64_t index = 0; index < request.page_count(); ++index) {
-        request.set_page_index(index);
-        TRAFMAT_CO_TRY(co_await rank_totals(request));
+    const std::size_t max_count =
+        exchange_ ? kMaxListedCandidateCount : CandidateSum::kMaxCandidateCount;
+    uses_marginals_ = count <= max_count;
+    for (const std::size_t candidate_count : {count, kCandidateGrowthFactor * count}) {
+      if (uses_marginals_ && !has_contenders() && candidate_count <= max_count) {
+        TRAFMAT_CO_TRY(co_await find_contenders(candidate_count));
       }
-    } else if (contender_count_ != 0) {
-      *request.mutable_lookups() = lookups_;
+    }
+    if (!has_contenders() && !exchange_) {
+      TRAFMAT_CO_TRY(co_await rank_pages());
+      co_return std::move(answer_);
+    }
+    TRAFMAT_CO_TRY(co_await exchange_totals(/*has_services=*/false));
+    TRAFMAT_CO_TRY(co_await exchange_totals(/*has_services=*/true));
+    wire::VolumeRequest request = request_;
+    request.set_skips_marginals(!uses_marginals_);
+    bool needs_request = !uses_marginals_;
+    for (const std::optional<Keys>& keys : contenders_) {
+      request.add_lookups()->mutable_keys()->Add(keys->begin(), keys->end());
+      needs_request = needs_request || !keys->empty();
+    }
+    if (needs_request) {
       TRAFMAT_CO_TRY(co_await rank_totals(std::move(request)));
     }
+    TRAFMAT_CO_TRY(check_exchanged_values());
     co_return std::move(answer_);
   }
 
  private:
+  using Keys = std::vector<std::uint64_t>;
+
   [[nodiscard]] bool is_covered(Dimension dimension) const {
     return packet_count_ == (dimension == Dimension::kService
                                  ? answer_.coverage.service_packet_count
                                  : answer_.coverage.length_packet_count);
   }
 
+  [[nodiscard]] bool has_contenders() const {
+    return std::ranges::all_of(contenders_, [](const auto& keys) { return keys.has_value(); });
+  }
+
   Task<Status> find_contenders(std::size_t candidate_count) {
     wire::VolumeRequest request = request_;
     request.set_candidate_count(candidate_count);
+    request.set_may_decline(exchange_ != nullptr);
     TRAFMAT_CO_ASSIGN(const Responses responses, co_await shards_(std::move(request)));
+    if (std::ranges::any_of(responses, &wire::VolumeResponse::is_declined)) {
+      uses_marginals_ = false;
+      co_return Status{};
+    }
     co_return co_await context_.workers.run(context_.priority,
                                             [&] { return add_candidates(responses); });
   }
 
-  Status add_candidates(const Responses& responses) {
-    std::vector<CandidateSum> sums(query_.dimensions.size());
+  Status set_coverage(const Responses& responses) {
     answer_.coverage = {};
     answer_.byte_count = 0;
     for (const wire::VolumeResponse& response : responses) {
-      if (response.coverages_size() != 1 || response.candidates_size() != std::ssize(sums)) {
+      if (response.coverages_size() != 1) {
         return make_response_error();
       }
       answer_.coverage += {response.coverages(0).length_packet_count(),
                            response.coverages(0).service_packet_count()};
       answer_.byte_count += response.byte_count();
+    }
+    return {};
+  }
+
+  Status add_candidates(const Responses& responses) {
+    TRAFMAT_TRY(set_coverage(responses));
+    std::vector<CandidateSum> sums(query_.dimensions.size());
+    for (const wire::VolumeResponse& response : responses) {
+      if (response.candidates_size() != std::ssize(sums)) {
+        return make_response_error();
+      }
       for (int index = 0; index < response.candidates_size(); ++index) {
         TRAFMAT_TRY(sums[index].add_message(response.candidates(index)));
       }
     }
-    lookups_.Clear();
-    key_count_ = unbounded_key_count_ = contender_count_ = 0;
+    key_count_ = 0;
     for (std::size_t index = 0; index < sums.size(); ++index) {
-      wire::VolumeRequest::Keys& lookup = *lookups_.Add();
       key_count_ += sums[index].get_key_count();
-      if (!is_covered(query_.dimensions[index])) {
-        continue;
+      contenders_[index] = is_covered(query_.dimensions[index])
+                               ? sums[index].find_contenders(query_.options.top_count)
+                               : Keys();
+    }
+    return {};
+  }
+
+  // Finds the missing contenders of either the services or the addresses.
+  Task<Status> exchange_totals(bool has_services) {
+    VolumeQuery query{query_.options};
+    query.options.count_unique_addresses = true;
+    std::vector<std::size_t> indexes;
+    for (std::size_t index = 0; index < contenders_.size(); ++index) {
+      if (!contenders_[index] &&
+          (query_.dimensions[index] == Dimension::kService) == has_services) {
+        query.dimensions.push_back(query_.dimensions[index]);
+        indexes.push_back(index);
       }
-      if (const auto keys = sums[index].find_contenders(query_.options.top_count)) {
-        lookup.mutable_keys()->Add(keys->begin(), keys->end());
-        contender_count_ += keys->size();
-      } else {
-        unbounded_key_count_ += sums[index].get_key_count();
+    }
+    if (indexes.empty()) {
+      co_return Status{};
+    }
+    TRAFMAT_CO_ASSIGN(const Summary summary,
+                      packet_count_ == 0 ? Summary() : co_await exchange_(std::move(query)));
+    for (const std::size_t index : indexes) {
+      TopSelector selector(query_.options.top_count);
+      for (const RankedKey entry : get_exchanged_keys(summary, query_.dimensions[index])) {
+        selector.offer_entry(entry);
+      }
+      Keys& keys = contenders_[index].emplace();
+      for (const RankedKey entry :
+           exchanged_rankings_.emplace_back(index, selector.get_sorted_entries()).second) {
+        keys.push_back(entry.key);
+      }
+    }
+    co_return Status{};
+  }
+
+  // An exchange does not count the packets that it covers, but the lookups do.
+  [[nodiscard]] Status check_exchanged_values() const {
+    const auto is_equal = [&](RankedKey exchanged, const KeyedVolume& entry) {
+      return exchanged.value == entry.totals.get_value(query_.options.weight);
+    };
+    for (const auto& [index, ranking] : exchanged_rankings_) {
+      if (is_covered(query_.dimensions[index]) &&
+          !std::ranges::equal(ranking, answer_.rankings[index], is_equal)) {
+        return make_error(ErrorCode::kInternal, "the exchanged totals differ from the volumes");
       }
     }
     return {};
+  }
+
+  Task<Status> rank_pages() {
+    const std::size_t page_key_count = std::clamp<std::size_t>(
+        context_.memory.get_limit_bytes() / kBudgetBytesPerPageKey, 1, kMaxPageKeyCount);
+    wire::VolumeRequest request = request_;
+    request.set_page_count((key_count_ / page_key_count) + 1);
+    for (std::uint64_t index = 0; index < request.page_count(); ++index) {
+      request.set_page_index(index);
+      TRAFMAT_CO_TRY(co_await rank_totals(request));
+    }
+    co_return Status{};
   }
 
   // The keys of consecutive calls must be distinct.
@@ -121,6 +205,9 @@ class VolumeRanker {
     TRAFMAT_CO_TRY(check_not_cancelled());
     TRAFMAT_CO_ASSIGN(const Responses responses, co_await shards_(std::move(request)));
     co_return co_await context_.workers.run(context_.priority, [&]() -> Status {
+      if (!uses_marginals_) {
+        TRAFMAT_TRY(set_coverage(responses));
+      }
       for (std::size_t index = 0; index < query_.dimensions.size(); ++index) {
         if (is_covered(query_.dimensions[index])) {
           TRAFMAT_TRY(extend_ranking(responses, static_cast<int>(index)));
@@ -167,24 +254,29 @@ class VolumeRanker {
   }
 
   const VolumeShards shards_;
+  const VolumeExchange exchange_;
   const VolumeQuery query_;
   const std::uint64_t packet_count_;
   const JobContext context_;
   wire::VolumeRequest request_;  // The fields that all requests share.
   VolumeAnswer answer_;
 
-  // Set by find_contenders().
-  google::protobuf::RepeatedPtrField<wire::VolumeRequest::Keys> lookups_;
-  std::uint64_t contender_count_ = 0;
-  std::uint64_t key_count_ = 0;
-  std::uint64_t unbounded_key_count_ = 0;  // Of the dimensions whose contenders are unknown.
+  // False once a shard has declined, or if the ranking is too long for candidates.
+  bool uses_marginals_ = true;
+  // For each dimension, a superset of its ranking, once that is known.
+  std::vector<std::optional<Keys>> contenders_;
+  std::uint64_t key_count_ = 0;  // Of all marginals.
+  // With the indexes of their dimensions.
+  std::vector<std::pair<std::size_t, std::vector<RankedKey>>> exchanged_rankings_;
 };
 
 }  // namespace
 
-Task<Result<VolumeAnswer>> rank_volume(VolumeShards shards, VolumeQuery query,
-                                       std::uint64_t packet_count, JobContext context) {
-  VolumeRanker ranker(std::move(shards), std::move(query), packet_count, context);
+Task<Result<VolumeAnswer>> rank_volume(VolumeShards shards, VolumeExchange exchange,
+                                       VolumeQuery query, std::uint64_t packet_count,
+                                       JobContext context) {
+  VolumeRanker ranker(std::move(shards), std::move(exchange), std::move(query), packet_count,
+                      context);
   co_return co_await ranker.compute_answer();
 }
 
@@ -198,7 +290,15 @@ Task<Result<VolumeAnswer>> rank_local_volume(std::vector<LayerPtr> layers, Volum
                       co_await answer_volume_request(request, layers, cache, context));
     co_return Responses{std::move(response)};
   };
-  co_return co_await rank_volume(call_shard, std::move(query), packet_count, context);
+  const auto exchange = [&](VolumeQuery part) -> Task<Result<Summary>> {
+    LocalShardGroup shard(
+        std::make_unique<VolumeExchangeShard>(layers, part.options, part.dimensions, context),
+        part.options, context);
+    TRAFMAT_CO_ASSIGN(Evaluation evaluation,
+                      co_await evaluate_shards(shard, part.options, context));
+    co_return std::move(evaluation.summary);
+  };
+  co_return co_await rank_volume(call_shard, exchange, std::move(query), packet_count, context);
 }
 
 Ranking convert_to_byte_ranking(const std::vector<KeyedVolume>& entries) {

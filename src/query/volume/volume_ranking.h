@@ -28,10 +28,15 @@ struct VolumeAnswer {
 using VolumeShards =
     std::function<Task<Result<std::vector<wire::VolumeResponse>>>(wire::VolumeRequest request)>;
 
+// Evaluates a VolumeExchangeShard for every shard of the same matrix.
+using VolumeExchange = std::function<Task<Result<Summary>>(VolumeQuery query)>;
+
 // Returns the exact rankings of a matrix of `packet_count` packets. Heavy-tailed traffic takes two
-// requests. If no key stands out, as in a flood, it reads the totals of all keys in pages.
-Task<Result<VolumeAnswer>> rank_volume(VolumeShards shards, VolumeQuery query,
-                                       std::uint64_t packet_count, JobContext context);
+// requests. If no key stands out, as in a flood, an exchange of all totals finds the largest keys.
+// At feature version 4, `exchange` is null, and all totals are read in pages instead.
+Task<Result<VolumeAnswer>> rank_volume(VolumeShards shards, VolumeExchange exchange,
+                                       VolumeQuery query, std::uint64_t packet_count,
+                                       JobContext context);
 
 // As rank_volume(), for the sum of `layers` in this process.
 Task<Result<VolumeAnswer>> rank_local_volume(std::vector<LayerPtr> layers, VolumeQuery query,

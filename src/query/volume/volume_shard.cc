@@ -3,20 +3,75 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <bitset>
+#include <functional>
 #include <mutex>
+#include <numeric>
 #include <utility>
 
+#include "query/execute/shard.h"
 #include "query/execute/wire_format.h"
+#include "query/explore/scan_jobs.h"
 #include "query/volume/candidate_sum.h"
 
 namespace trafmat {
 namespace {
 
-constexpr int kMaxDimensionCount = 3;
-// Bounds the time and the memory of one marginal.
-constexpr std::size_t kMaxJobLinkCount = std::size_t{1} << 20;
+// Bounds the time of one job.
+constexpr std::size_t kMaxJobEntryCount = std::size_t{1} << 21;
+constexpr std::size_t kJobBytesPerEntry = 4 * sizeof(Marginal::Entry);
+// A shard computes the marginals of fewer entries without examining a sample.
+constexpr std::size_t kMinSampledEntryCount = std::size_t{1} << 17;
+constexpr std::size_t kSampleEntryCount = std::size_t{1} << 15;
+// A sample has fewer repeated keys than a marginal, so it overestimates the memory.
+constexpr double kMaxSampleExcess = 2;
 
-// The sum of the contributions of volumes to one response. add_marginals() is thread-safe.
+using Parts = std::vector<MarginalCache::Part>;
+
+// Adds the totals of given keys from a stream of entries.
+class KeyLookup {
+ public:
+  KeyLookup(KeyProjection projection, const wire::VolumeRequest::Keys& lookup)
+      : projection_(projection) {
+    for (const std::uint64_t key : lookup.keys()) {
+      filter_.set(get_filter_index(key));
+      indexes_.emplace(key, indexes_.size());
+    }
+  }
+
+  [[nodiscard]] std::vector<KeyedVolume> create_totals() const {
+    std::vector<KeyedVolume> totals(indexes_.size());
+    for (const auto [key, index] : indexes_) {
+      totals[index].key = key;
+    }
+    return totals;
+  }
+
+  // `totals` is a result of create_totals(). Thread-safe.
+  void add_entries(std::span<const VolumeEntry> entries, std::span<KeyedVolume> totals) const {
+    const KeyProjection projection = projection_;
+    for (const VolumeEntry& entry : entries) {
+      if (const std::uint64_t key = projection.get_key(entry); filter_[get_filter_index(key)]) {
+        if (const auto index = indexes_.find(key); index != indexes_.end()) {
+          totals[index->second].totals += {entry.packet_count, entry.byte_count};
+        }
+      }
+    }
+  }
+
+ private:
+  static constexpr int kFilterBits = 17;
+
+  static std::size_t get_filter_index(std::uint64_t key) {
+    return key * 0x9E3779B97F4A7C15 >> (64 - kFilterBits);
+  }
+
+  KeyProjection projection_;
+  std::bitset<std::size_t{1} << kFilterBits> filter_;
+  absl::flat_hash_map<std::uint64_t, std::size_t> indexes_;
+};
+
+// The sum of the contributions of volumes to one response. The add functions are thread-safe.
 class ResponseSum {
  public:
   explicit ResponseSum(const wire::VolumeRequest& request)
@@ -28,19 +83,42 @@ class ResponseSum {
     std::vector<std::vector<KeyedVolume>> totals;
     totals.reserve(value.marginals.size());
     for (const MarginalPtr& marginal : value.marginals) {
-      totals.push_back(read_totals(*marginal, static_cast<int>(totals.size())));
+      totals.push_back(read_totals(*marginal, static_cast<int>(totals.size() % totals_.size())));
     }
     const std::lock_guard lock(mutex_);
     coverage_ += value.coverage;
-    byte_count_ += value.marginals.empty() ? 0 : value.marginals.front()->get_byte_count();
     for (std::size_t index = 0; index < totals.size(); ++index) {
+      const std::size_t dimension_index = index % totals_.size();
+      byte_count_ += dimension_index == 0 ? value.marginals[index]->get_byte_count() : 0;
       if (request_.candidate_count() != 0) {
-        candidates_[index].add_marginal(*value.marginals[index], request_.candidate_count());
+        candidates_[dimension_index].add_marginal(*value.marginals[index],
+                                                  request_.candidate_count());
       }
-      for (const KeyedVolume& entry : totals[index]) {
-        totals_[index][entry.key] += entry.totals;
-      }
+      add_totals(dimension_index, totals[index]);
     }
+  }
+
+  // As add_marginals() for a request with lookups, without computing marginals.
+  Status add_volume(const VolumePtr& volume, const VolumeSelection& selection,
+                    std::span<const KeyLookup> lookups) {
+    std::vector<std::vector<KeyedVolume>> totals(lookups.size());
+    std::ranges::transform(lookups, totals.begin(), &KeyLookup::create_totals);
+    VolumeCoverage coverage;
+    std::uint64_t byte_count = 0;
+    TRAFMAT_TRY(selection.visit_entries(volume, &coverage, [&](auto entries) {
+      byte_count += std::transform_reduce(entries.begin(), entries.end(), std::uint64_t{0},
+                                          std::plus(), std::mem_fn(&VolumeEntry::byte_count));
+      for (std::size_t index = 0; index < lookups.size(); ++index) {
+        lookups[index].add_entries(entries, totals[index]);
+      }
+    }));
+    const std::lock_guard lock(mutex_);
+    coverage_ += coverage;
+    byte_count_ += byte_count;
+    for (std::size_t index = 0; index < totals.size(); ++index) {
+      add_totals(index, totals[index]);
+    }
+    return {};
   }
 
   [[nodiscard]] wire::VolumeResponse make_response() const {
@@ -62,6 +140,14 @@ class ResponseSum {
   }
 
  private:
+  void add_totals(std::size_t dimension_index, std::span<const KeyedVolume> totals) {
+    for (const KeyedVolume& entry : totals) {
+      if (entry.totals.packet_count != 0) {
+        totals_[dimension_index][entry.key] += entry.totals;
+      }
+    }
+  }
+
   [[nodiscard]] std::vector<KeyedVolume> read_totals(const Marginal& marginal, int index) const {
     if (request_.page_count() != 0) {
       return marginal.read_page(request_.page_index(), request_.page_count());
@@ -84,20 +170,50 @@ class ResponseSum {
   std::vector<absl::flat_hash_map<std::uint64_t, VolumeTotals>> totals_;
 };
 
-Result<std::vector<Dimension>> check_request(const wire::VolumeRequest& request) {
-  const auto is_unknown = [](std::uint32_t value) { return value >= kMaxDimensionCount; };
-  if (request.dimensions_size() > kMaxDimensionCount ||
-      std::ranges::any_of(request.dimensions(), is_unknown) ||
-      request.candidate_count() > CandidateSum::kMaxCandidateCount ||
+Status check_request(const wire::VolumeRequest& request) {
+  if (request.candidate_count() > CandidateSum::kMaxCandidateCount ||
       request.page_count() >> kServiceKeyBits != 0 ||
-      (request.page_count() != 0 && request.page_index() >= request.page_count())) {
+      (request.page_count() != 0 && request.page_index() >= request.page_count()) ||
+      (request.skips_marginals() && request.lookups_size() != request.dimensions_size())) {
     return make_error(ErrorCode::kInvalidArgument, "a VolumeRequest has a field out of range");
   }
-  std::vector<Dimension> dimensions;
-  for (const std::uint32_t value : request.dimensions()) {
-    dimensions.push_back(static_cast<Dimension>(value));
+  return {};
+}
+
+Parts divide_layers(std::span<const LayerPtr> layers, JobContext context) {
+  const std::size_t entry_count = choose_job_size(kJobBytesPerEntry, kMaxJobEntryCount, context);
+  Parts parts;
+  for (const LayerPtr& layer : layers) {
+    for (std::size_t index = 0;
+         VolumePtr & volume : divide_volume(layer->get_volume(), entry_count)) {
+      parts.push_back({layer->get_volume(), index++, std::move(volume)});
+    }
   }
-  return dimensions;
+  return parts;
+}
+
+// Judges the parts that have no marginals yet by a sample. A wrong result only costs time.
+Result<bool> prefers_exchange(const Parts& parts, const QueryOptions& options,
+                              const std::vector<Dimension>& dimensions, MarginalCache& cache) {
+  std::vector<VolumeRun> runs;
+  for (const MarginalCache::Part& part : parts) {
+    if (!cache.has_marginals(part, options, dimensions)) {
+      std::ranges::copy(part.volume->get_runs(), std::back_inserter(runs));
+    }
+  }
+  const VolumePtr volume = VolumeSelection(options).restrict_sources(make_volume(std::move(runs)));
+  if (measure_volume(volume).entry_count < kMinSampledEntryCount) {
+    return false;
+  }
+  const VolumeSample sample = sample_volume(volume, kSampleEntryCount);
+  TRAFMAT_ASSIGN(const std::vector<MarginalPtr> marginals,
+                 compute_marginals(sample.volume, options, dimensions, nullptr));
+  double byte_count = 0;
+  for (const MarginalPtr& marginal : marginals) {
+    byte_count += sample.scale * marginal->get_key_count() * sizeof(Marginal::Entry);
+  }
+  return byte_count > kMaxSampleExcess * cache.get_limit_bytes() ||
+         std::ranges::any_of(marginals, &Marginal::is_flat);
 }
 
 }  // namespace
@@ -105,27 +221,48 @@ Result<std::vector<Dimension>> check_request(const wire::VolumeRequest& request)
 Task<Result<wire::VolumeResponse>> answer_volume_request(const wire::VolumeRequest& request,
                                                          std::vector<LayerPtr> layers,
                                                          MarginalCache& cache, JobContext context) {
-  TRAFMAT_CO_ASSIGN(const std::vector<Dimension> dimensions, check_request(request));
+  TRAFMAT_CO_TRY(check_request(request));
+  TRAFMAT_CO_ASSIGN(const auto dimensions, decode_dimensions(request.dimensions()));
   TRAFMAT_CO_ASSIGN(const QueryOptions options, decode_query_options(request.options()));
-  std::vector<std::pair<VolumePtr, KeyRange>> jobs;
-  for (const LayerPtr& layer : layers) {
-    if (layer->get_volume()) {
-      for (const KeyRange links : partition_key_space({&layer, 1}, kMaxJobLinkCount)) {
-        jobs.emplace_back(layer->get_volume(), links);
-      }
+  const Parts parts = divide_layers(layers, context);
+  if (request.may_decline() && measure_volumes(layers).entry_count >= kMinSampledEntryCount) {
+    const auto examine_sample = [&] { return prefers_exchange(parts, options, dimensions, cache); };
+    TRAFMAT_CO_ASSIGN(const bool is_declined,
+                      co_await context.workers.run(context.priority, examine_sample));
+    if (is_declined) {
+      wire::VolumeResponse response;
+      response.set_is_declined(true);
+      co_return response;
     }
   }
+  MemoryReservation reservation;
+  if (const std::size_t byte_count =
+          dimensions.size() *
+          CandidateSum::estimate_memory_bytes(parts.size(), request.candidate_count());
+      byte_count > kMaxImmediateRoundBytes) {
+    TRAFMAT_CO_ASSIGN(reservation,
+                      co_await context.memory.reserve(byte_count, kEvaluationMemoryTimeout));
+  }
+  const VolumeSelection selection(options);
+  std::vector<KeyLookup> lookups;
+  for (int index = 0; request.skips_marginals() && index < request.lookups_size(); ++index) {
+    lookups.emplace_back(KeyProjection(dimensions[index], options.group_prefix_length),
+                         request.lookups(index));
+  }
   ResponseSum sum(request);
-  std::vector<Status> statuses(jobs.size());
-  const auto run_job = [&](const VolumePtr& volume, KeyRange links) -> Status {
+  std::vector<Status> statuses(parts.size());
+  const auto run_job = [&](const MarginalCache::Part& part) -> Status {
     TRAFMAT_TRY(check_not_cancelled());
+    if (request.skips_marginals()) {
+      return sum.add_volume(part.volume, selection, lookups);
+    }
     TRAFMAT_ASSIGN(const MarginalCache::Value value,
-                   cache.get_marginals(volume, links, options, dimensions));
+                   cache.get_marginals(part, options, dimensions));
     sum.add_marginals(value);
     return {};
   };
-  co_await context.workers.run_parallel(context.priority, jobs.size(), [&](std::size_t index) {
-    statuses[index] = std::apply(run_job, jobs[index]);
+  co_await context.workers.run_parallel(context.priority, parts.size(), [&](std::size_t index) {
+    statuses[index] = run_job(parts[index]);
   });
   for (const Status& status : statuses) {
     TRAFMAT_CO_TRY(status);

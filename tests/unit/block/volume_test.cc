@@ -3,8 +3,10 @@
 #include "block/codec/layer_codec.h"
 #include "block/frame/frame_part.h"
 #include "block/volume/volume_merge.h"
+#include "matrix/layer_jobs.h"
 #include "matrix/layer_sum.h"
 #include "matrix/packed_builder.h"
+#include "support/attack_volume.h"
 #include "support/reference_volume.h"
 #include "unit/block/block_test_support.h"
 
@@ -65,14 +67,20 @@ TEST_F(VolumeTest, FingerprintDependsOnlyOnTablesAndFilters) {
   const VolumeRun run = volume->get_runs().front();
   VolumeRun first_slice = run;
   first_slice.slice_mask = 1;
-  VolumeRun spilled = run;
-  spilled.table = std::make_shared<VolumeTable>(VolumeTable{
-      .reader = [](std::size_t, std::size_t) -> Result<SharedBytes> { return SharedBytes(); }});
+  const auto make_spilled_volume = [](std::uint64_t spill_id) {
+    const auto read_bytes = [](std::size_t, std::size_t) -> Result<SharedBytes> {
+      return SharedBytes();
+    };
+    return make_volume(
+        {{std::make_shared<VolumeTable>(VolumeTable{.reader = read_bytes, .spill_id = spill_id})}});
+  };
+  EXPECT_TRUE(make_spilled_volume(1)->get_fingerprint() ==
+              make_spilled_volume(1)->get_fingerprint());
   std::set<__uint128_t> fingerprints;
   for (const VolumePtr& variant :
        {volume, build_volume(), filter_volume(volume, kLowTiles), filter_volume(volume, ~kLowTiles),
-        slice_volume(volume, {1, UINT64_MAX}), make_volume({first_slice}), make_volume({run, run}),
-        make_volume({spilled}), make_volume({spilled})}) {
+        slice_volume(volume, KeyRange{1, UINT64_MAX}), make_volume({first_slice}),
+        make_volume({run, run}), make_spilled_volume(1), make_spilled_volume(2)}) {
     EXPECT_TRUE(fingerprints.insert(variant->get_fingerprint()).second);
   }
 }
@@ -156,6 +164,40 @@ TEST_F(VolumeTest, LayerOperationsCarryTheVolume) {
   EXPECT_EQ(read_volume(merged), expected);
   EXPECT_EQ(read_volume(sum_layers({&merged, 1})), expected);
   EXPECT_LT(merged->get_volume()->get_memory_bytes(), count_volume_bytes(layers));
+}
+
+TEST_F(VolumeTest, JobsAreBoundedByEntriesAndDivideALink) {
+  constexpr std::size_t kJobEntryCount = 10'000;
+  std::vector<LayerPtr> layers;
+  for (const reference::Attack attack : reference::kAttacks) {
+    std::ranges::copy(reference::generate_attack_layers(attack, 2, 50'000),
+                      std::back_inserter(layers));
+  }
+  layers.push_back(*compact_volume(sum_layers(layers)));
+  const VolumeMap expected = read_volume(layers);
+
+  std::vector<LayerPtr> sums;
+  for (const LayerJob& job : plan_layer_jobs(layers, 30'000, kJobEntryCount)) {
+    const std::vector<LayerPtr> slices = *slice_layer_job(layers, job);
+    EXPECT_LE(measure_volumes(slices).entry_count,
+              kJobEntryCount + (3 * layers.size() * kMaxVolumeBlockSize));
+    sums.push_back(*decode_layer(encode_layer(*sum_layers(slices)).span()));
+  }
+  EXPECT_EQ(read_volume(concatenate_layers(sums)), expected);
+  EXPECT_EQ(concatenate_layers(sums)->count_packets(), 600'000);
+
+  std::vector<LayerPtr> parts;
+  for (const VolumePtr& part : divide_volume(sum_volumes(layers), kJobEntryCount)) {
+    EXPECT_LE(measure_volume(part).entry_count, kJobEntryCount + (3 * kMaxVolumeBlockSize));
+    parts.push_back(attach_volume(std::make_shared<const Layer>(), part));
+  }
+  EXPECT_EQ(read_volume(parts), expected);
+}
+
+TEST_F(VolumeTest, TilesWithoutLinksDoNotKeepTheTableOfOthers) {
+  const LayerPtr layer = reference::generate_attack_layer(reference::Attack::kPortFlood, 0, 1000);
+  const TileSet other_tiles = ~TileSet().set(get_tile(layer->get_chunks()[0].links.keys[0]));
+  EXPECT_EQ(filter_layer(layer, other_tiles)->get_memory_bytes(), 0);
 }
 
 TEST_F(VolumeTest, ValidationRefusesTheVolumeOfAnotherPartOrFrame) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "support/attack_volume.h"
 #include "support/test_utilities.h"
 #include "unit/layers/layer_fingerprint.h"
 
@@ -71,6 +72,25 @@ TEST_F(CompactorTest, DistinctLinksAreHeldOnceAndPacked) {
 TEST_F(CompactorTest, PackedLayersOfARepeatingScanAreMerged) {
   const std::uint64_t expected = add_windows(kWindowPacketCount, 8);
   EXPECT_EQ(compute_fingerprint(wait_for_layers(4)), expected);
+}
+
+TEST_F(CompactorTest, PortScanIsMergedOnlyIfItRepeats) {
+  const auto add_scan = [&](std::uint64_t first_index, std::uint32_t period) -> Task<> {
+    for (std::uint32_t index = 0; index < 4; ++index) {
+      compactor_.add_layer(
+          make_key(kSplitLevel, first_index + index),
+          reference::generate_attack_layer(reference::Attack::kPortScan, index % period, 1 << 17));
+    }
+    const std::vector keys = {make_key(kMaxLevel, 0)};
+    co_await compactor_.wait_for_merges(keys, TimePoint::max());
+  };
+  context_.runtime.run_blocking(run_on(executor_, add_scan(0, 4)));
+  EXPECT_FALSE(store_.find_layer(make_key(22, 0)));
+  context_.runtime.run_blocking(run_on(executor_, add_scan(4, 2)));
+  const LayerPieces merged = store_.find_pieces(make_key(22, 1));
+  ASSERT_EQ(merged.pieces.size(), 1);
+  // Transfers are limited by this weight.
+  EXPECT_GT(merged.pieces[0].link_count, 100 * merged.pieces[0].layer->get_link_count());
 }
 
 TEST(CompactorMemoryTest, IndexesOfSpilledLayersDoNotFillTheBudget) {

@@ -14,6 +14,10 @@ namespace trafmat {
 class FakeEvaluator final : public Evaluator {
  public:
   Task<Result<Summary>> evaluate(Cut cut, QueryOptions options, Priority priority) override;
+  Task<Result<Summary>> exchange_volume(Cut, QueryOptions, std::vector<Dimension>,
+                                        Priority) override {
+    co_return Error{ErrorCode::kInternal, "a FakeEvaluator has no volumes"};
+  }
 
   // The counts omit the intervals of the peaks.
   std::atomic<int> call_count = 0;

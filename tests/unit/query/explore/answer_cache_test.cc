@@ -58,6 +58,26 @@ Result<SharedBytes> cancel_running_request(Duration long_task_time) {
   return runtime.run_blocking(run_in_context(request, cache.get_answer({}, compute_answer())));
 }
 
+TEST_F(AnswerCacheTest, LongComputationStopsIfNoRetryArrives) {
+  Runtime runtime(1);
+  MemoryBudget memory(SIZE_MAX);
+  AnswerCache cache(memory, 1 << 20, Duration::zero(), std::chrono::milliseconds(20));
+  const WorkContextPtr request = WorkContext::create({.priority = Priority::kQuery});
+  const auto compute_answer = [&]() -> Task<Result<SharedBytes>> {
+    for (int step = 0; step < 3000; ++step) {
+      co_await sleep_for(std::chrono::milliseconds(10));
+      if (step == 5) {
+        EXPECT_OK(check_not_cancelled());
+        request->cancel();
+      }
+      TRAFMAT_CO_TRY(check_not_cancelled());
+    }
+    co_return SharedBytes::from_string("a");
+  };
+  EXPECT_FALSE(
+      runtime.run_blocking(run_in_context(request, cache.get_answer({}, compute_answer()))).ok());
+}
+
 TEST_F(AnswerCacheTest, OnlyALongComputationOutlastsItsRequest) {
   EXPECT_OK(cancel_running_request(std::chrono::milliseconds(1)));
   EXPECT_FALSE(cancel_running_request(std::chrono::hours(1)).ok());

@@ -25,6 +25,10 @@ struct DiagonalLayerSource final : LayerSource {
 
 // Only one evaluation fits in the deadline of a request.
 struct SlowEvaluator final : Evaluator {
+  Task<Result<Summary>> exchange_volume(Cut, QueryOptions, std::vector<Dimension>,
+                                        Priority) override {
+    co_return Error{ErrorCode::kInternal, "a SlowEvaluator has no volumes"};
+  }
   Task<Result<Summary>> evaluate(Cut /*cut*/, QueryOptions /*options*/,
                                  Priority /*priority*/) override {
     if (!std::exchange(has_time, false)) {
