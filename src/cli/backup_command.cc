@@ -6,12 +6,14 @@
 #include <algorithm>
 #include <map>
 #include <mutex>
+#include <ranges>
 #include <thread>
 
 #include "cli/backup_copier.h"
 #include "cli/client_options.h"
 #include "common/file.h"
 #include "common/text.h"
+#include "server/backup/backup_audit.h"
 
 namespace trafmat {
 namespace {
@@ -33,74 +35,160 @@ void remove_packets(wire::BackupManifest& manifest) {
   }
 }
 
-// Whether no log of `earlier` has been rolled back since, which may have mixed two histories.
-bool has_equal_rollbacks(const wire::BackupManifest& earlier, const wire::BackupManifest& later) {
-  return std::ranges::all_of(earlier.logs(), [&](const BackupLog& log) {
-    const auto other = std::ranges::find(later.logs(), log.id(), &BackupLog::id);
-    return other != later.logs().end() && other->rollback_epoch() == log.rollback_epoch();
-  });
+// Returns an empty log if `manifest` lacks it.
+const BackupLog& find_log(const wire::BackupManifest& manifest, LogId id) {
+  const auto log = std::ranges::find(manifest.logs(), id, &BackupLog::id);
+  return log == manifest.logs().end() ? BackupLog::default_instance() : *log;
+}
+
+// Whether `log` of `earlier` has not been rolled back or replaced until `later`.
+bool has_same_history(const wire::BackupManifest& earlier, const BackupLog& log,
+                      const wire::BackupManifest& later) {
+  const auto other = std::ranges::find(later.logs(), log.id(), &BackupLog::id);
+  return (earlier.cluster_id() == 0 || earlier.cluster_id() == later.cluster_id()) &&
+         other != later.logs().end() && other->rollback_epoch() == log.rollback_epoch();
 }
 
 // One run of the command.
 class BackupWriter {
  public:
-  BackupWriter(const ClientOptions& client, const Path& directory, std::size_t thread_count)
-      : client_(client), directory_(directory), thread_count_(thread_count) {}
+  BackupWriter(const ClientOptions& client, const Path& directory, std::size_t thread_count,
+               bool has_only_summaries)
+      : client_(client),
+        directory_(directory),
+        thread_count_(thread_count),
+        has_only_summaries_(has_only_summaries) {}
 
-  Result<wire::BackupManifest> write_backup(bool has_only_summaries) {
-    TRAFMAT_TRY(load_known_files(has_only_summaries));
+  Result<wire::BackupManifest> write_backup() {
+    TRAFMAT_TRY(load_known_files());
     for (int attempt = 1;; ++attempt) {
       TRAFMAT_ASSIGN(wire::BackupManifest manifest, fetch_point());
-      if (known_.key_fingerprint() != 0 && known_.key_fingerprint() != manifest.key_fingerprint()) {
-        return make_error(ErrorCode::kConflict, "{} has the backup of a cluster with another key",
-                          directory_.get_path().string());
+      const Result<bool> is_continuation = continues_backup(manifest);
+      if (is_continuation && !*is_continuation) {
+        return make_error(
+            ErrorCode::kConflict, "{} has the backup of another cluster{}; use another directory",
+            directory_.get_path().string(), has_other_key(manifest) ? " with another key" : "");
       }
-      known_.set_key_fingerprint(manifest.key_fingerprint());
-      if (has_only_summaries) {
-        remove_packets(manifest);
-      }
-      Status status = copy_logs(manifest);
+      const Status status = is_continuation ? copy_point(manifest) : is_continuation.error();
       if (status) {
-        TRAFMAT_ASSIGN(const wire::BackupManifest later, fetch_point());
-        if (has_equal_rollbacks(manifest, later)) {
-          TRAFMAT_TRY(finish_backup(manifest, later.credentials()));
-          return manifest;
-        }
-        status = make_error(ErrorCode::kConflict, "a log was rolled back during the backup");
+        return manifest;
       }
       const ErrorCode code = status.error().code;
       if (attempt == kMaxAttemptCount ||
           (code != ErrorCode::kExpired && code != ErrorCode::kConflict)) {
-        std::ignore = save_checkpoint();
         return status.error();
       }
       spdlog::info("continuing with a later point: {}", status.error().message);
     }
   }
 
-  [[nodiscard]] const BackupCounters& get_counters() const { return counters_; }
+  [[nodiscard]] std::uint64_t get_copied_bytes() const { return progress_.copied_bytes; }
 
  private:
-  // The files of the newest backup, and those of an unfinished one.
-  [[nodiscard]] Path get_checkpoint_path() const { return directory_.get_path() / "partial.json"; }
-
-  Status load_known_files(bool has_only_summaries) {
-    const std::vector<Path> manifests = directory_.list_manifests();
-    if (Result<wire::BackupManifest> checkpoint = read_backup_manifest(get_checkpoint_path())) {
-      known_ = std::move(*checkpoint);
-    } else if (!manifests.empty()) {
-      TRAFMAT_ASSIGN(known_, read_backup_manifest(manifests.back()));
-    } else {
-      known_.set_has_only_summaries(has_only_summaries);
+  Status load_known_files() {
+    if (const std::vector<Path> manifests = directory_.list_manifests(); !manifests.empty()) {
+      TRAFMAT_ASSIGN(finished_, read_backup_manifest(manifests.back()));
     }
-    known_.clear_time();  // A checkpoint is no consistent point.
-    // Otherwise the newest manifest, which a restore selects, could lack the packets.
-    if (known_.has_only_summaries() != has_only_summaries) {
+    if (Result<wire::BackupManifest> checkpoint =
+            read_backup_manifest(directory_.get_checkpoint_path())) {
+      unfinished_ = std::move(*checkpoint);
+    }
+    const wire::BackupManifest& known = get_known_manifest();
+    if (known.format_version() == 0) {
+      for (const Path& path :
+           {directory_.get_credentials_path(), directory_.get_checkpoint_path()}) {
+        if (std::error_code error; std::filesystem::exists(path, error)) {
+          return make_error(ErrorCode::kConflict,
+                            "{} belongs to no backup, and would be replaced; use another directory",
+                            path.string());
+        }
+      }
+    } else if (known.has_only_summaries() != has_only_summaries_) {
+      // Otherwise the newest manifest, which a restore selects, could lack the packets.
       return make_error(ErrorCode::kConflict,
                         "{} has a backup {} --summaries-only; use another directory",
-                        directory_.get_path().string(), has_only_summaries ? "without" : "with");
+                        directory_.get_path().string(), has_only_summaries_ ? "without" : "with");
     }
     return {};
+  }
+
+  [[nodiscard]] const wire::BackupManifest& get_known_manifest() const {
+    return finished_.format_version() == 0 ? unfinished_ : finished_;
+  }
+
+  [[nodiscard]] bool has_other_key(const wire::BackupManifest& point) const {
+    const std::uint64_t fingerprint = get_known_manifest().key_fingerprint();
+    return fingerprint != 0 && fingerprint != point.key_fingerprint();
+  }
+
+  // Whether `point` is of the cluster of the directory's manifests, or of a restore of one of them.
+  Result<bool> continues_backup(const wire::BackupManifest& point) {
+    const bool has_ids = finished_.cluster_id() != 0 && point.cluster_id() != 0;
+    if (has_other_key(point)) {
+      return false;
+    }
+    if (finished_.format_version() == 0 ||
+        (has_ids && ((finished_.cluster_id() ^ point.cluster_id()) & kClusterLineageMask) == 0)) {
+      return true;
+    }
+    // A common record proves it too. A restore of summaries has the records without their packets.
+    const bool requires_packets = has_ids && !has_only_summaries_;
+    TRAFMAT_ASSIGN(const auto api, client_.create_client());
+    LogCopier copier(*api, directory_, progress_);
+    bool is_foreign = has_ids;
+    for (const Path& path : directory_.list_manifests() | std::views::reverse) {
+      const Result<wire::BackupManifest> earlier = read_backup_manifest(path);
+      for (int index = 0; earlier && index < earlier->logs_size(); ++index) {
+        const BackupLog& log = earlier->logs(index);
+        if (requires_packets && !log.is_feed()) {
+          continue;
+        }
+        TRAFMAT_ASSIGN(const LogRelation relation,
+                       copier.compare_log(find_log(point, log.id()), log, requires_packets));
+        if (relation == LogRelation::kSame) {
+          return true;
+        }
+        is_foreign |= relation == LogRelation::kDifferent;
+      }
+    }
+    return !is_foreign;
+  }
+
+  // Keeps the files of earlier attempts only where no rollback can have mixed two histories.
+  Status begin_attempt(const wire::BackupManifest& point) {
+    wire::BackupManifest checkpoint;  // It has no time, because it is no consistent point.
+    checkpoint.set_key_fingerprint(point.key_fingerprint());
+    checkpoint.set_has_only_summaries(has_only_summaries_);
+    checkpoint.set_feature_version(point.feature_version());
+    checkpoint.set_cluster_id(point.cluster_id());
+    for (const BackupLog& log : unfinished_.logs()) {
+      if (unfinished_.cluster_id() == point.cluster_id() &&
+          has_same_history(unfinished_, log, point)) {
+        *checkpoint.add_logs() = log;
+      }
+    }
+    unfinished_ = std::move(checkpoint);
+    return save_checkpoint();
+  }
+
+  Status copy_point(wire::BackupManifest& manifest) {
+    if (has_only_summaries_) {
+      remove_packets(manifest);
+    }
+    TRAFMAT_TRY(begin_attempt(manifest));
+    if (Status status = copy_logs(manifest); !status) {
+      std::ignore = save_checkpoint();
+      return status;
+    }
+    TRAFMAT_TRY(save_checkpoint());
+    TRAFMAT_TRY(copy_audit_records(manifest));
+    TRAFMAT_ASSIGN(const wire::BackupManifest later, fetch_point());
+    if (!std::ranges::all_of(manifest.logs(), [&](const BackupLog& log) {
+          return has_same_history(manifest, log, later);
+        })) {
+      return make_error(ErrorCode::kConflict, "a log was rolled back during the backup");
+    }
+    return finish_backup(manifest, later.credentials());
   }
 
   Result<wire::BackupManifest> fetch_point() const {
@@ -109,14 +197,24 @@ class BackupWriter {
   }
 
   Status copy_logs(wire::BackupManifest& manifest) {
+    std::vector<KnownLog> known_logs;
+    for (const BackupLog& log : manifest.logs()) {
+      const BackupLog& finished = find_log(finished_, log.id());
+      known_logs.push_back({.finished = finished,
+                            .has_same_history = has_same_history(finished_, finished, manifest),
+                            .may_mix_histories = finished.rollback_epoch() != 0 &&
+                                                 finished_.cluster_id() == 0 &&
+                                                 manifest.cluster_id() != 0,
+                            .unfinished = find_log(unfinished_, log.id())});
+    }
     std::atomic<int> next_index = 0;
     const auto copy_remaining_logs = [&]() -> Status {
       TRAFMAT_ASSIGN(const auto api, client_.create_client());
-      LogCopier copier(*api, directory_, counters_);
+      LogCopier copier(*api, directory_, progress_);
       for (int index = next_index++; index < manifest.logs_size(); index = next_index++) {
         BackupLog& log = *manifest.mutable_logs(index);
-        TRAFMAT_TRY(
-            copier.copy_log(log, find_known_log(log.id()), [&] { return record_log(log); }));
+        const KnownLog& known = known_logs[index];
+        TRAFMAT_TRY(copier.copy_log(log, known, [&] { return record_log(log, known); }));
       }
       return {};
     };
@@ -136,53 +234,72 @@ class BackupWriter {
     return failure == results.end() ? Status() : *failure;
   }
 
-  BackupLog find_known_log(LogId id) {
+  Status record_log(const BackupLog& log, const KnownLog& known) {
+    // The earlier attempt's files stay known while this one verifies them.
+    if (!known.unfinished.files().empty() &&
+        (log.files().empty() || log.files().rbegin()->sequence_end() <
+                                    known.unfinished.files().rbegin()->sequence_end())) {
+      return {};
+    }
     const std::lock_guard lock(mutex_);
-    const auto log = std::ranges::find(known_.logs(), id, &BackupLog::id);
-    return log == known_.logs().end() ? BackupLog() : *log;
-  }
-
-  Status record_log(const BackupLog& log) {
-    const std::lock_guard lock(mutex_);
-    auto& logs = *known_.mutable_logs();
-    const auto known = std::ranges::find(logs, log.id(), &BackupLog::id);
-    *(known == logs.end() ? logs.Add() : &*known) = log;
+    auto& logs = *unfinished_.mutable_logs();
+    const auto entry = std::ranges::find(logs, log.id(), &BackupLog::id);
+    *(entry == logs.end() ? logs.Add() : &*entry) = log;
     if (Clock::now() < next_checkpoint_time_) {
       return {};
     }
     next_checkpoint_time_ = Clock::now() + kCheckpointInterval;
     if (::isatty(STDERR_FILENO) != 0) {
-      spdlog::info("copied {}", format_byte_size(counters_.copied_bytes));
+      spdlog::info("copied {}", format_byte_size(progress_.copied_bytes));
     }
     return save_checkpoint();
   }
 
   Status save_checkpoint() const {
-    return write_file_atomically(get_checkpoint_path(), serialize_table_message(known_));
+    return write_file_atomically(directory_.get_checkpoint_path(),
+                                 serialize_backup_manifest(unfinished_));
+  }
+
+  Status copy_audit_records(wire::BackupManifest& manifest) {
+    TRAFMAT_ASSIGN(const auto api, client_.create_client());
+    for (int attempt = 1;; ++attempt) {
+      AuditWriter writer(directory_, manifest);
+      bool has_response = false;
+      const Status status = api->stream_response(
+          {.path = "/v1/backup/audit"}, [&](const HttpClientResponse&, std::string_view part) {
+            has_response = true;
+            return writer.append_part(part);
+          });
+      const Status result = status ? writer.finish_stream() : status;
+      progress_.copied_bytes += writer.get_saved_bytes();
+      // The client itself repeats a request until its response begins.
+      if (result || !has_response || !is_retryable(result.error().code) ||
+          attempt == kMaxAttemptCount) {
+        return result;
+      }
+    }
   }
 
   Status finish_backup(wire::BackupManifest& manifest, const std::string& credentials) const {
     const Path& path = directory_.get_path();
-    TRAFMAT_ASSIGN(const std::string audit, client_.send_request({.path = "/v1/backup/audit"}));
     manifest.set_number(directory_.get_next_manifest_number());
-    manifest.set_audit_sha256(compute_sha256(audit));
-    TRAFMAT_TRY(make_directories(path / "audit"));
-    TRAFMAT_TRY(write_file_atomically(directory_.get_audit_path(manifest), audit));
     TRAFMAT_TRY(make_directories(path / "logs"));
     TRAFMAT_TRY(sync_directory(path / "logs"));
-    TRAFMAT_TRY(write_file_atomically(path / "credentials.json", credentials));
+    TRAFMAT_TRY(write_file_atomically(directory_.get_credentials_path(), credentials));
     TRAFMAT_TRY(write_file_atomically(directory_.get_manifest_path(manifest),
-                                      serialize_table_message(manifest)));
-    ::unlink(get_checkpoint_path().c_str());
+                                      serialize_backup_manifest(manifest)));
+    ::unlink(directory_.get_checkpoint_path().c_str());
     return {};
   }
 
   const ClientOptions& client_;
   const BackupDirectory directory_;
   const std::size_t thread_count_;
-  BackupCounters counters_;
-  std::mutex mutex_;  // Guards the next two members while the threads run.
-  wire::BackupManifest known_;
+  const bool has_only_summaries_;
+  BackupProgress progress_;
+  wire::BackupManifest finished_;    // The newest manifest. Its format_version is 0 without one.
+  std::mutex mutex_;                 // Guards the next two members while the threads run.
+  wire::BackupManifest unfinished_;  // The files of the attempts since then.
   TimePoint next_checkpoint_time_ = Clock::now() + kCheckpointInterval;
 };
 
@@ -215,11 +332,10 @@ struct BackupCommand {
       return make_error(ErrorCode::kConflict, "another backup is writing to --output-dir={}",
                         output_directory.string());
     }
-    BackupWriter writer(client, output_directory, thread_count);
-    TRAFMAT_ASSIGN(const wire::BackupManifest manifest, writer.write_backup(has_only_summaries));
+    BackupWriter writer(client, output_directory, thread_count, has_only_summaries);
+    TRAFMAT_ASSIGN(const wire::BackupManifest manifest, writer.write_backup());
     const BackupDirectory directory(output_directory);
-    fmt::print("Copied {}. The manifest is {}.\n",
-               format_byte_size(writer.get_counters().copied_bytes),
+    fmt::print("Copied {}. The manifest is {}.\n", format_byte_size(writer.get_copied_bytes()),
                directory.get_manifest_path(manifest).string());
     if (const std::vector<std::string> ranges = list_incomplete_ranges(manifest); !ranges.empty()) {
       for (const std::string& range : ranges) {

@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "anonymize/key.h"
 #include "cli/command.h"
@@ -8,6 +9,7 @@
 #include "common/list_text.h"
 #include "common/text.h"
 #include "server/backup/backup_restorer.h"
+#include "server/deployment/etcd_directory.h"
 #include "server/deployment/local_cluster.h"
 
 namespace trafmat {
@@ -22,6 +24,26 @@ Status check_key(const Path& key_file, const wire::BackupManifest& manifest) {
                       key_file.string());
   }
   return {};
+}
+
+std::vector<Path> list_etcd_directories(const Path& cluster_directory) {
+  std::vector<Path> paths;
+  for (const auto& entry : std::filesystem::directory_iterator(cluster_directory)) {
+    if (entry.path().filename().string().starts_with("etcd-")) {
+      paths.push_back(entry.path());
+    }
+  }
+  return paths;
+}
+
+// `problems` are those of the files of the manifest at `path`.
+Status report_problems(const std::vector<std::string>& problems, const Path& path) {
+  for (const std::string& problem : problems) {
+    spdlog::error("{}", problem);
+  }
+  return problems.empty() ? Status()
+                          : make_error(ErrorCode::kCorrupt, "{} files of {} are missing or damaged",
+                                       problems.size(), path.string());
 }
 
 struct RestoreCommand {
@@ -68,101 +90,149 @@ struct RestoreCommand {
       return make_error(ErrorCode::kInvalidArgument, "--from={} is of an unfinished backup",
                         source.string());
     }
-    const std::vector<std::string> problems =
-        list_backup_problems(directory, manifest, only_verifies);
-    for (const std::string& problem : problems) {
-      spdlog::error("{}", problem);
-    }
-    if (!problems.empty()) {
-      return make_error(ErrorCode::kCorrupt, "{} files of {} are missing or damaged",
-                        problems.size(), manifests.back().string());
-    }
     const std::vector<std::string> incomplete_ranges = list_incomplete_ranges(manifest);
     for (const std::string& range : incomplete_ranges) {
       spdlog::warn("{}", range);
     }
-    if (only_verifies && !incomplete_ranges.empty()) {
+    if (!only_verifies) {
+      return restore_backup(directory, manifest, manifests.back());
+    }
+    std::vector<std::string> problems = verify_backup(directory, manifest, {}).problems;
+    const Result<std::string> text = read_text_file(directory.get_credentials_path());
+    if (const auto table = text ? CredentialTable::parse(*text) : text.error(); !table) {
+      problems.push_back(
+          fmt::format("{}: {}", directory.get_credentials_path().string(), table.error().message));
+    }
+    TRAFMAT_TRY(report_problems(problems, manifests.back()));
+    if (!incomplete_ranges.empty()) {
       return make_error(ErrorCode::kDataLoss,
                         "the backup of {} is incomplete, but its other data can be restored",
                         manifest.time());
     }
-    if (only_verifies) {
-      fmt::print("The backup of {} is intact.\n", manifest.time());
-      return {};
-    }
-    return restore_backup(directory, manifest);
+    fmt::print("The backup of {} is intact.\n", manifest.time());
+    return {};
   }
 
-  Status restore_backup(const BackupDirectory& directory, const wire::BackupManifest& manifest) {
+  Status restore_backup(const BackupDirectory& directory, const wire::BackupManifest& manifest,
+                        const Path& manifest_path) {
     TRAFMAT_TRY(check_feature_version("the backup", manifest.feature_version()));
-    std::vector<NodeId> nodes;
-    for (const auto& node : manifest.nodes()) {
-      nodes.push_back(node.id());
-    }
-    if (!node_list.empty()) {
-      TRAFMAT_ASSIGN(const auto ids, parse_id_list("--nodes", node_list, kMaxNodeCount - 1));
-      nodes.assign(ids.begin(), ids.end());
-    }
-    if (!cluster_directory.empty()) {
-      TRAFMAT_TRY(prepare_local_cluster(manifest, nodes));
-    }
-    std::map<NodeId, Path> data_directories;
-    for (const Path& path : config_paths) {
-      TRAFMAT_ASSIGN(const NodeConfig config, read_node_config(path));
-      TRAFMAT_TRY(check_key(config.key_file, manifest));
-      if (!std::ranges::binary_search(nodes, config.cluster.node_id)) {
-        return make_error(ErrorCode::kInvalidArgument,
-                          "node={} of {} is not among the nodes {}; name them all with --nodes",
-                          config.cluster.node_id, path.string(), fmt::join(nodes, ","));
+    const bool is_local = !cluster_directory.empty();
+    const bool is_new = is_local && LocalCluster::list_node_configs(cluster_directory).empty();
+    TRAFMAT_TRY(is_local ? credentials.check_is_set() : Status());
+    TRAFMAT_TRY(is_new ? check_new_cluster(manifest) : Status());
+    TRAFMAT_ASSIGN(RestoreTarget target, select_nodes(manifest, is_new));
+    TRAFMAT_TRY(is_new ? Status() : add_data_directories(manifest, target));
+    TRAFMAT_TRY(check_data_directories(target));
+    const std::string table_key = get_table_key(kCredentialTableName);
+    std::vector<TableSnapshot> tables = {{{table_key, manifest.credentials()}}};
+    if (is_local) {
+      for (const auto& [node, path] : target.data_directories) {
+        tables.push_back(read_saved_tables(path / DataDirectory::kCredentialsFile, {}));
       }
-      data_directories[config.cluster.node_id] = config.data_directory;
+      TRAFMAT_TRY(credentials.replace_tables(tables));
     }
-    TRAFMAT_TRY(restore_data_directories(directory, manifest, nodes, data_directories));
+    const BackupVerification verification = verify_backup(directory, manifest, target);
+    TRAFMAT_TRY(report_problems(verification.problems, manifest_path));
+
+    // Nothing was written until here.
+    if (is_new) {
+      TRAFMAT_TRY(create_local_cluster(target.nodes.size(), tables.front().at(table_key)));
+      TRAFMAT_TRY(add_data_directories(manifest, target));
+    }
+    TRAFMAT_TRY(restore_data_directories(directory, manifest, verification, target));
     fmt::print("Restored the backup of {} to {} of {} nodes.\n", manifest.time(),
-               data_directories.size(), nodes.size());
-    if (!cluster_directory.empty()) {
+               target.data_directories.size(), target.nodes.size());
+    if (is_local) {
       return recover_restored_cluster(cluster_directory, credentials);
     }
     fmt::print("Once all have their data, rebuild etcd with `trafmat recover --restore`.\n");
     return {};
   }
 
-  // Creates the directory if necessary, and sets config_paths.
-  Status prepare_local_cluster(const wire::BackupManifest& manifest, std::vector<NodeId>& nodes) {
-    TRAFMAT_TRY(credentials.check_is_set());
-    if (LocalCluster::list_node_configs(cluster_directory).empty()) {
-      if (key_file.empty()) {
-        return make_error(ErrorCode::kInvalidArgument,
-                          "--data-dir={} holds no cluster, so it needs --key-file",
-                          cluster_directory.string());
-      }
-      TRAFMAT_TRY(check_key(key_file, manifest));
-      TRAFMAT_TRY(LocalCluster::start({.directory = cluster_directory,
-                                       .node_count = static_cast<std::uint32_t>(nodes.size()),
-                                       .key_file = key_file,
-                                       .starts_nodes = false}));
-      // Its etcd was ended during its bootstrap.
-      for (const auto& entry : std::filesystem::directory_iterator(cluster_directory)) {
-        if (entry.path().filename().string().starts_with("etcd-")) {
-          std::filesystem::remove_all(entry.path());
+  Status check_new_cluster(const wire::BackupManifest& manifest) const {
+    if (key_file.empty()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--data-dir={} holds no cluster, so it needs --key-file",
+                        cluster_directory.string());
+    }
+    return check_key(key_file, manifest);
+  }
+
+  // The nodes of a new cluster are numbered from 0, and none of them is draining.
+  Result<RestoreTarget> select_nodes(const wire::BackupManifest& manifest, bool is_new) const {
+    RestoreTarget target;
+    if (node_list.empty()) {
+      for (const auto& node : manifest.nodes()) {
+        target.nodes.push_back(node.id());
+        if (node.is_draining()) {
+          target.draining_nodes.push_back(node.id());
         }
       }
-      nodes.clear();
+    } else {
+      TRAFMAT_ASSIGN(const auto ids, parse_id_list("--nodes", node_list, kMaxNodeCount - 1));
+      target.nodes.assign(ids.begin(), ids.end());
     }
-    const bool selects_all = nodes.empty();
-    const std::map<NodeId, Path> configs = LocalCluster::list_node_configs(cluster_directory);
-    for (const auto& [node, path] : configs) {
-      if (selects_all) {
-        nodes.push_back(node);
+    if (target.nodes.size() == target.draining_nodes.size()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "no node can get the data; name some with --nodes");
+    }
+    if (is_new) {
+      target.nodes.resize(target.nodes.size() - std::exchange(target.draining_nodes, {}).size());
+      std::iota(target.nodes.begin(), target.nodes.end(), 0);
+    }
+    return target;
+  }
+
+  Result<std::vector<Path>> list_local_configs(const RestoreTarget& target) const {
+    for (const Path& path : list_etcd_directories(cluster_directory)) {
+      TRAFMAT_ASSIGN(const bool has_data, has_write_ahead_log({path}));
+      if (has_data) {
+        return make_error(ErrorCode::kConflict, "{} has data; delete it before the restore",
+                          path.string());
       }
     }
-    for (const NodeId node : nodes) {
+    const std::map<NodeId, Path> configs = LocalCluster::list_node_configs(cluster_directory);
+    std::vector<Path> paths;
+    for (const NodeId node : target.nodes) {
       if (!configs.contains(node)) {
         return make_error(ErrorCode::kInvalidArgument,
                           "--data-dir={} has no node={}; name its nodes with --nodes",
                           cluster_directory.string(), node);
       }
-      config_paths.push_back(configs.at(node));
+      paths.push_back(configs.at(node));
+    }
+    return paths;
+  }
+
+  Status add_data_directories(const wire::BackupManifest& manifest, RestoreTarget& target) {
+    if (!cluster_directory.empty()) {
+      TRAFMAT_ASSIGN(config_paths, list_local_configs(target));
+    }
+    for (const Path& path : config_paths) {
+      TRAFMAT_ASSIGN(const NodeConfig config, read_node_config(path));
+      TRAFMAT_TRY(check_key(config.key_file, manifest));
+      if (!std::ranges::binary_search(target.nodes, config.cluster.node_id)) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "node={} of {} is not among the nodes {}; name them all with --nodes",
+                          config.cluster.node_id, path.string(), fmt::join(target.nodes, ","));
+      }
+      target.data_directories[config.cluster.node_id] = config.data_directory;
+    }
+    return {};
+  }
+
+  // Its initial credentials are `table`, so it generates no token that the restore would revoke.
+  Status create_local_cluster(std::size_t node_count, const std::string& table) const {
+    TRAFMAT_TRY(make_directories(cluster_directory / "config"));
+    TRAFMAT_TRY(write_file_atomically(
+        cluster_directory / "config" / DataDirectory::kCredentialsFile, table));
+    TRAFMAT_TRY(LocalCluster::start({.directory = cluster_directory,
+                                     .node_count = static_cast<std::uint32_t>(node_count),
+                                     .key_file = key_file,
+                                     .starts_nodes = false}));
+    // Its etcd was ended during its bootstrap.
+    for (const Path& path : list_etcd_directories(cluster_directory)) {
+      std::filesystem::remove_all(path);
     }
     return {};
   }

@@ -1,5 +1,9 @@
 #include "cli/restored_backup.h"
 
+#include <unistd.h>
+
+#include <cerrno>
+
 #include "capture/files/file_status.h"
 #include "common/file.h"
 
@@ -76,6 +80,11 @@ void RestoredCredentials::add_options(CLI::App& command, CLI::Option* required_o
 }
 
 Status RestoredCredentials::check_is_set() const {
+  if (const std::filesystem::path directory =
+          std::filesystem::absolute("." / token_file).parent_path();
+      !token_file.empty() && ::access(directory.c_str(), W_OK | X_OK) != 0) {
+    return make_system_error(errno, "cannot write --new-operator-token=" + token_file.string());
+  }
   if (empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "a backup lacks later revocations, so a restore needs --credentials with a "

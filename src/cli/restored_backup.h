@@ -28,6 +28,7 @@ struct RestoredCredentials {
 
   // Adds the options for the two paths, which need `required_option`.
   void add_options(CLI::App& command, CLI::Option* required_option);
+  // Also fails if token_file cannot be created.
   Status check_is_set() const;
 
   // Replaces the credential table in each of `snapshots`. Returns kConflict if table_file is older

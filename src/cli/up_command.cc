@@ -24,13 +24,14 @@ void warn_of_copied_cluster(const std::filesystem::path& directory) {
     const Result<DataDirectory> node_directory = DataDirectory::open(path, entry.first);
     const auto membership =
         node_directory ? read_membership(node_directory->get_membership_file()) : std::nullopt;
-    return membership && is_copied_directory(*node_directory, *membership);
+    return membership && !membership->is_newly_restored() &&
+           is_copied_directory(*node_directory, *membership);
   };
   if (!configs.empty() && std::ranges::all_of(configs, is_copied)) {
     spdlog::warn(
         "--data-dir={0} is a copy. If the original ran after it was copied, later batches and "
         "revocations are missing: stop this cluster, delete {0}/etcd-* and run `trafmat recover "
-        "--data-dir {0} --restore`",
+        "--data-dir {0} --restore` with --credentials or --new-operator-token",
         directory.string());
   }
 }

@@ -12,6 +12,7 @@ namespace trafmat {
 class DataDirectory {
  public:
   static constexpr const char* kMembershipFile = "membership";
+  static constexpr const char* kCredentialsFile = "credentials.json";
 
   // Creates `path` if necessary. Returns kConflict if another process uses it or another node wrote
   // it.
@@ -30,7 +31,7 @@ class DataDirectory {
     return path_ / "feed-names.json";
   }
   [[nodiscard]] std::filesystem::path get_credentials_file() const {
-    return path_ / "credentials.json";
+    return path_ / kCredentialsFile;
   }
   [[nodiscard]] std::filesystem::path get_audit_file() const { return path_ / "audit.jsonl"; }
   [[nodiscard]] std::filesystem::path get_replaced_disk_marker() const {

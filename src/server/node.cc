@@ -399,8 +399,9 @@ class Node::Services {
     add_query_routes(router_, *queries_, http_jobs_, labels);
     add_explore_routes(router_, http_jobs_, *explore_, compute_key_fingerprint(key_));
     add_reveal_routes(router_, key_, context_.workers, *audit_);
-    add_backup_routes(router_, {*cluster_, context_.workers, *logs_, *parts_, *queries_, *audit_,
-                                *credentials_, *feed_names_, compute_key_fingerprint(key_)});
+    add_backup_routes(
+        router_, {*cluster_, context_.workers, *logs_, *parts_, *queries_, *audit_, *credentials_,
+                  *feed_names_, compute_key_fingerprint(key_), config_.log.segment_bytes});
     add_status_routes(router_, *status_);
     add_membership_routes(router_,
                           {*cluster_, *logs_, *queries_, *status_, *credentials_, *feed_names_});

@@ -50,9 +50,10 @@ Result<TableHeader> decode_table_header(const Message& message) {
 }
 
 template <typename Message>
-[[nodiscard]] std::string serialize_table_message(Message message) {
+[[nodiscard]] std::string serialize_table_message(
+    Message message, std::uint32_t format_version = kTableFormatVersion<Message>) {
   message.clear_sha256();
-  message.set_format_version(kTableFormatVersion<Message>);
+  message.set_format_version(format_version);
   message.set_sha256(compute_sha256(message.SerializeAsString()));
   google::protobuf::util::JsonPrintOptions options;
   options.preserve_proto_field_names = true;

@@ -303,7 +303,13 @@ Task<Status> TableStore<Table>::confirm_change(TableConfirmation confirmation) {
     // Peers can renew the lease of the old table until a majority has the new one.
     deadline = broadcast.last_save_time + get_lease_duration();
   }
-  if (!refresh || broadcast.failure) {
+  // The placement lacks a removed voter, which may still run.
+  const bool has_silent_voter =
+      confirmation == TableConfirmation::kMajorityAndLeases &&
+      !std::ranges::all_of(broadcast.voters.sets, [&](const VoterSet& set) {
+        return std::ranges::includes(saved_nodes, set);
+      });
+  if (!refresh || broadcast.failure || has_silent_voter) {
     co_await sleep_for(deadline - Clock::now());
   }
   if (voters == nullptr) {

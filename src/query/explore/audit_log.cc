@@ -29,6 +29,9 @@ constexpr RpcMethod<wire::AuditRestoreRequest, wire::AuditAppendResponse> kResto
 // The result of read_domains_version() for which all nodes have confirmed their copies, in decimal.
 constexpr const char* kConfirmedDomainsKey = "/trafmat/audit/domains_version";
 
+// Has the incarnation of a process that is drained, in decimal.
+std::string format_drain_key(NodeId node) { return fmt::format("/trafmat/audit/drained/{}", node); }
+
 constexpr Duration kRepairInterval = std::chrono::seconds(2);
 constexpr Duration kAllNodesTimeout = std::chrono::seconds(30);
 constexpr std::size_t kRepairChunkBytes = std::size_t{1} << 20;
@@ -102,6 +105,11 @@ std::vector<NodeId> select_replicas(const Placement& placement, const FailureDom
   return replicas;
 }
 
+bool is_node_draining(const Placement& placement, NodeId node) {
+  const NodeInfo* info = placement.find_node(node);
+  return info != nullptr && info->is_draining;
+}
+
 Status check_copy_count(std::size_t copy_count, std::size_t required_count,
                         std::string_view cause) {
   if (copy_count < required_count) {
@@ -135,15 +143,17 @@ AuditLog::AuditLog(ClusterView& cluster, WorkerPool& disk_thread, AuditFile file
   RpcServer& server = cluster.get_rpc_server();
   server.register_handler(kAppendAuditMethod, [this](auto request) {
     return disk_thread_.run(Priority::kIngest, [this, message = std::move(request.message)] {
-      has_records_ = true;
-      return make_append_response(file_.append_record(message.record()));
+      const Status status = check_accepts_records();
+      has_records_ = has_records_ || status.ok();
+      return make_append_response(status ? file_.append_record(message.record()) : status);
     });
   });
   server.register_handler(kRestoreAuditMethod, [this](auto request) {
     return use_file([this, message = std::move(request.message)] {
-      has_records_ = true;
+      const Status status = check_accepts_records();
+      has_records_ = has_records_ || status.ok();
       const std::vector<std::string> records(message.records().begin(), message.records().end());
-      return make_append_response(file_.restore_records(records));
+      return make_append_response(status ? file_.restore_records(records) : status);
     });
   });
   server.register_handler(
@@ -181,7 +191,11 @@ Task<> AuditLog::repair_continuously() {
     }
     PlacementPtr placement = cluster_.get_placement();
     const std::uint64_t holders_hash = hash_audit_holders(*placement);
+    const Status drain_status = co_await follow_drain(placement);
     const Status status = co_await confirm_copies(placement);
+    if (drain_status && status && refuses_records_ && !is_drain_recorded_) {
+      is_drain_recorded_ = (co_await record_drain()).ok();
+    }
     confirmed_holders_hash_ = status ? holders_hash : 0;
     if (status) {
       confirmed_placement_version_ = placement->version;
@@ -194,6 +208,58 @@ Task<> AuditLog::repair_continuously() {
       placement = co_await cluster_.wait_for_placement(placement->version, deadline);
     }
   }
+}
+
+bool AuditLog::has_unconfirmed_copies(std::uint64_t holders_hash) const {
+  return (has_records_ && confirmed_holders_hash_ != holders_hash) ||
+         (is_node_draining(*cluster_.get_placement(), cluster_.get_node_id()) &&
+          !is_drain_recorded_);
+}
+
+Status AuditLog::check_accepts_records() const {
+  if (refuses_records_) {
+    return make_error(ErrorCode::kUnavailable, "node={} is draining", cluster_.get_node_id());
+  }
+  return {};
+}
+
+Task<Status> AuditLog::follow_drain(PlacementPtr placement) {
+  if (is_node_draining(*placement, cluster_.get_node_id())) {
+    refuses_records_ = true;
+  } else if (refuses_records_) {
+    is_drain_recorded_ = false;
+    EtcdTransaction transaction{.puts = {{format_drain_key(cluster_.get_node_id()), ""}}};
+    TRAFMAT_CO_TRY(co_await cluster_.get_etcd().commit_transaction(std::move(transaction)));
+    refuses_records_ = false;
+  }
+  co_return Status{};
+}
+
+Task<Status> AuditLog::record_drain() {
+  EtcdTransaction transaction{.puts = {{format_drain_key(cluster_.get_node_id()),
+                                        std::to_string(cluster_.get_incarnation())}}};
+  TRAFMAT_CO_TRY(co_await cluster_.get_etcd().commit_transaction(std::move(transaction)));
+  co_return Status{};
+}
+
+Task<bool> AuditLog::is_drained(const NodeInfo& node) {
+  if (!node.is_draining) {
+    co_return false;
+  }
+  const auto entry = co_await cluster_.get_etcd().get_entry(format_drain_key(node.id));
+  co_return entry && *entry && (*entry)->value == std::to_string(node.incarnation);
+}
+
+Task<std::optional<std::vector<NodeId>>> AuditLog::list_nodes_if_complete(PlacementPtr placement) {
+  std::vector<NodeId> nodes;
+  for (const NodeInfo& node : placement->nodes) {
+    if (node.is_up) {
+      nodes.push_back(node.id);
+    } else if (!co_await is_drained(node)) {
+      co_return std::nullopt;
+    }
+  }
+  co_return nodes;
 }
 
 Task<Status> AuditLog::confirm_copies(PlacementPtr placement) {
@@ -232,10 +298,10 @@ Task<bool> AuditLog::check_all_copies(std::uint64_t holders_hash) {
   const PlacementPtr placement = cluster_.get_placement();
   wire::AuditListRequest request;
   request.set_holders_hash(holders_hash);
-  bool is_confirmed = hash_audit_holders(*placement) == holders_hash;
-  for (auto node = placement->nodes.begin(); is_confirmed && node != placement->nodes.end();
-       ++node) {
-    const auto response = co_await cluster_.call(node->id, kListAuditMethod, request);
+  const auto nodes = co_await list_nodes_if_complete(placement);
+  bool is_confirmed = nodes && hash_audit_holders(*placement) == holders_hash;
+  for (std::size_t index = 0; is_confirmed && index < nodes->size(); ++index) {
+    const auto response = co_await cluster_.call((*nodes)[index], kListAuditMethod, request);
     is_confirmed = response && !response->message.has_unconfirmed_copies();
   }
   fully_confirmed_hash_ = is_confirmed ? holders_hash : 0;
@@ -246,8 +312,11 @@ Task<bool> AuditLog::check_all_copies(std::uint64_t holders_hash) {
 Task<Status> AuditLog::confirm_domains(PlacementPtr placement) {
   if (placement->publisher != cluster_.get_node_id() ||
       placement->version == domains_checked_version_ ||
-      !std::ranges::all_of(placement->nodes, &NodeInfo::is_up) ||
       !FailureDomains(*placement).has_shared_domain()) {
+    co_return Status{};
+  }
+  const auto nodes = co_await list_nodes_if_complete(placement);
+  if (!nodes) {
     co_return Status{};
   }
   EtcdClient& etcd = cluster_.get_etcd();
@@ -257,11 +326,11 @@ Task<Status> AuditLog::confirm_domains(PlacementPtr placement) {
     co_return make_error(ErrorCode::kUnavailable, "the failure domains have changed again");
   }
   if (!entry || entry->value != std::to_string(version)) {
-    for (const NodeInfo& node : placement->nodes) {
-      TRAFMAT_CO_ASSIGN(const auto response, co_await cluster_.call(node.id, kListAuditMethod,
-                                                                    wire::AuditListRequest()));
+    for (const NodeId node : *nodes) {
+      TRAFMAT_CO_ASSIGN(const auto response,
+                        co_await cluster_.call(node, kListAuditMethod, wire::AuditListRequest()));
       if (response.message.confirmed_placement_version() < std::max<std::uint64_t>(version, 1)) {
-        co_return make_error(ErrorCode::kUnavailable, "node={} has unconfirmed copies", node.id);
+        co_return make_error(ErrorCode::kUnavailable, "node={} has unconfirmed copies", node);
       }
     }
     EtcdTransaction transaction{
@@ -298,7 +367,7 @@ Task<Status> AuditLog::check_copies_outside(std::vector<NodeId> nodes) {
 }
 
 Task<> AuditLog::clear_marker_if_repaired(PlacementPtr placement) {
-  if (!std::ranges::all_of(placement->nodes, &NodeInfo::is_up)) {
+  if (!co_await list_nodes_if_complete(placement)) {
     co_return;
   }
   const std::uint64_t holders_hash = hash_audit_holders(*placement);
@@ -417,8 +486,10 @@ Task<AuditPage> AuditLog::read_page(AuditCursor& cursor) {
       response = co_await cluster_.call(node.id, kListAuditMethod, request);
     }
     if (!response) {
-      cursor.unreachable_nodes.insert(node.id);
-      has_hidden_records = true;
+      if (cursor.unreachable_nodes.contains(node.id) || !co_await is_drained(node)) {
+        cursor.unreachable_nodes.insert(node.id);
+        has_hidden_records = true;
+      }
       continue;
     }
     has_hidden_records |= response->message.has_unreadable_lines();

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
@@ -57,10 +58,8 @@ class AuditLog {
   Task<Status> check_copies_outside(std::vector<NodeId> nodes);
 
   // False only if this node has no records, or has confirmed their copies on the processes of
-  // `holders_hash`, a result of hash_audit_holders().
-  [[nodiscard]] bool has_unconfirmed_copies(std::uint64_t holders_hash) const {
-    return has_records_ && confirmed_holders_hash_ != holders_hash;
-  }
+  // `holders_hash`, a result of hash_audit_holders(). A draining node must also have stored that.
+  [[nodiscard]] bool has_unconfirmed_copies(std::uint64_t holders_hash) const;
 
  private:
   template <typename Function>
@@ -70,7 +69,17 @@ class AuditLog {
 
   Task<> repair_continuously();
   Task<Status> confirm_copies(PlacementPtr placement);
-  // Returns whether every node is up and has confirmed its copies for `holders_hash`.
+  // Before confirm_copies(): makes a draining node refuse records, and any other accept them again.
+  Task<Status> follow_drain(PlacementPtr placement);
+  // After confirm_copies(): stores in etcd that this process has no record that others lack.
+  Task<Status> record_drain();
+  // Whether the latest process of `node` has stored that.
+  Task<bool> is_drained(const NodeInfo& node);
+  // Returns the nodes that are up, or nullopt if one that is not drained is down.
+  Task<std::optional<std::vector<NodeId>>> list_nodes_if_complete(PlacementPtr placement);
+  Status check_accepts_records() const;
+  // Returns whether every node is drained, or is up and has confirmed its copies for
+  // `holders_hash`.
   Task<bool> check_all_copies(std::uint64_t holders_hash);
   // Stores in etcd that the copies of all records span the current failure domains, once every node
   // has confirmed that. Only the publisher's node does so.
@@ -85,7 +94,9 @@ class AuditLog {
   std::atomic<bool> has_replaced_disk_;
   const Duration scrub_interval_;
   std::atomic<std::uint64_t> next_sequence_ = 0;
-  std::atomic<bool> has_records_ = true;  // Until the file has been read.
+  std::atomic<bool> has_records_ = true;       // Until the file has been read.
+  std::atomic<bool> refuses_records_ = false;  // Set while etcd may state that it is drained.
+  std::atomic<bool> is_drain_recorded_ = false;
   std::atomic<std::uint64_t> confirmed_holders_hash_ = 0;
   std::atomic<std::uint64_t> confirmed_placement_version_ = 0;
   std::uint64_t domains_checked_version_ = 0;  // Of the placement of the last confirm_domains().

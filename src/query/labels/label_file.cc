@@ -181,6 +181,14 @@ class LabelFileBuilder {
       return {};
     }
     TRAFMAT_ASSIGN(const auto range, parse_range(fields));
+    // Labels are stored in clear text, so the end of a range must never become one.
+    if (layout_.label_column == layout_.prefix_column + 1 &&
+        !absl::StrContains(fields[layout_.prefix_column], '/') &&
+        resembles_prefix(fields[layout_.label_column])) {
+      return Error{ErrorCode::kInvalidArgument,
+                   "the label is an address; for ranges, give every row a first address, a last "
+                   "address and a label"};
+    }
     TRAFMAT_ASSIGN(const std::uint32_t label, add_label(fields[layout_.label_column]));
     for (std::uint64_t first = range.first; first <= range.second;) {
       const int host_bits =

@@ -6,9 +6,10 @@
 #include <algorithm>
 #include <cerrno>
 #include <charconv>
+#include <regex>
 #include <set>
 
-#include "common/file.h"
+#include "server/backup/backup_audit.h"
 #include "storage/log/metadata/metadata.h"
 
 namespace trafmat {
@@ -17,25 +18,28 @@ namespace {
 using Path = std::filesystem::path;
 
 constexpr std::string_view kManifestPrefix = "manifest-";
-// The limits of a manifest, and of the audit records.
-constexpr std::size_t kMaxTextBytes = std::size_t{2} << 30;
+constexpr std::size_t kMaxManifestBytes = std::size_t{2} << 30;
 
 Error add_path(const Path& path, const Error& error) {
   return make_error(error.code, "{}: {}", path.string(), error.message);
 }
 
-std::vector<Path> list_entries(const Path& directory) {
+// Returns the entries whose whole name matches `pattern`.
+std::vector<Path> list_entries(const Path& directory, const char* pattern) {
+  const std::regex expression(pattern);
   std::vector<Path> paths;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
        entry.increment(error)) {
-    paths.push_back(entry->path());
+    if (std::regex_match(entry->path().filename().string(), expression)) {
+      paths.push_back(entry->path());
+    }
   }
   std::ranges::sort(paths);
   return paths;
 }
 
-// The file name of `path` starts with kManifestPrefix. Returns 0 if no number follows.
+// The file name of `path` starts with kManifestPrefix and a number.
 std::uint64_t parse_manifest_number(const Path& path) {
   const std::string name = path.filename().string();
   std::uint64_t number = 0;
@@ -54,6 +58,12 @@ Result<SharedBytes> read_exactly(int descriptor, std::uint64_t offset, std::size
 
 }  // namespace
 
+std::string serialize_backup_manifest(const wire::BackupManifest& manifest) {
+  return manifest.feature_version() >= kBackupIdentityVersion
+             ? serialize_table_message(manifest)
+             : serialize_table_message(manifest, /*format_version=*/1);
+}
+
 Result<wire::BackupManifest> parse_backup_manifest(const std::string& text) {
   TRAFMAT_ASSIGN(auto manifest, parse_table_message<wire::BackupManifest>(text, "backup manifest"));
   // A lower version is valid in the earlier manifests of a directory.
@@ -64,7 +74,7 @@ Result<wire::BackupManifest> parse_backup_manifest(const std::string& text) {
 }
 
 Result<wire::BackupManifest> read_backup_manifest(const Path& path) {
-  TRAFMAT_ASSIGN(const std::string text, read_file(path, kMaxTextBytes));
+  TRAFMAT_ASSIGN(const std::string text, read_file(path, kMaxManifestBytes));
   Result<wire::BackupManifest> manifest = parse_backup_manifest(text);
   if (!manifest) {
     return add_path(path, manifest.error());
@@ -96,6 +106,25 @@ std::vector<std::string> list_incomplete_ranges(const wire::BackupManifest& mani
   return messages;
 }
 
+Status read_file_parts(const Path& path, const std::function<Status(std::string_view)>& visit) {
+  TRAFMAT_ASSIGN(const FileDescriptor input, open_file(path, O_RDONLY));
+  std::string buffer(std::size_t{1} << 20, '\0');
+  while (true) {
+    const ssize_t count = ::read(input.get(), buffer.data(), buffer.size());
+    if (count <= 0) {
+      return count == 0 ? Status() : make_system_error(errno, "read " + path.string());
+    }
+    TRAFMAT_TRY(visit(std::string_view(buffer).substr(0, count)));
+  }
+}
+
+Status save_partial_file(const FileDescriptor& file, const Path& partial_path, const Path& path) {
+  if (::fdatasync(file.get()) != 0 || ::rename(partial_path.c_str(), path.c_str()) != 0) {
+    return make_system_error(errno, "save " + partial_path.string());
+  }
+  return {};
+}
+
 Path BackupDirectory::get_manifest_path(const wire::BackupManifest& manifest) const {
   std::string time = manifest.time();
   std::erase_if(time, [](char character) { return character == ':' || character == '/'; });
@@ -112,15 +141,12 @@ Path BackupDirectory::get_file_path(const BackupLog& log, const BackupFile& file
                                               file.last_record_id());
 }
 
-Path BackupDirectory::get_audit_path(const wire::BackupManifest& manifest) const {
-  return path_ / "audit" / Path(manifest.audit_sha256() + ".jsonl").filename();
+Path BackupDirectory::get_audit_path(const std::string& sha256) const {
+  return path_ / "audit" / Path(sha256 + ".jsonl").filename();
 }
 
 std::vector<Path> BackupDirectory::list_manifests() const {
-  std::vector<Path> paths = list_entries(path_);
-  std::erase_if(paths, [](const Path& path) {
-    return !path.filename().string().starts_with(kManifestPrefix) || path.extension() != ".json";
-  });
+  std::vector<Path> paths = list_entries(path_, R"(manifest-\d{6,}-\d{4}-\d\d-\d\dT[\d.]+Z\.json)");
   std::ranges::sort(paths, {}, parse_manifest_number);
   return paths;
 }
@@ -147,6 +173,7 @@ Status BackupDirectory::check_file_size(const BackupLog& log, const BackupFile& 
 Status BackupDirectory::read_records(const BackupLog& log, const BackupFile& file,
                                      const BackupRecordReader::PartFilter& filter,
                                      const std::function<Status(BackupRecord)>& visit) const {
+  TRAFMAT_TRY(check_file_size(log, file));
   const Path path = get_file_path(log, file);
   TRAFMAT_ASSIGN(const FileDescriptor input, open_file(path, O_RDONLY));
   BackupRecordReader reader(std::bind_front(read_exactly, input.get()), file.byte_count());
@@ -170,35 +197,29 @@ Status BackupDirectory::read_records(const BackupLog& log, const BackupFile& fil
   return {};
 }
 
-Result<std::string> BackupDirectory::read_audit_records(
-    const wire::BackupManifest& manifest) const {
-  TRAFMAT_ASSIGN(std::string text, read_file(get_audit_path(manifest), kMaxTextBytes));
-  if (compute_sha256(text) != manifest.audit_sha256()) {
-    return make_error(ErrorCode::kCorrupt, "{} is damaged", get_audit_path(manifest).string());
-  }
-  return text;
-}
-
 Status BackupDirectory::prune_files(const wire::BackupManifest& manifest) const {
-  std::set<Path> kept = {get_manifest_path(manifest), get_audit_path(manifest)};
+  std::set<Path> kept = {get_manifest_path(manifest)};
+  for (const std::string& sha256 : list_audit_files(manifest)) {
+    kept.insert(get_audit_path(sha256));
+  }
   for (const BackupLog& log : manifest.logs()) {
     for (const BackupFile& file : log.files()) {
       kept.insert(get_file_path(log, file));
     }
   }
-  std::vector<Path> paths = list_manifests();
-  const auto add_files = [&](const Path& directory, std::string_view extension) {
-    std::ranges::copy_if(list_entries(directory), std::back_inserter(paths),
-                         [&](const Path& path) { return path.extension() == extension; });
-  };
-  add_files(path_ / "audit", ".jsonl");
-  for (const Path& directory : list_entries(path_ / "logs")) {
-    add_files(directory, ".records");
-  }
-  for (const Path& path : paths) {
-    if (!kept.contains(path) && ::unlink(path.c_str()) != 0) {
-      return make_system_error(errno, "delete " + path.string());
+  const auto delete_files = [&](const std::vector<Path>& paths) -> Status {
+    for (const Path& path : paths) {
+      if (!kept.contains(path) && ::unlink(path.c_str()) != 0) {
+        return make_system_error(errno, "delete " + path.string());
+      }
     }
+    return {};
+  };
+  TRAFMAT_TRY(delete_files(list_manifests()));
+  TRAFMAT_TRY(sync_directory(path_));
+  TRAFMAT_TRY(delete_files(list_entries(path_ / "audit", R"([\da-f]{64}\.jsonl)")));
+  for (const Path& directory : list_entries(path_ / "logs", R"(\d+|publisher|rollups|labels)")) {
+    TRAFMAT_TRY(delete_files(list_entries(directory, R"((\d+-){3}[\da-f]{16}\.records)")));
   }
   return {};
 }

@@ -1,5 +1,6 @@
 #include "server/backup/backup_restorer.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <xxhash.h>
 
@@ -10,7 +11,9 @@
 #include "block/frame/parity.h"
 #include "common/file.h"
 #include "common/runtime.h"
-#include "control/placement/failure_domains.h"
+#include "control/metadata/cluster_record.h"
+#include "server/backup/backup_audit.h"
+#include "server/credential_table.h"
 #include "server/data_directory.h"
 #include "storage/files/part_store.h"
 #include "storage/log/recovery/saved_membership.h"
@@ -21,21 +24,67 @@ namespace {
 
 using Path = std::filesystem::path;
 
-constexpr std::size_t kCopyCount = 3;
 constexpr std::size_t kMaxPendingBytes = std::size_t{64} << 20;
+// A segment's file is open until it is closed, so that operation counts as this many bytes.
+constexpr std::size_t kCloseCostBytes = std::size_t{1} << 20;
 
 // `recover` continues above the segments' epoch whatever its clock is, and the publisher and the
 // rollups accept no epoch below those that their records name.
-SegmentId make_restored_id(const BackupLog& log, int index) {
-  return {log.id(), std::max<Epoch>(log.epoch(), 1), static_cast<std::uint64_t>(index)};
+SegmentId make_restored_id(const BackupLog& log, std::uint64_t index) {
+  return {log.id(), std::max<Epoch>(log.epoch(), 1), index};
 }
 
 // The files differ from those of the original cluster under equal names, so they get a cluster id
-// of their own. Its etcd and its disks then refuse them, as do those of a different restore.
-std::uint64_t derive_cluster_id(const wire::BackupManifest& manifest,
-                                const std::vector<NodeId>& nodes) {
-  const std::string text = fmt::format("{} {}", manifest.time(), fmt::join(nodes, ","));
-  return XXH3_64bits_withSeed(text.data(), text.size(), manifest.key_fingerprint()) | 1;
+// of their own, which its etcd and its disks refuse. Hosts restore independently, so all restores
+// with the same layout have one id. The disks' history branches tell those apart.
+std::uint64_t derive_cluster_id(const wire::BackupManifest& manifest, const RestoreTarget& target) {
+  const std::string text = fmt::format("{} {} {}", manifest.time(), fmt::join(target.nodes, ","),
+                                       fmt::join(target.draining_nodes, ","));
+  const std::uint64_t id =
+      XXH3_64bits_withSeed(text.data(), text.size(), manifest.key_fingerprint()) | 1;
+  if (manifest.cluster_id() == 0 || manifest.has_only_summaries()) {
+    return id;
+  }
+  return (manifest.cluster_id() & kClusterLineageMask) | (id & ~kClusterLineageMask);
+}
+
+RestoreLayout create_layout(const wire::BackupManifest& manifest, const RestoreTarget& target) {
+  std::vector<NodeId> nodes;
+  std::ranges::set_difference(target.nodes, target.draining_nodes, std::back_inserter(nodes));
+  return {manifest, nodes};
+}
+
+// A node needs its own data parts, and all of a group for which it has parity.
+BackupRecordReader::PartFilter create_part_filter(RestoreLayout& layout,
+                                                  const RestoreTarget& target) {
+  if (target.data_directories.empty()) {
+    return {};
+  }
+  return [&](const Manifest& manifest, std::uint32_t index) {
+    const auto is_local = [&](NodeId node) { return target.data_directories.contains(node); };
+    const auto needs_part = [&](std::uint32_t member) {
+      return (member == index || manifest.grouping.is_parity(member)) &&
+             std::ranges::any_of(layout.select_part_holders(manifest)[member], is_local);
+    };
+    return std::ranges::any_of(manifest.grouping.list_members(manifest.grouping.get_group(index)),
+                               needs_part);
+  };
+}
+
+// Returns nullopt if there is no file.
+Result<std::optional<CredentialTable>> read_saved_credentials(const Path& path) {
+  if (std::error_code error; !std::filesystem::exists(path, error) && !error) {
+    return std::optional<CredentialTable>();
+  }
+  const Result<std::string> text = read_text_file(path);
+  const Result<CredentialTable> table = text ? CredentialTable::parse(*text) : text.error();
+  if (!table) {
+    return make_error(
+        ErrorCode::kConflict,
+        "{} may have later revocations than the backup: {}; delete it before the restore",
+        path.string(), table.error().message);
+  }
+  return std::optional(*table);
 }
 
 // One node's data directory. Its segments get their final name last, so that an interrupted restore
@@ -50,16 +99,8 @@ struct RestoredDisk {
 class BackupRestorer {
  public:
   BackupRestorer(const BackupDirectory& directory, const wire::BackupManifest& manifest,
-                 std::vector<NodeId> nodes)
-      : directory_(directory), manifest_(manifest), nodes_(std::move(nodes)) {
-    std::map<NodeId, DomainId> domains;
-    for (const auto& node : manifest.nodes()) {
-      if (node.failure_domain() != node.id()) {
-        domains[node.id()] = node.failure_domain();
-      }
-    }
-    domains_ = FailureDomains(std::move(domains));
-  }
+                 const RestoreTarget& target)
+      : directory_(directory), manifest_(manifest), target_(target) {}
   BackupRestorer(const BackupRestorer&) = delete;
   BackupRestorer& operator=(const BackupRestorer&) = delete;
   ~BackupRestorer() { stop_stores(); }
@@ -91,31 +132,61 @@ class BackupRestorer {
     return {};
   }
 
-  Status restore_log(const BackupLog& log) {
-    const SegmentHeader header{.commit_end = log.sequence_end(),
-                               .lost_periods = decode_time_ranges(log.lost_periods())};
+  Status restore_log(const BackupLog& log, const RecordTotals& totals) {
     // An empty segment shows `recover` that its feed had no frame.
-    if (log.files().empty()) {
-      create_segment(select_holders(log, 0), make_restored_id(log, 0), header);
+    OpenSegment segment = open_segment(log, 0);
+    std::uint64_t restored_bytes = 0;
+    bool is_empty = true;
+    const auto restore_record = [&](const BackupRecord& entry) -> Status {
+      const RecordMetadata& metadata = entry.record.metadata;
+      if (metadata.sequences.end <= log.sequence_floor()) {
+        return {};
+      }
+      if (is_empty && metadata.sequences.begin > 0) {
+        create_segment(segment.stores, make_floor_marker(log.id(), metadata.sequences.begin),
+                       {.valid_floor = log.valid_floor()});
+      }
+      if (!std::exchange(is_empty, false) &&
+          layout_.is_segment_full(segment.totals, metadata.time, totals, restored_bytes)) {
+        restored_bytes += segment.totals.stored_bytes;
+        close_segment(segment);
+        segment = open_segment(log, segment.id.index + 1);
+      }
+      segment.totals.add_record(entry.record);
+      for (SegmentStore* store : segment.stores) {
+        const Future<Status> result;
+        store->append_records(segment.id, {entry.record}, /*use_reserve=*/false,
+                              [result](const Status& status) { result.set_value(status); });
+        add_write(result, entry.record.count_data_bytes());
+      }
+      if (entry.manifest && metadata.valid.end > log.valid_floor()) {
+        for (std::uint32_t group = 0; group < entry.manifest->grouping.group_count; ++group) {
+          restore_group(*entry.manifest, group, entry.parts);
+        }
+      }
+      return wait_for_writes(kMaxPendingBytes);
+    };
+    for (const BackupFile& file : log.files()) {
+      TRAFMAT_TRY(
+          directory_.read_records(log, file, create_part_filter(layout_, target_), restore_record));
     }
-    for (int index = 0; index < log.files_size(); ++index) {
-      TRAFMAT_TRY(restore_file(log, index, header));
-    }
-    return {};
+    close_segment(segment);
+    return wait_for_writes(kMaxPendingBytes);
   }
 
-  Status finish_disks(const std::string& audit_records) {
+  Status finish_disks() {
     TRAFMAT_TRY(wait_for_writes(0));
     stop_stores();
-    // A birth time that no directory has makes `recover` require --restore.
     SavedMembership membership{
         .cluster_id = cluster_id_,
         .placement_version = 1,
-        .nodes = nodes_,
+        .nodes = target_.nodes,
+        .draining_nodes = target_.draining_nodes,
         .history = {.recovery_count = 1,
+                    .branch_count = 1,
                     .lost_periods = decode_time_ranges(manifest_.lost_periods())},
         .incarnation = 1,
-        .directory_birth_time = 1,
+        .directory_birth_time = SavedMembership::kRestoredBirthTime,
         .feature_version = manifest_.feature_version()};
     for (const BackupLog& log : manifest_.logs()) {
       if (log.is_feed()) {
@@ -126,14 +197,16 @@ class BackupRestorer {
     for (auto& [node, disk] : disks_) {
       DataDirectory& directory = disk.directory;
       TRAFMAT_TRY(directory.set_cluster_id(cluster_id_));
-      TRAFMAT_TRY(write_file_atomically(directory.get_credentials_file(), manifest_.credentials()));
+      TRAFMAT_TRY(restore_credentials(directory.get_credentials_file()));
       TRAFMAT_TRY(write_file_atomically(directory.get_feed_names_file(), manifest_.feed_names()));
-      // Records from after the backup stay, if the directory still has them.
-      const Result<std::string> existing = read_file(directory.get_audit_file(), SIZE_MAX / 2);
-      TRAFMAT_TRY(write_file_atomically(directory.get_audit_file(),
-                                        audit_records + (existing ? *existing : "")));
+      TRAFMAT_TRY(restore_audit_records(directory.get_audit_file()));
+      // The rebuilt etcd accepts only the branches that `recover` has seen.
+      membership.history.branches = {{.id = generate_random_id()}};
       TRAFMAT_TRY(write_membership(directory.get_membership_file(), membership));
-      if (::rename(disk.partial_path.c_str(), directory.get_segment_directory().c_str()) != 0) {
+    }
+    for (auto& [node, disk] : disks_) {
+      if (::rename(disk.partial_path.c_str(), disk.directory.get_segment_directory().c_str()) !=
+          0) {
         return make_system_error(errno, "rename " + disk.partial_path.string());
       }
       TRAFMAT_TRY(sync_directory(disk.partial_path.parent_path()));
@@ -147,55 +220,35 @@ class BackupRestorer {
     std::size_t byte_count = 0;
   };
 
-  // Returns `count` nodes from a position that `seed` selects, spread over the failure domains.
-  [[nodiscard]] std::vector<NodeId> select_nodes(std::uint64_t seed, std::size_t count) const {
-    std::vector<NodeId> nodes = nodes_;
-    std::ranges::rotate(nodes, nodes.begin() + static_cast<std::ptrdiff_t>(seed % nodes.size()));
-    nodes = domains_.select_nodes(std::move(nodes), count);
-    nodes.resize(std::min(nodes.size(), count));
-    return nodes;
-  }
-
-  [[nodiscard]] std::vector<SegmentStore*> select_holders(const BackupLog& log, int index) const {
+  struct OpenSegment {
+    SegmentId id;
     std::vector<SegmentStore*> stores;
-    for (const NodeId node :
-         select_nodes((std::uint64_t{log.id()} + index) * kCopyCount, kCopyCount)) {
-      if (const auto disk = disks_.find(node); disk != disks_.end()) {
-        stores.push_back(disk->second.segments.get());
-      }
-    }
-    return stores;
+    RecordTotals totals;
+  };
+
+  Status restore_credentials(const Path& path) const {
+    TRAFMAT_ASSIGN(const auto saved, read_saved_credentials(path));
+    TRAFMAT_ASSIGN(const CredentialTable table, CredentialTable::parse(manifest_.credentials()));
+    return saved && saved->get_revision() >= table.get_revision()
+               ? Status()
+               : write_file_atomically(path, manifest_.credentials());
   }
 
-  // A part whose node has left goes to the node with the fewest parts of its group. The audit then
-  // finds it, and adds copies if the group is too wide for the cluster.
-  [[nodiscard]] std::vector<NodeId> select_part_holders(const Manifest& manifest,
-                                                        std::uint32_t group) const {
-    std::vector<NodeId> holders;
-    for (const std::uint32_t index : manifest.grouping.list_members(group)) {
-      holders.push_back(manifest.parts[index].node);
+  // Records from after the backup stay, if the directory still has them.
+  Status restore_audit_records(const Path& path) const {
+    const Path partial_path = path.string() + ".partial";
+    TRAFMAT_ASSIGN(const FileDescriptor output,
+                   open_file(partial_path, O_WRONLY | O_CREAT | O_TRUNC));
+    const auto write_part = [&](std::string_view part) {
+      return write_all(output.get(), as_byte_span(part));
+    };
+    for (const std::string& sha256 : list_audit_files(manifest_)) {
+      TRAFMAT_TRY(read_audit_file(directory_, sha256, write_part));
     }
-    for (NodeId& holder : holders) {
-      if (!std::ranges::binary_search(nodes_, holder)) {
-        holder = std::ranges::min(select_nodes(manifest.attempt, nodes_.size()), {},
-                                  [&](NodeId node) { return std::ranges::count(holders, node); });
-      }
+    if (std::error_code error; std::filesystem::exists(path, error) || error) {
+      TRAFMAT_TRY(read_file_parts(path, write_part));
     }
-    return holders;
-  }
-
-  // A node needs its own data parts, and all of a group for which it has parity.
-  [[nodiscard]] bool needs_part(const Manifest& manifest, std::uint32_t index) const {
-    const std::uint32_t group = manifest.grouping.get_group(index);
-    const std::vector<std::uint32_t> members = manifest.grouping.list_members(group);
-    const std::vector<NodeId> holders = select_part_holders(manifest, group);
-    for (std::size_t position = 0; position < members.size(); ++position) {
-      if (disks_.contains(holders[position]) &&
-          (members[position] == index || manifest.grouping.is_parity(members[position]))) {
-        return true;
-      }
-    }
-    return false;
+    return save_partial_file(output, partial_path, path);
   }
 
   void create_segment(const std::vector<SegmentStore*>& stores, SegmentId id,
@@ -205,39 +258,23 @@ class BackupRestorer {
     }
   }
 
-  Status restore_file(const BackupLog& log, int index, const SegmentHeader& header) {
-    const std::vector<SegmentStore*> stores = select_holders(log, index);
-    const SegmentId id = make_restored_id(log, index);
-    create_segment(stores, id, header);
-    bool needs_floor_marker = index == 0;
-    const auto restore_record = [&](const BackupRecord& entry) -> Status {
-      const RecordMetadata& metadata = entry.record.metadata;
-      if (metadata.sequences.end <= log.sequence_floor()) {
-        return {};
+  OpenSegment open_segment(const BackupLog& log, std::uint64_t index) {
+    OpenSegment segment{.id = make_restored_id(log, index)};
+    for (const NodeId node : layout_.select_segment_holders(log.id(), index)) {
+      if (const auto disk = disks_.find(node); disk != disks_.end()) {
+        segment.stores.push_back(disk->second.segments.get());
       }
-      if (std::exchange(needs_floor_marker, false) && metadata.sequences.begin > 0) {
-        create_segment(stores, make_floor_marker(log.id(), metadata.sequences.begin),
-                       {.valid_floor = log.valid_floor()});
-      }
-      for (SegmentStore* store : stores) {
-        const Future<Status> result;
-        store->append_records(id, {entry.record}, /*use_reserve=*/false,
-                              [result](const Status& status) { result.set_value(status); });
-        add_write(result, entry.record.count_data_bytes());
-      }
-      if (entry.manifest && metadata.valid.end > log.valid_floor()) {
-        for (std::uint32_t group = 0; group < entry.manifest->grouping.group_count; ++group) {
-          restore_group(*entry.manifest, group, entry.parts);
-        }
-      }
-      return wait_for_writes(kMaxPendingBytes);
-    };
-    TRAFMAT_TRY(directory_.read_records(
-        log, log.files(index), std::bind_front(&BackupRestorer::needs_part, this), restore_record));
-    for (SegmentStore* store : stores) {
-      add_write(store->close_segment(id), 0);
     }
-    return {};
+    create_segment(
+        segment.stores, segment.id,
+        {.commit_end = log.sequence_end(), .lost_periods = decode_time_ranges(log.lost_periods())});
+    return segment;
+  }
+
+  void close_segment(const OpenSegment& segment) {
+    for (SegmentStore* store : segment.stores) {
+      add_write(store->close_segment(segment.id), kCloseCostBytes);
+    }
   }
 
   void restore_group(const Manifest& manifest, std::uint32_t group,
@@ -250,17 +287,17 @@ class BackupRestorer {
     if (std::ranges::none_of(parts, &SharedBytes::empty)) {
       std::ranges::copy(compute_parity(parts), std::back_inserter(parts));
     }
-    const std::vector<NodeId> holders = select_part_holders(manifest, group);
     for (std::size_t position = 0; position < parts.size(); ++position) {
       const std::uint32_t index = members[position];
-      const auto disk = disks_.find(holders[position]);
-      if (disk != disks_.end() && !parts[position].empty()) {
-        const PartInfo info{.id = manifest.get_part_id(index),
-                            .valid_end = manifest.valid.end,
-                            .byte_count = manifest.parts[index].byte_count,
-                            .is_parity = manifest.grouping.is_parity(index),
-                            .is_relocated = disk->first != manifest.parts[index].node};
-        add_write(disk->second.parts->write_part(info, parts[position]), info.byte_count);
+      for (const NodeId node : layout_.select_part_holders(manifest)[index]) {
+        if (const auto disk = disks_.find(node); disk != disks_.end() && !parts[position].empty()) {
+          const PartInfo info{.id = manifest.get_part_id(index),
+                              .valid_end = manifest.valid.end,
+                              .byte_count = manifest.parts[index].byte_count,
+                              .is_parity = manifest.grouping.is_parity(index),
+                              .is_relocated = node != manifest.parts[index].node};
+          add_write(disk->second.parts->write_part(info, parts[position]), info.byte_count);
+        }
       }
     }
   }
@@ -290,9 +327,9 @@ class BackupRestorer {
 
   const BackupDirectory& directory_;
   const wire::BackupManifest& manifest_;
-  const std::vector<NodeId> nodes_;
-  const std::uint64_t cluster_id_ = derive_cluster_id(manifest_, nodes_);
-  FailureDomains domains_;
+  const RestoreTarget& target_;
+  const std::uint64_t cluster_id_ = derive_cluster_id(manifest_, target_);
+  RestoreLayout layout_ = create_layout(manifest_, target_);
   Runtime runtime_{1};
   std::map<NodeId, RestoredDisk> disks_;
   std::deque<PendingWrite> pending_writes_;
@@ -301,49 +338,63 @@ class BackupRestorer {
 
 }  // namespace
 
-std::vector<std::string> list_backup_problems(const BackupDirectory& directory,
-                                              const wire::BackupManifest& manifest,
-                                              bool reads_files) {
-  std::vector<std::string> problems;
-  if (const Result<std::string> audit = directory.read_audit_records(manifest); !audit) {
-    problems.push_back(audit.error().message);
+BackupVerification verify_backup(const BackupDirectory& directory,
+                                 const wire::BackupManifest& manifest,
+                                 const RestoreTarget& target) {
+  BackupVerification result;
+  const auto add_status = [&](const Status& status) {
+    if (!status) {
+      result.problems.push_back(status.error().message);
+    }
+  };
+  for (const std::string& sha256 : list_audit_files(manifest)) {
+    add_status(read_audit_file(directory, sha256));
   }
+  RestoreLayout layout = create_layout(manifest, target);
   for (const BackupLog& log : manifest.logs()) {
+    RecordTotals& totals = result.logs[log.id()];
+    const auto add_record = [&](const BackupRecord& entry) {
+      if (entry.record.metadata.sequences.end > log.sequence_floor()) {
+        totals.add_record(entry.record);
+      }
+      return Status();
+    };
     for (const BackupFile& file : log.files()) {
-      Status status = directory.check_file_size(log, file);
-      if (status && reads_files) {
-        status =
-            directory.read_records(log, file, {}, [](const BackupRecord&) { return Status(); });
-      }
-      if (!status) {
-        problems.push_back(status.error().message);
-      }
+      add_status(directory.read_records(log, file, create_part_filter(layout, target), add_record));
     }
   }
-  return problems;
+  return result;
 }
 
-Status restore_data_directories(const BackupDirectory& directory,
-                                const wire::BackupManifest& manifest,
-                                const std::vector<NodeId>& nodes,
-                                const std::map<NodeId, Path>& data_directories) {
-  for (const auto& [node, path] : data_directories) {
+Status check_data_directories(const RestoreTarget& target) {
+  for (const auto& [node, path] : target.data_directories) {
     std::error_code error;
     if (!std::filesystem::is_empty(path / "segments", error) && !error) {
       return make_error(ErrorCode::kConflict,
                         "data_directory={} of node={} has data; empty it before the restore",
                         path.string(), node);
     }
+    if (std::filesystem::exists(path, error)) {
+      TRAFMAT_ASSIGN(const DataDirectory directory, DataDirectory::open(path, node));
+      TRAFMAT_TRY(read_saved_credentials(directory.get_credentials_file()));
+    }
   }
-  TRAFMAT_ASSIGN(const std::string audit_records, directory.read_audit_records(manifest));
-  BackupRestorer restorer(directory, manifest, nodes);
-  for (const auto& [node, path] : data_directories) {
+  return {};
+}
+
+Status restore_data_directories(const BackupDirectory& directory,
+                                const wire::BackupManifest& manifest,
+                                const BackupVerification& verification,
+                                const RestoreTarget& target) {
+  TRAFMAT_TRY(check_data_directories(target));
+  BackupRestorer restorer(directory, manifest, target);
+  for (const auto& [node, path] : target.data_directories) {
     TRAFMAT_TRY(restorer.open_disk(node, path));
   }
   for (const BackupLog& log : manifest.logs()) {
-    TRAFMAT_TRY(restorer.restore_log(log));
+    TRAFMAT_TRY(restorer.restore_log(log, verification.logs.at(log.id())));
   }
-  return restorer.finish_disks(audit_records);
+  return restorer.finish_disks();
 }
 
 }  // namespace trafmat

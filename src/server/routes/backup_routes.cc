@@ -113,7 +113,14 @@ Task<HttpResult> read_backup_point(BackupServices services, HttpRequest request)
     co_return make_error(ErrorCode::kUnavailable, "a feed was added or retired meanwhile");
   }
   manifest.set_feature_version(services.cluster.get_placement()->feature_version);
-  co_return HttpResponse{.body = SharedBytes::from_string(serialize_table_message(manifest))};
+  if (manifest.feature_version() >= kBackupIdentityVersion) {
+    manifest.set_cluster_id(services.cluster.get_cluster_id());
+    manifest.set_segment_bytes(services.segment_bytes);
+    for (wire::BackupManifest::Node& node : *manifest.mutable_nodes()) {
+      node.set_is_draining(placement->find_node(node.id())->is_draining);
+    }
+  }
+  co_return HttpResponse{.body = SharedBytes::from_string(serialize_backup_manifest(manifest))};
 }
 
 // A part that no node can supply or compute is empty.

@@ -58,9 +58,10 @@ Task<HttpResult> remove_credential(CredentialStore* store, HttpRequest request) 
                          "credential={} cannot remove itself; use another operator credential",
                          request.principal.name);
   }
-  TRAFMAT_CO_TRY(co_await store->update_table(request.admin, [&](CredentialTable& table) {
-    return table.remove_credential(request.path_argument);
-  }));
+  TRAFMAT_CO_TRY(co_await store->update_table(
+      request.admin,
+      [&](CredentialTable& table) { return table.remove_credential(request.path_argument); },
+      TableConfirmation::kMajorityAndLeases));
   co_return make_admin_response(request.admin.new_etag);
 }
 

@@ -44,6 +44,7 @@ struct BackupServices {
   CredentialStore& credentials;
   FeedNameStore& feed_names;
   std::uint64_t key_fingerprint;
+  std::uint64_t segment_bytes;
 };
 
 void add_backup_routes(HttpRouter& router, const BackupServices& services);

@@ -469,7 +469,7 @@ def test_restore_names_a_damaged_file_and_leaves_no_data(start_cluster, tmp_path
         contents[len(contents) // 2] ^= 1
         path.write_bytes(contents)
     [manifest] = backup.glob("manifest-*")
-    assert json.loads(manifest.read_text())["format_version"] == 1
+    assert json.loads(manifest.read_text())["format_version"] == 2
 
     erase_cluster(cluster)
     for options in (["--verify"], ["--config", cluster.nodes[0]["config_path"]]):

@@ -118,6 +118,20 @@ def test_repeated_move_of_a_feed_name_waits_for_leases(site):  # noqa: F811
         assert first_move.result().status == 200
 
 
+def test_revocation_returns_only_once_a_cut_off_node_refuses_the_token(site):  # noqa: F811
+    site.create_cluster()
+    operator, analyst = connect_to_node(site, "operator", 0), connect_to_node(site, "ana", 2)
+    assert analyst.request("GET", "/v1/feeds").status == 200
+    # The node runs only while every other process is paused.
+    with pause_processes(site, "node-2"):
+        start_time = time.monotonic()
+        assert operator.request("DELETE", "/v1/credentials/ana").status == 200
+        assert time.monotonic() - start_time >= LEASE_SECONDS
+        with pause_processes(site, "etcd-0", "node-0", "node-1"):
+            site.running["node-2"].send_signal(signal.SIGCONT)
+            assert analyst.request_once("GET", "/v1/feeds").status in (401, 503)
+
+
 def test_recovery_keeps_changes_that_the_first_node_lacks(site):  # noqa: F811
     site.create_cluster()
     site.run_as("operator", "admin", "remove-credential", "ana")

@@ -1,0 +1,112 @@
+#include "server/backup/backup_audit.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <cerrno>
+
+namespace trafmat {
+namespace {
+
+// A file has the first size, and on average the second one more.
+constexpr std::uint64_t kMinFileBytes = std::uint64_t{1} << 20;
+constexpr std::uint64_t kMeanFurtherBytes = std::uint64_t{8} << 20;
+
+}  // namespace
+
+Sha256Hasher::Sha256Hasher() : context_(EVP_MD_CTX_new(), EVP_MD_CTX_free) {
+  TRAFMAT_CHECK(context_ && EVP_DigestInit_ex(context_.get(), EVP_sha256(), nullptr) == 1);
+}
+
+void Sha256Hasher::add_bytes(std::string_view bytes) {
+  TRAFMAT_CHECK(EVP_DigestUpdate(context_.get(), bytes.data(), bytes.size()) == 1);
+}
+
+std::string Sha256Hasher::finish_digest() {
+  std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  TRAFMAT_CHECK(EVP_DigestFinal_ex(context_.get(), digest.data(), nullptr) == 1);
+  *this = Sha256Hasher();
+  return format_hex(digest);
+}
+
+std::vector<std::string> list_audit_files(const wire::BackupManifest& manifest) {
+  if (!manifest.audit_sha256().empty()) {
+    return {manifest.audit_sha256()};
+  }
+  return {manifest.audit_files().begin(), manifest.audit_files().end()};
+}
+
+Status read_audit_file(const BackupDirectory& directory, const std::string& sha256,
+                       const std::function<Status(std::string_view)>& visit) {
+  const std::filesystem::path path = directory.get_audit_path(sha256);
+  Sha256Hasher hasher;
+  TRAFMAT_TRY(read_file_parts(path, [&](std::string_view part) {
+    hasher.add_bytes(part);
+    return visit ? visit(part) : Status();
+  }));
+  if (hasher.finish_digest() != sha256) {
+    return make_error(ErrorCode::kCorrupt, "{} is damaged", path.string());
+  }
+  return {};
+}
+
+AuditWriter::AuditWriter(const BackupDirectory& directory, wire::BackupManifest& manifest)
+    : directory_(directory),
+      manifest_(manifest),
+      partial_path_(directory.get_audit_path("trafmat").replace_extension("partial")) {}
+
+Status AuditWriter::append_part(std::string_view part) {
+  for (std::size_t end = 0; (end = part.find('\n')) != std::string_view::npos;
+       part.remove_prefix(end + 1)) {
+    line_ += part.substr(0, end + 1);
+    TRAFMAT_TRY(write_bytes(line_));
+    if (manifest_.feature_version() >= kBackupIdentityVersion && file_bytes_ >= kMinFileBytes &&
+        XXH3_64bits(line_.data(), line_.size()) % kMeanFurtherBytes < line_.size()) {
+      TRAFMAT_TRY(finish_file());
+    }
+    line_.clear();
+  }
+  line_ += part;
+  return {};
+}
+
+Status AuditWriter::finish_stream() {
+  if (!line_.empty()) {
+    return make_error(ErrorCode::kUnavailable, "the audit records end inside a record");
+  }
+  if (file_bytes_ > 0 || files_.empty()) {
+    TRAFMAT_TRY(write_bytes(""));
+    TRAFMAT_TRY(finish_file());
+  }
+  if (manifest_.feature_version() >= kBackupIdentityVersion) {
+    manifest_.mutable_audit_files()->Assign(files_.begin(), files_.end());
+  } else {
+    manifest_.set_audit_sha256(files_.front());
+  }
+  return sync_directory(partial_path_.parent_path());
+}
+
+Status AuditWriter::write_bytes(std::string_view bytes) {
+  if (output_.get() < 0) {
+    TRAFMAT_TRY(make_directories(partial_path_.parent_path()));
+    TRAFMAT_ASSIGN(output_, open_file(partial_path_, O_WRONLY | O_CREAT | O_TRUNC));
+  }
+  hasher_.add_bytes(bytes);
+  file_bytes_ += bytes.size();
+  return write_all(output_.get(), as_byte_span(bytes));
+}
+
+Status AuditWriter::finish_file() {
+  const FileDescriptor output = std::move(output_);
+  const std::uint64_t byte_count = std::exchange(file_bytes_, 0);
+  const std::string& sha256 = files_.emplace_back(hasher_.finish_digest());
+  if (read_audit_file(directory_, sha256)) {
+    ::unlink(partial_path_.c_str());
+    return {};
+  }
+  saved_bytes_ += byte_count;
+  return save_partial_file(output, partial_path_, directory_.get_audit_path(sha256));
+}
+
+}  // namespace trafmat

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <openssl/evp.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/file.h"
+#include "server/backup/backup_directory.h"
+
+// The audit records of a backup, in files that are named by their SHA-256. Memory use is constant.
+namespace trafmat {
+
+class Sha256Hasher {
+ public:
+  Sha256Hasher();
+
+  void add_bytes(std::string_view bytes);
+  // Returns the digest in hexadecimal, and begins another one.
+  [[nodiscard]] std::string finish_digest();
+
+ private:
+  std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context_;
+};
+
+// Returns the SHA-256 of each audit file of `manifest`.
+[[nodiscard]] std::vector<std::string> list_audit_files(const wire::BackupManifest& manifest);
+
+// Passes consecutive parts of the file to `visit`, if that is set. Fails, naming the file, unless
+// it has `sha256`. Blocking.
+Status read_audit_file(const BackupDirectory& directory, const std::string& sha256,
+                       const std::function<Status(std::string_view)>& visit = {});
+
+// Saves a stream of audit records. The records themselves determine where a file ends, so a later
+// stream with further records shares most files. Blocking.
+class AuditWriter {
+ public:
+  // Writes one file if the format of `manifest` names only one.
+  AuditWriter(const BackupDirectory& directory, wire::BackupManifest& manifest);
+
+  // `part` may end inside a record.
+  Status append_part(std::string_view part);
+  // Makes all files durable, and names them in the manifest.
+  Status finish_stream();
+
+  // Excludes the files that the directory already had.
+  [[nodiscard]] std::uint64_t get_saved_bytes() const { return saved_bytes_; }
+
+ private:
+  Status write_bytes(std::string_view bytes);
+  Status finish_file();
+
+  const BackupDirectory& directory_;
+  wire::BackupManifest& manifest_;
+  std::filesystem::path partial_path_;
+  FileDescriptor output_;
+  Sha256Hasher hasher_;
+  std::string line_;  // Not written yet.
+  std::uint64_t file_bytes_ = 0;
+  std::uint64_t saved_bytes_ = 0;
+  std::vector<std::string> files_;
+};
+
+}  // namespace trafmat
