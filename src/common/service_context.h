@@ -30,6 +30,7 @@ struct ServiceContext {
   // Workers stop first because their jobs refer to the frames of suspended coroutines.
   void stop() {
     workers.stop();
+    handshake_workers.stop();
     runtime.stop();
   }
 
@@ -39,6 +40,9 @@ struct ServiceContext {
   EvaluationAdmission evaluations;
   Runtime runtime;
   WorkerPool workers;
+  // For the TLS handshakes of RPC connections. On `workers`, a busy node would accept none, and be
+  // marked down.
+  WorkerPool handshake_workers{1, "handshake"};
 };
 
 }  // namespace trafmat

@@ -43,9 +43,10 @@ struct RpcClient::State {
     return connection;
   }
 
-  static void close_connections(const ConnectionMap& connections, const Error& reason) {
+  static void close_connections(const ConnectionMap& connections, const Error& reason,
+                                std::optional<TrafficClass> kept_class = std::nullopt) {
     for (const auto& [key, entry] : connections) {
-      if (const auto connection = entry.lock()) {
+      if (const auto connection = entry.lock(); connection && key.first != kept_class) {
         connection->disconnect(reason);
       }
     }
@@ -81,9 +82,10 @@ Task<Result<RpcPayload>> RpcClient::send_request(const std::string& address,
   return wait_for_response(response);
 }
 
-void RpcClient::disconnect(const std::string& address, const Error& reason) {
+void RpcClient::disconnect(const std::string& address, const Error& reason,
+                           std::optional<TrafficClass> kept_class) {
   const std::lock_guard lock(state_->mutex);
-  State::close_connections(state_->connections_by_address[address], reason);
+  State::close_connections(state_->connections_by_address[address], reason, kept_class);
 }
 
 std::size_t RpcClient::get_connection_count() const {

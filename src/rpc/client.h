@@ -76,8 +76,10 @@ class RpcClient {
         send_request(address, method.name, method.traffic_class, std::move(payload), options));
   }
 
-  // Closes the connections to `address`. Their pending calls fail with `reason`.
-  void disconnect(const std::string& address, const Error& reason);
+  // Closes the connections to `address`, except those of `kept_class`. Their pending calls fail
+  // with `reason`.
+  void disconnect(const std::string& address, const Error& reason,
+                  std::optional<TrafficClass> kept_class = std::nullopt);
 
   [[nodiscard]] std::size_t get_connection_count() const;
 

@@ -220,7 +220,7 @@ struct RpcServer::State {
     }
     std::optional<Result<AcceptedClient>> client;
     if (co_await stream.accept_tls(tls, kHandshakeTimeout, /*request_certificate=*/true,
-                                   &context.workers)) {
+                                   &context.handshake_workers)) {
       const StreamTimeout timeout(stream, kHandshakeTimeout);
       client = co_await receive_hello(&stream, &config, cluster_id);
     }

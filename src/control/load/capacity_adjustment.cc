@@ -23,6 +23,9 @@ constexpr RatioLimits kShortUpperLimits{1.35, 1.25};
 constexpr RatioLimits kLongUpperLimits{1.24, 1.13};
 constexpr RatioLimits kShortLowerLimits{0, 0.8};
 constexpr RatioLimits kLongLowerLimits{0.78, 0.9};
+// The same for the utilization itself, divided by busy_utilization.
+constexpr RatioLimits kShortBusyLimits{1.1, 1};
+constexpr RatioLimits kLongBusyLimits{1, 0.85};
 // Bounds the work of one move. Only the busiest nodes are relieved.
 constexpr double kMaxRelievedTileCount = kTileCount / 16.0;
 
@@ -43,14 +46,15 @@ using Divisors = std::map<NodeId, double>;  // By which the nodes' tile counts s
 Divisors select_relieved_nodes(const std::vector<NodeInfo*>& owners,
                                const std::map<NodeId, double>& tile_counts,
                                const LoadWindow& window, RatioLimits limits,
-                               double busy_utilization) {
+                               RatioLimits busy_limits, double busy_utilization) {
   std::vector<std::pair<double, NodeId>> candidates;
   bool is_triggered = false;
   for (const NodeInfo* node : owners) {
-    if (node->capacity_percent > kMinCapacityPercent &&
-        window.get_value(node->id).get_low() > busy_utilization) {
+    const double busy_ratio = window.get_value(node->id).get_low() / busy_utilization;
+    if (node->capacity_percent > kMinCapacityPercent && busy_ratio > busy_limits.tolerance) {
       const LoadEstimate ratio = window.get_ratio_to_mean(node->id);
-      is_triggered = is_triggered || ratio.get_low() > limits.trigger;
+      is_triggered =
+          is_triggered || (busy_ratio > busy_limits.trigger && ratio.get_low() > limits.trigger);
       if (ratio.get_low() > limits.tolerance) {
         candidates.emplace_back(ratio.get_mean(), node->id);
       }
@@ -164,11 +168,11 @@ void adjust_capacities(std::span<const LoadSample> samples, double busy_utilizat
     }
   }
 
-  Divisors divisors =
-      select_relieved_nodes(owners, tile_counts, long_window, kLongUpperLimits, busy_utilization);
+  Divisors divisors = select_relieved_nodes(owners, tile_counts, long_window, kLongUpperLimits,
+                                            kLongBusyLimits, busy_utilization);
   if (divisors.empty()) {
     divisors = select_relieved_nodes(owners, tile_counts, short_window, kShortUpperLimits,
-                                     busy_utilization);
+                                     kShortBusyLimits, busy_utilization);
   }
   Divisors raises =
       long_window.is_full()

@@ -8,7 +8,7 @@ namespace trafmat {
 namespace {
 
 // A network counts as half utilized at this delivery time, as a queue with this service time would.
-constexpr double kHalfUtilizedDeliverySeconds = 0.1;
+constexpr double kHalfUtilizedDeliverySeconds = 0.085;
 // With fewer peers, the median does not tell which end is slow.
 constexpr std::size_t kMinDeliveryPeerCount = 3;
 // The deliveries of a slow sender can differ by this factor although their receivers do not.

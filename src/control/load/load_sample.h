@@ -10,6 +10,11 @@
 
 namespace trafmat {
 
+struct WorkerLoad {
+  double utilization = 0;  // The share of the time for which the workers had jobs.
+  double cpu_rate = 0;     // The processors that they used.
+};
+
 // The load of a cluster during one interval. A missing entry means 0.
 struct LoadSample {
   // The share of the time for which each node's workers had jobs. It rises with the node's roles,
@@ -23,6 +28,7 @@ struct LoadSample {
   std::set<NodeId> failed_spill_nodes;  // They could not write or read a spill file.
   std::set<NodeId> writable_nodes;      // Their disks work and have free space.
   bool is_recovering = false;  // A node rebuilds tiles, so a part of the load is temporary.
+  std::map<NodeId, WorkerLoad> worker_loads;  // Of the nodes that have reported both values.
 };
 
 // The mean round-trip time in seconds of the deliveries from a leader to a tile owner.
@@ -44,7 +50,8 @@ using DeliveryTimes = std::map<std::pair<NodeId, NodeId>, double>;
 void add_delivery_times(const DeliveryTimes& times, const DeliveryTimes& latest_times,
                         LoadSample& sample);
 
-// Returns the sample of the whole time of the non-empty `samples`, without delays.
+// Returns the sample of the whole time of the non-empty `samples`, without delays and
+// worker_loads.
 [[nodiscard]] LoadSample average_samples(std::span<const LoadSample> samples);
 
 // Returns the lower median. Requires a value.

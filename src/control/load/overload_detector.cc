@@ -18,8 +18,13 @@ namespace {
 constexpr double kMinLateSeconds = 0.4;
 constexpr double kLateRatio = 4;
 constexpr Duration kMinLateTime = std::chrono::milliseconds(750);
-// The nodes of a busy cluster could not carry a further share, so a node keeps it up to this delay.
+// The work of a busy node, or of any node in a busy cluster, would make its successors as late, so
+// it keeps its roles up to this delay.
 constexpr double kMinBusyLateSeconds = 3;
+// A slow node loses its roles, whatever else is happening, once it has either of these. Its workers
+// are not saturated if its event loops are the limit.
+constexpr double kMinSlowLateSeconds = 0.15;
+constexpr double kMinSlowUtilization = 0.5;
 
 // Senders keep the queue of a saturated link near SendWindow::kTargetDelay and hold back the rest,
 // so a link delay stays small however long transfers wait. A link is congested while its delay has
@@ -35,13 +40,13 @@ constexpr std::size_t kNodesPerOverloadedNode = 4;
 // An idle node shows no delay, so only giving it roles again can tell whether it has recovered.
 constexpr Duration kMinHoldTime = std::chrono::seconds(30);
 constexpr Duration kMaxHoldTime = std::chrono::minutes(16);
-// Taking over a node's roles makes others late, so none is overloaded for this long. The time
-// doubles while overloads follow each other, as when a feed is too fast for any leader.
+// Taking over a node's roles makes others late, so only slow ones are overloaded for this long. The
+// time doubles while overloads follow each other, as when a feed is too fast for any leader.
 constexpr Duration kMinCooldown = std::chrono::seconds(5);
 constexpr Duration kMaxCooldown = std::chrono::seconds(160);
 // Of 50 machines with 8 nodes each, three have been slow at once.
 constexpr std::size_t kNodesPerLocalFailure = 16;
-// A successor that is still late after this long is slow itself.
+// A rebuild excuses a delay for this long, because the late node may be what prolongs it.
 constexpr Duration kMaxTakeoverTime = std::chrono::seconds(15);
 
 double get_or_zero(const std::map<NodeId, double>& values, NodeId node) {
@@ -76,7 +81,38 @@ bool can_majority_spill(const LoadSample& sample, const std::vector<NodeId>& own
   return 2 * writable_count > owners.size();
 }
 
+bool is_slow_and_loaded(const LoadSample& sample, NodeId id, ProcessorState state) {
+  return state == ProcessorState::kSlow &&
+         (get_or_zero(sample.delays, id) >= kMinSlowLateSeconds ||
+          get_or_zero(sample.utilizations, id) >= kMinSlowUtilization);
+}
+
+bool try_overload_node(NodeId id, Placement& placement) {
+  const std::size_t overloaded_count =
+      std::ranges::count_if(placement.nodes, &NodeInfo::is_overloaded);
+  if (overloaded_count * kNodesPerOverloadedNode >=
+      list_tile_owners(placement).size() + overloaded_count) {
+    return false;
+  }
+  NodeInfo& info = *placement.find_node(id);
+  info.is_overloaded = true;
+  info.capacity_percent = std::lround(kMinCapacityPercent);
+  return true;
+}
+
 }  // namespace
+
+std::vector<NodeId> list_publisher_check_nodes(const Placement& placement) {
+  constexpr std::size_t kMaxNodeCount = 5;
+  std::vector<NodeId> nodes = list_tile_owners(placement);
+  const auto publisher = std::ranges::find(nodes, placement.publisher);
+  if (publisher == nodes.end() || nodes.size() < 2) {
+    return {};
+  }
+  std::ranges::rotate(nodes, publisher);
+  nodes.resize(std::min(nodes.size(), kMaxNodeCount));
+  return nodes;
+}
 
 bool are_failures_local(const Placement& placement) {
   const std::size_t failed_count = std::ranges::count_if(
@@ -88,24 +124,25 @@ bool are_failures_local(const Placement& placement) {
 void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
                                         Placement& placement) {
   update_cooldown(now, placement);
-  is_rebuilding_lost_tiles_ &= sample.is_recovering || now < cooldown_end_time_;
+  if (!sample.is_recovering && now >= cooldown_end_time_) {
+    rebuild_end_time_ = TimePoint::min();
+  }
   record_takeovers(now, placement);
   overloaded_count_ = release_nodes(now, placement);
-  std::vector<NodeId> owners = placement.get_eligible_nodes();
-  std::erase_if(owners, [&](NodeId id) { return placement.is_node_overloaded(id); });
+  std::vector<NodeId> owners = list_tile_owners(placement);
   if (owners.size() < 2) {
     return;
   }
   const bool is_busy = sort_values(sample.utilizations, owners)[owners.size() / 2] >
                        LoadController::kDefaultBusyUtilization;
-  const double max_delay = std::max(is_busy ? kMinBusyLateSeconds : kMinLateSeconds,
-                                    kLateRatio * find_upper_quartile(sample.delays, owners));
+  const double shared_delay = kLateRatio * find_upper_quartile(sample.delays, owners);
+  const std::map<NodeId, ProcessorState> states =
+      speeds_.classify_nodes(sample, placement, owners, now);
   const double max_link_delay = std::max(
       kRecoveredLinkSeconds, kCongestedRatio * find_upper_quartile(sample.link_delays, owners));
 
   std::ranges::sort(owners, std::greater(),
                     [&](NodeId id) { return std::pair(get_or_zero(sample.delays, id), id); });
-  std::size_t overloaded_count = overloaded_count_;
   bool are_local = are_failures_local(placement);
   for (const NodeId id : owners) {
     Node& node = nodes_[id];
@@ -113,8 +150,14 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
     // Copying tiles saturates the link of a healthy node too.
     const bool may_copy_tiles =
         is_affected && (sample.is_recovering || !placement.planned_tiles.empty());
-    const bool is_late = track_condition(get_or_zero(sample.delays, id) >= max_delay, now,
-                                         node.late_time) >= kMinLateTime;
+    const double delay = get_or_zero(sample.delays, id);
+    const bool is_slow = is_slow_and_loaded(sample, id, states.at(id));
+    const bool is_node_busy = states.at(id) == ProcessorState::kBusy;
+    const double max_delay =
+        std::max(is_busy || is_node_busy ? kMinBusyLateSeconds : kMinLateSeconds, shared_delay);
+    const bool is_late =
+        track_condition(delay >= max_delay && !(is_node_busy && sample.is_recovering), now,
+                        node.late_time) >= kMinLateTime;
     const double link_delay = get_or_zero(sample.link_delays, id);
     const bool is_above_start = link_delay >= kMinCongestedSeconds;
     const bool is_congested = track_condition(!may_copy_tiles && link_delay >= max_link_delay &&
@@ -125,17 +168,23 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
         sample.failed_spill_nodes.contains(id) && can_majority_spill(sample, owners);
     // Late nodes always wait for the cooldown. Overloads that follow each other leave the load
     // controller no samples, and then cause each other.
-    const bool is_protected = is_affected ? now < cooldown_end_time_ || is_rebuilding_lost_tiles_
+    const bool is_protected = is_affected ? now < std::max(cooldown_end_time_, rebuild_end_time_)
                                           : now < cooldown_end_time_ && !is_congested;
-    if ((((is_late || is_congested) && !is_protected) || lacks_disk) &&
-        overloaded_count * kNodesPerOverloadedNode < owners.size() + overloaded_count_) {
+    if ((is_slow || ((is_late || is_congested) && !is_protected) || lacks_disk) &&
+        try_overload_node(id, placement)) {
       start_overload(id, now);
-      ++overloaded_count;
-      NodeInfo& info = *placement.find_node(id);
-      info.is_overloaded = true;
-      info.capacity_percent = std::lround(kMinCapacityPercent);
       are_local = are_failures_local(placement);
     }
+  }
+}
+
+void OverloadDetector::check_publisher(const LoadSample& sample, TimePoint now,
+                                       Placement& placement) {
+  const NodeId id = placement.publisher;
+  const ProcessorState state =
+      speeds_.classify_nodes(sample, placement, list_publisher_check_nodes(placement), now).at(id);
+  if (is_slow_and_loaded(sample, id, state) && try_overload_node(id, placement)) {
+    start_overload(id, now);
   }
 }
 
@@ -145,12 +194,12 @@ void OverloadDetector::update_cooldown(TimePoint now, const Placement& placement
     const bool is_repeated = now < cooldown_end_time_ + (2 * cooldown_);
     cooldown_ = is_repeated ? std::clamp(2 * cooldown_, kMinCooldown, kMaxCooldown) : kMinCooldown;
     cooldown_end_time_ = now + cooldown_;
-    is_rebuilding_lost_tiles_ = true;
+    rebuild_end_time_ = now + kMaxTakeoverTime;
   }
   const std::size_t down_count = placement.nodes.size() - placement.get_up_nodes().size();
   if (down_count > std::exchange(down_count_, down_count)) {
     cooldown_end_time_ = std::max(cooldown_end_time_, now + kMinCooldown);
-    is_rebuilding_lost_tiles_ = true;
+    rebuild_end_time_ = now + kMaxTakeoverTime;
   }
 }
 

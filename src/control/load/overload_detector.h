@@ -6,6 +6,7 @@
 
 #include "common/clock.h"
 #include "control/load/load_sample.h"
+#include "control/load/speed_classifier.h"
 #include "control/placement/placement.h"
 
 namespace trafmat {
@@ -14,6 +15,10 @@ namespace trafmat {
 // only their successors. Some node of such a cluster is nearly always rebuilding, often because it
 // waits for a slow holder, so a rebuild must not postpone the relief of slow nodes.
 [[nodiscard]] bool are_failures_local(const Placement& placement);
+
+// A slow publisher would take seconds to relieve itself, so another node checks it too. Returns the
+// publisher, that node, and a few others to compare with, or nothing.
+[[nodiscard]] std::vector<NodeId> list_publisher_check_nodes(const Placement& placement);
 
 // Takes every role from a node that stays far slower than the others, and gives it a small share
 // again later. Hedges hide such a node from queries and writers, but cost more than its standbys'
@@ -24,6 +29,10 @@ class OverloadDetector {
   // gives a node that becomes overloaded the lowest capacity_percent. The caller then applies
   // assign_roles().
   void update_placement(const LoadSample& sample, TimePoint now, Placement& placement);
+
+  // Overloads only the publisher, and only if it is slow. `sample` is of the non-empty
+  // list_publisher_check_nodes().
+  void check_publisher(const LoadSample& sample, TimePoint now, Placement& placement);
 
  private:
   struct Node {
@@ -45,8 +54,9 @@ class OverloadDetector {
   void start_overload(NodeId id, TimePoint now);
 
   std::map<NodeId, Node> nodes_;
-  // A rebuild delays healthy nodes, and moving their tiles would start another one.
-  bool is_rebuilding_lost_tiles_ = false;
+  SpeedClassifier speeds_;
+  // Until then, the rebuild after a failure or an overload can explain a delay.
+  TimePoint rebuild_end_time_ = TimePoint::min();
   std::size_t down_count_ = 0;  // These two describe the previous placement.
   std::size_t overloaded_count_ = 0;
   Duration cooldown_{};  // Of the last overload.

@@ -38,7 +38,7 @@ PeerMonitor::PeerMonitor(const MemberContext& context, PlacementReplicator& repl
   });
   context_.server.register_handler(
       kPeerProbeMethod, context_.executor,
-      [this](const auto& request) { return handle_probe(request.message.target()); });
+      [this](const auto& request) { return handle_probe(request.message); });
 }
 
 void PeerMonitor::start() { spawn_task(context_.executor, run_timer()); }
@@ -161,8 +161,10 @@ Task<HeartbeatOutcome> PeerMonitor::exchange_heartbeat(NodeId node, Duration tim
 Task<ProbeOutcome> PeerMonitor::request_probe(NodeId witness, NodeId target) {
   wire::PeerProbeRequest request;
   request.set_target(target);
-  const auto response = co_await context_.peers.call(witness, kPeerProbeMethod, request,
-                                                     context_.config.failure_timeout);
+  // Whatever evidence extends this node's timeout applies to the witness too.
+  const Duration timeout = detector_.get_timeout(target);
+  request.set_timeout_ms(timeout / 2 / std::chrono::milliseconds(1));
+  const auto response = co_await context_.peers.call(witness, kPeerProbeMethod, request, timeout);
   if (!response.ok()) {
     co_return ProbeOutcome::kNoAnswer;
   }
@@ -190,8 +192,10 @@ Task<RpcResult<wire::PeerHeartbeatResponse>> PeerMonitor::handle_heartbeat(
   co_return response;
 }
 
-Task<RpcResult<wire::PeerProbeResponse>> PeerMonitor::handle_probe(NodeId target) {
-  const auto outcome = co_await exchange_heartbeat(target, context_.config.failure_timeout / 2);
+Task<RpcResult<wire::PeerProbeResponse>> PeerMonitor::handle_probe(wire::PeerProbeRequest request) {
+  const auto outcome = co_await exchange_heartbeat(
+      request.target(), std::max<Duration>(context_.config.failure_timeout / 2,
+                                           std::chrono::milliseconds(request.timeout_ms())));
   wire::PeerProbeResponse response;
   response.set_is_reachable(outcome == HeartbeatOutcome::kAnswered ||
                             outcome == HeartbeatOutcome::kAnsweredWithoutEtcd);

@@ -37,7 +37,7 @@ class PeerMonitor {
 
  private:
   Task<RpcResult<wire::PeerHeartbeatResponse>> handle_heartbeat(wire::PeerHeartbeatRequest request);
-  Task<RpcResult<wire::PeerProbeResponse>> handle_probe(NodeId target);
+  Task<RpcResult<wire::PeerProbeResponse>> handle_probe(wire::PeerProbeRequest request);
   Task<> run_timer();
   Task<> run_heartbeat(NodeId node);
   Task<> run_probe(IndirectProbe probe);

@@ -84,8 +84,9 @@ Rebalancer::Rebalancer(const MemberContext& context, PlacementReplicator& replic
       utilization_(context.metrics.get_gauge(
           "worker_utilization",
           "The share of the last load sample for which the workers had jobs.")) {
-  context_.server.register_handler(kNodeLoadMethod, context_.executor,
-                                   [this](const auto&) { return measure_load(); });
+  context_.server.register_handler(kNodeLoadMethod, context_.executor, [this](const auto& request) {
+    return measure_load(request.message.is_for_publisher_check());
+  });
   context_.server.register_handler(kPreparedTilesMethod,
                                    [this](const auto&) { return get_prepared_tiles(); });
 }
@@ -130,14 +131,15 @@ void Rebalancer::set_prepared_tiles(const TileSet& tiles) {
   prepared_tiles_ = tiles;
 }
 
-Task<RpcResult<wire::NodeLoadResponse>> Rebalancer::measure_load() {
+wire::NodeLoadResponse Rebalancer::measure_workers(WorkerTimes& previous) {
   const TimePoint now = Clock::now();
   const double seconds =
-      to_seconds(std::max<Duration>(now - std::exchange(measurement_time_, now), 1ms));
-  const double busy_seconds = take_increase(busy_time_, workers_.get_busy_time());
-  const double cpu_seconds = take_increase(cpu_time_, workers_.get_cpu_time(Priority::kIngest) +
-                                                          workers_.get_cpu_time(Priority::kMerge) +
-                                                          workers_.get_cpu_time(Priority::kQuery));
+      to_seconds(std::max<Duration>(now - std::exchange(previous.time, now), 1ms));
+  const double busy_seconds = take_increase(previous.busy_time, workers_.get_busy_time());
+  const double cpu_seconds =
+      take_increase(previous.cpu_time, workers_.get_cpu_time(Priority::kIngest) +
+                                           workers_.get_cpu_time(Priority::kMerge) +
+                                           workers_.get_cpu_time(Priority::kQuery));
   // Queries also wait behind an analyst's costly request, so their delay counts only as far as the
   // workers lacked processors.
   const double thread_seconds = busy_seconds * static_cast<double>(workers_.get_thread_count());
@@ -145,15 +147,26 @@ Task<RpcResult<wire::NodeLoadResponse>> Rebalancer::measure_load() {
       thread_seconds > cpu_seconds ? 1 - (cpu_seconds / thread_seconds) : 0;
   wire::NodeLoadResponse response;
   response.set_utilization(busy_seconds / seconds);
-  response.set_is_recovering(is_recovering_);
-  response.set_has_failed_spill(has_failed_spill_.exchange(false));
-  response.set_frame_byte_rate(static_cast<double>(frame_bytes_.exchange(0)) / seconds);
-  response.set_has_writable_disk(has_writable_disk_);
+  response.set_worker_cpu_rate(cpu_seconds / seconds);
   response.set_queueing_seconds(std::max(
       to_seconds(std::max(
           {workers_.get_queueing_delay(Priority::kMerge), disk_delay_.load(), stall_time_})),
       starved_share *
           to_seconds(std::min(workers_.get_queueing_delay(Priority::kQuery), kMaxQueryDelay))));
+  return response;
+}
+
+Task<RpcResult<wire::NodeLoadResponse>> Rebalancer::measure_load(bool is_for_publisher_check) {
+  if (is_for_publisher_check) {
+    co_return measure_workers(publisher_check_times_);
+  }
+  const TimePoint now = Clock::now();
+  const double seconds = to_seconds(std::max<Duration>(now - sample_times_.time, 1ms));
+  wire::NodeLoadResponse response = measure_workers(sample_times_);
+  response.set_is_recovering(is_recovering_);
+  response.set_has_failed_spill(has_failed_spill_.exchange(false));
+  response.set_frame_byte_rate(static_cast<double>(frame_bytes_.exchange(0)) / seconds);
+  response.set_has_writable_disk(has_writable_disk_);
   utilization_.Set(response.utilization());
   for (const auto& [peer, delay] : monitor_.get_heartbeat_delays()) {
     (*response.mutable_heartbeat_delay_seconds())[peer] = delay;
@@ -204,9 +217,14 @@ Task<> Rebalancer::run_coordinator() {
     preparation_deadline = has_moves
                                ? std::min(preparation_deadline, Clock::now() + kPreparationTimeout)
                                : TimePoint::max();
+    const bool follows_load = context_.config.balance_interval > Duration::zero();
+    const std::vector<NodeId> check_nodes = list_publisher_check_nodes(*placement);
     Status status;
-    if (has_moves || (is_coordinator && context_.config.balance_interval > Duration::zero())) {
+    if (has_moves || (is_coordinator && follows_load)) {
       status = co_await run_interval(placement, preparation_deadline);
+    } else if (follows_load && placement->feature_version >= 5 && !check_nodes.empty() &&
+               check_nodes[1] == context_.config.node_id && context_.is_listed_up(*placement)) {
+      status = co_await check_publisher(placement, check_nodes);
     } else {
       co_await context_.placements.wait_for_placement(placement->version, TimePoint::max());
     }
@@ -234,9 +252,10 @@ Task<Status> Rebalancer::run_interval(PlacementPtr placement, TimePoint preparat
   if (context_.placements.get_placement() != placement) {
     co_return Status{};
   }
-  TRAFMAT_CO_ASSIGN(LoadSample sample, co_await collect_sample(placement));
+  TRAFMAT_CO_ASSIGN(LoadSample sample, co_await collect_sample(placement, placement->get_up_nodes(),
+                                                               /*is_for_publisher_check=*/false));
   Placement edited = *placement;
-  if (is_move_due && (!sample.is_recovering || are_failures_local(*placement) ||
+  if (is_move_due && (!has_blocking_rebuild(*placement) || are_failures_local(*placement) ||
                       Clock::now() >= get_recovery_deadline(*placement, preparation_deadline))) {
     spdlog::info("moving tile_count={}", placement->planned_tiles.size());
     apply_planned_moves(edited);
@@ -251,9 +270,39 @@ Task<Status> Rebalancer::run_interval(PlacementPtr placement, TimePoint preparat
   co_return co_await commit_placement(std::move(edited));
 }
 
+Task<Status> Rebalancer::check_publisher(PlacementPtr placement, std::vector<NodeId> nodes) {
+  const TimePoint end_time =
+      Clock::now() + (context_.config.balance_interval / kSamplesPerBalanceInterval);
+  TRAFMAT_CO_ASSIGN(const LoadSample sample,
+                    co_await collect_sample(placement, std::move(nodes),
+                                            /*is_for_publisher_check=*/true));
+  Placement edited = *placement;
+  overloads_.check_publisher(sample, Clock::now(), edited);
+  if (edited == *placement) {
+    co_await context_.placements.wait_for_placement(placement->version, end_time);
+    co_return Status{};
+  }
+  log_adjustments(*placement, edited);
+  co_return co_await commit_placement(std::move(edited));
+}
+
+// A move never waits for the rebuild of a node that it relieves, which would prolong that rebuild.
+bool Rebalancer::has_blocking_rebuild(const Placement& placement) const {
+  std::set<NodeId> donors;
+  for (const auto& [tile, receiver] : placement.planned_tiles) {
+    donors.insert(placement.tile_owners[tile]);
+  }
+  return std::ranges::any_of(latest_loads_, [&](const auto& entry) {
+    const NodeInfo* const node = placement.find_node(entry.first);
+    const bool is_relieved = donors.contains(entry.first) && node->capacity_percent < 100;
+    return entry.second.is_recovering() && !is_relieved;
+  });
+}
+
 void Rebalancer::follow_load(LoadSample sample, Placement& placement) {
   overloads_.update_placement(sample, Clock::now(), placement);
   rows_.adjust_placement(sample.frame_byte_rate, sample.is_recovering, Clock::now(), placement);
+  exclude_recovery_work(placement, sample);
   sample.is_recovering = sample.is_recovering && !are_failures_local(placement);
   samples_.push_back(std::move(sample));
   if (samples_.size() == kSamplesPerBalanceInterval ||
@@ -290,8 +339,11 @@ Task<bool> Rebalancer::check_prepared(NodeId receiver, TileSet tiles) {
   co_return prepared_tiles.ok() && (tiles & ~*prepared_tiles).none();
 }
 
-Task<Result<LoadSample>> Rebalancer::collect_sample(PlacementPtr placement) {
-  const std::vector<NodeId> nodes = placement->get_up_nodes();
+Task<Result<LoadSample>> Rebalancer::collect_sample(PlacementPtr placement,
+                                                    std::vector<NodeId> nodes,
+                                                    bool is_for_publisher_check) {
+  wire::NodeLoadRequest request;
+  request.set_is_for_publisher_check(is_for_publisher_check);
   const TimePoint start_time = Clock::now();
   std::erase_if(polls_, [&](const auto& entry) {
     return start_time - entry.second.start_time > kPollTimeout ||
@@ -300,9 +352,8 @@ Task<Result<LoadSample>> Rebalancer::collect_sample(PlacementPtr placement) {
   for (const NodeId node : nodes) {
     if (!polls_.contains(node)) {
       polls_[node] = {start_time,
-                      start_task(context_.executor,
-                                 context_.peers.call(node, kNodeLoadMethod, wire::NodeLoadRequest(),
-                                                     kPollTimeout))};
+                      start_task(context_.executor, context_.peers.call(node, kNodeLoadMethod,
+                                                                        request, kPollTimeout))};
     }
   }
   LoadSample sample;
@@ -323,6 +374,10 @@ Task<Result<LoadSample>> Rebalancer::collect_sample(PlacementPtr placement) {
     }
     sample.delays[node] = response.message.queueing_seconds();
     sample.utilizations[node] = response.message.utilization();
+    if (response.message.has_worker_cpu_rate()) {
+      sample.worker_loads[node] = {response.message.utilization(),
+                                   response.message.worker_cpu_rate()};
+    }
     for (const auto& [feed, byte_rate] : response.message.feed_byte_rates()) {
       sample.feed_byte_rates[feed] += byte_rate;
     }

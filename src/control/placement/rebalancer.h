@@ -42,7 +42,7 @@ class Rebalancer {
   void set_prepared_tiles(const TileSet& tiles);
 
  private:
-  // The requests to one tile owner since measurement_time_.
+  // The requests to one tile owner since the last sample.
   struct Deliveries {
     Duration total_time{};
     std::int64_t count = 0;
@@ -51,12 +51,20 @@ class Rebalancer {
     std::int64_t frame_count = 0;
   };
 
+  // The workers' counters at the previous measurement.
+  struct WorkerTimes {
+    TimePoint time = Clock::now();
+    Duration busy_time{};
+    Duration cpu_time{};
+  };
+
   struct Poll {
     TimePoint start_time;
     Future<RpcResult<wire::NodeLoadResponse>> response;
   };
 
-  Task<RpcResult<wire::NodeLoadResponse>> measure_load();
+  Task<RpcResult<wire::NodeLoadResponse>> measure_load(bool is_for_publisher_check);
+  wire::NodeLoadResponse measure_workers(WorkerTimes& previous);
   Task<RpcResult<wire::PreparedTilesResponse>> get_prepared_tiles();
 
   Task<> measure_stalls();
@@ -67,8 +75,11 @@ class Rebalancer {
   // Returns false at `deadline`, or if `placement` is replaced.
   Task<bool> wait_for_receivers(PlacementPtr placement, TimePoint deadline);
   Task<bool> check_prepared(NodeId receiver, TileSet tiles);
-  Task<Result<LoadSample>> collect_sample(PlacementPtr placement);
+  Task<Status> check_publisher(PlacementPtr placement, std::vector<NodeId> nodes);
+  Task<Result<LoadSample>> collect_sample(PlacementPtr placement, std::vector<NodeId> nodes,
+                                          bool is_for_publisher_check);
   [[nodiscard]] DeliveryTimes get_heartbeat_delays() const;
+  [[nodiscard]] bool has_blocking_rebuild(const Placement& placement) const;
   void follow_load(LoadSample sample, Placement& placement);
   // Does nothing if the version from which `edited` was copied has been replaced.
   Task<Status> commit_placement(Placement edited);
@@ -81,8 +92,8 @@ class Rebalancer {
   std::atomic<bool> is_recovering_ = false;
   std::atomic<Duration> disk_delay_ = Duration::zero();
   std::atomic<bool> has_writable_disk_ = false;
-  std::atomic<bool> has_failed_spill_ = false;  // Since measurement_time_.
-  std::atomic<std::size_t> frame_bytes_ = 0;    // Since measurement_time_.
+  std::atomic<bool> has_failed_spill_ = false;  // Since the last sample.
+  std::atomic<std::size_t> frame_bytes_ = 0;    // Since the last sample.
   OverloadDetector overloads_;
   RowController rows_;
   LoadController controller_;
@@ -90,14 +101,12 @@ class Rebalancer {
   std::vector<LoadSample> samples_;      // Of the current balance interval.
   DeliveryTimes latest_delivery_times_;  // Of each pair of nodes that are up.
   std::map<NodeId, wire::NodeLoadResponse> latest_loads_;  // Of each node that is up.
-  TimePoint measurement_time_ = Clock::now();
   Duration stall_time_{};  // For how long every timer of measure_stalls has been late.
-  // Of the workers, at measurement_time_.
-  Duration busy_time_{};
-  Duration cpu_time_{};
+  WorkerTimes sample_times_;
+  WorkerTimes publisher_check_times_;
 
   std::mutex mutex_;                          // Guards the following members.
-  std::map<FeedId, std::size_t> feed_bytes_;  // Since measurement_time_.
+  std::map<FeedId, std::size_t> feed_bytes_;  // Since the last sample.
   std::map<NodeId, Deliveries> deliveries_;
   TileSet prepared_tiles_ = get_all_tiles();
 };

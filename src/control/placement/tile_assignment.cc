@@ -166,17 +166,28 @@ bool balance_within_cells(const Group& owners, double tolerance) {
 }
 
 // Returning a displaced tile restores the tile sets with which the nodes built their older layers.
-// An overloaded node returns with a fraction of its share, so most of its tiles would move twice.
+// A node that returns with a fraction of its share gets none, because most would move twice.
 void update_displaced_tiles(Placement& placement) {
+  constexpr std::uint64_t kMaxReturnedShareCount = 2;
   for (std::uint32_t tile = 0; tile < kTileCount; ++tile) {
-    if (!placement.is_node_up(placement.tile_owners[tile])) {
+    if (!placement.is_node_responsive(placement.tile_owners[tile])) {
       placement.displaced_tiles.try_emplace(tile, placement.tile_owners[tile]);
     }
+  }
+  std::map<NodeId, std::uint64_t> displaced_counts;
+  for (const auto& [tile, owner] : placement.displaced_tiles) {
+    ++displaced_counts[owner];
+  }
+  std::uint64_t total_capacity = 0;
+  for (const NodeInfo& node : placement.nodes) {
+    total_capacity += node.is_eligible() && !node.is_overloaded ? node.get_capacity() : 0;
   }
   std::erase_if(placement.displaced_tiles, [&](const auto& entry) {
     const NodeInfo* owner = placement.find_node(entry.second);
     const bool has_returned = placement.is_node_responsive(entry.second);
-    if (has_returned && !owner->is_draining) {
+    if (has_returned && !owner->is_draining &&
+        displaced_counts.at(owner->id) * total_capacity <=
+            kMaxReturnedShareCount * kTileCount * owner->get_capacity()) {
       placement.planned_tiles[entry.first] = owner->id;
     }
     return owner == nullptr || has_returned || owner->is_draining;

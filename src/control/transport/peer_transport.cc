@@ -160,7 +160,8 @@ void PeerTransport::close_obsolete_connections(const Placement& previous,
     } else if (!node.is_overloaded && current.is_node_overloaded(node.id)) {
       // Its queues are long, and the callers' retries go to the nodes that take its roles.
       client_.disconnect(node.rpc_address,
-                         make_error(ErrorCode::kUnavailable, "node={} is overloaded", node.id));
+                         make_error(ErrorCode::kUnavailable, "node={} is overloaded", node.id),
+                         TrafficClass::kMembership);
     }
   }
 }

@@ -103,10 +103,8 @@ PlacementPtr LayerCatalog::find_cut_holders(const Placement& current, const Cut&
         continue;
       }
       placement = placement ? placement : std::make_shared<Placement>(current);
-      // An overloaded node has no other work left. Its standbys would compute short ranges from
-      // parity.
       if (current.is_process_up(holder.node, incarnation) &&
-          (!current.is_node_overloaded(holder.node) || is_below_level(cut, kPushLevel))) {
+          current.is_node_responsive(holder.node)) {
         for (const std::uint32_t tile : list_tiles(holder.tiles)) {
           placement->tile_owners[tile] = holder.node;
         }

@@ -77,6 +77,41 @@ void ClusterFaults::inject_crashes_and_zone_pause() {
   clients_.check_early_windows(3);
 }
 
+void ClusterFaults::inject_two_slow_nodes(TimePoint end_time) {
+  constexpr double kSlowShare = 0.02;
+  constexpr Duration kMaxReliefTime = 2s;
+  const NodeId node_count = nodes_.get_shape().node_count;
+  const auto first =
+      clients_.fetch_status(0, 1s).at_pointer("/publisher/leader").to_number<NodeId>();
+  const TimePoint start_time = Clock::now();
+  const std::map<NodeId, TimePoint> fault_times = {{first, start_time + 4s},
+                                                   {(first + 2) % node_count, start_time + 8s}};
+  for (TimePoint now = start_time; now < end_time; now += 1s) {
+    std::this_thread::sleep_until(now);
+    for (NodeId node = 0; node < node_count; ++node) {
+      const bool is_slow = fault_times.contains(node) && now >= fault_times.at(node);
+      const double share = static_cast<double>(random_.draw_integer(50, 100)) / 100;
+      nodes_.get_process(node).processor_share = is_slow ? kSlowShare : share;
+    }
+    std::this_thread::sleep_for(100ms);
+    const boost::json::value status = clients_.fetch_status((first + 3) % node_count, 10s);
+    for (const boost::json::value& entry : status.at("nodes").as_array()) {
+      const auto node = entry.at("id").to_number<NodeId>();
+      const auto* const tile_count = entry.as_object().if_contains("tiles");
+      const bool has_tiles = tile_count != nullptr && *tile_count != 0;
+      const auto fault = fault_times.find(node);
+      simulator_.check_condition(fault == fault_times.end() || now < fault->second
+                                     ? has_tiles
+                                     : !has_tiles || now < fault->second + kMaxReliefTime,
+                                 "node={} has_tiles={} after {} s", node, has_tiles,
+                                 to_seconds(now - start_time));
+    }
+  }
+  for (NodeId node = 0; node < node_count; ++node) {
+    nodes_.get_process(node).processor_share.reset();
+  }
+}
+
 // Returns one node, the publisher's node or a zone.
 std::vector<NodeId> ClusterFaults::draw_nodes() {
   const ClusterShape& shape = nodes_.get_shape();

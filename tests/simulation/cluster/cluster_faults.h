@@ -26,6 +26,11 @@ class ClusterFaults {
   // Crashes two nodes, and then pauses zone 0, which leaves some groups of parts unreadable.
   void inject_crashes_and_zone_pause();
 
+  // Until `end_time`, gives every node a random share of a processor that changes each second. Two
+  // nodes, of which the first is the publisher's, get far less from 4 s apart.
+  // Records as a violation if one keeps its tiles for over 2 s, or another node loses all of its.
+  void inject_two_slow_nodes(TimePoint end_time);
+
   [[nodiscard]] bool have_all_ended() const { return running_count_ == 0; }
 
  private:

@@ -104,6 +104,8 @@ ClusterShape draw_shape(Simulator& simulator, bool has_cells) {
   clients.start(options.packets_per_second, end_time);
   if (options.has_crashes_and_zone_pause) {
     faults.inject_crashes_and_zone_pause();
+  } else if (options.has_two_slow_nodes) {
+    faults.inject_two_slow_nodes(end_time);
   } else if (options.has_overlapping_faults) {
     faults.inject_faults(end_time - 1s, options.has_link_and_disk_faults);
   } else {

@@ -18,6 +18,7 @@ struct ClusterSimulationOptions {
   bool has_overlapping_faults = true;
   bool has_link_and_disk_faults = true;     // Among the overlapping ones.
   bool has_crashes_and_zone_pause = false;  // Instead of random faults.
+  bool has_two_slow_nodes = false;          // Likewise.
 };
 
 struct ClusterSimulationOutcome {

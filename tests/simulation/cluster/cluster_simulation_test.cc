@@ -52,6 +52,18 @@ TEST(ClusterSimulationTest, OtherNodesRefuseNoQueryWhileOneNodeFails) {
   }
 }
 
+TEST(ClusterSimulationTest, TwoSlowNodesDelayNoQueryByThreeSeconds) {
+  for (const std::uint64_t seed : list_seeds(1)) {
+    ClusterSimulationOutcome outcome = run_checked_simulation(
+        {.seed = seed,
+         .shape = ClusterShape{.node_count = 8, .feed_count = 3, .memory_limit_bytes = 1 << 30},
+         .duration = 14s,
+         .has_two_slow_nodes = true});
+    EXPECT_EQ(outcome.counts["refusal"], 0) << "seed=" << seed;
+    EXPECT_LE(outcome.max_query_seconds, 3) << "seed=" << seed;
+  }
+}
+
 TEST(ClusterSimulationTest, SeedDeterminesEveryContextSwitch) {
   const auto compute_hash = [](std::uint64_t seed) {
     return run_checked_simulation({.seed = seed, .duration = 4s}).schedule_hash;

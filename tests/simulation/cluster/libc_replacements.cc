@@ -114,7 +114,8 @@ int clock_gettime(clockid_t clock, timespec* result) noexcept {
   Duration time = scheduler->get_time().time_since_epoch();
   if (clock == CLOCK_THREAD_CPUTIME_ID) {
     // A worker reads this clock after each job, which is what makes jobs take time.
-    time = Scheduler::get_thread().cpu_time += scheduler->spend_time(kMaxJobTime);
+    time = Scheduler::get_thread().cpu_time +=
+        scheduler->spend_cpu_time(kMaxJobTime, /*preempts_jobs=*/false);
   } else if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) {
     time += kWallClockOffset;
   }
@@ -138,7 +139,7 @@ int timerfd_create(int clock, int flags) noexcept {
 int epoll_wait(int descriptor, epoll_event* events, int max_count, int timeout_ms) {
   CALL_NATIVE_UNLESS_SCHEDULED(epoll_wait, descriptor, events, max_count, timeout_ms)
   if (timeout_ms == 0) {
-    scheduler->spend_time(20us);
+    scheduler->spend_cpu_time(20us, /*preempts_jobs=*/true);
   } else {
     scheduler->block_on_epoll(
         descriptor, timeout_ms < 0 ? TimePoint::max() : scheduler->get_time() + (timeout_ms * 1ms));

@@ -115,6 +115,18 @@ Duration Scheduler::spend_time(Duration max_duration) {
   return duration;
 }
 
+Duration Scheduler::spend_cpu_time(Duration max_duration, bool preempts_jobs) {
+  Process& process = *current_thread->process;
+  if (!process.processor_share) {
+    return spend_time(max_duration);
+  }
+  const Duration cpu_time = simulator_.draw_duration(max_duration);
+  const auto run_time = std::chrono::duration_cast<Duration>(cpu_time / *process.processor_share);
+  process.processor_free_time = std::max(process.processor_free_time, now_) + run_time;
+  block_thread(this, preempts_jobs ? now_ + run_time : process.processor_free_time);
+  return cpu_time;
+}
+
 Scheduler::Thread& Scheduler::take_next_thread() {
   std::array<epoll_event, 256> events;
   const int event_count =

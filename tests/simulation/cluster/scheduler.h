@@ -20,6 +20,9 @@ struct Process {
   bool has_crashed = false;
   TimePoint paused_until;
   int delay_factor = 1;  // Multiplies every wake-up delay, job time and sync time.
+  // If set, its jobs and event handlers share this much of a processor, and handlers go first.
+  std::optional<double> processor_share;
+  TimePoint processor_free_time;  // When the work that has begun will end.
 };
 
 // Runs the threads of this program one at a time, in virtual time, in an order that depends only on
@@ -68,6 +71,9 @@ class Scheduler {
 
   // Blocks for a random time of up to `max_duration`, times the process's delay_factor.
   Duration spend_time(Duration max_duration);
+
+  // Likewise, but also waits for the process's processor_share. Returns the CPU time.
+  Duration spend_cpu_time(Duration max_duration, bool preempts_jobs);
 
  private:
   explicit Scheduler(std::uint64_t seed);

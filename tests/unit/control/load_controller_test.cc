@@ -320,15 +320,15 @@ TEST(LoadControllerRandomTest, PlacementOfABusyClusterSettles) {
   }
 }
 
-// Expected to fail: one feed takes up to 90% of a node, and capacities still change after 400 s.
+// Expected to fail with cells: one feed takes up to 90% of a node, and capacities still change
+// after 400 s.
 TEST(LoadControllerRandomTest, PlacementOfABusyClusterOf400NodesSettles) {
-  for (const auto& [seed, max_cell_count] :
-       {std::pair<int, std::uint32_t>(40, kMaxNodeCount), {0, kDefaultMaxCellCount}}) {
-    LoadSimulation simulation =
-        run_random_disturbances(seed, kDefaultThreshold, 0.55, max_cell_count);
-    const bool is_stable = check_stable_placement(simulation);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stable), "is_stable");
-  }
+  LoadSimulation without_cells =
+      run_random_disturbances(40, kDefaultThreshold, 0.55, kMaxNodeCount);
+  EXPECT_TRUE(check_stable_placement(without_cells));
+  LoadSimulation with_cells = run_random_disturbances(0, kDefaultThreshold, 0.55);
+  const bool is_stable = check_stable_placement(with_cells);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stable), "is_stable");
 }
 
 }  // namespace

@@ -24,6 +24,10 @@ class OverloadDetectorTest : public testing::Test {
       sample.failed_spill_nodes = failed_spill_nodes_;
       sample.writable_nodes = writable_nodes_;
       sample.is_recovering = is_recovering_;
+      sample.worker_loads = worker_loads_;
+      for (const auto& [node, load] : worker_loads_) {
+        sample.utilizations[node] = load.utilization;
+      }
       std::erase_if(sample.delays,
                     [&](const auto& entry) { return placement_.is_node_overloaded(entry.first); });
       detector_.update_placement(sample, now_, placement_);
@@ -40,6 +44,7 @@ class OverloadDetectorTest : public testing::Test {
   std::map<NodeId, double> link_delays_;
   std::set<NodeId> failed_spill_nodes_;
   std::set<NodeId> writable_nodes_;
+  std::map<NodeId, WorkerLoad> worker_loads_;
   bool is_recovering_ = false;
   OverloadDetector detector_;
   TimePoint now_;
@@ -147,23 +152,124 @@ TEST_F(OverloadDetectorTest, NoNodeIsOverloadedJustAfterAFailureOrAnOverload) {
   EXPECT_THAT(run_for(250ms), ElementsAre(2, 15));
 }
 
-TEST_F(OverloadDetectorTest, NoNodeIsOverloadedUntilTheRebuildAfterAFailureEnds) {
+TEST_F(OverloadDetectorTest, RebuildAfterAFailureExcusesADelayFor15Seconds) {
   placement_.find_node(9)->is_up = false;
   is_recovering_ = true;
   delays_[2] = 1;
-  EXPECT_THAT(run_for(60s), IsEmpty());
-  is_recovering_ = false;
+  EXPECT_THAT(run_for(15s), IsEmpty());
   EXPECT_THAT(run_for(250ms), ElementsAre(2));
 }
 
-TEST_F(OverloadDetectorTest, NoNodeIsOverloadedUntilTheRebuildAfterAnOverloadEnds) {
+TEST_F(OverloadDetectorTest, RebuildAfterAnOverloadExcusesADelayUntilItEnds) {
   delays_[2] = 1;
   ASSERT_THAT(run_for(1s), ElementsAre(2));
   is_recovering_ = true;
   delays_[3] = 1;
-  EXPECT_THAT(run_for(20s), ElementsAre(2));
+  EXPECT_THAT(run_for(14s), ElementsAre(2));
   is_recovering_ = false;
   EXPECT_THAT(run_for(250ms), ElementsAre(2, 3));
+}
+
+// The nodes have 8 workers, and use two processors.
+class NodeSpeedTest : public OverloadDetectorTest {
+ protected:
+  static constexpr WorkerLoad kNormalLoad{.utilization = 0.35, .cpu_rate = 2};
+  static constexpr WorkerLoad kOneCoreLoad{.utilization = 1, .cpu_rate = 0.5};
+
+  NodeSpeedTest() {
+    set_all_loads(kNormalLoad);
+    run_for(1s);
+  }
+
+  void set_all_loads(WorkerLoad load) {
+    for (const NodeInfo& node : placement_.nodes) {
+      worker_loads_[node.id] = load;
+    }
+  }
+
+  void set_load(NodeId node, WorkerLoad load, double delay) {
+    worker_loads_[node] = load;
+    delays_[node] = delay;
+  }
+};
+
+TEST_F(NodeSpeedTest, SecondSlowNodeIsRelievedWithinASecondDuringItsOwnRebuild) {
+  set_load(2, kOneCoreLoad, 0.2);
+  ASSERT_THAT(run_for(750ms), ElementsAre(2));
+  is_recovering_ = true;
+  // The others wait for it, so it uses more CPU time than they do.
+  set_all_loads({.utilization = 0.03, .cpu_rate = 0.2});
+  set_load(3, kOneCoreLoad, 0.2);
+  EXPECT_THAT(run_for(750ms), ElementsAre(2, 3));
+}
+
+TEST_F(NodeSpeedTest, SlowNodeWhoseWorkQueuesOnItsLoopsIsRelieved) {
+  set_load(2, {.utilization = 0.6, .cpu_rate = 0.3}, 0);
+  EXPECT_THAT(run_for(750ms), ElementsAre(2));
+}
+
+TEST_F(NodeSpeedTest, LateSuccessorsAreNotRelievedInTurn) {
+  set_load(2, kOneCoreLoad, 0.2);
+  ASSERT_THAT(run_for(750ms), ElementsAre(2));
+  set_load(3, {.utilization = 1, .cpu_rate = 5}, 10);
+  set_load(4, {.utilization = 1, .cpu_rate = 2}, 10);    // It has lost half of its processors.
+  set_load(5, {.utilization = 0.5, .cpu_rate = 3}, 10);  // Its tile loop is the limit.
+  is_recovering_ = true;
+  EXPECT_THAT(run_for(28s), ElementsAre(2));
+  is_recovering_ = false;
+  EXPECT_THAT(run_for(500ms), ElementsAre(2));
+}
+
+TEST_F(NodeSpeedTest, SlowNodeThatKeepsUpOrRecoversKeepsItsRoles) {
+  set_load(2, {.utilization = 0.4, .cpu_rate = 0.2}, 0.1);
+  EXPECT_THAT(run_for(10s), IsEmpty());
+  for (int round = 0; round < 10; ++round) {
+    set_load(3, round % 2 == 0 ? kOneCoreLoad : kNormalLoad, 0.3);
+    EXPECT_THAT(run_for(500ms), IsEmpty());
+  }
+}
+
+TEST_F(NodeSpeedTest, NodeWithMoreWorkThanItsPeersHadIsNotSlow) {
+  set_all_loads({.utilization = 0.01, .cpu_rate = 0.08});
+  run_for(300s);
+  set_load(2, kOneCoreLoad, 2);
+  EXPECT_THAT(run_for(10s), IsEmpty());
+}
+
+TEST_F(NodeSpeedTest, LateResponsesDoNotHideALowSpeed) {
+  set_load(2, kOneCoreLoad, 0.3);
+  run_for(250ms);
+  worker_loads_.erase(2);
+  EXPECT_THAT(run_for(500ms), ElementsAre(2));
+}
+
+TEST_F(NodeSpeedTest, SecondNodeRelievesOnlyASlowPublisher) {
+  const std::vector<NodeId> nodes = list_publisher_check_nodes(placement_);
+  ASSERT_EQ(nodes.at(0), placement_.publisher);
+  set_load(nodes[0], kOneCoreLoad, 0.2);
+  set_load(nodes[2], kOneCoreLoad, 0.2);
+  for (const Duration time : {0ms, 250ms, 500ms}) {
+    EXPECT_FALSE(placement_.is_node_overloaded(nodes[0]));
+    detector_.check_publisher({.delays = delays_, .worker_loads = worker_loads_}, now_ + time,
+                              placement_);
+  }
+  EXPECT_TRUE(placement_.is_node_overloaded(nodes[0]));
+  EXPECT_FALSE(placement_.is_node_overloaded(nodes[2]));
+}
+
+TEST_F(NodeSpeedTest, UtilizationsDuringARebuildShowOnlyLowSpeeds) {
+  worker_loads_[3] = {.utilization = 1, .cpu_rate = 5};
+  worker_loads_[4] = {.utilization = 1, .cpu_rate = 2};
+  LoadSample sample{.is_recovering = true, .worker_loads = worker_loads_};
+  LoadSample partial = sample;
+  exclude_recovery_work(placement_, sample);
+  EXPECT_FALSE(sample.is_recovering);
+  EXPECT_DOUBLE_EQ(sample.utilizations[3], 0.4);
+  EXPECT_DOUBLE_EQ(sample.utilizations[4], 1);
+
+  partial.worker_loads.erase(7);
+  exclude_recovery_work(placement_, partial);
+  EXPECT_TRUE(partial.is_recovering);
 }
 
 class LargeClusterOverloadTest : public OverloadDetectorTest {

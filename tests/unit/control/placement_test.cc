@@ -210,6 +210,25 @@ TEST(PlacementTest, OverloadedNodeLosesEveryRoleAtOnceAndKeepsThemOnlyIfAlone) {
   EXPECT_EQ(placement.get_planned_tiles(node.id), tiles);
 }
 
+TEST(PlacementTest, OverloadMovesTheSameTilesAsAFailureAndReturnsOnlyANewShare) {
+  Placement overloaded = create_formed_placement(std::vector<std::uint32_t>(16, 100), 8);
+  Placement failed = overloaded;
+  failed.find_node(3)->is_up = false;
+  overloaded.find_node(3)->is_overloaded = true;
+  overloaded.find_node(3)->capacity_percent = 15;
+  assign_roles(failed);
+  assign_roles(overloaded);
+  EXPECT_EQ(overloaded.tile_owners, failed.tile_owners);
+  EXPECT_EQ(overloaded.tile_standbys, failed.tile_standbys);
+  EXPECT_EQ(overloaded.displaced_tiles, failed.displaced_tiles);
+  EXPECT_EQ(overloaded.planned_tiles, failed.planned_tiles);
+
+  overloaded.find_node(3)->is_overloaded = false;
+  assign_roles(overloaded);
+  EXPECT_TRUE(overloaded.displaced_tiles.empty());
+  EXPECT_NEAR(overloaded.get_planned_tiles(3).count(), 40, 1);
+}
+
 TEST(PlacementTest, NoRoleIsAssignedBeforeFormation) {
   Placement placement = create_initial_placement(4, 2);
   apply_node_join(placement, {.id = 0});

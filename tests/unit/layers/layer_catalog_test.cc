@@ -103,12 +103,13 @@ TEST_F(LayerCatalogTest, CutGoesToTheOwnersOfItsTimeWhileTheyHoldIt) {
   EXPECT_THAT(find_evaluators(22, 0), ElementsAre(2, 3));
 }
 
-TEST_F(LayerCatalogTest, OverloadedFormerOwnerEvaluatesOnlyWhatItsStandbysLack) {
+TEST_F(LayerCatalogTest, OverloadedFormerOwnerEvaluatesNothing) {
   placement_.nodes[0].is_overloaded = true;
   placement_.tile_owners.assign(kTileCount, 1);
   record_placement(10, 64);
-  EXPECT_THAT(find_evaluators(24, 0), ElementsAre(0, 0));
-  EXPECT_THAT(find_evaluators(25, 0), ElementsAre(1, 1));
+  for (const int level : {17, 24, 25}) {
+    EXPECT_THAT(find_evaluators(level, 0), ElementsAre(1, 1));
+  }
 }
 
 TEST_F(LayerCatalogTest, LostTilesOfASmallCutGoToOneOwnerThatVariesWithTheCut) {
