@@ -6,6 +6,7 @@
 
 #include "common/future.h"
 #include "control/cluster_methods.h"
+#include "control/membership/cluster_clock.h"
 #include "control/membership/membership.h"
 #include "control/membership/process_identity.h"
 #include "control/placement/log_handover.h"
@@ -65,6 +66,7 @@ struct ClusterView::State {
     PeerMonitor monitor{context, replicator};
     Membership membership{context, replicator, monitor};
     Rebalancer rebalancer;
+    ClusterClock clock{context};
   };
 
   Member& get_member() {
@@ -215,6 +217,7 @@ Task<Status> ClusterView::record_downgrade() {
 
 void ClusterView::start() {
   State::Member& member = state_->get_member();
+  member.clock.start();
   member.monitor.start();
   member.replicator.start(std::bind_front(&PeerMonitor::record_etcd_poll, &member.monitor));
   member.membership.start(
@@ -249,6 +252,10 @@ RpcServer& ClusterView::get_rpc_server() { return state_->server; }
 EtcdClient& ClusterView::get_etcd() { return state_->get_member().context.etcd; }
 EtcdHistory ClusterView::get_etcd_history() const {
   return state_->get_member().context.history_guard.get_history();
+}
+UnixMicros ClusterView::get_cluster_time() const { return state_->get_member().clock.get_time(); }
+bool ClusterView::is_cluster_time_confirmed() const {
+  return state_->get_member().clock.is_confirmed();
 }
 PlacementPtr ClusterView::get_placement() const { return state_->placements.get_placement(); }
 

@@ -75,6 +75,10 @@ class ClusterView {
   // The newest state of etcd that this process has seen.
   [[nodiscard]] EtcdHistory get_etcd_history() const;
 
+  // Every time that a node stores, or compares with a stored one, comes from this ClusterClock.
+  [[nodiscard]] UnixMicros get_cluster_time() const;
+  [[nodiscard]] bool is_cluster_time_confirmed() const;
+
   // Never null. Versions only increase, and some may be skipped.
   [[nodiscard]] PlacementPtr get_placement() const;
 

@@ -237,7 +237,11 @@ Status FeedLeader::try_append_frame(const wire::AppendFrameRequest& request,
     return make_error(ErrorCode::kOverloaded, "the tile owners lag behind feed {}",
                       writer_->get_log());
   }
-  LogRecord log_record = state_.make_record(request, record.frame, get_unix_micros());
+  if (!cluster_.is_cluster_time_confirmed()) {
+    return make_error(ErrorCode::kUnavailable, "node={} is comparing its clock with its peers'",
+                      cluster_.get_node_id());
+  }
+  LogRecord log_record = state_.make_record(request, record.frame, cluster_.get_cluster_time());
   log_record.metadata.part_bytes = record.part_bytes;
   log_record.payload = record.payload;
   TRAFMAT_ASSIGN(last_commit_, writer_->append(log_record));

@@ -44,15 +44,15 @@ std::string serialize_answer(const Answer& answer, const QueryOptions& options) 
 
 using CutSelector = std::variant<Selector, TimeRangeSelector>;
 
-Result<CutSelector> parse_cut_selector(const Parameters& parameters) {
+Result<CutSelector> parse_cut_selector(const Parameters& parameters, UnixMicros now) {
   CutSelector selector;
   if (!parameters.contains("level") && !has_time_range(parameters)) {
     return make_error(ErrorCode::kInvalidArgument, "parameter level or from is required");
   }
   if (has_time_range(parameters)) {
-    TRAFMAT_ASSIGN(selector, parse_time_range_selector(parameters, get_unix_micros()));
+    TRAFMAT_ASSIGN(selector, parse_time_range_selector(parameters, now));
   } else {
-    TRAFMAT_ASSIGN(selector, parse_selector(parameters, get_unix_micros()));
+    TRAFMAT_ASSIGN(selector, parse_selector(parameters, now));
   }
   return selector;
 }
@@ -204,7 +204,8 @@ Task<Result<SharedBytes>> QueryService::answer_query(Parameters parameters,
   TRAFMAT_CO_TRY(check_parameter_names(
       parameters, {"level", "index", "at", "from", "to", "feeds", "top", "metrics", "weight",
                    "group", "sources", "destinations", "exclude_sources", "exclude_destinations"}));
-  TRAFMAT_CO_ASSIGN(const CutSelector selector, parse_cut_selector(parameters));
+  TRAFMAT_CO_ASSIGN(const CutSelector selector,
+                    parse_cut_selector(parameters, state_->cluster_view.get_cluster_time()));
   TRAFMAT_CO_ASSIGN(const QueryOptions options, parse_query_options(parameters));
   const auto find_answer = [&](const auto& value) {
     return state_->find_answer(value, options, progress);
@@ -227,7 +228,7 @@ Task<Result<SharedBytes>> QueryService::answer_query(Parameters parameters,
 
 Task<Result<SharedBytes>> QueryService::answer_history(Parameters parameters) {
   TRAFMAT_CO_ASSIGN(const HistoryRequest request,
-                    parse_history_request(parameters, get_unix_micros()));
+                    parse_history_request(parameters, state_->cluster_view.get_cluster_time()));
   TRAFMAT_CO_ASSIGN(History history,
                     co_await run_on(state_->executor, state_->history.read_history(request)));
   co_return co_await state_->context.workers.run(Priority::kQuery, [&] {
@@ -237,8 +238,9 @@ Task<Result<SharedBytes>> QueryService::answer_history(Parameters parameters) {
 
 Task<Result<SharedBytes>> QueryService::answer_report(Parameters parameters) {
   const UnixMicros interval = state_->rollups.get_interval();
-  TRAFMAT_CO_ASSIGN(const ReportRequest request,
-                    parse_report_request(parameters, get_unix_micros(), interval));
+  TRAFMAT_CO_ASSIGN(
+      const ReportRequest request,
+      parse_report_request(parameters, state_->cluster_view.get_cluster_time(), interval));
   const Selector selector{.feeds = request.feeds};
   TRAFMAT_CO_TRY(co_await run_on(state_->executor, state_->resolver.check_feeds_exist(selector)));
   TRAFMAT_CO_ASSIGN(const RollupReport report,
@@ -250,7 +252,7 @@ Task<Result<SharedBytes>> QueryService::answer_report(Parameters parameters) {
 
 Task<Result<SharedBytes>> QueryService::follow_windows(Parameters parameters) {
   TRAFMAT_CO_ASSIGN(const FollowRequest request,
-                    parse_follow_request(parameters, get_unix_micros()));
+                    parse_follow_request(parameters, state_->cluster_view.get_cluster_time()));
   TRAFMAT_CO_ASSIGN(FollowedWindows followed,
                     co_await run_on(state_->executor, state_->follower.follow_windows(request)));
   co_return co_await state_->context.workers.run(Priority::kQuery, [&] {
@@ -260,7 +262,7 @@ Task<Result<SharedBytes>> QueryService::follow_windows(Parameters parameters) {
 
 Task<Result<SharedBytes>> QueryService::list_windows(Parameters parameters) {
   TRAFMAT_CO_ASSIGN(const WindowListRequest request,
-                    parse_window_list_request(parameters, get_unix_micros()));
+                    parse_window_list_request(parameters, state_->cluster_view.get_cluster_time()));
   TRAFMAT_CO_ASSIGN(
       const std::vector<FeedWindows> feeds,
       co_await run_on(state_->executor, collect_windows(request, state_->resolver, state_->logs,
@@ -274,7 +276,8 @@ bool QueryService::has_response_waiters() const { return state_->response_memory
 
 Task<Result<ResolvedCut>> QueryService::resolve_cut(Parameters parameters,
                                                     bool allows_mixed_rates) {
-  TRAFMAT_CO_ASSIGN(const CutSelector selector, parse_cut_selector(parameters));
+  TRAFMAT_CO_ASSIGN(const CutSelector selector,
+                    parse_cut_selector(parameters, state_->cluster_view.get_cluster_time()));
   const auto resolve_selector = [this](const auto& value) { return state_->resolve_cut(value); };
   TRAFMAT_CO_ASSIGN(ResolvedCut cut,
                     co_await run_on(state_->executor, std::visit(resolve_selector, selector)));

@@ -7,7 +7,6 @@ from promises.check_refusals import check_refusal
 from promises.history import select_events
 from promises.model import Violation
 
-INTERVAL_SECONDS = 5
 RANKING_BY_PEAK = {
     "max_source_packets": "top_sources", "max_destination_packets": "top_destinations",
     "max_fan_out": "top_fan_out", "max_fan_in": "top_fan_in"}
@@ -61,37 +60,15 @@ def check_window_peaks(events, model, oracle):
                     event, list_new_windows(earlier, later), later["step"], model, oracle)
 
 
-def bound_step_packets(steps):
-    """Returns the least and the most packets. A step states only its largest interval's."""
-    peaks = [(step["peaks"]["valid_packets"]["value"], step["peak_cuts"])
-             for step in steps if step["peak_cuts"]]
-    return sum(value for value, _ in peaks), sum(value * cut_count for value, cut_count in peaks)
-
-
-def count_intervals(step):
-    return step["peak_cuts"] + step["skipped_peak_cuts"]
-
-
-def may_repeat_interval(step, model):
-    """A publisher whose clock steps back cuts another interval with the same times."""
-    time = model.clock.parse_time(step["from"])
-    return any(begin - abs(offset) - 2 * INTERVAL_SECONDS <= time <= end + abs(offset)
-               for begin, end, offset in model.clock.skews)
-
-
-def is_repeated_later(earlier, later):
-    return count_intervals(later) > count_intervals(earlier) and (
-        bound_step_packets([later])[0] >= bound_step_packets([earlier])[0])
-
-
 def check_interval_coverage(steps, last_event, model):
     """Every valid packet is in one interval, once real time has reached all time stamps."""
-    covered_count, max_count = bound_step_packets(steps)
+    covered_count = sum(
+        step["peaks"]["valid_packets"]["value"] for step in steps if step["peak_cuts"])
     valid_count = sum(content.count_valid_before(content.length) for content in model.contents)
     may_skip = model.has_retention and any(step["skipped_peak_cuts"] for step in steps)
     is_complete = not may_skip and all(
         end + offset < last_event["end"] for _, end, offset in model.clock.skews)
-    if covered_count > valid_count or is_complete and max_count < valid_count:
+    if covered_count > valid_count or is_complete and covered_count < valid_count:
         yield Violation("peaks", f"intervals have {covered_count=} of {valid_count=}", last_event)
 
 
@@ -111,23 +88,20 @@ def check_interval_peaks(events, model):
     responses = select_events(events, "interval_peaks", status=200)
     for event in responses:
         for step in (point["step"] for point in json.loads(event["body"])["points"]):
-            if not count_intervals(step):
+            if not step["peak_cuts"] + step["skipped_peak_cuts"]:
                 continue
-            may_repeat = may_repeat_interval(step, model)
-            if step["peak_cuts"] > 1 and not may_repeat:
+            if step["peak_cuts"] > 1:
                 yield Violation("peaks", f"from={step['from']} has several intervals", event)
             earlier, first_end = steps.setdefault(step["from"], (step, event["end"]))
-            if is_evaluated_late(earlier, step) or may_repeat and is_repeated_later(earlier, step):
+            if is_evaluated_late(earlier, step):
                 steps[step["from"]] = step, event["end"]
-            elif earlier != step and not (event["begin"] < first_end and (
-                    is_evaluated_late(step, earlier)
-                    or may_repeat and is_repeated_later(step, earlier))):
+            elif earlier != step and not (
+                    event["begin"] < first_end and is_evaluated_late(step, earlier)):
                 yield Violation("peaks", f"the interval from={step['from']} has changed", event)
             total = step["peaks"]["valid_packets"]
             answer = total and ranges.get((total["from"], total["to"], total["value"]))
-            if answer and step["peak_cuts"] == 1 and not all(
-                    get_maximum(answer, name).items() <= peak.items()
-                    for name, peak in step["peaks"].items()):
+            if answer and not all(get_maximum(answer, name).items() <= peak.items()
+                                  for name, peak in step["peaks"].items()):
                 yield Violation("peaks", f"{step} differs from its time range", event)
     if responses and select_events(events, "final"):
         yield from check_interval_coverage(

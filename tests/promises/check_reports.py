@@ -61,17 +61,12 @@ def may_omit_packets(feed, event, report, model):
 
 
 def check_early_report(event, report, model, oracle):
-    """The report began before the run, so it has a prefix of each feed that omits no packet.
-
-    After a backward clock step, an interval before `to` can follow one after it.
-    """
+    """The report began before the run, so it has a prefix of each feed that omits no packet."""
     counts = get_feed_counts(report)
     if not all(feed in model.feeds and count <= count_all_packets(feed, model)
                for feed, count in counts.items()):
         return
-    partial_feeds = [
-        feed for feed in counts if may_omit_packets(feed, event, report, model)
-        or "to" in event["parameters"] and model.clock.skews]
+    partial_feeds = [feed for feed in counts if may_omit_packets(feed, event, report, model)]
     counts |= {feed: count_all_packets(feed, model) for feed in partial_feeds}
     yield from check_rankings(
         event, report, compute_totals(event, counts, model, oracle), not partial_feeds)

@@ -224,7 +224,7 @@ MODIFICATIONS = {
         "intervals_omit_a_packet": add_to_field(
             "interval_peaks", "body", "points", 1, "step", "peaks", "valid_packets", "value",
             amount=-1),
-        "interval_repeats_without_a_clock_step": set_fields(
+        "interval_repeats": set_fields(
             "interval_peaks", "body", "points", 1, "step", peak_cuts=2),
         "interval_stays_skipped": lambda events: events.update(
             interval_peaks=make_skipped_intervals(events, 20)),
@@ -365,18 +365,6 @@ def test_repeated_removal_may_find_no_credential(named_events):
     def modify(events):
         events["repeat"] = events["remove_credential"] | {"status": 404, "begin": 4.6, "end": 4.9}
         events["remove_credential"]["status"] = 0
-
-    assert not find_violated_promises(named_events, modify)
-
-
-def test_interval_may_repeat_after_a_backward_clock_step(named_events):
-    def modify(events):
-        events["skew"] = {"type": "fault", "begin": 15, "end": 16, "name": "clock_skew",
-                          "clock_offset_seconds": -3}
-        step = events["interval_peaks"]["body"]["points"][1]["step"]
-        step["peaks"]["valid_packets"]["value"] -= 1000
-        events["later"] = copy.deepcopy(events["interval_peaks"]) | {"begin": 21, "end": 22}
-        events["later"]["body"]["points"][1]["step"]["peak_cuts"] = 2
 
     assert not find_violated_promises(named_events, modify)
 

@@ -7,11 +7,11 @@ from datetime import datetime, timezone
 from urllib.parse import urlencode
 
 from promises.analysts import QueryGenerator
-from promises.check_peaks import INTERVAL_SECONDS, bound_step_packets
 from promises.client import OPERATOR_CREDENTIAL
 from promises.connection import Connection
 from promises.traffic import FEED_COUNT
 
+INTERVAL_SECONDS = 5
 MAX_STEP_COUNT = 500
 MAX_WAIT_SECONDS = 30
 
@@ -137,7 +137,8 @@ class RangeAnalyst(TimeClient):
         valid_count = sum(feed["valid_packets"] for feed in feed_statuses)
         if any(step["skipped_peak_cuts"] for step in steps):
             return any(feed.get("retention_floor") for feed in feed_statuses)
-        return valid_count <= bound_step_packets(steps)[1]
+        return valid_count <= sum(
+            step["peaks"]["valid_packets"]["value"] for step in steps if step["peak_cuts"])
 
 
 class Follower(TimeClient):

@@ -52,6 +52,14 @@ std::size_t estimate_point_bytes(const HistoryRequest& request, const Frontier& 
          (frontier.feeds.size() * sizeof(FeedFrontier));
 }
 
+std::vector<UnixMicros> list_step_times(const std::vector<HistoryPoint>& points) {
+  std::vector<UnixMicros> times = {points.front().step.from};
+  for (const HistoryPoint& point : points) {
+    times.push_back(point.step.to);
+  }
+  return times;
+}
+
 bool has_cut(const HistoryPoint& point) { return point.selection && !point.selection->cut.empty(); }
 
 UnixMicros get_point_time(const HistoryRequest& request, const HistoryPoint& point) {
@@ -112,12 +120,10 @@ Task<Result<History>> HistoryReader::read_history(HistoryRequest request) {
     TRAFMAT_CO_TRY(co_await (is_in_rollups ? add_prefix_peaks(request.options, history)
                                            : add_interval_peaks(*view.frontier, history)));
   }
-  // A point without a cut is only for the peaks and windows of its step, and none precedes the
-  // level's first window.
+  // A point without a cut is only for the peaks and windows of its step.
   std::erase_if(history.points, [&](const HistoryPoint& point) {
     return point.selection && !has_cut(point) && point.sealed_ranges.empty() &&
-           (point.peaks == Peaks() ||
-            list_sealed_ranges(selector, Frontier(), *point.selection->frontier).empty());
+           point.peaks == Peaks();
   });
   co_return history;
 }
@@ -202,12 +208,7 @@ Task<Status> HistoryReader::summarize_points(const HistoryRequest& request, cons
 }
 
 Task<Status> HistoryReader::add_interval_peaks(const Frontier& frontier, History& history) {
-  // An additional first step takes the interval that began before the history.
-  const UnixMicros begin_time = history.points.front().step.from;
-  std::vector<UnixMicros> times = {begin_time - 1, begin_time};
-  for (const HistoryPoint& point : history.points) {
-    times.push_back(point.step.to);
-  }
+  std::vector<UnixMicros> times = list_step_times(history.points);
   TRAFMAT_CO_ASSIGN(const FairSemaphore::Permit permit,
                     co_await admission_.admit_evaluation(times.size() * kCostPacketsPerStep));
   TRAFMAT_CO_ASSIGN(const StepPeaks peaks,
@@ -215,7 +216,7 @@ Task<Status> HistoryReader::add_interval_peaks(const Frontier& frontier, History
   const std::vector<TimeRange> lost_periods = time_ranges_.list_lost_periods();
   for (std::size_t index = 0; index < history.points.size(); ++index) {
     HistoryPoint& point = history.points[index];
-    point.peaks = peaks.steps[index + 1];
+    point.peaks = peaks.steps[index];
     // The index has no intervals for such a period.
     point.peaks.skipped_cut_count += std::ranges::count_if(
         lost_periods, [&](TimeRange period) { return is_overlapping(period, point.step); });
@@ -225,13 +226,9 @@ Task<Status> HistoryReader::add_interval_peaks(const Frontier& frontier, History
 }
 
 Task<Status> HistoryReader::add_prefix_peaks(const QueryOptions& options, History& history) {
-  std::vector<UnixMicros> times = {history.points.front().step.from};
-  for (const HistoryPoint& point : history.points) {
-    times.push_back(point.step.to);
-  }
-  TRAFMAT_CO_ASSIGN(const StepPeaks peaks,
-                    co_await rollups_.get_prefix_peaks(
-                        std::move(times), options.group_prefix_length, options.weight));
+  TRAFMAT_CO_ASSIGN(const StepPeaks peaks, co_await rollups_.get_prefix_peaks(
+                                               list_step_times(history.points),
+                                               options.group_prefix_length, options.weight));
   for (std::size_t index = 0; index < history.points.size(); ++index) {
     history.points[index].peaks = peaks.steps[index];
   }

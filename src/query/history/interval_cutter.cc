@@ -31,15 +31,20 @@ Task<Result<FrameBoundary>> find_interval_end(LogService& logs, FeedId feed, con
   co_return begin;
 }
 
+PacketLoss get_min_loss(const PacketLoss& left, const PacketLoss& right) {
+  return {std::min(left.packet_count, right.packet_count),
+          std::min(left.unknown_loss_count, right.unknown_loss_count),
+          std::min(left.unobserved_microseconds, right.unobserved_microseconds)};
+}
+
 }  // namespace
 
 IntervalCutter::IntervalCutter(Duration interval, UnixMicros start_time, PeakCursors cursors,
-                               RollbackSource rollback_source, ClusterView& cluster,
-                               LogService& logs)
+                               IntervalStore store, ClusterView& cluster, LogService& logs)
     : interval_(interval),
       interval_micros_(interval / kMicrosecond),
-      next_time_(start_time - (start_time % interval_micros_)),
-      rollback_source_(rollback_source),
+      next_time_(align_time(start_time)),
+      store_(store),
       cluster_(cluster),
       logs_(logs),
       cursors_(std::move(cursors)) {}
@@ -59,29 +64,59 @@ void IntervalCutter::apply_rollbacks(const std::vector<FeedRollback>& rollbacks)
   }
 }
 
-Duration IntervalCutter::get_delay() const {
-  const UnixMicros now = get_unix_micros();
-  if (next_time_ > now + interval_micros_) {
-    return Duration::zero();
+UnixMicros IntervalCutter::find_corrected_time(UnixMicros now) const {
+  if (next_time_ <= now + interval_micros_) {
+    return next_time_;
   }
+  const bool is_absorbed = recorded_end_ <= now + (kMaxAbsorbedStep / kMicrosecond);
+  return std::max(align_time(now), is_absorbed ? recorded_end_ : 0);
+}
+
+Duration IntervalCutter::get_due_delay(UnixMicros now) const {
   const UnixMicros due_time = next_time_ + interval_micros_ + (interval_micros_ / kDelayDivisor);
-  return std::clamp<UnixMicros>(due_time - now, 0, interval_micros_) * kMicrosecond;
+  const Duration delay = std::clamp<UnixMicros>(due_time - now, 0, interval_micros_) * kMicrosecond;
+  return next_time_ <= now
+             ? delay
+             : std::clamp(last_cut_time_ + (2 * interval_) - Clock::now(), Duration::zero(), delay);
+}
+
+Duration IntervalCutter::get_delay() const {
+  const UnixMicros now = cluster_.get_cluster_time();
+  return find_corrected_time(now) != next_time_ || !late_feeds_.empty() ? Duration::zero()
+                                                                        : get_due_delay(now);
 }
 
 Task<std::optional<CutInterval>> IntervalCutter::cut_next_interval() {
-  // A clock that was ahead has been corrected.
-  if (const UnixMicros now = get_unix_micros(); next_time_ > now + interval_micros_) {
-    next_time_ = now - (now % interval_micros_);
+  const UnixMicros now = cluster_.get_cluster_time();
+  if (const UnixMicros time = find_corrected_time(now); time != next_time_) {
+    next_time_ = time;
+    recorded_end_ = std::min(recorded_end_, time);
+    late_feeds_.clear();
     // An empty interval lets a successor continue from the corrected time.
-    co_return CutInterval{.cut = {.time = {next_time_, next_time_}}};
+    co_return CutInterval{.cut = {.time = {time, time}}};
   }
-  const TimeRange time{next_time_, next_time_ + interval_micros_};
-  const UnixMicros settled_time = get_unix_micros() - (interval_micros_ / kDelayDivisor);
-  if (settled_time < time.to) {
+  const bool is_due = get_due_delay(now) == Duration::zero();
+  if (!is_due && late_feeds_.empty()) {
     co_return std::nullopt;
   }
+  Interval interval = co_await (is_due ? cut_due_interval(now) : cut_late_interval());
+  if (interval.cut.windows.empty() && !interval.has_expired_packets && !interval.has_rollback) {
+    co_return std::nullopt;
+  }
+  recorded_end_ = std::max(recorded_end_, interval.cut.time.to);
+  next_time_ = std::max(next_time_, recorded_end_);
+  std::ranges::sort(interval.cut.windows, {}, &Window::feed);
+  interval.is_overtaken &=
+      now >= interval.cut.time.to + interval_micros_ + (interval_micros_ / kDelayDivisor);
+  co_return std::move(interval);
+}
 
-  Interval interval{{.cut = {time, time.from, rollback_version_}}, settled_time};
+Task<IntervalCutter::Interval> IntervalCutter::cut_due_interval(UnixMicros now) {
+  const TimeRange time{next_time_, next_time_ + interval_micros_};
+  last_cut_time_ = Clock::now();
+  Interval interval{{.cut = {time, time.from, rollback_version_}},
+                    now - (interval_micros_ / kDelayDivisor),
+                    last_cut_time_ + (interval_ / 2)};
   lost_periods_ = cluster_.get_etcd_history().lost_periods;
   std::vector<FeedId> remaining_feeds;
   const PeakCursor added_feed_cursor{
@@ -96,16 +131,29 @@ Task<std::optional<CutInterval>> IntervalCutter::cut_next_interval() {
   }
   // A feed that stays unreachable keeps its cursor, and does not delay the next interval.
   std::ignore = co_await retry_attempt(
-      interval_ / 2, [&](TimePoint) { return add_feeds(remaining_feeds, interval); });
-  next_time_ =
-      std::max(time.to, interval.next_frame_time - (interval.next_frame_time % interval_micros_));
-  if (interval.cut.windows.empty() && !interval.has_expired_packets && !interval.has_rollback) {
-    co_return std::nullopt;
+      interval_ * 3 / 5, [&](TimePoint) { return add_feeds(remaining_feeds, interval); });
+  // An empty interval that is ahead of the clock is cut again.
+  if (now >= time.to) {
+    next_time_ = std::max(time.to, align_time(interval.next_frame_time));
   }
-  std::ranges::sort(interval.cut.windows, {}, &Window::feed);
+  co_return interval;
+}
 
-  interval.is_overtaken &= settled_time >= time.to + interval_micros_;
-  co_return std::move(interval);
+// A feed that fails stays pending, and the next due interval examines it again.
+Task<IntervalCutter::Interval> IntervalCutter::cut_late_interval() {
+  const auto get_pending_time = [&](FeedId feed) {
+    return cursors_.at(feed).pending_time.value_or(next_time_);
+  };
+  const UnixMicros from = get_pending_time(std::ranges::min(late_feeds_, {}, get_pending_time));
+  std::vector<FeedId> feeds;
+  std::ranges::copy_if(late_feeds_, std::back_inserter(feeds),
+                       [&](FeedId feed) { return get_pending_time(feed) == from; });
+  for (const FeedId feed : feeds) {
+    late_feeds_.erase(feed);
+  }
+  Interval interval{{.cut = {{from, from + interval_micros_}, from, rollback_version_}}};
+  std::ignore = co_await add_feeds(feeds, interval);
+  co_return interval;
 }
 
 Task<Status> IntervalCutter::add_feeds(std::vector<FeedId>& remaining_feeds, Interval& interval) {
@@ -122,7 +170,8 @@ Task<Status> IntervalCutter::add_feeds(std::vector<FeedId>& remaining_feeds, Int
     if (outcomes[index]) {
       continue;
     }
-    if (outcomes[index].error().code == ErrorCode::kExpired) {
+    if (outcomes[index].error().code == ErrorCode::kExpired &&
+        interval.cut.time.from == next_time_) {
       interval.has_expired_packets = true;
       interval.next_frame_time = interval.cut.time.to;  // The time of its next frame is unknown.
       interval.cut.earliest_time = std::min(
@@ -141,64 +190,111 @@ Task<Status> IntervalCutter::add_feed(FeedId feed, Result<LogTail> tail, Interva
   if (!tail) {
     co_return tail.error();
   }
-  TRAFMAT_CO_TRY(apply_truncations(feed, *tail, interval));
-  PeakCursor& cursor = cursors_.at(feed);
-  const UnixMicros begin_time = cursor.pending_time.value_or(interval.cut.time.from);
-  if (!cursor.valid_end) {
-    TRAFMAT_CO_ASSIGN(const FrameBoundary boundary,
-                      co_await find_frame_boundary(logs_, feed, *tail, begin_time));
-    if (boundary.previous.valid.end < tail->valid_floor) {
-      co_return make_error(ErrorCode::kExpired,
-                           "valid_offset={} of feed={} is below valid_floor={}",
-                           boundary.previous.valid.end, feed, tail->valid_floor);
-    }
-    cursor.valid_end = boundary.previous.valid.end;
-    const CheckpointTotals totals(boundary.previous.checkpoint);
-    cursor.loss = totals.get_at_end().value_or(FeedTotals{}).loss;
-    cursor.skipped = totals.get_skipped_counts();
+  const TimeRange time = interval.cut.time;
+  const UnixMicros uncommitted_time = tail->pending_time.value_or(INT64_MAX);
+  if (time.from <= uncommitted_time && uncommitted_time < time.to &&
+      Clock::now() < interval.commit_deadline) {
+    co_return make_error(ErrorCode::kUnavailable, "feed={} has an uncommitted frame", feed);
   }
-  const FrameBoundary begin{.previous = {.valid = {.end = *cursor.valid_end}}};
+  TRAFMAT_CO_TRY(co_await apply_truncations(feed, *tail, interval));
+  late_feeds_.erase(feed);
+  PeakCursor& cursor = cursors_.at(feed);
+  const UnixMicros begin_time = cursor.pending_time.value_or(time.from);
+  if (!cursor.valid_end) {
+    TRAFMAT_CO_TRY(co_await find_first_cursor(feed, *tail, begin_time));
+  }
+  const FrameBoundary begin{.previous = {.valid = {.end = cursor.valid_end.value_or(0)}}};
+  UnixMicros first_time = begin_time;
+  if (const std::uint64_t offset = begin.previous.valid.end;
+      tail->valid_floor <= offset && offset < tail->valid_end) {
+    const Result<UnixMicros> packet_time = co_await read_packet_time(logs_, feed, offset);
+    if (!packet_time && is_retryable(packet_time.error().code)) {
+      co_return packet_time.error();
+    }
+    first_time = packet_time ? align_time(*packet_time) : begin_time;
+    if (store_ == IntervalStore::kRollups && packet_time &&
+        std::max(first_time, begin_time) < time.from) {
+      cursor.pending_time = std::max(first_time, begin_time);
+      late_feeds_.insert(feed);
+      co_return Status{};
+    }
+  }
   // The times of a log never decrease, so after a clock was ahead they say nothing about when its
   // frames arrived. The current interval then takes all of them.
-  const UnixMicros now = get_unix_micros();
+  const UnixMicros now = cluster_.get_cluster_time();
   const bool takes_tail =
-      tail->time > now + interval_micros_ && interval.cut.time.to + (2 * interval_micros_) > now;
-  const UnixMicros end_time = takes_tail ? tail->time + 1 : interval.cut.time.to;
-  TRAFMAT_CO_ASSIGN(const FrameBoundary end,
-                    co_await find_interval_end(logs_, feed, *tail, begin, end_time));
+      tail->time > now + interval_micros_ && time.to + (2 * interval_micros_) > now;
+  TRAFMAT_CO_ASSIGN(
+      const FrameBoundary end,
+      co_await find_interval_end(logs_, feed, *tail, begin, takes_tail ? tail->time + 1 : time.to));
   if (end.previous.valid.end > begin.previous.valid.end) {
     Window& window = interval.cut.windows.emplace_back(make_window(feed, begin, end));
     // A truncation can have discarded a part of the cursor's loss.
     const PacketLoss loss = window.end_totals.value_or(FeedTotals{}).loss;
-    window.preceding_loss = {
-        std::min(loss.packet_count, cursor.loss.packet_count),
-        std::min(loss.unknown_loss_count, cursor.loss.unknown_loss_count),
-        std::min(loss.unobserved_microseconds, cursor.loss.unobserved_microseconds)};
-    cursor.loss = loss;
+    window.preceding_loss = get_min_loss(loss, std::exchange(cursor.loss, loss));
     window.preceding_skipped = std::exchange(
         cursor.skipped, CheckpointTotals(end.previous.checkpoint).get_skipped_counts());
-    interval.cut.earliest_time = std::min(interval.cut.earliest_time, begin_time);
+    interval.cut.earliest_time = std::min(interval.cut.earliest_time, first_time);
     interval.is_overtaken |=
         tail->valid_end > end.previous.valid.end + SummaryMaterializer::kMaxLeadPackets;
   }
-  interval.next_frame_time =
-      std::min(interval.next_frame_time, end.next_time.value_or(interval.next_frame_time));
+  const UnixMicros next_frame_time = end.next_time.value_or(uncommitted_time);
+  interval.next_frame_time = std::min(interval.next_frame_time, next_frame_time);
   cursor.valid_end = std::max(begin.previous.valid.end, end.previous.valid.end);
-  cursor.pending_time.reset();
   cursor.rollback_version = rollback_version_;
+  cursor.pending_time.reset();
+  if (next_frame_time < std::max(time.to, next_time_)) {
+    cursor.pending_time = std::max(align_time(next_frame_time), std::min(begin_time, time.from));
+    if (end.next_time) {
+      late_feeds_.insert(feed);
+    }
+  }
   co_return Status{};
 }
 
-Status IntervalCutter::apply_truncations(FeedId feed, const LogTail& tail, Interval& interval) {
-  if (rollback_source_ != RollbackSource::kTails) {
-    return {};
+Task<Status> IntervalCutter::find_first_cursor(FeedId feed, const LogTail& tail, UnixMicros time) {
+  TRAFMAT_CO_ASSIGN(const FrameBoundary boundary,
+                    co_await find_frame_boundary(logs_, feed, tail, time));
+  if (boundary.previous.valid.end < tail.valid_floor) {
+    co_return make_error(ErrorCode::kExpired, "valid_offset={} of feed={} is below valid_floor={}",
+                         boundary.previous.valid.end, feed, tail.valid_floor);
+  }
+  PeakCursor& cursor = cursors_.at(feed);
+  cursor.valid_end = boundary.previous.valid.end;
+  const CheckpointTotals totals(boundary.previous.checkpoint);
+  cursor.loss = totals.get_at_end().value_or(FeedTotals{}).loss;
+  cursor.skipped = totals.get_skipped_counts();
+  co_return Status{};
+}
+
+// Moves the whole cursor back: its totals must not include those of discarded frames.
+Task<Status> IntervalCutter::apply_truncations(FeedId feed, const LogTail& tail,
+                                               Interval& interval) {
+  if (store_ != IntervalStore::kRollups) {
+    co_return Status{};
   }
   PeakCursor& cursor = cursors_.at(feed);
   if (tail.epoch < cursor.epoch) {
-    return make_error(ErrorCode::kUnavailable, "a replaced leader of feed={} answered", feed);
+    co_return make_error(ErrorCode::kUnavailable, "a replaced leader of feed={} answered", feed);
   }
   for (const LogTruncation& truncation : tail.truncations) {
-    if (truncation.epoch > cursor.epoch && truncation.valid_end < cursor.valid_end.value_or(0)) {
+    if (truncation.epoch <= cursor.epoch || !cursor.valid_end ||
+        truncation.valid_end > *cursor.valid_end) {
+      continue;
+    }
+    const std::uint64_t end = truncation.sequence_end;
+    Result<RecordMetadata> kept = RecordMetadata();
+    if (end != 0) {
+      kept = co_await logs_.read_metadata(feed, make_sequence_query(end - 1));
+    }
+    if (kept) {
+      const CheckpointTotals totals(kept->checkpoint);
+      cursor.loss = get_min_loss(cursor.loss, totals.get_at_end().value_or(FeedTotals{}).loss);
+      cursor.skipped = cursor.skipped - (cursor.skipped - totals.get_skipped_counts());
+    } else if (is_retryable(kept.error().code)) {
+      co_return kept.error();
+    }
+    if (truncation.valid_end < *cursor.valid_end) {
       cursor.valid_end = truncation.valid_end;
       interval.has_rollback = true;
     }
@@ -207,7 +303,7 @@ Status IntervalCutter::apply_truncations(FeedId feed, const LogTail& tail, Inter
   for (const TimeRange period : tail.lost_periods) {
     add_time_range(period, kMaxLostPeriodCount, lost_periods_);
   }
-  return {};
+  co_return Status{};
 }
 
 }  // namespace trafmat

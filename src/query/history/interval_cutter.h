@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "control/cluster_view.h"
@@ -9,10 +10,14 @@
 
 namespace trafmat {
 
-// What tells an IntervalCutter that a feed's log has discarded frames.
-enum class RollbackSource : std::uint8_t {
-  kFrontier,  // apply_rollbacks(), for cursors that are stored with the frontier.
-  kTails,     // The truncations of the feed's tail.
+// What stores the intervals and the cursors of an IntervalCutter.
+enum class IntervalStore : std::uint8_t {
+  // The publisher's log. Rollbacks come from apply_rollbacks(). Each time has one interval, so
+  // frames that commit after theirs was cut belong to the next one.
+  kPeaks,
+  // The rollups' log. Rollbacks come from the feeds' tails. Rollups add up, so the frames of a
+  // pending feed follow in further intervals with their own times.
+  kRollups,
 };
 
 struct CutInterval {
@@ -24,19 +29,24 @@ struct CutInterval {
   bool has_rollback = false;  // A truncation has moved a cursor back.
 };
 
-// Divides the frames of all feeds into consecutive intervals of the clock. A frame that commits
-// after its interval was cut belongs to the next one. Use it from one executor.
+// Divides the frames of all feeds into consecutive intervals by their times, as time ranges do. A
+// feed that is unreachable, or has an uncommitted frame of the interval, is awaited briefly and is
+// then pending. Use it from one executor.
 class IntervalCutter {
  public:
+  // After a backward step of the cluster's clock by at most this, no interval is repeated: their
+  // times advance at half speed until the clock has reached them.
+  static constexpr Duration kMaxAbsorbedStep = std::chrono::minutes(10);
+
   // The first interval is the one that contains `start_time`. Without `cursors`, it omits all
   // earlier frames.
-  IntervalCutter(Duration interval, UnixMicros start_time, PeakCursors cursors,
-                 RollbackSource rollback_source, ClusterView& cluster, LogService& logs);
+  IntervalCutter(Duration interval, UnixMicros start_time, PeakCursors cursors, IntervalStore store,
+                 ClusterView& cluster, LogService& logs);
 
   // How long to wait before cut_next_interval(). At most the length of an interval.
   [[nodiscard]] Duration get_delay() const;
 
-  // Returns nullopt if the next interval is not due yet, or if there is nothing to record for it.
+  // Returns nullopt if no interval is due yet, or if there is nothing to record for it.
   Task<std::optional<CutInterval>> cut_next_interval();
 
   // Moves the cursors back to the `rollbacks` that they do not reflect yet.
@@ -51,19 +61,32 @@ class IntervalCutter {
  private:
   struct Interval : CutInterval {
     UnixMicros next_frame_time = 0;
+    TimePoint commit_deadline;  // Until then, uncommitted frames are awaited.
   };
 
+  [[nodiscard]] UnixMicros align_time(UnixMicros time) const {
+    return time - (time % interval_micros_);
+  }
+  // The earliest start of an interval that repeats no recorded one, or else that of `now`.
+  [[nodiscard]] UnixMicros find_corrected_time(UnixMicros now) const;
+  [[nodiscard]] Duration get_due_delay(UnixMicros now) const;
+  Task<Interval> cut_due_interval(UnixMicros now);
+  Task<Interval> cut_late_interval();
   Task<Status> add_feeds(std::vector<FeedId>& remaining_feeds, Interval& interval);
   Task<Status> add_feed(FeedId feed, Result<LogTail> tail, Interval& interval);
-  Status apply_truncations(FeedId feed, const LogTail& tail, Interval& interval);
+  Task<Status> find_first_cursor(FeedId feed, const LogTail& tail, UnixMicros time);
+  Task<Status> apply_truncations(FeedId feed, const LogTail& tail, Interval& interval);
 
   Duration interval_;
   UnixMicros interval_micros_;
   UnixMicros next_time_;
-  RollbackSource rollback_source_;
+  UnixMicros recorded_end_ = next_time_;  // The intervals from here to next_time_ were empty.
+  TimePoint last_cut_time_ = Clock::now();
+  IntervalStore store_;
   ClusterView& cluster_;
   LogService& logs_;
   PeakCursors cursors_;
+  std::set<FeedId> late_feeds_;         // Pending, with committed frames from their pending_time.
   std::uint64_t rollback_version_ = 0;  // Of the newest rollback.
   std::vector<TimeRange> lost_periods_;
 };

@@ -64,7 +64,7 @@ Task<Result<Peaks>> evaluate_interval_peaks(LogService& logs, SummaryProvider& s
     return retry_attempt(
         retry_timeout, [&summaries, request](TimePoint) { return summaries.get_summary(request); });
   };
-  const Peak location{.time = {cut.earliest_time, cut.time.to}};
+  const Peak location{.time = cut.get_frame_times()};
   TRAFMAT_CO_ASSIGN(const CutSummaryPtr merged, co_await summarize_cut(make_cut(cut.windows), 1));
   Peaks peaks = make_peaks(cut.windows, merged->summary, location);
   if (find_common_sampling_rate(cut.windows)) {

@@ -19,7 +19,7 @@ class StepCollector {
         result_{.steps = std::vector<Peaks>(times_.size() - 1)} {}
 
   Task<Result<StepPeaks>> collect_peaks(std::uint64_t version) {
-    TRAFMAT_CO_TRY(co_await add_roots(version, nullptr));
+    TRAFMAT_CO_TRY(co_await add_roots(version, nullptr, INT64_MAX));
     if (result_.recorded) {
       result_.recorded->from =
           std::min(std::max(result_.recorded->from, expired_end_), result_.recorded->to);
@@ -28,14 +28,15 @@ class StepCollector {
   }
 
  private:
-  // Adds the roots of the record `version` that `parent` stands for, or all if it is null.
-  Task<Status> add_roots(std::uint64_t version, const PeakSpan* parent) {
+  // Adds the roots of the record `version` that `parent` stands for, or all if it is null. The
+  // intervals that were stored after them begin at `successor_time`.
+  Task<Status> add_roots(std::uint64_t version, const PeakSpan* parent, UnixMicros successor_time) {
     const Result<PeakIndexPtr> index = co_await read_index_(version);
     if (!index && index.error().code != ErrorCode::kExpired) {
       co_return index.error();
     }
     if (!index && parent != nullptr) {
-      expired_end_ = std::max(expired_end_, parent->time.to);
+      expired_end_ = std::max(expired_end_, std::min(parent->time.to, successor_time));
     }
     if (!index || (*index)->empty()) {
       co_return Status{};
@@ -50,7 +51,10 @@ class StepCollector {
           takes_all_roots || (span.height != kLinkHeight && parent->time.from <= span.time.from &&
                               span.time.to <= parent->time.to);
       if (is_selected && !try_add_span(span)) {
-        descents.push_back(add_roots(span.children_version, &span));
+        const bool has_successor = &span != &(*index)->back();
+        descents.push_back(add_roots(
+            span.children_version, &span,
+            std::min(successor_time, has_successor ? (&span + 1)->time.from : INT64_MAX)));
       }
     }
     for (const Status& status : co_await gather_results(std::move(descents))) {
@@ -94,6 +98,14 @@ class StepCollector {
 };
 
 }  // namespace
+
+TimeRange IntervalCut::get_frame_times() const {
+  TimeRange times{earliest_time, time.to};
+  for (const Window& window : windows) {
+    times.to = std::max(times.to, window.time_end + 1);
+  }
+  return times;
+}
 
 PeakSpan make_index_link(std::uint64_t version, TimeRange time) {
   return {.time = time, .height = kLinkHeight, .children_version = version};

@@ -48,6 +48,9 @@ struct IntervalCut {
   std::uint64_t rollback_version = 0;  // Of the last FeedRollback that `windows` reflect.
   std::vector<Window> windows;         // Sorted by feed. None is empty.
 
+  // Contains `time` and the times of all its frames.
+  [[nodiscard]] TimeRange get_frame_times() const;
+
   bool operator==(const IntervalCut&) const = default;
 };
 

@@ -16,7 +16,7 @@ class PeakRecorder {
   PeakRecorder(Duration interval, UnixMicros start_time, PeakCursors cursors, ClusterView& cluster,
                LogService& logs, SummaryProvider& summaries)
       : interval_(interval),
-        cutter_(interval, start_time, std::move(cursors), RollbackSource::kFrontier, cluster, logs),
+        cutter_(interval, start_time, std::move(cursors), IntervalStore::kPeaks, cluster, logs),
         logs_(logs),
         summaries_(summaries) {}
 

@@ -79,7 +79,7 @@ Task<RpcResult<wire::AppendLabelTableResponse>> LabelStore::append_table(Attachm
   const std::uint64_t sequence = tail.sequence_end;
   TRAFMAT_CO_ASSIGN(const Future<Status> commit,
                     log->append({{.sequences = {sequence, sequence + 1},
-                                  .time = std::max(tail.time, get_unix_micros())},
+                                  .time = std::max(tail.time, cluster_.get_cluster_time())},
                                  std::move(attachments.front())}));
   // The next record continues the committed tail, so only one can be pending.
   is_appending_ = true;

@@ -43,7 +43,9 @@ FrontierPtr mark_truncation(Frontier frontier) {
   return std::make_shared<const Frontier>(std::move(frontier));
 }
 
-PublisherTime read_clocks() { return {Clock::now(), get_unix_micros()}; }
+PublisherTime read_clocks(const ClusterView& cluster) {
+  return {Clock::now(), cluster.get_cluster_time()};
+}
 
 wire::ConfirmFrontierResponse encode_view(const FrontierView& view, std::uint64_t known_version) {
   wire::ConfirmFrontierResponse response;
@@ -68,15 +70,17 @@ wire::ConfirmFrontierResponse encode_view(const FrontierView& view, std::uint64_
 
 // The state of one epoch. Tasks that outlive the epoch keep it alive.
 struct Publisher::Session {
-  Session(std::shared_ptr<LogWriter> log_writer, const PublisherConfig& config,
-          FrontierPtr published, bool is_migrated)
-      : writer(std::move(log_writer)),
-        state(config, std::move(published), read_clocks(), is_migrated, generate_random_id()) {}
+  Session(std::shared_ptr<LogWriter> log_writer, const ClusterView& cluster_view,
+          const PublisherConfig& config, FrontierPtr published, bool is_migrated)
+      : cluster(cluster_view),
+        writer(std::move(log_writer)),
+        state(config, std::move(published), read_clocks(cluster), is_migrated,
+              generate_random_id()) {}
 
   [[nodiscard]] bool has_ended() const { return writer->get_loss().is_ready(); }
 
   PublisherState& get_current_state() {
-    state.advance_time(read_clocks());
+    state.advance_time(read_clocks(cluster));
     return state;
   }
 
@@ -86,6 +90,7 @@ struct Publisher::Session {
     return get_current_state();
   }
 
+  const ClusterView& cluster;
   std::shared_ptr<LogWriter> writer;
   PublisherState state;
   TimePoint peak_time = Clock::now();  // When the interval that is being recorded began.
@@ -162,7 +167,7 @@ Task<Result<FrontierView>> Publisher::confirm_view(SelectorDemand demand) {
   if (session->get_current_state().record_demand(demand)) {
     session->input_received.notify_all();
   }
-  const UnixMicros confirmed_time = get_unix_micros();
+  const UnixMicros confirmed_time = cluster_.get_cluster_time();
   TRAFMAT_CO_TRY(co_await session->writer->confirm_leadership());
 
   const TimePoint deadline = Clock::now() + kCommitWaitTimeout;
@@ -233,9 +238,12 @@ Task<Publisher::SessionPtr> Publisher::create_session(std::shared_ptr<LogWriter>
       if (!tail.truncations.empty() && tail.truncations.back().sequence_end == tail.sequence_end) {
         frontier = mark_truncation(**frontier);
       }
-      const auto session = std::make_shared<Session>(writer, config_, *frontier, is_migrated);
+      const auto session =
+          std::make_shared<Session>(writer, cluster_, config_, *frontier, is_migrated);
       // A process that has run since that record would have noticed a rollback of the cluster.
-      if ((*frontier)->time < start_time_ + kMaxClockErrorMicros ||
+      const UnixMicros start_time = cluster_.get_cluster_time() - ((get_boot_time() - start_time_) /
+                                                                   std::chrono::microseconds(1));
+      if ((*frontier)->time < start_time + kMaxClockErrorMicros ||
           (*frontier)->was_truncated_after((*frontier)->version)) {
         session->state.report_outage();
       }
@@ -358,10 +366,10 @@ Task<> Publisher::record_peaks(SessionPtr session, FrontierPtr published) {
       co_await read_index_record(session, published->peak_index_version);
   // The index starts anew once retention has deleted it.
   PublisherRecord last = stored ? std::move(*stored) : PublisherRecord();
-  UnixMicros start_time = published->version == 0 ? get_unix_micros() : published->time;
+  UnixMicros start_time = published->version == 0 ? cluster_.get_cluster_time() : published->time;
   if (!stored && is_retryable_or_data_loss(stored.error().code)) {
     spdlog::warn("cannot read the last peaks, continuing without them: {}", stored.error().message);
-    start_time = std::min(start_time, get_unix_micros());
+    start_time = std::min(start_time, cluster_.get_cluster_time());
     last.peak_index = {make_index_link(published->peak_index_version, {0, start_time})};
   } else {
     // Without an index, recent packets may be in no interval.
@@ -372,8 +380,8 @@ Task<> Publisher::record_peaks(SessionPtr session, FrontierPtr published) {
   PeakRecorder recorder(config_.peak_interval, start_time, std::move(last.peak_cursors), cluster_,
                         logs_, summaries_);
   while (!session->has_ended()) {
-    session->peak_time =
-        Clock::now() - std::chrono::microseconds(get_unix_micros() - recorder.get_next_time());
+    session->peak_time = Clock::now() - std::chrono::microseconds(cluster_.get_cluster_time() -
+                                                                  recorder.get_next_time());
     recorder.apply_rollbacks(session->state.get_published_frontier()->rollbacks);
     if (std::optional<RecordedInterval> interval = co_await recorder.evaluate_next_interval()) {
       session->prepare_input().get_peak_writer().add_interval(std::move(*interval));

@@ -52,7 +52,7 @@ class Publisher {
   const FrontierClient& frontiers_;
   prometheus::Histogram& round_seconds_;
   prometheus::Histogram& commit_seconds_;
-  const UnixMicros start_time_ = get_unix_micros();
+  const BootTime start_time_ = get_boot_time();
   SessionPtr session_;
 };
 

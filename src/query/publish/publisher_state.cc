@@ -179,8 +179,12 @@ TimePoint PublisherState::get_wakeup_time() const {
 }
 
 std::optional<FrontierView> PublisherState::get_view() const {
+  // A feed that was cut back is no longer stale, so the view must have its rollback.
+  const bool has_unpublished_rollback =
+      !new_rollbacks_.empty() ||
+      (pending_ && pending_->frontier->rollbacks.size() != published_->rollbacks.size());
   if (published_->version < first_view_version_ || now_.monotonic < first_view_time_ ||
-      (pending_ && pending_->activation_time <= now_.monotonic)) {
+      has_unpublished_rollback || (pending_ && pending_->activation_time <= now_.monotonic)) {
     return std::nullopt;
   }
   return FrontierView{

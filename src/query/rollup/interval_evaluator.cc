@@ -25,9 +25,7 @@ bool has_inexact_value(const BoundedRankings& rankings, std::size_t top_count) {
 Peak make_peak(std::uint64_t represented_value, std::uint32_t address, const IntervalCut& cut,
                std::optional<std::uint32_t> sampling_rate) {
   return {represented_value / sampling_rate.value_or(1),
-          sampling_rate.value_or(kMixedSamplingRates),
-          address,
-          {cut.earliest_time, cut.time.to}};
+          sampling_rate.value_or(kMixedSamplingRates), address, cut.get_frame_times()};
 }
 
 void set_scanned_peaks(const IntervalCut& cut, RollupHead& head) {

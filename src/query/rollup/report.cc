@@ -34,18 +34,22 @@ Task<Status> visit_rollups(Links links, Visitor visit) {
   co_return Status{};
 }
 
-// From the first time after every expired rollup to the end of the newest one.
-Task<Result<TimeRange>> find_recorded_period(const RollupReader& reader, const RollupView& view) {
-  const RollupState& state = view.state;
-  TimeRange period{std::max(state.begin_time, state.expired_end), state.next_time};
+bool has_expired(const RollupLink& link, const RollupView& view) {
+  return (link.tier == RollupTier::kInterval ? link.oldest_sequence : link.sequence) <
+         view.sequence_floor;
+}
+
+// Records the expired rollups in `view`. Returns the period from their end to the newest rollup's.
+Task<Result<TimeRange>> find_recorded_period(const RollupReader& reader, RollupView& view) {
+  RollupState& state = view.state;
+  UnixMicros end_time = state.next_time;
   const auto select_partly_expired = [&](const RollupLink& link, Links& links) {
-    period.to = std::max(period.to, link.time.to);
-    if (link.oldest_sequence >= view.sequence_floor) {
+    if (has_expired(link, view)) {
+      state.record_expiry(link.time);
       return;
     }
-    if (link.sequence < view.sequence_floor || link.tier == RollupTier::kInterval) {
-      period.from = std::max(period.from, link.time.to);
-    } else {
+    end_time = std::max(end_time, link.time.to);
+    if (link.oldest_sequence < view.sequence_floor) {
       links.push_back(link);
     }
   };
@@ -61,7 +65,8 @@ Task<Result<TimeRange>> find_recorded_period(const RollupReader& reader, const R
     }
     co_return children;
   }));
-  co_return TimeRange{period.from, std::max(period.from, period.to)};
+  const UnixMicros begin_time = std::max(state.begin_time, state.expired_end);
+  co_return TimeRange{begin_time, std::max(begin_time, end_time)};
 }
 
 TimeRange clamp_period(TimeRange period, TimeRange limits) {
@@ -69,11 +74,9 @@ TimeRange clamp_period(TimeRange period, TimeRange limits) {
           std::clamp(period.to, limits.from, limits.to)};
 }
 
-// Whether `link` can have an interval that begins in `period`.
-bool is_relevant(const RollupLink& link, TimeRange period) {
-  return link.tier == RollupTier::kInterval
-             ? period.from <= link.time.from && link.time.from < period.to
-             : period.from < period.to && is_overlapping(link.time, period);
+// Whether `link` can have a stored interval that overlaps `period`.
+bool is_relevant(const RollupLink& link, TimeRange period, const RollupView& view) {
+  return period.from < period.to && is_overlapping(link.time, period) && !has_expired(link, view);
 }
 
 // Returns the step that has `time`, or the nearest one.
@@ -112,17 +115,17 @@ class PeriodCollector {
     }
   }
 
-  Task<Result<PeriodReport>> collect_period(const RollupState& state) {
+  Task<Result<PeriodReport>> collect_period(const RollupView& view) {
     // Each rollup is either read for its children or added, and its link tells which.
-    Links links = state.roots;
+    Links links = view.state.roots;
     Links terms;
     const auto sort_links = [&](Links candidates) {
       std::erase_if(candidates, [&](const RollupLink& link) {
-        const bool is_term = is_relevant(link, report_.time) && can_add(link);
+        const bool is_term = is_relevant(link, report_.time, view) && can_add(link);
         if (is_term) {
           terms.push_back(link);
         }
-        return is_term || !is_relevant(link, report_.time);
+        return is_term || !is_relevant(link, report_.time, view);
       });
       return candidates;
     };
@@ -143,7 +146,7 @@ class PeriodCollector {
           co_return Status{};
         }));
     TRAFMAT_CO_TRY(check_lengths());
-    co_await reader_.run_on_worker([&] { finish_report(state); });
+    co_await reader_.run_on_worker([&] { finish_report(view.state); });
     co_return std::move(report_);
   }
 
@@ -267,7 +270,7 @@ class PeriodCollector {
 
 }  // namespace
 
-Task<Result<RollupReport>> read_report(const RollupReader& reader, const RollupView& view,
+Task<Result<RollupReport>> read_report(const RollupReader& reader, RollupView view,
                                        const ReportRequest& request, UnixMicros interval) {
   TRAFMAT_CO_ASSIGN(const TimeRange recorded, co_await find_recorded_period(reader, view));
   // After a clock was ahead, `now` includes the intervals that have later times.
@@ -276,16 +279,16 @@ Task<Result<RollupReport>> read_report(const RollupReader& reader, const RollupV
   TRAFMAT_CO_ASSIGN(std::vector<UnixMicros> times, list_step_times(request, period, interval));
   RollupReport report;
   PeriodCollector current(reader, request, std::move(times));
-  TRAFMAT_CO_ASSIGN(report.current, co_await current.collect_period(view.state));
+  TRAFMAT_CO_ASSIGN(report.current, co_await current.collect_period(view));
   if (const UnixMicros offset = request.compare_offset; offset != 0) {
     const TimeRange earlier = clamp_period({period.from + offset, period.to + offset}, recorded);
     PeriodCollector previous(reader, request, {earlier.from, earlier.to});
-    TRAFMAT_CO_ASSIGN(report.previous, co_await previous.collect_period(view.state));
+    TRAFMAT_CO_ASSIGN(report.previous, co_await previous.collect_period(view));
   }
   co_return report;
 }
 
-Task<Result<StepPeaks>> read_prefix_peaks(const RollupReader& reader, const RollupView& view,
+Task<Result<StepPeaks>> read_prefix_peaks(const RollupReader& reader, RollupView view,
                                           std::vector<UnixMicros> times,
                                           std::uint32_t prefix_length, Weight weight) {
   TRAFMAT_CO_ASSIGN(const TimeRange recorded, co_await find_recorded_period(reader, view));
@@ -294,7 +297,7 @@ Task<Result<StepPeaks>> read_prefix_peaks(const RollupReader& reader, const Roll
   // Returns false if the children of `link` must be added instead.
   const auto try_add_peaks = [&](const RollupLink& link, const RollupPeaks& peaks) {
     const std::size_t step = find_step(times, link.time.from);
-    if (!is_relevant(link, period)) {
+    if (!is_relevant(link, period, view)) {
       return true;
     }
     if (link.tier != RollupTier::kInterval &&
@@ -305,7 +308,7 @@ Task<Result<StepPeaks>> read_prefix_peaks(const RollupReader& reader, const Roll
     return true;
   };
   Links roots = view.state.roots;
-  std::erase_if(roots, [&](const RollupLink& root) { return !is_relevant(root, period); });
+  std::erase_if(roots, [&](const RollupLink& root) { return !is_relevant(root, period, view); });
   TRAFMAT_CO_TRY(co_await visit_rollups(roots, [&](RollupLink link) -> Task<Result<Links>> {
     TRAFMAT_CO_ASSIGN(const RollupHead head, co_await reader.read_head(link.sequence));
     Links children;
@@ -330,6 +333,12 @@ Task<Result<StepPeaks>> read_prefix_peaks(const RollupReader& reader, const Roll
     peaks.skipped_cut_count += std::ranges::count_if(view.state.lost_periods, [&](TimeRange lost) {
       return is_overlapping(lost, {times[index], times[index + 1]});
     });
+    // The packets of a pending feed follow in intervals of their own.
+    const bool is_pending = std::ranges::any_of(view.state.cursors, [&](const auto& entry) {
+      return is_overlapping({entry.second.pending_time.value_or(INT64_MAX), view.state.next_time},
+                            {times[index], times[index + 1]});
+    });
+    peaks.skipped_cut_count += is_pending ? 1 : 0;
   }
   co_return result;
 }

@@ -39,11 +39,11 @@ struct RollupReport {
 
 // Both return kExpired only if retention has advanced since `view`, and kInvalidArgument for the
 // bytes of packets without lengths.
-Task<Result<RollupReport>> read_report(const RollupReader& reader, const RollupView& view,
+Task<Result<RollupReport>> read_report(const RollupReader& reader, RollupView view,
                                        const ReportRequest& request, UnixMicros interval);
 
 // As collect_step_peaks, for the peaks of prefixes or bytes.
-Task<Result<StepPeaks>> read_prefix_peaks(const RollupReader& reader, const RollupView& view,
+Task<Result<StepPeaks>> read_prefix_peaks(const RollupReader& reader, RollupView view,
                                           std::vector<UnixMicros> times,
                                           std::uint32_t prefix_length, Weight weight);
 

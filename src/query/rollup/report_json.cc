@@ -113,14 +113,15 @@ class ReportSerializer {
             {"max_error", convert_count(entry.max_error)}};
   }
 
-  static void append_loss_json(const RollupTotals& totals, json::object& output) {
+  // Lost and skipped packets are counted in samples, so they are null unless `counts_samples`.
+  static void append_loss_json(const RollupTotals& totals, bool counts_samples,
+                               json::object& output) {
     const PacketLoss& loss = totals.loss;
-    output["lost_packets"] = totals.find_sampling_rate() || loss.packet_count == 0
-                                 ? json::value(loss.packet_count)
-                                 : nullptr;
+    output["lost_packets"] =
+        counts_samples || loss.packet_count == 0 ? json::value(loss.packet_count) : nullptr;
     output["unknown_losses"] = loss.unknown_loss_count;
     output["unobserved_seconds"] = loss.get_unobserved_seconds();
-    append_skipped_json({totals.skipped}, totals.find_sampling_rate().has_value(), output);
+    append_skipped_json({totals.skipped}, counts_samples, output);
   }
 
   [[nodiscard]] json::object describe_period(const PeriodReport& period) const {
@@ -129,7 +130,7 @@ class ReportSerializer {
     if (sampling_rate_ != 1) {
       append_represented_json(period.totals, output);
     }
-    append_loss_json(period.totals, output);
+    append_loss_json(period.totals, sampling_rate_.has_value(), output);
     output["skipped_seconds"] = convert_to_seconds(
         static_cast<UnixMicros>(
             period.peaks.get_grouped_peaks(32, Weight::kPackets).skipped_cut_count) *
@@ -160,7 +161,7 @@ class ReportSerializer {
       if (rate != 1) {
         append_represented_json(totals, entry);
       }
-      append_loss_json(totals, entry);
+      append_loss_json(totals, rate.has_value(), entry);
       output.emplace_back(std::move(entry));
     }
     return output;

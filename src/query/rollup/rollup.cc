@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/log/metadata/metadata.h"
+
 namespace trafmat {
 namespace {
 
@@ -139,6 +141,14 @@ const BoundedRankings& Rollup::get_feed_rankings(FeedId feed) const {
   static const BoundedRankings kEmpty;
   const auto traffic = feed_traffic.find(feed);
   return traffic == feed_traffic.end() ? kEmpty : traffic->second.rankings;
+}
+
+void RollupState::record_expiry(TimeRange time) {
+  if (time.to <= next_time) {
+    expired_end = std::max(expired_end, time.to);
+  } else {
+    add_time_range(time, kMaxLostPeriodCount, lost_periods);
+  }
 }
 
 std::size_t get_merged_entry_count(RollupTier tier) { return 128 * get_entry_factor(tier); }

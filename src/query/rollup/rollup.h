@@ -149,6 +149,14 @@ struct Rollup {
 [[nodiscard]] std::size_t get_feed_entry_count(RollupTier tier, std::size_t feed_count,
                                                std::uint32_t prefix_length = 32);
 
+// The deferred intervals that only the state of an earlier record lists, or names in this way.
+struct SpilledQueue {
+  std::uint64_t sequence = 0;
+  std::uint64_t count = 0;
+
+  bool operator==(const SpilledQueue&) const = default;
+};
+
 // The checkpoint of the rollup log.
 struct RollupState {
   UnixMicros begin_time = 0;   // Earlier packets are in no rollup. 0 in an empty log.
@@ -157,9 +165,14 @@ struct RollupState {
   std::vector<RollupLink> roots;
   PeakCursors cursors;
   std::vector<std::uint64_t> deferred_sequences;  // The heads whose deferred_cut is still queued.
+  SpilledQueue spilled_deferred;
   // The periods in which the rollups may lack packets, or count packets that a log has discarded.
   std::vector<TimeRange> lost_periods;
   std::array<std::uint64_t, kPrefixPeakCount> gauges = {};  // The last minute's prefix peaks.
+
+  // Notes that the rollups of `time` have expired. They expire in the order of the log, so times
+  // after next_time, from a clock that was ahead, are a lost period and hide no earlier ones.
+  void record_expiry(TimeRange time);
 
   bool operator==(const RollupState&) const = default;
 };

@@ -362,6 +362,8 @@ std::string encode_rollup_state(const RollupState& state) {
   }
   message.mutable_deferred_sequences()->Assign(state.deferred_sequences.begin(),
                                                state.deferred_sequences.end());
+  message.set_spilled_deferred_sequence(state.spilled_deferred.sequence);
+  message.set_spilled_deferred_count(state.spilled_deferred.count);
   *message.mutable_lost_periods() = encode_time_ranges(state.lost_periods);
   message.mutable_gauge_values()->Assign(state.gauges.begin(), state.gauges.end());
   return message.SerializeAsString();
@@ -372,10 +374,12 @@ Result<RollupState> decode_rollup_state(std::string_view checkpoint) {
     return RollupState();
   }
   TRAFMAT_ASSIGN(const auto message, parse_message<wire::RollupState>(checkpoint));
-  RollupState state{.begin_time = message.begin_time(),
-                    .next_time = message.next_time(),
-                    .expired_end = message.expired_end(),
-                    .lost_periods = decode_time_ranges(message.lost_periods())};
+  RollupState state{
+      .begin_time = message.begin_time(),
+      .next_time = message.next_time(),
+      .expired_end = message.expired_end(),
+      .spilled_deferred = {message.spilled_deferred_sequence(), message.spilled_deferred_count()},
+      .lost_periods = decode_time_ranges(message.lost_periods())};
   for (const wire::RollupLink& entry : message.roots()) {
     TRAFMAT_ASSIGN(state.roots.emplace_back(), decode_link(entry));
   }

@@ -13,10 +13,45 @@ namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kDataLossTimeout = std::chrono::seconds(30);  // A read error can pass.
+// Every record repeats the queue of deferred intervals, so it keeps only about this many.
+constexpr std::size_t kMaxDeferredCount = 256;
+constexpr std::size_t kRefillDeferredCount = 16;
+constexpr FeatureVersion kSpilledQueueFeatureVersion = 5;
 
 // An empty log begins a little in the past, because feeds accept packets before it has a writer.
-UnixMicros get_start_time(const RollupState& state) {
-  return state.begin_time != 0 ? state.next_time : get_unix_micros() - kMicrosPerMinute;
+UnixMicros get_start_time(const RollupState& state, UnixMicros now) {
+  return state.begin_time != 0 ? state.next_time : now - kMicrosPerMinute;
+}
+
+// Returns kExpired if a truncation has discarded packets of `windows`, whose offsets may now denote
+// other packets. A log that has the last frame of a window has all of it.
+Task<Status> check_windows_intact(LogService& logs, const std::vector<Window>& windows) {
+  std::vector<LogId> feeds(windows.size());
+  std::ranges::transform(windows, feeds.begin(), &Window::feed);
+  const std::vector<Result<LogTail>> tails =
+      co_await logs.get_tails(feeds, Consistency::kConfirmed);
+  for (std::size_t index = 0; index < windows.size(); ++index) {
+    const Window& window = windows[index];
+    if (!tails[index]) {
+      co_return tails[index].error();
+    }
+    if (tails[index]->truncations.empty() && tails[index]->lost_periods.empty()) {
+      continue;
+    }
+    Result<RecordMetadata> last = RecordMetadata();
+    if (const std::uint64_t end = window.sequences.end; end <= tails[index]->sequence_end) {
+      last = co_await logs.read_metadata(window.feed, make_sequence_query(end - 1));
+    }
+    if (!last) {
+      co_return last.error();
+    }
+    if (last->time != window.time_end || last->valid.end != window.valid.end) {
+      co_return make_error(ErrorCode::kExpired,
+                           "a forced takeover or a recovery has discarded packets of feed={}",
+                           window.feed);
+    }
+  }
+  co_return Status{};
 }
 
 }  // namespace
@@ -34,13 +69,15 @@ RollupReader make_rollup_reader(LogService& logs, WorkerPool& workers, Priority 
 RollupRecorder::RollupRecorder(const RecorderServices& services, Duration interval,
                                std::shared_ptr<LogWriter> log, RollupState state)
     : interval_(interval),
+      cluster_(services.cluster),
+      logs_(services.logs),
       workers_(services.context.workers),
       log_(std::move(log)),
       reader_(make_rollup_reader(services.logs, workers_, Priority::kBackgroundQuery)),
       writer_(state, log_->get_tail().sequence_end, reader_,
               std::bind_front(&RollupRecorder::append_records, this)),
-      cutter_(interval, get_start_time(state), state.cursors, RollbackSource::kTails,
-              services.cluster, services.logs),
+      cutter_(interval, get_start_time(state, services.cluster.get_cluster_time()), state.cursors,
+              IntervalStore::kRollups, services.cluster, services.logs),
       evaluator_(2 * interval, services.logs, services.summaries, services.scanner),
       recorded_end_(cutter_.get_next_time()),
       recorded_cursors_(state.cursors),
@@ -51,7 +88,9 @@ Task<> RollupRecorder::record_intervals() {
   Status status;
   if (writer_.get_state().begin_time == 0) {
     RollupState first = prepare_state();
-    first.begin_time = first.next_time;
+    // A rollup of earlier packets moves it back.
+    const UnixMicros now = cluster_.get_cluster_time();
+    first.begin_time = now - (now % (interval_ / std::chrono::microseconds(1)));
     status = co_await writer_.commit_state(std::move(first));
   }
   while (status && !log_->get_loss().is_ready()) {
@@ -83,10 +122,12 @@ Task<> RollupRecorder::watch_addresses(const Rollup& rollup) {
 
 Task<Status> RollupRecorder::run_step() {
   if (cutter_.get_delay() > Duration::zero()) {
+    TRAFMAT_CO_TRY(co_await refill_deferred_queue());
     co_return co_await advance_late_evaluation();
   }
   if (std::optional<CutInterval> interval = co_await cutter_.cut_next_interval()) {
     TRAFMAT_CO_TRY(co_await record_interval(std::move(*interval)));
+    TRAFMAT_CO_TRY(co_await spill_deferred_queue());
   }
   // An idle cluster writes no records.
   const RollupState& stored = writer_.get_state();
@@ -124,11 +165,41 @@ Task<Status> RollupRecorder::record_interval(CutInterval interval) {
   if (interval.has_expired_packets || !totals) {
     add_time_range({cut.earliest_time, cut.time.to}, kMaxLostPeriodCount, next.lost_periods);
   }
-  if (interval.has_rollback) {  // The offsets of a queued cut may now denote other packets.
-    next.deferred_sequences.clear();
-  }
   if (rollup && totals) {
     co_return co_await writer_.commit_rollup(std::move(*rollup), std::move(next));
+  }
+  co_return co_await writer_.commit_state(std::move(next));
+}
+
+Task<Status> RollupRecorder::spill_deferred_queue() {
+  if (writer_.get_state().deferred_sequences.size() < kMaxDeferredCount ||
+      cluster_.get_placement()->feature_version < kSpilledQueueFeatureVersion) {
+    co_return Status{};
+  }
+  RollupState next = writer_.get_state();
+  next.spilled_deferred.sequence = writer_.get_sequence_end() - 1;
+  next.spilled_deferred.count += std::exchange(next.deferred_sequences, {}).size();
+  co_return co_await writer_.commit_state(std::move(next));
+}
+
+Task<Status> RollupRecorder::refill_deferred_queue() {
+  RollupState next = writer_.get_state();
+  const SpilledQueue spilled = std::exchange(next.spilled_deferred, {});
+  if (spilled.count == 0 || next.deferred_sequences.size() > kRefillDeferredCount) {
+    co_return Status{};
+  }
+  const Result<RecordMetadata> record =
+      co_await logs_.read_metadata(kRollupLog, make_sequence_query(spilled.sequence));
+  const Result<RollupState> earlier =
+      record ? decode_rollup_state(record->checkpoint) : record.error();
+  if (earlier) {
+    std::ranges::copy(earlier->deferred_sequences, std::back_inserter(next.deferred_sequences));
+    next.spilled_deferred = earlier->spilled_deferred;
+  } else if (is_retryable_or_data_loss(earlier.error().code)) {
+    co_return Status{};
+  } else {
+    spdlog::warn("abandoned the rankings of {} intervals: {}", spilled.count,
+                 earlier.error().message);
   }
   co_return co_await writer_.commit_state(std::move(next));
 }
@@ -181,12 +252,15 @@ Task<Result<Rollup>> RollupRecorder::evaluate_deferred_cut(std::uint64_t sequenc
   if (!head.deferred_cut) {
     co_return make_error(ErrorCode::kInternal, "the rollup at sequence={} has no cut", sequence);
   }
-  co_return co_await evaluator_.rank_interval(std::move(*head.deferred_cut));
+  TRAFMAT_CO_TRY(co_await check_windows_intact(logs_, head.deferred_cut->windows));
+  TRAFMAT_CO_ASSIGN(Rollup rollup, co_await evaluator_.rank_interval(*head.deferred_cut));
+  TRAFMAT_CO_TRY(co_await check_windows_intact(logs_, head.deferred_cut->windows));
+  co_return rollup;
 }
 
 Task<Status> RollupRecorder::append_records(std::uint64_t first_sequence,
                                             std::vector<RollupWriter::Record> records) {
-  const UnixMicros time = std::max(log_->get_tail().time, get_unix_micros());
+  const UnixMicros time = std::max(log_->get_tail().time, cluster_.get_cluster_time());
   Result<Future<Status>> commit = Future<Status>();
   for (std::uint64_t sequence = first_sequence; RollupWriter::Record & entry : records) {
     const LogRecord record{{.sequences = {sequence, sequence + 1},

@@ -50,6 +50,8 @@ class RollupRecorder {
   Task<> watch_addresses(const Rollup& rollup);
   Task<Status> run_step();
   Task<Status> record_interval(CutInterval interval);
+  Task<Status> spill_deferred_queue();
+  Task<Status> refill_deferred_queue();
   Task<Status> advance_late_evaluation();
   Task<Result<Rollup>> evaluate_deferred_cut(std::uint64_t sequence);
   Task<Status> append_records(std::uint64_t first_sequence,
@@ -58,6 +60,8 @@ class RollupRecorder {
   [[nodiscard]] RollupState prepare_state(const RollupPeaks& peaks = {});
 
   Duration interval_;
+  const ClusterView& cluster_;
+  LogService& logs_;
   WorkerPool& workers_;
   std::shared_ptr<LogWriter> log_;
   RollupReader reader_;

@@ -140,9 +140,11 @@ Task<> RollupService::export_metrics(Metrics& metrics) {
         .Set(static_cast<double>(state.gauges[index - kFirstPrefixRanking]));
   }
   metrics.get_gauge("rollup_lag_seconds", "The age of the end of the newest rollup.")
-      .Set(static_cast<double>(std::max<UnixMicros>(get_unix_micros() - state.next_time, 0)) / 1e6);
+      .Set(static_cast<double>(
+               std::max<UnixMicros>(cluster_.get_cluster_time() - state.next_time, 0)) /
+           1e6);
   metrics.get_gauge("rollup_deferred_intervals", "Intervals that await their peaks and rankings.")
-      .Set(static_cast<double>(state.deferred_sequences.size()));
+      .Set(static_cast<double>(state.deferred_sequences.size() + state.spilled_deferred.count));
 }
 
 }  // namespace trafmat

@@ -8,8 +8,22 @@
 namespace trafmat {
 namespace {
 
-// Bounds the size of the state. An older interval stays without peaks and rankings.
-constexpr std::size_t kMaxDeferredCount = 720;
+RollupState remove_expired_roots(RollupState state, std::uint64_t sequence_floor) {
+  UnixMicros retained_begin = state.next_time;
+  std::erase_if(state.roots, [&](const RollupLink& root) {
+    if (root.sequence < sequence_floor) {
+      state.record_expiry(root.time);
+      return true;
+    }
+    retained_begin = std::min(retained_begin, root.time.from);
+    return false;
+  });
+  // The clock has stepped back to before expired rollups.
+  if (state.expired_end > state.next_time) {
+    state.record_expiry({retained_begin, std::exchange(state.expired_end, retained_begin)});
+  }
+  return state;
+}
 
 }  // namespace
 
@@ -33,9 +47,6 @@ Task<Status> RollupWriter::commit_rollup(Rollup rollup, RollupState next) {
     if (rollup.head.deferred_cut) {
       next.deferred_sequences.push_back(link.sequence);
     }
-    if (next.deferred_sequences.size() > kMaxDeferredCount) {
-      next.deferred_sequences.erase(next.deferred_sequences.begin());
-    }
     records.back().checkpoint = encode_rollup_state(next);
   });
   const std::uint64_t first_sequence = std::exchange(sequence_end_, sequence_end_ + records.size());
@@ -45,11 +56,7 @@ Task<Status> RollupWriter::commit_rollup(Rollup rollup, RollupState next) {
 }
 
 Task<Status> RollupWriter::merge_roots(std::uint64_t sequence_floor) {
-  if (RollupState next = state_; std::erase_if(next.roots, [&](const RollupLink& root) {
-        const bool has_expired = root.sequence < sequence_floor;
-        next.expired_end = std::max(next.expired_end, has_expired ? root.time.to : 0);
-        return has_expired;
-      })) {
+  if (RollupState next = remove_expired_roots(state_, sequence_floor); next != state_) {
     TRAFMAT_CO_TRY(co_await commit_state(std::move(next)));
   }
   for (const RollupTier tier :
@@ -87,7 +94,7 @@ Task<Status> RollupWriter::merge_group(RollupTier tier, std::vector<RollupLink> 
       co_await reader_.run_on_worker([&] { parent.add_child(*child); });
       std::erase(next.roots, link);
     } else if (child.error().code == ErrorCode::kExpired) {
-      next.expired_end = std::max(next.expired_end, link.time.to);
+      next.record_expiry(link.time);
       std::erase(next.roots, link);
     } else if (child.error().code == ErrorCode::kDataLoss) {
       spdlog::debug("cannot merge the rollup from={}: {}", format_time(link.time.from),

@@ -30,6 +30,7 @@ class RollupWriter {
 
   // As of the last commit.
   [[nodiscard]] const RollupState& get_state() const { return state_; }
+  [[nodiscard]] std::uint64_t get_sequence_end() const { return sequence_end_; }
 
   // Each commits `next` as the state. The second adds `rollup` to its roots.
   Task<Status> commit_state(RollupState next);

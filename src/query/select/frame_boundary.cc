@@ -22,8 +22,7 @@ Task<Result<FrameBoundary>> find_frame_boundary(LogService& logs, FeedId feed, L
   }
   const std::uint64_t sequence = boundary.previous.sequences.end;
   TRAFMAT_CO_ASSIGN(const RecordMetadata next,
-                    co_await logs.read_metadata(feed, {.key = RecordQueryKey::kSequence,
-                                                       .range = {sequence, sequence + 1}}));
+                    co_await logs.read_metadata(feed, make_sequence_query(sequence)));
   boundary.next_time = next.time;
   boundary.next_has_valid_packet = !next.valid.empty();
   if (*boundary.next_time < time) {

@@ -22,6 +22,11 @@ struct FrameBoundary {
 Task<Result<FrameBoundary>> find_frame_boundary(LogService& logs, FeedId feed, LogTail tail,
                                                 UnixMicros time);
 
+// Selects the record that has `sequence`.
+[[nodiscard]] inline SegmentReadRequest make_sequence_query(std::uint64_t sequence) {
+  return {.key = RecordQueryKey::kSequence, .range = {sequence, sequence + 1}};
+}
+
 // Returns when the leader of `feed` accepted the committed packet at `valid_offset`.
 Task<Result<UnixMicros>> read_packet_time(LogService& logs, FeedId feed,
                                           std::uint64_t valid_offset);

@@ -15,6 +15,8 @@ using Kind = Selector::Kind;
 
 // A query for a time this far in the future waits for it, since clocks differ.
 constexpr UnixMicros kMaxClockSkewMicros = 2'000'000;
+// A forced takeover or a recovery follows an outage of the feed that is far longer than this.
+constexpr Duration kMaxViewAge = std::chrono::seconds(1);
 
 SelectorDemand get_demand(const Selector& selector) {
   // An open cut changes with every frontier, so the cost of its level must pace the frontier.
@@ -297,13 +299,43 @@ Task<Result<Selection>> SelectorResolver::resolve_past(const Selector& selector)
                          "no selected feed had published a window of level={} at={}",
                          selector.level, format_time(selector.time));
   }
-  if (!frontiers_.get_last_view().frontier->is_cut_intact(cut, frontier->version)) {
+  if (!co_await is_cut_intact(cut, *frontier)) {
     co_return make_error(ErrorCode::kExpired,
                          "a forced takeover or a recovery has discarded windows that were the "
                          "newest at={}",
                          format_time(selector.time));
   }
   co_return Selection{selector, std::move(cut), std::move(frontier)};
+}
+
+// A view lacks the rollbacks after its time and those of its stale feeds, but their tails have
+// them. A feed that does not answer has no later packets that a node could read instead.
+Task<bool> SelectorResolver::is_cut_intact(const Cut& cut, const Frontier& past) {
+  const DatedView& last = frontiers_.get_last_dated_view();
+  if (!last.view.frontier->is_cut_intact(cut, past.version)) {
+    co_return false;
+  }
+  Cut unconfirmed = cut;
+  if (Clock::now() < last.time + kMaxViewAge) {
+    std::erase_if(unconfirmed, [&](const FeedRange& entry) {
+      return !std::ranges::binary_search(last.view.stale_sealed_feeds, entry.feed);
+    });
+  }
+  if (unconfirmed.empty()) {
+    co_return true;
+  }
+  const std::vector<Result<LogTail>> tails =
+      co_await logs_.get_tails(list_feeds(unconfirmed), Consistency::kCommitted);
+  for (std::size_t index = 0; index < tails.size(); ++index) {
+    const Epoch epoch = past.find_feed(unconfirmed[index].feed)->watermark.epoch;
+    const auto discards_window = [&](const LogTruncation& truncation) {
+      return truncation.epoch > epoch && truncation.valid_end < unconfirmed[index].range.end;
+    };
+    if (tails[index] && std::ranges::any_of(tails[index]->truncations, discards_window)) {
+      co_return false;
+    }
+  }
+  co_return true;
 }
 
 Task<Result<Selection>> SelectorResolver::resolve_merged_index(const Selector& selector,
@@ -388,7 +420,7 @@ Task<Status> SelectorResolver::disclose_cut(Cut cut) {
       break;
     }
     if (consistency == Consistency::kDisclosed && disclosure_interval_ > Duration::zero()) {
-      const Duration now = std::chrono::microseconds(get_unix_micros());
+      const Duration now = std::chrono::microseconds(cluster_.get_cluster_time());
       co_await sleep_for(disclosure_interval_ - now % disclosure_interval_);
     }
     const std::vector<Result<LogTail>> tails =

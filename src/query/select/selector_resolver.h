@@ -66,6 +66,8 @@ class SelectorResolver {
   Task<Error> explain_missing_window(const Selector& selector, FrontierPtr frontier,
                                      TimePoint deadline);
   Task<Result<Selection>> resolve_past(const Selector& selector);
+  // Whether no rollback has discarded a part of `cut` since the frontier `past`.
+  Task<bool> is_cut_intact(const Cut& cut, const Frontier& past);
   Task<Result<Selection>> resolve_merged_index(const Selector& selector, TimePoint deadline);
   Task<Result<Selection>> resolve_feed_indexes(const Selector& selector, TimePoint deadline);
   Task<Status> check_sealed(int level, Cut cut);

@@ -16,7 +16,7 @@ class ClusterEnvironment final : public LeaderEnvironment {
                      const TransferMemory* transfer_memory = nullptr);
 
   [[nodiscard]] TimePoint get_time() const override { return Clock::now(); }
-  [[nodiscard]] UnixMicros get_wall_time() const override { return get_unix_micros(); }
+  [[nodiscard]] UnixMicros get_wall_time() const override { return cluster_.get_cluster_time(); }
   void schedule_callback(Duration delay, std::function<void()> callback) override;
   void call_replica(NodeId node, ReplicaRequest request, Duration timeout,
                     ReplicaCallback done) override;

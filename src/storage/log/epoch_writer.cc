@@ -36,7 +36,8 @@ Result<Future<Status>> EpochWriter::append(LogRecord record) {
     return make_error(ErrorCode::kOverloaded, "log {} has {} uncommitted bytes; the limit is {}",
                       log_, pending_bytes_, max_pending_bytes_);
   }
-  pending_.push_back({.byte_count = SegmentExtent::estimate_record_bytes(record)});
+  pending_.push_back(
+      {.byte_count = SegmentExtent::estimate_record_bytes(record), .time = record.metadata.time});
   pending_bytes_ += pending_.back().byte_count;
   appended_end_ = record.metadata.valid.end;
   queue_.push_back(std::move(record));
@@ -65,6 +66,7 @@ LogTail EpochWriter::read_tail(Consistency consistency) {
   }
   const std::lock_guard lock(mutex_);
   tail.is_closed = pending_.empty() && is_retired();
+  tail.pending_time = pending_.empty() ? std::nullopt : std::optional(pending_.front().time);
   return tail;
 }
 

@@ -43,6 +43,7 @@ class EpochWriter final : public LogWriter, public std::enable_shared_from_this<
   struct PendingAppend {
     Future<Status> commit;
     std::size_t byte_count = 0;
+    UnixMicros time = 0;
   };
 
   static Task<Status> confirm_on_executor(std::shared_ptr<EpochWriter> self);

@@ -57,6 +57,8 @@ struct LogTail {
   // The sorted valid offsets above the floor whose loss an operator has accepted, and every node
   // has confirmed. The last of PartLosses::kMaxRangeCount ranges also covers all later ones.
   std::vector<OffsetRange> lost_ranges;
+  // Of the oldest record that the leader has accepted but not committed. Only get_tails() sets it.
+  std::optional<UnixMicros> pending_time;
 };
 
 // The numeric values are part of the wire format.

@@ -314,6 +314,9 @@ wire::log::LogTail to_wire(const LogTail& tail) {
   message.set_sequence_floor(tail.sequence_floor);
   message.set_is_closed(tail.is_closed);
   message.set_last_valid_count(tail.last_valid_count);
+  if (tail.pending_time) {
+    message.set_pending_time(*tail.pending_time);
+  }
   encode_truncations(tail.truncations, *message.mutable_truncations());
   *message.mutable_lost_periods() = encode_time_ranges(tail.lost_periods);
   for (const OffsetRange range : tail.lost_ranges) {
@@ -336,6 +339,9 @@ LogTail from_wire(const wire::log::LogTail& message) {
                .lost_periods = decode_time_ranges(message.lost_periods())};
   for (const wire::OffsetRange& range : message.lost_ranges()) {
     tail.lost_ranges.push_back(from_wire(range));
+  }
+  if (message.has_pending_time()) {
+    tail.pending_time = message.pending_time();
   }
   return tail;
 }

@@ -2,6 +2,7 @@ import csv
 import io
 import re
 import time
+from datetime import datetime
 
 import numpy as np
 import pytest
@@ -205,6 +206,23 @@ def test_sampled_feeds_are_added_as_represented_packets(start_cluster, tmp_path)
     report = cluster.api.get_json("/v1/report", feeds=0)
     assert (report["sampling_rate"], report["represented_packets"]) == (4, 4 * sample_count)
     assert report["valid_packets"] == report["top_sources"][0]["value"] == sample_count
+
+
+def test_comparison_across_a_change_of_rate_states_no_skipped_samples(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    ends = []
+    for seed, rate in enumerate([2, 4]):
+        path = tmp_path / f"{seed}.hdr"
+        path.write_bytes(make_headers(seed, 20_000, invalid_share=0.5).tobytes())
+        run_collect(cluster, "--sampling-rate", rate, path)
+        sample_count = cluster.api.get_status()["feeds"][0]["valid_packets"]
+        ends.append(wait_for_report(cluster.api, sample_count)["to"])
+
+    assert cluster.api.get_json("/v1/report", **{"from": ends[0]})["skipped_by_reason"]
+    seconds = (datetime.fromisoformat(ends[1]) - datetime.fromisoformat(ends[0])).seconds
+    report = cluster.api.get_json(
+        "/v1/report", **{"from": ends[0], "to": ends[1], "compare": f"-{seconds}s"})
+    assert report["mixed_rates"] and report["skipped_by_reason"] is None
 
 
 def test_bytes_are_reported_for_the_feeds_that_have_lengths(start_cluster):

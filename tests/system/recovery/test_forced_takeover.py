@@ -43,7 +43,7 @@ def strip_frontier(cursor):
     return re.sub(r"@[\d-]+", "", cursor)
 
 
-def discard_feed_log(cluster, feed, kept_paths=(), next_sequence=0):
+def discard_feed_log(cluster, feed, kept_paths=(), next_sequence=0, before_takeover=lambda: None):
     """Deletes every copy of the feed's segments except `kept_paths`, and forces a takeover."""
     api = cluster.api
     for node in cluster.nodes:  # A takeover would close the open segment.
@@ -58,6 +58,7 @@ def discard_feed_log(cluster, feed, kept_paths=(), next_sequence=0):
         cluster.restart_node(node["id"])
     wait_until(lambda: f"--force-takeover {feed}"
                in str(api.get_status()["feeds"][feed]["problem"]))
+    before_takeover()
     run_trafmat("recover", "--config", cluster.nodes[0]["config_path"],
                 "--force-takeover", feed, "--accept-data-loss")
     wait_until(lambda: api.get_status()["feeds"][feed].get("next_sequence") == next_sequence)

@@ -1,10 +1,13 @@
 """Sealed time ranges whose frames a restore, a recovery or a forced takeover has discarded."""
 
 import shutil
+import time
 from urllib.parse import urlencode
 
-from harness.processes import run_trafmat
+from harness.api import Api
+from harness.processes import run_trafmat, wait_until
 from harness.reference import make_headers
+from harness.reports import wait_for_report
 from harness.segment_files import FEED_LOG, list_segments
 from system.recovery.test_forced_takeover import (
     discard_feed_log, format_current_time, list_segment_paths, send_windows)
@@ -54,6 +57,39 @@ def test_range_that_a_forced_takeover_discarded_is_expired(start_cluster):
     assert cluster.api.query(feeds=0, **kept_range) == kept_answer
     assert cluster.api.query(**later_range)["valid_packets"] == 2**17
     assert cluster.api.query(feeds=1, **lost_range)["valid_packets"] == 0
+
+
+def test_skipped_packets_after_a_forced_takeover_are_reported(start_cluster):
+    cluster = start_cluster()
+
+    def send_skipped_packets(count):
+        headers = make_headers(count, count + 1000, invalid_share=0)
+        headers["status"][:count] = 1
+        cluster.api.send_headers(0, headers)
+
+    send_skipped_packets(5000)
+    wait_for_report(cluster.api, 1000)
+    discard_feed_log(cluster, 0)
+    send_skipped_packets(3000)
+
+    assert sum(wait_for_report(cluster.api, 2000)["skipped_by_reason"].values()) == 8000
+
+
+def test_node_with_an_old_frontier_expires_a_discarded_time(start_cluster):
+    cluster = start_cluster(feed_count=1)
+    send_windows(cluster, 0, range(1))
+    wait_until(lambda: cluster.api.request("GET", "/v1/query?level=17").status == 200)
+    target = "/v1/query?" + urlencode({"level": 17, "feeds": 0, "at": format_current_time()})
+    assert cluster.api.request("GET", target).status == 200
+    apis = [Api([node["http_address"]]) for node in cluster.nodes]
+
+    # The nodes get a frontier that has the time while the feed waits for its forced takeover.
+    discard_feed_log(cluster, 0, before_takeover=lambda: [
+        api.request_once("GET", "/v1/history?level=17&peaks=intervals&to=-1m") for api in apis])
+    cluster.api.send_headers(0, make_headers(7, 1 << 17, invalid_share=0))
+    time.sleep(1)
+
+    assert [api.request("GET", target).status for api in apis] == [410] * 3
 
 
 def recover_from_old_disk(cluster, path):

@@ -40,7 +40,7 @@ class IntervalCutterTest : public testing::Test {
   Totals cut_intervals(std::uint64_t valid_end) {
     TestNode& node = cluster_.nodes.get_node(0);
     IntervalCutter cutter(1min, get_past_time(30), {{0, {.valid_end = valid_end}}},
-                          RollbackSource::kTails, node.view, cluster_.get_logs(0));
+                          IntervalStore::kRollups, node.view, cluster_.get_logs(0));
     Totals totals;
     while (cutter.get_next_time() < get_past_time(3)) {
       if (const auto interval = node.run_blocking(cutter.cut_next_interval())) {
@@ -75,6 +75,32 @@ TEST_F(IntervalCutterTest, ExpiredCursorIsReportedAndLaterPacketsAreCounted) {
   const Totals totals = cut_intervals(0);
   EXPECT_EQ(totals.packet_count, 107U);
   EXPECT_GT(totals.expired_interval_count, 0U);
+}
+
+// The feed has been unreachable for 15 minutes, and the next interval began 2 minutes ago.
+TEST_F(IntervalCutterTest, FramesOfAPendingFeedKeepTheirTimes) {
+  TestNode& node = cluster_.nodes.get_node(0);
+  const auto align_time = [&](int minutes) {
+    return get_past_time(minutes) / (1min / 1us) * (1min / 1us);
+  };
+  const PeakCursors cursors{
+      {0, {.valid_end = get_tail().valid_end - 107, .pending_time = align_time(15)}}};
+  using Entry = std::pair<UnixMicros, std::uint64_t>;
+  const auto list_intervals = [&](IntervalStore store) {
+    IntervalCutter cutter(1min, get_past_time(2), cursors, store, node.view, cluster_.get_logs(0));
+    std::vector<Entry> entries;
+    while (cutter.get_delay() == Duration::zero()) {
+      if (const auto interval = node.run_blocking(cutter.cut_next_interval())) {
+        entries.emplace_back(interval->cut.get_frame_times().from,
+                             interval->cut.windows.at(0).valid.size());
+      }
+    }
+    EXPECT_FALSE(cutter.get_cursors().at(0).pending_time);
+    return entries;
+  };
+  EXPECT_EQ(list_intervals(IntervalStore::kRollups),
+            (std::vector<Entry>{{align_time(10), 100}, {align_time(5), 7}}));
+  EXPECT_EQ(list_intervals(IntervalStore::kPeaks), (std::vector<Entry>{{align_time(10), 107}}));
 }
 
 }  // namespace

@@ -815,7 +815,7 @@ TEST(QueryServiceTest, PeaksHaveTheFramesOfAFeedWhoseClockWasAhead) {
   }));
 }
 
-TEST(QueryServiceTest, HistoryOmitsTheIntervalThatBeganBeforeIt) {
+TEST(QueryServiceTest, HistoryHasTheIntervalThatContainsItsStart) {
   QueryCluster cluster({.node_count = 1}, {.publisher = {.peak_interval = 200ms}});
   cluster.append_packets(0, 10);
   ASSERT_TRUE(wait_until([&] { return !get_recent_peak(cluster, "valid_packets").is_null(); }));
@@ -823,7 +823,9 @@ TEST(QueryServiceTest, HistoryOmitsTheIntervalThatBeganBeforeIt) {
   const TimeRange range =
       *parse_time_range({{"from", "-1h"}, {"to", std::string(end.as_string())}}, get_unix_micros());
   const json::value history = cluster.get_answer("history?from=" + format_time(range.to - 1));
-  EXPECT_TRUE(history.at_pointer("/points/0/step/peaks/valid_packets").is_null());
+  EXPECT_EQ(history.at_pointer("/points/0/step/peaks/valid_packets/value"), 10);
+  const json::value later = cluster.get_answer("history?from=" + format_time(range.to));
+  EXPECT_TRUE(later.at_pointer("/points/0/step/peaks/valid_packets").is_null());
 }
 
 TEST(QueryServiceTest, IntervalsAfterAnExpiredOneAreEvaluatedOrSkipped) {

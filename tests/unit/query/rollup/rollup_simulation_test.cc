@@ -28,6 +28,8 @@ class RollupSimulation {
     runtime_.stop();
   }
 
+  void step_clock(UnixMicros offset) { time_ += offset; }
+
   void run_step() {
     // The clock mostly advances by one interval, and sometimes by up to a month in either
     // direction.
@@ -54,6 +56,7 @@ class RollupSimulation {
     }
   }
 
+  void expire_all_records() { floor_ = records_.size() - 1; }
   void expire_records() { floor_ += random_() % (records_.size() - floor_); }
 
   void check_random_report() {
@@ -68,10 +71,15 @@ class RollupSimulation {
       request.feeds = random_() % 2 == 0 ? std::vector<FeedId>{1} : std::vector<FeedId>{0, 2};
     }
     const RollupView view{decode_rollup_state(records_.back().checkpoint).value(), floor_};
-    const Result<RollupReport> result =
+    Result<RollupReport> result =
         runtime_.run_blocking(read_report(reader_, view, request, kInterval));
+    if (result && floor_ != 0 && !result->current.lost_periods.empty()) {
+      request.time.from = result->current.lost_periods.back().to;
+      result = runtime_.run_blocking(read_report(reader_, view, request, kInterval));
+    }
     ASSERT_TRUE(result) << result.error().message;
     const PeriodReport& report = result->current;
+    EXPECT_TRUE(report.lost_periods.empty());
     if (floor_ == 0) {
       EXPECT_LE(std::abs(report.time.from - from), kInterval);
       EXPECT_LE(std::abs(report.time.to - to), kInterval);
@@ -83,6 +91,17 @@ class RollupSimulation {
       ASSERT_TRUE(peaks) << peaks.error().message;
       check_peaks(report.step_times, *peaks);
     }
+  }
+
+  // No expired rollup may hide the times that the recorder has yet to reach.
+  void check_recorded_begin() {
+    remaining_record_count_ = SIZE_MAX;
+    ASSERT_TRUE(runtime_.run_blocking(writer_->merge_roots(floor_)));
+    const RollupView view{get_state(), floor_};
+    const Result<RollupReport> result = runtime_.run_blocking(
+        read_report(reader_, view, {.time = {0, view.state.next_time}}, kInterval));
+    ASSERT_TRUE(result) << result.error().message;
+    EXPECT_LE(result->current.time.from, view.state.next_time);
   }
 
   [[nodiscard]] const RollupState& get_state() const { return writer_->get_state(); }
@@ -253,11 +272,36 @@ TEST(RollupSimulationTest, EveryReportCountsEachIntervalOnceAndBoundsEveryAddres
         simulation.check_random_report();
       }
     }
+    simulation.check_recorded_begin();
     EXPECT_LT(simulation.get_state().roots.size(), 60U);
     has_directory |= std::ranges::count(simulation.get_state().roots, RollupTier::kDirectory,
                                         &RollupLink::tier) != 0;
   }
   EXPECT_TRUE(has_directory);
+}
+
+TEST(RollupSimulationTest, ExpiredRollupsOfAClockThatWasAheadHideNoLaterOnes) {
+  for (std::uint32_t seed = 0; seed < 8 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RollupSimulation simulation(seed);
+    const auto run_steps = [&](UnixMicros clock_step) {
+      simulation.step_clock(clock_step);
+      for (int step = 0; step < 10; ++step) {
+        simulation.run_step();
+      }
+    };
+    run_steps(0);
+    run_steps(10'000 * kHour);
+    if (seed % 2 == 0) {  // Before the clock is corrected.
+      simulation.expire_all_records();
+      run_steps(0);
+    }
+    run_steps(-10'000 * kHour);
+    simulation.expire_all_records();
+    run_steps(0);
+    simulation.check_recorded_begin();
+    simulation.check_random_report();
+  }
 }
 
 }  // namespace

@@ -1,0 +1,45 @@
+#include "control/membership/clock_samples.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+namespace trafmat {
+
+void ClockSamples::add_sample(NodeId node, UnixMicros time, BootTime send_time,
+                              BootTime receive_time) {
+  constexpr Duration kMicrosecond = std::chrono::microseconds(1);
+  const Sample sample{time - (receive_time / kMicrosecond), time - (send_time / kMicrosecond),
+                      receive_time};
+  Sample& stored = samples_.try_emplace(node, sample).first->second;
+  // A slow response confirms the bounds of the earlier ones, unless the peer's clock has changed.
+  stored = {std::max(stored.min_offset, sample.min_offset),
+            std::min(stored.max_offset, sample.max_offset), receive_time};
+  if (stored.min_offset > stored.max_offset) {
+    stored = sample;
+  }
+  std::erase_if(samples_, [&](const auto& entry) {
+    return entry.second.time + kMaxSampleLag < receive_time;
+  });
+}
+
+ClockOffset ClockSamples::select_offset(ClockOffset own_offset, BootTime now) {
+  std::erase_if(samples_,
+                [&](const auto& entry) { return entry.second.time + kMaxSampleAge < now; });
+  if (samples_.empty()) {
+    return own_offset;
+  }
+  absl::InlinedVector<ClockOffset, 8> offsets = {own_offset};
+  for (const auto& [node, sample] : samples_) {
+    offsets.push_back(
+        std::clamp(own_offset, sample.min_offset - kTolerance, sample.max_offset + kTolerance));
+  }
+  if (offsets.size() % 2 == 0) {
+    offsets.push_back(previous_offset_);
+  }
+  std::ranges::sort(offsets);
+  previous_offset_ = offsets[offsets.size() / 2];
+  return previous_offset_;
+}
+
+}  // namespace trafmat

@@ -1,0 +1,117 @@
+#include "control/membership/cluster_clock.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "protocol/clock.pb.h"
+
+namespace trafmat {
+namespace {
+
+constexpr RpcMethod<wire::ReadClockRequest, wire::ReadClockResponse> kReadClockMethod{
+    "cluster.read_clock", TrafficClass::kMembership};
+
+constexpr FeatureVersion kMinFeatureVersion = 5;
+constexpr std::size_t kMaxPeerCount = 4;
+constexpr Duration kPollInterval = std::chrono::seconds(1);
+constexpr Duration kPollTimeout = std::chrono::milliseconds(250);
+constexpr Duration kMicrosecond = std::chrono::microseconds(1);
+
+bool has_stepped(ClockOffset earlier, ClockOffset later) {
+  return std::abs(later - earlier) > ClockSamples::kTolerance;
+}
+
+// Repeats a reading that a preemption has made inexact.
+ClockOffset read_own_offset() {
+  while (true) {
+    const BootTime begin_time = get_boot_time();
+    const UnixMicros time = get_unix_micros();
+    if (get_boot_time() - begin_time < std::chrono::milliseconds(1)) {
+      return time - (begin_time / kMicrosecond);
+    }
+  }
+}
+
+}  // namespace
+
+ClusterClock::ClusterClock(const MemberContext& context) : context_(context) {
+  context_.server.register_handler(kReadClockMethod, context_.executor,
+                                   [](const auto&) -> Task<RpcResult<wire::ReadClockResponse>> {
+                                     wire::ReadClockResponse response;
+                                     response.set_unix_micros(get_unix_micros());
+                                     co_return response;
+                                   });
+}
+
+void ClusterClock::start() { spawn_task(context_.executor, schedule_polls()); }
+
+UnixMicros ClusterClock::get_time() {
+  const std::lock_guard lock(mutex_);
+  const ClockOffset own_offset = observe_own_offset();
+  const BootTime now = get_boot_time();
+  const ClockOffset offset = samples_.select_offset(own_offset, now);
+  return offset == own_offset ? get_unix_micros() : offset + (now / kMicrosecond);
+}
+
+bool ClusterClock::is_confirmed() {
+  const std::lock_guard lock(mutex_);
+  const ClockOffset own_offset = observe_own_offset();
+  return !has_stepped(polled_offset_, own_offset) ||
+         (samples_.has_samples() &&
+          samples_.select_offset(own_offset, get_boot_time()) == own_offset);
+}
+
+ClockOffset ClusterClock::observe_own_offset() {
+  const ClockOffset own_offset = read_own_offset();
+  if (has_stepped(polling_offset_, own_offset)) {
+    poll_requested_.notify_all();
+  }
+  return own_offset;
+}
+
+Task<> ClusterClock::schedule_polls() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    const std::uint64_t version = poll_requested_.get_version();
+    const ClockOffset own_offset = polling_offset_ = read_own_offset();
+    const Duration delay = samples_.has_samples() ? kPollInterval : kPollTimeout;
+    lock.unlock();
+    spawn_task(context_.executor, poll_peers(own_offset));
+    co_await poll_requested_.wait_for_change(version, Clock::now() + delay);
+  }
+}
+
+Task<> ClusterClock::poll_peers(ClockOffset own_offset) {
+  std::vector<Task<Status>> polls;
+  for (const NodeId node : select_peers()) {
+    polls.push_back(poll_peer(node));
+  }
+  co_await gather_results(std::move(polls));
+  const std::lock_guard lock(mutex_);
+  if (!has_stepped(own_offset, polling_offset_)) {
+    polled_offset_ = own_offset;
+  }
+}
+
+Task<Status> ClusterClock::poll_peer(NodeId node) {
+  const BootTime send_time = get_boot_time();
+  TRAFMAT_CO_ASSIGN(const auto response,
+                    co_await context_.peers.call(node, kReadClockMethod, {}, kPollTimeout));
+  const std::lock_guard lock(mutex_);
+  samples_.add_sample(node, response.message.unix_micros(), send_time, get_boot_time());
+  co_return Status{};
+}
+
+std::vector<NodeId> ClusterClock::select_peers() const {
+  const PlacementPtr placement = context_.placements.get_placement();
+  if (placement->feature_version < kMinFeatureVersion) {
+    return {};
+  }
+  std::vector<NodeId> nodes = placement->get_up_nodes();
+  std::erase(nodes, context_.config.node_id);
+  std::ranges::rotate(nodes, std::ranges::lower_bound(nodes, context_.config.node_id));
+  nodes.resize(std::min(nodes.size(), kMaxPeerCount));
+  return nodes;
+}
+
+}  // namespace trafmat

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "common/future.h"
+#include "control/membership/clock_samples.h"
+#include "control/membership/member_context.h"
+
+namespace trafmat {
+
+// The median of the wall clocks of this node and of the next running nodes, so that no single clock
+// decides a stored time. Below feature version 5 it is this node's wall clock. Thread-safe.
+class ClusterClock {
+ public:
+  explicit ClusterClock(const MemberContext& context);
+
+  void start();
+
+  [[nodiscard]] UnixMicros get_time();
+
+  // False from the start or a step of this node's wall clock until the peers have confirmed it, or
+  // were all asked. That takes one round trip or its timeout.
+  [[nodiscard]] bool is_confirmed();
+
+ private:
+  Task<> schedule_polls();
+  Task<> poll_peers(ClockOffset own_offset);
+  Task<Status> poll_peer(NodeId node);
+  [[nodiscard]] std::vector<NodeId> select_peers() const;
+  // Also starts a poll if the wall clock has stepped. Requires mutex_.
+  ClockOffset observe_own_offset();
+
+  const MemberContext& context_;
+  Notifier poll_requested_;
+
+  std::mutex mutex_;
+  ClockSamples samples_;
+  // This node's offset at the start of the newest poll, and of the last finished one.
+  ClockOffset polling_offset_ = 0;
+  ClockOffset polled_offset_ = 0;
+};
+
+}  // namespace trafmat
