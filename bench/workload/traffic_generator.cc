@@ -1,5 +1,7 @@
 #include "workload/traffic_generator.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 
@@ -74,6 +76,31 @@ Service draw_service(std::uint64_t link_random, std::uint64_t packet_random) {
   return service;
 }
 
+// For the profiles from kPortScan.
+PacketHeader draw_attack_header(TrafficProfile profile, std::uint64_t feed_key,
+                                std::uint64_t sequence) {
+  PacketHeader header{static_cast<std::uint32_t>(feed_key >> 32),
+                      static_cast<std::uint32_t>(feed_key), 0};
+  if (profile == TrafficProfile::kPortScan) {
+    header.destination += sequence / kFirstHighPort;
+  } else if (profile == TrafficProfile::kSpoofedFlood) {
+    header.source = static_cast<std::uint32_t>(get_random_value(feed_key, sequence));
+  }
+  return header;
+}
+
+PacketDetails draw_attack_details(TrafficProfile profile, std::uint64_t sequence,
+                                  std::uint64_t packet_random) {
+  constexpr std::uint32_t kSynLength = 60;
+  if (profile == TrafficProfile::kPortFlood) {
+    return {draw_length(1, packet_random),
+            Service::from_ports(17, packet_random & 0xFFFF, packet_random >> 16 & 0xFFFF)};
+  }
+  return {kSynLength, Service::from_ports(
+                          6, kFirstHighPort,
+                          profile == TrafficProfile::kPortScan ? sequence % kFirstHighPort : 443)};
+}
+
 }  // namespace
 
 std::string_view get_profile_name(TrafficProfile profile) {
@@ -83,8 +110,8 @@ std::string_view get_profile_name(TrafficProfile profile) {
 Result<TrafficProfile> parse_traffic_profile(std::string_view name) {
   const auto* const match = std::ranges::find(kTrafficProfileNames, name);
   if (match == kTrafficProfileNames.end()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "profile={} must be backbone, churn, scan or flood", name);
+    return make_error(ErrorCode::kInvalidArgument, "profile={} must be one of {}", name,
+                      fmt::join(kTrafficProfileNames, ", "));
   }
   return static_cast<TrafficProfile>(match - kTrafficProfileNames.begin());
 }
@@ -111,7 +138,11 @@ void TrafficGenerator::generate_headers(std::uint64_t first_sequence,
     const std::size_t count = std::min(kTrafficChunkSize - offset, sequence_end - sequence);
     const TrafficChunk chunk{shared_key_, feed_key_, chunk_index, get_profile(sequence)};
     const std::span<PacketHeader> output = headers.subspan(sequence - first_sequence);
-    if (count == kTrafficChunkSize) {
+    if (chunk.profile >= TrafficProfile::kPortScan) {
+      for (std::size_t index = 0; index < count; ++index) {
+        output[index] = draw_attack_header(chunk.profile, feed_key_, sequence + index);
+      }
+    } else if (count == kTrafficChunkSize) {
       generate_chunk_headers(chunk, output.first<kTrafficChunkSize>());
     } else {
       std::array<PacketHeader, kTrafficChunkSize> chunk_headers;
@@ -130,10 +161,19 @@ void TrafficGenerator::generate_headers(std::uint64_t first_sequence,
 void TrafficGenerator::generate_details(std::uint64_t first_sequence,
                                         std::span<const PacketHeader> headers, DetailLevel level,
                                         std::span<PacketDetails> details) const {
+  TrafficProfile profile = get_profile(first_sequence);
   for (std::size_t index = 0; index < details.size(); ++index) {
+    const std::uint64_t sequence = first_sequence + index;
+    profile = sequence % kTrafficChunkSize == 0 ? get_profile(sequence) : profile;
+    const std::uint64_t packet_random = get_random_value(feed_key_, sequence);
+    if (profile >= TrafficProfile::kPortScan) {
+      const PacketDetails packet = draw_attack_details(profile, sequence, packet_random);
+      details[index] = {packet.length,
+                        level == DetailLevel::kServices ? packet.service : Service{}};
+      continue;
+    }
     const std::uint64_t link_random = get_random_value(
         shared_key_, std::uint64_t{headers[index].source} << 32 | headers[index].destination);
-    const std::uint64_t packet_random = get_random_value(feed_key_, first_sequence + index);
     details[index] = {
         draw_length(link_random, packet_random),
         level == DetailLevel::kServices ? draw_service(link_random, packet_random) : Service{}};

@@ -14,14 +14,17 @@
 namespace trafmat {
 
 enum class TrafficProfile : std::uint8_t {
-  kBackbone,  // 0.25, 0.15, 0.09 and 0.06 links per packet at levels 17, 20, 23 and 27.
-  kChurn,     // Half kBackbone, half one-packet links from short-lived sources.
-  kScan,      // 40% from one source to distinct destinations, 60% uniformly random pairs.
-  kFlood,     // kScan with sources and destinations exchanged.
+  kBackbone,      // 0.25, 0.15, 0.09 and 0.06 links per packet at levels 17, 20, 23 and 27.
+  kChurn,         // Half kBackbone, half one-packet links from short-lived sources.
+  kScan,          // 40% from one source to distinct destinations, 60% uniformly random pairs.
+  kFlood,         // kScan with sources and destinations exchanged.
+  kPortScan,      // One source probes every port below kFirstHighPort of consecutive hosts.
+  kPortFlood,     // One link, with uniformly random UDP ports and varying lengths.
+  kSpoofedFlood,  // Uniformly random sources send packets of one length to one destination.
 };
 
-inline constexpr std::array<std::string_view, 4> kTrafficProfileNames = {"backbone", "churn",
-                                                                         "scan", "flood"};
+inline constexpr std::array<std::string_view, 7> kTrafficProfileNames = {
+    "backbone", "churn", "scan", "flood", "port-scan", "port-flood", "spoofed-flood"};
 
 [[nodiscard]] std::string_view get_profile_name(TrafficProfile profile);
 Result<TrafficProfile> parse_traffic_profile(std::string_view name);
@@ -47,8 +50,8 @@ class TrafficGenerator {
   // Fills `headers` starting at `first_sequence`. Takes O(headers.size() + 1024) time.
   void generate_headers(std::uint64_t first_sequence, std::span<PacketHeader> headers) const;
 
-  // Fills `details` for the `headers` that start at `first_sequence`. A
-  // link has one to three services, and its lengths vary.
+  // Fills `details` for the `headers` that start at `first_sequence`. Before
+  // kPortScan, a profile's links have one to three services each, and their lengths vary.
   void generate_details(std::uint64_t first_sequence, std::span<const PacketHeader> headers,
                         DetailLevel level, std::span<PacketDetails> details) const;
 

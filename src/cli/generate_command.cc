@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include "capture/files/hdrx_record.h"
@@ -64,7 +65,9 @@ CommandAction configure_command(CLI::App& command) {
   command.add_option("--seed", options->seed, "Seed of the traffic")->capture_default_str();
   command.add_option("--feed", options->feed, "The feed whose traffic to generate")
       ->capture_default_str();
-  command.add_option("--profile", options->profile, "backbone, churn, scan or flood")
+  command
+      .add_option("--profile", options->profile,
+                  fmt::to_string(fmt::join(kTrafficProfileNames, ", ")))
       ->capture_default_str();
   command.add_option("--format", options->format, "hdr, or hdrx for lengths and ports")
       ->check(CLI::IsMember({"hdr", "hdrx"}).description(""))

@@ -1,5 +1,7 @@
 #include "cli/scenario_options.h"
 
+#include <fmt/format.h>
+
 #include "cli/diagnostics.h"
 #include "cli/termination_signals.h"
 #include "common/text.h"
@@ -44,7 +46,8 @@ void add_traffic_options(CLI::App& command, ScenarioOptions& options) {
               options.profiles.push_back(unwrap_option(parse_traffic_profile(name)));
             }
           },
-          "backbone, churn, scan or flood for feeds 0, 1, ...; the last applies to the rest")
+          fmt::format("For feeds 0, 1, ...; the last applies to the rest: {}",
+                      fmt::join(kTrafficProfileNames, ", ")))
       ->delimiter(',')
       ->allow_extra_args(false)
       ->type_name("LIST");

@@ -48,6 +48,8 @@ def parse_arguments():
                            help="the records of feed 3")
     recording.add_argument("--scans", action="store_true",
                            help="feeds 0 and 3 have a hot row, a hot column and 2^20 links")
+    recording.add_argument("--port-attacks", action="store_true",
+                           help="feed 1 has a port scan, a port flood and a spoofed flood")
     recording.add_argument("--recovery-timeout", type=float, default=120, metavar="SECONDS")
     recording.add_argument("--clock-error", type=float, default=1, metavar="SECONDS",
                            help="the tolerance of at=TIME")
@@ -95,7 +97,7 @@ def create_history(arguments, has_retention):
     return HistoryWriter(
         arguments.output_directory / HISTORY_NAME, seed=arguments.seed,
         clock_error=arguments.clock_error, has_retention=has_retention, has_scans=arguments.scans,
-        stdin_format=arguments.stdin_format)
+        stdin_format=arguments.stdin_format, has_port_attacks=arguments.port_attacks)
 
 
 def read_key(arguments):
@@ -103,7 +105,8 @@ def read_key(arguments):
 
 
 def create_workload(arguments, history):
-    traffic = Traffic(arguments.seed, arguments.scans, arguments.stdin_format)
+    traffic = Traffic(arguments.seed, arguments.scans, arguments.stdin_format,
+                      arguments.port_attacks)
     context = ClientContext(Site(arguments.site), history, traffic, arguments.seed)
     return Workload(context, arguments.rate, arguments.stdin_rate or arguments.rate,
                     arguments.recovery_timeout)
@@ -163,7 +166,8 @@ def main():
     elif arguments.command == "record":
         record_existing_cluster(arguments)
     events = read_history(history_path)
-    traffic = Traffic(events[0]["seed"], events[0]["has_scans"], events[0]["stdin_format"])
+    traffic = Traffic(events[0]["seed"], events[0]["has_scans"], events[0]["stdin_format"],
+                      events[0].get("has_port_attacks", False))
     violations = check_history(events, traffic, read_key(arguments))
     print_report(events, violations)
     return int(any(violation.promise not in arguments.ignore for violation in violations))

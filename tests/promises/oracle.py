@@ -8,7 +8,6 @@ from harness.reference import anonymize_addresses
 from promises.exports import RECORD, compute_digest
 from promises.labels import find_labels, make_label_table
 from promises.query import FILTERS
-from promises.traffic import compute_lengths, compute_source_ports
 
 HEAT_MAP_BITS = 4
 
@@ -19,7 +18,8 @@ def format_address(address):
 
 
 def rank_indexes(values, top):
-    return [index for index in np.argsort(-values, kind="stable")[:top] if values[index]]
+    indexes = np.flatnonzero(values)
+    return indexes[np.argsort(-values[indexes], kind="stable")[:top]].tolist()
 
 
 def sort_label_pairs(pairs):
@@ -66,8 +66,9 @@ class Oracle:
         self.traffic = traffic
         self.contents = contents
         self.link_count = len(traffic.sources)
-        self.lengths = compute_lengths(traffic.sources, traffic.destinations)
-        self.source_ports = compute_source_ports(traffic.destinations)
+        self.lengths = traffic.lengths
+        self.services, self.service_of_entry = np.unique(
+            traffic.ports[0] << 16 | traffic.ports[1], return_inverse=True)
         self.axes = {
             name: Axis(anonymize_addresses(key, getattr(traffic, name)).astype(np.int64))
             for name in ["sources", "destinations"]}
@@ -80,7 +81,12 @@ class Oracle:
         return content.count_links_before(end) - content.count_links_before(begin)
 
     def count_links(self, cut, parameters):
-        """Returns the packets of each link that passes the filters."""
+        """As count_entries, with all packets of a link in its first entry."""
+        counts = self.count_entries(cut, parameters)
+        return np.bincount(self.traffic.first_entry_of_link, counts, len(counts)).astype(np.int64)
+
+    def count_entries(self, cut, parameters):
+        """Returns the packets of each entry of the table of links that passes the filters."""
         counts = np.zeros(self.link_count, np.int64)
         for window in cut:
             counts += self.count_range(*window)
@@ -116,10 +122,12 @@ class Oracle:
     def rank_services(self, counts, top):
         """Ranks by bytes."""
         packet_counts, byte_counts = (
-            np.bincount(self.source_ports, weights) for weights in [counts, counts * self.lengths])
-        return [{"protocol": 17, "source_port": int(port), "destination_port": 0,
-                 "packets": int(packet_counts[port]), "bytes": int(byte_counts[port])}
-                for port in rank_indexes(byte_counts, top)]
+            np.bincount(self.service_of_entry, weights)
+            for weights in [counts, counts * self.lengths])
+        return [{"protocol": 17, "source_port": int(self.services[index]) >> 16,
+                 "destination_port": int(self.services[index]) & 0xFFFF,
+                 "packets": int(packet_counts[index]), "bytes": int(byte_counts[index])}
+                for index in rank_indexes(byte_counts, top)]
 
     def compute_drill_down(self, cut, parameters):
         answer = {"feeds": [{"feed": feed} for feed, _, _ in cut]}
@@ -137,7 +145,7 @@ class Oracle:
             if "valid_bytes" in metrics:
                 answer[f"{direction}_bytes"] = metrics["valid_bytes"]
                 answer.setdefault("top_services", {})[direction] = self.rank_services(
-                    self.count_links(cut, filtered), parameters.get("top", 10))
+                    self.count_entries(cut, filtered), parameters.get("top", 10))
         return answer
 
     def compute_heat_map(self, cut, parameters):

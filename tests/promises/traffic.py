@@ -1,4 +1,8 @@
-"""Endless seeded header streams whose link counts over any range take constant time to compute."""
+"""Endless seeded header streams whose link counts over any range take constant time to compute.
+
+Each entry of the table of links has one length and one UDP service, so that its packet count
+determines its volume. Only the port attacks repeat a link in that table.
+"""
 
 import numpy as np
 from harness.reference import HEADER
@@ -33,27 +37,6 @@ def draw_heavy_tailed(generator, limit, count):
     return np.exp(generator.random(count) * np.log(limit + 1)).astype(np.uint64) - np.uint64(1)
 
 
-def compute_lengths(sources, destinations):
-    """A link has one length and one service, so that its packet count determines its volume."""
-    return 20 + (sources ^ destinations >> 3) % 1481
-
-
-def compute_source_ports(destinations):
-    """Each packet is UDP to port 0."""
-    return destinations % 13
-
-
-def convert_to_hdrx(encoded_headers):
-    headers = np.frombuffer(encoded_headers, HEADER)
-    records = np.zeros(len(headers), HDRX)
-    for name in HEADER.names:
-        records[name] = headers[name]
-    records["version"], records["protocol"] = 1, 17
-    records["source_port"] = compute_source_ports(headers["destination"])
-    records["length"] = compute_lengths(headers["source"], headers["destination"])
-    return records.tobytes()
-
-
 def make_backbone_links(generator):
     """Returns BACKBONE_LINK_COUNT distinct link keys."""
     count = 2 * BACKBONE_LINK_COUNT
@@ -72,12 +55,29 @@ def add_scan_links(generator, keys):
         [keys, generator.choice(new_keys, SCAN_LINK_COUNT - len(keys), replace=False)])
 
 
+def make_port_attacks(generator):
+    """Returns SCAN_LINK_COUNT link keys and port pairs: a port scan, a flood of one link with
+    random ports, and a flood from random sources."""
+    sources, destinations = generator.integers(0, 1 << 32, (2, SCAN_LINK_COUNT), np.uint64)
+    ports = generator.integers(0, 1 << 15, (2, SCAN_LINK_COUNT))
+    probes = np.arange(len(sources[0::3]))
+    sources[0::3], destinations[0::3] = sources[0], destinations[0] ^ probes.astype(np.uint64) >> 15
+    ports[0, 0::3], ports[1, 0::3] = 1, probes % (1 << 15)
+    sources[1::3], destinations[1::3] = sources[1], destinations[1]
+    destinations[2::3], ports[:, 2::3] = destinations[1], 53
+    return sources << np.uint64(32) | destinations, ports
+
+
 class Stream:
     """PERIOD random headers, repeated. An offset counts valid and invalid headers."""
 
-    def __init__(self, generator, sources, destinations, is_scan):
+    def __init__(self, generator, traffic, first_scan_link=None):
+        """A scan has no repeated entry among SCAN_LINK_COUNT from first_scan_link."""
+        self.traffic = traffic
+        sources, destinations = traffic.sources, traffic.destinations
         self.link_count = len(sources)
-        links = (generator.permutation(self.link_count)[:PERIOD] if is_scan
+        links = (first_scan_link + generator.permutation(SCAN_LINK_COUNT)[:PERIOD]
+                 if first_scan_link is not None
                  else draw_heavy_tailed(generator, BACKBONE_LINK_COUNT, PERIOD).astype(np.int64))
         invalid = generator.random(PERIOD) < INVALID_SHARE
         headers = np.zeros(PERIOD, HEADER)
@@ -89,6 +89,7 @@ class Stream:
             for index in range(len(SKIP_REASONS))]
         self.valid_prefix = np.concatenate([[0], np.cumsum(~invalid)])
         self.period_valid_count = int(self.valid_prefix[-1])
+        self.header_links = links
         self.links = np.where(invalid, self.link_count, links)
         self.period_counts = self.count_links_in_period(0, PERIOD)
         self.checkpoints = [
@@ -105,7 +106,17 @@ class Stream:
 
     def read_input(self, input_format, offset, count):
         encoded = self.read_bytes(offset, count)
-        return convert_to_hdrx(encoded) if input_format == "hdrx" else encoded
+        if input_format != "hdrx":
+            return encoded
+        headers = np.frombuffer(encoded, HEADER)
+        links = self.header_links[np.arange(offset, offset + count) % PERIOD]
+        records = np.zeros(count, HDRX)
+        for name in HEADER.names:
+            records[name] = headers[name]
+        records["version"], records["protocol"] = 1, 17
+        records["source_port"], records["destination_port"] = self.traffic.ports[:, links]
+        records["length"] = self.traffic.lengths[links]
+        return records.tobytes()
 
     def count_valid_before(self, offset):
         periods, remainder = divmod(offset, PERIOD)
@@ -139,18 +150,26 @@ class Stream:
 class Traffic:
     """Streams over one set of links, so that feeds share links."""
 
-    def __init__(self, seed, has_scans=False, stdin_format="hdrx"):
+    def __init__(self, seed, has_scans=False, stdin_format="hdrx", has_port_attacks=False):
         self.hdrx_feeds = [HDRX_HTTP_FEED] + [STDIN_FEED] * (stdin_format == "hdrx")
         generator = np.random.default_rng(seed)
-        self.has_scans = has_scans
+        self.has_scans = has_scans or has_port_attacks
         keys = make_backbone_links(generator)
         if has_scans:
             keys = add_scan_links(generator, keys)
+        first_scan_links = dict.fromkeys(SCAN_STREAMS if has_scans else [], 0)
+        self.ports = np.array([keys.astype(np.uint32) % 13, np.zeros(len(keys), np.int64)])
+        if has_port_attacks:
+            first_scan_links[HDRX_HTTP_FEED] = len(keys)
+            attack_keys, attack_ports = make_port_attacks(generator)
+            keys, self.ports = np.append(keys, attack_keys), np.hstack([self.ports, attack_ports])
+        _, first_indexes, inverse = np.unique(keys, return_index=True, return_inverse=True)
+        self.first_entry_of_link = first_indexes[inverse]
         self.sources = (keys >> np.uint64(32)).astype(np.uint32)
         self.destinations = keys.astype(np.uint32)
+        self.lengths = 20 + (self.sources ^ self.destinations >> 3) % 1481
         self.streams = [
-            Stream(generator, self.sources, self.destinations, has_scans and index in SCAN_STREAMS)
-            for index in range(FEED_COUNT + 1)]
+            Stream(generator, self, first_scan_links.get(index)) for index in range(FEED_COUNT + 1)]
 
     def get_input_format(self, feed):
         return "hdrx" if feed in self.hdrx_feeds else "hdr"

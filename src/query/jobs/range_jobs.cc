@@ -139,9 +139,14 @@ Task<Result<RangeJobs::Job>> RangeJobs::start_job(const ResolvedCut& cut, JobPro
                          "select a shorter range or fewer feeds",
                          packet_count, kMaxPackedTotals.packets);
   }
-  if (++job_count_ > kMaxJobCount) {
-    --job_count_;
-    co_return make_error(ErrorCode::kOverloaded, "this node already runs {} long time ranges",
+  const auto release_slot = [job_count = job_count_](const JobSlot* released) {
+    delete released;
+    --*job_count;
+  };
+  std::shared_ptr<JobSlot> slot(new JobSlot{context_.memory}, release_slot);
+  if (++*job_count_ > kMaxJobCount) {
+    co_return make_error(ErrorCode::kOverloaded,
+                         "this node already runs, or holds the results of, {} long time ranges",
                          kMaxJobCount);
   }
   running_jobs_.Increment();
@@ -157,6 +162,7 @@ Task<Result<RangeJobs::Job>> RangeJobs::start_job(const ResolvedCut& cut, JobPro
     follow_caller();
   }
   progress = progress ? progress : std::make_shared<JobProgress>();
+  progress->slot = std::move(slot);
   progress->packet_count = packet_count;
   progress->is_job.set_value(true);
   spawn_task(bind_work_context(co_await asio::this_coro::executor, job.context),
@@ -196,7 +202,7 @@ Task<> RangeJobs::coordinate_job(Job job, Cut cut, JobProgressPtr progress) {
   job.failure.set_value(status.error());
   job.context->cancel();
   job.loaded.set_value(false);
-  --job_count_;
+  progress.reset();
   running_jobs_.Decrement();
   co_await run_in_context(nullptr, poller.end_sessions());
 }

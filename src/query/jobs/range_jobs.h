@@ -58,7 +58,7 @@ class RangeJobs {
   ClusterView& cluster_;
   JobLayerSource& layers_;
   const CutCheck check_cut_;
-  std::atomic<int> job_count_ = 0;
+  const std::shared_ptr<std::atomic<int>> job_count_ = std::make_shared<std::atomic<int>>(0);
   prometheus::Gauge& running_jobs_;
 };
 

@@ -22,6 +22,9 @@ Task<HttpResult> run_handler(HttpJobs::Handler handler, HttpRequest request,
   } catch (const std::exception& exception) {
     result = make_error(ErrorCode::kInternal, "the request failed: {}", exception.what());
   }
+  if (const std::shared_ptr<JobSlot>& slot = progress->slot; slot && result) {
+    slot->result_reservation = slot->memory.force_reserve(result->body.size());
+  }
   progress->is_job.set_value(false);
   co_return result;
 }

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#define XXH_STATIC_LINKING_ONLY  // Declares XXH3_state_t.
 #include <xxh_x86dispatch.h>
 
 #include <algorithm>
@@ -166,6 +167,14 @@ Result<bool> is_record_at(SegmentFileKey key, std::uint64_t offset, bool must_be
   return payload.ok();
 }
 
+Status check_payload_checksum(const PayloadLocation& location, std::uint64_t checksum) {
+  if (checksum != location.checksum) {
+    return make_error(ErrorCode::kCorrupt, "payload checksum mismatch at offset={}",
+                      location.file_range.begin);
+  }
+  return {};
+}
+
 }  // namespace
 
 std::string format_segment_name(SegmentId id) {
@@ -286,13 +295,23 @@ Result<std::uint64_t> recover_salt(SegmentId id, std::uint64_t file_size, Direct
 Result<SharedBytes> read_record_payload(const PayloadLocation& location, DirectReader& input) {
   TRAFMAT_ASSIGN(const SharedBytes payload,
                  input.read_range(location.file_range.begin, location.file_range.size()));
-  if (XXH3_64bits(payload.data(), payload.size()) != location.checksum) {
-    return make_error(ErrorCode::kCorrupt, "payload checksum mismatch at offset={}",
-                      location.file_range.begin);
-  }
+  TRAFMAT_TRY(check_payload_checksum(location, XXH3_64bits(payload.data(), payload.size())));
   // A small payload is copied so that it does not keep the whole read buffer allocated.
   return payload.size() < kMinAlignedPayloadBytes ? SharedBytes::copy_from(payload.span())
                                                   : payload;
+}
+
+Status verify_record_payload(const PayloadLocation& location, DirectReader& input) {
+  constexpr std::uint64_t kChunkBytes = 512 << 10;
+  XXH3_state_t state;
+  XXH3_64bits_reset(&state);
+  const auto [begin, end] = location.file_range;
+  for (std::uint64_t offset = begin; offset < end; offset += kChunkBytes) {
+    TRAFMAT_ASSIGN(const SharedBytes chunk,
+                   input.read_range(offset, std::min(kChunkBytes, end - offset)));
+    XXH3_64bits_update(&state, chunk.data(), chunk.size());
+  }
+  return check_payload_checksum(location, XXH3_64bits_digest(&state));
 }
 
 wire::SegmentFileFooter encode_footer(const SegmentIndex& index) {

@@ -85,6 +85,8 @@ void write_record(SegmentFileKey key, const LogRecord& record, bool is_leading,
 Result<DecodedRecordHeader> read_record_header(SegmentFileKey key, std::uint64_t offset,
                                                DirectReader& input);
 Result<SharedBytes> read_record_payload(const PayloadLocation& location, DirectReader& input);
+// As read_record_payload(), but holds only a small part of the payload at a time.
+Status verify_record_payload(const PayloadLocation& location, DirectReader& input);
 
 struct RecordSearch {
   std::optional<std::uint64_t> offset;  // Absent if no record was found.

@@ -42,7 +42,7 @@ Status load_record(std::uint64_t offset, DirectReader& input, LoadedSegment& seg
                     : !is_continuation(index.info.last_record, header.metadata)))) {
     return make_error(ErrorCode::kCorrupt, "the record at offset={} is out of order", offset);
   }
-  TRAFMAT_TRY(read_record_payload(header.payload, input));
+  TRAFMAT_TRY(verify_record_payload(header.payload, input));
   // The first entry includes the gap, so that a read of the records in it fails.
   if (index.entries.empty()) {
     index.info.may_lack_first_records = follows_gap;

@@ -76,6 +76,23 @@ def test_long_range_is_ranked_by_bytes(start_cluster):
     assert {name: response.json[name] for name in expected} == expected
 
 
+def test_finished_job_counts_until_it_is_polled(start_cluster):
+    cluster = start_cluster(*OPTIONS, node_count=1)
+    headers = np.tile(make_headers(0, 1024, invalid_share=0), 1024)
+    for index in range(65):
+        assert cluster.api.post_batch(0, index * len(headers), headers).status == 200
+
+    def start_job():
+        return cluster.api.request_once("GET", "/v1/query?from=-1h", headers=ASYNC)
+
+    locations = [cluster.api.request("GET", "/v1/query?from=-1h", headers=ASYNC).headers["Location"]
+                 for _ in range(4)]
+    wait_until(lambda: read_gauge(cluster.api, "range_jobs") == 0)
+    assert start_job().status == 429
+    assert cluster.api.request("GET", locations[0]).status == 200
+    wait_until(lambda: start_job().status == 202)
+
+
 def test_job_reports_progress_can_be_cancelled_and_survives_a_node(start_cluster):
     cluster = start_cluster(*OPTIONS, feed_count=2)
     send_batches(cluster, 102)

@@ -21,7 +21,8 @@ using Counts = boost::unordered_flat_map<std::uint64_t, std::uint64_t>;
 
 constexpr std::uint64_t kSeed = 2027;
 constexpr std::array kProfiles = {TrafficProfile::kBackbone, TrafficProfile::kChurn,
-                                  TrafficProfile::kScan, TrafficProfile::kFlood};
+                                  TrafficProfile::kScan,     TrafficProfile::kFlood,
+                                  TrafficProfile::kPortScan, TrafficProfile::kSpoofedFlood};
 
 std::vector<PacketHeader> generate_range(const TrafficGenerator& generator, OffsetRange sequences) {
   std::vector<PacketHeader> headers(sequences.size());
@@ -88,6 +89,21 @@ TEST(TrafficGeneratorTest, HeadersDoNotDependOnBatchBoundaries) {
       EXPECT_TRUE(std::ranges::equal(generate_range(generator, {kBase + begin, kBase + end}),
                                      std::span(whole).subspan(begin, end - begin)));
     }
+  }
+}
+
+TEST(TrafficGeneratorTest, PortAttacksHaveManyServicesPerLink) {
+  for (const TrafficProfile profile : {TrafficProfile::kPortScan, TrafficProfile::kPortFlood}) {
+    const TrafficGenerator generator(kSeed, 0, profile);
+    const std::vector<PacketHeader> headers = generate_range(generator, {0, kFirstHighPort});
+    std::vector<PacketDetails> details(headers.size());
+    generator.generate_details(0, headers, DetailLevel::kServices, details);
+    Counts services;
+    for (const PacketDetails& packet : details) {
+      ++services[packet.service.get_key()];
+    }
+    EXPECT_GT(services.size(), headers.size() / 2);
+    EXPECT_EQ(count_links(generator, {0, 30'000}, 1).size(), 1);
   }
 }
 
