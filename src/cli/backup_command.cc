@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <map>
 #include <mutex>
+#include <numeric>
 #include <ranges>
 #include <thread>
 
@@ -20,7 +21,8 @@ namespace {
 
 using Path = std::filesystem::path;
 
-// Retention or a rollback can overtake an attempt. The next one keeps its files.
+// Retention or a rollback can overtake an attempt. The next one keeps its files, and an attempt
+// that reaches a further log does not count.
 constexpr int kMaxAttemptCount = 10;
 constexpr Duration kCheckpointInterval = std::chrono::seconds(10);
 
@@ -61,6 +63,7 @@ class BackupWriter {
 
   Result<wire::BackupManifest> write_backup() {
     TRAFMAT_TRY(load_known_files());
+    std::ptrdiff_t reached_log_count = 0;
     for (int attempt = 1;; ++attempt) {
       TRAFMAT_ASSIGN(wire::BackupManifest manifest, fetch_point());
       const Result<bool> is_continuation = continues_backup(manifest);
@@ -72,6 +75,11 @@ class BackupWriter {
       const Status status = is_continuation ? copy_point(manifest) : is_continuation.error();
       if (status) {
         return manifest;
+      }
+      if (const auto count = std::ranges::count_if(unfinished_.logs(), &BackupLog::files_size);
+          count > reached_log_count) {
+        reached_log_count = count;
+        --attempt;
       }
       const ErrorCode code = status.error().code;
       if (attempt == kMaxAttemptCount ||
@@ -207,13 +215,20 @@ class BackupWriter {
                                                  manifest.cluster_id() != 0,
                             .unfinished = find_log(unfinished_, log.id())});
     }
+    // Retention overtakes the logs that begin at their floors, so those come first.
+    std::vector<int> order(manifest.logs_size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::partition(order, [&](int index) {
+      return known_logs[index].finished.files().empty() &&
+             known_logs[index].unfinished.files().empty();
+    });
     std::atomic<int> next_index = 0;
     const auto copy_remaining_logs = [&]() -> Status {
       TRAFMAT_ASSIGN(const auto api, client_.create_client());
       LogCopier copier(*api, directory_, progress_);
       for (int index = next_index++; index < manifest.logs_size(); index = next_index++) {
-        BackupLog& log = *manifest.mutable_logs(index);
-        const KnownLog& known = known_logs[index];
+        BackupLog& log = *manifest.mutable_logs(order[index]);
+        const KnownLog& known = known_logs[order[index]];
         TRAFMAT_TRY(copier.copy_log(log, known, [&] { return record_log(log, known); }));
       }
       return {};

@@ -1,16 +1,22 @@
-"""Backs up the cluster during the faults, and finally restores one of those backups."""
+"""Backs up the cluster during the faults, and finally restores and continues one backup."""
 
+import contextlib
+import itertools
 import json
 import subprocess
 from urllib.parse import urlencode
 
 from harness.processes import BINARY, run_trafmat
 from promises.client import OPERATOR_CREDENTIAL
+from promises.connection import Connection
 from promises.local_cluster import BACKUP_DIRECTORY, DATA_DIRECTORY
 from promises.operators import CredentialOperator
+from promises.traffic import CONFLICT_STREAM
 from promises.workload import list_covering_windows
 
 MEAN_INTERVAL_SECONDS = 20
+# Enough to seal windows, and to be stored as parts.
+RESTORED_BATCH_SIZE = 1 << 20
 
 
 def list_manifests():
@@ -24,23 +30,26 @@ class BackupOperator:
         self.random = self.context.make_random("backup operator")
         self.manifests = []
 
-    def write_backup(self):
+    def write_backup(self, prunes=False):
         """Returns whether it succeeded."""
         site, begin = self.context.site, self.context.history.get_time()
         result = subprocess.run(
             [BINARY, "backup", "--cluster", site.directory / "client" / "cluster.json",
              "--token-file", site.get_token_path(OPERATOR_CREDENTIAL), "--threads=2",
-             "--output-dir", BACKUP_DIRECTORY], capture_output=True, text=True, check=False)
+             "--output-dir", BACKUP_DIRECTORY, *["--prune"] * prunes],
+            capture_output=True, text=True, check=False)
         manifest = list_manifests()[-1] if result.returncode == 0 else None
         self.context.history.record_event(
             "backup", begin=begin, exit_code=result.returncode, stderr=result.stderr[-500:],
-            manifest=manifest and manifest.name)
-        self.manifests += [manifest] if manifest else []
+            manifest=manifest and manifest.name, prunes=prunes)
+        if manifest:
+            self.manifests = [manifest] if prunes else [*self.manifests, manifest]
         return bool(manifest)
 
     def run_backups(self):
+        prune_flags = itertools.cycle([False, True, False])
         while not self.context.stopping.wait(self.random.uniform(0, 2 * MEAN_INTERVAL_SECONDS)):
-            self.write_backup()
+            self.write_backup(prunes=next(prune_flags))
 
     def restore_cluster(self, cluster, manifest):
         """The runbook's procedure, after the loss of all disks."""
@@ -82,6 +91,25 @@ class BackupOperator:
 
         return json.loads(self.workload.wait_until(f"an answer to {target}", fetch_response).body)
 
+    def continue_feed(self, feed, first):
+        """Sends other headers than the original cluster had at those sequence numbers."""
+        site, traffic = self.context.site, self.context.traffic
+        input_format = traffic.get_input_format(feed)
+        body = traffic.streams[CONFLICT_STREAM].read_input(input_format, first, RESTORED_BATCH_SIZE)
+
+        def send_batch():
+            with contextlib.closing(Connection(
+                    site, self.random.choice(site.nodes), site.read_token(f"feed-{feed}"))) as node:
+                response = node.get_response(
+                    f"/v1/feeds/{feed}/batches?format={input_format}&first_sequence={first}",
+                    "POST", body)
+            self.context.history.record_event(
+                "restored_batch", feed=feed, first=first, count=RESTORED_BATCH_SIZE,
+                stream=CONFLICT_STREAM, **response.get_event_fields())
+            return not response.is_retryable()
+
+        self.workload.wait_until(f"an answer to a batch of {feed=}", send_batch)
+
     def read_restored_state(self):
         def fetch_healthy_status():
             with self.workload.connect_to() as connection:
@@ -92,7 +120,9 @@ class BackupOperator:
 
         feeds = self.workload.wait_until("a healthy cluster", fetch_healthy_status)["feeds"]
         self.context.history.record_event("restored_status", feeds=feeds)
-        for feed in feeds:
+        for sender in self.workload.senders:
+            self.continue_feed(sender.feed, feeds[sender.feed]["next_sequence"])
+        for feed in self.workload.wait_until("a healthy cluster", fetch_healthy_status)["feeds"]:
             for level, index in list_covering_windows(feed["valid_packets"]):
                 parameters = {"level": level, "feeds": str(feed["feed"]), "index": str(index)}
                 self.fetch_until_answered(
@@ -112,3 +142,6 @@ class BackupOperator:
         self.context.history.record_event("restore", manifest=manifest.name)
         self.restore_cluster(cluster, manifest)
         self.read_restored_state()
+        self.workload.wait_until("a backup of the restored cluster",
+                                 lambda: self.write_backup(prunes=True))
+        self.run_until_success("restore", "--from", BACKUP_DIRECTORY, "--verify")

@@ -41,7 +41,8 @@ def check_credential(name, events):
             continue
         if use["node"] in revoking_nodes or use["begin"] > restart_time:
             yield Violation("credentials", f"a change of credential={name} was lost", use)
-        elif not may_be_stale(use, events):
+        # Only an addition may be late on a node that a fault cuts off.
+        elif use["status"] != 401 or not may_be_stale(use, events):
             yield Violation("freshness", f"a change of credential={name} is not applied", use)
 
 

@@ -1,5 +1,7 @@
 """Checks that a restored cluster has everything that was confirmed before its backup began."""
 
+import copy
+
 from promises.check_access import list_unaudited_uses
 from promises.check_answers import check_content, check_selection, has_correct_bounds
 from promises.history import select_events
@@ -30,7 +32,18 @@ def check_restored_query(event, model, oracle):
         yield Violation("backups", f"a restored window has status={event['status']}", event)
 
 
-def check_backups(events, model, oracle):
+def make_restored_model(events, model):
+    """Returns `model` with the feeds that the restore kept, and the batches that followed it."""
+    restored = copy.copy(model)
+    restored.contents = list(model.contents)
+    for batch in select_events(events, "restored_batch", status=200):
+        feed = batch["feed"]
+        content = restored.contents[feed] = model.contents[feed].copy_prefix(batch["first"])
+        content.append_headers(model.streams[batch["stream"]], batch["first"], batch["count"])
+    return restored
+
+
+def check_backups(events, model, create_oracle):
     for backup in select_events(events, "backup"):
         if backup["exit_code"] not in (0, 1):
             yield Violation("no_crashes", f"backup has exit_code={backup['exit_code']}", backup)
@@ -38,8 +51,13 @@ def check_backups(events, model, oracle):
         [backup] = select_events(events, "backup", manifest=restore["manifest"])
         for status in select_events(events, "restored_status"):
             yield from check_restored_feeds(status, backup, model)
+        for batch in select_events(events, "restored_batch"):
+            if batch["status"] not in (0, 200, 429, 503):
+                yield Violation("backups", "the restored feed does not continue", batch)
+        restored_model = make_restored_model(events, model)
+        oracle = create_oracle(restored_model.contents)
         for event in select_events(events, "restored_query"):
-            yield from check_restored_query(event, model, oracle)
+            yield from check_restored_query(event, restored_model, oracle)
         for use in list_unaudited_uses(events, "restored_audit"):
             if use["end"] < backup["begin"]:
                 yield Violation("backups", "the restored audit log lacks this request", use)

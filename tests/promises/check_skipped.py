@@ -4,6 +4,7 @@ import collections
 import json
 
 from promises.check_answers import is_content_known
+from promises.check_backups import make_restored_model
 from promises.check_loss import find_cuts
 from promises.history import select_events
 from promises.model import Violation
@@ -35,9 +36,10 @@ def check_cut(cut, event, model):
 
 def check_skipped_packets(events, model):
     for event_type in ["query", "range", "follow", "label_query", "restored_query"]:
+        cut_model = make_restored_model(events, model) if event_type == "restored_query" else model
         for event in select_events(events, event_type, status=200):
             for cut in find_cuts(json.loads(event["body"])):
-                yield from check_cut(cut, event, model)
+                yield from check_cut(cut, event, cut_model)
     for event in model.statuses:
         for entry in event["feeds"]:
             feed, sequence = entry["feed"], entry.get("next_sequence")

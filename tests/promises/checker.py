@@ -87,7 +87,7 @@ def check_history(events, traffic, key):
         *check_retention(events, queries, model),
         *check_names(events),
         *check_labels(events),
-        *check_backups(events, model, oracle),
+        *check_backups(events, model, lambda contents: Oracle(traffic, key, contents)),
         *check_access(events, key),
         *check_refusals(events, queries, model),
         *check_seal_latency(events),

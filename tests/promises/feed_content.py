@@ -38,6 +38,13 @@ class FeedContent:
             self.valid_begins.append(valid_count)
         self.length += count
 
+    def copy_prefix(self, length):
+        prefix, count = FeedContent(), bisect.bisect_left(self.sequence_begins, length)
+        prefix.extents, prefix.sequence_begins, prefix.valid_begins = (
+            values[:count] for values in (self.extents, self.sequence_begins, self.valid_begins))
+        prefix.length = min(length, self.length)
+        return prefix
+
     def find_extent(self, sequence_end):
         return self.extents[bisect.bisect_left(self.sequence_begins, sequence_end) - 1]
 

@@ -15,6 +15,9 @@ from promises.traffic import FEED_COUNT, GAP_SEQUENCE
 # The real addresses that are sent for anonymization belong to this many of the heaviest links.
 MAPPED_LINK_COUNT = 8
 NAME_COUNT = 3 * FEED_COUNT
+TIMEOUT_SECONDS = 5
+# A revocation waits for the lease of a silent node. Only the longer timeout sees its response.
+REVOCATION_TIMEOUTS_SECONDS = [TIMEOUT_SECONDS, 20]
 
 
 class Operator:
@@ -24,8 +27,8 @@ class Operator:
         self.credential_names = (f"{name}-{index}" for index in itertools.count())
         self.token = context.site.read_token(OPERATOR_CREDENTIAL)
 
-    def connect_to(self, node, token):
-        return contextlib.closing(Connection(self.context.site, node, token, timeout=5))
+    def connect_to(self, node, token, timeout=TIMEOUT_SECONDS):
+        return contextlib.closing(Connection(self.context.site, node, token, timeout))
 
     def send_request(self, connection, event_type, method, target, body=b"", headers=None,
                      **fields):
@@ -41,8 +44,11 @@ class Operator:
     def retry_request(self, event_type, method, target, **fields):
         """Tries random nodes until the outcome is known."""
         headers = None
+        timeouts = itertools.cycle(
+            REVOCATION_TIMEOUTS_SECONDS if event_type == "remove_credential" else [TIMEOUT_SECONDS])
         while True:
-            with self.connect_to(self.random.choice(self.context.site.nodes), self.token) as node:
+            with self.connect_to(self.random.choice(self.context.site.nodes), self.token,
+                                 next(timeouts)) as node:
                 if headers is None and is_admin_change(method, target):
                     state = self.send_request(node, "admin_etag", "GET", "/v1/admin")
                     if state.is_retryable():

@@ -312,6 +312,8 @@ def make_backup_events(audit_page):
             {"feed": feed, "next_sequence": length,
              "valid_packets": np.count_nonzero(HEADERS[feed]["status"][:length] == 0)}
             for feed, length in enumerate(lengths)]},
+        "restored_batch": make_batch(49, 0, lengths[0], 100_000, CONFLICT_STREAM) | {
+            "type": "restored_batch"},
         "restored_query": make_query(50, make_sealed_answer(1), index="1") | {
             "type": "restored_query"},
         "restored_audit": audit_page | {"type": "restored_audit"}}

@@ -46,6 +46,13 @@ def use_revoked_credential(time):
     return modify
 
 
+def refuse_added_credential(time):
+    def modify(events):
+        move_event("remove_credential", time + 1)(events)
+        events["revoked"].update(begin=time, end=time + 0.5)
+    return modify
+
+
 def expire_time(time):
     """etcd is lost at 20, and the cluster has recovered at 25."""
     return set_fields(
@@ -198,7 +205,8 @@ MODIFICATIONS = {
         "open_is_stale": move_event("lagging_open", 20.6),
         "addition_is_late": set_fields("label_query", status=401, body={"error": "refused"}),
         "revocation_is_late": set_fields("revoked", status=403),
-        "revocation_is_late_after_a_fault": use_revoked_credential(38.1),
+        "revocation_is_late_after_a_fault": use_revoked_credential(37.9),
+        "addition_is_late_after_a_fault": refuse_added_credential(38.1),
     },
     "seal_latency": {"answer_is_late": set_fields("seal_probe", end=15.1)},
     "listings": {
@@ -288,6 +296,8 @@ MODIFICATIONS = {
         "feed_is_missing": lambda events: events["restored_status"]["feeds"].pop(),
         "window_differs": add_to_field("restored_query", "body", "unique_links", amount=1),
         "window_is_lost": set_fields("restored_query", status=500),
+        "feed_does_not_continue": set_fields("restored_batch", status=409),
+        "later_batch_is_missing": set_fields("restored_batch", first=200_000),
         "audit_record_is_missing": set_fields("restored_audit", "body", records=[]),
     },
     "credentials": {
@@ -373,8 +383,8 @@ def test_time_during_a_recovery_may_expire(named_events):
     assert not find_violated_promises(named_events, expire_time(22))
 
 
-def test_credentials_may_be_stale_for_three_seconds_after_a_fault(named_events):
-    assert not find_violated_promises(named_events, use_revoked_credential(37.9))
+def test_added_credential_may_be_unknown_for_three_seconds_after_a_fault(named_events):
+    assert not find_violated_promises(named_events, refuse_added_credential(37.9))
 
 
 @pytest.mark.parametrize("acknowledgement_time", [6.2, 7])

@@ -47,4 +47,5 @@ def test_hdr_pipe_and_backup_survive_the_loss_of_a_zone(tmp_path):
         tmp_path, rounds, "--nodes=7", "--zones=3", "--stdin-format=hdr", "--backups")
     assert len(select_events(events, "recovery")) == len(rounds)
     assert select_events(events, "restored_query", status=200)
+    assert select_events(events, "restored_batch", status=200)
     assert select_events(events, "label_query", status=200)

@@ -8,6 +8,7 @@
 #include "server/routes/routes.h"
 #include "server/status/cluster_status.h"
 #include "server/status/status_service.h"
+#include "server/table_format.h"
 #include "server/table_store.h"
 #include "storage/log/log_service.h"
 
@@ -90,6 +91,44 @@ Task<HttpResult> raise_feature_version(ClusterView* cluster, HttpRequest request
   co_return make_admin_response(request.admin.new_etag);
 }
 
+// The cause of a refusal can end without an admin change, as when a node stops or is upgraded. So a
+// refusal replaces the ETag too, and a delayed copy of its request never applies.
+Task<HttpResult> run_change(ClusterView* cluster,
+                            std::function<Task<HttpResult>(HttpRequest)> handler,
+                            HttpRequest request) {
+  const AdminRequest admin = request.admin;
+  HttpResult result = co_await handler(std::move(request));
+  if (result || (result.error().code != ErrorCode::kConflict &&
+                 result.error().code != ErrorCode::kNotFound)) {
+    co_return result;
+  }
+  EtcdClient& etcd = cluster->get_etcd();
+  const std::uint64_t generation_id = cluster->get_etcd_history().generation_id;
+  const AdminRequest refusal{admin.expected_etag,
+                             compute_sha256(admin.new_etag).substr(0, admin.new_etag.size())};
+  while (true) {
+    auto transaction = co_await prepare_admin_change(etcd, generation_id, refusal);
+    if (!transaction && transaction.error().code != ErrorCode::kPreconditionFailed) {
+      co_return transaction.error();
+    }
+    if (!transaction || !*transaction) {
+      break;
+    }
+    TRAFMAT_CO_ASSIGN(const auto outcome, co_await etcd.commit_transaction(**transaction));
+    if (outcome.succeeded) {
+      co_return result;
+    }
+  }
+  // The ETag is replaced, possibly by another attempt of this request.
+  const auto attempt = co_await prepare_admin_change(etcd, generation_id, admin);
+  if (attempt && !*attempt) {
+    co_return make_admin_response(admin.new_etag);
+  }
+  co_return !attempt && attempt.error().code != ErrorCode::kPreconditionFailed
+      ? HttpResult(attempt.error())
+      : std::move(result);
+}
+
 Task<HttpResult> list_nodes(ClusterView* cluster, HttpRequest request) {
   TRAFMAT_CO_TRY(check_parameter_names(request.parameters, {}));
   const PlacementPtr placement = cluster->get_placement();
@@ -115,11 +154,12 @@ void add_membership_routes(HttpRouter& router, const MembershipServices& service
                     .role = kOperatorRole,
                     .handler = std::bind_front(get_admin_etag, &services.cluster)});
   const auto add_change = [&](const char* method, const char* path, auto handler) {
-    router.add_route({.method = method,
-                      .path = path,
-                      .role = kOperatorRole,
-                      .is_admin_change = true,
-                      .handler = std::move(handler)});
+    router.add_route(
+        {.method = method,
+         .path = path,
+         .role = kOperatorRole,
+         .is_admin_change = true,
+         .handler = std::bind_front(run_change, &services.cluster, std::move(handler))});
   };
   add_change("PUT", "/v1/feeds/*", std::bind_front(change_feed, services, true));
   add_change("DELETE", "/v1/feeds/*", std::bind_front(change_feed, services, false));

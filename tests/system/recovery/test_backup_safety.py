@@ -3,6 +3,7 @@
 import contextlib
 import http.server
 import json
+import re
 import resource
 import shutil
 import threading
@@ -40,14 +41,14 @@ def restore_in_place(cluster, source, credentials):
 
 @contextlib.contextmanager
 def serve_proxy(cluster, on_response):
-    """Yields the address of a proxy that calls on_response(target) before it returns each one."""
+    """Yields a cluster file for a proxy that calls on_response(target, response) on each one."""
     class Handler(http.server.BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
 
         def do_GET(self):
             api = Api(cluster.api.addresses, cluster.read_token("operator"))
             response = api.request("GET", self.path)
-            on_response(self.path)
+            on_response(self.path, response)
             self.send_response(response.status)
             self.send_header("Content-Length", len(response.body))
             self.end_headers()
@@ -55,8 +56,11 @@ def serve_proxy(cluster, on_response):
 
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever).start()
+        cluster_file = cluster.directory / "proxied.json"
+        cluster_file.write_text(cluster.cluster_file.read_text().replace(
+            cluster.api.addresses[0], f"127.0.0.1:{server.server_port}"))
         try:
-            yield f"127.0.0.1:{server.server_port}"
+            yield cluster_file
         finally:
             server.shutdown()
 
@@ -69,7 +73,7 @@ def test_backup_that_spans_a_rollback_has_only_the_new_history(start_cluster, tm
     new_headers = make_headers(2, len(HEADERS[0]))
     targets = []
 
-    def roll_back_once(target):
+    def roll_back_once(target, _):
         if target.startswith("/v1/backup/logs/0?"):
             targets.append(target)
             if len(targets) == 1:
@@ -77,10 +81,7 @@ def test_backup_that_spans_a_rollback_has_only_the_new_history(start_cluster, tm
                 cluster.start()
                 cluster.api.send_headers(0, new_headers, batch_size=BATCH_SIZE)
 
-    with serve_proxy(cluster, roll_back_once) as address:
-        cluster_file = cluster.directory / "proxied.json"
-        cluster_file.write_text(
-            cluster.cluster_file.read_text().replace(cluster.api.addresses[0], address))
+    with serve_proxy(cluster, roll_back_once) as cluster_file:
         run_trafmat("backup", "--cluster", cluster_file, "--output-dir", tmp_path / "backup",
                     "--threads", 1)
 
@@ -88,6 +89,27 @@ def test_backup_that_spans_a_rollback_has_only_the_new_history(start_cluster, tm
     restore_in_place(cluster, tmp_path / "backup", tmp_path / "backup" / "credentials.json")
     cluster.start()
     check_answer(cluster.api.query(level=22, index=0), cluster.key, {0: new_headers})
+
+
+def test_first_backup_finishes_although_retention_overtakes_each_attempt(start_cluster, tmp_path):
+    feed_count = 14
+    cluster = start_cluster(node_count=1, feed_count=feed_count)
+    for feed in range(feed_count):
+        cluster.api.send_headers(feed, HEADERS[1], end=100)
+    floor_reads = []
+
+    def expire_all_floors_but_one(target, response):
+        if target == "/v1/backup":
+            floor_reads.clear()
+        elif re.match(r"/v1/backup/logs/\d\d?\?begin=0&", target):
+            floor_reads.append(target)
+            if len(floor_reads) > 1:
+                response.status, response.body = 410, b'{"error": "expired", "message": "floor"}'
+
+    with serve_proxy(cluster, expire_all_floors_but_one) as cluster_file:
+        result = run_trafmat("backup", "--cluster", cluster_file, "--output-dir", tmp_path / "b",
+                             "--threads", 1)
+    assert result.stderr.count("continuing with a later point") == feed_count - 1
 
 
 def test_backup_copies_the_parts_that_return_and_keeps_those_that_leave(start_cluster, tmp_path):

@@ -112,6 +112,22 @@ def test_change_that_alters_nothing_cancels_every_earlier_request(start_cluster)
     assert get_feed_name(operator) == "current" and not is_draining(operator, 3)
 
 
+def test_delayed_copy_of_a_refused_request_does_not_apply_once_its_cause_has_ended(start_cluster):
+    cluster = start_cluster(node_count=4)
+    operator = connect_as_operator(cluster)
+    assert operator.request("PUT", "/v1/nodes/3/drain").status == 200
+    wait_until(lambda: operator.get_status()["nodes"][3]["state"] == "drained")
+    headers = operator.get_admin_headers()
+    assert operator.request("DELETE", "/v1/nodes/3", headers=headers).status == 409
+
+    cluster.kill_node(3)
+    wait_until(lambda: operator.request("DELETE", "/v1/nodes/3", headers=headers).status != 409)
+
+    assert operator.request("DELETE", "/v1/nodes/3", headers=headers).status in (409, 412)
+    assert len(operator.get_status()["nodes"]) == 4
+    wait_until(lambda: operator.request("DELETE", "/v1/nodes/3").status == 200)
+
+
 def test_repeat_is_recognized_among_the_last_64_changes(start_cluster):
     cluster = start_cluster(node_count=1)
     operator = connect_as_operator(cluster)
