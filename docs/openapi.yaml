@@ -299,6 +299,7 @@ paths:
                 required: [skipped_ipv6_rows, etag]
                 properties:
                   skipped_ipv6_rows: {$ref: "#/components/schemas/Count"}
+                  columns: {type: string, description: "The columns that were read, from 1, such as prefix=2 label=1"}
                   etag: {type: string}
         default: {$ref: "#/components/responses/Error"}
     delete:
@@ -613,7 +614,7 @@ paths:
       operationId: raiseFeatureVersion
       summary: Raise the feature version permanently. 409 unless every node supports it. Needs the role operator.
       parameters:
-        - {name: version, in: path, required: true, schema: {type: integer}, example: 4}
+        - {name: version, in: path, required: true, schema: {type: integer}, example: 5}
         - $ref: "#/components/parameters/if_match"
         - $ref: "#/components/parameters/idempotency_key"
       responses:

@@ -102,9 +102,10 @@ struct AdminCommand {
       print_table(make_table(*tables, {"name", "label_version", "prefixes", "labels"}),
                   OutputFormat::kTable);
     } else if (response.contains("label_version")) {
-      print_table(make_table(boost::json::array{response},
-                             {"name", "label_version", "prefixes", "labels", "skipped_ipv6_rows"}),
-                  OutputFormat::kTable);
+      print_table(
+          make_table(boost::json::array{response}, {"name", "label_version", "prefixes", "labels",
+                                                    "skipped_ipv6_rows", "columns"}),
+          OutputFormat::kTable);
     } else if (const auto* feeds = response.if_contains("feeds")) {
       print_table(make_table(*feeds, {"feed", "name", "retired", "former_names"}),
                   OutputFormat::kTable);

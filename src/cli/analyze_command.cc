@@ -146,6 +146,7 @@ struct AnalyzeCommand {
     if (!file) {
       return make_error(file.error().code, "{}: {}", label_path, file.error().message);
     }
+    fmt::print(stderr, "{}: read the columns {}\n", label_path, file->columns);
     if (file->ipv6_row_count > 0) {
       fmt::print(stderr, "{}: skipped {} IPv6 rows\n", label_path, file->ipv6_row_count);
     }

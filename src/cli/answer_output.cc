@@ -70,11 +70,7 @@ void print_answer_tables(const json::object& answer) {
     print_cut(answer);
     fmt::print("\n");
   }
-  for (const auto& field : answer) {
-    if (is_total(field) || field.key() == "label_version") {
-      fmt::print("{:<24} {}\n", std::string_view(field.key()), format_cell(field.value()));
-    }
-  }
+  print_totals(answer);
   for (const auto& field : answer) {
     if (is_ranking(field)) {
       print_ranking(answer, field);
@@ -109,8 +105,8 @@ std::string describe_selection(const json::object& answer) {
                            format_field("state"));
 }
 
-void print_cut(const json::object& answer) {
-  fmt::print("{}\n", describe_selection(answer));
+void print_cut(const json::object& answer, std::FILE* file) {
+  fmt::print(file, "{}\n", describe_selection(answer));
   // The windows' skipped packets make a wide column, so their sum replaces it if there is one.
   json::value windows = answer.at("windows");
   const json::value* skipped = answer.if_contains("skipped_by_reason");
@@ -120,13 +116,21 @@ void print_cut(const json::object& answer) {
       window.as_object().stable_erase("skipped_by_reason");
     }
   }
-  print_table(make_table(windows), OutputFormat::kTable);
+  print_table(make_table(windows), OutputFormat::kTable, file);
   if (has_skipped_sum) {
-    fmt::print("skipped_by_reason: {}\n", format_cell(*skipped));
+    fmt::print(file, "skipped_by_reason: {}\n", format_cell(*skipped));
   }
   for (const auto& field : answer) {
     if (field.key().ends_with("_feeds") && !field.value().as_array().empty()) {
-      fmt::print("{}: {}\n", std::string_view(field.key()), format_cell(field.value()));
+      fmt::print(file, "{}: {}\n", std::string_view(field.key()), format_cell(field.value()));
+    }
+  }
+}
+
+void print_totals(const json::object& answer, std::FILE* file) {
+  for (const auto& field : answer) {
+    if (is_total(field) || field.key() == "label_version") {
+      fmt::print(file, "{:<24} {}\n", std::string_view(field.key()), format_cell(field.value()));
     }
   }
 }

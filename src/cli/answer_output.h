@@ -14,7 +14,10 @@ void append_maxima_json(boost::json::object& answer);
 
 // Prints the state, level and windows of an answer, and the feeds that it names as missing or
 // silent.
-void print_cut(const boost::json::object& answer);
+void print_cut(const boost::json::object& answer, std::FILE* file = stdout);
+
+// Prints the numbers of an answer, and its label_version, one per line.
+void print_totals(const boost::json::object& answer, std::FILE* file = stdout);
 
 // Returns a row of name and value for each field of `answer` that is neither a total nor a ranking:
 // `state`, `missing_feeds`, `windows/0/index` and so on.

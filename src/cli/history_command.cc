@@ -28,17 +28,22 @@ void flatten_point(json::object& point) {
 std::vector<std::string> flatten_answers(json::array& points, bool has_all_metrics) {
   bool has_error = false;
   bool is_grouped = false;
+  bool has_bytes = false;
+  bool is_sampled = false;
   for (json::value& point : points) {
     if (point.as_object().contains("error")) {
       has_error = true;
     } else {
       is_grouped = point.as_object().contains("top_source_links");
+      has_bytes |= point.as_object().contains("valid_bytes");
+      is_sampled |= point.as_object().contains("represented_packets");
       flatten_point(point.as_object());
     }
   }
+  const std::string unit = has_bytes ? "bytes" : "packets";
   std::vector<std::string> columns = {
       "time",        "valid_packets",      "unique_links",     "max_link_packets",
-      "top_sources", "max_source_packets", "top_destinations", "max_destination_packets"};
+      "top_sources", "max_source_" + unit, "top_destinations", "max_destination_" + unit};
   if (is_grouped) {
     columns.insert(columns.end(), {"top_source_links", "max_source_links", "top_destination_links",
                                    "max_destination_links"});
@@ -48,6 +53,15 @@ std::vector<std::string> flatten_answers(json::array& points, bool has_all_metri
   columns.emplace_back("feed_indexes");
   if (has_all_metrics) {
     columns.insert(columns.begin() + 3, {"unique_sources", "unique_destinations"});
+  }
+  if (has_bytes) {
+    columns.insert(columns.begin() + 2, "valid_bytes");
+  }
+  if (is_sampled) {
+    columns.emplace_back("represented_packets");
+  }
+  if (is_sampled && has_bytes) {
+    columns.emplace_back("represented_bytes");
   }
   columns.insert(columns.end(), {"missing_feeds", "silent_feeds"});
   if (has_error) {

@@ -17,10 +17,11 @@ void print_matrix(const boost::json::value& answer, OutputFormat format) {
     }
     table.push_back(std::move(row));
   }
-  if (format == OutputFormat::kTable) {
-    print_cut(answer.as_object());
-    fmt::print("\n");
-  }
+  // Each row of the CSV is a pair, so the cut is on standard error, as that of an export is.
+  std::FILE* const cut_file = format == OutputFormat::kTable ? stdout : stderr;
+  print_cut(answer.as_object(), cut_file);
+  print_totals(answer.as_object(), cut_file);
+  fmt::print(cut_file, "\n");
   print_table(table, format);
 }
 

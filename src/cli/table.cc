@@ -1,6 +1,7 @@
 #include "cli/table.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 
@@ -11,14 +12,22 @@ namespace trafmat {
 namespace {
 
 void append_csv_cell(std::string* line, const std::string& cell) {
-  // A spreadsheet would evaluate a cell that starts with one of these as a formula.
-  const std::string text = cell.find_first_of("=+-@\t\r") == 0 ? "'" + cell : cell;
+  // A spreadsheet would evaluate a cell that starts with one of these as a formula. In many
+  // locales, a cell also starts after a semicolon.
+  std::string text;
+  for (bool starts_cell = true; const char character : cell) {
+    if (starts_cell && absl::StrContains("=+-@\t\r", character)) {
+      text += '\'';
+    }
+    text += character;
+    starts_cell = character == ';' || (starts_cell && character == '"' && text.size() > 1);
+  }
   *line += text.find_first_of(",\"\r\n") == std::string::npos
                ? text
                : '"' + absl::StrReplaceAll(text, {{"\"", "\"\""}}) + '"';
 }
 
-void print_aligned(const Table& table) {
+void print_aligned(const Table& table, std::FILE* file) {
   std::vector<std::string> lines(table.size());
   for (std::size_t column = 0; column < table.front().size(); ++column) {
     std::size_t width = 0;
@@ -36,7 +45,7 @@ void print_aligned(const Table& table) {
   }
   for (std::string& line : lines) {
     absl::StripTrailingAsciiWhitespace(&line);
-    fmt::print("{}\n", line);
+    fmt::print(file, "{}\n", line);
   }
 }
 
@@ -109,13 +118,13 @@ void flatten_fields(const boost::json::value& value, const std::string& path, Ta
   }
 }
 
-void print_table(const Table& table, OutputFormat format) {
+void print_table(const Table& table, OutputFormat format, std::FILE* file) {
   if (format != OutputFormat::kCsv) {
-    print_aligned(table);
+    print_aligned(table, file);
     return;
   }
   for (const auto& row : table) {
-    fmt::print("{}\n", absl::StrJoin(row, ",", append_csv_cell));
+    fmt::print(file, "{}\n", absl::StrJoin(row, ",", append_csv_cell));
   }
 }
 

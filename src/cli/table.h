@@ -32,6 +32,6 @@ using Table = std::vector<std::vector<std::string>>;
 void flatten_fields(const boost::json::value& value, const std::string& path, Table& table);
 
 // Prints RFC 4180 CSV for kCsv, and aligned columns otherwise.
-void print_table(const Table& table, OutputFormat format);
+void print_table(const Table& table, OutputFormat format, std::FILE* file = stdout);
 
 }  // namespace trafmat

@@ -90,11 +90,14 @@ Result<std::string> ApiClient::send_request(const ApiRequest& request) {
 
 Result<std::string> ApiClient::send_admin_change(ApiRequest request) {
   request.headers["Idempotency-Key"] = fmt::format("{:016x}", generate_random_id());
-  while (true) {
+  // The first attempt can be a long upload, so it does not count toward the timeout.
+  for (TimePoint deadline = TimePoint::max();;
+       deadline = std::min(deadline, Clock::now() + retry_timeout_)) {
     TRAFMAT_ASSIGN(const std::string body, send_request({.path = "/v1/admin"}));
     request.headers["If-Match"] = boost::json::serialize(boost::json::parse(body).at("etag"));
     Result<std::string> response = send_request(request);
-    if (response || response.error().code != ErrorCode::kPreconditionFailed || has_retried_) {
+    if (response || response.error().code != ErrorCode::kPreconditionFailed || has_retried_ ||
+        Clock::now() >= deadline) {
       return response;
     }
   }

@@ -20,6 +20,8 @@
 namespace trafmat {
 namespace {
 
+constexpr std::size_t kSendStepBytes = std::size_t{64} << 10;
+
 namespace http = boost::beast::http;
 
 constexpr std::size_t kBodyPartBytes = std::size_t{64} << 10;
@@ -131,7 +133,7 @@ Task<Result<HttpClientResponse>> HttpConnection::execute_request(HttpClientReque
 }
 
 Task<Status> HttpConnection::send_request(HttpClientRequest request, Duration timeout) {
-  const TimePoint deadline = Clock::now() + timeout;
+  TimePoint deadline = Clock::now() + timeout;
   if (!session_ || !session_->accepts_requests()) {
     session_ = std::make_shared<Session>();
     session_->address = address_;
@@ -155,10 +157,15 @@ Task<Status> HttpConnection::send_request(HttpClientRequest request, Duration ti
   message.body() = {request.body.data(), request.body.size()};
   message.prepare_payload();
 
-  const StreamTimeout stream_timeout(*session->stream, deadline - Clock::now());
+  http::request_serializer<http::span_body<const std::uint8_t>> serializer(message);
+  serializer.limit(kSendStepBytes);
   boost::system::error_code error;
-  co_await http::async_write(*session->stream, message,
-                             asio::redirect_error(asio::use_awaitable, error));
+  while (!error && !serializer.is_done()) {
+    const StreamTimeout stream_timeout(*session->stream, deadline - Clock::now());
+    co_await http::async_write_some(*session->stream, serializer,
+                                    asio::redirect_error(asio::use_awaitable, error));
+    deadline = Clock::now() + timeout;
+  }
   co_return error ? session->fail("send to", error) : Status{};
 }
 

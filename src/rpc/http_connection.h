@@ -45,7 +45,7 @@ class HttpConnection {
   Task<Result<HttpClientResponse>> execute_request(HttpClientRequest request, Duration timeout);
 
   // Connects first if the connection is closed or the server closed it while it was idle. To
-  // pipeline, send further requests before receiving the responses.
+  // pipeline, send further requests before receiving the responses. `timeout` limits each stall.
   Task<Status> send_request(HttpClientRequest request, Duration timeout);
 
   // Receives the response to the oldest unanswered request, which may still be being sent.

@@ -349,7 +349,7 @@ class Node::Services {
     evaluator_ = make_evaluator(context_, {}, *cluster_, *job_layers_);
     queries_.emplace(context_, make_query_config(config_), *cluster_, *logs_, *evaluator_,
                      &*range_jobs_, &*tiles_);
-    labels_.emplace(context_, *cluster_, *logs_);
+    labels_.emplace(context_, *cluster_, *logs_, key_);
     explore_.emplace(context_, ExploreConfig(), *cluster_, *job_layers_, *evaluator_, *queries_,
                      *range_jobs_, *labels_);
     audit_.emplace(

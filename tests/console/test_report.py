@@ -24,7 +24,9 @@ def test_report_is_shown_and_downloaded(start_cluster, browser, tmp_path):
     cluster = start_cluster("--feed-names", "ams,fra", node_count=1)
     for feed in range(2):
         send_records(cluster.api, feed, make_records(feed, 60_000 >> feed, invalid_share=0))
-    report = wait_for_report(cluster.api, 90_000)
+    # The chart needs two steps for a line.
+    report = wait_until(
+        lambda: len((report := wait_for_report(cluster.api, 90_000))["steps"]) > 1 and report)
 
     browser.open_console(cluster.api.addresses[0])
     browser.click_control("Report")
@@ -49,6 +51,11 @@ def test_report_is_shown_and_downloaded(start_cluster, browser, tmp_path):
     assert parse_csv(path.read_text()) == parse_csv(run_trafmat(
         "report", "--cluster", cluster.cluster_file, "--to", report["to"], "--group", 20,
         "--compare=-1h", "--weight=bytes", "--format", "csv").stdout)
+
+    browser.find_element('section[aria-label="Top destinations"] a').click()
+    view = wait_until(lambda: "address" in (view := browser.get_view()) and view)
+    assert (view["from"], view["to"], view["weight"]) == (report["from"], report["to"], "bytes")
+    browser.driver.back()
 
     browser.enter_text("Feeds", "fra")
     wait_for_statistic(browser, "Valid packets", 30_000)

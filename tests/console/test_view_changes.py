@@ -96,12 +96,20 @@ def test_pinned_view_keeps_its_time_for_other_feeds_and_levels(cluster, browser)
     browser.click_control("Feeds:")
     browser.enter_text("Feed list", "1")
     wait_for_metrics(browser, cluster.key, earlier)
-    pinned_time = browser.get_view()["at"]
 
     browser.open_console(cluster.api.addresses[0], "level=17&pin=0:1")
     wait_for_statistic(browser, "Unique links", 1400)
     browser.select_option("Level", "18")
-    assert (browser.get_view()["level"], browser.get_view()["at"]) == ("18", pinned_time)
+    wait_for_statistic(
+        browser, "Unique links", cluster.api.query(level=18, feeds=0, index=0)["unique_links"])
+    browser.select_option("Level", "17")
+    wait_for_statistic(browser, "Unique links", 1400)
+    wait_until(lambda: browser.driver.execute_script(
+        "return performance.getEntries().filter(({name}) => /query.*from=/.test(name)).length") > 2)
+    browser.click_control("Feeds:")
+    browser.click_control("Select all")
+    wait_for_statistic(
+        browser, "Unique links", cluster.api.query(level=17, index="1,0")["unique_links"])
 
 
 @pytest.mark.parametrize("menu, label, text, message, corrected, field", [

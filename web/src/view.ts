@@ -196,12 +196,66 @@ export function getPeakChanges(view: View, from: string, to: string): Partial<Vi
   return makeResumable(view, { ...NO_SELECTOR, ...NO_FILTERS, feeds: "", group, from, to });
 }
 
+/** Returns the changes that open `address`, or else the traffic, in a period of the report. */
+export function getReportChanges(
+  view: View,
+  from: string,
+  to: string,
+  address = "",
+): Partial<View> {
+  const { report_group: group, report_weight: weight } = view;
+  const changes = makeResumable(view, { ...NO_SELECTOR, ...NO_FILTERS, group, weight, from, to });
+  return { ...changes, page: "", address };
+}
+
+/** Returns the changes that select `level`. A pinned window becomes the one that contains it, or ends with it. */
+export function getLevelChanges(view: View, level: string): Partial<View> {
+  const ratio = 2 ** (Number(view.level) - Number(level));
+  const convertPin = (pin: string) =>
+    pin.includes("/")
+      ? pin
+      : pin.replace(/^[^~]*/, (pairs) =>
+          pairs.replace(/(?<=:)\d+/g, (index) => `${Math.ceil((Number(index) + 1) * ratio) - 1}`),
+        );
+  return {
+    level,
+    pin: convertPin(view.pin),
+    clicked: convertPin(view.clicked),
+    baseline: convertPin(view.baseline),
+  };
+}
+
+/**
+ * Returns the changes that extend the pinned `cut` to `feeds`. A feed that it lacks gets the last
+ * window that was sealed at the end of `end`, a time range. Returns undefined if no feed has one.
+ */
+export function getRepinChanges(
+  view: View,
+  cut: Cut,
+  end: Cut | undefined,
+  feeds: number[],
+): Partial<View> | undefined {
+  const windows: Cut["windows"] = [];
+  const missingFeeds: number[] = [];
+  for (const feed of feeds) {
+    const pinned = cut.windows.find((window) => window.feed === feed);
+    const prefix = end?.windows.find((window) => window.feed === feed);
+    const sealedCount = Math.floor((prefix?.valid_end ?? 0) / 2 ** Number(view.level));
+    if (pinned) windows.push(pinned);
+    else if (!end) return undefined;
+    else if (prefix && sealedCount > 0) windows.push({ ...prefix, index: sealedCount - 1 });
+    else missingFeeds.push(feed);
+  }
+  const pin = makePin({ ...cut, windows, missing_feeds: missingFeeds });
+  return windows.length > 0 ? { ...UNPIN, pin } : undefined;
+}
+
 /** Returns the changes that show the windows that were the newest at the time `at`. */
 export function getTimeChanges(view: View, at: string): Partial<View> {
   return makeResumable(view, { ...NO_SELECTOR, at });
 }
 
-/** Returns the changes that replace a pin by the time of `cut`, which suits any level and feeds. */
+/** Returns the changes that replace a pin by the time of `cut`, which suits any feeds. */
 export function getUnpinChanges(view: View, cut?: Cut): Partial<View> {
   const endMs = cut && getEndTimeMs(cut);
   if (!getPin(view) || !endMs) return UNPIN;

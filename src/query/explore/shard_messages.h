@@ -27,15 +27,22 @@ namespace trafmat {
 // Sends `request` to each shard, with that shard's tiles in its `shard` field. The tiles of the
 // responses partition the cut.
 template <typename Request, typename Response>
-Task<Result<std::vector<RpcResponse<Response>>>> call_each_shard(
+Task<Result<std::vector<RpcPayload>>> request_shard_payloads(
     CutShards& shards, const RpcMethod<Request, Response>& method, Request request) {
   *request.mutable_shard()->mutable_cut() = to_wire(shards.get_cut());
   const auto make_request = [&](const TileSet& tiles) {
     request.mutable_shard()->set_tiles(encode_tile_set(tiles));
     return serialize_payload(request, {});
   };
+  co_return co_await shards.call_shards(method.name, method.traffic_class, make_request);
+}
+
+// The same, with all responses parsed at once.
+template <typename Request, typename Response>
+Task<Result<std::vector<RpcResponse<Response>>>> call_each_shard(
+    CutShards& shards, const RpcMethod<Request, Response>& method, Request request) {
   TRAFMAT_CO_ASSIGN(std::vector<RpcPayload> payloads,
-                    co_await shards.call_shards(method.name, method.traffic_class, make_request));
+                    co_await request_shard_payloads(shards, method, std::move(request)));
   co_return parse_payloads<Response>(std::move(payloads));
 }
 

@@ -10,6 +10,11 @@ namespace {
 bool is_line_end(char character) { return character == '\n' || character == '\r'; }
 bool is_blank(char character) { return character == ' ' || character == '\t'; }
 
+Error make_row_size_error() {
+  return make_error(ErrorCode::kInvalidArgument, "the row exceeds {} columns or {} bytes",
+                    DelimitedTextReader::kMaxFieldCount, DelimitedTextReader::kMaxRowBytes);
+}
+
 }  // namespace
 
 std::string_view DelimitedTextReader::peek_line() const {
@@ -29,11 +34,14 @@ void DelimitedTextReader::skip_blanks(char delimiter) {
   }
 }
 
-Status DelimitedTextReader::read_quoted_field(std::string& field) {
+Status DelimitedTextReader::read_quoted_field(std::string& field, std::size_t max_bytes) {
   do {
     const std::size_t end = text_.find('"', 1);
     if (end == std::string_view::npos) {
       return Error{ErrorCode::kInvalidArgument, "a quoted field has no closing quote"};
+    }
+    if (field.size() + end > max_bytes) {
+      return make_row_size_error();
     }
     field += text_.substr(1, end - 1);
     text_.remove_prefix(end + 1);
@@ -48,11 +56,12 @@ Status DelimitedTextReader::read_row(TextDialect dialect, std::vector<std::strin
            (dialect.delimiter == ' ' && is_blank(character));
   };
   fields.clear();
-  while (true) {
-    std::string& field = fields.emplace_back();
+  std::size_t remaining_bytes = kMaxRowBytes;
+  for (std::size_t index = 0;; ++index) {
+    std::string field;
     skip_blanks(dialect.delimiter);
     if (dialect.has_quotes && text_.starts_with('"')) {
-      TRAFMAT_TRY(read_quoted_field(field));
+      TRAFMAT_TRY(read_quoted_field(field, remaining_bytes));
       if (dialect.delimiter != ' ') {
         skip_blanks(dialect.delimiter);
       }
@@ -60,19 +69,28 @@ Status DelimitedTextReader::read_row(TextDialect dialect, std::vector<std::strin
         return Error{ErrorCode::kInvalidArgument, "a quoted field is followed by other text"};
       }
     } else {
-      field.assign(text_.begin(), std::ranges::find_if(text_, ends_field));
+      const std::size_t size = std::ranges::find_if(text_, ends_field) - text_.begin();
+      if (size > remaining_bytes) {
+        return make_row_size_error();
+      }
+      field = text_.substr(0, size);
       text_.remove_prefix(field.size());
     }
+    remaining_bytes -= field.size();
     absl::StripAsciiWhitespace(&field);
+    if (!field.empty()) {
+      if (index >= kMaxFieldCount) {
+        return make_row_size_error();
+      }
+      fields.resize(index);
+      fields.push_back(std::move(field));
+    }
     if (text_.empty() || is_line_end(text_.front())) {
       break;
     }
     text_.remove_prefix(1);
   }
   skip_line();
-  while (!fields.empty() && fields.back().empty()) {
-    fields.pop_back();
-  }
   return {};
 }
 

@@ -17,6 +17,9 @@ struct TextDialect {
 // Reads rows of delimited fields, with the quoting of RFC 4180 and any of the three line endings.
 class DelimitedTextReader {
  public:
+  static constexpr std::size_t kMaxFieldCount = 1024;
+  static constexpr std::size_t kMaxRowBytes = std::size_t{1} << 20;
+
   explicit DelimitedTextReader(std::string_view text) : text_(text) {}
 
   [[nodiscard]] bool is_at_end() const { return text_.empty(); }
@@ -26,11 +29,12 @@ class DelimitedTextReader {
   void skip_line();
 
   // Replaces `fields` with those of the next row, without surrounding whitespace and without the
-  // empty fields at its end.
+  // empty fields at its end. Refuses a row that exceeds kMaxFieldCount or kMaxRowBytes without
+  // them.
   Status read_row(TextDialect dialect, std::vector<std::string>& fields);
 
  private:
-  Status read_quoted_field(std::string& field);
+  Status read_quoted_field(std::string& field, std::size_t max_bytes);
   void skip_blanks(char delimiter);
 
   std::string_view text_;

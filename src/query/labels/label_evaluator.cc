@@ -20,6 +20,29 @@ constexpr RpcMethod<wire::LabelScanRequest, wire::LabelScanResponse> kLabelScanM
 // The text of a matrix may take this fraction of the budget, at this size per pair.
 constexpr std::size_t kMatrixShareDivisor = 8;
 constexpr std::size_t kBytesPerPair = 128;
+// Of a cell that is not empty, in a serialized and in a parsed LabelScanResponse.
+constexpr std::size_t kSerializedCellBytes = 16;
+constexpr std::size_t kParsedCellBytes = 56;
+constexpr Duration kMemoryTimeout = std::chrono::seconds(10);
+
+std::size_t count_nonempty_cells(const LabelScan& scan) {
+  return std::ranges::count_if(scan.cells,
+                               [](const LabelCell& cell) { return cell.link_count > 0; });
+}
+
+std::size_t get_max_pair_count(const MemoryBudget& memory) {
+  return memory.get_limit_bytes() / kMatrixShareDivisor / kBytesPerPair;
+}
+
+Status check_pair_count(const LabelScan& scan, const MemoryBudget& memory) {
+  if (const std::size_t pair_count = count_nonempty_cells(scan);
+      pair_count > get_max_pair_count(memory)) {
+    return make_error(ErrorCode::kTooLarge,
+                      "the matrix has at least {} pairs, but memory_limit allows {}; reduce top",
+                      pair_count, get_max_pair_count(memory));
+  }
+  return {};
+}
 
 wire::LabelScanResponse encode_scan(const LabelScan& scan) {
   wire::LabelScanResponse response;
@@ -99,11 +122,27 @@ Task<RpcResult<wire::LabelScanResponse>> LabelEvaluator::scan_local_shard(
       co_await layers_.acquire_layers(from_wire(request.shard().cut()), tiles, context.priority));
   TRAFMAT_CO_ASSIGN(const LabelScan scan,
                     co_await scan_labels(std::move(layers), table, options, context));
-  co_return co_await context.workers.run(context.priority, [&] { return encode_scan(scan); });
+  co_return co_await context.workers.run(
+      context.priority, [&]() -> RpcResult<wire::LabelScanResponse> {
+        TRAFMAT_TRY(options.pair_labels ? check_pair_count(scan, context.memory) : Status{});
+        return encode_scan(scan);
+      });
 }
 
-Task<Result<LabelScan>> LabelEvaluator::scan_shards(const LabelQuery& query,
-                                                    const LabelTable& table,
+std::size_t LabelEvaluator::estimate_sum_bytes(const LabelQuery& query, std::size_t cell_count,
+                                               const LabelScanOptions& options) const {
+  const std::size_t shard_cell_count =
+      std::min(cell_count, options.pair_labels ? get_max_pair_count(context_.memory) : SIZE_MAX);
+  // Each packet fills at most one cell per axis.
+  const std::size_t received_cell_count =
+      std::min(shard_cell_count * cluster_.get_placement()->nodes.size(),
+               kAxes.size() * count_packets(query.cut));
+  return std::min((received_cell_count * kSerializedCellBytes) +
+                      (shard_cell_count * kParsedCellBytes) + (cell_count * sizeof(LabelCell)),
+                  context_.memory.get_limit_bytes() / 3);
+}
+
+Task<Result<LabelScan>> LabelEvaluator::scan_shards(const LabelQuery& query, std::size_t cell_count,
                                                     const LabelScanOptions& options) {
   const JobContext context = adopt_work_priority(context_);
   wire::LabelScanRequest request;
@@ -117,16 +156,23 @@ Task<Result<LabelScan>> LabelEvaluator::scan_shards(const LabelQuery& query,
     request.mutable_destination_labels()->Add(destinations.begin(), destinations.end());
   }
   CutShards shards(cluster_, layers_, query.cut, context);
-  TRAFMAT_CO_ASSIGN(const auto responses,
-                    co_await call_each_shard(shards, kLabelScanMethod, std::move(request)));
+  TRAFMAT_CO_ASSIGN(MemoryReservation reservation,
+                    co_await context.memory.reserve(estimate_sum_bytes(query, cell_count, options),
+                                                    kMemoryTimeout));
+  TRAFMAT_CO_ASSIGN(std::vector<RpcPayload> payloads,
+                    co_await request_shard_payloads(shards, kLabelScanMethod, std::move(request)));
   const auto sum_responses = [&]() -> Result<LabelScan> {
-    LabelScan sum{.cells = std::vector<LabelCell>(options.count_cells(table))};
-    for (const auto& response : responses) {
+    LabelScan sum{.cells = std::vector<LabelCell>(cell_count),
+                  .reservation = std::move(reservation)};
+    for (RpcPayload& payload : payloads) {
+      TRAFMAT_ASSIGN(const auto response,
+                     parse_payload<wire::LabelScanResponse>(std::move(payload)));
       TRAFMAT_TRY(add_scan(response.message, sum));
     }
     return sum;
   };
   TRAFMAT_CO_ASSIGN(LabelScan scan, co_await context.workers.run(context.priority, sum_responses));
+  scan.reservation.shrink_to(cell_count * sizeof(LabelCell));
   TRAFMAT_CO_TRY(shards.check_packet_count(scan.scanned_packet_count));
   co_return scan;
 }
@@ -134,9 +180,18 @@ Task<Result<LabelScan>> LabelEvaluator::scan_shards(const LabelQuery& query,
 Task<Result<SharedBytes>> LabelEvaluator::evaluate_query(LabelQuery query) {
   const JobContext context = adopt_work_priority(context_);
   const Weight weight = query.options.weight;
-  TRAFMAT_CO_ASSIGN(const LabelTablePtr table, co_await tables_.load_table(query.version));
+  TRAFMAT_CO_ASSIGN(LabelTablePtr table, co_await tables_.load_table(query.version));
   LabelScanOptions options{.sums_bytes = weight == Weight::kBytes};
-  TRAFMAT_CO_ASSIGN(LabelScan scan, co_await scan_shards(query, *table, options));
+  // The shards may need the table's memory for another table, so it is loaded again after a scan.
+  const auto scan_and_load_table = [&]() -> Task<Result<LabelScan>> {
+    const std::size_t cell_count = options.count_cells(*std::exchange(table, nullptr));
+    TRAFMAT_CO_ASSIGN(LabelScan scan, co_await tables_.run_coordinator(
+                                          estimate_sum_bytes(query, cell_count, options),
+                                          scan_shards(query, cell_count, options)));
+    TRAFMAT_CO_ASSIGN(table, co_await tables_.load_table(query.version));
+    co_return scan;
+  };
+  TRAFMAT_CO_ASSIGN(LabelScan scan, co_await scan_and_load_table());
   if (options.sums_bytes && !scan.has_bytes()) {
     // That error names the feeds without lengths.
     TRAFMAT_CO_TRY(co_await evaluator_.evaluate(query.cut, {.weight = weight}, context.priority));
@@ -159,16 +214,13 @@ Task<Result<SharedBytes>> LabelEvaluator::evaluate_query(LabelQuery query) {
     }
   }
   options = {.sums_bytes = true, .pair_labels = labels};
-  TRAFMAT_CO_ASSIGN(scan, co_await scan_shards(query, *table, options));
-  const std::size_t pair_count =
-      std::ranges::count_if(scan.cells, [](const LabelCell& cell) { return cell.link_count > 0; });
-  if (const std::size_t limit =
-          context.memory.get_limit_bytes() / kMatrixShareDivisor / kBytesPerPair;
-      pair_count > limit) {
-    co_return make_error(ErrorCode::kTooLarge,
-                         "the matrix has {} pairs, but memory_limit allows {}; reduce top={}",
-                         pair_count, limit, query.options.top_count);
-  }
+  scan = {};
+  TRAFMAT_CO_ASSIGN(scan, co_await scan_and_load_table());
+  TRAFMAT_CO_TRY(check_pair_count(scan, context.memory));
+  // The text is copied once.
+  TRAFMAT_CO_ASSIGN(const MemoryReservation text_reservation,
+                    co_await context.memory.reserve(2 * count_nonempty_cells(scan) * kBytesPerPair,
+                                                    kMemoryTimeout));
   co_return co_await context.workers.run(context.priority, [&] {
     std::string text = boost::json::serialize(fields);
     text.pop_back();

@@ -36,7 +36,10 @@ class LabelEvaluator {
   Task<Result<SharedBytes>> evaluate_query(LabelQuery query);
 
  private:
-  Task<Result<LabelScan>> scan_shards(const LabelQuery& query, const LabelTable& table,
+  // The memory of the shards' responses and of their sum.
+  [[nodiscard]] std::size_t estimate_sum_bytes(const LabelQuery& query, std::size_t cell_count,
+                                               const LabelScanOptions& options) const;
+  Task<Result<LabelScan>> scan_shards(const LabelQuery& query, std::size_t cell_count,
                                       const LabelScanOptions& options);
   Task<RpcResult<wire::LabelScanResponse>> scan_local_shard(wire::LabelScanRequest request);
 

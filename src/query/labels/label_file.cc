@@ -3,217 +3,100 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
-#include <arpa/inet.h>
 #include <google/protobuf/stubs/common.h>
 
 #include <algorithm>
 #include <bit>
+#include <deque>
 #include <numeric>
 #include <optional>
-#include <tuple>
+#include <ranges>
 
 #include "common/prefix_text.h"
 #include "common/text.h"
-#include "query/labels/delimited_text.h"
+#include "query/labels/label_layout.h"
 
 namespace trafmat {
 namespace {
 
-using Fields = std::vector<std::string>;
-
-constexpr std::uint32_t kMaxHeaderRowCount = 20;
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-
-bool is_ipv6(const std::string& field) {
-  in6_addr address{};
-  return field.find(':') != std::string::npos &&
-         inet_pton(AF_INET6, field.substr(0, field.find('/')).c_str(), &address) == 1;
-}
-
-// Also true for a mistyped prefix, so that its row is refused instead of being taken for a header.
-bool resembles_prefix(const std::string& field) {
-  const bool is_numeric = field.find_first_not_of("0123456789./") == std::string::npos;
-  const auto dot_count = std::ranges::count(field, '.');
-  return is_ipv6(field) ||
-         (is_numeric && (dot_count >= 3 || (dot_count > 0 && absl::StrContains(field, '/'))));
-}
-
-// Whether any run of digits and dots in `line` looks like an address, which no header has.
-bool contains_address(std::string_view line) {
-  std::size_t dot_count = 0;
-  char previous = ' ';
-  for (const char character : line) {
-    if (character == '.' && absl::ascii_isdigit(previous)) {
-      ++dot_count;
-    } else if (character == '/' && dot_count > 0) {
-      return true;
-    } else if (!absl::ascii_isdigit(character)) {
-      dot_count = 0;
-    }
-    if (dot_count == 3) {
+// Also true for the C1 controls, the line separators and the bidirectional overrides and isolates.
+bool has_control_character(std::string_view text) {
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    const std::string_view two = text.substr(index, 2);
+    const std::string_view three = text.substr(index, 3);
+    if (absl::ascii_iscntrl(text[index]) || ("\xC2\x80" <= two && two <= "\xC2\x9F") ||
+        ("\xE2\x80\xA7" < three && three < "\xE2\x80\xAF") ||
+        ("\xE2\x81\xA5" < three && three < "\xE2\x81\xAA")) {
       return true;
     }
-    previous = character;
   }
   return false;
 }
 
-bool is_comment(std::string_view line) {
-  const std::size_t begin = line.find_first_not_of(" \t");
-  return begin != std::string_view::npos && absl::StrContains("#;!", line[begin]);
-}
-
-struct Layout {
-  // What the column after prefix_column has.
-  enum class Kind : std::uint8_t { kPrefix, kAddressAndLength, kFirstAndLastAddress };
-
-  TextDialect dialect;
-  Kind kind = Kind::kPrefix;
-  std::size_t prefix_column = 0;
-  std::size_t label_column = 0;
-  std::size_t column_count = 0;
-  bool is_routing_table = false;  // pfx2as or iptoasn, whose labels are origins.
+struct LabeledRange {
+  std::uint32_t first = 0;
+  std::uint32_t last = 0;
+  std::uint32_t label = 0;
+  std::uint32_t line_number = 0;
 };
-
-std::optional<std::size_t> find_label_column(const Fields& header) {
-  for (const char* name : {"label", "member", "customer", "name", "asn", "as"}) {
-    const auto column = std::ranges::find_if(
-        header, [&](const std::string& title) { return absl::EqualsIgnoreCase(title, name); });
-    if (column != header.end()) {
-      return column - header.begin();
-    }
-  }
-  return std::nullopt;
-}
-
-// Returns nullopt unless the next row has a prefix when it is split at `delimiter`.
-std::optional<Layout> find_layout(std::string_view line, std::string_view header_line,
-                                  char delimiter) {
-  Layout layout{{delimiter}};
-  Fields fields;
-  // The descriptions of iptoasn have unbalanced quotes.
-  std::ignore = DelimitedTextReader(line).read_row({delimiter, false}, fields);
-  const bool is_iptoasn = delimiter == '\t' && fields.size() >= 4 && resembles_prefix(fields[0]) &&
-                          resembles_prefix(fields[1]) && parse_integer("", fields[2]).ok();
-  layout.dialect.has_quotes = !is_iptoasn;
-  std::ignore = DelimitedTextReader(line).read_row(layout.dialect, fields);
-  const auto prefix = std::ranges::find_if(fields, resembles_prefix);
-  if (prefix == fields.end() || fields.size() < 2) {
-    return std::nullopt;
-  }
-  layout.prefix_column = prefix - fields.begin();
-  std::size_t next_column = layout.prefix_column + 1;
-  if (fields.size() >= 3 && next_column < fields.size() && !absl::StrContains(*prefix, '/')) {
-    if (resembles_prefix(fields[next_column])) {
-      layout.kind = Layout::Kind::kFirstAndLastAddress;
-    } else if (parse_integer("", fields[next_column], 0, 128).ok()) {
-      layout.kind = Layout::Kind::kAddressAndLength;
-    }
-    next_column += layout.kind == Layout::Kind::kPrefix ? 0 : 1;
-  }
-  layout.is_routing_table = is_iptoasn || (layout.kind == Layout::Kind::kAddressAndLength &&
-                                           (delimiter == '\t' || delimiter == ' '));
-  const auto has_text = [](const std::string& field) { return !field.empty(); };
-  const auto first_text = std::ranges::find_if(fields, has_text);
-  layout.label_column = first_text == prefix ? next_column : first_text - fields.begin();
-  Fields header;
-  std::ignore = DelimitedTextReader(header_line).read_row(layout.dialect, header);
-  if (const std::optional<std::size_t> column = find_label_column(header);
-      column && *column != layout.prefix_column) {
-    layout.label_column = *column;
-  } else if (std::ranges::count_if(fields, has_text) > 2 && layout.kind == Layout::Kind::kPrefix) {
-    layout.label_column = SIZE_MAX;
-  }
-  layout.column_count = is_iptoasn ? SIZE_MAX : std::max(fields.size(), header.size());
-  return layout;
-}
-
-// Leaves `reader` at the first row that has a prefix.
-Result<Layout> skip_header(DelimitedTextReader& reader) {
-  std::string_view header_line;
-  for (std::uint32_t row_count = 0; !reader.is_at_end() && row_count <= kMaxHeaderRowCount;
-       reader.skip_line()) {
-    const std::string_view line = reader.peek_line();
-    if (is_comment(line) || line.find_first_not_of(" \t,;\"") == std::string_view::npos) {
-      continue;
-    }
-    for (const char delimiter : {'\t', ';', ',', '|', ' '}) {
-      if (const std::optional<Layout> layout = find_layout(line, header_line, delimiter)) {
-        if (layout->label_column == SIZE_MAX) {
-          return make_error(ErrorCode::kInvalidArgument,
-                            "line {}: the row has several columns beside the prefix; name one "
-                            "\"label\" in the header, or quote a label that contains '{}'",
-                            reader.get_line_number(), delimiter);
-        }
-        return *layout;
-      }
-    }
-    if (resembles_prefix(std::string(line.substr(0, line.find_first_of(" \t,;|"))))) {
-      return make_error(ErrorCode::kInvalidArgument, "line {}: the prefix has no label",
-                        reader.get_line_number());
-    }
-    if (contains_address(line)) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "line {}: the row has no column that is an IPv4 address or CIDR prefix",
-                        reader.get_line_number());
-    }
-    header_line = line;
-    ++row_count;
-  }
-  return make_error(ErrorCode::kInvalidArgument,
-                    "no row up to line {} has a prefix and a label, such as 192.0.2.0/24,Example",
-                    reader.get_line_number() - 1);
-}
 
 class LabelFileBuilder {
  public:
-  explicit LabelFileBuilder(const Layout& layout) : layout_(layout) {}
+  explicit LabelFileBuilder(const LabelLayout& layout) : layout_(layout) {
+    file_.columns = layout.describe_columns();
+    file_.prefixes.reserve(std::min(layout.prefix_count, kMaxLabeledPrefixCount));
+    indexes_.emplace(labels_.emplace_back(kUnmatchedLabel), 0);
+  }
 
   Status add_row(Fields& fields, std::uint32_t line_number) {
-    if (fields.size() > layout_.column_count) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "the row has {} columns instead of {}; quote a label that contains '{}'",
-                        fields.size(), layout_.column_count, layout_.dialect.delimiter);
-    }
-    fields.resize(std::max({fields.size(), layout_.prefix_column + 2, layout_.label_column + 1}));
-    if (is_ipv6(fields[layout_.prefix_column])) {
+    fields.resize(std::max({fields.size() - 1, layout_.prefix_column, layout_.label_column,
+                            layout_.length_column.value_or(0), layout_.last_column.value_or(0)}) +
+                  1);
+    const std::string& address = fields[layout_.prefix_column];
+    if (address.empty() ? std::ranges::any_of(fields, is_ipv6) : is_ipv6(address)) {
       ++file_.ipv6_row_count;
       return {};
     }
-    TRAFMAT_ASSIGN(const auto range, parse_range(fields));
-    // Labels are stored in clear text, so the end of a range must never become one.
-    if (layout_.label_column == layout_.prefix_column + 1 &&
-        !absl::StrContains(fields[layout_.prefix_column], '/') &&
-        resembles_prefix(fields[layout_.label_column])) {
+    if (!layout_.last_column) {
+      TRAFMAT_ASSIGN(const AddressPrefix prefix, parse_row_prefix(fields));
+      // Labels are stored as they are, so the end of a range must not become one.
+      if (prefix.length == 32 && resembles_prefix(fields[layout_.label_column])) {
+        return Error{ErrorCode::kInvalidArgument,
+                     "the label is an address; for ranges, give every row a first address, a last "
+                     "address and a label"};
+      }
+      TRAFMAT_ASSIGN(const std::uint32_t label, add_label(fields[layout_.label_column]));
+      return add_prefix({{prefix.get_first_address(), prefix.length}, label, line_number});
+    }
+    const std::string& last = fields[*layout_.last_column];
+    LabeledRange range{.line_number = line_number};
+    TRAFMAT_ASSIGN(range.first, parse_range_end("the first address", address));
+    TRAFMAT_ASSIGN(range.last, parse_range_end("the last address", last));
+    if (range.first > range.last) {
+      return Error{ErrorCode::kInvalidArgument, "the last address precedes the first"};
+    }
+    if (const std::uint32_t length = parse_prefix_length(last).value_or(0);
+        absl::StrContains(last, '.') && 8 <= length && length < 32) {
       return Error{ErrorCode::kInvalidArgument,
-                   "the label is an address; for ranges, give every row a first address, a last "
-                   "address and a label"};
+                   "the last address is a netmask, unlike in other rows"};
     }
-    TRAFMAT_ASSIGN(const std::uint32_t label, add_label(fields[layout_.label_column]));
-    for (std::uint64_t first = range.first; first <= range.second;) {
-      const int host_bits =
-          std::min<int>(std::countr_zero(first), std::bit_width(range.second - first + 1) - 1);
-      file_.prefixes.push_back(
-          {{static_cast<std::uint32_t>(first), static_cast<std::uint32_t>(32 - host_bits)},
-           label,
-           line_number});
-      first += std::uint64_t{1} << host_bits;
-    }
-    if (file_.prefixes.size() > kMaxLabeledPrefixCount) {
-      return make_error(ErrorCode::kTooLarge, "the file has over {} prefixes",
-                        kMaxLabeledPrefixCount);
-    }
-    return {};
+    TRAFMAT_ASSIGN(range.label, add_label(fields[layout_.label_column]));
+    ranges_.push_back(range);
+    return check_prefix_count(ranges_.size());
   }
 
   Result<LabelFile> finish_file() {
-    for (const auto& [label, index] : indexes_) {
-      file_.labels.push_back(label);
-    }
-    std::ranges::sort(file_.labels);
-    std::vector<std::uint32_t> sorted_indexes(indexes_.size());
-    for (std::uint32_t index = 0; index < file_.labels.size(); ++index) {
-      sorted_indexes[indexes_.at(file_.labels[index])] = index;
+    TRAFMAT_TRY(divide_ranges());
+    indexes_ = {};
+    std::vector<std::uint32_t> order(labels_.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::sort(order, {},
+                      [&](std::uint32_t index) -> const std::string& { return labels_[index]; });
+    std::vector<std::uint32_t> sorted_indexes(order.size());
+    file_.labels.reserve(order.size());
+    for (const std::uint32_t index : order) {
+      sorted_indexes[index] = file_.labels.size();
+      file_.labels.push_back(std::move(labels_[index]));
     }
     for (LabeledPrefix& entry : file_.prefixes) {
       entry.label = sorted_indexes[entry.label];
@@ -240,28 +123,102 @@ class LabelFileBuilder {
   }
 
  private:
-  // Returns the first and the last address.
-  Result<std::pair<std::uint64_t, std::uint64_t>> parse_range(const Fields& fields) const {
-    const std::string& first = fields[layout_.prefix_column];
-    const std::string& second = fields[layout_.prefix_column + 1];
-    if (layout_.kind == Layout::Kind::kFirstAndLastAddress) {
-      TRAFMAT_ASSIGN(const std::uint64_t first_address, parse_address("the first address", first));
-      TRAFMAT_ASSIGN(const std::uint64_t last_address, parse_address("the last address", second));
-      if (first_address > last_address) {
-        return Error{ErrorCode::kInvalidArgument, "the last address precedes the first"};
-      }
-      return std::pair(first_address, last_address);
+  static Status check_prefix_count(std::size_t count) {
+    if (count > kMaxLabeledPrefixCount) {
+      return make_error(ErrorCode::kTooLarge, "the file has over {} prefixes",
+                        kMaxLabeledPrefixCount);
     }
-    TRAFMAT_ASSIGN(
-        const AddressPrefix prefix,
-        parse_prefix("the prefix column",
-                     layout_.kind == Layout::Kind::kPrefix ? first : first + "/" + second));
-    return std::pair<std::uint64_t, std::uint64_t>(prefix.get_first_address(),
-                                                   prefix.get_last_address());
+    return {};
+  }
+
+  Status add_prefix(const LabeledPrefix& entry) {
+    TRAFMAT_TRY(check_prefix_count(file_.prefixes.size() + 1));
+    file_.prefixes.push_back(entry);
+    return {};
+  }
+
+  Result<AddressPrefix> parse_row_prefix(const Fields& fields) const {
+    const std::string& text = fields[layout_.prefix_column];
+    TRAFMAT_ASSIGN(AddressPrefix prefix, parse_prefix("the prefix column", text));
+    if (layout_.length_column && !absl::StrContains(text, '/')) {
+      const std::optional<std::uint32_t> length =
+          parse_prefix_length(fields[*layout_.length_column]);
+      if (!length) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "column {} is neither a prefix length nor a netmask",
+                          *layout_.length_column + 1);
+      }
+      prefix.length = *length;
+    }
+    return prefix;
+  }
+
+  Result<std::uint32_t> parse_range_end(std::string_view name, const std::string& text) const {
+    if (layout_.rows.is_iptoasn && !absl::StrContains(text, '.')) {
+      if (const Result<std::uint64_t> value = parse_integer(name, text, 0, UINT32_MAX)) {
+        return static_cast<std::uint32_t>(*value);
+      }
+    }
+    return parse_address(name, text);
+  }
+
+  // Adds the prefixes that cover [first, end) exactly.
+  Status add_prefixes(std::uint64_t first, std::uint64_t end, const LabeledRange& range) {
+    while (first < end) {
+      const int host_bits = std::min<int>(std::countr_zero(first), std::bit_width(end - first) - 1);
+      TRAFMAT_TRY(add_prefix(
+          {{static_cast<std::uint32_t>(first), static_cast<std::uint32_t>(32 - host_bits)},
+           range.label,
+           range.line_number}));
+      first += std::uint64_t{1} << host_bits;
+    }
+    return {};
+  }
+
+  // An address gets the label of its smallest range.
+  Status divide_ranges() {
+    std::ranges::sort(ranges_, {}, [](const LabeledRange& range) {
+      return std::tuple(range.first, ~range.last, range.line_number);
+    });
+    std::vector<LabeledRange> open_ranges;  // They contain `position`, smallest last.
+    std::uint64_t position = 0;
+    const auto advance_to = [&](std::uint64_t end) -> Status {
+      for (; !open_ranges.empty(); open_ranges.pop_back()) {
+        const std::uint64_t range_end = std::uint64_t{open_ranges.back().last} + 1;
+        TRAFMAT_TRY(add_prefixes(position, std::min(end, range_end), open_ranges.back()));
+        position = std::max(position, range_end);
+        if (range_end > end) {
+          break;
+        }
+      }
+      position = end;
+      return {};
+    };
+    for (const LabeledRange& range : ranges_) {
+      TRAFMAT_TRY(advance_to(range.first));
+      for (const LabeledRange& outer : std::ranges::reverse_view(open_ranges)) {
+        const bool is_nested =
+            range.last < outer.last || (range.last == outer.last && range.first > outer.first);
+        if (!is_nested && outer.label != range.label) {
+          return make_error(ErrorCode::kInvalidArgument,
+                            "line {}: the range overlaps that of another label in line {}",
+                            range.line_number, outer.line_number);
+        }
+        if (range.last <= outer.last) {
+          break;
+        }
+      }
+      while (!open_ranges.empty() && open_ranges.back().last < range.last) {
+        open_ranges.pop_back();
+      }
+      open_ranges.push_back(range);
+    }
+    ranges_ = {};
+    return advance_to(std::uint64_t{1} << 32);
   }
 
   Result<std::uint32_t> add_label(std::string& label) {
-    if (layout_.is_routing_table && label.find_first_not_of("0123456789_,") == std::string::npos) {
+    if (layout_.has_origin_labels) {
       label.resize(std::min(label.size(), label.find_first_of("_,")));
       label = label == "0" ? std::string(kUnmatchedLabel) : label;
     }
@@ -273,64 +230,43 @@ class LabelFileBuilder {
                         label.size(), kMaxLabelBytes);
     }
     if (!google::protobuf::internal::IsStructurallyValidUTF8(label) ||
-        std::ranges::any_of(label, absl::ascii_iscntrl)) {
+        has_control_character(label)) {
       return Error{ErrorCode::kInvalidArgument,
                    "the label is not one line of UTF-8 text; save the file as \"CSV UTF-8\""};
     }
     if (indexes_.size() == kMaxLabelCount) {
       return make_error(ErrorCode::kTooLarge, "the file has over {} labels", kMaxLabelCount - 1);
     }
-    return indexes_.emplace(label, indexes_.size()).first->second;
+    return indexes_.emplace(labels_.emplace_back(label), indexes_.size()).first->second;
   }
 
-  const Layout layout_;
+  const LabelLayout& layout_;
   LabelFile file_;
-  absl::flat_hash_map<std::string, std::uint32_t> indexes_{{std::string(kUnmatchedLabel), 0}};
+  std::vector<LabeledRange> ranges_;
+  std::deque<std::string> labels_;
+  absl::flat_hash_map<std::string_view, std::uint32_t> indexes_;  // In labels_.
 };
-
-Status read_row(DelimitedTextReader& reader, const Layout& layout, Fields& fields,
-                LabelFileBuilder& builder) {
-  const std::uint32_t line_number = reader.get_line_number();
-  if (!is_comment(reader.peek_line())) {
-    TRAFMAT_TRY(reader.read_row(layout.dialect, fields));
-    return fields.empty() ? Status{} : builder.add_row(fields, line_number);
-  }
-  std::ignore = DelimitedTextReader(reader.peek_line()).read_row(layout.dialect, fields);
-  reader.skip_line();
-  if (layout.prefix_column > 0 && layout.prefix_column < fields.size() &&
-      resembles_prefix(fields[layout.prefix_column])) {
-    return Error{ErrorCode::kInvalidArgument,
-                 "the row can be a comment or have a label; delete it, or quote its label"};
-  }
-  return {};
-}
 
 }  // namespace
 
-Result<LabelFile> parse_label_file(std::string_view text) {
-  if (text.size() > kMaxLabelFileBytes) {
-    return make_error(ErrorCode::kTooLarge, "the file exceeds {}",
-                      format_byte_size(kMaxLabelFileBytes));
-  }
-  if (text.find('\0') != std::string_view::npos) {
-    return Error{ErrorCode::kInvalidArgument,
-                 "the file is not UTF-8 text; save a spreadsheet as \"CSV UTF-8\", and convert MRT "
-                 "with `bgpdump -m`, as the manual's page on labels shows"};
-  }
-  text.remove_prefix(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
-  DelimitedTextReader header_reader(text);
-  TRAFMAT_ASSIGN(const Layout layout, skip_header(header_reader));
-  LabelFileBuilder builder(layout);
-  Fields fields;
-  for (DelimitedTextReader reader(text); !reader.is_at_end();) {
-    const std::uint32_t line_number = reader.get_line_number();
-    if (line_number < header_reader.get_line_number() && !is_comment(reader.peek_line())) {
-      reader.skip_line();
-    } else if (const Status status = read_row(reader, layout, fields, builder); !status) {
-      return make_error(status.error().code, "line {}: {}", line_number, status.error().message);
+Result<LabelFile> parse_label_rows(const LabelLayout& layout) {
+  const auto check_comment = [&](Fields& fields, std::uint32_t) -> Status {
+    if (layout.prefix_column > 0 && layout.prefix_column < fields.size() &&
+        resembles_prefix(fields[layout.prefix_column])) {
+      return Error{ErrorCode::kInvalidArgument,
+                   "the row can be a comment or have a label; delete it, or quote its label"};
     }
-  }
+    return {};
+  };
+  LabelFileBuilder builder(layout);
+  TRAFMAT_TRY(
+      layout.rows.visit_rows(std::bind_front(&LabelFileBuilder::add_row, &builder), check_comment));
   return builder.finish_file();
+}
+
+Result<LabelFile> parse_label_file(std::string_view text) {
+  TRAFMAT_ASSIGN(const LabelLayout layout, find_label_layout(text));
+  return parse_label_rows(layout);
 }
 
 }  // namespace trafmat

@@ -151,7 +151,7 @@ Task<Result<LabelScan>> scan_labels(std::vector<LayerPtr> layers, LabelTablePtr 
   const std::size_t cell_count = options.count_cells(*table);
   const std::size_t counter_count =
       std::min<std::size_t>(ranges.size(), context.workers.get_thread_count());
-  const MemoryReservation reservation =
+  MemoryReservation reservation =
       co_await context.memory.reserve_for_job((counter_count + 1) * cell_count * sizeof(LabelCell));
   const PerAxis<std::vector<std::uint32_t>> cell_offsets = compute_cell_offsets(*table, options);
   const LinkFilter filter(options.selection);
@@ -180,8 +180,10 @@ Task<Result<LabelScan>> scan_labels(std::vector<LayerPtr> layers, LabelTablePtr 
   };
   TRAFMAT_CO_TRY(co_await map_in_parallel<std::size_t>(context.workers, context.priority,
                                                        ranges.size(), run_job));
-  co_return co_await context.workers.run(context.priority,
-                                         [&] { return sum_scans(idle_counters, cell_count); });
+  LabelScan sum = co_await context.workers.run(
+      context.priority, [&] { return sum_scans(idle_counters, cell_count); });
+  sum.reservation = std::move(reservation);
+  co_return sum;
 }
 
 }  // namespace trafmat

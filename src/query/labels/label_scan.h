@@ -40,6 +40,7 @@ struct LabelScan {
   std::uint64_t measured_packet_count = 0;  // Those of them with a length, if sums_bytes.
   std::uint64_t max_link_packets = 0;
   std::vector<LabelCell> cells;
+  MemoryReservation reservation;  // For the cells and their message.
 
   [[nodiscard]] bool has_bytes() const { return measured_packet_count == scanned_packet_count; }
 };

@@ -1,5 +1,7 @@
 #include "query/labels/label_store.h"
 
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -19,11 +21,28 @@ constexpr Duration kAppendTimeout = std::chrono::seconds(20);
 // The newest table stays even if it exceeds this fraction of the budget.
 constexpr std::size_t kCacheShareDivisor = 32;
 constexpr std::size_t kDigestLength = 16;
-// The memory that parsing takes, relative to the record.
-constexpr std::size_t kParsedSizeFactor = 8;
+constexpr FeatureVersion kKeyedDigestFeatureVersion = 5;
+constexpr std::size_t kMaxRecentVersionCount = 64;
+constexpr Duration kMemoryTimeout = std::chrono::seconds(10);
 
-std::string format_digest_suffix(ByteSpan table) {
-  return fmt::format("-{:016x}", XXH3_64bits(table.data(), table.size()));
+struct ReservedTable {
+  LabelTable table;
+  MemoryReservation reservation;
+};
+
+// Bounds the memory of parsing a record, with its index. No node accepts an upload that needs more
+// than the upper limit.
+std::size_t estimate_parse_bytes(std::size_t record_bytes, const MemoryBudget& memory) {
+  return std::min((8 * record_bytes) + std::min<std::size_t>(32 * record_bytes, 24 << 20),
+                  memory.get_limit_bytes() / 5 * 3);
+}
+
+std::vector<std::string> split_versions(const std::string& list) {
+  return absl::StrSplit(list, ',', absl::SkipEmpty());
+}
+
+bool has_any_suffix(std::string_view version, const std::array<std::string, 2>& suffixes) {
+  return version.ends_with(suffixes[0]) || version.ends_with(suffixes[1]);
 }
 
 Result<std::uint64_t> parse_sequence(std::string_view version) {
@@ -38,21 +57,43 @@ Result<std::uint64_t> parse_sequence(std::string_view version) {
 
 }  // namespace
 
-LabelStore::LabelStore(ServiceContext& context, ClusterView& cluster, LogService& logs)
+LabelStore::LabelStore(ServiceContext& context, ClusterView& cluster, LogService& logs,
+                       const AnonymizationKey& key)
     : context_(context),
       cluster_(cluster),
       logs_(logs),
-      executor_(context.runtime.get_next_executor()),
-      tables_(context.memory, context.memory.get_limit_bytes() / kCacheShareDivisor) {
+      key_(key),
+      executor_(context.runtime.get_next_executor()) {
   cluster.get_rpc_server().register_handler(kAppendMethod, executor_, [this](auto request) {
     return append_table(std::move(request.attachments));
   });
 }
 
+// Without the key, a client could compute the digest of each pseudonym of a prefix that it uploads.
+std::array<std::string, 2> LabelStore::list_digest_suffixes(ByteSpan table) const {
+  const std::string unkeyed = fmt::format("-{:016x}", XXH3_64bits(table.data(), table.size()));
+  const AesKey keyed = derive_key(key_, "label version" + unkeyed);
+  return {unkeyed,
+          fmt::format("-{:02x}", fmt::join(std::span(keyed).first(kDigestLength / 2), ""))};
+}
+
+bool LabelStore::uses_keyed_digests() const {
+  return cluster_.get_placement()->feature_version >= kKeyedDigestFeatureVersion;
+}
+
+Task<bool> LabelStore::has_table(std::string version) {
+  co_return (co_await read_record(std::move(version))).ok();
+}
+
 Task<Result<std::string>> LabelStore::store_table(SharedBytes table, std::string previous_version) {
-  const std::string suffix = format_digest_suffix(table.span());
-  if (previous_version.ends_with(suffix) && co_await read_record(previous_version)) {
-    co_return previous_version;
+  const std::array<std::string, 2> suffixes = list_digest_suffixes(table.span());
+  const std::string& suffix = suffixes[uses_keyed_digests() ? 1 : 0];
+  const auto tails = co_await logs_.get_tails({kLabelLog}, Consistency::kCommitted);
+  for (const std::string& version :
+       split_versions(previous_version + "," + (tails.front() ? tails.front()->checkpoint : ""))) {
+    if (has_any_suffix(version, suffixes) && co_await has_table(version)) {
+      co_return version;
+    }
   }
   const NodeId leader = cluster_.get_placement()->get_log_leader(kLabelLog);
   if (leader == kNoNode) {
@@ -77,9 +118,16 @@ Task<RpcResult<wire::AppendLabelTableResponse>> LabelStore::append_table(Attachm
   }
   const LogTail tail = log->get_tail();
   const std::uint64_t sequence = tail.sequence_end;
+  std::vector<std::string> versions;  // Newest first.
+  if (uses_keyed_digests()) {
+    versions = split_versions(fmt::format(
+        "{}{},{}", sequence, list_digest_suffixes(attachments.front().span())[1], tail.checkpoint));
+    versions.resize(std::min(versions.size(), kMaxRecentVersionCount));
+  }
   TRAFMAT_CO_ASSIGN(const Future<Status> commit,
                     log->append({{.sequences = {sequence, sequence + 1},
-                                  .time = std::max(tail.time, cluster_.get_cluster_time())},
+                                  .time = std::max(tail.time, cluster_.get_cluster_time()),
+                                  .checkpoint = fmt::format("{}", fmt::join(versions, ","))},
                                  std::move(attachments.front())}));
   // The next record continues the committed tail, so only one can be pending.
   is_appending_ = true;
@@ -96,19 +144,36 @@ Task<Result<LabelTablePtr>> LabelStore::load_table(std::string version) {
 }
 
 Task<Result<LabelTablePtr>> LabelStore::find_or_read_table(std::string version) {
-  if (LabelTablePtr table = tables_.find_value(version)) {
-    co_return table;
+  std::erase_if(tables_, [](const auto& entry) { return entry.second.expired(); });
+  LabelTablePtr table = tables_[version].lock();
+  if (table == nullptr) {
+    // The size of a record is unknown before it is read, so one is read at a time. It is shared
+    // work, because the analysts that wait for it can hold all of their share of the memory.
+    TRAFMAT_CO_ASSIGN(
+        table, co_await running_reads_.run_task(
+                   version, read_slot_.run_task(1, run_in_context(nullptr, read_table(version)))));
+    tables_[version] = table;
   }
-  TRAFMAT_CO_ASSIGN(LabelTablePtr table,
-                    co_await running_reads_.run_task(version, read_table(version)));
-  tables_.insert_value(version, table, table->get_memory_bytes());
+  keep_recent_table(table);
   co_return table;
+}
+
+void LabelStore::keep_recent_table(const LabelTablePtr& table) {
+  std::erase(recent_tables_, table);
+  recent_tables_.push_back(table);
+  std::size_t byte_count = 0;
+  const auto first_evicted =
+      std::find_if(recent_tables_.rbegin() + 1, recent_tables_.rend(), [&](const auto& entry) {
+        byte_count += entry->get_memory_bytes();
+        return byte_count > context_.memory.get_limit_bytes() / kCacheShareDivisor;
+      });
+  recent_tables_.erase(recent_tables_.begin(), first_evicted.base());
 }
 
 Task<Result<SharedBytes>> LabelStore::read_record(std::string version) {
   TRAFMAT_CO_ASSIGN(const std::uint64_t sequence, parse_sequence(version));
   const auto records = co_await logs_.read_by_sequence(kLabelLog, {sequence, sequence + 1}, 1);
-  if (records && version.ends_with(format_digest_suffix(records->front().payload.span()))) {
+  if (records && has_any_suffix(version, list_digest_suffixes(records->front().payload.span()))) {
     co_return records->front().payload;
   }
   if (!records) {
@@ -125,12 +190,19 @@ Task<Result<SharedBytes>> LabelStore::read_record(std::string version) {
 
 Task<Result<LabelTablePtr>> LabelStore::read_table(std::string version) {
   TRAFMAT_CO_ASSIGN(const SharedBytes bytes, co_await read_record(version));
-  const MemoryReservation reservation =
-      co_await context_.memory.reserve_for_job(kParsedSizeFactor * bytes.size());
+  const std::size_t byte_count = estimate_parse_bytes(bytes.size(), context_.memory);
+  if (context_.memory.get_used_bytes() + byte_count > context_.memory.get_limit_bytes()) {
+    recent_tables_.clear();
+  }
+  TRAFMAT_CO_ASSIGN(MemoryReservation reservation,
+                    co_await context_.memory.reserve(byte_count, kMemoryTimeout));
   TRAFMAT_CO_ASSIGN(LabelTable table, co_await context_.workers.run(Priority::kQuery, [&] {
     return LabelTable::parse(bytes.span());
   }));
-  co_return std::make_shared<const LabelTable>(std::move(table));
+  reservation.shrink_to(table.get_memory_bytes());
+  const auto reserved = std::make_shared<const ReservedTable>(
+      ReservedTable{std::move(table), std::move(reservation)});
+  co_return LabelTablePtr(reserved, &reserved->table);
 }
 
 }  // namespace trafmat

@@ -48,6 +48,7 @@ LabelTable LabelTable::create(LabelFile file, const CryptoPan* crypto_pan) {
       table.append_interval(end, open_prefixes.back().label);
     }
   };
+  table.intervals_.reserve((2 * file.prefixes.size()) + 1);
   table.append_interval(0, unmatched);
   for (const LabeledPrefix& entry : file.prefixes) {
     close_prefixes_before(entry.prefix.address);
@@ -55,6 +56,7 @@ LabelTable LabelTable::create(LabelFile file, const CryptoPan* crypto_pan) {
     table.append_interval(entry.prefix.address, entry.label);
   }
   close_prefixes_before(kAddressCount);
+  file = {};
   table.build_index();
   return table;
 }
@@ -92,6 +94,11 @@ void LabelTable::build_index() {
     }
   }
   searches_.shrink_to_fit();
+  memory_bytes_ = (intervals_.size() * sizeof(Interval)) +
+                  (buckets_.size() * sizeof(std::uint32_t)) + (searches_.size() * sizeof(Search));
+  for (const std::string& label : labels_) {
+    memory_bytes_ += sizeof(std::string) + label.size();
+  }
 }
 
 // Each pass has independent loads, so that their cache misses overlap.
@@ -125,20 +132,12 @@ void LabelTable::find_labels(std::span<const std::uint32_t> addresses,
   }
 }
 
-std::size_t LabelTable::get_memory_bytes() const {
-  std::size_t byte_count = (intervals_.size() * sizeof(Interval)) +
-                           (buckets_.size() * sizeof(std::uint32_t)) +
-                           (searches_.size() * sizeof(Search));
-  for (const std::string& label : labels_) {
-    byte_count += sizeof(std::string) + label.size();
-  }
-  return byte_count;
-}
-
 std::string LabelTable::serialize() const {
   wire::LabelTable message;
   message.set_format_version(kFormatVersion);
   message.mutable_labels()->Add(labels_.begin(), labels_.end());
+  message.mutable_address_increments()->Reserve(static_cast<int>(intervals_.size()));
+  message.mutable_interval_labels()->Reserve(static_cast<int>(intervals_.size()));
   std::uint32_t previous_address = 0;
   for (const auto& [first_address, label] : intervals_) {
     message.add_address_increments(first_address - std::exchange(previous_address, first_address));
@@ -160,7 +159,8 @@ Result<LabelTable> LabelTable::parse(ByteSpan bytes) {
     return malformed;
   }
   LabelTable table;
-  table.labels_.assign(message.labels().begin(), message.labels().end());
+  table.labels_.assign(std::make_move_iterator(message.mutable_labels()->begin()),
+                       std::make_move_iterator(message.mutable_labels()->end()));
   table.intervals_.reserve(message.interval_labels_size());
   std::uint64_t address = 0;
   for (int index = 0; index < message.interval_labels_size(); ++index) {
@@ -172,6 +172,7 @@ Result<LabelTable> LabelTable::parse(ByteSpan bytes) {
     table.intervals_.push_back(
         {static_cast<std::uint32_t>(address), message.interval_labels(index)});
   }
+  message = {};
   table.build_index();
   return table;
 }

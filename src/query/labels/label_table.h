@@ -26,7 +26,7 @@ class LabelTable {
 
   // Sorted, so the order of indexes is that of the labels.
   [[nodiscard]] const std::vector<std::string>& get_labels() const { return labels_; }
-  [[nodiscard]] std::size_t get_memory_bytes() const;
+  [[nodiscard]] std::size_t get_memory_bytes() const { return memory_bytes_; }
 
   // Writes the index of each address's label to `labels`. Takes O(1) time per address for a routing
   // table, and O(log(prefixes)) at worst.
@@ -53,6 +53,7 @@ class LabelTable {
   std::vector<std::uint32_t> buckets_;
   std::vector<Search> searches_;
   int bucket_shift_ = 0;
+  std::size_t memory_bytes_ = 0;
 };
 
 using LabelTablePtr = std::shared_ptr<const LabelTable>;

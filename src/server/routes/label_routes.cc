@@ -1,10 +1,14 @@
 #include "server/routes/label_routes.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
+#include <mutex>
 
 #include "anonymize/crypto_pan.h"
 #include "common/text.h"
 #include "query/explore/explore_service.h"
+#include "query/labels/label_layout.h"
 #include "query/labels/label_store.h"
 #include "server/feed_name_table.h"
 #include "server/routes/job_routes.h"
@@ -15,13 +19,28 @@ namespace {
 
 namespace json = boost::json;
 
-// The memory that building a table takes, besides its file.
-constexpr std::size_t kBuildBytesPerRow = 80;
-
-struct BuiltTable {
-  SharedBytes bytes;
+struct UploadedTable {
+  XXH128_hash_t file_digest{};
   LabelTableEntry entry;
   std::uint64_t ipv6_row_count = 0;
+  std::string columns;
+};
+
+// An upload that got 412 is repeated. Unless that is quick, it loses to each further admin change.
+class LastUpload {
+ public:
+  [[nodiscard]] UploadedTable get_table() {
+    const std::lock_guard lock(mutex_);
+    return table_;
+  }
+  void set_table(const UploadedTable& table) {
+    const std::lock_guard lock(mutex_);
+    table_ = table;
+  }
+
+ private:
+  std::mutex mutex_;
+  UploadedTable table_;
 };
 
 json::object describe_table(const std::string& name, const LabelTableEntry& entry) {
@@ -31,14 +50,59 @@ json::object describe_table(const std::string& name, const LabelTableEntry& entr
           {"labels", entry.label_count}};
 }
 
-Result<BuiltTable> build_table(ByteSpan text, const CryptoPan& crypto_pan) {
-  TRAFMAT_ASSIGN(LabelFile file, parse_label_file(as_string_view(text)));
-  BuiltTable table{.entry = {.prefix_count = static_cast<std::uint32_t>(file.prefixes.size()),
-                             .label_count = static_cast<std::uint32_t>(file.labels.size() - 1)},
-                   .ipv6_row_count = file.ipv6_row_count};
-  table.bytes =
-      SharedBytes::from_string(LabelTable::create(std::move(file), &crypto_pan).serialize());
-  return table;
+// Returns the most memory that building takes besides the file, which is freed after the rows are
+// read.
+Result<std::size_t> estimate_build_bytes(const LabelLayout& layout, std::size_t file_bytes,
+                                         const MemoryBudget& memory) {
+  const std::size_t prefix_count = std::min(layout.prefix_count, kMaxLabeledPrefixCount);
+  const std::size_t label_bytes = layout.label_bytes + (layout.label_count * 64);
+  const std::size_t read_bytes = (32 * prefix_count) + label_bytes;
+  // The table has an index of up to 16 MiB, and is copied to a message and to its bytes.
+  const std::size_t table_bytes = (48 * prefix_count) +
+                                  std::min<std::size_t>(64 * prefix_count, 16 << 20) +
+                                  (2 * label_bytes) + layout.label_bytes;
+  if (const std::size_t byte_count = std::max(file_bytes + read_bytes, table_bytes);
+      byte_count > memory.get_limit_bytes() / 10 * 9) {
+    return make_error(ErrorCode::kTooLarge,
+                      "a file of up to {} prefixes and {} of labels needs {}, too much for this "
+                      "node; raise memory_limit",
+                      prefix_count, format_byte_size(layout.label_bytes),
+                      format_byte_size(byte_count));
+  }
+  return std::max(read_bytes, table_bytes);
+}
+
+Task<Result<UploadedTable>> build_and_store_table(const LabelServices& services,
+                                                  const std::string& name, SharedBytes text) {
+  WorkerPool& workers = services.context.workers;
+  MemoryBudget& memory = services.context.memory;
+  TRAFMAT_CO_ASSIGN(const LabelLayout layout, co_await workers.run(Priority::kQuery, [&] {
+    return find_label_layout(as_string_view(text.span()));
+  }));
+  TRAFMAT_CO_ASSIGN(const std::size_t byte_count,
+                    estimate_build_bytes(layout, text.size(), memory));
+  MemoryReservation reservation = co_await memory.reserve_for_job(byte_count);
+  UploadedTable table;
+  TRAFMAT_CO_ASSIGN(
+      const SharedBytes bytes, co_await workers.run(Priority::kQuery, [&]() -> Result<SharedBytes> {
+        TRAFMAT_ASSIGN(LabelFile file, parse_label_rows(layout));
+        text = {};
+        table = {.entry = {.prefix_count = static_cast<std::uint32_t>(file.prefixes.size()),
+                           .label_count = static_cast<std::uint32_t>(file.labels.size() - 1)},
+                 .ipv6_row_count = file.ipv6_row_count,
+                 .columns = file.columns};
+        const CryptoPan crypto_pan(services.key);
+        return SharedBytes::from_string(
+            LabelTable::create(std::move(file), &crypto_pan).serialize());
+      }));
+  reservation.shrink_to(bytes.size());
+  const auto names = services.names.get_table();
+  const auto previous = names->get_label_tables().find(name);
+  TRAFMAT_CO_ASSIGN(
+      table.entry.version,
+      co_await services.tables.store_table(
+          bytes, previous == names->get_label_tables().end() ? "" : previous->second.version));
+  co_return table;
 }
 
 Task<HttpResult> list_tables(LabelServices services, HttpRequest request) {
@@ -51,39 +115,43 @@ Task<HttpResult> list_tables(LabelServices services, HttpRequest request) {
   co_return make_json_response({{"label_tables", std::move(tables)}});
 }
 
-Task<HttpResult> set_table(LabelServices services, HttpRequest request) {
+Task<HttpResult> set_table(LabelServices services, std::shared_ptr<LastUpload> last,
+                           HttpRequest request) {
   TRAFMAT_CO_TRY(check_parameter_names(request.parameters, {}));
   const std::string& name = request.path_argument;
   TRAFMAT_CO_TRY(validate_feed_name(name));
-  MemoryBudget& memory = services.context.memory;
-  const ByteSpan text = request.body.span();
-  const std::size_t row_count =
-      std::max(std::ranges::count(text, '\n'), std::ranges::count(text, '\r'));
-  if (const std::size_t byte_count = text.size() + (row_count * kBuildBytesPerRow);
-      byte_count > memory.get_limit_bytes() / 5 * 4) {
-    co_return make_error(ErrorCode::kTooLarge,
-                         "a file of {} rows needs {}, too much for this node; raise memory_limit",
-                         row_count, format_byte_size(byte_count));
+  const XXH128_hash_t digest = co_await services.context.workers.run(
+      Priority::kQuery, [&] { return XXH3_128bits(request.body.data(), request.body.size()); });
+  UploadedTable table = last->get_table();
+  if (XXH128_isEqual(digest, table.file_digest) == 0 ||
+      !co_await services.tables.has_table(table.entry.version)) {
+    TRAFMAT_CO_ASSIGN(
+        table, co_await build_and_store_table(services, name, std::exchange(request.body, {})));
+    table.file_digest = digest;
+    last->set_table(table);
   }
-  MemoryReservation reservation = co_await memory.reserve_for_job(row_count * kBuildBytesPerRow);
-  TRAFMAT_CO_ASSIGN(BuiltTable table, co_await services.context.workers.run(Priority::kQuery, [&] {
-    return build_table(text, CryptoPan(services.key));
-  }));
-  reservation.shrink_to(std::min(reservation.size(), table.bytes.size()));
   request.body = {};
-  const auto names = services.names.get_table();
-  const auto previous = names->get_label_tables().find(name);
-  TRAFMAT_CO_ASSIGN(
-      table.entry.version,
-      co_await services.tables.store_table(table.bytes, previous == names->get_label_tables().end()
-                                                            ? ""
-                                                            : previous->second.version));
   TRAFMAT_CO_TRY(co_await services.names.update_table(
       request.admin,
       [&](FeedNameTable& stored) { return stored.set_label_table(name, table.entry); },
       TableConfirmation::kMajorityAndLeases));
-  json::object document = describe_table(name, table.entry);
+  // A request with the headers of an earlier one changes nothing.
+  const auto get_digest = [](std::string_view version) {
+    return version.substr(version.find('-'));
+  };
+  const auto names = services.names.get_table();
+  const auto stored = names->get_label_tables().find(name);
+  if (stored == names->get_label_tables().end() ||
+      get_digest(stored->second.version) != get_digest(table.entry.version)) {
+    co_return make_error(
+        ErrorCode::kConflict,
+        "label table {} is not this file: an earlier request with this Idempotency-Key had another "
+        "one, or a later request has replaced it; send it with new headers",
+        name);
+  }
+  json::object document = describe_table(name, stored->second);
   document["skipped_ipv6_rows"] = table.ipv6_row_count;
+  document["columns"] = table.columns;
   co_return make_admin_response(request.admin.new_etag, std::move(document));
 }
 
@@ -134,12 +202,13 @@ Task<HttpResult> answer_label_query(const LabelServices& services, HttpRequest r
 void add_label_routes(HttpRouter& router, HttpJobs& jobs, const LabelServices& services) {
   router.add_route(
       {.path = "/v1/labels", .role = "", .handler = std::bind_front(list_tables, services)});
-  router.add_route({.method = "PUT",
-                    .path = "/v1/labels/*",
-                    .role = kOperatorRole,
-                    .max_body_bytes = kMaxLabelFileBytes,
-                    .is_admin_change = true,
-                    .handler = std::bind_front(set_table, services)});
+  router.add_route(
+      {.method = "PUT",
+       .path = "/v1/labels/*",
+       .role = kOperatorRole,
+       .max_body_bytes = kMaxLabelFileBytes,
+       .is_admin_change = true,
+       .handler = std::bind_front(set_table, services, std::make_shared<LastUpload>())});
   router.add_route({.method = "DELETE",
                     .path = "/v1/labels/*",
                     .role = kOperatorRole,

@@ -76,7 +76,7 @@ def test_rankings_and_matrix_are_exact_in_every_kind_of_cut(start_cluster, tmp_p
     for feed, headers in enumerate(traffic):
         cluster.api.send_headers(feed, headers)
     output = set_labels(cluster, write_labels(tmp_path / "members.csv", PREFIXES)).stdout
-    assert output.split()[-3:] == ["6", "5", "1"]
+    assert output.split()[-5:] == ["6", "5", "1", "prefix=1", "label=2"]
     api = make_label_api(cluster)
     wait_until(lambda: len(api.query(level=27, index="open")["windows"]) == 2)
 

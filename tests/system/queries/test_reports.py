@@ -258,6 +258,17 @@ def test_bytes_are_reported_for_the_feeds_that_have_lengths(start_cluster):
     assert api.get_json("/v1/report", weight="bytes", feeds="0,1")["valid_bytes"] > 2**32
 
 
+def test_history_command_prints_the_bytes_of_its_samples(start_cluster):
+    cluster = start_cluster(node_count=1)
+    send_records(cluster.api, 0, make_records(0, 140_000))
+    answer = cluster.api.query(level=17, weight="bytes")
+    *_, row = csv.DictReader(io.StringIO(run_trafmat(
+        "history", "--cluster", cluster.cluster_file, "--level", 17, "--weight", "bytes",
+        "--format", "csv").stdout))
+    assert (int(row["valid_bytes"]), int(row["max_source_bytes"])) == (
+        answer["valid_bytes"], answer["top_sources"][0]["value"])
+
+
 def test_history_has_the_byte_peaks_of_windows(start_cluster):
     cluster = start_cluster(node_count=1)
     records = make_records(0, 2 << 17, invalid_share=0)

@@ -1,5 +1,6 @@
 #include "query/labels/label_table.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -69,13 +70,16 @@ TEST(LabelFileTest, BadRowIsRefusedWithItsLineAndWithoutItsAddress) {
            {"prefix,name\n10.0.0.0/8,A\n\n10.1.0.0/33,B\n", "line 4: the prefix column"},
            {"10.0.0.0/8,A\nTotal,1\n", "line 2: the prefix column"},
            {"10.0.0.0/8,A\n10.1.0.0/16,\n", "line 2: the label has 0 bytes"},
-           {"prefix,label\n10.0.0.O/24,A\n10.1.0.0/16,B\n", "line 2: the row has no column"},
+           {"prefix,label\n10.0.0.O/24,A\n10.1.0.0/16,B\n", "line 2: the prefix column"},
            {"10.0.0.0-10.0.0.9,A\n10.1.0.0/16,B\n", "line 1: the row has no column"},
            {"10.0.0.0/8\n", "line 1: the prefix has no label"},
-           {"first,last,owner\n10.0.0.0,10.0.0.9,\n", "line 2: the label is an address"},
-           {"10.0.0.0,10.0.0.9\n", "line 1: the label is an address"},
-           {"a,b,c\n10.1.0.0/16,A\n10.0.0.0,10.0.0.9,B\n", "line 3: the label is an address"},
-           {"10.0.0.0/8,A\n10.1.0.0/16,B, Inc.\n", "line 2: the row has 3 columns"},
+           {"first,last,owner\n10.0.0.0,10.0.0.9,\n", "line 2: the label has 0 bytes"},
+           {"10.0.0.0,10.0.0.9\n", "line 1: the prefix has no label"},
+           {"ip,name\n10.0.0.0,10.0.0.9\n", "line 2: the label is an address"},
+           {"10.1.0.0/16,A\n10.2.0.0/16,B\n10.0.0.0,10.0.0.9\n", "line 3: the label is an address"},
+           {"a,b,c\n10.1.0.0/16,A\n10.0.0.0,10.0.0.9,B\n", "line 3: the row has several columns"},
+           {"10.0.0.0/8,A\n10.1.0.0/16,B, Inc.\n", "line 2: the row has several columns"},
+           {"prefix,name\n10.0.0.0/8,A\n10.1.0.0/16,B, Inc.\n", "line 3: the row has 3 columns"},
            {"10.0.0.0/8,A,B\n", "line 1: the row has several columns"},
            {"10.0.0.0/8,A\n10.1.0.0/16,\"B\n", "line 2: a quoted field"},
            {"10.0.0.0/8,A\n10.1.0.0/16,S\xFC"
@@ -90,6 +94,102 @@ TEST(LabelFileTest, BadRowIsRefusedWithItsLineAndWithoutItsAddress) {
        }) {
     EXPECT_THAT(get_error(text), HasSubstr(message)) << text;
     EXPECT_THAT(get_error(text), testing::Not(HasSubstr("10."))) << text;
+  }
+}
+
+struct TableText {
+  std::string header;
+  std::vector<std::string> rows;
+
+  // Returns the text for every order of the rows.
+  [[nodiscard]] std::vector<std::string> list_permutations() const {
+    std::vector<std::string> order = rows;
+    std::ranges::sort(order);
+    std::vector<std::string> texts;
+    do {
+      texts.push_back(fmt::format("{}\n{}\n", header, fmt::join(order, "\n")));
+    } while (std::ranges::next_permutation(order).found);
+    return texts;
+  }
+};
+
+TEST(LabelFileTest, HeaderOrAllRowsDecideTheColumns) {
+  const Rows expected = {{"192.0.2.0/24", "1_1"}, {"198.51.100.0/25", "1_2"}};
+  for (const TableText& table : std::vector<TableText>{
+           {"member,peering_ip,asn,prefix",
+            {"1_1,198.18.0.9,5,192.0.2.0/24", "1_2,198.18.0.10,6,198.51.100.0/25"}},
+           {"Subnet,Mask,Customer", {"192.0.2.0,/24,1_1", "198.51.100.0,25.0,1_2"}},
+           {"Subnet,Customer,Mask", {"192.0.2.0,1_1,24", "198.51.100.0/25,1_2,"}},
+           {"network,netmask,gateway,name",
+            {"192.0.2.0,255.255.255.0,192.0.2.1,1_1", "198.51.100.0,255.255.255.128,,1_2"}},
+           {"IP Address,CIDR,Label", {"192.0.2.0,24,1_1", "198.51.100.0,25,1_2"}},
+           {"address\tlength\tcustomer", {"192.0.2.0\t24\t1_1", "198.51.100.0\t25\t1_2"}},
+           {";first;last;customer",
+            {"0;192.0.2.0;192.0.2.255;1_1", "1;198.51.100.0;198.51.100.127;1_2"}},
+           {";prefix;customer", {";192.0.2.0/24;1_1", "1;198.51.100.0/25;1_2", "; a note"}},
+           {"#start_ip,end_ip,country,customer",
+            {"192.0.2.0,192.0.2.255,ZZ,1_1", "198.51.100.0,198.51.100.127,,1_2"}},
+           {"customer,ipv4,ipv6",
+            {"1_1,192.0.2.0/24,", "1_2,198.51.100.0/25,2001:db8::/32", "C,,2001:db9::/32"}},
+           {"Allocations in 192.0.0.0/2\n\nprefix,label",
+            {"192.0.2.0/24,1_1", "198.51.100.0/25,1_2"}},
+           {"Members, sorted, 2027\nprefix,label", {"192.0.2.0/24,1_1", "198.51.100.0/25,1_2"}},
+           {"Netz;Maske;Kunde", {"192.0.2.0;24;1_1", "198.51.100.0;25;1_2"}},
+           {"prefix;label", {"192.0.2.0/24;1_1", "198.51.100.0/25;1_2", ";10.0.0.0/8;old"}},
+           {"# prefix and label",
+            {"192.0.2.0,255.255.255.0,1_1", "198.51.100.0,255.255.255.128,1_2"}},
+           {"", {"192.0.2.0,192.0.2.255,1_1", "198.51.100.0,198.51.100.127,1_2"}},
+           {"", {";192.0.2.0/24;1_1", ";198.51.100.0/25;1_2" + std::string(20'000, ';')}},
+       }) {
+    for (const std::string& text : table.list_permutations()) {
+      EXPECT_EQ(parse_rows(text), expected) << text;
+    }
+  }
+  EXPECT_EQ(parse_rows("ip,vlan,customer\n192.0.2.1,10,A\n"), (Rows{{"192.0.2.1", "A"}}));
+  EXPECT_EQ(parse_rows("3221225984\t3221226239\t64500\tZZ\t\"A\n"),
+            (Rows{{"192.0.2.0/24", "64500"}}));
+  EXPECT_EQ(parse_label_file("name,ip,mask\nA,10.0.0.0,8\n")->columns, "prefix=2 length=3 label=1");
+}
+
+TEST(LabelFileTest, AmbiguousTableIsRefusedInEveryOrder) {
+  for (const TableText& table : std::vector<TableText>{
+           {"prefix,label", {"10/8,A", "17/8,B", "192.0.2.0/24,C"}},
+           {"prefix,label", {"Total", "192.0.2.0/24,C"}},
+           {"", {"10/8,A", "192.0.2.0/24,C"}},
+           {"", {",A", "192.0.2.0/24,C"}},
+           {"Netz,Kunde", {"unknown,A", "192.0.2.0/24,C"}},
+           {"Prefix,Status,Tenant", {"10.0.0.0/8,Container,", "192.0.2.0/24,Active,A"}},
+           {"prefix,customer", {"192.0.2.0/24,A, North", "10.0.0.0/8,A, South"}},
+           {"Subnet,Mask,Customer", {"192.0.2.0,n/a,A", "10.0.0.0,8,B"}},
+           {"Subnet,Size,Customer", {"192.0.2.0,256,A", "10.0.0.0,1024,B"}},
+           {"ip,vlan,customer", {"192.0.2.0,24,A", "10.0.0.0,10,B"}},
+           {"a,b,customer", {"192.0.2.1,192.0.2.254,A", "10.0.0.1,10.0.0.254,A"}},
+           {"old,new,customer", {"192.0.2.0/24,10.0.0.0/8,A"}},
+           {"network,broadcast,customer", {"192.0.2.0,192.0.2.255,A"}},
+           {"inetnum,name", {"192.0.2.0 - 192.0.2.255, A"}},
+           {"", {"192.0.2.0,,A", "10.0.0.0,8,B", "11.0.0.0,8,C"}},
+           {"", {"192.0.2.0,255.255.255.0,A", "10.0.0.0,255.0.255.0,A"}},
+           {"", {"192.0.2.0,192.0.2.255,ZZ,A", "10.0.0.0,10.0.0.255,,B"}},
+           {"", {"10.0.0.0,10.0.0.9,A", "10.0.0.5,10.0.0.20,B"}},
+           {"", {"10.0.0.0/8,A\xC2\x9B", "11.0.0.0/8,B"}},
+           {"", {"10.0.0.0/8,A\xE2\x80\xAE\xE2\x80\xAC", "11.0.0.0/8,B"}},
+           {"", {"10.0.0.0/8,A" + std::string(2000, ',') + "B", "11.0.0.0/8,B"}},
+       }) {
+    for (const std::string& text : table.list_permutations()) {
+      EXPECT_THAT(get_error(text), testing::StartsWith("line ")) << text;
+    }
+  }
+}
+
+TEST(LabelFileTest, AddressHasTheLabelOfItsSmallestRange) {
+  for (const std::string& text : TableText{"first,last,label",
+                                           {"10.0.0.0,10.0.0.11,A", "10.0.0.8,10.0.0.11,B",
+                                            "10.0.0.2,10.0.0.3,C", "10.0.0.2,10.0.0.3,C"}}
+                                     .list_permutations()) {
+    EXPECT_EQ(parse_rows(text), (Rows{{"10.0.0.0/31", "A"},
+                                      {"10.0.0.2/31", "C"},
+                                      {"10.0.0.4/30", "A"},
+                                      {"10.0.0.8/30", "B"}}));
   }
 }
 

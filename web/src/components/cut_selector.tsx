@@ -1,6 +1,9 @@
 import type { Cut, FeedStatus } from "../answers";
+import { getEndTimeMs } from "../cut";
 import { findFeedListError, formatFeed, selectFeeds, useFeeds } from "../feeds";
 import { formatCompact, formatIdList } from "../format";
+import { useResource } from "../resource";
+import { encodeTime } from "../time";
 import {
   MIN_LEVEL,
   NO_SELECTOR,
@@ -9,15 +12,16 @@ import {
   changeView,
   followsPresent,
   getCutParameters,
+  getLevelChanges,
   getLiveChanges,
   getPin,
+  getRepinChanges,
   getUnpinChanges,
-  makePin,
   useView,
 } from "../view";
 import { Badge } from "./layout";
 import { Menu } from "./menu";
-import { type Options, Select, SelectField, TextField, TimeField } from "./view_fields";
+import { type Options, Select, TextField, TimeField } from "./view_fields";
 
 const LEVELS: Options = Array.from({ length: 11 }, (_, offset) => {
   const level = MIN_LEVEL + offset;
@@ -43,20 +47,29 @@ function getSelectorName(view: View): string {
 
 function FeedSelector({ cut }: { cut?: Cut }) {
   const view = useView();
-  const unpinChanges = getUnpinChanges(view, cut);
   const feeds = useFeeds();
+  // A short time range tells how many packets each feed had at the end of the pinned windows.
+  const pinnedCut = getPin(view) && !cut?.from ? cut : undefined;
+  const endMs = pinnedCut && getEndTimeMs(pinnedCut);
+  const endParameters = endMs
+    ? { from: encodeTime(endMs), to: encodeTime(endMs + 1), top: "1" }
+    : null;
+  const end = useResource<Cut>("query", endParameters, null);
+  const getPinChanges = (newList: string) => {
+    const newFeeds = selectFeeds(feeds, newList).map(({ feed }) => feed);
+    return (
+      (pinnedCut && getRepinChanges(view, pinnedCut, end.answer, newFeeds)) ??
+      getUnpinChanges(view, cut)
+    );
+  };
+  const changeFeeds = (newList: string) =>
+    changeView({ ...getPinChanges(newList), feeds: newList });
   // A pin has its own feeds.
   const { feeds: feedList = "" } = getCutParameters(view);
   const selectedFeeds = selectFeeds(feeds, feedList);
   const toggleFeed = (toggled: FeedStatus) => {
     const remaining = feeds.filter((feed) => selectedFeeds.includes(feed) !== (feed === toggled));
-    // Deselecting a feed keeps the pinned windows of the others.
-    const windows = cut?.windows.filter(({ feed }) => feed !== toggled.feed) ?? [];
-    const keepsPin = cut && getPin(view) && !cut.from && windows.length === remaining.length;
-    changeView({
-      ...(keepsPin ? { ...UNPIN, pin: makePin({ ...cut, windows }) } : unpinChanges),
-      feeds: formatIdList(remaining.map(({ feed }) => feed)),
-    });
+    changeFeeds(formatIdList(remaining.map(({ feed }) => feed)));
   };
   return (
     <Menu label={`Feeds: ${feedList || "all"}`} isHighlighted={feedList !== ""}>
@@ -64,11 +77,11 @@ function FeedSelector({ cut }: { cut?: Cut }) {
         <TextField
           label="Feed list"
           name="feeds"
-          otherChanges={unpinChanges}
+          getOtherChanges={getPinChanges}
           placeholder="0-3,amsterdam"
           findError={findFeedListError}
         />
-        <button onClick={() => changeView({ ...unpinChanges, feeds: "" })}>Select all</button>
+        <button onClick={() => changeFeeds("")}>Select all</button>
       </div>
       <div className="feed-list">
         {feeds.map((feed) => (
@@ -94,11 +107,11 @@ export function CutSelector({ cut }: { cut?: Cut }) {
   return (
     <>
       {!getCutParameters(view).from && (
-        <SelectField
+        <Select
           label="Level"
-          name="level"
-          otherChanges={getUnpinChanges(view, cut)}
+          value={view.level}
           options={LEVELS}
+          onSelect={(level) => changeView(getLevelChanges(view, level))}
         />
       )}
       <Select

@@ -9,13 +9,14 @@ import {
 } from "../format";
 import type {
   BoundedAddress,
+  Period,
   RankingName,
   Report,
   ReportFeed,
   ReportPeak,
   ReportPeriod,
 } from "../report";
-import { type View, changeView, getPeakChanges, makeViewUrl, useView } from "../view";
+import { type View, changeView, getReportChanges, makeViewUrl, useView } from "../view";
 import { FeedLabel } from "./feed_label";
 import { Badge, type Column, Panel, Table } from "./layout";
 import { TimeChart } from "./time_chart";
@@ -59,7 +60,16 @@ export function RatePanel({ report }: { report: Report }) {
   );
 }
 
-export function BoundedRankingPanel({ period, name }: { period: ReportPeriod; name: RankingName }) {
+/** A click opens an address in `trafficPeriod`, in which it has the ranked traffic. */
+export function BoundedRankingPanel({
+  period,
+  name,
+  trafficPeriod = period,
+}: {
+  period: ReportPeriod;
+  name: RankingName;
+  trafficPeriod?: Period;
+}) {
   const view = useView();
   const entries = period[name] ?? [];
   const isChange = !name.startsWith("top");
@@ -71,7 +81,10 @@ export function BoundedRankingPanel({ period, name }: { period: ReportPeriod; na
       renderCell: ({ address, value }) => (
         <a
           className="ranked-address"
-          href={makeViewUrl(view, { page: "", address, clicked: "" })}
+          href={makeViewUrl(
+            view,
+            getReportChanges(view, trafficPeriod.from, trafficPeriod.to, address),
+          )}
           style={{ backgroundSize: formatShare(value, entries[0]?.value ?? 0) }}
         >
           {address}
@@ -109,13 +122,7 @@ export function BoundedRankingPanel({ period, name }: { period: ReportPeriod; na
 }
 
 function listPeakColumns(view: View): Column<ReportPeak & { name: string }>[] {
-  const makeUrl = ({ from, to }: ReportPeak) =>
-    makeViewUrl(view, {
-      ...getPeakChanges(view, from, to),
-      page: "",
-      address: "",
-      group: view.report_group,
-    });
+  const makeUrl = ({ from, to }: ReportPeak) => makeViewUrl(view, getReportChanges(view, from, to));
   return [
     { title: "Peak", isText: true, renderCell: ({ name }) => PEAK_TITLES[name] ?? name },
     {

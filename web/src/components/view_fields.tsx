@@ -80,6 +80,8 @@ function applyBeforeClick(changes: Partial<View>): void {
 }
 
 interface TextFieldProps extends FieldProps {
+  /** As otherChanges, for changes that depend on the new value. */
+  getOtherChanges?: (text: string) => Partial<View>;
   placeholder: string;
   size?: number;
   normalizeText?: (text: string) => string;
@@ -92,6 +94,7 @@ export function TextField({
   label,
   name,
   otherChanges,
+  getOtherChanges,
   placeholder,
   size = 16,
   normalizeText = (text) => text.replace(/\s*,\s*/g, ",").replace(/(?<=[^,]),$/, ""),
@@ -104,7 +107,8 @@ export function TextField({
     if (!draft) return;
     const text = normalizeText(draft.text.trim());
     const error = text ? findError?.(text) : undefined;
-    if (!error && draft.text !== value) applyChanges({ ...otherChanges, [name]: text });
+    if (!error && draft.text !== value)
+      applyChanges({ ...otherChanges, ...getOtherChanges?.(text), [name]: text });
     setDraft(error ? { ...draft, error } : undefined);
   };
   return (

@@ -169,7 +169,12 @@ function ReportView({ report }: { report: Report }) {
           </section>
           <div className="columns rankings">
             {CHANGES.map((name) => (
-              <BoundedRankingPanel key={name} period={earlier} name={name} />
+              <BoundedRankingPanel
+                key={name}
+                period={earlier}
+                name={name}
+                trafficPeriod={name.startsWith("rising") ? report : earlier}
+              />
             ))}
           </div>
         </>
