@@ -102,7 +102,9 @@ struct Input {
   // Whether packets may be missing before this input. The first record that is sent, unless it
   // continues the input's own ledger entry, then states the time since the feed's last packet.
   bool follows_unobserved_time = false;
-  // Of a followed file. Its ambiguous records are then a stated loss, and the others are sent.
+  bool is_followed = false;
+  // Of a followed file that has grown since it was refused. Its ambiguous records are then a stated
+  // loss, and the others are sent.
   bool is_running_capture = false;
   // Of a followed file: its size in the last listing before it began with other records.
   std::optional<std::uint64_t> overwritten_size;

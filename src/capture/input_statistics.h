@@ -1,9 +1,11 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <memory>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "capture/decoding/captured_packet.h"
 #include "common/packet_header.h"
@@ -43,6 +45,8 @@ struct SampleStatistics {
 // What a capture's packets transport.
 enum class CarriedPayload : std::uint8_t { kNone, kSflow, kIpfix, kTunnel };
 
+inline constexpr std::size_t kMaxRecordDigestCount = 4096;
+
 struct InputStatistics {
   bool is_compressed = false;
   bool is_truncated = false;             // The input ended within a record.
@@ -64,6 +68,11 @@ struct InputStatistics {
   // until stop_time. Each is 0 while it is unknown.
   std::uint64_t open_time = 0;
   std::uint64_t stop_time = 0;
+  // Of a pipe: for how long it has been too full to be sure that its writer was not blocked.
+  std::uint64_t blocked_microseconds = 0;
+  // Of a .hdrx input: element i is a digest of all bytes of its first i + 1 records. It has those
+  // that were read, up to kMaxRecordDigestCount.
+  std::shared_ptr<const std::vector<std::uint32_t>> record_digests;
 };
 
 }  // namespace trafmat

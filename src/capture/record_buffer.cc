@@ -21,7 +21,7 @@ struct BatchFields {
   std::uint32_t packet_count = 0;
   std::uint32_t header_count = 0;
   std::uint32_t first_interface_id = 0;
-  std::uint8_t is_end = 0;
+  std::uint8_t is_end = 0;  // 2 with RecordBatch::is_interrupted.
   // The next two are 0 in the spools of releases up to 0.3.0.
   std::uint8_t has_plain_ports = 0;
   std::uint16_t has_details = 0;
@@ -117,13 +117,14 @@ RecordBuffer::RecordBuffer(const RecordBatch& batch, InputFormat format,
   std::size_t size = sizeof(BatchFields) + batch.headers.size_bytes() + batch.details.size_bytes();
   // There is always room for the remaining packets as plain ones.
   bytes_.resize(size + (batch.packets.size() * kMaxPlainRecordBytes));
-  store_unaligned(bytes_.data(),
-                  BatchFields{batch.loss.packet_count, batch.loss.unknown_loss_count,
-                              batch.loss.unobserved_microseconds, batch.min_time, batch.max_time,
-                              time, static_cast<std::uint32_t>(batch.packets.size()),
-                              static_cast<std::uint32_t>(batch.headers.size()), interface_id,
-                              static_cast<std::uint8_t>(batch.is_end), 1,
-                              static_cast<std::uint16_t>(!batch.details.empty())});
+  store_unaligned(
+      bytes_.data(),
+      BatchFields{batch.loss.packet_count, batch.loss.unknown_loss_count,
+                  batch.loss.unobserved_microseconds, batch.min_time, batch.max_time, time,
+                  static_cast<std::uint32_t>(batch.packets.size()),
+                  static_cast<std::uint32_t>(batch.headers.size()), interface_id,
+                  static_cast<std::uint8_t>(batch.is_interrupted ? 2 : int{batch.is_end}), 1,
+                  static_cast<std::uint16_t>(!batch.details.empty())});
   if (!batch.headers.empty()) {
     std::memcpy(&bytes_[sizeof(BatchFields)], batch.headers.data(), batch.headers.size_bytes());
   }
@@ -230,7 +231,8 @@ RecordBatch RecordBuffer::expand_bytes(std::string_view bytes,
       .min_time = fields.min_time,
       .max_time = fields.max_time,
       .is_end = fields.is_end != 0,
-      .details = details};
+      .details = details,
+      .is_interrupted = fields.is_end == 2};
 }
 
 }  // namespace trafmat

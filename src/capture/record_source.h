@@ -38,6 +38,8 @@ struct RecordBatch {
   CaptureTime max_time = 0;
   bool is_end = false;  // Set only in a batch without records, which may have a loss.
   DetailSpan details;   // Of `headers`.
+  // With is_end: a stop request has ended a pipe, whose writer may have had further records.
+  bool is_interrupted = false;
 };
 
 // An input before decoding, so that its record offsets depend on no decoding option. Not

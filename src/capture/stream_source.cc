@@ -54,11 +54,24 @@ class HdrSource final : public RecordSource {
       while (is_file_ && count != 0 && headers[count - 1] == PacketHeader{}) {
         --count;
       }
-      if (count == 0 && !headers.empty()) {
-        zero_count_ += headers.size();
-        consume_bytes(headers.size_bytes());
+      std::size_t leading_count = count == 0 ? headers.size() : 0;
+      while (is_file_ && !has_records_ && leading_count < count &&
+             headers[leading_count] == PacketHeader{}) {
+        ++leading_count;
+      }
+      if (leading_count != 0) {
+        zero_count_ += leading_count;
+        consume_bytes(leading_count * sizeof(PacketHeader));
         continue;
       }
+      if (!has_records_ && zero_count_ >= kMinPaddingRecordCount) {
+        return make_error(
+            ErrorCode::kInvalidArgument,
+            "the file begins with {} records of zeros, as after a truncation under its writer; if "
+            "they are packets from 0.0.0.0 to 0.0.0.0, send the file through a pipe",
+            zero_count_);
+      }
+      has_records_ = true;
       if (zero_count_ != 0) {
         headers = std::span(kZeroHeaders).first(std::min(zero_count_, kZeroHeaders.size()));
         zero_count_ -= headers.size();
@@ -97,6 +110,7 @@ class HdrSource final : public RecordSource {
   bool is_file_;
   bool has_compression_suffix_;
   bool is_probe_complete_;
+  bool has_records_ = false;  // Whether any were returned.
   std::string consumed_prefix_;
   std::size_t zero_count_ = 0;  // Consumed records of zeros that were not yet returned.
 };

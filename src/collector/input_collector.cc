@@ -40,14 +40,17 @@ std::string get_parent_path(const FileIdentity& file) {
   return std::filesystem::path(file.path).parent_path();
 }
 
-ObservationPoint make_observation_point(const Input& input, std::uint64_t stream_id) {
-  const auto hash_text = [](std::string_view text) {
-    return XXH3_64bits(text.data(), text.size());
-  };
+std::uint64_t hash_text(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
+
+std::uint64_t make_observation_point_id(bool is_live, std::string_view name) {
   utsname host{};
   uname(&host);
-  return {.id = hash_text(fmt::format("{} {} {}", host.nodename, input.is_live(),
-                                      input.kind == InputKind::kInterface ? input.name : "")),
+  return hash_text(fmt::format("{} {} {}", host.nodename, is_live, name));
+}
+
+ObservationPoint make_observation_point(const Input& input, std::uint64_t stream_id) {
+  return {.id = make_observation_point_id(input.is_live(),
+                                          input.kind == InputKind::kInterface ? input.name : ""),
           .endpoint = input.is_live() ? hash_text(input.name) : stream_id};
 }
 
@@ -262,6 +265,10 @@ Result<InputOutcome> InputCollector::send_file(const Input& input) {
   const ByteSpan head = as_byte_span(input.listed_file->head);
   config.description.file = *file;
   config.description.is_live = input.is_running_capture;
+  if (input.is_followed && !config.description.is_hdr) {
+    config.description.followed_point_id =
+        make_observation_point_id(/*is_live=*/false, get_parent_path(*file));
+  }
   config.description.has_random_statuses = config.description.is_hdr && !input.options.is_hdrx &&
                                            find_compression_by_signature(head) == nullptr &&
                                            is_shredded_content(head);

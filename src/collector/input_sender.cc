@@ -48,6 +48,21 @@ std::optional<std::vector<RecordKey>> read_entry_keys(RecordSource& source, Inpu
   return keys;
 }
 
+// Returns the entry that has changed last, or null.
+const LedgerEntry* find_newest_entry(const InputLedger& ledger) {
+  const auto entries = ledger.get_entries() | std::views::values;
+  const auto newest = std::ranges::max_element(entries, {}, &LedgerEntry::revision);
+  return newest == entries.end() ? nullptr : (*newest).get();
+}
+
+// Whether the feed's last input is a pipe that was stopped before its end, or a .hdr pipe whose
+// collector has crashed. Its writer was still running, whatever its timestamps say.
+bool ends_with_interrupted_pipe(const InputLedger& ledger) {
+  const LedgerEntry* entry = find_newest_entry(ledger);
+  return entry != nullptr && entry->files.empty() && !entry->stream_ids.empty() &&
+         (entry->totals.is_interrupted || (entry->is_hdr && !entry->is_closed));
+}
+
 }  // namespace
 
 std::string make_decoder_note(InputFormat format) { return {static_cast<char>(format)}; }
@@ -63,6 +78,7 @@ InputSender::InputSender(InputSenderConfig config, RecordSource& source, RecordD
       datagram_filter_(ledger, config_.description, config_.format, config_.policy),
       window_(config_.format, config_.options),
       had_snapshot_(!ledger.get_exporter_snapshot(config_.format).empty()) {
+  config_.follows_unobserved_time |= !is_file() && ends_with_interrupted_pipe(ledger);
   if (const LedgerEntry* entry = ledger_.find_entry(config_.description.continued_entry_id)) {
     losses_ = RecordedLosses(entry->totals.recorded_loss);
     header_count_ = entry->totals.header_count;
@@ -129,6 +145,13 @@ RecordBatch InputSender::read_batch() {
   }
   if (!batch.headers.empty() && batch.max_time == 0) {
     batch.min_time = batch.max_time = config_.get_time();
+  }
+  is_interrupted_ |= batch.is_interrupted;
+  if (config_.description.is_hdr && !batch.headers.empty() &&
+      window_.get_end() < kMaxRecordDigestCount) {
+    if (const auto digests = source_->get_statistics().record_digests) {
+      admission_.set_record_digests(*digests);
+    }
   }
   losses_.add_loss(window_.get_end(), batch.loss);
   window_.add_batch(batch);
@@ -404,13 +427,14 @@ std::uint64_t InputSender::measure_unobserved_time(CaptureTime first_time) const
     return 0;
   }
   CaptureTime duration = previous_time != 0 ? first_time - previous_time : 0;
-  // The previous collector can have had another clock. Either measure can be too short.
-  const auto entries = ledger_.get_entries() | std::views::values;
-  if (const auto newest = std::ranges::max_element(entries, {}, &LedgerEntry::revision);
-      newest != entries.end()) {
-    const CaptureTime end =
-        (*newest)->convert_range((*newest)->get_period(), config_.description.clock_offset).end;
-    if (config_.description.clock_offset && (*newest)->clock_offset && end < first_time) {
+  // The previous collector can have had another clock, or this one before a step. Either measure
+  // can be too short.
+  const LedgerEntry* newest = find_newest_entry(ledger_);
+  if (const auto& offset = config_.description.clock_offset;
+      newest != nullptr && offset && newest->clock_offset) {
+    const ClockOffset other_clock{offset->microseconds, offset->round_trip_microseconds};
+    if (const CaptureTime end = newest->convert_range(newest->get_period(), other_clock).end;
+        end < first_time) {
       duration = std::max(duration, first_time - end);
     }
   }
@@ -537,7 +561,7 @@ void InputSender::advance_entry() {
   const std::uint64_t count = is_skipping_ ? 0 : processed_end_ - advanced_end_;
   admission_.advance_entry(count,
                            {header_count_, losses_.get_total(), make_decoder_note(config_.format),
-                            datagram_filter_.get_sent_ranges()});
+                            datagram_filter_.get_sent_ranges(), is_interrupted_});
   advanced_end_ += count;
 }
 

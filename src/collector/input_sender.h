@@ -148,6 +148,7 @@ class InputSender {
   bool is_reopened_ = false;    // Since the last read.
   std::optional<Error> source_error_;
   bool has_decoder_failed_ = false;
+  bool is_interrupted_ = false;  // See RecordBatch.
   // Of the last decision.
   bool is_skipping_ = false;  // Whether only some of its records are processed.
   bool is_discarding_ = false;

@@ -76,11 +76,14 @@ void record_skipped_suffixes(const FrameView& frame, wire::FeedCheckpoint& check
   }
 }
 
-// A start after the takeover was measured by a clock that was ahead, and must refuse no collector.
-void discard_future_start_time(UnixMicros takeover_time, wire::FeedCheckpoint& checkpoint) {
-  if (checkpoint.newest_session().start_time() > takeover_time) {
-    checkpoint.mutable_newest_session()->clear_start_time();
+// Returns whether one clock proves that a collector started before that of `session`: their common
+// host's, or that of the leader of `epoch`. Otherwise the order of the sessions decides.
+bool has_started_earlier(const wire::CollectorStart& start, const wire::CollectorSession& session,
+                         Epoch epoch) {
+  if (start.clock_id() != 0 && start.clock_id() == session.clock_id()) {
+    return start.monotonic_time() < session.monotonic_time();
   }
+  return session.epoch() == epoch && start.latest_time() < session.start_time();
 }
 
 }  // namespace
@@ -119,7 +122,6 @@ Result<FeedState> FeedState::recover(Epoch epoch, const LogTail& tail, UnixMicro
     state.checkpoint_.mutable_legacy_records()->set_sequence_end(tail.sequence_end);
     state.checkpoint_.mutable_legacy_records()->set_time(tail.time);
   }
-  discard_future_start_time(takeover_time, state.checkpoint_);
   return state;
 }
 
@@ -134,7 +136,6 @@ void FeedState::restore_session(const wire::StoredSession& stored) {
     checkpoint_.set_is_from_session(checkpoint_.is_from_session() &&
                                     get_order(stored.session()) == newest);
     *checkpoint_.mutable_newest_session() = stored.session();
-    discard_future_start_time(takeover_time_, checkpoint_);
   }
 }
 
@@ -227,11 +228,13 @@ Result<wire::CollectorSession> FeedState::open_collector_session(
   if (newest.number() != 0 && newest.collector_id() == collector_id) {
     return newest;
   }
-  if (start.latest_time() < newest.start_time()) {
+  if (has_started_earlier(start, newest, epoch_)) {
     return make_error(ErrorCode::kFenced, "a newer collector has fenced this one");
   }
   newest.set_collector_id(collector_id);
   newest.set_start_time(start.earliest_time());
+  newest.set_clock_id(start.clock_id());
+  newest.set_monotonic_time(start.monotonic_time());
   return open_session();
 }
 
@@ -252,9 +255,6 @@ Status FeedState::admit_session(const wire::CollectorSession& session) {
                       session.number());
   }
   *checkpoint_.mutable_newest_session() = session;
-  // Another leader's clock may be ahead of this one's.
-  checkpoint_.mutable_newest_session()->set_start_time(
-      std::min(session.start_time(), takeover_time_));
   checkpoint_.set_is_from_session(false);
   return {};
 }

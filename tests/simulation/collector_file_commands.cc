@@ -104,12 +104,12 @@ class Follower final : public CollectorProcess {
     }
     TRAFMAT_CO_TRY(co_await yield_step());
     if (step.file) {
-      co_return co_await collect_entry(*step.file, step.follows_unobserved_time);
+      co_return co_await collect_entry(*step.file, step);
     }
     co_return Status{};
   }
 
-  Task<Status> collect_entry(const ListingEntry& entry, bool follows_unobserved_time) {
+  Task<Status> collect_entry(const ListingEntry& entry, const FollowStep& step) {
     const InodePtr file = world_.files.find_file(entry.path);
     const FileHead head = file ? world_.files.read_head(*file) : FileHead{};
     if (!file || file->status.id != entry.status.id || head.kind != entry.head.kind ||
@@ -122,9 +122,14 @@ class Follower final : public CollectorProcess {
     const auto may_grow = [&] {
       status = file->status;
       tracker_.advance_watermark(*ledger_);
-      return tracker_.may_grow(simulator_.get_time());
+      return tracker_.may_grow(status, simulator_.get_time());
     };
-    FileInput input{entry.path, file, nullptr, /*is_followed=*/true, follows_unobserved_time};
+    FileInput input{entry.path,
+                    file,
+                    nullptr,
+                    /*is_followed=*/true,
+                    step.follows_unobserved_time,
+                    step.is_running_capture};
     if (may_grow() && head.kind == FileHead::Kind::kRecords && !head.is_compressed) {
       input.may_grow = may_grow;
     }

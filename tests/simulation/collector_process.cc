@@ -181,17 +181,21 @@ Task<Result<InputOutcome>> CollectorProcess::collect_file(const FileInput& input
     return world_.files.open_records(input.file, packets, may_grow, [this] { return is_stopped_; });
   };
   const bool is_hdr = world_.traffic.get_config().is_hdr;
-  InputSenderConfig config{.name = input.path,
-                           .format = is_hdr ? InputFormat::kHdr : InputFormat::kPcap,
-                           .description = {.is_hdr = is_hdr, .file = identity},
-                           .follows_unobserved_time = input.follows_unobserved_time,
-                           .has_successor = input.is_followed,
-                           .max_held_bytes = simulator_.draw_element<std::size_t>({1000, 32 << 20}),
-                           .reopen_source = open_source,
-                           .complete_input = [&] {
-                             ledger_->record_accepted_file(identity.status);
-                             return identity;
-                           }};
+  InputSenderConfig config{
+      .name = input.path,
+      .format = is_hdr ? InputFormat::kHdr : InputFormat::kPcap,
+      .description = {.is_hdr = is_hdr,
+                      .is_live = input.is_running_capture,
+                      .file = identity,
+                      .followed_point_id = input.is_followed && !is_hdr ? 2U : 0U},
+      .follows_unobserved_time = input.follows_unobserved_time,
+      .has_successor = input.is_followed,
+      .max_held_bytes = simulator_.draw_element<std::size_t>({1000, 32 << 20}),
+      .reopen_source = open_source,
+      .complete_input = [&] {
+        ledger_->record_accepted_file(identity.status);
+        return identity;
+      }};
   SentInput sent{input.path, packets.begin, !input.is_followed};
   const std::unique_ptr<RecordSource> source = open_source();
   co_return co_await run_sender(std::move(config), std::move(sent), *source, writer_);

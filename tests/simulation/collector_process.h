@@ -40,6 +40,7 @@ class CollectorProcess {
     std::function<bool()> may_grow;
     bool is_followed = false;
     bool follows_unobserved_time = false;
+    bool is_running_capture = false;
   };
 
   struct StreamInput {

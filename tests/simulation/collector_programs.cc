@@ -94,9 +94,22 @@ void CapturePrograms::write_packets(PacketIndex end) {
   packets_.end = end;
   if (file_) {
     files_.write_packets(file_, packets_);
+    if (is_file_unlinked_) {
+      world_.checker.record_content(path_, packets_);
+    } else if (may_unlink_current_file()) {
+      world_.checker.record_harmful_fault("file removed under its writer");
+      files_.delete_file(path_);
+      is_file_unlinked_ = true;
+    }
   } else {
     uploads_.back().packets = packets_;
   }
+}
+
+// A draw would change the schedules of all pinned seeds.
+bool CapturePrograms::may_unlink_current_file() const {
+  return may_destroy_packets_ && !renames_ && ring_size_ == 0 &&
+         world_.traffic.get_packet_count() % 4 == 1 && file_count_ % 3 == 2 && packets_.size() >= 8;
 }
 
 void CapturePrograms::rotate_file() {
@@ -116,6 +129,9 @@ void CapturePrograms::close_current_file() {
     return;
   }
   files_.close_file(file_);
+  if (std::exchange(is_file_unlinked_, false)) {
+    return;
+  }
   if (renames_) {
     simulator_.count_situation("rotation by rename");
     files_.rename_file(kCurrentPath, path_);

@@ -43,6 +43,7 @@ class CapturePrograms {
 
   void write_traffic();
   void write_packets(PacketIndex end);
+  [[nodiscard]] bool may_unlink_current_file() const;
   void rotate_file();
   void close_current_file();
   [[nodiscard]] std::string choose_next_path();
@@ -76,6 +77,7 @@ class CapturePrograms {
   InodePtr file_;  // Null with uploads.
   OffsetRange packets_;
   TimePoint rotation_time_;
+  bool is_file_unlinked_ = false;
   bool has_capture_ended_ = false;
   std::list<RemoteFile> uploads_;
   std::deque<std::string> finished_paths_;  // Oldest first.

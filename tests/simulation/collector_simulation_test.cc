@@ -89,6 +89,7 @@ TEST(CollectorSimulationTest, SeedsReachEveryCriticalSituation) {
                                            "evicted entry",
                                            "fast ring",
                                            "file below the watermark",
+                                           "file removed under its writer",
                                            "file reused while it is read",
                                            "inotify overflow",
                                            "mixed inputs",

@@ -2,19 +2,27 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
+#include <chrono>
+#include <optional>
 #include <utility>
 
 #include "capture/files/file_status.h"
+#include "capture/files/pipe_monitor.h"
 
 namespace trafmat {
 namespace {
 
 constexpr int kMinPipeBytes = 1 << 20;
+// Assumed for a socket or a terminal. It is the default of a pipe.
+constexpr int kDefaultPipeBytes = 1 << 16;
+// A PipeMonitor cannot see a delay within a poll's timeout, so that is short while bytes arrive.
+constexpr int kBusyPollMilliseconds = 10;
 constexpr std::size_t kComparedBytes = 4096;
 // More than a full-size packet of zeros.
 constexpr std::size_t kMinPaddingBytes = 2048;
@@ -43,6 +51,15 @@ off_t find_file_offset(int descriptor) {
                                                                     : -1;
 }
 
+Result<bool> poll_descriptor(int descriptor, int timeout_milliseconds) {
+  pollfd request{.fd = descriptor, .events = POLLIN};
+  const int ready_count = poll(&request, 1, timeout_milliseconds);
+  if (ready_count < 0 && errno != EINTR) {
+    return make_system_error(errno, "poll");
+  }
+  return ready_count > 0;
+}
+
 class DescriptorSource final : public ByteSource {
  public:
   DescriptorSource(FileDescriptor descriptor, const StopFlag& stop, std::function<bool()> may_grow,
@@ -53,10 +70,15 @@ class DescriptorSource final : public ByteSource {
         offset_(find_file_offset(descriptor_.get())),
         end_offset_(end_offset),
         head_(std::move(head)) {
+    if (offset_ >= 0) {
+      return;
+    }
     // The wake-ups for each 64 KiB cost more than parsing them. This fails except for a pipe.
-    if (offset_ < 0 && fcntl(descriptor_.get(), F_GETPIPE_SZ) < kMinPipeBytes) {
+    if (fcntl(descriptor_.get(), F_GETPIPE_SZ) < kMinPipeBytes) {
       fcntl(descriptor_.get(), F_SETPIPE_SZ, kMinPipeBytes);
     }
+    const int capacity = fcntl(descriptor_.get(), F_GETPIPE_SZ);
+    pipe_monitor_.emplace(capacity > 0 ? capacity : kDefaultPipeBytes, Clock::now());
   }
 
   Result<std::size_t> read_bytes(std::span<std::uint8_t> output) override {
@@ -68,7 +90,7 @@ class DescriptorSource final : public ByteSource {
       poll(nullptr, 0, kStopPollMilliseconds);
     }
     while (true) {
-      TRAFMAT_ASSIGN(const bool is_readable, wait_until_readable(descriptor_.get(), stop_));
+      TRAFMAT_ASSIGN(const bool is_readable, wait_for_bytes());
       if (!is_readable) {
         return std::size_t{0};
       }
@@ -78,6 +100,13 @@ class DescriptorSource final : public ByteSource {
                                          : read(descriptor_.get(), output.data(), size);
       if (count >= 0 && offset_ >= 0) {
         TRAFMAT_TRY(verify_content(as_string_view(output.first(static_cast<std::size_t>(count)))));
+      }
+      if (count > 0 && pipe_monitor_) {
+        int remaining_count = 0;
+        if (std::cmp_equal(count, size)) {
+          ioctl(descriptor_.get(), FIONREAD, &remaining_count);
+        }
+        pipe_monitor_->record_read(static_cast<std::size_t>(count + remaining_count), Clock::now());
       }
       if (count == 0 && may_grow_) {
         if (may_grow_()) {
@@ -97,6 +126,10 @@ class DescriptorSource final : public ByteSource {
   }
 
   [[nodiscard]] InputStatistics get_statistics() const override {
+    if (pipe_monitor_) {
+      return {.blocked_microseconds = static_cast<std::uint64_t>(
+                  pipe_monitor_->get_blocked_duration() / std::chrono::microseconds(1))};
+    }
     struct stat status{};
     if (fstat(descriptor_.get(), &status) != 0 || !S_ISREG(status.st_mode)) {
       return {};
@@ -108,6 +141,23 @@ class DescriptorSource final : public ByteSource {
   }
 
  private:
+  // As wait_until_readable().
+  Result<bool> wait_for_bytes() {
+    if (!pipe_monitor_) {
+      return !stop_;
+    }
+    for (int timeout = kBusyPollMilliseconds; !stop_; timeout = kStopPollMilliseconds) {
+      const TimePoint begin = Clock::now();
+      TRAFMAT_ASSIGN(const bool is_readable, poll_descriptor(descriptor_.get(), timeout));
+      pipe_monitor_->record_poll(begin, Clock::now(), std::chrono::milliseconds(timeout),
+                                 is_readable);
+      if (is_readable) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   // Returns how many bytes from offset_ on are final. The zeros at the end of a preallocated file
   // are not, including those that complete a record.
   std::size_t count_written_bytes() {
@@ -158,6 +208,7 @@ class DescriptorSource final : public ByteSource {
   std::uint64_t padded_size_ = 0;  // The last size at which the file had padding.
   bool is_idle_ = false;           // Whether the last read failed with kIdleInputCode.
   std::optional<off_t> end_offset_;
+  std::optional<PipeMonitor> pipe_monitor_;  // Unless it is a regular file.
   std::string head_;
   std::string tail_;  // The bytes before offset_.
 };
@@ -166,13 +217,9 @@ class DescriptorSource final : public ByteSource {
 
 Result<bool> wait_until_readable(int descriptor, const StopFlag& stop) {
   while (!stop.load()) {
-    pollfd request{.fd = descriptor, .events = POLLIN};
-    const int ready_count = poll(&request, 1, kStopPollMilliseconds);
-    if (ready_count > 0) {
+    TRAFMAT_ASSIGN(const bool is_readable, poll_descriptor(descriptor, kStopPollMilliseconds));
+    if (is_readable) {
       return true;
-    }
-    if (ready_count < 0 && errno != EINTR) {
-      return make_system_error(errno, "poll");
     }
   }
   return false;

@@ -1,5 +1,7 @@
 #include "capture/files/hdrx_source.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <utility>
 #include <vector>
@@ -26,6 +28,7 @@ class HdrxSource final : public RecordSource {
     if (count == 0 && !records.empty()) {
       return make_hdrx_error(records.front(), record_count_);
     }
+    add_record_digests(records.first(count));
     input_.consume_bytes(count * sizeof(HdrxRecord));
     record_count_ += count;
     return RecordBatch{.headers = std::span(headers_).first(count),
@@ -33,12 +36,33 @@ class HdrxSource final : public RecordSource {
                        .details = std::span(details_).first(keeps_details_ ? count : 0)};
   }
 
-  InputStatistics get_statistics() override { return input_.get_statistics(); }
+  InputStatistics get_statistics() override {
+    InputStatistics statistics = input_.get_statistics();
+    statistics.record_digests = digests_;
+    return statistics;
+  }
 
  private:
+  // Other threads can hold the earlier digests, so they are copied.
+  void add_record_digests(std::span<const HdrxRecord> records) {
+    if (records.empty() || digests_->size() == kMaxRecordDigestCount) {
+      return;
+    }
+    std::vector<std::uint32_t> digests = *digests_;
+    for (const HdrxRecord& record :
+         records.first(std::min(records.size(), kMaxRecordDigestCount - digests.size()))) {
+      digest_ = XXH3_64bits_withSeed(&record, sizeof(record), digest_);
+      digests.push_back(static_cast<std::uint32_t>(digest_));
+    }
+    digests_ = std::make_shared<const std::vector<std::uint32_t>>(std::move(digests));
+  }
+
   InputBuffer input_;
   bool keeps_details_;
   std::uint64_t record_count_ = 0;
+  std::uint64_t digest_ = 0;
+  std::shared_ptr<const std::vector<std::uint32_t>> digests_ =
+      std::make_shared<const std::vector<std::uint32_t>>();
   std::vector<PacketHeader> headers_;
   std::vector<PacketDetails> details_;
 };

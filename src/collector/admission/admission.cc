@@ -1,6 +1,7 @@
 #include "collector/admission/admission.h"
 
 #include <algorithm>
+#include <bit>
 #include <deque>
 #include <set>
 #include <utility>
@@ -43,7 +44,7 @@ struct Run {
 // The oldest undecided record is decided by the first of these that applies:
 // 1. It begins the records of an entry, as a ChainMatcher proves. They are skipped.
 // 2. An earlier input has its key. A KeyComparison decides it, with the records that follow.
-// 3. An earlier input has its time, and unknown keys. It is ambiguous.
+// 3. An earlier input has its time, and unknown keys or a similar one. It is ambiguous.
 // 4. It is sent.
 class Admission::Implementation {
  public:
@@ -91,6 +92,10 @@ class Admission::Implementation {
     runs_.push_back(
         {choose_action(verdict), headers.size(), verdict.ambiguity, std::nullopt, period});
     has_keys_ = false;
+  }
+
+  void set_record_digests(std::span<const std::uint32_t> digests) {
+    writer_.set_record_digests(digests);
   }
 
   void end_input(bool is_final) {
@@ -194,7 +199,16 @@ class Admission::Implementation {
       return Action::kSend;
     }
     // A pipe that has ended within an entry is a copy, however recent its packets are.
-    return description_.is_live && shorter_ids_.empty() ? Action::kDiscard : Action::kAmbiguous;
+    return (description_.is_live || is_handover(verdict.ambiguity->entry)) && shorter_ids_.empty()
+               ? Action::kDiscard
+               : Action::kAmbiguous;
+  }
+
+  // Whether a follower has taken the feed over from the live input or other follower of `entry`.
+  [[nodiscard]] bool is_handover(const LedgerEntry* entry) const {
+    return description_.followed_point_id != 0 && entry != nullptr &&
+           entry->observation_point.id != 0 &&
+           entry->observation_point.id != description_.followed_point_id;
   }
 
   void add_run(const Verdict& verdict, std::uint64_t record_count) {
@@ -250,6 +264,9 @@ class Admission::Implementation {
     if (description_.is_hdr) {
       decide_headers(keys);
       return std::nullopt;
+    }
+    if (offset_ == 0) {
+      inputs_.set_first_key(keys.front());
     }
     return comparison_ ? continue_comparison()
                        : decide_keys(keys.first(
@@ -351,14 +368,33 @@ class Admission::Implementation {
       return;
     }
     std::vector<ChainMatcher::Candidate> candidates;
-    for (const auto& entry : inputs_.find_entries(keys.front())) {
-      const bool is_own = is_same_hdr_file(description_.file, *entry, ledger_);
+    const auto has_other_records = [&](const auto& entry) {
+      return entry->record_digests.differs_from(writer_.get_record_digests());
+    };
+    std::vector<std::shared_ptr<const LedgerEntry>> entries = inputs_.find_entries(keys.front());
+    std::erase_if(entries, has_other_records);
+    std::set<EntryId> own_ids;
+    // Any other entry is compared beyond the end of the input's own ones.
+    std::uint64_t similar_count = ChainMatcher::kSimilarRecordCount;
+    for (const auto& entry : entries) {
+      if (is_same_hdr_file(description_.file, *entry, ledger_)) {
+        own_ids.insert(entry->id);
+        similar_count = std::max(similar_count, std::bit_ceil(entry->chain.record_count + 1));
+      }
+    }
+    const auto is_own_version = [&](const ContainedEntry& version) {
+      return own_ids.contains(version.id);
+    };
+    for (const auto& entry : entries) {
+      // An entry that has continued a version of this file is a version of it too.
+      const bool is_own = own_ids.contains(entry->id) ||
+                          std::ranges::any_of(entry->contained_entries, is_own_version);
       const std::uint64_t record_count = entry->chain.record_count;
       candidates.push_back(
-          {entry, is_own ? record_count : std::min(record_count, ChainMatcher::kSimilarRecordCount),
-           is_own});
+          {entry, is_own ? record_count : std::min(record_count, similar_count), is_own});
     }
     evicted_entries_ = ledger_.get_evicted_inputs().find_hdr_inputs(keys.front());
+    std::erase_if(evicted_entries_, has_other_records);
     for (const auto& entry : evicted_entries_) {
       candidates.push_back(
           {.entry = entry,
@@ -393,7 +429,8 @@ class Admission::Implementation {
       unmatched_offset_ = offset_;
     }
     if (description_.is_hdr) {
-      classify_hdr_input(matcher.get_similar_entry(), longer_entry);
+      classify_hdr_input(match_ ? matcher.get_continuing_entry() : matcher.get_similar_entry(),
+                         longer_entry);
     }
     matcher_.reset();
     return std::nullopt;
@@ -401,7 +438,7 @@ class Admission::Implementation {
 
   // Decides all headers after the match, if there is one.
   void classify_hdr_input(const LedgerEntry* similar_entry, const LedgerEntry* longer_entry) {
-    if (match_) {
+    if (match_ && longer_entry == nullptr && similar_entry == nullptr) {
       exclusive_begin_ = 0;
       return;
     }
@@ -576,6 +613,10 @@ void Admission::add_packets(std::span<const CapturedPacket> packets, InputFormat
 
 void Admission::add_headers(std::span<const PacketHeader> headers, const CaptureRange& period) {
   implementation_->add_headers(headers, period);
+}
+
+void Admission::set_record_digests(std::span<const std::uint32_t> digests) {
+  implementation_->set_record_digests(digests);
 }
 
 void Admission::end_input(bool is_final) { implementation_->end_input(is_final); }

@@ -62,6 +62,8 @@ class Admission {
   void add_keys(std::span<const RecordKey> keys);
   // For a .hdr input or an interface. `period` is when the headers were captured or read.
   void add_headers(std::span<const PacketHeader> headers, const CaptureRange& period);
+  // For a .hdrx input, before its headers are added. See InputStatistics::record_digests.
+  void set_record_digests(std::span<const std::uint32_t> digests);
 
   // All records so far have been added. Unless `is_final`, more may follow: a growing file or an
   // idle pipe. After a final end, only kNeedsRewind allows further records.

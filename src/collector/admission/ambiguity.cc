@@ -34,6 +34,9 @@ std::string_view get_explanation(Ambiguity::Cause cause) {
       return "no file with that input's packets can be compared";
     case Ambiguity::Cause::kPartlyEqualKeys:
       return "only some packets are equal, as in a filtered or merged copy";
+    case Ambiguity::Cause::kSimilarKeys:
+      return "they differ only slightly in their timestamps, as in a second capture of one "
+             "interface";
     case Ambiguity::Cause::kUnnamedInterfaces:
       return "they are equal, but a file does not name its interfaces, and repeated packets or "
              "reordered timestamps show that a second interface may have captured them too";

@@ -60,6 +60,9 @@ bool ChainMatcher::check_candidate(const Candidate& candidate) {
     const auto keys = std::span(comparison_keys_).last(candidate.entry->comparison_record_count);
     match_ = {candidate.entry, record_count, summary_, {keys.begin(), keys.end()}};
     matched_entries_.push_back(candidate.entry);
+  } else if (!continuing_entry_ || expected.record_count >= continuing_entry_->chain.record_count) {
+    continuing_entry_ = candidate.entry;
+    continuing_count_ = record_count;
   }
   return true;
 }

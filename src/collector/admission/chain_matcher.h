@@ -55,6 +55,11 @@ class ChainMatcher {
   }
   // The longest entry whose first kSimilarRecordCount keys, or all, are equal. May be null.
   [[nodiscard]] const LedgerEntry* get_similar_entry() const { return similar_entry_.get(); }
+  // The longest entry that cannot match, and has keys that were found equal beyond the match. May
+  // be null.
+  [[nodiscard]] const LedgerEntry* get_continuing_entry() const {
+    return match_ && continuing_count_ > match_->record_count ? continuing_entry_.get() : nullptr;
+  }
 
  private:
   // Returns whether the candidate is decided.
@@ -67,6 +72,8 @@ class ChainMatcher {
   std::optional<Match> match_;
   std::vector<std::shared_ptr<const LedgerEntry>> matched_entries_;
   std::shared_ptr<const LedgerEntry> similar_entry_;
+  std::shared_ptr<const LedgerEntry> continuing_entry_;
+  std::uint64_t continuing_count_ = 0;  // Of its keys that are equal.
 };
 
 }  // namespace trafmat

@@ -9,13 +9,45 @@
 namespace trafmat {
 namespace {
 
-// Whether one session delivers both inputs from its spool. They then have one clock reading, whose
-// error cancels, so their times are compared without conversion.
-bool shares_clock_reading(const InputDescription& description, const LedgerEntry& entry) {
-  const std::optional<ClockOffset>& offset = description.clock_offset;
-  return description.origin && description.origin->is_recovered && offset && entry.clock_offset &&
-         offset->microseconds == entry.clock_offset->microseconds &&
-         offset->round_trip_microseconds == entry.clock_offset->round_trip_microseconds;
+CaptureRange widen_range(const CaptureRange& range, CaptureTime margin) {
+  return {range.begin - std::min(range.begin, margin),
+          range.end + std::min(UINT64_MAX - range.end, margin)};
+}
+
+// Whether `entry` is that of an interface or a socket, whose own clock readings bound its period.
+bool has_receive_times(const LedgerEntry& entry) {
+  return entry.clock_offset && !entry.stream_ids.empty() &&
+         (entry.chain.prefix_digests.empty() || !entry.totals.exporter_ranges.ranges.empty());
+}
+
+// Returns the observation points of the other followers that were fenced, or have crashed, within a
+// file. Their capture programs can still be running.
+std::set<std::uint64_t> find_running_followers(const InputLedger& ledger,
+                                               const InputDescription& description) {
+  std::map<std::uint64_t, const LedgerEntry*> newest_entries;
+  for (const auto& [id, entry] : ledger.get_entries()) {
+    const std::uint64_t point_id = entry->observation_point.id;
+    if (!entry->clock_offset && point_id != 0 && point_id != description.followed_point_id) {
+      const LedgerEntry*& newest = newest_entries[point_id];
+      newest = newest == nullptr || entry->revision > newest->revision ? entry.get() : newest;
+    }
+  }
+  std::set<std::uint64_t> point_ids;
+  for (const auto& [point_id, entry] : newest_entries) {
+    if (!entry->is_closed) {
+      point_ids.insert(point_id);
+    }
+  }
+  return point_ids;
+}
+
+// Whether the live input of `entry` can have run beside the input of `description`. A pipe of the
+// same host that had reached its end has not.
+bool is_concurrent_stream(const LedgerEntry& entry, const InputDescription& description) {
+  const bool has_ended = entry.is_closed && !entry.totals.is_interrupted &&
+                         !has_receive_times(entry) && !description.has_receive_times &&
+                         entry.has_same_clock(description.clock_offset);
+  return description.is_live && entry.clock_offset && !has_ended;
 }
 
 }  // namespace
@@ -26,57 +58,110 @@ std::span<const RecordKey> EarlierInput::find_equal_keys(const RecordKey& key) c
       [](const RecordKey& own) { return std::pair(own.time, own.hash); });
 }
 
+bool has_similar_key(std::span<const RecordKey> keys, const RecordKey& key, CaptureTime max_skew) {
+  const CaptureRange times = widen_range({key.time, key.time}, max_skew);
+  for (auto other = std::ranges::lower_bound(keys, times.begin, {}, &RecordKey::time);
+       other != keys.end() && other->time <= times.end; ++other) {
+    if (other->hash == key.hash && may_be_same_interface(other->interface, key.interface)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 EarlierInputs::EarlierInputs(const InputLedger& ledger, const InputDescription& description)
     : is_hdr_(description.is_hdr), cut_width_(ledger.get_cut_width()) {
+  const bool is_continuous = description.origin || description.followed_point_id != 0;
+  const std::set<std::uint64_t> running_followers =
+      is_continuous ? find_running_followers(ledger, description) : std::set<std::uint64_t>();
   inputs_.reserve(ledger.get_entries().size());
   for (const auto& [id, entry] : ledger.get_entries()) {
     if (entry->is_hdr != is_hdr_) {
       continue;
     }
     // Two running captures give one packet different times, so unequal keys prove nothing.
-    const bool is_concurrent = description.is_live && entry->clock_offset.has_value();
-    const bool compares_keys = !description.has_receive_times && !is_concurrent;
+    const bool is_running_follower = running_followers.contains(entry->observation_point.id);
+    const bool compares_keys = !description.has_receive_times && !is_running_follower &&
+                               !is_concurrent_stream(*entry, description);
     inputs_.push_back({entry, compares_keys ? ledger.find_boundary_keys(id) : nullptr,
                        compares_keys && !entry->chain.prefix_digests.empty() &&
                            entry->chain.record_count <= Admission::kMaxComparedKeyCount});
-    const CaptureTime period_end = entry->get_period().end;
     if (description.untimed_entry && description.untimed_entry->id == id) {
       // A record without a timestamp has the time 0.
       ranges_.push_back(
           {{1, description.untimed_entry->max_time}, kUnnamedInterface, &inputs_.back()});
     }
-    // The interfaces of another path have other names.
-    const auto add_delayed_range = [&](const CaptureRange& range) {
-      const CaptureRange delayed =
-          description.origin ? add_path_delay(range, *entry, *description.origin) : range;
-      if (delayed != range) {
-        ranges_.push_back({delayed, kUnnamedInterface, &inputs_.back(), true});
-      }
-    };
-    for (const auto& [interface, ranges] : entry->ranges) {
-      for (CaptureRange range : ranges.get_ranges()) {
-        if (is_concurrent && description.has_receive_times &&
-            (!entry->is_closed || range.end < period_end)) {
-          range.end += kMaxArrivalDelay;
-        }
-        // A pipe's times can be those of either clock, and the leaders' clocks can differ.
-        ranges_.push_back({range, interface, &inputs_.back()});
-        add_delayed_range(range);
-        if (shares_clock_reading(description, *entry)) {
-          continue;
-        }
-        CaptureRange converted = entry->convert_range(range, description.clock_offset);
-        converted.end = std::min(converted.end, description.session_time);
-        if (!converted.is_empty() && converted != range) {
-          ranges_.push_back({converted, interface, &inputs_.back(), true});
-          add_delayed_range(converted);
-        }
-      }
-    }
+    add_entry_ranges(inputs_.back(), description, is_running_follower);
   }
   for (const CaptureRange& range : ledger.get_horizon().get_ranges()) {
     ranges_.push_back({range});
   }
+}
+
+void EarlierInputs::add_entry_ranges(EarlierInput& input, const InputDescription& description,
+                                     bool is_running_follower) {
+  const LedgerEntry& entry = *input.entry;
+  const CaptureRange period = entry.get_period();
+  // The interfaces of another path have other names.
+  const auto add_delayed_range = [&](const CaptureRange& range) {
+    CaptureRange delayed =
+        description.origin ? add_path_delay(range, entry, *description.origin) : range;
+    if (is_running_follower) {
+      delayed.end = widen_range(range, kMaxPathDelay).end;
+    }
+    if (delayed != range) {
+      ranges_.push_back({delayed, kUnnamedInterface, &input, true});
+    }
+  };
+  for (const auto& [interface, ranges] : entry.ranges) {
+    for (CaptureRange range : ranges.get_ranges()) {
+      if (entry.clock_offset && description.is_live && description.has_receive_times &&
+          (!entry.is_closed || range.end < period.end)) {
+        range.end += kMaxArrivalDelay;
+      }
+      // Another socket stamps the first and the last packet of a range differently. Beyond the ends
+      // of a capture are the adjoining files of its rotation, so there only a key can show that.
+      const CaptureRange skewed = widen_range(range, kUsualTimestampSkew);
+      if (!has_receive_times(entry)) {
+        range.extend_to({std::max(skewed.begin, period.begin), std::min(skewed.end, period.end)});
+        if (input.keys && range != skewed) {
+          ranges_.push_back(
+              {.times = skewed, .interface = interface, .input = &input, .is_margin = true});
+        }
+      } else if (!description.has_receive_times) {
+        range.begin = skewed.begin;
+      }
+      // A pipe's times can be those of either clock, and the leaders' clocks can differ.
+      ranges_.push_back({range, interface, &input});
+      add_delayed_range(range);
+      CaptureRange converted = entry.convert_range(range, description.clock_offset);
+      converted.end = std::min(converted.end, description.session_time);
+      if (!converted.is_empty() && converted != range) {
+        ranges_.push_back({converted, interface, &input, true});
+        add_delayed_range(converted);
+      }
+    }
+  }
+}
+
+bool EarlierInputs::may_be_second_capture(const LedgerEntry& entry, const RecordKey& key) const {
+  // The buffers of unnamed interfaces make the files of a rotation overlap by any time.
+  if (entry.has_lagging_records && key.interface == kUnnamedInterface) {
+    return false;
+  }
+  CaptureRange period;
+  for (const auto& [interface, ranges] : entry.ranges) {
+    if (may_be_same_interface(interface, key.interface) && !ranges.get_ranges().empty()) {
+      period.extend_to({ranges.get_ranges().front().begin, ranges.get_ranges().back().end});
+    }
+  }
+  // Reordering makes them overlap by less than this.
+  const CaptureTime margin = kMaxTimestampSkew;
+  const CaptureTime end = period.end - std::min(period.end, margin);
+  const bool begins_within = first_key_.interface == key.interface &&
+                             widen_range(period, kUsualTimestampSkew).contains(first_key_.time) &&
+                             first_key_.time < end;
+  return begins_within || (key.time - std::min(key.time, margin) > period.begin && key.time < end);
 }
 
 void EarlierInputs::exclude_entry(const LedgerEntry& entry) {
@@ -117,17 +202,23 @@ std::size_t EarlierInputs::count_uncovered_keys(std::span<const RecordKey> keys)
 
 KeyLookup EarlierInputs::look_up_key(const RecordKey& key) {
   KeyLookup lookup;
-  for (const auto& [times, interface, input, is_converted] : find_interval(key.time).ranges) {
+  for (const auto& [times, interface, input, is_converted, is_margin] :
+       find_interval(key.time).ranges) {
     if (!may_be_same_interface(interface, key.interface)) {
       continue;
     }
     if (input == nullptr) {
       lookup.horizon_range = times;
-    } else if (!input->keys || covers_key(input->keys->interior_ranges, key)) {
+    } else if (!is_margin && (!input->keys || covers_key(input->keys->interior_ranges, key))) {
       (input->may_read_file ? lookup.unread_input : lookup.unknown_input) = input;
-    } else if (std::ranges::any_of(input->find_equal_keys(key),
+    } else if (!is_margin &&
+               std::ranges::any_of(input->find_equal_keys(key),
                                    [&](const RecordKey& other) { return key.matches(other); })) {
       lookup.matching_inputs.push_back(input);
+    } else if (input->keys && may_be_second_capture(*input->entry, key) &&
+               input->find_equal_keys(key).empty() &&
+               has_similar_key(input->keys->keys, key, kUsualTimestampSkew)) {
+      lookup.similar_input = input;
     }
   }
   return lookup;
@@ -136,7 +227,7 @@ KeyLookup EarlierInputs::look_up_key(const RecordKey& key) {
 KeyLookup EarlierInputs::look_up_period(const CaptureRange& period) {
   KeyLookup lookup;
   for (const Range& range : ranges_) {
-    if (!range.times.intersects(period) || is_excluded(range.input)) {
+    if (range.is_margin || !range.times.intersects(period) || is_excluded(range.input)) {
       continue;
     }
     if (range.input == nullptr) {

@@ -13,6 +13,11 @@
 
 namespace trafmat {
 
+// Returns whether one of the ascending `keys` is at most `max_skew` from `key`, and otherwise
+// matches it.
+[[nodiscard]] bool has_similar_key(std::span<const RecordKey> keys, const RecordKey& key,
+                                   CaptureTime max_skew);
+
 // An entry, and what is known of its keys.
 struct EarlierInput {
   // Requires `keys`. Returns those with the time and the hash of `key`.
@@ -27,6 +32,7 @@ struct EarlierInput {
 struct KeyLookup {
   std::vector<EarlierInput*> matching_inputs;  // They have its key.
   EarlierInput* unknown_input = nullptr;       // Has its time, and its keys are unavailable.
+  EarlierInput* similar_input = nullptr;       // May have it with another timestamp.
   CaptureRange horizon_range;                  // The one that has its time.
   EarlierInput* unread_input = nullptr;        // If set, nothing is known until its file is read.
 };
@@ -39,6 +45,9 @@ class EarlierInputs {
   // Ignores an entry and those that it contains from now on, because the input has their records at
   // other offsets.
   void exclude_entry(const LedgerEntry& entry);
+
+  // Call it before the first lookup of a key.
+  void set_first_key(const RecordKey& key) { first_key_ = key; }
 
   // The input repeats an entry, so its times are not those of the collector's clock.
   void ignore_clock_offsets();
@@ -64,6 +73,7 @@ class EarlierInputs {
     InterfaceId interface = kUnnamedInterface;
     EarlierInput* input = nullptr;  // Null for the horizon.
     bool is_converted = false;      // To the clock of this host.
+    bool is_margin = false;         // Then only a similar key makes a record ambiguous.
   };
 
   // A longest interval that every range either contains or does not intersect.
@@ -72,6 +82,11 @@ class EarlierInputs {
     std::vector<Range> ranges;  // Those that contain it.
   };
 
+  void add_entry_ranges(EarlierInput& input, const InputDescription& description,
+                        bool is_running_follower);
+  // Whether `key` can be from a second capture of the traffic of `entry`, and not merely from an
+  // adjoining file of its rotation.
+  [[nodiscard]] bool may_be_second_capture(const LedgerEntry& entry, const RecordKey& key) const;
   const Interval& find_interval(CaptureTime time);
   [[nodiscard]] bool is_excluded(const EarlierInput* input) const {
     return input != nullptr && excluded_ids_.contains(input->entry->id);
@@ -79,6 +94,7 @@ class EarlierInputs {
 
   bool is_hdr_;
   std::uint64_t cut_width_;
+  RecordKey first_key_;  // Of the input.
   std::vector<EarlierInput> inputs_;
   std::vector<Range> ranges_;
   std::set<EntryId> excluded_ids_;

@@ -67,22 +67,23 @@ void EntryWriter::update_entry(const InputSummary& summary, const InputTotals& t
       }
     }
   }
-  LedgerEntry entry{.id = entry_id_,
-                    .is_hdr = description_.is_hdr,
-                    .first_key = summary.get_first_key(),
-                    .chain = summary.get_chain(),
-                    .tail_digest = summary.get_tail_digest(),
-                    .has_lagging_records = summary.has_lagging_records(),
-                    .ranges = summary.get_ranges(),
-                    .stream_ids = stream_ids_,
-                    .clock_offset = description_.clock_offset,
-                    .totals = totals,
-                    .contained_entries = contained_entries_,
-                    .comparison_record_count = comparison_record_count};
+  LedgerEntry entry{
+      .id = entry_id_,
+      .is_hdr = description_.is_hdr,
+      .first_key = summary.get_first_key(),
+      .chain = summary.get_chain(),
+      .tail_digest = summary.get_tail_digest(),
+      .has_lagging_records = summary.has_lagging_records(),
+      .record_digests = RecordDigests::select_digests(record_digests_, summary.get_record_count()),
+      .ranges = summary.get_ranges(),
+      .stream_ids = stream_ids_,
+      .clock_offset = description_.clock_offset,
+      .totals = totals,
+      .contained_entries = contained_entries_,
+      .comparison_record_count = comparison_record_count};
   add_id(description_.stream_id, entry.stream_ids);
-  if (description_.origin) {
-    entry.observation_point = description_.origin->observation_point;
-  }
+  entry.observation_point = description_.origin ? description_.origin->observation_point
+                                                : ObservationPoint{description_.followed_point_id};
   if (description_.file) {
     entry.files.push_back(*description_.file);
   }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "collector/admission/input_description.h"
@@ -25,6 +26,14 @@ class EntryWriter {
   // The next update writes the input's own entry, as do all later ones.
   void require_entry() { requires_entry_ = true; }
 
+  // See InputStatistics::record_digests.
+  void set_record_digests(std::span<const std::uint32_t> digests) {
+    record_digests_.assign(digests.begin(), digests.end());
+  }
+  [[nodiscard]] std::span<const std::uint32_t> get_record_digests() const {
+    return record_digests_;
+  }
+
   void update_entry(const InputSummary& summary, const InputTotals& totals,
                     std::uint64_t comparison_record_count);
   void close_entry(const InputSummary& summary, const std::optional<FileIdentity>& file,
@@ -44,6 +53,7 @@ class EntryWriter {
   EntryId prefix_id_ = 0;
   std::vector<std::uint64_t> stream_ids_;  // Of the contained entries.
   std::vector<ContainedEntry> contained_entries_;
+  std::vector<std::uint32_t> record_digests_;
 };
 
 }  // namespace trafmat

@@ -75,7 +75,7 @@ bool is_same_hdr_file(const std::optional<FileIdentity>& file, const LedgerEntry
 }
 
 bool may_be_evicted_hdr_file(const std::optional<FileIdentity>& file, const InputLedger& ledger) {
-  const std::int64_t horizon = ledger.get_hdr_horizon();
+  const std::int64_t horizon = ledger.get_undigested_hdr_horizon();
   if (!file || horizon == 0) {
     return false;
   }

@@ -12,6 +12,11 @@ namespace trafmat {
 // Two collectors of one observation point can give a packet times that differ by this much.
 inline constexpr CaptureTime kMaxArrivalDelay = kMicrosecondsPerSecond / 20;
 
+// The kernel stamps a packet for each capture socket. Those times usually differ by less than the
+// first value, and by less than the second even if an interrupt intervenes.
+inline constexpr CaptureTime kUsualTimestampSkew = 32;
+inline constexpr CaptureTime kMaxTimestampSkew = kMicrosecondsPerSecond / 1000;
+
 // What happens to records that are proven neither present nor absent.
 enum class OverlapPolicy : std::uint8_t {
   kDefault,  // Refused, except the few that adjoining files of one directory share: those are sent.
@@ -49,6 +54,7 @@ struct InputDescription {
   CaptureTime session_time = UINT64_MAX;
   std::optional<ClockOffset> clock_offset;  // Of a live input's host.
   std::optional<StreamOrigin> origin;       // Of a live stream.
+  std::uint64_t followed_point_id = 0;      // ObservationPoint::id of a followed capture.
   // If the ledger has this entry, the first record directly follows the entry's last one.
   EntryId continued_entry_id = 0;
   std::optional<VerifiedPrefix> verified_prefix;

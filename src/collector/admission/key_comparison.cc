@@ -109,6 +109,11 @@ Verdict get_unmatched_verdict(const KeyLookup& lookup, const CaptureRange& times
     const CaptureRange period{times.begin, std::max(times.begin, entry.get_period().end)};
     return {.ambiguity = Ambiguity{Cause::kUnavailableKeys, &entry, period}};
   }
+  if (lookup.similar_input != nullptr) {
+    const LedgerEntry& entry = *lookup.similar_input->entry;
+    const CaptureRange period{times.begin, std::max(times.begin, entry.get_period().end)};
+    return {.ambiguity = Ambiguity{Cause::kSimilarKeys, &entry, period}};
+  }
   if (!lookup.horizon_range.is_empty()) {
     return {.ambiguity =
                 Ambiguity{Cause::kHorizon, nullptr, {times.begin, lookup.horizon_range.end}}};
@@ -187,16 +192,33 @@ EarlierInput* KeyComparison::evaluate_matches(const std::optional<FileIdentity>&
     }
     verdict = cause ? Verdict{.ambiguity = Ambiguity{*cause, &entry, period.get_times()}}
                     : Verdict{.is_present = true};
+    std::vector<RecordKey>& unshared_keys = unshared_keys_[input] = {};
+    // The buffers of unnamed interfaces explain unshared keys without any skew.
+    if (cause && cause != Cause::kRotation &&
+        !(period.ignores_interfaces && (has_lagging_records || entry.has_lagging_records))) {
+      std::ranges::set_difference(period.earlier_keys, period.shared_keys,
+                                  std::back_inserter(unshared_keys));
+    }
   }
   return nullptr;
 }
 
 Verdict KeyComparison::get_verdict(std::size_t index, EarlierInputs& inputs) const {
   const RecordKey& key = keys_[index];
-  const KeyLookup lookup = inputs.look_up_key(key);
+  KeyLookup lookup = inputs.look_up_key(key);
+  if (unshared_keys_.contains(lookup.similar_input) &&
+      get_precedence(verdicts_.at(lookup.similar_input)) != 1) {
+    lookup.similar_input = nullptr;
+  }
   Verdict verdict = get_unmatched_verdict(lookup, {key.time, key.time});
   for (EarlierInput* input : lookup.matching_inputs) {
     verdict = std::ranges::max(verdict, verdicts_.at(input), {}, get_precedence);
+  }
+  // An input with some equal keys can be a second capture, whose other keys have other times.
+  for (const auto& [input, keys] : unshared_keys_) {
+    if (get_precedence(verdict) == 0 && has_similar_key(keys, key, kMaxTimestampSkew)) {
+      verdict = verdicts_.at(input);
+    }
   }
   return verdict;
 }

@@ -62,7 +62,9 @@ class KeyComparison {
   std::vector<RecordKey> keys_;
   std::vector<bool> has_matching_key_;
   std::map<EarlierInput*, Verdict> verdicts_;  // On the records whose key each input has.
-  CaptureRange period_;                        // Of those inputs.
+  // Their keys of the common period that no record has.
+  std::map<EarlierInput*, std::vector<RecordKey>> unshared_keys_;
+  CaptureRange period_;  // Of the inputs of verdicts_.
   std::size_t outside_count_ = 0;
   bool has_ended_ = false;
 };

@@ -19,8 +19,10 @@ void DirectoryEvents::apply_event(const DirectoryEvent& event) {
   ++serial_;
   switch (event.kind) {
     case DirectoryEvent::Kind::kCreate:
-      insert_file(event.path,
-                  {.event_serial = serial_, .writer = FileWriterState::kOpen, .may_be_link = true});
+      insert_file(event.path, {.event_serial = serial_,
+                               .writer = FileWriterState::kOpen,
+                               .may_be_link = true,
+                               .was_created = true});
       break;
     case DirectoryEvent::Kind::kModify: {
       File& file = get_file(event.path);
@@ -28,6 +30,7 @@ void DirectoryEvents::apply_event(const DirectoryEvent& event) {
         file.reopen_serial = serial_;
       }
       file.write_serial = file.event_serial = serial_;
+      file.has_single_write = file.writer != FileWriterState::kOpen;
       file.writer = FileWriterState::kOpen;
       exclude_link(file);
       file.may_be_link = false;
@@ -42,11 +45,15 @@ void DirectoryEvents::apply_event(const DirectoryEvent& event) {
       break;
     }
     case DirectoryEvent::Kind::kDelete:
+      if (File* copy = find_compressed_copy(event.path, get_file(event.path))) {
+        copy->is_compressor_output = copy->was_created && copy->writer == FileWriterState::kClosed;
+      }
       remove_file(event.path);
       break;
     case DirectoryEvent::Kind::kMoveFrom: {
       File file = get_file(event.path);
       file.name_serial = serial_;
+      file.was_created = false;
       files_.erase(event.path);
       record_former_path(event.path, file);
       moved_files_[event.cookie] = {event.path, file};
@@ -97,6 +104,7 @@ void DirectoryEvents::end_listing(DirectoryListing& listing) {
       file.listed_id = entry.status.id;
       file.may_be_link &= entry.head.kind == FileHead::Kind::kEmpty;
       file.replaces_original = false;
+      entry.activity.is_compressor_output = std::exchange(file.is_compressor_output, false);
       if (entry.status.size == 0) {
         exclude_link(file);
       }
@@ -167,14 +175,24 @@ void DirectoryEvents::record_former_path(const std::string& path, const File& fi
 
 void DirectoryEvents::record_removal(const std::string& path, const File& file) {
   const bool is_unlisted_link = file.may_be_link && !file.listed_id;
-  if (!file.was_visible || !(file.has_unlisted_write() || is_unlisted_link)) {
+  const bool has_writer = file.writer == FileWriterState::kOpen && file.write_serial != 0 &&
+                          remove_compression_suffix(path) == path;
+  if (!file.was_visible ||
+      !(file.has_unlisted_write() || is_unlisted_link || has_writer || file.is_compressor_output)) {
     return;
   }
-  if (File* copy = find_compressed_copy(path, file)) {
+  if (File* copy = find_compressed_copy(path, file);
+      copy != nullptr && (!has_writer || file.has_single_write)) {
     copy->replaces_original = true;
     return;
   }
-  Removal removal{{path, file.listed_id, file.original_id, file.replaces_original}};
+  Removal removal{{.path = path,
+                   .listed_id = file.listed_id,
+                   .original_id = file.original_id,
+                   .replaces_original = file.replaces_original,
+                   .has_writer = has_writer,
+                   .may_be_truncation = file.has_single_write,
+                   .is_compressor_output = file.is_compressor_output}};
   for (const auto& [other_path, other] : files_) {
     if (other.may_be_link && other.name_serial > file.write_serial) {
       removal.link_serials.insert(other.name_serial);

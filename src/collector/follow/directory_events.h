@@ -55,6 +55,9 @@ class DirectoryEvents {
     bool was_visible = false;
     bool may_be_link = false;  // It was created, and neither modified nor closed.
     bool replaces_original = false;
+    bool was_created = false;           // Under its current name.
+    bool has_single_write = false;      // Whether one kModify is all that shows its open writer.
+    bool is_compressor_output = false;  // As in FileActivity.
   };
 
   struct MovedFile {

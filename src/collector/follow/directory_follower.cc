@@ -111,8 +111,8 @@ class DirectoryFollower {
     }
     TRAFMAT_ASSIGN(FileStatus status, input->read_status());
     input->has_successor = true;
-    input->is_running_capture =
-        !entry.head.is_hdr && is_recent_capture_time(entry.head.first_key.time);
+    input->is_followed = true;
+    input->is_running_capture = step.is_running_capture;
     input->follows_unobserved_time = step.follows_unobserved_time;
     input->overwritten_size = step.overwritten_size;
     const auto may_grow = [&] {
@@ -121,7 +121,7 @@ class DirectoryFollower {
       }
       const std::lock_guard lock(mutex_);
       tracker_.advance_watermark(collector_.get_ledger());
-      return listing_status_.ok() && tracker_.may_grow(Clock::now());
+      return listing_status_.ok() && tracker_.may_grow(status, Clock::now());
     };
     if (may_grow() && entry.head.kind == FileHead::Kind::kRecords && !entry.head.is_compressed) {
       input->may_grow = may_grow;

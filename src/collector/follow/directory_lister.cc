@@ -2,6 +2,7 @@
 
 #include <sys/inotify.h>
 #include <unistd.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <array>
@@ -22,7 +23,7 @@ namespace {
 using Kind = FileHead::Kind;
 
 // Enough to tell the .hdr files of a flood apart.
-constexpr std::size_t kMaxFingerprintBytes = 64 * sizeof(PacketHeader);
+constexpr std::size_t kMaxFingerprintRecordCount = 64;
 
 constexpr std::array<std::pair<std::uint32_t, DirectoryEvent::Kind>, 7> kEventKinds{{
     {IN_CREATE, DirectoryEvent::Kind::kCreate},
@@ -46,9 +47,11 @@ Result<Input> open_input(const std::string& path, const InputSettings& settings)
   return input;
 }
 
-ByteSpan get_first_bytes(std::span<const PacketHeader> headers, std::size_t max_size) {
-  return {reinterpret_cast<const std::uint8_t*>(headers.data()),
-          std::min(headers.size_bytes(), max_size)};
+template <typename Record>
+ByteSpan get_first_bytes(std::span<const Record> records,
+                         std::size_t max_size = kMaxFingerprintRecordCount * sizeof(Record)) {
+  return {reinterpret_cast<const std::uint8_t*>(records.data()),
+          std::min(records.size_bytes(), max_size)};
 }
 
 void read_first_records(Input input, FileHead& head) {
@@ -76,8 +79,31 @@ void read_first_records(Input input, FileHead& head) {
   } else if (!batch->headers.empty()) {
     head.kind = Kind::kRecords;
     head.first_key = make_header_key(batch->headers.front());
-    head.fingerprint = as_string_view(get_first_bytes(batch->headers, kMaxFingerprintBytes));
+    // The files of a tunnel or a flood can differ only in their lengths and ports.
+    const auto digests = (*source)->get_statistics().record_digests;
+    head.fingerprint = as_string_view(digests ? get_first_bytes(std::span(*digests))
+                                              : get_first_bytes(batch->headers));
+  } else {
+    head.fingerprint = input.listed_file->head;
   }
+}
+
+std::uint64_t compute_tail_digest(const ListedFile& file, std::uint64_t file_size) {
+  std::array<char, 4096> bytes{};
+  const ssize_t count =
+      pread(file.descriptor.get(), bytes.data(), bytes.size(),
+            static_cast<off_t>(file_size - std::min<std::uint64_t>(file_size, bytes.size())));
+  return XXH3_64bits_withSeed(bytes.data(), static_cast<std::size_t>(std::max<ssize_t>(count, 0)),
+                              file_size);
+}
+
+// A write to a mapped page that is already dirty changes no time of its file.
+bool has_unannounced_write(const ListingEntry& entry) {
+  if (entry.head.kind != Kind::kEmpty || entry.status.size == 0) {
+    return false;
+  }
+  const auto file = open_listed_file(entry.path);
+  return !file.ok() || (*file)->head != entry.head.fingerprint;
 }
 
 FileHead read_head(const Input& input, std::uint64_t file_size) {
@@ -90,6 +116,9 @@ FileHead read_head(const Input& input, std::uint64_t file_size) {
   }
   head.begins_with_zeros = file.head.empty();
   read_first_records(input, head);
+  if (head.kind == Kind::kInvalid) {
+    head.tail_digest = compute_tail_digest(file, file_size);
+  }
   if (head.is_compressed) {
     head.content_size = read_gzip_content_size(file, file_size);
   } else if (!has_padding(file.descriptor.get(), file_size)) {
@@ -183,7 +212,7 @@ std::optional<ListingEntry> DirectoryLister::list_file(const std::string& path) 
       known != entries_.end() && known->second.path == path &&
       known->second.status.has_same_version(*status) &&
       known->second.status.change_time == status->change_time &&
-      known->second.head.kind != Kind::kUnreadable) {
+      known->second.head.kind != Kind::kUnreadable && !has_unannounced_write(known->second)) {
     return ListingEntry{path, *status, known->second.head};
   }
   const Result<Input> input = open_input(path, settings_);

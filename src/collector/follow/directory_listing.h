@@ -25,7 +25,8 @@ struct FileHead {
   // With kRecords, it is equal in all versions and copies of a capture, and that of a short .hdr
   // file can grow by appending. Otherwise the first bytes, or the error message.
   std::string fingerprint;
-  RecordKey first_key{};  // Only with kRecords.
+  std::uint64_t tail_digest = 0;  // With kInvalid: of the file's size and its last bytes.
+  RecordKey first_key{};          // Only with kRecords.
   bool is_compressed = false;
   bool is_hdr = false;
   bool begins_with_zeros = false;  // It is not empty, and read_file_head() is.
@@ -41,6 +42,9 @@ struct FileActivity {
   bool was_written = false;  // Created, modified or closed since the previous listing.
   // Modified after an earlier writer had closed content that no listing had seen.
   bool was_reopened = false;
+  // Since the previous listing, it has replaced the file of its name in the way of a compressor: it
+  // was created beside that file, which was deleted once this one had been closed.
+  bool is_compressor_output = false;
 };
 
 struct ListingEntry {
@@ -50,14 +54,18 @@ struct ListingEntry {
   FileActivity activity;
 };
 
-// A file that was written after its last listing, and then deleted, replaced or moved away.
+// A file that was deleted, replaced or moved away, and was written after its last listing or may
+// still be written.
 struct UnlistedRemoval {
   std::string path;
   std::optional<FileId> listed_id;    // Unless no listing had it.
   std::optional<FileId> original_id;  // The listed file whose name, compressed, it was given.
   // Whether it was the only copy of such a file, which was compressed into it.
   bool replaces_original = false;
-  bool may_have_link = false;  // Whether a newer name may be a hard link of it.
+  bool may_have_link = false;         // Whether a newer name may be a hard link of it.
+  bool has_writer = false;            // Whether the program that wrote it had not closed it.
+  bool may_be_truncation = false;     // Whether that is only one event, as truncate() gives it too.
+  bool is_compressor_output = false;  // See FileActivity.
 };
 
 // The visible regular files of a directory, and what happened since the previous listing.

@@ -35,6 +35,17 @@ bool continues_content(const FileHead& earlier, const FileHead& later) {
          (later.kind == Kind::kRecords && later.fingerprint.starts_with(earlier.fingerprint));
 }
 
+// Whether the file can be an upload such as `F.hdr.part`, whose format its final name decides.
+bool has_temporary_hdr_name(const ListingEntry& entry) {
+  const std::string_view name = std::string_view(entry.path).substr(entry.path.rfind('/') + 1);
+  return entry.head.kind == Kind::kInvalid && !entry.head.is_hdr &&
+         name.find(".hdr") != std::string_view::npos;
+}
+
+std::uint64_t hash_fingerprint(const FileHead& head, std::uint64_t seed) {
+  return XXH3_64bits_withSeed(head.fingerprint.data(), head.fingerprint.size(), seed);
+}
+
 }  // namespace
 
 bool DirectoryTracker::File::is_unread() const {
@@ -60,7 +71,17 @@ bool DirectoryTracker::File::is_partly_overwritten() const {
 }
 
 bool DirectoryTracker::File::has_definite_failure() const {
-  return is_refused() || (failure && !entry.head.is_compressed && !is_partly_overwritten());
+  return is_refused() || (failure && !entry.head.is_compressed && !is_partly_overwritten() &&
+                          !has_temporary_hdr_name(entry));
+}
+
+bool DirectoryTracker::File::is_shredded() const {
+  // `shred` fills the file's last block. A file of any other size has a writer that continues it.
+  constexpr std::uint64_t kBlockBytes = 4096;
+  const std::uint64_t size = overwritten_size.value_or(0);
+  return entry.head.kind == Kind::kInvalid && overwrites_capture &&
+         (entry.status.size == size ||
+          entry.status.size == (size + kBlockBytes - 1) / kBlockBytes * kBlockBytes);
 }
 
 bool DirectoryTracker::File::has_usable_copy() const {
@@ -163,9 +184,22 @@ DirectoryTracker::FilePtr DirectoryTracker::update_file(const ListingEntry& entr
   }
   const FileHead earlier_head = std::exchange(file->entry, entry).head;
   file->last_listing = listing_count_;
+  file->is_compressor_output |=
+      entry.activity.is_compressor_output && file->capture && file->capture->is_collected;
   const bool is_new_content = is_new || earlier_head.kind != entry.head.kind;
+  // Only the close of a mapped file announces the writes to its last page.
+  const bool is_padded =
+      entry.head.kind == Kind::kRecords && !entry.head.is_compressed && !entry.head.content_size;
+  file->is_interrupted |=
+      is_padded && entry.activity.was_written && file->read_status && file != current_;
   if (is_new_content) {
     file->max_content_size.reset();
+    // A new name can give the same bytes another format.
+    if (entry.head.kind == Kind::kRecords && file != current_) {
+      file->read_status.reset();
+      file->failure.reset();
+      file->has_stated_failure = false;
+    }
   } else if (entry.head.kind == Kind::kRecords &&
              earlier_head.fingerprint != entry.head.fingerprint) {
     captures_.erase(earlier_head.fingerprint);
@@ -183,7 +217,6 @@ DirectoryTracker::FilePtr DirectoryTracker::update_file(const ListingEntry& entr
 void DirectoryTracker::remove_file(const FilePtr& file, TimePoint now) {
   file->is_removed = true;
   file->last_listing = listing_count_;
-  file->was_removed_first = !file->capture->is_collected;
   file->change_time = now;
   std::erase(file->capture->listed_files, file.get());
   removed_files_.push_back(file);
@@ -230,13 +263,15 @@ void DirectoryTracker::assign_capture(File& file, bool has_gap, bool may_have_ve
     }
   }
   file.capture->listed_files.push_back(&file);
+  file.is_compressor_output =
+      file.entry.activity.is_compressor_output && file.capture->is_collected;
 }
 
 bool DirectoryTracker::apply_removal(const UnlistedRemoval& removal) {
   const std::string_view stem = remove_compression_suffix(removal.path);
   bool has_related_name = removal.may_have_link;
   bool has_earlier_original = false;
-  const File* listed_file = nullptr;
+  File* listed_file = nullptr;
   const auto inspect_file = [&](const FilePtr& file) {
     const bool has_records = file->entry.head.kind == Kind::kRecords;
     if (file->entry.status.id == removal.listed_id && file->entry.head.kind != Kind::kEmpty) {
@@ -250,16 +285,27 @@ bool DirectoryTracker::apply_removal(const UnlistedRemoval& removal) {
   std::ranges::for_each(removed_files_, inspect_file);
   std::ranges::for_each(files_ | std::views::values, inspect_file);
 
+  if (removal.has_writer && listed_file != nullptr && !listed_file->was_read_after_removal) {
+    listed_file->has_unlinked_writer = listed_file->entry.head.kind == Kind::kRecords;
+    listed_file->may_be_truncation = removal.may_be_truncation;
+  }
   // The reader of a file has its descriptor, and so gets all of it.
   if (listed_file != nullptr &&
       (listed_file == current_.get() || listed_file->was_read_after_removal)) {
     return false;
   }
+  // A name alone is no proof of a copy, so any other file with a related one leaves a gap.
   if (has_earlier_original && !removal.replaces_original) {
     ++step_.loss.unobserved_microseconds;
-    return false;
-  }
-  if (listed_file == nullptr && !has_related_name) {
+    if (removal.is_compressor_output) {
+      if (listed_file != nullptr) {
+        listed_file->is_compressor_output = listed_file->capture->is_collected;
+      }
+      return false;
+    }
+  } else if (listed_file == nullptr &&
+             (!has_related_name ||
+              (removal.has_writer && !removal.may_be_truncation && !removal.may_have_link))) {
     add_unknown_loss(fmt::format("{}: the file was removed before it could be read", removal.path));
   }
   return true;
@@ -272,6 +318,16 @@ void DirectoryTracker::update_pending_files(TimePoint now) {
   });
   if (expired_count != 0) {
     std::erase_if(captures_, [](const auto& item) { return item.second.expired(); });
+  }
+  for (const FilePtr& file : removed_files_) {
+    if (file == current_ || !std::exchange(file->has_unlinked_writer, false)) {
+      continue;
+    }
+    has_gap_before_next_capture_ = true;
+    if (!file->may_be_truncation && !std::exchange(file->capture->is_lost, true)) {
+      add_unknown_loss(
+          fmt::format("{}: the file was removed while it was being written", file->entry.path));
+    }
   }
   pending_files_.clear();
   const auto add_file = [&](const FilePtr& file) {
@@ -321,8 +377,15 @@ FollowStep DirectoryTracker::take_step(InputLedger& ledger, TimePoint now, bool 
     const bool follows_removed_file = std::any_of(
         pending_files_.begin(), std::ranges::find(pending_files_, current_),
         [](const FilePtr& file) { return file->is_removed && !file->has_usable_copy(); });
+    const Capture& capture = *current_->capture;
+    const bool follows_truncated_file =
+        last_capture_ && last_capture_->is_truncated && last_capture_ != current_->capture;
     step_.follows_unobserved_time = has_gap_before_next_read_ || follows_removed_file ||
-                                    current_->capture->follows_unobserved_time;
+                                    follows_truncated_file || capture.follows_unobserved_time;
+    step_.is_running_capture = !current_->entry.head.is_hdr && capture.refused_size &&
+                               !current_->entry.head.is_compressed &&
+                               current_->entry.status.size > capture.refused_size &&
+                               capture.first_time >= max_collected_time_;
   }
   return std::exchange(step_, {});
 }
@@ -353,14 +416,42 @@ void DirectoryTracker::find_overwritten_files(const InputLedger& ledger) {
   }
 }
 
-bool DirectoryTracker::may_grow(TimePoint now) const {
+bool DirectoryTracker::may_grow(const FileStatus& status, TimePoint now) {
+  // No listing shows the changes of a removed file.
+  if (current_->is_removed && std::exchange(current_->unlinked_size, status.size) != status.size) {
+    current_->change_time = now;
+  }
   const bool is_idle = current_->entry.activity.writer == FileWriterState::kClosed ||
                        now - current_->change_time >= kIdleTimeout;
   // Only its end decides the records that a late upload shares with its successor.
   const bool is_late_upload = current_->capture->first_time < max_collected_time_ &&
                               current_->entry.activity.writer != FileWriterState::kOpen;
-  return !is_idle || (!is_late_upload && !step_.needs_flush && !has_evicted_change_ &&
-                      select_file(now).action == Action::kWait);
+  if (!is_idle) {
+    return true;
+  }
+  const Selection selection = select_file(now);
+  return awaits_writer(selection) || (!is_late_upload && !step_.needs_flush &&
+                                      !has_evicted_change_ && selection.action == Action::kWait);
+}
+
+bool DirectoryTracker::awaits_writer(const Selection& selection) const {
+  // A file without a name cannot be opened again, and a compressor removes the file that it copies.
+  const bool is_being_copied = current_->entry.activity.writer == FileWriterState::kOpen &&
+                               !current_->is_removed && selection.file &&
+                               selection.file->capture == current_->capture &&
+                               selection.file->entry.head.is_compressed;
+  const std::uint64_t size = std::max(current_->entry.status.size, current_->unlinked_size);
+  const auto has_new_packets = [&](const FilePtr& other) {
+    if (other == current_ || other->is_removed || other->entry.head.kind != Kind::kRecords) {
+      return false;
+    }
+    return other->capture == current_->capture
+               ? other->max_content_size > size &&
+                     other->entry.activity.writer != FileWriterState::kOpen
+               : !other->capture->is_collected;
+  };
+  return (current_->has_unlinked_writer || is_being_copied) &&
+         std::ranges::none_of(pending_files_, has_new_packets);
 }
 
 void DirectoryTracker::finish_file(const InputOutcome& outcome, const FileStatus& status) {
@@ -377,10 +468,18 @@ void DirectoryTracker::finish_file(const InputOutcome& outcome, const FileStatus
                                    ? outcome.sent_record_count == 0
                                    : file->failure && file->record_count == outcome.record_count;
   file->has_stated_failure = false;
+  file->decoded_bytes = outcome.statistics.content_byte_count;
   file->record_count = outcome.record_count;
   file->failure = is_rewritten || has_reached_end ? std::nullopt : outcome.error;
   file->is_interrupted = !has_reached_end && !file->failure;
   file->was_read_after_removal = has_reached_end && (file->is_removed || status.is_deleted);
+  file->has_unlinked_writer &= !file->was_read_after_removal;
+  if (file->is_refused()) {
+    capture.refused_size = capture.refused_size.value_or(status.size);
+  }
+  if (outcome.sent_record_count != 0 && capture.first_time >= max_collected_time_) {
+    last_capture_ = file->capture;
+  }
 
   if (!capture.is_collected) {
     repeated_serials_.clear();
@@ -400,6 +499,15 @@ void DirectoryTracker::finish_file(const InputOutcome& outcome, const FileStatus
   }
   if (has_reached_end) {
     ++capture.read_count;
+    capture.has_compressed_read |= file->entry.head.is_compressed;
+    if (file->read_bytes >= capture.read_bytes) {
+      capture.is_truncated = outcome.statistics.is_truncated;
+    }
+    // The gap after a late upload precedes packets that the feed has, so it cannot be measured.
+    if (capture.is_truncated && outcome.sent_record_count != 0 && last_capture_ != file->capture) {
+      file->failure =
+          make_error(kPartlyOverwrittenCode, "{}: the file ends within a record", file->entry.path);
+    }
     capture.read_bytes = std::max(capture.read_bytes, file->read_bytes);
     // It was truncated before its earlier end had been read.
     has_gap_before_next_read_ |= !file->entry.head.is_compressed && !file->is_unread() &&
@@ -534,33 +642,58 @@ void DirectoryTracker::resolve_file(File& file, InputLedger& ledger) {
   file.is_interrupted = false;
 }
 
-void DirectoryTracker::resolve_failure(File& file, InputLedger& ledger) {
-  Capture& capture = *file.capture;
+bool DirectoryTracker::is_failed_copy(const File& file, const InputLedger& ledger) const {
+  const Capture& capture = *file.capture;
   const FileHead& head = file.entry.head;
-  const bool is_refused = file.is_refused();
-  const bool is_in_ledger =
-      head.kind == Kind::kRecords && !head.is_hdr && ledger.has_first_key(head.first_key);
-  // A refused copy of a collected capture has outlived its entry in the ledger.
-  const bool is_copy = is_refused ? capture.read_count != 0 && !is_in_ledger && !head.is_hdr
-                                  : head.is_compressed && file.record_count == 0 &&
-                                        (capture.is_collected || is_in_ledger);
-  if (is_copy || (file.read_status && !is_refused && file.is_superseded())) {
+  if (file.is_refused()) {
+    // A refused copy of a collected capture has outlived its entry in the ledger.
+    return capture.read_count != 0 && !head.is_hdr &&
+           !(head.kind == Kind::kRecords && ledger.has_first_key(head.first_key));
+  }
+  if (head.is_compressed && file.is_removed && file.capture == last_capture_ &&
+      file.record_count == 0) {
+    return true;
+  }
+  if (file.decoded_bytes > capture.read_bytes && head.is_compressed) {
+    return false;
+  }
+  // An equal first packet does not show that the rest is equal. A compressor that fails keeps its
+  // input, and no version is longer than a compressed one.
+  const bool has_known_size = capture.has_compressed_read || file.is_compressor_output ||
+                              file.has_usable_copy() || file.max_content_size == capture.read_bytes;
+  return (file.read_status && file.is_superseded()) ||
+         (head.is_compressed && file.record_count == 0 && capture.is_collected && has_known_size);
+}
+
+void DirectoryTracker::resolve_failure(File& file, InputLedger& ledger) {
+  if (is_failed_copy(file, ledger)) {
     resolve_unread_copy(file);
     return;
   }
+  const FileHead& head = file.entry.head;
+  bool is_first_failure = !ledger.is_refused_file(file.entry.status);
   ledger.record_refused_file(file.entry.status);
-  const bool is_first_failure = ledger.record_refusal(XXH3_64bits_withSeed(
-      head.fingerprint.data(), head.fingerprint.size(), is_refused ? 0 : file.record_count));
-  // As `shred` does, something other than a capture program has overwritten it.
-  if (head.kind == Kind::kInvalid && file.overwrites_capture) {
-    has_gap_before_next_read_ = true;
-  } else if (is_first_failure) {
+  if (head.kind == Kind::kInvalid) {
+    // Equal first bytes, such as zeros, identify no file. Its inode or its end must be equal too.
+    const std::string id = file.entry.status.id.format_text();
+    const bool is_new_file =
+        ledger.record_refusal(hash_fingerprint(head, XXH3_64bits(id.data(), id.size())));
+    is_first_failure &=
+        is_new_file && ledger.record_refusal(hash_fingerprint(head, head.tail_digest));
+  } else {
+    is_first_failure &=
+        ledger.record_refusal(hash_fingerprint(head, file.is_refused() ? 0 : file.record_count));
+  }
+  if (file.is_shredded()) {
+    file.was_shredded |= is_first_failure;
+  } else if (is_first_failure || std::exchange(file.was_shredded, false)) {
     add_unknown_loss(file.failure->message);
   } else {
     step_.warnings.push_back(file.failure->message + "; the feed has that loss");
   }
-  capture.is_lost = true;
-  has_gap_before_next_read_ |= capture.follows_unobserved_time || head.kind == Kind::kRecords;
+  file.capture->is_lost = true;
+  has_gap_before_next_read_ |= file.capture->follows_unobserved_time || !is_first_failure ||
+                               head.kind == Kind::kRecords || file.overwrites_capture;
 }
 
 void DirectoryTracker::resolve_removal(File& file, InputLedger& ledger) {
@@ -580,7 +713,7 @@ void DirectoryTracker::resolve_removal(File& file, InputLedger& ledger) {
   const bool has_unread_end =
       file.read_status && !file.failure && !file.is_superseded() && !head.is_compressed &&
       (file.max_content_size > file.read_bytes || (file.is_interrupted && file.is_overwritten));
-  if (head.kind == Kind::kInvalid && file.overwrites_capture) {
+  if (file.is_shredded()) {
     has_gap_before_next_read_ = true;
   } else if (!is_collected || has_unread_end) {
     if (!std::exchange(capture.is_lost, true)) {
@@ -598,12 +731,13 @@ void DirectoryTracker::resolve_removal(File& file, InputLedger& ledger) {
 void DirectoryTracker::resolve_unread_copy(const File& file) {
   const bool is_compressed = file.entry.head.is_compressed;
   const bool is_unfinished = is_compressed && file.entry.activity.writer == FileWriterState::kOpen;
-  if (file.max_content_size > file.capture->read_bytes && !is_unfinished) {
+  if (file.decoded_bytes > file.capture->read_bytes ||
+      (file.max_content_size > file.capture->read_bytes && !is_unfinished)) {
     has_gap_before_next_read_ = true;
   } else if (is_compressed ? !file.is_removed || file.max_content_size != file.capture->read_bytes
                            : !file.max_content_size && !file.is_superseded()) {
     // Its size is unknown. Compressing a collected file must not raise an alert on a quiet link.
-    has_gap_before_next_read_ |= file.was_removed_first;
+    has_gap_before_next_read_ |= !file.is_compressor_output;
     ++step_.loss.unobserved_microseconds;
   }
 }

@@ -26,6 +26,7 @@ struct FollowStep {
   std::optional<ListingEntry> file;
   bool follows_unobserved_time = false;           // Of `file`. See Input.
   std::optional<std::uint64_t> overwritten_size;  // Likewise.
+  bool is_running_capture = false;                // Likewise.
   std::optional<Error> error;                     // Ends the follower.
 };
 
@@ -41,8 +42,8 @@ class DirectoryTracker {
   // abandon_file(). With `is_stopping`, it returns none, and waits for no replacement of a file.
   [[nodiscard]] FollowStep take_step(InputLedger& ledger, TimePoint now, bool is_stopping = false);
 
-  // Returns whether to wait at the end of the current file.
-  [[nodiscard]] bool may_grow(TimePoint now) const;
+  // Returns whether to wait at the end of the current file, whose descriptor has `status`.
+  [[nodiscard]] bool may_grow(const FileStatus& status, TimePoint now);
 
   // `status` is that of the current file before its last read.
   void finish_file(const InputOutcome& outcome, const FileStatus& status);
@@ -61,9 +62,12 @@ class DirectoryTracker {
     std::uint64_t serial = 0;  // In the order of listing.
     CaptureTime first_time = 0;
     std::vector<const File*> listed_files;
-    std::uint64_t read_count = 0;  // Of the reads that reached the end of a file.
-    std::uint64_t read_bytes = 0;  // The most that one of them had.
-    bool is_collected = false;     // Whether a read has found or put records of it in the feed.
+    std::uint64_t read_count = 0;      // Of the reads that reached the end of a file.
+    std::uint64_t read_bytes = 0;      // The most that one of them had.
+    bool is_collected = false;         // Whether a read has found or put records of it in the feed.
+    bool has_compressed_read = false;  // Whether one of them was of a compressed, final version.
+    bool is_truncated = false;         // Whether the longest of them ended within a record.
+    std::optional<std::uint64_t> refused_size;  // Of the first file that was refused.
     bool is_lost = false;
     bool follows_unobserved_time = false;
   };
@@ -80,6 +84,8 @@ class DirectoryTracker {
     [[nodiscard]] bool has_definite_failure() const;
     // Whether another version of its capture has been read to its end since this one was read.
     [[nodiscard]] bool is_superseded() const { return capture->read_count > capture_read_count; }
+    // Whether the file has invalid content in place of a capture of its size, as `shred` leaves it.
+    [[nodiscard]] bool is_shredded() const;
     // Whether another listed file has its capture, and is unread or was read without an error.
     [[nodiscard]] bool has_usable_copy() const;
 
@@ -93,14 +99,19 @@ class DirectoryTracker {
     bool has_changed = false;     // Since its first listing.
     bool is_unannounced = false;  // No event preceded it, so its predecessor can be missing.
     bool is_removed = false;
-    bool was_removed_first = false;  // Before its capture was collected.
-    bool is_overwritten = false;     // Its inode has a new capture, or is empty.
+    bool has_unlinked_writer = false;   // Whether it has lost its name while it was written.
+    bool may_be_truncation = false;     // With has_unlinked_writer. See UnlistedRemoval.
+    bool is_compressor_output = false;  // Of a collected capture. See FileActivity.
+    std::uint64_t unlinked_size = 0;    // The last that its descriptor had since then.
+    bool is_overwritten = false;        // Its inode has a new capture, or is empty.
     bool overwrites_capture = false;
+    bool was_shredded = false;  // Whether its failure is in the ledger, but is no stated loss.
     // The size of that capture. While the file has it, its end can be that of the earlier content.
     std::optional<std::uint64_t> overwritten_size;
 
     std::optional<FileStatus> read_status;
     std::uint64_t read_bytes = 0;
+    std::uint64_t decoded_bytes = 0;  // By its last read, even if that has failed.
     std::uint64_t record_count = 0;
     std::uint64_t capture_read_count = 0;  // Capture::read_count after its last read.
     std::optional<Error> failure;          // Of its last read, until it is resolved.
@@ -136,6 +147,12 @@ class DirectoryTracker {
   // Returns whether a new capture that follows `file` has appeared after it.
   [[nodiscard]] bool has_later_capture(const File& file) const;
 
+  // Returns whether the current file is still written, and no new capture waits for it.
+  [[nodiscard]] bool awaits_writer(const Selection& selection) const;
+  // Returns whether the failed `file` provably has no packet that the feed lacks, or only such as
+  // the gap before the next capture will cover.
+  [[nodiscard]] bool is_failed_copy(const File& file, const InputLedger& ledger) const;
+
   // Each states what the feed may lack of `file`.
   void resolve_file(File& file, InputLedger& ledger);
   void resolve_failure(File& file, InputLedger& ledger);
@@ -166,6 +183,7 @@ class DirectoryTracker {
   // Unobserved time precedes the next capture that is read, or listed.
   bool has_gap_before_next_read_ = false;
   bool has_gap_before_next_capture_ = false;
+  std::shared_ptr<Capture> last_capture_;  // The one that has sent the feed's newest packets.
   // The newest capture of the first listing. Unless its writer continues it, later ones can have
   // been deleted before that listing.
   std::shared_ptr<Capture> initial_capture_;

@@ -47,6 +47,10 @@ const EvictedInputs::Block& EvictedInputs::add_entry(const LedgerEntry& entry,
     if (chain.record_count <= kMaxRecordCount) {
       input.set_digest(static_cast<std::uint32_t>(chain.digest));
     }
+    if (!entry.record_digests.digests.empty() &&
+        entry.record_digests.record_count == std::min(chain.record_count, kMaxRecordCount)) {
+      input.set_record_digest(entry.record_digests.digests.front());
+    }
   }
   byte_count_ += count_block_bytes(block);
   return block;
@@ -103,8 +107,13 @@ std::vector<std::shared_ptr<const LedgerEntry>> EvictedInputs::find_hdr_inputs(
       for (const char digest : input.prefix_digests()) {
         chain.prefix_digests.push_back(static_cast<std::uint8_t>(digest));
       }
-      entries.push_back(std::make_shared<const LedgerEntry>(
-          LedgerEntry{.is_hdr = true, .first_key = first_key, .chain = std::move(chain)}));
+      LedgerEntry entry{.is_hdr = true, .first_key = first_key, .chain = std::move(chain)};
+      if (input.has_record_digest()) {
+        entry.record_digests = {
+            static_cast<std::uint32_t>(std::min(input.record_count(), kMaxRecordCount)),
+            {input.record_digest()}};
+      }
+      entries.push_back(std::make_shared<const LedgerEntry>(std::move(entry)));
     }
   }
   return entries;

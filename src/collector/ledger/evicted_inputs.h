@@ -14,7 +14,8 @@ namespace trafmat {
 
 // What a ledger keeps of each entry that it evicts: the version of its file and, because a .hdr
 // input has no period, the digests of its first headers. That takes about 11 bytes for a capture,
-// and 35 for a .hdr input. Each block is one value of the table. Lookups take linear time.
+// 35 for a .hdr input and 40 for a .hdrx input. Each block is one value of the table. Lookups take
+// linear time.
 class EvictedInputs {
  public:
   using Block = wire::LedgerEvictedInputs;

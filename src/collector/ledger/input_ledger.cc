@@ -96,9 +96,13 @@ struct InputLedger::State {
   void evict_entry(EntryId id) {
     const auto entry = entries.at(id);
     if (entry->is_hdr) {
-      hdr_horizon = std::max(hdr_horizon, static_cast<std::int64_t>(entry->legacy_time * 1000));
+      auto time = static_cast<std::int64_t>(entry->legacy_time * 1000);
       for (const FileIdentity& file : entry->files) {
-        hdr_horizon = std::max(hdr_horizon, file.status.modification_time);
+        time = std::max(time, file.status.modification_time);
+      }
+      hdr_horizon = std::max(hdr_horizon, time);
+      if (entry->chain.prefix_digests.empty()) {
+        undigested_hdr_horizon = std::max(undigested_hdr_horizon, time);
       }
     } else if (entry->ranges.empty()) {
       horizon.add_range({0, entry->legacy_time});
@@ -135,6 +139,7 @@ struct InputLedger::State {
     wire::LedgerHorizon& message = *value.mutable_horizon();
     encode_ranges(horizon, *message.mutable_capture_times());
     message.set_hdr_modification_time(hdr_horizon);
+    message.set_undigested_hdr_modification_time(undigested_hdr_horizon);
     table.put_value(table.compute_key("horizon"), std::move(value));
   }
 
@@ -148,6 +153,10 @@ struct InputLedger::State {
   Status merge_horizon(const wire::LedgerHorizon& message) {
     TRAFMAT_TRY(decode_ranges(message.capture_times(), horizon));
     hdr_horizon = std::max(hdr_horizon, message.hdr_modification_time());
+    undigested_hdr_horizon =
+        std::max(undigested_hdr_horizon, message.has_undigested_hdr_modification_time()
+                                             ? message.undigested_hdr_modification_time()
+                                             : message.hdr_modification_time());
     store_horizon();
     return {};
   }
@@ -314,6 +323,7 @@ struct InputLedger::State {
   EvictionQueue boundary_queue;
   CaptureRanges horizon{kHorizonRangeCount};
   std::int64_t hdr_horizon = 0;
+  std::int64_t undigested_hdr_horizon = 0;  // Of the inputs that evicted_inputs never had.
   EvictedInputs evicted_inputs;
   bool has_imported_legacy_inputs = false;
   wire::LedgerWatermarks watermarks;
@@ -464,9 +474,15 @@ void InputLedger::extend_horizon(const CaptureRange& range) {
 
 std::int64_t InputLedger::get_hdr_horizon() const { return state_->hdr_horizon; }
 
+std::int64_t InputLedger::get_undigested_hdr_horizon() const {
+  return state_->evicted_inputs.has_forgotten_hdr_input() ? state_->hdr_horizon
+                                                          : state_->undigested_hdr_horizon;
+}
+
 void InputLedger::extend_hdr_horizon(std::int64_t modification_time) {
-  if (modification_time > state_->hdr_horizon) {
-    state_->hdr_horizon = modification_time;
+  if (modification_time > state_->undigested_hdr_horizon) {
+    state_->undigested_hdr_horizon = modification_time;
+    state_->hdr_horizon = std::max(state_->hdr_horizon, modification_time);
     state_->store_horizon();
   }
 }

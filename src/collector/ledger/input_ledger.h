@@ -88,6 +88,9 @@ class InputLedger {
   void extend_horizon(const CaptureRange& range);
   // Likewise the greatest modification time of such a .hdr file, in nanoseconds since 1970, or 0.
   [[nodiscard]] std::int64_t get_hdr_horizon() const;
+  // The same for those files whose digests get_evicted_inputs() lacks.
+  [[nodiscard]] std::int64_t get_undigested_hdr_horizon() const;
+  // Extends both.
   void extend_hdr_horizon(std::int64_t modification_time);
 
   [[nodiscard]] const EvictedInputs& get_evicted_inputs() const;

@@ -126,6 +126,7 @@ void encode_entry(const LedgerEntry& entry, wire::LedgerEntry& message) {
     message.mutable_clock_offset()->set_microseconds(entry.clock_offset->microseconds);
     message.mutable_clock_offset()->set_round_trip_microseconds(
         entry.clock_offset->round_trip_microseconds);
+    message.mutable_clock_offset()->set_clock_id(entry.clock_offset->clock_id);
   }
   message.set_observation_point_id(entry.observation_point.id);
   message.set_observation_endpoint(entry.observation_point.endpoint);
@@ -133,6 +134,10 @@ void encode_entry(const LedgerEntry& entry, wire::LedgerEntry& message) {
   message.set_lost_packet_count(entry.totals.recorded_loss.packet_count);
   message.set_unknown_loss_count(entry.totals.recorded_loss.unknown_loss_count);
   message.set_unobserved_microseconds(entry.totals.recorded_loss.unobserved_microseconds);
+  message.set_is_interrupted(entry.totals.is_interrupted);
+  message.set_digested_record_count(entry.record_digests.record_count);
+  message.mutable_record_digests()->Add(entry.record_digests.digests.begin(),
+                                        entry.record_digests.digests.end());
   message.set_decoder_note(entry.totals.decoder_note);
   for (const auto& [exporter, first, last] : entry.totals.exporter_ranges.ranges) {
     message.add_exporter_ranges(exporter);
@@ -172,12 +177,16 @@ Result<LedgerEntry> decode_entry(const wire::LedgerEntry& message) {
                 {message.prefix_digests().begin(), message.prefix_digests().end()}},
       .tail_digest = message.tail_digest(),
       .has_lagging_records = message.has_lagging_records(),
+      .record_digests = {message.digested_record_count(),
+                         {message.record_digests().begin(), message.record_digests().end()}},
       .stream_ids = {message.stream_ids().begin(), message.stream_ids().end()},
       .observation_point = {message.observation_point_id(), message.observation_endpoint()},
       .totals = {message.header_count(),
                  {message.lost_packet_count(), message.unknown_loss_count(),
                   message.unobserved_microseconds()},
-                 message.decoder_note()},
+                 message.decoder_note(),
+                 {},
+                 message.is_interrupted()},
       .comparison_record_count = message.comparison_record_count(),
       .legacy_cursor = message.legacy_cursor(),
       .legacy_time = message.legacy_time()};
@@ -199,7 +208,8 @@ Result<LedgerEntry> decode_entry(const wire::LedgerEntry& message) {
   std::ranges::transform(message.files(), std::back_inserter(entry.files), decode_file);
   if (message.has_clock_offset()) {
     entry.clock_offset = {message.clock_offset().microseconds(),
-                          message.clock_offset().round_trip_microseconds()};
+                          message.clock_offset().round_trip_microseconds(),
+                          message.clock_offset().clock_id()};
   }
   return entry;
 }

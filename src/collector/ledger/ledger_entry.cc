@@ -33,6 +33,32 @@ void KeyChain::add_keys(std::span<const RecordKey> keys) {
   }
 }
 
+RecordDigests RecordDigests::select_digests(std::span<const std::uint32_t> all_digests,
+                                            std::uint64_t max_record_count) {
+  RecordDigests selected{
+      static_cast<std::uint32_t>(std::min<std::uint64_t>(all_digests.size(), max_record_count))};
+  for (std::uint32_t count = selected.record_count; count != 0; count /= 2) {
+    selected.digests.push_back(all_digests[count - 1]);
+  }
+  return selected;
+}
+
+bool RecordDigests::differs_from(std::span<const std::uint32_t> all_digests) const {
+  std::uint32_t count = record_count;
+  for (const std::uint32_t digest : digests) {
+    if (count != 0 && count <= all_digests.size()) {
+      return digest != all_digests[count - 1];
+    }
+    count /= 2;
+  }
+  return false;
+}
+
+bool LedgerEntry::has_same_clock(const std::optional<ClockOffset>& offset) const {
+  return offset && clock_offset && offset->clock_id != 0 &&
+         offset->clock_id == clock_offset->clock_id;
+}
+
 CaptureRange LedgerEntry::get_period() const {
   CaptureRange period;
   for (const auto& [interface, interface_ranges] : ranges) {
@@ -45,7 +71,7 @@ CaptureRange LedgerEntry::get_period() const {
 
 CaptureRange LedgerEntry::convert_range(const CaptureRange& range,
                                         const std::optional<ClockOffset>& offset) const {
-  if (!offset || !clock_offset) {
+  if (!offset || !clock_offset || has_same_clock(offset)) {
     return range;
   }
   const __int128 shift = __int128{offset->microseconds} - clock_offset->microseconds;

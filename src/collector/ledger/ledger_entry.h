@@ -28,13 +28,15 @@ struct FileIdentity {
 struct ClockOffset {
   std::int64_t microseconds = 0;  // The host's clock minus the leader's.
   std::uint64_t round_trip_microseconds = 0;
+  std::uint64_t clock_id = 0;  // Of get_host_clock_id(), or 0 if it is unknown.
 };
 
-// Where a live input receives its packets.
+// Where a live input or a follower receives its packets.
 struct ObservationPoint {
   bool operator==(const ObservationPoint&) const = default;
 
-  std::uint64_t id = 0;  // A hash of the host's name, the kind of input and the interface's name.
+  // A hash of the host's name, the kind of input, and the interface's name or the directory.
+  std::uint64_t id = 0;
   // A hash of a socket's address, or the stream id of a pipe, which does not name its interface.
   std::uint64_t endpoint = 0;
 };
@@ -47,6 +49,20 @@ struct InputTotals {
   PacketLoss recorded_loss;        // Stated for the input itself, including after its last record.
   std::string decoder_note;        // At most a few bytes.
   ExporterRanges exporter_ranges;  // Of a socket.
+  bool is_interrupted = false;     // See RecordBatch.
+};
+
+// Digests of the first whole records of a .hdrx input, whose keys lack their lengths and ports.
+struct RecordDigests {
+  // `all_digests` are those of InputStatistics::record_digests.
+  [[nodiscard]] static RecordDigests select_digests(std::span<const std::uint32_t> all_digests,
+                                                    std::uint64_t max_record_count);
+  // Whether `all_digests` prove that their input is another one.
+  [[nodiscard]] bool differs_from(std::span<const std::uint32_t> all_digests) const;
+
+  std::uint32_t record_count = 0;  // 0 if there are no digests.
+  // Of the first record_count records, and then of the first half, quarter and so on.
+  std::vector<std::uint32_t> digests;
 };
 
 using InterfaceRanges = std::map<InterfaceId, CaptureRanges>;
@@ -77,7 +93,10 @@ struct ContainedEntry {
 struct LedgerEntry {
   // From the least to the greatest time of `ranges`.
   [[nodiscard]] CaptureRange get_period() const;
-  // Converts one of `ranges` to the clock that has `offset`, if both offsets are known.
+  // Whether the entry's collector has read the same clock as the one that has `offset`.
+  [[nodiscard]] bool has_same_clock(const std::optional<ClockOffset>& offset) const;
+  // Converts one of `ranges` to the clock that has `offset`, if that is another one and both
+  // offsets are known.
   [[nodiscard]] CaptureRange convert_range(const CaptureRange& range,
                                            const std::optional<ClockOffset>& offset) const;
   // Whether contained_entries shows that this entry has all records that `other` has now.
@@ -91,6 +110,7 @@ struct LedgerEntry {
   KeyChain chain;
   std::uint64_t tail_digest = 0;     // Of a .hdr input: compute_tail_digest() of its keys.
   bool has_lagging_records = false;  // Of a capture: has_backward_step() of its keys.
+  RecordDigests record_digests;
   InterfaceRanges ranges;
   // The file that was read, and then its newest complete copies. Empty for a stream.
   std::vector<FileIdentity> files;
@@ -98,7 +118,7 @@ struct LedgerEntry {
   // of.
   std::vector<std::uint64_t> stream_ids;
   std::optional<ClockOffset> clock_offset;  // Of a live input.
-  ObservationPoint observation_point;       // Likewise.
+  ObservationPoint observation_point;       // Of a live input or a followed capture.
   InputTotals totals;
   // The newest entries whose records are among this one's.
   std::vector<ContainedEntry> contained_entries;

@@ -64,9 +64,11 @@ void RecordQueue::read_source() {
   for (TimePoint statistics_time; !is_ended;) {
     Result<RecordBatch> result = source_->read_records();
     is_ended = !result || result->is_end;
-    if (is_ended || Clock::now() >= statistics_time + kStatisticsInterval) {
+    if (is_ended || !config_.input.is_live() ||
+        Clock::now() >= statistics_time + kStatisticsInterval) {
       statistics_time = Clock::now();
       const InputStatistics statistics = source_->get_statistics();
+      blocked_microseconds_ = statistics.blocked_microseconds;
       const std::lock_guard guard(mutex_);
       statistics_ = statistics;
     }
@@ -90,6 +92,7 @@ void RecordQueue::read_source() {
         result = *failure;
       }
     }
+    batch.is_interrupted = batch.is_end && !config_.input.is_live() && config_.is_stopped();
     if (batch.get_record_count() != 0 || !batch.loss.is_empty() || batch.is_end) {
       add_batch(batch);
     }
@@ -136,9 +139,7 @@ bool RecordQueue::wait_for_room() {
     if (is_live && !can_free_memory && Clock::now() >= consume_time_ + kStallTimeout) {
       return false;
     }
-    const TimePoint pause_time = Clock::now();
     reader_wakeup_.wait_for(lock, kFullPollInterval);
-    pause_duration_ += Clock::now() - pause_time;
   }
 }
 
@@ -147,8 +148,9 @@ bool RecordQueue::wait_for_room() {
 std::uint64_t RecordQueue::take_unobserved_time(const RecordBatch& batch) {
   is_capture_running_ |= !config_.input.is_live() && !batch.packets.empty() &&
                          batch.packets.back().timestamp >= open_time_;
-  return is_capture_running_ ? std::exchange(pause_duration_, {}) / std::chrono::microseconds(1)
-                             : 0;
+  return is_capture_running_
+             ? blocked_microseconds_ - std::exchange(stated_microseconds_, blocked_microseconds_)
+             : 0;
 }
 
 void RecordQueue::add_batch(const RecordBatch& batch) {

@@ -49,7 +49,7 @@ struct RecordQueueStatus {
 
 // Reads a stream on a thread of its own, so that it is durable before the feed's ledger permits
 // decoding it. While the queue is full, a pipe pauses, and an interface or a socket is dropped and
-// counted as lost. The pauses of a running capture's pipe are unobserved time. The methods of
+// counted as lost. While a running capture's pipe is full, time is unobserved. The methods of
 // RecordSource have one caller; the others are thread-safe.
 class RecordQueue final : public RecordSource {
  public:
@@ -133,8 +133,9 @@ class RecordQueue final : public RecordSource {
 
   // Confined to the reading thread.
   std::unique_ptr<RecordSource> source_;
-  bool is_capture_running_ = false;  // Whether a pipe had a packet from after open_time_.
-  Duration pause_duration_{};        // Of the waits for room that are not stated.
+  bool is_capture_running_ = false;         // Whether a pipe had a packet from after open_time_.
+  std::uint64_t blocked_microseconds_ = 0;  // Of the source's statistics.
+  std::uint64_t stated_microseconds_ = 0;   // Of those.
 
   // Confined to the consumer.
   std::shared_ptr<const RecordChunk> current_;

@@ -66,6 +66,7 @@ Result<RecordBatch> SpooledSource::read_records() {
     const std::uint64_t omitted_count = next_offset_ - batch_offset_;
     batch_offset_ += record_count;
     has_stream_ended_ |= std::exchange(batch.is_end, false);
+    is_interrupted_ |= std::exchange(batch.is_interrupted, false);
     if (omitted_count != 0) {
       batch.loss = {};
       batch.packets = batch.packets.subspan(std::min(omitted_count, batch.packets.size()));
@@ -78,7 +79,7 @@ Result<RecordBatch> SpooledSource::read_records() {
     }
   }
   is_part_ended_ = true;
-  return RecordBatch{.is_end = true};
+  return RecordBatch{.is_end = true, .is_interrupted = is_interrupted_};
 }
 
 }  // namespace trafmat

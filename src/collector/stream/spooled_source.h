@@ -55,6 +55,7 @@ class SpooledSource final : public RecordSource {
   std::uint64_t batch_offset_ = 0;  // Of the batch at batch_index_.
   Status read_status_;
   bool is_part_ended_ = true;
+  bool is_interrupted_ = false;  // See RecordBatch.
   bool has_stream_ended_ = false;
   std::vector<CapturedPacket> packets_;
 };

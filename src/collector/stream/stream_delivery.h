@@ -9,6 +9,7 @@
 #include "collector/feed_sink.h"
 #include "collector/input_sender.h"
 #include "collector/writer/feed_writer.h"
+#include "collector/writer/host_clock.h"
 
 namespace trafmat {
 
@@ -31,7 +32,8 @@ using RecordSender = std::function<Result<InputOutcome>(const StreamDelivery&)>;
 
 // Requires FeedWriterStatus::is_open.
 [[nodiscard]] inline ClockOffset get_clock_offset(const FeedWriterStatus& status) {
-  return {status.clock.offset_microseconds, status.clock.round_trip_microseconds};
+  return {status.clock.offset_microseconds, status.clock.round_trip_microseconds,
+          get_host_clock_id()};
 }
 
 }  // namespace trafmat

@@ -6,6 +6,7 @@
 #include <string>
 #include <utility>
 
+#include "collector/writer/host_clock.h"
 #include "collector/writer/spool.h"
 #include "common/random_id.h"
 #include "common/retry.h"
@@ -70,6 +71,9 @@ Task<Result<wire::OpenSessionResponse>> request_session(LeaderChannel& channel,
                                                         LeaderChannel::RetryPredicate should_retry,
                                                         ClockReading& clock) {
   request.set_collector_id(generate_random_id());
+  request.mutable_start()->set_clock_id(get_host_clock_id());
+  request.mutable_start()->set_monotonic_time(start_time.time_since_epoch() /
+                                              std::chrono::microseconds(1));
   for (int reading_count = 1;; ++reading_count) {
     const TimePoint send_time = Clock::now();
     TRAFMAT_CO_ASSIGN(auto response,

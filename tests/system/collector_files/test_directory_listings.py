@@ -251,11 +251,26 @@ def test_followed_file_keeps_the_input_format_if_its_name_is_unsupported(
 
 
 @pytest.mark.parametrize("hook_command", [
-    "gzip 0.pcap", "rm 0.pcap", "gzip 0.pcap; mv 0.pcap.gz ..", "gzip 0.pcap; rm 0.pcap.gz",
-    "xz 0.pcap; rm 0.pcap.xz", "mv 0.pcap old.pcap; gzip old.pcap",
     "mv 0.pcap ..; gzip -c ../0.pcap > 0.pcap.gz; mv 0.pcap.gz ..",
     "gzip -c 0.pcap > ../copy; mv 0.pcap ..; mv ../copy 0.pcap.gz; mv 0.pcap.gz ..",
     "gzip -k 0.pcap; mv 0.pcap ..; rm 0.pcap.gz"])
+def test_unlisted_file_with_only_the_name_of_a_collected_capture_is_a_gap(
+        cluster, directory, hook_command):  # noqa: F811
+    """An upload of later packets under that name gives the same events."""
+    with open_collector(cluster, "--follow", directory) as follower:
+        (directory / "0.pcap").write_bytes(make_capture(0))
+        wait_for_counts(cluster, 100, 0)
+        with block_listing(directory / "empty"):
+            pass
+        with pause_process(follower):
+            subprocess.run(["sh", "-ec", hook_command], cwd=directory, check=True)
+        (directory / "1.pcap").write_bytes(make_capture(10_000))
+        wait_for_gap(cluster, 200, 999_900)
+
+
+@pytest.mark.parametrize("hook_command", [
+    "gzip 0.pcap", "rm 0.pcap", "gzip 0.pcap; mv 0.pcap.gz ..", "gzip 0.pcap; rm 0.pcap.gz",
+    "xz 0.pcap; rm 0.pcap.xz", "mv 0.pcap old.pcap; gzip old.pcap"])
 def test_cleanup_of_a_collected_capture_on_a_quiet_link_raises_no_alert(
         cluster, directory, hook_command):  # noqa: F811
     """The alert's threshold is 1 s, and the captures are 100 s apart."""

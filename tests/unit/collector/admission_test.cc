@@ -577,12 +577,18 @@ TEST(HdrAdmissionTest, NewInputIsReportedAsAmbiguousOnceAnEvictedOneIsForgotten)
   EXPECT_EQ(result.ambiguous_count, 1U);
 }
 
-TEST(HdrAdmissionTest, FileOlderThanAnEvictedOneOrWithRandomStatusesIsAmbiguous) {
+TEST(HdrAdmissionTest, FileOlderThanAnUndigestedOneOrWithRandomStatusesIsAmbiguous) {
   AdmissionDriver driver(1);
   driver.write_file("/a/old.hdr", make_hdr_keys(300, 400));
+  driver.write_file("/a/new.hdr", make_hdr_keys(400, 500));
   driver.write_and_collect("/a/0.hdr", make_hdr_keys(0, 100));
   driver.write_and_collect("/a/1.hdr", make_hdr_keys(100, 200));
   EXPECT_THAT(driver.collect_file("/a/0.hdr").refusal, HasSubstr("same headers"));
+  // The digests of the evicted input prove that an older file is new.
+  EXPECT_EQ(count_sent_records(driver.collect_file("/a/new.hdr")), 100U);
+  InputLedger ledger = driver.load_ledger();
+  ledger.extend_hdr_horizon(driver.describe_file("/a/0.hdr").file.value().status.modification_time);
+  driver.commit_updates(ledger);
   EXPECT_THAT(driver.collect_file("/a/old.hdr").refusal, HasSubstr("last modified"));
 
   driver.write_file("/a/2.hdr", make_hdr_keys(200, 300));
@@ -591,6 +597,93 @@ TEST(HdrAdmissionTest, FileOlderThanAnEvictedOneOrWithRandomStatusesIsAmbiguous)
   EXPECT_THAT(driver.collect_input(description, make_hdr_keys(200, 300)).refusal,
               HasSubstr("shred"));
   EXPECT_EQ(count_sent_records(driver.collect_file("/a/2.hdr")), 100U);
+}
+
+TEST(HdrAdmissionTest, CopyOfALongerVersionAddsNothing) {
+  AdmissionDriver driver;
+  driver.write_and_collect("/a/0.hdr", make_hdr_keys(0, 1000));
+  EXPECT_EQ(count_sent_records(driver.write_and_collect("/a/1.hdr.gz", make_hdr_keys(0, 5000))),
+            4000U);
+  EXPECT_EQ(count_sent_records(driver.write_and_collect("/a/2.hdr.gz", make_hdr_keys(0, 5000))),
+            0U);
+  const auto shorter = driver.write_and_collect("/a/0.hdr", make_hdr_keys(0, 3000));
+  EXPECT_TRUE(shorter.sent_indexes.empty() && shorter.is_shorter_version);
+}
+
+TEST(HdrAdmissionTest, GrowthThatAnotherFileHasSentIsAmbiguous) {
+  AdmissionDriver driver;
+  driver.write_and_collect("/a/0.hdr", make_hdr_keys(0, 5000));
+  driver.write_file("/b/0.hdr", make_hdr_keys(0, 9000));
+  EXPECT_EQ(count_sent_records(driver.collect_file("/b/0.hdr", OverlapPolicy::kSkip)), 4000U);
+
+  const auto result = driver.write_and_collect("/a/0.hdr", make_hdr_keys(0, 9500));
+  EXPECT_TRUE(result.is_refused() && result.sent_indexes.empty());
+  EXPECT_EQ(count_sent_records(driver.collect_file("/a/0.hdr", OverlapPolicy::kSkip)), 500U);
+}
+
+// The keys of make_keys() as another socket has them: each `period`-th is `skew` later.
+Keys make_skewed_keys(std::size_t begin, std::size_t end, std::size_t period, CaptureTime skew) {
+  return generate_keys(begin, end, 1, [&](std::size_t index) {
+    return make_key((100 * index) + (index % period == 0 ? skew : 0), index);
+  });
+}
+
+TEST(SecondCaptureTest, PacketsWithSkewedTimestampsAreAmbiguous) {
+  for (const auto& [period, skew] : {std::pair(1U, 1U), {2U, 1U}, {7U, 90U}}) {
+    AdmissionDriver driver;
+    driver.write_and_collect("/a/0.pcap", make_keys(0, 3000));
+    const auto result =
+        driver.write_and_collect("/b/0.pcap", make_skewed_keys(1000, 4000, period, skew));
+    EXPECT_TRUE(result.is_refused() && result.sent_indexes.empty()) << "period=" << period;
+    EXPECT_EQ(count_sent_records(driver.collect_file("/b/0.pcap", OverlapPolicy::kSkip)), 1000U)
+        << "period=" << period;
+  }
+}
+
+TEST(SecondCaptureTest, FollowerDiscardsOnlyThePeriodOfItsPredecessor) {
+  for (const bool is_fenced : {false, true}) {
+    AdmissionDriver driver;
+    driver.write_file("/a/0.pcap", make_keys(0, is_fenced ? 4000 : 3000));
+    InputDescription description = driver.describe_file("/a/0.pcap");
+    description.followed_point_id = 1;
+    driver.collect_input(description, make_keys(0, is_fenced ? 4000 : 3000),
+                         OverlapPolicy::kDefault, {.last_offset = is_fenced ? 3000 : UINT64_MAX});
+    // The successor of a running follower can have a longer path.
+    const Keys keys = make_skewed_keys(1000, 20'000, is_fenced ? 1 : 2, is_fenced ? 500'000 : 1);
+    driver.write_file("/b/0.pcap", keys);
+    description = driver.describe_file("/b/0.pcap");
+    description.followed_point_id = 2;
+
+    const auto result = driver.collect_input(description, keys);
+
+    EXPECT_EQ(result.discarded_count, is_fenced ? 4500U : 2000U);
+    EXPECT_EQ(count_sent_records(result), keys.size() - result.discarded_count);
+  }
+}
+
+TEST(SecondCaptureTest, FileHasAMarginBeforeThePeriodOfAnInterface) {
+  InputLedger ledger(AdmissionDriver::kCursorKey);
+  Admission interface(
+      ledger,
+      {.is_live = true, .has_receive_times = true, .stream_id = 1, .clock_offset = ClockOffset{}});
+  interface.add_headers(std::vector<PacketHeader>(10), {kEpoch + 101, kEpoch + 1000});
+  ASSERT_EQ(interface.get_decision().action, Action::kSend);
+  interface.advance_entry(10);
+  AdmissionDriver driver;
+  driver.commit_updates(ledger);
+  driver.write_file("/a/0.pcap", make_keys(0, 20));
+
+  EXPECT_EQ(count_sent_records(driver.collect_file("/a/0.pcap", OverlapPolicy::kSkip)), 10U);
+}
+
+TEST(SecondCaptureTest, OffsetsToTwoLeadersDoNotShiftOneClock) {
+  AdmissionDriver driver;
+  InputDescription description{.is_live = true, .stream_id = 1, .clock_offset = {{0, 5000, 7}}};
+  driver.collect_input(description, make_keys(0, 1000));
+  description.stream_id = 2;
+  description.clock_offset = {100'000, 5000, 7};
+
+  EXPECT_EQ(count_sent_records(driver.collect_input(description, make_keys(1000, 3000))), 2000U);
 }
 
 }  // namespace

@@ -1,0 +1,8 @@
+# A follower refused the future packets of a running capture whose file was over 60 s old
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** All 15,000 later packets were missing.
+- **Cause:** The age of the first packet decided whether ambiguous packets are discarded or end the file.
+- **Fix:** They are discarded if they are in the period of a live input or of another follower, or if the newest file has grown since its refusal.
+- **Tests:** `test_refused_file_is_continued_once_it_grows`, `FollowerDiscardsOnlyThePeriodOfItsPredecessor`.
+- **Cost:** A file that is refused and then continued states two unknown losses.

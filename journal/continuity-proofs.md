@@ -1,0 +1,40 @@
+# What proves that a collector has missed nothing, and repeats nothing
+
+## Problem
+
+Testers of 0.4.0 showed 20 miscounts of files, pipes and handovers. Each came from a default that took weak evidence for a proof: a name, an equal first
+packet, an unequal timestamp, a file's age, or another host's clock. `bugs/` has each of them.
+
+## Decisions
+
+| Question | Evidence until 0.4.0 | Evidence now | Where, without I/O |
+|---|---|---|---|
+| Was a pipe's writer blocked? | The queue waited for memory | The pipe was half full while the reader was late | `PipeMonitor` |
+| Did a pipe have more? | Its first packet was under 60 s old | That, or it was stopped before its end | `ends_with_interrupted_pipe()` |
+| Is a failed or unread file a copy? | Its name or first packet | Its size, its original, or a compressor's sequence of events | `is_failed_copy()`, `resolve_unread_copy()` |
+| Is a packet new? | No key is equal | No key is equal within the skew of two sockets | `look_up_key()`, `get_verdict()` |
+| Is a followed capture running? | Its first packet was under 60 s old | It has grown since its refusal | `take_step()` |
+| Which collector is older? | Two leaders' clocks | One clock, or else the order of sessions | `has_started_earlier()` |
+| Is a `.hdr` file an evicted input? | Its modification time | The digests of evicted inputs | `classify_hdr_input()` |
+
+The tracker still decides in several functions. Merging them did not fit in the time, with 600 system tests that pin their results.
+
+## Options that failed or were rejected
+
+| Option | Result |
+|---|---|
+| Every unread compressed file is a gap | Tried. `gzip F; mv F.gz ARCHIVE` takes less than one listing on a quiet link, and stated each pause of 100 s. A compressor's sequence of events is now exempt. Three other hooks state the gap, because an upload of later packets gives the same events. |
+| Every modification without a close is an open writer | Tried. `truncate()` gives one such event, so emptying a collected file was a false loss. One event alone now gives only a gap. |
+| Any earlier key within 1 ms makes a record ambiguous | Tried. `--overlap skip` then omitted new packets of floods in 3 tests. Only an earlier key that no record equals can explain a skewed one. |
+| A tolerance of 1 ms outside comparisons | Rejected by calculation: at 1M packets/s, 2,000 keys of 32 bits collide 8 times in 2^24 packets, and refuse a second tap. 32 µs collide 0.26 times. |
+| Any common period is ambiguous | Rejected: a second tap with disjoint packets is documented to work. |
+| The tolerance at both ends of a file | Rejected: the packets of one IPv6 flow have equal hashes, so busy rotations would be refused. The last and first 1 ms count only for an input that began within the period. |
+| All followed files discard instead of refusing | Rejected: an entry includes its discarded packets, so `--overlap append` could not add them later. |
+| Lengths and ports in the key of a `.hdrx` record | Rejected: 0.4.0 would not recognize such entries, `--detail` would change keys, and spools lack high ports. A second digest only excludes candidates. |
+| The gap in a pipe's timestamps as the length of a pause | Not built: the drops follow the pause by the capture program's buffers. The pause is an upper bound: 5.9 s for 4.8 s of missing packets. |
+| Reading a capture after the hole of `copytruncate` | Not built: it needs a search for a record boundary, and a file header from another run. |
+
+## Checks
+
+The simulation found one defect of this change in 24,000 seeds (13214): a compressor's output that was read while unfinished, and then deleted, was a false loss.
+It now also removes files under their writer, in about 200 of 8,000 seeds. It has no truncated records, pipes that fill, or clock offsets, so unit and system tests cover those.

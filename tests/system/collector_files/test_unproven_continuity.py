@@ -1,0 +1,151 @@
+"""Followed files that are truncated, removed under their writer, damaged, renamed or mapped."""
+
+import lzma
+import mmap
+import os
+import shutil
+import struct
+import subprocess
+
+import pytest
+from harness.collection import open_collector, run_collect
+from harness.processes import TIMEOUT_SECONDS, wait_until
+from system.collector_files.test_repeated_inputs import make_hdr_records
+from system.collector_files.test_replaced_files import wait_for_listing
+from system.collector_files.test_rotated_files import (  # noqa: F401
+    FILE_HEADER, cluster, directory, make_capture, make_records, wait_for_counts, wait_for_gap,
+    write_idle_file)
+
+
+def wait_for_losses(cluster, loss_count):  # noqa: F811
+    wait_until(lambda: cluster.api.get_status()["feeds"][0].get("unknown_losses", 0) >= loss_count)
+
+
+@pytest.mark.skipif(shutil.which("logrotate") is None, reason="needs logrotate")
+@pytest.mark.parametrize("name, mode", [("0.pcap", "wb"), ("0.pcap", "ab"), ("0.hdr", "wb")])
+def test_file_that_is_written_after_copytruncate_is_a_loss(
+        cluster, directory, tmp_path, name, mode):  # noqa: F811
+    is_hdr = name == "0.hdr"
+    header, make_content = (b"", make_hdr_records) if is_hdr else (FILE_HEADER, make_records)
+    (tmp_path / "archive").mkdir()
+    config_path = tmp_path / "logrotate.conf"
+    config_path.write_text(
+        f"{directory / name} {{\ncopytruncate\nrotate 5\nolddir {tmp_path / 'archive'}\n}}\n")
+    config_path.chmod(0o644)
+    with (open_collector(cluster, "--follow", directory),
+          open(directory / name, mode, buffering=0) as file):
+        file.write(header + make_content(0, 1000))
+        wait_for_counts(cluster, 1000, 0)
+        wait_for_listing(directory)
+        subprocess.run(["logrotate", "--force", "--state", tmp_path / "state", config_path],
+                       check=True, timeout=TIMEOUT_SECONDS)
+        wait_for_listing(directory)
+        file.write(make_content(1000, 1100))
+        wait_for_losses(cluster, 1)
+        wait_for_counts(cluster, 1000, 1)
+
+
+def test_file_that_is_compressed_under_its_writer_is_read_to_its_end(
+        cluster, directory):  # noqa: F811
+    with open_collector(cluster, "--follow", directory):
+        with open(directory / "0.pcap", "wb", buffering=0) as file:
+            file.write(make_capture(0))
+            wait_for_counts(cluster, 100, 0)
+            subprocess.run(["gzip", directory / "0.pcap"], check=True)
+            wait_for_listing(directory, 15)  # Exceeds the idle timeout.
+            file.write(make_records(100, 200))
+        (directory / "2.pcap").write_bytes(make_capture(2))
+        wait_for_gap(cluster, 300, 0)
+
+
+@pytest.mark.parametrize("is_completed", [False, True])
+def test_file_that_ends_within_a_record_precedes_a_gap(
+        cluster, directory, is_completed):  # noqa: F811
+    with open_collector(cluster, "--follow", directory):
+        write_idle_file(directory / "0.pcap", make_capture(0)[:len(FILE_HEADER) + 36 * 30 + 20])
+        wait_for_counts(cluster, 30, 0)
+        if is_completed:
+            write_idle_file(directory / "0.pcap", make_capture(0))
+        write_idle_file(directory / "1.pcap", make_capture(1))
+        wait_for_gap(cluster, *((200, 0) if is_completed else (130, 70)))
+
+
+def test_late_upload_that_ends_within_a_record_is_a_loss(cluster, directory):  # noqa: F811
+    with open_collector(cluster, "--follow", directory):
+        write_idle_file(directory / "1.pcap", make_capture(1))
+        wait_for_counts(cluster, 100, 0)
+        write_idle_file(directory / "0.pcap", make_capture(0)[:len(FILE_HEADER) + 36 * 30 + 20])
+        wait_for_counts(cluster, 130, 0)
+        (directory / "0.pcap").unlink()
+        wait_for_losses(cluster, 1)
+
+
+def test_damaged_longer_version_of_a_collected_capture_is_a_loss(cluster, directory):  # noqa: F811
+    content = bytearray(lzma.compress(FILE_HEADER + make_records(0, 20_000), preset=0))
+    content[len(content) * 9 // 10] ^= 1
+    with open_collector(cluster, "--follow", directory):
+        write_idle_file(directory / "0.pcap", make_capture(0))
+        wait_for_counts(cluster, 100, 0)
+        write_idle_file(directory / "0.pcap.xz", content)
+        (directory / "0.pcap").unlink()
+        write_idle_file(directory / "1.pcap", make_capture(200))
+        wait_for_counts(cluster, 200, 0)
+        (directory / "0.pcap.xz").unlink()  # Otherwise it counts as damaged after 20 s.
+        wait_for_losses(cluster, 1)
+
+
+def test_each_file_that_begins_with_zeros_is_one_loss(cluster, directory):  # noqa: F811
+    with open_collector(cluster, "--follow", directory):
+        for number in (0, 1):
+            write_idle_file(directory / f"{number}.pcap", bytes(4096) + make_capture(number))
+            wait_for_losses(cluster, number + 1)
+    write_idle_file(directory / "copy.pcap", (directory / "0.pcap").read_bytes())
+    write_idle_file(directory / "2.pcap", make_capture(2))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, 100, 2)
+
+
+@pytest.mark.parametrize("name, loss_count", [("0.hdr.part", 0), ("upload", 1)])
+def test_hdr_file_is_read_once_it_has_its_name(cluster, directory, name, loss_count):  # noqa: F811
+    with open_collector(cluster, "--follow", directory):
+        (directory / name).write_bytes(make_hdr_records(0, 1000))
+        wait_for_listing(directory, 5)
+        wait_for_losses(cluster, loss_count)
+        (directory / name).rename(directory / "0.hdr")
+        wait_for_counts(cluster, 1000, loss_count)
+
+
+def test_writes_to_a_dirty_mapped_page_are_read(cluster, directory):  # noqa: F811
+    with open_collector(cluster, "--follow", directory), open(directory / "0.pcap", "w+b") as file:
+        os.truncate(file.fileno(), 1 << 16)
+        with mmap.mmap(file.fileno(), 0) as memory:
+            memory.write(FILE_HEADER)
+            wait_for_listing(directory, 3)
+            memory.write(make_records(0, 40))
+            wait_for_counts(cluster, 40, 0)
+
+
+def test_refused_file_is_continued_once_it_grows(cluster, directory, tmp_path):  # noqa: F811
+    (tmp_path / "0.pcap").write_bytes(make_capture(0))
+    run_collect(cluster, tmp_path / "0.pcap")
+    filtered_records = b"".join(make_records(index, index + 1) for index in range(50, 100, 2))
+    with (open_collector(cluster, "--follow", directory),
+          open(directory / "1.pcap", "wb", buffering=0) as file):
+        file.write(FILE_HEADER + filtered_records + make_records(20_000, 20_100))
+        wait_for_losses(cluster, 1)
+        file.write(make_records(20_100, 20_200))
+        wait_until(lambda: cluster.api.get_status()["feeds"][0]["valid_packets"] == 300)
+
+
+@pytest.mark.parametrize("options", [[], ["--detail=packets"]])
+def test_hdrx_files_that_differ_only_in_their_ports_count_once(
+        cluster, directory, options):  # noqa: F811
+    for number, count in enumerate((1000, 1000, 900, 1100)):
+        content = b"".join(
+            struct.pack("<IIBBBBHHI", 1, 2, 0, 1, 0, 17, 40_000 + 2000 * number + index, 4789, 100)
+            for index in range(count))
+        for _ in range(2):
+            write_idle_file(directory / "current.hdrx", content)
+            run_collect(cluster, *options, directory / "current.hdrx")
+
+    wait_for_counts(cluster, 4000, 0)
