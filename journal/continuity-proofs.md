@@ -14,6 +14,7 @@ packet, an unequal timestamp, a file's age, or another host's clock. `bugs/` has
 | Is a failed or unread file a copy? | Its name or first packet | Its size, its original, or a compressor's sequence of events | `is_failed_copy()`, `resolve_unread_copy()` |
 | Is a packet new? | No key is equal | No key is equal within the skew of two sockets | `look_up_key()`, `get_verdict()` |
 | Is a followed capture running? | Its first packet was under 60 s old | It has grown since its refusal | `take_step()` |
+| Is the successor of a stopped pipe a restart? | It has the same host | It lacks that pipe's last packets | `RepeatedTail` |
 | Which collector is older? | Two leaders' clocks | One clock, or else the order of sessions | `has_started_earlier()` |
 | Is a `.hdr` file an evicted input? | Its modification time | The digests of evicted inputs | `classify_hdr_input()` |
 
@@ -25,7 +26,7 @@ The tracker still decides in several functions. Merging them did not fit in the 
 |---|---|
 | Every unread compressed file is a gap | Tried. `gzip F; mv F.gz ARCHIVE` takes less than one listing on a quiet link, and stated each pause of 100 s. A compressor's sequence of events is now exempt. Three other hooks state the gap, because an upload of later packets gives the same events. |
 | Every modification without a close is an open writer | Tried. `truncate()` gives one such event, so emptying a collected file was a false loss. One event alone now gives only a gap. |
-| Any earlier key within 1 ms makes a record ambiguous | Tried. `--overlap skip` then omitted new packets of floods in 3 tests. Only an earlier key that no record equals can explain a skewed one. |
+| Any earlier key within 1 ms makes a record ambiguous | Tried. `--overlap skip` then omitted new packets of floods in 4 tests. Only an earlier key that no record equals can explain a skewed one, and only if both sides have such keys. |
 | A tolerance of 1 ms outside comparisons | Rejected by calculation: at 1M packets/s, 2,000 keys of 32 bits collide 8 times in 2^24 packets, and refuse a second tap. 32 µs collide 0.26 times. |
 | Any common period is ambiguous | Rejected: a second tap with disjoint packets is documented to work. |
 | The tolerance at both ends of a file | Rejected: the packets of one IPv6 flow have equal hashes, so busy rotations would be refused. The last and first 1 ms count only for an input that began within the period. |

@@ -11,6 +11,7 @@
 #include "collector/admission/file_relations.h"
 #include "collector/admission/key_comparison.h"
 #include "collector/admission/key_queue.h"
+#include "collector/admission/repeated_tail.h"
 
 namespace trafmat {
 namespace {
@@ -20,6 +21,11 @@ using Cause = Ambiguity::Cause;
 
 // The keys of a longer prefix are not kept while it is matched against an entry.
 constexpr std::size_t kMaxHeldPrefixCount = std::size_t{1} << 16;
+
+// A RepeatedTail is awaited for this many idle reads of 100 ms, which exceed kMaxPathDelay, and for
+// as many records as a stream can hold undecided.
+constexpr int kMaxTailIdleCount = 8;
+constexpr std::size_t kMaxTailSearchCount = std::size_t{1} << 20;
 
 // Bounds the memory of a comparison whose decisions alternate.
 constexpr std::size_t kMaxRunCount = 1024;
@@ -100,6 +106,7 @@ class Admission::Implementation {
 
   void end_input(bool is_final) {
     is_idle_ = true;
+    idle_count_ += tail_ ? 1 : 0;
     is_final_ |= is_final;
   }
 
@@ -199,16 +206,23 @@ class Admission::Implementation {
       return Action::kSend;
     }
     // A pipe that has ended within an entry is a copy, however recent its packets are.
-    return (description_.is_live || is_handover(verdict.ambiguity->entry)) && shorter_ids_.empty()
+    return (description_.is_live || continues_capture(*verdict.ambiguity)) && shorter_ids_.empty()
                ? Action::kDiscard
                : Action::kAmbiguous;
   }
 
-  // Whether a follower has taken the feed over from the live input or other follower of `entry`.
-  [[nodiscard]] bool is_handover(const LedgerEntry* entry) const {
-    return description_.followed_point_id != 0 && entry != nullptr &&
-           entry->observation_point.id != 0 &&
-           entry->observation_point.id != description_.followed_point_id;
+  // Whether a followed file continues the input that makes some of its records ambiguous, so that
+  // the others must not wait for an operator: after a handover, or as the next file of a rotation.
+  [[nodiscard]] bool continues_capture(const Ambiguity& ambiguity) const {
+    if (description_.followed_point_id == 0 || ambiguity.entry == nullptr) {
+      return false;
+    }
+    const std::uint64_t point_id = ambiguity.entry->observation_point.id;
+    const CaptureRange period = ambiguity.entry->get_period();
+    return (point_id != 0 && point_id != description_.followed_point_id) ||
+           (ambiguity.cause == Cause::kUnavailableKeys && !period.is_empty() &&
+            first_time_ > period.begin &&
+            first_time_ >= period.end - std::min(period.end, kMaxTimestampSkew));
   }
 
   void add_run(const Verdict& verdict, std::uint64_t record_count) {
@@ -265,12 +279,31 @@ class Admission::Implementation {
       decide_headers(keys);
       return std::nullopt;
     }
-    if (offset_ == 0) {
+    if (offset_ == 0 && !first_time_) {
+      first_time_ = keys.front().time;
       inputs_.set_first_key(keys.front());
+      tail_ = RepeatedTail::find_stopped_pipe(ledger_, description_, keys.front());
+    }
+    if (tail_) {
+      return decide_repeated_tail(keys);
     }
     return comparison_ ? continue_comparison()
                        : decide_keys(keys.first(
                              std::min<std::uint64_t>(keys.size(), exclusive_begin_ - offset_)));
+  }
+
+  std::optional<Action> decide_repeated_tail(std::span<const RecordKey> keys) {
+    const std::optional<std::size_t> count = tail_->count_repeated_keys(
+        keys, is_final_ || idle_count_ >= kMaxTailIdleCount || keys.size() >= kMaxTailSearchCount);
+    if (!count) {
+      return Action::kNeedsRecords;
+    }
+    if (*count > 0) {
+      const CaptureRange period{keys.front().time, keys[*count - 1].time};
+      add_run({.ambiguity = Ambiguity{Cause::kSimilarKeys, &tail_->get_entry(), period}}, *count);
+    }
+    tail_.reset();
+    return std::nullopt;
   }
 
   // Decides the leading keys that need neither a match nor a comparison, or else begins one.
@@ -581,6 +614,10 @@ class Admission::Implementation {
   bool needs_rewind_ = false;
   std::uint64_t exclusive_begin_ = UINT64_MAX;  // All records from this offset on are absent.
   EarlierInput* unread_input_ = nullptr;
+
+  std::optional<CaptureTime> first_time_;
+  std::optional<RepeatedTail> tail_;  // Until the first records are decided.
+  int idle_count_ = 0;                // While there is one.
 
   std::optional<ChainMatcher> matcher_;       // Begins at offset_.
   std::optional<ChainMatcher::Match> match_;  // Of the first run.

@@ -13,7 +13,7 @@ struct Ambiguity {
     kHorizon,
     kUnavailableKeys,
     kPartlyEqualKeys,
-    kSimilarKeys,        // They differ only by the skew between two capture sockets.
+    kSimilarKeys,        // They differ only by the skew between two capture sockets or paths.
     kUnnamedInterfaces,  // The keys are equal, but a second interface can have them too.
     kFewEqualKeys,
     kRotation,  // As kFewEqualKeys, in another file of the same directory.

@@ -193,8 +193,8 @@ EarlierInput* KeyComparison::evaluate_matches(const std::optional<FileIdentity>&
     verdict = cause ? Verdict{.ambiguity = Ambiguity{*cause, &entry, period.get_times()}}
                     : Verdict{.is_present = true};
     std::vector<RecordKey>& unshared_keys = unshared_keys_[input] = {};
-    // The buffers of unnamed interfaces explain unshared keys without any skew.
-    if (cause && cause != Cause::kRotation &&
+    // A filter, or the buffers of unnamed interfaces, explain unshared keys without any skew.
+    if (cause && cause != Cause::kRotation && period.own_keys.size() > period.shared_keys.size() &&
         !(period.ignores_interfaces && (has_lagging_records || entry.has_lagging_records))) {
       std::ranges::set_difference(period.earlier_keys, period.shared_keys,
                                   std::back_inserter(unshared_keys));

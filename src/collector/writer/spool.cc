@@ -11,6 +11,7 @@
 #include <charconv>
 #include <numeric>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <string>
 
@@ -23,6 +24,7 @@ constexpr std::uint32_t kSpoolVersion = 3;
 constexpr std::string_view kStateFileName = "state";
 constexpr std::string_view kFrameExtension = ".group";
 constexpr std::string_view kChunkExtension = ".records";
+constexpr std::string_view kLastFrameExtension = ".last";
 constexpr std::string_view kRunMarkerExtension = ".running";
 constexpr std::string_view kOpenStreamExtension = ".open";
 constexpr std::string_view kClosedStreamExtension = ".closed";
@@ -257,6 +259,14 @@ Status Spool::list_files() {
         recovered_.streams[id] |= is_closed;
       }
     }
+    if (path.extension() == kLastFrameExtension) {
+      const auto frame_path = std::filesystem::path(path).replace_extension(kFrameExtension);
+      if (const auto frame = parse_group_name(frame_path.filename().string());
+          frame && access(frame_path.c_str(), F_OK) != 0) {
+        recovered_.frames.push_back(*frame);
+      }
+      continue;
+    }
     std::optional<wire::GroupDescriptor> named = parse_group_name(name);
     if (!named) {
       continue;
@@ -352,11 +362,16 @@ UnixMicros Spool::read_write_time(const wire::GroupDescriptor& descriptor) const
 
 void Spool::remove_group(const wire::GroupDescriptor& descriptor) {
   const std::filesystem::path path = get_path(descriptor);
-  unlink(path.c_str());
-  const std::lock_guard lock(mutex_);
-  if (const auto node = file_bytes_.extract(path)) {
-    byte_count_ -= node.mapped();
+  {
+    const std::lock_guard lock(mutex_);
+    if (const auto node = file_bytes_.extract(path)) {
+      byte_count_ -= node.mapped();
+    }
   }
+  if (path.extension() == kFrameExtension) {
+    unlink(std::filesystem::path(path).replace_extension(kLastFrameExtension).c_str());
+  }
+  unlink(path.c_str());
 }
 
 std::uint64_t Spool::allocate_stream_id() {
@@ -370,8 +385,22 @@ Status Spool::mark_stream_open(std::uint64_t stream_id) {
   return sync_directory(config_.directory);
 }
 
+Status Spool::mark_last_frame() {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [path, byte_count] : file_bytes_ | std::views::reverse) {
+    if (path.extension() == kFrameExtension &&
+        parse_number(path.filename().string()) == get_run()) {
+      TRAFMAT_TRY(open_file(std::filesystem::path(path).replace_extension(kLastFrameExtension),
+                            O_WRONLY | O_CREAT));
+      break;
+    }
+  }
+  return {};
+}
+
 Status Spool::mark_stream_closed(std::uint64_t stream_id) {
   TRAFMAT_TRY(lock_directory());
+  TRAFMAT_TRY(mark_last_frame());
   TRAFMAT_TRY(open_file(get_marker_path(stream_id, /*is_closed=*/true), O_WRONLY | O_CREAT));
   unlink(get_marker_path(stream_id, /*is_closed=*/false).c_str());
   return sync_directory(config_.directory);

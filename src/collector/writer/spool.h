@@ -49,6 +49,8 @@ struct SpoolContents {
 //   state                 A SpoolState
 //   RUN-INDEX.group       The size and the XXH3 checksum of a GroupDescriptor as two u64, the
 //                         descriptor, and one frame
+//   RUN-INDEX.last        Empty: that frame is the last of an ended stream. If its file is missing,
+//                         it counts as damaged, since no later frame shows the gap
 //   STREAM-INDEX.records  The same, with an encrypted RecordChunk in place of the frame
 //   STREAM.open           Empty: the stream was begun
 //   STREAM.closed         Empty: the stream has ended, with all its packets in frames
@@ -100,6 +102,7 @@ class Spool {
   Status lock_directory();
   Status list_files();
   Status begin_run();
+  Status mark_last_frame();
   [[nodiscard]] std::filesystem::path get_marker_path(std::uint64_t stream_id,
                                                       bool is_closed) const;
   [[nodiscard]] std::filesystem::path get_path(const wire::GroupDescriptor& descriptor) const;

@@ -676,6 +676,50 @@ TEST(SecondCaptureTest, FileHasAMarginBeforeThePeriodOfAnInterface) {
   EXPECT_EQ(count_sent_records(driver.collect_file("/a/0.pcap", OverlapPolicy::kSkip)), 10U);
 }
 
+TEST(SecondCaptureTest, SuccessorOfAStoppedPipeDiscardsOnlyWhatItRepeats) {
+  for (const CaptureTime delay : {0, 100'100, 500'000}) {
+    InputLedger ledger(AdmissionDriver::kCursorKey);
+    InputDescription description{.is_live = true,
+                                 .stream_id = 1,
+                                 .clock_offset = {{0, 0, 7}},
+                                 .origin = StreamOrigin{{5, 1}, 1}};
+    Admission stopped(ledger, description);
+    stopped.add_keys(make_keys(0, 10'000));
+    stopped.advance_entry(stopped.get_decision().record_count, {.is_interrupted = true});
+    stopped.close_entry();
+    AdmissionDriver driver;
+    driver.commit_updates(ledger);
+    description.stream_id = 2;
+    description.origin = StreamOrigin{{5, 2}, 2};
+    // It starts 100 ms after the stop.
+    const std::size_t begin = 11'000 - (delay / 100);
+
+    const auto result =
+        driver.collect_input(description, make_skewed_keys(begin, 30'000, 1, delay));
+
+    EXPECT_EQ(count_sent_records(result), 30'000 - std::max<std::size_t>(begin, 10'000));
+  }
+}
+
+TEST(SecondCaptureTest, FollowerSendsTheRestOfAFileThatAdjoinsAnUnclosedDeletedOne) {
+  AdmissionDriver driver;
+  const auto follow_file = [&](const std::string& path, const Keys& keys, std::uint64_t end) {
+    driver.write_file(path, keys);
+    InputDescription description = driver.describe_file(path);
+    description.followed_point_id = 1;
+    return driver.collect_input(description, keys, OverlapPolicy::kDefault, {.last_offset = end});
+  };
+  follow_file("/a/0.pcap", make_keys(0, 101), 100);
+  driver.delete_file("/a/0.pcap");
+
+  const auto result = follow_file(
+      "/a/1.pcap", Keys{make_key(9900, 1000), make_key(9900, 1001)} + make_keys(100, 200),
+      UINT64_MAX);
+
+  EXPECT_EQ(result.discarded_count, 2U);
+  EXPECT_EQ(count_sent_records(result), 100U);
+}
+
 TEST(SecondCaptureTest, OffsetsToTwoLeadersDoNotShiftOneClock) {
   AdmissionDriver driver;
   InputDescription description{.is_live = true, .stream_id = 1, .clock_offset = {{0, 5000, 7}}};
