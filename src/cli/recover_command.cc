@@ -176,33 +176,39 @@ Task<Status> check_leader_runs(EtcdClient& etcd, TlsContext tls, LogId log) {
                        format_log_id(log), cause);
 }
 
-// Returns whether the takeover of `log` was forced.
-Task<Result<bool>> force_log(EtcdClient& etcd, TlsContext tls, LogId log) {
+// Returns what happened to `log`.
+Task<Result<std::string>> force_log(EtcdClient& etcd, TlsContext tls, LogId log) {
   TRAFMAT_CO_ASSIGN(const bool was_forced,
                     co_await force_takeover(etcd, log, kTakeoverStartTimeout));
-  if (!was_forced) {
-    TRAFMAT_CO_TRY(co_await check_leader_runs(etcd, std::move(tls), log));
+  if (was_forced) {
+    co_return "has resumed from the longest copy that answered";
   }
-  co_return was_forced;
+  TRAFMAT_CO_TRY(co_await check_leader_runs(etcd, std::move(tls), log));
+  TRAFMAT_CO_ASSIGN(const auto record, co_await read_cluster_record(etcd));
+  if (record && record->placement.feature_version >= kSegmentLossFeatureVersion) {
+    TRAFMAT_CO_ASSIGN(const bool is_accepted, co_await accept_log_losses(etcd, log));
+    if (is_accepted) {
+      co_return "is not waiting for lost disks; the loss of its unreadable data is accepted";
+    }
+  }
+  co_return "is not waiting for lost disks, and is unchanged";
 }
 
 Task<Status> force_logs(EtcdClient& etcd, TlsContext tls, std::vector<std::string> names) {
   TRAFMAT_CO_TRY(co_await wait_for_write_quorum(etcd, kTakeoverStartTimeout));
   TRAFMAT_CO_ASSIGN(const std::vector<LogId> logs, co_await resolve_logs(etcd, std::move(names)));
-  std::vector<Task<Result<bool>>> takeovers;
+  std::vector<Task<Result<std::string>>> takeovers;
   takeovers.reserve(logs.size());
   for (const LogId log : logs) {
     takeovers.push_back(force_log(etcd, tls, log));
   }
-  const std::vector<Result<bool>> results = co_await gather_results(std::move(takeovers));
+  const std::vector<Result<std::string>> results = co_await gather_results(std::move(takeovers));
   Status status;
   for (std::size_t index = 0; index < logs.size(); ++index) {
     if (!results[index]) {
       status = results[index].error();
     } else {
-      fmt::print("Log {} {}.\n", format_log_id(logs[index]),
-                 *results[index] ? "has resumed from the longest copy that answered"
-                                 : "is not waiting for lost disks, and is unchanged");
+      fmt::print("Log {} {}.\n", format_log_id(logs[index]), *results[index]);
     }
   }
   if (!status && status.error().code == ErrorCode::kTimeout) {

@@ -45,6 +45,41 @@ void print_skip_reasons(const json::array& feeds) {
   }
 }
 
+// Lists the logs that have a problem or unreadable data, and the windows whose loss is accepted.
+void print_damaged_logs(const json::object& status) {
+  Table table = {{"log", "unavailable_segments", "lost_ranges", "problem"}};
+  const auto add_row = [&](const std::string& name, const json::value& log) {
+    const json::object& fields = log.as_object();
+    const json::value* count = fields.if_contains("unavailable_segments");
+    std::string ranges;
+    if (const json::value* lost = fields.if_contains("lost_ranges")) {
+      for (const json::value& range : lost->as_array()) {
+        ranges +=
+            fmt::format("{}{}-{}", ranges.empty() ? "" : " ", format_cell(range.at("valid_begin")),
+                        format_cell(range.at("valid_end")));
+      }
+    }
+    if ((count != nullptr && *count != 0) || !log.at("problem").is_null()) {
+      table.push_back({name, count != nullptr ? format_cell(*count) : "", ranges,
+                       format_cell(log.at("problem"))});
+    }
+  };
+  for (const json::value& feed : status.at("feeds").as_array()) {
+    if (feed.as_object().contains("unavailable_segments")) {
+      add_row(format_cell(feed.at("feed")), feed);
+    }
+  }
+  for (const char* name : {"publisher", "rollups", "labels"}) {
+    if (const json::value* log = status.if_contains(name)) {
+      add_row(name, *log);
+    }
+  }
+  if (table.size() > 1) {
+    fmt::print("\n");
+    print_table(table, OutputFormat::kTable);
+  }
+}
+
 void print_fault_tolerance(const json::object& tolerance) {
   fmt::print("When healthy, it survives the loss of {} of its nodes at once{}\n",
              format_cell(tolerance.at("nodes")),
@@ -69,6 +104,14 @@ void print_status_tables(json::object status) {
                format_cell(status.at("feature_version")),
                format_cell(status.at("max_feature_version")));
   }
+  for (const json::value& node : status["nodes"].as_array()) {
+    for (const char* field : {"audit_copies_pending", "disk_repair_pending"}) {
+      if (const json::value* value = node.as_object().if_contains(field);
+          value != nullptr && *value == true) {
+        fmt::print("Node {} has {}\n", format_cell(node.at("id")), field);
+      }
+    }
+  }
   // Nodes of release 0.1.0 report neither field.
   if (const json::array* warnings = status["warnings"].if_array()) {
     for (const json::value& warning : *warnings) {
@@ -84,6 +127,7 @@ void print_status_tables(json::object status) {
                  "skipped_packets", "lost_packets", "unknown_losses", "unobserved_seconds",
                  "sampling_rate", "lag_seconds", "last_acknowledged", "problem"});
   print_skip_reasons(status["feeds"].as_array());
+  print_damaged_logs(status);
 }
 
 struct StatusCommand {

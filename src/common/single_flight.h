@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/future.h"
+#include "common/rollback_count.h"
 
 namespace trafmat {
 
@@ -44,13 +45,15 @@ class SingleFlight {
   struct Call {
     WorkContextPtr context;
     Future<Value> result;
+    CacheStamp stamp;
   };
   using Entry = std::pair<const Key, Call>;
 
-  // Returns null unless `key` has a task that is not cancelled.
+  // Returns null unless `key` has a task that is not cancelled, and began after the last rollback.
   const Call* join_call(const Key& key) {
     for (auto [entry, end] = calls_.equal_range(key); entry != end; ++entry) {
-      if (entry->second.context->add_waiter(get_work_context())) {
+      if (entry->second.stamp.is_current() &&
+          entry->second.context->add_waiter(get_work_context())) {
         return &entry->second;
       }
     }

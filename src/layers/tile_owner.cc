@@ -254,6 +254,9 @@ Task<> TileOwner::add_part(const wire::TileFragment& notice, bool is_for_holder)
   const FeedId feed = notice.feed();
   Result<PartLayers> part = co_await parts_.take_committed_part(
       {feed, notice.range().begin(), notice.part().attempt(), notice.part().index()});
+  if (notice.generation() < store_.get_generation(feed)) {
+    co_return;  // A rollback has overtaken it.
+  }
   if (!part.ok()) {
     spdlog::debug("feed={} has a committed part that is unreadable: {}", feed,
                   part.error().message);
@@ -309,7 +312,7 @@ Task<> TileOwner::store_owned_windows() {
     AssembledWindow& window = output.windows[index];
     received_links_.Increment(static_cast<double>(sums[index]->get_link_count()));
     if (SharedBytes& encoded_layer = window.terms.front().fragment.encoded_layer;
-        is_single_fragment(window) && !encoded_layer.empty() &&
+        is_single_fragment(window) && !encoded_layer.empty() && window.key.stamp.is_current() &&
         is_subset(window.key.tiles, store_.get_owned_tiles())) {
       deliveries_.insert_window(window.key, std::move(encoded_layer),
                                 has_high_cardinality(window.key, *sums[index]));
@@ -362,6 +365,18 @@ void TileOwner::apply_generation(FeedId feed, std::uint64_t generation) {
   part_rows_.erase_feed(feed);
   early_windows_.erase(feed);
   announced_packet_count_ -= std::exchange(delivered_ends_[feed], 0);
+}
+
+void TileOwner::erase_all_layers() {
+  const PlacementPtr placement = cluster_.get_placement();
+  for (const FeedInfo& feed : placement->feeds) {
+    store_.erase_layers_before(feed.id, UINT64_MAX);
+    for (LayerStore* cache : caches_) {
+      cache->erase_layers_before(feed.id, UINT64_MAX);
+    }
+    deliveries_.erase_windows_before(feed.id, UINT64_MAX);
+  }
+  asio::post(executor_, [this] { request_rebuild(); });
 }
 
 void TileOwner::record_delivery(FeedId feed, OffsetRange range) {

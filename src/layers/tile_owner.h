@@ -76,6 +76,7 @@ class TileOwner {
   // Whether the last whole window of `key` is still on its way from the leader.
   [[nodiscard]] bool is_delivery_pending(const LayerKey& key);
 
+  void erase_all_layers();  // Thread-safe.
   void request_rebuild();
   Task<> rebuild_required_windows();
 
@@ -117,6 +118,8 @@ class TileOwner {
   prometheus::Counter& deferred_hedges_;
   prometheus::Counter& reloaded_windows_;
   prometheus::Counter& rebuilds_;
+  const std::shared_ptr<void> rollback_subscription_ =
+      subscribe_to_rollbacks([this] { erase_all_layers(); });
 };
 
 }  // namespace trafmat

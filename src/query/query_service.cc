@@ -143,6 +143,7 @@ class QueryService::State {
     TRAFMAT_CO_ASSIGN(answer.cut, co_await time_ranges.resolve_range(std::move(selector)));
     if (range_jobs != nullptr && range_jobs->needs_job(answer.cut)) {
       TRAFMAT_CO_TRY(validate_query_options(options));
+      TRAFMAT_CO_TRY(co_await check_accepted_losses(logs, answer.cut.get_cut()));
       TRAFMAT_CO_ASSIGN(
           Summary summary,
           co_await range_jobs->run_job(answer.cut, progress,
@@ -281,6 +282,8 @@ Task<Result<ResolvedCut>> QueryService::resolve_cut(Parameters parameters,
   const auto resolve_selector = [this](const auto& value) { return state_->resolve_cut(value); };
   TRAFMAT_CO_ASSIGN(ResolvedCut cut,
                     co_await run_on(state_->executor, std::visit(resolve_selector, selector)));
+  // The callers read the packets, so a stored summary cannot answer them.
+  TRAFMAT_CO_TRY(co_await check_accepted_losses(state_->logs, cut.get_cut()));
   if (!allows_mixed_rates) {
     TRAFMAT_CO_TRY(check_common_sampling_rate(cut.windows));
   }

@@ -69,6 +69,7 @@ struct Channel::IncomingEnvelope {
 
   Envelope finish_envelope() && {
     Envelope envelope{header.call_id, header.method_id, {}, work, (header.flags & kIsUpdate) != 0};
+    envelope.rollback_count = header.rollback_count;
     if (!admission.ok()) {
       envelope.payload = admission.error();
       envelope.is_refused = true;

@@ -173,6 +173,7 @@ Task<Error> ClientConnection::receive_responses(std::shared_ptr<Channel> channel
       co_return make_error(ErrorCode::kUnavailable, "connection to {}: {}", address_,
                            envelope.error().message);
     }
+    merge_rollback_count(envelope->rollback_count);
     complete_call(envelope->call_id, CallOutcome::kResponse, std::move(envelope->payload));
   }
 }

@@ -6,6 +6,7 @@
 
 #include "common/fair_semaphore.h"
 #include "common/memory_budget.h"
+#include "common/rollback_count.h"
 #include "common/work_context.h"
 #include "rpc/method.h"
 
@@ -31,7 +32,8 @@ struct Envelope {
   // Of a received request. If it was refused, its body was discarded and `payload` is the reason.
   bool is_refused = false;
   FairSemaphore::Permit permit;
-  MemoryReservation reservation;  // Of a large request without a permit.
+  MemoryReservation reservation;     // Of a large request without a permit.
+  RollbackCount rollback_count = 0;  // Of a received envelope.
 };
 
 }  // namespace trafmat

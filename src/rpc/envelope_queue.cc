@@ -6,6 +6,7 @@ namespace trafmat {
 
 void EnvelopeQueue::push_envelope(Envelope envelope, SendLane lane) {
   Entry entry{lane, {.call_id = envelope.call_id, .method_id = envelope.method_id}, envelope.work};
+  entry.header.rollback_count = get_rollback_count();
   entry.header.flags = (envelope.work ? kHasWork : 0) | (envelope.is_update ? kIsUpdate : 0);
   if (envelope.payload.ok()) {
     entry.parts = std::move(envelope.payload->attachments);

@@ -283,6 +283,9 @@ struct RpcServer::State {
                          std::make_shared<const Caller>(client.caller)});
     while (request.ok() && (request->payload.ok() || request->is_refused) &&
            is_still_authorized(client, config)) {
+      if (client.caller.is_node) {
+        merge_rollback_count(request->rollback_count);
+      }
       if (request->is_refused) {
         channel->send_envelope({request->call_id, 0, request->payload.error()});
       } else if (!request->is_update) {

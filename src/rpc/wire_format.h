@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "common/rollback_count.h"
 #include "common/work_context.h"
 #include "rpc/feature_version.h"
 #include "rpc/method.h"
@@ -41,7 +42,7 @@ struct EnvelopeHeader {
   std::uint32_t method_id = 0;  // 0 in a response.
   std::uint8_t error_code = 0;  // If not 0, an ErrorCode, and the message is the error's text.
   std::uint8_t flags = 0;
-  std::uint16_t reserved = 0;
+  RollbackCount rollback_count = 0;  // The sender's. Release 0.4.0 sends 0, and ignores it.
   std::uint32_t message_bytes = 0;
   std::uint32_t attachment_count = 0;
 };

@@ -95,6 +95,21 @@ TEST_F(PartAuditorTest, RepairThatAlwaysFailsStarvesNoOtherGroup) {
   EXPECT_TRUE(has_repaired_second_frame_);
 }
 
+TEST_F(PartAuditorTest, PartsOfOneOfThreeZonesAreRepairedOnlyOnceItIsDrained) {
+  fails_first_frame_repairs_ = false;
+  for (NodeInfo& node : placement_->nodes) {
+    node.zone = std::string(1, "aabbc"[node.id]);
+  }
+  const LogConfig config;
+  RateLimiter limiter(config.repair_bytes_per_second);
+  PartAuditor auditor(0, 1, config, std::make_shared<const Placement>(*placement_), *this, limiter);
+
+  placement_->nodes[4].is_up = false;
+  EXPECT_EQ(audit_placement(auditor).repaired_bytes, 0);
+  placement_->nodes[4].is_draining = true;
+  EXPECT_GT(audit_placement(auditor).repaired_bytes, 0);
+}
+
 TEST_F(PartAuditorTest, LossIsAcceptedOnlyBelowTheTruncationAndOnceEveryNodeHasAnswered) {
   for (NodeId node = 0; node < 3; ++node) {
     parts_[node].erase(parts_[node].begin());

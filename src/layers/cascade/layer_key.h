@@ -7,6 +7,7 @@
 
 #include "common/bytes.h"
 #include "common/cut.h"
+#include "common/rollback_count.h"
 #include "common/tile_set.h"
 #include "layers/tile_config.h"
 #include "matrix/packed_links.h"
@@ -18,8 +19,12 @@ struct LayerKey {
   FeedId feed = 0;
   OffsetRange range;
   TileSet tiles;
+  CacheStamp
+      stamp;  // Create the key before reading the inputs of its layer, or copy an earlier stamp.
 
-  bool operator==(const LayerKey&) const = default;
+  bool operator==(const LayerKey& other) const {
+    return feed == other.feed && range == other.range && tiles == other.tiles;
+  }
 };
 
 // Hashes a LayerKey or a FeedRange. Few keys of one range are in use at once, so it omits the

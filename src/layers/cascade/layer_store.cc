@@ -181,6 +181,9 @@ LayerPtr LayerStore::insert_layer(const LayerKey& key, LayerPtr layer) {
   LayerPtr replaced;
   {
     const std::lock_guard lock(mutex_);
+    if (!key.stamp.is_current()) {
+      return layer;
+    }
     Feed& feed = feeds_[key.feed];
     feed.valid_end = std::max(feed.valid_end, key.range.end);
     if (!feed.valid_ends) {

@@ -56,7 +56,7 @@ std::vector<PartScanner::Series> PartScanner::list_series(
                    max_packet_count;
       });
       if (series == all_series.end()) {
-        series = all_series.insert(series, Series{.key = {key.feed, range, part.tiles}});
+        series = all_series.insert(series, Series{.key = {key.feed, range, part.tiles, key.stamp}});
       }
       series->key.range.end = range.end;
       series->manifests.push_back(manifest);
@@ -86,7 +86,7 @@ Task<Status> PartScanner::scan_gap(LayerKey gap, Priority priority, std::vector<
     // These frames are few, and nearly always small.
     for (const FrameRun& run : input.runs) {
       reads.push_back(is_small_scan(gap.range)
-                          ? read_shared_run(gap.feed, run, gap.tiles, priority)
+                          ? read_shared_run(gap, run, priority)
                           : context_.workers.run(priority, [&] {
                               return sum_frames(run.frames, run.range, gap.tiles);
                             }));
@@ -99,9 +99,9 @@ Task<Status> PartScanner::scan_gap(LayerKey gap, Priority priority, std::vector<
   co_return Status{};
 }
 
-Task<Result<LayerPtr>> PartScanner::read_shared_run(FeedId feed, const FrameRun& run, TileSet tiles,
+Task<Result<LayerPtr>> PartScanner::read_shared_run(const LayerKey& gap, const FrameRun& run,
                                                     Priority priority) {
-  const LayerKey key{feed, run.range, get_all_tiles()};
+  const LayerKey key{gap.feed, run.range, get_all_tiles(), gap.stamp};
   const auto sum_run = [this, key, &run]() -> Result<LayerPtr> {
     if (LayerPtr cached = cache_.find_layer(key)) {
       return cached;
@@ -111,7 +111,7 @@ Task<Result<LayerPtr>> PartScanner::read_shared_run(FeedId feed, const FrameRun&
   };
   TRAFMAT_CO_ASSIGN(LayerPtr layer, co_await running_series_.run_task(
                                         key, context_.workers.run(priority, sum_run)));
-  co_return co_await sum_in_parallel(context_.workers, priority, {layer}, {.tiles = tiles});
+  co_return co_await sum_in_parallel(context_.workers, priority, {layer}, {.tiles = gap.tiles});
 }
 
 Task<Result<LayerPtr>> PartScanner::read_tiles(Series series, TileSet tiles, Priority priority) {

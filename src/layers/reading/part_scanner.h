@@ -39,7 +39,7 @@ class PartScanner {
                          std::vector<LayerPtr>& layers);
   Task<Status> scan_gap(LayerKey gap, Priority priority, std::vector<LayerPtr>& layers);
   // Decodes whole frames once for all who ask for a small range.
-  Task<Result<LayerPtr>> read_shared_run(FeedId feed, const FrameRun& run, TileSet tiles,
+  Task<Result<LayerPtr>> read_shared_run(const LayerKey& gap, const FrameRun& run,
                                          Priority priority);
   Task<Result<LayerPtr>> read_tiles(Series series, TileSet tiles, Priority priority);
   Task<Result<LayerPtr>> decode_series(const Series& series, Priority priority);

@@ -93,7 +93,7 @@ bool ScanClient::is_rebuild(const LayerKey& key, const TileSet& shared_tiles) co
 
 Task<Result<std::vector<NodeId>>> ScanClient::find_scanners(const LayerKey& key,
                                                             bool prefers_leader) {
-  const auto& [feed, range, tiles] = key;
+  const auto& [feed, range, tiles, stamp] = key;
   std::vector<NodeId> nodes;
   // A part of a split window is usually recent, so the leader has its frames in memory.
   if (range.size() >= get_window_size(kSplitLevel)) {

@@ -33,12 +33,14 @@ class AnswerCache {
     if (SharedBytes cached = answers_.find_value(key); !cached.empty()) {
       co_return cached;
     }
+    const CacheStamp stamp;
     const auto request = requests_.emplace(key, get_work_context());
     Result<SharedBytes> answer =
         co_await running_tasks_.run_task(key, run_and_extend(key, std::move(task)));
     requests_.erase(request);
     if (answer) {
-      answers_.insert_value(key, *answer, answer->size() + key.first.size() * sizeof(FeedRange));
+      answers_.insert_value(key, *answer, answer->size() + key.first.size() * sizeof(FeedRange),
+                            stamp);
     }
     co_return answer;
   }

@@ -212,6 +212,7 @@ Task<Result<PeerSummary>> DrillDownEvaluator::summarize_peers(const DrillDownQue
     co_return summary;
   }
 
+  const CacheStamp stamp;
   const PeersKey key(query.cut, query.prefix.address, query.prefix.length, axis, query.top_count);
   {
     const std::lock_guard lock(mutex_);
@@ -230,7 +231,8 @@ Task<Result<PeerSummary>> DrillDownEvaluator::summarize_peers(const DrillDownQue
   const std::lock_guard lock(mutex_);
   peers_.insert_value(key, std::make_shared<const PeerSummary>(summary),
                       (summary.top_peers.size() * sizeof(Ranking::value_type)) +
-                          (query.cut.size() * (sizeof(FeedRange) + sizeof(LinkTotals))));
+                          (query.cut.size() * (sizeof(FeedRange) + sizeof(LinkTotals))),
+                      stamp);
   co_return summary;
 }
 

@@ -66,7 +66,9 @@ Task<Status> FrontierClient::refresh_view(SelectorDemand demand) {
   }
   const TimePoint start_time = Clock::now();
   wire::ConfirmFrontierRequest request;
-  request.set_known_version(last_.view.frontier->version);
+  const CacheStamp stamp;
+  const FrontierPtr previous = get_last_view().frontier;
+  request.set_known_version(previous->version);
   request.set_now_levels(demand.now_levels);
   request.set_latest_levels(demand.latest_levels);
   request.set_open_levels(demand.open_levels);
@@ -76,9 +78,13 @@ Task<Status> FrontierClient::refresh_view(SelectorDemand demand) {
                     co_await cluster_.call(publisher, kConfirmFrontierMethod, request,
                                            {.timeout = kRequestTimeout}));
   const wire::ConfirmFrontierResponse& message = response.message;
-  const FrontierPtr previous = last_.view.frontier;
+  // The publisher's log may use the known version again.
+  if (!stamp.is_current()) {
+    co_return co_await refresh_view(demand);
+  }
+  stamp_ = stamp;
   last_.view = {
-      .frontier = message.has_frontier() ? from_wire(message.frontier()) : last_.view.frontier,
+      .frontier = message.has_frontier() ? from_wire(message.frontier()) : previous,
       .time = message.time(),
       .stale_sealed_feeds = {message.stale_sealed_feeds().begin(),
                              message.stale_sealed_feeds().end()},

@@ -32,8 +32,11 @@ class FrontierClient {
   // return without a change. All callers share one request.
   Task<> wait_for_publication(std::uint64_t version, TimePoint deadline);
 
-  // The last confirmed view, however old. Initially its frontier has no feeds.
-  [[nodiscard]] const FrontierView& get_last_view() const { return last_.view; }
+  // The last confirmed view, however old. Initially and after a rollback, its frontier has no
+  // feeds.
+  [[nodiscard]] const FrontierView& get_last_view() const {
+    return stamp_.is_current() ? last_.view : initial_view_;
+  }
   [[nodiscard]] const DatedView& get_last_dated_view() const { return last_; }
 
  private:
@@ -50,7 +53,9 @@ class FrontierClient {
   ClusterView& cluster_;
   PublisherLogReader& publisher_log_;
   Listener on_new_frontier_;
+  const FrontierView initial_view_ = DatedView().view;
   DatedView last_;
+  CacheStamp stamp_;  // Of last_.
   std::optional<Batch> next_batch_;
   std::optional<Future<Status>> publication_;
   bool is_sending_ = false;

@@ -203,9 +203,15 @@ Task<> Publisher::run_epoch(std::shared_ptr<LogWriter> writer) {
   spawn_task(bind_work_context(
                  executor_, WorkContext::create({.principal = get_analyst_principal("/deferred")})),
              evaluate_deferred_peaks(session, published));
+  std::size_t rollback_count = published->rollbacks.size();
   while (!session->has_ended()) {
     const std::uint64_t input_version = session->input_received.get_version();
     PublisherState& state = session->get_current_state();
+    // The nodes may have cached views and stored summaries that lack the new rollback.
+    if (const std::size_t count = state.get_published_frontier()->rollbacks.size();
+        std::exchange(rollback_count, count) != count) {
+      record_rollback();
+    }
     state.set_feeds(cluster_.get_placement()->feeds);
     start_actions(session, state.take_actions());
     session->actions_started.notify_all();

@@ -18,8 +18,11 @@ Task<Result<FrontierPtr>> PublisherLogReader::read_frontier(std::uint64_t versio
   if (FrontierPtr cached = frontiers_.find_value(version)) {
     co_return cached;
   }
+  const CacheStamp stamp;
   TRAFMAT_CO_ASSIGN(const PublisherRecord record, co_await read_record(version, false));
-  cache_frontier(record.frontier);
+  if (stamp.is_current()) {
+    cache_frontier(record.frontier);
+  }
   co_return record.frontier;
 }
 
@@ -79,6 +82,7 @@ Task<Result<PeakIndexPtr>> PublisherLogReader::read_peak_index(PeakIndexKind kin
   if (PeakIndexPtr cached = peak_indexes_.find_value({kind, version})) {
     co_return cached;
   }
+  const CacheStamp stamp;
   Result<PublisherRecord> record = co_await read_record(version, true);
   if (!record) {
     // Without a late index, the main one still states that its intervals are skipped.
@@ -87,7 +91,7 @@ Task<Result<PeakIndexPtr>> PublisherLogReader::read_peak_index(PeakIndexKind kin
     co_return is_optional ? Error{ErrorCode::kExpired, record.error().message} : record.error();
   }
   const auto index = std::make_shared<const PeakIndex>(std::move(record->get_index(kind)));
-  peak_indexes_.insert_value({kind, version}, index, index->capacity() * sizeof(PeakSpan));
+  peak_indexes_.insert_value({kind, version}, index, index->capacity() * sizeof(PeakSpan), stamp);
   co_return index;
 }
 
@@ -118,7 +122,44 @@ Task<Result<CutSummaryPtr>> PublisherLogReader::read_summary(std::uint64_t versi
     co_return nullptr;
   }
   TRAFMAT_CO_ASSIGN(const PublisherRecord record, co_await read_record(version, true));
-  co_return find_cut_summary(record.summaries, cut);
+  CutSummaryPtr summary = find_cut_summary(record.summaries, cut);
+  if (summary != nullptr && !co_await is_summary_intact(cut, record.frontier)) {
+    co_return nullptr;
+  }
+  co_return summary;
+}
+
+Task<bool> PublisherLogReader::is_summary_intact(Cut cut, FrontierPtr frontier) {
+  if (get_rollback_count() == 0) {
+    co_return true;
+  }
+  if (truncations_stamp_.renew()) {
+    truncations_.clear();
+  }
+  const CacheStamp stamp;
+  std::vector<LogId> feeds;
+  for (const FeedRange& entry : cut) {
+    if (!truncations_.contains(entry.feed)) {
+      feeds.push_back(entry.feed);
+    }
+  }
+  if (!feeds.empty()) {
+    const auto tails = co_await logs_.get_tails(feeds, Consistency::kCommitted);
+    for (std::size_t index = 0; index < feeds.size() && stamp.is_current(); ++index) {
+      if (tails[index]) {
+        truncations_[feeds[index]] = tails[index]->truncations;
+      }
+    }
+  }
+  co_return std::ranges::all_of(cut, [&](const FeedRange& entry) {
+    const auto known = truncations_.find(entry.feed);
+    const FeedFrontier* const feed = frontier->find_feed(entry.feed);
+    return known != truncations_.end() && feed != nullptr &&
+           std::ranges::none_of(known->second, [&](const LogTruncation& truncation) {
+             return truncation.epoch > feed->watermark.epoch &&
+                    truncation.valid_end < entry.range.end;
+           });
+  });
 }
 
 Task<Result<PublisherRecord>> PublisherLogReader::read_record(std::uint64_t version,

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <utility>
 
 #include "query/publish/frontier.h"
@@ -38,6 +39,10 @@ class PublisherLogReader {
   // Returns null if no summary of `cut` is stored where `hint` says.
   Task<Result<CutSummaryPtr>> find_summary(Cut cut, StoredSummaryHint hint);
 
+  // Whether no feed has lost a packet of `cut` since the record of `frontier`. A view can precede
+  // the publisher's detection of that, so once a log was rolled back, this asks the feeds' leaders.
+  Task<bool> is_summary_intact(Cut cut, FrontierPtr frontier);
+
   // As collect_step_peaks, for the intervals of both indexes of `frontier`.
   Task<Result<StepPeaks>> read_step_peaks(const Frontier& frontier, std::vector<UnixMicros> times);
 
@@ -54,6 +59,8 @@ class PublisherLogReader {
   LogService& logs_;
   LruCache<std::uint64_t, FrontierPtr> frontiers_;
   LruCache<std::pair<PeakIndexKind, std::uint64_t>, PeakIndexPtr> peak_indexes_;
+  std::map<FeedId, std::vector<LogTruncation>> truncations_;
+  CacheStamp truncations_stamp_;
 };
 
 }  // namespace trafmat

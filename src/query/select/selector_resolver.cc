@@ -442,6 +442,9 @@ Task<Status> SelectorResolver::disclose_cut(Cut cut) {
 }
 
 Cut SelectorResolver::list_undisclosed_ranges(Cut cut) {
+  if (disclosed_ends_stamp_.renew()) {
+    disclosed_ends_.clear();
+  }
   std::erase_if(cut, [&](const FeedRange& entry) {
     const FeedFrontier* published = frontiers_.get_last_view().frontier->find_feed(entry.feed);
     return entry.range.end <= disclosed_ends_[entry.feed] ||

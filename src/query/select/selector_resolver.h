@@ -82,6 +82,7 @@ class SelectorResolver {
   FrontierClient& frontiers_;
   PublisherLogReader& publisher_log_;
   std::map<FeedId, std::uint64_t> disclosed_ends_;  // Lower bounds, from earlier queries.
+  CacheStamp disclosed_ends_stamp_;
 };
 
 // Reports the failure to read the tail of a feed that is known to exist, always as kUnavailable.

@@ -1,5 +1,7 @@
 #include "query/select/window_lookup.h"
 
+#include <algorithm>
+
 #include "common/future.h"
 #include "common/retry.h"
 #include "query/select/frame_boundary.h"
@@ -79,6 +81,30 @@ Task<Result<std::vector<Window>>> read_windows(LogService& logs,
 Task<Result<std::vector<Window>>> look_up_windows(LogService& logs, std::vector<FeedRange> ranges) {
   co_return co_await retry_attempt(kTakeoverTimeout,
                                    [&](TimePoint) { return read_windows(logs, ranges); });
+}
+
+Task<Status> check_accepted_losses(LogService& logs, Cut cut, bool has_failed) {
+  std::vector<LogId> feeds(cut.size());
+  std::ranges::transform(cut, feeds.begin(), &FeedRange::feed);
+  std::vector<Result<LogTail>> tails = co_await logs.get_tails(feeds, Consistency::kCommitted);
+  for (std::size_t index = 0; index < cut.size(); ++index) {
+    if (!tails[index]) {
+      continue;
+    }
+    std::vector<OffsetRange>& ranges = tails[index]->lost_ranges;
+    if (!has_failed && ranges.size() >= PartLosses::kMaxRangeCount) {
+      ranges.resize(PartLosses::kMaxRangeCount - 1);
+    }
+    for (const OffsetRange lost : ranges) {
+      if (!intersect_ranges(lost, cut[index].range).empty()) {
+        co_return make_error(
+            ErrorCode::kExpired,
+            "an operator has accepted the loss of the valid offsets [{}, {}) of feed={}",
+            lost.begin, lost.end, feeds[index]);
+      }
+    }
+  }
+  co_return Status{};
 }
 
 }  // namespace trafmat

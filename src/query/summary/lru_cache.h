@@ -6,11 +6,12 @@
 #include <utility>
 
 #include "common/memory_budget.h"
+#include "common/rollback_count.h"
 
 namespace trafmat {
 
 // A cache of immutable values that evicts the least recently used ones. Its entries are charged to
-// a MemoryBudget. Not thread-safe.
+// a MemoryBudget. A rollback of a log empties it. Not thread-safe.
 template <typename Key, typename Value>
 class LruCache {
  public:
@@ -21,6 +22,7 @@ class LruCache {
 
   // Returns Value{} if `key` is absent.
   [[nodiscard]] Value find_value(const Key& key) {
+    clear_after_rollback();
     const auto entry = entries_.find(key);
     if (entry == entries_.end()) {
       return {};
@@ -29,8 +31,13 @@ class LruCache {
     return entry->second.value;
   }
 
-  // `byte_count` is the memory that `key` and `value` own. Does nothing if `key` is present.
-  void insert_value(const Key& key, Value value, std::size_t byte_count) {
+  // `byte_count` is the memory that `key` and `value` own. Does nothing if `key` is present, or if
+  // `stamp`, which precedes the computation of `value`, is not current.
+  void insert_value(const Key& key, Value value, std::size_t byte_count, CacheStamp stamp = {}) {
+    clear_after_rollback();
+    if (!stamp.is_current()) {
+      return;
+    }
     const auto [entry, is_new] = entries_.try_emplace(key);
     if (!is_new) {
       return;
@@ -52,11 +59,20 @@ class LruCache {
     typename std::list<const Key*>::iterator use_position;
   };
 
+  void clear_after_rollback() {
+    if (stamp_.renew()) {
+      use_order_.clear();
+      entries_.clear();
+      byte_count_ = 0;
+    }
+  }
+
   static constexpr std::size_t kEntryOverheadBytes = sizeof(Key) + sizeof(Entry) + 64;
 
   MemoryBudget& memory_;
   std::size_t capacity_bytes_;
   std::size_t byte_count_ = 0;
+  CacheStamp stamp_;
   std::map<Key, Entry> entries_;
   std::list<const Key*> use_order_;  // Least recently used first.
 };

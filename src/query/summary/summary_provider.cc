@@ -77,28 +77,6 @@ bool hides_expiry(const Error& read_error, const Error& evaluation_error) {
   return is_retryable_or_data_loss(read_error.code) && evaluation_error.code == ErrorCode::kExpired;
 }
 
-// Returns kExpired if `cut` has packets whose loss an operator has accepted, or else `error`.
-Task<Error> explain_data_loss(LogService& logs, Cut cut, Error error) {
-  std::vector<LogId> feeds(cut.size());
-  std::ranges::transform(cut, feeds.begin(), &FeedRange::feed);
-  const std::vector<Result<LogTail>> tails =
-      co_await logs.get_tails(feeds, Consistency::kCommitted);
-  for (std::size_t index = 0; index < cut.size(); ++index) {
-    if (!tails[index]) {
-      continue;
-    }
-    for (const OffsetRange lost : tails[index]->lost_ranges) {
-      if (!intersect_ranges(lost, cut[index].range).empty()) {
-        co_return make_error(
-            ErrorCode::kExpired,
-            "an operator has accepted the loss of the valid offsets [{}, {}) of feed={}",
-            lost.begin, lost.end, feeds[index]);
-      }
-    }
-  }
-  co_return error;
-}
-
 Task<> cancel_after_timeout(WorkContextPtr context, Duration timeout) {
   co_await sleep_for(timeout);
   context->cancel();
@@ -230,7 +208,11 @@ Task<Result<CutSummaryPtr>> SummaryProvider::get_summary(CutSummaryRequest reque
   }
   Result<CutSummaryPtr> result = outcome.get_value();
   if (!result && result.error().code == ErrorCode::kDataLoss) {
-    result = co_await explain_data_loss(logs_, request.cut, result.error());
+    if (const Status status =
+            co_await check_accepted_losses(logs_, request.cut, /*has_failed=*/true);
+        !status) {
+      result = status.error();
+    }
   }
   // The request that this one joined may have had no hint of the stored summary.
   if (!result && has_default_metrics(request.options)) {
@@ -251,14 +233,17 @@ Task<> SummaryProvider::prefetch_stored_summaries(FrontierPtr previous, Frontier
       cluster_.get_placement()->has_cells()) {
     co_return;
   }
+  const CacheStamp stamp;
   for (std::uint64_t version = current->version; version > previous->version; --version) {
     const Result<PublisherRecord> record = co_await publisher_log_.read_record(version, true);
-    if (!record) {
+    if (!record || !stamp.is_current()) {
       co_return;
     }
     publisher_log_.cache_frontier(record->frontier);
     for (const CutSummaryPtr& summary : record->summaries) {
-      if (const Cut cut = make_cut(summary->windows); !current->overlaps_rollback(cut)) {
+      if (const Cut cut = make_cut(summary->windows);
+          !current->overlaps_rollback(cut) &&
+          co_await publisher_log_.is_summary_intact(cut, record->frontier) && stamp.is_current()) {
         cache_summary({cut, {.top_count = kStoredTopCount}}, summary);
       }
     }
@@ -301,8 +286,11 @@ SummaryProvider::Outcome SummaryProvider::share_request(
 
 Task<Result<CutSummaryPtr>> SummaryProvider::cache_result(Key key,
                                                           Task<Result<CutSummaryPtr>> task) {
+  const CacheStamp stamp;
   TRAFMAT_CO_ASSIGN(CutSummaryPtr summary, co_await std::move(task));
-  cache_summary(key, summary);
+  if (stamp.is_current()) {
+    cache_summary(key, summary);
+  }
   co_return summary;
 }
 

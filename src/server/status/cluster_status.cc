@@ -66,6 +66,22 @@ bool are_leaders_current(const std::vector<LogStatus>& logs, const NodeReports& 
   });
 }
 
+// A leader learns of a stalled disk later than the status does, and then reports a degraded
+// segment.
+bool has_unnoticed_disk_fault(const std::vector<LogStatus>& logs, const NodeReports& reports,
+                              NodeId node) {
+  return std::ranges::any_of(reports, [&](const auto& entry) {
+    const json::value* problem = entry.second.if_contains("problem");
+    return entry.first != node && problem != nullptr && problem->is_string() &&
+           problem->get_string().starts_with("the disk is stalled") &&
+           std::ranges::any_of(logs, [&](const LogStatus& log) {
+             return log.degraded_segment_count == 0 &&
+                    std::ranges::count(log.storing_nodes, entry.first) > 0 &&
+                    std::ranges::count(log.storing_nodes, node) > 0;
+           });
+  });
+}
+
 // A stop during a rebuild or a move, or before the standbys have their layers, would make queries
 // wait for another rebuild.
 bool are_layers_settled(const Placement& placement, const NodeReports& reports) {
@@ -97,6 +113,7 @@ bool is_safe_to_stop(const NodeInfo& node, const Placement& placement,
   return !node.is_up ||
          (is_etcd_usable && are_layers_settled(placement, reports) &&
           are_leaders_current(logs, reports, node.id) &&
+          !has_unnoticed_disk_fault(logs, reports, node.id) &&
           !may_hold_needed_audit_records(node, reports) &&
           has_quorum(
               node.id,

@@ -19,7 +19,7 @@ std::size_t count_tolerated_members(std::size_t member_count) { return (member_c
 std::size_t count_tolerated_nodes(const Placement& placement, std::size_t etcd_member_count,
                                   json::array& limits) {
   const std::size_t node_count = std::ranges::count(placement.nodes, false, &NodeInfo::is_draining);
-  const std::size_t tolerated_count =
+  std::size_t tolerated_count =
       node_count < kMinDomainCount ? 0 : get_full_write_quorum(placement).size - 1;
   if (tolerated_count == 0) {
     limits.emplace_back(fmt::format("the loss of a node stops the feeds: node_count={} is below {}",
@@ -28,6 +28,21 @@ std::size_t count_tolerated_nodes(const Placement& placement, std::size_t etcd_m
     limits.emplace_back(
         fmt::format("the loss of two nodes at once can stop feeds: node_count={} is below {}",
                     node_count, kMinNodeCountForTwoFailures));
+  }
+  // Every write quorum needs a node outside the largest failure domain.
+  const FailureDomains domains(placement);
+  std::map<DomainId, std::size_t> domain_sizes;
+  for (const NodeInfo& node : placement.nodes) {
+    domain_sizes[domains.get_domain(node.id)] += node.is_draining ? 0 : 1;
+  }
+  for (const auto& [domain, size] : domain_sizes) {
+    if (const std::size_t other_count = node_count - size;
+        other_count > 0 && other_count <= tolerated_count) {
+      limits.emplace_back(fmt::format(
+          "the loss of the {} nodes outside the zone or host of node={} stops the feeds",
+          other_count, domain));
+      tolerated_count = other_count - 1;
+    }
   }
   const std::size_t tolerated_member_count = count_tolerated_members(etcd_member_count);
   if (tolerated_member_count < tolerated_count) {

@@ -60,6 +60,31 @@ void check_nodes(const json::array& nodes, json::array& warnings) {
   }
 }
 
+void check_unreadable_logs(const json::object& status, json::array& warnings) {
+  const auto is_unreadable = [](const json::value& log) {
+    const json::value* count = log.as_object().if_contains("unavailable_segments");
+    return count != nullptr && *count != 0 && log.at("degraded_segments") != 0;
+  };
+  std::vector<std::string> names;
+  for (const json::value& feed : status.at("feeds").as_array()) {
+    if (is_unreadable(feed)) {
+      names.push_back(std::to_string(feed.at("feed").to_number<std::uint64_t>()));
+    }
+  }
+  for (const char* name : {"publisher", "rollups", "labels"}) {
+    if (is_unreadable(status.at(name))) {
+      names.emplace_back(name);
+    }
+  }
+  if (!names.empty()) {
+    warnings.emplace_back(
+        fmt::format("the logs {} have data without a readable copy; start the missing nodes, or, "
+                    "if their disks "
+                    "are lost, force the takeover of these logs",
+                    fmt::join(names, " ")));
+  }
+}
+
 }  // namespace
 
 void append_status_warnings(json::object& status) {
@@ -76,6 +101,7 @@ void append_status_warnings(json::object& status) {
         "degraded_segments and repair_pending_bytes omit {} logs whose leaders did not report",
         unreported_count));
   }
+  check_unreadable_logs(status, warnings);
   check_etcd_members(status.at("etcd").as_array(), warnings);
   check_nodes(status.at("nodes").as_array(), warnings);
   status["unreported_logs"] = unreported_count;

@@ -50,6 +50,15 @@ Task<Result<std::vector<LogRecord>>> LogReader::read_records(LogId log, SegmentR
   if (records.ok() || records.error().code != ErrorCode::kDataLoss) {
     co_return records;
   }
+  // Without the metadata, a query has no cut to compare with LogTail::lost_ranges.
+  if (const StoredSegment& segment = segments.front();
+      segment.lost_valid_begin && !query.with_payload && query.key != RecordQueryKey::kSequence &&
+      is_feed_log(log)) {
+    co_return make_error(
+        ErrorCode::kExpired,
+        "an operator has accepted the loss of the valid offsets [{}, {}) of feed={}",
+        *segment.lost_valid_begin, segment.extent.valid.end, log);
+  }
   co_return co_await confirm_loss(segments.front(), query);
 }
 
@@ -111,6 +120,9 @@ Task<Result<std::vector<RangeLocation>>> LogReader::locate_range(LogId log, Offs
 
 std::vector<StoredSegment> LogReader::find_known_segments(LogId log,
                                                           const SegmentReadRequest& query) {
+  if (locations_stamp_.renew()) {
+    locations_.clear();
+  }
   std::vector<StoredSegment> segments;
   match_segments(locations_[log], query, kMaxKnownSegments, segments);
   std::size_t count = 0;
@@ -132,6 +144,7 @@ Task<Result<std::vector<StoredSegment>>> LogReader::fetch_segments(LogId log,
     queries.emplace_back(make_leader_query(log))
         .set_tail_consistency(static_cast<std::uint32_t>(consistency));
   }
+  const CacheStamp stamp;
   auto answers = co_await query_leaders(cluster_, std::move(queries));
   if (!answers.back().ok()) {
     co_return answers.back().error();
@@ -139,7 +152,10 @@ Task<Result<std::vector<StoredSegment>>> LogReader::fetch_segments(LogId log,
   TRAFMAT_CO_ASSIGN(const wire::log::LeaderAnswer answer, std::move(answers.front()));
   std::vector<StoredSegment> segments;
   for (const wire::log::StoredSegment& message : answer.segments()) {
-    cache_segment(segments.emplace_back(from_wire(message)));
+    segments.push_back(from_wire(message));
+    if (stamp.is_current()) {
+      cache_segment(segments.back());
+    }
   }
   if (segments.empty()) {
     co_return make_error(ErrorCode::kInternal, "the leader of log {} listed no segment", log);
@@ -159,6 +175,7 @@ void LogReader::cache_segment(const StoredSegment& segment) {
 Task<Result<std::vector<LogRecord>>> LogReader::read_segment(StoredSegment segment,
                                                              SegmentReadRequest query) {
   constexpr std::size_t kLargeRecordDivisor = 10;
+  const CacheStamp stamp;
   SegmentReadRequest first_query = query;
   first_query.range.end = query.range.begin + 1;
   const std::size_t record_bytes =
@@ -169,7 +186,7 @@ Task<Result<std::vector<LogRecord>>> LogReader::read_segment(StoredSegment segme
       is_large && query.key != RecordQueryKey::kValidOffset ? record_bytes : 0);
   TRAFMAT_CO_ASSIGN(std::vector<LogRecord> records,
                     co_await copies_.read_records(segment, query, is_large));
-  if (query.with_payload) {
+  if (query.with_payload && stamp.is_current()) {
     for (const LogRecord& record : records) {
       cache_.insert_record(segment.id.log, record, RecordCache::Source::kRead);
     }

@@ -43,6 +43,7 @@ class LogReader {
   MemoryBudget& memory_;
   CopyReader copies_{cluster_};
   std::map<LogId, std::vector<StoredSegment>> locations_;  // In id order, with gaps.
+  CacheStamp locations_stamp_;
 };
 
 }  // namespace trafmat

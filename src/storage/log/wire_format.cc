@@ -144,13 +144,19 @@ wire::log::StoredSegment to_wire(const StoredSegment& segment) {
   *message.mutable_id() = to_wire(segment.id);
   *message.mutable_extent() = to_wire(segment.extent);
   message.mutable_nodes()->Add(segment.nodes.begin(), segment.nodes.end());
+  if (segment.lost_valid_begin) {
+    message.set_lost_valid_begin(*segment.lost_valid_begin);
+  }
   return message;
 }
 
 StoredSegment from_wire(const wire::log::StoredSegment& message) {
   return {.id = from_wire(message.id()),
           .extent = from_wire(message.extent()),
-          .nodes = {message.nodes().begin(), message.nodes().end()}};
+          .nodes = {message.nodes().begin(), message.nodes().end()},
+          .lost_valid_begin = message.has_lost_valid_begin()
+                                  ? std::optional(message.lost_valid_begin())
+                                  : std::nullopt};
 }
 
 wire::log::LogHead to_wire(const LogHead& head) {
@@ -174,6 +180,7 @@ wire::log::LogHead to_wire(const LogHead& head) {
   message.set_awaits_lost_copies(head.awaits_lost_copies);
   message.set_disk_conflict(head.disk_conflict);
   message.set_commit_end(head.commit_end);
+  message.set_acceptable_sequence_end(head.acceptable_sequence_end);
   encode_truncations(head.truncations, *message.mutable_truncations());
   *message.mutable_lost_periods() = encode_time_ranges(head.lost_periods);
   wire::log::PartLosses& losses = *message.mutable_part_losses();
@@ -200,6 +207,7 @@ LogHead from_wire(const wire::log::LogHead& message) {
                .commit_end = message.commit_end(),
                .truncations = decode_truncations(message.truncations()),
                .lost_periods = decode_time_ranges(message.lost_periods())};
+  head.acceptable_sequence_end = message.acceptable_sequence_end();
   for (const wire::OffsetRange& range : message.part_losses().acceptable()) {
     head.part_losses.acceptable.push_back(from_wire(range));
   }

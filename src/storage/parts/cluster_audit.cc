@@ -132,6 +132,7 @@ class ClusterAudit::FeedAudit final : public LeaderExtension, private AuditEnvir
       owner_.audit_requests_[feed_] = true;
     }
     check_audit_requests();
+    schedule_callback(kRequestCheckInterval, [this] { check_acceptance_requests(); });
   }
 
   void set_placement(PlacementPtr placement) override {
@@ -154,6 +155,13 @@ class ClusterAudit::FeedAudit final : public LeaderExtension, private AuditEnvir
       return auditor_.activate();
     }
     schedule_callback(kRequestCheckInterval, [this] { check_audit_requests(); });
+  }
+
+  void check_acceptance_requests() {
+    if (auditor_.has_unavailable_group() && access_.leader.is_ready()) {
+      access_.leader.check_acceptance_request();
+    }
+    schedule_callback(2 * kRequestCheckInterval, [this] { check_acceptance_requests(); });
   }
 
   template <typename T, typename Callback>

@@ -128,6 +128,11 @@ void PartAuditor::add_status(LogStatus& status) const {
   merge_nodes(std::move(critical_nodes), status.critical_nodes);
 }
 
+bool PartAuditor::has_unavailable_group() const {
+  return std::ranges::any_of(ledger_.get_unsettled_ranges(),
+                             [](const auto& entry) { return entry.second.health.is_unavailable; });
+}
+
 void PartAuditor::run_periodic_checks() {
   const LogExtent extent = environment_.get_extent();
   // The listing of the tail also announces a new floor, which saves a round of polls.

@@ -36,6 +36,8 @@ class PartAuditor {
   // Adds the state of the parts. A degraded or unavailable group counts for each segment of its
   // batch.
   void add_status(LogStatus& status) const;
+  // Whether a group is unreadable, and its loss is not accepted.
+  [[nodiscard]] bool has_unavailable_group() const;
 
  private:
   enum class Phase : std::uint8_t { kDormant, kAdopting, kActive };

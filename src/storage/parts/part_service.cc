@@ -22,6 +22,9 @@ constexpr Duration kStallReportInterval = std::chrono::milliseconds(250);
 // A shorter disk operation is no reason to move the node's roles.
 constexpr Duration kMinReportedStall = std::chrono::seconds(1);
 
+// A refused reader computes the part without a token of its budget, so this outlasts a busy disk.
+constexpr Duration kRequestedReadStallTimeout = std::chrono::seconds(3);
+
 struct PartIdHash {
   std::size_t operator()(const PartId& id) const { return id.attempt + id.index; }
 };
@@ -47,17 +50,17 @@ class PartService::State {
         scrub_limiter(config.scrub_bytes_per_second, config.rate_factor),
         fetcher(context, cluster, executor, config.repair_delay) {}
 
-  Task<Result<SharedBytes>> read_local_part(PartId id) {
+  Task<Result<SharedBytes>> read_local_part(PartId id, Duration stall_timeout) {
     if (SharedBytes bytes = cache.find_part(id); !bytes.empty()) {
       co_return bytes;
     }
-    co_return co_await store.read_part(id);
+    co_return co_await run_unless_stalled(store.read_part(id), stall_timeout);
   }
 
   // A disk that is merely busy completes each read quickly, so its readers keep waiting.
   template <typename T>
-  Task<Result<T>> run_unless_stalled(Task<Result<T>> task) {
-    const auto is_stalled = [this] { return store.get_read_stall_duration() >= kMaxPartDelay; };
+  Task<Result<T>> run_unless_stalled(Task<Result<T>> task, Duration timeout) {
+    const auto is_stalled = [&] { return store.get_read_stall_duration() >= timeout; };
     if (!is_stalled()) {
       const Future<Result<T>> result =
           start_task(co_await asio::this_coro::executor, std::move(task));
@@ -77,7 +80,7 @@ class PartService::State {
   }
 
   Task<Result<SharedBytes>> read_requested_part(PartId id, std::uint64_t valid_end) {
-    Result<SharedBytes> bytes = co_await read_local_part(id);
+    Result<SharedBytes> bytes = co_await read_local_part(id, kRequestedReadStallTimeout);
     if (const std::uint64_t floor = store.get_floor(id.feed); !bytes && valid_end <= floor) {
       co_return make_error(
           ErrorCode::kExpired,
@@ -133,6 +136,17 @@ class PartService::State {
     if (index >= manifest->parts.size()) {
       co_return make_error(ErrorCode::kInvalidArgument, "index={} must be below part_count={}",
                            index, manifest->parts.size());
+    }
+    const PlacementPtr placement = cluster.get_placement();
+    const DiskSpace space{store.get_free_space().usable_bytes, store.get_file_bytes()};
+    const auto may_return = [&](const ManifestEntry& part) {
+      const NodeInfo* const node = placement->find_node(part.node);
+      return node != nullptr && !node->is_up && !node->is_draining;
+    };
+    if (manifest->parts[index].node != cluster.get_node_id() &&
+        !space.accepts_substitute_copies() && std::ranges::any_of(manifest->parts, may_return)) {
+      co_return make_error(ErrorCode::kDiskFull, "the disk keeps free_bytes={} for ingest",
+                           space.free_bytes);
     }
     TRAFMAT_CO_ASSIGN(SharedBytes bytes, co_await fetch_part(manifest, index));
     const PartInfo info{.id = manifest->get_part_id(index),
@@ -241,14 +255,11 @@ Task<Result<SharedBytes>> PartService::read_part(std::shared_ptr<const Manifest>
 }
 
 Task<Result<SharedBytes>> PartService::read_local_part(PartId id) {
-  if (SharedBytes bytes = state_->cache.find_part(id); !bytes.empty()) {
-    co_return bytes;
-  }
-  co_return co_await state_->run_unless_stalled(state_->store.read_part(id));
+  return state_->read_local_part(id, kMaxPartDelay);
 }
 
 Task<Result<PartPin>> PartService::pin_local_parts(PartSelection selection) {
-  return state_->run_unless_stalled(state_->store.pin_parts(std::move(selection)));
+  return state_->run_unless_stalled(state_->store.pin_parts(std::move(selection)), kMaxPartDelay);
 }
 
 SharedBytes PartService::find_cached_part(const PartId& id) const {

@@ -169,6 +169,19 @@ class GroupPlanner {
     }
   }
 
+  // Whether the domain of `node` is lost, and too few remain to spread a group. Each of those would
+  // need all data of every group, so the parts wait for the domain's return or its drain.
+  [[nodiscard]] bool is_last_spare_domain(NodeId node) const {
+    std::vector<NodeId> remaining;
+    for (const auto& [id, holder] : holders_) {
+      if (holder.role != HolderRole::kLost) {
+        remaining.push_back(id);
+      }
+    }
+    return domains_.has_shared_domain() && !domains_.shares_domain(remaining, node) &&
+           domains_.count_domains(remaining) < kMinDomainCount;
+  }
+
   // Adds a copy of the part at `position` to `planned`. Returns false if no node can store it.
   bool try_add_repair(GroupCopies& planned, const GroupCopies& readable, int tolerance,
                       std::size_t position, const std::vector<NodeId>& lost_nodes) {
@@ -186,7 +199,10 @@ class GroupPlanner {
   void add_repairs(GroupCopies planned, const GroupCopies& readable, int tolerance) {
     for (std::size_t position = 0; position < members_.size(); ++position) {
       const NodeId home = get_entry(position).node;
-      if (!planned.has_part(position) && get_role(home) == HolderRole::kAbsent) {
+      const HolderRole role = get_role(home);
+      if (!planned.has_part(position) &&
+          (role == HolderRole::kAbsent ||
+           (role == HolderRole::kLost && is_last_spare_domain(home)))) {
         planned.add_copy(home, position);
       }
     }

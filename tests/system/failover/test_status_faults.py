@@ -49,6 +49,22 @@ def test_no_node_is_safe_to_stop_without_etcd(site):  # noqa: F811
     assert list_safe_nodes(site.get_status()) == []
 
 
+def test_copies_on_a_stalled_disk_do_not_count(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(feed_count=2)
+    cluster.api.send_headers(1, make_headers(0, 1000))
+    status = cluster.api.get_status()
+    node = min({0, 1, 2} - {feed["leader"] for feed in status["feeds"]})
+    machine = restart_with_shim(cluster, node, tmp_path, monkeypatch)  # Closes the segments.
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+
+    machine.control.sync_delay_us = 10**9
+    cluster.api.send_headers(0, make_headers(0, 1000))
+
+    # Feed 1 is idle, so only an audit can find that its closed and its open segment lack a copy.
+    wait_until(lambda: cluster.api.get_status()["feeds"][1].get("degraded_segments") == 2)
+    assert set(list_safe_nodes(cluster.api.get_status())) <= {node}
+
+
 def test_full_disks_limit_safe_to_stop_and_readiness(start_cluster):
     cluster = start_cluster()
     cluster.api.send_headers(0, make_headers(0, 1000))

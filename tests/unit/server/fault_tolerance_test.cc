@@ -38,6 +38,12 @@ TEST(FaultToleranceTest, SmallClusterNamesWhatItLacks) {
               AllOf(StartsWith(R"({"nodes":1,"zones":1)"), HasSubstr("node_count=6 is below 7")));
 }
 
+TEST(FaultToleranceTest, NodesOutsideTheLargestZoneLimitTheTolerance) {
+  EXPECT_THAT(describe_cluster("aaaaabc", "01256"),
+              AllOf(StartsWith(R"({"nodes":1,)"), HasSubstr("the 2 nodes outside the zone")));
+  EXPECT_THAT(describe_cluster("aaaabbc", "01456"), StartsWith(R"({"nodes":2,)"));
+}
+
 TEST(FaultToleranceTest, EtcdMembersLimitTheTolerance) {
   EXPECT_THAT(describe_cluster("aabbccc", "012"),
               AllOf(StartsWith(R"({"nodes":1,"zones":0)"), HasSubstr("member_count=3 is below 5"),

@@ -38,6 +38,9 @@ Task<Result<Boundary>> BoundaryFinder::find_boundary(BoundaryKey key, bool reads
   if (const std::optional<Boundary> recent = host_.find_recent_boundary(key)) {
     co_return *recent;
   }
+  if (stamp_.renew()) {
+    read_boundaries_.clear();
+  }
   FairSemaphore::Permit permit;
   if (!read_boundaries_.contains(key)) {
     TRAFMAT_CO_ASSIGN(permit, co_await read_slots_.acquire_permit(1, kReadSlotTimeout));
@@ -55,6 +58,7 @@ Task<Result<Boundary>> BoundaryFinder::read_boundaries(BoundaryKey key, std::uin
   SegmentReadRequest query{.key = RecordQueryKey::kValidOffset,
                            .range = {offset == 0 ? 0 : offset - 1, valid_end},
                            .with_payload = false};
+  const CacheStamp stamp;
   BoundaryIndex index;
   Boundary first_boundary;
   while (query.range.begin < query.range.end) {
@@ -77,7 +81,8 @@ Task<Result<Boundary>> BoundaryFinder::read_boundaries(BoundaryKey key, std::uin
   if (read_boundaries_.size() >= kMaxReadBoundaryCount) {
     read_boundaries_.clear();
   }
-  for (std::uint64_t next = offset; next < query.range.begin; next += get_window_size(kMinLevel)) {
+  for (std::uint64_t next = offset; next < query.range.begin && stamp.is_current();
+       next += get_window_size(kMinLevel)) {
     if (const std::optional<Boundary> boundary = find_read_boundary(next)) {
       read_boundaries_[{key.log, next}] = *boundary;
     }

@@ -24,6 +24,7 @@ class BoundaryFinder {
   LogReader& reader_;
   FairSemaphore read_slots_{"a read of window boundaries", 32};
   std::map<BoundaryKey, Boundary> read_boundaries_;  // Each has a next packet, so it is final.
+  CacheStamp stamp_;                                 // Of read_boundaries_.
 };
 
 }  // namespace trafmat

@@ -16,11 +16,15 @@ constexpr Duration kProbeInterval = std::chrono::seconds(2);
 constexpr Duration kMinCommitEndInterval = std::chrono::seconds(1);
 constexpr Duration kCommitEndIntervalPerFeed = std::chrono::milliseconds(100);
 
-std::vector<OffsetRange> list_lost_ranges(const LogHead& head) {
+std::vector<OffsetRange> list_lost_ranges(const LogHead& head, const Repairer* repairer) {
   const auto& [acceptable, confirmed] = head.part_losses;
   std::vector<OffsetRange> ranges = confirmed;
   if (ranges.size() == PartLosses::kMaxRangeCount && !acceptable.empty()) {
     ranges.back().end = std::max(ranges.back().end, acceptable.back().end);
+  }
+  if (repairer != nullptr && repairer->get_health()) {
+    std::ranges::copy(repairer->get_health()->lost_ranges, std::back_inserter(ranges));
+    std::ranges::sort(ranges);
   }
   std::erase_if(ranges, [&](OffsetRange range) { return range.end <= head.valid_floor; });
   return ranges;
@@ -89,6 +93,12 @@ void Leader::store_part_losses(PartLosses losses) {
        .on_applied = [] {}});
 }
 
+void Leader::check_acceptance_request() {
+  if (context_.get_placement().feature_version >= kSegmentLossFeatureVersion) {
+    chain_->verify_epoch();
+  }
+}
+
 Status Leader::request_audit(NodeId node) {
   TRAFMAT_TRY(check_chain_loaded());
   repairer_->get_auditor().request_audit(node);
@@ -107,7 +117,7 @@ LogTail Leader::get_tail() const {
           .truncations = chain_->get_head().truncations,
           .last_valid_count = last.valid.size(),
           .lost_periods = chain_->get_head().lost_periods,
-          .lost_ranges = list_lost_ranges(chain_->get_head())};
+          .lost_ranges = list_lost_ranges(chain_->get_head(), repairer_.get())};
 }
 
 LogStatus Leader::get_status() const {
@@ -136,7 +146,8 @@ LogStatus Leader::get_status() const {
       status.members.push_back(node);
       status.storing_nodes.push_back(node);
       // A restarted member may have an empty disk, although no request to it has failed yet.
-      if (!context_.get_placement().is_process_up(node, progress.member.incarnation)) {
+      if (!context_.get_placement().is_process_up(node, progress.member.incarnation) ||
+          (repairer_ && repairer_->get_auditor().has_refused_audit(node))) {
         continue;
       }
       if (progress.is_healthy()) {
@@ -256,7 +267,9 @@ Result<std::vector<OffsetRange>> Leader::find_part_segments(OffsetRange valid,
            [&](const StoredSegment& entry) { return entry.extent.valid.end <= valid.begin; });
        segment != closed.end() && segment->extent.valid.begin < valid.end && ranges.size() < limit;
        ++segment) {
-    add_extent(segment->extent);
+    SegmentExtent extent = segment->extent;
+    extent.valid.end = segment->lost_valid_begin.value_or(extent.valid.end);
+    add_extent(extent);
   }
   // An open segment is listed as closed shortly before the replicator drops it.
   for (const SegmentProgress& segment : replicator_->get_segments()) {
@@ -419,6 +432,11 @@ void Leader::run_periodic_checks() {
   }
   if (environment_.get_time() >= next_probe_time_) {
     next_probe_time_ = environment_.get_time() + kProbeInterval;
+    if (LogStatus status; repairer_ && repairer_->try_add_status(status) &&
+                          status.unavailable_segment_count > 0 &&
+                          status.degraded_segment_count > 0) {
+      check_acceptance_request();
+    }
     // Members report no fence once they have restarted, or a successor has removed their copies.
     probe_->probe_all_members(environment_.guard_callback([this](const Status& status) {
       if (!status.ok()) {

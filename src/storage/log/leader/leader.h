@@ -64,6 +64,10 @@ class Leader {
     return chain_->get_head().commit_end;
   }
 
+  // Ends the epoch if an operator asks to accept a loss, which takes a takeover. Call it
+  // periodically while data is unreadable.
+  void check_acceptance_request();
+
   // get_part_losses() returns `losses` once etcd has them.
   void store_part_losses(PartLosses losses);
   [[nodiscard]] const PartLosses& get_part_losses() const { return chain_->get_head().part_losses; }

@@ -72,6 +72,12 @@ std::size_t RecordCache::get_byte_count() const {
   return main_queue_.byte_count + small_queue_.byte_count;
 }
 
+void RecordCache::erase_records() {
+  const std::lock_guard lock(mutex_);
+  shrink_queue(main_queue_, 0);
+  shrink_queue(small_queue_, 0);
+}
+
 void RecordCache::shrink_queue(Queue& queue, std::size_t byte_count) {
   while (queue.byte_count > byte_count) {
     queue.byte_count -= queue.entries.front()->reservation.size();

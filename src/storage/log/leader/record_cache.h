@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/memory_budget.h"
+#include "common/rollback_count.h"
 #include "storage/log/record_query.h"
 
 namespace trafmat {
@@ -16,7 +17,7 @@ namespace trafmat {
 // Recently committed or read records, evicted in insertion order. It stands in for the page cache,
 // which direct I/O bypasses. Two kinds of records share a separate queue of an eighth of
 // `max_bytes`: those that were read, and large ones of several bytes per packet, because a second
-// copy of a scan would double its memory. Thread-safe.
+// copy of a scan would double its memory. A rollback of a log empties it. Thread-safe.
 class RecordCache {
  public:
   // Registers a reclaimer with `memory`.
@@ -65,6 +66,7 @@ class RecordCache {
     std::size_t byte_count = 0;
   };
 
+  void erase_records();
   // Requires mutex_.
   void shrink_queue(Queue& queue, std::size_t byte_count);
 
@@ -74,6 +76,8 @@ class RecordCache {
   Entries entries_;
   Queue main_queue_;
   Queue small_queue_;
+  const std::shared_ptr<void> rollback_subscription_ =
+      subscribe_to_rollbacks([this] { erase_records(); });
 };
 
 }  // namespace trafmat

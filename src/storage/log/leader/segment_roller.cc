@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/rollback_count.h"
+
 namespace trafmat {
 
 namespace {
@@ -29,11 +31,22 @@ void SegmentRoller::record_takeover(const RecoveredTail& tail, std::function<voi
     header_.takeover_end = tail.last_record;
   }
   has_new_lost_period_ = tail.may_lack_records;
-  const auto replace_open_segments = [tail, now = environment_.get_wall_time()](LogHead& head) {
+  // The log has had no leader for seconds, so no node can read the discarded records again.
+  if (tail.may_lack_records) {
+    record_rollback();
+  }
+  const bool accepts_segment_losses =
+      context_.get_placement().feature_version >= kSegmentLossFeatureVersion;
+  const auto replace_open_segments = [tail, accepts_segment_losses,
+                                      now = environment_.get_wall_time()](LogHead& head) {
     head.set_end(tail.last_record);
     if (tail.may_lack_records) {
       head.record_truncation();
       head.add_lost_period({tail.last_record.time, std::max(now, tail.last_record.time + 1)});
+    }
+    if (head.has_acceptance_request() || (tail.may_lack_records && accepts_segment_losses)) {
+      head.accept_part_losses();
+      head.acceptable_sequence_end = tail.last_record.sequences.end;
     }
     add_open_segment(head, tail.next_segment);
   };

@@ -54,7 +54,7 @@ void CopyAuditor::set_copy_complete(SegmentId segment, Member member, bool is_co
   if (is_complete && info != nullptr && info->incarnation == member.incarnation) {
     nodes_[node].damaged.erase(segment);
   } else {
-    nodes_[node].damaged.insert(segment);
+    nodes_[node].damaged.try_emplace(segment);
   }
   if (!context_.get_placement().is_node_up(node)) {
     invalidate_node(node);
@@ -89,8 +89,25 @@ std::vector<NodeId> CopyAuditor::find_permanent_copies(const StoredSegment& segm
   return context_.get_domains().select_one_per_domain(std::move(nodes));
 }
 
+bool CopyAuditor::has_refused_audit(NodeId node) const {
+  const auto state = nodes_.find(node);
+  return state != nodes_.end() && state->second.has_refused_audit;
+}
+
+SegmentExtent CopyAuditor::find_longest_damaged_copy(const StoredSegment& segment) const {
+  SegmentExtent longest;
+  for (const NodeId node : segment.nodes) {
+    const auto& damaged = nodes_.at(node).damaged;
+    if (const auto copy = damaged.find(segment.id);
+        copy != damaged.end() && copy->second.sequences.end > longest.sequences.end) {
+      longest = copy->second;
+    }
+  }
+  return longest;
+}
+
 bool CopyAuditor::is_settled(const StoredSegment& segment) const {
-  return segment.nodes.size() == context_.get_group_size() &&
+  return !segment.lost_valid_begin && segment.nodes.size() == context_.get_group_size() &&
          find_permanent_copies(segment).size() == segment.nodes.size();
 }
 
@@ -117,6 +134,8 @@ void CopyAuditor::start_audits() {
 void CopyAuditor::audit_batch(NodeId node, SegmentId first, bool should_repeat) {
   const std::size_t limit = context_.config.segment_batch_size;
   const auto handle_response = [=, this](Result<ReplicaResponse> response) {
+    nodes_[node].has_refused_audit =
+        !response.ok() && response.error().code == ErrorCode::kOverloaded;
     if (!response.ok()) {
       invalidate_node(node);
       return finish_audit(node, true);
@@ -173,9 +192,10 @@ void CopyAuditor::reconcile_listed_copies(const Listing& listing) {
       continue;
     }
     const auto copy = std::ranges::lower_bound(copies, segment.id, {}, &CopyState::id);
-    if (copy == copies.end() || copy->id != segment.id ||
-        !copy->covers(segment.extent.sequences.end)) {
-      state.damaged.insert(segment.id);
+    if (copy == copies.end() || copy->id != segment.id) {
+      state.damaged.try_emplace(segment.id);
+    } else if (!copy->covers(segment.extent.sequences.end)) {
+      state.damaged[segment.id] = copy->get_stored_extent();
     } else if (!copy->is_closed) {
       context_.close_copy(node, segment.id, segment.extent.sequences);
     }

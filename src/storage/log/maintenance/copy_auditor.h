@@ -47,13 +47,20 @@ class CopyAuditor {
   // each failure domain.
   [[nodiscard]] std::vector<NodeId> find_permanent_copies(const StoredSegment& segment) const;
 
-  // Whether `segment` lists exactly g copies, all of them permanent.
+  // Whether `node` has refused its last audit, as it does while its disk is stalled.
+  [[nodiscard]] bool has_refused_audit(NodeId node) const;
+
+  // Returns the longest extent that the audits found in the damaged copies of `segment`.
+  [[nodiscard]] SegmentExtent find_longest_damaged_copy(const StoredSegment& segment) const;
+
+  // Whether `segment` lists exactly g copies, all of them permanent, and no loss.
   [[nodiscard]] bool is_settled(const StoredSegment& segment) const;
 
  private:
   struct NodeState {
     std::optional<TimePoint> unconfirmed_since;
-    std::set<SegmentId> damaged;
+    std::map<SegmentId, SegmentExtent> damaged;
+    bool has_refused_audit = false;
     bool is_audit_due = false;
     bool is_invalidated = false;  // Since the last audit started.
     bool is_auditing = false;

@@ -99,6 +99,44 @@ void Repairer::handle_scan() {
   schedule_pass(kPassDelay);
 }
 
+// The acceptance ends once every segment without a complete copy has been examined, so it hides no
+// later loss. Repair still looks for the lost segments.
+void Repairer::record_accepted_losses() {
+  constexpr std::size_t kMaxSegmentsPerChange = 64;
+  const LogHead& head = chain_.get_head();
+  if (head.acceptable_sequence_end == 0 || is_recording_losses_) {
+    return;
+  }
+  ChainChange change{.on_applied = [this] {
+    is_recording_losses_ = false;
+    refresh_health();
+  }};
+  bool awaits_audit = false;
+  for (const SegmentId id : survey_.get_health()->unsettled_segments[3]) {
+    const StoredSegment* segment = chain_.find_closed_segment(id);
+    if (segment == nullptr || segment->lost_valid_begin ||
+        segment->extent.sequences.end > head.acceptable_sequence_end ||
+        change.closed_segments.size() == kMaxSegmentsPerChange) {
+      continue;
+    }
+    const SegmentExtent longest = auditor_.find_longest_damaged_copy(*segment);
+    if (auditor_.find_copies(*segment, CopyHealth::kDamaged).size() < segment->nodes.size()) {
+      awaits_audit = true;
+    } else if (longest.sequences.end < segment->extent.sequences.end) {
+      change.closed_segments.emplace_back(*segment).lost_valid_begin =
+          std::max(longest.valid.end, segment->extent.valid.begin);
+    }
+  }
+  if (change.closed_segments.empty()) {
+    if (awaits_audit) {
+      return;
+    }
+    change.edit_head = [](LogHead& next) { next.acceptable_sequence_end = 0; };
+  }
+  is_recording_losses_ = true;
+  chain_.submit_change(std::move(change));
+}
+
 void Repairer::schedule_pass(Duration delay) {
   if (!std::exchange(is_pass_scheduled_, true)) {
     environment_.schedule_callback(delay, [this] { start_pass(); });
@@ -107,6 +145,7 @@ void Repairer::schedule_pass(Duration delay) {
 
 void Repairer::start_pass() {
   is_pass_scheduled_ = false;
+  record_accepted_losses();
   if (std::exchange(is_queue_outdated_, false) || queue_.empty()) {
     queue_.clear();
     for (const std::vector<SegmentId>& segments : survey_.get_health()->unsettled_segments) {
@@ -201,6 +240,7 @@ void Repairer::start_transfer(const StoredSegment& segment, NodeId target) {
 void Repairer::record_copies(SegmentId id, std::optional<Member> added) {
   const StoredSegment& current = *chain_.find_closed_segment(id);
   StoredSegment segment = current;
+  segment.lost_valid_begin.reset();
   if (added && !contains_node(segment.nodes, added->node)) {
     segment.nodes.push_back(added->node);
   }

@@ -22,6 +22,10 @@ class Repairer {
 
   [[nodiscard]] CopyAuditor& get_auditor() { return auditor_; }
 
+  [[nodiscard]] const std::optional<ChainHealth>& get_health() const {
+    return survey_.get_health();
+  }
+
   // Call it as soon as the chain lists `segment` as closed.
   void add_closed_segment(const SegmentProgress& segment);
 
@@ -35,6 +39,7 @@ class Repairer {
   [[nodiscard]] std::optional<NodeId> select_target(const StoredSegment& segment) const;
 
   void handle_scan();
+  void record_accepted_losses();
   void schedule_pass(Duration delay);
   void start_pass();
   void repair_next_segment();
@@ -58,6 +63,7 @@ class Repairer {
     TimePoint end_time;
   };
   std::map<SegmentId, Backoff> unreadable_segments_;
+  bool is_recording_losses_ = false;
   bool is_repairing_ = false;
   bool is_pass_scheduled_ = false;
   bool is_queue_outdated_ = false;

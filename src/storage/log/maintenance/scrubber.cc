@@ -8,6 +8,7 @@
 
 #include "storage/files/scrub_order.h"
 #include "storage/log/leader/leader_client.h"
+#include "storage/log/leader/leader_host.h"
 
 namespace trafmat {
 
@@ -114,6 +115,10 @@ Task<> Scrubber::request_audits_periodically() {
       }
     }
     reported = std::move(corrupt);
+    if (!replica_.get_store().check_progress()) {
+      const std::vector<LogId> logs = list_logs(*cluster_.get_placement());
+      unaudited_logs_.insert(logs.begin(), logs.end());
+    }
     std::vector<wire::log::LeaderQuery> queries;
     for (const LogId log : unaudited_logs_) {
       queries.emplace_back(make_leader_query(log)).set_audit_node(cluster_.get_node_id());

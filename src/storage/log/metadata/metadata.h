@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -102,11 +103,16 @@ struct StoredSegment {
   SegmentId id;
   SegmentExtent extent;  // Never empty.
   std::vector<NodeId> nodes;
+  // Set while no copy reaches the end, and an operator has accepted that: where the longest ends.
+  std::optional<std::uint64_t> lost_valid_begin;
 
   bool operator==(const StoredSegment&) const = default;
 };
 
 inline constexpr std::size_t kMaxLostPeriodCount = 32;
+// The first with StoredSegment::lost_valid_begin and LogHead::acceptable_sequence_end.
+inline constexpr FeatureVersion kSegmentLossFeatureVersion = 5;
+inline constexpr std::uint64_t kAcceptanceRequest = UINT64_MAX;
 
 // Every change to a log's metadata is a compare-and-swap on its head.
 struct LogHead {
@@ -131,6 +137,14 @@ struct LogHead {
   // first. Segment headers repeat them, so that they outlast a rebuild of etcd.
   std::vector<TimeRange> lost_periods;
   PartLosses part_losses;
+  // An operator has accepted the loss of the closed segments below it, and the leader has yet to
+  // find those that are lost. An operator sets kAcceptanceRequest, which the next takeover replaces
+  // with its end, and which also accepts the loss of parts.
+  std::uint64_t acceptable_sequence_end = 0;
+
+  [[nodiscard]] bool has_acceptance_request() const {
+    return acceptable_sequence_end == kAcceptanceRequest;
+  }
 
   void accept_part_losses() { part_losses = {.acceptable = {{0, last_closed_record.valid.end}}}; }
 

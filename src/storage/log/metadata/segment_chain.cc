@@ -32,7 +32,8 @@ void SegmentChain::submit_change(ChainChange change) {
 
 void SegmentChain::verify_epoch() {
   environment_.load_head(update_.log, [this](const Result<VersionedHead>& current) {
-    if (current.ok() && current->head.epoch > head_.epoch) {
+    if (current.ok() &&
+        (current->head.epoch > head_.epoch || current->head.has_acceptance_request())) {
       report_conflict();
     }
   });

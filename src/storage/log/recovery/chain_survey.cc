@@ -64,6 +64,17 @@ void ChainSurvey::add_segment(const StoredSegment& segment, ChainHealth& health)
   if (auditor_.is_settled(segment)) {
     return;
   }
+  if (segment.lost_valid_begin && complete.empty()) {
+    ++health.unavailable_segment_count;
+    health.unsettled_segments[3].push_back(segment.id);
+    const OffsetRange lost{*segment.lost_valid_begin, segment.extent.valid.end};
+    if (!health.lost_ranges.empty() && health.lost_ranges.back().begin == lost.end) {
+      health.lost_ranges.back().begin = lost.begin;
+    } else if (!lost.empty()) {
+      health.lost_ranges.push_back(lost);
+    }
+    return;
+  }
   const std::size_t group_size = context_.get_group_size();
   const std::size_t permanent_count = auditor_.find_permanent_copies(segment).size();
   const std::size_t domain_count = context_.get_domains().count_domains(complete);

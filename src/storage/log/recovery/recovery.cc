@@ -679,9 +679,7 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
     }
     for (const auto& [feed, floor] : inventory.part_floors) {
       if (const auto log = plan.logs.find(feed); log != plan.logs.end()) {
-        LogHead& head = log->second.head;
-        head.valid_floor =
-            std::max(head.valid_floor, std::min(floor, head.last_closed_record.valid.end));
+        log->second.head.raise_valid_floor(floor);
       }
     }
   }
@@ -775,6 +773,34 @@ Task<Result<bool>> force_takeover(EtcdClient& etcd, LogId log, Duration idle_tim
       TRAFMAT_CO_ASSIGN(const bool is_set,
                         co_await set_forced_deadline(etcd, log, current, kNoDeadline));
       was_forced |= is_set;
+    }
+  }
+}
+
+Task<Result<bool>> accept_log_losses(EtcdClient& etcd, LogId log) {
+  constexpr Duration kAcceptanceTimeout = std::chrono::seconds(5);
+  std::optional<std::uint64_t> previous_end;
+  for (TimePoint deadline = TimePoint::max();; co_await sleep_for(kHeadPollInterval)) {
+    TRAFMAT_CO_ASSIGN(VersionedHead current, co_await load_log_head(etcd, log));
+    const bool is_requested = current.head.has_acceptance_request();
+    if (previous_end && !is_requested) {
+      co_return true;
+    }
+    if (previous_end && Clock::now() < deadline) {
+      continue;
+    }
+    // A request that stayed would accept a later loss.
+    const std::uint64_t end = is_requested ? 0 : current.head.acceptable_sequence_end;
+    MetadataUpdate update{log, current.revision, std::move(current.head)};
+    ++update.head.version;
+    update.head.acceptable_sequence_end = previous_end.value_or(kAcceptanceRequest);
+    TRAFMAT_CO_ASSIGN(const auto revision, co_await update_log_metadata(etcd, std::move(update)));
+    if (revision && previous_end) {
+      co_return false;
+    }
+    if (revision) {
+      previous_end = end;
+      deadline = Clock::now() + kAcceptanceTimeout;
     }
   }
 }

@@ -89,4 +89,9 @@ Task<Status> remove_outdated_floors(EtcdClient& etcd, SegmentStore& store);
 // or no takeover begins within `idle_timeout`. Never affects a later takeover.
 Task<Result<bool>> force_takeover(EtcdClient& etcd, LogId log, Duration idle_timeout);
 
+// Makes the running leader of `log` accept the loss of the closed segments and the parts that are
+// unreadable now. Returns false, having changed nothing, if that leader knows of none. Requires
+// kSegmentLossFeatureVersion.
+Task<Result<bool>> accept_log_losses(EtcdClient& etcd, LogId log);
+
 }  // namespace trafmat

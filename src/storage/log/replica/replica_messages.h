@@ -84,6 +84,9 @@ struct DiskSpace {
   [[nodiscard]] bool is_short_of(std::uint64_t min_free_bytes) const {
     return free_bytes < std::min(min_free_bytes, used_bytes);
   }
+
+  // Copies in place of a node that may return leave the last eighth of a disk to ingest.
+  [[nodiscard]] bool accepts_substitute_copies() const { return free_bytes >= used_bytes / 7; }
 };
 
 struct ReplicaRequest {

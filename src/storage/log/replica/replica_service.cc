@@ -104,6 +104,12 @@ ReplicaService::ReplicaService(Executor executor, ClusterView& cluster, SegmentS
 }
 
 Task<Result<ReplicaResponse>> ReplicaService::execute_request(ReplicaRequest request) {
+  // The leader then counts the copies of a stalled disk as those of a node that is down.
+  if (request.operation == ReplicaOperation::kList) {
+    if (const Status progress = store_.check_progress(); !progress) {
+      co_return Error{ErrorCode::kOverloaded, progress.error().message};
+    }
+  }
   const Future<Result<ReplicaResponse>> future;
   replica_.handle_request(std::move(request), [future](Result<ReplicaResponse> response) {
     future.set_value(std::move(response));

@@ -45,6 +45,19 @@ void SegmentTransfer::inspect_copy(const ReplicaResponse& response) {
   target_.incarnation = response.incarnation;
   context_.space_tracker.record_space(target_.node, response.space);
   initial_free_bytes_ = response.space.free_bytes;
+  const auto may_return = [this](NodeId node) {
+    const NodeInfo* const info = context_.get_placement().find_node(node);
+    return info != nullptr && !info->is_up && !info->is_draining;
+  };
+  // A full disk refuses the copy itself.
+  if (urgency_ == TransferUrgency::kBackground && response.copies.empty() &&
+      initial_free_bytes_ > 0 && complete_nodes_.size() > 1 &&
+      !response.space.accepts_substitute_copies() &&
+      std::ranges::any_of(segment_.nodes, may_return)) {
+    return finish_transfer(make_error(ErrorCode::kDiskFull,
+                                      "node {} keeps free_bytes={} for ingest", target_.node,
+                                      response.space.free_bytes));
+  }
   for (const CopyState& copy : response.copies) {
     is_verifying_sources_ =
         !copy.covers(segment_.extent.sequences.end) && (copy.is_corrupt || copy.is_closed);

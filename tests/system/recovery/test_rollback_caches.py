@@ -1,0 +1,53 @@
+"""Nodes that keep running through a forced takeover answer nothing from the discarded packets."""
+
+import numpy
+from harness.api import Api
+from harness.processes import run_trafmat, suspend_process, wait_until
+from harness.reference import make_headers
+from harness.segment_files import FEED_LOG, list_segments
+
+PACKET_COUNT = 2**24
+
+
+def send_links(api, link_count):
+    headers = make_headers(0, 1, invalid_share=0).repeat(PACKET_COUNT)
+    headers["destination"] = numpy.arange(PACKET_COUNT) % link_count + 1
+    api.send_headers(0, headers, batch_size=2**21)
+
+
+def read_link_counts(api):
+    counts = {api.query(level=level, index=0, **options)["unique_links"]
+              for level in (17, 20, 24) for options in ({}, {"metrics": "all"})}
+    counts.add(api.query(level=24, feeds=0, index=0)["unique_links"])
+    counts.add(len(api.request("GET", "/v1/export?level=24&index=0&format=csv").body.split()) - 1)
+    counts.add(int(numpy.sum(api.get_json("/v1/heat-map", level=24, index=0)["links"])))
+    return counts
+
+
+def test_nodes_that_keep_running_drop_the_discarded_windows(start_cluster):
+    cluster = start_cluster(node_count=6, feed_count=1)
+    send_links(cluster.api, 7)
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    status = cluster.api.get_status()
+    members = status["feeds"][0]["replicas"]
+    apis = {node["id"]: Api([node["http_address"]]) for node in cluster.nodes}
+    wait_until(lambda: cluster.api.request("GET", "/v1/query?level=24").status == 200)
+    for api in apis.values():
+        assert read_link_counts(api) == {7}
+
+    for node in members:  # A takeover would close the open segment.
+        suspend_process(cluster.nodes[node]["pid"])
+    for node in members:
+        cluster.kill_node(node)
+        for path in list_segments(cluster.nodes[node], FEED_LOG):
+            path.unlink()
+        cluster.restart_node(node)
+    wait_until(lambda: "--force-takeover 0" in str(cluster.api.get_status()["feeds"][0]["problem"]))
+    run_trafmat("recover", "--config", cluster.nodes[0]["config_path"],
+                "--force-takeover", 0, "--accept-data-loss")
+
+    for api in apis.values():
+        wait_until(lambda: api.request_once("GET", "/v1/query?level=24&index=0").status == 404)
+    send_links(cluster.api, 3)
+    for api in apis.values():
+        assert read_link_counts(api) == {3}

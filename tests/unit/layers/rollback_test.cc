@@ -1,0 +1,41 @@
+#include <gtest/gtest.h>
+
+#include "common/rollback_count.h"
+#include "layers/cascade/layer_store.h"
+#include "query/summary/lru_cache.h"
+
+namespace trafmat {
+namespace {
+
+TEST(RollbackTest, OnlyAHigherCountEmptiesTheCaches) {
+  int call_count = 0;
+  const auto subscription = subscribe_to_rollbacks([&] { ++call_count; });
+  MemoryBudget memory(std::size_t{1} << 30);
+  LruCache<int, int> cache(memory, 1 << 20);
+  cache.insert_value(1, 10, 0);
+
+  merge_rollback_count(get_rollback_count());
+  EXPECT_EQ(cache.find_value(1), 10);
+  merge_rollback_count(get_rollback_count() + 2);
+  EXPECT_EQ(cache.find_value(1), 0);
+  EXPECT_EQ(call_count, 1);
+}
+
+TEST(RollbackTest, ResultOfAComputationFromBeforeARollbackIsNotCached) {
+  MemoryBudget memory(std::size_t{1} << 30);
+  LruCache<int, int> cache(memory, 1 << 20);
+  LayerStore store(memory, {.cascade_levels = {22}, .limit_bytes = 1 << 20});
+  const LayerKey earlier_key{0, get_window_range(kSplitLevel, 0), get_all_tiles()};
+
+  record_rollback();
+
+  cache.insert_value(1, 10, 0, earlier_key.stamp);
+  EXPECT_EQ(cache.find_value(1), 0);
+  store.insert_layer(earlier_key, concatenate_layers({}));
+  EXPECT_EQ(store.find_layer(earlier_key), nullptr);
+  store.insert_layer({0, earlier_key.range, earlier_key.tiles}, concatenate_layers({}));
+  EXPECT_NE(store.find_layer(earlier_key), nullptr);
+}
+
+}  // namespace
+}  // namespace trafmat
