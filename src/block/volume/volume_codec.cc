@@ -153,6 +153,32 @@ std::optional<std::span<VolumeEntry>> decode_values(const Columns& columns,
   return std::span(output, sum + (packet_count != 0 ? 1 : 0));
 }
 
+// As decode_values(), but faster, if all entries are selected and in slice 0.
+std::optional<std::span<VolumeEntry>> decode_all_values(const Columns& columns,
+                                                        const SelectedLinks& selected,
+                                                        VolumeEntry* __restrict output) {
+  const std::size_t size = selected.size;
+  LinkKey previous_link = ~selected.links[0];
+  ServiceKey previous_service = 0;
+  std::uint64_t code = 0;
+  std::uint64_t disorder = 0;
+  for (std::size_t index = 0; index < size; ++index) {
+    const LinkKey link = selected.links[index];
+    const std::uint64_t same_link = -static_cast<std::uint64_t>(link == previous_link);
+    code = (code & same_link) ^
+           (std::uint64_t{columns[kProtocols][index]} << 32 | columns[kSourcePorts][index] << 16 |
+            columns[kDestinationPorts][index]);
+    const ServiceKey service = decode_service(code);
+    disorder |= same_link & (service - previous_service - 1);
+    output[index] = {
+        link, service << VolumeEntry::kSliceBits, std::uint64_t{columns[kPacketCounts][index]} + 1,
+        std::uint64_t{columns[kHighByteCounts][index]} << 32 | columns[kLowByteCounts][index]};
+    previous_link = link;
+    previous_service = service;
+  }
+  return disorder >> 63 == 0 ? std::optional(std::span(output, size)) : std::nullopt;
+}
+
 // `reader` is at the columns of a block in which all `size` entries have `link`.
 Result<VolumeRange> decode_key_range(ByteReader reader, std::size_t size, LinkKey link) {
   Columns columns;
@@ -316,10 +342,14 @@ Status VolumeReader::decode_block(const VolumeTable::Block& block) {
   }
   TRAFMAT_TRY(decode_columns(reader, std::span(columns).subspan(kProtocols), size));
   const std::uint64_t tag_mask = options_.keeps_slices ? UINT64_MAX : ~VolumeEntry::kSliceMask;
-  const auto entries =
-      has_values_in_range(columns, size)
-          ? decode_values(columns, selected, run_.slice_mask, tag_mask, storage_.get())
-          : std::nullopt;
+  std::optional<std::span<VolumeEntry>> entries;
+  if (has_values_in_range(columns, size)) {
+    const std::uint32_t* const slices = columns[kSlices].data();
+    const bool is_plain = selected.size == size && (run_.slice_mask & 1) != 0 &&
+                          std::reduce(slices, slices + size, 0U, std::bit_or()) == 0;
+    entries = is_plain ? decode_all_values(columns, selected, storage_.get())
+                       : decode_values(columns, selected, run_.slice_mask, tag_mask, storage_.get());
+  }
   if (!entries || (!entries->empty() && previous_key_ >= entries->front().get_key())) {
     return make_block_error(block, "has entries that are out of order or out of range");
   }

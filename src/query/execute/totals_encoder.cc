@@ -242,11 +242,23 @@ void TotalsEncoder::append_entries(std::span<const AddressHash> hashes,
                                                     entries.data(), blocks.data(), has_wide_totals);
     narrow_blocks_.append_entries({entries.data(), entry_count}, blocks.data(),
                                   [this](std::uint32_t full) { finish_block(full); });
-    for (std::size_t index = begin; has_wide_totals && index < begin + size; ++index) {
-      if (!NarrowEntry::can_encode(totals[index])) [[unlikely]] {
-        add_totals(hashes[index], unpack_totals(totals[index]));
-      }
+    if (!has_wide_totals) {
+      continue;
     }
+    // Most totals of bytes are wide, so this has no branch on that.
+    std::array<WideEntry::Word, AddressBatch::kMaxSize> wide_entries;
+    std::size_t wide_count = 0;
+    for (std::size_t index = begin; index < begin + size; ++index) {
+      if (!WideEntry::can_encode(totals[index])) [[unlikely]] {
+        add_totals(hashes[index], unpack_totals(totals[index]));
+        continue;
+      }
+      wide_entries[wide_count] = WideEntry::encode_entry(hashes[index], unpack_totals(totals[index]));
+      blocks[wide_count] = hashes[index] >> kHashRemainderBits;
+      wide_count += NarrowEntry::can_encode(totals[index]) ? 0 : 1;
+    }
+    wide_blocks_.append_entries({wide_entries.data(), wide_count}, blocks.data(),
+                                [this](std::uint32_t full) { finish_block(full); });
   }
 }
 
