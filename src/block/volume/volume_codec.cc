@@ -347,8 +347,9 @@ Status VolumeReader::decode_block(const VolumeTable::Block& block) {
     const std::uint32_t* const slices = columns[kSlices].data();
     const bool is_plain = selected.size == size && (run_.slice_mask & 1) != 0 &&
                           std::reduce(slices, slices + size, 0U, std::bit_or()) == 0;
-    entries = is_plain ? decode_all_values(columns, selected, storage_.get())
-                       : decode_values(columns, selected, run_.slice_mask, tag_mask, storage_.get());
+    entries = is_plain
+                  ? decode_all_values(columns, selected, storage_.get())
+                  : decode_values(columns, selected, run_.slice_mask, tag_mask, storage_.get());
   }
   if (!entries || (!entries->empty() && previous_key_ >= entries->front().get_key())) {
     return make_block_error(block, "has entries that are out of order or out of range");

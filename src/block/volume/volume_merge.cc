@@ -2,12 +2,16 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
 #include <utility>
 
 namespace trafmat {
 namespace {
 
 using Entries = std::span<const VolumeEntry>;
+
+// Limits the buffers of a merge to about 4 MiB, however many runs it has.
+constexpr std::size_t kMaxBufferedEntryCount = 16 * kVolumeBlockSize;
 
 // Writes the sum of `left` and `right` to `output`, and returns it.
 Entries merge_entries(Entries left, Entries right, VolumeEntry* output) {
@@ -41,7 +45,8 @@ class BatchMerger {
       entry_count += list.size();
     }
     if (lists.size() > 1 && entry_count > capacity_) {
-      capacity_ = 2 * entry_count;
+      capacity_ = std::max(entry_count,
+                           std::min(2 * entry_count, kMaxBufferedEntryCount + kVolumeBlockSize));
       for (std::unique_ptr<VolumeEntry[]>& buffer : buffers_) {
         buffer = std::make_unique_for_overwrite<VolumeEntry[]>(capacity_);
       }
@@ -71,10 +76,9 @@ Result<VolumePtr> parse_volume(SharedBytes table) {
   return make_volume({std::move(run)});
 }
 
-}  // namespace
-
-Status visit_volume_sum(std::span<const VolumeRun> runs, VolumeReader::Options options,
-                        const std::function<void(Entries)>& visit) {
+// Holds a decoded block of each run, and two more copies of it.
+Status merge_runs(std::span<const VolumeRun> runs, VolumeReader::Options options,
+                  const std::function<void(Entries)>& visit) {
   struct Cursor {
     VolumeReader reader;
     Entries entries;
@@ -109,6 +113,41 @@ Status visit_volume_sum(std::span<const VolumeRun> runs, VolumeReader::Options o
     }
     visit(merger.merge_lists(batch));
   }
+}
+
+std::size_t count_buffered_entries(const VolumeRun& run) {
+  return std::min(run.count_entries(), kVolumeBlockSize);
+}
+
+}  // namespace
+
+Status visit_volume_sum(std::span<const VolumeRun> runs, VolumeReader::Options options,
+                        const std::function<void(Entries)>& visit) {
+  std::size_t buffered_count = 0;
+  for (const VolumeRun& run : runs) {
+    buffered_count += count_buffered_entries(run);
+  }
+  if (buffered_count <= kMaxBufferedEntryCount) {
+    return merge_runs(runs, options, visit);
+  }
+  // Groups of runs become intermediate tables, but no more of them than the last merge requires.
+  std::deque<VolumeRun> queue(runs.begin(), runs.end());
+  while (buffered_count > kMaxBufferedEntryCount) {
+    std::vector<VolumeRun> group;
+    for (std::size_t group_count = 0; group_count + kVolumeBlockSize <= kMaxBufferedEntryCount &&
+                                      buffered_count + kVolumeBlockSize > kMaxBufferedEntryCount;
+         queue.pop_front()) {
+      group_count += count_buffered_entries(queue.front());
+      buffered_count -= count_buffered_entries(queue.front());
+      group.push_back(std::move(queue.front()));
+    }
+    TRAFMAT_ASSIGN(SharedBytes table, encode_volume_sum(group, options));
+    if (!table.empty()) {
+      TRAFMAT_ASSIGN(queue.emplace_back(), parse_volume_table(std::move(table)));
+      buffered_count += count_buffered_entries(queue.back());
+    }
+  }
+  return merge_runs(std::vector(queue.begin(), queue.end()), options, visit);
 }
 
 Result<SharedBytes> encode_volume_sum(std::span<const VolumeRun> runs,

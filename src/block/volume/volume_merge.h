@@ -8,15 +8,14 @@
 #include "matrix/tile_split.h"
 
 // Rewrites volumes. Each function takes O(entries * log(runs)) time, and fails only if a table is
-// malformed or its spill file is unreadable.
+// malformed, its spill file is unreadable, or an entry that it encodes has 2^32 packets or more.
 namespace trafmat {
 
 // Calls `visit(entries)` for consecutive entries of the sum of `runs`, whose keys are distinct.
 Status visit_volume_sum(std::span<const VolumeRun> runs, VolumeReader::Options options,
                         const std::function<void(std::span<const VolumeEntry>)>& visit);
 
-// Returns the sum of `runs` as one table, which has no bytes if it is empty. Returns kTooLarge if
-// an entry has 2^32 packets or more, which only the layers of a range job can have.
+// Returns the sum of `runs` as one table, which has no bytes if it is empty.
 Result<SharedBytes> encode_volume_sum(std::span<const VolumeRun> runs,
                                       VolumeReader::Options options = {});
 

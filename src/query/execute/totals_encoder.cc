@@ -253,7 +253,8 @@ void TotalsEncoder::append_entries(std::span<const AddressHash> hashes,
         add_totals(hashes[index], unpack_totals(totals[index]));
         continue;
       }
-      wide_entries[wide_count] = WideEntry::encode_entry(hashes[index], unpack_totals(totals[index]));
+      wide_entries[wide_count] =
+          WideEntry::encode_entry(hashes[index], unpack_totals(totals[index]));
       blocks[wide_count] = hashes[index] >> kHashRemainderBits;
       wide_count += NarrowEntry::can_encode(totals[index]) ? 0 : 1;
     }

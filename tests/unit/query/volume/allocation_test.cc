@@ -17,6 +17,7 @@
 #include "query/volume/volume_ranking.h"
 #include "query/volume/volume_shard.h"
 #include "support/attack_volume.h"
+#include "support/reference_volume.h"
 #include "support/test_utilities.h"
 
 namespace {
@@ -143,6 +144,19 @@ TEST_P(AllocationTest, JobsAllocateWhatTheyReserve) {
     ExternalSum external_sum(context_);
     EXPECT_OK(service_.runtime.run_blocking(external_sum.add_layers(windows)));
   });
+}
+
+TEST_P(AllocationTest, SumOfManySmallFramesAllocatesWhatItReserves) {
+  const LayerPtr sum = sum_layers(reference::generate_attack_layers(GetParam(), 1000, 500));
+  Result<Attachments> response;
+  check_allocations("scan response", [&] {
+    response = service_.runtime.run_blocking(encode_scan_response(
+        service_.workers, service_.memory, Priority::kQuery, {sum}, get_all_tiles()));
+  });
+  ASSERT_OK(response);
+  const Result<LayerPtr> decoded = service_.runtime.run_blocking(
+      decode_scan_response(service_.workers, service_.memory, Priority::kQuery, *response));
+  EXPECT_TRUE(reference::read_volume(decoded.value()) == reference::read_volume(sum));
 }
 
 TEST_P(AllocationTest, CascadeAllocatesWhatItReserves) {
