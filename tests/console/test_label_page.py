@@ -24,3 +24,25 @@ def test_matrix_needs_a_table_and_a_role_and_shows_labels_as_text(start_cluster,
     assert sorted(row[0] for row in browser.read_rows("Matrix")) == [
         "<b>Low</b>", "Süd & Co", "unmatched"]
     assert len(browser.read_attributes(".heat-map td a", "title")) == len(pairs)
+
+
+def test_pinned_matrix_keeps_its_table_and_fits_the_page(start_cluster, browser):
+    cluster = start_cluster(node_count=1)
+    send_window(cluster.api, 0, 0)
+    table = "".join(f"{index}.0.0.0/8,AS{index} Internet service provider operations\n"
+                    for index in range(256))
+    assert cluster.api.request("PUT", "/v1/labels/members", table).status == 200
+    browser.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", {
+        "width": 320, "height": 800, "deviceScaleFactor": 1, "mobile": False})
+    browser.open_console(cluster.api.addresses[0], "level=17&group=members")
+    browser.click_control("Sign in")
+    browser.enter_text("Token", cluster.read_token("reveal"))
+    rows = wait_until(lambda: browser.read_rows("Largest pairs"))
+    assert (browser.read_attributes("html", "scrollWidth")
+            == browser.read_attributes("html", "clientWidth"))
+
+    browser.click_control("Pin")
+    for name in ("as", "members"):
+        assert cluster.api.request("PUT", f"/v1/labels/{name}", "0.0.0.0/0,All").status == 200
+    browser.driver.refresh()
+    assert wait_until(lambda: browser.read_rows("Largest pairs")) == rows

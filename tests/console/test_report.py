@@ -1,9 +1,10 @@
 import csv
 import io
+from urllib.parse import urlencode
 
 from console.test_console import wait_for_statistic
 from harness.processes import run_trafmat, wait_until
-from harness.reports import wait_for_report
+from harness.reports import find_traffic_end, wait_for_report
 from harness.volume import make_records, send_records
 
 RATE_COLOR = [0x1F, 0x9E, 0x89]
@@ -43,7 +44,8 @@ def test_report_is_shown_and_downloaded(start_cluster, browser, tmp_path):
     browser.enter_text("To", report["to"])
     browser.wait_for_text("the earlier period is not fully recorded", ".badge")
     browser.wait_for_text("Bits per second")
-    browser.wait_for_text("/20", 'section[aria-label="Rising destinations"]')
+    browser.wait_for_text("/20", 'section[aria-label="Top destinations"]')
+    assert browser.read_attributes('section[aria-label="Rising destinations"]') == []
     browser.driver.execute_cdp_cmd(
         "Browser.setDownloadBehavior", {"behavior": "allow", "downloadPath": str(tmp_path)})
     browser.click_control("Download CSV")
@@ -57,6 +59,9 @@ def test_report_is_shown_and_downloaded(start_cluster, browser, tmp_path):
     assert (view["from"], view["to"], view["weight"]) == (report["from"], report["to"], "bytes")
     browser.driver.back()
 
+    browser.select_option("Compare with", "")
+    browser.enter_text("From", report["from"][:10])
+    assert browser.get_view()["report_from"] == report["from"][:10] + "T00:00:00Z"
     browser.enter_text("Feeds", "fra")
     wait_for_statistic(browser, "Valid packets", 30_000)
     browser.wait_for_text("Peaks are stored only for all feeds")
@@ -64,3 +69,24 @@ def test_report_is_shown_and_downloaded(start_cluster, browser, tmp_path):
     browser.find_element('section[aria-label="Peaks"] a').click()
     wait_for_statistic(browser, "Valid packets", report["peaks"]["valid_packets"]["value"])
     assert browser.get_view()["from"] == report["peaks"]["valid_packets"]["from"]
+
+
+def test_comparison_shows_the_rises_and_the_change_in_bytes(start_cluster, browser):
+    cluster = start_cluster(node_count=1)
+    records = make_records(0, 3000, invalid_share=0)
+    records["length"] = 100
+    send_records(cluster.api, 0, records[:1000])
+    earlier_end = find_traffic_end(wait_for_report(cluster.api, 1000))
+    send_records(cluster.api, 0, records, begin=1000)
+    report = wait_for_report(cluster.api, 2000, **{"from": earlier_end})
+    seconds = 5 * len(report["steps"])
+    assert cluster.api.get_json("/v1/report", compare=f"-{seconds}s", **{
+        "from": report["from"], "to": report["to"]})["compare"]["valid_packets"] == 1000
+
+    browser.open_console(cluster.api.addresses[0], urlencode({
+        "page": "report", "report_from": report["from"], "report_to": report["to"],
+        "report_weight": "bytes", "report_group": 20, "report_compare": f"-{seconds}s"}))
+    browser.wait_for_text("/20", 'section[aria-label="Rising destinations"]')
+    browser.change_answers("v1/report", "answer.compare.is_covered = true")
+    browser.select_option("Group by", "24")
+    browser.wait_for_text("200,000 +100%", 'dl[aria-label="Bytes"]')

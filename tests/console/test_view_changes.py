@@ -128,6 +128,14 @@ def test_invalid_text_marks_its_field(
     assert browser.read_attributes("[aria-invalid=true]") == []
 
 
+def test_health_states_what_the_cluster_can_still_lose(start_cluster, browser):
+    cluster = start_cluster()
+    browser.open_console(cluster.api.addresses[0], "page=health")
+    browser.wait_for_text("1 node", 'dl[aria-label="Can lose"]')
+    cluster.kill_node(2)
+    browser.wait_for_text("0 nodes", 'dl[aria-label="Can lose"]')
+
+
 def test_escape_closes_a_menu_that_has_lost_the_focus(cluster, browser):
     browser.open_console(cluster.api.addresses[0], "level=17")
     browser.click_control("Filters")

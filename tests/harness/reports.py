@@ -21,6 +21,11 @@ def wait_for_report(api, packet_count, **parameters):
     return wait_until(get_report)
 
 
+def find_traffic_end(report):
+    """Returns the end of the last step that has packets."""
+    return [step["to"] for step in report["steps"] if step["valid_packets"]][-1]
+
+
 def wait_for_gauge(api, name):
     """Returns the first value of a traffic gauge. A scrape omits it if its leader answers late."""
     pattern = re.compile(rf"^trafmat_traffic_{re.escape(name)} (.*)", re.MULTILINE)

@@ -16,6 +16,7 @@ export function encodeTime(timeMs: number): string {
 
 /** Converts a time as the page shows it to RFC 3339, and keeps any other text. */
 export function normalizeTime(text: string): string {
+  if (/^\d{4}-\d\d-\d\d$/.test(text)) return `${text}T00:00:00Z`;
   const [, date = encodeTime(Date.now()).slice(0, 10), minutes, seconds = ":00"] =
     /^(?:(\d{4}-\d\d-\d\d)[ T])?(\d\d:\d\d)(:\d\d(?:\.\d+)?)?(?: ?UTC)?$/.exec(text) ?? [];
   return minutes ? `${date}T${minutes}${seconds}Z` : text;

@@ -44,6 +44,8 @@ const DEFAULT_VIEW = {
   map_metric: "links",
   /** The name of a label table; empty for the first. */
   labels: "",
+  /** The version of that table that was shown when `pin` was made. */
+  label_version: "",
   label_metric: "packets",
   /** The report page has its own period, because it can be far longer than a cut. */
   report_from: "-1d",
@@ -56,7 +58,7 @@ const DEFAULT_VIEW = {
 
 export type View = typeof DEFAULT_VIEW;
 
-export const UNPIN = { pin: "", clicked: "", baseline: "" };
+export const UNPIN = { pin: "", clicked: "", baseline: "", label_version: "" };
 export const NO_SELECTOR = { ...UNPIN, index: "", at: "", from: "", to: "", resume: "" };
 export const NO_FILTERS = {
   sources: "",
@@ -72,6 +74,9 @@ function parseView(fragment: string): View {
   const view = Object.fromEntries(
     Object.entries(DEFAULT_VIEW).map(([name, value]) => [name, parameters.get(name) ?? value]),
   ) as View;
+  // As in the API, a group that is no prefix length names a label table.
+  if (/^[a-z]/i.test(view.group))
+    Object.assign(view, { page: "labels", labels: view.group, group: DEFAULT_VIEW.group });
   return Number(view.top) > MAX_TOP_COUNT ? { ...view, top: `${MAX_TOP_COUNT}` } : view;
 }
 
@@ -247,7 +252,7 @@ export function getRepinChanges(
     else missingFeeds.push(feed);
   }
   const pin = makePin({ ...cut, windows, missing_feeds: missingFeeds });
-  return windows.length > 0 ? { ...UNPIN, pin } : undefined;
+  return windows.length > 0 ? { pin, clicked: "", baseline: "" } : undefined;
 }
 
 /** Returns the changes that show the windows that were the newest at the time `at`. */

@@ -11,8 +11,8 @@ from harness.collection import run_collect
 from harness.processes import run_trafmat, wait_until
 from harness.reference import HEADER, make_headers
 from harness.reports import (
-    RANKED_FIELDS, check_ranking, check_report, count_prefixes, parse_prefix, wait_for_gauge,
-    wait_for_report)
+    RANKED_FIELDS, check_ranking, check_report, count_prefixes, find_traffic_end, parse_prefix,
+    wait_for_gauge, wait_for_report)
 from harness.volume import anonymize_records, compute_byte_metrics, make_records, send_records
 from system.queries.test_clock_steps import machine  # noqa: F401
 from system.queries.test_peaks import find_highest_peak
@@ -216,7 +216,7 @@ def test_comparison_across_a_change_of_rate_states_no_skipped_samples(start_clus
         path.write_bytes(make_headers(seed, 20_000, invalid_share=0.5).tobytes())
         run_collect(cluster, "--sampling-rate", rate, path)
         sample_count = cluster.api.get_status()["feeds"][0]["valid_packets"]
-        ends.append(wait_for_report(cluster.api, sample_count)["to"])
+        ends.append(find_traffic_end(wait_for_report(cluster.api, sample_count)))
 
     assert cluster.api.get_json("/v1/report", **{"from": ends[0]})["skipped_by_reason"]
     seconds = (datetime.fromisoformat(ends[1]) - datetime.fromisoformat(ends[0])).seconds

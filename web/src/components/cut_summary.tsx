@@ -122,11 +122,19 @@ interface CutSummaryProps {
   baseline?: Cut;
   /** The filters of each export that is needed for the links of the view. */
   exportFilters: Parameters[];
+  /** What else a pin must fix, unless the view already does. */
+  pinChanges?: Partial<View>;
   children: ReactNode;
 }
 
 /** States which packets an answer covers, beside `children`. */
-export function CutSummary({ cut, baseline, exportFilters, children }: CutSummaryProps) {
+export function CutSummary({
+  cut,
+  baseline,
+  exportFilters,
+  pinChanges,
+  children,
+}: CutSummaryProps) {
   const view = useView();
   const feeds = useFeeds();
   const selector = getExplicitParameters(cut);
@@ -134,7 +142,7 @@ export function CutSummary({ cut, baseline, exportFilters, children }: CutSummar
     ? exportFilters.map((filters) => formatExportCommand({ ...selector, ...filters }))
     : [];
   const pinCut = () =>
-    changeView({ pin: makePin(cut), baseline: baseline ? makePin(baseline) : "" });
+    changeView({ ...pinChanges, pin: makePin(cut), baseline: baseline ? makePin(baseline) : "" });
   return (
     <section className="panel summary" aria-label="Cut">
       {children}
@@ -146,7 +154,7 @@ export function CutSummary({ cut, baseline, exportFilters, children }: CutSummar
             cut={{ ...getPinMarks(getPin(view)), ...cut }}
             isCurrent={followsPresent(view)}
           />
-          {isLive(view) && selector && <button onClick={pinCut}>Pin</button>}
+          {(isLive(view) || pinChanges) && selector && <button onClick={pinCut}>Pin</button>}
         </div>
         <small>{formatTimeSpan(cut)}</small>
       </div>

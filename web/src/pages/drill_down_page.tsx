@@ -54,6 +54,9 @@ function Peers({ answer }: { answer: DrillDown }) {
           </>
         )}
       </CutSummary>
+      {!services && (
+        <small>Ports are shown only if every packet of the selected feeds has them.</small>
+      )}
       {services && (
         <div className="columns">
           <ServicePanel
@@ -100,7 +103,7 @@ export function DrillDownPage() {
   const { address, top } = view;
   const drillDown = useResource<DrillDown>(
     "drill-down",
-    { ...getCutParameters(view), ...getWeightParameters(view), address, top },
+    address ? { ...getCutParameters(view), ...getWeightParameters(view), address, top } : null,
     isLive(view) ? getScanIntervalMs : null,
   );
   // A filtered history costs one evaluation per point, so it is loaded on request.

@@ -102,7 +102,12 @@ function formatStateCount(members: { state: string }[], state: string): string {
   return `${members.filter((member) => member.state === state).length} of ${members.length}`;
 }
 
-function formatFaultTolerance({ nodes, zones }: ClusterStatus["fault_tolerance"]): string {
+/** fault_tolerance is that of the healthy cluster. Otherwise only safe_to_stop is known. */
+function formatFaultTolerance(status: ClusterStatus): string {
+  const canLoseAnyNode = status.nodes.every((node) => node.state === "down" || node.safe_to_stop);
+  const { nodes, zones } = status.healthy
+    ? status.fault_tolerance
+    : { nodes: Math.min(status.fault_tolerance.nodes, canLoseAnyNode ? 1 : 0), zones: 0 };
   return `${nodes} ${nodes === 1 ? "node" : "nodes"}${zones > 0 ? " or a zone" : ""}`;
 }
 
@@ -131,7 +136,7 @@ function Health(sample: StatusSample) {
           value={formatBytes(status.repair_pending_bytes)}
           note={note}
         />
-        <Statistic label="Can lose" value={formatFaultTolerance(status.fault_tolerance)} />
+        <Statistic label="Can lose" value={formatFaultTolerance(status)} />
         <Statistic
           label="Feature version"
           value={String(status.feature_version)}

@@ -78,34 +78,36 @@ function MatrixPanels({ matrix }: { matrix: LabelMatrix }) {
   return (
     <div className="columns">
       <Panel title="Matrix" subtitle={`label version ${matrix.label_version}`}>
-        <table className="heat-map">
-          <tbody>
-            {listLabels(matrix.sources, "source").map((source, row) => (
-              <tr key={row}>
-                <th scope="row">{renderLabel(source)}</th>
+        <div className="label-matrix">
+          <table className="heat-map">
+            <tbody>
+              {listLabels(matrix.sources, "source").map((source, row) => (
+                <tr key={row}>
+                  <th scope="row">{renderLabel(source)}</th>
+                  {columns.map((destination, column) => (
+                    <td key={column}>
+                      {renderCell(pairsByKey.get(getPairKey(source, destination)))}
+                    </td>
+                  ))}
+                </tr>
+              ))}
+            </tbody>
+            <tfoot>
+              <tr>
+                <th>
+                  ↑ sources
+                  <br />
+                  destinations →
+                </th>
                 {columns.map((destination, column) => (
-                  <td key={column}>
-                    {renderCell(pairsByKey.get(getPairKey(source, destination)))}
-                  </td>
+                  <th key={column} scope="col">
+                    <a>{renderLabel(destination)}</a>
+                  </th>
                 ))}
               </tr>
-            ))}
-          </tbody>
-          <tfoot>
-            <tr>
-              <th>
-                ↑ sources
-                <br />
-                destinations →
-              </th>
-              {columns.map((destination, column) => (
-                <th key={column} scope="col">
-                  <a>{renderLabel(destination)}</a>
-                </th>
-              ))}
-            </tr>
-          </tfoot>
-        </table>
+            </tfoot>
+          </table>
+        </div>
         <small className="heat-legend">
           {formatInteger(minimum)} <i /> {formatInteger(maximum)}
         </small>
@@ -123,26 +125,33 @@ function MatrixPanels({ matrix }: { matrix: LabelMatrix }) {
 
 function MatrixView({ names }: { names: string[] }) {
   const view = useView();
+  const name = view.labels || (names[0] ?? "");
   const matrix = useResource<LabelMatrix>(
     "matrix",
     {
       ...getCutParameters(view),
       ...getFilterParameters(view),
-      group: view.labels || (names[0] ?? ""),
+      group: name,
+      label_version: view.label_version,
       top: LABELS_PER_AXIS,
       weight: view.label_metric === "bytes" ? "bytes" : "",
     },
     isLive(view) ? getScanIntervalMs : null,
   );
-  const tables: Options = names.map((name, index) => [
-    index === 0 && !view.labels ? "" : name,
-    name,
+  const tables: Options = names.map((table, index) => [
+    index === 0 && !view.labels ? "" : table,
+    table,
   ]);
   return (
     <>
       <div className="toolbar">
         <CutSelector cut={matrix.answer} />
-        <SelectField label="Labels" name="labels" options={tables} />
+        <SelectField
+          label="Labels"
+          name="labels"
+          otherChanges={{ label_version: "" }}
+          options={tables}
+        />
         <SelectField label="Color by" name="label_metric" options={METRICS} />
       </div>
       {Object.values(getFilterParameters(view)).some(Boolean) && (
@@ -153,7 +162,15 @@ function MatrixView({ names }: { names: string[] }) {
       <ResourceView resource={matrix} notSealed={<NotSealedNotice />}>
         {(answer) => (
           <>
-            <CutSummary cut={answer} exportFilters={[getFilterParameters(view)]}>
+            <CutSummary
+              cut={answer}
+              exportFilters={[getFilterParameters(view)]}
+              pinChanges={
+                view.label_version
+                  ? undefined
+                  : { labels: name, label_version: answer.label_version }
+              }
+            >
               <Statistic label="Packets" value={formatInteger(sumPairs(answer, "packets"))} />
               <Statistic label="Unique links" value={formatInteger(sumPairs(answer, "links"))} />
             </CutSummary>

@@ -22,7 +22,7 @@ import {
 } from "../format";
 import { type Period, type Report, type ReportPeriod, formatReportCsv } from "../report";
 import { useResource } from "../resource";
-import { UNPIN, changeView, useView } from "../view";
+import { changeView, useView } from "../view";
 
 const PERIODS: Options = [
   ["-1h", "Last hour"],
@@ -131,7 +131,15 @@ function ReportView({ report }: { report: Report }) {
           />
         )}
         {"valid_bytes" in report && (
-          <Statistic label="Bytes" value={formatInteger(report.valid_bytes)} />
+          <Statistic
+            label="Bytes"
+            value={formatInteger(report.valid_bytes)}
+            note={
+              earlier?.is_covered
+                ? formatChange(report.valid_bytes ?? 0, earlier.valid_bytes ?? 0)
+                : undefined
+            }
+          />
         )}
         <Statistic
           label={`Mean ${unit}`}
@@ -168,14 +176,15 @@ function ReportView({ report }: { report: Report }) {
             <PeriodBadges period={earlier} />
           </section>
           <div className="columns rankings">
-            {CHANGES.map((name) => (
-              <BoundedRankingPanel
-                key={name}
-                period={earlier}
-                name={name}
-                trafficPeriod={name.startsWith("rising") ? report : earlier}
-              />
-            ))}
+            {earlier.from !== earlier.to &&
+              CHANGES.map((name) => (
+                <BoundedRankingPanel
+                  key={name}
+                  period={earlier}
+                  name={name}
+                  trafficPeriod={name.startsWith("rising") ? report : earlier}
+                />
+              ))}
           </div>
         </>
       )}
@@ -219,7 +228,6 @@ export function ReportPage() {
         <TextField
           label="Feeds"
           name="feeds"
-          otherChanges={UNPIN}
           placeholder="all"
           size={10}
           findError={findFeedListError}
