@@ -278,7 +278,7 @@ class BackupWriter {
   Status copy_audit_records(wire::BackupManifest& manifest) {
     TRAFMAT_ASSIGN(const auto api, client_.create_client());
     for (int attempt = 1;; ++attempt) {
-      AuditWriter writer(directory_, manifest);
+      AuditWriter writer(directory_, manifest, finished_);
       bool has_response = false;
       const Status status = api->stream_response(
           {.path = "/v1/backup/audit"}, [&](const HttpClientResponse&, std::string_view part) {

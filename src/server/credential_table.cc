@@ -151,7 +151,9 @@ Result<Principal> CredentialTable::authenticate_token(std::string_view token) co
   if (entry == principals_.end()) {
     return make_error(ErrorCode::kUnauthenticated, "the token matches no credential");
   }
-  return entry->second;
+  Principal principal = entry->second;
+  principal.token_sha256 = entry->first;
+  return principal;
 }
 
 std::vector<Principal> CredentialTable::list_principals() const {

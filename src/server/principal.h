@@ -25,6 +25,8 @@ struct Principal {
   // A loopback client without a credential. It may do everything except reveal addresses, use
   // labels and manage credentials.
   bool is_anonymous = false;
+  // Set by authentication, and empty for an anonymous client. A name can be used again.
+  std::string token_sha256;
 
   [[nodiscard]] bool has_role(std::string_view role) const {
     return is_anonymous ? role != kRevealRole && role != kLabelsRole

@@ -296,9 +296,7 @@ Task<Status> TableStore<Table>::confirm_change(TableConfirmation confirmation) {
   TimePoint deadline = Clock::now() + get_broadcast_timeout();
   const Broadcast broadcast = co_await broadcast_table();
   const VoterSet& saved_nodes = broadcast.saved_nodes;
-  const VoterSet* voters = confirmation == TableConfirmation::kOneNode && !saved_nodes.empty()
-                               ? nullptr
-                               : broadcast.voters.find_set_without_majority(saved_nodes);
+  const VoterSet* voters = broadcast.voters.find_set_without_majority(saved_nodes);
   if (confirmation == TableConfirmation::kMajorityAndLeases && voters == nullptr) {
     // Peers can renew the lease of the old table until a majority has the new one.
     deadline = broadcast.last_save_time + get_lease_duration();

@@ -19,7 +19,6 @@ namespace trafmat {
 
 // What TableStore::update_table waits for.
 enum class TableConfirmation : std::uint8_t {
-  kOneNode,  // For a change whose loss grants nothing, and whose result a refusal would lose.
   kMajority,
   kMajorityAndLeases,  // Also until unresponsive nodes have stopped using the old table.
 };

@@ -346,7 +346,7 @@ Task<Status> AuditLog::confirm_domains(PlacementPtr placement) {
 }
 
 Task<Status> AuditLog::check_copies_outside(std::vector<NodeId> nodes) {
-  if (nodes.size() <= 1) {
+  if (nodes.size() < cluster_.get_placement()->get_min_write_quorum()) {
     co_return Status{};
   }
   // The first and the last read show that the placement between them has the confirmed domains.
@@ -355,7 +355,8 @@ Task<Status> AuditLog::check_copies_outside(std::vector<NodeId> nodes) {
   TRAFMAT_CO_TRY(co_await cluster_.refresh_placement());
   const PlacementPtr placement = cluster_.get_placement();
   TRAFMAT_CO_ASSIGN(const std::uint64_t version, co_await read_domains_version(etcd));
-  const bool is_one_domain = FailureDomains(*placement).count_domains(nodes) == 1;
+  const bool is_one_domain =
+      nodes.size() > 1 && FailureDomains(*placement).count_domains(nodes) == 1;
   if (is_one_domain && entry && entry->value == std::to_string(version) &&
       placement->version >= version) {
     co_return Status{};

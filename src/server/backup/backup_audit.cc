@@ -4,7 +4,9 @@
 #include <unistd.h>
 #include <xxhash.h>
 
-#include <cerrno>
+#include <algorithm>
+
+#include "query/explore/audit_record.h"
 
 namespace trafmat {
 namespace {
@@ -51,23 +53,64 @@ Status read_audit_file(const BackupDirectory& directory, const std::string& sha2
   return {};
 }
 
-AuditWriter::AuditWriter(const BackupDirectory& directory, wire::BackupManifest& manifest)
+AuditWriter::AuditWriter(const BackupDirectory& directory, wire::BackupManifest& manifest,
+                         const wire::BackupManifest& earlier)
     : directory_(directory),
       manifest_(manifest),
-      partial_path_(directory.get_audit_path("trafmat").replace_extension("partial")) {}
+      partial_path_(directory.get_audit_path("trafmat").replace_extension("partial")),
+      earlier_files_(list_audit_files(earlier)) {
+  std::ranges::reverse(earlier_files_);
+  read_earlier_line();
+}
 
 Status AuditWriter::append_part(std::string_view part) {
   for (std::size_t end = 0; (end = part.find('\n')) != std::string_view::npos;
        part.remove_prefix(end + 1)) {
-    line_ += part.substr(0, end + 1);
-    TRAFMAT_TRY(write_bytes(line_));
-    if (manifest_.feature_version() >= kBackupIdentityVersion && file_bytes_ >= kMinFileBytes &&
-        XXH3_64bits(line_.data(), line_.size()) % kMeanFurtherBytes < line_.size()) {
-      TRAFMAT_TRY(finish_file());
-    }
-    line_.clear();
+    line_ += part.substr(0, end);
+    TRAFMAT_TRY(merge_earlier_records(line_));
+    TRAFMAT_TRY(write_line(std::exchange(line_, {})));
   }
   line_ += part;
+  return {};
+}
+
+void AuditWriter::read_earlier_line() {
+  earlier_line_.clear();
+  while (earlier_line_.empty()) {
+    if (earlier_input_.is_open() && std::getline(earlier_input_, earlier_line_)) {
+      continue;
+    }
+    if (earlier_files_.empty()) {
+      return;
+    }
+    // Only the cluster can supply the records of a file that is missing or unreadable.
+    earlier_input_ = std::ifstream(directory_.get_audit_path(earlier_files_.back()));
+    earlier_files_.pop_back();
+  }
+}
+
+Status AuditWriter::merge_earlier_records(const std::string& line) {
+  for (; !earlier_line_.empty(); read_earlier_line()) {
+    if (earlier_line_ == line) {
+      read_earlier_line();
+      break;
+    }
+    if (const auto earlier = verify_audit_record(earlier_line_)) {
+      if (const auto next = verify_audit_record(line); next && next->key > earlier->key) {
+        break;
+      }
+      TRAFMAT_TRY(write_line(earlier_line_));
+    }
+  }
+  return {};
+}
+
+Status AuditWriter::write_line(const std::string& line) {
+  TRAFMAT_TRY(write_bytes(line + "\n"));
+  if (manifest_.feature_version() >= kBackupIdentityVersion && file_bytes_ >= kMinFileBytes &&
+      XXH3_64bits(line.data(), line.size()) % kMeanFurtherBytes < line.size()) {
+    return finish_file();
+  }
   return {};
 }
 
@@ -75,6 +118,7 @@ Status AuditWriter::finish_stream() {
   if (!line_.empty()) {
     return make_error(ErrorCode::kUnavailable, "the audit records end inside a record");
   }
+  TRAFMAT_TRY(merge_earlier_records(""));
   if (file_bytes_ > 0 || files_.empty()) {
     TRAFMAT_TRY(write_bytes(""));
     TRAFMAT_TRY(finish_file());

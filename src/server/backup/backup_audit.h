@@ -2,6 +2,7 @@
 
 #include <openssl/evp.h>
 
+#include <fstream>
 #include <functional>
 #include <memory>
 #include <string>
@@ -34,12 +35,14 @@ class Sha256Hasher {
 Status read_audit_file(const BackupDirectory& directory, const std::string& sha256,
                        const std::function<Status(std::string_view)>& visit = {});
 
-// Saves a stream of audit records. The records themselves determine where a file ends, so a later
-// stream with further records shares most files. Blocking.
+// Saves a stream of audit records, newest first, together with the intact ones of an earlier
+// backup, which the cluster may have lost. The records themselves determine where a file ends, so a
+// later stream with further records shares most files. Blocking.
 class AuditWriter {
  public:
   // Writes one file if the format of `manifest` names only one.
-  AuditWriter(const BackupDirectory& directory, wire::BackupManifest& manifest);
+  AuditWriter(const BackupDirectory& directory, wire::BackupManifest& manifest,
+              const wire::BackupManifest& earlier);
 
   // `part` may end inside a record.
   Status append_part(std::string_view part);
@@ -50,12 +53,20 @@ class AuditWriter {
   [[nodiscard]] std::uint64_t get_saved_bytes() const { return saved_bytes_; }
 
  private:
+  // Sets earlier_line_ to the next line of the earlier backup, or clears it at the end.
+  void read_earlier_line();
+  // Writes the earlier records that precede `line`, or all if that is empty.
+  Status merge_earlier_records(const std::string& line);
+  Status write_line(const std::string& line);
   Status write_bytes(std::string_view bytes);
   Status finish_file();
 
   const BackupDirectory& directory_;
   wire::BackupManifest& manifest_;
   std::filesystem::path partial_path_;
+  std::vector<std::string> earlier_files_;  // Not opened yet, in reverse order.
+  std::ifstream earlier_input_;
+  std::string earlier_line_;
   FileDescriptor output_;
   Sha256Hasher hasher_;
   std::string line_;  // Not written yet.

@@ -39,9 +39,9 @@ Task<HttpResult> add_credential(CredentialStore* store, HttpRequest request) {
                                 ? generate_token()
                                 : std::string(absl::StripAsciiWhitespace(
                                       std::string(as_string_view(request.body.span()))));
-  TRAFMAT_CO_TRY(co_await store->update_table(
-      request.admin, [&](CredentialTable& table) { return table.add_credential(principal, token); },
-      TableConfirmation::kOneNode));
+  TRAFMAT_CO_TRY(co_await store->update_table(request.admin, [&](CredentialTable& table) {
+    return table.add_credential(principal, token);
+  }));
   if (const Result<Principal> owner = store->get_table()->authenticate_token(token);
       !owner || owner->name != principal.name) {
     co_return make_error(ErrorCode::kConflict,

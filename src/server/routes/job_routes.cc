@@ -39,7 +39,7 @@ Error make_missing_job_error() {
 
 struct HttpJobs::Job {
   std::string id;
-  std::string credential;  // Empty for an anonymous client, whose name is its connection's.
+  std::string token_sha256;  // Of its client; see Principal.
   WorkContextPtr context;
   Executor executor;
   JobProgressPtr progress = std::make_shared<JobProgress>();
@@ -76,7 +76,7 @@ std::function<Task<HttpResult>(HttpRequest)> HttpJobs::wrap_handler(Handler hand
 
 Task<HttpResult> HttpJobs::start_request(Handler handler, HttpRequest request) {
   const auto job = std::make_shared<Job>();
-  job->credential = request.principal.is_anonymous ? "" : request.principal.name;
+  job->token_sha256 = request.principal.token_sha256;
   // The work follows this request's context until the response.
   const WorkContextPtr& caller = get_work_context();
   job->context = WorkContext::create(caller->get_attributes());
@@ -142,8 +142,7 @@ Result<HttpJobs::JobPtr> HttpJobs::find_job(const HttpRequest& request) {
   TRAFMAT_TRY(check_parameter_names(request.parameters, {}));
   const std::lock_guard lock(mutex_);
   const auto entry = jobs_.find(request.path_argument);
-  if (entry == jobs_.end() ||
-      entry->second->credential != (request.principal.is_anonymous ? "" : request.principal.name)) {
+  if (entry == jobs_.end() || entry->second->token_sha256 != request.principal.token_sha256) {
     return make_missing_job_error();
   }
   return entry->second;

@@ -115,6 +115,15 @@ def test_job_reports_progress_can_be_cancelled_and_survives_a_node(start_cluster
     assert api.request("GET", location).status == 404
     wait_until(lambda: read_gauge(api, "range_jobs") == 0)
 
+    owner, successor = Api([address], "ab" * 24), Api([address], "cd" * 24)
+    assert stranger.request("POST", "/v1/credentials/ana?roles=analyst", "ab" * 24).status == 200
+    location = owner.request("GET", "/v1/query?from=-1h&metrics=all", headers=ASYNC).headers[
+        "Location"]
+    assert stranger.request("DELETE", "/v1/credentials/ana").status == 200
+    assert stranger.request("POST", "/v1/credentials/ana?roles=analyst", "cd" * 24).status == 200
+    assert successor.request("GET", location).status == 404
+    wait_until(lambda: read_gauge(api, "range_jobs") == 0)
+
     def interrupt_query(loaded_packet_count, packet_count):
         raise KeyboardInterrupt
 

@@ -158,6 +158,24 @@ def test_backup_copies_each_damaged_file_again_and_no_other(start_cluster, tmp_p
         assert all(list_record_files(backup)[other] == files[other] for other in (first, last))
 
 
+def test_backup_omits_no_audit_record_that_one_node_hides_or_loses(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    backup = tmp_path / "backup"
+    revealer = Api(cluster.api.addresses, cluster.read_token("reveal"))
+    assert revealer.request("POST", "/v1/reveal", REVEAL_BODY).status == 200
+    run_backup(cluster, backup)
+    expected_files = read_files(backup / "audit")
+    path = cluster.directory / "node-0" / "audit.jsonl"
+
+    path.unlink()
+    path.symlink_to(path)  # Every access fails.
+    result = run_backup(cluster, tmp_path / "other", "--timeout", "1s", check=False)
+    assert result.returncode == 1 and "audit record" in result.stderr
+    path.unlink()
+    run_backup(cluster, backup, "--prune")
+    assert read_files(backup / "audit") == expected_files
+
+
 def test_backup_changes_no_file_of_another_program(start_cluster, tmp_path):
     cluster = start_cluster(node_count=1)
     cluster.api.send_headers(0, HEADERS[1])

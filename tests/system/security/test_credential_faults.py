@@ -156,7 +156,7 @@ def test_revocation_is_confirmed_only_once_a_majority_has_saved_it(start_cluster
     for path in paths:
         path.unlink()
         path.mkdir()
-    assert operator.request_once("POST", "/v1/credentials/cleo?roles=analyst").json["token"]
+    assert operator.request_once("POST", "/v1/credentials/cleo?roles=analyst").status == 503
     for _ in range(2):
         refusal = operator.request_once("DELETE", "/v1/credentials/ben")
         assert refusal.status == 503 and "only 1 of 3 nodes" in refusal.json["message"]

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "query/explore/audit_record.h"
 #include "server/backup/backup_audit.h"
 #include "server/backup/restore_layout.h"
 #include "storage/parts/group_copies.h"
@@ -23,7 +24,7 @@ std::string make_audit_records(int count) {
 std::uint64_t write_audit_records(const BackupDirectory& directory, std::string_view text,
                                   wire::BackupManifest& manifest) {
   constexpr std::size_t kPartBytes = 65'537;
-  AuditWriter writer(directory, manifest);
+  AuditWriter writer(directory, manifest, {});
   for (std::size_t offset = 0; offset < text.size(); offset += kPartBytes) {
     EXPECT_TRUE(writer.append_part(text.substr(offset, kPartBytes)).ok());
   }
@@ -55,6 +56,32 @@ TEST(BackupAuditTest, FurtherRecordsShareTheFilesOfTheEarlierOnes) {
   ASSERT_TRUE(write_file_atomically(directory.get_audit_path(damaged), "other\n").ok());
   EXPECT_FALSE(read_audit_file(directory, damaged).ok());
   EXPECT_GT(write_audit_records(directory, records, manifest), 0u);
+}
+
+TEST(BackupAuditTest, EveryPairOfRecordSetsGivesItsUnion) {
+  constexpr int kRecordCount = 3;
+  const auto make_records = [](unsigned mask) {
+    std::string text;
+    for (int index = kRecordCount - 1; index >= 0; --index) {
+      if ((mask >> index & 1) != 0) {
+        text += encode_audit_record({{"time", format_time(index)}, {"node", 0}}) + "\n";
+      }
+    }
+    return text;
+  };
+  const TemporaryDirectory temporary;
+  const BackupDirectory directory(temporary.get_path());
+  for (unsigned earlier_mask = 0; earlier_mask < 1U << kRecordCount; ++earlier_mask) {
+    wire::BackupManifest earlier;
+    write_audit_records(directory, "damaged\n" + make_records(earlier_mask), earlier);
+    for (unsigned mask = 0; mask < 1U << kRecordCount; ++mask) {
+      wire::BackupManifest manifest;
+      AuditWriter writer(directory, manifest, earlier);
+      ASSERT_TRUE(writer.append_part(make_records(mask)).ok());
+      ASSERT_TRUE(writer.finish_stream().ok());
+      EXPECT_EQ(manifest.audit_sha256(), compute_sha256(make_records(mask | earlier_mask)));
+    }
+  }
 }
 
 TEST(BackupAuditTest, FirstFeatureVersionHasOneFile) {
