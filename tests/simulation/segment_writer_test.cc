@@ -362,6 +362,23 @@ TEST_F(CorruptCopyTest, RefusedReplacementIsRepeatedOnlyWithMoreSpace) {
   EXPECT_EQ(run_transfer(TransferUrgency::kBackground, {}), replacement);
 }
 
+TEST_F(CorruptCopyTest, ThirdCopyInPlaceOfADownNodeLeavesSpaceForIngest) {
+  fenced_copies_.clear();
+  fenced_space_ = {.free_bytes = 1 << 20, .used_bytes = 8 << 20};
+  segment_.nodes = {1, 2, 3};
+  const auto is_copied = [this](NodeInfo down_node, std::vector<NodeId> complete_nodes) {
+    Placement placement = context_.get_placement();
+    placement.nodes.resize(3);
+    placement.nodes.push_back(std::move(down_node));
+    std::ignore =
+        context_.selector.exchange_placement(std::make_shared<const Placement>(placement));
+    return run_transfer(TransferUrgency::kBackground, std::move(complete_nodes)).size() > 1;
+  };
+  EXPECT_FALSE(is_copied({.id = 3}, {1, 2}));
+  EXPECT_TRUE(is_copied({.id = 3}, {1}));
+  EXPECT_TRUE(is_copied({.id = 3, .is_draining = true}, {1, 2}));
+}
+
 TEST_F(CorruptCopyTest, InterruptedRestorationContinuesInTheReserve) {
   fenced_space_.free_bytes = 500;
   run_transfer(TransferUrgency::kBackground, {1});
