@@ -41,8 +41,8 @@ def test_wide_rows_and_long_labels_stay_within_the_memory_limit(start_cluster):
 
 
 def test_concurrent_queries_by_label_stay_within_the_memory_limit(start_cluster):
-    cluster = start_cluster(*MEMORY_OPTIONS)
-    headers = make_headers(0, 1 << 21, invalid_share=0)
+    cluster = start_cluster(*MEMORY_OPTIONS, node_count=6)
+    headers = make_headers(0, 1 << 23, invalid_share=0)
     for name in ("source", "destination"):
         headers[name] = np.random.default_rng(len(name)).integers(1 << 24, 8 << 24, len(headers))
     cluster.api.send_headers(0, headers)
@@ -52,7 +52,7 @@ def test_concurrent_queries_by_label_stay_within_the_memory_limit(start_cluster)
         assert response.status == 200
 
     def get_status(target):
-        return make_label_api(cluster).request("GET", f"{target}&level=21&index=0").status
+        return make_label_api(cluster).request("GET", f"{target}&level=23&index=0").status
 
     with ThreadPoolExecutor(12) as pool:
         assert list(pool.map(get_status, [
