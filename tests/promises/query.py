@@ -86,4 +86,5 @@ def parse_queries(events, model):
             for point in json.loads(event["body"])["points"]:
                 yield Query(event | {
                     "endpoint": "query", "parameters": event["parameters"] | {"at": point["time"]},
-                    "status": 410 if "error" in point else 200, "body": json.dumps(point)}, model)
+                    "status": {None: 200, "not_sealed": 404}.get(point.get("error"), 410),
+                    "body": json.dumps(point)}, model)
