@@ -28,6 +28,7 @@ def test_timeout_stops_collectors_and_deletes_their_spools(
 
     record_existing_cluster(Namespace(
         output_directory=tmp_path, site=site, seed=1, rate=100_000, stdin_rate=None, scans=False,
-        port_attacks=False, stdin_format="hdr", clock_error=1, recovery_timeout=1, has_retention=False))
+        port_attacks=False, stdin_format="hdr", clock_error=1, recovery_timeout=1,
+        has_retention=False))
 
     assert list(temporary_directory.iterdir()) == []
