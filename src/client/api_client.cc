@@ -41,11 +41,18 @@ Error parse_error_body(unsigned status, std::string_view body) {
   }
 }
 
+Task<Result<HttpClientResponse>> send_and_receive_header(HttpConnection& connection,
+                                                         HttpClientRequest message) {
+  TRAFMAT_CO_TRY(co_await connection.send_request(std::move(message), kResponseTimeout));
+  co_return co_await connection.receive_header(kResponseTimeout);
+}
+
+// A slow link empties a socket's buffer in steps of many seconds, so only probes find a paused
+// node.
 Task<Result<HttpClientResponse>> request_header(HttpConnection& connection,
                                                 HttpClientRequest message) {
-  TRAFMAT_CO_TRY(co_await connection.send_request(std::move(message), kConnectTimeout));
-  co_return co_await connection.wait_while_responsive(connection.receive_header(kResponseTimeout),
-                                                      kConnectTimeout);
+  return connection.wait_while_responsive(send_and_receive_header(connection, std::move(message)),
+                                          kConnectTimeout);
 }
 
 // Returns whether to continue.

@@ -27,6 +27,7 @@ ClockOffset ClockSamples::select_offset(ClockOffset own_offset, BootTime now) {
   std::erase_if(samples_,
                 [&](const auto& entry) { return entry.second.time + kMaxSampleAge < now; });
   if (samples_.empty()) {
+    agreed_offset_.reset();
     return own_offset;
   }
   absl::InlinedVector<ClockOffset, 8> offsets = {own_offset};
@@ -34,12 +35,13 @@ ClockOffset ClockSamples::select_offset(ClockOffset own_offset, BootTime now) {
     offsets.push_back(
         std::clamp(own_offset, sample.min_offset - kTolerance, sample.max_offset + kTolerance));
   }
-  if (offsets.size() % 2 == 0) {
-    offsets.push_back(previous_offset_);
-  }
   std::ranges::sort(offsets);
-  previous_offset_ = offsets[offsets.size() / 2];
-  return previous_offset_;
+  const ClockOffset lower = offsets[(offsets.size() - 1) / 2];
+  const ClockOffset upper = offsets[offsets.size() / 2];
+  if (!agreed_offset_ && lower != upper) {
+    return lower;
+  }
+  return agreed_offset_.emplace(std::clamp(agreed_offset_.value_or(lower), lower, upper));
 }
 
 }  // namespace trafmat

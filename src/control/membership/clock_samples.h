@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "common/clock.h"
 #include "common/identifiers.h"
@@ -24,12 +25,16 @@ class ClockSamples {
   // The wall clock of `node` showed `time` between `send_time` and `receive_time`.
   void add_sample(NodeId node, UnixMicros time, BootTime send_time, BootTime receive_time);
 
-  [[nodiscard]] bool has_samples() const { return !samples_.empty(); }
+  // A peer that has seen a majority used `offset`. It decides a tie until this node has seen one.
+  void inherit_offset(ClockOffset offset) { agreed_offset_ = agreed_offset_.value_or(offset); }
 
   // Returns `own_offset` if it agrees with at least half of the peers. Of two equally large groups
-  // of clocks, it stays with the previous one. The first time it takes the earlier, because a
-  // stored time that is ahead cannot be corrected.
+  // of clocks, it stays with the last majority. Without one it takes the earlier, because a stored
+  // time that is ahead cannot be corrected.
   ClockOffset select_offset(ClockOffset own_offset, BootTime now);
+
+  // Whether the last result of select_offset rests on a majority, now or earlier.
+  [[nodiscard]] bool has_agreement() const { return agreed_offset_.has_value(); }
 
  private:
   struct Sample {
@@ -39,7 +44,7 @@ class ClockSamples {
   };
 
   std::map<NodeId, Sample> samples_;
-  ClockOffset previous_offset_ = INT64_MIN;
+  std::optional<ClockOffset> agreed_offset_;
 };
 
 }  // namespace trafmat

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "protocol/clock.pb.h"
-
 namespace trafmat {
 namespace {
 
@@ -15,6 +13,7 @@ constexpr FeatureVersion kMinFeatureVersion = 5;
 constexpr std::size_t kMaxPeerCount = 4;
 constexpr Duration kPollInterval = std::chrono::seconds(1);
 constexpr Duration kPollTimeout = std::chrono::milliseconds(250);
+constexpr Duration kAgreementTimeout = std::chrono::seconds(3);
 constexpr Duration kMicrosecond = std::chrono::microseconds(1);
 
 bool has_stepped(ClockOffset earlier, ClockOffset later) {
@@ -36,14 +35,28 @@ ClockOffset read_own_offset() {
 
 ClusterClock::ClusterClock(const MemberContext& context) : context_(context) {
   context_.server.register_handler(kReadClockMethod, context_.executor,
-                                   [](const auto&) -> Task<RpcResult<wire::ReadClockResponse>> {
-                                     wire::ReadClockResponse response;
-                                     response.set_unix_micros(get_unix_micros());
-                                     co_return response;
-                                   });
+                                   [this](const auto&) { return read_clock(); });
 }
 
-void ClusterClock::start() { spawn_task(context_.executor, schedule_polls()); }
+Task<RpcResult<wire::ReadClockResponse>> ClusterClock::read_clock() {
+  wire::ReadClockResponse response;
+  const UnixMicros time = get_time();
+  response.set_unix_micros(get_unix_micros());
+  if (const std::lock_guard lock(mutex_); samples_.has_agreement()) {
+    response.set_cluster_micros(time);
+  }
+  co_return response;
+}
+
+void ClusterClock::start() {
+  spawn_task(context_.executor, schedule_polls());
+  // A peer that has just joined may make the first majority.
+  context_.placements.subscribe(context_.executor, [this](const PlacementPtr&) {
+    if (const std::lock_guard lock(mutex_); !samples_.has_agreement()) {
+      poll_requested_.notify_all();
+    }
+  });
+}
 
 UnixMicros ClusterClock::get_time() {
   const std::lock_guard lock(mutex_);
@@ -54,11 +67,18 @@ UnixMicros ClusterClock::get_time() {
 }
 
 bool ClusterClock::is_confirmed() {
+  const PlacementPtr placement = context_.placements.get_placement();
+  if (placement->feature_version < kMinFeatureVersion || placement->nodes.size() < 2) {
+    return true;
+  }
   const std::lock_guard lock(mutex_);
   const ClockOffset own_offset = observe_own_offset();
-  return !has_stepped(polled_offset_, own_offset) ||
-         (samples_.has_samples() &&
-          samples_.select_offset(own_offset, get_boot_time()) == own_offset);
+  const ClockOffset offset = samples_.select_offset(own_offset, get_boot_time());
+  if (samples_.has_agreement()) {
+    return offset == own_offset || !has_stepped(polled_offset_, own_offset);
+  }
+  agreement_deadline_ = std::min(agreement_deadline_, Clock::now() + kAgreementTimeout);
+  return Clock::now() >= agreement_deadline_;
 }
 
 ClockOffset ClusterClock::observe_own_offset() {
@@ -74,7 +94,8 @@ Task<> ClusterClock::schedule_polls() {
     std::unique_lock lock(mutex_);
     const std::uint64_t version = poll_requested_.get_version();
     const ClockOffset own_offset = polling_offset_ = read_own_offset();
-    const Duration delay = samples_.has_samples() ? kPollInterval : kPollTimeout;
+    samples_.select_offset(own_offset, get_boot_time());
+    const Duration delay = samples_.has_agreement() ? kPollInterval : kPollTimeout;
     lock.unlock();
     spawn_task(context_.executor, poll_peers(own_offset));
     co_await poll_requested_.wait_for_change(version, Clock::now() + delay);
@@ -98,7 +119,11 @@ Task<Status> ClusterClock::poll_peer(NodeId node) {
   TRAFMAT_CO_ASSIGN(const auto response,
                     co_await context_.peers.call(node, kReadClockMethod, {}, kPollTimeout));
   const std::lock_guard lock(mutex_);
-  samples_.add_sample(node, response.message.unix_micros(), send_time, get_boot_time());
+  const BootTime receive_time = get_boot_time();
+  samples_.add_sample(node, response.message.unix_micros(), send_time, receive_time);
+  if (response.message.has_cluster_micros()) {
+    samples_.inherit_offset(response.message.cluster_micros() - (receive_time / kMicrosecond));
+  }
   co_return Status{};
 }
 

@@ -6,6 +6,7 @@
 #include "common/future.h"
 #include "control/membership/clock_samples.h"
 #include "control/membership/member_context.h"
+#include "protocol/clock.pb.h"
 
 namespace trafmat {
 
@@ -19,11 +20,12 @@ class ClusterClock {
 
   [[nodiscard]] UnixMicros get_time();
 
-  // False from the start or a step of this node's wall clock until the peers have confirmed it, or
-  // were all asked. That takes one round trip or its timeout.
+  // False after a step of this node's wall clock until the peers have confirmed it or were all
+  // asked. Also false, for at most 3 s after the first call, until a majority of clocks has agreed.
   [[nodiscard]] bool is_confirmed();
 
  private:
+  Task<RpcResult<wire::ReadClockResponse>> read_clock();
   Task<> schedule_polls();
   Task<> poll_peers(ClockOffset own_offset);
   Task<Status> poll_peer(NodeId node);
@@ -39,6 +41,7 @@ class ClusterClock {
   // This node's offset at the start of the newest poll, and of the last finished one.
   ClockOffset polling_offset_ = 0;
   ClockOffset polled_offset_ = 0;
+  TimePoint agreement_deadline_ = TimePoint::max();
 };
 
 }  // namespace trafmat

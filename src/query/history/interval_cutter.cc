@@ -81,6 +81,9 @@ Duration IntervalCutter::get_due_delay(UnixMicros now) const {
 }
 
 Duration IntervalCutter::get_delay() const {
+  if (!cluster_.is_cluster_time_confirmed()) {
+    return interval_ / kDelayDivisor;
+  }
   const UnixMicros now = cluster_.get_cluster_time();
   return find_corrected_time(now) != next_time_ || !late_feeds_.empty() ? Duration::zero()
                                                                         : get_due_delay(now);

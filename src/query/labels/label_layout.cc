@@ -24,6 +24,8 @@ struct ColumnProfile {
   std::size_t prefix_count = 0;  // With an address or a prefix of either family.
   std::size_t ipv4_count = 0;
   std::size_t slash_count = 0;
+  std::size_t bare_count = 0;     // With an IPv4 address and no slash.
+  std::size_t aligned_count = 0;  // Those of them that are multiples of 4, as networks are.
   std::size_t origin_count = 0;
   // With a length or netmask that leaves no host bit in the row's preceding IPv4 address.
   std::size_t length_count = 0;
@@ -78,6 +80,8 @@ void profile_row(const Fields& fields, std::uint32_t line_number, bool is_iptoas
       const std::uint64_t mask = (std::uint64_t{1} << std::bit_width(first ^ *value)) - 1;
       column.range_prefix_count +=
           1 + std::popcount(-std::uint64_t{first} & mask) + std::popcount(end & mask);
+      ++column.bare_count;
+      column.aligned_count += *value % 4 == 0 ? 1 : 0;
       address = value;
     }
   }
@@ -106,6 +110,7 @@ class ColumnSelector {
     const ColumnProfile& labels = columns_[layout_.label_column];
     layout_.prefix_count = layout_.last_column ? columns_[*layout_.last_column].range_prefix_count
                                                : columns_[layout_.prefix_column].ipv4_count;
+    layout_.range_count = layout_.last_column ? columns_[*layout_.last_column].ipv4_count : 0;
     layout_.label_count = std::min(labels.text_count, kMaxLabelCount);
     layout_.label_bytes = std::min(
         labels.text_bytes, layout_.label_count * std::min(labels.max_text_bytes, kMaxLabelBytes));
@@ -146,30 +151,47 @@ class ColumnSelector {
 
   std::size_t use_column(std::size_t index) { return used_.emplace_back(index); }
 
+  // Returns the columns that can have the prefixes, by the most specific evidence.
+  [[nodiscard]] Columns list_prefix_candidates(const Columns& addresses) const {
+    const auto has_slash = [&](std::size_t index) { return columns_[index].slash_count > 0; };
+    Columns named = list_named_addresses(ColumnRole::kPrefix);
+    const Columns hosts = list_named_addresses(ColumnRole::kAddress);
+    if (std::ranges::any_of(named, has_slash)) {
+      return named;
+    }
+    if (!std::ranges::any_of(addresses, has_slash) && !(named.empty() && hosts.empty())) {
+      return named.empty() ? hosts : named;
+    }
+    // Without any address, the rows are then counted as IPv6, or refused.
+    return !addresses.empty()
+               ? addresses
+               : Columns{static_cast<std::size_t>(
+                     std::ranges::max_element(columns_, {}, &ColumnProfile::prefix_count) -
+                     columns_.begin())};
+  }
+
   Status select_prefix_columns() {
-    const Columns firsts = list_named_addresses(ColumnRole::kFirst);
-    const Columns lasts = list_named_addresses(ColumnRole::kLast);
-    const bool names_range = firsts.size() == 1 && lasts.size() == 1;
     const Columns addresses = list_columns([](const ColumnProfile& column) {
       return column.has_addresses() && column.ipv4_count > 0 &&
              column.name.role != ColumnRole::kLength &&
              2 * column.length_count <= column.ipv4_count;
     });
-    Columns candidates = list_named_addresses(ColumnRole::kPrefix);
-    const auto has_slash = [&](std::size_t index) { return columns_[index].slash_count > 0; };
-    if (names_range && std::ranges::none_of(candidates, has_slash)) {
+    const Columns candidates = list_prefix_candidates(addresses);
+    const ColumnProfile& best = columns_[candidates[0]];
+    const bool is_bare = std::ranges::all_of(
+        candidates, [&](std::size_t index) { return columns_[index].slash_count == 0; });
+    // A range beside a network with its length is a part of it, such as a pool.
+    const bool is_network = candidates.size() == 1 && best.name.role != ColumnRole::kFirst &&
+                            (!is_bare || !list_named_lengths().empty());
+    Columns firsts = list_named_addresses(ColumnRole::kFirst);
+    firsts = firsts.empty() && candidates.size() == 1 ? candidates : firsts;
+    const Columns lasts = list_named_addresses(ColumnRole::kLast);
+    if (!is_network && firsts.size() == 1 && lasts.size() == 1 && firsts != lasts) {
       return select_range(firsts[0], lasts[0]);
     }
-    if (candidates.empty() && std::ranges::none_of(addresses, has_slash)) {
-      candidates = list_named_addresses(ColumnRole::kAddress);
-      if (header_.empty() && addresses.size() == 2 && addresses[1] == addresses[0] + 1) {
-        return select_range(addresses[0], addresses[1]);
-      }
-    }
-    candidates = candidates.empty() ? addresses : candidates;
-    if (candidates.empty()) {  // Its rows are then counted as IPv6, or refused.
-      candidates = {static_cast<std::size_t>(
-          std::ranges::max_element(columns_, {}, &ColumnProfile::prefix_count) - columns_.begin())};
+    if (header_.empty() && is_bare && candidates.size() == 2 &&
+        candidates[1] == candidates[0] + 1) {
+      return select_range(candidates[0], candidates[1]);
     }
     if (candidates.size() > 1) {
       return make_ambiguity_error(candidates, "prefix",
@@ -177,6 +199,14 @@ class ColumnSelector {
     }
     layout_.prefix_column = use_column(candidates[0]);
     return select_length_column();
+  }
+
+  // "prefix" and "cidr" also name the length beside an address.
+  [[nodiscard]] Columns list_named_lengths() const {
+    return list_columns([](const ColumnProfile& column) {
+      return column.name.role == ColumnRole::kLength ||
+             (column.name.role == ColumnRole::kPrefix && column.length_count > 0);
+    });
   }
 
   Status select_range(std::size_t first, std::size_t last) {
@@ -187,35 +217,36 @@ class ColumnSelector {
 
   Status select_length_column() {
     const ColumnProfile& prefixes = columns_[layout_.prefix_column];
-    if (prefixes.slash_count == prefixes.prefix_count) {
+    if (prefixes.bare_count == 0) {
       return {};
     }
-    // "prefix" and "cidr" also name the length beside an address.
-    Columns candidates = list_columns([](const ColumnProfile& column) {
-      return column.name.role == ColumnRole::kLength ||
-             (column.name.role == ColumnRole::kPrefix && column.length_count > 0);
-    });
-    if (!candidates.empty()) {
-      layout_.length_column = use_column(candidates[0]);
+    if (const Columns named = list_named_lengths(); !named.empty()) {
+      layout_.length_column = use_column(named[0]);
       return {};
     }
     const Columns others = list_label_candidates();
-    if (prefixes.slash_count > 0 || others.size() < 2) {
+    if (others.size() < 2) {
       return {};
     }
-    candidates = list_columns([&](const ColumnProfile& column) {
+    Columns candidates = list_columns([&](const ColumnProfile& column) {
       return column.name.role != ColumnRole::kLabel &&
-             2 * column.length_count > prefixes.ipv4_count;
+             2 * column.length_count > prefixes.bare_count;
     });
     // Only beside the address and the label is it the one reading. A header can name anything else.
     if (!candidates.empty() && others.size() == 2 && list_named_labels().empty()) {
       layout_.length_column = use_column(candidates[0]);
       return {};
     }
-    if (candidates.empty() && prefixes.name.role == ColumnRole::kPrefix) {
-      candidates = list_columns([](const ColumnProfile& column) {
-        return column.name.role != ColumnRole::kLabel && column.text_count > 0 &&
-               column.origin_count == column.text_count;
+    // The addresses are hosts only if no column can be their size, their mask or their last
+    // address.
+    const bool resemble_networks = prefixes.name.role == ColumnRole::kPrefix ||
+                                   prefixes.name.role == ColumnRole::kFirst ||
+                                   2 * prefixes.aligned_count > prefixes.bare_count;
+    if (candidates.empty() && 2 * prefixes.bare_count >= prefixes.ipv4_count) {
+      candidates = list_columns([&](const ColumnProfile& column) {
+        return column.name.role != ColumnRole::kLabel &&
+               (2 * column.bare_count > column.text_count ||
+                (resemble_networks && 2 * column.origin_count > column.text_count));
       });
     }
     if (candidates.empty()) {
@@ -223,7 +254,7 @@ class ColumnSelector {
     }
     return make_error(ErrorCode::kInvalidArgument,
                       "line {}: the addresses have no length, which column {} can be; name it "
-                      "\"length\" in the header, or write hosts with /32",
+                      "\"length\" or \"last\" in the header, or write hosts with /32",
                       columns_[candidates[0]].first_line, candidates[0] + 1);
   }
 
@@ -240,7 +271,7 @@ class ColumnSelector {
   [[nodiscard]] Columns list_label_candidates() const {
     Columns candidates = list_columns([](const ColumnProfile&) { return true; });
     std::erase_if(candidates, [&](std::size_t index) {
-      return header_.empty() ? columns_[index].text_count == 0 : header_[index].empty();
+      return columns_[index].text_count == 0 || (!header_.empty() && header_[index].empty());
     });
     return candidates;
   }
@@ -270,7 +301,8 @@ class ColumnSelector {
   // A first row with an abbreviated or missing prefix is no header.
   [[nodiscard]] Status check_header() const {
     const std::string& title = header_.empty() ? "-" : header_[layout_.prefix_column];
-    if (title.empty() || absl::ascii_isdigit(title.front())) {
+    if (title.empty() ? columns_[layout_.label_column].name.role != ColumnRole::kLabel
+                      : absl::ascii_isdigit(title.front())) {
       return make_error(ErrorCode::kInvalidArgument,
                         "line {}: the row has no column that is an IPv4 address or CIDR prefix",
                         layout_.rows.reader.get_line_number() - 1);

@@ -22,6 +22,7 @@ struct LabelLayout {
 
   // Upper bounds, by which memory is reserved. Nested ranges can exceed prefix_count.
   std::size_t prefix_count = 0;
+  std::size_t range_count = 0;
   std::size_t label_count = 0;
   std::size_t label_bytes = 0;
 

@@ -135,7 +135,10 @@ Status check_title(const DelimitedTextReader& title) {
     return make_error(ErrorCode::kInvalidArgument, "line {}: the prefix has no label",
                       title.get_line_number());
   }
-  if (contains_address(line)) {
+  const std::string_view word = line.substr(0, line.find_first_of(" \t,;|"));
+  const bool is_abbreviated = std::ranges::count(word, '/') == 1 &&
+                              word.find_first_not_of("0123456789/") == std::string_view::npos;
+  if (is_abbreviated || contains_address(line)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "line {}: the row has no column that is an IPv4 address or CIDR prefix",
                       title.get_line_number());
@@ -143,22 +146,31 @@ Status check_title(const DelimitedTextReader& title) {
   return {};
 }
 
-// Every line after the header is a row. Without a known name, the first line that has several
-// columns is the header, or else the first row.
+// Every line after the header is a row. The header is the last line that names the addresses, or
+// else the first that names any column. Without a known name, it is the first that is as wide as
+// the first row, which it may also be.
 Status find_header(const Preamble& preamble, LabelRows& rows) {
-  const auto try_header = [&](const DelimitedTextReader& line) {
-    rows.header = parse_header(line.peek_line(), rows.dialect.delimiter);
-    return !rows.header.empty();
+  const bool has_spaces = rows.dialect.delimiter == ' ';
+  const std::size_t row_width = split_line(preamble.first_row.peek_line(), rows.dialect).size();
+  const auto rate_header = [&](const DelimitedTextReader& line) {
+    const Fields names = parse_header(line.peek_line(), rows.dialect.delimiter);
+    const std::size_t width = split_line(line.peek_line(), rows.dialect).size();
+    if (line.peek_line().starts_with("sep=") || (has_spaces && width != row_width)) {
+      return 0U;
+    }
+    const auto names_addresses = [](const std::string& title) {
+      const ColumnRole role = parse_column_name(title).role;
+      return role != ColumnRole::kNone && role != ColumnRole::kLabel;
+    };
+    if (std::ranges::any_of(names, names_addresses)) {
+      return 2 + line.get_line_number();
+    }
+    return !names.empty() ? 2U
+                          : static_cast<unsigned>(width >= std::max<std::size_t>(row_width, 2));
   };
-  auto header = std::ranges::find_if(preamble.lines, try_header);
-  if (header == preamble.lines.end()) {
-    header = std::ranges::find_if(preamble.lines, [&](const DelimitedTextReader& line) {
-      return rows.dialect.delimiter != ' ' && !line.peek_line().starts_with("sep=") &&
-             split_line(line.peek_line(), rows.dialect).size() >= 2;
-    });
-  }
-  if (header == preamble.lines.end() && !preamble.lines.empty() && rows.dialect.delimiter == ' ') {
-    header = preamble.lines.end() - 1;
+  auto header = std::ranges::max_element(preamble.lines, {}, rate_header);
+  if (header != preamble.lines.end() && rate_header(*header) == 0) {
+    header = preamble.lines.end();
   }
   for (auto title = preamble.lines.begin(); title != preamble.lines.end() && title <= header;
        ++title) {
@@ -168,8 +180,10 @@ Status find_header(const Preamble& preamble, LabelRows& rows) {
     rows.reader = *header;
     return rows.reader.read_row(rows.dialect, rows.header);
   }
-  std::ignore = std::ranges::any_of(preamble.last_comments.rbegin(), preamble.last_comments.rend(),
-                                    try_header);
+  for (auto line = preamble.last_comments.rbegin();
+       line != preamble.last_comments.rend() && rows.header.empty(); ++line) {
+    rows.header = parse_header(line->peek_line(), rows.dialect.delimiter);
+  }
   // A comment that has a prefix can be a row whose label begins with a comment mark.
   rows.reader =
       preamble.last_comments.empty() ? preamble.first_row : preamble.last_comments.front();
@@ -191,7 +205,7 @@ ColumnName parse_column_name(std::string_view title) {
       }
     };
     add_names({ColumnRole::kPrefix}, {"prefix", "prefixes", "cidr", "network", "subnet", "net",
-                                      "route", "netblock", "inetnum"});
+                                      "route", "netblock", "block", "inetnum"});
     add_names({ColumnRole::kAddress}, {"", "host"});
     add_names({ColumnRole::kLength}, {"length", "len", "prefixlength", "prefixlen", "masklength",
                                       "masklen", "mask", "netmask", "subnetmask", "bits"});

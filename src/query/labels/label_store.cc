@@ -159,6 +159,9 @@ Task<Result<LabelTablePtr>> LabelStore::find_or_read_table(std::string version) 
 }
 
 void LabelStore::keep_recent_table(const LabelTablePtr& table) {
+  if (is_waiting_for_memory_) {
+    return;
+  }
   std::erase(recent_tables_, table);
   recent_tables_.push_back(table);
   std::size_t byte_count = 0;
@@ -191,11 +194,16 @@ Task<Result<SharedBytes>> LabelStore::read_record(std::string version) {
 Task<Result<LabelTablePtr>> LabelStore::read_table(std::string version) {
   TRAFMAT_CO_ASSIGN(const SharedBytes bytes, co_await read_record(version));
   const std::size_t byte_count = estimate_parse_bytes(bytes.size(), context_.memory);
-  if (context_.memory.get_used_bytes() + byte_count > context_.memory.get_limit_bytes()) {
+  std::optional<MemoryReservation> free_bytes = context_.memory.try_reserve(byte_count);
+  if (!free_bytes) {
     recent_tables_.clear();
   }
-  TRAFMAT_CO_ASSIGN(MemoryReservation reservation,
-                    co_await context_.memory.reserve(byte_count, kMemoryTimeout));
+  is_waiting_for_memory_ = !free_bytes;
+  Result<MemoryReservation> result =
+      free_bytes ? Result<MemoryReservation>(std::move(*free_bytes))
+                 : co_await context_.memory.reserve(byte_count, kMemoryTimeout);
+  is_waiting_for_memory_ = false;
+  TRAFMAT_CO_ASSIGN(MemoryReservation reservation, std::move(result));
   TRAFMAT_CO_ASSIGN(LabelTable table, co_await context_.workers.run(Priority::kQuery, [&] {
     return LabelTable::parse(bytes.span());
   }));

@@ -70,6 +70,7 @@ class LabelStore {
   SingleFlight<std::string, Result<LabelTablePtr>> running_reads_;
   WeightedSemaphore read_slot_{1};
   WeightedSemaphore coordinator_bytes_{context_.memory.get_limit_bytes() / 4};
+  bool is_waiting_for_memory_ = false;  // recent_tables_ then stays empty.
   bool is_appending_ = false;
 };
 

@@ -228,6 +228,9 @@ Task<Publisher::SessionPtr> Publisher::create_session(std::shared_ptr<LogWriter>
   const bool is_migrated = tail.checkpoint.empty() && tail.sequence_end != 0;
   const TimePoint deadline = Clock::now() + kLostRecordTimeout;
   TimePoint loss_deadline = TimePoint::max();
+  while (!cluster_.is_cluster_time_confirmed()) {
+    co_await sleep_for(kRetryDelay / 10);
+  }
   for (int attempt = 0; !writer->get_loss().is_ready(); ++attempt) {
     Result<FrontierPtr> frontier = co_await publisher_log_.read_last_frontier(tail);
     if (frontier && is_migrated) {

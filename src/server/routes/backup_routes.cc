@@ -35,10 +35,10 @@ std::vector<std::pair<FeedId, bool>> list_feed_states(const Placement& placement
 
 Task<Status> add_logs(const BackupServices& services, const Placement& placement,
                       std::vector<LogId> ids, wire::BackupManifest& manifest) {
-  const UnixMicros start_time = get_unix_micros();
+  const UnixMicros start_time = services.cluster.get_cluster_time();
   const std::vector<Result<LogTail>> tails =
       co_await services.logs.get_tails(ids, Consistency::kConfirmed);
-  UnixMicros end_time = get_unix_micros();
+  UnixMicros end_time = services.cluster.get_cluster_time();
   for (std::size_t index = 0; index < ids.size(); ++index) {
     if (!tails[index]) {
       co_return make_error(ErrorCode::kUnavailable, "log {}: {}", format_log_id(ids[index]),
@@ -75,7 +75,7 @@ Task<HttpResult> read_backup_point(BackupServices services, HttpRequest request)
   TRAFMAT_CO_TRY(co_await services.cluster.refresh_placement());
   const PlacementPtr placement = services.cluster.get_placement();
   wire::BackupManifest manifest;
-  manifest.set_time(format_time(get_unix_micros()));
+  manifest.set_time(format_time(services.cluster.get_cluster_time()));
   manifest.set_key_fingerprint(services.key_fingerprint);
   const FailureDomains domains(*placement);
   for (const NodeInfo& node : placement->nodes) {

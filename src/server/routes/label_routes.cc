@@ -50,26 +50,34 @@ json::object describe_table(const std::string& name, const LabelTableEntry& entr
           {"labels", entry.label_count}};
 }
 
-// Returns the most memory that building takes besides the file, which is freed after the rows are
-// read.
-Result<std::size_t> estimate_build_bytes(const LabelLayout& layout, std::size_t file_bytes,
-                                         const MemoryBudget& memory) {
-  const std::size_t prefix_count = std::min(layout.prefix_count, kMaxLabeledPrefixCount);
-  const std::size_t label_bytes = layout.label_bytes + (layout.label_count * 64);
-  const std::size_t read_bytes = (32 * prefix_count) + label_bytes;
-  // The table has an index of up to 16 MiB, and is copied to a message and to its bytes.
-  const std::size_t table_bytes = (48 * prefix_count) +
-                                  std::min<std::size_t>(64 * prefix_count, 16 << 20) +
-                                  (2 * label_bytes) + layout.label_bytes;
-  if (const std::size_t byte_count = std::max(file_bytes + read_bytes, table_bytes);
-      byte_count > memory.get_limit_bytes() / 10 * 9) {
+constexpr std::size_t kBytesPerLabel = 64;
+
+std::size_t get_max_build_bytes(const MemoryBudget& memory) {
+  return memory.get_limit_bytes() / 10 * 9;
+}
+
+Status check_build_bytes(std::size_t byte_count, const MemoryBudget& memory) {
+  if (byte_count > get_max_build_bytes(memory)) {
     return make_error(ErrorCode::kTooLarge,
-                      "a file of up to {} prefixes and {} of labels needs {}, too much for this "
-                      "node; raise memory_limit",
-                      prefix_count, format_byte_size(layout.label_bytes),
+                      "the table needs {}, too much for this node; raise memory_limit",
                       format_byte_size(byte_count));
   }
-  return std::max(read_bytes, table_bytes);
+  return {};
+}
+
+// A table has an index of up to 16 MiB, and is copied to a message and to its bytes.
+std::size_t estimate_table_bytes(std::size_t prefix_count, std::size_t label_count,
+                                 std::size_t label_bytes) {
+  return (48 * prefix_count) + std::min<std::size_t>(64 * prefix_count, 16 << 20) +
+         (2 * kBytesPerLabel * label_count) + (3 * label_bytes);
+}
+
+std::size_t estimate_table_bytes(const LabelFile& file) {
+  std::size_t label_bytes = 0;
+  for (const std::string& label : file.labels) {
+    label_bytes += label.size();
+  }
+  return estimate_table_bytes(file.prefixes.size(), file.labels.size(), label_bytes);
 }
 
 Task<Result<UploadedTable>> build_and_store_table(const LabelServices& services,
@@ -79,14 +87,22 @@ Task<Result<UploadedTable>> build_and_store_table(const LabelServices& services,
   TRAFMAT_CO_ASSIGN(const LabelLayout layout, co_await workers.run(Priority::kQuery, [&] {
     return find_label_layout(as_string_view(text.span()));
   }));
-  TRAFMAT_CO_ASSIGN(const std::size_t byte_count,
-                    estimate_build_bytes(layout, text.size(), memory));
-  MemoryReservation reservation = co_await memory.reserve_for_job(byte_count);
+  // The layout has only upper bounds, so the table is refused by its true size, once its rows are
+  // read.
+  const std::size_t prefix_count = std::min(layout.prefix_count, kMaxLabeledPrefixCount);
+  const std::size_t read_bytes = (16 * (prefix_count + 2 * layout.range_count)) +
+                                 (kBytesPerLabel * layout.label_count) + layout.label_bytes;
+  TRAFMAT_CO_TRY(check_build_bytes(text.size() + read_bytes, memory));
+  MemoryReservation reservation = co_await memory.reserve_for_job(
+      std::min(std::max(read_bytes,
+                        estimate_table_bytes(prefix_count, layout.label_count, layout.label_bytes)),
+               get_max_build_bytes(memory)));
   UploadedTable table;
   TRAFMAT_CO_ASSIGN(
       const SharedBytes bytes, co_await workers.run(Priority::kQuery, [&]() -> Result<SharedBytes> {
         TRAFMAT_ASSIGN(LabelFile file, parse_label_rows(layout));
         text = {};
+        TRAFMAT_TRY(check_build_bytes(estimate_table_bytes(file), memory));
         table = {.entry = {.prefix_count = static_cast<std::uint32_t>(file.prefixes.size()),
                            .label_count = static_cast<std::uint32_t>(file.labels.size() - 1)},
                  .ipv6_row_count = file.ipv6_row_count,

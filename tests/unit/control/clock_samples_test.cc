@@ -57,6 +57,15 @@ TEST(ClockSamplesTest, TwoClocksThatNeverAgreedUseTheEarlierOne) {
   }
 }
 
+TEST(ClockSamplesTest, RestartedNodeInheritsTheMajorityThatItsPeerHasSeen) {
+  ClockSamples samples;
+  add_exact_sample(samples, 1, kTrueOffset - kDay);
+  samples.select_offset(kTrueOffset, kNow);
+  EXPECT_FALSE(samples.has_agreement());
+  samples.inherit_offset(kTrueOffset);
+  EXPECT_EQ(samples.select_offset(kTrueOffset, kNow), kTrueOffset);
+}
+
 TEST(ClockSamplesTest, SamplesOutlastAPauseButExpire) {
   ClockSamples samples;
   add_exact_sample(samples, 1, kTrueOffset);
