@@ -64,7 +64,6 @@ class Transport:
         self._node_index = random.SystemRandom().randrange(len(urls))
         self._retry_timeout = retry_timeout
         self._progress = progress
-        self._response_timeout = response_timeout
         self._create_plain_pool = functools.partial(
             urllib3.PoolManager,
             headers={"Prefer": "respond-async",
@@ -126,7 +125,7 @@ class Transport:
     def _create_pool(self) -> urllib3.PoolManager:
         pool = self._create_plain_pool()
         if len(self._urls) > 1 and self._retry_timeout > 0:
-            LivenessMonitor(self._create_plain_pool(), self._response_timeout).monitor_pool(pool)
+            LivenessMonitor(self._create_plain_pool()).monitor_pool(pool)
         return pool
 
     def _get_pool(self) -> urllib3.PoolManager:

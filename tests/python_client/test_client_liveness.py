@@ -1,0 +1,50 @@
+"""The client leaves a node that stops in any phase of a request."""
+
+import http.server
+import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness.processes import TIMEOUT_SECONDS
+from trafmat import transport
+
+LONG_TIMEOUT_SECONDS = 2 * TIMEOUT_SECONDS
+
+
+class CountingHandler(http.server.BaseHTTPRequestHandler):
+    """Answers with the size of the request's body."""
+
+    protocol_version = "HTTP/1.1"
+
+    def do_POST(self):
+        body = b"%d" % len(self.rfile.read(int(self.headers["Content-Length"])))
+        self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
+
+
+@pytest.fixture
+def running_url():
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), CountingHandler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        yield f"http://127.0.0.1:{server.server_port}"
+        server.shutdown()
+
+
+@pytest.mark.parametrize("scheme, byte_count, partial_response", [
+    pytest.param("https", 1, b"", id="handshake"),
+    pytest.param("http", 64 << 20, b"", id="upload"),
+    pytest.param("http", 1, b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n1", id="download"),
+])
+def test_client_leaves_a_paused_node(running_url, monkeypatch, scheme, byte_count,
+                                     partial_response):
+    monkeypatch.setattr(transport, "CONNECT_TIMEOUT_SECONDS", LONG_TIMEOUT_SECONDS)
+    # The kernel of a paused node still accepts connections.
+    with ThreadPoolExecutor() as executor, socket.create_server(("127.0.0.1", 0)) as listener:
+        paused_url = f"{scheme}://127.0.0.1:{listener.getsockname()[1]}"
+        client = transport.Transport([paused_url, running_url], None, None, LONG_TIMEOUT_SECONDS,
+                                     TIMEOUT_SECONDS)
+        client._node_index = 0
+        future = executor.submit(client.request_json, "/v1/test", {}, bytes(byte_count))
+        with listener.accept()[0] as connection:
+            connection.sendall(partial_response)
+            assert future.result(TIMEOUT_SECONDS) == byte_count
