@@ -18,6 +18,8 @@ class AddressWatch {
   // Returns those for the interval after `interval`.
   [[nodiscard]] WatchedAddresses add_interval(const Rollup& interval);
 
+  [[nodiscard]] std::size_t count_memory_bytes() const { return sum_.count_memory_bytes(); }
+
  private:
   Rollup sum_;  // Its values are halved periodically, so they are no bounds.
   std::size_t interval_count_ = 0;

@@ -51,6 +51,7 @@ __uint128_t get_tightness(const BoundedValue& entry) {
 
 void remove_unmarked(const std::vector<bool>& marks, BoundedRanking& ranking) {
   std::vector<BoundedValue> kept;
+  kept.reserve(std::count(marks.begin(), marks.end(), true));
   for (std::size_t index = 0; const BoundedValue& entry : ranking.entries) {
     if (marks[index++]) {
       kept.push_back(entry);
@@ -88,6 +89,7 @@ void BoundedRanking::truncate_entries(std::size_t entry_count,
     mark_highest(entries, entry_count, get_priority, is_kept);
     remove_unmarked(is_kept, *this);
   }
+  entries.shrink_to_fit();
 }
 
 void BoundedRanking::accumulate_ranking(const BoundedRanking& other, std::size_t capacity) {
@@ -99,6 +101,7 @@ void BoundedRanking::accumulate_ranking(const BoundedRanking& other, std::size_t
     mark_highest(entries, capacity / 4, get_tightness, is_kept);
     remove_unmarked(is_kept, *this);
   }
+  entries.shrink_to_fit();
 }
 
 std::vector<std::uint32_t> BoundedRanking::list_addresses() const {
@@ -143,6 +146,14 @@ BoundedValue BoundedRanking::find_value(std::uint32_t address) const {
   return entry != entries.end() && entry->address == address
              ? *entry
              : BoundedValue{address, 0, max_unlisted_value};
+}
+
+std::size_t count_memory_bytes(const BoundedRankings& rankings) {
+  std::size_t byte_count = sizeof(rankings);
+  for (const BoundedRanking& ranking : rankings) {
+    byte_count += ranking.entries.capacity() * sizeof(BoundedValue);
+  }
+  return byte_count;
 }
 
 bool is_rollup_prefix_length(std::uint32_t prefix_length) {

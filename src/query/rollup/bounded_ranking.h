@@ -63,6 +63,8 @@ inline constexpr std::size_t kRankingCount = 2 * kRankingsPerWeight;
 
 using BoundedRankings = std::array<BoundedRanking, kRankingCount>;
 
+[[nodiscard]] std::size_t count_memory_bytes(const BoundedRankings& rankings);
+
 [[nodiscard]] bool is_rollup_prefix_length(std::uint32_t prefix_length);
 // Requires is_rollup_prefix_length(prefix_length).
 [[nodiscard]] std::size_t get_ranking_index(Axis axis, std::uint32_t prefix_length, Weight weight);

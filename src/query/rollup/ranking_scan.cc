@@ -28,6 +28,11 @@ constexpr std::size_t kShardCapacity = 512;  // Of a ranking, while a shard adds
 constexpr std::size_t kMaxResponseEntryCount = std::size_t{1} << 20;
 constexpr std::size_t kMaxConcurrentFeedCount = 8;
 
+// Of one shard's counts of `feed_count` feeds and their watch lists, or of its response.
+std::size_t estimate_shard_bytes(std::size_t feed_count, std::size_t entry_count) {
+  return feed_count * kRankingCount * entry_count * sizeof(BoundedValue) * 3 / 2;
+}
+
 // The counts of one feed, or of all feeds.
 struct SelectionCounts {
   WatchList watched;
@@ -85,6 +90,8 @@ class ShardCounter {
                            request_.watched_size(), cut_.size());
     }
     TRAFMAT_CO_ASSIGN(tiles_, decode_tile_set(request_.shard().tiles()));
+    const MemoryReservation reservation = context_.memory.force_reserve(
+        estimate_shard_bytes(cut_.size(), request_.feed_entry_count()));
     PipelineDepth depth(
         choose_concurrent_feed_count(cut_, tiles_, context_.memory, kMaxConcurrentFeedCount));
     TRAFMAT_CO_TRY(co_await run_ordered_pipeline<bool>(
@@ -213,32 +220,44 @@ wire::RankingScanRequest make_request(const std::vector<SampledRange>& ranges, c
   return request;
 }
 
-Status add_response(const wire::RankingScanResponse& response, std::size_t feed_capacity,
-                    std::span<SelectionCounts* const> selections) {
-  const Error error{ErrorCode::kInternal, "a RankingScanResponse has inconsistent array sizes"};
-  if (std::cmp_not_equal(response.rankings_size(), selections.size() * kRankingCount) ||
-      std::cmp_not_equal(response.feeds_size() + 1, selections.size())) {
-    return error;
-  }
-  for (int index = 0; index < response.feeds_size(); ++index) {
-    selections[index + 1]->totals += from_wire(response.feeds(index));
-  }
-  int value_index = 0;
-  for (int position = 0; SelectionCounts* const counts : selections) {
-    const std::size_t capacity = position == 0 ? kShardCapacity : feed_capacity;
+// Reads the selections of a response in order: that of all feeds, and then each feed's.
+class ResponseReader {
+ public:
+  explicit ResponseReader(const wire::RankingScanResponse& response) : response_(response) {}
+
+  Status add_next_selection(std::size_t capacity, SelectionCounts& counts) {
+    const int selection = ranking_index_ / static_cast<int>(kRankingCount);
+    if (std::cmp_not_equal(response_.rankings_size(),
+                           (response_.feeds_size() + 1) * kRankingCount) ||
+        selection > response_.feeds_size()) {
+      return make_size_error();
+    }
+    if (selection > 0) {
+      counts.totals += from_wire(response_.feeds(selection - 1));
+    }
     for (std::size_t index = 0; index < kRankingCount; ++index) {
-      TRAFMAT_ASSIGN(const BoundedRanking ranking, decode_ranking(response.rankings(position++)));
-      counts->rankings[index].accumulate_ranking(ranking, capacity);
-      for (std::uint64_t& value : counts->watched_values[index]) {
-        if (value_index == response.watched_values_size()) {
-          return error;
+      TRAFMAT_ASSIGN(const BoundedRanking ranking,
+                     decode_ranking(response_.rankings(ranking_index_++)));
+      counts.rankings[index].accumulate_ranking(ranking, capacity);
+      for (std::uint64_t& value : counts.watched_values[index]) {
+        if (value_index_ == response_.watched_values_size()) {
+          return make_size_error();
         }
-        value += response.watched_values(value_index++);
+        value += response_.watched_values(value_index_++);
       }
     }
+    return {};
   }
-  return {};
-}
+
+ private:
+  static Error make_size_error() {
+    return {ErrorCode::kInternal, "a RankingScanResponse has inconsistent array sizes"};
+  }
+
+  const wire::RankingScanResponse& response_;
+  int ranking_index_ = 0;
+  int value_index_ = 0;
+};
 
 // Returns cuts that partition the feeds of `cut`. With cells, the holders of a row have all links
 // of its feeds. An owner would fetch both ends of each feed's range, and rank every feed.
@@ -269,6 +288,7 @@ std::vector<Cut> group_feeds_by_row(ClusterView& cluster, const LayerSource& lay
 struct GroupScan {
   wire::RankingScanRequest request;
   std::vector<RpcResponse<wire::RankingScanResponse>> responses;
+  MemoryReservation reservation;
 };
 
 Task<Result<GroupScan>> scan_group(ClusterView& cluster, const LayerSource& layers, Cut cut,
@@ -281,6 +301,8 @@ Task<Result<GroupScan>> scan_group(ClusterView& cluster, const LayerSource& laye
   scan.request = co_await context.workers.run(context.priority, [&] {
     return make_request(ranges, cut, watched, shard_count, feed_count);
   });
+  scan.reservation = context.memory.force_reserve(
+      shard_count * estimate_shard_bytes(cut.size(), scan.request.feed_entry_count()) / 2);
   TRAFMAT_CO_ASSIGN(scan.responses,
                     co_await call_each_shard(shards, kRankingScanMethod, scan.request));
   std::uint64_t packet_count = 0;
@@ -296,6 +318,30 @@ BoundedRankings finish_rankings(SelectionCounts counts) {
     counts.rankings[index].set_exact_values(counts.watched[index], counts.watched_values[index]);
   }
   return std::move(counts.rankings);
+}
+
+// Adds the feeds of `cut` to `rollup`, and truncates each before it decodes the next.
+Status add_group(const GroupScan& scan, const Cut& cut, const Rollup& preferred,
+                 std::optional<SelectionCounts>& merged_counts, Rollup& rollup) {
+  std::vector<SelectionCounts> selections = create_counts(scan.request);
+  // Every request has the same watch list for all feeds.
+  SelectionCounts& merged =
+      merged_counts ? *merged_counts : merged_counts.emplace(std::move(selections.front()));
+  std::vector<ResponseReader> readers;
+  for (const auto& response : scan.responses) {
+    TRAFMAT_TRY(readers.emplace_back(response.message).add_next_selection(kShardCapacity, merged));
+  }
+  for (std::size_t index = 0; index < cut.size(); ++index) {
+    SelectionCounts& counts = selections[index + 1];
+    for (ResponseReader& reader : readers) {
+      TRAFMAT_TRY(reader.add_next_selection(2 * scan.request.feed_entry_count(), counts));
+    }
+    const FeedId feed = cut[index].feed;
+    rollup.head.feeds[feed].totals = counts.totals;
+    rollup.feed_traffic[feed].rankings = finish_rankings(std::move(counts));
+    rollup.truncate_feed_rankings(feed, &preferred);
+  }
+  return {};
 }
 
 }  // namespace
@@ -332,32 +378,21 @@ Task<Result<Rollup>> RankingScanner::scan_ranges(const std::vector<SampledRange>
   }
   std::vector<Result<GroupScan>> scans = co_await gather_results(std::move(tasks));
   std::optional<SelectionCounts> merged_counts;
-  std::map<FeedId, SelectionCounts> feed_counts;
+  Rollup rollup;
+  for (const FeedRange& entry : cut) {
+    rollup.head.feeds.try_emplace(entry.feed);
+  }
   for (std::size_t index = 0; index < groups.size(); ++index) {
     TRAFMAT_CO_ASSIGN(const GroupScan scan, std::move(scans[index]));
-    std::vector<SelectionCounts> empty_counts = create_counts(scan.request);
-    // Every request has the same watch list for all feeds.
-    std::vector selections = {
-        merged_counts ? &*merged_counts : &merged_counts.emplace(std::move(empty_counts.front()))};
-    for (const FeedRange& entry : groups[index]) {
-      selections.push_back(&(feed_counts[entry.feed] = std::move(empty_counts[selections.size()])));
-    }
-    for (const auto& response : scan.responses) {
-      TRAFMAT_CO_TRY(co_await context_.workers.run(context_.priority, [&] {
-        return add_response(response.message, 2 * scan.request.feed_entry_count(), selections);
-      }));
-    }
+    TRAFMAT_CO_TRY(co_await context_.workers.run(context_.priority, [&] {
+      return add_group(scan, groups[index], watched.persistent, merged_counts, rollup);
+    }));
   }
-  co_return co_await context_.workers.run(context_.priority, [&] {
-    Rollup rollup;
+  co_await context_.workers.run(context_.priority, [&] {
     rollup.head.traffic.rankings = finish_rankings(std::move(*merged_counts));
-    for (auto& [feed, counts] : feed_counts) {
-      rollup.head.feeds[feed].totals = counts.totals;
-      rollup.feed_traffic[feed].rankings = finish_rankings(std::move(counts));
-    }
     rollup.truncate_rankings(&watched.persistent);
-    return rollup;
   });
+  co_return rollup;
 }
 
 }  // namespace trafmat

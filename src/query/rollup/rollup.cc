@@ -28,6 +28,17 @@ void add_traffic(const RollupTraffic& input, RollupTier tier, std::size_t capaci
   }
 }
 
+void truncate_ranking(BoundedRanking& ranking, RollupTier tier, std::size_t count,
+                      const BoundedRanking* preferred) {
+  if (tier != RollupTier::kInterval) {
+    ranking.truncate_entries(count, ranking.list_tightest_addresses(count / 2));
+  } else if (preferred != nullptr) {
+    ranking.truncate_entries(count, preferred->list_addresses());
+  } else {
+    ranking.truncate_entries(count);
+  }
+}
+
 // Hours and days are too few to matter for the size of the log.
 std::size_t get_entry_factor(RollupTier tier) { return tier == RollupTier::kInterval ? 1 : 2; }
 
@@ -111,30 +122,43 @@ void Rollup::add_child(const Rollup& child) {
   }
   add_traffic(child.head.traffic, tier, 2 * get_merged_entry_count(tier), head.traffic);
   for (const auto& [feed, traffic] : child.feed_traffic) {
-    add_traffic(traffic, tier, 2 * get_feed_entry_count(tier, head.feeds.size()),
-                feed_traffic[feed]);
+    add_feed_traffic(feed, traffic);
   }
+}
+
+void Rollup::add_feed_traffic(FeedId feed, const RollupTraffic& traffic) {
+  const RollupTier tier = head.link.tier;
+  add_traffic(traffic, tier, 2 * get_feed_entry_count(tier, head.feeds.size()), feed_traffic[feed]);
 }
 
 void Rollup::truncate_rankings(const Rollup* preferred) {
   const RollupTier tier = head.link.tier;
-  const Rollup empty;
-  preferred = preferred == nullptr ? &empty : preferred;
-  const auto truncate_ranking = [&](BoundedRanking& ranking, std::size_t count,
-                                    const BoundedRanking& other) {
-    ranking.truncate_entries(count, tier == RollupTier::kInterval
-                                        ? other.list_addresses()
-                                        : ranking.list_tightest_addresses(count / 2));
-  };
   for (std::size_t index = 0; index < kRankingCount; ++index) {
-    truncate_ranking(head.traffic.rankings[index], get_merged_entry_count(tier),
-                     preferred->head.traffic.rankings[index]);
-    const std::size_t count =
-        get_feed_entry_count(tier, feed_traffic.size(), get_ranking_prefix_length(index));
-    for (auto& [feed, traffic] : feed_traffic) {
-      truncate_ranking(traffic.rankings[index], count, preferred->get_feed_rankings(feed)[index]);
-    }
+    truncate_ranking(head.traffic.rankings[index], tier, get_merged_entry_count(tier),
+                     preferred == nullptr ? nullptr : &preferred->head.traffic.rankings[index]);
   }
+  for (const auto& [feed, traffic] : feed_traffic) {
+    truncate_feed_rankings(feed, preferred);
+  }
+}
+
+void Rollup::truncate_feed_rankings(FeedId feed, const Rollup* preferred) {
+  const RollupTier tier = head.link.tier;
+  const std::size_t feed_count = std::max(head.feeds.size(), feed_traffic.size());
+  for (std::size_t index = 0; index < kRankingCount; ++index) {
+    truncate_ranking(feed_traffic[feed].rankings[index], tier,
+                     get_feed_entry_count(tier, feed_count, get_ranking_prefix_length(index)),
+                     preferred == nullptr ? nullptr : &preferred->get_feed_rankings(feed)[index]);
+  }
+}
+
+std::size_t Rollup::count_memory_bytes() const {
+  std::size_t byte_count = 0;
+  for (const auto& [feed, traffic] : feed_traffic) {
+    byte_count += trafmat::count_memory_bytes(traffic.rankings) +
+                  (traffic.series.capacity() * sizeof(SeriesPoint));
+  }
+  return byte_count;
 }
 
 const BoundedRankings& Rollup::get_feed_rankings(FeedId feed) const {

@@ -140,6 +140,13 @@ struct Rollup {
   // children list. An address that is large in the long run thus stays exact while it is small.
   void truncate_rankings(const Rollup* preferred = nullptr);
 
+  // As those two, for the traffic of one of head.feeds.
+  void add_feed_traffic(FeedId feed, const RollupTraffic& traffic);
+  void truncate_feed_rankings(FeedId feed, const Rollup* preferred = nullptr);
+
+  // Of feed_traffic.
+  [[nodiscard]] std::size_t count_memory_bytes() const;
+
   // Returns empty rankings for an unknown feed.
   [[nodiscard]] const BoundedRankings& get_feed_rankings(FeedId feed) const;
 };

@@ -72,9 +72,10 @@ RollupRecorder::RollupRecorder(const RecorderServices& services, Duration interv
       cluster_(services.cluster),
       logs_(services.logs),
       workers_(services.context.workers),
+      memory_(services.context.memory),
       log_(std::move(log)),
       reader_(make_rollup_reader(services.logs, workers_, Priority::kBackgroundQuery)),
-      writer_(state, log_->get_tail().sequence_end, reader_,
+      writer_(state, log_->get_tail().sequence_end, reader_, memory_,
               std::bind_front(&RollupRecorder::append_records, this)),
       cutter_(interval, get_start_time(state, services.cluster.get_cluster_time()), state.cursors,
               IntervalStore::kRollups, services.cluster, services.logs),
@@ -116,8 +117,14 @@ Task<> RollupRecorder::watch_last_roots() {
 }
 
 Task<> RollupRecorder::watch_addresses(const Rollup& rollup) {
-  evaluator_.watch_addresses(
-      co_await reader_.run_on_worker([&] { return watch_.add_interval(rollup); }));
+  WatchedAddresses watched =
+      co_await reader_.run_on_worker([&] { return watch_.add_interval(rollup); });
+  // The next interval and its second scan hold two further copies.
+  reservation_ = {};
+  reservation_ = memory_.force_reserve(watch_.count_memory_bytes() +
+                                       (3 * watched.recent.count_memory_bytes()) +
+                                       (2 * watched.persistent.count_memory_bytes()));
+  evaluator_.watch_addresses(std::move(watched));
 }
 
 Task<Status> RollupRecorder::run_step() {

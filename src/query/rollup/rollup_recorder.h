@@ -63,12 +63,14 @@ class RollupRecorder {
   const ClusterView& cluster_;
   LogService& logs_;
   WorkerPool& workers_;
+  MemoryBudget& memory_;
   std::shared_ptr<LogWriter> log_;
   RollupReader reader_;
   RollupWriter writer_;
   IntervalCutter cutter_;
   IntervalEvaluator evaluator_;
   AddressWatch watch_;
+  MemoryReservation reservation_;  // For watch_ and the rankings of evaluator_.
   UnixMicros recorded_end_;
   PeakCursors recorded_cursors_;
   std::deque<std::pair<TimePoint, Gauges>> recent_gauges_;  // Oldest first.

@@ -4,9 +4,13 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 namespace trafmat {
 namespace {
+
+// Until it is truncated, the sum of a feed has up to six times the entries of a stored one.
+constexpr std::size_t kMergedFeedCount = 64;
 
 RollupState remove_expired_roots(RollupState state, std::uint64_t sequence_floor) {
   UnixMicros retained_begin = state.next_time;
@@ -79,35 +83,64 @@ Task<Status> RollupWriter::merge_roots(std::uint64_t sequence_floor) {
 }
 
 Task<Status> RollupWriter::merge_group(RollupTier tier, std::vector<RollupLink> children) {
-  Rollup parent{.head = {.link = {.tier = tier}}};
   RollupState next = state_;
-  for (const RollupLink& link : children) {
-    Result<Rollup> child = Rollup();
-    if (tier != RollupTier::kDirectory) {
-      child = co_await reader_.read_rollup(link.sequence);
-    } else if (Result<RollupHead> head = co_await reader_.read_head(link.sequence)) {
-      child->head = std::move(*head);
-    } else {
-      child = head.error();
+  while (children.size() > 1) {
+    MemoryReservation reservation;
+    RollupLink link;
+    Result<Rollup> parent = co_await merge_children(tier, children, reservation, link);
+    if (parent) {
+      for (const RollupLink& child : children) {
+        std::erase(next.roots, child);
+      }
+      co_return co_await commit_rollup(std::move(*parent), std::move(next));
     }
-    if (child) {
-      co_await reader_.run_on_worker([&] { parent.add_child(*child); });
-      std::erase(next.roots, link);
-    } else if (child.error().code == ErrorCode::kExpired) {
+    if (parent.error().code == ErrorCode::kExpired) {
       next.record_expiry(link.time);
       std::erase(next.roots, link);
-    } else if (child.error().code == ErrorCode::kDataLoss) {
+    } else if (parent.error().code == ErrorCode::kDataLoss) {
       spdlog::debug("cannot merge the rollup from={}: {}", format_time(link.time.from),
-                    child.error().message);
+                    parent.error().message);
     } else {
-      co_return Status{};
+      break;
     }
+    std::erase(children, link);
   }
-  if (parent.head.children.size() < 2) {
-    co_return Status{};
+  co_return Status{};
+}
+
+Task<Result<Rollup>> RollupWriter::merge_children(RollupTier tier,
+                                                  const std::vector<RollupLink>& children,
+                                                  MemoryReservation& reservation,
+                                                  RollupLink& failed_link) {
+  Rollup parent{.head = {.link = {.tier = tier}}};
+  for (const RollupLink& link : children) {
+    failed_link = link;
+    TRAFMAT_CO_ASSIGN(RollupHead head, co_await reader_.read_head(link.sequence));
+    co_await reader_.run_on_worker([&] { parent.add_child({.head = std::move(head)}); });
   }
   co_await reader_.run_on_worker([&] { parent.truncate_rankings(); });
-  co_return co_await commit_rollup(std::move(parent), std::move(next));
+  for (auto entry = parent.head.feeds.begin(); entry != parent.head.feeds.end();) {
+    std::set<FeedId> feeds;
+    for (; entry != parent.head.feeds.end() && feeds.size() < kMergedFeedCount; ++entry) {
+      feeds.insert(entry->first);
+    }
+    for (const RollupLink& link : children) {
+      failed_link = link;
+      TRAFMAT_CO_ASSIGN(const RollupHead head, co_await reader_.read_head(link.sequence));
+      TRAFMAT_CO_TRY(co_await reader_.read_feed_traffic(
+          head, [&](FeedId feed) { return feeds.contains(feed); },
+          std::bind_front(&Rollup::add_feed_traffic, &parent)));
+    }
+    co_await reader_.run_on_worker([&] {
+      for (const FeedId feed : feeds) {
+        parent.truncate_feed_rankings(feed);
+      }
+    });
+    // Its records take about half as much again.
+    reservation = {};
+    reservation = memory_.force_reserve(parent.count_memory_bytes() / 2 * 3);
+  }
+  co_return parent;
 }
 
 }  // namespace trafmat

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "common/memory_budget.h"
 #include "query/rollup/rollup_reader.h"
 
 namespace trafmat {
@@ -22,10 +23,11 @@ class RollupWriter {
 
   // `state` is that of the log's last record, which precedes `sequence_end`.
   RollupWriter(RollupState state, std::uint64_t sequence_end, const RollupReader& reader,
-               Appender append_records)
+               MemoryBudget& memory, Appender append_records)
       : state_(std::move(state)),
         sequence_end_(sequence_end),
         reader_(reader),
+        memory_(memory),
         append_records_(std::move(append_records)) {}
 
   // As of the last commit.
@@ -42,10 +44,14 @@ class RollupWriter {
 
  private:
   Task<Status> merge_group(RollupTier tier, std::vector<RollupLink> children);
+  // `reservation` covers the result. After an error, `failed_link` is the unreadable child.
+  Task<Result<Rollup>> merge_children(RollupTier tier, const std::vector<RollupLink>& children,
+                                      MemoryReservation& reservation, RollupLink& failed_link);
 
   RollupState state_;
   std::uint64_t sequence_end_;
   const RollupReader& reader_;
+  MemoryBudget& memory_;
   Appender append_records_;
 };
 

@@ -46,5 +46,24 @@ TEST(AddressWatchTest, SendersThatPauseForMinutesAreExactInTheHour) {
   EXPECT_TRUE(expect_bounds(hour.head.traffic.rankings[0], totals, kSenderCount));
 }
 
+TEST(AddressWatchTest, ManyFeedsShareItsMemory) {
+  AddressWatch watch;
+  for (std::uint32_t index = 0; index < 8; ++index) {
+    ExactTotals values;
+    for (std::uint32_t address = 24 * index; address < 24 * (index + 1); ++address) {
+      values[address] = 1 + address;
+    }
+    RollupTraffic traffic;
+    traffic.rankings.fill(make_exact_ranking(values));
+    Rollup interval;
+    for (FeedId feed = 0; feed < 1024; ++feed) {
+      interval.feed_traffic[feed] = traffic;
+    }
+    const WatchedAddresses watched = watch.add_interval(interval);
+    EXPECT_EQ(watched.persistent.get_feed_rankings(1023)[0].entries.size(), 12);
+    EXPECT_LT(watch.count_memory_bytes(), 16 << 20);
+  }
+}
+
 }  // namespace
 }  // namespace trafmat

@@ -223,7 +223,7 @@ class RollupSimulation {
 
   void restart_writer() {
     writer_.emplace(decode_rollup_state(records_.empty() ? "" : records_.back().checkpoint).value(),
-                    records_.size(), reader_,
+                    records_.size(), reader_, memory_,
                     std::bind_front(&RollupSimulation::append_records, this));
   }
 
@@ -250,6 +250,7 @@ class RollupSimulation {
   WorkerPool workers_{1, "worker"};
   RollupReader reader_{std::bind_front(&RollupSimulation::read_payload, this), workers_,
                        Priority::kQuery};
+  MemoryBudget memory_{std::size_t{1} << 30};
   std::optional<RollupWriter> writer_;
   std::vector<RollupWriter::Record> records_;
   std::uint64_t floor_ = 0;
