@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <optional>
+#include <set>
 
 #include "control/metadata/cluster_record.h"
 #include "layers/cascade/layer_key.h"
@@ -52,14 +53,21 @@ class LoadPoller {
   Task<Result<bool>> poll_nodes() {
     // Any other change of the placement would only discard the nodes' sums.
     const PlacementPtr placement = cluster_.get_placement();
-    if (!std::ranges::all_of(shards_->get_plan().assignment.nodes,
-                             [&](NodeId node) { return placement->is_node_up(node); })) {
+    if (!std::ranges::all_of(shards_->get_plan().assignment.nodes, [&](NodeId node) {
+          return placement->is_node_up(node) && !failed_nodes_.contains(node);
+        })) {
       assign_shards();
     }
     bool is_complete = true;
     std::uint64_t slowest_packet_count = UINT64_MAX;
     std::optional<Error> error;
-    for (const RpcResult<wire::RangeLoadResponse>& response : co_await call_nodes()) {
+    const auto responses = co_await call_nodes();
+    for (std::size_t index = 0; index < responses.size(); ++index) {
+      const RpcResult<wire::RangeLoadResponse>& response = responses[index];
+      if (const NodeId node = shards_->get_plan().assignment.nodes[index];
+          !response && has_failed(node)) {
+        failed_nodes_.insert(node);
+      }
       if (response) {
         is_complete &= response->message.is_complete();
         slowest_packet_count =
@@ -81,10 +89,35 @@ class LoadPoller {
   }
 
  private:
+  bool has_failed(NodeId node) const {
+    return cluster_.check_peer(node, PeerService::kShard) == PeerState::kFailed;
+  }
+
+  // Without etcd, the placement keeps the tiles of a failed node.
+  PlacementPtr replace_failed_nodes(const Placement& placement) const {
+    auto result = std::make_shared<Placement>(placement);
+    const std::vector<NodeId> nodes(failed_nodes_.begin(), failed_nodes_.end());
+    const auto get_state = [](NodeId) { return PeerState::kHealthy; };
+    for (const NodeId node : nodes) {
+      if (NodeInfo* info = result->find_node(node)) {
+        info->is_up = false;
+      }
+      for (const auto& [substitute, tiles] :
+           choose_substitutes(placement, placement.get_owned_tiles(node), nodes, get_state)) {
+        for (std::size_t tile = 0; tile < kTileCount; ++tile) {
+          result->tile_owners[tile] = tiles[tile] ? substitute : result->tile_owners[tile];
+        }
+      }
+    }
+    return result;
+  }
+
   void assign_shards() {
+    std::erase_if(failed_nodes_, [this](NodeId node) { return !has_failed(node); });
     layers_.pin_placement(job_id_, nullptr);
     const PlacementPtr previous = layers_.find_previous_owners(cut_);
-    layers_.pin_placement(job_id_, previous ? previous : cluster_.get_placement());
+    layers_.pin_placement(job_id_,
+                          replace_failed_nodes(previous ? *previous : *cluster_.get_placement()));
     shards_.emplace(cluster_, layers_, cut_, context_);
   }
 
@@ -106,6 +139,7 @@ class LoadPoller {
   const JobContext context_;
   const JobId job_id_ = get_work_attributes().principal;
   std::optional<CutShards> shards_;
+  std::set<NodeId> failed_nodes_;
   wire::RangeLoadRequest request_;
 };
 
