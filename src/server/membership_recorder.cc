@@ -34,7 +34,8 @@ std::int64_t read_birth_time(const std::filesystem::path& path) {
   return status ? status->id.get_birth_time() : 0;
 }
 
-// Whether an earlier disk of this node may have had copies that this one lacks.
+}  // namespace
+
 bool may_lack_copies(const ClusterView& cluster, const SegmentStore& store,
                      const std::optional<SavedMembership>& previous) {
   const PlacementPtr placement = cluster.get_placement();
@@ -47,8 +48,6 @@ bool may_lack_copies(const ClusterView& cluster, const SegmentStore& store,
   return listed != nullptr && store.get_status().segment_count == 0 &&
          (listed->incarnation != 0 || cluster.get_etcd_history().recovery_count != 0);
 }
-
-}  // namespace
 
 MembershipRecorder::MembershipRecorder(ClusterView& cluster, LogService& logs,
                                        const SegmentStore& store, WorkerPool& disk_thread,

@@ -11,6 +11,11 @@
 
 namespace trafmat {
 
+// Whether an earlier disk of this node may have had copies that this one lacks. Call it before
+// `cluster` starts.
+[[nodiscard]] bool may_lack_copies(const ClusterView& cluster, const SegmentStore& store,
+                                   const std::optional<SavedMembership>& previous);
+
 // Keeps this node's SavedMembership current.
 class MembershipRecorder {
  public:

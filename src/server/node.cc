@@ -317,9 +317,13 @@ class Node::Services {
                    context_.runtime.run_blocking(PartStore::open(
                        *store_, context_.runtime.get_next_executor(),
                        PartStoreLimits::from_memory_budget(context_.memory.get_limit_bytes()))));
+    const std::filesystem::path marker = directory_.get_replaced_disk_marker();
     if (!directory_.get_cluster_id() &&
         cluster_->get_placement()->find_node(config_.cluster.node_id) != nullptr) {
-      TRAFMAT_TRY(write_file_atomically(directory_.get_replaced_disk_marker(), ""));
+      TRAFMAT_TRY(write_file_atomically(marker, ""));
+    } else if (may_lack_copies(*cluster_, *store_, saved_membership_)) {
+      // A full disk must not prevent the start, and an empty file takes no block.
+      std::ignore = write_file_atomically(marker, "");
     }
     return directory_.set_cluster_id(cluster_->get_cluster_id());
   }

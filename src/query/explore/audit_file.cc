@@ -206,6 +206,7 @@ Result<bool> AuditFile::index_new_lines() {
   const auto file_bytes = static_cast<std::uint64_t>(attributes.st_size);
   if (std::exchange(indexed_inode_, attributes.st_ino) != attributes.st_ino ||
       file_bytes < indexed_bytes_) {
+    truncation_count_ += indexed_bytes_ > 0 ? 1 : 0;
     clear_index();
   }
   if (file_bytes == indexed_bytes_) {
@@ -228,6 +229,8 @@ Result<bool> AuditFile::index_lines(int descriptor, OffsetRange range) {
     const Entry entry{info ? info->origin : 0, static_cast<std::uint32_t>(line.size()), offset};
     if (info && index_.try_emplace(info->key, entry).second) {
       digests_[info->origin] ^= info->key.checksum;
+    } else if (!info && !line.empty()) {
+      damaged_offsets_.insert(offset);
     }
     return Status();
   };
@@ -295,6 +298,7 @@ Result<std::optional<std::string>> AuditFile::read_record(int descriptor, AuditK
   spdlog::warn("the audit record at offset={} of {} is damaged", entry->second.offset,
                path_.string());
   digests_[entry->second.origin] ^= key.checksum;
+  damaged_offsets_.insert(entry->second.offset);
   index_.erase(entry);
   return std::nullopt;
 }

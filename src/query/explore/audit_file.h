@@ -9,6 +9,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -55,6 +56,11 @@ class AuditFile {
   // Whether read errors may have hidden records from the last read_page().
   [[nodiscard]] bool has_unreadable_lines() const { return !unreadable_ranges_.empty(); }
 
+  // Counts the damaged lines, truncations and replacements of the file that this object has found.
+  [[nodiscard]] std::size_t get_damage_count() const {
+    return damaged_offsets_.size() + truncation_count_;
+  }
+
   // Makes the next call verify the whole file again.
   void clear_index();
 
@@ -80,6 +86,8 @@ class AuditFile {
   std::map<AuditKey, Entry> index_;
   AuditDigests digests_;
   std::vector<OffsetRange> unreadable_ranges_;  // Of whole lines.
+  std::set<std::uint64_t> damaged_offsets_;     // Outlasts clear_index().
+  std::size_t truncation_count_ = 0;
   std::uint64_t indexed_bytes_ = 0;
   ino_t indexed_inode_ = 0;
 };

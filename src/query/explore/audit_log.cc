@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/file.h"
 #include "common/future.h"
 #include "common/text.h"
 #include "control/cluster_view.h"
@@ -166,6 +167,7 @@ AuditLog::AuditLog(ClusterView& cluster, WorkerPool& disk_thread, AuditFile file
         }
         co_return co_await use_file([&] {
           auto response = list_local_records(message, file_);
+          record_file_damage();
           if (response) {
             response->message.set_has_replaced_disk(has_replaced_disk_);
             response->message.set_has_unconfirmed_copies(
@@ -265,6 +267,7 @@ Task<std::optional<std::vector<NodeId>>> AuditLog::list_nodes_if_complete(Placem
 Task<Status> AuditLog::confirm_copies(PlacementPtr placement) {
   TRAFMAT_CO_ASSIGN(const AuditDigests digests, co_await use_file([this] {
                       Result<AuditDigests> result = file_.get_digests();
+                      record_file_damage();
                       has_records_ = !result || !result->empty();
                       return result;
                     }));
@@ -367,8 +370,19 @@ Task<Status> AuditLog::check_copies_outside(std::vector<NodeId> nodes) {
                        is_one_domain ? " from before the last change of zones" : "");
 }
 
+void AuditLog::record_file_damage() {
+  if (std::exchange(damage_count_, file_.get_damage_count()) != file_.get_damage_count()) {
+    has_replaced_disk_ = true;
+    // The other nodes' confirmations predate the damage until they have compared again.
+    min_repaired_time_ = Clock::now() + (2 * kRepairInterval);
+    fully_confirmed_hash_ = 0;
+    std::ignore = write_file_atomically(replaced_disk_marker_, "");
+  }
+}
+
 Task<> AuditLog::clear_marker_if_repaired(PlacementPtr placement) {
-  if (!co_await list_nodes_if_complete(placement)) {
+  const TimePoint min_time = min_repaired_time_;
+  if (Clock::now() < min_time || !co_await list_nodes_if_complete(placement)) {
     co_return;
   }
   const std::uint64_t holders_hash = hash_audit_holders(*placement);
@@ -385,8 +399,12 @@ Task<> AuditLog::clear_marker_if_repaired(PlacementPtr placement) {
   } else if (!co_await check_all_copies(holders_hash)) {
     co_return;
   }
-  co_await use_file([this] { ::unlink(replaced_disk_marker_.c_str()); });
-  has_replaced_disk_ = false;
+  co_await use_file([this, min_time] {
+    if (min_repaired_time_.load() == min_time) {
+      ::unlink(replaced_disk_marker_.c_str());
+      has_replaced_disk_ = false;
+    }
+  });
 }
 
 // Sends `replica` the records of `origin` that it lacks. `digest` is that of this node's.

@@ -38,8 +38,8 @@ class AuditLog {
   static constexpr std::uint32_t kMaxListedRecordCount = 1000;
 
   // Registers RPC handlers. `file` holds this node's copies, and is used on `disk_thread`.
-  // `replaced_disk_marker` exists if a member has started with an empty disk. It is deleted once
-  // all nodes have confirmed the copies of their records.
+  // `replaced_disk_marker` exists if a member has started with an empty or old disk, or `file` is
+  // damaged. It is deleted once all nodes have confirmed the copies of their records.
   AuditLog(ClusterView& cluster, WorkerPool& disk_thread, AuditFile file,
            std::filesystem::path replaced_disk_marker, Duration scrub_interval);
 
@@ -84,6 +84,8 @@ class AuditLog {
   // Stores in etcd that the copies of all records span the current failure domains, once every node
   // has confirmed that. Only the publisher's node does so.
   Task<Status> confirm_domains(PlacementPtr placement);
+  // Sets the marker if `file_` has found new damage. Call it on the disk thread.
+  void record_file_damage();
   Task<> clear_marker_if_repaired(PlacementPtr placement);
   Task<Status> complete_replica(NodeId replica, NodeId origin, std::uint64_t digest);
 
@@ -92,6 +94,8 @@ class AuditLog {
   AuditFile file_;
   const std::filesystem::path replaced_disk_marker_;
   std::atomic<bool> has_replaced_disk_;
+  std::size_t damage_count_ = 0;  // Confined to the disk thread.
+  std::atomic<TimePoint> min_repaired_time_ = TimePoint::min();
   const Duration scrub_interval_;
   std::atomic<std::uint64_t> next_sequence_ = 0;
   std::atomic<bool> has_records_ = true;       // Until the file has been read.
