@@ -1416,7 +1416,7 @@ components:
         max_feature_version: {type: integer, description: The highest that every node supports.}
         degraded_segments: {$ref: "#/components/schemas/Count"}
         repair_pending_bytes: {$ref: "#/components/schemas/Count"}
-        unreported_logs: {type: integer, description: Logs that the previous two totals omit.}
+        unreported_logs: {type: integer, description: Logs whose leaders did not answer. Each counts as one degraded segment.}
         warnings: {type: array, items: {type: string}}
         fault_tolerance:
           type: object

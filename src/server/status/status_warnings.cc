@@ -97,9 +97,9 @@ void append_status_warnings(json::object& status) {
       (is_unreported(status.at("rollups")) ? 1 : 0) + (is_unreported(status.at("labels")) ? 1 : 0);
   json::array warnings;
   if (unreported_count > 0) {
-    warnings.emplace_back(fmt::format(
-        "degraded_segments and repair_pending_bytes omit {} logs whose leaders did not report",
-        unreported_count));
+    warnings.emplace_back(
+        fmt::format("the leaders of {} logs did not report, so each counts as one degraded segment",
+                    unreported_count));
   }
   check_unreadable_logs(status, warnings);
   check_etcd_members(status.at("etcd").as_array(), warnings);

@@ -37,6 +37,8 @@ Result<SegmentIndex> SegmentFileWriter::create_file(const std::string& log_heade
   failed_write_end_ = 0;
   const std::filesystem::path path = get_path();
   const std::optional<SpareFile> spare = directory_.get_spare_files().take_file(expected_bytes);
+  // Another program may have added a file that the store has not loaded.
+  ::unlink(path.c_str());
   Result<FileDescriptor> file = spare ? open_file(spare->path, O_RDWR | O_DIRECT | O_CREAT)
                                       : open_file(path, O_RDWR | O_DIRECT | O_CREAT | O_EXCL);
   if (!file && spare) {
@@ -179,7 +181,11 @@ Status SegmentFileWriter::open_at(std::uint64_t records_end) {
   if (file_) {
     return {};
   }
-  TRAFMAT_ASSIGN(FileDescriptor file, open_file(get_path(), O_RDWR | O_DIRECT));
+  Result<FileDescriptor> opened = open_file(get_path(), O_RDWR | O_DIRECT);
+  if (!opened && opened.error().code == ErrorCode::kNotFound) {
+    return make_error(ErrorCode::kCorrupt, "another program has deleted the file");
+  }
+  TRAFMAT_ASSIGN(FileDescriptor file, std::move(opened));
   const std::size_t length = records_end % kPageSize;
   TRAFMAT_ASSIGN(partial_page_,
                  DirectReader(file.get(), records_end, 0).read_range(records_end - length, length));

@@ -96,7 +96,8 @@ Task<Result<std::vector<LogRecord>>> LogReader::confirm_loss(StoredSegment segme
       segments.front().id != segment.id || segments.front().nodes != segment.nodes) {
     co_return Error{ErrorCode::kUnavailable, records.error().message};
   }
-  co_return make_error(ErrorCode::kDataLoss, "{}; restore one of its files from a backup",
+  co_return make_error(ErrorCode::kDataLoss,
+                       "{}; restore one of its files from a backup, and restart its node",
                        records.error().message);
 }
 

@@ -149,8 +149,12 @@ class ReplicatedLogService final : public LogService {
                                                    &LeaderAnswer::status);
     std::vector<LogStatus> statuses(logs.size());
     for (std::size_t index = 0; index < logs.size(); ++index) {
-      statuses[index] = answers[index].ok() ? std::move(*answers[index])
-                                            : LogStatus{.problem = answers[index].error().message};
+      if (answers[index].ok()) {
+        statuses[index] = std::move(*answers[index]);
+      } else {
+        statuses[index].problem = answers[index].error().message;
+        statuses[index].degraded_segment_count = 1;  // Its open segment may have a single copy.
+      }
       statuses[index].log = logs[index];
       statuses[index].leader = placement->get_log_leader(logs[index]);
     }

@@ -382,3 +382,43 @@ def test_dry_run_deletes_no_file(cluster):
     run_trafmat("recover", "--data-dir", cluster.directory, "--dry-run")
 
     assert set(cluster.directory.rglob("*")) == paths
+
+
+@pytest.mark.parametrize("is_disk_erased", [False, True])
+def test_record_on_one_disk_is_committed_only_once_it_is_copied(start_cluster, traffic,
+                                                                is_disk_erased):
+    cluster = start_cluster(feed_count=1)
+    headers = traffic[0]
+    cluster.api.send_headers(0, headers, end=SENT_COUNT)
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    leader = cluster.nodes[cluster.api.get_status()["feeds"][0]["leader"]]
+    (segment,) = list_segments(leader, FEED_LOG)
+    earlier_content = segment.read_bytes().rstrip(b"\0")
+    for node in cluster.nodes:
+        if node is not leader:
+            suspend_process(node["pid"])
+    connection = Api([leader["http_address"]]).open_connection()
+    tail = headers[SENT_COUNT:][:10_000]
+    connection.request("POST", f"/v1/feeds/0/batches?first_sequence={SENT_COUNT}", tail.tobytes())
+    wait_until(lambda: len(segment.read_bytes().rstrip(b"\0")) > len(earlier_content) + 4096)
+    for node in sorted(cluster.nodes, key=lambda node: node is leader):
+        cluster.kill_node(node["id"])
+    connection.close()
+    delete_etcd(cluster)
+
+    assert str(SENT_COUNT + len(tail)) in run_trafmat(
+        "recover", "--data-dir", cluster.directory).stdout
+    if is_disk_erased:
+        shutil.rmtree(leader["data_directory"])
+    cluster.start()
+
+    assert cluster.api.post_batch(0, SENT_COUNT, tail).json["duplicate"] != is_disk_erased
+    cluster.api.send_headers(0, headers, begin=SENT_COUNT + len(tail))
+    check_answer(cluster.api.query(level=20, index=0), cluster.key, {0: headers})
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+
+
+def test_log_that_waits_for_its_takeover_counts_as_degraded(cluster):
+    restart_with_two_erased_disks(cluster)
+    status = cluster.api.get_status()
+    assert status["degraded_segments"] >= status["unreported_logs"] > 0

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "storage/log/recovery/chain_reconstruction.h"
+#include "storage/log/recovery/unreplicated_tail.h"
 
 namespace trafmat {
 
@@ -43,12 +44,18 @@ std::size_t get_fence_quorum_size(const OpenSegment& segment) {
   return segment.members.size() - segment.quorum.size + 1;
 }
 
+// Whether a rebuild of etcd has left `segment` open; see UnreplicatedTail.
+bool is_recovered(const OpenSegment& segment) {
+  return segment.members.front().incarnation == kRecoveredIncarnation;
+}
+
+// The longest copy of a recovered segment counts as its only original, and has all of its records.
 bool has_original_in_each_quorum(const OpenSegment& segment, const FenceResponses& responses) {
   const auto is_original = [](const auto& entry) {
     return entry.second && entry.second->is_original;
   };
   return std::cmp_greater_equal(std::ranges::count_if(responses, is_original),
-                                get_fence_quorum_size(segment));
+                                is_recovered(segment) ? 1 : get_fence_quorum_size(segment));
 }
 
 }  // namespace
@@ -92,8 +99,12 @@ Takeover::Takeover(LeaderContext& context, LogHead head, Epoch epoch, Callback d
 }
 
 void Takeover::fence_segments() {
+  std::ranges::all_of(head_.open_segments, is_recovered) ? survey_disks() : fence_members();
+}
+
+void Takeover::fence_members() {
   if (head_.open_segments.empty()) {
-    return survey_disks();
+    return adopt_tail();
   }
   for (const OpenSegment& segment : head_.open_segments) {
     responses_[segment.id] = {};
@@ -144,16 +155,16 @@ void Takeover::survey_disk(NodeId node) {
                                 environment_.schedule_callback(kRetryDelay,
                                                                [this, node] { survey_disk(node); });
                               } else if (++answered_count_ == surveyed_count_) {
-                                adopt_tail();
+                                finish_survey();
                               }
                             });
 }
 
 void Takeover::finish_survey() {
-  if (2 * answered_count_ >= surveyed_count_) {
-    return adopt_tail();
-  }
   environment_.cancel_callbacks();
+  if (2 * answered_count_ >= surveyed_count_) {
+    return fence_members();
+  }
   finish_step(make_error(ErrorCode::kUnavailable,
                          "only {} of {} nodes confirm that they have no newer segment",
                          answered_count_, surveyed_count_));
@@ -182,7 +193,11 @@ void Takeover::fence_member(SegmentId segment, Member member) {
         std::optional<CopyState>& copy = responses_[segment][member.node];
         if (!response->copies.empty()) {
           copy = std::move(response->copies.front());
-          copy->is_original = copy->is_original && response->incarnation == member.incarnation;
+          const OpenSegment& open =
+              *std::ranges::find(head_.open_segments, segment, &OpenSegment::id);
+          copy->is_original =
+              is_recovered(open) ? member == open.members.front() && copy->covers(head_.commit_end)
+                                 : copy->is_original && response->incarnation == member.incarnation;
         }
         if (try_discard_corrupt_copies()) {
           finish_fence();
@@ -276,8 +291,11 @@ void Takeover::adopt_tail() {
         "{}`",
         end, head_.commit_end, format_log_id(context_.log)));
   }
+  // A recovery has recorded its truncation at the end of the longest copy, which may be lost since.
   tail_.may_lack_records =
-      tail_.last_record.sequences.end < head_.commit_end || find_unfenced_segment() != nullptr;
+      tail_.last_record.sequences.end < head_.commit_end || find_unfenced_segment() != nullptr ||
+      (!head_.truncations.empty() &&
+       tail_.last_record.sequences.end < head_.truncations.back().sequence_end);
   replicate_segment(0);
 }
 
@@ -481,7 +499,7 @@ void Takeover::handle_unreadable_tail(std::size_t index, const Error& error) {
   transfers_.clear();
   tail_.segments.clear();
   tail_.last_record = head_.last_closed_record;
-  fence_segments();
+  fence_members();
 }
 
 bool Takeover::has_running_transfer() const {

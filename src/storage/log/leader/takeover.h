@@ -59,6 +59,7 @@ class Takeover {
   void survey_disk(NodeId node);
   void finish_survey();
   void report_disk_conflict(NodeId node, const Error& error);
+  void fence_members();
   void fence_member(SegmentId segment, Member member);
   [[nodiscard]] const OpenSegment* find_unfenced_segment() const;
   // Succeeds if the fences are complete without them.

@@ -661,6 +661,13 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
     if (may_lose_feeds || truncated_logs.contains(log)) {
       head.record_truncation();
     }
+    // The records of a backup were committed, and it remains as their further copy.
+    if (origin == DiskOrigin::kCurrent) {
+      if (auto tail = find_unreplicated_tail(copies[log], plan.logs[log].closed_segments,
+                                             !missing.empty() || !plan.risks.empty())) {
+        plan.tails[log] = std::move(*tail);
+      }
+    }
     if (!is_feed_log(log)) {
       continue;
     }
@@ -694,6 +701,9 @@ Task<Status> check_etcd_is_empty(EtcdClient& etcd) {
 Task<Status> apply_recovery(EtcdClient& etcd, RecoveryPlan plan) {
   TRAFMAT_CO_TRY(co_await mark_cluster_lost(etcd, plan.cluster.cluster_id));
   TRAFMAT_CO_TRY(co_await check_etcd_is_empty(etcd));
+  for (const auto& [log, tail] : plan.tails) {
+    tail.reopen_segments(plan.logs.at(log));
+  }
   for (auto& [log, metadata] : plan.logs) {
     TRAFMAT_CO_TRY(co_await overwrite_log_metadata(etcd, log, std::move(metadata)));
   }

@@ -10,6 +10,7 @@
 #include "control/metadata/cluster_record.h"
 #include "storage/files/part_file.h"
 #include "storage/log/recovery/saved_membership.h"
+#include "storage/log/recovery/unreplicated_tail.h"
 #include "storage/log/replica/replica_messages.h"
 
 // Operator procedures for faults that the cluster cannot resolve by itself.
@@ -60,6 +61,7 @@ struct RecoveryPlan {
   LogHead initial_head;                       // Of the feeds that are added later.
   std::map<std::string, std::string> tables;  // By etcd key.
   std::vector<std::string> risks;             // Reasons why acknowledged records may be missing.
+  std::map<LogId, UnreplicatedTail> tails;    // apply_recovery() reopens these in `logs`.
 };
 
 enum class DiskOrigin : std::uint8_t {
