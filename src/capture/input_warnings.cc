@@ -32,8 +32,9 @@ void add_sample_warnings(const Input& input, const SampleStatistics& samples, Wa
                  is_sflow ? "sFlow flow samples" : "IPFIX records");
   list.add_count(samples.dropped_sample_count, "sFlow agents report that they dropped {} samples");
   list.add_count(samples.ambiguous_sample_count,
-                 "{} sFlow samples were not counted, because their agent samples the same traffic "
-                 "at ingress and egress; --sflow-direction selects the samples that count");
+                 "{} {} samples were not counted, because their agent samples the same traffic "
+                 "at ingress and egress; --sflow-direction selects the samples that count",
+                 protocol);
   list.add_count(samples.shared_traffic_sample_count,
                  "{} sFlow samples are of traffic that another agent also samples, so it counts "
                  "twice; add the ports that connect them to --sflow-exclude-ports");

@@ -21,11 +21,11 @@ boost::json::object convert_sample_statistics(InputFormat format, const SampleSt
                              {"malformed_datagrams", samples.malformed_datagram_count},
                              {"headerless_samples", samples.headerless_sample_count},
                              {"ignored_packets", samples.ignored_packet_count}};
+  output["ambiguous_samples"] = samples.ambiguous_sample_count;
+  output["other_direction_samples"] = samples.other_direction_sample_count;
   if (format == InputFormat::kSflow) {
     output["missing_datagrams"] = samples.missing_count;
     output["dropped_samples"] = samples.dropped_sample_count;
-    output["ambiguous_samples"] = samples.ambiguous_sample_count;
-    output["other_direction_samples"] = samples.other_direction_sample_count;
     output["excluded_port_samples"] = samples.excluded_port_sample_count;
   } else {
     output["missing_records"] = samples.missing_count;

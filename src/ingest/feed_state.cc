@@ -56,7 +56,8 @@ void record_annotations(const wire::FrameAnnotations& annotations, OffsetRange v
     add_event_loss(get_event_loss(event), *losses.rbegin());
   }
   const std::uint32_t rate = std::max(annotations.sampling_rate(), 1u);
-  if (rate != totals.sampling_rate && !valid.empty()) {
+  // A frame that only carries a loss has the rate 1, and must not divide a window.
+  if (rate != totals.sampling_rate && (!valid.empty() || (valid.begin == 0 && rate > 1))) {
     totals.sampling_rate = rate;
     totals.sampling_begin = valid.begin;
   }

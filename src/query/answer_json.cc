@@ -20,7 +20,9 @@ void append_quality_json(std::span<const Window> windows, json::object& output) 
   }
   const PacketLoss loss = sum_loss(windows);
   const std::optional<std::uint32_t> rate = find_common_sampling_rate(windows);
-  output["lost_packets"] = rate || windows.size() == 1 ? json::value(loss.packet_count) : nullptr;
+  output["lost_packets"] = has_common_loss_unit(windows) || (rate && loss.packet_count == 0)
+                               ? json::value(loss.packet_count)
+                               : nullptr;
   output["unknown_losses"] = loss.unknown_loss_count;
   output["sampling_rate"] = rate ? json::value(*rate) : nullptr;
   if (std::ranges::any_of(windows, [](const Window& window) {
@@ -93,7 +95,7 @@ void append_cut_json(const ResolvedCut& cut, json::object& output) {
   if (!sum_loss(cut.windows).is_empty() || rate != 1u) {
     append_quality_json(cut.windows, output);
   }
-  append_skipped_json(sum_skipped_packets(cut.windows), rate || cut.windows.size() == 1, output);
+  append_skipped_json(sum_skipped_packets(cut.windows), has_common_loss_unit(cut.windows), output);
   if (cut.silent_feeds) {
     output["silent_feeds"] = json::array(cut.silent_feeds->begin(), cut.silent_feeds->end());
   }

@@ -9,6 +9,8 @@ namespace trafmat {
 namespace {
 
 constexpr std::size_t kMaxJumboBytes = 9216;
+// The least tunnel, IPv4 and UDP headers. Ethernet's padding and checksum are shorter.
+constexpr std::size_t kMinDatagramBytes = 36;
 
 // Returns 0 if the length is unknown.
 std::size_t get_transport_header_bytes(std::uint8_t protocol, ByteSpan captured) {
@@ -33,6 +35,54 @@ bool is_left_to_offload(const NetworkPacket& packet, const IpPayload& payload) {
   // Some drivers leave the length out of the sum.
   return checksum == sum_checksum_words(payload.addresses, payload.protocol + payload.wire_bytes) ||
          checksum == sum_checksum_words(payload.addresses, payload.protocol);
+}
+
+// Returns whether an IP packet of at most `max_bytes` plausibly begins at the start of `bytes`.
+bool has_ip_header(ByteSpan bytes, std::size_t max_bytes) {
+  if (bytes[0] >> 4 == 6) {
+    constexpr std::uint8_t kIcmpv6Protocol = 58;
+    return kIpv6HeaderBytes + boost::endian::load_big_u16(&bytes[4]) <= max_bytes &&
+           (bytes[6] == kTcpProtocol || bytes[6] == kUdpProtocol || bytes[6] == kIcmpv6Protocol);
+  }
+  constexpr std::uint16_t kDontFragment = 0x4000;
+  return has_ipv4_version_and_length(bytes) && has_ipv4_total_length(bytes.data()) &&
+         boost::endian::load_big_u16(&bytes[2]) <= max_bytes &&
+         ((boost::endian::load_big_u16(&bytes[6]) & ~kDontFragment) == 0 ||
+          has_ipv4_checksum(bytes));
+}
+
+bool contains_ip_header(ByteSpan bytes, std::size_t uncaptured_bytes) {
+  for (; bytes.size() >= kMinIpv4HeaderBytes; bytes = bytes.subspan(1)) {
+    if (has_ip_header(bytes, bytes.size() + uncaptured_bytes)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Returns whether further datagrams may follow the first packet in `tunneled`, the content of a
+// UDP tunnel. `is_offloaded` describes that datagram's checksum.
+bool has_further_datagrams(const CapturedPacket& tunneled, bool is_offloaded) {
+  constexpr std::size_t kArpFrameBytes = 60;
+  std::optional<std::size_t> first_bytes;
+  const NetworkPacket network = find_network_packet(tunneled, true);
+  if (const std::optional<IpPayload> first = find_ip_payload(network)) {
+    first_bytes = static_cast<std::size_t>(network.bytes.data() - tunneled.bytes.data()) +
+                  first->header_bytes + first->wire_bytes;
+  } else if (network.status != HeaderStatus::kNotIp) {
+    return false;
+  } else if (tunneled.link_layer == LinkLayer::kEthernet && tunneled.bytes.size() >= 14 &&
+             boost::endian::load_big_u16(&tunneled.bytes[12]) == 0x0806) {
+    first_bytes = kArpFrameBytes;
+  }
+  if (first_bytes.value_or(0) + kMinDatagramBytes > tunneled.get_wire_bytes()) {
+    return false;
+  }
+  const std::size_t uncaptured_bytes = tunneled.get_uncaptured_bytes();
+  return (uncaptured_bytes != 0 && (first_bytes || is_offloaded)) ||
+         contains_ip_header(
+             tunneled.bytes.subspan(std::min(first_bytes.value_or(0), tunneled.bytes.size())),
+             uncaptured_bytes);
 }
 
 }  // namespace
@@ -65,17 +115,17 @@ bool is_offloaded_tcp(const NetworkPacket& packet) {
 }
 
 bool has_merged_tunnel_datagrams(const CapturedPacket& packet, const NetworkPacket& innermost) {
-  // The least tunnel, IPv4 and UDP headers. Ethernet's padding and checksum are shorter.
-  constexpr std::size_t kMinDatagramBytes = 36;
   const std::optional<IpPayload> first = find_ip_payload(innermost);
-  if (!first || first->header_bytes + first->wire_bytes + kMinDatagramBytes >
-                    innermost.bytes.size() + innermost.uncaptured_bytes) {
+  if (first && first->header_bytes + first->wire_bytes + kMinDatagramBytes >
+                   innermost.bytes.size() + innermost.uncaptured_bytes) {
     return false;
   }
   for (std::optional<CapturedPacket> outer = packet; outer;) {
-    const std::optional<IpPayload> payload = find_ip_payload(find_network_packet(*outer, true));
+    const NetworkPacket network = find_network_packet(*outer, true);
+    const std::optional<IpPayload> payload = find_ip_payload(network);
     outer = payload ? find_tunneled_packet(*payload) : std::nullopt;
-    if (outer && payload->protocol == kUdpProtocol) {
+    if (outer && payload->protocol == kUdpProtocol &&
+        has_further_datagrams(*outer, is_left_to_offload(network, *payload))) {
       return true;
     }
   }

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "capture/decoding/captured_packet.h"
 #include "capture/decoding/ip_packet.h"
@@ -23,6 +24,22 @@ struct Segments {
   std::size_t segment_bytes = 0;  // The data of each but the last.
 };
 
+// A kernel counts a dropped packet once, however many segments it has. The drops of a capture with
+// merged packets are therefore a lower bound, and the remainder is a loss of unknown size.
+class MergedDrops {
+ public:
+  void record_drops(std::uint64_t count) { has_drops_ |= count != 0; }
+  void record_merged_packet() { has_merged_packets_ = true; }
+  // Returns the number of such losses since the previous call.
+  [[nodiscard]] std::uint64_t take_unknown_loss_count() {
+    return has_merged_packets_ && std::exchange(has_drops_, false) ? 1 : 0;
+  }
+
+ private:
+  bool has_drops_ = false;
+  bool has_merged_packets_ = false;
+};
+
 // Returns the packets on the wire that `packet` stands for, or nullopt if it is merged
 // from an unknown number. `mtu` is the link's, or 0 if that is unknown.
 [[nodiscard]] std::optional<Segments> count_wire_packets(const NetworkPacket& packet,
@@ -32,8 +49,8 @@ struct Segments {
 // the wire. In a tunnel, its segments then share the MTU with the tunnel's headers.
 [[nodiscard]] bool is_offloaded_tcp(const NetworkPacket& packet);
 
-// Returns whether offload merged several datagrams of a UDP tunnel into `packet`. Each has its own
-// inner packet, of which `innermost` is the first.
+// Returns whether offload may have merged several datagrams of a UDP tunnel into `packet`. Each has
+// its own inner packet, of which `innermost` is the first.
 [[nodiscard]] bool has_merged_tunnel_datagrams(const CapturedPacket& packet,
                                                const NetworkPacket& innermost);
 

@@ -1,6 +1,7 @@
 #include "capture/files/capture_decoder.h"
 
 #include <algorithm>
+#include <array>
 
 #include "capture/decoding/link_decoder.h"
 #include "capture/decoding/merged_packet.h"
@@ -11,23 +12,32 @@ namespace {
 
 // The fast path: decodes the leading packets that are plain and at most `max_wire_bytes` long, and
 // returns their number.
-template <bool kKeepsDetails>
+template <bool kKeepsDetails, bool kReadsHandshakes>
 std::size_t decode_plain_packets(std::span<const CapturedPacket> packets,
-                                 std::size_t max_wire_bytes, HeaderBatch& batch,
-                                 std::size_t index) {
+                                 std::size_t max_wire_bytes,
+                                 const std::optional<SegmentSizes>& segment_sizes,
+                                 HeaderBatch& batch, std::size_t index) {
   PacketHeader* headers = batch.headers.data() + index;
   PacketDetails* details = batch.details.data() + (kKeepsDetails ? index : 0);
-  return visit_plain_packets(packets,
-                             [&](const CapturedPacket& packet, const std::uint8_t* ipv4_header) {
-                               if (packet.get_wire_bytes() > max_wire_bytes) [[unlikely]] {
-                                 return false;
-                               }
-                               *headers++ = read_ipv4_addresses(ipv4_header);
-                               if constexpr (kKeepsDetails) {
-                                 *details++ = read_plain_details(packet, ipv4_header);
-                               }
-                               return true;
-                             });
+  return visit_plain_packets(
+      packets, [&](const CapturedPacket& packet, const std::uint8_t* ipv4_header) {
+        if (packet.get_wire_bytes() > max_wire_bytes ||
+            (kReadsHandshakes &&
+             segment_sizes->needs_packet({ipv4_header, packet.bytes.data() + packet.bytes.size()})))
+            [[unlikely]] {
+          return false;
+        }
+        *headers++ = read_ipv4_addresses(ipv4_header);
+        if constexpr (kKeepsDetails) {
+          *details++ = read_plain_details(packet, ipv4_header);
+        }
+        return true;
+      });
+}
+
+std::size_t get_max_unmerged_bytes(const DecodeOptions& options) {
+  constexpr std::size_t kTaggedEthernetBytes = 18;
+  return options.decapsulates ? 0 : kTaggedEthernetBytes + get_mtu(options);
 }
 
 }  // namespace
@@ -37,26 +47,35 @@ std::size_t get_mtu(const DecodeOptions& options) {
 }
 
 std::size_t get_max_plain_bytes(const DecodeOptions& options) {
-  constexpr std::size_t kTaggedEthernetBytes = 18;
-  return options.decapsulates ? 0 : kTaggedEthernetBytes + get_mtu(options);
+  return options.mtu != 0 ? 0 : get_max_unmerged_bytes(options);
+}
+
+CaptureDecoder::CaptureDecoder(const DecodeOptions& options, bool reads_handshakes)
+    : options_(options) {
+  if (reads_handshakes && options.mtu != 0) {
+    segment_sizes_.emplace(options.mtu);
+  }
 }
 
 std::size_t CaptureDecoder::decode_packets(std::span<const CapturedPacket> packets,
                                            HeaderBatch& batch) {
   constexpr std::size_t kMaxAddedHeaderCount = std::size_t{1} << 18;
-  const std::size_t max_plain_bytes = get_max_plain_bytes(options_);
+  const std::size_t max_plain_bytes = get_max_unmerged_bytes(options_);
   const auto resize_batch = [&](std::size_t size) {
     batch.headers.resize(size);
     batch.details.resize(options_.keeps_details ? size : 0);
   };
+  constexpr std::array kPlainDecoders = {
+      decode_plain_packets<false, false>, decode_plain_packets<false, true>,
+      decode_plain_packets<true, false>, decode_plain_packets<true, true>};
   const auto decode_plain =
-      options_.keeps_details ? decode_plain_packets<true> : decode_plain_packets<false>;
+      kPlainDecoders[(options_.keeps_details ? 2 : 0) + (segment_sizes_ ? 1 : 0)];
   resize_batch(packets.size());
   std::size_t packet_count = 0;
   std::size_t added_count = 0;  // The headers beyond one per packet.
   while (added_count <= kMaxAddedHeaderCount) {
-    packet_count += decode_plain(packets.subspan(packet_count), max_plain_bytes, batch,
-                                 packet_count + added_count);
+    packet_count += decode_plain(packets.subspan(packet_count), max_plain_bytes, segment_sizes_,
+                                 batch, packet_count + added_count);
     if (packet_count == packets.size()) {
       break;
     }
@@ -71,6 +90,10 @@ std::size_t CaptureDecoder::decode_packets(std::span<const CapturedPacket> packe
       }
       ++merged_packet_count_;
       ++batch.loss.unknown_loss_count;
+    }
+    if (!segments || segments->count > 1) {
+      drops_.record_merged_packet();
+      batch.loss.unknown_loss_count += drops_.take_unknown_loss_count();
     }
     const std::size_t index = packet_count++ + added_count;
     const std::size_t count = segments ? segments->count : 1;
@@ -110,8 +133,14 @@ std::size_t CaptureDecoder::skip_records(std::span<const CapturedPacket> packets
   return header_count;
 }
 
+void CaptureDecoder::add_loss(PacketLoss loss, HeaderBatch& batch) {
+  drops_.record_drops(loss.packet_count);
+  loss.unknown_loss_count += drops_.take_unknown_loss_count();
+  batch.loss += loss;
+}
+
 std::optional<Segments> CaptureDecoder::count_headers(const CapturedPacket& packet,
-                                                      const NetworkPacket& network) const {
+                                                      const NetworkPacket& network) {
   if (options_.decapsulates && has_merged_tunnel_datagrams(packet, network)) {
     return std::nullopt;
   }
@@ -119,7 +148,9 @@ std::optional<Segments> CaptureDecoder::count_headers(const CapturedPacket& pack
   const auto get_size = [](const NetworkPacket& part) {
     return part.bytes.size() + part.uncaptured_bytes;
   };
-  if (packet.get_wire_bytes() <= link_mtu && get_size(network) <= link_mtu) {
+  const std::optional<std::uint32_t> connection_mtu =
+      segment_sizes_ ? segment_sizes_->record_packet(network) : std::nullopt;
+  if (packet.get_wire_bytes() <= link_mtu && get_size(network) <= link_mtu && !connection_mtu) {
     return Segments{};
   }
   const NetworkPacket outer = options_.decapsulates ? find_network_packet(packet, true) : network;
@@ -132,10 +163,11 @@ std::optional<Segments> CaptureDecoder::count_headers(const CapturedPacket& pack
       is_offloaded_tcp(inner)) {
     const auto tunnel_bytes = static_cast<std::size_t>(inner.bytes.data() - outer.bytes.data());
     count = mtu > tunnel_bytes
-                ? count_wire_packets(inner, mtu - static_cast<std::uint32_t>(tunnel_bytes))
+                ? count_wire_packets(inner, std::min(mtu - static_cast<std::uint32_t>(tunnel_bytes),
+                                                     connection_mtu.value_or(mtu)))
                 : std::nullopt;
-  } else if (get_size(network) > link_mtu) {
-    count = count_wire_packets(network, mtu);
+  } else if (get_size(network) > link_mtu || connection_mtu) {
+    count = count_wire_packets(network, std::min(mtu, connection_mtu.value_or(mtu)));
   }
   // A skipped packet belongs to no window, however many it stands for.
   return network.status == HeaderStatus::kValid ? count : count.value_or(Segments{});

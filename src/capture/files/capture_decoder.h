@@ -9,23 +9,30 @@
 #include "capture/decoding/decode_options.h"
 #include "capture/decoding/ip_packet.h"
 #include "capture/decoding/merged_packet.h"
+#include "capture/decoding/segment_sizes.h"
 #include "capture/record_decoder.h"
 
 namespace trafmat {
 
 // Turns captured packets into headers, one for each packet on the wire. A merged packet that cannot
-// be split counts once, after a loss of unknown size. No packet's result depends on another.
+// be split counts once, after a loss of unknown size.
 class CaptureDecoder final : public RecordDecoder {
  public:
-  explicit CaptureDecoder(const DecodeOptions& options) : options_(options) {}
+  // With `reads_handshakes` and an MTU, a connection's SYN packets give the size of its segments.
+  // Otherwise no packet's headers depend on another packet.
+  explicit CaptureDecoder(const DecodeOptions& options, bool reads_handshakes = true);
 
   // As decode_records(), but it cannot fail, and it replaces the headers of `batch`.
   std::size_t decode_packets(std::span<const CapturedPacket> packets, HeaderBatch& batch);
 
-  void begin_input(const DecodedInputTraits& /*traits*/) override { merged_packet_count_ = 0; }
+  void begin_input(const DecodedInputTraits& /*traits*/) override {
+    merged_packet_count_ = 0;
+    drops_ = {};
+  }
   Result<std::size_t> decode_records(std::span<const CapturedPacket> packets,
                                      HeaderBatch& batch) override;
   std::size_t skip_records(std::span<const CapturedPacket> packets) override;
+  void add_loss(PacketLoss loss, HeaderBatch& batch) override;
   void add_statistics(InputStatistics& statistics) const override {
     statistics.merged_packet_count += merged_packet_count_;
   }
@@ -34,17 +41,19 @@ class CaptureDecoder final : public RecordDecoder {
   // Returns the packets that `network`, the counted part of `packet`, stands for, or
   // nullopt if it is unknown.
   [[nodiscard]] std::optional<Segments> count_headers(const CapturedPacket& packet,
-                                                      const NetworkPacket& network) const;
+                                                      const NetworkPacket& network);
 
   DecodeOptions options_;
+  std::optional<SegmentSizes> segment_sizes_;
+  MergedDrops drops_;
   std::uint64_t merged_packet_count_ = 0;
   HeaderBatch skipped_batch_;
 };
 
 [[nodiscard]] std::size_t get_mtu(const DecodeOptions& options);
 
-// Returns the greatest size on the wire at which a packet of find_plain_ipv4_header() gives exactly
-// the addresses of that header.
+// Returns the greatest size on the wire at which a packet of find_plain_ipv4_header() affects
+// the result only by that header and its ports.
 [[nodiscard]] std::size_t get_max_plain_bytes(const DecodeOptions& options);
 
 }  // namespace trafmat

@@ -35,7 +35,7 @@ class InterfaceSource final : public RecordSource {
                   const DecodeOptions& options, const StopFlag& stop)
       : interface_(std::move(interface)),
         rings_(std::move(rings)),
-        decoder_(options),
+        decoder_(options, /*reads_handshakes=*/false),
         decapsulates_(options.decapsulates),
         stop_(stop) {
     for (const PacketRing& ring : rings_) {
@@ -139,7 +139,13 @@ class InterfaceSource final : public RecordSource {
       }
       ring->release_block();
       // Only a ring with blocks to read drops packets, so none goes unnoticed.
-      add_drops(ring->take_drop_count());
+      const std::uint64_t drop_count = ring->take_drop_count();
+      add_drops(drop_count);
+      merged_drops_.record_drops(drop_count);
+      if (!merged.segmented.empty() || merged.unsegmented_count != 0) {
+        merged_drops_.record_merged_packet();
+      }
+      loss_.unknown_loss_count += merged_drops_.take_unknown_loss_count();
     }
   }
 
@@ -203,6 +209,7 @@ class InterfaceSource final : public RecordSource {
   std::vector<PacketDetails> details_;
   CaptureTime min_time_ = 0;  // Of headers_.
   PacketLoss loss_;
+  MergedDrops merged_drops_;
   std::uint64_t drop_count_ = 0;
   std::uint64_t merged_count_ = 0;
 };

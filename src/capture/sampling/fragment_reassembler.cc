@@ -10,7 +10,7 @@ namespace {
 
 // A packet is abandoned after this many later fragments, long before its 16-bit id is reused.
 constexpr std::uint64_t kMaxFragmentDistance = 256;
-// A shorter first fragment may lack the fields that tell datagrams apart.
+// A shorter prefix may lack the fields that tell datagrams apart.
 constexpr std::size_t kMinDistinctBytes = 64;
 constexpr std::size_t kMaxStoredBytes = std::size_t{128} << 10;
 
@@ -55,12 +55,14 @@ std::optional<FragmentReassembler::Prefix> FragmentReassembler::take_prefix() {
   }
   Packet& packet = packets_[*std::exchange(current_index_, std::nullopt)];
   const ByteSpan bytes = ByteSpan(packet.bytes).first(packet.count_leading_bytes());
-  // Another relay or interface may have delivered the same first fragment.
-  if (const std::size_t first_bytes = packet.ranges.front().second;
-      packet.taken_bytes == 0 && first_bytes >= kMinDistinctBytes && first_bytes <= bytes.size() &&
-      first_fragments_.record_datagram(bytes.first(first_bytes).subspan(kUdpHeaderBytes), true,
-                                       0)) {
-    packet.taken_bytes = first_bytes;
+  // Another relay or interface may have delivered the same leading fragments. The caller
+  // recognizes a copy of the whole packet.
+  for (const auto& [begin, end] : packet.ranges) {
+    if (end > packet.taken_bytes && end >= kMinDistinctBytes && end <= bytes.size() &&
+        end != packet.total_bytes &&
+        prefixes_.record_datagram(bytes.first(end).subspan(kUdpHeaderBytes), true, 0)) {
+      packet.taken_bytes = end;
+    }
   }
   if (bytes.size() <= packet.taken_bytes) {
     return std::nullopt;
@@ -86,12 +88,12 @@ void FragmentReassembler::write_to(SnapshotWriter& writer, std::size_t recent_co
          current_index_ && *current_index_ >= begin ? std::optional(*current_index_ - begin)
                                                     : std::nullopt,
          packets_ | std::views::drop(begin));
-  first_fragments_.write_to(writer, recent_count, std::array<std::size_t, 1>{0});
+  prefixes_.write_to(writer, recent_count, std::array<std::size_t, 1>{0});
 }
 
 void FragmentReassembler::read_from(SnapshotReader& reader) {
   reader(fragment_count_, current_index_, packets_);
-  first_fragments_.read_from(reader, 1);
+  prefixes_.read_from(reader, 1);
   reader.require_condition(!current_index_ || *current_index_ < packets_.size());
   for (const Packet& packet : packets_) {
     reader.require_condition((packet.addresses.size() == 8 || packet.addresses.size() == 32) &&

@@ -61,7 +61,7 @@ class FragmentReassembler {
 
   std::deque<Packet> packets_;  // Oldest first, including complete ones.
   std::optional<std::size_t> current_index_;
-  RecentDatagrams first_fragments_;  // Of the prefixes that were taken.
+  RecentDatagrams prefixes_;  // The taken bytes up to the end of each fragment.
   std::uint64_t fragment_count_ = 0;
 };
 

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "capture/decoding/packet_decoder.h"
+#include "capture/sampling/direction_filter.h"
 #include "capture/sampling/exporter_runs.h"
 #include "capture/sampling/exporter_table.h"
 #include "capture/sampling/ipfix_rates.h"
@@ -23,14 +24,15 @@ constexpr std::size_t kMessageHeaderBytes = 16;
 constexpr std::size_t kSetHeaderBytes = 4;
 // Limits the templates' fields and the rates of all exporters together.
 constexpr std::size_t kMaxStateCount = std::size_t{1} << 22;
-// Limits on the records that wait for their rate: of all exporters, and of one domain.
+constexpr std::size_t kMaxScopeKeyCount = 64;  // Of one domain.
+// Limits on the records of all exporters that wait for their rate. A domain with more scopes adds
+// none beyond the second limit.
 constexpr std::size_t kMaxHeldHeaderCount = std::size_t{1} << 20;
+constexpr std::size_t kMaxScopedHeaderCount = std::size_t{1} << 18;
 constexpr std::size_t kMaxHeldScopeCount = 4096;
 constexpr std::int64_t kRateTimeoutSeconds = 900;
-// Of the held headers in a snapshot, each of which takes up to 11 bytes. The first of them
-// also keep their details, in 10 more.
-constexpr std::size_t kMaxStoredHeaderCount = std::size_t{1} << 16;
-constexpr std::size_t kMaxStoredDetailCount = std::size_t{1} << 14;
+// Of the held records in a snapshot. Further ones are stored as a count, and become a loss.
+constexpr std::size_t kMaxStoredRecordBytes = std::size_t{896} << 10;
 // If messages are missing during a longer pause, templates and rates may have changed.
 constexpr CaptureTime kMaxUnobservedPause = kRateTimeoutSeconds * kMicrosecondsPerSecond;
 
@@ -55,7 +57,7 @@ struct DomainRun {
 
   // Returns a run with the templates and rates that are known to have applied at `time`.
   [[nodiscard]] DomainRun make_earlier_run(CaptureTime time) const {
-    DomainRun run{templates};
+    DomainRun run{templates, scope_keys};
     std::erase_if(run.templates,
                   [&](const auto& entry) { return entry.second.change_time > time; });
     if (rate_change_time <= time) {
@@ -63,6 +65,29 @@ struct DomainRun {
       run.rate_change_time = rate_change_time;
     }
     return run;
+  }
+
+  void add_scope_keys(const IpfixTemplate& layout) {
+    for (const IpfixTemplate::Field& field : layout.fields) {
+      if (field.is_scope && !IpfixScope::is_common_element(field.key) &&
+          scope_keys.size() < kMaxScopeKeyCount) {
+        scope_keys.insert(field.key);
+      }
+    }
+  }
+
+  // Returns whether a data record of `layout` has an element of scope_keys that `scope` lacks.
+  [[nodiscard]] bool has_further_scope(const IpfixTemplate& layout, const IpfixScope& scope) const {
+    return !layout.is_options &&
+           std::ranges::any_of(layout.fields, [&](const IpfixTemplate::Field& field) {
+             return scope_keys.contains(field.key) && !scope.find_value(field.key);
+           });
+  }
+
+  [[nodiscard]] bool needs_other_scopes() const {
+    return rates.has_several_other_scopes() ||
+           std::ranges::any_of(
+               templates, [&](const auto& entry) { return has_further_scope(entry.second, {}); });
   }
 
   // In the unit of kMaxStateCount.
@@ -79,12 +104,14 @@ struct DomainRun {
     if constexpr (std::is_same_v<decltype(archive), SnapshotReader&>) {
       for (auto& [id, layout] : templates) {
         layout.measure_record();
+        add_scope_keys(layout);
         archive.require_condition(layout.min_record_bytes != 0);
       }
     }
   }
 
   std::map<std::uint16_t, IpfixTemplate> templates;
+  std::set<std::uint64_t> scope_keys;  // Of the options templates, except IpfixScope::common.
   IpfixRates rates;
   CaptureTime rate_change_time = 0;
   IpfixSequence sequence;
@@ -143,6 +170,44 @@ bool visit_sets(ByteSpan sets, Visitor visit) {
   return true;
 }
 
+// A snapshot before version 3 has only these members of a field.
+bool has_same_layout(const IpfixTemplate::Field& left, const IpfixTemplate::Field& right) {
+  return left.element == right.element && left.length == right.length;
+}
+
+bool has_data_sets(ByteSpan sets) {
+  bool has_data = false;
+  visit_sets(sets,
+             [&](std::uint16_t set_id, const PacketReader&) { has_data |= set_id >= kMinDataSet; });
+  return has_data;
+}
+
+// Appends the held records of the domain with `index` to `stored`, and adds their size to `size`.
+void store_held_records(const Domain& domain, std::size_t index, std::vector<StoredRecords>& stored,
+                        SnapshotWriter& size) {
+  HeldRecords unscoped;
+  for (const auto& [scope, held] : domain.held_records) {
+    if (size.get_size() >= kMaxStoredRecordBytes || scope == IpfixScope{}) {
+      unscoped.record_count += held.record_count;
+      unscoped.stated_count += held.stated_count;
+      continue;
+    }
+    size(
+        stored.emplace_back(StoredRecords{index, scope, held.record_count, held.stated_count, {}}));
+    std::vector<StoredPacket>& packets = std::get<4>(stored.back());
+    while (packets.size() < held.headers.size() && size.get_size() < kMaxStoredRecordBytes) {
+      const auto& [header, details] = held.headers[packets.size()];
+      size(packets.emplace_back(
+          StoredPacket{header.source, header.destination,
+                       static_cast<std::uint8_t>(header.status | StoredPacket::kHasDetails),
+                       details.length, details.service.get_key()}));
+    }
+  }
+  if (unscoped.record_count != 0) {
+    stored.push_back({index, {}, unscoped.record_count, unscoped.stated_count, {}});
+  }
+}
+
 bool has_packet_records(ByteSpan sets, const Domain& domain) {
   bool has_records = false;
   visit_sets(sets, [&](std::uint16_t set_id, const PacketReader&) {
@@ -158,7 +223,8 @@ class IpfixDecoder final : public SampleDecoder {
       : decapsulates_(options.decapsulates),
         allows_unknown_rate_(options.allows_unknown_rate),
         default_rate_(options.ipfix_sampling_rate),
-        period_(options.period) {}
+        period_(options.period),
+        directions_(options.sflow_direction) {}
 
   [[nodiscard]] std::unique_ptr<SampleDecoder> clone() const override {
     return std::make_unique<IpfixDecoder>(*this);
@@ -196,7 +262,11 @@ class IpfixDecoder final : public SampleDecoder {
     domain.last_use = ++use_count_;
     // The rest of a fragmented message repeats its sequence number.
     if (datagram.decoded_bytes == 0) {
-      select_run(message.sequence, domain, batch);
+      select_run(message, sets, domain, batch);
+    }
+    device_index_ = directions_.find_device({{}, address});
+    if (device_index_) {
+      directions_.record_use(*device_index_, use_count_);
     }
     if (std::int64_t{message.export_time} - domain.hold_start_time > kRateTimeoutSeconds) {
       expire_held_records(domain, batch);
@@ -210,6 +280,12 @@ class IpfixDecoder final : public SampleDecoder {
     count_datagram(datagram, !is_well_formed);
     message.has_undecoded_records |= !is_well_formed;
     IpfixSequence& sequence = domain.get_run().sequence;
+    has_configuration_change_ |= directions_.take_change();
+    if ((sequence.has_open_gap() || sequence.may_skip_records(message.sequence)) &&
+        (domain.get_run().rates.has_several_rates() ||
+         (device_index_ && directions_.has_extended_state(*device_index_)))) {
+      sequence.set_sample_weight(0);  // The missing records can have any rate or direction.
+    }
     open_gap_count_ -= sequence.has_open_gap() ? 1 : 0;
     sequence.track_message(message, time_, statistics_, loss_);
     open_gap_count_ += sequence.has_open_gap() ? 1 : 0;
@@ -261,6 +337,16 @@ class IpfixDecoder final : public SampleDecoder {
     return {};
   }
 
+  [[nodiscard]] bool needs_extended_snapshot() const override {
+    return directions_.has_extended_state() ||
+           std::ranges::any_of(domains_.get_states(), [](const Domain& domain) {
+             return domain.get_run().needs_other_scopes() ||
+                    std::ranges::any_of(domain.held_records, [](const auto& entry) {
+                      return !entry.first.others.empty();
+                    });
+           });
+  }
+
   [[nodiscard]] std::vector<ExporterUse> list_exporter_uses() const override {
     std::vector<ExporterUse> uses;
     for (const Domain& domain : domains_.get_states()) {
@@ -274,27 +360,17 @@ class IpfixDecoder final : public SampleDecoder {
                                            const SnapshotExtent& extent) const override {
     std::vector<std::size_t> new_indexes = domains_.write_to(writer, extent.min_use);
     std::vector<StoredRecords> stored;
-    std::size_t header_count = 0;
+    SnapshotWriter size;
+    size.version = writer.version;
     for (std::size_t index = 0; index < new_indexes.size(); ++index) {
-      if (new_indexes[index] == SIZE_MAX) {
-        continue;
-      }
-      for (const auto& [scope, held] : domains_.get_states()[index].held_records) {
-        auto& headers = std::get<4>(stored.emplace_back(
-            StoredRecords{new_indexes[index], scope, held.record_count, held.stated_count, {}}));
-        for (const auto& [header, details] :
-             std::span(held.headers)
-                 .first(std::min(held.headers.size(), kMaxStoredHeaderCount - header_count))) {
-          const bool has_details = header_count + headers.size() < kMaxStoredDetailCount;
-          headers.push_back({header.source, header.destination,
-                             static_cast<std::uint8_t>(
-                                 header.status | (has_details ? StoredPacket::kHasDetails : 0)),
-                             details.length, details.service.get_key()});
-        }
-        header_count += headers.size();
+      if (new_indexes[index] != SIZE_MAX) {
+        store_held_records(domains_.get_states()[index], new_indexes[index], stored, size);
       }
     }
     writer(stored);
+    if (writer.version >= kExtendedSnapshotVersion) {
+      directions_.write_to(writer, extent.min_use, extent.recent_count / 4);
+    }
     return new_indexes;
   }
 
@@ -308,6 +384,9 @@ class IpfixDecoder final : public SampleDecoder {
     }
     std::vector<StoredRecords> stored;
     reader(stored);
+    if (reader.version >= kExtendedSnapshotVersion) {
+      directions_.read_from(reader);
+    }
     for (const auto& [index, scope, record_count, stated_count, headers] : stored) {
       reader.require_condition(index < domains.size() && headers.size() <= record_count &&
                                stated_count <= record_count);
@@ -327,17 +406,17 @@ class IpfixDecoder final : public SampleDecoder {
     return domains.size();
   }
 
-  // Prepares `domain` for its message with the sequence number `number`.
-  void select_run(std::uint32_t number, Domain& domain, HeaderBatch& batch) {
-    const bool is_restored = std::exchange(domain.is_restored, false);
-    if (is_restored) {
+  // Prepares `domain` for `message`.
+  void select_run(const IpfixSequence::Message& message, ByteSpan sets, Domain& domain,
+                  HeaderBatch& batch) {
+    if (std::exchange(domain.is_restored, false)) {
       release_held_records(domain, batch);  // This process may have a default rate.
     }
     const CaptureTime previous_time = domain.runs.get_last_time();
     bool has_changed_run = false;
     DomainRun& run = domain.get_run();
     domain.runs.select_run(
-        number, time_,
+        message.sequence, time_,
         [&] {
           close_domain_gaps(domain, UINT64_MAX);
           expire_held_records(domain, batch);
@@ -349,15 +428,32 @@ class IpfixDecoder final : public SampleDecoder {
       state_count_ += run.count_elements();
       open_gap_count_ += run.sequence.has_open_gap() ? 1 : 0;
       has_configuration_change_ = true;
-    } else if ((is_restored && run.sequence.is_restart(number)) ||
-               (time_ > previous_time + kMaxUnobservedPause &&
-                run.count_skipped(number).value_or(0) != 0)) {
+    } else if (run.sequence.is_restart(message, has_data_sets(sets))) {
+      // A message without records may have brought the new templates already.
+      const bool keeps_configuration = run.sequence.is_continuous_restart(message);
+      close_domain_gaps(domain, UINT64_MAX);
+      if (!keeps_configuration) {
+        discard_configuration(domain, batch);
+      }
+      run.sequence.restart_numbers();
+    } else if (time_ > previous_time + kMaxUnobservedPause &&
+               run.sequence.may_skip_records(message.sequence)) {
       // The messages that replaced the templates or rates may be among the missing ones.
-      state_count_ -= run.count_elements();
-      run.templates.clear();
-      run.rates = {};
-      has_configuration_change_ = true;
+      close_domain_gaps(domain, UINT64_MAX);
+      discard_configuration(domain, batch);
     }
+  }
+
+  void discard_configuration(Domain& domain, HeaderBatch& batch) {
+    // A later rate need not be that of the held records. It may still come, so they are no refusal.
+    const std::uint64_t unchecked_count = unchecked_unknown_rate_count_;
+    expire_held_records(domain, batch);
+    unchecked_unknown_rate_count_ = unchecked_count;
+    DomainRun& run = domain.get_run();
+    state_count_ -= run.count_elements();
+    run = {.sequence = std::move(run.sequence)};
+    run.sequence.set_sample_weight(0);
+    has_configuration_change_ = true;
   }
 
   // Returns whether `datagram` is a copy. If another sender delivered the original, both are relays
@@ -379,6 +475,7 @@ class IpfixDecoder final : public SampleDecoder {
     DomainRun& run = target.get_run();
     state_count_ -= run.count_elements() + domain.get_run().count_elements();
     run.templates.merge(domain.get_run().templates);
+    run.scope_keys.merge(domain.get_run().scope_keys);
     run.rates.merge_from(domain.get_run().rates);
     state_count_ += run.count_elements();
     target.hold_start_time =
@@ -429,13 +526,16 @@ class IpfixDecoder final : public SampleDecoder {
       }
       IpfixTemplate layout = IpfixTemplate::read_from(set, field_count, is_options);
       const auto previous = domain.get_run().templates.extract(id);
-      const bool is_repeated = previous && previous.mapped().fields == layout.fields &&
-                               previous.mapped().is_options == is_options;
+      const bool is_repeated =
+          previous &&
+          std::ranges::equal(previous.mapped().fields, layout.fields, has_same_layout) &&
+          previous.mapped().is_options == is_options;
       layout.change_time = is_repeated ? previous.mapped().change_time : time_;
       has_configuration_change_ |= !is_repeated || set.is_overrun();
       state_count_ -= previous ? previous.mapped().fields.size() : 0;
       if (!set.is_overrun() && !layout.fields.empty() && state_count_ < kMaxStateCount) {
         state_count_ += layout.fields.size();
+        domain.get_run().add_scope_keys(layout);
         domain.get_run().templates.emplace(id, std::move(layout));
       }
     }
@@ -447,7 +547,7 @@ class IpfixDecoder final : public SampleDecoder {
     const auto& [template_id, layout] = entry;
     // Padding is shorter than any record.
     while (set.get_remaining().size() >= layout.min_record_bytes) {
-      IpfixRecord record = IpfixRecord::read_from(set, layout);
+      IpfixRecord record = IpfixRecord::read_from(set, layout, domain.get_run().scope_keys);
       if (set.is_overrun()) {
         break;
       }
@@ -457,7 +557,7 @@ class IpfixDecoder final : public SampleDecoder {
       if (layout.is_options) {
         record_options(record, domain);
       } else if (!is_decoded) {
-        record.scope[kTemplateScope] = template_id;
+        record.scope.common[kTemplateScope] = template_id;
         decode_record(record, domain, batch);
       }
     }
@@ -480,6 +580,7 @@ class IpfixDecoder final : public SampleDecoder {
   void decode_record(const IpfixRecord& record, Domain& domain, HeaderBatch& batch) {
     if (!record.packet) {
       ++statistics_.headerless_sample_count;
+      loss_.unknown_loss_count += record.has_empty_section ? 1 : 0;
       return;
     }
     const DecodedPacket header = record.is_supported
@@ -487,6 +588,10 @@ class IpfixDecoder final : public SampleDecoder {
                                      : kUnsupportedHeader;
     const std::uint32_t rate =
         record.sampling_rate != 0 ? record.sampling_rate : find_rate(record.scope, domain);
+    if (record.is_egress && !check_direction(record, rate)) {
+      ++statistics_.other_direction_sample_count;
+      return;
+    }
     const bool is_counted = period_.contains_time(time_);
     if (rate != 0) {
       record_known_rate(rate);
@@ -496,19 +601,39 @@ class IpfixDecoder final : public SampleDecoder {
     if (!is_counted) {
       return;
     }
-    if (domain.held_records.size() >= kMaxHeldScopeCount &&
-        !domain.held_records.contains(record.scope)) {
-      expire_held_records(domain, batch);
-    }
-    HeldRecords& held = domain.held_records[record.scope];
+    const bool has_scope = held_count_ < kMaxScopedHeaderCount || counts_unknown_rate() ||
+                           domain.held_records.size() < kMaxHeldScopeCount ||
+                           domain.held_records.contains(record.scope);
+    HeldRecords& held = domain.held_records[has_scope ? record.scope : IpfixScope{}];
     ++held.record_count;
     ++statistics_.held_sample_count;
-    if (++held_count_ <= kMaxHeldHeaderCount || counts_unknown_rate()) {
+    if ((++held_count_ <= kMaxHeldHeaderCount && has_scope) || counts_unknown_rate()) {
       held.headers.push_back(header);
     }
     if (held_count_ > kMaxHeldHeaderCount && counts_unknown_rate()) {
       expire_held_records(domain, batch);
     }
+  }
+
+  // Returns whether `record`, which has a packet and a direction, counts.
+  bool check_direction(const IpfixRecord& record, std::uint32_t rate) {
+    // Stands for the port at which a record was sampled, if the record names none.
+    constexpr std::uint64_t kUnnamedPort = std::uint64_t{1} << 32;
+    const auto get_port = [&](IpfixScopeIndex index, bool is_sampled) {
+      const std::uint64_t port = record.scope.common[index].value_or(0);
+      if (FlowSampleHeader::is_port(port)) {
+        return port;
+      }
+      return is_sampled ? kUnnamedPort : FlowSampleHeader::kInternalInterface;
+    };
+    const bool is_egress = *record.is_egress;
+    return directions_.check_sample({.is_ingress = !is_egress,
+                                     .is_egress = is_egress,
+                                     .sampling_rate = rate,
+                                     .input = get_port(kIngressScope, !is_egress),
+                                     .output = get_port(kEgressScope, is_egress),
+                                     .packet = &*record.packet},
+                                    device_index_, statistics_, loss_);
   }
 
   // Returns 0 if the rate is unknown.
@@ -528,7 +653,13 @@ class IpfixDecoder final : public SampleDecoder {
   void release_held_records(Domain& domain, HeaderBatch& batch) {
     std::erase_if(domain.held_records, [&](const auto& entry) {
       const auto& [scope, held] = entry;
-      const std::uint32_t rate = find_rate(scope, domain);
+      // The record may have preceded the options template that made one of its fields a scope.
+      const DomainRun& run = domain.get_run();
+      const auto layout =
+          run.templates.find(static_cast<std::uint16_t>(scope.common[kTemplateScope].value_or(0)));
+      const bool is_incomplete =
+          layout != run.templates.end() && run.has_further_scope(layout->second, scope);
+      const std::uint32_t rate = is_incomplete ? default_rate_ : find_rate(scope, domain);
       if (rate != 0) {
         record_known_rate(rate);
         append_headers(held.headers, rate, domain, batch);
@@ -583,6 +714,8 @@ class IpfixDecoder final : public SampleDecoder {
   bool allows_unknown_rate_;
   std::uint32_t default_rate_;
   CountedPeriod period_;
+  DirectionFilter directions_;
+  std::optional<std::size_t> device_index_;  // Of the current message.
   bool has_known_rate_ = false;
   CaptureTime time_ = 0;  // Of the current message.
   // By source address, source port and observation domain id.

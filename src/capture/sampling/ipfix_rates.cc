@@ -11,7 +11,11 @@ constexpr std::size_t kMaxCachedRateCount = 4096;
 }  // namespace
 
 bool IpfixRates::record_options(const IpfixRecord& record) {
-  const std::optional<std::uint64_t> sequence_id = record.scope[kSelectionSequenceScope];
+  const std::optional<std::uint64_t> sequence_id = record.scope.common[kSelectionSequenceScope];
+  // A snapshot before version 3 has this rate without those elements.
+  if (record.sampling_rate != 0 && !record.scope.others.empty()) {
+    rates_.erase({record.scope.common});
+  }
   const bool has_changed =
       record.sampling_rate != 0
           ? std::exchange(rates_[record.scope], record.sampling_rate) != record.sampling_rate
@@ -29,6 +33,16 @@ void IpfixRates::merge_from(const IpfixRates& other) {
   cached_rates_.clear();
 }
 
+bool IpfixRates::has_several_rates() const {
+  return std::ranges::any_of(
+      rates_, [&](const auto& entry) { return entry.second != rates_.begin()->second; });
+}
+
+bool IpfixRates::has_several_other_scopes() const {
+  return std::ranges::adjacent_find(
+             rates_, {}, [](const auto& entry) { return entry.first.common; }) != rates_.end();
+}
+
 std::uint32_t IpfixRates::find_rate(const IpfixScope& scope) {
   if (const auto entry = cached_rates_.find(scope); entry != cached_rates_.end()) {
     return entry->second;
@@ -40,7 +54,7 @@ std::uint32_t IpfixRates::find_rate(const IpfixScope& scope) {
 }
 
 std::uint32_t IpfixRates::compute_rate(const IpfixScope& scope) const {
-  const std::optional<std::uint64_t> sequence_id = scope[kSelectionSequenceScope];
+  const std::optional<std::uint64_t> sequence_id = scope.common[kSelectionSequenceScope];
   const auto selectors = sequence_id ? selectors_.find(*sequence_id) : selectors_.end();
   if (selectors == selectors_.end() || selectors->second.empty()) {
     return match_scope(scope, 0);
@@ -49,13 +63,13 @@ std::uint32_t IpfixRates::compute_rate(const IpfixScope& scope) const {
   std::uint64_t product = 0;
   for (const std::uint64_t selector_id : selectors->second) {
     IpfixScope selector_scope;
-    selector_scope[kSelectorScope] = selector_id;
+    selector_scope.common[kSelectorScope] = selector_id;
     if (const std::uint32_t rate = match_scope(selector_scope, 1); rate != 0) {
       product = std::min<std::uint64_t>(std::max<std::uint64_t>(product, 1) * rate, UINT32_MAX);
     }
   }
   IpfixScope first_scope = scope;
-  first_scope[kSelectorScope] = selectors->second.front();
+  first_scope.common[kSelectorScope] = selectors->second.front();
   return product != 0 ? static_cast<std::uint32_t>(product) : match_scope(first_scope, 0);
 }
 
@@ -66,11 +80,17 @@ std::uint32_t IpfixRates::match_scope(const IpfixScope& scope, int min_shared_co
   for (const auto& [options_scope, rate] : rates_) {
     std::pair match(0, true);
     bool differs = false;
-    for (std::size_t index = 0; index < scope.size(); ++index) {
-      if (options_scope[index]) {
-        match = {match.first + (scope[index] ? 1 : 0), match.second && scope[index]};
-        differs |= scope[index] && scope[index] != options_scope[index];
+    const auto compare_element = [&](std::uint64_t expected, std::optional<std::uint64_t> value) {
+      match = {match.first + (value ? 1 : 0), match.second && value};
+      differs |= value && value != expected;
+    };
+    for (std::size_t index = 0; index < scope.common.size(); ++index) {
+      if (const std::optional<std::uint64_t> expected = options_scope.common[index]) {
+        compare_element(*expected, scope.common[index]);
       }
+    }
+    for (const auto& [key, expected] : options_scope.others) {
+      compare_element(expected, scope.find_value(key));
     }
     if (!differs && match.first >= min_shared_count && match >= best_match) {
       best_rate = match > best_match || rate == best_rate ? rate : 0;

@@ -23,6 +23,11 @@ class IpfixRates {
   // in none. Returns 0 if there are none, or if they disagree.
   [[nodiscard]] std::uint32_t find_rate(const IpfixScope& scope);
 
+  // Returns whether the records of different scopes can have different rates.
+  [[nodiscard]] bool has_several_rates() const;
+  // Returns whether IpfixScope::others may be all that tells two of the rates apart.
+  [[nodiscard]] bool has_several_other_scopes() const;
+
   // Returns the number of stored elements.
   [[nodiscard]] std::size_t get_size() const { return rates_.size() + selectors_.size(); }
 

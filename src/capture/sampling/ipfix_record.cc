@@ -1,5 +1,7 @@
 #include "capture/sampling/ipfix_record.h"
 
+#include <xxh_x86dispatch.h>
+
 #include <algorithm>
 #include <bit>
 #include <cmath>
@@ -16,10 +18,18 @@ enum Element : std::uint16_t {
   kSamplingInterval = 34,
   kSamplerId = 48,
   kSamplerRandomInterval = 50,
+  kFlowDirection = 61,
+  kExporterIpv4Address = 130,
+  kExporterIpv6Address = 131,
   kObservationPointId = 138,
   kLineCardId = 141,
+  kPortId = 142,
   kMeteringProcessId = 143,
+  kExportingProcessId = 144,
   kTemplateId = 145,
+  kObservationDomainId = 149,
+  kIngressPhysicalInterface = 252,
+  kEgressPhysicalInterface = 253,
   kSelectionSequenceId = 301,
   kSelectorId = 302,
   kSamplingPacketInterval = 305,
@@ -35,8 +45,8 @@ enum Element : std::uint16_t {
   kSectionExportedOctets = 410,
 };
 
-// In the order of IpfixScope.
-constexpr std::array<Element, IpfixScope().size()> kScopeElements = {
+// In the order of IpfixScope::common.
+constexpr std::array<Element, std::tuple_size_v<decltype(IpfixScope::common)>> kScopeElements = {
     kSelectorId,      kSelectionSequenceId, kTemplateId, kIngressInterface,
     kEgressInterface, kObservationPointId,  kLineCardId, kMeteringProcessId};
 
@@ -55,6 +65,14 @@ std::uint64_t parse_unsigned(ByteSpan bytes) {
     value = value << 8 | byte;
   }
   return value;
+}
+
+// Returns whether a data record keeps the element before an options template has it as a scope.
+bool is_likely_scope(std::uint16_t element) {
+  return element == kPortId || element == kIngressPhysicalInterface ||
+         element == kEgressPhysicalInterface || element == kExporterIpv4Address ||
+         element == kExporterIpv6Address || element == kExportingProcessId ||
+         element == kObservationDomainId;
 }
 
 double parse_float(ByteSpan bytes) {
@@ -86,11 +104,13 @@ IpfixTemplate IpfixTemplate::read_from(PacketReader& reader, std::size_t field_c
                                        bool is_options) {
   constexpr std::uint16_t kHasEnterprise = 0x8000;
   IpfixTemplate layout{.is_options = is_options};
-  reader.skip_bytes(is_options ? 2 : 0);  // The number of scope fields.
-  for (; field_count > 0 && !reader.is_overrun(); --field_count) {
+  const std::size_t scope_count = is_options ? reader.read_u16() : 0;
+  for (std::size_t index = 0; index < field_count && !reader.is_overrun(); ++index) {
     Field field{reader.read_u16(), reader.read_u16()};
+    field.key = field.element;
+    field.is_scope = index < scope_count;
     if ((field.element & kHasEnterprise) != 0) {
-      reader.skip_bytes(4);
+      field.key |= std::uint64_t{reader.read_u32()} << 16;
       field.element = 0;
     }
     if (field.length != 0) {
@@ -108,7 +128,17 @@ void IpfixTemplate::measure_record() {
   }
 }
 
-IpfixRecord IpfixRecord::read_from(PacketReader& reader, const IpfixTemplate& layout) {
+std::optional<std::uint64_t> IpfixScope::find_value(std::uint64_t key) const {
+  const auto entry = std::ranges::lower_bound(others, std::pair(key, std::uint64_t{0}));
+  return entry != others.end() && entry->first == key ? std::optional(entry->second) : std::nullopt;
+}
+
+bool IpfixScope::is_common_element(std::uint64_t key) {
+  return key == kSamplerId || std::ranges::find(kScopeElements, key) != kScopeElements.end();
+}
+
+IpfixRecord IpfixRecord::read_from(PacketReader& reader, const IpfixTemplate& layout,
+                                   const std::set<std::uint64_t>& scope_keys) {
   IpfixRecord record;
   SamplingParameters sampling;
   std::size_t wire_bytes = 0;
@@ -120,6 +150,7 @@ IpfixRecord IpfixRecord::read_from(PacketReader& reader, const IpfixTemplate& la
     switch (field.element) {
       case kDataLinkFrameSection:
       case kIpHeaderPacketSection:
+        record.has_empty_section |= value.empty();
         if (!value.empty() && (!record.packet || field.element == kDataLinkFrameSection)) {
           record.packet.emplace(
               field.element == kDataLinkFrameSection ? LinkLayer::kEthernet : LinkLayer::kRawIp,
@@ -140,7 +171,7 @@ IpfixRecord IpfixRecord::read_from(PacketReader& reader, const IpfixTemplate& la
         break;
       case kSamplerId:
       case kSelectorId:
-        record.scope[kSelectorScope] = parse_unsigned(value);
+        record.scope.common[kSelectorScope] = parse_unsigned(value);
         if (layout.is_options) {
           record.selector_ids.push_back(parse_unsigned(value));
         }
@@ -160,15 +191,28 @@ IpfixRecord IpfixRecord::read_from(PacketReader& reader, const IpfixTemplate& la
       case kSamplingProbability:
         sampling = {.selected = parse_float(value), .population = 1};
         break;
+      case kFlowDirection:
+        if (const std::uint64_t direction = parse_unsigned(value); direction <= 1) {
+          record.is_egress = direction == 1;
+        }
+        [[fallthrough]];
       default:
         if (const auto* element = std::ranges::find(kScopeElements, field.element);
             element != kScopeElements.end()) {
-          record.scope[static_cast<std::size_t>(element - kScopeElements.begin())] =
+          record.scope.common[static_cast<std::size_t>(element - kScopeElements.begin())] =
               parse_unsigned(value);
+        } else if (layout.is_options
+                       ? field.is_scope
+                       : is_likely_scope(field.element) || scope_keys.contains(field.key)) {
+          record.scope.others.emplace_back(field.key,
+                                           value.size() <= sizeof(std::uint64_t)
+                                               ? parse_unsigned(value)
+                                               : XXH3_64bits(value.data(), value.size()));
         }
         break;
     }
   }
+  std::ranges::sort(record.scope.others);
   if (record.packet) {
     record.is_supported = section_offset == 0 && (frame_type <= kEthernetFrameType ||
                                                   record.packet->link_layer == LinkLayer::kRawIp);

@@ -1,14 +1,18 @@
 #include "capture/sampling/ipfix_sequence.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace trafmat {
 namespace {
 
-constexpr std::uint64_t kMaxReorderDistance = 64;  // In messages.
+constexpr std::uint64_t kMaxReorderDistance = 64;      // In messages.
+constexpr std::uint32_t kMaxMessageRecordCount = 512;  // In a jumbo frame.
 constexpr std::uint32_t kMaxLeadingRecordCount = 1 << 16;
 // A step to the start of a sequence from further before its end is a restart.
 constexpr std::uint32_t kMaxWrappingGap = 1 << 24;
+// A message whose export time is earlier by more is of an exporter that has lost its clock.
+constexpr std::uint32_t kMaxDelaySeconds = 3600;
 
 }  // namespace
 
@@ -26,15 +30,44 @@ bool IpfixSequence::fills_open_gap(std::uint32_t sequence) const {
                              [&](const Gap& gap) { return gap.contains_sequence(sequence); });
 }
 
-bool IpfixSequence::is_restart(std::uint32_t sequence) const {
-  const bool precedes_first_message = message_count_ <= kMaxReorderDistance &&
-                                      sequence < first_sequence_ &&
-                                      first_sequence_ - sequence <= kMaxLeadingRecordCount;
-  // A restarted sequence begins at 0.
-  return next_sequence_ && sequence < *next_sequence_ / 2 && !count_skipped(sequence) &&
+bool IpfixSequence::is_restart(const Message& message, bool has_data_sets) const {
+  const std::uint32_t sequence = message.sequence;
+  // An exporter that numbers its messages wrongly stays behind next_sequence_, but never steps
+  // back.
+  if (last_sequence_ &&
+      (sequence >= *last_sequence_ || (export_time_ - message.export_time <= kMaxDelaySeconds &&
+                                       (message.export_time != export_time_ || !has_data_sets)))) {
+    return false;
+  }
+  if (!next_sequence_) {
+    return sequence < first_sequence_ / 2 ||
+           (sequence < first_sequence_ && message.export_time > export_time_);
+  }
+  const bool precedes_first_message =
+      message_count_ <= kMaxReorderDistance && message.export_time <= export_time_ &&
+      sequence < first_sequence_ && first_sequence_ - sequence <= kMaxLeadingRecordCount;
+  // A restarted sequence begins at 0. It can have come further during a pause.
+  const bool follows_pause = message.export_time > std::uint64_t{export_time_} + 1 &&
+                             std::uint64_t{sequence} + kMaxMessageRecordCount < *next_sequence_;
+  return (sequence < *next_sequence_ / 2 || follows_pause) && !count_skipped(sequence) &&
          !precedes_first_message && !fills_open_gap(sequence) &&
-         std::ranges::none_of(
-             closed_gaps_, [&](const Gap& gap) { return gap.contains_sequence(sequence); });
+         std::ranges::none_of(closed_gaps_,
+                              [&](const Gap& gap) { return gap.contains_sequence(sequence); });
+}
+
+void IpfixSequence::restart_numbers() {
+  // Otherwise the feed may have those records, and has stated an unknown loss.
+  const bool was_measured = next_sequence_.has_value();
+  *this = {};
+  next_sequence_ = was_measured ? std::optional(0U) : std::nullopt;
+}
+
+void IpfixSequence::reset_numbers() {
+  IpfixSequence reset;
+  reset.first_sequence_ = next_sequence_.value_or(first_sequence_);
+  reset.export_time_ = export_time_;
+  reset.sample_weight_ = sample_weight_;
+  *this = std::move(reset);
 }
 
 void IpfixSequence::track_message(const Message& message, CaptureTime time,
@@ -60,6 +93,7 @@ void IpfixSequence::track_message(const Message& message, CaptureTime time,
   }
   ++message_count_;
   next_sequence_ = message.sequence + message.record_count;
+  last_sequence_ = message.sequence;
   export_time_ = message.export_time;
   undecoded_time_ = message.has_undecoded_records ? std::optional(time) : std::nullopt;
 }
@@ -87,13 +121,17 @@ bool IpfixSequence::track_late_message(const Message& message) {
 }
 
 void IpfixSequence::close_gaps(CaptureTime end_time, PacketLoss& loss) {
+  // The records that are missing after a restart, and those that then lack a template, are one
+  // loss.
+  const bool extends_initial_gap =
+      sample_weight_ == 0 && message_count_ == 1 && !gaps_.empty() && gaps_.front().time < end_time;
   while (!gaps_.empty() && gaps_.front().time < end_time) {
     close_oldest_gap(loss);
   }
   if (undecoded_time_ && *undecoded_time_ < end_time) {
-    ++loss.unknown_loss_count;
+    loss.unknown_loss_count += extends_initial_gap ? 0 : 1;
     undecoded_time_.reset();
-    next_sequence_.reset();
+    first_sequence_ = std::exchange(next_sequence_, std::nullopt).value_or(first_sequence_);
   }
 }
 

@@ -21,8 +21,19 @@ class IpfixSequence {
   // See ExporterRuns.
   [[nodiscard]] std::optional<std::uint32_t> count_skipped(std::uint32_t sequence) const;
   [[nodiscard]] bool fills_open_gap(std::uint32_t sequence) const;
-  // Returns whether `sequence` neither continues the messages so far, nor can be a late one's.
-  [[nodiscard]] bool is_restart(std::uint32_t sequence) const;
+  // Returns whether `message` neither continues the messages so far, nor can be a late one. Its
+  // records need not be counted yet.
+  [[nodiscard]] bool is_restart(const Message& message, bool has_data_sets) const;
+  // Returns whether records may be missing before `sequence`.
+  [[nodiscard]] bool may_skip_records(std::uint32_t sequence) const {
+    return !next_sequence_ || count_skipped(sequence).value_or(0) != 0;
+  }
+  // Returns whether `message`, for which is_restart() holds, follows without a pause or a gap.
+  [[nodiscard]] bool is_continuous_restart(const Message& message) const {
+    return last_sequence_ && message.sequence == 0 && message.export_time == export_time_;
+  }
+  // Begins a new sequence, whose records before the next message are missing. Requires no open gap.
+  void restart_numbers();
 
   // `time` is the message's capture time.
   void track_message(const Message& message, CaptureTime time, SampleStatistics& statistics,
@@ -31,12 +42,8 @@ class IpfixSequence {
   // Sets the number of packets that a missing record stands for.
   void set_sample_weight(std::uint32_t weight) { sample_weight_ = weight; }
 
-  // Forgets all but that weight.
-  void reset_numbers() {
-    const std::uint32_t weight = sample_weight_;
-    *this = {};
-    sample_weight_ = weight;
-  }
+  // Keeps only that weight, and a lower bound of the next sequence number.
+  void reset_numbers();
 
   [[nodiscard]] bool has_open_gap() const { return !gaps_.empty() || undecoded_time_; }
   // Closes those that opened before `end_time`.
@@ -70,9 +77,11 @@ class IpfixSequence {
   void close_oldest_gap(PacketLoss& loss);
 
   std::optional<std::uint32_t> next_sequence_;
-  std::uint32_t first_sequence_ = 0;  // The lowest since the last restart.
-  std::uint32_t export_time_ = 0;     // Of the newest message that was not late.
-  std::uint64_t message_count_ = 0;   // Those that were not late, since the last restart.
+  std::optional<std::uint32_t> last_sequence_;  // Of the newest message, if this process had it.
+  // The lowest since the last restart. Without next_sequence_, a lower bound of that.
+  std::uint32_t first_sequence_ = 0;
+  std::uint32_t export_time_ = 0;    // Of the newest message that was not late.
+  std::uint64_t message_count_ = 0;  // Those that were not late, since the last restart.
   std::uint32_t sample_weight_ = 0;
   std::optional<CaptureTime> undecoded_time_;  // Set if the newest has undecoded records.
   // Each is oldest first.

@@ -56,7 +56,8 @@ class SampleDecoder {
   // For when no datagram may follow. Closes all gaps, and states the held samples as a loss unless
   // DecodeOptions::allows_unknown_rate appends them to the batch.
   virtual void finish_stream(HeaderBatch& /*batch*/) { close_gaps(UINT64_MAX); }
-  // Forgets sequence numbers and open gaps, without a loss. Keeps templates, rates and ports.
+  // For when an unknown number of datagrams have been decoded since this state. Discards the open
+  // gaps, and measures none before each exporter's next datagram.
   virtual void reset_sequences() = 0;
   [[nodiscard]] virtual bool has_held_samples() const { return false; }
   virtual void discard_held_samples() {}
@@ -85,6 +86,7 @@ class SampleDecoder {
   [[nodiscard]] bool take_configuration_change() {
     return std::exchange(has_configuration_change_, false);
   }
+  [[nodiscard]] virtual bool needs_extended_snapshot() const = 0;
   [[nodiscard]] virtual std::vector<ExporterUse> list_exporter_uses() const = 0;
   void write_to(SnapshotWriter& writer, const SnapshotExtent& extent) const {
     writer(use_count_, earlier_min_rate_, loss_.packet_count, loss_.unknown_loss_count);

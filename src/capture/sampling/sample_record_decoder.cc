@@ -14,7 +14,6 @@
 namespace trafmat {
 namespace {
 
-constexpr std::uint32_t kSnapshotVersion = 2;  // Version 1 lacks the details of held packets.
 // A snapshot up to this size is in every commit of a file, so that no record must be read again.
 constexpr std::size_t kMaxRepeatedSnapshotBytes = 4096;
 // SnapshotExtent::recent_count within an input, and at its end.
@@ -25,6 +24,13 @@ constexpr CaptureTime kExporterTimeout = kMicrosecondsPerSecond * 24 * 3600;
 // How long a socket waits for the datagrams that would fill a gap, or show the size of a drop.
 constexpr CaptureTime kGapTimeout = kMicrosecondsPerSecond / 10;
 constexpr CaptureTime kTimeoutCheckInterval = kGapTimeout / 10;
+// The same for a capture, in the time of its records.
+constexpr CaptureTime kCapturedGapTimeout = 60 * kMicrosecondsPerSecond;
+// After a crash, the sequence numbers and times in the snapshot show whether an IPFIX exporter has
+// restarted or paused, so a stream renews it. The interval doubles after each configuration change.
+constexpr CaptureTime kMinRenewalInterval = kMicrosecondsPerSecond / 10;
+constexpr CaptureTime kMaxRenewalInterval = 60 * kMicrosecondsPerSecond;
+constexpr CaptureTime kRenewalIntervalPerByte = 50;
 
 // Identifies a captured record in every file format and at every snapshot length.
 struct RecordIdentity {
@@ -55,6 +61,10 @@ struct DatagramStream {
     // An incomplete datagram keeps its position among the others.
     if (!reassembler.continues_packet(*payload)) {
       decode_fragments(batch);
+    }
+    if (decoder->has_open_gaps() &&
+        packet.timestamp / kMicrosecondsPerSecond != last_time / kMicrosecondsPerSecond) {
+      decoder->close_gaps(packet.timestamp - std::min(packet.timestamp, kCapturedGapTimeout));
     }
     last_time = packet.timestamp;
     if (!payload->is_fragment()) {
@@ -110,12 +120,11 @@ class SampleRecordDecoder final : public RecordDecoder {
       return {};
     }
     SnapshotReader reader(as_byte_span(snapshot_));
-    std::uint32_t version = 0;
-    reader(version);
-    if (version == 0 || version > kSnapshotVersion) {
+    reader(reader.version);
+    if (reader.version == 0 || reader.version > kExtendedSnapshotVersion) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the feed's exporter snapshot has version={}, but this program reads {}",
-                        version, kSnapshotVersion);
+                        reader.version, kExtendedSnapshotVersion);
     }
     reader(state_.is_outdated, state_.is_of_stream, state_.has_omitted_exporters,
            state_.last_record.time, state_.last_record.hash, state_.stream.last_time);
@@ -162,7 +171,14 @@ class SampleRecordDecoder final : public RecordDecoder {
     state_.last_record = RecordIdentity::compute_from(packets[count - 1]);
     state_.is_of_stream = traits_.is_stream;
     state_.is_finished = false;
-    state_.has_changed |= decoder.take_configuration_change() || state_.is_snapshot_current;
+    if (decoder.take_configuration_change()) {
+      state_.has_changed = true;
+      state_.renewal_interval = kMinRenewalInterval;
+    } else if (!state_.has_changed && is_renewal_due()) {
+      state_.has_changed = true;
+      state_.renewal_interval = std::min(2 * state_.renewal_interval, kMaxRenewalInterval);
+    }
+    state_.has_changed |= state_.is_snapshot_current;
     return count;
   }
 
@@ -262,6 +278,7 @@ class SampleRecordDecoder final : public RecordDecoder {
       omit_exporters(extent);
     }
     state_.has_changed = false;
+    state_.snapshot_time = state_.stream.last_time;
     return snapshot_;
   }
 
@@ -276,6 +293,8 @@ class SampleRecordDecoder final : public RecordDecoder {
     bool is_finished = true;             // Whether finish_input() has followed last_record.
     bool is_snapshot_current = true;     // Whether snapshot_ is not marked as outdated.
     bool has_changed = false;
+    CaptureTime snapshot_time = 0;  // Of the last record in snapshot_.
+    CaptureTime renewal_interval = kMinRenewalInterval;
     // A copy of `stream` that has decoded the skipped records since the last decoded one.
     std::optional<DatagramStream> skipped_stream;
   };
@@ -290,6 +309,13 @@ class SampleRecordDecoder final : public RecordDecoder {
   };
 
   [[nodiscard]] SampleDecoder& get_decoder() const { return *state_.stream.decoder; }
+
+  [[nodiscard]] bool is_renewal_due() const {
+    const CaptureTime interval =
+        std::max(state_.renewal_interval, kRenewalIntervalPerByte * snapshot_.size());
+    return format_ == InputFormat::kIpfix && traits_.is_stream &&
+           state_.stream.last_time >= state_.snapshot_time + interval;
+  }
 
   // The copy is adopted only if the input has a record to decode, so that an old capture which the
   // feed has completely changes nothing.
@@ -367,7 +393,9 @@ class SampleRecordDecoder final : public RecordDecoder {
   [[nodiscard]] std::string write_snapshot(const SnapshotExtent& extent,
                                            bool omits_exporters) const {
     SnapshotWriter writer;
-    writer(kSnapshotVersion, !state_.is_snapshot_current, state_.is_of_stream,
+    writer.version =
+        get_decoder().needs_extended_snapshot() ? kExtendedSnapshotVersion : kBasicSnapshotVersion;
+    writer(writer.version, !state_.is_snapshot_current, state_.is_of_stream,
            omits_exporters || state_.has_omitted_exporters, state_.last_record.time,
            state_.last_record.hash, state_.stream.last_time);
     state_.stream.reassembler.write_to(writer, extent.recent_count);

@@ -1,15 +1,13 @@
-#include <xxh_x86dispatch.h>
-
 #include <algorithm>
 #include <array>
 #include <map>
 #include <tuple>
 
 #include "capture/decoding/packet_decoder.h"
+#include "capture/sampling/direction_filter.h"
 #include "capture/sampling/exporter_runs.h"
 #include "capture/sampling/exporter_table.h"
 #include "capture/sampling/sample_decoder.h"
-#include "capture/sampling/sflow_ingress_ports.h"
 #include "capture/sampling/sflow_sample.h"
 #include "capture/sampling/sflow_shared_traffic.h"
 #include "capture/sampling/sflow_stream.h"
@@ -26,6 +24,12 @@ constexpr std::array<std::size_t, 3> kAddressBytes = {0, 4, 16};  // Unknown, IP
 using SubAgent = std::pair<IpAddress, std::uint32_t>;  // The agent address and the sub-agent id.
 
 struct Exporter {
+  // Returns the address that tells its switch from others.
+  [[nodiscard]] const IpAddress& get_agent() const {
+    static const IpAddress kUnspecifiedIpv4 = make_ip_address(std::array<std::uint8_t, 4>{});
+    return sub_agent.first == IpAddress{} || sub_agent.first == kUnspecifiedIpv4 ? sender
+                                                                                 : sub_agent.first;
+  }
   void visit_fields(auto& archive) { archive(last_use, sub_agent, sender, max_sequence, runs); }
 
   std::uint64_t last_use = 0;  // 0 if its sequences are not tracked.
@@ -36,19 +40,11 @@ struct Exporter {
   std::optional<std::size_t> switch_index;  // Cached.
 };
 
-// All sub-agents of one agent.
-struct Switch {
-  void visit_fields(auto& archive) { archive(last_use, ports); }
-
-  std::uint64_t last_use = 0;
-  IngressPorts ports;
-};
-
 class SflowDecoder final : public SampleDecoder {
  public:
   explicit SflowDecoder(const DecodeOptions& options)
       : decapsulates_(options.decapsulates),
-        direction_(options.sflow_direction),
+        directions_(options.sflow_direction),
         excluded_ports_(options.sflow_excluded_ports),
         period_(options.period) {}
 
@@ -87,13 +83,14 @@ class SflowDecoder final : public SampleDecoder {
     exporter.last_use = index ? ++use_count_ : 0;
     exporter.max_sequence = std::max(exporter.max_sequence, sequence);
     if (!exporter.switch_index) {
-      exporter.switch_index =
-          switches_.find_or_insert({sub_agent.first, exporter.sender}, kMaxExporterCount);
+      exporter.switch_index = directions_.find_device({sub_agent.first, exporter.sender});
     }
     if (exporter.switch_index) {
-      switches_.get_states()[*exporter.switch_index].last_use = use_count_;
+      directions_.record_use(*exporter.switch_index, use_count_);
     }
     time_ = datagram.time;
+    agent_ = exporter.get_agent();
+    const CaptureTime pause = time_ - std::min(time_, exporter.runs.get_last_time());
     SflowStream& stream = exporter.runs.get_current();
     open_gap_count_ -= stream.has_open_gap() ? 1 : 0;
     exporter.runs.select_run(
@@ -101,7 +98,7 @@ class SflowDecoder final : public SampleDecoder {
         [&] { stream.close_gaps(UINT64_MAX, get_context()); },
         [](const SflowStream&) { return SflowStream(); });
     if (datagram.decoded_bytes <= datagram.bytes.size() - reader.get_remaining().size()) {
-      stream.track_datagram({sequence, uptime_ms}, get_context());
+      stream.track_datagram({sequence, uptime_ms}, pause, get_context());
     } else {
       stream.track_remainder(sequence);
     }
@@ -111,6 +108,7 @@ class SflowDecoder final : public SampleDecoder {
       stream.track_damage(sequence, get_context());
     }
     open_gap_count_ += index && stream.has_open_gap() ? 1 : 0;
+    has_configuration_change_ |= directions_.take_change();
   }
 
   void close_gaps(CaptureTime end_time) override {
@@ -141,6 +139,10 @@ class SflowDecoder final : public SampleDecoder {
         second.input_port);
   }
 
+  [[nodiscard]] bool needs_extended_snapshot() const override {
+    return directions_.has_extended_state();
+  }
+
   [[nodiscard]] std::vector<ExporterUse> list_exporter_uses() const override {
     std::vector<ExporterUse> uses;
     for (const Exporter& exporter : exporters_.get_states()) {
@@ -154,15 +156,13 @@ class SflowDecoder final : public SampleDecoder {
                                            const SnapshotExtent& extent) const override {
     // An observation takes 5 times the bytes of a datagram's hash.
     shared_traffic_.write_to(writer, extent.recent_count / 8);
-    recent_links_.write_to(writer, extent.recent_count / 4);
-    switches_.write_to(writer, extent.min_use);
+    directions_.write_to(writer, extent.min_use, extent.recent_count / 4);
     return exporters_.write_to(writer, extent.min_use);
   }
 
   std::size_t read_exporters(SnapshotReader& reader) override {
     shared_traffic_.read_from(reader);
-    recent_links_.read_from(reader);
-    switches_.read_from(reader);
+    directions_.read_from(reader);
     exporters_.read_from(reader);
     for (const Exporter& exporter : exporters_.get_states()) {
       std::uint32_t& max_sequence = max_sequences_[exporter.sub_agent];
@@ -230,16 +230,23 @@ class SflowDecoder final : public SampleDecoder {
     if (reader.is_overrun()) {
       return false;
     }
-    const bool has_direction = check_direction(sample, reader, exporter);
-    const bool is_excluded = has_excluded_port(sample, exporter.sub_agent.first);
+    const DirectedSample directed =
+        directions_.find_direction(sample, reader, exporter.switch_index);
+    const bool has_direction =
+        directions_.check_sample(directed, exporter.switch_index, statistics_, loss_);
+    const bool is_excluded =
+        excluded_ports_ &&
+        (has_excluded_port(sample, directed.is_ingress, agent_) ||
+         (agent_ != exporter.sub_agent.first &&
+          has_excluded_port(sample, directed.is_ingress, exporter.sub_agent.first)));
     // The missing neighbors of an ingress sample count even if an egress sample has replaced it.
     const bool has_weight =
-        !is_excluded &&
-        (has_direction || (sample.is_ingress() && direction_ != SflowDirection::kEgress));
+        !is_excluded && (has_direction || (directed.is_ingress && directions_.counts_ingress()));
     const std::uint32_t weight = has_weight ? std::max(sample.sampling_rate, 1U) : 0;
     bool is_well_formed = true;
     if (has_direction && !is_excluded) [[likely]] {
-      check_shared_traffic(sample, reader, exporter.sub_agent.first);
+      // Two senders without an agent address can be one device, which has any flow at both.
+      check_shared_traffic(sample, reader, agent_ == exporter.sub_agent.first);
       record_sampling_rate(sample.sampling_rate);
       const std::size_t initial_count = batch.headers.size();
       is_well_formed = decode_records(reader, weight, batch);
@@ -265,7 +272,8 @@ class SflowDecoder final : public SampleDecoder {
   static PacketDetails read_record_details(std::uint32_t length, std::uint32_t protocol,
                                            PacketReader record) {
     const auto [source_port, destination_port] = record.read_words<2>();
-    return {std::min(length, kMaxPacketLength),
+    // The length 0 would mean that the packet has none.
+    return {std::clamp<std::uint32_t>(length, kMinIpv4HeaderBytes, kMaxPacketLength),
             record.is_overrun() ? Service::without_ports(protocol)
                                 : Service::from_ports(protocol, source_port, destination_port)};
   }
@@ -309,21 +317,22 @@ class SflowDecoder final : public SampleDecoder {
     return is_well_formed;
   }
 
-  [[nodiscard]] bool has_excluded_port(const FlowSampleHeader& sample,
+  // Requires excluded_ports_.
+  [[nodiscard]] bool has_excluded_port(const FlowSampleHeader& sample, bool is_ingress,
                                        const IpAddress& agent) const {
-    return excluded_ports_ &&
-           (excluded_ports_->contains({agent, sample.input}) ||
-            (sample.is_ingress() && excluded_ports_->contains({agent, sample.counters.source_id})));
+    return excluded_ports_->contains({agent, sample.input}) ||
+           (is_ingress && excluded_ports_->contains({agent, sample.counters.source_id}));
   }
 
-  // `reader` is at the records of `sample`, here and below.
+  // `reader` is at the records of `sample`.
   void check_shared_traffic(const FlowSampleHeader& sample, const PacketReader& reader,
-                            const IpAddress& agent) {
+                            bool compares_flows) {
     if (excluded_ports_ && excluded_ports_->empty()) {
       return;
     }
-    const SharedTrafficDetector::Observation observation{agent, sample.input, time_};
-    if (const auto other = shared_traffic_.record_sample(observation, reader)) [[unlikely]] {
+    const SharedTrafficDetector::Observation observation{agent_, sample.input, time_};
+    if (const auto other = shared_traffic_.record_sample(observation, reader, compares_flows))
+        [[unlikely]] {
       ++statistics_.shared_traffic_sample_count;
       if (!excluded_ports_ && !std::exchange(has_final_refusal_, true)) {
         shared_observations_ = {*other, observation};
@@ -331,88 +340,14 @@ class SflowDecoder final : public SampleDecoder {
     }
   }
 
-  // Returns whether the sample counts.
-  bool check_direction(const FlowSampleHeader& sample, const PacketReader& reader,
-                       const Exporter& exporter) {
-    if (sample.is_ingress() == sample.is_egress()) {
-      return true;  // The sample does not show its direction.
-    }
-    bool is_repeated = false;
-    if (exporter.switch_index) {
-      IngressPorts& ports = switches_.get_states()[*exporter.switch_index].ports;
-      const std::size_t known_port_count = ports.count_known_ports();
-      compare_links(sample, reader, exporter, ports);
-      is_repeated = FlowSampleHeader::is_port(sample.input)
-                        ? check_repetition(sample, reader, ports)
-                        : ports.record_unknown_input_egress(sample.output, sample.sampling_rate);
-      has_configuration_change_ |= ports.count_known_ports() != known_port_count;
-    }
-    switch (direction_) {
-      case SflowDirection::kUnspecified:
-        statistics_.ambiguous_sample_count += is_repeated ? 1 : 0;
-        [[fallthrough]];
-      case SflowDirection::kOnce:
-        return !is_repeated;
-      case SflowDirection::kIngress:
-        return sample.is_ingress();
-      case SflowDirection::kEgress:
-        return sample.is_egress();
-      case SflowDirection::kBoth:
-        break;
-    }
-    return true;
-  }
-
-  // For a sample with an input port. Returns whether the other direction stands for its packets.
-  bool check_repetition(const FlowSampleHeader& sample, const PacketReader& reader,
-                        IngressPorts& ports) const {
-    // At rate 1, every packet of the port has an ingress sample.
-    const bool is_checked = direction_ == SflowDirection::kUnspecified &&
-                            (sample.sampling_rate > 1 || sample.is_egress()) &&
-                            !ports.is_sampled(sample.input);
-    const bool is_distinct =
-        is_checked && ports.record_leading_sample(sample.input, sample.is_ingress(),
-                                                  SampledPacketHashes::compute_from(reader).packet);
-    if (sample.is_egress()) {
-      return (is_checked && !is_distinct) ||
-             ports.record_egress(sample.input, sample.sampling_rate);
-    }
-    return (!is_distinct && ports.record_ingress(sample.input, sample.sampling_rate)) ||
-           ports.record_any_ingress(sample.sampling_rate);
-  }
-
-  // No packet that a device originates has the addresses of one that it receives. An egress sample
-  // without an input port that has them shows that its output port forwards sampled traffic.
-  void compare_links(const FlowSampleHeader& sample, const PacketReader& reader,
-                     const Exporter& exporter, IngressPorts& ports) {
-    const bool is_ingress = sample.is_ingress();
-    if (is_ingress
-            ? !ports.has_unknown_inputs() && sample.output != FlowSampleHeader::kInternalInterface
-            : FlowSampleHeader::is_port(sample.input) || ports.is_forwarding(sample.output))
-        [[likely]] {
-      return;
-    }
-    const std::uint64_t link = SampledPacketHashes::compute_from(reader).link;
-    if (link == 0) {
-      return;
-    }
-    const std::array agent = {exporter.sub_agent.first, exporter.sender};
-    const std::uint64_t key = XXH3_64bits_withSeed(agent.data(), sizeof(agent), link);
-    if (const std::uint64_t* output_port = recent_links_.find_value(key + (is_ingress ? 0 : 1))) {
-      ports.add_forwarding_port(is_ingress ? *output_port : sample.output, sample.sampling_rate);
-    }
-    recent_links_.set_value(key + (is_ingress ? 1 : 0), sample.output);
-  }
-
   bool decapsulates_;
-  SflowDirection direction_;
+  DirectionFilter directions_;
   std::optional<std::set<SflowPort>> excluded_ports_;
   CountedPeriod period_;
   CaptureTime time_ = 0;                                               // Of the current datagram.
+  IpAddress agent_{};                                                  // Likewise.
   std::map<SubAgent, std::uint32_t> max_sequences_;                    // From all senders.
   ExporterTable<std::pair<SubAgent, IpAddress>, Exporter> exporters_;  // Also by sender.
-  ExporterTable<std::pair<IpAddress, IpAddress>, Switch> switches_;    // By agent and sender.
-  RecentSamples<std::uint64_t> recent_links_;  // Output ports, by switch, link and direction.
   SharedTrafficDetector shared_traffic_;
   std::array<SharedTrafficDetector::Observation, 2> shared_observations_;  // Of the refusal.
 };

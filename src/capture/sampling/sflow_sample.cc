@@ -24,14 +24,7 @@ void hash_flow(ByteSpan addresses, std::uint32_t protocol, std::uint32_t ports,
   }
 }
 
-SampledPacketHashes hash_raw_header(PacketReader record) {
-  const auto [protocol, frame_bytes, stripped_bytes, header_bytes] = record.read_words<4>();
-  const ByteSpan header = record.read_bytes(header_bytes);
-  const std::optional<LinkLayer> link_layer = find_sflow_link_layer(protocol);
-  const NetworkPacket network =
-      link_layer ? find_network_packet(
-                       {*link_layer, header, frame_bytes - std::min(stripped_bytes, frame_bytes)})
-                 : NetworkPacket{};
+SampledPacketHashes hash_packet(const NetworkPacket& network, ByteSpan header) {
   const std::optional<IpPayload> payload = find_ip_payload(network);
   if (!payload) {
     return {.packet = hash_bytes(header), .has_raw_header = true};
@@ -51,6 +44,16 @@ SampledPacketHashes hash_raw_header(PacketReader record) {
   return hashes;
 }
 
+SampledPacketHashes hash_raw_header(PacketReader record) {
+  const auto [protocol, frame_bytes, stripped_bytes, header_bytes] = record.read_words<4>();
+  const ByteSpan header = record.read_bytes(header_bytes);
+  const std::optional<LinkLayer> link_layer = find_sflow_link_layer(protocol);
+  return link_layer
+             ? SampledPacketHashes::compute_from(
+                   {*link_layer, header, frame_bytes - std::min(stripped_bytes, frame_bytes)})
+             : hash_packet({}, header);
+}
+
 SampledPacketHashes hash_ip_record(PacketReader record, std::size_t address_bytes) {
   SampledPacketHashes hashes{.packet = hash_bytes(record.get_remaining())};
   const auto [length, protocol] = record.read_words<2>();
@@ -63,6 +66,10 @@ SampledPacketHashes hash_ip_record(PacketReader record, std::size_t address_byte
 }
 
 }  // namespace
+
+SampledPacketHashes SampledPacketHashes::compute_from(const CapturedPacket& packet) {
+  return hash_packet(find_network_packet(packet), packet.bytes);
+}
 
 SampledPacketHashes SampledPacketHashes::compute_from(PacketReader reader) {
   SampledPacketHashes hashes;

@@ -99,6 +99,7 @@ struct FlowSampleHeader {
 struct SampledPacketHashes {
   // `reader` is at the sample's records.
   static SampledPacketHashes compute_from(PacketReader reader);
+  static SampledPacketHashes compute_from(const CapturedPacket& packet);
 
   std::uint64_t packet = 0;
   // The others are 0 unless the packet is unicast IP, whose addresses have a single origin.

@@ -13,7 +13,7 @@ constexpr std::uint32_t kMinAgentChangeCount = 8;
 }  // namespace
 
 std::optional<SharedTrafficDetector::Observation> SharedTrafficDetector::compare_sample(
-    Observation observation, const SampledPacketHashes& hashes) {
+    Observation observation, const SampledPacketHashes& hashes, bool compares_flows) {
   first_agent_ = sample_count_++ == 0 ? observation.agent : first_agent_;
   if (hashes.flow == 0) {
     return std::nullopt;
@@ -26,8 +26,9 @@ std::optional<SharedTrafficDetector::Observation> SharedTrafficDetector::compare
   if (const std::optional<Observation> previous = find_observation(hashes.flow, observation.time)) {
     const bool has_changed = previous->agent != observation.agent;
     observation.agent_change_count = previous->agent_change_count + (has_changed ? 1 : 0);
-    other =
-        has_changed && observation.agent_change_count >= kMinAgentChangeCount ? previous : other;
+    other = compares_flows && has_changed && observation.agent_change_count >= kMinAgentChangeCount
+                ? previous
+                : other;
   }
   observations_.set_value(hashes.flow, observation);
   return other && other->agent != observation.agent ? other : std::nullopt;

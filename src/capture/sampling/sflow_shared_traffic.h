@@ -27,14 +27,15 @@ class SharedTrafficDetector {
   };
 
   // Returns the other agent's observation if this one shows shared traffic. `reader` is at the
-  // sample's records.
-  std::optional<Observation> record_sample(const Observation& observation, PacketReader reader) {
+  // sample's records. Without `compares_flows`, only an equal packet shows it.
+  std::optional<Observation> record_sample(const Observation& observation, PacketReader reader,
+                                           bool compares_flows) {
     // While there is one agent, only its first samples are hashed.
     has_several_agents_ |= sample_count_ != 0 && observation.agent != first_agent_;
     if (!has_several_agents_ && sample_count_ >= kLeadingSampleCount) [[likely]] {
       return std::nullopt;
     }
-    return compare_sample(observation, SampledPacketHashes::compute_from(reader));
+    return compare_sample(observation, SampledPacketHashes::compute_from(reader), compares_flows);
   }
 
   void write_to(SnapshotWriter& writer, std::size_t max_count) const {
@@ -46,7 +47,7 @@ class SharedTrafficDetector {
   static constexpr std::uint64_t kLeadingSampleCount = 4096;
 
   std::optional<Observation> compare_sample(Observation observation,
-                                            const SampledPacketHashes& hashes);
+                                            const SampledPacketHashes& hashes, bool compares_flows);
   // Returns the observation of `hash` unless it is too far from `time`.
   [[nodiscard]] std::optional<Observation> find_observation(std::uint64_t hash,
                                                             CaptureTime time) const;

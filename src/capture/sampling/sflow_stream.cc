@@ -10,6 +10,8 @@ constexpr std::int32_t kMaxReorderDistance = 64;  // The size of received_mask_.
 constexpr std::uint32_t kMaxReorderMilliseconds = 1000;
 // A lower uptime has wrapped around if that makes it at most this much later.
 constexpr std::uint32_t kMaxWrappingMilliseconds = 24 * 3600 * 1000;
+// By so much, a restarted agent's uptime may exceed the time since its previous datagram.
+constexpr std::uint64_t kMaxUptimeErrorMilliseconds = 60'000;
 constexpr std::uint64_t kMaxSamplesPerDatagram = 2048;
 constexpr std::size_t kMaxSourceCount = std::size_t{1} << 14;
 constexpr std::size_t kMaxLostGapCount = 64;
@@ -60,7 +62,12 @@ bool SflowStream::has_lower_uptime(std::uint32_t uptime_ms) const {
   return uptime_ms < uptime_ms_ && uptime_ms - uptime_ms_ > kMaxWrappingMilliseconds;
 }
 
-void SflowStream::track_datagram(Position position, const Context& context) {
+const SflowStream::Gap* SflowStream::find_initial_gap() const {
+  const std::vector<Gap>& gaps = lost_datagrams_.empty() ? datagram_gaps_ : lost_datagrams_;
+  return !gaps.empty() && gaps.front().first_sequence == 1 ? &gaps.front() : nullptr;
+}
+
+void SflowStream::track_datagram(Position position, CaptureTime pause, const Context& context) {
   const auto [sequence, uptime_ms] = position;
   const auto distance = static_cast<std::int32_t>(sequence - sequence_);
   is_late_ = is_late(position);
@@ -77,16 +84,21 @@ void SflowStream::track_datagram(Position position, const Context& context) {
         return has_restarted || sequence_ - gap.datagram_sequence >= kMaxReorderDistance;
       },
       context.loss);
-  const std::uint32_t expected = std::exchange(sequence_, sequence) + 1;
-  uptime_ms_ = uptime_ms;
+  std::uint32_t expected = std::exchange(sequence_, sequence) + 1;
+  const std::uint32_t previous_uptime_ms = std::exchange(uptime_ms_, uptime_ms);
   if (has_restarted) {
+    // Otherwise the datagram is the first one, or an old one, which shows nothing about others.
+    const bool is_new_sequence =
+        received_mask_ != 0 &&
+        (uptime_ms > previous_uptime_ms || uptime_ms <= pause / 1000 + kMaxUptimeErrorMilliseconds);
+    expected = is_new_sequence ? std::min(sequence, 1U) : sequence;
     received_mask_ = 1;
     state_provisional_drops(context);
     sources_.clear();
     lost_datagrams_.clear();
-    return;
+  } else {
+    received_mask_ = (distance < kMaxReorderDistance ? received_mask_ << distance : 0) | 1;
   }
-  received_mask_ = (distance < kMaxReorderDistance ? received_mask_ << distance : 0) | 1;
   if (sequence != expected) {
     ++context.statistics.sequence_gap_count;
     context.statistics.missing_count += sequence - expected;
@@ -100,18 +112,28 @@ void SflowStream::track_remainder(std::uint32_t sequence) {
 }
 
 void SflowStream::track_sample(const FlowSampleCounters& sample, const Context& context) {
-  const auto entry = sources_.find(sample.source_id);
+  auto entry = sources_.find(sample.source_id);
   if (entry == sources_.end()) [[unlikely]] {
-    if (sources_.size() < kMaxSourceCount) {
-      sources_[sample.source_id] = {
-          .sequence = sample.sequence,
-          .drop_counters =
-              SflowDropCounters({sample.sequence, sample.drop_count, absent_datagram_count_}),
-          .absent_datagram_count = absent_datagram_count_,
-          .has_counted_samples = sample.weight != 0,
-          .has_excluded_samples = sample.weight == 0};
+    if (sources_.size() >= kMaxSourceCount) {
+      return;
     }
-    return;
+    // The source's counters began at 0 before that gap.
+    const Gap* initial_gap = sample.sequence > 1 ? find_initial_gap() : nullptr;
+    const SflowDropCounters::Sample first =
+        initial_gap != nullptr
+            ? SflowDropCounters::Sample{0, 0, initial_gap->absent_begin}
+            : SflowDropCounters::Sample{sample.sequence, sample.drop_count, absent_datagram_count_};
+    entry =
+        sources_
+            .emplace(sample.source_id, Source{.sequence = first.sequence,
+                                              .drop_counters = SflowDropCounters(first),
+                                              .absent_datagram_count = first.absent_datagram_count,
+                                              .has_counted_samples = sample.weight != 0,
+                                              .has_excluded_samples = sample.weight == 0})
+            .first;
+    if (initial_gap == nullptr) {
+      return;
+    }
   }
   Source& source = entry->second;
   (sample.weight != 0 ? source.has_counted_samples : source.has_excluded_samples) = true;

@@ -39,8 +39,8 @@ class SflowStream {
   [[nodiscard]] bool fills_open_gap(Position position) const;
 
   // Call one of these two before a datagram's samples. The second is for the rest of a datagram
-  // that was tracked as damaged.
-  void track_datagram(Position position, const Context& context);
+  // that was tracked as damaged. `pause` is the time since the previous datagram.
+  void track_datagram(Position position, CaptureTime pause, const Context& context);
   void track_remainder(std::uint32_t sequence);
   void track_sample(const FlowSampleCounters& sample, const Context& context);
   // Call it if the datagram with `sequence` may have had more samples than were tracked.
@@ -104,6 +104,8 @@ class SflowStream {
 
   [[nodiscard]] bool is_late(Position position) const;
   [[nodiscard]] bool has_lower_uptime(std::uint32_t uptime_ms) const;
+  // Returns the gap of the first datagrams after the agent's start, or null.
+  [[nodiscard]] const Gap* find_initial_gap() const;
   // An increase of `drops` at an unexplained jump of a sequence is provisional while it may turn
   // out to be another sampler's count.
   void state_provisional_drops(const Context& context);

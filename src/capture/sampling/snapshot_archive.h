@@ -22,6 +22,12 @@
 // change of any such list requires a new snapshot version.
 namespace trafmat {
 
+// Version 1 lacks the details of held packets. Version 3 adds IPFIX scopes and directions, and the
+// interfaces of sFlow data sources. It is written only if an exporter needs those, because release
+// 0.4.0 refuses it.
+inline constexpr std::uint32_t kBasicSnapshotVersion = 2;
+inline constexpr std::uint32_t kExtendedSnapshotVersion = 3;
+
 template <typename T>
 concept TupleLike = requires { std::tuple_size<T>::value; };
 
@@ -30,6 +36,9 @@ class SnapshotWriter {
   void operator()(const auto&... values) { (write_value(values), ...); }
 
   [[nodiscard]] std::string take_bytes() { return std::move(bytes_); }
+  [[nodiscard]] std::size_t get_size() const { return bytes_.size(); }
+
+  std::uint32_t version = kBasicSnapshotVersion;
 
  private:
   template <typename T>
@@ -79,6 +88,8 @@ class SnapshotReader {
   [[nodiscard]] bool is_complete() const {
     return is_valid_ && !reader_.is_overrun() && reader_.get_remaining().empty();
   }
+
+  std::uint32_t version = 0;
 
  private:
   std::uint64_t read_varint() {

@@ -9,10 +9,21 @@
 #include <vector>
 
 #include "capture/decoding/merged_packet.h"
+#include "capture/files/capture_decoder.h"
 #include "capture/record_decoder.h"
 
 namespace trafmat {
 namespace {
+
+// The releases that stored cursors split merged packets by the MTU alone.
+Result<std::unique_ptr<RecordDecoder>> make_legacy_decoder(InputFormat format,
+                                                           const DecodeOptions& options,
+                                                           std::string_view state) {
+  if (has_samples(format)) {
+    return RecordDecoder::create(format, options, state);
+  }
+  return std::make_unique<CaptureDecoder>(options, /*reads_handshakes=*/false);
+}
 
 constexpr std::uint64_t kPrefixRatio = 16;
 
@@ -178,8 +189,8 @@ Status compare_headers(const RereadableInput& input, const Decoding& decoding,
   if (input.format != InputFormat::kHdr) {
     for (const Step& step : decoding) {
       TRAFMAT_ASSIGN(decoders.emplace_back(),
-                     RecordDecoder::create(input.format, make_options(input, step),
-                                           step.continues_exporters ? input.decoder_state : ""));
+                     make_legacy_decoder(input.format, make_options(input, step),
+                                         step.continues_exporters ? input.decoder_state : ""));
       decoders.back()->begin_input({});
     }
   }

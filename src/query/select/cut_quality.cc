@@ -68,7 +68,18 @@ std::optional<std::uint32_t> find_common_sampling_rate(std::span<const Window> w
   if (common_rate || windows.empty()) {
     return common_rate.value_or(1);
   }
-  return find_sampling_rate(windows.front());
+  const auto skipping =
+      std::ranges::find_if(windows, [](const Window& window) { return !window.sequences.empty(); });
+  return find_sampling_rate(skipping != windows.end() ? *skipping : windows.front());
+}
+
+bool has_common_loss_unit(std::span<const Window> windows) {
+  const std::optional<std::uint32_t> rate = find_common_sampling_rate(windows);
+  return windows.size() == 1 ||
+         (rate && std::ranges::all_of(windows, [&](const Window& window) {
+            return find_sampling_rate(window) == rate ||
+                   (window.sequences.empty() && sum_loss({&window, 1}).packet_count == 0);
+          }));
 }
 
 Status check_common_sampling_rate(std::span<const Window> windows) {

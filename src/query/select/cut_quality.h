@@ -30,6 +30,10 @@ struct SkippedPackets {
 [[nodiscard]] std::optional<std::uint32_t> find_common_sampling_rate(
     std::span<const Window> windows);
 
+// Returns whether the lost and skipped packets of `windows` have the rate of the valid ones, also
+// in a window that has no valid packet. Otherwise they may not be added.
+[[nodiscard]] bool has_common_loss_unit(std::span<const Window> windows);
+
 // Returns kInvalidArgument, naming the feeds' rates, unless the windows have a common one.
 Status check_common_sampling_rate(std::span<const Window> windows);
 

@@ -133,6 +133,19 @@ TEST(InterfaceSourceTest, MergedPacketCountsAsItsSegments) {
   });
 }
 
+TEST(InterfaceSourceTest, DropsOfMergedPacketsAreALowerBound) {
+  run_with_tap([](FileDescriptor device) {
+    const StopFlag stop = true;
+    const auto source = open_interface_source("tap0", stop, {}, {1, 1 << 20}).value();
+    for (int count = 0; count < 10'000; ++count) {
+      write_tcp_frame(device, 2, 3000, 1000);
+    }
+    const PacketLoss loss = read_all_headers(*source).total_loss;
+    EXPECT_NE(loss.packet_count, 0U);
+    EXPECT_EQ(loss.unknown_loss_count, 1U);
+  });
+}
+
 TEST(InterfaceSourceTest, MergedTunnelDatagramsAreNotCopiesOfTheFirstInnerPacket) {
   std::jthread([] {
     if (unshare(CLONE_NEWNET) != 0) {

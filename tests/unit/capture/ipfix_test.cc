@@ -169,6 +169,89 @@ TEST(IpfixTest, RateAppliesToItsScope) {
   }
 }
 
+TEST(IpfixTest, AnyElementCanBeTheScopeOfARate) {
+  // portId, an IPv6 address, vlanId and an enterprise's element.
+  for (const std::string& field : {encode_u16({142, 2}), encode_u16({131, 16}), encode_u16({58, 2}),
+                                   encode_u16({0x8001, 2, 0, 2636})}) {
+    const auto make_value = [&](char first) { return first + std::string(field[3] - 1, 0); };
+    const std::string options =
+        make_ipfix_set(3, encode_u16({257, 2, 1}) + field + encode_u16({34, 2})) +
+        make_ipfix_set(257, make_value(1) + encode_u16({10})) +
+        make_ipfix_set(257, make_value(2) + encode_u16({1000}));
+    const std::string data =
+        make_ipfix_set(2, encode_u16({256, 2}) + field + encode_u16({313, 20})) +
+        make_ipfix_set(
+            256, make_value(1) + make_ipv4_header(1, 2) + make_value(2) + make_ipv4_header(1, 2));
+    EXPECT_THAT(decode_messages({make_message(0, options + data)}).sampling_rates,
+                ElementsAre(10, 1000));
+    // Records that precede the options template get their own rate, or none.
+    const DecodedInput held = decode_messages({make_message(0, data + options)});
+    EXPECT_EQ(held.sampling_rates, held.status.ok() ? std::vector<std::uint32_t>({10, 1000})
+                                                    : std::vector<std::uint32_t>());
+  }
+}
+
+TEST(IpfixTest, GapAmongSeveralRatesIsAnUnknownLoss) {
+  EXPECT_EQ(decode_messages({make_first_message(),
+                             make_message(2, make_ipfix_set(257, encode_u16({2, 1, 9}))),
+                             make_data_message(10)})
+                .total_loss,
+            (PacketLoss{0, 1}));
+}
+
+TEST(IpfixTest, RecordWithAnEmptySectionIsALoss) {
+  EXPECT_EQ(decode_messages({make_first_message(),
+                             make_message(2, make_ipfix_set(256, encode_u16({0, 1}) + '\0'))})
+                .total_loss,
+            (PacketLoss{0, 1}));
+}
+
+TEST(IpfixTest, RecordsOfManyScopesWaitForTheirRate) {
+  std::vector messages = {make_message(0, make_ipfix_set(2, encode_u16({258, 2, 10, 2, 313, 20})))};
+  for (std::uint16_t port = 0; port < 5000; ++port) {
+    messages.push_back(
+        make_message(port, make_ipfix_set(258, encode_u16({port}) + make_ipv4_header(1, 2))));
+  }
+  messages.push_back(make_first_message(5000));
+  const DecodedInput input = decode_messages(messages);
+  EXPECT_EQ(input.sampling_rates, std::vector<std::uint32_t>(5001, 100));
+  EXPECT_EQ(input.total_loss, PacketLoss{});
+}
+
+TEST(IpfixTest, PacketSampledInBothDirectionsCountsOnce) {
+  // ingressInterface and egressInterface, or padding in their place.
+  for (const std::string& ports : {encode_u16({10, 2, 14, 2}), encode_u16({210, 2, 210, 2})}) {
+    std::string records;
+    for (std::uint32_t index = 0; index < 200; ++index) {
+      records += encode_u16({3, 4, static_cast<std::uint16_t>(index % 2)}) +
+                 make_ipv4_header((10U << 24) + index / 2, 9);
+    }
+    const std::vector messages = {make_message(
+        0, make_ipfix_set(2, encode_u16({256, 4}) + ports + encode_u16({61, 2, 313, 20})) +
+               make_ipfix_set(256, records))};
+    EXPECT_EQ(decode_messages(messages, {.ipfix_sampling_rate = 100}).headers.size(), 100U);
+    EXPECT_EQ(decode_messages(
+                  messages, {.sflow_direction = SflowDirection::kBoth, .ipfix_sampling_rate = 100})
+                  .headers.size(),
+              200U);
+  }
+}
+
+TEST(IpfixTest, ExporterThatNumbersWronglyKeepsItsTemplates) {
+  // It leaves the number 0, or counts messages.
+  for (const std::uint32_t step : {0, 1}) {
+    std::vector messages = {make_first_message()};
+    for (std::uint32_t index = 1; index < 10; ++index) {
+      std::string records;
+      for (std::uint32_t count = 0; count < 20; ++count) {
+        records += make_sample(1, index);
+      }
+      messages.push_back(make_message(index * step, make_ipfix_set(256, records)));
+    }
+    EXPECT_EQ(decode_messages(messages).sampling_rates, std::vector<std::uint32_t>(181, 100));
+  }
+}
+
 TEST(IpfixTest, EqualOptionsOfTwoExportersApplyToBoth) {
   const std::string options = make_templates() + make_ipfix_set(257, encode_u16({1, 1, 99}));
   const DecodedInput input =

@@ -406,9 +406,8 @@ TEST(IpfixStreamTest, ReplacementDoesNotSendTheHeldRecordsOfAnUnclosedStream) {
   }
 }
 
-TEST(IpfixStreamTest, SnapshotKeepsTheDetailsOfTheFirst16384HeldRecords) {
-  constexpr std::uint32_t kDetailCount = 16'384;
-  constexpr std::uint32_t kRecordCount = kDetailCount + 10;
+TEST(IpfixStreamTest, HeldRecordKeepsItsDetailsOrIsALoss) {
+  constexpr std::uint32_t kRecordCount = 120'000;  // Exceeds a snapshot.
   std::vector<Record> records;
   for (std::uint32_t sequence = 0; sequence <= kRecordCount; ++sequence) {
     const std::string sets =
@@ -429,12 +428,10 @@ TEST(IpfixStreamTest, SnapshotKeepsTheDetailsOfTheFirst16384HeldRecords) {
     ASSERT_OK(feed.read_records(Records(records).last(1)));
     ASSERT_OK(feed.finish_input(false));
 
-    EXPECT_TRUE(feed.loss.is_empty());
-    ASSERT_EQ(feed.samples.size(), kRecordCount);
-    for (std::uint32_t index = 0; index < kRecordCount; ++index) {
-      const PacketDetails expected = restarts && index >= kDetailCount
-                                         ? PacketDetails{}
-                                         : PacketDetails{20, Service::without_ports(17)};
+    EXPECT_GE(feed.samples.size(), restarts ? 65'536 : kRecordCount);
+    EXPECT_EQ(feed.loss, PacketLoss{(kRecordCount - feed.samples.size()) * kRate});
+    for (std::uint32_t index = 0; index < feed.samples.size(); ++index) {
+      const PacketDetails expected{20, Service::without_ports(17)};
       ASSERT_EQ(feed.samples[index], std::pair(index, kRate));
       ASSERT_EQ(feed.details.at(index), expected) << "index=" << index;
     }
@@ -507,6 +504,24 @@ TEST_P(SampleStreamTest, GapWithinTheTimeoutMeasuresTheDropsOfASocket) {
   EXPECT_EQ(feed_.loss, (PacketLoss{2 * kRate, 0}));
 }
 
+TEST_P(SampleStreamTest, CaptureStatesTheGapOfASilentExporterAfterAMinute) {
+  std::vector<Record> records = make_records(0, 5, 0);
+  records.erase(records.begin() + 2);
+  for (const auto& part : {records, make_records(10, 11, 59, 2), make_records(11, 12, 62, 2)}) {
+    EXPECT_EQ(feed_.loss.packet_count, 0U);
+    feed_.restart_process();
+    ASSERT_OK(feed_.read_records(part));
+    ASSERT_OK(feed_.finish_input(true));
+  }
+  EXPECT_EQ(feed_.loss.packet_count, kRate);
+}
+
+// Release 0.4.0 refuses a later version.
+TEST_P(SampleStreamTest, ExportersOfOneDirectionAndScopeNeedOnlyVersion2) {
+  ASSERT_OK(feed_.collect_file(make_records(0, 3, 0)));
+  EXPECT_EQ(feed_.snapshot.front(), 2);
+}
+
 // Feeds store snapshots, so every later release must read these.
 TEST_P(SampleStreamTest, SnapshotOfVersion1Continues) {
   // After the records 0, 1 and 4 of make_records(), with the gap still open.
@@ -536,8 +551,8 @@ TEST_P(SampleStreamTest, TruncatedSnapshotAndAnotherVersionAreRefused) {
     EXPECT_FALSE(make_sample_decoder(GetParam(), {}, feed_.snapshot.substr(0, size)).ok()) << size;
   }
   EXPECT_THAT(
-      make_sample_decoder(GetParam(), {}, '\x03' + feed_.snapshot.substr(1)).error().message,
-      HasSubstr("version=3"));
+      make_sample_decoder(GetParam(), {}, '\x04' + feed_.snapshot.substr(1)).error().message,
+      HasSubstr("version=4"));
 }
 
 // Returns one IPFIX message with one sample, after `sets`.
@@ -555,6 +570,56 @@ TEST(IpfixStreamTest, BackfillDoesNotGetALaterRate) {
               HasSubstr("--ipfix-sampling-rate"));
   ASSERT_OK(feed.collect_file({{make_ipfix_record(502, 6)}}));
   EXPECT_THAT(feed.samples, ElementsAre(std::pair(0, 10), std::pair(500, 20), std::pair(502, 20)));
+}
+
+TEST(IpfixStreamTest, RestartDiscardsTheRateWithOrWithoutAStopOrACrash) {
+  enum Interruption : std::uint8_t { kNone, kStop, kCrash };
+  for (const Interruption interruption : {kNone, kStop, kCrash}) {
+    SCOPED_TRACE(interruption);
+    std::vector records = {make_ipfix_record(0, 0, make_ipfix_configuration(1000))};
+    for (std::uint32_t sequence = 2; sequence <= 200; ++sequence) {
+      records.push_back(make_ipfix_record(sequence, sequence));
+    }
+    Feed feed(InputFormat::kIpfix);
+    ASSERT_OK(feed.read_records(records, kSocket, 0, 1));
+    EXPECT_LE(feed.snapshot_count, 12U);
+    if (interruption == kStop) {
+      ASSERT_OK(feed.finish_input(false));
+    }
+    if (interruption != kNone) {
+      feed.restart_process();
+    }
+    feed.samples.clear();
+    // The first 10 records after the restart are missing, and with them the template and the rate.
+    ASSERT_OK(feed.read_records({{make_ipfix_record(10, 300, make_ipfix_set(2, "")),
+                                  make_ipfix_record(11, 300, make_ipfix_configuration(10))}},
+                                kSocket));
+    ASSERT_OK(feed.finish_input(false));
+    EXPECT_THAT(feed.samples, ElementsAre(std::pair(11, 10)));
+    EXPECT_EQ(feed.loss, PacketLoss{interruption == kCrash ? 10U : 110U});
+  }
+}
+
+TEST(IpfixStreamTest, ScopesAndDirectionsContinueAcrossCommands) {
+  // portId, flowDirection, ingressInterface and ipHeaderPacketSection.
+  std::string sets = make_ipfix_set(2, encode_u16({256, 4, 142, 2, 61, 2, 10, 2, 313, 20})) +
+                     make_ipfix_set(3, encode_u16({257, 2, 1, 142, 2, 34, 2})) +
+                     make_ipfix_set(257, encode_u16({1, 10, 2, 1000}));
+  Feed feed(InputFormat::kIpfix);
+  for (std::uint16_t index = 0; index < 20; ++index) {
+    const auto port = static_cast<std::uint16_t>(1 + index / 2 % 2);
+    const auto direction = static_cast<std::uint16_t>(index % 2);
+    sets +=
+        make_ipfix_set(256, encode_u16({port, direction, port}) + make_ipv4_header(index / 2, 9));
+    const std::string message =
+        make_ipfix_message(index == 0 ? 0 : index + 2, std::exchange(sets, {}));
+    ASSERT_OK(feed.collect_file({{{make_udp_packet(message), kStartTime + index}}}));
+  }
+  ASSERT_EQ(feed.samples.size(), 10U);
+  for (std::uint32_t index = 0; index < 10; ++index) {
+    EXPECT_EQ(feed.samples[index], std::pair(index, index % 2 == 0 ? 10U : 1000U));
+  }
+  EXPECT_EQ(feed.loss, PacketLoss{});
 }
 
 TEST(IpfixStreamTest, RecordsOfARefusedFileCountOnceWithTheOption) {

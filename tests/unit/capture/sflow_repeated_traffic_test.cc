@@ -24,6 +24,7 @@ struct Sample {
   std::uint32_t source_host = 0;
   std::uint32_t destination_host = 0;
   std::uint32_t packet_id = 0;
+  bool has_address = true;
 };
 
 // Each sample is one datagram.
@@ -39,7 +40,7 @@ DecodedInput decode_samples(const std::vector<Sample>& samples, const DecodeOpti
                                   sample.input, sample.output};
     frames.push_back(make_udp_frame(
         make_sflow_datagram(
-            sample.agent, ++datagram_counts[sample.agent],
+            sample.has_address ? sample.agent : 0, ++datagram_counts[sample.agent],
             {make_sflow_flow_sample(1024, {make_sflow_header_record(packet, 11)}, fields)}),
         sample.agent));
   }
@@ -90,6 +91,63 @@ TEST(SflowRepeatedTrafficTest, AgentThatOmitsOneInterfaceCountsOnce) {
       }
     }
   }
+}
+
+TEST(SflowRepeatedTrafficTest, MembersOfAggregatesCountOnce) {
+  // The aggregate 1000 + n has the members 10 n and 10 n + 1. A flow keeps its members.
+  for (const std::uint32_t aggregate_count : {2, 5}) {
+    for (const bool samples_egress : {false, true}) {
+      for (const bool are_independent : {false, true}) {
+        SCOPED_TRACE(fmt::format("{} {} {}", aggregate_count, samples_egress, are_independent));
+        std::mt19937 random(1);
+        std::vector<Sample> samples;
+        for (std::uint32_t index = 0, flow = 0; index < 10'000; ++index) {
+          const bool is_egress = samples_egress && index % 2 == 1;
+          const bool is_copy = is_egress && !are_independent;
+          flow = is_copy ? flow : random() % 40;
+          const std::uint32_t input = flow % aggregate_count;
+          const std::uint32_t output =
+              (input + 1 + flow / 5 % (aggregate_count - 1)) % aggregate_count;
+          const std::uint32_t source =
+              is_egress ? 10 * (output + 1) + flow / 10 % 2 : 10 * (input + 1) + flow / 20;
+          samples.push_back(
+              {1, source, 1001 + input, 1001 + output, 1 + flow, 0, is_copy ? index - 1 : index});
+        }
+        const DecodedInput input = decode_samples(samples);
+        const DecodedInput first_half = decode_samples({samples.begin(), samples.begin() + 5000});
+        EXPECT_EQ(input.headers.size() - first_half.headers.size(), samples_egress ? 2500U : 5000U);
+        // The samples before the detection can count twice.
+        const bool is_exact = input.headers.size() == (samples_egress ? 5000U : 10'000U);
+        EXPECT_TRUE(samples_egress ? is_exact || input.total_loss == (PacketLoss{0, 1})
+                                   : is_exact && input.total_loss.is_empty());
+      }
+    }
+  }
+}
+
+TEST(SflowRepeatedTrafficTest, PortAndAggregateCountOnce) {
+  const std::map<std::string, std::pair<Sample, Sample>> agents = {
+      {"to an aggregate", {{1, 3, 3, 1002}, {1, 4, 3, 1002}}},
+      {"from an aggregate", {{1, 3, 1001, 4}, {1, 4, 1001, 4}}}};
+  for (const auto& [name, samplers] : agents) {
+    SCOPED_TRACE(name);
+    const auto& [ingress, egress] = samplers;
+    for (const auto& samples : {sample_twice(ingress, egress, 500, 200, false),
+                                sample_twice(egress, ingress, 500, 200, false)}) {
+      const DecodedInput input = decode_samples(samples);
+      EXPECT_EQ(input.headers.size(), 500U);
+      EXPECT_EQ(input.total_loss, PacketLoss{});
+    }
+  }
+}
+
+TEST(SflowRepeatedTrafficTest, SenderNamesAnAgentWithoutAnAddress) {
+  std::vector<Sample> samples = sample_twice({1, 1, 1, 49}, {2, 50, 50, 2}, 50, 1000, false);
+  for (Sample& sample : samples) {
+    sample.has_address = false;
+  }
+  EXPECT_FALSE(decode_samples(samples).status.ok());
+  EXPECT_EQ(decode_samples(samples, exclude_ports("0.0.0.2:50")).headers.size(), 50U);
 }
 
 TEST(SflowRepeatedTrafficTest, PacketsThatAHostSendsAndReceivesAllCount) {

@@ -142,6 +142,48 @@ TEST(SflowTest, RestartAndSharedAgentAddressAreNoGaps) {
   EXPECT_EQ(get_sflow_statistics(input).sequence_gap_count, 0U);
 }
 
+TEST(SflowTest, DatagramsThatAreMissingAfterARestartAreALoss) {
+  const auto make_datagram = [](std::uint32_t sequence, std::uint32_t uptime_ms) {
+    return make_sflow_datagram(
+        1, sequence, {make_sflow_flow_sample(100, {make_record(1)}, {.sequence = sequence})},
+        uptime_ms);
+  };
+  const std::string last = make_datagram(1000, 9'000'000);
+  EXPECT_EQ(decode_datagrams({last, make_datagram(11, 5000)}).total_loss, PacketLoss{1000});
+  EXPECT_EQ(decode_datagrams({last, make_datagram(2, 5000), make_datagram(1, 4999)}).total_loss,
+            PacketLoss{});
+  // Its uptime shows that this one is old.
+  EXPECT_EQ(decode_datagrams({last, make_datagram(900, 8'000'000)}).total_loss, PacketLoss{});
+}
+
+TEST(SflowTest, RecordOfLength0HasTheLengthOfAHeader) {
+  const std::string datagram = make_sflow_datagram(
+      1, 1,
+      {make_sflow_flow_sample(2, {make_sflow_element(3, encode_u32({0, 6, 7, 9, 0, 0, 0, 0}))})});
+  HeaderBatch batch;
+  make_sflow_decoder({})->decode_datagram({{}, as_byte_span(datagram)}, batch);
+  EXPECT_EQ(batch.details.at(0).length, 20U);
+}
+
+TEST(SflowTest, InterruptedCopyOfThreeFragmentsCountsOnce) {
+  const std::string datagram = make_udp_datagram(6343, make_numbered_datagram(1));
+  std::vector<std::string> packets;
+  for (const std::uint16_t id : {1, 2}) {
+    for (const std::uint16_t offset : {0, 136, 272}) {
+      if (id == 2 && offset == 272) {
+        packets.push_back(
+            make_ipv4_packet(3, 2, 17, make_udp_datagram(6343, make_sflow_datagram(2, 1, {}))));
+      }
+      packets.push_back(make_ipv4_packet(1, 2, 17, datagram.substr(offset, 136),
+                                         offset / 8 + (offset == 272 ? 0 : 0x2000))
+                            .replace(4, 2, encode_u16({id})));
+    }
+  }
+  const DecodedInput input = decode_input(make_pcap_file(packets, 101), InputFormat::kSflow);
+  EXPECT_EQ(input.headers.size(), 3U);
+  EXPECT_EQ(input.total_loss, PacketLoss{});
+}
+
 TEST(SflowTest, PacketSampledAtIngressAndEgressCountsByDirection) {
   const auto make_sample = [](std::uint32_t address, std::uint32_t source, std::uint32_t input) {
     return make_sflow_flow_sample(1, {make_record(address)},

@@ -148,6 +148,58 @@ TEST(StreamSourceTest, MergedPacketIsSplitByTheMtuOrReportedAsUnknownLoss) {
             PacketLoss{});
 }
 
+TEST(StreamSourceTest, MergedPacketIsSplitByTheSegmentSizeOfItsHandshake) {
+  const auto make_syn = [](std::uint16_t source, std::uint16_t segment_bytes) {
+    const auto destination = static_cast<std::uint16_t>(3 - source);
+    return make_ethernet_frame(
+        0x0800, make_ipv4_packet(source, destination, 6,
+                                 encode_u16({source, destination, 0, 0, 0, 0, 0x7002, 0, 0, 0,
+                                             0x0101, 0x0101, 0x0204, segment_bytes})));
+  };
+  const auto count_headers = [](const std::vector<std::string>& frames) {
+    return decode_input(make_pcap_file(frames), InputFormat::kPcap, {.mtu = 1500}).headers.size();
+  };
+  // The options of a data packet take 12 bytes of each segment.
+  const std::string large = make_tcp_frame(5240);
+  const std::string small = make_tcp_frame(1048);
+  EXPECT_EQ(count_headers({make_syn(2, 536), large, small}), 1U + 10 + 2);
+  EXPECT_EQ(count_headers({make_syn(1, 536), large, small}), 1U + 10 + 1);
+  EXPECT_EQ(count_headers({make_syn(2, 536), make_syn(2, 1460), large, small}), 2U + 4 + 1);
+}
+
+TEST(StreamSourceTest, DropsAmongMergedPacketsAreALowerBound) {
+  const std::string frame = make_tcp_frame(2898);
+  const std::string merged =
+      make_pcapng_block(6, encode_u32({0, 0, 0, frame.size(), frame.size()}) + frame);
+  const std::string drops =
+      make_pcapng_block(5, encode_u32({0, 0, 0}) + make_option(7, encode_u32({0, 3})));
+  for (const std::string& blocks : {merged + drops, drops + merged}) {
+    EXPECT_EQ(
+        decode_input(make_section() + make_interface(1) + blocks, InputFormat::kPcap, {.mtu = 1500})
+            .total_loss,
+        (PacketLoss{3, 1}));
+  }
+}
+
+TEST(StreamSourceTest, RemainderOfATunnelDatagramIsALossOnlyIfItHasAPacket) {
+  const std::string vxlan = encode_u32({0x08000000, 0x100});
+  const std::string ip = vxlan + make_ipv4_frame(1, 2) + std::string(26, 0);
+  const std::string arp = vxlan + make_ethernet_frame(0x0806, std::string(46, 1));
+  const std::string lldp = vxlan + make_ethernet_frame(0x88CC, std::string(200, 1));
+  for (const auto& [payload, expected_count] :
+       std::map<std::string, std::uint64_t>{{ip + std::string(80, 0), 0},
+                                            {arp, 0},
+                                            {lldp, 0},
+                                            {ip + ip, 1},
+                                            {arp + ip, 1},
+                                            {lldp + ip, 1}}) {
+    const std::string packet = make_ipv4_packet(7, 8, 17, make_udp_datagram(4789, payload));
+    EXPECT_EQ(decode_input(make_pcap_file({packet}, 101), InputFormat::kPcap, DecodeOptions{true})
+                  .total_loss,
+              (PacketLoss{0, expected_count}));
+  }
+}
+
 TEST(StreamSourceTest, MergedPacketInATunnelSharesTheMtuWithItsHeaders) {
   const auto make_file = [](std::uint16_t checksum) {
     return make_pcap_file({make_ipv4_packet(7, 8, 4, make_tcp_frame(2896, checksum).substr(14))},

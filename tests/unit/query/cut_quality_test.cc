@@ -27,6 +27,19 @@ TEST(CutQualityTest, OnlyWindowsWithPacketsDecideTheCommonRate) {
               testing::HasSubstr("1:1 in feeds=3; 1:512 in feeds=0"));
 }
 
+TEST(CutQualityTest, SkippedAndLostSamplesAreNotAddedToPackets) {
+  const Window unsampled = {
+      .feed = 0, .valid = {100, 200}, .sequences = {100, 200}, .end_totals = FeedTotals{}};
+  Window sampled = make_window(1, {{12, 1, 250'000}, 1000}, {100, 100});
+  sampled.sequences = {100, 600};
+  sampled.end_totals->skipped = SkippedCounts{{0, 500}};
+  boost::json::object output;
+  append_cut_json({.windows = {unsampled, sampled}}, output);
+  EXPECT_EQ(output.at("skipped_by_reason"), nullptr);
+  EXPECT_EQ(output.at("lost_packets"), nullptr);
+  EXPECT_EQ(output.at("sampling_rate"), 1);
+}
+
 // Below the retention floor, a stored summary is the only source of a window's fields.
 TEST(CutQualityTest, StoredSummaryKeepsLossSamplingAndTheirAbsence) {
   const CutSummary summary{.windows = {make_window(0, {{12, 3, 1'750'000}, 512, 7}),

@@ -1,0 +1,41 @@
+"""Samples that count twice or not at all, without a statement."""
+
+from known_issues.expected_failures import check_promise, expect_failure
+from system.sampling.test_sample_and_segment_counts import analyze_file
+from system.sampling.test_sampled_captures import write_capture
+from system.sampling.test_sflow_repeated_traffic import INTERNAL_INTERFACE, make_datagram
+
+
+def count_samples(tmp_path, datagrams):
+    """Returns the valid samples, and whether a loss is stated."""
+    report = analyze_file(write_capture(tmp_path / "0.pcap", datagrams), "--input-format=sflow")
+    return report["valid_packets"], report.get("unknown_losses", 0) != 0
+
+
+@expect_failure("no packet and no flow is in both samplers")
+def test_linked_switches_that_draw_different_packets_count_once(tmp_path):
+    count, is_stated = count_samples(tmp_path, [datagram for index in range(100) for datagram in (
+        make_datagram(1, index, index, (1, 1, 49), 2 * index),
+        make_datagram(2, index, index, (49, 49, 2), 2 * index + 1))])
+
+    check_promise(count == 100 or is_stated, count)
+
+
+@expect_failure("both samples of such a packet have the same fields")
+def test_packet_that_leaves_through_its_input_port_counts_once(tmp_path):
+    count, is_stated = count_samples(
+        tmp_path, [make_datagram(1, index, index, (1, 1, 1), index // 2) for index in range(200)])
+
+    check_promise(count == 100 or is_stated, count)
+
+
+@expect_failure("the agent marks forwarded packets as its own")
+def test_own_packets_on_a_forwarding_port_count(tmp_path):
+    ingress, egress = (3, 3, INTERNAL_INTERFACE), (4, INTERNAL_INTERFACE, 4)
+    datagrams = [make_datagram(1, index, index // 2, (ingress, egress)[index % 2], index // 2)
+                 for index in range(40)]
+    datagrams += [make_datagram(1, 40 + index, 20 + index, egress, 1000) for index in range(10)]
+
+    count, is_stated = count_samples(tmp_path, datagrams)
+
+    check_promise(count == 30 or is_stated, count)
