@@ -10,7 +10,9 @@ packet, an unequal timestamp, a file's age, or another host's clock. `bugs/` has
 | Question | Evidence until 0.4.0 | Evidence now | Where, without I/O |
 |---|---|---|---|
 | Was a pipe's writer blocked? | The queue waited for memory | The pipe was half full while the reader was late | `PipeMonitor` |
-| Did a pipe have more? | Its first packet was under 60 s old | That, or it was stopped before its end | `ends_with_interrupted_pipe()` |
+| Did a pipe have more? | Its first packet was under 60 s old | That, or it was stopped before its end, or had the pace of a running capture | `ends_with_interrupted_pipe()`, `PaceDetector` |
+| Does a new file adjoin the last one? | inotify announced it | The directory has also had a writer throughout | `detect_stopped_writer()` |
+| Where does a gap begin? | At the feed's last packet | At the end of its last continuous input | `measure_uncovered_time()` |
 | Is a failed or unread file a copy? | Its name or first packet | Its size, its original, or a compressor's sequence of events | `is_failed_copy()`, `resolve_unread_copy()` |
 | Is a packet new? | No key is equal | No key is equal within the skew of two sockets | `look_up_key()`, `get_verdict()` |
 | Is a followed capture running? | Its first packet was under 60 s old | It has grown since its refusal | `take_step()` |

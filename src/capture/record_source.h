@@ -38,7 +38,8 @@ struct RecordBatch {
   CaptureTime max_time = 0;
   bool is_end = false;  // Set only in a batch without records, which may have a loss.
   DetailSpan details;   // Of `headers`.
-  // With is_end: a stop request has ended a pipe, whose writer may have had further records.
+  // With is_end: the traffic of a pipe may continue. A stop request has ended it, or only the pace
+  // of its timestamps has shown that it is a running capture.
   bool is_interrupted = false;
 };
 

@@ -265,7 +265,7 @@ Result<InputOutcome> InputCollector::send_file(const Input& input) {
   const ByteSpan head = as_byte_span(input.listed_file->head);
   config.description.file = *file;
   config.description.is_live = input.is_running_capture;
-  if (input.is_followed && !config.description.is_hdr) {
+  if (input.is_followed) {
     config.description.followed_point_id =
         make_observation_point_id(/*is_live=*/false, get_parent_path(*file));
   }

@@ -55,8 +55,8 @@ const LedgerEntry* find_newest_entry(const InputLedger& ledger) {
   return newest == entries.end() ? nullptr : (*newest).get();
 }
 
-// Whether the feed's last input is a pipe that was stopped before its end, or a .hdr pipe whose
-// collector has crashed. Its writer was still running, whatever its timestamps say.
+// Whether the feed's last input is a pipe with RecordBatch::is_interrupted, or a .hdr pipe whose
+// collector has crashed. Its traffic has continued, whatever its timestamps say.
 bool ends_with_interrupted_pipe(const InputLedger& ledger) {
   const LedgerEntry* entry = find_newest_entry(ledger);
   return entry != nullptr && entry->files.empty() && !entry->stream_ids.empty() &&
@@ -438,7 +438,8 @@ std::uint64_t InputSender::measure_unobserved_time(CaptureTime first_time) const
       duration = std::max(duration, first_time - end);
     }
   }
-  duration += measure_gaps_outside_directory(config_.description.file, first_time, ledger_);
+  duration =
+      std::max(duration, measure_uncovered_time(config_.description.file, first_time, ledger_));
   return std::max<CaptureTime>(duration, 1);
 }
 

@@ -120,8 +120,9 @@ Status WriterSink::submit_commit(const FeedCommit& commit) {
 }
 
 DetailSpan WriterSink::reduce_details(DetailSpan details) {
-  if (detail_level_ != DetailLevel::kBytes) {
-    return detail_level_ == DetailLevel::kServices ? details : DetailSpan();
+  if (const DetailLevel level = spooled_detail_level_.value_or(detail_level_);
+      level != DetailLevel::kBytes) {
+    return level == DetailLevel::kServices ? details : DetailSpan();
   }
   reduced_details_.resize(details.size());
   std::ranges::transform(details, reduced_details_.begin(),

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <span>
 #include <vector>
@@ -52,6 +53,9 @@ class WriterSink final : public FeedSink {
   Status reset_sampling_rate(std::uint32_t sampling_rate = 0);
   // That of the constructor.
   [[nodiscard]] std::uint32_t get_configured_rate() const { return configured_rate_; }
+  [[nodiscard]] DetailLevel get_configured_detail_level() const { return detail_level_; }
+  // For the records of another command. With nullopt, the configured level applies again.
+  void override_detail_level(std::optional<DetailLevel> level) { spooled_detail_level_ = level; }
 
   // The commits that follow are from the stream `stream_id`, so their frames can be spooled, or
   // from files if it is 0. If `may_drop` is set, they are dropped, and counted as lost, while the
@@ -81,6 +85,7 @@ class WriterSink final : public FeedSink {
   SessionWriter& writer_;
   std::uint32_t configured_rate_;
   DetailLevel detail_level_;
+  std::optional<DetailLevel> spooled_detail_level_;  // Replaces it.
   std::vector<PacketDetails> reduced_details_;
   Resampler resampler_;
   std::uint32_t earlier_rate_ = 0;  // If not 0, that of the last submitted batch.

@@ -23,6 +23,9 @@ constexpr int kMinPipeBytes = 1 << 20;
 constexpr int kDefaultPipeBytes = 1 << 16;
 // A PipeMonitor cannot see a delay within a poll's timeout, so that is short while bytes arrive.
 constexpr int kBusyPollMilliseconds = 10;
+const TimePoint kProcessStartTime = Clock::now();
+// The writer of a pipe usually starts with this process, and takes as long.
+constexpr Duration kMaxStartupDuration = std::chrono::seconds(1);
 constexpr std::size_t kComparedBytes = 4096;
 // More than a full-size packet of zeros.
 constexpr std::size_t kMinPaddingBytes = 2048;
@@ -51,6 +54,17 @@ off_t find_file_offset(int descriptor) {
                                                                     : -1;
 }
 
+std::size_t read_pipe_capacity(int descriptor) {
+  const int capacity = fcntl(descriptor, F_GETPIPE_SZ);
+  return static_cast<std::size_t>(capacity > 0 ? capacity : kDefaultPipeBytes);
+}
+
+std::size_t count_unread_bytes(int descriptor) {
+  int count = 0;
+  ioctl(descriptor, FIONREAD, &count);
+  return static_cast<std::size_t>(count);
+}
+
 Result<bool> poll_descriptor(int descriptor, int timeout_milliseconds) {
   pollfd request{.fd = descriptor, .events = POLLIN};
   const int ready_count = poll(&request, 1, timeout_milliseconds);
@@ -73,12 +87,16 @@ class DescriptorSource final : public ByteSource {
     if (offset_ >= 0) {
       return;
     }
+    // The pipe can have waited for the command's earlier inputs, or for the listing of its spool.
+    const TimePoint now = Clock::now();
+    pipe_monitor_.emplace(read_pipe_capacity(descriptor_.get()),
+                          now - kProcessStartTime > kMaxStartupDuration ? kProcessStartTime : now);
+    pipe_monitor_->record_read(count_unread_bytes(descriptor_.get()), now);
     // The wake-ups for each 64 KiB cost more than parsing them. This fails except for a pipe.
-    if (fcntl(descriptor_.get(), F_GETPIPE_SZ) < kMinPipeBytes) {
+    if (read_pipe_capacity(descriptor_.get()) < kMinPipeBytes) {
       fcntl(descriptor_.get(), F_SETPIPE_SZ, kMinPipeBytes);
     }
-    const int capacity = fcntl(descriptor_.get(), F_GETPIPE_SZ);
-    pipe_monitor_.emplace(capacity > 0 ? capacity : kDefaultPipeBytes, Clock::now());
+    pipe_monitor_->set_capacity(read_pipe_capacity(descriptor_.get()));
   }
 
   Result<std::size_t> read_bytes(std::span<std::uint8_t> output) override {
@@ -102,11 +120,10 @@ class DescriptorSource final : public ByteSource {
         TRAFMAT_TRY(verify_content(as_string_view(output.first(static_cast<std::size_t>(count)))));
       }
       if (count > 0 && pipe_monitor_) {
-        int remaining_count = 0;
-        if (std::cmp_equal(count, size)) {
-          ioctl(descriptor_.get(), FIONREAD, &remaining_count);
-        }
-        pipe_monitor_->record_read(static_cast<std::size_t>(count + remaining_count), Clock::now());
+        pipe_monitor_->record_read(std::cmp_equal(count, size)
+                                       ? size + count_unread_bytes(descriptor_.get())
+                                       : static_cast<std::size_t>(count),
+                                   Clock::now());
       }
       if (count == 0 && may_grow_) {
         if (may_grow_()) {

@@ -17,9 +17,13 @@ class PipeMonitor {
   // A capture program's own buffer outlasts a shorter period.
   static constexpr Duration kMinBlockedDuration = std::chrono::milliseconds(20);
 
-  PipeMonitor(std::size_t capacity_bytes, TimePoint now)
-      : min_full_bytes_(capacity_bytes / 2 - std::min(capacity_bytes / 4, kPageBytes)),
-        accounted_time_(now) {}
+  PipeMonitor(std::size_t capacity_bytes, TimePoint start_time) : accounted_time_(start_time) {
+    set_capacity(capacity_bytes);
+  }
+
+  void set_capacity(std::size_t capacity_bytes) {
+    min_full_bytes_ = (capacity_bytes / 2) - std::min(capacity_bytes / 4, kPageBytes);
+  }
 
   // A poll with `timeout` lasted from `begin` to `end`. Up to its timeout, the pipe was empty.
   void record_poll(TimePoint begin, TimePoint end, Duration timeout, bool is_readable) {
@@ -45,7 +49,7 @@ class PipeMonitor {
 
   // A pipe is full once all its pages are in use, and a write that does not fit in the last page
   // begins another. So two adjacent pages have at least one page of bytes.
-  std::size_t min_full_bytes_;
+  std::size_t min_full_bytes_ = 0;
   TimePoint accounted_time_;
   Duration delay_{};  // Of the reader since the pipe last had room, and not in blocked_duration_.
   Duration blocked_duration_{};

@@ -31,8 +31,13 @@ bool has_large_receive_offload(const FileDescriptor& socket, ifreq request) {
   return ioctl(socket.get(), SIOCETHTOOL, &request) == 0 && (setting.data & ETH_FLAG_LRO) != 0;
 }
 
-// Returns the interface's IFLA_CARRIER_DOWN_COUNT, or nullopt if it no longer exists.
-std::optional<std::uint32_t> read_carrier_loss_counter(const FileDescriptor& socket, int index) {
+struct CarrierState {
+  std::uint32_t loss_counter = 0;  // IFLA_CARRIER_DOWN_COUNT.
+  bool has_carrier = false;
+};
+
+// Returns nullopt if the interface no longer exists.
+std::optional<CarrierState> read_carrier_state(const FileDescriptor& socket, int index) {
   struct {
     nlmsghdr header;
     ifinfomsg link;
@@ -49,7 +54,11 @@ std::optional<std::uint32_t> read_carrier_loss_counter(const FileDescriptor& soc
        offset + sizeof(rtattr) + sizeof(std::uint32_t) <= static_cast<std::size_t>(size);) {
     const auto attribute = load_unaligned<rtattr>(&response[offset]);
     if (attribute.rta_type == IFLA_CARRIER_DOWN_COUNT) {
-      return load_unaligned<std::uint32_t>(&response[offset + sizeof(rtattr)]);
+      // IFF_LOWER_UP, which <net/if.h> lacks. IFF_RUNNING follows it by up to a second.
+      constexpr unsigned kCarrierFlag = 1U << 16;
+      return CarrierState{
+          load_unaligned<std::uint32_t>(&response[offset + sizeof(rtattr)]),
+          (load_unaligned<ifinfomsg>(&response[sizeof(nlmsghdr)]).ifi_flags & kCarrierFlag) != 0};
     }
     offset += round_up(std::max<std::size_t>(attribute.rta_len, sizeof(rtattr)), RTA_ALIGNTO);
   }
@@ -90,7 +99,9 @@ Result<NetworkInterface> NetworkInterface::open_for_capture(const std::string& n
     return make_system_error(errno, "cannot open a netlink socket");
   }
   std::ignore = interface.take_drop_count();
-  std::ignore = interface.take_carrier_loss_count();
+  if (const auto state = read_carrier_state(interface.netlink_socket_, interface.index_)) {
+    interface.carrier_loss_counter_ = state->loss_counter - (state->has_carrier ? 0 : 1);
+  }
   return interface;
 }
 
@@ -104,9 +115,10 @@ Status NetworkInterface::check_existence() const {
 }
 
 std::uint64_t NetworkInterface::take_carrier_loss_count() {
-  const std::optional<std::uint32_t> counter =
-      index_ == 0 ? std::nullopt : read_carrier_loss_counter(netlink_socket_, index_);
-  return counter ? *counter - std::exchange(carrier_loss_counter_, *counter) : 0;
+  const std::optional<CarrierState> state =
+      index_ == 0 ? std::nullopt : read_carrier_state(netlink_socket_, index_);
+  return state ? state->loss_counter - std::exchange(carrier_loss_counter_, state->loss_counter)
+               : 0;
 }
 
 std::uint64_t NetworkInterface::take_drop_count() {

@@ -26,7 +26,8 @@ class NetworkInterface {
   // Returns the number of packets that the hardware has had no room for since the previous call.
   [[nodiscard]] std::uint64_t take_drop_count();
 
-  // Returns the number of times that the link has lost its carrier since the previous call.
+  // Returns the number of times that the link has lost its carrier since the previous call. The
+  // first call includes an outage that had begun before the interface was opened.
   [[nodiscard]] std::uint64_t take_carrier_loss_count();
 
  private:

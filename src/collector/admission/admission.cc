@@ -214,7 +214,7 @@ class Admission::Implementation {
   // Whether a followed file continues the input that makes some of its records ambiguous, so that
   // the others must not wait for an operator: after a handover, or as the next file of a rotation.
   [[nodiscard]] bool continues_capture(const Ambiguity& ambiguity) const {
-    if (description_.followed_point_id == 0 || ambiguity.entry == nullptr) {
+    if (description_.followed_point_id == 0 || description_.is_hdr || ambiguity.entry == nullptr) {
       return false;
     }
     const std::uint64_t point_id = ambiguity.entry->observation_point.id;

@@ -88,32 +88,32 @@ bool may_be_evicted_hdr_file(const std::optional<FileIdentity>& file, const Inpu
           }));
 }
 
-CaptureTime measure_gaps_outside_directory(const std::optional<FileIdentity>& file,
-                                           CaptureTime end_time, const InputLedger& ledger) {
-  // The end of each period by its beginning, and whether the gap before it is not stated yet.
-  std::multimap<CaptureTime, std::pair<CaptureTime, bool>> periods;
+CaptureTime measure_uncovered_time(const std::optional<FileIdentity>& file, CaptureTime end_time,
+                                   const InputLedger& ledger) {
+  std::multimap<CaptureTime, CaptureTime> periods{{end_time, end_time}};  // Ends by beginnings.
   CaptureTime covered_end = 0;
   for (const auto& [id, entry] : ledger.get_entries()) {
     const auto period = entry->get_period();
-    if (entry->is_hdr || period.is_empty() || period.begin >= end_time) {
+    if (period.is_empty() || period.begin > end_time) {
       continue;
     }
-    if (is_in_same_directory(file, *entry)) {
+    // The period of any other .hdr input is only when it was read.
+    if (entry->clock_offset || entry->observation_point.id != 0 || entry->totals.is_interrupted ||
+        is_in_same_directory(file, *entry)) {
       covered_end = std::max(covered_end, period.end);
-    } else {
-      periods.emplace(period.begin, std::pair(period.end, !entry->files.empty()));
+    } else if (!entry->is_hdr) {
+      periods.emplace(period.begin, period.end);
     }
   }
   if (covered_end == 0) {
     return 0;
   }
   for (const auto& range : ledger.get_horizon().get_ranges()) {
-    periods.emplace(range.begin, std::pair(range.end, false));
+    periods.emplace(std::min(range.begin, end_time), range.end);
   }
   CaptureTime duration = 0;
-  for (const auto& [begin, period] : periods) {
-    const auto [end, is_unstated] = period;
-    duration += is_unstated && begin > covered_end ? begin - covered_end : 0;
+  for (const auto& [begin, end] : periods) {
+    duration += begin - std::min(begin, covered_end);
     covered_end = std::max(covered_end, end);
   }
   return duration;

@@ -25,10 +25,10 @@ namespace trafmat {
 [[nodiscard]] bool may_be_evicted_hdr_file(const std::optional<FileIdentity>& file,
                                            const InputLedger& ledger);
 
-// Returns the total of the gaps that precede files of other directories, between the last capture
-// of the directory of `file` and `end_time`. Returns 0 if the ledger has no such capture.
-[[nodiscard]] CaptureTime measure_gaps_outside_directory(const std::optional<FileIdentity>& file,
-                                                         CaptureTime end_time,
-                                                         const InputLedger& ledger);
+// Returns the time that no capture covers between the last continuous input and `end_time`, or 0 if
+// there is no such input. Those are live inputs, stopped pipes, followed files, and the files of
+// the directory of `file`. A command that names other files states no gap before them.
+[[nodiscard]] CaptureTime measure_uncovered_time(const std::optional<FileIdentity>& file,
+                                                 CaptureTime end_time, const InputLedger& ledger);
 
 }  // namespace trafmat

@@ -54,7 +54,7 @@ struct InputDescription {
   CaptureTime session_time = UINT64_MAX;
   std::optional<ClockOffset> clock_offset;  // Of a live input's host.
   std::optional<StreamOrigin> origin;       // Of a live stream.
-  std::uint64_t followed_point_id = 0;      // ObservationPoint::id of a followed capture.
+  std::uint64_t followed_point_id = 0;      // ObservationPoint::id of a followed file.
   // If the ledger has this entry, the first record directly follows the entry's last one.
   EntryId continued_entry_id = 0;
   std::optional<VerifiedPrefix> verified_prefix;

@@ -126,17 +126,21 @@ void DirectoryTracker::apply_listing(const DirectoryListing& listing, TimePoint 
   }
   const bool has_earlier_gap = has_gap_before_next_capture_ || has_initial_gap_;
   std::string_view previous_path;
+  bool has_new_capture = false;
   for (const FilePtr& file : new_files) {
     // In the first listing, a search for each file's other versions would take quadratic time.
     const bool follows_original = remove_compression_suffix(file->entry.path) == previous_path;
     previous_path = file->entry.path;
     assign_capture(*file, has_gap || has_earlier_gap, listing_count_ > 1 || follows_original);
+    has_new_capture |= file->entry.head.kind == Kind::kRecords && !file->entry.head.is_compressed &&
+                       !file->capture->is_collected;
     if (listing_count_ == 1 && file->entry.head.kind == Kind::kRecords &&
         (!initial_capture_ || file->capture->first_time >= initial_capture_->first_time)) {
       initial_capture_ = file->capture;
     }
   }
   has_gap_before_next_capture_ |= has_gap;
+  detect_stopped_writer(listing, has_new_capture);
   if (listing_count_ == 1) {
     find_leading_zeros(listing);
   }
@@ -187,6 +191,12 @@ DirectoryTracker::FilePtr DirectoryTracker::update_file(const ListingEntry& entr
   file->is_compressor_output |=
       entry.activity.is_compressor_output && file->capture && file->capture->is_collected;
   const bool is_new_content = is_new || earlier_head.kind != entry.head.kind;
+  // An upload is rarely open for so long, and a rename can look like a write to one listing.
+  if (entry.activity.writer != FileWriterState::kClosed) {
+    file->unclosed_listing_count += entry.head.kind == Kind::kRecords ? 1 : 0;
+  } else if (std::exchange(file->unclosed_listing_count, 0) >= 2 && !entry.head.is_compressed) {
+    writer_close_listing_ = listing_count_;
+  }
   // Only the close of a mapped file announces the writes to its last page.
   const bool is_padded =
       entry.head.kind == Kind::kRecords && !entry.head.is_compressed && !entry.head.content_size;
@@ -309,6 +319,24 @@ bool DirectoryTracker::apply_removal(const UnlistedRemoval& removal) {
     add_unknown_loss(fmt::format("{}: the file was removed before it could be read", removal.path));
   }
   return true;
+}
+
+void DirectoryTracker::detect_stopped_writer(const DirectoryListing& listing,
+                                             bool has_new_capture) {
+  if (writer_close_listing_ == 0) {
+    return;
+  }
+  // A rotation opens the next file at once, so at least the next listing has it.
+  const bool has_writer = std::ranges::any_of(listing.entries, [](const ListingEntry& entry) {
+    return entry.activity.writer == FileWriterState::kOpen && !entry.head.is_compressed &&
+           entry.head.kind != Kind::kInvalid;
+  });
+  if (has_writer || has_new_capture) {
+    writer_close_listing_ = 0;
+  } else if (listing_count_ > writer_close_listing_) {
+    writer_close_listing_ = 0;
+    has_gap_before_next_capture_ = true;
+  }
 }
 
 void DirectoryTracker::update_pending_files(TimePoint now) {

@@ -93,6 +93,7 @@ class DirectoryTracker {
     std::shared_ptr<Capture> capture;
     std::uint64_t first_listing = 0;
     std::uint64_t last_listing = 0;
+    std::uint64_t unclosed_listing_count = 0;  // Of the last ones that had records, and no close.
     std::optional<std::uint64_t> max_content_size;
     TimePoint change_time;        // When a listing showed its last change, or its removal.
     TimePoint read_time;          // Of its last read, or else of its first listing.
@@ -135,6 +136,8 @@ class DirectoryTracker {
   void assign_capture(File& file, bool has_gap, bool may_have_versions);
   // Returns whether files can be missing since the previous listing.
   bool apply_removal(const UnlistedRemoval& removal);
+  // Marks a gap if a capture program has closed its file, and has not begun another.
+  void detect_stopped_writer(const DirectoryListing& listing, bool has_new_capture);
   void update_pending_files(TimePoint now);
 
   void find_leading_zeros(const DirectoryListing& listing);
@@ -172,6 +175,7 @@ class DirectoryTracker {
 
   std::uint64_t listing_count_ = 0;
   std::uint64_t capture_count_ = 0;
+  std::uint64_t writer_close_listing_ = 0;  // Shows such a close, or is 0.
   std::int64_t listing_time_ = 0;
   std::string directory_key_;
   bool is_listing_incomplete_ = false;

@@ -118,7 +118,7 @@ struct LedgerEntry {
   // of.
   std::vector<std::uint64_t> stream_ids;
   std::optional<ClockOffset> clock_offset;  // Of a live input.
-  ObservationPoint observation_point;       // Of a live input or a followed capture.
+  ObservationPoint observation_point;       // Of a live input or a followed file.
   InputTotals totals;
   // The newest entries whose records are among this one's.
   std::vector<ContainedEntry> contained_entries;

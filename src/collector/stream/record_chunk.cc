@@ -69,6 +69,9 @@ std::string serialize_chunk(const RecordChunk& chunk) {
   store_input(chunk.input, message);
   message.set_is_live(chunk.is_live);
   message.set_sampling_rate(chunk.sampling_rate);
+  if (chunk.detail_level) {
+    message.set_detail_level(static_cast<std::uint32_t>(*chunk.detail_level));
+  }
   std::string batches;
   std::vector<PacketHeader> headers;
   std::vector<CapturedPacket> packets;
@@ -109,11 +112,15 @@ Result<RecordChunk> parse_chunk(std::string_view bytes) {
   RecordChunk chunk;
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
       !load_input(message, chunk.input) ||
+      message.detail_level() > static_cast<std::uint32_t>(DetailLevel::kServices) ||
       message.batch_sizes_size() != message.header_counts_size()) {
     return corrupt;
   }
   chunk.is_live = message.is_live();
   chunk.sampling_rate = message.sampling_rate();
+  if (message.has_detail_level()) {
+    chunk.detail_level = static_cast<DetailLevel>(message.detail_level());
+  }
   const auto compute_sum = [](const auto& values) {
     return std::accumulate(values.begin(), values.end(), std::uint64_t{0});
   };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -22,6 +23,7 @@ struct RecordChunk {
   bool is_live = false;             // See StreamDelivery.
   std::uint32_t sampling_rate = 0;  // Of the command that read the records, as for Resampler.
   std::vector<RecordBuffer> batches;
+  std::optional<DetailLevel> detail_level;  // Of that command. Absent up to release 0.4.0.
 };
 
 // Returns a compressed form with real addresses, except that those of invalid headers become 0.

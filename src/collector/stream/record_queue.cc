@@ -92,7 +92,8 @@ void RecordQueue::read_source() {
         result = *failure;
       }
     }
-    batch.is_interrupted = batch.is_end && !config_.input.is_live() && config_.is_stopped();
+    batch.is_interrupted = batch.is_end && !config_.input.is_live() &&
+                           (config_.is_stopped() || (has_real_time_pace_ && !wait_for_liveness()));
     if (batch.get_record_count() != 0 || !batch.loss.is_empty() || batch.is_end) {
       add_batch(batch);
     }
@@ -146,8 +147,11 @@ bool RecordQueue::wait_for_room() {
 // A capture program drops packets while its pipe is blocked, and reports that only on its own
 // standard error. The writer of a saved capture merely waits.
 std::uint64_t RecordQueue::take_unobserved_time(const RecordBatch& batch) {
-  is_capture_running_ |= !config_.input.is_live() && !batch.packets.empty() &&
-                         batch.packets.back().timestamp >= open_time_;
+  if (!config_.input.is_live() && !batch.packets.empty() && !is_capture_running_) {
+    const CaptureTime timestamp = batch.packets.back().timestamp;
+    has_real_time_pace_ = pace_detector_.add_packet(timestamp, blocked_microseconds_, Clock::now());
+    is_capture_running_ = has_real_time_pace_ || timestamp >= open_time_;
+  }
   return is_capture_running_
              ? blocked_microseconds_ - std::exchange(stated_microseconds_, blocked_microseconds_)
              : 0;
@@ -193,7 +197,8 @@ std::shared_ptr<RecordQueue::Chunk> RecordQueue::cut_chunk() {
   const auto chunk = std::make_shared<Chunk>();
   RecordChunk records{.input = config_.input,
                       .is_live = is_live_.value_or(false),
-                      .sampling_rate = config_.sampling_rate};
+                      .sampling_rate = config_.sampling_rate,
+                      .detail_level = config_.detail_level};
   const std::uint64_t source_begin = batches_begin_;
   do {
     QueuedBatch& batch = batches_.front();

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "capture/record_source.h"
+#include "collector/stream/pace_detector.h"
 #include "collector/stream/record_chunk.h"
 #include "collector/writer/feed_writer.h"
 
@@ -19,7 +20,8 @@ namespace trafmat {
 
 struct RecordQueueConfig {
   Input input;
-  std::uint32_t sampling_rate = 0;  // See RecordChunk.
+  std::uint32_t sampling_rate = 0;                    // See RecordChunk.
+  DetailLevel detail_level = DetailLevel::kServices;  // Likewise.
   std::uint64_t stream_id = 0;
   Spool* spool = nullptr;  // If set, it must outlive the queue.
   // The limit on the memory of the queue and the writer together. An empty queue takes any batch.
@@ -133,7 +135,10 @@ class RecordQueue final : public RecordSource {
 
   // Confined to the reading thread.
   std::unique_ptr<RecordSource> source_;
-  bool is_capture_running_ = false;         // Whether a pipe had a packet from after open_time_.
+  bool is_capture_running_ =
+      false;  // Whether a pipe had a packet from after open_time_, or that pace.
+  bool has_real_time_pace_ = false;
+  PaceDetector pace_detector_;
   std::uint64_t blocked_microseconds_ = 0;  // Of the source's statistics.
   std::uint64_t stated_microseconds_ = 0;   // Of those.
 

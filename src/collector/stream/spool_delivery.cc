@@ -100,6 +100,7 @@ Status SpoolDelivery::deliver_stream(WriterSink& sink, InputLedger& ledger, std:
   TRAFMAT_TRY(sink.flush());
   TRAFMAT_TRY(sink.select_stream(0));
   TRAFMAT_TRY(sink.reset_sampling_rate());
+  sink.override_detail_level(std::nullopt);
   if (has_ended && writer.get_status().open_streams.contains(stream_id)) {
     return {};  // The close has timed out, so the next run repeats it.
   }
@@ -139,6 +140,7 @@ Result<bool> SpoolDelivery::send_chunks(WriterSink& sink, InputLedger& ledger,
       return source.has_stream_ended() || has_copy;
     }
     TRAFMAT_TRY(sink.reset_sampling_rate(part->sampling_rate));
+    sink.override_detail_level(part->detail_level);
     StreamSink stream_sink(sink, {stream_id, is_open, /*has_spool=*/true, part->source_begin});
     if (part->follows_gap) {
       TRAFMAT_TRY(stream_sink.submit_commit({.loss = {.unknown_loss_count = 1}}));

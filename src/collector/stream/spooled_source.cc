@@ -46,6 +46,7 @@ Result<std::optional<SpooledSource::Part>> SpooledSource::start_next_part() {
   next_offset_ = std::max(next_offset_, batch_offset_);
   is_part_ended_ = false;
   Part part{chunk_->input, chunk_->is_live, chunk_->sampling_rate, next_offset_, follows_gap};
+  part.detail_level = chunk_->detail_level;
   if (next_offset_ == 0 && !chunk_->batches.empty()) {
     std::vector<RecordKey> keys;
     compute_record_keys(chunk_->batches.front().expand_records(packets_).packets, part.input.format,

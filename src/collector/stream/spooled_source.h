@@ -30,6 +30,7 @@ class SpooledSource final : public RecordSource {
     std::uint64_t source_begin = 0;
     bool follows_gap = false;
     std::optional<RecordKey> first_key;  // Set if the part begins with a capture's first packet.
+    std::optional<DetailLevel> detail_level;  // See RecordChunk.
   };
 
   // Omits the rest of the current part. Returns nullopt after the last one.

@@ -49,6 +49,7 @@ Result<InputOutcome> StreamCollector::collect_stream(const Input& input) {
   const Duration intent_timeout = has_marker ? kSpooledIntentTimeout : kIntentTimeout;
   queue->start_threads({.input = input,
                         .sampling_rate = sink->get_configured_rate(),
+                        .detail_level = sink->get_configured_detail_level(),
                         .stream_id = stream.id,
                         .spool = spool,
                         .max_buffered_bytes = writer.get_config().max_buffered_bytes,

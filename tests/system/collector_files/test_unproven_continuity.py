@@ -58,6 +58,20 @@ def test_file_that_is_compressed_under_its_writer_is_read_to_its_end(
         wait_for_gap(cluster, 300, 0)
 
 
+@pytest.mark.parametrize("is_rotation", [False, True])
+def test_time_without_a_capture_program_is_unobserved(
+        cluster, directory, is_rotation):  # noqa: F811
+    with open_collector(cluster, "--follow", directory):
+        with open(directory / "0.pcap", "wb", buffering=0) as file:
+            file.write(make_capture(0))
+            wait_for_listing(directory, 3)
+            next_file = open(directory / "9.pcap", "wb") if is_rotation else None
+        wait_for_listing(directory, 3)
+        with next_file or open(directory / "9.pcap", "wb") as file:
+            file.write(make_capture(9))
+        wait_for_gap(cluster, 200, 0 if is_rotation else 800)
+
+
 @pytest.mark.parametrize("is_completed", [False, True])
 def test_file_that_ends_within_a_record_precedes_a_gap(
         cluster, directory, is_completed):  # noqa: F811
