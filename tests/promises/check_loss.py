@@ -80,24 +80,44 @@ def check_cut(cut, event, losses, model):
         yield from check_stated_loss(cut, total, [unknown_total], event)
 
 
-def check_unobserved_time(feed_values, capture_feeds, event):
-    """HTTP batches, and .hdr inputs that a command names, add no unobserved time."""
+def bound_unobserved_seconds(pipe_runs: list[dict], feed: int, time: float) -> float:
+    """Returns the most that the gaps after the feed's failed pipes can amount to at `time`.
+
+    A gap begins with the last committed header of such a pipe, which an outage can hold back until
+    its start. A later pipe states it, at the latest before the first one succeeds.
+    """
+    runs = [run for run in pipe_runs if run["feed"] == feed and run["begin"] < time]
+    seconds = 0.0
+    for failed in (run for run in runs if not run["summary"]):
+        if successors := [run for run in runs if run["begin"] > failed["begin"]]:
+            seconds += min([time, *(run["end"] for run in successors if run["summary"])])
+            seconds -= failed["begin"]
+    return seconds
+
+
+def check_unobserved_time(feed_values, capture_feeds, pipe_runs, event):
+    """HTTP batches, .hdr files that a command names, and complete pipes add no unobserved time."""
     for values in feed_values:
         if values["feed"] not in capture_feeds and values.get("unobserved_seconds"):
-            stated = {name: values.get(name) for name in ["feed", "index", "unobserved_seconds"]}
-            yield Violation("stated_loss", f"{stated}, expected unobserved_seconds=0", event)
+            limit = bound_unobserved_seconds(pipe_runs, values["feed"], event["end"])
+            if values["unobserved_seconds"] > limit:
+                stated = {
+                    name: values.get(name) for name in ["feed", "index", "unobserved_seconds"]}
+                yield Violation(
+                    "stated_loss", f"{stated}, expected unobserved_seconds<={limit}", event)
 
 
 def check_loss(events, model):
     losses = list_losses(events, model)
     capture_feeds = {run["feed"] for run in select_events(events, "collector", has_drops=True)}
+    pipe_runs = select_events(events, "collector", input="stdin")
     for event_type in ["query", "range", "follow", "label_query", "restored_query"]:
         for event in select_events(events, event_type, status=200):
             for cut in find_cuts(json.loads(event["body"])):
                 yield from check_cut(cut, event, losses, model)
-                yield from check_unobserved_time(cut["windows"], capture_feeds, event)
+                yield from check_unobserved_time(cut["windows"], capture_feeds, pipe_runs, event)
     for event in model.statuses:
-        yield from check_unobserved_time(event["feeds"], capture_feeds, event)
+        yield from check_unobserved_time(event["feeds"], capture_feeds, pipe_runs, event)
         for feed in event["feeds"]:
             sequence = feed.get("next_sequence")
             if sequence is not None and sequence <= model.contents[feed["feed"]].length:

@@ -5,6 +5,7 @@ import functools
 import operator
 
 import pytest
+from promises.check_loss import check_unobserved_time
 from promises.checker import PROMISES, check_history
 from promises.sample_history import (
     KEY, TRAFFIC, encode_events, format_time, make_batch, make_named_events, make_query,
@@ -369,6 +370,17 @@ def test_terminated_collector_must_deliver_what_it_has_read(named_events):
     events["killed_stdin"].update(terminated=True, has_key=True, count=300_000)
     violations = check_history(encode_events(events), TRAFFIC, KEY)
     assert "only 70000 headers arrived" in [violation.message for violation in violations]
+
+
+@pytest.mark.parametrize("seconds, time, is_killed, is_accepted", [
+    (1.5, 18, True, True), (1.6, 18, True, False), (0.1, 1.9, True, False),
+    (1e-6, 18, False, False)])
+def test_unobserved_time_must_lie_between_a_failed_pipe_and_its_successor(
+        named_events, seconds, time, is_killed, is_accepted):
+    runs = [named_events["killed_stdin"]] * is_killed + [named_events["next_stdin"]]
+    violations = check_unobserved_time(
+        [{"feed": 3, "unobserved_seconds": seconds}], set(), runs, {"end": time})
+    assert (not list(violations)) == is_accepted
 
 
 def test_repeated_removal_may_find_no_credential(named_events):
