@@ -41,3 +41,6 @@ The tracker still decides in several functions. Merging them did not fit in the 
 
 The simulation found one defect of this change in 24,000 seeds (13214): a compressor's output that was read while unfinished, and then deleted, was a false loss.
 It now also removes files under their writer, in about 200 of 8,000 seeds. It has no truncated records, pipes that fill, or clock offsets, so unit and system tests cover those.
+
+Collecting 10M packets with one thread, on three cores that the node shared, took the same time as with 0.4.0 in four alternating runs: 0.84 to 1.00 s against
+0.82 to 1.05 s from a file, and 0.80 to 1.17 s against 0.86 to 1.39 s from a pipe. Comparisons of overlapping files were not timed.

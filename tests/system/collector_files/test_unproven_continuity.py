@@ -10,6 +10,7 @@ import subprocess
 import pytest
 from harness.collection import open_collector, run_collect
 from harness.processes import TIMEOUT_SECONDS, wait_until
+from system.collector_files.test_directory_listings import pause_process
 from system.collector_files.test_repeated_inputs import make_hdr_records
 from system.collector_files.test_replaced_files import wait_for_listing
 from system.collector_files.test_rotated_files import (  # noqa: F401
@@ -22,27 +23,33 @@ def wait_for_losses(cluster, loss_count):  # noqa: F811
 
 
 @pytest.mark.skipif(shutil.which("logrotate") is None, reason="needs logrotate")
-@pytest.mark.parametrize("name, mode", [("0.pcap", "wb"), ("0.pcap", "ab"), ("0.hdr", "wb")])
+@pytest.mark.parametrize("mode", ["wb", "ab"])
 def test_file_that_is_written_after_copytruncate_is_a_loss(
-        cluster, directory, tmp_path, name, mode):  # noqa: F811
-    is_hdr = name == "0.hdr"
-    header, make_content = (b"", make_hdr_records) if is_hdr else (FILE_HEADER, make_records)
-    (tmp_path / "archive").mkdir()
+        cluster, directory, tmp_path, mode):  # noqa: F811
     config_path = tmp_path / "logrotate.conf"
-    config_path.write_text(
-        f"{directory / name} {{\ncopytruncate\nrotate 5\nolddir {tmp_path / 'archive'}\n}}\n")
+    config_path.write_text(f"{directory / '0.pcap'} {{\ncopytruncate\nrotate 5\n}}\n")
     config_path.chmod(0o644)
-    with (open_collector(cluster, "--follow", directory),
-          open(directory / name, mode, buffering=0) as file):
-        file.write(header + make_content(0, 1000))
+    with (open_collector(cluster, "--follow", directory) as follower,
+          open(directory / "0.pcap", mode, buffering=0) as file):
+        file.write(FILE_HEADER + make_records(0, 1000))
         wait_for_counts(cluster, 1000, 0)
         wait_for_listing(directory)
-        subprocess.run(["logrotate", "--force", "--state", tmp_path / "state", config_path],
-                       check=True, timeout=TIMEOUT_SECONDS)
-        wait_for_listing(directory)
-        file.write(make_content(1000, 1100))
+        with pause_process(follower):
+            subprocess.run(["logrotate", "--force", "--state", tmp_path / "state", config_path],
+                           check=True, timeout=TIMEOUT_SECONDS)
+        wait_for_listing(directory, 15)  # Exceeds the idle timeout.
+        wait_for_counts(cluster, 1000, 0)
+        file.write(make_records(1000, 1100))
         wait_for_losses(cluster, 1)
         wait_for_counts(cluster, 1000, 1)
+
+
+def test_hole_of_a_truncated_hdr_file_is_not_sent(cluster, directory):  # noqa: F811
+    (directory / "0.hdr").write_bytes(bytes(9000) + make_hdr_records(1000, 1100))
+
+    result = run_collect(cluster, directory / "0.hdr", check=False)
+
+    assert result.returncode == 1 and "begins with 1000 records of zeros" in result.stderr
 
 
 def test_file_that_is_compressed_under_its_writer_is_read_to_its_end(
