@@ -38,6 +38,13 @@ range again. Peaks do not add up, so their interval stays as it is, and the late
 - I wanted to treat every rollup that expires out of order as a lost period. A late ranking is retained after its interval has expired, so ordinary overload would have made every report inexact.
   Only times after the recorder's position are treated so.
 
+## What a tester found in the first version
+
+- With two nodes up, a restarted node had no history and took the earlier clock, although its own was right: a regression. A peer now also states the time that it last saw a majority for.
+- A poll that failed counted as a confirmation, so the first node of a cold start could stamp with its own clock. It now waits up to 3 s for a majority, and so do the publisher and the cutters.
+- A backup's times still came from the host's clock, so its lost period no longer matched the frames.
+- A divided interval had the prefix peaks of its larger part, as exact. Evaluating the whole interval again would cost 720 scans after an hour's outage of one feed, so a further part adds the stored bounds instead.
+
 ## What remains
 
 If most clocks are wrong, frames stand still after the correction, and a report follows arrival while a range follows the stamps. A step back by over 10 minutes onto recorded times repeats

@@ -25,6 +25,12 @@ took 1.02, 1.05 and 1.18 s of CPU time, against 0.73, 0.68 and 0.76 s for 0.4.0,
 - If it can be a length, but the header names a label and not that column, both readings are possible, and the file is refused.
 - Two unnamed address columns are a range only without any header. Under `ip,gateway` or `network,broadcast` they are not, and no list of names covers every language.
 
+## What a tester found in the first version
+
+Within 20 minutes, an independent tester (a model) had four misreads and three refusals of ordinary tables, most of them regressions. The misreads had one cause: *hosts* was the default when no
+length was recognized. It is now a reading that needs evidence too: no other column may be a size, a mask or a last address. The refusals came from taking a title or a comment for the header,
+and from refusing an upload by an upper bound instead of its true size.
+
 ## What cannot be decided
 
 A first line with unknown words and no digit in the prefix column, such as `unknown,Acme`, is taken for a header. It has no address, so no label is lost.

@@ -279,6 +279,12 @@ class ColumnSelector {
   Status select_label_column() {
     Columns candidates = list_named_labels();
     candidates = candidates.empty() ? list_label_candidates() : candidates;
+    // A range, its AS number and the AS's name.
+    if (header_.empty() && layout_.last_column == 1 && candidates == Columns{2, 3} &&
+        columns_[2].origin_count == columns_[2].text_count &&
+        columns_[3].origin_count < columns_[3].text_count) {
+      candidates.pop_back();
+    }
     if (candidates.empty()) {
       return make_error(ErrorCode::kInvalidArgument, "line {}: the prefix has no label",
                         columns_[layout_.prefix_column].first_line);

@@ -207,13 +207,17 @@ ColumnName parse_column_name(std::string_view title) {
     add_names({ColumnRole::kPrefix}, {"prefix", "prefixes", "cidr", "network", "subnet", "net",
                                       "route", "netblock", "block", "inetnum"});
     add_names({ColumnRole::kAddress}, {"", "host"});
-    add_names({ColumnRole::kLength}, {"length", "len", "prefixlength", "prefixlen", "masklength",
-                                      "masklen", "mask", "netmask", "subnetmask", "bits"});
-    add_names({ColumnRole::kFirst}, {"first", "start", "from", "begin", "rangestart"});
-    add_names({ColumnRole::kLast}, {"last", "end", "to", "rangeend"});
-    for (int rank = 0; const char* word : {"label", "member", "customer", "name"}) {
-      add_names({ColumnRole::kLabel, rank++}, {word});
-    }
+    add_names({ColumnRole::kLength},
+              {"length", "len", "prefixlength", "prefixlen", "masklength", "masklen", "mask",
+               "netmask", "subnetmask", "bits", "maskbits", "cidrlength"});
+    add_names({ColumnRole::kFirst},
+              {"first", "start", "from", "begin", "rangestart", "starting", "low", "min", "von"});
+    add_names({ColumnRole::kLast},
+              {"last", "end", "to", "rangeend", "ending", "stop", "high", "max", "bis"});
+    add_names({ColumnRole::kLabel, 0}, {"label"});
+    add_names({ColumnRole::kLabel, 1}, {"member", "membername"});
+    add_names({ColumnRole::kLabel, 2}, {"customer", "customername"});
+    add_names({ColumnRole::kLabel, 3}, {"name"});
     add_names({ColumnRole::kLabel, 4, true}, {"asn", "asnumber", "autonomoussystemnumber"});
     add_names({ColumnRole::kLabel, 5, true}, {"as"});
     return names;
@@ -260,7 +264,13 @@ bool resembles_prefix(const std::string& field) {
 Status LabelRows::visit_rows(const Visitor& visit, const Visitor& visit_comment) const {
   Fields fields;
   const auto visit_row = [&](DelimitedTextReader& next, std::uint32_t line_number) -> Status {
-    if (const std::string_view line = next.peek_line(); has_comment_mark(line)) {
+    const std::string_view line = next.peek_line();
+    // The rule below the header of a Markdown or psql table.
+    if (dialect.delimiter == '|' && line.find_first_not_of("-+|: ") == std::string_view::npos) {
+      next.skip_line();
+      return {};
+    }
+    if (has_comment_mark(line)) {
       fields = split_line(line, dialect);
       if (has_semicolon_comments || get_first_character(line) != ';' || !has_prefix(fields)) {
         next.skip_line();

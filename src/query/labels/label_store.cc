@@ -24,6 +24,7 @@ constexpr std::size_t kDigestLength = 16;
 constexpr FeatureVersion kKeyedDigestFeatureVersion = 5;
 constexpr std::size_t kMaxRecentVersionCount = 64;
 constexpr Duration kMemoryTimeout = std::chrono::seconds(10);
+constexpr Duration kMemoryPollInterval = std::chrono::milliseconds(5);
 
 struct ReservedTable {
   LabelTable table;
@@ -191,19 +192,32 @@ Task<Result<SharedBytes>> LabelStore::read_record(std::string version) {
                        version);
 }
 
+// All tables share half of the budget, but one can always be loaded.
+Task<Status> LabelStore::wait_for_table_memory(std::size_t byte_count) {
+  const auto has_memory = [&] {
+    std::size_t used_bytes = 0;
+    for (const auto& [version, entry] : tables_) {
+      const LabelTablePtr table = entry.lock();
+      used_bytes += table == nullptr ? 0 : table->get_memory_bytes();
+    }
+    return used_bytes == 0 || used_bytes + byte_count <= context_.memory.get_limit_bytes() / 2;
+  };
+  const TimePoint deadline = Clock::now() + kMemoryTimeout;
+  for (is_waiting_for_memory_ = true; !has_memory() && Clock::now() < deadline;) {
+    recent_tables_.clear();
+    co_await sleep_for(kMemoryPollInterval);
+  }
+  is_waiting_for_memory_ = false;
+  co_return has_memory()
+      ? Status{}
+      : Error{ErrorCode::kOverloaded, "queries by other label tables use this node's memory"};
+}
+
 Task<Result<LabelTablePtr>> LabelStore::read_table(std::string version) {
   TRAFMAT_CO_ASSIGN(const SharedBytes bytes, co_await read_record(version));
   const std::size_t byte_count = estimate_parse_bytes(bytes.size(), context_.memory);
-  std::optional<MemoryReservation> free_bytes = context_.memory.try_reserve(byte_count);
-  if (!free_bytes) {
-    recent_tables_.clear();
-  }
-  is_waiting_for_memory_ = !free_bytes;
-  Result<MemoryReservation> result =
-      free_bytes ? Result<MemoryReservation>(std::move(*free_bytes))
-                 : co_await context_.memory.reserve(byte_count, kMemoryTimeout);
-  is_waiting_for_memory_ = false;
-  TRAFMAT_CO_ASSIGN(MemoryReservation reservation, std::move(result));
+  TRAFMAT_CO_TRY(co_await wait_for_table_memory(byte_count));
+  MemoryReservation reservation = co_await context_.memory.reserve_for_job(byte_count);
   TRAFMAT_CO_ASSIGN(LabelTable table, co_await context_.workers.run(Priority::kQuery, [&] {
     return LabelTable::parse(bytes.span());
   }));

@@ -55,6 +55,7 @@ class LabelStore {
   Task<Result<LabelTablePtr>> find_or_read_table(std::string version);
   void keep_recent_table(const LabelTablePtr& table);
   Task<Result<SharedBytes>> read_record(std::string version);
+  Task<Status> wait_for_table_memory(std::size_t byte_count);
   Task<Result<LabelTablePtr>> read_table(std::string version);
   Task<RpcResult<wire::AppendLabelTableResponse>> append_table(Attachments attachments);
 

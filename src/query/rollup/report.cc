@@ -268,31 +268,11 @@ class PeriodCollector {
   absl::flat_hash_map<std::int64_t, SeriesPoint> periods_;  // By multiple of kRatePeriodMicros.
 };
 
-}  // namespace
-
-Task<Result<RollupReport>> read_report(const RollupReader& reader, RollupView view,
-                                       const ReportRequest& request, UnixMicros interval) {
-  TRAFMAT_CO_ASSIGN(const TimeRange recorded, co_await find_recorded_period(reader, view));
-  // After a clock was ahead, `now` includes the intervals that have later times.
-  const TimeRange period =
-      clamp_period({request.time.from, request.ends_now ? INT64_MAX : request.time.to}, recorded);
-  TRAFMAT_CO_ASSIGN(std::vector<UnixMicros> times, list_step_times(request, period, interval));
-  RollupReport report;
-  PeriodCollector current(reader, request, std::move(times));
-  TRAFMAT_CO_ASSIGN(report.current, co_await current.collect_period(view));
-  if (const UnixMicros offset = request.compare_offset; offset != 0) {
-    const TimeRange earlier = clamp_period({period.from + offset, period.to + offset}, recorded);
-    PeriodCollector previous(reader, request, {earlier.from, earlier.to});
-    TRAFMAT_CO_ASSIGN(report.previous, co_await previous.collect_period(view));
-  }
-  co_return report;
-}
-
-Task<Result<StepPeaks>> read_prefix_peaks(const RollupReader& reader, RollupView view,
-                                          std::vector<UnixMicros> times,
-                                          std::uint32_t prefix_length, Weight weight) {
-  TRAFMAT_CO_ASSIGN(const TimeRange recorded, co_await find_recorded_period(reader, view));
-  const TimeRange period = clamp_period({times.front(), times.back()}, recorded);
+// Sums the peaks of the intervals that overlap `period`, by step.
+Task<Result<std::vector<RollupPeaks>>> collect_peaks(const RollupReader& reader,
+                                                     const RollupView& view,
+                                                     const std::vector<UnixMicros>& times,
+                                                     TimeRange period) {
   std::vector<RollupPeaks> steps(times.size() - 1);
   // Returns false if the children of `link` must be added instead.
   const auto try_add_peaks = [&](const RollupLink& link, const RollupPeaks& peaks) {
@@ -321,6 +301,58 @@ Task<Result<StepPeaks>> read_prefix_peaks(const RollupReader& reader, RollupView
     }
     co_return children;
   }));
+  co_return steps;
+}
+
+}  // namespace
+
+Task<Result<RollupReport>> read_report(const RollupReader& reader, RollupView view,
+                                       const ReportRequest& request, UnixMicros interval) {
+  TRAFMAT_CO_ASSIGN(const TimeRange recorded, co_await find_recorded_period(reader, view));
+  // After a clock was ahead, `now` includes the intervals that have later times.
+  const TimeRange period =
+      clamp_period({request.time.from, request.ends_now ? INT64_MAX : request.time.to}, recorded);
+  TRAFMAT_CO_ASSIGN(std::vector<UnixMicros> times, list_step_times(request, period, interval));
+  RollupReport report;
+  PeriodCollector current(reader, request, std::move(times));
+  TRAFMAT_CO_ASSIGN(report.current, co_await current.collect_period(view));
+  if (const UnixMicros offset = request.compare_offset; offset != 0) {
+    const TimeRange earlier = clamp_period({period.from + offset, period.to + offset}, recorded);
+    PeriodCollector previous(reader, request, {earlier.from, earlier.to});
+    TRAFMAT_CO_ASSIGN(report.previous, co_await previous.collect_period(view));
+  }
+  co_return report;
+}
+
+Task<Status> add_stored_peaks(const RollupReader& reader, const RollupView& view,
+                              RollupHead& head) {
+  const std::vector<UnixMicros> times = {head.link.time.from, head.link.time.to};
+  TRAFMAT_CO_ASSIGN(const std::vector<RollupPeaks> steps,
+                    co_await collect_peaks(reader, view, times, head.link.time));
+  const RollupPeaks& stored = steps.front();
+  for (std::size_t index = 0; index < kPrefixPeakCount; ++index) {
+    head.peaks.prefixes[index].upper_bound += stored.prefixes[index].upper_bound;
+  }
+  const auto add_total = [](const Peak& other, Peak& total) {
+    if (total.value != 0 && other.value != 0 && total.sampling_rate != other.sampling_rate) {
+      total = {total.get_represented_value() + other.get_represented_value(), kMixedSamplingRates,
+               0, total.time};
+    } else if (total.value != 0) {
+      total.value += other.value;
+    }
+  };
+  add_total(stored.peaks.values.front(), head.peaks.peaks.values.front());
+  add_total(stored.peaks.valid_bytes, head.peaks.peaks.valid_bytes);
+  co_return Status{};
+}
+
+Task<Result<StepPeaks>> read_prefix_peaks(const RollupReader& reader, RollupView view,
+                                          std::vector<UnixMicros> times,
+                                          std::uint32_t prefix_length, Weight weight) {
+  TRAFMAT_CO_ASSIGN(const TimeRange recorded, co_await find_recorded_period(reader, view));
+  const TimeRange period = clamp_period({times.front(), times.back()}, recorded);
+  TRAFMAT_CO_ASSIGN(const std::vector<RollupPeaks> steps,
+                    co_await collect_peaks(reader, view, times, period));
   StepPeaks result{.recorded = recorded};
   for (std::size_t index = 0; index < steps.size(); ++index) {
     if (weight == Weight::kBytes && steps[index].lengthless_cut_count != 0) {

@@ -42,6 +42,10 @@ struct RollupReport {
 Task<Result<RollupReport>> read_report(const RollupReader& reader, RollupView view,
                                        const ReportRequest& request, UnixMicros interval);
 
+// A pending feed divides an interval into several rollups. Adds the bounds of the prefix peaks and
+// the totals of those that `view` has to the peaks of `head`, a further one.
+Task<Status> add_stored_peaks(const RollupReader& reader, const RollupView& view, RollupHead& head);
+
 // As collect_step_peaks, for the peaks of prefixes or bytes.
 Task<Result<StepPeaks>> read_prefix_peaks(const RollupReader& reader, RollupView view,
                                           std::vector<UnixMicros> times,

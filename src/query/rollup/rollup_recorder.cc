@@ -6,6 +6,7 @@
 
 #include "common/retry.h"
 #include "query/history/peak_writer.h"
+#include "query/rollup/report.h"
 #include "storage/log/metadata/metadata.h"
 
 namespace trafmat {
@@ -153,6 +154,11 @@ Task<Status> RollupRecorder::record_interval(CutInterval interval) {
   if (!cut.windows.empty() && !interval.is_overtaken) {
     rollup = co_await evaluator_.rank_interval(cut);
   }
+  if (rollup && cut.time.to <= recorded_end_) {
+    if (const Status status = co_await add_earlier_peaks(*rollup); !status) {
+      rollup = status.error();
+    }
+  }
   if (rollup) {
     co_await watch_addresses(*rollup);
   } else if (!cut.windows.empty()) {
@@ -176,6 +182,11 @@ Task<Status> RollupRecorder::record_interval(CutInterval interval) {
     co_return co_await writer_.commit_rollup(std::move(*rollup), std::move(next));
   }
   co_return co_await writer_.commit_state(std::move(next));
+}
+
+Task<Status> RollupRecorder::add_earlier_peaks(Rollup& rollup) {
+  const RollupView view{writer_.get_state(), log_->get_tail().sequence_floor};
+  co_return co_await add_stored_peaks(reader_, view, rollup.head);
 }
 
 Task<Status> RollupRecorder::spill_deferred_queue() {
@@ -233,6 +244,9 @@ Task<Status> RollupRecorder::advance_late_evaluation() {
   Result<Rollup>& rollup = future.get_value();
   if (std::ranges::count(queue, sequence) == 0) {
     co_return Status{};
+  }
+  if (const Status status = rollup ? co_await add_earlier_peaks(*rollup) : Status{}; !status) {
+    rollup = status.error();
   }
   RollupState next = prepare_state(rollup ? rollup->head.peaks : RollupPeaks());
   std::erase(next.deferred_sequences, sequence);

@@ -50,6 +50,8 @@ class RollupRecorder {
   Task<> watch_addresses(const Rollup& rollup);
   Task<Status> run_step();
   Task<Status> record_interval(CutInterval interval);
+  // See add_stored_peaks.
+  Task<Status> add_earlier_peaks(Rollup& rollup);
   Task<Status> spill_deferred_queue();
   Task<Status> refill_deferred_queue();
   Task<Status> advance_late_evaluation();

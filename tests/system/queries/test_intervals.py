@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -73,6 +74,47 @@ def test_frame_with_a_slow_commit_counts_at_its_time(
         answer = api.query(**{"from": peak["from"], "to": peak["to"]})
         assert answer["top_fan_out"][0]["value"] == SCAN_SIZE
     check_steps_equal_ranges(api, 1 + SCAN_SIZE)
+
+
+def test_peak_of_a_divided_interval_bounds_its_time_range(start_cluster, tmp_path, monkeypatch):
+    control = use_machine(monkeypatch, tmp_path, tmp_path).control
+    api = start_cluster(node_count=1).api
+    time.sleep((0.5 - time.time()) % INTERVAL_SECONDS)
+    api.send_headers(0, make_scan())
+    control.sync_delay_us = 9_000_000
+    with ThreadPoolExecutor(1) as pool:
+        response = pool.submit(api.post_batch, 0, SCAN_SIZE, make_scan())
+        time.sleep(1)
+        control.sync_delay_us = 0
+        assert response.result().status == 200
+
+    report = wait_for_report(api, 2 * SCAN_SIZE, group=24, step="5s")
+    expected = max(step["valid_packets"] for step in report["steps"])
+    peak = report["peaks"]["max_source_packets"]
+    assert peak["value"] <= expected <= peak["value"] + peak.get("max_error", 0)
+    assert report["peaks"]["valid_packets"]["value"] == expected
+
+
+def test_restarted_node_ignores_the_one_clock_that_is_behind(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(feed_count=6)
+    cluster.kill_node(0)
+    with monkeypatch.context() as patch:
+        use_machine(patch, Path("/proc"), tmp_path).control.clock_offset_seconds = -600
+        cluster.restart_node(0)
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    for feed in range(6):  # Node 0 stamps a frame only once it has seen a majority.
+        cluster.api.send_headers(feed, make_scan())
+    cluster.kill_node(2)
+    cluster.kill_node(1)
+    cluster.restart_node(1)
+    wait_until(lambda: any(feed["leader"] == 1 and not feed.get("problem")
+                           for feed in cluster.api.get_status()["feeds"]))
+
+    begin_time = time.time()
+    for feed in range(6):
+        assert cluster.api.post_batch(feed, SCAN_SIZE, make_scan()).status == 200
+    windows = cluster.api.query(level=17, index="open")["windows"]
+    assert all(parse_time(window["time_end"]) > begin_time - 0.5 for window in windows)
 
 
 @pytest.mark.parametrize("offset_seconds", [-40, 86_400])

@@ -9,7 +9,7 @@ import pytest
 import trafmat
 from harness.api import Api
 from harness.collection import run_collect
-from harness.processes import SOURCE_DIRECTORY, run_trafmat, wait_until
+from harness.processes import SOURCE_DIRECTORY, is_sanitizer_build, run_trafmat, wait_until
 from harness.reference import make_headers, select_cut
 from harness.volume import make_records
 
@@ -227,10 +227,12 @@ def test_labels_need_a_role_and_a_valid_table(start_cluster, tmp_path):
 
 def test_table_that_exceeds_the_memory_limit_is_refused(start_cluster):
     api = start_cluster("--set", "memory_limit=192MiB", node_count=1).api
-    text = "".join(f"10.{index >> 16}.{index >> 8 & 255}.{index & 255},{index % 9}\n"
-                   for index in range(2_000_000))
-    response = api.request("PUT", "/v1/labels/members", text)
+    rows = [f"10.{index >> 16}.{index >> 8 & 255}.{index & 255},{index % 9}\n"
+            for index in range(2_300_000)]
+    response = api.request("PUT", "/v1/labels/members", "".join(rows))
     assert response.status == 413 and "memory_limit" in response.json["message"]
+    assert api.request("PUT", "/v1/labels/members", "".join(rows[:2_000_000])).status == 200
+    assert api.get_json("/v1/node")["peak_resident_bytes"] <= 192 << 20 or is_sanitizer_build()
 
 
 def test_analyze_ranks_the_labels_of_a_file(tmp_path):

@@ -44,6 +44,7 @@ class RollupSimulation {
     const bool is_late = !earlier.is_ranked && !earlier.feeds.empty();
     Interval interval = is_late ? earlier : draw_interval();
     interval.is_ranked = is_late || random_() % 20 != 0;
+    rollup_times_.emplace_back(records_.size(), interval.time);
     RollupState next = writer_->get_state();
     next.begin_time = next.begin_time == 0 ? time_ : next.begin_time;
     next.next_time = time_ + kInterval;
@@ -74,6 +75,8 @@ class RollupSimulation {
     Result<RollupReport> result =
         runtime_.run_blocking(read_report(reader_, view, request, kInterval));
     if (result && floor_ != 0 && !result->current.lost_periods.empty()) {
+      // Earlier times may lack packets only if a rollup that ends no earlier has expired.
+      EXPECT_LE(result->current.lost_periods.back().to, get_expired_end());
       request.time.from = result->current.lost_periods.back().to;
       result = runtime_.run_blocking(read_report(reader_, view, request, kInterval));
     }
@@ -107,6 +110,14 @@ class RollupSimulation {
   [[nodiscard]] const RollupState& get_state() const { return writer_->get_state(); }
 
  private:
+  [[nodiscard]] UnixMicros get_expired_end() const {
+    UnixMicros end = 0;
+    for (const auto& [first_sequence, time] : rollup_times_) {
+      end = std::max(end, first_sequence < floor_ ? time + kInterval : 0);
+    }
+    return end;
+  }
+
   UnixMicros draw_time(UnixMicros end) { return static_cast<UnixMicros>(random_() % end); }
 
   Interval draw_interval() {
@@ -253,6 +264,7 @@ class RollupSimulation {
   MemoryBudget memory_{std::size_t{1} << 30};
   std::optional<RollupWriter> writer_;
   std::vector<RollupWriter::Record> records_;
+  std::vector<std::pair<std::uint64_t, UnixMicros>> rollup_times_;  // By first record.
   std::uint64_t floor_ = 0;
   std::size_t remaining_record_count_ = SIZE_MAX;  // Before the next crash.
   UnixMicros time_ = 500'000 * kHour;
