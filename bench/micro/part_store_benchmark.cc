@@ -52,7 +52,7 @@ class PartFixture {
       time += std::chrono::duration_cast<Duration>(std::chrono::duration<double>(gap(random)));
       std::this_thread::sleep_until(time);
       const auto feed = static_cast<FeedId>(index % kFeedCount);
-      store_->raise_floor(feed, index - std::min(index, retained_bytes / part_.size()));
+      store_->set_floor(feed, index - std::min(index, retained_bytes / part_.size()));
       const Future<Status> write = store_->write_part(
           {{feed, index}, index + 1, static_cast<std::uint32_t>(part_.size())}, part_);
       spawn_task(runtime_->get_next_executor(),

@@ -116,7 +116,9 @@ class RecordedYear {
   WorkerPool workers_{1, "writer"};
   std::shared_ptr<LogWriter> log_ = cluster.wait_for_writer(kRollupLog);
   RollupReader reader_ = make_rollup_reader(cluster.get_logs(0), workers_, Priority::kQuery);
-  RollupWriter writer_{{}, 0, reader_, std::bind_front(&RecordedYear::append_records, this)};
+  MemoryBudget memory_{std::size_t{1} << 30};
+  RollupWriter writer_{
+      {}, 0, reader_, memory_, std::bind_front(&RecordedYear::append_records, this)};
   UnixMicros end_ = 0;
   double appended_bytes_ = 0;
   std::array<double, 4> tier_bytes_ = {};
