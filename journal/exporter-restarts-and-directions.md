@@ -37,4 +37,16 @@ with egress samples at aggregates, or with a scope beyond the former eight eleme
 ## Not solved: linked switches
 
 Two samplers at 1:N share a packet once in N samples, so with single-packet flows no collector can detect the link sooner. Holding samples back until then has no bound, because unlinked agents never give
-evidence. Stating an unknown loss at each refusal would also mark feeds that are exact, which `test_refused_capture_of_two_switches_counts_once_with_the_option` forbids. I did not try it.
+evidence. The refusal therefore states one unknown loss, unless it comes at the first sample of a data source, or the feed has no samples yet. Before it, the feed has no mark.
+
+## Cost
+
+CPU seconds of `analyze`, three alternating runs each, on a loaded machine:
+
+| Input | 0.4.0 | Now |
+|---|---|---|
+| 2 million sFlow samples of ports | 0.18 to 0.23 | 0.18 to 0.22 |
+| The same of two aggregates, all of which are hashed | 0.12 to 0.13 | 0.30 to 0.33 |
+| 2 million IPFIX records with `flowDirection` | 0.10 to 0.15 | 0.17 to 0.22 |
+| 4 million TCP packets | 0.06 | 0.06 |
+| The same with `--mtu` | 0.06 to 0.07 | 0.07 |

@@ -61,6 +61,9 @@ class RecordDecoder {
   // sequence gaps and held samples are no loss yet. A second call without it then ends them.
   virtual Status finish_input(bool /*is_continued*/, HeaderBatch& /*batch*/) { return {}; }
 
+  // After an error, returns the loss that it has shown among the earlier batches.
+  [[nodiscard]] virtual PacketLoss take_refusal_loss() { return {}; }
+
   // Adds those of the current input.
   virtual void add_statistics(InputStatistics& statistics) const = 0;
 

@@ -535,7 +535,7 @@ Status InputSender::finish_input() {
     }
   }
   if (has_decoder_failed_) {
-    batch_ = {};
+    batch_ = {.loss = decoder_.take_refusal_loss()};
     return submit_commit(/*has_successor=*/false);
   }
   header_count_ += batch_.headers.size();

@@ -67,6 +67,8 @@ class SampleDecoder {
   [[nodiscard]] virtual Status take_refusal() = 0;
   // Whether take_refusal() fails, and no later datagram can change that.
   [[nodiscard]] bool has_final_refusal() const { return has_final_refusal_; }
+  // Whether the cause of that refusal may have made earlier samples count twice.
+  [[nodiscard]] bool is_refusal_late() const { return is_refusal_late_; }
 
   [[nodiscard]] bool has_loss() const { return !loss_.is_empty(); }
   // Returns the loss since the previous call, in packets on the wire.
@@ -144,6 +146,7 @@ class SampleDecoder {
   std::uint32_t earlier_min_rate_ = 0;  // Of the last input that had a sample.
   bool has_configuration_change_ = false;
   bool has_final_refusal_ = false;
+  bool is_refusal_late_ = false;
 };
 
 [[nodiscard]] std::unique_ptr<SampleDecoder> make_sflow_decoder(const DecodeOptions& options);

@@ -168,6 +168,7 @@ class SampleRecordDecoder final : public RecordDecoder {
     if (decoder.has_final_refusal()) {
       TRAFMAT_TRY(check_refusal());
     }
+    input_.is_resuming = false;
     state_.last_record = RecordIdentity::compute_from(packets[count - 1]);
     state_.is_of_stream = traits_.is_stream;
     state_.is_finished = false;
@@ -184,6 +185,7 @@ class SampleRecordDecoder final : public RecordDecoder {
 
   std::size_t skip_records(std::span<const CapturedPacket> packets) override {
     HeaderBatch batch;
+    input_.is_resuming |= !packets.empty();
     traits_.follows_unclosed_stream &= traits_.is_socket;  // Otherwise it is a copy of that stream.
     for (const CapturedPacket& packet : packets) {
       if (state_.is_replaying) {
@@ -253,6 +255,8 @@ class SampleRecordDecoder final : public RecordDecoder {
     return {};
   }
 
+  PacketLoss take_refusal_loss() override { return std::exchange(input_.refusal_loss, {}); }
+
   void add_statistics(InputStatistics& statistics) const override {
     const std::uint64_t source_ignored_count =
         statistics.samples.value_or(SampleStatistics{}).ignored_packet_count;
@@ -306,6 +310,8 @@ class SampleRecordDecoder final : public RecordDecoder {
     std::uint64_t measured_missing_count = 0;
     std::optional<CaptureTime> drop_time;  // Of the first of those drops.
     CaptureTime check_time = 0;            // Of the last timeout check.
+    bool is_resuming = false;              // Whether no batch has followed the skipped records.
+    PacketLoss refusal_loss;
   };
 
   [[nodiscard]] SampleDecoder& get_decoder() const { return *state_.stream.decoder; }
@@ -375,6 +381,9 @@ class SampleRecordDecoder final : public RecordDecoder {
   Status check_refusal() {
     Status status = get_decoder().take_refusal();
     if (!status.ok()) {
+      // Without a snapshot, the feed has no samples. A rerun repeats a refusal that was stated.
+      input_.refusal_loss.unknown_loss_count =
+          get_decoder().is_refusal_late() && !snapshot_.empty() && !input_.is_resuming ? 1 : 0;
       TRAFMAT_TRY(restore_snapshot(std::move(snapshot_)));
     }
     return status;

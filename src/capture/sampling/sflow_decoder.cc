@@ -245,8 +245,7 @@ class SflowDecoder final : public SampleDecoder {
     const std::uint32_t weight = has_weight ? std::max(sample.sampling_rate, 1U) : 0;
     bool is_well_formed = true;
     if (has_direction && !is_excluded) [[likely]] {
-      // Two senders without an agent address can be one device, which has any flow at both.
-      check_shared_traffic(sample, reader, agent_ == exporter.sub_agent.first);
+      check_shared_traffic(sample, reader, exporter);
       record_sampling_rate(sample.sampling_rate);
       const std::size_t initial_count = batch.headers.size();
       is_well_formed = decode_records(reader, weight, batch);
@@ -326,16 +325,19 @@ class SflowDecoder final : public SampleDecoder {
 
   // `reader` is at the records of `sample`.
   void check_shared_traffic(const FlowSampleHeader& sample, const PacketReader& reader,
-                            bool compares_flows) {
+                            const Exporter& exporter) {
     if (excluded_ports_ && excluded_ports_->empty()) {
       return;
     }
+    // Two senders without an agent address can be one device, which has any flow at both.
+    const bool compares_flows = agent_ == exporter.sub_agent.first;
     const SharedTrafficDetector::Observation observation{agent_, sample.input, time_};
     if (const auto other = shared_traffic_.record_sample(observation, reader, compares_flows))
         [[unlikely]] {
       ++statistics_.shared_traffic_sample_count;
       if (!excluded_ports_ && !std::exchange(has_final_refusal_, true)) {
         shared_observations_ = {*other, observation};
+        is_refusal_late_ = exporter.runs.get_current().has_source(sample.counters.source_id);
       }
     }
   }

@@ -46,6 +46,9 @@ class SflowStream {
   // Call it if the datagram with `sequence` may have had more samples than were tracked.
   void track_damage(std::uint32_t sequence, const Context& context);
 
+  [[nodiscard]] bool has_source(std::uint64_t source_id) const {
+    return sources_.contains(source_id);
+  }
   [[nodiscard]] bool has_open_gap() const {
     return !datagram_gaps_.empty() || !sample_gaps_.empty();
   }

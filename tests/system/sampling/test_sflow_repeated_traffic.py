@@ -46,6 +46,22 @@ def test_agent_that_omits_an_interface_counts_once_across_commands(
     assert read_counts(cluster, 20) == [20, RATE, 0, 0]
 
 
+def test_samples_that_counted_before_a_refusal_are_an_unknown_loss(
+        cluster, directory):  # noqa: F811
+    # Both agents draw the same packet for the first time in their sample 40.
+    datagrams = [datagram for index in range(50) for datagram in (
+        make_datagram(1, index, index, (1, 1, 49), 2 * index),
+        make_datagram(2, index, index, (49, 49, 2), 2 * index + (index != 40)))]
+    run_collect(cluster, "--input-format=sflow",
+                write_capture(directory / "0.pcap", datagrams[:60]))
+
+    result = run_collect(cluster, "--input-format=sflow",
+                         write_capture(directory / "1.pcap", datagrams[60:], 1), check=False)
+
+    assert "--sflow-exclude-ports" in result.stderr
+    assert read_counts(cluster, 60) == [60, RATE, 0, 1]
+
+
 @pytest.mark.parametrize("first_shared_index", [0, 30])
 @pytest.mark.parametrize("ports", ["192.0.2.2:49", "none"])
 def test_refused_capture_of_two_switches_counts_once_with_the_option(
