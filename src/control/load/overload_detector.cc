@@ -21,10 +21,6 @@ constexpr Duration kMinLateTime = std::chrono::milliseconds(750);
 // The work of a busy node, or of any node in a busy cluster, would make its successors as late, so
 // it keeps its roles up to this delay.
 constexpr double kMinBusyLateSeconds = 3;
-// A slow node loses its roles, whatever else is happening, once it has either of these. Its workers
-// are not saturated if its event loops are the limit.
-constexpr double kMinSlowLateSeconds = 0.15;
-constexpr double kMinSlowUtilization = 0.5;
 
 // Senders keep the queue of a saturated link near SendWindow::kTargetDelay and hold back the rest,
 // so a link delay stays small however long transfers wait. A link is congested while its delay has
@@ -37,6 +33,10 @@ constexpr double kRecoveredLinkSeconds = 0.008;
 constexpr Duration kMinCongestionTime = std::chrono::seconds(5);
 
 constexpr std::size_t kNodesPerOverloadedNode = 4;
+// Nodes that were only late must not use up the limit for slow ones.
+constexpr std::size_t kNodesPerSlowNode = 3;
+// A smaller decrease of a node's share is not worth a move.
+constexpr double kMaxReducedShare = 0.8;
 // An idle node shows no delay, so only giving it roles again can tell whether it has recovered.
 constexpr Duration kMinHoldTime = std::chrono::seconds(30);
 constexpr Duration kMaxHoldTime = std::chrono::minutes(16);
@@ -81,16 +81,17 @@ bool can_majority_spill(const LoadSample& sample, const std::vector<NodeId>& own
   return 2 * writable_count > owners.size();
 }
 
-bool is_slow_and_loaded(const LoadSample& sample, NodeId id, ProcessorState state) {
-  return state == ProcessorState::kSlow &&
-         (get_or_zero(sample.delays, id) >= kMinSlowLateSeconds ||
-          get_or_zero(sample.utilizations, id) >= kMinSlowUtilization);
+void reduce_capacity(double share, NodeInfo& node) {
+  const double percent = std::max(100 * share, kMinCapacityPercent);
+  if (percent <= kMaxReducedShare * node.capacity_percent) {
+    node.capacity_percent = std::lround(percent);
+  }
 }
 
-bool try_overload_node(NodeId id, Placement& placement) {
+bool try_overload_node(NodeId id, bool is_slow, Placement& placement) {
   const std::size_t overloaded_count =
       std::ranges::count_if(placement.nodes, &NodeInfo::is_overloaded);
-  if (overloaded_count * kNodesPerOverloadedNode >=
+  if (overloaded_count * (is_slow ? kNodesPerSlowNode : kNodesPerOverloadedNode) >=
       list_tile_owners(placement).size() + overloaded_count) {
     return false;
   }
@@ -136,13 +137,13 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
   const bool is_busy = sort_values(sample.utilizations, owners)[owners.size() / 2] >
                        LoadController::kDefaultBusyUtilization;
   const double shared_delay = kLateRatio * find_upper_quartile(sample.delays, owners);
-  const std::map<NodeId, ProcessorState> states =
-      speeds_.classify_nodes(sample, placement, owners, now);
+  const std::map<NodeId, NodeSpeed> speeds = speeds_.classify_nodes(sample, placement, owners, now);
   const double max_link_delay = std::max(
       kRecoveredLinkSeconds, kCongestedRatio * find_upper_quartile(sample.link_delays, owners));
 
   std::ranges::sort(owners, std::greater(),
                     [&](NodeId id) { return std::pair(get_or_zero(sample.delays, id), id); });
+  const bool has_room = speeds_.has_room(placement);
   bool are_local = are_failures_local(placement);
   for (const NodeId id : owners) {
     Node& node = nodes_[id];
@@ -151,8 +152,8 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
     const bool may_copy_tiles =
         is_affected && (sample.is_recovering || !placement.planned_tiles.empty());
     const double delay = get_or_zero(sample.delays, id);
-    const bool is_slow = is_slow_and_loaded(sample, id, states.at(id));
-    const bool is_node_busy = states.at(id) == ProcessorState::kBusy;
+    const bool is_slow = speeds.at(id).state == ProcessorState::kSlow;
+    const bool is_node_busy = speeds.at(id).state == ProcessorState::kBusy;
     const double max_delay =
         std::max(is_busy || is_node_busy ? kMinBusyLateSeconds : kMinLateSeconds, shared_delay);
     const bool is_late =
@@ -170,10 +171,13 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
     // controller no samples, and then cause each other.
     const bool is_protected = is_affected ? now < std::max(cooldown_end_time_, rebuild_end_time_)
                                           : now < cooldown_end_time_ && !is_congested;
-    if ((is_slow || ((is_late || is_congested) && !is_protected) || lacks_disk) &&
-        try_overload_node(id, placement)) {
+    if ((((is_slow || ((is_late || is_congested) && !is_protected)) && has_room) || lacks_disk) &&
+        try_overload_node(id, is_slow, placement)) {
       start_overload(id, now);
       are_local = are_failures_local(placement);
+    } else if (const std::optional<double> share = speeds.at(id).sustainable_share;
+               share && has_room) {
+      reduce_capacity(*share, *placement.find_node(id));
     }
   }
 }
@@ -182,8 +186,11 @@ void OverloadDetector::check_publisher(const LoadSample& sample, TimePoint now,
                                        Placement& placement) {
   const NodeId id = placement.publisher;
   const ProcessorState state =
-      speeds_.classify_nodes(sample, placement, list_publisher_check_nodes(placement), now).at(id);
-  if (is_slow_and_loaded(sample, id, state) && try_overload_node(id, placement)) {
+      speeds_.classify_nodes(sample, placement, list_publisher_check_nodes(placement), now)
+          .at(id)
+          .state;
+  if (state == ProcessorState::kSlow && speeds_.has_room(placement) &&
+      try_overload_node(id, /*is_slow=*/true, placement)) {
     start_overload(id, now);
   }
 }

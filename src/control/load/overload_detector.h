@@ -26,8 +26,8 @@ namespace trafmat {
 class OverloadDetector {
  public:
   // A node without an entry in `sample.delays` has no delay. Sets or clears is_overloaded, and
-  // gives a node that becomes overloaded the lowest capacity_percent. The caller then applies
-  // assign_roles().
+  // gives a node that becomes overloaded the lowest capacity_percent. Lowers that of a saturated
+  // node to match its speed. The caller then applies assign_roles().
   void update_placement(const LoadSample& sample, TimePoint now, Placement& placement);
 
   // Overloads only the publisher, and only if it is slow. `sample` is of the non-empty

@@ -1,110 +1,156 @@
 #include "control/load/speed_classifier.h"
 
 #include <algorithm>
-#include <chrono>
 #include <cmath>
 #include <functional>
 #include <utility>
 
+#include "control/load/capacity_adjustment.h"
 #include "control/load/load_controller.h"
 
 namespace trafmat {
 namespace {
 
-// Every large query waits for such a node, so the others are faster without it even if half of the
-// nodes are relieved. A node with more speed only needs a smaller share.
-constexpr double kLowSpeedRatio = 1.0 / 3;
-constexpr double kRecoveredSpeedRatio = 1.0 / 2;
-constexpr Duration kMinLowSpeedTime = std::chrono::milliseconds(450);
-// A node has extra work if its CPU rate exceeds that of its peers by this factor and this share
-// of its processors.
+// A node is slow once it has lost this much time against a node with this share of the median
+// speed. That takes three samples on one core of eight, and the longer the closer it is to that
+// share. Every large query waits for a slow node, so the others are faster without it.
+constexpr double kMinSpeedRatio = 1.0 / 3;
+constexpr double kMaxLostSeconds = 0.52;
+// Less time is lost below this utilization. It is not 1, because the event loops can be the limit.
+constexpr double kLoadedUtilization = 0.5;
+
+// A node needs a smaller share at this average utilization and share of the median speed.
+constexpr double kSaturatedUtilization = 0.85;
+constexpr double kReducedSpeedRatio = 0.7;
+constexpr double kAveragingSeconds = 1.5;
+
+// The limit for the utilization after a move, and the time over which that is averaged.
+constexpr double kMaxReceiverUtilization = 0.8;
+constexpr double kRoomAveragingSeconds = 4;
+
+// A node has extra work if its CPU rate exceeds that of its peers by this factor and this share of
+// its processors.
 constexpr double kExtraWorkRatio = 1.25;
 constexpr double kMinExtraCpuRate = 0.05;
 constexpr double kPeakDecaySeconds = 30;
+// Samples are further apart only if another node has taken them meanwhile.
+constexpr double kMaxSampleSeconds = 10;
 
-double compute_upper_median(std::vector<double> values) {
-  std::ranges::sort(values, std::greater());
-  return values[(values.size() - 1) / 2];
+double get_speed(const WorkerLoad& load) { return load.cpu_rate / load.utilization; }
+
+bool has_extra_work(const WorkerLoad& load, double peer_cpu_rate) {
+  return load.cpu_rate > (kExtraWorkRatio * peer_cpu_rate) + kMinExtraCpuRate;
+}
+
+struct MedianLoad {
+  double utilization = 0;
+  double cpu_rate = 0;
+  double speed = 0;
+};
+
+// Returns zeros unless most of `node_count` nodes have had jobs.
+MedianLoad compute_median_load(const std::vector<WorkerLoad>& loads, std::size_t node_count) {
+  std::vector<double> utilizations;
+  std::vector<double> cpu_rates;
+  std::vector<double> speeds;
+  for (const WorkerLoad& load : loads) {
+    if (load.utilization > 0) {
+      utilizations.push_back(load.utilization);
+      cpu_rates.push_back(load.cpu_rate);
+      speeds.push_back(get_speed(load));
+    }
+  }
+  if (2 * speeds.size() <= node_count) {
+    return {};
+  }
+  // The upper median, so that one of two nodes can be slow.
+  std::ranges::sort(speeds, std::greater());
+  return {compute_median(std::move(utilizations)), compute_median(std::move(cpu_rates)),
+          speeds[(speeds.size() - 1) / 2]};
 }
 
 }  // namespace
 
-std::map<NodeId, ProcessorState> SpeedClassifier::classify_nodes(const LoadSample& sample,
-                                                                 const Placement& placement,
-                                                                 const std::vector<NodeId>& owners,
-                                                                 TimePoint now) {
-  std::map<NodeId, ProcessorState> states;
-  std::vector<NodeId> measured_nodes;
-  std::vector<double> cpu_rates;
-  std::vector<double> speeds;
+std::map<NodeId, NodeSpeed> SpeedClassifier::classify_nodes(const LoadSample& sample,
+                                                            const Placement& placement,
+                                                            const std::vector<NodeId>& owners,
+                                                            TimePoint now) {
+  double seconds = to_seconds(now - std::exchange(sample_time_, now).value_or(now));
+  if (seconds > kMaxSampleSeconds) {
+    nodes_.clear();
+    seconds = 0;
+  }
+  record_loads(sample, placement, owners, seconds);
+  std::vector<WorkerLoad> latest_loads;
+  std::vector<WorkerLoad> average_loads;
+  for (const auto& [id, node] : nodes_) {
+    latest_loads.push_back(node.latest);
+    average_loads.push_back(node.average);
+  }
+  const MedianLoad median = compute_median_load(latest_loads, owners.size());
+  const MedianLoad average = compute_median_load(average_loads, owners.size());
+  peak_cpu_rate_ =
+      std::max(median.cpu_rate, peak_cpu_rate_ * std::exp(-seconds / kPeakDecaySeconds));
+  median_utilization_ +=
+      (1 - std::exp(-seconds / kRoomAveragingSeconds)) * (median.utilization - median_utilization_);
+  median_utilization_ = std::max(median_utilization_, average.utilization);
+  // Nodes that are idle for a moment seem faster than they are.
+  const double min_speed = kMinSpeedRatio * std::min(median.speed, average.speed);
+
+  std::map<NodeId, NodeSpeed> speeds;
   for (const NodeId id : owners) {
-    states[id] = ProcessorState::kNormal;
-    if (const auto entry = sample.worker_loads.find(id);
-        entry != sample.worker_loads.end() && entry->second.utilization > 0) {
-      measured_nodes.push_back(id);
-      cpu_rates.push_back(entry->second.cpu_rate * kDefaultNodeWeight /
-                          placement.find_node(id)->weight);
-      speeds.push_back(cpu_rates.back() / entry->second.utilization);
+    speeds[id] = {};
+  }
+  for (auto& [id, node] : nodes_) {
+    const WorkerLoad& load = node.latest;
+    // Nodes that share processors slow themselves down by working more.
+    if (min_speed == 0 || load.utilization == 0 || has_extra_work(load, peak_cpu_rate_)) {
+      node.lost_seconds = 0;
+    } else {
+      const double shortfall = 1 - (get_speed(load) / min_speed);
+      const double weight =
+          shortfall > 0 ? std::min(node.latest_load / kLoadedUtilization, 1.0) : 1;
+      node.lost_seconds =
+          std::clamp(node.lost_seconds + (seconds * weight * shortfall), 0.0, kMaxLostSeconds);
+    }
+    if (node.lost_seconds == kMaxLostSeconds) {
+      speeds[id].state = ProcessorState::kSlow;
+    } else if (median.speed > 0 && (has_extra_work(load, median.cpu_rate) ||
+                                    load.utilization > LoadController::kDefaultBusyUtilization)) {
+      speeds[id].state = ProcessorState::kBusy;
+    }
+    if (node.average_load >= kSaturatedUtilization && node.average.utilization > 0 &&
+        get_speed(node.average) < kReducedSpeedRatio * average.speed &&
+        !has_extra_work(node.average, peak_cpu_rate_)) {
+      speeds[id].sustainable_share = get_speed(node.average) / average.speed;
     }
   }
-  if (2 * measured_nodes.size() <= owners.size()) {
-    low_speed_times_.clear();
-    return states;
-  }
-  std::erase_if(low_speed_times_, [&](const auto& entry) {
-    const auto load = sample.worker_loads.find(entry.first);
-    return !states.contains(entry.first) ||
-           (load != sample.worker_loads.end() && load->second.utilization == 0);
-  });
-  const double median_speed = compute_upper_median(speeds);
-  const double median_cpu_rate = compute_median(cpu_rates);
-  const double decay =
-      std::exp(-to_seconds(now - std::exchange(sample_time_, now)) / kPeakDecaySeconds);
-  peak_cpu_rate_ = std::max(median_cpu_rate, peak_cpu_rate_ * decay);
-  for (std::size_t index = 0; index < measured_nodes.size(); ++index) {
-    const NodeId id = measured_nodes[index];
-    const auto has_more_work_than = [&](double cpu_rate) {
-      return cpu_rates[index] > (kExtraWorkRatio * cpu_rate) + kMinExtraCpuRate;
-    };
-    const double min_ratio = low_speed_times_.contains(id) ? kRecoveredSpeedRatio : kLowSpeedRatio;
-    if (speeds[index] < min_ratio * median_speed && !has_more_work_than(peak_cpu_rate_)) {
-      low_speed_times_.try_emplace(id, now);
-      continue;
-    }
-    low_speed_times_.erase(id);
-    if (has_more_work_than(median_cpu_rate) ||
-        sample.worker_loads.at(id).utilization > LoadController::kDefaultBusyUtilization) {
-      states[id] = ProcessorState::kBusy;
-    }
-  }
-  for (const auto& [id, start_time] : low_speed_times_) {
-    if (now - start_time >= kMinLowSpeedTime) {
-      states[id] = ProcessorState::kSlow;
-    }
-  }
-  return states;
+  return speeds;
 }
 
-void exclude_recovery_work(const Placement& placement, LoadSample& sample) {
-  if (!sample.is_recovering) {
-    return;
-  }
-  std::map<NodeId, double> rates_per_tile;
-  std::vector<double> rates;
-  for (const auto& [id, tiles] : placement.get_tiles_by_owner()) {
-    if (!sample.worker_loads.contains(id)) {
-      return;
+bool SpeedClassifier::has_room(const Placement& placement) const {
+  const auto owner_count = static_cast<double>(list_tile_owners(placement).size());
+  return median_utilization_ * owner_count <= kMaxReceiverUtilization * (owner_count - 1);
+}
+
+void SpeedClassifier::record_loads(const LoadSample& sample, const Placement& placement,
+                                   const std::vector<NodeId>& owners, double seconds) {
+  const double weight = 1 - std::exp(-seconds / kAveragingSeconds);
+  std::map<NodeId, Node> previous = std::exchange(nodes_, {});
+  for (const NodeId id : owners) {
+    nodes_.insert(previous.extract(id));
+    if (const auto entry = sample.worker_loads.find(id); entry != sample.worker_loads.end()) {
+      nodes_[id].latest = {entry->second.utilization, entry->second.cpu_rate * kDefaultNodeWeight /
+                                                          placement.find_node(id)->weight};
     }
-    rates_per_tile[id] = sample.worker_loads.at(id).cpu_rate / static_cast<double>(tiles.count());
-    rates.push_back(rates_per_tile[id]);
   }
-  const double median_rate = compute_median(std::move(rates));
-  for (const auto& [id, rate] : rates_per_tile) {
-    // A rebuild also delays deliveries, which sample.utilizations includes.
-    sample.utilizations[id] =
-        sample.worker_loads.at(id).utilization * (rate > median_rate ? median_rate / rate : 1);
+  for (auto& [id, node] : nodes_) {
+    node.average.utilization += weight * (node.latest.utilization - node.average.utilization);
+    node.average.cpu_rate += weight * (node.latest.cpu_rate - node.average.cpu_rate);
+    node.latest_load =
+        sample.utilizations.contains(id) ? sample.utilizations.at(id) : node.latest.utilization;
+    node.average_load += weight * (node.latest_load - node.average_load);
   }
-  sample.is_recovering = false;
 }
 
 }  // namespace trafmat

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "common/clock.h"
@@ -13,33 +14,52 @@ namespace trafmat {
 // What a node's processors contribute to its delay.
 enum class ProcessorState : std::uint8_t {
   kNormal,  // Nothing, or the node does not report its CPU time.
-  kBusy,    // It has more work than its peers, or is saturated at a similar speed.
-  kSlow,    // For several samples, it has got far less CPU time than its peers for no more work.
+  kBusy,    // It has more work than its peers, or its workers are nearly saturated.
+  kSlow,    // It has fallen behind at a small fraction of its peers' speed.
+};
+
+struct NodeSpeed {
+  ProcessorState state = ProcessorState::kNormal;
+  // Its speed divided by the median. Set only if it stays saturated for lack of speed.
+  std::optional<double> sustainable_share;
 };
 
 // A node's *speed* is the CPU time that its workers get per second of having jobs, per weight. More
-// work, such as a rebuild, raises a node's utilization and delay but not its speed. Event loops
-// preempt the workers, so whatever starves a loop lowers the speed first. Performs no I/O. Not
-// thread-safe.
+// work, such as a rebuild, raises a node's utilization and delay but not its speed. A node is
+// *loaded* as far as its workers are busy or its deliveries are slow, which shows a saturated tile
+// loop. Performs no I/O. Not thread-safe.
 class SpeedClassifier {
  public:
-  // Compares `owners` with each other. A node without an entry in sample.worker_loads, as after a
-  // late response, keeps its previous speed.
-  [[nodiscard]] std::map<NodeId, ProcessorState> classify_nodes(const LoadSample& sample,
-                                                                const Placement& placement,
-                                                                const std::vector<NodeId>& owners,
-                                                                TimePoint now);
+  // Compares `owners` with each other. For a node without an entry in sample.worker_loads, as after
+  // a late response, the previous entry counts again.
+  [[nodiscard]] std::map<NodeId, NodeSpeed> classify_nodes(const LoadSample& sample,
+                                                           const Placement& placement,
+                                                           const std::vector<NodeId>& owners,
+                                                           TimePoint now);
+
+  // Whether the median node of the last few seconds could also carry a share of one node's work.
+  // Nodes that wait for a slow one soon can.
+  [[nodiscard]] bool has_room(const Placement& placement) const;
 
  private:
-  // The decaying maximum of the owners' median CPU rate per weight. The current median is no
-  // measure of a node's work, because all nodes wait for a slow one.
-  double peak_cpu_rate_ = 0;
-  TimePoint sample_time_;
-  std::map<NodeId, TimePoint> low_speed_times_;  // Since when each node has had a low speed.
-};
+  // The CPU rates are per weight.
+  struct Node {
+    WorkerLoad latest;
+    WorkerLoad average;
+    double latest_load = 0;  // As in LoadSample::utilizations.
+    double average_load = 0;
+    double lost_seconds = 0;  // By how much it has fallen behind a node of the minimum speed.
+  };
 
-// Lowers each owner's utilization to what it would be at the median CPU time per tile, and clears
-// is_recovering. Does nothing unless `sample` is of a recovery and has every owner's CPU rate.
-void exclude_recovery_work(const Placement& placement, LoadSample& sample);
+  void record_loads(const LoadSample& sample, const Placement& placement,
+                    const std::vector<NodeId>& owners, double seconds);
+
+  std::map<NodeId, Node> nodes_;
+  // The decaying maximum of the owners' median CPU rate. The current median is no measure of a
+  // node's work, because all nodes wait for a slow one.
+  double peak_cpu_rate_ = 0;
+  double median_utilization_ = 0;  // A moving average, which rises faster than it falls.
+  std::optional<TimePoint> sample_time_;
+};
 
 }  // namespace trafmat

@@ -302,7 +302,6 @@ bool Rebalancer::has_blocking_rebuild(const Placement& placement) const {
 void Rebalancer::follow_load(LoadSample sample, Placement& placement) {
   overloads_.update_placement(sample, Clock::now(), placement);
   rows_.adjust_placement(sample.frame_byte_rate, sample.is_recovering, Clock::now(), placement);
-  exclude_recovery_work(placement, sample);
   sample.is_recovering = sample.is_recovering && !are_failures_local(placement);
   samples_.push_back(std::move(sample));
   if (samples_.size() == kSamplesPerBalanceInterval ||

@@ -150,7 +150,17 @@ bool StandbyFollower::should_defer_standby_fetch() const {
 
 Task<FetchOutcome> StandbyFollower::fetch_planned_layers(std::vector<LayerKey> keys,
                                                          KeyPredicate is_needed) {
-  const TimePoint deadline = planned_.gain_time + config_.background_rebuild_timeout;
+  // A donor that lacks processors would hardly get to background work, and delays every query until
+  // the move.
+  const PlacementPtr placement = cluster_.get_placement();
+  const NodeInfo* const self = placement->find_node(cluster_.get_node_id());
+  const bool relieves_donor = std::ranges::any_of(placement->planned_tiles, [&](const auto& move) {
+    return self != nullptr && move.second == self->id &&
+           placement->find_node(placement->tile_owners[move.first])->capacity_percent <
+               self->capacity_percent;
+  });
+  const TimePoint deadline =
+      planned_.gain_time + (relieves_donor ? Duration() : config_.background_rebuild_timeout);
   const FetchOutcome outcome = co_await fetcher_.fetch_layers(
       keys, FetchPurpose::kStandby,
       [&](const LayerKey& key) { return Clock::now() < deadline && is_needed(key); });

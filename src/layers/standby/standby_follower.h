@@ -51,7 +51,8 @@ class StandbyFollower {
   Task<> follow_tiles(Subscription& subscription);
   // Whether the layers of standby_ should leave the processors to the recovery from a failure.
   [[nodiscard]] bool should_defer_standby_fetch() const;
-  // Fetches as background work, and after config.background_rebuild_timeout ahead of queries.
+  // Fetches as background work, and ahead of queries after config.background_rebuild_timeout or
+  // from a donor of less capacity.
   Task<FetchOutcome> fetch_planned_layers(std::vector<LayerKey> keys, KeyPredicate is_needed);
   // Returns the ranges that the owners should have pushed since they were last checked.
   [[nodiscard]] Cut list_due_ranges(Subscription& subscription);

@@ -1,8 +1,18 @@
 #include "query/select/open_cut_batcher.h"
 
+#include <algorithm>
+
 #include "query/query_wire.h"
 
 namespace trafmat {
+namespace {
+
+// The summary of an older batch is no answer.
+Duration get_max_batch_timeout(const QueryConfig& config) {
+  return std::max(config.open_batch_timeout, config.recheck_threshold);
+}
+
+}  // namespace
 
 OpenCutBatcher::OpenCutBatcher(Executor executor, const QueryConfig& config, ClusterView& cluster,
                                SelectorResolver& resolver, SummaryProvider& summaries,
@@ -44,7 +54,8 @@ Task<Selection> OpenCutBatcher::join_batch(Selection selection, QueryOptions opt
   *message.mutable_request() = to_wire(request);
   const NodeId publisher = cluster_.get_placement()->publisher;
   const auto response = co_await cluster_.call(publisher, kJoinOpenBatchMethod, message,
-                                               {.timeout = config_.open_batch_timeout * 5 / 4});
+                                               {.timeout = get_max_batch_timeout(config_) * 5 / 4});
+  selection.has_joined_batch = response.ok();
   if (response && response->message.has_frontier()) {
     selection.frontier = from_wire(response->message.frontier());
     selection.cut = select_cut(selection.selector, *selection.frontier);
@@ -83,9 +94,15 @@ Task<> OpenCutBatcher::run_batches(int level, Cut cut) {
     const CutSummaryRequest request{.cut = cut, .requester = Requester::kPublisher};
     const auto evaluation =
         start_task(bind_work_context(executor_, context), summaries_.get_summary(request));
-    if (co_await evaluation.wait_for(config_.open_batch_timeout) && !evaluation.get_value()) {
+    // A batch that waits for a failed node must not delay the next. But batches that lack
+    // processors would slow each other until all expire, so the timeout follows their duration.
+    const TimePoint start_time = Clock::now();
+    if (co_await evaluation.wait_for(std::clamp(2 * state.last_duration, config_.open_batch_timeout,
+                                                get_max_batch_timeout(config_))) &&
+        !evaluation.get_value()) {
       state.failed_cut = cut;
     }
+    state.last_duration = Clock::now() - start_time;
     context->cancel();
     const auto next_frontier = std::exchange(state.next_frontier, std::nullopt);
     if (!next_frontier) {

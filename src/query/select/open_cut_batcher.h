@@ -29,6 +29,7 @@ class OpenCutBatcher {
     std::optional<Cut> running_cut;
     std::optional<Cut> failed_cut;  // Its evaluation can fail before a query has joined it.
     std::optional<Future<FrontierPtr>> next_frontier;  // Its value is null after a failure.
+    Duration last_duration{};                          // For which the previous batch was awaited.
   };
 
   // Returns null if the caller should evaluate `cut`.

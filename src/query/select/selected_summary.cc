@@ -16,8 +16,8 @@ class LiveQuery : public std::enable_shared_from_this<LiveQuery> {
         executor_(std::move(executor)),
         options_(std::move(options)) {}
 
-  Task<Result<SelectedSummary>> run_query(Selection selection) {
-    start_attempt(selection);
+  Task<Result<SelectedSummary>> run_query(Selection selection, TimePoint selection_time) {
+    start_attempt(selection, selection_time);
     spawn_task(executor_,
                [self = shared_from_this(), selection] { return self->follow_frontier(selection); });
     if (!co_await result_.wait_unless_cancelled()) {
@@ -35,9 +35,9 @@ class LiveQuery : public std::enable_shared_from_this<LiveQuery> {
     TimePoint expiry_time;  // From then on, its summary is an answer only if its cut is current.
   };
 
-  void start_attempt(const Selection& selection) {
+  void start_attempt(const Selection& selection, TimePoint selection_time) {
     const Attempt attempt{WorkContext::create_shared(get_work_context()),
-                          Clock::now() + config_.recheck_threshold};
+                          selection_time + config_.recheck_threshold};
     attempts_.push_back(attempt);
     spawn_task(bind_work_context(executor_, attempt.context),
                [self = shared_from_this(), selection, attempt] {
@@ -90,7 +90,7 @@ class LiveQuery : public std::enable_shared_from_this<LiveQuery> {
                     : current.error());
       } else if (current && current->cut != selection.cut && !current->is_ahead_of_publisher) {
         selection = std::move(*current);
-        start_attempt(selection);
+        start_attempt(selection, now);
       }
       while (attempts_.size() > 1 && now >= attempts_.front().expiry_time) {
         cancel_attempts(1);
@@ -119,8 +119,11 @@ Task<Result<SelectedSummary>> get_selected_summary(const QueryConfig& config,
   if (selector.is_live()) {
     const auto query = std::make_shared<LiveQuery>(config, resolver, summaries,
                                                    co_await asio::this_coro::executor, options);
-    selection = co_await batcher.join_batch(std::move(selection), std::move(options));
-    co_return co_await query->run_query(std::move(selection));
+    const TimePoint selection_time = Clock::now();
+    Selection joined = co_await batcher.join_batch(selection, std::move(options));
+    const bool is_newer = joined.frontier != selection.frontier;
+    co_return co_await query->run_query(std::move(joined),
+                                        is_newer ? Clock::now() : selection_time);
   }
   TRAFMAT_CO_ASSIGN(CutSummaryPtr summary, co_await summaries.get_summary(
                                                selection.make_summary_request(std::move(options))));

@@ -31,7 +31,7 @@ bool Selection::is_batched(const QueryOptions& options) const {
 
 CutSummaryRequest Selection::make_summary_request(QueryOptions options) const {
   CutSummaryRequest request{.cut = cut, .options = std::move(options)};
-  if (selector.is_live() && !selector.feeds && !is_ahead_of_publisher &&
+  if (selector.is_live() && !selector.feeds && (!is_ahead_of_publisher || has_joined_batch) &&
       has_default_metrics(request.options)) {
     request.requester = Requester::kAllAnalysts;
   }

@@ -16,6 +16,7 @@ struct Selection {
   // For `open`: some prefixes in `frontier` are raised to what other answers have disclosed. For an
   // index: the cut may end beyond `frontier`.
   bool is_ahead_of_publisher = false;
+  bool has_joined_batch = false;  // All waiting queries of its level share the cut.
 
   // Whether the OpenCutBatcher handles a query with `options`.
   [[nodiscard]] bool is_batched(const QueryOptions& options) const;

@@ -28,6 +28,8 @@ constexpr Duration kSlowEvaluationTime = std::chrono::seconds(1);
 // A backlog consists of small evaluations of this age, of this many principals.
 constexpr Duration kBacklogAge = std::chrono::milliseconds(400);
 constexpr std::size_t kMinBacklogPrincipalCount = 3;
+// One evaluation of this age that all analysts await is a backlog too.
+constexpr Duration kSharedBacklogAge = std::chrono::seconds(2);
 constexpr Duration kLateWorkerDelay = std::chrono::milliseconds(100);
 constexpr std::size_t kMinReportCount = 3;
 constexpr const char* kResourceName = "an evaluation slot, because the nodes lack processors";
@@ -36,6 +38,10 @@ constexpr const char* kResourceName = "an evaluation slot, because the nodes lac
 Duration get_report_interval(const Placement& placement) {
   return std::max<Duration>(std::chrono::milliseconds(500),
                             std::chrono::milliseconds(5) * std::ssize(placement.nodes));
+}
+
+bool is_awaited_by_all(const WorkAttributes& work) {
+  return work.principal == kSharedPrincipal && work.priority != Priority::kBackgroundQuery;
 }
 
 bool is_loaded(const wire::LoadReport& load) {
@@ -63,9 +69,8 @@ EvaluationThrottle::EvaluationThrottle(ServiceContext& context, Executor executo
       shared_slots_(kResourceName, kSlotCount),
       analyst_slots_(kResourceName, kSlotCount) {
   RpcServer& server = cluster.get_rpc_server();
-  server.register_handler(kAcquireMethod, executor_, [this](const auto& request) {
-    return grant_lease(compute_weight(request.message));
-  });
+  server.register_handler(kAcquireMethod, executor_,
+                          [this](const auto& request) { return grant_lease(request.message); });
   server.register_handler(kReleaseMethod, executor_,
                           [this](RpcRequest<wire::EvaluationLease> request)
                               -> Task<RpcResult<wire::ThrottleAcknowledgement>> {
@@ -89,8 +94,8 @@ Task<Result<EvaluationThrottle::Lease>> EvaluationThrottle::acquire_lease(bool i
        evaluations_.begin()->start_time < Clock::now() - kSlowEvaluationTime)) {
     TRAFMAT_CO_ASSIGN(lease, co_await request_lease());
   }
-  lease.evaluation =
-      *evaluations_.insert({Clock::now(), get_work_attributes().principal, is_small});
+  lease.evaluation = *evaluations_.insert(
+      {Clock::now(), get_work_attributes().principal, is_small, get_work_context()});
   co_return lease;
 }
 
@@ -99,12 +104,21 @@ Task<Result<EvaluationThrottle::Lease>> EvaluationThrottle::request_lease() {
   const NodeId node = cluster_.get_placement()->publisher;
   const auto call = start_task(
       executor_, cluster_.call(node, kAcquireMethod, request, {.timeout = kCallTimeout}));
-  while (!co_await call.wait_for(LoopPressure::kSampleInterval)) {
+  // The queries for a cut join the publisher's evaluation of it.
+  const auto has_gained_waiters = [was_awaited = is_awaited_by_all(get_work_attributes())] {
+    return !was_awaited && is_awaited_by_all(get_work_attributes());
+  };
+  while (!co_await call.wait_for(LoopPressure::kSampleInterval) && !has_gained_waiters()) {
     // A failed publisher may be why the other evaluations are slow.
     if (request.loop_weight() == 0 &&
         cluster_.check_peer(node, PeerService::kCoordination) == PeerState::kFailed) {
+      spawn_task(executor_, release_unused_lease(node, call));
       co_return Lease();
     }
+  }
+  if (!call.is_ready() || (!call.get_value() && has_gained_waiters())) {
+    spawn_task(executor_, release_unused_lease(node, call));
+    co_return co_await request_lease();
   }
   const RpcResult<wire::EvaluationLease>& response = call.get_value();
   if (!response) {
@@ -126,11 +140,23 @@ void EvaluationThrottle::release_lease(const Lease& lease) {
   }
 }
 
+Task<> EvaluationThrottle::release_unused_lease(NodeId node,
+                                                Future<RpcResult<wire::EvaluationLease>> call) {
+  co_await call.wait_until(TimePoint::max());
+  if (const auto& response = call.get_value(); response && response->message.id() != 0) {
+    std::ignore = cluster_.call(node, kReleaseMethod, response->message);
+  }
+}
+
 bool EvaluationThrottle::has_backlog() const {
-  const TimePoint max_start_time = Clock::now() - kBacklogAge;
+  const TimePoint now = Clock::now();
   std::set<PrincipalId> principals;
   for (const Evaluation& evaluation : evaluations_) {
-    if (evaluation.is_small && evaluation.start_time <= max_start_time) {
+    if (evaluation.context && now >= evaluation.start_time + kSharedBacklogAge &&
+        is_awaited_by_all(evaluation.context->get_attributes())) {
+      return true;
+    }
+    if (evaluation.is_small && now >= evaluation.start_time + kBacklogAge) {
       principals.insert(evaluation.principal);
     }
   }
@@ -178,12 +204,15 @@ std::uint32_t EvaluationThrottle::compute_weight(const wire::LoadReport& load) {
   }
   const std::uint32_t backlog_weight =
       std::max(load.backlog_weight(), find_common_weight(std::move(backlog_weights)));
-  return std::min(std::max({load.loop_weight(), find_common_weight(std::move(loop_weights)),
-                            has_late_workers ? backlog_weight : 0}),
-                  LoopPressure::kMaxWeight);
+  return std::min(
+      std::max(
+          {load.loop_weight(), find_common_weight(std::move(loop_weights)),
+           has_late_workers && !is_awaited_by_all(get_work_attributes()) ? backlog_weight : 0}),
+      LoopPressure::kMaxWeight);
 }
 
-Task<RpcResult<wire::EvaluationLease>> EvaluationThrottle::grant_lease(std::uint32_t weight) {
+Task<RpcResult<wire::EvaluationLease>> EvaluationThrottle::grant_lease(wire::LoadReport load) {
+  const std::uint32_t weight = compute_weight(load);
   if (weight == 0) {
     co_return wire::EvaluationLease();
   }

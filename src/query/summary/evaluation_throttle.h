@@ -5,6 +5,7 @@
 #include <set>
 
 #include "common/fair_semaphore.h"
+#include "common/future.h"
 #include "common/random_id.h"
 #include "control/cluster_view.h"
 #include "protocol/throttle.pb.h"
@@ -17,14 +18,17 @@ namespace trafmat {
 // publisher's node. A coordinator first takes a lease from that node if its own loop is late or its
 // evaluations are slow. Otherwise this costs no message. Use it from `executor`.
 //
-// Late workers count only together with a *backlog*: slow small evaluations of several analysts.
-// A few costly analysts make only the workers late, and an unavailable feed causes only a backlog.
+// Late workers count only together with a *backlog*: slow small evaluations of several analysts, or
+// a slow one that all await. A few costly analysts make only the workers late, and an unavailable
+// feed causes only a backlog. A backlog does not limit the evaluations that all analysts await:
+// frontiers and batches bound their number, and the workers' queues protect ingest from them.
 class EvaluationThrottle {
  public:
   struct Evaluation {
     TimePoint start_time;
     PrincipalId principal = kSharedPrincipal;
     bool is_small = false;
+    WorkContextPtr context;
 
     auto operator<=>(const Evaluation&) const = default;
   };
@@ -49,11 +53,12 @@ class EvaluationThrottle {
   };
 
   Task<Result<Lease>> request_lease();
+  Task<> release_unused_lease(NodeId node, Future<RpcResult<wire::EvaluationLease>> call);
   [[nodiscard]] bool has_backlog() const;
   Task<> measure_load(const WorkerPool& workers);
-  // Returns the weight of an evaluation whose coordinator has `load`.
+  // Returns the weight of the current work's evaluation, whose coordinator has `load`.
   [[nodiscard]] std::uint32_t compute_weight(const wire::LoadReport& load);
-  Task<RpcResult<wire::EvaluationLease>> grant_lease(std::uint32_t weight);
+  Task<RpcResult<wire::EvaluationLease>> grant_lease(wire::LoadReport load);
   Task<> expire_lease(std::uint64_t id);
 
   const Executor executor_;
@@ -66,7 +71,7 @@ class EvaluationThrottle {
 
   // The rest is used on the publisher's node.
   std::map<NodeId, Report> reports_;
-  FairSemaphore shared_slots_;  // For the cuts that all analysts await.
+  FairSemaphore shared_slots_;  // For the publisher, and the cuts that all analysts await.
   FairSemaphore analyst_slots_;
   std::map<std::uint64_t, FairSemaphore::Permit> leases_;
   std::uint64_t next_lease_id_ = generate_random_id();

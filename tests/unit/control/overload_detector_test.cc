@@ -26,7 +26,7 @@ class OverloadDetectorTest : public testing::Test {
       sample.is_recovering = is_recovering_;
       sample.worker_loads = worker_loads_;
       for (const auto& [node, load] : worker_loads_) {
-        sample.utilizations[node] = load.utilization;
+        sample.utilizations[node] = std::max(sample.utilizations[node], load.utilization);
       }
       std::erase_if(sample.delays,
                     [&](const auto& entry) { return placement_.is_node_overloaded(entry.first); });
@@ -220,9 +220,8 @@ TEST_F(NodeSpeedTest, LateSuccessorsAreNotRelievedInTurn) {
   EXPECT_THAT(run_for(500ms), ElementsAre(2));
 }
 
-TEST_F(NodeSpeedTest, SlowNodeThatKeepsUpOrRecoversKeepsItsRoles) {
-  set_load(2, {.utilization = 0.4, .cpu_rate = 0.2}, 0.1);
-  EXPECT_THAT(run_for(10s), IsEmpty());
+TEST_F(NodeSpeedTest, NodeThatKeepsUpOrRecoversKeepsItsRoles) {
+  set_load(2, {.utilization = 0.2, .cpu_rate = 0.35}, 0.3);
   for (int round = 0; round < 10; ++round) {
     set_load(3, round % 2 == 0 ? kOneCoreLoad : kNormalLoad, 0.3);
     EXPECT_THAT(run_for(500ms), IsEmpty());
@@ -257,19 +256,55 @@ TEST_F(NodeSpeedTest, SecondNodeRelievesOnlyASlowPublisher) {
   EXPECT_FALSE(placement_.is_node_overloaded(nodes[2]));
 }
 
-TEST_F(NodeSpeedTest, UtilizationsDuringARebuildShowOnlyLowSpeeds) {
-  worker_loads_[3] = {.utilization = 1, .cpu_rate = 5};
-  worker_loads_[4] = {.utilization = 1, .cpu_rate = 2};
-  LoadSample sample{.is_recovering = true, .worker_loads = worker_loads_};
-  LoadSample partial = sample;
-  exclude_recovery_work(placement_, sample);
-  EXPECT_FALSE(sample.is_recovering);
-  EXPECT_DOUBLE_EQ(sample.utilizations[3], 0.4);
-  EXPECT_DOUBLE_EQ(sample.utilizations[4], 1);
+TEST_F(NodeSpeedTest, SharesOfSaturatedNodesFollowTheirSpeedsDuringARebuildAndAMove) {
+  placement_.find_node(9)->is_up = false;
+  is_recovering_ = true;
+  for (const NodeId node : {1, 5, 10, 13}) {
+    set_load(node, {.utilization = 1, .cpu_rate = 2.3}, 2);
+  }
+  set_load(3, {.utilization = 1, .cpu_rate = 5}, 2);
+  EXPECT_THAT(run_for(3s), IsEmpty());
+  const Placement reduced = placement_;
+  for (const NodeInfo& node : placement_.nodes) {
+    const bool is_reduced = std::set<NodeId>{1, 5, 10, 13}.contains(node.id);
+    EXPECT_NEAR(node.capacity_percent, is_reduced ? 43 : 100, 3) << node.id;
+  }
+  EXPECT_FALSE(placement_.planned_tiles.empty());
+  run_for(20s);
+  EXPECT_EQ(placement_, reduced);
+}
 
-  partial.worker_loads.erase(7);
-  exclude_recovery_work(placement_, partial);
-  EXPECT_TRUE(partial.is_recovering);
+TEST_F(NodeSpeedTest, ShareOfANodeWithASaturatedTileLoopFollowsItsSpeed) {
+  placement_.find_node(9)->is_up = false;
+  is_recovering_ = true;
+  set_load(2, {.utilization = 0.45, .cpu_rate = 1.05}, 2);
+  EXPECT_THAT(run_for(5s), IsEmpty());
+  EXPECT_EQ(placement_.find_node(2)->capacity_percent, 100U);
+  utilizations_[2] = 0.96;  // Its deliveries take 2 s.
+  EXPECT_THAT(run_for(3s), IsEmpty());
+  EXPECT_NEAR(placement_.find_node(2)->capacity_percent, 41, 3);
+}
+
+TEST_F(NodeSpeedTest, NothingMovesUntilTheOtherNodesHaveRoom) {
+  set_all_loads({.utilization = 0.9, .cpu_rate = 5});
+  run_for(10s);
+  set_load(3, kOneCoreLoad, 10);
+  set_load(2, {.utilization = 1, .cpu_rate = 2.3}, 2);
+  const Placement initial = placement_;
+  run_for(20s);
+  EXPECT_EQ(placement_, initial);
+
+  set_all_loads({.utilization = 0.1, .cpu_rate = 0.6});  // They wait for node 3.
+  set_load(3, kOneCoreLoad, 10);
+  delays_.erase(2);
+  EXPECT_THAT(run_for(1s), ElementsAre(3));
+}
+
+TEST_F(NodeSpeedTest, SlowNodeIsRelievedAfterAQuarterOfTheNodesWereLate) {
+  delays_ = {{1, 1}, {2, 1}, {3, 1}, {4, 1}};
+  ASSERT_EQ(run_for(1s).size(), 4U);
+  set_load(5, kOneCoreLoad, 0.2);
+  EXPECT_EQ(run_for(750ms).size(), 5U);
 }
 
 class LargeClusterOverloadTest : public OverloadDetectorTest {

@@ -35,6 +35,8 @@ TEST(LoopPressureTest, WeightReachesItsLimitAndEndsWithinThreeSecondsEach) {
   EXPECT_EQ(pressure.get_weight(), 0U);
 }
 
+constexpr WorkAttributes kAwaitedByAll{.priority = Priority::kQuery};
+
 class EvaluationThrottleTest : public testing::Test {
  protected:
   using Lease = EvaluationThrottle::Lease;
@@ -87,13 +89,15 @@ class EvaluationThrottleTest : public testing::Test {
     return cluster_.get_node(node).get_services<EvaluationThrottle>();
   }
 
-  std::vector<Result<Lease>> acquire_leases(NodeId node, std::size_t count) {
+  std::vector<Result<Lease>> acquire_leases(NodeId node, std::size_t count,
+                                            WorkAttributes work = {}) {
     std::vector<Task<Result<Lease>>> tasks;
     std::generate_n(std::back_inserter(tasks), count,
                     [&] { return get_throttle(node).acquire_lease(); });
     TestNode& test_node = cluster_.get_node(node);
     return test_node.run_blocking(
-        run_on(test_node.context.runtime.get_query_executor(), gather_results(std::move(tasks))));
+        run_on(test_node.context.runtime.get_query_executor(),
+               run_in_context(WorkContext::create(work), gather_results(std::move(tasks)))));
   }
 
   static std::size_t count_successes(const std::vector<Result<Lease>>& leases) {
@@ -138,19 +142,34 @@ TEST_F(EvaluationThrottleTest, IdleCoordinatorWithSlowEvaluationsIsLimitedByThre
   EXPECT_TRUE(wait_until([&] { return count_successes(acquire_leases(coordinator_, 40)) <= 5; }));
 }
 
-TEST_F(EvaluationThrottleTest, BacklogLimitsEvaluationsOnlyOnceAnyNodeHasLateWorkers) {
+TEST_F(EvaluationThrottleTest, BacklogLimitsWhatFewAwaitOnceAnyNodeHasLateWorkers) {
+  const WorkAttributes analyst{.priority = Priority::kQuery,
+                               .principal = get_analyst_principal("fourth")};
   start_slow_evaluations(/*is_small=*/true);
   ASSERT_TRUE(wait_until([&] { return get_weight(coordinator_) == LoopPressure::kMaxWeight; }));
-  EXPECT_TRUE(wait_until([&] { return count_successes(acquire_leases(coordinator_, 40)) == 40; }));
+  EXPECT_TRUE(
+      wait_until([&] { return count_successes(acquire_leases(coordinator_, 40, analyst)) == 40; }));
   saturate_workers((coordinator_ + 1) % 4);
+  EXPECT_TRUE(
+      wait_until([&] { return count_successes(acquire_leases(coordinator_, 40, analyst)) <= 5; }));
   EXPECT_TRUE(wait_until([&] { return count_successes(acquire_leases(coordinator_, 40)) <= 5; }));
+  EXPECT_TRUE(wait_until(
+      [&] { return count_successes(acquire_leases(coordinator_, 40, kAwaitedByAll)) == 40; }));
+}
+
+TEST_F(EvaluationThrottleTest, OneSlowEvaluationThatAllAwaitIsABacklog) {
+  ASSERT_EQ(count_successes(acquire_leases(coordinator_, 1, kAwaitedByAll)), 1U);
+  EXPECT_TRUE(wait_until([&] { return get_weight(coordinator_) == LoopPressure::kMaxWeight; }));
 }
 
 TEST_F(EvaluationThrottleTest, CostlyEvaluationsOnLateWorkersLimitNoOthers) {
   start_slow_evaluations(/*is_small=*/false);
   saturate_workers(coordinator_);
   std::this_thread::sleep_for(3s);  // A weight would reach its limit meanwhile.
-  EXPECT_TRUE(wait_until([&] { return count_successes(acquire_leases(coordinator_, 40)) == 40; }));
+  const WorkAttributes analyst{.priority = Priority::kQuery,
+                               .principal = get_analyst_principal("fourth")};
+  EXPECT_TRUE(
+      wait_until([&] { return count_successes(acquire_leases(coordinator_, 40, analyst)) == 40; }));
 }
 
 TEST_F(EvaluationThrottleTest, EvaluationsStartWithoutLeasesWhileThePublisherIsUnreachable) {
