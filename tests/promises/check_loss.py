@@ -1,6 +1,7 @@
 """Checks the loss that windows and status reports state against recorded drops and failed pipes."""
 
 import json
+import math
 from dataclasses import dataclass
 
 from promises.captures import list_drops
@@ -84,14 +85,18 @@ def bound_unobserved_seconds(pipe_runs: list[dict], feed: int, time: float) -> f
     """Returns the most that the gaps after the feed's failed pipes can amount to at `time`.
 
     A gap begins with the last committed header of such a pipe, which an outage can hold back until
-    its start. A later pipe states it, at the latest before the first one succeeds.
+    its start. A later pipe states it, at the latest before the first one succeeds. The spans of
+    consecutive failed pipes overlap, and their common time counts once.
     """
-    runs = [run for run in pipe_runs if run["feed"] == feed and run["begin"] < time]
+    runs = sorted((run for run in pipe_runs if run["feed"] == feed and run["begin"] < time),
+                  key=lambda run: run["begin"])
     seconds = 0.0
+    counted_until = -math.inf
     for failed in (run for run in runs if not run["summary"]):
         if successors := [run for run in runs if run["begin"] > failed["begin"]]:
-            seconds += min([time, *(run["end"] for run in successors if run["summary"])])
-            seconds -= failed["begin"]
+            end = min([time, *(run["end"] for run in successors if run["summary"])])
+            seconds += end - max(failed["begin"], counted_until)
+            counted_until = end
     return seconds
 
 

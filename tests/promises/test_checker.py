@@ -383,6 +383,16 @@ def test_unobserved_time_must_lie_between_a_failed_pipe_and_its_successor(
     assert (not list(violations)) == is_accepted
 
 
+@pytest.mark.parametrize("seconds, is_accepted", [(5, True), (5.1, False)])
+def test_unobserved_time_of_consecutive_failed_pipes_counts_once(seconds, is_accepted):
+    runs = [{"feed": 3, "begin": 1, "end": 2, "summary": None},
+            {"feed": 3, "begin": 3, "end": 4, "summary": None},
+            {"feed": 3, "begin": 5, "end": 6, "summary": {"packets": 1}}]
+    violations = check_unobserved_time(
+        [{"feed": 3, "unobserved_seconds": seconds}], set(), runs, {"end": 18})
+    assert (not list(violations)) == is_accepted
+
+
 def test_repeated_removal_may_find_no_credential(named_events):
     def modify(events):
         events["repeat"] = events["remove_credential"] | {"status": 404, "begin": 4.6, "end": 4.9}
