@@ -6,7 +6,7 @@ import re
 import numpy as np
 from console.test_console import wait_for_statistic
 from harness.processes import wait_until
-from harness.reference import anonymize_addresses
+from harness.reference import anonymize_addresses, make_headers
 from harness.volume import HDRX, send_records
 
 VICTIM_NETWORK = int(ipaddress.ip_address("203.0.113.0"))
@@ -59,3 +59,13 @@ def test_amplification_is_followed_from_the_alert_to_its_ports(start_cluster, br
         ["UDP", "53", "32768-65535", "12,000", "16,800,000", "75.2%"],
         ["UDP", "123", "32768-65535", "8,000", "3,744,000", "16.8%"],
         ["TCP", "32768-65535", "443", "30,000", "1,800,000", "8.1%"]]
+
+
+def test_drill_down_names_the_feed_without_ports(start_cluster, browser):
+    api = start_cluster(node_count=1, feed_count=2).api
+    send_records(api, 0, make_attack())
+    api.send_headers(1, make_headers(0, 2**17, invalid_share=0))
+
+    browser.open_console(api.addresses[0], "level=17&index=0&feeds=0-1&address=0.0.0.0/1")
+
+    browser.wait_for_text("feeds=1 have packets without protocols and ports")

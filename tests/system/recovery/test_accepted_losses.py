@@ -56,3 +56,20 @@ def test_log_that_waits_for_no_disk_accepts_its_loss_only_on_request(start_clust
     check_first_window_is_lost(cluster.api)
     assert cluster.api.query(level=18, index=3, metrics="all")["unique_links"] == 2**18
     assert f"0-{FIRST_COUNT}" in run_trafmat("status", "--cluster", cluster.cluster_file).stdout
+
+
+def test_drain_does_not_wait_for_a_segment_whose_loss_is_accepted(start_cluster):
+    cluster = start_cluster(node_count=4)
+    cluster.api.send_headers(0, HEADERS, end=FIRST_COUNT)
+    node = next(node["id"] for node in cluster.nodes[1:] if list_segments(node, FEED_LOG))
+    restart_cluster(cluster)  # Closes the segment.
+    cluster.api.send_headers(0, HEADERS, begin=FIRST_COUNT)
+    discard_feed_log(cluster, 0, next_sequence=FIRST_COUNT)
+    check_first_window_is_lost(cluster.api)
+
+    assert cluster.api.request("PUT", f"/v1/nodes/{node}/drain").status == 200
+
+    wait_until(lambda: cluster.api.get_status()["nodes"][node]["state"] == "drained")
+    cluster.kill_node(node)
+    wait_until(lambda: cluster.api.request("DELETE", f"/v1/nodes/{node}").status == 200)
+    check_first_window_is_lost(cluster.api)

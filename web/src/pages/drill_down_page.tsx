@@ -34,6 +34,23 @@ const FEED_COLUMNS: Column<DrillDown["feeds"][number]>[] = [
   { title: "Received links", renderCell: (row) => formatInteger(row.received_links) },
 ];
 
+/** Only the refusal of services=true names the feeds without ports. */
+function MissingPortsNotice() {
+  const view = useView();
+  const { address } = view;
+  const { error } = useResource<DrillDown>(
+    "drill-down",
+    address ? { ...getCutParameters(view), address, top: "1", services: "true" } : null,
+    null,
+  );
+  return (
+    <small>
+      Ports are shown only if every packet of the selected feeds has them.
+      {error?.status === 400 && ` ${error.message}.`}
+    </small>
+  );
+}
+
 function Peers({ answer }: { answer: DrillDown }) {
   const { address } = useView();
   const { weight = "packets", top_services: services } = answer;
@@ -54,9 +71,7 @@ function Peers({ answer }: { answer: DrillDown }) {
           </>
         )}
       </CutSummary>
-      {!services && (
-        <small>Ports are shown only if every packet of the selected feeds has them.</small>
-      )}
+      {!services && <MissingPortsNotice />}
       {services && (
         <div className="columns">
           <ServicePanel

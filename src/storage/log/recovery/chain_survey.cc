@@ -56,8 +56,12 @@ void ChainSurvey::scan_batch(std::uint64_t sequence_end) {
 }
 
 void ChainSurvey::add_segment(const StoredSegment& segment, ChainHealth& health) const {
-  health.storing_nodes.insert(segment.nodes.begin(), segment.nodes.end());
   const std::vector<NodeId> complete = auditor_.find_copies(segment, CopyHealth::kComplete);
+  // A drain has nothing to copy of an accepted loss that has left no record.
+  if (segment.lost_valid_begin != segment.extent.valid.begin || !complete.empty() ||
+      !auditor_.find_longest_damaged_copy(segment).empty()) {
+    health.storing_nodes.insert(segment.nodes.begin(), segment.nodes.end());
+  }
   if (complete.size() == 1) {
     health.critical_nodes.insert(complete.front());
   }

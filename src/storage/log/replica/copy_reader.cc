@@ -65,7 +65,13 @@ Task<Result<std::vector<LogRecord>>> CopyReader::read_records(StoredSegment segm
   if (read->records) {
     co_return std::move(*read->records);
   }
-  const bool is_lost = !segment.nodes.empty() && read->damaged_count == segment.nodes.size();
+  // A segment whose loss is accepted still lists the nodes that were drained and removed since.
+  const PlacementPtr placement = cluster_.get_placement();
+  const std::size_t removed_count = std::ranges::count_if(segment.nodes, [&](NodeId node) {
+    return segment.lost_valid_begin && placement->find_node(node) == nullptr;
+  });
+  const bool is_lost =
+      !segment.nodes.empty() && read->damaged_count + removed_count >= segment.nodes.size();
   co_return make_error(is_lost ? ErrorCode::kDataLoss : ErrorCode::kUnavailable,
                        "no copy of segment {} is readable{}", format_segment_id(segment.id),
                        read->failures);
