@@ -28,9 +28,9 @@ constexpr std::array<double, kWorkClassCount> kWorkerClassWeights = {40, 20, 20,
 
 bool is_background(Priority priority) { return priority == Priority::kBackgroundQuery; }
 
-Duration get_thread_cpu_time() {
+Duration get_thread_cpu_time(clockid_t clock = CLOCK_THREAD_CPUTIME_ID) {
   timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
@@ -183,7 +183,16 @@ class WorkerPool::State {
 
   [[nodiscard]] Duration get_cpu_time(Priority priority) {
     const std::lock_guard lock(mutex_);
-    return get_statistics(std::min(priority, Priority::kQuery)).cpu_time;
+    const std::size_t class_index = get_class_index(std::min(priority, Priority::kQuery));
+    Duration cpu_time = statistics_[class_index].cpu_time;
+    // Without its running jobs, a pool with a long one would seem to lack processors.
+    for (const WorkerClock& worker : worker_clocks_) {
+      if (worker.class_index == class_index) {
+        cpu_time += std::max(get_thread_cpu_time(worker.clock), worker.accounted_time) -
+                    worker.accounted_time;
+      }
+    }
+    return cpu_time;
   }
 
   [[nodiscard]] Duration get_busy_time() {
@@ -245,9 +254,16 @@ class WorkerPool::State {
     std::list<TimePoint> arrivals;  // Of the calls that have not started.
   };
 
-  void run_worker(WakeupSemaphore& wakeup) {
+  struct WorkerClock {
+    clockid_t clock{};
     Duration accounted_time{};
+    std::optional<std::size_t> class_index;  // Of the running job. All reads count as queries.
+  };
+
+  void run_worker(WakeupSemaphore& wakeup) {
     std::unique_lock lock(mutex_);
+    WorkerClock& worker = worker_clocks_.emplace_back();
+    pthread_getcpuclockid(pthread_self(), &worker.clock);
     while (!stopped_) {
       std::optional<Job> job = take_job();
       if (!job) {
@@ -258,6 +274,7 @@ class WorkerPool::State {
         --waking_count_;
         continue;
       }
+      worker.class_index = get_class_index(std::min(job->priority, Priority::kQuery));
       const ClaimedWorkers claimed = claim_idle_workers(2);
       lock.unlock();
       post_wakeups(claimed);
@@ -265,7 +282,9 @@ class WorkerPool::State {
       run_job(std::move(job->group), job->index);
       const Duration cpu_time = get_thread_cpu_time();
       lock.lock();
-      finish_job(*job, requested_priority, cpu_time - std::exchange(accounted_time, cpu_time));
+      worker.class_index.reset();
+      finish_job(*job, requested_priority,
+                 cpu_time - std::exchange(worker.accounted_time, cpu_time));
     }
   }
 
@@ -376,6 +395,7 @@ class WorkerPool::State {
 
   std::mutex mutex_;
   std::vector<WakeupSemaphore> wakeups_;  // One per thread.
+  std::list<WorkerClock> worker_clocks_;
   // Workers whose wakeup has not been posted. The last one is woken first, because its stack and
   // buffers are the most likely to be cached (journal/wakeups.md).
   std::vector<WakeupSemaphore*> idle_workers_;

@@ -27,7 +27,7 @@ class WorkerPool {
 
   [[nodiscard]] std::size_t get_thread_count() const;
 
-  // The CPU time that finished jobs in the class of `priority` have used. All reads count as one.
+  // The CPU time that the jobs in the class of `priority` have used. All reads count as one.
   [[nodiscard]] Duration get_cpu_time(Priority priority) const;
 
   // The wall-clock time for which threads have had a job to run, averaged over the threads. Unlike

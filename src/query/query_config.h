@@ -55,7 +55,8 @@ struct QueryConfig {
   // The summary of such a cut is no answer from recheck_threshold after its selection.
   Duration recheck_interval = std::chrono::milliseconds(250);
   Duration recheck_threshold = std::chrono::seconds(5);
-  // A batch of queries for `open` waits at most this long for the evaluation of its predecessor.
+  // A batch of queries for `open` waits this long for the evaluation of its predecessor, and up to
+  // recheck_threshold after a slow one.
   Duration open_batch_timeout = std::chrono::milliseconds(1200);
   // An answer for an index beyond the open cut waits for the next multiple of this on the wall
   // clock, so that the cut moves less often. That saves evaluations of `index=open`

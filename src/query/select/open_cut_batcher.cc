@@ -1,6 +1,7 @@
 #include "query/select/open_cut_batcher.h"
 
 #include <algorithm>
+#include <boost/asio/post.hpp>
 
 #include "query/query_wire.h"
 
@@ -36,14 +37,16 @@ OpenCutBatcher::OpenCutBatcher(Executor executor, const QueryConfig& config, Clu
           on_cut_ahead_(level);
         }
         wire::JoinOpenBatchResponse response;
-        if (const FrontierPtr frontier = co_await wait_for_batch(level, std::move(decoded.cut))) {
+        TRAFMAT_CO_ASSIGN(const FrontierPtr frontier,
+                          co_await wait_for_batch(level, std::move(decoded.cut)));
+        if (frontier) {
           *response.mutable_frontier() = to_wire(*frontier);
         }
         co_return response;
       });
 }
 
-Task<Selection> OpenCutBatcher::join_batch(Selection selection, QueryOptions options) {
+Task<Result<Selection>> OpenCutBatcher::join_batch(Selection selection, QueryOptions options) {
   const CutSummaryRequest request = selection.make_summary_request(options);
   if (!selection.is_batched(options) || summaries_.has_cached_summary(request)) {
     co_return selection;
@@ -55,6 +58,9 @@ Task<Selection> OpenCutBatcher::join_batch(Selection selection, QueryOptions opt
   const NodeId publisher = cluster_.get_placement()->publisher;
   const auto response = co_await cluster_.call(publisher, kJoinOpenBatchMethod, message,
                                                {.timeout = get_max_batch_timeout(config_) * 5 / 4});
+  if (!response && response.error().code == ErrorCode::kOverloaded) {
+    co_return response.error();
+  }
   selection.has_joined_batch = response.ok();
   if (response && response->message.has_frontier()) {
     selection.frontier = from_wire(response->message.frontier());
@@ -64,58 +70,99 @@ Task<Selection> OpenCutBatcher::join_batch(Selection selection, QueryOptions opt
   co_return selection;
 }
 
-Task<FrontierPtr> OpenCutBatcher::wait_for_batch(int level, Cut cut) {
+Task<Result<FrontierPtr>> OpenCutBatcher::wait_for_batch(int level, Cut cut) {
   LevelState& state = levels_.at(level);
-  if (!state.running_cut && state.failed_cut == cut) {
+  if (state.running_cut == cut || (!state.has_task && state.failed_cut == cut)) {
     co_return nullptr;
   }
-  if (!state.running_cut) {
-    state.running_cut = cut;
-    spawn_task(bind_work_context(executor_, WorkContext::create({})), run_batches(level, cut));
-    co_return nullptr;
+  if (!std::exchange(state.has_task, true)) {
+    spawn_task(bind_work_context(executor_, WorkContext::create({})), run_batches(level));
+    if (can_start_batch() && waiting_levels_.empty()) {
+      state.running_cut = cut;
+      ++running_count_;
+      co_return nullptr;
+    }
   }
-  if (state.running_cut == cut) {
-    co_return nullptr;
+  const Future<FrontierPtr> frontier =
+      state.next_frontier ? *state.next_frontier : state.next_frontier.emplace();
+  ++state.waiter_count;
+  const bool has_started = co_await frontier.wait_for(get_max_batch_timeout(config_) * 9 / 8);
+  --state.waiter_count;
+  if (!has_started) {
+    co_return make_error(ErrorCode::kOverloaded,
+                         "level={} waits for other open windows, because the nodes lack processors",
+                         level);
   }
-  if (!state.next_frontier) {
-    state.next_frontier.emplace();
-  }
-  co_return co_await state.next_frontier->wait();
+  co_return frontier.get_value();
 }
 
-Task<> OpenCutBatcher::run_batches(int level, Cut cut) {
+Task<> OpenCutBatcher::run_batches(int level) {
   LevelState& state = levels_.at(level);
+  co_await asio::post(co_await asio::this_coro::executor, asio::use_awaitable);
+  while (state.running_cut || state.next_frontier) {
+    if (!state.running_cut) {
+      co_await start_next_batch(level);
+    }
+    if (state.running_cut) {
+      co_await evaluate_batch(state);
+      state.running_cut.reset();
+    }
+    --running_count_;
+    turn_changed_.notify_all();
+  }
+  state.has_task = false;
+}
+
+Task<> OpenCutBatcher::start_next_batch(int level) {
+  LevelState& state = levels_.at(level);
+  waiting_levels_.push_back(level);
+  while (!can_start_batch() || waiting_levels_.front() != level) {
+    co_await turn_changed_.wait_until(TimePoint::max());
+  }
+  waiting_levels_.pop_front();
+  ++running_count_;
+  turn_changed_.notify_all();
+  const Future<FrontierPtr> frontier = *std::exchange(state.next_frontier, std::nullopt);
+  if (state.waiter_count == 0) {
+    co_return;
+  }
   Selector selector;
   selector.kind = Selector::Kind::kOpen;
   selector.level = level;
-  while (true) {
-    // The queries join this evaluation, and only they keep it running after the timeout.
-    const WorkContextPtr context = WorkContext::create({});
-    const CutSummaryRequest request{.cut = cut, .requester = Requester::kPublisher};
-    const auto evaluation =
-        start_task(bind_work_context(executor_, context), summaries_.get_summary(request));
-    // A batch that waits for a failed node must not delay the next. But batches that lack
-    // processors would slow each other until all expire, so the timeout follows their duration.
-    const TimePoint start_time = Clock::now();
-    if (co_await evaluation.wait_for(std::clamp(2 * state.last_duration, config_.open_batch_timeout,
-                                                get_max_batch_timeout(config_))) &&
-        !evaluation.get_value()) {
-      state.failed_cut = cut;
-    }
-    state.last_duration = Clock::now() - start_time;
-    context->cancel();
-    const auto next_frontier = std::exchange(state.next_frontier, std::nullopt);
-    if (!next_frontier) {
-      state.running_cut.reset();
-      co_return;
-    }
-    const Result<Selection> selection = co_await resolver_.resolve_selector(selector);
-    if (selection) {
-      cut = selection->cut;
-      state.running_cut = cut;
-    }
-    next_frontier->set_value(selection ? selection->frontier : nullptr);
+  const Result<Selection> selection = co_await resolver_.resolve_selector(selector);
+  if (selection) {
+    state.running_cut = selection->cut;
   }
+  frontier.set_value(selection ? selection->frontier : nullptr);
+}
+
+Task<> OpenCutBatcher::evaluate_batch(LevelState& state) {
+  // The queries join this evaluation, and only they keep it running after the timeout.
+  const WorkContextPtr context = WorkContext::create({});
+  const CutSummaryRequest request{.cut = *state.running_cut, .requester = Requester::kPublisher};
+  const auto evaluation =
+      start_task(bind_work_context(executor_, context), summaries_.get_summary(request));
+  // A batch that waits for a failed node must not delay the next. But batches that lack
+  // processors would slow each other until all expire, so the timeout follows their duration.
+  const Duration max_timeout = get_max_batch_timeout(config_);
+  const Duration timeout =
+      is_serial_ ? max_timeout
+                 : std::clamp(2 * state.last_duration, config_.open_batch_timeout, max_timeout);
+  state.last_start_time = Clock::now();
+  const bool has_ended = co_await evaluation.wait_for(timeout);
+  if (has_ended && !evaluation.get_value()) {
+    state.failed_cut = request.cut;
+  }
+  context->cancel();
+  const TimePoint now = Clock::now();
+  state.last_duration = now - state.last_start_time;
+  Duration total_duration{};
+  for (const LevelState& other : levels_) {
+    total_duration +=
+        now < other.last_start_time + (4 * max_timeout) ? other.last_duration : Duration();
+  }
+  is_serial_ =
+      is_serial_ ? 2 * total_duration > max_timeout : !has_ended && 4 * timeout > 3 * max_timeout;
 }
 
 }  // namespace trafmat

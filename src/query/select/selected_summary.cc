@@ -17,6 +17,7 @@ class LiveQuery : public std::enable_shared_from_this<LiveQuery> {
         options_(std::move(options)) {}
 
   Task<Result<SelectedSummary>> run_query(Selection selection, TimePoint selection_time) {
+    start_time_ = selection_time;
     start_attempt(selection, selection_time);
     spawn_task(executor_,
                [self = shared_from_this(), selection] { return self->follow_frontier(selection); });
@@ -88,7 +89,9 @@ class LiveQuery : public std::enable_shared_from_this<LiveQuery> {
                                  "newer windows were published during an evaluation of {:.1f} s",
                                  to_seconds(now - start_time_))
                     : current.error());
-      } else if (current && current->cut != selection.cut && !current->is_ahead_of_publisher) {
+      } else if (current && current->cut != selection.cut && !current->is_ahead_of_publisher &&
+                 (!selection.has_joined_batch ||
+                  summaries_.has_cached_summary(current->make_summary_request(options_)))) {
         selection = std::move(*current);
         start_attempt(selection, now);
       }
@@ -103,7 +106,7 @@ class LiveQuery : public std::enable_shared_from_this<LiveQuery> {
   SummaryProvider& summaries_;
   Executor executor_;  // Has the query's work context.
   QueryOptions options_;
-  TimePoint start_time_ = Clock::now();
+  TimePoint start_time_;          // Of the first selection.
   std::deque<Attempt> attempts_;  // Oldest first.
   Future<Result<SelectedSummary>> result_;
 };
@@ -120,7 +123,7 @@ Task<Result<SelectedSummary>> get_selected_summary(const QueryConfig& config,
     const auto query = std::make_shared<LiveQuery>(config, resolver, summaries,
                                                    co_await asio::this_coro::executor, options);
     const TimePoint selection_time = Clock::now();
-    Selection joined = co_await batcher.join_batch(selection, std::move(options));
+    TRAFMAT_CO_ASSIGN(Selection joined, co_await batcher.join_batch(selection, std::move(options)));
     const bool is_newer = joined.frontier != selection.frontier;
     co_return co_await query->run_query(std::move(joined),
                                         is_newer ? Clock::now() : selection_time);

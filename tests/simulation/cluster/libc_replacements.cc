@@ -116,6 +116,8 @@ int clock_gettime(clockid_t clock, timespec* result) noexcept {
     // A worker reads this clock after each job, which is what makes jobs take time.
     time = Scheduler::get_thread().cpu_time +=
         scheduler->spend_cpu_time(kMaxJobTime, /*preempts_jobs=*/false);
+  } else if (clock < 0) {
+    time = {};  // Another thread's CPU time. A simulated job takes its time when it ends.
   } else if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) {
     time += kWallClockOffset;
   }

@@ -77,6 +77,19 @@ TEST(WorkerPoolTest, JobsStartInPriorityOrder) {
   EXPECT_THAT(order, testing::ElementsAre(Priority::kIngest, Priority::kMerge, Priority::kQuery));
 }
 
+TEST(WorkerPoolTest, CpuTimeIncludesARunningJob) {
+  constexpr Duration kMinTime = std::chrono::milliseconds(20);
+  std::atomic<bool> should_end = false;
+  WorkerPool workers(1);
+  workers.post(Priority::kBackgroundQuery, [&] {
+    while (!should_end) {
+    }
+  });
+  EXPECT_TRUE(wait_until([&] { return workers.get_cpu_time(Priority::kQuery) >= kMinTime; }));
+  EXPECT_EQ(workers.get_cpu_time(Priority::kMerge), Duration::zero());
+  should_end = true;
+}
+
 TEST(WorkerPoolTest, SaturatedIngestDoesNotStarveOtherClasses) {
   std::atomic<int> read_count = 0;
   WorkerPool workers(1);

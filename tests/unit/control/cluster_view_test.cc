@@ -180,6 +180,20 @@ TEST(ClusterViewTest, MonitoredCallFailsWhenItsConnectionGoesSilent) {
           .ok());
 }
 
+TEST(ClusterViewTest, WitnessWaitsAsLongAsTheObserverAsks) {
+  TestCluster cluster({.adjust_config = [](auto&, auto& config) { config.failure_timeout = 1s; }});
+  asio::post(cluster.get_node(2).context.runtime.get_control_executor(),
+             [] { std::this_thread::sleep_for(700ms); });
+  wire::PeerProbeRequest request;
+  request.set_target(2);
+  request.set_timeout_ms(60'000);
+  TestNode& node = cluster.get_node(0);
+  const auto response =
+      node.run_blocking(node.view.call(1, kPeerProbeMethod, request, {.timeout = 1min}));
+  ASSERT_OK(response);
+  EXPECT_TRUE(response->message.is_reachable());
+}
+
 TEST(ClusterViewTest, TilesLeaveANodeWhoseWorkersAreBusy) {
   TestCluster cluster(
       {.adjust_config = [](auto&, auto& config) { config.balance_interval = 20ms; }});

@@ -413,6 +413,35 @@ TEST(QueryServiceTest, OpenQueriesThatWaitAtALevelShareTheNextEvaluation) {
   }
 }
 
+TEST(QueryServiceTest, OpenLevelsTakeTurnsOnceABatchHasExpired) {
+  QueryCluster cluster({.node_count = 1},
+                       {.publisher = {.sealed_lag = {1h, 1h, 1h}, .open_lag = {1h, 1h, 1h}},
+                        .small_cut_timeout = 400ms,
+                        .retry_timeout = 0s,
+                        .recheck_threshold = 300ms,
+                        .open_batch_timeout = 300ms});
+  ASSERT_TRUE(cluster.retry_request("query?level=27&index=open").ok());
+  cluster.evaluator.is_paused = true;
+  EXPECT_TRUE(wait_until([&] {
+    cluster.append_packets(0, 1);
+    EXPECT_TRUE(cluster.retry_request("windows?level=17").ok());  // Discloses the tail.
+    std::vector<std::future<Result<std::string>>> responses;
+    for (int level = 22; level <= kMaxLevel; ++level) {
+      responses.push_back(std::async(std::launch::async, [&cluster, level] {
+        return cluster.send_request(fmt::format("query?level={}&index=open", level));
+      }));
+    }
+    return std::ranges::count_if(responses, [](auto& response) {
+             const Result<std::string> result = response.get();
+             return !result && result.error().code == ErrorCode::kOverloaded;
+           }) >= 3;
+  }));
+  cluster.evaluator.is_paused = false;
+  for (int level = 22; level <= kMaxLevel; ++level) {
+    EXPECT_TRUE(cluster.retry_request(fmt::format("query?level={}&index=open", level)).ok());
+  }
+}
+
 TEST(QueryServiceTest, BelowTheRetentionFloorOnlyStoredSummariesAreAnswered) {
   QueryCluster cluster(
       {.node_count = 1,

@@ -290,6 +290,20 @@ TEST_P(RpcTest, DisconnectFailsOnlyEarlierCalls) {
   EXPECT_EQ(runtime_.run_blocking(std::move(earlier)).error().message, "marked down");
 }
 
+TEST_P(RpcTest, DisconnectLeavesTheKeptTrafficClass) {
+  auto call = start_call(kBlockMethod);
+  client_->disconnect(address_, {ErrorCode::kUnavailable, "overloaded"}, TrafficClass::kBulk);
+  server_->release.set_value(true);
+  EXPECT_OK(runtime_.run_blocking(std::move(call)));
+}
+
+TEST_P(RpcTest, ServerWithBlockedWorkersAcceptsConnections) {
+  std::promise<void> resume;
+  server_->context.workers.post(Priority::kIngest,
+                                [resumed = resume.get_future().share()] { resumed.wait(); });
+  EXPECT_OK(execute_call(kEchoMethod));
+}
+
 TEST_P(RpcTest, FullQueuesPushBackWithoutBlockingOtherTrafficClasses) {
   server_config_.max_connection_requests = 3;
   client_config_.max_unsent_bytes = 4 << 20;
