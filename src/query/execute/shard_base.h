@@ -29,6 +29,9 @@ class ShardBase {
 
   virtual Task<Result<ShardReport>> scan_links() = 0;
 
+  // Of the messages, for reduce_totals().
+  [[nodiscard]] virtual Weight get_weight() const { return Weight::kPackets; }
+
   // The size of the messages of collect_totals().
   [[nodiscard]] std::size_t estimate_round_bytes(const ExchangeRound& round) const;
 

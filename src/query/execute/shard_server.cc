@@ -63,6 +63,7 @@ std::shared_ptr<void> track_seal_latency(LayerSource& layers, const Cut& cut,
 struct ShardServer::Round {
   std::uint32_t index = 0;
   ExchangeRound plan;
+  Weight weight = Weight::kPackets;
   Future<Result<MemoryReservation>> reducer_memory;  // For what the reducer on this node receives.
   FutureOutbox shard_outbox;
   std::optional<FutureOutbox> relay_outbox;
@@ -236,7 +237,7 @@ Task<RpcResult<wire::EvaluationReduceResponse>> ShardServer::handle_reduce(
                     co_await fetch_reducer_totals(cluster_, request, deadline));
   reservation = context_.memory.force_reserve(totals.received_bytes);
   TRAFMAT_CO_ASSIGN(const Rankers rankers,
-                    co_await reduce_totals(std::move(totals.messages), options, job_context));
+                    co_await reduce_totals(std::move(totals.messages), options, job_context, round->weight));
   co_return co_await run_on_rankings(job_context, options.top_count,
                                      [&] { return encode_rankers(rankers); });
 }
@@ -258,6 +259,7 @@ Result<std::shared_ptr<ShardServer::Round>> ShardServer::join_round(
   }
   auto round = std::make_shared<Round>();
   round->index = request.round_index();
+  round->weight = session->shard->get_weight();
   round->latency_tracking = session->latency_tracking;
   TRAFMAT_ASSIGN(round->plan, decode_exchange_round(request.round()));
   session->round = round;

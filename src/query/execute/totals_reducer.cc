@@ -89,8 +89,8 @@ class GroupedEntries {
 // Holds the scratch memory of one job.
 class PartitionReducer {
  public:
-  explicit PartitionReducer(const QueryOptions& options)
-      : counts_addresses_(options.count_unique_addresses),
+  PartitionReducer(const QueryOptions& options, Weight weight)
+      : weight_(weight), counts_addresses_(options.count_unique_addresses),
         uses_filter_(!counts_addresses_ && options.top_count <= kMaxFilteredTopCount) {}
 
   void reduce_partition(const TotalsIndex& index, std::uint32_t number, AxisRanker& ranker) {
@@ -140,6 +140,11 @@ class PartitionReducer {
     narrow_.decode_group(group, first_hash, addresses_.data(), totals_.data());
     wide_.decode_group(group, first_hash, addresses_.data() + narrow_count,
                        totals_.data() + narrow_count);
+    if (weight_ == Weight::kBytes) {
+      for (AddressTotals& totals : std::span(totals_).first(entry_count).subspan(narrow_count)) {
+        totals = {totals.packets + (totals.degree * (WideEntry::kMaxTotals.packets + 1)), 0};
+      }
+    }
     const std::span addresses(addresses_.data(), entry_count);
     const std::size_t address_count =
         finder_.combine_values({addresses.data(), addresses.data(), entry_count}, totals_.data());
@@ -147,6 +152,7 @@ class PartitionReducer {
     return address_count;
   }
 
+  Weight weight_;
   bool counts_addresses_;
   bool uses_filter_;
   bool uses_singleton_filter_ = true;
@@ -162,7 +168,7 @@ class PartitionReducer {
 }  // namespace
 
 Task<Result<Rankers>> reduce_totals(TotalsMessages messages, const QueryOptions& options,
-                                    JobContext context) {
+                                    JobContext context, Weight weight) {
   TotalsIndex index;
   std::vector<std::vector<std::uint32_t>> jobs;
   Rankers rankers = make_rankers(options.top_count);
@@ -172,7 +178,7 @@ Task<Result<Rankers>> reduce_totals(TotalsMessages messages, const QueryOptions&
     Rankers job_rankers = {rankers[kSourceAxis].fork_ranker(),
                            rankers[kDestinationAxis].fork_ranker()};
     lock.unlock();
-    PartitionReducer reducer(options);
+    PartitionReducer reducer(options, weight);
     for (const std::uint32_t number : jobs[job]) {
       const MemoryReservation scratch =
           context.memory.force_reserve(index.get_entry_count(number) * sizeof(std::uint64_t));

@@ -25,14 +25,15 @@ constexpr std::uint64_t kMaxBatchValue = kMaxPackedTotals.packets >> kPackedDegr
 // Encodes the totals of one axis whose hashes are in a range.
 class AxisEncoder {
  public:
-  AxisEncoder(Axis axis, AddressRange hashes, std::span<const std::uint32_t> partition_boundaries)
-      : axis_(axis), hashes_(hashes), encoder_(axis, partition_boundaries) {}
+  AxisEncoder(Axis axis, Weight weight, AddressRange hashes, std::span<const std::uint32_t> partition_boundaries)
+      : axis_(axis), weight_(weight), hashes_(hashes), encoder_(axis, partition_boundaries) {}
 
   // Each of `keys` has its axis in bit 32, and is followed by another element. There are at most
   // AddressBatch::kMaxSize.
   void add_values(std::span<const std::uint64_t> keys, const std::uint64_t* values) {
     const std::uint64_t axis = axis_;
     const auto [first_hash, last_hash] = hashes_;
+    const std::uint64_t degree = weight_ == Weight::kBytes ? 0 : 1;
     std::size_t size = 0;
     std::uint64_t sum = 0;
     for (std::size_t index = 0; index < keys.size(); ++index) {
@@ -44,11 +45,12 @@ class AxisEncoder {
           static_cast<std::uint64_t>(hash - first_hash <= last_hash - first_hash);
       sum += values[index];
       if ((sum & -is_sent) > kMaxBatchValue) [[unlikely]] {
-        encoder_.add_totals(hash, {sum, 1});
+        constexpr std::uint64_t kRadix = WideEntry::kMaxTotals.packets + 1;  // See reduce_totals().
+        encoder_.add_totals(hash, weight_ == Weight::kBytes ? AddressTotals{sum % kRadix, sum / kRadix} : AddressTotals{sum, 1});
         is_sent = 0;
       }
       batch_.hashes[size] = hash;
-      batch_.totals[size] = pack_totals({sum, 1});
+      batch_.totals[size] = pack_totals({sum, degree});
       size += is_sent;
       sum &= ends_key - 1;
     }
@@ -63,6 +65,7 @@ class AxisEncoder {
  private:
   AddressBatch batch_;
   Axis axis_;
+  Weight weight_;
   AddressRange hashes_;
   TotalsEncoder encoder_;
 };
@@ -149,7 +152,7 @@ Status VolumeExchangeShard::encode_volume(
                           hashes.size());
       }
       if (has_axis(dimension, axis) && !hashes.empty()) {
-        encoders[axis] = std::make_unique<AxisEncoder>(axis, hashes[0], round.partition_boundaries);
+        encoders[axis] = std::make_unique<AxisEncoder>(axis, options_.weight, hashes[0], round.partition_boundaries);
         dimensions.push_back(dimension);
       }
     }

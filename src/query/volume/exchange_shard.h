@@ -24,6 +24,7 @@ class VolumeExchangeShard final : public ShardBase {
 
   // The link count of the report is only an estimate of the size of the messages.
   Task<Result<ShardReport>> scan_links() override;
+  [[nodiscard]] Weight get_weight() const override { return options_.weight; }
 
  private:
   Task<Status> encode_totals(const ExchangeRound& round, MessageSink add_messages) override;

@@ -146,6 +146,13 @@ TEST_P(AllocationTest, JobsAllocateWhatTheyReserve) {
   });
 }
 
+TEST_P(AllocationTest, ExchangeOfLargeByteTotalsAllocatesWhatItReserves) {
+  constexpr std::uint64_t kPacketCount = 1 << 22;
+  const Layers step = {reference::make_volume_layer(
+      {{make_link_key(1, 2), 0, kPacketCount, kPacketCount * kMaxPacketLength}})};
+  check_ranking(step, make_byte_query({.top_count = 1001, .weight = Weight::kBytes}));
+}
+
 TEST_P(AllocationTest, SumOfManySmallFramesAllocatesWhatItReserves) {
   const LayerPtr sum = sum_layers(reference::generate_attack_layers(GetParam(), 1000, 500));
   Result<Attachments> response;
