@@ -86,3 +86,5 @@ The promise check with `--port-attacks`, four nodes of 192 MiB and six faults ke
 - **The excess of 2 MiB on overloaded cores** has no known cause, and that run was not repeated.
 - **`force_reserve` remains** for the scratch memory of worker jobs. Those on volumes reserve before they allocate and are sized so that one per worker fits, but they do not wait. Finished layers, messages and responses are still charged afterward.
 - `AllocationTest` compares allocations with reservations for rankings, merges, scan responses, rollup jobs and range jobs on volumes, but not for deliveries, exports or labels.
+- **A `top` above 1,000 always takes the exchange,** which caches nothing. At `top=2000`, a tester measured 0.54 s of CPU time against 0.28 in 0.4.0 for a query, and 0.19 against 0.03 for a drill-down into one address.
+- On four busy cores, the ratio of `weight=bytes` to `metrics=all` was 2.4 to 6.2 at levels 22 to 25.

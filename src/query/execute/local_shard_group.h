@@ -38,8 +38,8 @@ class LocalShardGroup final : public ShardGroup {
     TRAFMAT_CO_ASSIGN(auto messages,
                       co_await shard_->collect_totals(round, std::move(reservation)));
     std::vector<Rankers> results = {make_rankers(options_.top_count)};
-    TRAFMAT_CO_ASSIGN(results.front(),
-                      co_await reduce_totals(std::move(messages.front()), options_, context_, shard_->get_weight()));
+    TRAFMAT_CO_ASSIGN(results.front(), co_await reduce_totals(std::move(messages.front()), options_,
+                                                              context_, shard_->get_weight()));
     co_return results;
   }
 

@@ -236,8 +236,9 @@ Task<RpcResult<wire::EvaluationReduceResponse>> ShardServer::handle_reduce(
   TRAFMAT_CO_ASSIGN(FetchedTotals totals,
                     co_await fetch_reducer_totals(cluster_, request, deadline));
   reservation = context_.memory.force_reserve(totals.received_bytes);
-  TRAFMAT_CO_ASSIGN(const Rankers rankers,
-                    co_await reduce_totals(std::move(totals.messages), options, job_context, round->weight));
+  TRAFMAT_CO_ASSIGN(
+      const Rankers rankers,
+      co_await reduce_totals(std::move(totals.messages), options, job_context, round->weight));
   co_return co_await run_on_rankings(job_context, options.top_count,
                                      [&] { return encode_rankers(rankers); });
 }

@@ -90,7 +90,8 @@ class GroupedEntries {
 class PartitionReducer {
  public:
   PartitionReducer(const QueryOptions& options, Weight weight)
-      : weight_(weight), counts_addresses_(options.count_unique_addresses),
+      : weight_(weight),
+        counts_addresses_(options.count_unique_addresses),
         uses_filter_(!counts_addresses_ && options.top_count <= kMaxFilteredTopCount) {}
 
   void reduce_partition(const TotalsIndex& index, std::uint32_t number, AxisRanker& ranker) {

@@ -25,7 +25,8 @@ constexpr std::uint64_t kMaxBatchValue = kMaxPackedTotals.packets >> kPackedDegr
 // Encodes the totals of one axis whose hashes are in a range.
 class AxisEncoder {
  public:
-  AxisEncoder(Axis axis, Weight weight, AddressRange hashes, std::span<const std::uint32_t> partition_boundaries)
+  AxisEncoder(Axis axis, Weight weight, AddressRange hashes,
+              std::span<const std::uint32_t> partition_boundaries)
       : axis_(axis), weight_(weight), hashes_(hashes), encoder_(axis, partition_boundaries) {}
 
   // Each of `keys` has its axis in bit 32, and is followed by another element. There are at most
@@ -46,7 +47,9 @@ class AxisEncoder {
       sum += values[index];
       if ((sum & -is_sent) > kMaxBatchValue) [[unlikely]] {
         constexpr std::uint64_t kRadix = WideEntry::kMaxTotals.packets + 1;  // See reduce_totals().
-        encoder_.add_totals(hash, weight_ == Weight::kBytes ? AddressTotals{sum % kRadix, sum / kRadix} : AddressTotals{sum, 1});
+        encoder_.add_totals(hash, weight_ == Weight::kBytes
+                                      ? AddressTotals{sum % kRadix, sum / kRadix}
+                                      : AddressTotals{sum, 1});
         is_sent = 0;
       }
       batch_.hashes[size] = hash;
@@ -152,7 +155,8 @@ Status VolumeExchangeShard::encode_volume(
                           hashes.size());
       }
       if (has_axis(dimension, axis) && !hashes.empty()) {
-        encoders[axis] = std::make_unique<AxisEncoder>(axis, options_.weight, hashes[0], round.partition_boundaries);
+        encoders[axis] = std::make_unique<AxisEncoder>(axis, options_.weight, hashes[0],
+                                                       round.partition_boundaries);
         dimensions.push_back(dimension);
       }
     }

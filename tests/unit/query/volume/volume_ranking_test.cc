@@ -218,10 +218,11 @@ TEST_P(ClusterVolumeTest, AttacksAreRankedExactlyInABoundedNumberOfPasses) {
   set_attack(Attack::kPortFlood);
   EXPECT_LT(check_ranking({{.top_count = 1000}, {Dimension::kService}}), kMaxPassCount);
   check_ranking({{.weight = Weight::kBytes}, kAllDimensions});
+  constexpr std::uint64_t kIcmp = Service::without_ports(1).get_key() << VolumeEntry::kSliceBits;
   // The totals of these links exceed an entry of the exchange.
   layers_ = {reference::make_volume_layer(
-      {{make_link_key(1, 2), 0, 1 << 19, std::uint64_t{kMaxPacketLength} << 19},
-       {make_link_key(3, 2), 0, 1 << 19, 0x12'3456'789A}})};
+      {{make_link_key(1, 2), kIcmp, 1 << 19, std::uint64_t{kMaxPacketLength} << 19},
+       {make_link_key(3, 2), kIcmp, 1 << 19, 0x12'3456'789A}})};
   volume_ = reference::read_volume(layers_);
   check_ranking({{.top_count = kMaxTopCount, .weight = Weight::kBytes}, kAllDimensions});
   set_attack(Attack::kPortScan);
