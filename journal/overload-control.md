@@ -10,7 +10,7 @@ The aim was four rules: one measure of speed; lateness creates no work; shed the
 
 ## Design
 
-A node's **speed** is the CPU time that its workers get per second of having jobs, per weight (`SpeedClassifier`). The guests' kernels exclude stolen time from CPU time, so it falls with steal, confinement,
+A node's **speed** is the CPU time that its workers get per second of having jobs, per weight up to the median (`SpeedClassifier`). The guests' kernels exclude stolen time from CPU time, so it falls with steal, confinement,
 quotas and pauses, and not with more work. A node's **load** is the larger of its workers' utilization and one derived from its deliveries' round trips, which is how a saturated tile loop shows.
 
 | Rule | Bound | Asserted in |
@@ -84,6 +84,7 @@ With twelve analysts, no version answers.
 | "Whatever starves a loop starves the workers first" | True of confinement, false of steal. One thread at 55% of its speed saturates while eight workers are half idle. |
 | Feed the load controller during a rebuild, with utilizations discounted by CPU time per tile | A rebuilding node then seems to have room. Three nodes on one core moved tiles every 20 s. Deleted. |
 | CPU time only of finished jobs | One long job, such as parsing a label table, made a healthy node slow. A tester found it on main. |
+| Speed per weight, without a limit | A reviewer saw that a high configured weight on equal hardware made a node slow. |
 | Only the publisher judges | A throttled publisher took 1.1 s per sample and 0.9 s to commit. |
 | A tolerance for the controller's short window | It relieved a node at 58% utilization. |
 

@@ -136,12 +136,20 @@ bool SpeedClassifier::has_room(const Placement& placement) const {
 void SpeedClassifier::record_loads(const LoadSample& sample, const Placement& placement,
                                    const std::vector<NodeId>& owners, double seconds) {
   const double weight = 1 - std::exp(-seconds / kAveragingSeconds);
+  std::vector<double> node_weights;
+  node_weights.reserve(owners.size());
+  for (const NodeId id : owners) {
+    node_weights.push_back(placement.find_node(id)->weight);
+  }
+  // A low weight explains a low speed. A high one may be a configured share of equal hardware.
+  const double max_node_weight = compute_median(std::move(node_weights));
   std::map<NodeId, Node> previous = std::exchange(nodes_, {});
   for (const NodeId id : owners) {
     nodes_.insert(previous.extract(id));
     if (const auto entry = sample.worker_loads.find(id); entry != sample.worker_loads.end()) {
-      nodes_[id].latest = {entry->second.utilization, entry->second.cpu_rate * kDefaultNodeWeight /
-                                                          placement.find_node(id)->weight};
+      nodes_[id].latest = {entry->second.utilization,
+                           entry->second.cpu_rate * kDefaultNodeWeight /
+                               std::min<double>(placement.find_node(id)->weight, max_node_weight)};
     }
   }
   for (auto& [id, node] : nodes_) {

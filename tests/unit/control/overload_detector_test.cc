@@ -160,7 +160,7 @@ TEST_F(OverloadDetectorTest, RebuildAfterAFailureExcusesADelayFor15Seconds) {
   EXPECT_THAT(run_for(250ms), ElementsAre(2));
 }
 
-TEST_F(OverloadDetectorTest, RebuildAfterAnOverloadExcusesADelayUntilItEnds) {
+TEST_F(OverloadDetectorTest, RebuildAfterAnOverloadThatEndsEarlyExcusesNoFurtherDelay) {
   delays_[2] = 1;
   ASSERT_THAT(run_for(1s), ElementsAre(2));
   is_recovering_ = true;
@@ -218,6 +218,25 @@ TEST_F(NodeSpeedTest, LateSuccessorsAreNotRelievedInTurn) {
   EXPECT_THAT(run_for(28s), ElementsAre(2));
   is_recovering_ = false;
   EXPECT_THAT(run_for(500ms), ElementsAre(2));
+}
+
+TEST_F(NodeSpeedTest, BusyNodeIsNotOverloadedUntilTheRebuildAfterAFailureEnds) {
+  placement_.find_node(9)->is_up = false;
+  is_recovering_ = true;
+  set_load(2, {.utilization = 1, .cpu_rate = 5}, 10);
+  EXPECT_THAT(run_for(120s), IsEmpty());
+  is_recovering_ = false;
+  EXPECT_THAT(run_for(1s), ElementsAre(2));
+}
+
+TEST_F(NodeSpeedTest, WeightMakesNoNodeSlow) {
+  placement_.find_node(2)->weight = 1000;
+  set_load(2, {.utilization = 0.9, .cpu_rate = 5}, 0);
+  placement_.find_node(3)->weight = 20;
+  set_load(3, {.utilization = 0.9, .cpu_rate = 1}, 0);
+  EXPECT_THAT(run_for(20s), IsEmpty());
+  EXPECT_EQ(placement_.find_node(2)->capacity_percent, 100U);
+  EXPECT_EQ(placement_.find_node(3)->capacity_percent, 100U);
 }
 
 TEST_F(NodeSpeedTest, NodeThatKeepsUpOrRecoversKeepsItsRoles) {
