@@ -51,6 +51,16 @@ bool has_same_history(const wire::BackupManifest& earlier, const BackupLog& log,
          other != later.logs().end() && other->rollback_epoch() == log.rollback_epoch();
 }
 
+// Whether a restore or a recovery has left `point` without packets that `earlier` has. Retention
+// moves a floor only in whole windows of kMaxLevel.
+bool lacks_earlier_packets(const wire::BackupManifest& point, const wire::BackupManifest& earlier) {
+  return std::ranges::any_of(earlier.logs(), [&](const BackupLog& log) {
+    const std::uint64_t floor = find_log(point, log.id()).valid_floor();
+    return log.is_feed() && !log.files().empty() && floor > log.valid_floor() &&
+           floor % get_window_size(kMaxLevel) != 0;
+  });
+}
+
 // One run of the command.
 class BackupWriter {
  public:
@@ -140,10 +150,11 @@ class BackupWriter {
       return true;
     }
     // A common record proves it too. A restore of summaries has the records without their packets.
-    const bool requires_packets = has_ids && !has_only_summaries_;
+    const bool requires_packets =
+        !has_only_summaries_ && (has_ids || lacks_earlier_packets(point, finished_));
     TRAFMAT_ASSIGN(const auto api, client_.create_client());
     LogCopier copier(*api, directory_, progress_);
-    bool is_foreign = has_ids;
+    bool is_foreign = has_ids || requires_packets;
     for (const Path& path : directory_.list_manifests() | std::views::reverse) {
       const Result<wire::BackupManifest> earlier = read_backup_manifest(path);
       for (int index = 0; earlier && index < earlier->logs_size(); ++index) {

@@ -14,6 +14,7 @@
 #include "common/runtime.h"
 #include "common/text.h"
 #include "control/metadata/etcd_members.h"
+#include "query/explore/audit_log.h"
 #include "rpc/http_connection.h"
 #include "server/data_directory.h"
 #include "server/deployment/local_cluster.h"
@@ -188,7 +189,7 @@ Task<Result<std::string>> force_log(EtcdClient& etcd, TlsContext tls, LogId log)
   if (record && record->placement.feature_version >= kSegmentLossFeatureVersion) {
     TRAFMAT_CO_ASSIGN(const bool is_accepted, co_await accept_log_losses(etcd, log));
     if (is_accepted) {
-      co_return "is not waiting for lost disks; the loss of its unreadable data is accepted";
+      co_return "is not waiting for lost disks; the loss of its missing segments and parts is accepted, but not that of a corrupt record inside a segment";
     }
   }
   co_return "is not waiting for lost disks, and is unchanged";
@@ -320,6 +321,15 @@ struct RecoverCommand {
       TRAFMAT_TRY(restored_credentials.replace_tables(snapshots));
     }
     plan.tables = merge_saved_tables(snapshots);
+    // Every disk of `trafmat restore` has all audit records, so drained nodes need not start.
+    const bool has_restored_disk = std::ranges::any_of(inventories, [](const DiskInventory& disk) {
+      return disk.membership && disk.membership->is_newly_restored();
+    });
+    for (const NodeInfo& node : plan.cluster.placement.nodes) {
+      if (is_restore && has_restored_disk && node.is_draining) {
+        plan.tables[format_drain_key(node.id)] = std::to_string(node.incarnation);
+      }
+    }
     if (accepts_data_loss) {
       for (auto& [log, metadata] : plan.logs) {
         metadata.head.accept_part_losses();

@@ -110,7 +110,8 @@ Status CredentialTable::add_credential(const Principal& principal, std::string_v
   }
   if (std::ranges::any_of(principals_,
                           [&](const auto& entry) { return entry.second.name == principal.name; })) {
-    return make_error(ErrorCode::kConflict, "credential={} already exists", principal.name);
+    return make_error(ErrorCode::kConflict,
+                      "credential={} already exists; remove it to get a new token", principal.name);
   }
   if (principals_.size() >= kMaxCredentialCount) {
     return make_error(ErrorCode::kTooLarge, "a cluster has at most {} credentials",

@@ -279,6 +279,22 @@ std::shared_ptr<const Table> TableStore<Table>::get_table() const {
 }
 
 template <typename Table>
+Status TableStore<Table>::check_majority_is_up() const {
+  const std::vector<NodeId> up_nodes = cluster_.get_placement()->get_up_nodes();
+  const VoterConfiguration voters = follow_placement(get_table()->header.voters);
+  const VoterSet* set = voters.find_set_without_majority({up_nodes.begin(), up_nodes.end()});
+  if (set == nullptr) {
+    return {};
+  }
+  std::vector<NodeId> down_nodes;
+  std::ranges::set_difference(*set, up_nodes, std::back_inserter(down_nodes));
+  return make_error(ErrorCode::kUnavailable,
+                    "a change of the {} needs a majority of {} nodes; start nodes={}, or drain "
+                    "them and run `admin remove-node --confirm-stopped`, and repeat the change",
+                    name_, set->size(), format_id_list(down_nodes));
+}
+
+template <typename Table>
 Task<Status> TableStore<Table>::update_table(AdminRequest request, Change change,
                                              TableConfirmation confirmation) {
   const Status status = co_await commit_change(std::move(change), std::move(request));

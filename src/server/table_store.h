@@ -61,6 +61,9 @@ class TableStore {
   // node before that, so it must not serve clients until this succeeds.
   Task<Status> synchronize_after_join();
 
+  // Returns kUnavailable if too many voters are down for update_table to confirm a change.
+  Status check_majority_is_up() const;
+
   // Applies `change` atomically for the whole cluster, unless `request` has applied it already.
   // Returns once every node has saved the new table or has had time to read it from etcd. Returns
   // kUnavailable, although the change applies, unless the nodes of `confirmation` have saved it.

@@ -71,6 +71,9 @@ void check_paths(const wire::BackupManifest& manifest) {
   const BackupDirectory directory("/backup");
   TRAFMAT_CHECK(directory.get_manifest_path(manifest).parent_path() == "/backup");
   TRAFMAT_CHECK(directory.get_audit_path(manifest.audit_sha256()).parent_path() == "/backup/audit");
+  for (const std::string& sha256 : manifest.audit_files()) {
+    TRAFMAT_CHECK(directory.get_audit_path(sha256).parent_path() == "/backup/audit");
+  }
   for (const BackupLog& log : manifest.logs()) {
     TRAFMAT_CHECK(directory.get_log_directory(log).parent_path() == "/backup/logs");
   }

@@ -95,7 +95,7 @@ TEST_F(PartAuditorTest, RepairThatAlwaysFailsStarvesNoOtherGroup) {
   EXPECT_TRUE(has_repaired_second_frame_);
 }
 
-TEST_F(PartAuditorTest, PartsOfOneOfThreeZonesAreRepairedOnlyOnceItIsDrained) {
+TEST_F(PartAuditorTest, PartsOfOneOfThreeZonesGetFurtherCopiesOnlyOnceItIsDrained) {
   fails_first_frame_repairs_ = false;
   for (NodeInfo& node : placement_->nodes) {
     node.zone = std::string(1, "aabbc"[node.id]);
@@ -105,9 +105,13 @@ TEST_F(PartAuditorTest, PartsOfOneOfThreeZonesAreRepairedOnlyOnceItIsDrained) {
   PartAuditor auditor(0, 1, config, std::make_shared<const Placement>(*placement_), *this, limiter);
 
   placement_->nodes[4].is_up = false;
-  EXPECT_EQ(audit_placement(auditor).repaired_bytes, 0);
+  const auto count_parts = [&] {
+    audit_placement(auditor);
+    return parts_[0].size() + parts_[1].size() + parts_[2].size() + parts_[3].size();
+  };
+  EXPECT_EQ(count_parts(), manifests_.size() * kNodeCount);
   placement_->nodes[4].is_draining = true;
-  EXPECT_GT(audit_placement(auditor).repaired_bytes, 0);
+  EXPECT_GT(count_parts(), manifests_.size() * kNodeCount);
 }
 
 TEST_F(PartAuditorTest, LossIsAcceptedOnlyBelowTheTruncationAndOnceEveryNodeHasAnswered) {

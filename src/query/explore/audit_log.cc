@@ -30,9 +30,6 @@ constexpr RpcMethod<wire::AuditRestoreRequest, wire::AuditAppendResponse> kResto
 // The result of read_domains_version() for which all nodes have confirmed their copies, in decimal.
 constexpr const char* kConfirmedDomainsKey = "/trafmat/audit/domains_version";
 
-// Has the incarnation of a process that is drained, in decimal.
-std::string format_drain_key(NodeId node) { return fmt::format("/trafmat/audit/drained/{}", node); }
-
 constexpr Duration kRepairInterval = std::chrono::seconds(2);
 constexpr Duration kAllNodesTimeout = std::chrono::seconds(30);
 constexpr std::size_t kRepairChunkBytes = std::size_t{1} << 20;
@@ -122,6 +119,8 @@ Status check_copy_count(std::size_t copy_count, std::size_t required_count,
 }
 
 }  // namespace
+
+std::string format_drain_key(NodeId node) { return fmt::format("/trafmat/audit/drained/{}", node); }
 
 std::uint64_t hash_audit_holders(const Placement& placement) {
   std::vector<Incarnation> processes;

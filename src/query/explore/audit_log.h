@@ -28,6 +28,9 @@ struct AuditCursor {
   std::set<NodeId> incomplete_nodes;  // They may lack records that no reachable node has.
 };
 
+// The key in etcd that has the incarnation of a process whose records are drained, in decimal.
+[[nodiscard]] std::string format_drain_key(NodeId node);
+
 // Identifies the processes that `placement` lets hold audit records.
 [[nodiscard]] std::uint64_t hash_audit_holders(const Placement& placement);
 

@@ -15,18 +15,25 @@ constexpr Duration kMicrosecond = std::chrono::microseconds(1);
 // committed and their layers are merged.
 constexpr int kDelayDivisor = 5;
 
+bool is_expired_or_lost(const Error& error) {
+  return error.code == ErrorCode::kExpired || error.code == ErrorCode::kDataLoss;
+}
+
 // Returns the end of an interval that has the packets from `begin` that precede `end_time`. Returns
-// kExpired only if the packet at `begin` has expired.
+// kExpired only if the packet at `begin` has expired, or if the end is in a lost segment.
 Task<Result<FrameBoundary>> find_interval_end(LogService& logs, FeedId feed, const LogTail& tail,
                                               FrameBoundary begin, UnixMicros end_time) {
   Result<FrameBoundary> end = co_await find_frame_boundary(logs, feed, tail, end_time);
   const std::uint64_t offset = begin.previous.valid.end;
-  if (end || end.error().code != ErrorCode::kExpired || offset < tail.valid_floor) {
+  if (end || !is_expired_or_lost(end.error()) || offset < tail.valid_floor) {
     co_return end;
   }
   // No stored frame precedes `end_time`, as after a backward clock step: the interval is empty.
   if (offset < tail.valid_end) {
     TRAFMAT_CO_ASSIGN(begin.next_time, co_await read_packet_time(logs, feed, offset));
+    if (*begin.next_time < end_time) {
+      co_return end;
+    }
   }
   co_return begin;
 }
@@ -204,7 +211,9 @@ Task<Status> IntervalCutter::add_feed(FeedId feed, Result<LogTail> tail, Interva
   PeakCursor& cursor = cursors_.at(feed);
   const UnixMicros begin_time = cursor.pending_time.value_or(time.from);
   if (!cursor.valid_end) {
-    TRAFMAT_CO_TRY(co_await find_first_cursor(feed, *tail, begin_time));
+    if (const Status status = co_await find_first_cursor(feed, *tail, begin_time); !status) {
+      co_return co_await skip_accepted_loss(feed, *tail, status.error(), interval);
+    }
   }
   const FrameBoundary begin{.previous = {.valid = {.end = cursor.valid_end.value_or(0)}}};
   UnixMicros first_time = begin_time;
@@ -227,9 +236,12 @@ Task<Status> IntervalCutter::add_feed(FeedId feed, Result<LogTail> tail, Interva
   const UnixMicros now = cluster_.get_cluster_time();
   const bool takes_tail =
       tail->time > now + interval_micros_ && time.to + (2 * interval_micros_) > now;
-  TRAFMAT_CO_ASSIGN(
-      const FrameBoundary end,
-      co_await find_interval_end(logs_, feed, *tail, begin, takes_tail ? tail->time + 1 : time.to));
+  const Result<FrameBoundary> found_end =
+      co_await find_interval_end(logs_, feed, *tail, begin, takes_tail ? tail->time + 1 : time.to);
+  if (!found_end) {
+    co_return co_await skip_accepted_loss(feed, *tail, found_end.error(), interval);
+  }
+  const FrameBoundary& end = *found_end;
   if (end.previous.valid.end > begin.previous.valid.end) {
     Window& window = interval.cut.windows.emplace_back(make_window(feed, begin, end));
     // A truncation can have discarded a part of the cursor's loss.
@@ -268,6 +280,41 @@ Task<Status> IntervalCutter::find_first_cursor(FeedId feed, const LogTail& tail,
   cursor.loss = totals.get_at_end().value_or(FeedTotals{}).loss;
   cursor.skipped = totals.get_skipped_counts();
   co_return Status{};
+}
+
+// If an accepted loss explains `error`, moves the cursor past it and returns kUnavailable, so that
+// the feed is examined again. Otherwise returns `error`.
+Task<Status> IntervalCutter::skip_accepted_loss(FeedId feed, const LogTail& tail, Error error,
+                                                Interval& interval) {
+  PeakCursor& cursor = cursors_.at(feed);
+  const std::uint64_t offset = cursor.valid_end.value_or(0);
+  if (!is_expired_or_lost(error) ||
+      (error.code == ErrorCode::kExpired && offset < tail.valid_floor)) {
+    co_return error;
+  }
+  const UnixMicros begin_time = cursor.pending_time.value_or(interval.cut.time.from);
+  for (const OffsetRange lost : tail.lost_ranges) {
+    if (lost.end <= offset) {
+      continue;
+    }
+    Result<UnixMicros> end_time = tail.time + 1;
+    if (lost.end < tail.valid_end) {
+      end_time = co_await read_packet_time(logs_, feed, lost.end);
+    }
+    if (!end_time && is_retryable(end_time.error().code)) {
+      co_return end_time.error();
+    }
+    if (!end_time || (!cursor.valid_end && *end_time < begin_time)) {
+      continue;
+    }
+    cursor.valid_end = lost.end;
+    add_time_range({std::min(begin_time, *end_time - 1), *end_time}, kMaxLostPeriodCount,
+                   lost_periods_);
+    interval.has_expired_packets |= store_ == IntervalStore::kPeaks;
+    co_return make_error(ErrorCode::kUnavailable, "feed={} continues at valid_offset={}", feed,
+                         lost.end);
+  }
+  co_return error;
 }
 
 // Moves the whole cursor back: its totals must not include those of discarded frames.

@@ -75,6 +75,8 @@ class IntervalCutter {
   Task<Status> add_feeds(std::vector<FeedId>& remaining_feeds, Interval& interval);
   Task<Status> add_feed(FeedId feed, Result<LogTail> tail, Interval& interval);
   Task<Status> find_first_cursor(FeedId feed, const LogTail& tail, UnixMicros time);
+  Task<Status> skip_accepted_loss(FeedId feed, const LogTail& tail, Error error,
+                                  Interval& interval);
   Task<Status> apply_truncations(FeedId feed, const LogTail& tail, Interval& interval);
 
   Duration interval_;

@@ -37,8 +37,29 @@ Task<Result<std::vector<FeedWindows>>> list_feeds(const Selector& selector,
     const std::uint64_t index_end = tail->valid_end >> selector.level;
     const std::uint64_t begin = round_up(tail->valid_floor, get_window_size(selector.level));
     feeds[index].indexes = {std::min(begin >> selector.level, index_end), index_end};
+    feeds[index].lost_ranges = tail->lost_ranges;
   }
   co_return feeds;
+}
+
+// Appends the newest `limit` windows of `indexes` to `ranges`, oldest first. A boundary needs the
+// packets on both sides, so `omits_lost_windows` also omits those adjacent to a lost range.
+void add_newest_windows(const FeedWindows& entry, int level, OffsetRange indexes,
+                        std::uint64_t limit, bool omits_lost_windows,
+                        std::vector<FeedRange>& ranges) {
+  std::vector<FeedRange> newest;
+  for (std::uint64_t end = indexes.end; end > indexes.begin && newest.size() < limit;) {
+    const OffsetRange window = get_window_range(level, --end);
+    const auto lost = std::ranges::find_if(entry.lost_ranges, [&](OffsetRange range) {
+      return omits_lost_windows && range.begin <= window.end && window.begin <= range.end;
+    });
+    if (lost == entry.lost_ranges.end()) {
+      newest.push_back({entry.feed, window});
+    } else {
+      end = lost->begin == 0 ? 0 : (lost->begin - 1) >> level;
+    }
+  }
+  ranges.insert(ranges.end(), newest.rbegin(), newest.rend());
 }
 
 // Returns null if `time` is absent.
@@ -103,21 +124,26 @@ Task<Result<std::vector<FeedWindows>>> collect_windows(WindowListRequest request
   TRAFMAT_CO_ASSIGN(const FrontierPtr last, co_await resolve_bound(request.to, view, resolver));
 
   const int level = request.selector.level;
-  std::vector<FeedRange> ranges;
-  for (const FeedWindows& entry : feeds) {
-    const OffsetRange requested = {
-        first ? view.frontier->count_intact_windows(*first, entry.feed, level) : 0,
-        std::min(
-            request.before_index,
-            last ? view.frontier->count_intact_windows(*last, entry.feed, level) : UINT64_MAX)};
-    const OffsetRange indexes = intersect_ranges(entry.indexes, requested);
-    for (auto index = indexes.end - std::min(request.limit, indexes.size()); index < indexes.end;
-         ++index) {
-      ranges.push_back({entry.feed, get_window_range(level, index)});
+  const auto select_ranges = [&](bool omits_lost_windows) {
+    std::vector<FeedRange> ranges;
+    for (const FeedWindows& entry : feeds) {
+      const OffsetRange requested = {
+          first ? view.frontier->count_intact_windows(*first, entry.feed, level) : 0,
+          std::min(
+              request.before_index,
+              last ? view.frontier->count_intact_windows(*last, entry.feed, level) : UINT64_MAX)};
+      add_newest_windows(entry, level, intersect_ranges(entry.indexes, requested), request.limit,
+                         omits_lost_windows, ranges);
     }
+    return ranges;
+  };
+  // Windows that have lost only parts still have their boundaries.
+  Result<std::vector<Window>> found =
+      co_await look_up_listed_windows(logs, admission, select_ranges(false));
+  if (!found && found.error().code == ErrorCode::kExpired) {
+    found = co_await look_up_listed_windows(logs, admission, select_ranges(true));
   }
-  TRAFMAT_CO_ASSIGN(const std::vector<Window> windows,
-                    co_await look_up_listed_windows(logs, admission, std::move(ranges)));
+  TRAFMAT_CO_ASSIGN(const std::vector<Window> windows, std::move(found));
   for (const Window& window : windows) {
     std::ranges::lower_bound(feeds, window.feed, {}, &FeedWindows::feed)->windows.push_back(window);
   }

@@ -24,7 +24,8 @@ struct WindowListRequest {
 struct FeedWindows {
   FeedId feed = 0;
   bool is_retired = false;
-  OffsetRange indexes;  // Of all sealed windows above the retention floor.
+  OffsetRange indexes;                   // Of all sealed windows above the retention floor.
+  std::vector<OffsetRange> lost_ranges;  // See LogTail.
   std::vector<Window> windows;
 };
 

@@ -39,6 +39,8 @@ Task<HttpResult> add_credential(CredentialStore* store, HttpRequest request) {
                                 ? generate_token()
                                 : std::string(absl::StripAsciiWhitespace(
                                       std::string(as_string_view(request.body.span()))));
+  // An addition that is committed but not confirmed would take the name without a token.
+  TRAFMAT_CO_TRY(store->check_majority_is_up());
   TRAFMAT_CO_TRY(co_await store->update_table(request.admin, [&](CredentialTable& table) {
     return table.add_credential(principal, token);
   }));

@@ -169,8 +169,8 @@ class GroupPlanner {
     }
   }
 
-  // Whether the domain of `node` is lost, and too few remain to spread a group. Each of those would
-  // need all data of every group, so the parts wait for the domain's return or its drain.
+  // Whether the domain of `node` is lost, and too few remain to spread a group. To survive a
+  // further domain, each of those would need all data of every group.
   [[nodiscard]] bool is_last_spare_domain(NodeId node) const {
     std::vector<NodeId> remaining;
     for (const auto& [id, holder] : holders_) {
@@ -197,14 +197,14 @@ class GroupPlanner {
   }
 
   void add_repairs(GroupCopies planned, const GroupCopies& readable, int tolerance) {
+    bool lacks_spare_domain = false;
     for (std::size_t position = 0; position < members_.size(); ++position) {
       const NodeId home = get_entry(position).node;
       const HolderRole role = get_role(home);
-      if (!planned.has_part(position) &&
-          (role == HolderRole::kAbsent ||
-           (role == HolderRole::kLost && is_last_spare_domain(home)))) {
+      if (!planned.has_part(position) && role == HolderRole::kAbsent) {
         planned.add_copy(home, position);
       }
+      lacks_spare_domain |= role == HolderRole::kLost && is_last_spare_domain(home);
     }
     // Parts that can return to their nodes go first, so that no other part takes their place.
     for (const bool is_home_usable : {true, false}) {
@@ -214,6 +214,9 @@ class GroupPlanner {
           try_add_repair(planned, readable, tolerance, position, {});
         }
       }
+    }
+    if (lacks_spare_domain) {  // Further copies wait for the domain's return or its drain.
+      return;
     }
     // A group needs further copies only if it is too wide for the nodes or for their domains.
     while (const auto lost_nodes = planned.find_fatal_loss(required_tolerance_)) {

@@ -13,6 +13,7 @@ from harness.api import Api
 from harness.processes import run_trafmat, wait_until
 from harness.reference import check_answer, make_headers
 from harness.segment_files import invert_byte
+from system.metadata.test_etcd_loss import site  # noqa: F401
 from system.recovery.test_backup import (BATCH_SIZE, HEADERS, erase_cluster, list_record_files,
                                          restore_to_new_cluster, run_backup)
 from system.recovery.test_recover import delete_etcd
@@ -343,6 +344,43 @@ def test_drained_nodes_block_no_backup_and_stay_drained(start_cluster, tmp_path)
     wait_until(lambda: [node["state"] for node in cluster.api.get_status()["nodes"]]
                == ["up", "up", "up", "drained", "drained"])
     check_answer(cluster.api.query(level=18, index=0), cluster.key, {0: HEADERS[1]})
+
+
+def test_drained_nodes_need_not_start_after_a_restore(site, tmp_path):  # noqa: F811
+    site.create_cluster(node_count=5)
+    backup = tmp_path / "backup"
+    client = ["--cluster", site.site / "client" / "cluster.json",
+              "--token-file", site.site / "tokens" / "operator.token"]
+    for node in (3, 4):
+        run_trafmat("admin", *client, "drain-node", node)
+    run_trafmat("backup", *client, "--output-dir", backup)
+    site.stop_processes(*(f"node-{node}" for node in range(5)))
+    site.erase_data(*(f"node-{node}" for node in range(5)))
+    site.replace_etcd()
+    run_trafmat("restore", "--from", backup, "--config", *map(site.get_config, range(3)))
+    run_trafmat("recover", "--config", site.get_config(0), "--restore", "--inventory",
+                *site.write_inventories(range(3)), "--credentials", backup / "credentials.json")
+    site.start_nodes(range(3))
+
+    run_trafmat("backup", *client, "--output-dir", backup)
+
+
+def test_restore_of_summaries_prunes_no_packets_at_feature_version_4(start_cluster, tmp_path):
+    extract_fixture("0.4.0", tmp_path)
+    cluster = start_cluster(node_count=len(list(tmp_path.glob("cluster/node-*"))), feed_count=2)
+    backup, summaries = tmp_path / "packets", tmp_path / "summaries"
+    client = ["--cluster", cluster.cluster_file,
+              "--token-file", cluster.directory / "tokens" / "operator.token"]
+    run_trafmat("backup", *client, "--output-dir", backup)
+    run_trafmat("backup", *client, "--output-dir", summaries, "--summaries-only")
+    expected_files = read_files(backup)
+    restore_in_place(cluster, summaries, backup / "credentials.json")
+    cluster.start()
+
+    result = run_trafmat("backup", *client, "--output-dir", backup, "--prune", check=False)
+
+    assert result.returncode == 1 and "another cluster" in result.stderr
+    assert read_files(backup) == expected_files
 
 
 def test_backup_of_format_1_is_continued_only_by_its_cluster(start_cluster, tmp_path):

@@ -165,6 +165,16 @@ def test_revocation_is_confirmed_only_once_a_majority_has_saved_it(start_cluster
     assert "ben" not in paths[0].read_text()
 
 
+def test_addition_that_lacks_a_majority_can_be_repeated(start_cluster):
+    cluster = start_cluster(node_count=2)
+    operator = Api(cluster.api.addresses[:1], cluster.read_token("operator"))
+    cluster.kill_node(1)
+    wait_until(lambda: operator.get_status()["nodes"][1]["state"] == "down")
+    assert operator.request_once("POST", "/v1/credentials/cleo?roles=analyst").status == 503
+    cluster.restart_node(1)
+    assert operator.request("POST", "/v1/credentials/cleo?roles=analyst").status == 200
+
+
 def test_cut_off_draining_node_counts_against_the_majority_of_a_revocation(start_cluster):
     cluster = start_cluster(node_count=4)
     operator = Api([cluster.nodes[0]["http_address"]], cluster.read_token("operator"))

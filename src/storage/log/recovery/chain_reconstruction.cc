@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <iterator>
+#include <optional>
 #include <utility>
 
 namespace trafmat {
@@ -16,6 +17,7 @@ struct Run {
   // Known if its first segment is closed or starts an epoch.
   bool follows_committed_record = false;
   std::uint64_t epoch_sequence_begin = UINT64_MAX;  // Of its first segment; see SegmentHeader.
+  bool has_corrupt_begin = false;  // No copy of its first segment has that one's first record.
 
   [[nodiscard]] OffsetRange get_sequences() const {
     return {segments.front().extent.sequences.begin, last_record.sequences.end};
@@ -27,6 +29,14 @@ void truncate_extent(SegmentExtent& extent, std::uint64_t sequence_end, std::uin
   extent.sequences.end = sequence_end;
   extent.valid.end = valid_end;
   extent.last_time = std::min(extent.last_time, max_time);
+}
+
+void set_begin(Run& run, std::uint64_t sequence_begin, std::uint64_t valid_begin, UnixMicros time) {
+  SegmentExtent& extent = run.segments.front().extent;
+  extent.sequences.begin = sequence_begin;
+  extent.valid.begin = valid_begin;
+  extent.first_time = time;
+  run.has_corrupt_begin = false;
 }
 
 // A copy is closed only if it reaches the end that etcd recorded for its segment. So a takeover has
@@ -50,13 +60,30 @@ Run merge_copies(SegmentId id, const std::map<NodeId, CopyState>& copies) {
     segment.nodes.push_back(node);
     run.follows_committed_record = run.follows_committed_record || copy.is_closed;
     run.epoch_sequence_begin = std::min(run.epoch_sequence_begin, copy.header.epoch_sequence_begin);
-    if (copy.extent.sequences.end > segment.extent.sequences.end &&
-        copy.extent.sequences.end <= sequence_limit) {
-      segment.extent = copy.extent;
+    if (const SegmentExtent& extent = copy.get_stored_extent();
+        extent.sequences.end > segment.extent.sequences.end &&
+        extent.sequences.end <= sequence_limit) {
+      segment.extent = extent;
       run.last_record = copy.last_record;
+      run.has_corrupt_begin = copy.extent.empty();
+    }
+  }
+  for (const auto& [node, copy] : copies) {
+    if (const SegmentExtent& extent = copy.extent; run.has_corrupt_begin && !extent.empty()) {
+      set_begin(run, extent.sequences.begin, extent.valid.begin, extent.first_time);
     }
   }
   return run;
+}
+
+// As in a takeover, first records that are corrupt in every copy fill the gap after `previous`.
+void fill_corrupt_begin(Run& segment, const RecordMetadata& previous) {
+  const std::uint64_t end = previous.sequences.end;
+  if (segment.has_corrupt_begin && end < segment.get_sequences().begin &&
+      (segment.epoch_sequence_begin <= end || segment.epoch_sequence_begin == UINT64_MAX)) {
+    set_begin(segment, end, previous.valid.end,
+              end == 0 ? segment.segments.front().extent.first_time : previous.time);
+  }
 }
 
 // An earlier epoch may have left uncommitted records at the positions that precede `addition` in
@@ -81,6 +108,57 @@ void extend_run(Run& run, const Run& addition) {
     splice_segment(run.segments, segment);
     run.last_record = addition.last_record;
   }
+}
+
+// A takeover leaves at most one copy with discarded records, so two closed ones prove the end.
+bool has_committed_end(const std::map<NodeId, CopyState>& copies) {
+  std::size_t closed_count = 0;
+  for (const auto& [node, copy] : copies) {
+    if (copy.is_closed && !copy.is_corrupt) {
+      closed_count += copy.header.is_only_copy ? 2 : 1;
+    }
+  }
+  return closed_count >= 2;
+}
+
+// Appends `addition`, which follows a committed record, and marks the records before it as lost.
+// Those include the last segments of `run` if a lost epoch may have replaced their records. Returns
+// the lost sequence numbers, or nothing and leaves `run` unchanged if none of its segments remains.
+std::optional<OffsetRange> extend_run_across_gap(Run& run, const Run& addition,
+                                                 const SegmentCopies& copies) {
+  const StoredSegment& next = addition.segments.front();
+  const auto previous =
+      std::find_if(run.segments.rbegin(), run.segments.rend(), [&](const StoredSegment& segment) {
+        return segment.extent.sequences.end < next.extent.sequences.begin &&
+               segment.extent.valid.end <= next.extent.valid.begin && !segment.lost_valid_begin &&
+               (segment.id.epoch == next.id.epoch || has_committed_end(copies.at(segment.id)));
+      });
+  if (previous == run.segments.rend()) {
+    return std::nullopt;
+  }
+  // Equal positions of one epoch hold equal records. Otherwise, the id must name no file.
+  const StoredSegment gap{
+      .id = {next.id.log, previous->id.epoch,
+             previous->id.epoch == next.id.epoch ? previous->id.index + 1 : UINT32_MAX},
+      .extent = {.sequences = {previous->extent.sequences.end, next.extent.sequences.begin},
+                 .valid = {previous->extent.valid.end, next.extent.valid.begin},
+                 .first_time = previous->extent.last_time,
+                 .last_time = next.extent.first_time},
+      .nodes = next.nodes,
+      .lost_valid_begin = previous->extent.valid.end};
+  run.segments.erase(previous.base(), run.segments.end());
+  if (gap.id == next.id) {  // The lost records are the end of the previous segment.
+    StoredSegment& last = run.segments.back();
+    last.extent.sequences.end = gap.extent.sequences.end;
+    last.extent.valid.end = gap.extent.valid.end;
+    last.extent.last_time = gap.extent.last_time;
+    last.lost_valid_begin = gap.lost_valid_begin;
+  } else {
+    run.segments.push_back(gap);
+  }
+  run.segments.push_back(next);
+  run.last_record = addition.last_record;
+  return gap.extent.sequences;
 }
 
 std::uint64_t find_marked_floor(const SegmentCopies& copies) {
@@ -172,6 +250,9 @@ std::vector<Run> list_unexpired_segments(const SegmentCopies& copies,
       segments.push_back(std::move(segment));
     }
   }
+  if (sequence_floor == 0 && !segments.empty()) {
+    fill_corrupt_begin(segments.front(), {});
+  }
   const auto first = std::ranges::find(
       segments, sequence_floor, [](const Run& segment) { return segment.get_sequences().begin; });
   if (first != segments.end()) {
@@ -202,19 +283,23 @@ void restore_lost_periods(const SegmentCopies& copies, LogHead& head) {
 }
 
 // Returns the last run of `segments` that has committed records, and adds the others to `omitted`.
-// The sequence numbers below `commit_end` are known to be committed.
-Run select_run(const std::vector<Run>& segments, std::uint64_t commit_end,
-               std::vector<OffsetRange>& omitted) {
+// The sequence numbers below `commit_end` are known to be committed. If `marks_gaps`, the run
+// continues across lost records, and `omitted` has those instead of the earlier ones.
+Run select_run(std::vector<Run> segments, const SegmentCopies& copies, std::uint64_t commit_end,
+               bool marks_gaps, std::vector<OffsetRange>& omitted) {
   // A crash during a roll can leave records in the new segment and a gap at the end of the old one.
   auto uncommitted = segments.begin();
   while (true) {
     Run selected = *uncommitted;
     for (auto segment = uncommitted; segment != segments.end(); ++segment) {
+      fill_corrupt_begin(*segment, selected.last_record);
       if (can_extend_run(selected, *segment)) {
         extend_run(selected, *segment);
         uncommitted = segment + 1;
       } else if (segment->follows_committed_record) {
-        omitted.push_back(std::exchange(selected, *segment).get_sequences());
+        const std::optional<OffsetRange> gap =
+            marks_gaps ? extend_run_across_gap(selected, *segment, copies) : std::nullopt;
+        omitted.push_back(gap ? *gap : std::exchange(selected, *segment).get_sequences());
         uncommitted = segment + 1;
       }
     }
@@ -244,7 +329,7 @@ void splice_segment(std::vector<StoredSegment>& chain, StoredSegment segment) {
   chain.push_back(std::move(segment));
 }
 
-ReconstructedLog reconstruct_log(const SegmentCopies& copies) {
+ReconstructedLog reconstruct_log(const SegmentCopies& copies, bool marks_gaps) {
   ReconstructedLog result;
   LogHead& head = result.metadata.head;
   if (!copies.empty()) {
@@ -271,7 +356,7 @@ ReconstructedLog reconstruct_log(const SegmentCopies& copies) {
   if (segments.front().get_sequences().begin > marked_floor) {
     result.omitted.push_back({marked_floor, segments.front().get_sequences().begin});
   }
-  Run selected = select_run(segments, commit_end, result.omitted);
+  Run selected = select_run(segments, copies, commit_end, marks_gaps, result.omitted);
   const SegmentExtent& oldest = selected.segments.front().extent;
   head.last_closed_record = selected.last_record;
   head.sequence_floor = oldest.sequences.begin;

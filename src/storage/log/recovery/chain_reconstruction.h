@@ -21,7 +21,9 @@ struct ReconstructedLog {
 
 // Derives a log's metadata from the disks alone. With all disks, or all but one, the result has
 // every committed record above the retention floor. It may end with uncommitted records, as the
-// result of a takeover may.
-[[nodiscard]] ReconstructedLog reconstruct_log(const SegmentCopies& copies);
+// result of a takeover may. The log begins after its last gap, unless `marks_gaps`, which sets
+// StoredSegment::lost_valid_begin instead. Such a segment may be absent from `copies`.
+[[nodiscard]] ReconstructedLog reconstruct_log(const SegmentCopies& copies,
+                                               bool marks_gaps = false);
 
 }  // namespace trafmat

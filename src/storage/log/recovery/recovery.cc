@@ -104,8 +104,8 @@ Result<StoreIdentity> find_identity(const std::vector<DiskInventory>& inventorie
 }
 
 bool has_records(const DiskInventory& inventory) {
-  return std::ranges::any_of(inventory.copies,
-                             [](const CopyState& copy) { return !copy.extent.empty(); });
+  return std::ranges::any_of(
+      inventory.copies, [](const CopyState& copy) { return !copy.get_stored_extent().empty(); });
 }
 
 bool is_newly_restored(const DiskInventory& inventory) {
@@ -601,7 +601,8 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
   // The publisher writes no record while nothing changes, so an old copy of its log looks complete.
   std::set<LogId> truncated_logs = {kPublisherLog};
   for (const auto& [log, log_copies] : copies) {
-    ReconstructedLog reconstructed = reconstruct_log(log_copies);
+    ReconstructedLog reconstructed = reconstruct_log(
+        log_copies, is_feed_log(log) && placement.feature_version >= kSegmentLossFeatureVersion);
     for (const OffsetRange range : reconstructed.omitted) {
       plan.risks.push_back(
           fmt::format("the sequence numbers [{}, {}) of log {} are missing or separated by a gap",

@@ -69,7 +69,9 @@ std::optional<UnreplicatedTail> find_unreplicated_tail(const SegmentCopies& copi
   std::uint64_t replicated_end = UINT64_MAX;
   // Open segments have one writer. A later epoch's takeover has committed the earlier ones.
   for (auto segment = chain.rbegin();
-       segment != chain.rend() && segment->id.epoch == chain.back().id.epoch; ++segment) {
+       segment != chain.rend() && segment->id.epoch == chain.back().id.epoch &&
+       !segment->lost_valid_begin;
+       ++segment) {
     const bool is_committed = is_known_committed(copies, *segment);
     if (is_committed && (tail || replicated_end == UINT64_MAX)) {
       break;
@@ -87,8 +89,9 @@ std::optional<UnreplicatedTail> find_unreplicated_tail(const SegmentCopies& copi
         may_lack_copies ? chain.back().extent.sequences.end : replicated_end;
     const auto previous = std::next(segment);
     std::optional<RecordMetadata> preceding_record =
-        previous == chain.rend() ? std::nullopt
-                                 : find_last_record(copies.at(previous->id), *previous);
+        previous == chain.rend() || previous->lost_valid_begin
+            ? std::nullopt
+            : find_last_record(copies.at(previous->id), *previous);
     // A takeover that must find records of this segment uses only the position of their
     // predecessor.
     if (!preceding_record && (commit_end > extent.sequences.begin || extent.sequences.begin == 0)) {

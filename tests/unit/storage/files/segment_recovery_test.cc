@@ -156,9 +156,12 @@ TEST_F(SegmentRecoveryTest, UnreadableDiskIsReportedUntilAProbeSucceeds) {
 
 TEST_F(SegmentRecoveryTest, SegmentWithACorruptHeaderIsListedAsDamagedUntilRemoved) {
   ASSERT_OK(append_record(10));
+  SegmentInfo expected = get_info();
+  expected.header.clear();
+  expected.is_damaged = true;
   flip_bit(40);
   reopen_store();
-  EXPECT_TRUE(get_info().is_damaged);
+  EXPECT_EQ(get_info(), expected);
   expect_records(read_records(), records_);
   EXPECT_EQ(append_record(10).error().code, ErrorCode::kCorrupt);
   ASSERT_OK(wait_for_result(store_->remove_segment(kSegment)));

@@ -31,13 +31,13 @@ CopyState make_idle_copy(Epoch epoch, std::uint64_t sequence_end) {
                      .takeover_end = RecordMetadata{.sequences = range, .valid = range}}};
 }
 
-ReconstructedLog reconstruct_from(const std::vector<CopyState>& states) {
+ReconstructedLog reconstruct_from(const std::vector<CopyState>& states, bool marks_gaps = false) {
   SegmentCopies copies;
   for (const CopyState& state : states) {
     auto& by_node = copies[state.id];
     by_node.emplace(by_node.size(), state);
   }
-  return reconstruct_log(copies);
+  return reconstruct_log(copies, marks_gaps);
 }
 
 std::vector<std::string> format_chain(const ReconstructedLog& log) {
@@ -225,6 +225,34 @@ TEST(ChainReconstructionTest, MissingFirstSegmentIsReported) {
   EXPECT_THAT(reconstruct_from({closed}).omitted, ElementsAre(OffsetRange{0, 100}));
   EXPECT_THAT(reconstruct_from({closed, {.id = make_floor_marker(0, 40)}}).omitted,
               ElementsAre(OffsetRange{40, 100}));
+}
+
+TEST(ChainReconstructionTest, CorruptFirstRecordsFillTheGapAfterTheirPredecessor) {
+  CopyState copy = make_copy(1, 1, {110, 150});
+  copy.extent_after_gap = std::exchange(copy.extent, {});
+
+  EXPECT_THAT(format_chain(reconstruct_from({make_copy(1, 0, {0, 100}), copy})),
+              ElementsAre("1/0 0-100", "1/1 100-150"));
+  EXPECT_THAT(format_chain(reconstruct_from({make_copy(1, 1, {90, 100}), copy})),
+              ElementsAre("1/1 90-150"));
+  EXPECT_THAT(format_chain(reconstruct_from({copy})), ElementsAre("1/1 0-150"));
+}
+
+TEST(ChainReconstructionTest, MarkedGapKeepsTheEarlierCommittedSegments) {
+  const CopyState first = make_copy(1, 0, {0, 50}, true);
+  const CopyState second = make_copy(1, 1, {50, 70}, true);
+  const CopyState later_epoch = make_copy(3, 1, {100, 150}, true);
+
+  // The lost epoch may have replaced the end of the second segment's only copy.
+  const ReconstructedLog log = reconstruct_from({first, first, second, later_epoch}, true);
+  EXPECT_THAT(format_chain(log), ElementsAre("1/0 0-50", "1/4294967295 50-100", "3/1 100-150"));
+  EXPECT_EQ(log.metadata.closed_segments.at(1).lost_valid_begin, 50u);
+  EXPECT_THAT(log.omitted, ElementsAre(OffsetRange{50, 100}));
+
+  EXPECT_THAT(format_chain(reconstruct_from({first, make_copy(1, 2, {70, 90}, true)}, true)),
+              ElementsAre("1/0 0-50", "1/1 50-70", "1/2 70-90"));
+  EXPECT_THAT(format_chain(reconstruct_from({first, make_copy(1, 1, {70, 90}, true)}, true)),
+              ElementsAre("1/0 0-70", "1/1 70-90"));
 }
 
 TEST(RecoveryPlanTest, SecondMissingDiskIsReportedAsRisk) {

@@ -1,0 +1,68 @@
+"""The accepted loss of a closed segment costs only that segment's packets."""
+
+from harness.processes import run_trafmat, wait_until
+from harness.reference import check_answer, make_headers
+from harness.segment_files import FEED_LOG, list_segments
+from system.recovery.test_recover import delete_etcd
+
+WINDOW_SIZE = 2**17
+SEGMENT_SIZE = 3 * WINDOW_SIZE
+HEADERS = make_headers(0, 4 * SEGMENT_SIZE, invalid_share=0)
+
+
+def lose_segment(cluster, lost_index):
+    """Writes three closed segments, deletes one, accepts its loss, and sends the other packets."""
+    for index in range(3):
+        cluster.api.send_headers(0, HEADERS, index * SEGMENT_SIZE, (index + 1) * SEGMENT_SIZE)
+        cluster.stop()
+        cluster.start()
+        wait_until(lambda: cluster.api.get_status()["healthy"])
+    cluster.stop()
+    paths = [path for path in list_segments(cluster.nodes[0], FEED_LOG)
+             if path.stat().st_size > 2**16]
+    assert len(paths) == 3
+    paths[lost_index].unlink()
+    cluster.start()
+    wait_until(lambda: cluster.api.get_status()["feeds"][0].get("unavailable_segments"))
+    run_trafmat("recover", "--config", cluster.nodes[0]["config_path"],
+                "--force-takeover", 0, "--accept-data-loss")
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    cluster.api.send_headers(0, HEADERS, begin=3 * SEGMENT_SIZE)
+
+
+def list_indexes(api, **parameters):
+    [listing] = api.get_json("/v1/windows", level=17, **parameters)["feeds"]
+    return [window["index"] for window in listing["windows"]]
+
+
+def test_reports_continue_after_a_lost_first_segment(start_cluster):
+    cluster = start_cluster(node_count=1)
+    lose_segment(cluster, 0)
+
+    def has_later_packets():
+        report = cluster.api.get_json("/v1/report", **{"from": "-1h"})
+        is_stated = report["lost_periods"] or report["valid_packets"] == len(HEADERS)
+        return (report["valid_packets"] >= 3 * SEGMENT_SIZE and is_stated
+                and not report["pending_feeds"])
+
+    wait_until(has_later_packets)
+
+
+def test_listing_and_rebuild_keep_the_windows_before_a_lost_segment(start_cluster):
+    cluster = start_cluster(node_count=1)
+    lose_segment(cluster, 1)
+
+    def check_windows():
+        assert list_indexes(cluster.api, limit=20) == [0, 1, 7, 8, 9, 10, 11]
+        assert list_indexes(cluster.api, limit=2, before=8) == [1, 7]
+        for index in (0, 1, 7, 11):
+            check_answer(cluster.api.query(level=17, index=index), cluster.key, [HEADERS])
+        assert cluster.api.request("GET", "/v1/query?level=17&index=4").status == 410
+
+    check_windows()
+    delete_etcd(cluster)
+    result = run_trafmat("recover", "--data-dir", cluster.directory, "--accept-data-loss")
+    assert f"[{SEGMENT_SIZE}, {2 * SEGMENT_SIZE})" in result.stderr
+    cluster.start()
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    check_windows()
