@@ -37,6 +37,20 @@ The tracker still decides in several functions. Merging them did not fit in the 
 | The gap in a pipe's timestamps as the length of a pause | Not built: the drops follow the pause by the capture program's buffers. The pause is an upper bound: 5.9 s for 4.8 s of missing packets. |
 | Reading a capture after the hole of `copytruncate` | Not built: it needs a search for a record boundary, and a file header from another run. |
 
+## What a second tester found in the first version
+
+| Wrong guess | Effect | Correction |
+|---|---|---|
+| An unclosed entry shows a running follower | A clean stop leaves one too, because a close needs a frame. The next day's directory lost 750 ms. A fenced follower of compressed uploads has closed entries, so 30,000 packets counted twice. | Only an overlap of the two captures shows that they ran together. |
+| An equal path is the same rotation | 2,999 packets of a second host counted twice. | Not for a concurrent follower. |
+| A pipe that has reached its end had no concurrent one | 800 packets counted twice. | Its keys are compared only with a successor that adjoins it. |
+| Four hashes that are unique among 1,024 keys prove a repetition | Flows with IP id 0 made a restart discard 3,068 new packets. | 24 of the last 32 must lie within 64 records. |
+| Hashes are random | Two IPv6 packets of one subnet refused a second tap. | The first similar key must have a unique hash. |
+| A full socket has 64 KiB | With small writes it has far less, so 3.9 s were not stated. | 4 KiB count as full. |
+| A late truncated upload can wait for its rest | A restart cancelled the loss. | It is stated at its close, or at a stop. |
+
+An interface's period now also ends when its capture stops, and not after the wait for its last blocks, which a tester had measured as 70 ms at each restart. That has no test.
+
 ## Checks
 
 The simulation found one defect of this change in 24,000 seeds (13214): a compressor's output that was read while unfinished, and then deleted, was a false loss.

@@ -28,8 +28,9 @@ Status check_hdr_prefix(ByteSpan bytes, bool has_compression_suffix) {
 
 class HdrSource final : public RecordSource {
  public:
-  HdrSource(InputBuffer input, bool has_compression_suffix)
+  HdrSource(InputBuffer input, bool has_compression_suffix, bool is_followed)
       : input_(std::move(input)),
+        min_hole_count_(is_followed ? 2 : kMinPaddingRecordCount),
         is_file_(input_.get_statistics().progress.has_value()),
         has_compression_suffix_(has_compression_suffix),
         is_probe_complete_(input_.get_bytes().size() >= kProbeBytes) {}
@@ -64,7 +65,7 @@ class HdrSource final : public RecordSource {
         consume_bytes(leading_count * sizeof(PacketHeader));
         continue;
       }
-      if (!has_records_ && zero_count_ >= kMinPaddingRecordCount) {
+      if (!has_records_ && zero_count_ >= min_hole_count_) {
         return make_error(
             ErrorCode::kInvalidArgument,
             "the file begins with {} records of zeros, as after a truncation under its writer; if "
@@ -107,6 +108,7 @@ class HdrSource final : public RecordSource {
   }
 
   InputBuffer input_;
+  std::size_t min_hole_count_;  // As many leading records of zeros are no packets.
   bool is_file_;
   bool has_compression_suffix_;
   bool is_probe_complete_;
@@ -186,7 +188,8 @@ class StreamSource final : public RecordSource {
       const bool has_compression_suffix =
           !is_compressed_ && find_compression_by_suffix(file_name_) != nullptr;
       TRAFMAT_TRY(check_hdr_input(input_, has_compression_suffix));
-      records_ = std::make_unique<HdrSource>(std::move(input_), has_compression_suffix);
+      records_ = std::make_unique<HdrSource>(std::move(input_), has_compression_suffix,
+                                             options_.allows_padding);
     } else {
       records_ = std::make_unique<CaptureReader>(std::move(input_), format_, options_);
     }

@@ -19,8 +19,8 @@ namespace trafmat {
 namespace {
 
 constexpr int kMinPipeBytes = 1 << 20;
-// Assumed for a socket or a terminal. It is the default of a pipe.
-constexpr int kDefaultPipeBytes = 1 << 16;
+// Assumed for a socket or a terminal. A full UNIX socket can have only 10 KB of small writes.
+constexpr int kDefaultPipeBytes = 1 << 14;
 // A PipeMonitor cannot see a delay within a poll's timeout, so that is short while bytes arrive.
 constexpr int kBusyPollMilliseconds = 10;
 const TimePoint kProcessStartTime = Clock::now();

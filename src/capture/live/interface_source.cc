@@ -81,7 +81,7 @@ class InterfaceSource final : public RecordSource {
         error_ = status.error();
       }
     }
-    const CaptureTime max_time = headers_.empty() ? 0 : get_capture_time();
+    const CaptureTime max_time = headers_.empty() ? 0 : std::min(get_capture_time(), stop_time_);
     return RecordBatch{.headers = headers_,
                        .loss = std::exchange(loss_, {}),
                        .min_time = min_time_ == 0 ? max_time : std::min(min_time_, max_time),
@@ -178,6 +178,7 @@ class InterfaceSource final : public RecordSource {
     for (PacketRing& ring : rings_) {
       TRAFMAT_TRY(ring.set_snapshot_length(0));
     }
+    stop_time_ = get_capture_time();
     add_drops(interface_.take_drop_count());
     next_check_time_ = TimePoint::max();
     std::this_thread::sleep_for(
@@ -198,6 +199,7 @@ class InterfaceSource final : public RecordSource {
   bool decapsulates_;
   const StopFlag& stop_;
   bool has_read_ = false;
+  CaptureTime stop_time_ = UINT64_MAX;  // No later packet is captured.
   bool is_stopped_ = false;
   std::optional<Error> error_;       // Of the next read.
   bool has_unpaired_event_ = false;  // The last record_outages() saw only one kind of event.

@@ -22,9 +22,9 @@ using Cause = Ambiguity::Cause;
 // The keys of a longer prefix are not kept while it is matched against an entry.
 constexpr std::size_t kMaxHeldPrefixCount = std::size_t{1} << 16;
 
-// A RepeatedTail is awaited for this many idle reads of 100 ms, which exceed kMaxPathDelay, and for
-// as many records as a stream can hold undecided.
-constexpr int kMaxTailIdleCount = 8;
+// A RepeatedTail is awaited for this many idle reads of 100 ms, because tcpdump writes the packets
+// of a quiet link once a second, and for as many records as a stream can hold undecided.
+constexpr int kMaxTailIdleCount = 12;
 constexpr std::size_t kMaxTailSearchCount = std::size_t{1} << 20;
 
 // Bounds the memory of a comparison whose decisions alternate.
@@ -352,7 +352,7 @@ class Admission::Implementation {
   // Whether `verdict` lacks the keys of a file of the same directory, which ended before `time`.
   [[nodiscard]] bool follows_rotated_file(const Verdict& verdict, CaptureTime time) const {
     const LedgerEntry* entry = verdict.ambiguity ? verdict.ambiguity->entry : nullptr;
-    return entry != nullptr && time > entry->get_period().end &&
+    return entry != nullptr && time > entry->get_period().end && !inputs_.is_concurrent(*entry) &&
            is_in_same_directory(description_.file, *entry);
   }
 

@@ -20,25 +20,26 @@ bool has_receive_times(const LedgerEntry& entry) {
          (entry.chain.prefix_digests.empty() || !entry.totals.exporter_ranges.ranges.empty());
 }
 
-// Returns the observation points of the other followers that were fenced, or have crashed, within a
-// file. Their capture programs can still be running.
-std::set<std::uint64_t> find_running_followers(const InputLedger& ledger,
-                                               const InputDescription& description) {
-  std::map<std::uint64_t, const LedgerEntry*> newest_entries;
-  for (const auto& [id, entry] : ledger.get_entries()) {
-    const std::uint64_t point_id = entry->observation_point.id;
-    if (!entry->clock_offset && point_id != 0 && point_id != description.followed_point_id) {
-      const LedgerEntry*& newest = newest_entries[point_id];
-      newest = newest == nullptr || entry->revision > newest->revision ? entry.get() : newest;
+// Returns the period of `entry` on the interfaces that can be that of `key`.
+CaptureRange get_interface_period(const LedgerEntry& entry, const RecordKey& key) {
+  CaptureRange period;
+  for (const auto& [interface, ranges] : entry.ranges) {
+    if (may_be_same_interface(interface, key.interface) && !ranges.get_ranges().empty()) {
+      period.extend_to({ranges.get_ranges().front().begin, ranges.get_ranges().back().end});
     }
   }
-  std::set<std::uint64_t> point_ids;
-  for (const auto& [point_id, entry] : newest_entries) {
-    if (!entry->is_closed) {
-      point_ids.insert(point_id);
-    }
-  }
-  return point_ids;
+  return period;
+}
+
+// Whether another input of the observation point `point_id` has run beside `entry`.
+bool has_concurrent_entry(std::span<const EarlierInput> inputs, std::uint64_t point_id,
+                          const LedgerEntry& entry) {
+  return std::ranges::any_of(inputs, [&](const EarlierInput& input) {
+    const LedgerEntry& other = *input.entry;
+    return other.observation_point.id == point_id && !other.contains_entry(entry) &&
+           other.get_period().intersects(entry.get_period()) &&
+           begins_before_end(other.first_key, entry);
+  });
 }
 
 // Whether the live input of `entry` can have run beside the input of `description`. A pipe of the
@@ -58,6 +59,24 @@ std::span<const RecordKey> EarlierInput::find_equal_keys(const RecordKey& key) c
       [](const RecordKey& own) { return std::pair(own.time, own.hash); });
 }
 
+bool EarlierInput::confirm_second_capture(const RecordKey& key) {
+  if (!is_second_capture && sorted_hashes.size() != keys->keys.size()) {
+    sorted_hashes.resize(keys->keys.size());
+    std::ranges::transform(keys->keys, sorted_hashes.begin(), &RecordKey::hash);
+    std::ranges::sort(sorted_hashes);
+  }
+  is_second_capture |= std::ranges::equal_range(sorted_hashes, key.hash).size() == 1;
+  return is_second_capture;
+}
+
+bool begins_before_end(const RecordKey& first_key, const LedgerEntry& entry) {
+  // The buffers of unnamed interfaces make the files of a rotation overlap by any time. Reordering
+  // makes them overlap by less than kMaxTimestampSkew.
+  const CaptureTime end = get_interface_period(entry, first_key).end;
+  return !(entry.has_lagging_records && first_key.interface == kUnnamedInterface) &&
+         first_key.time < end - std::min(end, kMaxTimestampSkew);
+}
+
 bool has_similar_key(std::span<const RecordKey> keys, const RecordKey& key, CaptureTime max_skew) {
   const CaptureRange times = widen_range({key.time, key.time}, max_skew);
   for (auto other = std::ranges::lower_bound(keys, times.begin, {}, &RecordKey::time);
@@ -70,19 +89,15 @@ bool has_similar_key(std::span<const RecordKey> keys, const RecordKey& key, Capt
 }
 
 EarlierInputs::EarlierInputs(const InputLedger& ledger, const InputDescription& description)
-    : is_hdr_(description.is_hdr), cut_width_(ledger.get_cut_width()) {
-  const bool is_continuous = description.origin || description.followed_point_id != 0;
-  const std::set<std::uint64_t> running_followers =
-      is_continuous ? find_running_followers(ledger, description) : std::set<std::uint64_t>();
+    : description_(description), is_hdr_(description.is_hdr), cut_width_(ledger.get_cut_width()) {
   inputs_.reserve(ledger.get_entries().size());
   for (const auto& [id, entry] : ledger.get_entries()) {
     if (entry->is_hdr != is_hdr_) {
       continue;
     }
     // Two running captures give one packet different times, so unequal keys prove nothing.
-    const bool is_running_follower = running_followers.contains(entry->observation_point.id);
-    const bool compares_keys = !description.has_receive_times && !is_running_follower &&
-                               !is_concurrent_stream(*entry, description);
+    const bool compares_keys =
+        !description.has_receive_times && !is_concurrent_stream(*entry, description);
     inputs_.push_back({entry, compares_keys ? ledger.find_boundary_keys(id) : nullptr,
                        compares_keys && !entry->chain.prefix_digests.empty() &&
                            entry->chain.record_count <= Admission::kMaxComparedKeyCount});
@@ -91,24 +106,52 @@ EarlierInputs::EarlierInputs(const InputLedger& ledger, const InputDescription& 
       ranges_.push_back(
           {{1, description.untimed_entry->max_time}, kUnnamedInterface, &inputs_.back()});
     }
-    add_entry_ranges(inputs_.back(), description, is_running_follower);
+    add_entry_ranges(inputs_.back(), description);
   }
   for (const CaptureRange& range : ledger.get_horizon().get_ranges()) {
     ranges_.push_back({range});
   }
 }
 
-void EarlierInputs::add_entry_ranges(EarlierInput& input, const InputDescription& description,
-                                     bool is_running_follower) {
+void EarlierInputs::set_first_key(const RecordKey& key) {
+  first_key_ = key;
+  const std::uint64_t own_point_id = description_.followed_point_id;
+  if (!description_.origin && own_point_id == 0) {
+    return;
+  }
+  // Only an overlap shows that another follower or an ended pipe had a second capture, and not an
+  // earlier part of this one.
+  for (EarlierInput& input : inputs_) {
+    const LedgerEntry& entry = *input.entry;
+    const std::uint64_t point_id = entry.observation_point.id;
+    const bool is_follower = !entry.clock_offset && point_id != 0 && point_id != own_point_id;
+    if (!is_follower && !(entry.clock_offset && description_.origin)) {
+      continue;
+    }
+    const CaptureRange period = entry.get_period();
+    const CaptureRange delayed = widen_range(period, kMaxPathDelay);
+    if (!begins_before_end(key, entry) &&
+        !(is_follower && own_point_id != 0 && delayed.contains(key.time) &&
+          has_concurrent_entry(inputs_, own_point_id, entry))) {
+      continue;
+    }
+    input.keys = nullptr;
+    input.may_read_file = false;
+    if (is_follower) {
+      concurrent_ids_.insert(entry.id);
+      ranges_.push_back({{period.end, delayed.end}, kUnnamedInterface, &input, true});
+    }
+  }
+  intervals_.clear();
+}
+
+void EarlierInputs::add_entry_ranges(EarlierInput& input, const InputDescription& description) {
   const LedgerEntry& entry = *input.entry;
   const CaptureRange period = entry.get_period();
   // The interfaces of another path have other names.
   const auto add_delayed_range = [&](const CaptureRange& range) {
-    CaptureRange delayed =
+    const CaptureRange delayed =
         description.origin ? add_path_delay(range, entry, *description.origin) : range;
-    if (is_running_follower) {
-      delayed.end = widen_range(range, kMaxPathDelay).end;
-    }
     if (delayed != range) {
       ranges_.push_back({delayed, kUnnamedInterface, &input, true});
     }
@@ -149,12 +192,7 @@ bool EarlierInputs::may_be_second_capture(const LedgerEntry& entry, const Record
   if (entry.has_lagging_records && key.interface == kUnnamedInterface) {
     return false;
   }
-  CaptureRange period;
-  for (const auto& [interface, ranges] : entry.ranges) {
-    if (may_be_same_interface(interface, key.interface) && !ranges.get_ranges().empty()) {
-      period.extend_to({ranges.get_ranges().front().begin, ranges.get_ranges().back().end});
-    }
-  }
+  const CaptureRange period = get_interface_period(entry, key);
   // Reordering makes them overlap by less than this.
   const CaptureTime margin = kMaxTimestampSkew;
   const CaptureTime end = period.end - std::min(period.end, margin);
@@ -217,7 +255,8 @@ KeyLookup EarlierInputs::look_up_key(const RecordKey& key) {
       lookup.matching_inputs.push_back(input);
     } else if (input->keys && may_be_second_capture(*input->entry, key) &&
                input->find_equal_keys(key).empty() &&
-               has_similar_key(input->keys->keys, key, kUsualTimestampSkew)) {
+               has_similar_key(input->keys->keys, key, kUsualTimestampSkew) &&
+               input->confirm_second_capture(key)) {
       lookup.similar_input = input;
     }
   }
@@ -276,6 +315,7 @@ void EarlierInputs::release_file_keys(CaptureTime time) {
       key_count += input.keys->keys.size();
       if (key_count > Admission::kMaxComparedKeyCount) {
         input.keys = nullptr;
+        input.sorted_hashes = std::vector<std::uint32_t>();
       }
     }
   }

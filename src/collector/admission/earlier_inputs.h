@@ -18,14 +18,23 @@ namespace trafmat {
 [[nodiscard]] bool has_similar_key(std::span<const RecordKey> keys, const RecordKey& key,
                                    CaptureTime max_skew);
 
+// Returns whether an input that begins with `first_key` is too early to be the next file of the
+// rotation of `entry`.
+[[nodiscard]] bool begins_before_end(const RecordKey& first_key, const LedgerEntry& entry);
+
 // An entry, and what is known of its keys.
 struct EarlierInput {
   // Requires `keys`. Returns those with the time and the hash of `key`.
   [[nodiscard]] std::span<const RecordKey> find_equal_keys(const RecordKey& key) const;
+  // Requires `keys`, and that one is similar to `key`. Returns whether this or an earlier such key
+  // has a unique hash. Unrelated packets, such as the IPv6 packets of one subnet, share the others.
+  [[nodiscard]] bool confirm_second_capture(const RecordKey& key);
 
   std::shared_ptr<const LedgerEntry> entry;
   std::shared_ptr<const BoundaryKeys> keys;  // Without interior ranges if its file was read.
   bool may_read_file = false;                // Whether its file may still provide all keys.
+  bool is_second_capture = false;
+  std::vector<std::uint32_t> sorted_hashes;  // Of `keys`, once confirm_second_capture() needs them.
 };
 
 // What the earlier inputs show about one record. It is absent if no member is set.
@@ -40,6 +49,7 @@ struct KeyLookup {
 // The entries and the horizon of a ledger, as they were at construction, indexed by time.
 class EarlierInputs {
  public:
+  // `description` must outlive this object.
   EarlierInputs(const InputLedger& ledger, const InputDescription& description);
 
   // Ignores an entry and those that it contains from now on, because the input has their records at
@@ -47,7 +57,11 @@ class EarlierInputs {
   void exclude_entry(const LedgerEntry& entry);
 
   // Call it before the first lookup of a key.
-  void set_first_key(const RecordKey& key) { first_key_ = key; }
+  void set_first_key(const RecordKey& key);
+  // Whether `entry` is of another follower, whose capture has run beside this input.
+  [[nodiscard]] bool is_concurrent(const LedgerEntry& entry) const {
+    return concurrent_ids_.contains(entry.id);
+  }
 
   // The input repeats an entry, so its times are not those of the collector's clock.
   void ignore_clock_offsets();
@@ -82,8 +96,7 @@ class EarlierInputs {
     std::vector<Range> ranges;  // Those that contain it.
   };
 
-  void add_entry_ranges(EarlierInput& input, const InputDescription& description,
-                        bool is_running_follower);
+  void add_entry_ranges(EarlierInput& input, const InputDescription& description);
   // Whether `key` can be from a second capture of the traffic of `entry`, and not merely from an
   // adjoining file of its rotation.
   [[nodiscard]] bool may_be_second_capture(const LedgerEntry& entry, const RecordKey& key) const;
@@ -92,12 +105,14 @@ class EarlierInputs {
     return input != nullptr && excluded_ids_.contains(input->entry->id);
   }
 
+  const InputDescription& description_;
   bool is_hdr_;
   std::uint64_t cut_width_;
   RecordKey first_key_;  // Of the input.
   std::vector<EarlierInput> inputs_;
   std::vector<Range> ranges_;
   std::set<EntryId> excluded_ids_;
+  std::set<EntryId> concurrent_ids_;
   std::map<CaptureTime, Interval> intervals_;  // A cache, by their ends.
 };
 

@@ -17,8 +17,8 @@ namespace trafmat {
 // last packets within that time. Performs no I/O.
 class RepeatedTail {
  public:
-  // Returns nullopt unless the input is a live pipe whose `first_key` is at most kMaxPathDelay
-  // after a stopped pipe of its host.
+  // Returns nullopt unless the input is a live pipe that begins within an earlier pipe of its host,
+  // or at most kMaxPathDelay after a stopped one.
   [[nodiscard]] static std::optional<RepeatedTail> find_stopped_pipe(
       const InputLedger& ledger, const InputDescription& description, const RecordKey& first_key);
 
@@ -32,10 +32,11 @@ class RepeatedTail {
  private:
   std::shared_ptr<const LedgerEntry> entry_;
   CaptureRange margin_;
-  std::set<std::uint32_t> hashes_;  // Of its last packets that no key has had yet.
+  std::set<std::uint32_t> hashes_;  // Of its last packets.
+  std::uint32_t last_hash_ = 0;
   std::size_t scanned_count_ = 0;
-  std::size_t match_count_ = 0;
-  std::size_t repeated_count_ = 0;  // Up to the last match.
+  std::size_t repeated_count_ = 0;
+  bool is_complete_ = false;  // Whether all of hashes_ were found together.
 };
 
 }  // namespace trafmat

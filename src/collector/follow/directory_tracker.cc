@@ -374,7 +374,8 @@ void DirectoryTracker::update_pending_files(TimePoint now) {
 FollowStep DirectoryTracker::take_step(InputLedger& ledger, TimePoint now, bool is_stopping) {
   if (is_stopping) {
     for (const FilePtr& file : pending_files_) {
-      if (file->has_definite_failure() ||
+      // The next run would take a truncated file for a collected one.
+      if (file->has_definite_failure() || (file->failure && file->capture->is_truncated) ||
           (file->is_removed && file->is_pending() && !file->has_usable_copy())) {
         resolve_file(*file, ledger);
       }
@@ -533,8 +534,9 @@ void DirectoryTracker::finish_file(const InputOutcome& outcome, const FileStatus
     }
     // The gap after a late upload precedes packets that the feed has, so it cannot be measured.
     if (capture.is_truncated && outcome.sent_record_count != 0 && last_capture_ != file->capture) {
-      file->failure =
-          make_error(kPartlyOverwrittenCode, "{}: the file ends within a record", file->entry.path);
+      const bool is_open = file->entry.activity.writer == FileWriterState::kOpen;
+      file->failure = make_error(is_open ? kPartlyOverwrittenCode : ErrorCode::kInvalidArgument,
+                                 "{}: the file ends within a record", file->entry.path);
     }
     capture.read_bytes = std::max(capture.read_bytes, file->read_bytes);
     // It was truncated before its earlier end had been read.

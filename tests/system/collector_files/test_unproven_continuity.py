@@ -52,6 +52,13 @@ def test_hole_of_a_truncated_hdr_file_is_not_sent(cluster, directory):  # noqa: 
     assert result.returncode == 1 and "begins with 1000 records of zeros" in result.stderr
 
 
+def test_short_hole_of_a_followed_hdr_file_is_a_loss(cluster, directory):  # noqa: F811
+    write_idle_file(directory / "0.hdr", bytes(90) + make_hdr_records(1000, 1100))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_losses(cluster, 1)
+        wait_for_counts(cluster, 0, 1)
+
+
 def test_file_that_is_compressed_under_its_writer_is_read_to_its_end(
         cluster, directory):  # noqa: F811
     with open_collector(cluster, "--follow", directory):
@@ -92,13 +99,14 @@ def test_file_that_ends_within_a_record_precedes_a_gap(
 
 
 def test_late_upload_that_ends_within_a_record_is_a_loss(cluster, directory):  # noqa: F811
-    with open_collector(cluster, "--follow", directory):
+    with open_collector(cluster, "--follow", directory) as follower:
         write_idle_file(directory / "1.pcap", make_capture(1))
         wait_for_counts(cluster, 100, 0)
         write_idle_file(directory / "0.pcap", make_capture(0)[:len(FILE_HEADER) + 36 * 30 + 20])
-        wait_for_counts(cluster, 130, 0)
-        (directory / "0.pcap").unlink()
-        wait_for_losses(cluster, 1)
+        wait_until(lambda: cluster.api.get_status()["feeds"][0]["valid_packets"] == 130)
+        follower.terminate()
+        assert follower.wait(TIMEOUT_SECONDS) == 0
+    wait_for_losses(cluster, 1)
 
 
 def test_damaged_longer_version_of_a_collected_capture_is_a_loss(cluster, directory):  # noqa: F811

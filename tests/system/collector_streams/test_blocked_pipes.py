@@ -1,14 +1,17 @@
 """Pipes that a full buffer or a paused collector blocks, or that are stopped before their end."""
 
+import contextlib
 import json
 import os
 import select
 import signal
+import socket
+import subprocess
 import time
 
 import pytest
 from harness.collection import open_collector, wait_for_seen_packets, write_input
-from harness.processes import TIMEOUT_SECONDS
+from harness.processes import BINARY, TIMEOUT_SECONDS
 from harness.streams import (
     HDR_PIPE, PCAP_HEADER, collect_pipe, get_unobserved_seconds, make_capture, make_hdr_content,
     make_ip_packet, make_records, wait_for_totals)
@@ -61,6 +64,33 @@ def test_pause_of_the_collector_is_unobserved_if_its_pipe_fills(cluster, fills_p
     assert wait_for_totals(cluster, packet_count + 1) == [packet_count + 1, 0, 0]
     unobserved_seconds = get_unobserved_seconds(cluster)
     assert unobserved_seconds > 1 if fills_pipe else unobserved_seconds == 0
+
+
+def test_pause_is_unobserved_if_small_writes_fill_a_socket(cluster):  # noqa: F811
+    seconds = int(time.time()) + 3600
+    reader, writer = socket.socketpair()
+    with reader, writer, subprocess.Popen(
+            [BINARY, "collect", "--cluster", cluster.cluster_file, "--feed", "0", "-"],
+            stdin=reader, stdout=subprocess.DEVNULL) as collector:
+        try:
+            writer.sendall(make_capture(seconds, count := 1))
+            wait_for_seen_packets(cluster, count)
+            collector.send_signal(signal.SIGSTOP)
+            os.waitpid(collector.pid, os.WUNTRACED)
+            with contextlib.suppress(BlockingIOError):
+                while True:
+                    record = make_records(seconds + 1, [make_ip_packet(count)])
+                    writer.send(record, socket.MSG_DONTWAIT)
+                    count += 1
+            time.sleep(1.5)
+            collector.send_signal(signal.SIGCONT)
+            writer.shutdown(socket.SHUT_WR)
+            assert collector.wait(TIMEOUT_SECONDS) == 0
+        finally:
+            collector.kill()
+
+    assert wait_for_totals(cluster, count) == [count, 0, 0]
+    assert get_unobserved_seconds(cluster) > 1
 
 
 @pytest.mark.parametrize("is_hdr", [True, False])

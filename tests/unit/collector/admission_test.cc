@@ -640,25 +640,51 @@ TEST(SecondCaptureTest, PacketsWithSkewedTimestampsAreAmbiguous) {
   }
 }
 
+TEST(SecondCaptureTest, RecurringHashDoesNotRefuseASecondTap) {
+  const auto make_tap_keys = [](std::size_t tap) {
+    return generate_keys(0, 3000, 1, [&](std::size_t index) {
+      return make_key((100 * index) + (20 * tap), index % 500 == 250 ? 1 : (10'000 << tap) + index);
+    });
+  };
+  AdmissionDriver driver;
+  driver.write_and_collect("/a/0.pcap", make_tap_keys(0));
+
+  EXPECT_EQ(count_sent_records(driver.write_and_collect("/a/1.pcap", make_tap_keys(1))), 3000U);
+}
+
+AdmissionResult follow_file(AdmissionDriver& driver, const std::string& path, const Keys& keys,
+                            std::uint64_t point_id, std::uint64_t last_offset = UINT64_MAX) {
+  driver.write_file(path, keys);
+  InputDescription description = driver.describe_file(path);
+  description.followed_point_id = point_id;
+  return driver.collect_input(description, keys, OverlapPolicy::kDefault,
+                              {.last_offset = last_offset});
+}
+
 TEST(SecondCaptureTest, FollowerDiscardsOnlyThePeriodOfItsPredecessor) {
-  for (const bool is_fenced : {false, true}) {
+  for (const bool is_closed : {false, true}) {
     AdmissionDriver driver;
-    driver.write_file("/a/0.pcap", make_keys(0, is_fenced ? 4000 : 3000));
-    InputDescription description = driver.describe_file("/a/0.pcap");
-    description.followed_point_id = 1;
-    driver.collect_input(description, make_keys(0, is_fenced ? 4000 : 3000),
-                         OverlapPolicy::kDefault, {.last_offset = is_fenced ? 3000 : UINT64_MAX});
-    // The successor of a running follower can have a longer path.
-    const Keys keys = make_skewed_keys(1000, 20'000, is_fenced ? 1 : 2, is_fenced ? 500'000 : 1);
-    driver.write_file("/b/0.pcap", keys);
-    description = driver.describe_file("/b/0.pcap");
-    description.followed_point_id = 2;
+    follow_file(driver, "/a/0.pcap", make_keys(0, is_closed ? 9000 : 9001), 1,
+                is_closed ? UINT64_MAX : 9000);
 
-    const auto result = driver.collect_input(description, keys);
+    // The other host has the same path, and receives each packet 500 ms later.
+    const auto first =
+        follow_file(driver, "/a/1.pcap", make_skewed_keys(1000, 5000, 1, 500'000), 2);
+    const auto second =
+        follow_file(driver, "/a/2.pcap", make_skewed_keys(5000, 20'000, 1, 500'000), 2);
 
-    EXPECT_EQ(result.discarded_count, is_fenced ? 4500U : 2000U);
-    EXPECT_EQ(count_sent_records(result), keys.size() - result.discarded_count);
+    EXPECT_EQ(first.discarded_count, 4000U);
+    EXPECT_EQ(second.discarded_count, 6500U);
+    EXPECT_EQ(count_sent_records(second), 8500U);
   }
+}
+
+TEST(SecondCaptureTest, FollowerOfTheNextDirectoryDiscardsNothing) {
+  AdmissionDriver driver;
+  follow_file(driver, "/a/0.pcap", make_keys(0, 3001), 1, 3000);
+
+  EXPECT_EQ(count_sent_records(follow_file(driver, "/b/1.pcap", make_keys(3000, 4000), 2)), 1000U);
+  EXPECT_EQ(count_sent_records(follow_file(driver, "/b/2.pcap", make_keys(4000, 5000), 2)), 1000U);
 }
 
 TEST(SecondCaptureTest, FileHasAMarginBeforeThePeriodOfAnInterface) {
@@ -676,45 +702,68 @@ TEST(SecondCaptureTest, FileHasAMarginBeforeThePeriodOfAnInterface) {
   EXPECT_EQ(count_sent_records(driver.collect_file("/a/0.pcap", OverlapPolicy::kSkip)), 10U);
 }
 
+// Returns how many of `keys` a pipe sends after one of its host that had `earlier_keys`.
+std::size_t count_sent_after_pipe(const Keys& earlier_keys, bool is_interrupted, const Keys& keys) {
+  InputLedger ledger(AdmissionDriver::kCursorKey);
+  InputDescription description{.is_live = true,
+                               .stream_id = 1,
+                               .clock_offset = {{0, 0, 7}},
+                               .origin = StreamOrigin{{5, 1}, 1}};
+  Admission earlier(ledger, description);
+  earlier.add_keys(earlier_keys);
+  earlier.advance_entry(earlier.get_decision().record_count, {.is_interrupted = is_interrupted});
+  earlier.close_entry();
+  AdmissionDriver driver;
+  driver.commit_updates(ledger);
+  description.stream_id = 2;
+  description.origin = StreamOrigin{{5, 2}, 2};
+  return count_sent_records(driver.collect_input(description, keys));
+}
+
 TEST(SecondCaptureTest, SuccessorOfAStoppedPipeDiscardsOnlyWhatItRepeats) {
-  for (const CaptureTime delay : {0, 100'100, 500'000}) {
-    InputLedger ledger(AdmissionDriver::kCursorKey);
-    InputDescription description{.is_live = true,
-                                 .stream_id = 1,
-                                 .clock_offset = {{0, 0, 7}},
-                                 .origin = StreamOrigin{{5, 1}, 1}};
-    Admission stopped(ledger, description);
-    stopped.add_keys(make_keys(0, 10'000));
-    stopped.advance_entry(stopped.get_decision().record_count, {.is_interrupted = true});
-    stopped.close_entry();
-    AdmissionDriver driver;
-    driver.commit_updates(ledger);
-    description.stream_id = 2;
-    description.origin = StreamOrigin{{5, 2}, 2};
+  for (const CaptureTime delay : {0, 100'100, 100'500, 500'000}) {
     // It starts 100 ms after the stop.
     const std::size_t begin = 11'000 - (delay / 100);
+    EXPECT_EQ(count_sent_after_pipe(make_keys(0, 10'000), true,
+                                    make_skewed_keys(begin, 30'000, 1, delay)),
+              30'000 - std::max<std::size_t>(begin, 10'000));
+  }
+}
 
-    const auto result =
-        driver.collect_input(description, make_skewed_keys(begin, 30'000, 1, delay));
+TEST(SecondCaptureTest, PipeThatBeginsWithinAnEarlierOneRepeatsNothing) {
+  for (const bool is_interrupted : {false, true}) {
+    for (const CaptureTime delay : {200, 30'000}) {
+      EXPECT_EQ(count_sent_after_pipe(make_keys(0, 10'000), is_interrupted,
+                                      make_skewed_keys(9200, 30'000, 1, delay)),
+                20'000U);
+    }
+  }
+}
 
-    EXPECT_EQ(count_sent_records(result), 30'000 - std::max<std::size_t>(begin, 10'000));
+TEST(SecondCaptureTest, FlowsWithConstantIdsAreNoRepetition) {
+  std::mt19937_64 random(1);
+  for (const std::uint64_t percent : {20, 100}) {
+    for (const std::uint64_t flow_count : {10, 100, 400, 5000}) {
+      const auto make_flow_key = [&](std::size_t index) {
+        return make_key(100 * index,
+                        random() % 100 < percent ? 1'000'000 + (random() % flow_count) : index);
+      };
+      const Keys earlier_keys = generate_keys(0, 10'000, 1, make_flow_key);
+      EXPECT_EQ(count_sent_after_pipe(earlier_keys, true,
+                                      generate_keys(10'500, 30'000, 1, make_flow_key)),
+                19'500U);
+    }
   }
 }
 
 TEST(SecondCaptureTest, FollowerSendsTheRestOfAFileThatAdjoinsAnUnclosedDeletedOne) {
   AdmissionDriver driver;
-  const auto follow_file = [&](const std::string& path, const Keys& keys, std::uint64_t end) {
-    driver.write_file(path, keys);
-    InputDescription description = driver.describe_file(path);
-    description.followed_point_id = 1;
-    return driver.collect_input(description, keys, OverlapPolicy::kDefault, {.last_offset = end});
-  };
-  follow_file("/a/0.pcap", make_keys(0, 101), 100);
+  follow_file(driver, "/a/0.pcap", make_keys(0, 101), 1, 100);
   driver.delete_file("/a/0.pcap");
 
-  const auto result = follow_file(
-      "/a/1.pcap", Keys{make_key(9900, 1000), make_key(9900, 1001)} + make_keys(100, 200),
-      UINT64_MAX);
+  const auto result =
+      follow_file(driver, "/a/1.pcap",
+                  Keys{make_key(9900, 1000), make_key(9900, 1001)} + make_keys(100, 200), 1);
 
   EXPECT_EQ(result.discarded_count, 2U);
   EXPECT_EQ(count_sent_records(result), 100U);
