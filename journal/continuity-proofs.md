@@ -17,7 +17,7 @@ packet, an unequal timestamp, a file's age, or another host's clock. `bugs/` has
 | Is a packet new? | No key is equal | No key is equal within the skew of two sockets | `look_up_key()`, `get_verdict()` |
 | Is a followed capture running? | Its first packet was under 60 s old | It has grown since its refusal | `take_step()` |
 | Is the successor of a stopped pipe a restart? | It has the same host | It lacks that pipe's last packets | `RepeatedTail` |
-| Which collector is older? | Two leaders' clocks | One clock, or else the order of sessions | `has_started_earlier()` |
+| Which collector is older? | Two leaders' clocks | One clock, or else the agreement of the leaders' and the collectors' clocks | `has_started_earlier()` |
 | Is a `.hdr` file an evicted input? | Its modification time | The digests of evicted inputs | `classify_hdr_input()` |
 
 The tracker still decides in several functions. Merging them did not fit in the time, with 600 system tests that pin their results.

@@ -77,14 +77,19 @@ void record_skipped_suffixes(const FrameView& frame, wire::FeedCheckpoint& check
   }
 }
 
-// Returns whether one clock proves that a collector started before that of `session`: their common
-// host's, or that of the leader of `epoch`. Otherwise the order of the sessions decides.
+// Returns whether a collector started before that of `session`. One clock proves it: their common
+// host's, or that of the leader of `epoch`. Otherwise the leaders' clocks and the collectors'
+// clocks must agree, so that no single skew refuses the only collector of a feed.
 bool has_started_earlier(const wire::CollectorStart& start, const wire::CollectorSession& session,
-                         Epoch epoch) {
+                         Epoch epoch, UnixMicros takeover_time) {
   if (start.clock_id() != 0 && start.clock_id() == session.clock_id()) {
     return start.monotonic_time() < session.monotonic_time();
   }
-  return session.epoch() == epoch && start.latest_time() < session.start_time();
+  const bool has_later_wall_time =
+      session.wall_time() != 0 && start.wall_time() >= session.wall_time();
+  return start.latest_time() < session.start_time() &&
+         (session.epoch() == epoch ||
+          (session.start_time() <= takeover_time && !has_later_wall_time));
 }
 
 }  // namespace
@@ -229,13 +234,14 @@ Result<wire::CollectorSession> FeedState::open_collector_session(
   if (newest.number() != 0 && newest.collector_id() == collector_id) {
     return newest;
   }
-  if (has_started_earlier(start, newest, epoch_)) {
+  if (has_started_earlier(start, newest, epoch_, takeover_time_)) {
     return make_error(ErrorCode::kFenced, "a newer collector has fenced this one");
   }
   newest.set_collector_id(collector_id);
   newest.set_start_time(start.earliest_time());
   newest.set_clock_id(start.clock_id());
   newest.set_monotonic_time(start.monotonic_time());
+  newest.set_wall_time(start.wall_time());
   return open_session();
 }
 

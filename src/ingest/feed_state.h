@@ -54,7 +54,7 @@ class FeedState {
   [[nodiscard]] wire::CollectorSession open_session();
 
   // Returns the session of a collector, which is new unless it has the newest one. Returns kFenced
-  // if one clock proves that the collector of the newest session started after `start`.
+  // if the collector of the newest session started after `start`.
   Result<wire::CollectorSession> open_collector_session(std::uint64_t collector_id,
                                                         const wire::CollectorStart& start);
 

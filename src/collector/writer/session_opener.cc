@@ -74,6 +74,8 @@ Task<Result<wire::OpenSessionResponse>> request_session(LeaderChannel& channel,
   request.mutable_start()->set_clock_id(get_host_clock_id());
   request.mutable_start()->set_monotonic_time(start_time.time_since_epoch() /
                                               std::chrono::microseconds(1));
+  request.mutable_start()->set_wall_time(
+      get_unix_micros() - ((Clock::now() - start_time) / std::chrono::microseconds(1)));
   for (int reading_count = 1;; ++reading_count) {
     const TimePoint send_time = Clock::now();
     TRAFMAT_CO_ASSIGN(auto response,

@@ -305,12 +305,13 @@ TEST_F(FeedStateTest, FastClockOfAnEarlierLeaderRefusesNoNewCollector) {
   EXPECT_OK(state.open_collector_session(2, make_start(1, 1)));
 }
 
-TEST_F(FeedStateTest, OnlyTheirCommonClockOrdersCollectorsAcrossAFailover) {
+TEST_F(FeedStateTest, SkewOfALeaderDoesNotReorderCollectorsAcrossAFailover) {
   const auto make_host_start = [](std::uint64_t clock_id, UnixMicros host_time,
                                   UnixMicros leader_time) {
     wire::CollectorStart start = make_start(leader_time, leader_time);
     start.set_clock_id(clock_id);
     start.set_monotonic_time(host_time);
+    start.set_wall_time(host_time);
     return start;
   };
   const auto session = state.open_collector_session(1, make_host_start(7, 100, -10)).value();
@@ -318,7 +319,9 @@ TEST_F(FeedStateTest, OnlyTheirCommonClockOrdersCollectorsAcrossAFailover) {
   replace_leader();  // At time 0.
   EXPECT_EQ(state.open_collector_session(2, make_host_start(7, 99, 50)).error().code,
             ErrorCode::kFenced);
-  EXPECT_OK(state.open_collector_session(3, make_host_start(8, 99, -20)));
+  EXPECT_EQ(state.open_collector_session(3, make_host_start(8, 99, -20)).error().code,
+            ErrorCode::kFenced);
+  EXPECT_OK(state.open_collector_session(4, make_host_start(8, 101, -20)));
 }
 
 TEST_F(FeedStateTest, FrameDoesNotWaitForPredecessorsThatTheLogHasLost) {
