@@ -234,7 +234,7 @@ Result<wire::CollectorSession> FeedState::open_collector_session(
   if (newest.number() != 0 && newest.collector_id() == collector_id) {
     return newest;
   }
-  if (has_started_earlier(start, newest, epoch_, takeover_time_)) {
+  if (newest.number() != 0 && has_started_earlier(start, newest, epoch_, takeover_time_)) {
     return make_error(ErrorCode::kFenced, "a newer collector has fenced this one");
   }
   newest.set_collector_id(collector_id);
