@@ -27,7 +27,8 @@ A sample names its data source, its input and its output. If the source is a mem
 | The `lag_port_stats` counter record | Exact, but optional, and polled only now and then. Not built. |
 
 With two aggregates, 40 flows and independent samplers, 176 of the first samples counted twice before the third kind of evidence was complete, and later ones were exact. The feed states that period as one unknown loss.
-A neighbor that sprays one flow over the members of an aggregate, on a device with only two interfaces, would be taken for both directions. I had no capture of a real switch.
+A tester then showed that one IPsec tunnel passed for that evidence, so it now needs most flows, and no tunnel (bugs/bug-sflow-tunnel-on-lag-loses-member.md).
+A neighbor that sprays all flows over the members of an aggregate, on a device with only two interfaces, would be taken for both directions. I had no capture of a real switch.
 
 ## Snapshot version
 

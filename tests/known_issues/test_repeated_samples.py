@@ -1,8 +1,10 @@
 """Samples that count twice or not at all, without a statement."""
 
+import struct
+
 from known_issues.expected_failures import check_promise, expect_failure
 from system.sampling.test_sample_and_segment_counts import analyze_file
-from system.sampling.test_sampled_captures import write_capture
+from system.sampling.test_sampled_captures import make_ip_packet, make_ipfix_message, write_capture
 from system.sampling.test_sflow_repeated_traffic import INTERNAL_INTERFACE, make_datagram
 
 
@@ -39,3 +41,16 @@ def test_own_packets_on_a_forwarding_port_count(tmp_path):
     count, is_stated = count_samples(tmp_path, datagrams)
 
     check_promise(count == 30 or is_stated, count)
+
+
+@expect_failure("only an exporter address in the records tells such routers from line cards")
+def test_ipfix_routers_behind_one_address_all_count(tmp_path):
+    template = (2, struct.pack(">10H", 256, 4, 10, 1, 14, 1, 61, 1, 313, 20))
+    messages = [make_ipfix_message(
+        index // 2, template, (256, bytes([1, 2, index % 2]) + make_ip_packet(index)))
+        for index in range(100)]
+    path = write_capture(tmp_path / "0.pcap", messages, sender=[(1, 1), (1, 2)] * 50)
+
+    report = analyze_file(path, "--input-format=ipfix", "--ipfix-sampling-rate=100")
+
+    check_promise(report["valid_packets"] == 100 or report.get("unknown_losses"), report)

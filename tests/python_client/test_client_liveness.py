@@ -3,6 +3,7 @@
 import http.server
 import socket
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -22,9 +23,22 @@ class CountingHandler(http.server.BaseHTTPRequestHandler):
         self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
 
 
+class DelayedHandler(CountingHandler):
+    """Accepts at once and answers late, like a local port forward to a distant node."""
+
+    def do_GET(self):
+        time.sleep(0.8)
+        self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+
+    def do_POST(self):
+        time.sleep(1)
+        super().do_POST()
+
+
 @pytest.fixture
-def running_url():
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), CountingHandler) as server:
+def running_url(request):
+    handler = getattr(request, "param", CountingHandler)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
         threading.Thread(target=server.serve_forever).start()
         yield f"http://127.0.0.1:{server.server_port}"
         server.shutdown()
@@ -48,3 +62,11 @@ def test_client_leaves_a_paused_node(running_url, monkeypatch, scheme, byte_coun
         with listener.accept()[0] as connection:
             connection.sendall(partial_response)
             assert future.result(TIMEOUT_SECONDS) == byte_count
+
+
+@pytest.mark.parametrize("running_url", [DelayedHandler], indirect=True)
+def test_fast_handshake_keeps_the_timeout_of_slow_probes(running_url):
+    urls = [running_url, running_url.replace("127.0.0.1", "localhost")]
+    client = transport.Transport(urls, None, None, LONG_TIMEOUT_SECONDS, TIMEOUT_SECONDS)
+
+    assert client.request_json("/v1/test", {}, bytes(1)) == 1

@@ -58,8 +58,11 @@ class LivenessMonitor:
             connection_socket.settimeout(timeout)
 
     @contextlib.contextmanager
-    def time_probe(self) -> Iterator[float]:
-        """Yields the timeout of a probe or a handshake, and adapts it to the outcome."""
+    def time_probe(self, is_handshake: bool = False) -> Iterator[float]:
+        """Yields the timeout of a probe or a handshake, and adapts it to the outcome.
+
+        A handshake never lowers it, because a local port forward or a busy node accepts at once.
+        """
         start_time = time.monotonic()
         timeout = self._probe_timeout
         try:
@@ -68,7 +71,8 @@ class LivenessMonitor:
             if time.monotonic() - start_time >= timeout:
                 self._probe_timeout = min(2 * timeout, MAX_PROBE_TIMEOUT_SECONDS)
             raise
-        self._probe_timeout = max(MIN_PROBE_TIMEOUT_SECONDS,
+        min_timeout = self._probe_timeout if is_handshake else MIN_PROBE_TIMEOUT_SECONDS
+        self._probe_timeout = max(min_timeout,
                                   PROBE_DURATION_FACTOR * (time.monotonic() - start_time))
 
     def _probe_node(self, base_url: str) -> bool:
@@ -108,7 +112,7 @@ def _derive_pool_class(pool_class: Any, monitor: LivenessMonitor) -> type:
         def connect(self) -> None:
             timeout = self.timeout
             try:
-                with monitor.time_probe() as self.timeout:
+                with monitor.time_probe(is_handshake=True) as self.timeout:
                     super().connect()
             finally:
                 self.timeout = timeout

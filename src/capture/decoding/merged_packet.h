@@ -22,6 +22,7 @@ struct Segments {
   std::size_t count = 1;
   std::size_t data_bytes = 0;     // Of all segments. Unused if there is one.
   std::size_t segment_bytes = 0;  // The data of each but the last.
+  bool is_lower_bound = false;    // Whether the segments may be smaller, and exceed `count`.
 };
 
 // A kernel counts a dropped packet once, however many segments it has. The drops of a capture with

@@ -3,6 +3,7 @@
 #include <xxh_x86dispatch.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "capture/decoding/merged_packet.h"
 #include "capture/files/packet_reader.h"
@@ -45,7 +46,8 @@ std::uint64_t hash_direction(const IpPayload& payload, std::size_t sender_index)
 
 }  // namespace
 
-std::optional<std::uint32_t> SegmentSizes::record_packet(const NetworkPacket& packet) {
+std::optional<SegmentSizes::ConnectionMtu> SegmentSizes::record_packet(
+    const NetworkPacket& packet) {
   const std::optional<IpPayload> payload = find_ip_payload(packet);
   if (!payload || payload->protocol != kTcpProtocol || payload->is_fragment() ||
       payload->bytes.size() < kTcpHeaderBytes) {
@@ -56,20 +58,52 @@ std::optional<std::uint32_t> SegmentSizes::record_packet(const NetworkPacket& pa
         kTcpHeaderBytes +
         (packet.status == HeaderStatus::kValid ? kMinIpv4HeaderBytes : kIpv6HeaderBytes);
     const std::optional<std::uint32_t> size = find_segment_size_option(payload->bytes);
-    set_mtu(hash_direction(*payload, 0),
-            size ? static_cast<std::uint32_t>(*size + header_bytes) : link_mtu_);
+    const std::uint64_t key = hash_direction(*payload, 0);
+    set_mtu(key, size ? static_cast<std::uint32_t>(*size + header_bytes) : link_mtu_);
+    set_mtu(key + 1, link_mtu_);
     return std::nullopt;
   }
   const std::size_t total_bytes = payload->header_bytes + payload->wire_bytes;
   if (total_bytes <= min_mtu_) {
     return std::nullopt;
   }
-  std::uint32_t mtu = find_mtu(hash_direction(*payload, 1));
+  ConnectionMtu mtu{find_mtu(hash_direction(*payload, 1))};
   // A sender may exceed the size that it has announced itself, so that proves no merge.
-  if (total_bytes > std::min(mtu, link_mtu_) || is_offloaded_tcp(packet)) {
-    mtu = std::min(mtu, find_mtu(hash_direction(*payload, 0)));
+  if (total_bytes > mtu.bytes || is_offloaded_tcp(packet)) {
+    mtu = select_mtu(*payload, hash_direction(*payload, 0), mtu.bytes);
   }
-  return mtu < link_mtu_ && total_bytes > mtu ? std::optional(mtu) : std::nullopt;
+  return mtu.is_upper_bound || (mtu.bytes < link_mtu_ && total_bytes > mtu.bytes)
+             ? std::optional(mtu)
+             : std::nullopt;
+}
+
+SegmentSizes::ConnectionMtu SegmentSizes::select_mtu(const IpPayload& payload, std::uint64_t key,
+                                                     std::uint32_t receiver_mtu) {
+  const std::uint32_t sender_mtu = find_mtu(key);
+  const std::size_t header_bytes =
+      payload.header_bytes + static_cast<std::size_t>(payload.bytes[12] >> 4) * 4;
+  const std::size_t total_bytes = payload.header_bytes + payload.wire_bytes;
+  if (sender_mtu >= receiver_mtu || sender_mtu <= header_bytes || total_bytes <= sender_mtu) {
+    return {receiver_mtu};
+  }
+  const auto divide_data = [&](std::uint32_t mtu) {
+    const std::size_t data_bytes = total_bytes - header_bytes;
+    const std::size_t segment_bytes = mtu - header_bytes;
+    return std::pair((data_bytes + segment_bytes - 1) / segment_bytes,
+                     data_bytes % segment_bytes == 0);
+  };
+  const auto [sender_count, fits_sender] = divide_data(sender_mtu);
+  const auto [receiver_count, fits_receiver] = divide_data(receiver_mtu);
+  const bool is_sender_confirmed = find_mtu(key + 1) == sender_mtu;
+  if (fits_receiver && receiver_count > 1 && !fits_sender && !is_sender_confirmed) {
+    set_mtu(key, link_mtu_);
+    return {receiver_mtu};
+  }
+  if (is_sender_confirmed || (fits_sender && !fits_receiver)) {
+    set_mtu(key + 1, sender_mtu);
+    return {sender_mtu};
+  }
+  return {receiver_mtu, sender_count != receiver_count};
 }
 
 std::uint32_t SegmentSizes::find_mtu(std::uint64_t key) {

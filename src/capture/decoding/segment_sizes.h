@@ -24,20 +24,28 @@ class SegmentSizes {
             boost::endian::load_big_u16(&packet[2]) > min_mtu_);
   }
 
-  // Records a SYN. For a merged TCP packet of a known connection, returns the IP length of its
-  // segments.
-  std::optional<std::uint32_t> record_packet(const NetworkPacket& packet);
+  struct ConnectionMtu {
+    std::uint32_t bytes = 0;      // The IP length of a full segment.
+    bool is_upper_bound = false;  // Whether the packet may have more segments than that gives.
+  };
+
+  // Records a SYN. Has a result for a merged TCP packet of a known connection.
+  std::optional<ConnectionMtu> record_packet(const NetworkPacket& packet);
 
  private:
   static constexpr std::uint8_t kSynFlag = 2;
 
+  // A sender's own announced size may limit its segments or not. Decides that by the sizes of its
+  // merged packets, most of which have only full segments. `key` is that of the sender's SYN.
+  ConnectionMtu select_mtu(const IpPayload& payload, std::uint64_t key, std::uint32_t receiver_mtu);
   // Returns link_mtu_ if `key` is absent.
   std::uint32_t find_mtu(std::uint64_t key);
   void set_mtu(std::uint64_t key, std::uint32_t mtu);
 
   std::uint32_t link_mtu_;
   std::uint32_t min_mtu_ = UINT32_MAX;
-  // The announced size plus the fixed headers, by the addresses and ports of the SYN.
+  // The announced size plus the fixed headers, by the addresses and ports of the SYN. The next
+  // key has the same value once the sender is known to use that size.
   boost::unordered_flat_map<std::uint64_t, std::uint32_t> current_;
   boost::unordered_flat_map<std::uint64_t, std::uint32_t> previous_;
 };

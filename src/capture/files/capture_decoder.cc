@@ -84,11 +84,11 @@ std::size_t CaptureDecoder::decode_packets(std::span<const CapturedPacket> packe
                                       ? find_first_release_packet(packet)
                                       : find_counted_packet(packet, options_.decapsulates);
     const std::optional<Segments> segments = count_headers(packet, network);
-    if (!segments) {
+    if (!segments || segments->is_lower_bound) {
       if (packet_count != 0) {
         break;
       }
-      ++merged_packet_count_;
+      merged_packet_count_ += segments ? 0 : 1;
       ++batch.loss.unknown_loss_count;
     }
     if (!segments || segments->count > 1) {
@@ -148,8 +148,10 @@ std::optional<Segments> CaptureDecoder::count_headers(const CapturedPacket& pack
   const auto get_size = [](const NetworkPacket& part) {
     return part.bytes.size() + part.uncaptured_bytes;
   };
-  const std::optional<std::uint32_t> connection_mtu =
+  const std::optional<SegmentSizes::ConnectionMtu> connection =
       segment_sizes_ ? segment_sizes_->record_packet(network) : std::nullopt;
+  const std::optional<std::uint32_t> connection_mtu =
+      connection ? std::optional(connection->bytes) : std::nullopt;
   if (packet.get_wire_bytes() <= link_mtu && get_size(network) <= link_mtu && !connection_mtu) {
     return Segments{};
   }
@@ -168,6 +170,9 @@ std::optional<Segments> CaptureDecoder::count_headers(const CapturedPacket& pack
                 : std::nullopt;
   } else if (get_size(network) > link_mtu || connection_mtu) {
     count = count_wire_packets(network, std::min(mtu, connection_mtu.value_or(mtu)));
+  }
+  if (count && connection && network.status == HeaderStatus::kValid) {
+    count->is_lower_bound = connection->is_upper_bound;
   }
   // A skipped packet belongs to no window, however many it stands for.
   return network.status == HeaderStatus::kValid ? count : count.value_or(Segments{});

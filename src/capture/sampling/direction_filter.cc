@@ -11,6 +11,11 @@ namespace {
 constexpr std::size_t kMaxDeviceCount = std::size_t{1} << 16;
 // A flow that moves to another member of an aggregate changes its source less often.
 constexpr std::uint32_t kMinSourceChangeCount = 8;
+// A neighbor can balance single flows over the members, but both directions affect most flows.
+constexpr std::uint64_t kMinAlternatingFlowCount = 4;
+constexpr std::uint32_t kSingleSourceSampleCount = 2 * kMinSourceChangeCount;
+// In samples of a device. Limits the unknown losses that state one continuing repetition.
+constexpr std::uint64_t kUnresolvedCopyInterval = 1024;
 // These are hashed in any case, because a second source may follow with the same packets.
 constexpr std::uint64_t kLeadingSampleCount = 64;
 
@@ -47,15 +52,17 @@ DirectedSample DirectionFilter::find_direction(const FlowSampleHeader& header,
   }
   Device& device = devices_.get_states()[*device_index];
   std::uint64_t interface = device.sources.record_sample(header);
-  if (++device.sample_count <= kLeadingSampleCount || device.sources.needs_comparison())
+  if (++device.sample_count <= kLeadingSampleCount || device.sources.needs_comparison() ||
+      (!sample.is_ingress && !sample.is_egress && device.sources.has_several_sources()))
       [[unlikely]] {
-    sample.is_copy = compare_sources(header, sample.compute_hashes(), device);
+    compare_sources(header, sample, device);
     interface = device.sources.record_sample(header);
   }
   if (sample.is_ingress || sample.is_egress) [[likely]] {
     return sample;
   }
   if (FlowSampleHeader::is_port(interface)) {
+    sample.is_inferred = true;
     sample.is_ingress = interface == header.input;
     sample.is_egress = interface == header.output;
     has_change_ |= sample.is_egress && !std::exchange(device.has_extended_state, true);
@@ -67,10 +74,11 @@ DirectedSample DirectionFilter::find_direction(const FlowSampleHeader& header,
   return sample;
 }
 
-bool DirectionFilter::compare_sources(const FlowSampleHeader& header,
-                                      const SampledPacketHashes& hashes, Device& device) {
-  if (hashes.flow == 0) {
-    return false;
+void DirectionFilter::compare_sources(const FlowSampleHeader& header, DirectedSample& sample,
+                                      Device& device) {
+  const SampledPacketHashes hashes = sample.compute_hashes();
+  if (hashes.flow == 0 || hashes.has_subflows) {
+    return;
   }
   const std::uint64_t seed = hash_device(device.key, header.input << 32 ^ header.output);
   SourceObservation observation{header.counters.source_id};
@@ -80,27 +88,44 @@ bool DirectionFilter::compare_sources(const FlowSampleHeader& header,
     has_change_ |= has_changed;
     return has_changed;
   };
-  bool is_copy = false;
   if (hashes.has_raw_header) {
     const SourceObservation* other = recent_sources_.find_value(hashes.packet + seed);
-    is_copy = other != nullptr && other->source_id != observation.source_id &&
-              record_shared_traffic(*other);
+    const bool is_shared = other != nullptr && other->source_id != observation.source_id;
+    sample.is_copy = is_shared && record_shared_traffic(*other);
+    observation.interface = device.sources.record_sample(header);
+    if (is_shared && !sample.is_copy && !sample.is_ingress && !sample.is_egress &&
+        (observation.interface == other->interface ||
+         !FlowSampleHeader::is_port(observation.interface)) &&
+        (device.last_unresolved_index == 0 ||
+         device.sample_count >= device.last_unresolved_index + kUnresolvedCopyInterval)) {
+      sample.is_unresolved_copy = true;
+      device.last_unresolved_index = device.sample_count;
+    }
     recent_sources_.set_value(hashes.packet + seed, observation);
   }
   if (const SourceObservation* other = recent_sources_.find_value(hashes.flow + seed)) {
     const bool has_changed = other->source_id != observation.source_id;
     observation.change_count = other->change_count + (has_changed ? 1 : 0);
+    observation.sample_count = other->sample_count + 1;
+    if (observation.change_count == 0 && observation.sample_count == kSingleSourceSampleCount) {
+      ++device.single_source_flow_count;
+    }
     if (has_changed && observation.change_count >= kMinSourceChangeCount) {
-      record_shared_traffic(*other);
+      device.alternating_flow_count += observation.change_count == kMinSourceChangeCount ? 1 : 0;
+      if (device.alternating_flow_count >=
+          kMinAlternatingFlowCount + device.single_source_flow_count) {
+        record_shared_traffic(*other);
+      }
     }
   }
   recent_sources_.set_value(hashes.flow + seed, observation);
-  return is_copy;
 }
 
 bool DirectionFilter::check_sample(const DirectedSample& sample,
                                    std::optional<std::size_t> device_index,
                                    SampleStatistics& statistics, PacketLoss& loss) {
+  loss.unknown_loss_count +=
+      sample.is_unresolved_copy && direction_ != SflowDirection::kBoth ? 1 : 0;
   if (sample.is_ingress == sample.is_egress) {
     return true;
   }
@@ -123,6 +148,7 @@ bool DirectionFilter::check_sample(const DirectedSample& sample,
     Device& device = devices_.get_states()[*device_index];
     loss.unknown_loss_count +=
         device.has_extended_state && std::exchange(device.undirected_count, 0) > 1 ? 1 : 0;
+    has_change_ |= !std::exchange(device.has_repetition, true) && device.has_extended_state;
   }
   switch (direction_) {
     case SflowDirection::kUnspecified:
@@ -131,9 +157,17 @@ bool DirectionFilter::check_sample(const DirectedSample& sample,
     case SflowDirection::kOnce:
       return !is_repeated;
     case SflowDirection::kIngress:
-      return sample.is_ingress;
     case SflowDirection::kEgress:
-      return sample.is_egress;
+      if (sample.is_ingress == (direction_ == SflowDirection::kIngress)) {
+        return true;
+      }
+      // The one interface that all samples of a port with subinterfaces share can be the uplink.
+      if (sample.is_inferred && device_index &&
+          !devices_.get_states()[*device_index].has_repetition) {
+        ++devices_.get_states()[*device_index].undirected_count;
+        return true;
+      }
+      return false;
     case SflowDirection::kBoth:
       break;
   }

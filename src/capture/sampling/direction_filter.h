@@ -25,6 +25,9 @@ struct DirectedSample {
   // Both are equal if the sample does not show its direction.
   bool is_ingress = false;
   bool is_egress = false;
+  bool is_inferred = false;  // Whether only SourceInterfaces shows the direction.
+  // Whether it shows that samples count twice, and that their directions cannot prevent that.
+  bool is_unresolved_copy = false;
   bool is_copy = false;  // Whether another data source's sample of the same packet has counted.
   std::uint32_t sampling_rate = 0;
   std::uint64_t input = 0;
@@ -52,7 +55,8 @@ class DirectionFilter {
                                 std::optional<std::size_t> device_index);
 
   // Returns whether `sample` counts. If a device turns out to sample twice, the count of its
-  // earlier samples without a direction is inexact, which is one unknown loss.
+  // earlier samples without a direction is inexact, which is one unknown loss. An
+  // inferred direction excludes no sample before that.
   bool check_sample(const DirectedSample& sample, std::optional<std::size_t> device_index,
                     SampleStatistics& statistics, PacketLoss& loss);
 
@@ -82,7 +86,7 @@ class DirectionFilter {
     void visit_fields(auto& archive) {
       archive(last_use, ports);
       if (archive.version >= kExtendedSnapshotVersion) {
-        archive(sources, has_extended_state);
+        archive(sources, has_extended_state, has_repetition);
       }
     }
 
@@ -90,19 +94,25 @@ class DirectionFilter {
     IngressPorts ports;
     SourceInterfaces sources;
     bool has_extended_state = false;
-    std::uint64_t undirected_count = 0;  // Since the last such loss.
-    std::uint64_t sample_count = 0;      // Of this process.
-    DeviceKey key;                       // Set by find_device().
+    bool has_repetition = false;  // Whether both directions have stood for the same packets.
+    // The flows whose source has alternated, and those that had one source for as many samples.
+    std::uint64_t alternating_flow_count = 0;
+    std::uint64_t single_source_flow_count = 0;
+    std::uint64_t last_unresolved_index = 0;  // sample_count at the last is_unresolved_copy.
+    std::uint64_t undirected_count = 0;       // Since the last such loss.
+    std::uint64_t sample_count = 0;           // Of this process.
+    DeviceKey key;                            // Set by find_device().
   };
 
   struct SourceObservation {
     std::uint64_t source_id = 0;
     std::uint32_t change_count = 0;  // Of its flow's source.
+    std::uint32_t sample_count = 1;  // Of its flow.
+    std::uint64_t interface = 0;     // At which its packet was sampled.
   };
 
-  // Returns whether another source has sampled the same packet, which was not known to be repeated.
-  bool compare_sources(const FlowSampleHeader& header, const SampledPacketHashes& hashes,
-                       Device& device);
+  // Learns from other sources' samples of the same packet or flow, and marks `sample` as a copy.
+  void compare_sources(const FlowSampleHeader& header, DirectedSample& sample, Device& device);
   bool check_repetition(const DirectedSample& sample, IngressPorts& ports) const;
   void compare_links(const DirectedSample& sample, Device& device);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <memory>
 #include <tuple>
 
 #include "capture/decoding/packet_decoder.h"
@@ -65,6 +66,13 @@ struct DomainRun {
       run.rate_change_time = rate_change_time;
     }
     return run;
+  }
+
+  // Takes from `other` the templates and rates that this run lacks.
+  void merge_configuration(DomainRun& other) {
+    templates.merge(other.templates);
+    scope_keys.merge(other.scope_keys);
+    rates.merge_from(other.rates);
   }
 
   void add_scope_keys(const IpfixTemplate& layout) {
@@ -131,6 +139,12 @@ struct Domain {
   std::map<IpfixScope, HeldRecords> held_records;
   std::uint32_t hold_start_time = 0;  // The export time when held_records was last empty.
   bool is_restored = false;           // Whether an earlier process decoded its last message.
+  std::uint64_t exporter_id = 0;      // Of its last record with a direction.
+  // The sequence numbers of the messages with templates since the last one with data sets, by id.
+  std::map<std::uint16_t, std::uint32_t> template_sequences;
+  // The run before an apparent restart, until a message with packets confirms that. An exporter may
+  // number its templates or options separately.
+  std::shared_ptr<const DomainRun> former_run;
 };
 
 // A held packet in a snapshot.
@@ -217,6 +231,16 @@ bool has_packet_records(ByteSpan sets, const Domain& domain) {
   return has_records;
 }
 
+bool has_only_configuration(ByteSpan sets, const DomainRun& run) {
+  bool has_other_sets = false;
+  visit_sets(sets, [&](std::uint16_t set_id, const PacketReader&) {
+    const auto layout = run.templates.find(set_id);
+    has_other_sets |=
+        set_id >= kMinDataSet && (layout == run.templates.end() || !layout->second.is_options);
+  });
+  return !has_other_sets;
+}
+
 class IpfixDecoder final : public SampleDecoder {
  public:
   explicit IpfixDecoder(const DecodeOptions& options)
@@ -264,10 +288,8 @@ class IpfixDecoder final : public SampleDecoder {
     if (datagram.decoded_bytes == 0) {
       select_run(message, sets, domain, batch);
     }
-    device_index_ = directions_.find_device({{}, address});
-    if (device_index_) {
-      directions_.record_use(*device_index_, use_count_);
-    }
+    sender_ = address;
+    select_device(domain);
     if (std::int64_t{message.export_time} - domain.hold_start_time > kRateTimeoutSeconds) {
       expire_held_records(domain, batch);
     }
@@ -278,6 +300,12 @@ class IpfixDecoder final : public SampleDecoder {
         decode_sets(sets, datagram.bytes.first(datagram.decoded_bytes), domain, message, batch) &&
         !reader.is_overrun();
     count_datagram(datagram, !is_well_formed);
+    if (!domain.template_sequences.empty() && has_data_sets(sets)) {
+      domain.template_sequences.clear();
+    }
+    if (domain.former_run && !has_only_configuration(sets, domain.get_run())) {
+      domain.former_run.reset();
+    }
     message.has_undecoded_records |= !is_well_formed;
     IpfixSequence& sequence = domain.get_run().sequence;
     has_configuration_change_ |= directions_.take_change();
@@ -406,6 +434,16 @@ class IpfixDecoder final : public SampleDecoder {
     return domains.size();
   }
 
+  // The routers behind one relay or NAT address have different ports with the same numbers.
+  void select_device(const Domain& domain) {
+    IpAddress exporter{};
+    boost::endian::store_big_u64(exporter.data(), domain.exporter_id);
+    device_index_ = directions_.find_device({exporter, sender_});
+    if (device_index_) {
+      directions_.record_use(*device_index_, use_count_);
+    }
+  }
+
   // Prepares `domain` for `message`.
   void select_run(const IpfixSequence::Message& message, ByteSpan sets, Domain& domain,
                   HeaderBatch& batch) {
@@ -428,22 +466,46 @@ class IpfixDecoder final : public SampleDecoder {
       state_count_ += run.count_elements();
       open_gap_count_ += run.sequence.has_open_gap() ? 1 : 0;
       has_configuration_change_ = true;
+      domain.former_run.reset();
+    } else if (domain.former_run && time_ <= previous_time + kMaxUnobservedPause &&
+               domain.former_run->sequence.is_continued_by(message.sequence, run.sequence)) {
+      restore_former_run(domain);
     } else if (run.sequence.is_restart(message, has_data_sets(sets))) {
       // A message without records may have brought the new templates already.
       const bool keeps_configuration = run.sequence.is_continuous_restart(message);
       close_domain_gaps(domain, UINT64_MAX);
+      if (!domain.former_run) {
+        domain.former_run = std::make_shared<DomainRun>(run);
+      }
       if (!keeps_configuration) {
+        std::erase_if(domain.template_sequences,
+                      [&](const auto& entry) { return entry.second > message.sequence; });
         discard_configuration(domain, batch);
       }
-      run.sequence.restart_numbers();
+      run.sequence.restart_numbers(message.sequence);
     } else if (time_ > previous_time + kMaxUnobservedPause &&
                run.sequence.may_skip_records(message.sequence)) {
       // The messages that replaced the templates or rates may be among the missing ones.
       close_domain_gaps(domain, UINT64_MAX);
+      domain.former_run.reset();
+      domain.template_sequences.clear();
       discard_configuration(domain, batch);
     }
   }
 
+  // The templates and rates since the apparent restart take precedence.
+  void restore_former_run(Domain& domain) {
+    DomainRun former = *std::exchange(domain.former_run, nullptr);
+    DomainRun& run = domain.get_run();
+    state_count_ -= run.count_elements();
+    run.merge_configuration(former);
+    state_count_ += run.count_elements();
+    open_gap_count_ -= run.sequence.has_open_gap() ? 1 : 0;
+    run.sequence = std::move(former.sequence);
+    has_configuration_change_ = true;
+  }
+
+  // Keeps the templates in Domain::template_sequences.
   void discard_configuration(Domain& domain, HeaderBatch& batch) {
     // A later rate need not be that of the held records. It may still come, so they are no refusal.
     const std::uint64_t unchecked_count = unchecked_unknown_rate_count_;
@@ -451,7 +513,14 @@ class IpfixDecoder final : public SampleDecoder {
     unchecked_unknown_rate_count_ = unchecked_count;
     DomainRun& run = domain.get_run();
     state_count_ -= run.count_elements();
-    run = {.sequence = std::move(run.sequence)};
+    std::erase_if(run.templates, [&](const auto& entry) {
+      return !domain.template_sequences.contains(entry.first);
+    });
+    run = {.templates = std::move(run.templates), .sequence = std::move(run.sequence)};
+    for (const auto& [id, layout] : run.templates) {
+      run.add_scope_keys(layout);
+    }
+    state_count_ += run.count_elements();
     run.sequence.set_sample_weight(0);
     has_configuration_change_ = true;
   }
@@ -474,9 +543,7 @@ class IpfixDecoder final : public SampleDecoder {
     close_domain_gaps(domain, UINT64_MAX);
     DomainRun& run = target.get_run();
     state_count_ -= run.count_elements() + domain.get_run().count_elements();
-    run.templates.merge(domain.get_run().templates);
-    run.scope_keys.merge(domain.get_run().scope_keys);
-    run.rates.merge_from(domain.get_run().rates);
+    run.merge_configuration(domain.get_run());
     state_count_ += run.count_elements();
     target.hold_start_time =
         target.held_records.empty() ? domain.hold_start_time : target.hold_start_time;
@@ -505,7 +572,7 @@ class IpfixDecoder final : public SampleDecoder {
                    IpfixSequence::Message& message, HeaderBatch& batch) {
     return visit_sets(sets, [&](std::uint16_t set_id, PacketReader& set) {
       if (set_id == kTemplateSet || set_id == kOptionsTemplateSet) {
-        read_templates(set, set_id == kOptionsTemplateSet, domain);
+        read_templates(set, set_id == kOptionsTemplateSet, message.sequence, domain);
       } else if (const auto layout = domain.get_run().templates.find(set_id);
                  set_id >= kMinDataSet && layout != domain.get_run().templates.end()) {
         read_records(set, *layout, decoded_part, domain, message, batch);
@@ -516,7 +583,7 @@ class IpfixDecoder final : public SampleDecoder {
     });
   }
 
-  void read_templates(PacketReader& set, bool is_options, Domain& domain) {
+  void read_templates(PacketReader& set, bool is_options, std::uint32_t sequence, Domain& domain) {
     while (set.get_remaining().size() >= 4) {
       const std::uint16_t id = set.read_u16();
       const std::size_t field_count = set.read_u16();
@@ -537,6 +604,7 @@ class IpfixDecoder final : public SampleDecoder {
         state_count_ += layout.fields.size();
         domain.get_run().add_scope_keys(layout);
         domain.get_run().templates.emplace(id, std::move(layout));
+        domain.template_sequences[id] = sequence;
       }
     }
   }
@@ -588,7 +656,7 @@ class IpfixDecoder final : public SampleDecoder {
                                      : kUnsupportedHeader;
     const std::uint32_t rate =
         record.sampling_rate != 0 ? record.sampling_rate : find_rate(record.scope, domain);
-    if (record.is_egress && !check_direction(record, rate)) {
+    if (record.is_egress && !check_direction(record, rate, domain)) {
       ++statistics_.other_direction_sample_count;
       return;
     }
@@ -616,12 +684,19 @@ class IpfixDecoder final : public SampleDecoder {
   }
 
   // Returns whether `record`, which has a packet and a direction, counts.
-  bool check_direction(const IpfixRecord& record, std::uint32_t rate) {
+  bool check_direction(const IpfixRecord& record, std::uint32_t rate, Domain& domain) {
+    if (const std::uint64_t id = record.get_exporter_id(); id != domain.exporter_id) {
+      domain.exporter_id = id;
+      select_device(domain);
+    }
     // Stands for the port at which a record was sampled, if the record names none.
     constexpr std::uint64_t kUnnamedPort = std::uint64_t{1} << 32;
+    // A probe can state its one interface as both.
+    const bool has_one_port =
+        record.scope.common[kIngressScope] == record.scope.common[kEgressScope];
     const auto get_port = [&](IpfixScopeIndex index, bool is_sampled) {
       const std::uint64_t port = record.scope.common[index].value_or(0);
-      if (FlowSampleHeader::is_port(port)) {
+      if (FlowSampleHeader::is_port(port) && (is_sampled || !has_one_port)) {
         return port;
       }
       return is_sampled ? kUnnamedPort : FlowSampleHeader::kInternalInterface;
@@ -716,6 +791,7 @@ class IpfixDecoder final : public SampleDecoder {
   CountedPeriod period_;
   DirectionFilter directions_;
   std::optional<std::size_t> device_index_;  // Of the current message.
+  IpAddress sender_{};                       // Likewise.
   bool has_known_rate_ = false;
   CaptureTime time_ = 0;  // Of the current message.
   // By source address, source port and observation domain id.

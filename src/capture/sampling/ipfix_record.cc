@@ -137,6 +137,11 @@ bool IpfixScope::is_common_element(std::uint64_t key) {
   return key == kSamplerId || std::ranges::find(kScopeElements, key) != kScopeElements.end();
 }
 
+std::uint64_t IpfixRecord::get_exporter_id() const {
+  const std::uint64_t id = scope.find_value(kExporterIpv4Address).value_or(0);
+  return id != 0 ? id : scope.find_value(kExporterIpv6Address).value_or(0);
+}
+
 IpfixRecord IpfixRecord::read_from(PacketReader& reader, const IpfixTemplate& layout,
                                    const std::set<std::uint64_t>& scope_keys) {
   IpfixRecord record;

@@ -78,6 +78,9 @@ struct IpfixRecord {
   static IpfixRecord read_from(PacketReader& reader, const IpfixTemplate& layout,
                                const std::set<std::uint64_t>& scope_keys);
 
+  // Returns the value in `scope` of exporterIPv4Address or exporterIPv6Address, or else 0.
+  [[nodiscard]] std::uint64_t get_exporter_id() const;
+
   std::optional<CapturedPacket> packet;
   bool has_empty_section = false;  // Unlike a flow record, it then stands for a sampled packet.
   // False if `packet` does not begin with its first header, or is a frame other than Ethernet.

@@ -55,11 +55,20 @@ bool IpfixSequence::is_restart(const Message& message, bool has_data_sets) const
                               [&](const Gap& gap) { return gap.contains_sequence(sequence); });
 }
 
-void IpfixSequence::restart_numbers() {
+void IpfixSequence::restart_numbers(std::uint32_t sequence) {
   // Otherwise the feed may have those records, and has stated an unknown loss.
   const bool was_measured = next_sequence_.has_value();
+  // Some exporters count from 1.
+  const std::uint32_t first_sequence = first_sequence_ == 1 && sequence != 0 ? 1 : 0;
   *this = {};
-  next_sequence_ = was_measured ? std::optional(0U) : std::nullopt;
+  first_sequence_ = first_sequence;
+  next_sequence_ = was_measured ? std::optional(first_sequence) : std::nullopt;
+}
+
+bool IpfixSequence::is_continued_by(std::uint32_t sequence, const IpfixSequence& other) const {
+  const std::uint32_t skipped_count = count_skipped(sequence).value_or(UINT32_MAX);
+  return skipped_count <= kMaxMessageRecordCount &&
+         skipped_count < other.count_skipped(sequence).value_or(UINT32_MAX);
 }
 
 void IpfixSequence::reset_numbers() {

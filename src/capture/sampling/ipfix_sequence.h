@@ -32,8 +32,10 @@ class IpfixSequence {
   [[nodiscard]] bool is_continuous_restart(const Message& message) const {
     return last_sequence_ && message.sequence == 0 && message.export_time == export_time_;
   }
-  // Begins a new sequence, whose records before the next message are missing. Requires no open gap.
-  void restart_numbers();
+  // Begins a new sequence, whose records before `sequence` are missing. Requires no open gap.
+  void restart_numbers(std::uint32_t sequence);
+  // Returns whether `sequence` follows these messages closely, and better than those of `other`.
+  [[nodiscard]] bool is_continued_by(std::uint32_t sequence, const IpfixSequence& other) const;
 
   // `time` is the message's capture time.
   void track_message(const Message& message, CaptureTime time, SampleStatistics& statistics,

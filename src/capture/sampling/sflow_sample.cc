@@ -13,6 +13,16 @@ std::uint64_t hash_bytes(ByteSpan bytes, std::uint64_t seed = 0) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
+bool has_subflows(std::uint32_t protocol, std::uint32_t destination_port) {
+  // IPv4, IPv6, GRE, ESP, AH, EtherIP, L2TP, MPLS and Ethernet.
+  constexpr std::array<std::uint32_t, 9> kTunnelProtocols = {4, 41, 47, 50, 51, 97, 115, 137, 143};
+  // L2TP, GTP-U and IPsec, whose source port does not depend on the inner flow.
+  constexpr std::array<std::uint32_t, 3> kTunnelPorts = {1701, 2152, 4500};
+  return protocol == kUdpProtocol
+             ? std::ranges::find(kTunnelPorts, destination_port) != kTunnelPorts.end()
+             : std::ranges::find(kTunnelProtocols, protocol) != kTunnelProtocols.end();
+}
+
 // Does nothing for multicast, and for a source that is unspecified, loopback or link-local.
 void hash_flow(ByteSpan addresses, std::uint32_t protocol, std::uint32_t ports,
                SampledPacketHashes& hashes) {
@@ -21,6 +31,7 @@ void hash_flow(ByteSpan addresses, std::uint32_t protocol, std::uint32_t ports,
   if (!is_multicast && addresses[0] != 0 && addresses[0] != (size == 4 ? 127 : 0xFE)) {
     hashes.link = hash_bytes(addresses);
     hashes.flow = hash_bytes(addresses, (std::uint64_t{protocol} + 1) << 32 | ports);
+    hashes.has_subflows = has_subflows(protocol, ports & UINT16_MAX);
   }
 }
 
@@ -41,6 +52,7 @@ SampledPacketHashes hash_packet(const NetworkPacket& network, ByteSpan header) {
                          payload->fragment_offset == 0;
   hash_flow(payload->addresses, payload->protocol,
             has_ports ? PacketReader(transport).read_u32() : 0, hashes);
+  hashes.has_subflows |= payload->is_fragment();
   return hashes;
 }
 

@@ -106,6 +106,8 @@ struct SampledPacketHashes {
   std::uint64_t link = 0;       // Of both addresses.
   std::uint64_t flow = 0;       // Also of the protocol and the ports.
   bool has_raw_header = false;  // Otherwise all packets of a flow can have one hash.
+  // Whether a neighbor may balance the flow over several links by fields that no hash covers.
+  bool has_subflows = false;
 };
 
 }  // namespace trafmat

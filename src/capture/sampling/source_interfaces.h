@@ -14,8 +14,9 @@ class SourceInterfaces {
   // Returns the input or output of `sample` at which it was taken, or kUnknownInterface.
   std::uint64_t record_sample(const FlowSampleHeader& sample);
 
+  [[nodiscard]] bool has_several_sources() const { return sources_.size() > 1; }
   // Whether record_shared_traffic() can change a result of record_sample().
-  [[nodiscard]] bool needs_comparison() const { return sources_.size() > 1 && has_open_sources_; }
+  [[nodiscard]] bool needs_comparison() const { return has_several_sources() && has_open_sources_; }
 
   // Records that `other_source_id` also samples the packets of `sample`. A packet passes one
   // member of each interface, so one of the two sources is at its input and one at its output.

@@ -252,6 +252,63 @@ TEST(IpfixTest, ExporterThatNumbersWronglyKeepsItsTemplates) {
   }
 }
 
+// `second` is the export time.
+std::string make_timed_message(std::uint32_t second, std::uint32_t sequence,
+                               const std::string& sets) {
+  return make_udp_frame(make_ipfix_message(sequence, sets).replace(4, 4, encode_u32({second})));
+}
+
+TEST(IpfixTest, RestartKeepsTheTemplatesOfItsOwnSequence) {
+  for (const std::uint32_t first_sequence : {0, 1}) {
+    std::vector<std::string> messages;
+    for (std::uint32_t second = 100; second < 103; ++second) {
+      messages.push_back(make_timed_message(second, first_sequence, make_templates()));
+      for (std::uint32_t index = 0; index < 10; ++index) {
+        messages.push_back(make_timed_message(second + 1, first_sequence + index,
+                                              make_ipfix_set(256, make_sample(1, index))));
+      }
+    }
+    const DecodedInput input = decode_messages(messages, {.ipfix_sampling_rate = 10});
+    EXPECT_EQ(input.headers.size(), 30U);
+    EXPECT_EQ(input.total_loss, PacketLoss{});
+  }
+}
+
+TEST(IpfixTest, OptionsWithTheirOwnSequenceAreNoRestart) {
+  const std::string options = make_ipfix_set(3, encode_u16({257, 3, 1, 302, 2, 305, 2, 306, 2})) +
+                              make_ipfix_set(257, encode_u16({1, 1, 99}));
+  // The exporter counts them separately, or leaves their number 0.
+  for (const std::uint32_t step : {0, 1}) {
+    std::vector messages = {make_timed_message(100, 0, make_templates() + options)};
+    for (std::uint32_t index = 1; index < 100; ++index) {
+      if (index % 20 == 0) {
+        messages.push_back(make_timed_message(100 + index, index / 20 * step, options));
+      }
+      messages.push_back(
+          make_timed_message(100 + index, index, make_ipfix_set(256, make_sample(1, index))));
+    }
+    const DecodedInput input = decode_messages(messages);
+    EXPECT_EQ(input.sampling_rates, std::vector<std::uint32_t>(99, 100));
+    EXPECT_EQ(input.total_loss, PacketLoss{});
+  }
+}
+
+TEST(IpfixTest, UnrelatedRecordsOfBothDirectionsAllCount) {
+  // Two routers behind one address, and a probe that states its one interface twice.
+  for (const bool is_probe : {false, true}) {
+    std::string records;
+    for (std::uint32_t index = 0; index < 200; ++index) {
+      records += encode_u32({is_probe ? 1 : 1 + index % 2, 1, is_probe ? 1U : 2U, index % 2}) +
+                 make_ipv4_header((10U << 24) + index, 9);
+    }
+    // exporterIPv4Address, ingressInterface, egressInterface and flowDirection.
+    const std::vector messages = {make_message(
+        0, make_ipfix_set(2, encode_u16({256, 5, 130, 4, 10, 4, 14, 4, 61, 4, 313, 20})) +
+               make_ipfix_set(256, records))};
+    EXPECT_EQ(decode_messages(messages, {.ipfix_sampling_rate = 100}).headers.size(), 200U);
+  }
+}
+
 TEST(IpfixTest, EqualOptionsOfTwoExportersApplyToBoth) {
   const std::string options = make_templates() + make_ipfix_set(257, encode_u16({1, 1, 99}));
   const DecodedInput input =

@@ -25,6 +25,7 @@ struct Sample {
   std::uint32_t destination_host = 0;
   std::uint32_t packet_id = 0;
   bool has_address = true;
+  std::uint8_t protocol = 6;
 };
 
 // Each sample is one datagram.
@@ -34,8 +35,8 @@ DecodedInput decode_samples(const std::vector<Sample>& samples, const DecodeOpti
   std::vector<std::string> frames;
   for (const Sample& sample : samples) {
     const std::string packet =
-        make_ipv4_packet(kNetwork + sample.source_host, kNetwork + sample.destination_host, 6,
-                         encode_u32({0x00500050, sample.packet_id}));
+        make_ipv4_packet(kNetwork + sample.source_host, kNetwork + sample.destination_host,
+                         sample.protocol, encode_u32({0x00500050, sample.packet_id}));
     const FlowSampleFields fields{++sample_counts[{sample.agent, sample.source}], sample.source, 0,
                                   sample.input, sample.output};
     frames.push_back(make_udp_frame(
@@ -122,6 +123,55 @@ TEST(SflowRepeatedTrafficTest, MembersOfAggregatesCountOnce) {
                                    : is_exact && input.total_loss.is_empty());
       }
     }
+  }
+}
+
+TEST(SflowRepeatedTrafficTest, FlowsThatANeighborBalancesOverMembersAllCount) {
+  // Many IPsec tunnels, one TCP flow, and a minority of the TCP flows.
+  for (const auto& [protocol, balanced_count, other_count] :
+       {std::tuple(50, 20, 4000), std::tuple(6, 1, 4000), std::tuple(6, 20, 30)}) {
+    std::mt19937 random(1);
+    std::vector<Sample> samples;
+    for (std::uint32_t index = 0; index < 8000; ++index) {
+      const bool is_balanced = index % 10 == 0;
+      const std::uint32_t flow =
+          is_balanced ? random() % balanced_count : 100 + random() % other_count;
+      const std::uint32_t member = 1 + (is_balanced ? random() : flow) % 2;
+      samples.push_back({1, member, 1001, 1002, 1 + flow, 0, index, true,
+                         static_cast<std::uint8_t>(is_balanced ? protocol : 6)});
+    }
+    const DecodedInput input = decode_samples(samples);
+    EXPECT_EQ(input.headers.size(), samples.size()) << protocol << ' ' << balanced_count;
+    EXPECT_EQ(input.total_loss, PacketLoss{});
+  }
+}
+
+TEST(SflowRepeatedTrafficTest, InferredDirectionExcludesOnlyRepeatedTraffic) {
+  std::vector<Sample> samples;
+  for (std::uint32_t index = 0; index < 200; index += 2) {
+    const std::uint32_t subinterface = 101 + index / 2 % 2;
+    samples.push_back({1, 1, subinterface, 1049, 1, 2, index});
+    samples.push_back({1, 49, 1049, subinterface, 2, 1, index + 1});
+  }
+  const DecodeOptions options{.sflow_direction = SflowDirection::kIngress};
+  EXPECT_EQ(decode_samples(samples, options).headers.size(), 200U);
+  EXPECT_EQ(
+      decode_samples(sample_twice({1, 1, 1001, 1002}, {1, 2, 1001, 1002}, 100, 50, false), options)
+          .headers.size(),
+      100U);
+}
+
+TEST(SflowRepeatedTrafficTest, RepetitionAtSubinterfacesIsAnUnknownLoss) {
+  for (const std::uint32_t output_count : {1, 2}) {
+    std::vector<Sample> samples;
+    for (std::uint32_t index = 0; index < 3000; ++index) {
+      const std::uint32_t packet = index / 2;
+      samples.push_back(
+          {1, 1 + index % 2, 101 + packet % 2, 201 + packet / 2 % output_count, 1, 2, packet});
+    }
+    EXPECT_EQ(decode_samples(samples).total_loss, (PacketLoss{0, 3}));
+    EXPECT_EQ(decode_samples(samples, {.sflow_direction = SflowDirection::kBoth}).total_loss,
+              PacketLoss{});
   }
 }
 

@@ -165,6 +165,20 @@ TEST(StreamSourceTest, MergedPacketIsSplitByTheSegmentSizeOfItsHandshake) {
   EXPECT_EQ(count_headers({make_syn(2, 536), large, small}), 1U + 10 + 2);
   EXPECT_EQ(count_headers({make_syn(1, 536), large, small}), 1U + 10 + 1);
   EXPECT_EQ(count_headers({make_syn(2, 536), make_syn(2, 1460), large, small}), 2U + 4 + 1);
+
+  // The sender's own size applies only if the sizes of its packets show that.
+  const auto decode_after_syn = [&](const std::vector<std::size_t>& sizes) {
+    std::vector frames = {make_syn(1, 536)};
+    for (const std::size_t size : sizes) {
+      frames.push_back(make_tcp_frame(size));
+    }
+    const DecodedInput input =
+        decode_input(make_pcap_file(frames), InputFormat::kPcap, {.mtu = 1500});
+    return std::pair(input.headers.size() - 1, input.total_loss.unknown_loss_count);
+  };
+  EXPECT_THAT(decode_after_syn({3 * 1448, 3000}), testing::Pair(3 + 3, 0));
+  EXPECT_THAT(decode_after_syn({4 * 524, 3000}), testing::Pair(4 + 6, 0));
+  EXPECT_THAT(decode_after_syn({3000}), testing::Pair(3, 1));
 }
 
 TEST(StreamSourceTest, DropsAmongMergedPacketsAreALowerBound) {
