@@ -41,6 +41,8 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [sflow-repeated-traffic](sflow-repeated-traffic.md) | Traffic that two samplers see is counted once |
 | [path-delay](path-delay.md) | Handovers between live collectors that receive a packet at different times |
 | [idle-streams](idle-streams.md) | Unobserved time and losses of an interface or a socket without packets |
+| [continuity-proofs](continuity-proofs.md) | What proves that a collector has missed nothing, and repeats nothing |
+| [exporter-restarts-and-directions](exporter-restarts-and-directions.md) | Restarts of IPFIX exporters across a crash, and samples of both directions |
 | [collector-simulation](collector-simulation.md) | Seeded capture programs, crashes and outages account for every packet |
 
 ## Ingest and storage
@@ -102,6 +104,8 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [rollups](rollups.md) | Bounded rankings of each interval add up to reports of a year |
 | [drill-down](drill-down.md) | Rows, columns and heat maps are selected from the owners' layers |
 | [labels](labels.md) | Label tables are records of a log, and shards return the totals of all labels |
+| [label-layout](label-layout.md) | A table's columns are chosen by names or by all rows, or it is refused |
+| [cluster-clock](cluster-clock.md) | Times come from the median of five clocks, and late frames get further rollups |
 | [bytes-and-ports](bytes-and-ports.md) | One optional table per layer; two to three times the CPU time, above the targets |
 | [skipped-packets](skipped-packets.md) | Counts by reason at each window boundary, in the frame's tables |
 | [partial-window-reads](partial-window-reads.md) | Small windows are decoded from cached parts in a few jobs, instead of a step per feed |
@@ -120,6 +124,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [relay-groups](relay-groups.md) | Relays bound a node's connections in large clusters; replaced by cells |
 | [cells](cells.md) | Above 32 nodes, a frame has one part per cell, and holders answer small cuts |
 | [four-hundred-nodes](four-hundred-nodes.md) | Rebuilds no longer keep slow nodes in their roles, and tiles move within a cell |
+| [overload-control](overload-control.md) | Shares follow speed, tiles move only with room, and ad hoc work is shed first |
 | [bounded-recovery](bounded-recovery.md) | Budgets, leases and adaptive timeouts keep an overload from feeding itself |
 
 ## Metadata and recovery
@@ -131,6 +136,10 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [etcd-disk-space](etcd-disk-space.md) | Nodes reserve disk space for a co-located etcd |
 | [recovery-truncations](recovery-truncations.md) | Every recovery records a truncation |
 | [backup](backup.md) | A backup reads the committed logs of a running cluster |
+| [backup-identity](backup-identity.md) | What a backup trusts, and what makes a restore unique |
+| [rollback-count](rollback-count.md) | A count in every RPC envelope invalidates caches after a forced takeover |
+| [unreplicated-tail](unreplicated-tail.md) | The end of a recovered log that only one disk has is copied before it commits |
+| [second-empty-cluster](second-empty-cluster.md) | Why a reinstalled first host cannot be told from a first installation |
 | [lost-periods](lost-periods.md) | Each log stores the periods that it may have lost, and time ranges in them get 410 |
 | [disks-that-missed-a-restore](disks-that-missed-a-restore.md) | A restore names the disks that it accepts |
 | [admin-compare-and-swap](admin-compare-and-swap.md) | Admin changes carry a revision and a request id |
