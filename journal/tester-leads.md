@@ -1,0 +1,77 @@
+# Testers after 0.4.0: what held, and their leads
+
+Three independent testers (models) tried the release, and five more the fixes that followed it. Each find has a note in [`bugs/`](bugs), or a
+[known issue](../docs/known-issues.md). This entry keeps what they suspected and had no time for. Unless a lead says otherwise, it comes from reading and was not run.
+
+| Tester | Finds | What held |
+|---|---|---|
+| Core | 3 | 1 to 10 nodes with cells and parts under kills, pauses, partitions, empty disks and power losses: no lost or doubled batch, and no wrong answer. The largest recomputed cut had 1.17 billion packets. |
+| Clients | 7 | With TLS: 6,135 pipelined batches of two competing senders, 519 windows of pipes under kills, exports under faults, and a real Prometheus |
+| Operator | 6 | About 390 faults, 45 rebuilds of etcd and 27 restores; about 9,800 windows equalled an oracle |
+| Fixes of clocks and labels | 11 | Two rolling upgrades from the real 0.4.0 under wrong clocks counted each packet once in reports and peaks |
+| Fixes of storage and backups | 9 | Mixed releases under erased disks and corrupt bytes, with backups by both and a restore; 289 batches with random `ENOSPC` |
+| Fixes of collectors | 10 | Real tcpdump and rsync under restarts of the follower, also alternating with 0.4.0 |
+| Fixes of samples, and of the first finds | 12 | IPFIX and sFlow of both directions with restarting exporters, while nodes were killed and paused |
+| Fixes of bytes, ports and overload | 2 | 314 rankings by bytes and services, on nodes of 192 MiB and mixed releases; a link with 4.3 billion packets |
+
+The testers of the fixes made 44 finds, and the testers of the release 16. Many of the 44 were caused by the fixes, and most of those were in code that infers something from
+the input: a table's columns, a sample's direction, an exporter's restart, the overlap of two pipes. A wider inference misreads inputs that the narrow one left alone.
+The fixes of those 44 have not had a tester of their own.
+
+## Seen, but not repeated
+
+- After a kill and a restart of all three nodes on overloaded cores, queries got 503 "not the publisher" for 60 s (1 of 39 set-ups).
+- In a mixed cluster, a publisher of 0.4.0 did not rejoin for 45 s after a pause (1 of 21 rounds).
+- A node of 192 MiB was gone 20 s after a kill and a restart under an address scan (1 of 7 restarts). No log was kept, and the harness is not ruled out.
+- A live query that takes over 5 s is refused with "newer windows were published", and each retry selects a new cut (16 times under load; `LiveQuery::follow_frontier`).
+- Recovery took 314 s after a power loss of all nodes, on starved cores with scans. Three nodes with 1,024 feeds were not ready after 90 s.
+- Two equal nodes on contended cores overload one of them, in 0.4.0 too.
+- Rankings by bytes with `top` above 1,000 do not use the cached marginals, and took 2 to 6 times the CPU time of 0.4.0 (one run).
+
+## Storage and recovery
+
+- `SegmentTransfer::call_target` writes with a fixed timeout, so a takeover over a slow link may never finish.
+- The rollback count is only in memory. A node that is cut off with count N misses a takeover if the others restart and reach N again. With count 0, `is_summary_intact` trusts stored summaries until the publisher states the rollback.
+- An interrupted `recover --force-takeover` leaves its request in etcd, which accepts a later loss without an operator.
+- A copy with a corrupt file header counts as intact in a fence, although its `restored_end` is unknown.
+- A drain or removal is confirmed even if no disk has saved it (`ClusterView::State::commit_change`), so a rebuild can forget it.
+- A process whose node id has moved to another address never exits (`Membership::check_superseded`).
+- A rebuild of etcd forgets collectors' sessions, so a paused, fenced collector may append again.
+- `select_files` drops a backup's file whose last record the cluster has lost if the log was also rolled back.
+- A restored cluster with half of its nodes draining and absent has no majority, so it can add no credential.
+
+## Collectors
+
+- The first live collector of a feed that has an old file states the whole time since that file as unobserved (seen).
+- A socket's overflow is both `lost_packets` and an unknown loss if no datagram follows within 100 ms (seen).
+- An HTTP batch between a collector's session and the opening of its stream fences it, although no newer collector exists (`select_session`). The manual's command that delivers a spool fences the feed's live collector.
+- A spooled batch with a loss and no record is stated again if the collector crashes after its commit (`SpooledSource::read_records`).
+- `RepeatedTail` gives up after 800 ms, but tcpdump delivers a quiet link's packets once a second.
+- A complete, recent followed file with an ambiguous start is refused whole. A second invalid file with a reused inode and equal first bytes is only a gap.
+- `MergedDrops` is reset per file, so drops in a file without merged packets count once.
+- An IPFIX probe that states its one interface as `ingressInterface` in both directions loses its egress records. Records that are held before an options template with a further scope are never released.
+- An sFlow agent whose uptime restarts while its sequence number continues may state all earlier datagrams as lost.
+
+## Queries, clients and alerts
+
+- A `label_version` with the unkeyed digest of 0.4.0 is accepted for every table, so 200 or 410 confirms a guess of a small table's pseudonyms, at one request per guess.
+- The repeat of a successful label upload gets 409 once a later request has replaced the table.
+- An idle cluster commits no change of `pending_time`, so `pending_feeds` can outlast the feed's return. Late intervals are cut only while no interval is due.
+- A job leaves both partial level-20 windows of every feed outside its external sum, so a long range of hundreds of slow feeds is mostly loaded directly.
+- `follow --weight bytes` gets 400 for ever at one window without lengths. `follow --cursor-file` does not synchronize a redirected standard output.
+- A restore lowers `lost_packets`, so `TrafmatPacketsLost` can miss the restore's own loss. The rule groups have no `interval`, so a traffic alert can miss a peak.
+
+## Not tried by any of them
+
+Power loss under a spool or of the backup's disk; certificates under faults; five etcd members; nodes with unequal `memory_limit`; retention during a job; interfaces above
+150,000 packets/s; VLAN, GRE and Geneve devices; new collectors with nodes of 0.4.0; the console after its fixes; and the relief of a really slow node.
+
+## Changed tests that the testers judged weaker
+
+| Test | Finding | Outcome |
+|---|---|---|
+| `rollup_simulation_test.cc` | Times before a lost period went unchecked | Tightened |
+| `check_loss.py` | The spans of consecutive failed pipes were added, so a gap that was stated twice passed | They count once. Each window still gets the feed's whole limit, and there is no lower bound. |
+| `sample_stream_test.cc`, held records | Accepts a stated loss beyond 65,536 of 120,000 records | Kept: the former test accepted records without their lengths |
+| `test_view_changes.py` | No assertion on the URL's `at` | That behaviour was the bug. A containing window that is not sealed is untested. |
+| `volume_test.cc`, `layer_catalog_test.cc`, `query_service_test.cc`, `test_directory_listings.py` | Expectations are reversed with the design | Kept |
