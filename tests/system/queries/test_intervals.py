@@ -96,25 +96,34 @@ def test_peak_of_a_divided_interval_bounds_its_time_range(start_cluster, tmp_pat
 
 
 def test_restarted_node_ignores_the_one_clock_that_is_behind(start_cluster, tmp_path, monkeypatch):
-    cluster = start_cluster(feed_count=6)
+    def list_led_feeds(node_id):
+        return {feed["feed"] for feed in cluster.api.get_status()["feeds"]
+                if feed["leader"] == node_id and "next_sequence" in feed and not feed["problem"]}
+
+    cluster = start_cluster(feed_count=12)
     cluster.kill_node(0)
     with monkeypatch.context() as patch:
         use_machine(patch, Path("/proc"), tmp_path).control.clock_offset_seconds = -600
         cluster.restart_node(0)
-    wait_until(lambda: cluster.api.get_status()["healthy"])
-    for feed in range(6):  # Node 0 stamps a frame only once it has seen a majority.
+    wait_until(lambda: cluster.api.get_status()["healthy"] and list_led_feeds(0))
+    for feed in range(12):  # Node 0 stamps a frame only once it has seen a majority.
         cluster.api.send_headers(feed, make_scan())
+    # Only a log that was taken over is sure to have no open segment on node 2. The takeover of
+    # another one can wait for that node once node 1 has restarted.
+    former_feeds = wait_until(lambda: list_led_feeds(2))
     cluster.kill_node(2)
+    feeds = wait_until(lambda: list_led_feeds(1) & former_feeds)
     cluster.kill_node(1)
     cluster.restart_node(1)
-    wait_until(lambda: any(feed["leader"] == 1 and not feed.get("problem")
-                           for feed in cluster.api.get_status()["feeds"]))
+    feed = min(wait_until(lambda: list_led_feeds(1) & feeds))
 
     begin_time = time.time()
-    for feed in range(6):
-        assert cluster.api.post_batch(feed, SCAN_SIZE, make_scan()).status == 200
-    windows = cluster.api.query(level=17, index="open")["windows"]
-    assert all(parse_time(window["time_end"]) > begin_time - 0.5 for window in windows)
+    assert cluster.api.post_batch(feed, SCAN_SIZE, make_scan()).status == 200
+    cluster.restart_node(2)
+    [window] = wait_until(lambda: [
+        window for window in cluster.api.query(level=17, index="open", feeds=feed)["windows"]
+        if window["sequence_end"] == 2 * SCAN_SIZE])
+    assert parse_time(window["time_end"]) > begin_time - 0.5
 
 
 @pytest.mark.parametrize("offset_seconds", [-40, 86_400])
