@@ -107,6 +107,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [label-layout](label-layout.md) | A table's columns are chosen by names or by all rows, or it is refused |
 | [cluster-clock](cluster-clock.md) | Times come from the median of five clocks, and late frames get further rollups |
 | [bytes-and-ports](bytes-and-ports.md) | One optional table per layer; two to three times the CPU time, above the targets |
+| [attacks-with-ports](attacks-with-ports.md) | Work is sized by links and services, and flat rankings use the exchange |
 | [skipped-packets](skipped-packets.md) | Counts by reason at each window boundary, in the frame's tables |
 | [partial-window-reads](partial-window-reads.md) | Small windows are decoded from cached parts in a few jobs, instead of a step per feed |
 | [export-pipeline](export-pipeline.md) | Exports stream in pages, with bounded memory |
