@@ -10,24 +10,16 @@ SEGMENT_SIZE = 3 * WINDOW_SIZE
 HEADERS = make_headers(0, 4 * SEGMENT_SIZE, invalid_share=0)
 
 
-def lose_segment(cluster, lost_index):
-    """Writes three closed segments, deletes one, accepts its loss, and sends the other packets."""
-    for index in range(3):
-        cluster.api.send_headers(0, HEADERS, index * SEGMENT_SIZE, (index + 1) * SEGMENT_SIZE)
-        cluster.stop()
-        cluster.start()
-        wait_until(lambda: cluster.api.get_status()["healthy"])
-    cluster.stop()
-    paths = [path for path in list_segments(cluster.nodes[0], FEED_LOG)
-             if path.stat().st_size > 2**16]
-    assert len(paths) == 3
-    paths[lost_index].unlink()
-    cluster.start()
+def list_written_segments(cluster):
+    return [path for path in list_segments(cluster.nodes[0], FEED_LOG)
+            if path.stat().st_size > 2**16]
+
+
+def accept_loss(cluster):
     wait_until(lambda: cluster.api.get_status()["feeds"][0].get("unavailable_segments"))
     run_trafmat("recover", "--config", cluster.nodes[0]["config_path"],
                 "--force-takeover", 0, "--accept-data-loss")
     wait_until(lambda: cluster.api.get_status()["healthy"])
-    cluster.api.send_headers(0, HEADERS, begin=3 * SEGMENT_SIZE)
 
 
 def list_indexes(api, **parameters):
@@ -37,7 +29,15 @@ def list_indexes(api, **parameters):
 
 def test_reports_continue_after_a_lost_first_segment(start_cluster):
     cluster = start_cluster(node_count=1)
-    lose_segment(cluster, 0)
+    cluster.api.send_headers(0, HEADERS, end=SEGMENT_SIZE)
+    cluster.kill_node(0)
+    cluster.restart_node(0)  # Closes the segment, normally before a rollup has it.
+    cluster.api.send_headers(0, HEADERS, SEGMENT_SIZE, 2 * SEGMENT_SIZE)
+    cluster.kill_node(0)
+    list_written_segments(cluster)[0].unlink()
+    cluster.restart_node(0)
+    accept_loss(cluster)
+    cluster.api.send_headers(0, HEADERS, begin=2 * SEGMENT_SIZE)
 
     def has_later_packets():
         report = cluster.api.get_json("/v1/report", **{"from": "-1h"})
@@ -50,7 +50,17 @@ def test_reports_continue_after_a_lost_first_segment(start_cluster):
 
 def test_listing_and_rebuild_keep_the_windows_before_a_lost_segment(start_cluster):
     cluster = start_cluster(node_count=1)
-    lose_segment(cluster, 1)
+    for index in range(3):
+        cluster.api.send_headers(0, HEADERS, index * SEGMENT_SIZE, (index + 1) * SEGMENT_SIZE)
+        cluster.stop()
+        cluster.start()  # Closes the segment.
+        wait_until(lambda: cluster.api.get_status()["healthy"])
+    cluster.stop()
+    _, lost_path, _ = list_written_segments(cluster)
+    lost_path.unlink()
+    cluster.start()
+    accept_loss(cluster)
+    cluster.api.send_headers(0, HEADERS, begin=3 * SEGMENT_SIZE)
 
     def check_windows():
         assert list_indexes(cluster.api, limit=20) == [0, 1, 7, 8, 9, 10, 11]
