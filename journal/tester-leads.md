@@ -72,6 +72,7 @@ Power loss under a spool or of the backup's disk; certificates under faults; fiv
 |---|---|---|
 | `rollup_simulation_test.cc` | Times before a lost period went unchecked | Tightened |
 | `check_loss.py` | The spans of consecutive failed pipes were added, so a gap that was stated twice passed | They count once. Each window still gets the feed's whole limit, and there is no lower bound. |
+| `overload_detector_test.cc` | "A slow node that keeps up keeps its roles" passed only because it ended after 5 s: since the second version, any node under a third of the speed is relieved in the end | Split into both cases, one of 120 s. A node of 0.4.0, or one that is late by its disk, is protected for 15 s of a rebuild instead of all of it. |
 | `sample_stream_test.cc`, held records | Accepts a stated loss beyond 65,536 of 120,000 records | Kept: the former test accepted records without their lengths |
 | `test_view_changes.py` | No assertion on the URL's `at` | That behaviour was the bug. A containing window that is not sealed is untested. |
 | `volume_test.cc`, `layer_catalog_test.cc`, `query_service_test.cc`, `test_directory_listings.py` | Expectations are reversed with the design | Kept |

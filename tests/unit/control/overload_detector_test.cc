@@ -239,9 +239,15 @@ TEST_F(NodeSpeedTest, WeightMakesNoNodeSlow) {
   EXPECT_EQ(placement_.find_node(3)->capacity_percent, 100U);
 }
 
-TEST_F(NodeSpeedTest, NodeThatKeepsUpOrRecoversKeepsItsRoles) {
+TEST_F(NodeSpeedTest, LightlyLoadedNodeJustBelowAThirdOfTheSpeedIsRelievedLater) {
   set_load(2, {.utilization = 0.2, .cpu_rate = 0.35}, 0.3);
-  for (int round = 0; round < 10; ++round) {
+  EXPECT_THAT(run_for(10s), IsEmpty());
+  EXPECT_THAT(run_for(15s), ElementsAre(2));
+}
+
+TEST_F(NodeSpeedTest, NodeThatHasOverAThirdOfTheSpeedOrRecoversKeepsItsRoles) {
+  set_load(2, {.utilization = 0.2, .cpu_rate = 0.4}, 0.3);
+  for (int round = 0; round < 240; ++round) {
     set_load(3, round % 2 == 0 ? kOneCoreLoad : kNormalLoad, 0.3);
     EXPECT_THAT(run_for(500ms), IsEmpty());
   }
