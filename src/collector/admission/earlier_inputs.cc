@@ -31,6 +31,14 @@ CaptureRange get_interface_period(const LedgerEntry& entry, const RecordKey& key
   return period;
 }
 
+// Whether an input that begins with `first_key` overlaps the follower's `entry` by more than a late
+// record of the same capture can explain.
+bool overlaps_follower(RecordKey first_key, const LedgerEntry& entry) {
+  constexpr CaptureTime kMaxRecordLag = kMicrosecondsPerSecond / 20;
+  first_key.time = widen_range({first_key.time, first_key.time}, kMaxRecordLag).end;
+  return begins_before_end(first_key, entry);
+}
+
 // Whether another input of the observation point `point_id` has run beside `entry`.
 bool has_concurrent_entry(std::span<const EarlierInput> inputs, std::uint64_t point_id,
                           const LedgerEntry& entry) {
@@ -38,7 +46,7 @@ bool has_concurrent_entry(std::span<const EarlierInput> inputs, std::uint64_t po
     const LedgerEntry& other = *input.entry;
     return other.observation_point.id == point_id && !other.contains_entry(entry) &&
            other.get_period().intersects(entry.get_period()) &&
-           begins_before_end(other.first_key, entry);
+           overlaps_follower(other.first_key, entry);
   });
 }
 
@@ -130,9 +138,10 @@ void EarlierInputs::set_first_key(const RecordKey& key) {
     }
     const CaptureRange period = entry.get_period();
     const CaptureRange delayed = widen_range(period, kMaxPathDelay);
-    if (!begins_before_end(key, entry) &&
-        !(is_follower && own_point_id != 0 && delayed.contains(key.time) &&
-          has_concurrent_entry(inputs_, own_point_id, entry))) {
+    const bool has_overlap = is_follower && own_point_id != 0 ? overlaps_follower(key, entry)
+                                                              : begins_before_end(key, entry);
+    if (!has_overlap && !(is_follower && own_point_id != 0 && delayed.contains(key.time) &&
+                          has_concurrent_entry(inputs_, own_point_id, entry))) {
       continue;
     }
     input.keys = nullptr;

@@ -534,9 +534,9 @@ void DirectoryTracker::finish_file(const InputOutcome& outcome, const FileStatus
     }
     // The gap after a late upload precedes packets that the feed has, so it cannot be measured.
     if (capture.is_truncated && outcome.sent_record_count != 0 && last_capture_ != file->capture) {
-      const bool is_open = file->entry.activity.writer == FileWriterState::kOpen;
-      file->failure = make_error(is_open ? kPartlyOverwrittenCode : ErrorCode::kInvalidArgument,
-                                 "{}: the file ends within a record", file->entry.path);
+      // The failure is not definite, because an interrupted upload can be resumed.
+      file->failure =
+          make_error(kPartlyOverwrittenCode, "{}: the file ends within a record", file->entry.path);
     }
     capture.read_bytes = std::max(capture.read_bytes, file->read_bytes);
     // It was truncated before its earlier end had been read.

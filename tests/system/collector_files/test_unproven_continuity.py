@@ -109,6 +109,20 @@ def test_late_upload_that_ends_within_a_record_is_a_loss(cluster, directory):  #
     wait_for_losses(cluster, 1)
 
 
+def test_late_upload_that_is_resumed_is_no_loss(cluster, directory):  # noqa: F811
+    content = make_capture(0)
+    split_offset = len(FILE_HEADER) + 36 * 30 + 20
+    with open_collector(cluster, "--follow", directory):
+        write_idle_file(directory / "1.pcap", make_capture(1))
+        wait_for_counts(cluster, 100, 0)
+        (directory / "0.pcap").write_bytes(content[:split_offset])
+        wait_until(lambda: cluster.api.get_status()["feeds"][0]["valid_packets"] == 130)
+        wait_for_listing(directory, 15)  # Exceeds the idle timeout.
+        with open(directory / "0.pcap", "ab") as file:
+            file.write(content[split_offset:])
+        wait_for_counts(cluster, 200, 0)
+
+
 def test_damaged_longer_version_of_a_collected_capture_is_a_loss(cluster, directory):  # noqa: F811
     content = bytearray(lzma.compress(FILE_HEADER + make_records(0, 20_000), preset=0))
     content[len(content) * 9 // 10] ^= 1

@@ -687,6 +687,18 @@ TEST(SecondCaptureTest, FollowerOfTheNextDirectoryDiscardsNothing) {
   EXPECT_EQ(count_sent_records(follow_file(driver, "/b/2.pcap", make_keys(4000, 5000), 2)), 1000U);
 }
 
+TEST(SecondCaptureTest, LateFirstRecordOfTheNextDirectoryIsNoHandover) {
+  for (const CaptureTime lag : {2000, 40'000}) {
+    AdmissionDriver driver;
+    follow_file(driver, "/a/0.pcap", make_keys(0, 3000), 1);
+    const Keys keys = Keys{make_key(300'000 - lag, 1'000'000)} + make_keys(3000, 4000);
+
+    EXPECT_GE(count_sent_records(follow_file(driver, "/b/1.pcap", keys, 2)), 1000U);
+    EXPECT_EQ(count_sent_records(follow_file(driver, "/b/2.pcap", make_keys(4000, 5000), 2)),
+              1000U);
+  }
+}
+
 TEST(SecondCaptureTest, FileHasAMarginBeforeThePeriodOfAnInterface) {
   InputLedger ledger(AdmissionDriver::kCursorKey);
   Admission interface(
