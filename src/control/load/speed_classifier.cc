@@ -142,7 +142,9 @@ void SpeedClassifier::record_loads(const LoadSample& sample, const Placement& pl
     node_weights.push_back(placement.find_node(id)->weight);
   }
   // A low weight explains a low speed. A high one may be a configured share of equal hardware.
-  const double max_node_weight = compute_median(std::move(node_weights));
+  // This is the upper median, like that of the speeds.
+  std::ranges::sort(node_weights, std::greater());
+  const double max_node_weight = node_weights[(node_weights.size() - 1) / 2];
   std::map<NodeId, Node> previous = std::exchange(nodes_, {});
   for (const NodeId id : owners) {
     nodes_.insert(previous.extract(id));

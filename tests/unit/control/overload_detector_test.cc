@@ -239,6 +239,16 @@ TEST_F(NodeSpeedTest, WeightMakesNoNodeSlow) {
   EXPECT_EQ(placement_.find_node(3)->capacity_percent, 100U);
 }
 
+TEST_F(NodeSpeedTest, SmallNodesWithMatchingWeightsAreNotSlowIfHalfOfTheNodesAreLarge) {
+  for (NodeInfo& node : placement_.nodes) {
+    if (node.id % 2 == 0) {
+      node.weight = kDefaultNodeWeight / 4;
+      set_load(node.id, {.utilization = 0.35, .cpu_rate = 0.5}, 0);
+    }
+  }
+  EXPECT_THAT(run_for(60s), IsEmpty());
+}
+
 TEST_F(NodeSpeedTest, LightlyLoadedNodeJustBelowAThirdOfTheSpeedIsRelievedLater) {
   set_load(2, {.utilization = 0.2, .cpu_rate = 0.35}, 0.3);
   EXPECT_THAT(run_for(10s), IsEmpty());
