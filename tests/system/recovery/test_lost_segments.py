@@ -76,3 +76,27 @@ def test_listing_and_rebuild_keep_the_windows_before_a_lost_segment(start_cluste
     cluster.start()
     wait_until(lambda: cluster.api.get_status()["healthy"])
     check_windows()
+
+
+def test_stopped_drained_node_does_not_block_reads_of_a_lost_segment(start_cluster):
+    cluster = start_cluster(node_count=4)
+    cluster.api.send_headers(0, HEADERS, end=SEGMENT_SIZE)
+    cluster.stop()
+    paths = {node["id"]: [path for path in list_segments(node, FEED_LOG)
+                          if path.stat().st_size > 2**16] for node in cluster.nodes}
+    cluster.start()  # Closes the segment.
+    cluster.api.send_headers(0, HEADERS, SEGMENT_SIZE, 2 * SEGMENT_SIZE)
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    cluster.stop()
+    node = max(node for node in paths if paths[node])
+    for path in cluster.directory.glob(f"node-*/segments/{paths[node][0].name}"):
+        path.unlink()
+    cluster.start()
+    accept_loss(cluster)
+    assert cluster.api.request("PUT", f"/v1/nodes/{node}/drain").status == 200
+    wait_until(lambda: cluster.api.get_status()["nodes"][node]["state"] == "drained")
+
+    cluster.kill_node(node)
+
+    wait_until(lambda: cluster.api.request("GET", "/v1/query?level=17&index=1").status == 410)
+    assert list_indexes(cluster.api, limit=20) == [4, 5]

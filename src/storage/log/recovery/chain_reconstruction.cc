@@ -121,18 +121,34 @@ bool has_committed_end(const std::map<NodeId, CopyState>& copies) {
   return closed_count >= 2;
 }
 
+// Whether `successor`, which directly follows `segment` in a run, proves that segment's end.
+bool is_end_proven_by(const StoredSegment& segment, const StoredSegment& successor,
+                      const SegmentCopies& copies) {
+  if (successor.lost_valid_begin) {
+    return false;
+  }
+  const Run merged = merge_copies(successor.id, copies.at(successor.id));
+  return merged.follows_committed_record && !merged.has_corrupt_begin &&
+         (successor.id.epoch == segment.id.epoch || successor.id.index == 0 ||
+          merged.epoch_sequence_begin == segment.extent.sequences.end);
+}
+
 // Appends `addition`, which follows a committed record, and marks the records before it as lost.
 // Those include the last segments of `run` if a lost epoch may have replaced their records. Returns
 // the lost sequence numbers, or nothing and leaves `run` unchanged if none of its segments remains.
 std::optional<OffsetRange> extend_run_across_gap(Run& run, const Run& addition,
                                                  const SegmentCopies& copies) {
   const StoredSegment& next = addition.segments.front();
-  const auto previous =
-      std::find_if(run.segments.rbegin(), run.segments.rend(), [&](const StoredSegment& segment) {
-        return segment.extent.sequences.end < next.extent.sequences.begin &&
-               segment.extent.valid.end <= next.extent.valid.begin && !segment.lost_valid_begin &&
-               (segment.id.epoch == next.id.epoch || has_committed_end(copies.at(segment.id)));
-      });
+  auto previous = run.segments.rbegin();
+  for (; previous != run.segments.rend(); ++previous) {
+    if (previous->extent.sequences.end < next.extent.sequences.begin &&
+        previous->extent.valid.end <= next.extent.valid.begin && !previous->lost_valid_begin &&
+        (previous->id.epoch == next.id.epoch || has_committed_end(copies.at(previous->id)) ||
+         (previous != run.segments.rbegin() &&
+          is_end_proven_by(*previous, *std::prev(previous), copies)))) {
+      break;
+    }
+  }
   if (previous == run.segments.rend()) {
     return std::nullopt;
   }
@@ -156,7 +172,7 @@ std::optional<OffsetRange> extend_run_across_gap(Run& run, const Run& addition,
   } else {
     run.segments.push_back(gap);
   }
-  run.segments.push_back(next);
+  run.segments.insert(run.segments.end(), addition.segments.begin(), addition.segments.end());
   run.last_record = addition.last_record;
   return gap.extent.sequences;
 }
@@ -289,6 +305,7 @@ Run select_run(std::vector<Run> segments, const SegmentCopies& copies, std::uint
                bool marks_gaps, std::vector<OffsetRange>& omitted) {
   // A crash during a roll can leave records in the new segment and a gap at the end of the old one.
   auto uncommitted = segments.begin();
+  std::optional<Run> earlier;  // The previous pass's run, which ends below `commit_end`.
   while (true) {
     Run selected = *uncommitted;
     for (auto segment = uncommitted; segment != segments.end(); ++segment) {
@@ -303,6 +320,14 @@ Run select_run(std::vector<Run> segments, const SegmentCopies& copies, std::uint
         uncommitted = segment + 1;
       }
     }
+    if (earlier) {
+      const std::optional<OffsetRange> gap =
+          marks_gaps ? extend_run_across_gap(*earlier, selected, copies) : std::nullopt;
+      omitted.push_back(gap.value_or(earlier->get_sequences()));
+      if (gap) {
+        selected = std::move(*earlier);
+      }
+    }
     if (selected.get_sequences().end >= commit_end ||
         std::none_of(uncommitted, segments.end(), [&](const Run& segment) {
           return segment.get_sequences().begin <= commit_end;
@@ -311,7 +336,7 @@ Run select_run(std::vector<Run> segments, const SegmentCopies& copies, std::uint
                      std::mem_fn(&Run::get_sequences));
       return selected;
     }
-    omitted.push_back(selected.get_sequences());
+    earlier = std::move(selected);
   }
 }
 

@@ -29,7 +29,7 @@ struct CopyReader::Read {
   std::vector<NodeId> pending_nodes;  // In the order of their requests.
   std::optional<std::vector<LogRecord>> records;
   std::string failures;
-  std::size_t damaged_count = 0;  // Of the nodes that have the record corrupt, or lack it.
+  std::vector<NodeId> damaged_nodes;  // Those that have the record corrupt, or lack it.
   Notifier changed;
 };
 
@@ -66,12 +66,16 @@ Task<Result<std::vector<LogRecord>>> CopyReader::read_records(StoredSegment segm
     co_return std::move(*read->records);
   }
   // A segment whose loss is accepted still lists the nodes that were drained and removed since.
+  // If the whole segment is lost, a drain does not wait for it, so the node may be stopped.
   const PlacementPtr placement = cluster_.get_placement();
-  const std::size_t removed_count = std::ranges::count_if(segment.nodes, [&](NodeId node) {
-    return segment.lost_valid_begin && placement->find_node(node) == nullptr;
-  });
-  const bool is_lost =
-      !segment.nodes.empty() && read->damaged_count + removed_count >= segment.nodes.size();
+  const auto lacks_record = [&](NodeId node) {
+    const NodeInfo* info = placement->find_node(node);
+    return std::ranges::count(read->damaged_nodes, node) != 0 ||
+           (info == nullptr
+                ? segment.lost_valid_begin.has_value()
+                : info->is_draining && segment.lost_valid_begin == segment.extent.valid.begin);
+  };
+  const bool is_lost = !segment.nodes.empty() && std::ranges::all_of(segment.nodes, lacks_record);
   co_return make_error(is_lost ? ErrorCode::kDataLoss : ErrorCode::kUnavailable,
                        "no copy of segment {} is readable{}", format_segment_id(segment.id),
                        read->failures);
@@ -97,7 +101,9 @@ Task<> CopyReader::read_copy(std::shared_ptr<Read> read, NodeId node) {
   if (!response.ok()) {
     read->failures += fmt::format("; node {}: {}", node, response.error().message);
     const ErrorCode code = response.error().code;
-    read->damaged_count += code == ErrorCode::kCorrupt || code == ErrorCode::kNotFound ? 1 : 0;
+    if (code == ErrorCode::kCorrupt || code == ErrorCode::kNotFound) {
+      read->damaged_nodes.push_back(node);
+    }
   } else if (!read->records) {
     read->records = std::move(response->records);
     for (const NodeId overtaken : std::span(read->pending_nodes.begin(), position)) {

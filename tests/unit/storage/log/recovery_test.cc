@@ -255,6 +255,35 @@ TEST(ChainReconstructionTest, MarkedGapKeepsTheEarlierCommittedSegments) {
               ElementsAre("1/0 0-70", "1/1 70-90"));
 }
 
+TEST(ChainReconstructionTest, MarkedGapBeforeAnOpenSegmentKeepsTheEarlierSegments) {
+  const CopyState first = make_copy(1, 0, {0, 50}, true);
+  CopyState last = make_copy(1, 3, {90, 95});
+  last.header.commit_end = 70;
+
+  const ReconstructedLog log = reconstruct_from({first, make_copy(1, 2, {70, 90}), last}, true);
+  EXPECT_THAT(format_chain(log), ElementsAre("1/0 0-50", "1/1 50-70", "1/2 70-90", "1/3 90-95"));
+  EXPECT_EQ(log.metadata.head.last_closed_record.sequences.end, 95u);
+  EXPECT_THAT(log.omitted, ElementsAre(OffsetRange{50, 70}));
+
+  // An interrupted roll stays omitted.
+  EXPECT_THAT(format_chain(reconstruct_from({first, last}, true)), ElementsAre("1/0 0-50"));
+}
+
+TEST(ChainReconstructionTest, SuccessorProvesTheEndOfASingleCopyBeforeAMarkedGap) {
+  const auto reconstruct_with = [](const CopyState& successor) {
+    return format_chain(reconstruct_from(
+        {make_copy(1, 0, {0, 50}, true), successor, make_copy(4, 0, {100, 150})}, true));
+  };
+
+  EXPECT_THAT(reconstruct_with(make_copy(2, 0, {45, 70})),
+              ElementsAre("1/0 0-45", "1/4294967295 45-100", "4/0 100-150"));
+  EXPECT_THAT(reconstruct_with(make_copy(1, 1, {50, 70}, true)),
+              ElementsAre("1/0 0-50", "1/4294967295 50-100", "4/0 100-150"));
+  // Neither an interrupted roll nor a restored copy from within a later epoch is a proof.
+  EXPECT_THAT(reconstruct_with(make_copy(1, 1, {50, 70})), ElementsAre("4/0 100-150"));
+  EXPECT_THAT(reconstruct_with(make_copy(2, 1, {45, 70}, true)), ElementsAre("4/0 100-150"));
+}
+
 TEST(RecoveryPlanTest, SecondMissingDiskIsReportedAsRisk) {
   const DiskInventory first{0, {5, 6}, {make_copy(1, 0, {0, 9})}};
   const DiskInventory second{1, {5, 6}, first.copies};
