@@ -201,5 +201,5 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [test-changes-review](test-changes-review.md), [test-changes-ledger](test-changes-ledger.md) | Changed tests, checked by independent reviewers (models) |
 | [test-changes-failover](test-changes-failover.md) | The same check after standbys, hedges and zones; one known issue restored |
 | [test-changes-scale](test-changes-scale.md) | The same check after cells, bytes and reports; one test and two known issues are weaker |
-| [tester-leads](tester-leads.md) | Eight testers (models) after 0.4.0: what held, and the leads that remain |
+| [tester-leads](tester-leads.md) | Eleven testers (models) after 0.4.0: what held, and the leads that remain |
 | [checks-0.4.0](checks-0.4.0.md) | Sanitizers, fuzzers, simulations, bug scripts and changed tests before 0.4.0; two fixes and one open liveness bug |

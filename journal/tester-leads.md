@@ -1,6 +1,6 @@
 # Testers after 0.4.0: what held, and their leads
 
-Three independent testers (models) tried the release, and five more the fixes that followed it. Each find has a note in [`bugs/`](bugs), or a
+Three independent testers (models) tried the release, five more the fixes that followed it, and three the fixes of those finds. Each find has a note in [`bugs/`](bugs), or a
 [known issue](../docs/known-issues.md). This entry keeps what they suspected and had no time for. Unless a lead says otherwise, it comes from reading and was not run.
 
 | Tester | Finds | What held |
@@ -13,10 +13,13 @@ Three independent testers (models) tried the release, and five more the fixes th
 | Fixes of collectors | 10 | Real tcpdump and rsync under restarts of the follower, also alternating with 0.4.0 |
 | Fixes of samples, and of the first finds | 12 | IPFIX and sFlow of both directions with restarting exporters, while nodes were killed and paused |
 | Fixes of bytes, ports and overload | 2 | 314 rankings by bytes and services, on nodes of 192 MiB and mixed releases; a link with 4.3 billion packets |
+| Second fixes of collectors and samples | 16 | 69 rounds of kills and pauses with mixed releases, for a follower, an interface, sFlow and IPFIX |
+| Second fixes of storage | 5 | About 160 rebuilds of etcd on 2 to 7 nodes, most under load; five successive outages of a zone |
+| The overload control | 2 | |
 
-The testers of the fixes made 44 finds, and the testers of the release 16. Many of the 44 were caused by the fixes, and most of those were in code that infers something from
+The first testers of the fixes made 44 finds, and the testers of the release 16. Many of the 44 were caused by the fixes, and most of those were in code that infers something from
 the input: a table's columns, a sample's direction, an exporter's restart, the overlap of two pipes. A wider inference misreads inputs that the narrow one left alone.
-The fixes of those 44 have not had a tester of their own.
+The fixes of those 44 had 11 regressions of their own, 8 of them in the same inferences. The last fixes have had no tester.
 
 ## Seen, but not repeated
 
@@ -73,6 +76,7 @@ Power loss under a spool or of the backup's disk; certificates under faults; fiv
 | `rollup_simulation_test.cc` | Times before a lost period went unchecked | Tightened |
 | `check_loss.py` | The spans of consecutive failed pipes were added, so a gap that was stated twice passed | They count once. Each window still gets the feed's whole limit, and there is no lower bound. |
 | `overload_detector_test.cc` | "A slow node that keeps up keeps its roles" passed only because it ended after 5 s: since the second version, any node under a third of the speed is relieved in the end | Split into both cases, one of 120 s. A node of 0.4.0, or one that is late by its disk, is protected for 15 s of a rebuild instead of all of it. |
+| `test_late_upload_that_ends_within_a_record_is_a_loss` | No longer requires that no loss is stated while the upload can resume | A new test requires that. A file that is open at the stop is a known issue. |
 | `sample_stream_test.cc`, held records | Accepts a stated loss beyond 65,536 of 120,000 records | Kept: the former test accepted records without their lengths |
 | `test_view_changes.py` | No assertion on the URL's `at` | That behaviour was the bug. A containing window that is not sealed is untested. |
 | `volume_test.cc`, `layer_catalog_test.cc`, `query_service_test.cc`, `test_directory_listings.py` | Expectations are reversed with the design | Kept |

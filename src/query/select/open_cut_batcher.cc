@@ -77,9 +77,9 @@ Task<Result<FrontierPtr>> OpenCutBatcher::wait_for_batch(int level, Cut cut) {
   }
   if (!std::exchange(state.has_task, true)) {
     spawn_task(bind_work_context(executor_, WorkContext::create({})), run_batches(level));
-    if (can_start_batch() && waiting_levels_.empty()) {
+    if (!needs_turn(state) || (can_start_batch() && waiting_levels_.empty())) {
       state.running_cut = cut;
-      ++running_count_;
+      take_turn(state);
       co_return nullptr;
     }
   }
@@ -96,6 +96,15 @@ Task<Result<FrontierPtr>> OpenCutBatcher::wait_for_batch(int level, Cut cut) {
   co_return frontier.get_value();
 }
 
+bool OpenCutBatcher::needs_turn(const LevelState& state) const {
+  return state.last_duration > get_max_batch_timeout(config_) / 20;
+}
+
+void OpenCutBatcher::take_turn(LevelState& state) {
+  state.has_turn = needs_turn(state);
+  running_count_ += state.has_turn ? 1 : 0;
+}
+
 Task<> OpenCutBatcher::run_batches(int level) {
   LevelState& state = levels_.at(level);
   co_await asio::post(co_await asio::this_coro::executor, asio::use_awaitable);
@@ -107,7 +116,7 @@ Task<> OpenCutBatcher::run_batches(int level) {
       co_await evaluate_batch(state);
       state.running_cut.reset();
     }
-    --running_count_;
+    running_count_ -= std::exchange(state.has_turn, false) ? 1 : 0;
     turn_changed_.notify_all();
   }
   state.has_task = false;
@@ -115,13 +124,15 @@ Task<> OpenCutBatcher::run_batches(int level) {
 
 Task<> OpenCutBatcher::start_next_batch(int level) {
   LevelState& state = levels_.at(level);
-  waiting_levels_.push_back(level);
-  while (!can_start_batch() || waiting_levels_.front() != level) {
-    co_await turn_changed_.wait_until(TimePoint::max());
+  if (needs_turn(state)) {
+    waiting_levels_.push_back(level);
+    while (!can_start_batch() || waiting_levels_.front() != level) {
+      co_await turn_changed_.wait_until(TimePoint::max());
+    }
+    waiting_levels_.pop_front();
+    take_turn(state);
+    turn_changed_.notify_all();
   }
-  waiting_levels_.pop_front();
-  ++running_count_;
-  turn_changed_.notify_all();
   const Future<FrontierPtr> frontier = *std::exchange(state.next_frontier, std::nullopt);
   if (state.waiter_count == 0) {
     co_return;

@@ -31,6 +31,7 @@ class OpenCutBatcher {
  private:
   struct LevelState {
     bool has_task = false;  // Of run_batches().
+    bool has_turn = false;  // Its running batch counts in running_count_.
     std::optional<Cut> running_cut;
     std::optional<Cut> failed_cut;  // Its evaluation can fail before a query has joined it.
     std::optional<Future<FrontierPtr>> next_frontier;  // Its value is null after a failure.
@@ -45,6 +46,9 @@ class OpenCutBatcher {
   // Sets running_cut to a new cut for the level's waiters, if it has any.
   Task<> start_next_batch(int level);
   Task<> evaluate_batch(LevelState& state);
+  // A level whose batches are short delays no other, and so waits for none.
+  [[nodiscard]] bool needs_turn(const LevelState& state) const;
+  void take_turn(LevelState& state);
   [[nodiscard]] bool can_start_batch() const { return !is_serial_ || running_count_ == 0; }
 
   Executor executor_;

@@ -418,6 +418,32 @@ def test_record_on_one_disk_is_committed_only_once_it_is_copied(start_cluster, t
     wait_until(lambda: cluster.api.get_status()["healthy"])
 
 
+def test_disk_that_a_rebuild_lacked_supplies_the_end_of_a_feed(start_cluster, traffic, tmp_path):
+    cluster = start_cluster(feed_count=1)
+    headers = traffic[0]
+    cluster.api.send_headers(0, headers, end=GAP_END)
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    leader = cluster.nodes[cluster.api.get_status()["feeds"][0]["leader"]]
+    early_node, late_node = (node for node in cluster.nodes if node is not leader)
+    cluster.kill_node(early_node["id"])
+    cluster.api.send_headers(0, headers, begin=GAP_END, end=SENT_COUNT)
+    for node in (leader, late_node):  # A takeover would close the open segment.
+        suspend_process(node["pid"])
+    for node in (leader, late_node):
+        cluster.kill_node(node["id"])
+    delete_etcd(cluster)
+    os.rename(late_node["data_directory"], tmp_path / "absent")
+    run_trafmat("recover", "--data-dir", cluster.directory)
+    os.rename(tmp_path / "absent", late_node["data_directory"])
+    shutil.rmtree(leader["data_directory"])
+
+    cluster.start()
+    feed = wait_until(lambda: [
+        feed for feed in cluster.api.get_status()["feeds"]
+        if "next_sequence" in feed or "force-takeover" in str(feed["problem"])])[0]
+    assert feed.get("next_sequence") == SENT_COUNT, feed
+
+
 def test_log_that_waits_for_its_takeover_counts_as_degraded(cluster):
     restart_with_two_erased_disks(cluster)
     status = cluster.api.get_status()

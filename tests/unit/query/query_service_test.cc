@@ -436,6 +436,19 @@ TEST(QueryServiceTest, OpenLevelsTakeTurnsOnceABatchHasExpired) {
              return !result && result.error().code == ErrorCode::kOverloaded;
            }) >= 3;
   }));
+  {  // A level without a long batch needs no turn.
+    cluster.append_packets(0, 1);
+    EXPECT_TRUE(cluster.retry_request("windows?level=17").ok());
+    std::vector<std::future<Result<std::string>>> responses;
+    for (int level = kMaxLevel; level >= 21; --level) {
+      responses.push_back(std::async(std::launch::async, [&cluster, level] {
+        return cluster.send_request(fmt::format("query?level={}&index=open", level));
+      }));
+      responses.back().wait_for(10ms);
+    }
+    const Result<std::string> result = responses.back().get();
+    EXPECT_TRUE(result.ok() || result.error().message.find("other open") == std::string::npos);
+  }
   cluster.evaluator.is_paused = false;
   for (int level = 22; level <= kMaxLevel; ++level) {
     EXPECT_TRUE(cluster.retry_request(fmt::format("query?level={}&index=open", level)).ok());

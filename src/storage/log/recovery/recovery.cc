@@ -666,6 +666,10 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
     if (origin == DiskOrigin::kCurrent) {
       if (auto tail = find_unreplicated_tail(copies[log], plan.logs[log].closed_segments,
                                              !missing.empty() || !plan.risks.empty())) {
+        // A longer copy would move the end of a recorded truncation.
+        if (is_feed_log(log) && head.truncations.empty() && missing.size() == 1) {
+          tail->add_member(*missing.begin());
+        }
         plan.tails[log] = std::move(*tail);
       }
     }

@@ -55,6 +55,15 @@ OpenSegment make_open_segment(SegmentId id, const NodeCopies& copies) {
 
 }  // namespace
 
+void UnreplicatedTail::add_member(NodeId node) {
+  for (OpenSegment& segment : segments) {
+    if (std::ranges::count(segment.members, node, &Member::node) == 0) {
+      segment.members.push_back({node, kRecoveredIncarnation});
+      segment.quorum.size = 2;
+    }
+  }
+}
+
 void UnreplicatedTail::reopen_segments(LogMetadata& metadata) const {
   metadata.closed_segments.resize(metadata.closed_segments.size() - segments.size());
   metadata.head.open_segments = segments;

@@ -18,6 +18,8 @@ struct UnreplicatedTail {
   RecordMetadata preceding_record;
   std::uint64_t commit_end = 0;  // That takeover must find the records below it.
 
+  // For a node without an inventory, which may have the second copy of these segments.
+  void add_member(NodeId node);
   void reopen_segments(LogMetadata& metadata) const;
 };
 
