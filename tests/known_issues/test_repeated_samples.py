@@ -54,3 +54,25 @@ def test_ipfix_routers_behind_one_address_all_count(tmp_path):
     report = analyze_file(path, "--input-format=ipfix", "--ipfix-sampling-rate=100")
 
     check_promise(report["valid_packets"] == 100 or report.get("unknown_losses"), report)
+
+
+@expect_failure("the one interface in all samples of a trunk port is its output")
+def test_ingress_samples_of_a_trunk_port_all_count(tmp_path):
+    paths = [(2, 101, 1049), (2, 101, 102), (1, 102, 1049), (1, 101, 1049)]
+    count, _ = count_samples(tmp_path, [
+        make_datagram(1, index, index // 4 * 2 + index % 2, paths[index % 4], index)
+        for index in range(400)])
+
+    check_promise(count == 400, count)
+
+
+@expect_failure("a neighbor that balances a few flows over the members gives the same samples")
+def test_few_flows_between_aggregates_count_once(tmp_path):
+    # The last 20 bytes are the IPv4 header, in which each packet gets its own identification.
+    datagrams = [make_datagram(1, index, index // 2, (1 + index % 2, 1001, 1002), index // 2 % 3)
+                 for index in range(400)]
+    count, is_stated = count_samples(tmp_path, [
+        datagram[:-16] + struct.pack(">H", index) + datagram[-14:]
+        for index, datagram in enumerate(datagrams)])
+
+    check_promise(count <= 220 or is_stated, count)

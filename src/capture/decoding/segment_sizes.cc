@@ -95,7 +95,16 @@ SegmentSizes::ConnectionMtu SegmentSizes::select_mtu(const IpPayload& payload, s
   const auto [sender_count, fits_sender] = divide_data(sender_mtu);
   const auto [receiver_count, fits_receiver] = divide_data(receiver_mtu);
   const bool is_sender_confirmed = find_mtu(key + 1) == sender_mtu;
-  if (fits_receiver && receiver_count > 1 && !fits_sender && !is_sender_confirmed) {
+  const bool fits_only_receiver = fits_receiver && receiver_count > 1 && !fits_sender;
+  // Once packets have fitted both sizes, neither is confirmed again. `key + 1` then has this value.
+  const std::uint32_t conflict_marker = sender_mtu - 1;
+  if ((is_sender_confirmed && fits_only_receiver) || find_mtu(key + 1) == conflict_marker) {
+    set_mtu(key + 1, conflict_marker);
+    return fits_sender && !fits_receiver
+               ? ConnectionMtu{sender_mtu}
+               : ConnectionMtu{receiver_mtu, sender_count != receiver_count};
+  }
+  if (fits_only_receiver) {
     set_mtu(key, link_mtu_);
     return {receiver_mtu};
   }

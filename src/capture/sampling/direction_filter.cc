@@ -77,7 +77,7 @@ DirectedSample DirectionFilter::find_direction(const FlowSampleHeader& header,
 void DirectionFilter::compare_sources(const FlowSampleHeader& header, DirectedSample& sample,
                                       Device& device) {
   const SampledPacketHashes hashes = sample.compute_hashes();
-  if (hashes.flow == 0 || hashes.has_subflows) {
+  if (hashes.flow == 0) {
     return;
   }
   const std::uint64_t seed = hash_device(device.key, header.input << 32 ^ header.output);
@@ -91,7 +91,7 @@ void DirectionFilter::compare_sources(const FlowSampleHeader& header, DirectedSa
   if (hashes.has_raw_header) {
     const SourceObservation* other = recent_sources_.find_value(hashes.packet + seed);
     const bool is_shared = other != nullptr && other->source_id != observation.source_id;
-    sample.is_copy = is_shared && record_shared_traffic(*other);
+    sample.is_copy = is_shared && !hashes.has_subflows && record_shared_traffic(*other);
     observation.interface = device.sources.record_sample(header);
     if (is_shared && !sample.is_copy && !sample.is_ingress && !sample.is_egress &&
         (observation.interface == other->interface ||
@@ -102,6 +102,9 @@ void DirectionFilter::compare_sources(const FlowSampleHeader& header, DirectedSa
       device.last_unresolved_index = device.sample_count;
     }
     recent_sources_.set_value(hashes.packet + seed, observation);
+  }
+  if (hashes.has_subflows) {
+    return;
   }
   if (const SourceObservation* other = recent_sources_.find_value(hashes.flow + seed)) {
     const bool has_changed = other->source_id != observation.source_id;
@@ -135,7 +138,9 @@ bool DirectionFilter::check_sample(const DirectedSample& sample,
     Device& device = devices_.get_states()[*device_index];
     IngressPorts& ports = device.ports;
     const std::size_t known_port_count = ports.count_known_ports();
-    compare_links(sample, device);
+    if (!sample.is_from_probe) {
+      compare_links(sample, device);
+    }
     is_repeated |= FlowSampleHeader::is_port(sample.input)
                        ? check_repetition(sample, ports)
                        : ports.record_unknown_input_egress(sample.output, sample.sampling_rate);

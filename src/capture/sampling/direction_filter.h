@@ -29,6 +29,8 @@ struct DirectedSample {
   // Whether it shows that samples count twice, and that their directions cannot prevent that.
   bool is_unresolved_copy = false;
   bool is_copy = false;  // Whether another data source's sample of the same packet has counted.
+  // Whether its input is its output. Equal addresses in both directions then prove no repetition.
+  bool is_from_probe = false;
   std::uint32_t sampling_rate = 0;
   std::uint64_t input = 0;
   std::uint64_t output = 0;

@@ -702,13 +702,16 @@ class IpfixDecoder final : public SampleDecoder {
       return is_sampled ? kUnnamedPort : FlowSampleHeader::kInternalInterface;
     };
     const bool is_egress = *record.is_egress;
-    return directions_.check_sample({.is_ingress = !is_egress,
-                                     .is_egress = is_egress,
-                                     .sampling_rate = rate,
-                                     .input = get_port(kIngressScope, !is_egress),
-                                     .output = get_port(kEgressScope, is_egress),
-                                     .packet = &*record.packet},
-                                    device_index_, statistics_, loss_);
+    return directions_.check_sample(
+        {.is_ingress = !is_egress,
+         .is_egress = is_egress,
+         .is_from_probe = has_one_port &&
+                          FlowSampleHeader::is_port(record.scope.common[kIngressScope].value_or(0)),
+         .sampling_rate = rate,
+         .input = get_port(kIngressScope, !is_egress),
+         .output = get_port(kEgressScope, is_egress),
+         .packet = &*record.packet},
+        device_index_, statistics_, loss_);
   }
 
   // Returns 0 if the rate is unknown.

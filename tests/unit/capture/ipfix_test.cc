@@ -309,6 +309,18 @@ TEST(IpfixTest, UnrelatedRecordsOfBothDirectionsAllCount) {
   }
 }
 
+TEST(IpfixTest, ProbeKeepsItsEgressRecordsAfterOneLinkInBothDirections) {
+  std::string records;
+  for (std::uint32_t index = 0; index < 200; ++index) {
+    records +=
+        encode_u32({1, 1, index % 2}) + make_ipv4_header((10U << 24) + std::max(index, 1U), 9);
+  }
+  const std::vector messages = {
+      make_message(0, make_ipfix_set(2, encode_u16({256, 4, 10, 4, 14, 4, 61, 4, 313, 20})) +
+                          make_ipfix_set(256, records))};
+  EXPECT_GE(decode_messages(messages, {.ipfix_sampling_rate = 10}).headers.size(), 199U);
+}
+
 TEST(IpfixTest, EqualOptionsOfTwoExportersApplyToBoth) {
   const std::string options = make_templates() + make_ipfix_set(257, encode_u16({1, 1, 99}));
   const DecodedInput input =

@@ -175,6 +175,15 @@ TEST(SflowRepeatedTrafficTest, RepetitionAtSubinterfacesIsAnUnknownLoss) {
   }
 }
 
+TEST(SflowRepeatedTrafficTest, RepeatedTunnelPacketsAreAnUnknownLoss) {
+  std::vector<Sample> samples =
+      sample_twice({1, 1, 1001, 1002}, {1, 2, 1001, 1002}, 100, 50, false);
+  for (Sample& sample : samples) {
+    sample.protocol = 50;
+  }
+  EXPECT_EQ(decode_samples(samples).total_loss, (PacketLoss{0, 1}));
+}
+
 TEST(SflowRepeatedTrafficTest, PortAndAggregateCountOnce) {
   const std::map<std::string, std::pair<Sample, Sample>> agents = {
       {"to an aggregate", {{1, 3, 3, 1002}, {1, 4, 3, 1002}}},

@@ -179,6 +179,7 @@ TEST(StreamSourceTest, MergedPacketIsSplitByTheSegmentSizeOfItsHandshake) {
   EXPECT_THAT(decode_after_syn({3 * 1448, 3000}), testing::Pair(3 + 3, 0));
   EXPECT_THAT(decode_after_syn({4 * 524, 3000}), testing::Pair(4 + 6, 0));
   EXPECT_THAT(decode_after_syn({3000}), testing::Pair(3, 1));
+  EXPECT_THAT(decode_after_syn({4 * 524, 3 * 1448, 3 * 1448}), testing::Pair(4 + 3 + 3, 2));
 }
 
 TEST(StreamSourceTest, DropsAmongMergedPacketsAreALowerBound) {
