@@ -15,7 +15,7 @@ Three independent testers (models) tried the release, five more the fixes that f
 | Fixes of bytes, ports and overload | 2 | 314 rankings by bytes and services, on nodes of 192 MiB and mixed releases; a link with 4.3 billion packets |
 | Second fixes of collectors and samples | 16 | 69 rounds of kills and pauses with mixed releases, for a follower, an interface, sFlow and IPFIX |
 | Second fixes of storage | 5 | About 160 rebuilds of etcd on 2 to 7 nodes, most under load; five successive outages of a zone |
-| The overload control | 2 | |
+| The overload control | 2 | 198 exact answers through two reliefs and in a cluster with 0.4.0; no false relief of eight nodes on five cores |
 
 The first testers of the fixes made 44 finds, and the testers of the release 16. Many of the 44 were caused by the fixes, and most of those were in code that infers something from
 the input: a table's columns, a sample's direction, an exporter's restart, the overlap of two pipes. A wider inference misreads inputs that the narrow one left alone.
@@ -28,6 +28,7 @@ The fixes of those 44 had 11 regressions of their own, 8 of them in the same inf
 - A node of 192 MiB was gone 20 s after a kill and a restart under an address scan (1 of 7 restarts). No log was kept, and the harness is not ruled out.
 - A live query that takes over 5 s is refused with "newer windows were published", and each retry selects a new cut (16 times under load; `LiveQuery::follow_frontier`).
 - Recovery took 314 s after a power loss of all nodes, on starved cores with scans. Three nodes with 1,024 feeds were not ready after 90 s.
+- By reading: `has_room` blocks a relief on three nodes above 53% utilization, and one thread does all TLS handshakes of a mass reconnection.
 - Two equal nodes on contended cores overload one of them, in 0.4.0 too.
 - Rankings by bytes with `top` above 1,000 do not use the cached marginals, and took 2 to 6 times the CPU time of 0.4.0 (one run).
 
@@ -67,7 +68,7 @@ The fixes of those 44 had 11 regressions of their own, 8 of them in the same inf
 ## Not tried by any of them
 
 Power loss under a spool or of the backup's disk; certificates under faults; five etcd members; nodes with unequal `memory_limit`; retention during a job; interfaces above
-150,000 packets/s; VLAN, GRE and Geneve devices; new collectors with nodes of 0.4.0; the console after its fixes; and the relief of a really slow node.
+150,000 packets/s; VLAN, GRE and Geneve devices; skewed clocks across a collector's failover; and the console after its fixes.
 
 ## Changed tests that the testers judged weaker
 

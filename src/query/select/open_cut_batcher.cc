@@ -8,6 +8,9 @@
 namespace trafmat {
 namespace {
 
+// Other work can delay a cheap batch, so one long batch does not show that a level is costly.
+constexpr int kMaxLongBatchCount = 3;
+
 // The summary of an older batch is no answer.
 Duration get_max_batch_timeout(const QueryConfig& config) {
   return std::max(config.open_batch_timeout, config.recheck_threshold);
@@ -96,8 +99,8 @@ Task<Result<FrontierPtr>> OpenCutBatcher::wait_for_batch(int level, Cut cut) {
   co_return frontier.get_value();
 }
 
-bool OpenCutBatcher::needs_turn(const LevelState& state) const {
-  return state.last_duration > get_max_batch_timeout(config_) / 20;
+bool OpenCutBatcher::needs_turn(const LevelState& state) {
+  return state.long_batch_count == kMaxLongBatchCount;
 }
 
 void OpenCutBatcher::take_turn(LevelState& state) {
@@ -167,6 +170,9 @@ Task<> OpenCutBatcher::evaluate_batch(LevelState& state) {
   context->cancel();
   const TimePoint now = Clock::now();
   state.last_duration = now - state.last_start_time;
+  state.long_batch_count = state.last_duration > max_timeout / 20
+                               ? std::min(state.long_batch_count + 1, kMaxLongBatchCount)
+                               : 0;
   Duration total_duration{};
   for (const LevelState& other : levels_) {
     total_duration +=

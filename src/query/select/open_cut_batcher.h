@@ -36,6 +36,7 @@ class OpenCutBatcher {
     std::optional<Cut> failed_cut;  // Its evaluation can fail before a query has joined it.
     std::optional<Future<FrontierPtr>> next_frontier;  // Its value is null after a failure.
     std::size_t waiter_count = 0;                      // For next_frontier.
+    int long_batch_count = 0;  // Consecutive ones, up to the number that needs a turn.
     TimePoint last_start_time;
     Duration last_duration{};  // For which the previous batch was awaited.
   };
@@ -47,7 +48,7 @@ class OpenCutBatcher {
   Task<> start_next_batch(int level);
   Task<> evaluate_batch(LevelState& state);
   // A level whose batches are short delays no other, and so waits for none.
-  [[nodiscard]] bool needs_turn(const LevelState& state) const;
+  [[nodiscard]] static bool needs_turn(const LevelState& state);
   void take_turn(LevelState& state);
   [[nodiscard]] bool can_start_batch() const { return !is_serial_ || running_count_ == 0; }
 
