@@ -27,6 +27,12 @@ struct LeaderCall {
   Task<LeaderResult> response;
 };
 
+// Whether a query for all feeds can need more than kMaxDirectQueryCount calls.
+bool has_many_leaders(const Placement& placement) {
+  return placement.has_cells() ||
+         std::min(placement.nodes.size(), placement.feeds.size()) > kMaxDirectQueryCount;
+}
+
 Result<LeaderAnswer> take_answer(NodeId leader, LeaderResult& response, int index) {
   if (!response.ok() || index >= response->message.answers_size()) {
     return make_error(ErrorCode::kUnavailable, "the log leader, node {}, did not answer: {}",
@@ -104,10 +110,10 @@ LeaderRelay::LeaderRelay(Executor executor, ClusterView& cluster)
 Task<std::vector<Result<LeaderAnswer>>> LeaderRelay::send_queries(
     std::vector<wire::log::LeaderQuery> queries) {
   const PlacementPtr placement = cluster_.get_placement();
-  if (placement->has_cells() && placement->publisher == cluster_.get_node_id()) {
+  if (has_many_leaders(*placement) && placement->publisher == cluster_.get_node_id()) {
     co_return co_await run_on(executor_, join_batch(std::move(queries)));
   }
-  if (placement->has_cells() && queries.size() > kMaxDirectQueryCount) {
+  if (has_many_leaders(*placement) && queries.size() > kMaxDirectQueryCount) {
     wire::log::LeaderRequest request;
     request.mutable_queries()->Assign(queries.begin(), queries.end());
     LeaderResult response = co_await cluster_.call(placement->publisher, kLeaderRelayMethod,

@@ -21,8 +21,8 @@ inline constexpr RpcMethod<wire::log::LeaderRequest, wire::log::LeaderResponse> 
 Task<std::vector<Result<wire::log::LeaderAnswer>>> query_leaders(
     ClusterView& cluster, std::vector<wire::log::LeaderQuery> queries);
 
-// In a cluster with cells, sends the queries for many logs through the publisher's node, which
-// already has a connection to each leader. That node sends its own and the relayed queries in
+// In a cluster with many leaders, sends the queries for many logs through the publisher's node,
+// which already has a connection to each leader. That node sends its own and the relayed queries in
 // batches, so its calls depend on neither the number of nodes nor that of analysts. A query joins
 // only a batch that is not yet sent, so its answer is as recent as that of a direct call.
 class LeaderRelay {

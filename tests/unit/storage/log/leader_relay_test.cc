@@ -18,6 +18,15 @@ constexpr std::uint32_t kFeedCount = 10;
 // value of sequence_end_ at the arrival of the request.
 class LeaderRelayTest : public testing::Test {
  protected:
+  explicit LeaderRelayTest(std::uint32_t node_count = kNodeCount, std::uint32_t max_cell_count = 2)
+      : cluster_({.node_count = node_count,
+                  .feed_count = kFeedCount,
+                  .create_services = [this](TestNode& node) { return create_relay(node); },
+                  .adjust_config =
+                      [=](RpcServerConfig&, ClusterConfig& config) {
+                        config.max_cell_count = max_cell_count;
+                      }}) {}
+
   std::shared_ptr<LeaderRelay> create_relay(TestNode& node) {
     node.server.register_handler(
         kLeaderMethod,
@@ -64,11 +73,7 @@ class LeaderRelayTest : public testing::Test {
   std::atomic<std::uint64_t> sequence_end_ = 1;
   std::atomic<std::uint32_t> call_count_ = 0;
   std::atomic<NodeId> paused_node_ = kNoNode;
-  TestCluster cluster_{{.node_count = kNodeCount,
-                        .feed_count = kFeedCount,
-                        .create_services = [this](TestNode& node) { return create_relay(node); },
-                        .adjust_config = [](RpcServerConfig&,
-                                            ClusterConfig& config) { config.max_cell_count = 2; }}};
+  TestCluster cluster_;
   const PlacementPtr placement_ = cluster_.wait_until_converged();
   const NodeId publisher_ = placement_->publisher;
 };
@@ -83,6 +88,30 @@ TEST_F(LeaderRelayTest, ConcurrentQueriesShareTheCallsToEachLeader) {
     expect_tails(answers, 1);
   }
   EXPECT_LE(call_count_, 3 * kNodeCount);
+}
+
+class LeaderRelayWithoutCellsTest : public LeaderRelayTest {
+ protected:
+  LeaderRelayWithoutCellsTest() : LeaderRelayTest(kFeedCount, kFeedCount) {}
+};
+
+TEST_F(LeaderRelayWithoutCellsTest, QueriesOfAllNodesShareTheCallsToManyLeaders) {
+  ASSERT_FALSE(placement_->has_cells());
+  constexpr std::uint32_t kCallerCount = 50;  // Per node.
+  std::vector<Future<std::vector<Answers>>> results;
+  for (NodeId node = 0; node < kFeedCount; ++node) {
+    std::vector<Task<Answers>> tasks;
+    std::generate_n(std::back_inserter(tasks), kCallerCount, [&] { return query_tails(node); });
+    results.push_back(start_on_node(node, gather_results(std::move(tasks))));
+  }
+  for (const auto& result : results) {
+    ASSERT_TRUE(wait_until([&] { return result.is_ready(); }));
+    for (const Answers& answers : result.get_value()) {
+      expect_tails(answers, 1);
+    }
+  }
+  // Without sharing, each query calls each of the kFeedCount leaders.
+  EXPECT_LT(call_count_, kFeedCount * kCallerCount * kFeedCount * 9 / 10);
 }
 
 TEST_F(LeaderRelayTest, QueryNeverGetsTheAnswerOfAnEarlierCall) {
