@@ -4,6 +4,8 @@
 #include <iterator>
 #include <utility>
 
+#include "control/placement/cells.h"
+
 namespace trafmat {
 namespace {
 
@@ -13,7 +15,10 @@ constexpr std::size_t kSuccessorCount = 2;
 // not, a large sample decides by simple majority.
 constexpr std::size_t kSmallSampleSize = 12;
 constexpr std::size_t kLargeSampleSize = 64;
-constexpr int kLargeRoundTimeouts = 2;  // The next round starts this long after a large one.
+constexpr std::size_t kHolderWitnessCount = 2;
+// The next round starts this long after a large one, and after an answer of the peer's
+// predecessors, which every other node may be asking.
+constexpr int kLargeRoundTimeouts = 2;
 
 // The first failure may be of a stale connection; the second is of a new one.
 constexpr int kConnectionFailureLimit = 2;
@@ -29,6 +34,11 @@ constexpr std::size_t kMaxBlamedPeerCount = 2;
 // While a peer answers other calls, its silence passes this many times slower. It does pass,
 // because a path that drops large packets still carries small calls.
 constexpr int kRespondingSlowdown = 4;
+// The same while the peer or this node is overloaded. An overloaded peer has no roles to move.
+constexpr int kOverloadedSlowdown = 3;
+// For kDisconnectedTimeouts after late answers, a verdict without a majority takes this many times
+// as long: the silent nodes are probably just later still.
+constexpr int kLateAnswerSlowdown = 4;
 
 // The budget for probes and extra heartbeats. Its last messages are reserved for the successors
 // and for the first round of each other peer.
@@ -143,6 +153,9 @@ void FailureDetector::advance_time(Duration elapsed, const ResponseLookup& find_
   if (now_ >= startup_deadline_) {
     starting_nodes_.clear();
   }
+  std::erase_if(late_answer_times_, [&](const auto& entry) {
+    return now_ - entry.second > kDisconnectedTimeouts * config_.failure_timeout;
+  });
   for (auto& [node, peer] : peers_) {
     if (const auto age =
             peer.silence && find_response_age ? find_response_age(node) : std::nullopt) {
@@ -199,6 +212,7 @@ void FailureDetector::record_heartbeat_outcome(NodeId node, HeartbeatOutcome out
     return;
   }
   last_answer_time_ = now_;
+  record_answer_delay(node, round_trip_time);
   starting_nodes_.erase(node);
   peer.silence.reset();
   peer.record_etcd_state(outcome == HeartbeatOutcome::kAnswered);
@@ -206,6 +220,18 @@ void FailureDetector::record_heartbeat_outcome(NodeId node, HeartbeatOutcome out
     timeouts_.record_answer(node, round_trip_time);
   } else {
     peers_.erase(entry);
+  }
+}
+
+void FailureDetector::record_answer_delay(NodeId node, Duration delay) {
+  if (delay >= config_.failure_timeout / 2) {
+    late_answer_times_[domains_.get_domain(node)] = now_;
+  }
+}
+
+void FailureDetector::record_busy_report(NodeId node) {
+  if (const auto entry = peers_.find(node); entry != peers_.end() && entry->second.silence) {
+    entry->second.silence->busy_end_time = now_ + (kUnconfirmedTimeouts * get_timeout(node));
   }
 }
 
@@ -233,7 +259,7 @@ FailureDetector::Witnesses FailureDetector::select_witnesses(NodeId node, const 
   if (!peer.is_successor &&
       (!previous || previous->reachable_count + previous->unreachable_count > 0)) {
     // While the peer's predecessors answer, they dispute the silence or act on it themselves.
-    return {{candidates.end() - kSuccessorCount, candidates.end()}, kSuccessorCount + 1};
+    return {{candidates.end() - kSuccessorCount, candidates.end()}, kSuccessorCount + 1, true};
   }
 
   // A copy of the generator repeats a sample, so false alarms reuse open connections.
@@ -250,7 +276,27 @@ FailureDetector::Witnesses FailureDetector::select_witnesses(NodeId node, const 
   }
   std::ranges::sample(candidates, std::back_inserter(sample), kSmallSampleSize,
                       std::minstd_rand(random_));
+  add_holders(node, candidates, sample);
   return {sample, sample.size()};
+}
+
+void FailureDetector::add_holders(NodeId node, const std::vector<NodeId>& candidates,
+                                  std::vector<NodeId>& witnesses) const {
+  if (!placement_->has_cells()) {
+    return;
+  }
+  const Cells cells(placement_);
+  std::set<NodeId> holders;
+  for (const FeedInfo& feed : placement_->feeds) {
+    const NodeId holder = cells.get_holder(cells.get_cell(node), feed.id);
+    if (std::ranges::count(candidates, holder) > 0 && holders.insert(holder).second &&
+        std::ranges::count(witnesses, holder) == 0) {
+      witnesses.push_back(holder);
+    }
+    if (holders.size() == kHolderWitnessCount) {
+      return;
+    }
+  }
 }
 
 void FailureDetector::start_probe_round_if_due(NodeId node, Peer& peer, bool is_urgent) {
@@ -265,13 +311,15 @@ void FailureDetector::start_probe_round_if_due(NodeId node, Peer& peer, bool is_
                      message_budget_ <= (may_use_reserve ? 0 : kReservedMessageCount))) {
     return;
   }
-  const auto [witnesses, required_count] = select_witnesses(node, peer);
+  const auto [witnesses, required_count, has_only_predecessors] = select_witnesses(node, peer);
   message_budget_ -= get_message_cost(node) * static_cast<double>(witnesses.size());
-  if (witnesses.size() > kSmallSampleSize) {
+  if (witnesses.size() > required_count && witnesses.size() > kSmallSampleSize) {
     peer.silence->next_round_time = now_ + (kLargeRoundTimeouts * get_timeout(node));
   }
-  const ProbeRound round{
-      .id = next_round_id_++, .required_count = required_count, .pending_count = witnesses.size()};
+  const ProbeRound round{.id = next_round_id_++,
+                         .required_count = required_count,
+                         .pending_count = witnesses.size(),
+                         .has_only_predecessors = has_only_predecessors};
   (witnesses.empty() ? peer.silence->decided_round : peer.silence->running_round) = round;
   for (const NodeId witness : witnesses) {
     actions_.probes.push_back({node, witness, round.id});
@@ -303,6 +351,9 @@ void FailureDetector::record_probe_outcome(const IndirectProbe& probe, ProbeOutc
   --round.pending_count;
   round.reachable_count += is_reachable(outcome) ? 1 : 0;
   round.unreachable_count += outcome == ProbeOutcome::kUnreachable ? 1 : 0;
+  if (round.has_only_predecessors && outcome != ProbeOutcome::kNoAnswer) {
+    silence.next_round_time = now_ + (kLargeRoundTimeouts * get_timeout(probe.target));
+  }
   if (round.pending_count == 0 || round.has_majority()) {
     silence.decided_round = std::exchange(silence.running_round, std::nullopt);
   }
@@ -324,18 +375,24 @@ double FailureDetector::get_message_cost(NodeId node) const {
   return std::min(factor * factor, kMaxMessageCost);
 }
 
-Duration FailureDetector::get_silence(const Peer& peer) const {
-  const Duration silence = now_ - peer.silence->start_time;
+Duration FailureDetector::get_silence(NodeId node, const Peer& peer) const {
+  const Duration elapsed = now_ - peer.silence->start_time;
+  if (now_ < peer.silence->busy_end_time) {
+    return elapsed / kRespondingSlowdown;
+  }
+  const bool has_overload =
+      placement_->is_node_overloaded(node) || placement_->is_node_overloaded(config_.node_id);
+  const Duration silence = elapsed / (has_overload ? kOverloadedSlowdown : 1);
   if (!peer.silence->response_time) {
     return silence;
   }
   // A response can be read up to an interval after the peer has stopped.
   return std::clamp(now_ - *peer.silence->response_time + config_.heartbeat_interval,
-                    silence / kRespondingSlowdown, silence);
+                    elapsed / kRespondingSlowdown, silence);
 }
 
 Duration FailureDetector::get_weighted_silence(NodeId node, const Peer& peer) const {
-  Duration silence = get_silence(peer);
+  Duration silence = get_silence(node, peer);
   if (peer.silence->connection_failure_count >= kConnectionFailureLimit) {
     silence += get_timeout(node);
   }
@@ -348,6 +405,8 @@ bool FailureDetector::is_sending_blocked() const {
          first_incoming_time_ > last_answer_time_ &&
          last_incoming_time_ - first_incoming_time_ >= 2 * config_.failure_timeout;
 }
+
+bool FailureDetector::has_late_answers() const { return late_answer_times_.size() > 1; }
 
 // If the only lost peer is known to have a fault, it is marked down instead of this node. An
 // overloaded peer may be losing packets, and one without etcd cannot mark itself down.
@@ -385,7 +444,9 @@ DetectorVerdict FailureDetector::get_verdict() const {
       continue;
     }
     const ProbeRound& round = *peer.silence->decided_round;
-    const Duration silence = get_silence(peer);
+    const bool is_slowed = !round.has_majority() && has_late_answers() &&
+                           peer.silence->connection_failure_count < kConnectionFailureLimit;
+    const Duration silence = get_silence(node, peer) / (is_slowed ? kLateAnswerSlowdown : 1);
     const Duration timeout = get_timeout(node);
     const bool is_disputed = round.reachable_count > 0 || is_sending_blocked();
     if (silence < (is_disputed ? 1 : undisputed_factor) * kUnconfirmedTimeouts * timeout) {

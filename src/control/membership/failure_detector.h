@@ -87,6 +87,12 @@ class FailureDetector {
   void record_heartbeat_outcome(NodeId node, HeartbeatOutcome outcome, Duration round_trip_time);
   void record_incoming_heartbeat(NodeId sender);
   void record_probe_outcome(const IndirectProbe& probe, ProbeOutcome outcome);
+  // `node` has answered a probe `delay` later than the probe itself took, perhaps after its
+  // outcome.
+  void record_answer_delay(NodeId node, Duration delay);
+  // A witness does not reach `node`, but has just had another response from it. Call it before
+  // record_probe_outcome.
+  void record_busy_report(NodeId node);
   void record_etcd_poll(bool succeeded);
 
   // Returns and clears the pending actions.
@@ -108,6 +114,7 @@ class FailureDetector {
     std::size_t pending_count = 0;
     std::size_t reachable_count = 0;
     std::size_t unreachable_count = 0;
+    bool has_only_predecessors = false;
 
     // Whether the answers indicate that most of the up nodes cannot reach the peer.
     [[nodiscard]] bool has_majority() const { return unreachable_count >= required_count; }
@@ -117,6 +124,7 @@ class FailureDetector {
   struct Silence {
     Duration start_time{};
     std::optional<Duration> response_time;  // Of the last other call that it answered.
+    Duration busy_end_time{};               // Until which a witness's busy report counts.
     int connection_failure_count = 0;
     int self_removal_count = 0;  // Other nodes that marked themselves down meanwhile.
     Duration next_round_time{};
@@ -140,6 +148,7 @@ class FailureDetector {
   struct Witnesses {
     std::vector<NodeId> nodes;
     std::size_t required_count = 0;  // The confirmations that indicate a majority.
+    bool has_only_predecessors = false;
   };
 
   void arrange_ring();
@@ -148,12 +157,17 @@ class FailureDetector {
   void select_successors();
   void monitor_node(NodeId node);
   Witnesses select_witnesses(NodeId node, const Peer& peer);
+  // Adds some of `candidates` that call `node` all the time, and so notice whether it is only busy.
+  void add_holders(NodeId node, const std::vector<NodeId>& candidates,
+                   std::vector<NodeId>& witnesses) const;
   void send_heartbeat(NodeId node, Peer& peer);
   void start_probe_round_if_due(NodeId node, Peer& peer, bool is_urgent = false);
   [[nodiscard]] double get_message_cost(NodeId node) const;
-  [[nodiscard]] Duration get_silence(const Peer& peer) const;
+  [[nodiscard]] Duration get_silence(NodeId node, const Peer& peer) const;
   [[nodiscard]] Duration get_weighted_silence(NodeId node, const Peer& peer) const;
   [[nodiscard]] bool is_sending_blocked() const;
+  // Whether nodes of several failure domains have recently answered late.
+  [[nodiscard]] bool has_late_answers() const;
   void blame_faulty_peer(DetectorVerdict& verdict) const;
 
   const ClusterConfig config_;
@@ -172,6 +186,7 @@ class FailureDetector {
   Duration last_answer_time_{};
   Duration first_incoming_time_{};  // Of the heartbeats that arrived after last_answer_time_.
   Duration last_incoming_time_{};
+  std::map<DomainId, Duration> late_answer_times_;  // The last one of each, if it is recent.
 
   // Nodes that were listed up when this process started and have shown no sign of running since.
   // They may be restarting too, so they do not fail before startup_deadline_.

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "common/future.h"
+
 namespace trafmat {
 namespace {
 
@@ -10,6 +12,8 @@ namespace {
 // unless one that did was answered within kPaddingInterval.
 constexpr std::size_t kPaddingBytes = 9216;
 constexpr Duration kPaddingInterval = std::chrono::seconds(1);
+// A call waits this many of the detector's timeouts, so that a late answer still counts.
+constexpr int kCallTimeoutFactor = 4;
 
 void log_verdict(const DetectorVerdict& verdict) {
   for (const NodeId node : verdict.failed_nodes) {
@@ -94,8 +98,8 @@ void PeerMonitor::execute_actions() {
 
 Task<> PeerMonitor::run_heartbeat(NodeId node) {
   const TimePoint start_time = Clock::now();
-  // The timeout exceeds the detector's, so that a late answer still counts.
-  const auto outcome = co_await exchange_heartbeat(node, 4 * detector_.get_timeout(node));
+  const auto outcome =
+      co_await exchange_heartbeat(node, kCallTimeoutFactor * detector_.get_timeout(node));
   heartbeat_latency_.Observe(to_seconds(Clock::now() - start_time));
   if (outcome != HeartbeatOutcome::kConnectionFailed) {
     heartbeat_delays_.record_heartbeat(node, start_time, Clock::now());
@@ -159,14 +163,28 @@ Task<HeartbeatOutcome> PeerMonitor::exchange_heartbeat(NodeId node, Duration tim
 }
 
 Task<ProbeOutcome> PeerMonitor::request_probe(NodeId witness, NodeId target) {
+  const Duration timeout = detector_.get_timeout(target);
+  const Future<ProbeOutcome> outcome =
+      start_task(context_.executor, exchange_probe(witness, target, timeout));
+  co_return co_await outcome.wait_for(timeout) ? outcome.get_value() : ProbeOutcome::kNoAnswer;
+}
+
+Task<ProbeOutcome> PeerMonitor::exchange_probe(NodeId witness, NodeId target, Duration timeout) {
   wire::PeerProbeRequest request;
   request.set_target(target);
   // Whatever evidence extends this node's timeout applies to the witness too.
-  const Duration timeout = detector_.get_timeout(target);
   request.set_timeout_ms(timeout / 2 / std::chrono::milliseconds(1));
-  const auto response = co_await context_.peers.call(witness, kPeerProbeMethod, request, timeout);
+  const TimePoint start_time = Clock::now();
+  const auto response = co_await context_.peers.call(witness, kPeerProbeMethod, request,
+                                                     kCallTimeoutFactor * timeout);
   if (!response.ok()) {
     co_return ProbeOutcome::kNoAnswer;
+  }
+  detector_.record_answer_delay(
+      witness, Clock::now() - start_time -
+                   (response->message.is_reachable() ? Duration::zero() : timeout / 2));
+  if (response->message.is_busy()) {
+    detector_.record_busy_report(target);
   }
   if (!response->message.is_reachable()) {
     co_return ProbeOutcome::kUnreachable;
@@ -193,6 +211,7 @@ Task<RpcResult<wire::PeerHeartbeatResponse>> PeerMonitor::handle_heartbeat(
 }
 
 Task<RpcResult<wire::PeerProbeResponse>> PeerMonitor::handle_probe(wire::PeerProbeRequest request) {
+  const TimePoint start_time = Clock::now();
   const auto outcome = co_await exchange_heartbeat(
       request.target(), std::max<Duration>(context_.config.failure_timeout / 2,
                                            std::chrono::milliseconds(request.timeout_ms())));
@@ -200,6 +219,9 @@ Task<RpcResult<wire::PeerProbeResponse>> PeerMonitor::handle_probe(wire::PeerPro
   response.set_is_reachable(outcome == HeartbeatOutcome::kAnswered ||
                             outcome == HeartbeatOutcome::kAnsweredWithoutEtcd);
   response.set_lacks_etcd(outcome == HeartbeatOutcome::kAnsweredWithoutEtcd);
+  response.set_is_busy(
+      outcome == HeartbeatOutcome::kTimedOut &&
+      context_.peers.get_health().get_statistics(request.target()).last_response_time > start_time);
   co_return response;
 }
 

@@ -40,6 +40,8 @@ class PeerMonitor {
   Task<RpcResult<wire::PeerProbeResponse>> handle_probe(wire::PeerProbeRequest request);
   Task<> run_timer();
   Task<> run_heartbeat(NodeId node);
+  // Waits longer than `timeout`, because a late answer shows that the witness is only slow.
+  Task<ProbeOutcome> exchange_probe(NodeId witness, NodeId target, Duration timeout);
   Task<> run_probe(IndirectProbe probe);
   void execute_actions();
   // Also updates disconnected_nodes_.

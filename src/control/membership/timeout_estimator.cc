@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "control/placement/failure_domains.h"
@@ -29,6 +30,10 @@ constexpr Duration kRefutationTimeout = std::chrono::seconds(5);
 // the timeouts of all nodes.
 constexpr Duration kRefutationPeriod = std::chrono::seconds(20);
 constexpr int kMaxDoublingCount = 3;
+// The mark-downs within this many failure timeouts are one batch, which may have one cause. In
+// kRefutationPeriod, each batch after the second doubles the timeouts once it has ended. A
+// saturated cluster needs this limit because its nodes take too long to rejoin for a refutation.
+constexpr int kBatchTimeoutCount = 2;
 
 }  // namespace
 
@@ -52,10 +57,17 @@ void TimeoutEstimator::record_answer(NodeId successor, Duration round_trip_time)
 }
 
 void TimeoutEstimator::record_placement(const Placement& previous, const Placement& current) {
+  std::erase_if(recent_mark_downs_, [&](const auto& entry) {
+    const NodeInfo* const node = current.find_node(entry.first);
+    return node == nullptr || node->incarnation != entry.second.incarnation;
+  });
   for (const NodeInfo& node : current.nodes) {
     if (!node.is_up) {
       if (previous.is_node_up(node.id)) {
         mark_downs_[node.id] = {now_, node.incarnation};
+        if (current.has_cells()) {
+          recent_mark_downs_[node.id] = mark_downs_[node.id];
+        }
       }
     } else if (const auto entry = mark_downs_.extract(node.id);
                entry && entry.mapped().incarnation == node.incarnation &&
@@ -74,8 +86,25 @@ void TimeoutEstimator::update_backoff() {
   for (const auto& [node, refutation] : refutations_) {
     max_domain_count = std::max(max_domain_count, ++domain_counts[refutation.second]);
   }
-  const int excess_count = static_cast<int>(refutations_.size()) - max_domain_count - 1;
+  std::erase_if(recent_mark_downs_,
+                [&](const auto& entry) { return now_ - entry.second.time > kRefutationPeriod; });
+  const int excess_count = std::max(static_cast<int>(refutations_.size()) - max_domain_count - 1,
+                                    count_mark_down_batches() - 2);
   backoff_factor_ = 1 << std::clamp(excess_count, 0, kMaxDoublingCount);
+}
+
+int TimeoutEstimator::count_mark_down_batches() const {
+  std::set<Duration> times;
+  for (const auto& [node, mark_down] : recent_mark_downs_) {
+    times.insert(mark_down.time);
+  }
+  const Duration batch_duration = kBatchTimeoutCount * base_timeout_;
+  int batch_count = 0;
+  for (auto time = times.begin(); time != times.end() && *time + batch_duration <= now_;
+       time = times.lower_bound(*time + batch_duration)) {
+    ++batch_count;
+  }
+  return batch_count;
 }
 
 Duration TimeoutEstimator::get_timeout(NodeId node) const {

@@ -14,9 +14,10 @@ namespace trafmat {
 //
 // - this process was recently not scheduled;
 // - the peer has repeatedly answered late;
-// - several nodes that were marked down turned out to be running.
+// - several nodes that were marked down turned out to be running;
+// - in a cluster with cells, nodes have recently been marked down at several separate times.
 //
-// A failure produces none of it, and so is detected without delay. Performs no I/O. Not
+// A single failure produces none of it, and so is detected without delay. Performs no I/O. Not
 // thread-safe.
 class TimeoutEstimator {
  public:
@@ -46,6 +47,8 @@ class TimeoutEstimator {
   };
 
   void update_backoff();
+  // Returns the number of separate times, without a current one, in recent_mark_downs_.
+  [[nodiscard]] int count_mark_down_batches() const;
 
   const Duration base_timeout_;
   const Duration interval_;
@@ -53,6 +56,8 @@ class TimeoutEstimator {
   Duration own_extension_{};
   std::map<NodeId, Successor> successors_;
   std::map<NodeId, MarkDown> mark_downs_;  // Those that can still be refuted.
+  // With cells: the recent ones, except those of nodes that have restarted since.
+  std::map<NodeId, MarkDown> recent_mark_downs_;
   // When each recently refuted mark-down happened, and the node's failure domain.
   std::map<NodeId, std::pair<Duration, NodeId>> refutations_;
   int backoff_factor_ = 1;

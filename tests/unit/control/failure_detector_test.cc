@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "control/placement/cells.h"
 #include "control/placement/placement_changes.h"
 #include "support/seeds.h"
 
@@ -19,12 +20,13 @@ class DetectorSimulation {
  public:
   // Each `zone_size` consecutive nodes form a zone, unless it is 0.
   explicit DetectorSimulation(NodeId node_count, std::uint64_t seed = 1, NodeId zone_size = 0) {
-    auto placement = std::make_shared<Placement>(create_initial_placement(node_count, 0));
+    auto placement = std::make_shared<Placement>(create_initial_placement(node_count, 16));
     for (NodeId id = 0; id < node_count; ++id) {
       apply_node_join(*placement, {.id = id,
                                    .incarnation = 1,
                                    .zone = zone_size == 0 ? "" : std::to_string(id / zone_size)});
     }
+    assign_cells(*placement);
     placement_ = placement;
     std::mt19937_64 random(seed);
     for (NodeId id = 0; id < node_count; ++id) {
@@ -71,13 +73,15 @@ class DetectorSimulation {
     install_placement(std::move(next));
   }
 
-  void rejoin_node(NodeId id) {
+  void rejoin_node(NodeId id, bool has_restarted = false) {
     auto next = std::make_shared<Placement>(*placement_);
+    next->find_node(id)->incarnation += has_restarted ? 1 : 0;
     next->find_node(id)->is_up = true;
     next->writer = id;
     install_placement(std::move(next));
   }
 
+  [[nodiscard]] const PlacementPtr& get_placement() const { return placement_; }
   FailureDetector& get_detector(NodeId id) { return detectors_[id]; }
 
   std::set<NodeId> crashed_nodes;  // Refuse connections.
@@ -86,7 +90,10 @@ class DetectorSimulation {
   std::function<bool(NodeId, NodeId)> is_blocked = [](NodeId, NodeId) { return false; };
   // Whether the second node answers calls of the first on other connections than the heartbeats'.
   std::function<bool(NodeId, NodeId)> has_responses = [](NodeId, NodeId) { return false; };
+  // By how much the probes of a node are answered late.
+  std::function<Duration(NodeId)> get_probe_delay = [](NodeId) { return Duration::zero(); };
   std::size_t message_count = 0;
+  std::map<NodeId, std::size_t> probe_counts;  // By witness.
 
  private:
   [[nodiscard]] bool is_stopped(NodeId id) const {
@@ -157,6 +164,22 @@ class DetectorSimulation {
       if (outcome == ProbeOutcome::kReachable && nodes_without_etcd.contains(probe.target)) {
         outcome = ProbeOutcome::kReachableWithoutEtcd;
       }
+    }
+    ++probe_counts[probe.witness];
+    if (const Duration excess = get_probe_delay(source); outcome != ProbeOutcome::kNoAnswer) {
+      delay += excess;
+      const bool is_busy =
+          outcome == ProbeOutcome::kUnreachable && has_responses(probe.witness, probe.target);
+      schedule_event(source, delay, [=, this] {
+        detectors_[source].record_answer_delay(probe.witness, excess);
+        if (is_busy) {
+          detectors_[source].record_busy_report(probe.target);
+        }
+      });
+    }
+    if (const Duration timeout = detectors_[source].get_timeout(probe.target); delay > timeout) {
+      delay = timeout;
+      outcome = ProbeOutcome::kNoAnswer;
     }
     schedule_event(source, delay,
                    [=, this] { detectors_[source].record_probe_outcome(probe, outcome); });
@@ -420,6 +443,101 @@ TEST(FailureDetectorOverloadTest, RefutedMarkDownsLimitFurtherOnes) {
   simulation.paused_nodes = {1};
   simulation.run_for(650ms);
   EXPECT_THAT(simulation.get_down_nodes(), ElementsAre(1));
+}
+
+TEST(FailureDetectorOverloadTest, MarkDownsWithoutRefutationLimitFurtherOnesInCells) {
+  DetectorSimulation simulation(100);
+  simulation.finish_startup();
+  // Each second, five more nodes stall for 1.5 s. None rejoins.
+  for (NodeId first = 0; first < 15; ++first) {
+    for (NodeId id = first; id < 100; id += 20) {
+      simulation.paused_nodes.insert(id);
+    }
+    simulation.run_for(500ms);
+    std::erase_if(simulation.paused_nodes, [&](NodeId id) { return id % 20 != first; });
+    simulation.run_for(500ms);
+  }
+  simulation.paused_nodes = {};
+  EXPECT_LE(simulation.get_down_nodes().size(), 25U);
+  simulation.run_for(30s);
+  simulation.paused_nodes = {99};
+  simulation.run_for(650ms);
+  EXPECT_THAT(simulation.get_down_nodes(), testing::Contains(99));
+}
+
+TEST(FailureDetectorOverloadTest, RollingRestartDoesNotDelayTheDetectionOfAPause) {
+  DetectorSimulation simulation(100);
+  simulation.finish_startup();
+  for (NodeId id = 0; id < 50; id += 10) {
+    simulation.crashed_nodes = {id};
+    simulation.run_for(2s);
+    simulation.crashed_nodes = {};
+    simulation.rejoin_node(id, /*has_restarted=*/true);
+  }
+  simulation.paused_nodes = {75};
+  simulation.run_for(650ms);
+  EXPECT_THAT(simulation.get_down_nodes(), ElementsAre(75));
+}
+
+TEST(FailureDetectorOverloadTest, NodeThatAnswersOnlyItsHoldersMayDelayItsHeartbeats) {
+  DetectorSimulation simulation(400);
+  simulation.finish_startup();
+  const Cells cells(simulation.get_placement());
+  simulation.has_responses = [&](NodeId source, NodeId target) {
+    return cells.get_cell(source) == cells.get_cell(target) && cells.get_row(source) < 3;
+  };
+  simulation.is_blocked = [](NodeId, NodeId target) { return target == 200; };
+  simulation.run_for(1900ms);
+  EXPECT_THAT(simulation.get_down_nodes(), IsEmpty());
+  simulation.run_for(2s);
+  EXPECT_THAT(simulation.get_down_nodes(), ElementsAre(200));
+}
+
+TEST_P(FailureDetectorTest, OverloadedNodeMayBeSilentThreeTimesAsLongUnlessItCrashes) {
+  simulation_.mark_overloaded(1);
+  simulation_.paused_nodes = {1};
+  simulation_.run_for(1400ms);
+  simulation_.paused_nodes = {};
+  simulation_.run_for(10s);
+  EXPECT_THAT(simulation_.get_down_nodes(), IsEmpty());
+  simulation_.crashed_nodes = {1};
+  expect_failure_within(150ms);
+}
+
+// The link of node 1 is congested: it loses its heartbeats, and its probes take `delay` longer.
+// Without that evidence, the witnesses seem silent after 1 s, and dispute the silence after 0.3 s.
+TEST(FailureDetectorOverloadTest, ObserverWithLateAnswersMarksNeitherItsPeersNorItselfDown) {
+  for (const Duration delay : {1000ms, 300ms}) {
+    DetectorSimulation simulation(100);
+    simulation.finish_startup();
+    const std::vector<NodeId> successors = simulation.get_detector(1).get_successors();
+    simulation.is_blocked = [&](NodeId source, NodeId target) {
+      return source == 1 && std::ranges::count(successors, target) > 0;
+    };
+    simulation.get_probe_delay = [&](NodeId source) { return source == 1 ? delay : 0ms; };
+    simulation.run_for(7s);
+    EXPECT_THAT(simulation.get_down_nodes(), IsEmpty()) << "delay=" << to_seconds(delay);
+    simulation.get_probe_delay = [](NodeId) { return Duration::zero(); };
+    simulation.run_for(7s);
+    EXPECT_THAT(simulation.get_down_nodes(), ElementsAre(1)) << "delay=" << to_seconds(delay);
+  }
+}
+
+TEST(FailureDetectorOverloadTest, ReportsOfACrashSendAWitnessOneProbePerNodeAndSecond) {
+  constexpr NodeId kNodeCount = 64;
+  DetectorSimulation simulation(kNodeCount);
+  simulation.finish_startup();
+  for (NodeId id = 0; id < kNodeCount; ++id) {
+    simulation.nodes_without_etcd.insert(id);
+  }
+  simulation.crashed_nodes = {1};
+  for (NodeId id = 0; id < kNodeCount; ++id) {
+    simulation.get_detector(id).report_unresponsive(1);
+  }
+  simulation.run_for(1900ms);
+  for (const auto& [witness, probe_count] : simulation.probe_counts) {
+    EXPECT_LE(probe_count, 3 * kNodeCount) << "witness=" << witness;
+  }
 }
 
 // Each node in turn gets no processor for a random time, as on a saturated machine, and the callers
