@@ -148,8 +148,13 @@ bool DeliveryQueues::has_credit(TimePoint min_commit_time, std::size_t max_bytes
 Task<> DeliveryQueues::drain_queue(NodeId owner, Queue& queue) {
   while (!queue.deliveries.empty()) {
     if (queue.byte_count < kSmallRequestBytes) {
-      co_await sleep_for(get_coalescing_delay(*cluster_.get_placement(), hop_));
+      const PlacementPtr placement = cluster_.get_placement();
+      // With cells, a leader has about one feed, whose next frame is further away than the delay.
+      const TimePoint start_time =
+          placement->has_cells() && hop_ == DeliveryHop::kFirst ? queue.send_time : Clock::now();
+      co_await sleep_for(start_time + get_coalescing_delay(*placement, hop_) - Clock::now());
     }
+    queue.send_time = Clock::now();
     if (const Status status = co_await send_request(owner, queue); !status.ok()) {
       cluster_.report_unresponsive(owner);
       collapse_queue(queue);

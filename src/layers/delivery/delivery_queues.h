@@ -71,6 +71,7 @@ class DeliveryQueues {
  private:
   struct Queue {
     std::deque<Delivery> deliveries;  // Includes those in flight.
+    TimePoint send_time;              // Of the last request.
     std::size_t in_flight_count = 0;
     std::size_t byte_count = 0;
     // Its last request succeeded and it was not rebuilding, so it may withhold credit, however

@@ -134,13 +134,50 @@ class RowControllerTest : public testing::Test {
 };
 
 TEST_F(RowControllerTest, IdleClusterKeepsAllRowsForItsFirstTraffic) {
+  placement_.feature_version = 4;
   add_samples(0, 100);
   add_samples(0.5, 1);
   add_samples(20, 100);
   EXPECT_EQ(placement_.active_row_count, 0);
 }
 
+TEST_F(RowControllerTest, RowsFollowTheRateFromFeatureVersion5) {
+  placement_.feature_version = 5;
+  add_samples(0, 1);
+  const Placement idle = placement_;
+  EXPECT_EQ(placement_.active_row_count, 8);
+  add_samples(0.5, 1);
+  add_samples(11, 50);
+  EXPECT_EQ(placement_, idle);
+  add_samples(17, 1);
+  EXPECT_EQ(placement_.active_row_count, 16);
+  EXPECT_EQ(placement_.first_active_row, idle.first_active_row);
+  add_samples(25, 1);
+  EXPECT_EQ(placement_.active_row_count, 0);
+  add_samples(7, 20);
+  EXPECT_EQ(placement_.active_row_count, 0);
+  add_samples(7, 20);
+  EXPECT_EQ(placement_.active_row_count, 8);
+  add_samples(1, 40);
+  EXPECT_EQ(placement_.active_row_count, 1);
+  add_samples(2, 1);
+  EXPECT_EQ(placement_.active_row_count, 8);
+}
+
+TEST_F(RowControllerTest, SharedRowsTakeTurns) {
+  placement_.feature_version = 5;
+  std::set<std::uint32_t> rows;
+  for (int sample_count = 0; sample_count < 2000; ++sample_count) {
+    add_samples(8, 1);
+    for (std::uint32_t index = 0; index < placement_.active_row_count; ++index) {
+      rows.insert((placement_.first_active_row + index) % 25);
+    }
+  }
+  EXPECT_EQ(rows.size(), 25);
+}
+
 TEST_F(RowControllerTest, LightTrafficUsesOneRowUntilItRises) {
+  placement_.feature_version = 4;
   add_samples(0.9, 2);
   add_samples(1.3, 2);
   EXPECT_EQ(placement_.active_row_count, 1);
