@@ -13,12 +13,15 @@
 
 namespace trafmat {
 
-inline constexpr std::size_t kWorkClassCount = 4;
+inline constexpr std::size_t kWorkClassCount = 5;
 
-// Returns 0 for ingest, 1 for seals, 2 for queries and 3 for background work.
-[[nodiscard]] constexpr std::size_t get_class_index(Priority priority) {
-  const auto value = static_cast<std::size_t>(priority);
-  return priority >= Priority::kQuery ? value - 1 : value;
+// Returns 0 for ingest, 1 for seals, 2 for rebuilds, 3 for queries and 4 for background work.
+[[nodiscard]] constexpr std::size_t get_class_index(Priority priority,
+                                                    PrincipalId principal = kSharedPrincipal) {
+  if (!is_read(priority)) {
+    return static_cast<std::size_t>(priority);
+  }
+  return principal == kRebuildPrincipal ? 2 : priority == Priority::kBackgroundQuery ? 4 : 3;
 }
 
 // Returns the priority of a job that asks for `requested` within `work`.
@@ -34,7 +37,7 @@ template <typename Item>
 class FairQueue {
  public:
   using ClassWeights = std::array<double, kWorkClassCount>;
-  static constexpr ClassWeights kClassWeights = {40, 20, 3, 2};
+  static constexpr ClassWeights kClassWeights = {40, 20, 3, 3, 2};
 
   // The class that would first finish an item of `typical_cost` is served, so urgent classes go
   // first until they exceed their share.
@@ -81,7 +84,7 @@ class FairQueue {
   // Removes the first item of the lane that satisfies `predicate`.
   template <typename Predicate>
   std::optional<Item> remove_item(Priority priority, PrincipalId principal, Predicate predicate) {
-    std::vector<Lane>& lanes = classes_[get_class_index(priority)].lanes;
+    std::vector<Lane>& lanes = classes_[get_class_index(priority, principal)].lanes;
     const auto lane = std::ranges::find(lanes, principal, &Lane::principal);
     if (lane == lanes.end()) {
       return std::nullopt;
@@ -92,7 +95,7 @@ class FairQueue {
 
   // Records that an item has used `cost` of the resource.
   void charge_cost(Priority priority, PrincipalId principal, double cost, TimePoint now) {
-    const std::size_t index = get_class_index(priority);
+    const std::size_t index = get_class_index(priority, principal);
     classes_[index].virtual_time += cost / weights_[index];
     classes_[index].history.add_usage(principal, cost, now);
   }
@@ -133,7 +136,7 @@ class FairQueue {
         work_class.virtual_time = 0;
       }
     }
-    WorkClass& work_class = classes_[get_class_index(priority)];
+    WorkClass& work_class = classes_[get_class_index(priority, principal)];
     if (work_class.lanes.empty()) {
       work_class.virtual_time = std::max(work_class.virtual_time, virtual_time_);
     }

@@ -95,7 +95,8 @@ std::optional<MemoryReservation> MemoryBudget::try_borrow(std::size_t byte_count
 Task<Result<MemoryReservation>> MemoryBudget::reserve(std::size_t byte_count, Duration timeout) {
   const TimePoint deadline = Clock::now() + timeout;
   const WorkAttributes work = get_work_attributes();
-  const bool is_for_analyst = is_read(work.priority) && work.principal != kSharedPrincipal;
+  const bool is_for_analyst = is_read(work.priority) && work.principal != kSharedPrincipal &&
+                              work.principal != kRebuildPrincipal;
   const auto is_within_share = [&] {
     const std::size_t analyst_bytes = analyst_bytes_.load();
     return !is_for_analyst || analyst_bytes == 0 || analyst_bytes + byte_count <= limit_bytes_ / 2;

@@ -69,18 +69,34 @@ Executor Runtime::get_tile_executor() {
   return index < loops_.size() ? loops_[index]->get_executor() : get_next_executor();
 }
 
+std::vector<Executor> Runtime::add_tile_loops(std::size_t count) {
+  std::vector<Executor> executors;
+  executors.reserve(count);
+  for (std::size_t index = 0; index < count; ++index) {
+    executors.emplace_back(
+        added_loops_.emplace_back(std::make_unique<EventLoop>("tiles"))->get_executor());
+  }
+  return executors;
+}
+
 void Runtime::stop() {
   if (std::exchange(stopped_, true)) {
     return;
   }
-  for (const auto& loop : loops_) {
+  std::vector<EventLoop*> all_loops;
+  for (const auto* loops : {&loops_, &added_loops_}) {
+    for (const auto& loop : *loops) {
+      all_loops.push_back(loop.get());
+    }
+  }
+  for (EventLoop* const loop : all_loops) {
     loop->join_thread();
   }
   // Asio destroys an abandoned coroutine through a handler posted to its executor, which may be a
   // loop that has already shut down, and each run_on() in a call chain adds one such step.
   constexpr int kMaxCallChainDepth = 32;
   for (int pass = 0; pass < kMaxCallChainDepth; ++pass) {
-    for (const auto& loop : loops_) {
+    for (EventLoop* const loop : all_loops) {
       loop->shutdown();
     }
   }

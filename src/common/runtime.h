@@ -31,9 +31,15 @@ class Runtime {
   // the first general loop.
   [[nodiscard]] Executor get_query_executor();
 
-  // The loop of a node's layers. A rebuild triples its work, which must not delay the part writes
-  // of a general loop (journal/where-the-time-goes.md). Without has_service_loops, a general loop.
+  // The main loop of a node's layers. A rebuild triples its work, which must not delay the part
+  // writes of a general loop (journal/where-the-time-goes.md). Without has_service_loops, a general
+  // loop.
   [[nodiscard]] Executor get_tile_executor();
+
+  // Starts `count` further loops for the tile service. Not concurrently with itself or stop().
+  [[nodiscard]] std::vector<Executor> add_tile_loops(std::size_t count);
+
+  [[nodiscard]] std::size_t get_general_loop_count() const { return general_loop_count_; }
 
   // Joins the threads and destroys all suspended coroutines and pending handlers. Call it, from
   // outside the loops, before destroying the objects that they refer to. Idempotent.
@@ -60,6 +66,7 @@ class Runtime {
 
   std::size_t general_loop_count_;
   std::vector<std::unique_ptr<EventLoop>> loops_;  // General loops, then control, query, tiles.
+  std::vector<std::unique_ptr<EventLoop>> added_loops_;
   std::atomic<std::size_t> next_index_ = 0;
   bool stopped_ = false;
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <mutex>
 #include <unordered_map>
 #include <utility>
 
@@ -15,28 +16,27 @@ struct ConstantHash {
 };
 
 // Lets concurrent requests for one key share a computation. It runs in a work context of its own,
-// which is as urgent as its most urgent waiter and is cancelled once all of them are. Confined to
-// one event loop.
+// which is as urgent as its most urgent waiter and is cancelled once all of them are. Thread-safe.
 template <typename Key, typename Value, typename Hash = ConstantHash>
 class SingleFlight {
  public:
   // Runs `task`, or discards it and waits for the running task of `key`. Takes time linear in the
   // number of running tasks whose keys have the same hash.
   Task<Value> run_task(Key key, Task<Value> task) {
-    if (const Call* call = join_call(key)) {
-      co_return co_await call->result.wait();
+    const auto [result, call] = join_or_add_call(std::move(key));
+    if (call == nullptr) {
+      co_return co_await result.wait();
     }
-    Entry* const call = add_call(std::move(key));
     co_return co_await run_in_context(call->second.context, finish_call(call, std::move(task)));
   }
 
   // As run_task(), but `task` runs on `executor` even if nothing awaits the result. A caller that
   // stops waiting without being cancelled keeps the task alive until the caller's deadline.
   Future<Value> start_task(const Executor& executor, Key key, Task<Value> task) {
-    if (const Call* call = join_call(key)) {
-      return call->result;
+    const auto [result, call] = join_or_add_call(std::move(key));
+    if (call == nullptr) {
+      return result;
     }
-    Entry* const call = add_call(std::move(key));
     return trafmat::start_task(bind_work_context(executor, call->second.context),
                                finish_call(call, std::move(task)));
   }
@@ -47,36 +47,43 @@ class SingleFlight {
     Future<Value> result;
     CacheStamp stamp;
   };
-  using Entry = std::pair<const Key, Call>;
+  using Calls = std::unordered_multimap<Key, Call, Hash>;
+  using Entry = Calls::value_type;
 
-  // Returns null unless `key` has a task that is not cancelled, and began after the last rollback.
-  const Call* join_call(const Key& key) {
+  // Joins a task of `key` that is not cancelled and began after the last rollback, and returns its
+  // result with null. Otherwise it also returns a new call, which the caller must finish.
+  std::pair<Future<Value>, Entry*> join_or_add_call(Key key) {
+    const std::lock_guard lock(mutex_);
     for (auto [entry, end] = calls_.equal_range(key); entry != end; ++entry) {
       if (entry->second.stamp.is_current() &&
           entry->second.context->add_waiter(get_work_context())) {
-        return &entry->second;
+        return {entry->second.result, nullptr};
       }
     }
-    return nullptr;
+    Entry& call =
+        *calls_.emplace(std::move(key), Call{WorkContext::create_shared(get_work_context())});
+    return {call.second.result, &call};
   }
 
-  Entry* add_call(Key key) {
-    return &*calls_.emplace(std::move(key), Call{WorkContext::create_shared(get_work_context())});
+  Task<Value> finish_call(Entry* call, Task<Value> task) {
+    Value result = co_await std::move(task);
+    // First, so that a waiter that repeats its request does not join this call again.
+    remove_call(call).mapped().result.set_value(result);
+    co_return result;
   }
 
   // A rehash invalidates iterators, but not `call`.
-  Task<Value> finish_call(Entry* call, Task<Value> task) {
-    Value result = co_await std::move(task);
-    call->second.result.set_value(result);
+  Calls::node_type remove_call(const Entry* call) {
+    const std::lock_guard lock(mutex_);
     auto entry = calls_.equal_range(call->first).first;
     while (&*entry != call) {
       ++entry;
     }
-    calls_.erase(entry);
-    co_return result;
+    return calls_.extract(entry);
   }
 
-  std::unordered_multimap<Key, Call, Hash> calls_;
+  std::mutex mutex_;
+  Calls calls_;
 };
 
 }  // namespace trafmat

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
-#include <optional>
+#include <memory>
+#include <type_traits>
 #include <utility>
 
 #include "common/fair_queue.h"
@@ -10,49 +12,38 @@
 namespace trafmat {
 
 // Limits the total weight of running tasks, which start in the order of a FairQueue. A task heavier
-// than the capacity runs alone. Unlike FairSemaphore, it never refuses. Confined to one executor.
+// than the capacity runs alone. Unlike FairSemaphore, it never refuses. Thread-safe.
 class WeightedSemaphore {
  public:
-  explicit WeightedSemaphore(std::uint64_t capacity)
-      : capacity_(capacity), waiters_(static_cast<double>(capacity)) {}
+  explicit WeightedSemaphore(std::uint64_t capacity);
 
+  // A queued task follows the priority and the principal of the caller's work context. If T is a
+  // Result and that work is cancelled, it leaves the queue and returns kTimeout.
   template <typename T>
   Task<T> run_task(std::uint64_t weight, Task<T> task, Priority priority = Priority::kQuery) {
-    const WorkAttributes work = get_work_attributes();
-    const Waiter waiter{weight, inherit_priority(priority, work), work.principal};
-    waiters_.push_back(waiter.priority, waiter.principal, waiter);
-    admit_waiters();
-    co_await waiter.admission.wait();
+    constexpr bool kIsCancellable = std::is_constructible_v<T, Error>;
+    if (!try_acquire_weight(weight, priority)) {
+      [[maybe_unused]] Status status = co_await acquire_weight(weight, priority, kIsCancellable);
+      if constexpr (kIsCancellable) {
+        TRAFMAT_CO_TRY(std::move(status));
+      }
+    }
     T result = co_await std::move(task);
-    running_weight_ -= weight;
-    admit_waiters();
+    release_weight(weight);
     co_return result;
   }
 
+  [[nodiscard]] std::size_t get_waiter_count() const;
+
  private:
-  struct Waiter {
-    std::uint64_t weight = 0;
-    Priority priority = Priority::kQuery;
-    PrincipalId principal = kSharedPrincipal;
-    Future<bool> admission;
-  };
+  struct State;
 
-  void admit_waiters() {
-    const TimePoint now = Clock::now();
-    while (std::optional<Waiter> next = waiters_.pop_item(now)) {
-      if (running_weight_ > 0 && running_weight_ + next->weight > capacity_) {
-        waiters_.push_front(next->priority, next->principal, *next);
-        return;
-      }
-      running_weight_ += next->weight;
-      waiters_.charge_cost(next->priority, next->principal, static_cast<double>(next->weight), now);
-      next->admission.set_value(true);
-    }
-  }
+  // Fails if a task is queued.
+  [[nodiscard]] bool try_acquire_weight(std::uint64_t weight, Priority priority);
+  Task<Status> acquire_weight(std::uint64_t weight, Priority priority, bool is_cancellable);
+  void release_weight(std::uint64_t weight);
 
-  const std::uint64_t capacity_;
-  std::uint64_t running_weight_ = 0;
-  FairQueue<Waiter> waiters_;
+  std::shared_ptr<State> state_;  // Shared with the callbacks of work contexts.
 };
 
 }  // namespace trafmat

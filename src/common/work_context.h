@@ -33,6 +33,8 @@ using PrincipalId = std::uint64_t;
 
 // For work that serves everyone, and whose rate no client controls.
 inline constexpr PrincipalId kSharedPrincipal = 0;
+// For the rebuilds of lost tiles, whose reads are a class of their own. Part of the wire format.
+inline constexpr PrincipalId kRebuildPrincipal = PrincipalId{1} << 62;
 
 [[nodiscard]] PrincipalId get_analyst_principal(std::string_view name);
 [[nodiscard]] constexpr PrincipalId get_feed_principal(std::uint32_t feed) {

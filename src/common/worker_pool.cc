@@ -23,8 +23,9 @@ namespace {
 constexpr Duration kMinJobCost = std::chrono::microseconds(50);
 constexpr double kTypicalJobSeconds = 0.002;
 // Queries get as much as seals. An overload thus delays the seals, which withholds the feeds'
-// credit, instead of the answers about sealed windows.
-constexpr std::array<double, kWorkClassCount> kWorkerClassWeights = {40, 20, 20, 2};
+// credit, instead of the answers about sealed windows. Rebuilds get a fifth of a pool that is
+// saturated in every class, and a third beside only seals and queries.
+constexpr std::array<double, kWorkClassCount> kWorkerClassWeights = {40, 20, 20, 20, 2};
 
 bool is_background(Priority priority) { return priority == Priority::kBackgroundQuery; }
 

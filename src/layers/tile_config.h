@@ -57,7 +57,7 @@ struct TileConfig {
   Duration delivery_wait_timeout = std::chrono::milliseconds(1500);
   // The log supplies a moved layer after this long, if a query waits or its holder is overloaded.
   Duration urgent_fetch_timeout = std::chrono::seconds(3);
-  // A rebuild runs as background work for this long, and then as a query that all analysts await.
+  // A planned owner fetches layers as background work for this long, and then ahead of queries.
   Duration background_rebuild_timeout = std::chrono::seconds(5);
   // A scan may take any time, but its node must answer pings within this time.
   Duration scanner_silence_timeout = std::chrono::seconds(8);

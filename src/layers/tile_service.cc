@@ -59,6 +59,14 @@ std::size_t get_store_limit_bytes(const TileConfig& config, const MemoryBudget& 
   return share_bytes - std::min(kFixedWorkingBytes, share_bytes * 3 / 4);
 }
 
+// A node with one general loop has few processors, and each loop needs its own share of memory.
+std::vector<Executor> start_group_loops(ServiceContext& context) {
+  constexpr std::size_t kMinBytesPerLoop = std::size_t{384} << 20;
+  const std::size_t count = std::min(1 + (context.runtime.get_general_loop_count() / 2),
+                                     context.memory.get_limit_bytes() / kMinBytesPerLoop);
+  return context.runtime.add_tile_loops(count > 1 ? count : 0);
+}
+
 }  // namespace
 
 struct TileService::Components {
@@ -68,6 +76,7 @@ struct TileService::Components {
         cluster(cluster_view),
         config(std::move(tile_config)),
         executor(context.runtime.get_tile_executor()),
+        loops(executor, start_group_loops(context)),
         scan_cache(context.memory, {.limit_bytes = get_scan_cache_bytes(config, context.memory),
                                     .pool = MemoryPool::kScans}),
         rebuild_cache(context.memory,
@@ -89,21 +98,20 @@ struct TileService::Components {
             },
             store, deliveries),
         part_receiver(context, cluster, parts),
-        part_reader(context, config, executor, cluster.get_node_id(), log, parts),
+        part_reader(context, config, cluster.get_node_id(), log, parts),
         distributor(context, config, cluster, log, scan_cache),
         scanner(context, config, cluster.get_rpc_server(), log, part_reader, scan_cache,
                 rebuild_cache),
         scan_client(context.workers, context.memory, config, cluster, log, part_reader, catalog,
                     store),
-        compactor(context, config, executor, store),
+        compactor(context, config, loops, store),
         transfer(context, config, store, deliveries, part_reader, compactor),
         fetcher(context, config, executor, cluster, catalog, store, transfer,
                 [this] { return owner.is_rebuilding(); }),
-        loader(context, config, store, tails, deliveries, compactor, fetcher, part_reader,
+        loader(context, config, loops, store, tails, deliveries, compactor, fetcher, part_reader,
                scan_client),
-        owner(context, config, executor, cluster, store, deliveries, compactor, loader,
-              part_receiver, part_reader.get_rows(), distributor,
-              {&scan_cache, &rebuild_cache, &tails}) {}
+        owner(context, config, loops, cluster, store, deliveries, compactor, loader, part_receiver,
+              part_reader.get_rows(), distributor, {&scan_cache, &rebuild_cache, &tails}) {}
 
   [[nodiscard]] std::size_t get_memory_bytes() const {
     return scan_cache.get_memory_bytes() + rebuild_cache.get_memory_bytes() +
@@ -114,6 +122,17 @@ struct TileService::Components {
     return context.workers.get_queueing_delay(Priority::kMerge) >= kSaturatedSealDelay;
   }
 
+  Task<Result<std::vector<LayerPtr>>> acquire_layers(Cut cut, TileSet tiles, Priority priority,
+                                                     Future<bool> cancellation) {
+    if (std::optional<std::vector<LayerPtr>> layers = owner.find_stored_layers(cut, tiles)) {
+      co_return std::move(*layers);
+    }
+    co_return co_await run_on(
+        loops.get_next_executor(),
+        holders.acquire_layers(std::move(cut), tiles, priority, std::move(cancellation)));
+  }
+
+  // This and the following functions run on the main loop.
   void apply_placement(const PlacementPtr& placement) {
     const std::size_t feed_count = placement->feeds.size();
     scan_cache.set_limit_bytes(get_scan_cache_bytes(config, context.memory, feed_count));
@@ -162,7 +181,8 @@ struct TileService::Components {
   ServiceContext& context;
   ClusterView& cluster;
   const TileConfig config;
-  const Executor executor;  // Of `catalog` and the members after it.
+  const Executor executor;  // Of the main loop.
+  const TileLoops loops;
   // These three are reclaimed in this order.
   LayerStore scan_cache;
   LayerStore rebuild_cache;
@@ -219,8 +239,7 @@ Task<Result<std::vector<LayerPtr>>> TileService::acquire_layers(Cut cut, TileSet
 
 Task<Result<std::vector<LayerPtr>>> TileService::acquire_layers_until(
     Cut cut, TileSet tiles, Priority priority, const Future<bool>& cancellation) {
-  return run_on(components_->executor,
-                components_->holders.acquire_layers(std::move(cut), tiles, priority, cancellation));
+  return components_->acquire_layers(std::move(cut), tiles, priority, cancellation);
 }
 
 std::size_t TileService::count_split_ranges(const Cut& cut) const {

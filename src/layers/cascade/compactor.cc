@@ -74,10 +74,10 @@ bool has_many_services(std::span<const LayerPtr> layers, std::size_t entry_count
 
 }  // namespace
 
-Compactor::Compactor(ServiceContext& context, const TileConfig& config, Executor executor,
+Compactor::Compactor(ServiceContext& context, const TileConfig& config, const TileLoops& loops,
                      LayerStore& store)
     : context_(context),
-      executor_(std::move(executor)),
+      loops_(loops),
       store_(store),
       spills_(config.spill_directory, config.get_min_free_disk_bytes, config.on_spill_failure),
       merge_slots_(kLinksPerMergeSlot *
@@ -147,24 +147,27 @@ Result<LayerPtr> Compactor::choose_pinned_form(Result<LayerPtr> spilled, LayerPt
 }
 
 bool Compactor::has_pending_merge(const LayerKey& key) const {
-  const auto merges = pending_merges_.find(key.feed);
-  return merges != pending_merges_.end() &&
-         std::ranges::any_of(merges->second, [&](const LayerKey& merge) {
-           return key.range.contains(merge.range);
-         });
+  const FeedMerges& merges = merges_.at(key.feed);
+  const std::lock_guard lock(merges.mutex);
+  return std::ranges::any_of(
+      merges.pending, [&](const LayerKey& merge) { return key.range.contains(merge.range); });
 }
 
 Task<> Compactor::wait_for_merges(const std::vector<LayerKey>& keys, TimePoint deadline) {
   for (const LayerKey& key : keys) {
-    while (has_pending_merge(key) && Clock::now() < deadline) {
-      co_await merge_finished_.wait_until(deadline);
+    Notifier& finished = merges_.at(key.feed).finished;
+    for (std::uint64_t version = finished.get_version(); has_pending_merge(key);
+         version = finished.get_version()) {
+      if (!co_await finished.wait_unless_cancelled(version, deadline)) {
+        co_return;
+      }
     }
   }
 }
 
 Task<> Compactor::wait_for_spills(TimePoint deadline) {
-  if (is_spilling_) {
-    co_await spills_finished_.wait_until(deadline);
+  if (const std::uint64_t version = spills_finished_.get_version(); is_spilling_) {
+    co_await spills_finished_.wait_for_change(version, deadline);
   }
 }
 
@@ -174,15 +177,19 @@ void Compactor::start_merge(const LayerKey& input_key) {
     return;
   }
   const LayerKey output_key{input_key.feed, merge->window, input_key.tiles};
-  std::list<LayerKey>& merges = pending_merges_[input_key.feed];
-  if (std::ranges::find(merges, output_key) == merges.end()) {
-    std::uint64_t link_count = 1;
-    for (const Hierarchy::Segment& input : merge->inputs) {
-      link_count += estimate_sum_bytes({&input.layer, 1}) / kBytesPerLink;
-    }
-    spawn_task(executor_,
-               run_merge(input_key, merges.insert(merges.end(), output_key), link_count));
+  FeedMerges& merges = merges_.at(input_key.feed);
+  std::unique_lock lock(merges.mutex);
+  if (std::ranges::find(merges.pending, output_key) != merges.pending.end()) {
+    return;
   }
+  const auto pending = merges.pending.insert(merges.pending.end(), output_key);
+  lock.unlock();
+  std::uint64_t link_count = 1;
+  for (const Hierarchy::Segment& input : merge->inputs) {
+    link_count += estimate_sum_bytes({&input.layer, 1}) / kBytesPerLink;
+  }
+  spawn_task(loops_.get_group_executor(loops_.get_group(input_key.feed)),
+             run_merge(input_key, pending, link_count));
 }
 
 Task<> Compactor::run_merge(LayerKey input_key, std::list<LayerKey>::iterator output_key,
@@ -193,11 +200,16 @@ Task<> Compactor::run_merge(LayerKey input_key, std::list<LayerKey>::iterator ou
     spdlog::debug("feed={} keeps the inputs of a merge: {}", input_key.feed,
                   status.error().message);
   }
-  pending_merges_[input_key.feed].erase(output_key);
-  merge_finished_.notify_all();
+  FeedMerges& merges = merges_[input_key.feed];
+  {
+    const std::lock_guard lock(merges.mutex);
+    merges.pending.erase(output_key);
+  }
+  merges.finished.notify_all();
 }
 
 Task<Status> Compactor::merge_layers(LayerKey input_key) {
+  const LayerStamp stamp;
   // The plan is repeated because a queued merge must not pin its inputs.
   std::optional<Hierarchy::Merge> merge = store_.plan_merge(input_key);
   if (!merge) {
@@ -207,7 +219,7 @@ Task<Status> Compactor::merge_layers(LayerKey input_key) {
   for (Hierarchy::Segment& input : merge->inputs) {
     inputs.push_back(std::move(input.layer));
   }
-  const LayerKey output_key{input_key.feed, merge->window, input_key.tiles};
+  const LayerKey output_key{input_key.feed, merge->window, input_key.tiles, stamp};
   TRAFMAT_CO_ASSIGN(const LayerPtr sum, co_await compute_sum(output_key, inputs));
   add_layer(output_key, record_terms(*sum, inputs));
   // The DeliveryCache or the log supplies split windows from now on.
@@ -257,7 +269,9 @@ Task<Result<LayerPtr>> Compactor::compute_sum(LayerKey output_key, std::vector<L
 void Compactor::start_spills(std::size_t target_bytes) {
   if (store_.get_memory_bytes() > target_bytes && !is_spilling_.exchange(true)) {
     // The caller may hold locks, so the task must not start inline.
-    asio::post(executor_, [=, this] { spawn_task(executor_, spill_largest_layers(target_bytes)); });
+    asio::post(loops_.get_main_executor(), [=, this] {
+      spawn_task(loops_.get_main_executor(), spill_largest_layers(target_bytes));
+    });
   }
 }
 

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <list>
-#include <map>
+#include <mutex>
 
 #include "common/notifier.h"
 #include "common/service_context.h"
@@ -10,6 +11,7 @@
 #include "layers/cascade/layer_store.h"
 #include "layers/cascade/spill_directory.h"
 #include "layers/tile_config.h"
+#include "layers/tile_loops.h"
 
 namespace trafmat {
 
@@ -22,13 +24,13 @@ inline constexpr std::size_t kMinPackedLinkCount = 1024;
   return budget.get_limit_bytes() / 3;
 }
 
-// Keeps a LayerStore compact: runs the cascade, packs layers, and spills required
-// layers that do not fit. The inputs of a merge serve queries
-// until it ends. Confined to `executor`, except get_spilled_bytes().
+// Keeps a LayerStore compact: runs the cascade, packs layers, and spills required layers that do
+// not fit. The inputs of a merge serve queries until it ends. Merges run on the loop of their
+// feed's group, and spills on the main loop. Thread-safe.
 class Compactor {
  public:
   // Registers a reclaimer that spills.
-  Compactor(ServiceContext& context, const TileConfig& config, Executor executor,
+  Compactor(ServiceContext& context, const TileConfig& config, const TileLoops& loops,
             LayerStore& store);
 
   // Stores `layer` and starts the merge that it completes. Returns its stored form.
@@ -48,7 +50,8 @@ class Compactor {
   Task<Result<LayerPtr>> pin_layer(LayerPtr layer, Priority priority);
 
   [[nodiscard]] bool has_pending_merge(const LayerKey& key) const;
-  // Returns when no merge within one of `keys` is pending, or at `deadline`.
+  // Returns when no merge within one of `keys` is pending, at `deadline`, or when the work is
+  // cancelled.
   Task<> wait_for_merges(const std::vector<LayerKey>& keys, TimePoint deadline);
 
   // Returns when no spill is in progress, or at `deadline`.
@@ -57,6 +60,12 @@ class Compactor {
   [[nodiscard]] std::uint64_t get_spilled_bytes() const { return spills_.get_spilled_bytes(); }
 
  private:
+  struct FeedMerges {
+    mutable std::mutex mutex;
+    std::list<LayerKey> pending;  // The keys of their results.
+    Notifier finished;
+  };
+
   void start_merge(const LayerKey& input_key);
   Task<> run_merge(LayerKey input_key, std::list<LayerKey>::iterator output_key,
                    std::uint64_t link_count);
@@ -67,7 +76,7 @@ class Compactor {
   // replace.
   Task<LayerPtr> pack_lasting_layer(LayerKey key, LayerPtr layer, Priority priority);
 
-  // Starts spilling unless the store is within `target_bytes` or a spill is running. Thread-safe.
+  // Starts spilling unless the store is within `target_bytes` or a spill is running.
   void start_spills(std::size_t target_bytes);
   Task<> spill_largest_layers(std::size_t target_bytes);
   Task<Result<LayerPtr>> spill_layer(KeyedLayer input, Priority priority);
@@ -78,13 +87,12 @@ class Compactor {
   Result<LayerPtr> choose_pinned_form(Result<LayerPtr> spilled, LayerPtr layer);
 
   ServiceContext& context_;
-  const Executor executor_;
+  const TileLoops& loops_;
   LayerStore& store_;
   SpillDirectory spills_;
 
   WeightedSemaphore merge_slots_;
-  std::map<FeedId, std::list<LayerKey>> pending_merges_;
-  Notifier merge_finished_;
+  std::array<FeedMerges, kMaxFeedCount> merges_;
   std::atomic<bool> is_spilling_ = false;
   Notifier spills_finished_;
 

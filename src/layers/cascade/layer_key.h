@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <vector>
@@ -14,13 +15,27 @@
 
 namespace trafmat {
 
+// Also tells whether a layer's inputs can be from an earlier generation of its feed.
+class LayerStamp : public CacheStamp {
+ public:
+  // Returns a sequence number that exceeds those of all existing stamps, and of no later one.
+  static std::uint64_t advance_sequence() { return ++current_sequence; }
+
+  [[nodiscard]] std::uint64_t get_sequence() const { return sequence_; }
+
+ private:
+  static inline std::atomic<std::uint64_t> current_sequence = 0;
+
+  std::uint64_t sequence_ = current_sequence;
+};
+
 // Identifies the matrix of a range of one feed, restricted to `tiles`.
 struct LayerKey {
   FeedId feed = 0;
   OffsetRange range;
   TileSet tiles;
-  CacheStamp
-      stamp;  // Create the key before reading the inputs of its layer, or copy an earlier stamp.
+  // Create the key before reading the inputs of its layer, or copy an earlier stamp.
+  LayerStamp stamp;
 
   bool operator==(const LayerKey& other) const {
     return feed == other.feed && range == other.range && tiles == other.tiles;

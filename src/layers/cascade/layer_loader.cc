@@ -59,6 +59,7 @@ struct LayerLoader::Load {
   std::size_t index_bytes = 0;            // Of the spilled layers that its steps have added.
   std::vector<LayerKey> missing_windows;  // The split windows among the scans.
   std::vector<LayerKey> partial_windows;  // Of split frames. They have no steps yet.
+  LayerStamp stamp;                       // Precedes the layers of its steps.
   std::optional<Error> data_loss;         // Of the last step that a prefetch has skipped.
 
   // A step restricts its layer to its key or, if the layer is null, decodes a cached delivery or
@@ -109,10 +110,12 @@ struct LayerLoader::Load {
   }
 };
 
-LayerLoader::LayerLoader(ServiceContext& context, const TileConfig& config, LayerStore& store,
-                         LayerStore& tails, DeliveryCache& deliveries, Compactor& compactor,
-                         LayerFetcher& fetcher, PartReader& parts, ScanClient& scans)
+LayerLoader::LayerLoader(ServiceContext& context, const TileConfig& config, const TileLoops& loops,
+                         LayerStore& store, LayerStore& tails, DeliveryCache& deliveries,
+                         Compactor& compactor, LayerFetcher& fetcher, PartReader& parts,
+                         ScanClient& scans)
     : context_(context),
+      loops_(loops),
       store_(store),
       tails_(tails),
       deliveries_(deliveries),
@@ -141,8 +144,7 @@ Task<Result<std::vector<LayerPtr>>> LayerLoader::load_layers(std::vector<LayerKe
                   return (key.tiles & owned_tiles).none();
                 });
   if (!load.missing_windows.empty() &&
-      (co_await fetcher_.fetch_layers(std::move(load.missing_windows), FetchPurpose::kQuery,
-                                      is_needed))
+      (co_await fetch_layers(std::move(load.missing_windows), FetchPurpose::kQuery, is_needed))
           .has_asked) {
     load = plan_load(keys, priority);
   }
@@ -163,16 +165,48 @@ Task<Result<std::vector<LayerPtr>>> LayerLoader::load_layers(std::vector<LayerKe
 }
 
 Task<Status> LayerLoader::prefetch_layers(std::vector<LayerKey> keys, KeyPredicate is_needed) {
-  Load load{.priority = Priority::kBackgroundQuery,
-            .max_concurrency = get_prefetch_concurrency(store_.get_owned_tiles()),
-            .is_needed = std::move(is_needed)};
   // Queries wait for the open windows, and a fast feed's sealed one may expire before its turn.
   std::vector<LayerKey> open_keys = keys;
   for (LayerKey& key : open_keys) {
     key.range.begin = std::max(key.range.begin, align_to_window(key.range.end, kMaxLevel));
   }
-  co_await fetcher_.fetch_layers(std::move(open_keys), FetchPurpose::kOwner, load.is_needed);
-  co_await fetcher_.fetch_layers(keys, FetchPurpose::kOwner, load.is_needed);
+  co_await fetch_layers(std::move(open_keys), FetchPurpose::kOwner, is_needed);
+  co_await fetch_layers(keys, FetchPurpose::kOwner, is_needed);
+  std::map<std::size_t, std::vector<LayerKey>> keys_by_group;
+  for (const LayerKey& key : keys) {
+    if (!store_.find_cover(key).gaps.empty()) {
+      keys_by_group[loops_.get_group(key.feed)].push_back(key);
+    }
+  }
+  const std::uint64_t concurrency = get_prefetch_concurrency(store_.get_owned_tiles());
+  std::vector<Task<Status>> scans;
+  scans.reserve(keys_by_group.size());
+  for (auto& [group, group_keys] : keys_by_group) {
+    scans.push_back(
+        run_on(loops_.get_group_executor(group),
+               scan_gaps(std::move(group_keys), is_needed, concurrency / keys_by_group.size())));
+  }
+  // An error that a further pass can overcome takes precedence.
+  Status status;
+  for (Status& result : co_await gather_results(std::move(scans))) {
+    if (!result.ok() && (status.ok() || is_retryable(result.error().code))) {
+      status = std::move(result);
+    }
+  }
+  co_return status;
+}
+
+Task<FetchOutcome> LayerLoader::fetch_layers(std::vector<LayerKey> keys, FetchPurpose purpose,
+                                             KeyPredicate is_needed) {
+  return run_on(loops_.get_main_executor(),
+                fetcher_.fetch_layers(std::move(keys), purpose, std::move(is_needed)));
+}
+
+Task<Status> LayerLoader::scan_gaps(std::vector<LayerKey> keys, KeyPredicate is_needed,
+                                    std::uint64_t max_concurrency) {
+  Load load{.priority = Priority::kBackgroundQuery,
+            .max_concurrency = max_concurrency,
+            .is_needed = std::move(is_needed)};
   for (const LayerKey& gap : store_.find_gaps(keys)) {
     plan_scans(gap, load);
   }
@@ -317,17 +351,13 @@ void LayerLoader::plan_scans(const LayerKey& gap, Load& load) const {
 
 // Unless the layers are compact and the budget has room, all loads together read as much as one.
 std::uint64_t LayerLoader::get_read_weight(const LayerKey& key) const {
-  const bool has_room = compact_feeds_.contains(key.feed) && !context_.memory.is_exceeded();
+  const bool has_room = is_compact_.at(key.feed) && !context_.memory.is_exceeded();
   return estimate_packet_count(key) * (has_room ? 1 : kMaxReadingLoadCount);
 }
 
 void LayerLoader::record_read_size(const LayerKey& key, const Layer& layer) {
-  if (!layer.get_volume() ||
-      layer.get_memory_bytes() <= estimate_packet_count(key) * kBytesPerLink) {
-    compact_feeds_.insert(key.feed);
-  } else {
-    compact_feeds_.erase(key.feed);
-  }
+  is_compact_.at(key.feed) =
+      !layer.get_volume() || layer.get_memory_bytes() <= estimate_packet_count(key) * kBytesPerLink;
 }
 
 Task<Status> LayerLoader::run_load(Load& load) {
@@ -347,7 +377,10 @@ Task<Status> LayerLoader::run_steps(Load& load) {
     TRAFMAT_CO_TRY(check_not_cancelled());
     // Newest first: small windows recover soonest, and all owners ask for a range while it is
     // cached.
-    const KeyedLayer step = feed->pop_step();
+    KeyedLayer step = feed->pop_step();
+    if (step.layer) {
+      step.key.stamp = load.stamp;
+    }
     if (!load.is_needed(step.key)) {
       continue;
     }

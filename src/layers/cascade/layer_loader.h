@@ -1,6 +1,7 @@
 #pragma once
 
-#include <set>
+#include <array>
+#include <atomic>
 #include <vector>
 
 #include "common/single_flight.h"
@@ -15,12 +16,12 @@
 namespace trafmat {
 
 // Produces the layers of any keys: from the store or the delivery cache where possible, otherwise
-// from another holder, this node's parts or the log, and then stores them. Confined to the
-// executor of `compactor`.
+// from another holder, this node's parts or the log, and then stores them. Thread-safe:
+// a load stays on its caller's loop, except that `fetcher` is called on the main loop.
 class LayerLoader {
  public:
-  LayerLoader(ServiceContext& context, const TileConfig& config, LayerStore& store,
-              LayerStore& tails, DeliveryCache& deliveries, Compactor& compactor,
+  LayerLoader(ServiceContext& context, const TileConfig& config, const TileLoops& loops,
+              LayerStore& store, LayerStore& tails, DeliveryCache& deliveries, Compactor& compactor,
               LayerFetcher& fetcher, PartReader& parts, ScanClient& scans);
 
   [[nodiscard]] PartReader& get_part_reader() const { return parts_; }
@@ -30,8 +31,9 @@ class LayerLoader {
                                                   Future<bool> cancellation);
 
   // Stores the missing parts of `keys`, which consist of split windows, without pinning them.
-  // Skips a scan unless `is_needed` still holds when its turn comes. A scan that fails with
-  // kDataLoss is no error: its windows stay missing, so each query of them reads the log again.
+  // Each feed is read on the loop of its group. Skips a scan unless `is_needed`, which must be
+  // thread-safe, still holds when its turn comes. A scan that fails with kDataLoss is no error: its
+  // windows stay missing, so each query of them reads the log again.
   Task<Status> prefetch_layers(std::vector<LayerKey> keys, KeyPredicate is_needed);
 
   // Keeps a delivered fragment that ends within its window, for the open cuts that end with it or
@@ -41,6 +43,11 @@ class LayerLoader {
  private:
   struct Load;
 
+  Task<FetchOutcome> fetch_layers(std::vector<LayerKey> keys, FetchPurpose purpose,
+                                  KeyPredicate is_needed);
+  // The part of prefetch_layers that reads parts and the log.
+  Task<Status> scan_gaps(std::vector<LayerKey> keys, KeyPredicate is_needed,
+                         std::uint64_t max_concurrency);
   [[nodiscard]] Load plan_load(const std::vector<LayerKey>& keys, Priority priority);
   void plan_key(const LayerKey& key, Load& load);
   void plan_partial_window(const LayerKey& key, Load& load) const;
@@ -62,6 +69,7 @@ class LayerLoader {
   Task<Result<LayerPtr>> fetch_if_needed(LayerKey key, const Load& load);
 
   ServiceContext& context_;
+  const TileLoops& loops_;
   LayerStore& store_;
   LayerStore& tails_;  // Caches the ranges after the last whole window of kSplitLevel.
   DeliveryCache& deliveries_;
@@ -70,8 +78,8 @@ class LayerLoader {
   PartReader& parts_;
   ScanClient& scans_;
   const std::uint64_t scan_capacity_;
-  // The feeds whose last read had no volume, or at most kBytesPerLink per packet.
-  std::set<FeedId> compact_feeds_;
+  // Whether each feed's last read had no volume, or at most kBytesPerLink per packet.
+  std::array<std::atomic<bool>, kMaxFeedCount> is_compact_{};
 
   SingleFlight<LayerKey, Result<LayerPtr>, RangeHash> running_steps_;
   WeightedSemaphore requested_small_scans_;

@@ -120,13 +120,24 @@ LayerStore::LayerStore(MemoryBudget& budget, LayerStoreConfig config)
   budget_.add_reclaimer([this](std::size_t byte_count) { evict_bytes(byte_count); }, config_.pool);
 }
 
+std::vector<std::unique_lock<std::mutex>> LayerStore::lock_tiles() {
+  std::vector<std::unique_lock<std::mutex>> locks;
+  locks.emplace_back(tiles_mutex_);
+  for (Stripe& stripe : stripes_) {
+    locks.emplace_back(stripe.mutex);
+  }
+  return locks;
+}
+
 void LayerStore::set_owned_tiles(const TileSet& tiles) {
-  const std::lock_guard lock(mutex_);
-  for (auto& [id, feed] : feeds_) {
-    for (Partition& partition : feed.partitions) {
-      if ((partition.tiles & owned_tiles_).any()) {
-        std::ignore = partition.hierarchy.cover_range(
-            {get_newest_window_begin(feed.valid_end, kMaxLevel), feed.valid_end}, Clock::now());
+  const auto locks = lock_tiles();
+  for (Stripe& stripe : stripes_) {
+    for (auto& [id, feed] : stripe.feeds) {
+      for (Partition& partition : feed.partitions) {
+        if ((partition.tiles & owned_tiles_).any()) {
+          std::ignore = partition.hierarchy.cover_range(
+              {get_newest_window_begin(feed.valid_end, kMaxLevel), feed.valid_end}, Clock::now());
+        }
       }
     }
   }
@@ -134,57 +145,69 @@ void LayerStore::set_owned_tiles(const TileSet& tiles) {
 }
 
 void LayerStore::set_standby_tiles(const TileSet& tiles) {
-  const std::lock_guard lock(mutex_);
+  const auto locks = lock_tiles();
   standby_tiles_ = tiles;
 }
 
 void LayerStore::set_cell_tiles(const TileSet& tiles) {
-  const std::lock_guard lock(mutex_);
+  const auto locks = lock_tiles();
   cell_tiles_ = tiles;
 }
 
+TileSet LayerStore::get_owned_tiles() const {
+  const std::lock_guard lock(tiles_mutex_);
+  return owned_tiles_;
+}
+
 TileSet LayerStore::get_standby_tiles() const {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(tiles_mutex_);
   return standby_tiles_;
 }
 
 bool LayerStore::advance_generation(FeedId feed, std::uint64_t generation) {
-  if (generation <= get_generation(feed)) {
+  std::vector<LayerPtr> removed;
+  const std::lock_guard lock(get_stripe(feed).mutex);
+  Feed& state = get_feed(feed);
+  if (generation <= state.generation) {
     return false;
   }
-  erase_layers_before(feed, UINT64_MAX);
-  const std::lock_guard lock(mutex_);
-  feeds_[feed].generation = generation;
-  feeds_[feed].valid_end = 0;
-  feeds_[feed].valid_ends.reset();
+  remove_layers_before(feed, UINT64_MAX, removed);
+  state.generation = generation;
+  state.min_stamp_sequence = LayerStamp::advance_sequence();
+  state.valid_end = 0;
+  state.valid_ends.reset();
   return true;
 }
 
 std::uint64_t LayerStore::get_generation(FeedId feed) {
-  const std::lock_guard lock(mutex_);
-  return feeds_[feed].generation;
+  const std::lock_guard lock(get_stripe(feed).mutex);
+  return get_feed(feed).generation;
 }
 
-TileSet LayerStore::get_owned_tiles() const {
-  const std::lock_guard lock(mutex_);
-  return owned_tiles_;
+bool LayerStore::is_current(const LayerKey& key) {
+  const std::lock_guard lock(get_stripe(key.feed).mutex);
+  return is_current(get_feed(key.feed), key.stamp);
+}
+
+bool LayerStore::is_current(const Feed& feed, const LayerStamp& stamp) {
+  return stamp.is_current() && stamp.get_sequence() >= feed.min_stamp_sequence;
 }
 
 bool LayerStore::is_required(const LayerKey& key) {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(get_stripe(key.feed).mutex);
   return is_subset(key.tiles, owned_tiles_) &&
-         key.range.begin >= get_newest_window_begin(feeds_[key.feed].valid_end, kMaxLevel);
+         key.range.begin >= get_newest_window_begin(get_feed(key.feed).valid_end, kMaxLevel);
 }
 
 LayerPtr LayerStore::insert_layer(const LayerKey& key, LayerPtr layer) {
   layer = charge_layer(budget_, std::move(layer), config_.pool);
   LayerPtr replaced;
   {
-    const std::lock_guard lock(mutex_);
-    if (!key.stamp.is_current()) {
+    const std::lock_guard lock(get_stripe(key.feed).mutex);
+    Feed& feed = get_feed(key.feed);
+    if (!is_current(feed, key.stamp)) {
       return layer;
     }
-    Feed& feed = feeds_[key.feed];
     feed.valid_end = std::max(feed.valid_end, key.range.end);
     if (!feed.valid_ends) {
       feed.valid_ends.emplace(config_.live_horizon, key.range.begin);
@@ -194,10 +217,10 @@ LayerPtr LayerStore::insert_layer(const LayerKey& key, LayerPtr layer) {
     if (partition == nullptr) {
       partition = &feed.partitions.emplace_back(key.tiles, Hierarchy(config_.cascade_levels));
     }
-    replaced = remove_layer(partition->hierarchy, key.range);
+    replaced = remove_layer(key.feed, partition->hierarchy, key.range);
     partition->hierarchy.insert_layer(key.range, layer, Clock::now());
-    layers_by_size_.try_emplace({layer->get_memory_bytes(), &partition->hierarchy, key.range},
-                                key.feed, partition);
+    get_stripe(key.feed).layers_by_size.try_emplace(
+        {layer->get_memory_bytes(), &partition->hierarchy, key.range}, key.feed, partition);
     ++insertions_since_trim_;
     bytes_since_trim_ += estimate_stored_bytes(*layer);
     visit_credit_ += kMaxVisitsPerInsertion;
@@ -215,9 +238,9 @@ LayerPtr LayerStore::insert_layer(const LayerKey& key, LayerPtr layer) {
 
 void LayerStore::erase_layer(const LayerKey& key) {
   LayerPtr removed;
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(get_stripe(key.feed).mutex);
   if (Hierarchy* hierarchy = find_hierarchy(key)) {
-    removed = remove_layer(*hierarchy, key.range);
+    removed = remove_layer(key.feed, *hierarchy, key.range);
   }
 }
 
@@ -226,19 +249,31 @@ std::vector<LayerKey> LayerStore::visit_cover(const LayerKey& key, Function add_
   if (key.range.empty() || key.tiles.none()) {
     return {};
   }
-  std::vector<LayerKey> gaps = {key};
   const TimePoint use_time = Clock::now();
   // An equal tile set needs no other, and a subset needs no filter.
   std::multimap<int, Partition*> partitions_by_cost;
-  for (Partition& partition : feeds_[key.feed].partitions) {
-    if ((partition.tiles & key.tiles).none() ||
-        !has_layer_in_range(partition.hierarchy, key.range)) {
+  for (Partition& partition : get_feed(key.feed).partitions) {
+    if (!has_layer_in_range(partition.hierarchy, key.range)) {
       continue;
     }
-    const int cost =
-        (partition.tiles == key.tiles ? 0 : 1) + (is_subset(partition.tiles, key.tiles) ? 0 : 1);
-    partitions_by_cost.emplace(cost, &partition);
+    if (partition.tiles == key.tiles) {
+      partitions_by_cost.emplace(0, &partition);
+    } else if ((partition.tiles & key.tiles).any()) {
+      partitions_by_cost.emplace(is_subset(partition.tiles, key.tiles) ? 1 : 2, &partition);
+    }
   }
+  std::vector<LayerKey> gaps;
+  // The usual case, which needs no operations on tile sets.
+  if (partitions_by_cost.size() == 1 && partitions_by_cost.begin()->first == 0) {
+    LayerKey part = key;
+    for (Hierarchy::Segment& segment :
+         partitions_by_cost.begin()->second->hierarchy.cover_range(key.range, use_time)) {
+      part.range = segment.range;
+      segment.layer ? add_layer(part, std::move(segment.layer), key.tiles) : append_key(gaps, part);
+    }
+    return gaps;
+  }
+  gaps.push_back(key);
   const auto fill_from_partitions = [&](std::uint64_t min_range_size) {
     for (const auto& [cost, partition] : partitions_by_cost) {
       fill_gaps(gaps, partition->tiles, partition->hierarchy, min_range_size, use_time, add_layer);
@@ -258,7 +293,7 @@ std::vector<LayerKey> LayerStore::visit_cover(const LayerKey& key, Function add_
 
 LayerCover LayerStore::find_cover(const LayerKey& key) {
   LayerCover cover;
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(get_stripe(key.feed).mutex);
   cover.gaps = visit_cover(key, [&](const LayerKey& part, LayerPtr layer, const TileSet& tiles) {
     if (part.tiles == tiles) {
       cover.layers.push_back(std::move(layer));
@@ -271,11 +306,11 @@ LayerCover LayerStore::find_cover(const LayerKey& key) {
 
 LayerPieces LayerStore::find_pieces(const LayerKey& key) {
   LayerPieces held;
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(get_stripe(key.feed).mutex);
   held.gaps = visit_cover(key, [&](const LayerKey& part, LayerPtr layer, const TileSet& tiles) {
     const std::uint64_t link_count =
         estimate_piece_links(*layer, part.tiles.count(), tiles.count());
-    held.pieces.push_back({part, std::move(layer), link_count, feeds_[key.feed].generation});
+    held.pieces.push_back({part, std::move(layer), link_count, get_feed(key.feed).generation});
   });
   return held;
 }
@@ -289,7 +324,7 @@ std::vector<LayerKey> LayerStore::find_gaps(const std::vector<LayerKey>& keys) {
 }
 
 LayerPtr LayerStore::find_layer(const LayerKey& key) {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(get_stripe(key.feed).mutex);
   Hierarchy* const hierarchy = find_hierarchy(key);
   if (hierarchy == nullptr || !hierarchy->get_entries().contains(key.range)) {
     return nullptr;
@@ -298,8 +333,8 @@ LayerPtr LayerStore::find_layer(const LayerKey& key) {
 }
 
 std::optional<KeyedLayer> LayerStore::find_superset(const LayerKey& key) {
-  const std::lock_guard lock(mutex_);
-  for (auto& [tiles, hierarchy] : feeds_[key.feed].partitions) {
+  const std::lock_guard lock(get_stripe(key.feed).mutex);
+  for (auto& [tiles, hierarchy] : get_feed(key.feed).partitions) {
     if (hierarchy.get_entries().contains(key.range) && is_subset(key.tiles, tiles)) {
       return KeyedLayer{{key.feed, key.range, tiles},
                         hierarchy.cover_range(key.range, Clock::now()).front().layer};
@@ -309,7 +344,7 @@ std::optional<KeyedLayer> LayerStore::find_superset(const LayerKey& key) {
 }
 
 std::optional<Hierarchy::Merge> LayerStore::plan_merge(const LayerKey& key) {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(get_stripe(key.feed).mutex);
   Hierarchy* const hierarchy = find_hierarchy(key);
   if (hierarchy == nullptr ||
       (key.tiles != cell_tiles_ && !is_subset(key.tiles, owned_tiles_ | standby_tiles_))) {
@@ -320,15 +355,17 @@ std::optional<Hierarchy::Merge> LayerStore::plan_merge(const LayerKey& key) {
 
 std::vector<LayerKey> LayerStore::list_foreign_keys() {
   std::vector<LayerKey> keys;
-  const std::lock_guard lock(mutex_);
-  for (const auto& [id, feed] : feeds_) {
-    for (const Partition& partition : feed.partitions) {
-      if (partition.tiles == owned_tiles_) {
-        continue;
-      }
-      for (const auto& [range, entry] : partition.hierarchy.get_entries()) {
-        if (is_required(feed, partition, range)) {
-          keys.push_back({id, range, partition.tiles});
+  for (const Stripe& stripe : stripes_) {
+    const std::lock_guard lock(stripe.mutex);
+    for (const auto& [id, feed] : stripe.feeds) {
+      for (const Partition& partition : feed.partitions) {
+        if (partition.tiles == owned_tiles_) {
+          continue;
+        }
+        for (const auto& [range, entry] : partition.hierarchy.get_entries()) {
+          if (is_required(feed, partition, range)) {
+            keys.push_back({id, range, partition.tiles});
+          }
         }
       }
     }
@@ -338,11 +375,16 @@ std::vector<LayerKey> LayerStore::list_foreign_keys() {
 
 void LayerStore::erase_layers_before(FeedId feed, std::uint64_t valid_offset) {
   std::vector<LayerPtr> removed;
-  const std::lock_guard lock(mutex_);
-  for (auto& [tiles, hierarchy] : feeds_[feed].partitions) {
+  const std::lock_guard lock(get_stripe(feed).mutex);
+  remove_layers_before(feed, valid_offset, removed);
+}
+
+void LayerStore::remove_layers_before(FeedId feed, std::uint64_t valid_offset,
+                                      std::vector<LayerPtr>& removed) {
+  for (auto& [tiles, hierarchy] : get_feed(feed).partitions) {
     const auto& entries = hierarchy.get_entries();
     while (!entries.empty() && entries.begin()->first.end <= valid_offset) {
-      removed.push_back(remove_layer(hierarchy, entries.begin()->first));
+      removed.push_back(remove_layer(feed, hierarchy, entries.begin()->first));
     }
   }
 }
@@ -400,18 +442,28 @@ void LayerStore::evict_candidates(Tier max_tier, std::size_t& byte_count) {
 
 std::optional<KeyedLayer> LayerStore::find_largest_layer(
     const std::function<bool(const LayerPtr&)>& is_candidate) const {
-  const std::lock_guard lock(mutex_);
-  for (const auto& [key, location] : std::views::reverse(layers_by_size_)) {
-    if (const LayerPtr& layer = key.hierarchy->get_entries().at(key.range).layer;
-        is_candidate(layer)) {
-      return KeyedLayer{{location.first, key.range, location.second->tiles}, layer};
+  std::optional<KeyedLayer> largest;
+  std::size_t largest_bytes = 0;
+  for (const Stripe& stripe : stripes_) {
+    LayerPtr replaced;
+    const std::lock_guard lock(stripe.mutex);
+    for (const auto& [key, location] : std::views::reverse(stripe.layers_by_size)) {
+      if (largest && key.memory_bytes <= largest_bytes) {
+        break;
+      }
+      if (const LayerPtr& layer = key.hierarchy->get_entries().at(key.range).layer;
+          is_candidate(layer)) {
+        replaced = largest ? std::move(largest->layer) : nullptr;
+        largest = KeyedLayer{{location.first, key.range, location.second->tiles}, layer};
+        largest_bytes = key.memory_bytes;
+      }
     }
   }
-  return std::nullopt;
+  return largest;
 }
 
 LayerStore::Partition* LayerStore::find_partition(const LayerKey& key) {
-  std::list<Partition>& partitions = feeds_[key.feed].partitions;
+  std::list<Partition>& partitions = get_feed(key.feed).partitions;
   const auto partition = std::ranges::find(partitions, key.tiles, &Partition::tiles);
   return partition == partitions.end() ? nullptr : &*partition;
 }
@@ -421,11 +473,11 @@ Hierarchy* LayerStore::find_hierarchy(const LayerKey& key) {
   return partition == nullptr ? nullptr : &partition->hierarchy;
 }
 
-LayerPtr LayerStore::remove_layer(Hierarchy& hierarchy, OffsetRange range) {
+LayerPtr LayerStore::remove_layer(FeedId feed, Hierarchy& hierarchy, OffsetRange range) {
   LayerPtr layer = hierarchy.erase_layer(range);
   if (layer) {
     --layer_count_;
-    layers_by_size_.erase({layer->get_memory_bytes(), &hierarchy, range});
+    get_stripe(feed).layers_by_size.erase({layer->get_memory_bytes(), &hierarchy, range});
     memory_bytes_ -= layer->get_memory_bytes();
   }
   return layer;
@@ -442,7 +494,7 @@ bool LayerStore::is_required(const Feed& feed, const Partition& partition,
          !(owned->hierarchy.is_superseded(range) || owned->hierarchy.get_entries().contains(range));
 }
 
-std::size_t LayerStore::append_candidates(Feed& feed,
+std::size_t LayerStore::append_candidates(FeedId id, Feed& feed,
                                           std::vector<EvictionCandidate>& candidates) const {
   std::size_t kept_bytes = 0;
   const TimePoint now = Clock::now();
@@ -465,7 +517,8 @@ std::size_t LayerStore::append_candidates(Feed& feed,
       if (entry.layer.use_count() > 1 || is_required_layer) {
         continue;
       }
-      EvictionCandidate candidate{.feed = &feed,
+      EvictionCandidate candidate{.feed_id = id,
+                                  .feed = &feed,
                                   .partition = &partition,
                                   .range = range,
                                   .use_time = entry.use_time,
@@ -502,16 +555,14 @@ void LayerStore::update_candidates() {
   visit_credit_ = 0;
   visited_layer_count_ += layer_count_;
   std::size_t kept_bytes = 0;
-  std::unique_lock lock(mutex_);
-  for (auto& [id, feed] : feeds_) {
-    feed.partitions.remove_if(
-        [](const Partition& partition) { return partition.hierarchy.get_entries().empty(); });
-    kept_bytes += append_candidates(feed, candidates_);
-    // Deliveries and queries proceed between feeds. No feed is ever erased.
-    lock.unlock();
-    lock.lock();
+  for (Stripe& stripe : stripes_) {
+    const std::lock_guard lock(stripe.mutex);
+    for (auto& [id, feed] : stripe.feeds) {
+      feed.partitions.remove_if(
+          [](const Partition& partition) { return partition.hierarchy.get_entries().empty(); });
+      kept_bytes += append_candidates(id, feed, candidates_);
+    }
   }
-  lock.unlock();
   kept_bytes_ = kept_bytes;
   for (EvictionCandidate& candidate : candidates_) {
     if (candidate.tier == Tier::kStandby && !has_standby_room()) {
@@ -525,14 +576,14 @@ void LayerStore::update_candidates() {
 
 std::size_t LayerStore::evict_layer(const EvictionCandidate& candidate) {
   LayerPtr removed;
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(get_stripe(candidate.feed_id).mutex);
   Hierarchy& hierarchy = candidate.partition->hierarchy;
   const auto entry = hierarchy.get_entries().find(candidate.range);
   if (entry == hierarchy.get_entries().end() || entry->second.use_time != candidate.use_time ||
       is_required(*candidate.feed, *candidate.partition, candidate.range)) {
     return 0;
   }
-  removed = remove_layer(hierarchy, candidate.range);
+  removed = remove_layer(candidate.feed_id, hierarchy, candidate.range);
   return removed->get_memory_bytes() + kEntryOverheadBytes;
 }
 

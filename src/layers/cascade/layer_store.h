@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
@@ -82,10 +83,12 @@ class LayerStore {
   // Erases the layers of `feed` and returns true if `generation` exceeds the feed's, initially 0.
   bool advance_generation(FeedId feed, std::uint64_t generation);
   [[nodiscard]] std::uint64_t get_generation(FeedId feed);
+  // Whether neither a rollback nor a new generation of key.feed has followed key.stamp.
+  [[nodiscard]] bool is_current(const LayerKey& key);
   // Whether `key` has only owned tiles and lies in a window whose layers are required.
   [[nodiscard]] bool is_required(const LayerKey& key);
 
-  // Adds or replaces the layer of `key`, and returns it as charged to the budget.
+  // Adds or replaces the layer of `key` if is_current(key). Returns it as charged to the budget.
   LayerPtr insert_layer(const LayerKey& key, LayerPtr layer);
   void erase_layer(const LayerKey& key);
 
@@ -135,6 +138,7 @@ class LayerStore {
     std::list<Partition> partitions;  // Erasing one also requires eviction_mutex_.
     std::uint64_t valid_end = 0;      // The largest end of any layer so far.
     std::uint64_t generation = 0;
+    std::uint64_t min_stamp_sequence = 0;  // Of the keys of this generation.
     std::optional<OffsetHistory> valid_ends;
   };
   // In the order of eviction.
@@ -151,7 +155,14 @@ class LayerStore {
 
     auto operator<=>(const SizeKey&) const = default;
   };
+  // The feeds whose ids are equal modulo the number of stripes. No feed is ever erased.
+  struct Stripe {
+    mutable std::mutex mutex;
+    std::map<FeedId, Feed> feeds;
+    std::map<SizeKey, std::pair<FeedId, const Partition*>> layers_by_size;
+  };
   struct EvictionCandidate {
+    FeedId feed_id = 0;
     const Feed* feed = nullptr;
     Partition* partition = nullptr;
     OffsetRange range;
@@ -163,19 +174,29 @@ class LayerStore {
     bool is_redundant = false;  // Superseded and smaller than any merge, or old and spilled.
   };
 
-  // These require mutex_. A removed layer is returned, to be freed after mutex_ is released.
+  [[nodiscard]] Stripe& get_stripe(FeedId feed) { return stripes_[feed % stripes_.size()]; }
+  // Takes tiles_mutex_ and the mutex of every stripe.
+  [[nodiscard]] std::vector<std::unique_lock<std::mutex>> lock_tiles();
+
+  // These require the mutex of the feed's stripe. A removed layer is returned, to be freed after
+  // that is released.
+  [[nodiscard]] Feed& get_feed(FeedId feed) { return get_stripe(feed).feeds[feed]; }
+  [[nodiscard]] static bool is_current(const Feed& feed, const LayerStamp& stamp);
+  void remove_layers_before(FeedId feed, std::uint64_t valid_offset,
+                            std::vector<LayerPtr>& removed);
   [[nodiscard]] Partition* find_partition(const LayerKey& key);
   [[nodiscard]] Hierarchy* find_hierarchy(const LayerKey& key);
-  [[nodiscard]] LayerPtr remove_layer(Hierarchy& hierarchy, OffsetRange range);
+  [[nodiscard]] LayerPtr remove_layer(FeedId feed, Hierarchy& hierarchy, OffsetRange range);
   [[nodiscard]] bool is_required(const Feed& feed, const Partition& partition,
                                  OffsetRange range) const;
   // Calls `add_layer(part, layer, stored_tiles)` for disjoint parts of `key`, and returns the gaps.
   template <typename Function>
   [[nodiscard]] std::vector<LayerKey> visit_cover(const LayerKey& key, Function add_layer);
   // Returns the bytes of the required and the standby layers.
-  std::size_t append_candidates(Feed& feed, std::vector<EvictionCandidate>& candidates) const;
+  std::size_t append_candidates(FeedId id, Feed& feed,
+                                std::vector<EvictionCandidate>& candidates) const;
 
-  // These require eviction_mutex_, and hold mutex_ only briefly.
+  // These require eviction_mutex_, and hold a stripe's mutex only briefly.
   // Visits every layer, and replaces candidates_.
   void update_candidates();
   // Evicts candidates_ up to `max_tier`, until `byte_count` has been reduced to 0.
@@ -189,14 +210,15 @@ class LayerStore {
   const LayerStoreConfig config_;
   std::atomic<std::size_t> limit_bytes_ = config_.limit_bytes;
 
-  std::mutex eviction_mutex_;                  // Taken before mutex_.
+  // The mutexes are taken in this order.
+  std::mutex eviction_mutex_;
   std::vector<EvictionCandidate> candidates_;  // The last one goes first.
-  mutable std::mutex mutex_;
+  // Reading these tiles requires tiles_mutex_ or the mutex of any stripe, and writing lock_tiles().
+  mutable std::mutex tiles_mutex_;
   TileSet owned_tiles_;
   TileSet standby_tiles_;
   TileSet cell_tiles_;
-  std::map<FeedId, Feed> feeds_;
-  std::map<SizeKey, std::pair<FeedId, const Partition*>> layers_by_size_;
+  std::array<Stripe, 32> stripes_;
   std::atomic<std::size_t> layer_count_ = 0;
   std::atomic<std::size_t> memory_bytes_ = 0;
   std::atomic<std::size_t> insertions_since_trim_ = 0;

@@ -9,7 +9,7 @@ namespace trafmat {
 // After tiles have moved, rewrites the required layers of other tile sets for the owned tiles.
 // Small ones come at once, so that the cascade completes the windows that span the move. Large ones
 // come after config.repartition_delay, when only slow feeds still require them, and would
-// otherwise gain layers with every move. Confined to the executor of `compactor`.
+// otherwise gain layers with every move. Confined to `executor`.
 class Repartitioner {
  public:
   Repartitioner(ServiceContext& context, const TileConfig& config, Executor executor,

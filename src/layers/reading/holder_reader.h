@@ -15,7 +15,7 @@
 namespace trafmat {
 
 // Reads the tiles of whole cells from the nodes that hold their parts, with one request per holder
-// for all its feeds, and answers such requests. Confined to `executor`.
+// for all its feeds, and answers such requests. Thread-safe; it answers on `executor`.
 class HolderReader {
  public:
   using Layers = Result<std::vector<LayerPtr>>;

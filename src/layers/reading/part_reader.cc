@@ -65,10 +65,9 @@ std::size_t estimate_sum_bytes(std::span<const PartReader::ManifestPtr> manifest
 
 }  // namespace
 
-PartReader::PartReader(ServiceContext& context, const TileConfig& config, Executor executor,
-                       NodeId node, LogService& log, PartService& parts)
+PartReader::PartReader(ServiceContext& context, const TileConfig& config, NodeId node,
+                       LogService& log, PartService& parts)
     : context_(context),
-      executor_(std::move(executor)),
       node_(node),
       log_(log),
       parts_(parts),
@@ -151,10 +150,8 @@ Task<Result<KeyedLayer>> PartReader::sum_own_tiles(LayerKey key, Priority priori
   }
   auto read =
       is_local ? read_local_parts(local_parts, key.tiles) : read_parts(manifests, key.tiles);
-  co_return co_await run_on(
-      executor_,
-      running_bytes_.run_task(
-          byte_count, read_and_sum_parts(std::move(read), key, byte_count, priority), priority));
+  co_return co_await running_bytes_.run_task(
+      byte_count, read_and_sum_parts(std::move(read), key, byte_count, priority), priority);
 }
 
 Task<Result<KeyedLayer>> PartReader::read_and_sum_parts(Task<Result<std::vector<SharedBytes>>> read,

@@ -18,9 +18,8 @@ class PartReader {
  public:
   using ManifestPtr = std::shared_ptr<const Manifest>;
 
-  // Calls of read_own_tiles queue for memory on `executor`.
-  PartReader(ServiceContext& context, const TileConfig& config, Executor executor, NodeId node,
-             LogService& log, PartService& parts);
+  PartReader(ServiceContext& context, const TileConfig& config, NodeId node, LogService& log,
+             PartService& parts);
 
   [[nodiscard]] PartRows& get_rows() { return rows_; }
   [[nodiscard]] const PartRows& get_rows() const { return rows_; }
@@ -61,12 +60,11 @@ class PartReader {
                                               Priority priority);
 
   ServiceContext& context_;
-  const Executor executor_;
   const NodeId node_;
   LogService& log_;
   PartService& parts_;
   PartRows rows_;
-  WeightedSemaphore running_bytes_;  // Confined to executor_.
+  WeightedSemaphore running_bytes_;
   prometheus::Counter& decoded_bytes_;
 };
 

@@ -47,6 +47,14 @@ TEST_F(FairQueueTest, BusyClassesShareByWeight) {
   }
 }
 
+TEST_F(FairQueueTest, RebuildKeepsItsShareBesideManyAnalysts) {
+  for (PrincipalId principal = 1; principal <= 300; ++principal) {
+    add_client({Priority::kQuery, principal});
+  }
+  add_client({Priority::kQuery, kRebuildPrincipal});
+  EXPECT_NEAR((serve_clients(2000)[{Priority::kQuery, kRebuildPrincipal}]), 1000, 2);
+}
+
 TEST_F(FairQueueTest, IdleClassSavesNoCredit) {
   add_client({Priority::kMerge, 1});
   add_client({Priority::kMerge, 2});

@@ -51,7 +51,8 @@ class CompactorTest : public testing::Test {
   ServiceContext context_{1, 2, std::size_t{1} << 30};
   const Executor executor_ = context_.runtime.get_next_executor();
   LayerStore store_{context_.memory, {{22, 25}, std::size_t{1} << 29}};
-  Compactor compactor_{context_, {}, executor_, store_};
+  const TileLoops loops_{executor_};
+  Compactor compactor_{context_, {}, loops_, store_};
 };
 
 TEST_F(CompactorTest, OverlappingWindowsCascadeToTheLastLevel) {
@@ -100,7 +101,8 @@ TEST(CompactorMemoryTest, IndexesOfSpilledLayersDoNotFillTheBudget) {
   const Executor executor = context.runtime.get_next_executor();
   LayerStore store{context.memory, {{}, kMemoryLimit / 8}};
   store.set_owned_tiles(kTiles);
-  Compactor compactor{context, {.spill_directory = directory.get_path()}, executor, store};
+  const TileLoops loops{executor};
+  Compactor compactor{context, {.spill_directory = directory.get_path()}, loops, store};
   LayerBuilder builder;
   for (LinkKey link = 0; link < 1 << 17; ++link) {
     builder.append_link(link, 1);

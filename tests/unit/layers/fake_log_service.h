@@ -19,7 +19,7 @@ struct FakeLogs {
   std::atomic<bool> is_readable = true;
   std::atomic<bool> is_blocked = false;  // Reads wait while this is set.
   std::atomic<std::size_t> blocked_read_count = 0;
-  std::atomic<Priority> blocked_read_priority = Priority::kBackgroundQuery;
+  std::atomic<PrincipalId> blocked_read_principal = kSharedPrincipal;
   std::atomic<Duration> read_delay = Duration::zero();
   std::atomic<std::size_t> read_record_count = 0;
 };
@@ -67,7 +67,7 @@ class FakeLogService final : public LogService {
     co_await sleep_for(logs_.read_delay);
     logs_.blocked_read_count += logs_.is_blocked ? 1 : 0;
     while (logs_.is_blocked) {
-      logs_.blocked_read_priority = get_work_attributes().priority;
+      logs_.blocked_read_principal = get_work_attributes().principal;
       co_await sleep_for(std::chrono::milliseconds(10));
     }
     const std::lock_guard lock(logs_.mutex);

@@ -37,5 +37,21 @@ TEST(RollbackTest, ResultOfAComputationFromBeforeARollbackIsNotCached) {
   EXPECT_NE(store.find_layer(earlier_key), nullptr);
 }
 
+TEST(RollbackTest, LayerFromBeforeANewGenerationOfItsFeedIsNotStored) {
+  MemoryBudget memory(std::size_t{1} << 30);
+  LayerStore store(memory, {.cascade_levels = {22}, .limit_bytes = 1 << 20});
+  const LayerKey earlier_key{0, get_window_range(kSplitLevel, 0), get_all_tiles()};
+  const LayerKey other_feed_key{1, earlier_key.range, earlier_key.tiles};
+
+  ASSERT_TRUE(store.advance_generation(0, 5));
+
+  store.insert_layer(earlier_key, concatenate_layers({}));
+  EXPECT_EQ(store.find_layer(earlier_key), nullptr);
+  store.insert_layer(other_feed_key, concatenate_layers({}));
+  EXPECT_NE(store.find_layer(other_feed_key), nullptr);
+  store.insert_layer({0, earlier_key.range, earlier_key.tiles}, concatenate_layers({}));
+  EXPECT_NE(store.find_layer(earlier_key), nullptr);
+}
+
 }  // namespace
 }  // namespace trafmat

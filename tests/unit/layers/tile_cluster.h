@@ -66,7 +66,9 @@ class TileCluster {
   [[nodiscard]] const Placement& get_placement() const { return *placement_; }
   [[nodiscard]] std::size_t get_read_record_count() const { return logs_.read_record_count; }
   [[nodiscard]] std::size_t get_blocked_read_count() const { return logs_.blocked_read_count; }
-  [[nodiscard]] Priority get_blocked_read_priority() const { return logs_.blocked_read_priority; }
+  [[nodiscard]] PrincipalId get_blocked_read_principal() const {
+    return logs_.blocked_read_principal;
+  }
   [[nodiscard]] LogService& get_log(NodeId node);
   [[nodiscard]] TileService& get_service(NodeId node);
   [[nodiscard]] ServiceContext& get_context(NodeId node) { return cluster_.get_node(node).context; }

@@ -329,13 +329,14 @@ TEST(TileServiceTest, RebuildWaitsForSlowScansInsteadOfRepeatingThem) {
   EXPECT_EQ(cluster.sum_counters(kScannedPackets), kSplitWindow);
 }
 
-TEST(TileServiceTest, LongRebuildGetsThePriorityOfQueries) {
+TEST(TileServiceTest, ScansOfARebuildAreInItsClassOnOtherNodes) {
   TileCluster cluster({});
   cluster.commit_packets(0, kSplitWindow);
   wait_for_owners(cluster, kSplitWindow);
   cluster.set_log_blocked(true);
   cluster.stop_node((cluster.get_placement().get_log_leader(0) + 1) % 3);
-  EXPECT_TRUE(wait_until([&] { return cluster.get_blocked_read_priority() == Priority::kQuery; }));
+  EXPECT_TRUE(
+      wait_until([&] { return cluster.get_blocked_read_principal() == kRebuildPrincipal; }));
   cluster.set_log_blocked(false);
   expect_exact_on_owners(cluster, {{0, {0, kSplitWindow}}});
 }

@@ -170,7 +170,8 @@ TEST_P(AllocationTest, CascadeAllocatesWhatItReserves) {
   const Executor executor = service_.runtime.get_next_executor();
   LayerStore store(service_.memory, {{22, 25}, kBudgetBytes});
   store.set_owned_tiles(get_all_tiles());
-  Compactor compactor(service_, {.spill_directory = directory_.get_path()}, executor, store);
+  const TileLoops loops(executor);
+  Compactor compactor(service_, {.spill_directory = directory_.get_path()}, loops, store);
   const auto make_key = [](int level, std::uint64_t index) {
     return LayerKey{0, get_window_range(level, index), get_all_tiles()};
   };
