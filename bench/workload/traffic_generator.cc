@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "workload/flow_details.h"
 #include "workload/flow_model.h"
 #include "workload/random_hash.h"
 
@@ -37,43 +38,6 @@ void visit_invalid_headers(std::uint64_t feed_key, std::uint64_t chunk_index, Vi
     visit((chunk_index * kTrafficChunkSize) + offset,
           static_cast<std::uint8_t>(1 + (random % kReasonCount)));
   }
-}
-
-// Equally likely. A port of 1 stands for one that depends on the link.
-constexpr std::array<Service, 16> kServices = [] {
-  constexpr std::uint16_t kHigh = kFirstHighPort;
-  std::array<Service, 16> services;
-  std::ranges::copy(
-      std::array{Service::from_ports(6, 80, kHigh), Service::from_ports(6, kHigh, 80),
-                 Service::from_ports(17, 443, kHigh), Service::from_ports(17, kHigh, 443),
-                 Service::from_ports(17, 53, kHigh), Service::from_ports(17, kHigh, 53),
-                 Service::from_ports(17, kHigh, kHigh), Service::without_ports(1),
-                 Service::from_ports(6, 443, 1), Service::from_ports(6, 1, 443)},
-      services.begin());
-  for (std::size_t index = 10; index < services.size(); ++index) {
-    services[index] =
-        index % 2 == 0 ? Service::from_ports(6, 443, kHigh) : Service::from_ports(6, kHigh, 443);
-  }
-  return services;
-}();
-
-// Half of the links send mostly full packets, and the others small ones.
-std::uint32_t draw_length(std::uint64_t link_random, std::uint64_t packet_random) {
-  constexpr std::uint32_t kMinLength = 40;
-  constexpr std::uint32_t kMaxLength = 1500;
-  const std::uint32_t range = (link_random & 1) != 0 ? 4096 : 256;
-  return std::min(kMinLength + (static_cast<std::uint32_t>(packet_random >> 52) & (range - 1)),
-                  kMaxLength);
-}
-
-Service draw_service(std::uint64_t link_random, std::uint64_t packet_random) {
-  const std::uint64_t service_count = 1 + ((link_random >> 48) * 3 >> 16);
-  const std::uint64_t index = (packet_random >> 32 & 0xFFFF) * service_count >> 16;
-  Service service = kServices[(link_random >> (4 + (4 * index))) % kServices.size()];
-  const auto port = static_cast<PortClass>((link_random >> 16) % kFirstHighPort);
-  service.source_port += static_cast<int>(service.source_port == 1) * (port - 1);
-  service.destination_port += static_cast<int>(service.destination_port == 1) * (port - 1);
-  return service;
 }
 
 // For the profiles from kPortScan.
@@ -161,22 +125,21 @@ void TrafficGenerator::generate_headers(std::uint64_t first_sequence,
 void TrafficGenerator::generate_details(std::uint64_t first_sequence,
                                         std::span<const PacketHeader> headers, DetailLevel level,
                                         std::span<PacketDetails> details) const {
-  TrafficProfile profile = get_profile(first_sequence);
-  for (std::size_t index = 0; index < details.size(); ++index) {
-    const std::uint64_t sequence = first_sequence + index;
-    profile = sequence % kTrafficChunkSize == 0 ? get_profile(sequence) : profile;
-    const std::uint64_t packet_random = get_random_value(feed_key_, sequence);
-    if (profile >= TrafficProfile::kPortScan) {
-      const PacketDetails packet = draw_attack_details(profile, sequence, packet_random);
-      details[index] = {packet.length,
-                        level == DetailLevel::kServices ? packet.service : Service{}};
+  const bool has_services = level == DetailLevel::kServices;
+  for (std::size_t begin = 0, end = 0; begin < details.size(); begin = end) {
+    const std::uint64_t sequence = first_sequence + begin;
+    end = std::min(details.size(), begin + kTrafficChunkSize - (sequence % kTrafficChunkSize));
+    const TrafficProfile profile = get_profile(sequence);
+    if (profile < TrafficProfile::kPortScan) {
+      generate_flow_details({feed_key_, shared_key_, sequence, has_services},
+                            headers.subspan(begin, end - begin), &details[begin]);
       continue;
     }
-    const std::uint64_t link_random = get_random_value(
-        shared_key_, std::uint64_t{headers[index].source} << 32 | headers[index].destination);
-    details[index] = {
-        draw_length(link_random, packet_random),
-        level == DetailLevel::kServices ? draw_service(link_random, packet_random) : Service{}};
+    for (std::size_t index = begin; index < end; ++index) {
+      const PacketDetails packet = draw_attack_details(
+          profile, first_sequence + index, get_random_value(feed_key_, first_sequence + index));
+      details[index] = {packet.length, has_services ? packet.service : Service{}};
+    }
   }
 }
 

@@ -209,6 +209,12 @@ Result<std::size_t> locate_tiers(ByteReader& reader, std::size_t size, std::span
   return make_error(ErrorCode::kInvalidArgument, "column has more than {} tiers", tiers.size());
 }
 
+Status skip_tiers(ByteReader& reader, std::size_t size) {
+  std::array<Tier, kMaxTierCount> tiers;
+  TRAFMAT_TRY(locate_tiers(reader, size, tiers));
+  return {};
+}
+
 Status read_tiers(ByteReader& reader, std::span<std::uint32_t> values) {
   std::array<Tier, kMaxTierCount> tiers;
   TRAFMAT_ASSIGN(const std::size_t tier_count, locate_tiers(reader, values.size(), tiers));
@@ -234,6 +240,7 @@ namespace trafmat {
 
 HWY_EXPORT(write_tiers);
 HWY_EXPORT(read_tiers);
+HWY_EXPORT(skip_tiers);
 
 void encode_column(std::span<std::uint32_t> values, ByteWriter& writer) {
   TRAFMAT_CHECK(values.size() <= kMaxColumnSize);
@@ -250,6 +257,10 @@ void encode_column(std::span<std::uint32_t> values, ByteWriter& writer) {
 Status decode_column(ByteReader& reader, std::span<std::uint32_t> values) {
   TRAFMAT_CHECK(values.size() <= kMaxColumnSize);
   return values.empty() ? Status{} : HWY_DYNAMIC_DISPATCH(read_tiers)(reader, values);
+}
+
+Status skip_column(ByteReader& reader, std::size_t size) {
+  return size == 0 ? Status{} : HWY_DYNAMIC_DISPATCH(skip_tiers)(reader, size);
 }
 
 }  // namespace trafmat

@@ -40,4 +40,7 @@ void encode_column(std::span<std::uint32_t> values, ByteWriter& writer);
 // Fills `values`. `reader` must originate from ByteReader::open_padded.
 Status decode_column(ByteReader& reader, std::span<std::uint32_t> values);
 
+// Advances `reader` as decode_column() does for `size` values.
+Status skip_column(ByteReader& reader, std::size_t size);
+
 }  // namespace trafmat

@@ -1,198 +1,52 @@
 #include "block/volume/volume_codec.h"
 
 #include <algorithm>
-#include <array>
-#include <functional>
-#include <numeric>
 #include <ranges>
 #include <utility>
 
-#include "block/codec/column_codec.h"
-#include "matrix/tile_split.h"
+#include "block/volume/volume_columns.h"
 
 namespace trafmat {
 namespace {
-
-enum ColumnIndex : std::uint8_t {
-  kSourceDeltas,
-  kDestinations,
-  kProtocols,  // The first column that a reader of only the links skips.
-  kSourcePorts,
-  kDestinationPorts,
-  kSlices,
-  kPacketCounts,
-  kLowByteCounts,
-  kHighByteCounts,
-  kColumnCount,
-};
-
-using Columns = std::array<ColumnArray<kMaxVolumeBlockSize>, kColumnCount>;
-
-// A service is stored as a code in which TCP, kHighPort, kNoPort and the well-known ports are small
-// numbers: each port plus 3, modulo 2^16, and the protocol XOR 6.
-constexpr std::uint64_t kPortSignBits = 0x8000'8000;
-constexpr std::uint64_t kProtocolMask = std::uint64_t{6} << 32;
-
-// Adds `addends` to both ports, without a carry out of either.
-constexpr std::uint64_t add_to_ports(std::uint64_t key, std::uint64_t addends) {
-  return ((key & ~kPortSignBits) + (addends & ~kPortSignBits)) ^ ((key ^ addends) & kPortSignBits);
-}
-constexpr std::uint64_t encode_service(ServiceKey key) {
-  return add_to_ports(key, 0x0003'0003) ^ kProtocolMask;
-}
-constexpr ServiceKey decode_service(std::uint64_t code) {
-  return add_to_ports(code, 0xFFFD'FFFD) ^ kProtocolMask;
-}
 
 Error make_block_error(const VolumeTable::Block& block, std::string_view problem) {
   return make_error(ErrorCode::kInvalidArgument, "the volume block at byte_offset={} {}",
                     block.byte_offset, problem);
 }
 
-Status decode_columns(ByteReader& reader, std::span<Columns::value_type> columns,
-                      std::size_t size) {
-  for (Columns::value_type& column : columns) {
-    TRAFMAT_TRY(decode_column(reader, column.first(size)));
+// Decodes the columns with indexes in [begin, end).
+Status read_columns(ByteReader& reader, VolumeColumns& columns, int begin, int end) {
+  for (int index = begin; index < end; ++index) {
+    TRAFMAT_TRY(decode_column(reader, {columns[index], columns.size}));
   }
   return {};
 }
 
-// The entries of a block whose links pass the filters.
-struct SelectedLinks {
-  std::array<LinkKey, kMaxVolumeBlockSize> links;
-  std::array<std::uint16_t, kMaxVolumeBlockSize> indexes;
-  std::size_t size = 0;
+// `reader` is at the columns of `block`, which has `size` entries.
+Result<VolumeRange> decode_key_range(const VolumeTable::Block& block, ByteReader reader,
+                                     std::size_t size) {
+  VolumeColumns columns;
+  columns.size = size;
+  TRAFMAT_TRY(read_columns(reader, columns, 0, VolumeColumns::kPacketCounts));
+  if (!restore_links(columns, block.keys.get_links()) || !restore_services(columns)) {
+    return make_block_error(block, "has entries that are out of order or out of range");
+  }
+  return VolumeRange{columns.get_volume_key(0), columns.get_volume_key(size - 1)};
+}
 
-  template <typename Predicate>
-  void keep_links(Predicate predicate) {
-    std::size_t kept_count = 0;
-    for (std::size_t index = 0; index < size; ++index) {
-      const LinkKey link = links[kept_count] = links[index];
-      indexes[kept_count] = indexes[index];
-      kept_count += static_cast<std::size_t>(predicate(link));
+// Returns the indexes of the entries in `range`. `columns` must have their services.
+OffsetRange find_entries(const VolumeColumns& columns, VolumeRange range) {
+  const auto count_entries = [&](auto precedes) {
+    std::size_t count = 0;
+    for (std::size_t step = kVolumeBlockSize; step > 0; step /= 2) {
+      if (count + step <= columns.size && precedes(columns.get_volume_key(count + step - 1))) {
+        count += step;
+      }
     }
-    size = kept_count;
-  }
-};
-
-// Selects the links with a destination in `prefix`. Returns whether all links are in order, and
-// span exactly `range`.
-bool decode_links(const Columns& columns, std::size_t size, KeyRange range, AddressPrefix prefix,
-                  SelectedLinks& selected) {
-  const std::uint32_t mask = get_prefix_mask(prefix.length);
-  const std::uint32_t first_address = prefix.get_first_address();
-  std::uint64_t source = get_source(range.first);
-  std::uint64_t destination = get_destination(range.first);
-  std::uint64_t carries = 0;
-  std::size_t count = 0;
-  for (std::size_t index = 0; index < size; ++index) {
-    const std::uint32_t delta = columns[kSourceDeltas][index];
-    source += delta;
-    destination =
-        (destination & -static_cast<std::uint64_t>(delta == 0)) + columns[kDestinations][index];
-    carries |= destination;
-    selected.links[count] = source << 32 | destination;
-    selected.indexes[count] = index;
-    count += static_cast<std::size_t>((destination & mask) == first_address);
-  }
-  selected.size = count;
-  return (carries | source) >> 32 == 0 && (source << 32 | destination) == range.last &&
-         (columns[kSourceDeltas][0] | columns[kDestinations][0]) == 0;
-}
-
-bool has_values_in_range(const Columns& columns, std::size_t size) {
-  std::uint32_t excess_bits = 0;
-  for (std::size_t index = 0; index < size; ++index) {
-    excess_bits |= columns[kProtocols][index] >> 8 |
-                   (columns[kSourcePorts][index] | columns[kDestinationPorts][index]) >> 16 |
-                   columns[kSlices][index] >> VolumeEntry::kSliceBits;
-  }
-  return excess_bits == 0;
-}
-
-// Decodes the selected entries, without a branch on the data.
-// Omits the slices outside `slice_mask`, and adds those that differ only outside `tag_mask`.
-// Returns nullopt unless the keys of each link strictly increase.
-std::optional<std::span<VolumeEntry>> decode_values(const Columns& columns,
-                                                    const SelectedLinks& selected,
-                                                    std::uint64_t slice_mask,
-                                                    std::uint64_t tag_mask, VolumeEntry* output) {
-  const auto make_mask = [](bool condition) { return -static_cast<std::uint64_t>(condition); };
-  VolumeEntry* sum = output;
-  LinkKey previous_link = ~selected.links[0];
-  std::uint64_t previous_tag = 0;
-  std::uint64_t code = 0;
-  std::uint64_t packet_count = 0;
-  std::uint64_t byte_count = 0;
-  std::uint64_t disorder = 0;
-  for (std::size_t position = 0; position < selected.size; ++position) {
-    const std::size_t index = selected.indexes[position];
-    const LinkKey link = selected.links[position];
-    const std::uint64_t same_link = make_mask(link == previous_link);
-    code = (code & same_link) ^
-           (std::uint64_t{columns[kProtocols][index]} << 32 | columns[kSourcePorts][index] << 16 |
-            columns[kDestinationPorts][index]);
-    const std::uint32_t slice = columns[kSlices][index];
-    const std::uint64_t tag = decode_service(code) << VolumeEntry::kSliceBits | slice;
-    disorder |= same_link & make_mask(tag <= previous_tag);
-    const std::uint64_t same_key = same_link & make_mask(((tag ^ previous_tag) & tag_mask) == 0);
-    sum += ~same_key & static_cast<std::uint64_t>(packet_count != 0);
-    const std::uint64_t is_kept = -(slice_mask >> slice & 1);
-    packet_count =
-        (packet_count & same_key) + ((std::uint64_t{columns[kPacketCounts][index]} + 1) & is_kept);
-    byte_count = (byte_count & same_key) + ((std::uint64_t{columns[kHighByteCounts][index]} << 32 |
-                                             columns[kLowByteCounts][index]) &
-                                            is_kept);
-    *sum = {link, tag & tag_mask, packet_count, byte_count};
-    previous_link = link;
-    previous_tag = tag;
-  }
-  if (disorder != 0) {
-    return std::nullopt;
-  }
-  return std::span(output, sum + (packet_count != 0 ? 1 : 0));
-}
-
-// As decode_values(), but faster, if all entries are selected and in slice 0.
-std::optional<std::span<VolumeEntry>> decode_all_values(const Columns& columns,
-                                                        const SelectedLinks& selected,
-                                                        VolumeEntry* __restrict output) {
-  const std::size_t size = selected.size;
-  LinkKey previous_link = ~selected.links[0];
-  ServiceKey previous_service = 0;
-  std::uint64_t code = 0;
-  std::uint64_t disorder = 0;
-  for (std::size_t index = 0; index < size; ++index) {
-    const LinkKey link = selected.links[index];
-    const std::uint64_t same_link = -static_cast<std::uint64_t>(link == previous_link);
-    code = (code & same_link) ^
-           (std::uint64_t{columns[kProtocols][index]} << 32 | columns[kSourcePorts][index] << 16 |
-            columns[kDestinationPorts][index]);
-    const ServiceKey service = decode_service(code);
-    disorder |= same_link & (service - previous_service - 1);
-    output[index] = {
-        link, service << VolumeEntry::kSliceBits, std::uint64_t{columns[kPacketCounts][index]} + 1,
-        std::uint64_t{columns[kHighByteCounts][index]} << 32 | columns[kLowByteCounts][index]};
-    previous_link = link;
-    previous_service = service;
-  }
-  return disorder >> 63 == 0 ? std::optional(std::span(output, size)) : std::nullopt;
-}
-
-// `reader` is at the columns of a block in which all `size` entries have `link`.
-Result<VolumeRange> decode_key_range(ByteReader reader, std::size_t size, LinkKey link) {
-  Columns columns;
-  TRAFMAT_TRY(decode_columns(reader, std::span(columns).first(kSlices), size));
-  const auto decode_key = [&](std::size_t count) {
-    const auto combine_changes = [&](ColumnIndex column) -> std::uint64_t {
-      return std::reduce(columns[column].data(), columns[column].data() + count, 0U,
-                         std::bit_xor());
-    };
-    return make_volume_key(link, decode_service(combine_changes(kProtocols) << 32 |
-                                                combine_changes(kSourcePorts) << 16 |
-                                                combine_changes(kDestinationPorts)));
+    return count;
   };
-  return VolumeRange{decode_key(1), decode_key(size)};
+  return {count_entries([&](VolumeKey key) { return key < range.first; }),
+          count_entries([&](VolumeKey key) { return key <= range.last; })};
 }
 
 }  // namespace
@@ -210,47 +64,24 @@ void VolumeEncoder::append_entries(std::span<const VolumeEntry> entries) {
   }
 }
 
-void VolumeEncoder::write_block() {
-  Columns columns;
-  const std::size_t size = entries_.size();
-  LinkKey previous_link = entries_.front().link;
-  std::uint64_t previous_code = 0;
-  for (std::size_t index = 0; index < size; ++index) {
-    const VolumeEntry& entry = entries_[index];
-    const std::uint32_t delta = get_source(entry.link) - get_source(previous_link);
-    columns[kSourceDeltas][index] = delta;
-    columns[kDestinations][index] =
-        get_destination(entry.link) -
-        (get_destination(previous_link) & -static_cast<std::uint32_t>(delta == 0));
-    const std::uint64_t code = encode_service(entry.get_service());
-    const Service change = Service::from_key(
-        code ^ (previous_code & -static_cast<std::uint64_t>(entry.link == previous_link)));
-    columns[kProtocols][index] = change.protocol;
-    columns[kSourcePorts][index] = change.source_port;
-    columns[kDestinationPorts][index] = change.destination_port;
-    columns[kSlices][index] = entry.get_slice();
-    columns[kPacketCounts][index] = entry.packet_count - 1;
-    columns[kLowByteCounts][index] = static_cast<std::uint32_t>(entry.byte_count);
-    columns[kHighByteCounts][index] = entry.byte_count >> 32;
-    previous_link = entry.link;
-    previous_code = code;
-  }
-  writer_.write_value(entries_.front().link);
-  writer_.write_value(entries_.back().link);
+void VolumeEncoder::write_block(std::span<const VolumeEntry> entries) {
+  VolumeColumns columns;
+  store_entries(entries, columns);
+  writer_.write_value(entries.front().link);
+  writer_.write_value(entries.back().link);
   writer_.write_section([&] {
-    writer_.write_value<std::uint16_t>(size);
-    for (Columns::value_type& column : columns) {
-      encode_column(column.first(size), writer_);
+    writer_.write_value<std::uint16_t>(entries.size());
+    for (int index = 0; index < VolumeColumns::kColumnCount; ++index) {
+      encode_column({columns[index], columns.size}, writer_);
     }
   });
-  entries_.clear();
 }
 
 SharedBytes VolumeEncoder::finish_table() && {
   if (entries_.empty()) {
     return {};
   }
-  write_block();
+  write_block(entries_);
   writer_.write_padding();
   return std::move(writer_).take_bytes();
 }
@@ -278,8 +109,8 @@ Result<VolumeRun> parse_volume_table(SharedBytes bytes) {
       return make_block_error(block, "is out of order");
     }
     if (links.first == links.last && size >= kVolumeBlockSize) {
-      TRAFMAT_ASSIGN(block.keys, decode_key_range(column_reader, size, links.first));
-      if (block.keys.first > block.keys.last || decoded_key >= block.keys.first) {
+      TRAFMAT_ASSIGN(block.keys, decode_key_range(block, column_reader, size));
+      if (decoded_key >= block.keys.first) {
         return make_block_error(block, "has services that are out of order");
       }
       decoded_key = block.keys.last;
@@ -311,58 +142,60 @@ Result<std::span<const VolumeEntry>> VolumeReader::read_entries() {
 
 Status VolumeReader::decode_block(const VolumeTable::Block& block) {
   const VolumeTable& table = *run_.table;
-  SharedBytes file_bytes;
-  if (table.reader) {
-    TRAFMAT_ASSIGN(file_bytes, table.reader(block.byte_offset, block.byte_count + kStreamPadding));
+  if (!table.reader) {
+    return decode_columns(
+        block, ByteReader(table.bytes.span().subspan(block.byte_offset, block.byte_count)));
   }
-  ByteReader reader(table.reader ? file_bytes.span().first(block.byte_count)
-                                 : table.bytes.span().subspan(block.byte_offset, block.byte_count));
-  TRAFMAT_ASSIGN(const std::size_t size, reader.read_value<std::uint16_t>());
-  if (size > capacity_) {
-    capacity_ = size < kVolumeBlockSize ? size : kMaxVolumeBlockSize;
-    storage_ = std::make_unique_for_overwrite<VolumeEntry[]>(capacity_);
+  TRAFMAT_ASSIGN(const SharedBytes bytes,
+                 table.reader(block.byte_offset, block.byte_count + kStreamPadding));
+  return decode_columns(block, ByteReader(bytes.span().first(block.byte_count)));
+}
+
+Status VolumeReader::decode_columns(const VolumeTable::Block& block, ByteReader reader) {
+  VolumeColumns columns;
+  TRAFMAT_ASSIGN(columns.size, reader.read_value<std::uint16_t>());
+  if (columns.size == 0 || columns.size > kMaxVolumeBlockSize) {
+    return make_block_error(block, fmt::format("has entry_count={}", columns.size));
   }
-  Columns columns;
-  SelectedLinks selected;
-  TRAFMAT_TRY(decode_columns(reader, std::span(columns).first(kProtocols), size));
-  const KeyRange links = block.keys.get_links();
-  if (!decode_links(columns, size, links, options_.destinations, selected)) {
+  TRAFMAT_TRY(read_columns(reader, columns, 0, VolumeColumns::kProtocols));
+  if (!restore_links(columns, block.keys.get_links())) {
     return make_block_error(block, "has other links than its header states");
   }
-  if (const KeyRange range = run_.keys.get_links();
-      links.first < range.first || links.last > range.last) {
-    selected.keep_links(
-        [range](LinkKey link) { return range.first <= link && link <= range.last; });
-  }
-  if (const TileSet* const tiles = run_.tiles.get()) {
-    selected.keep_links([tiles](LinkKey link) { return (*tiles)[get_tile(link)]; });
-  }
-  if (selected.size == 0) {
+  EntrySelection selection;
+  if (!select_links(columns, options_.destinations, run_.tiles.get(), selection)) {
     return {};
   }
-  TRAFMAT_TRY(decode_columns(reader, std::span(columns).subspan(kProtocols), size));
-  const std::uint64_t tag_mask = options_.keeps_slices ? UINT64_MAX : ~VolumeEntry::kSliceMask;
-  std::optional<std::span<VolumeEntry>> entries;
-  if (has_values_in_range(columns, size)) {
-    const std::uint32_t* const slices = columns[kSlices].data();
-    const bool is_plain = selected.size == size && (run_.slice_mask & 1) != 0 &&
-                          std::reduce(slices, slices + size, 0U, std::bit_or()) == 0;
-    entries = is_plain
-                  ? decode_all_values(columns, selected, storage_.get())
-                  : decode_values(columns, selected, run_.slice_mask, tag_mask, storage_.get());
+
+  const bool crosses_range = block.keys.first < run_.keys.first || block.keys.last > run_.keys.last;
+  OffsetRange indexes{0, columns.size};
+  if (options_.keeps_services || crosses_range) {
+    TRAFMAT_TRY(
+        read_columns(reader, columns, VolumeColumns::kProtocols, VolumeColumns::kPacketCounts));
+    if (!restore_services(columns) || previous_key_ >= columns.get_key(0)) {
+      return make_block_error(block, "has entries that are out of order or out of range");
+    }
+    previous_key_ = columns.get_key(columns.size - 1) | VolumeEntry::kSliceMask;
+    indexes = crosses_range ? find_entries(columns, run_.keys) : indexes;
+  } else {
+    for (int index = VolumeColumns::kProtocols; index < VolumeColumns::kSlices; ++index) {
+      TRAFMAT_TRY(skip_column(reader, columns.size));
+    }
+    TRAFMAT_TRY(run_.slice_mask == VolumeRun::kAllSlices
+                    ? skip_column(reader, columns.size)
+                    : decode_column(reader, {columns[VolumeColumns::kSlices], columns.size}));
   }
-  if (!entries || (!entries->empty() && previous_key_ >= entries->front().get_key())) {
-    return make_block_error(block, "has entries that are out of order or out of range");
+  TRAFMAT_TRY(
+      read_columns(reader, columns, VolumeColumns::kPacketCounts, VolumeColumns::kColumnCount));
+  remove_entries(selection, indexes, run_.slice_mask, options_.keeps_services, columns);
+
+  if (columns.size > capacity_) {
+    capacity_ = std::min(2 * columns.size, kMaxVolumeBlockSize);
+    storage_ = std::make_unique_for_overwrite<VolumeEntry[]>(capacity_ + kLinkPadding);
   }
-  entries_ = *entries;
-  if (!entries_.empty()) {
-    previous_key_ = entries_.back().get_key() | VolumeEntry::kSliceMask;
-  }
-  if (block.keys.first < run_.keys.first || block.keys.last > run_.keys.last) {
-    const auto get_key = &VolumeEntry::get_volume_key;
-    entries_ = {std::ranges::lower_bound(entries_, run_.keys.first, {}, get_key),
-                std::ranges::upper_bound(entries_, run_.keys.last, {}, get_key)};
-  }
+  const std::uint64_t slice_bits = options_.keeps_slices ? VolumeEntry::kSliceMask : 0;
+  const std::uint64_t tag_mask =
+      options_.keeps_services ? ~VolumeEntry::kSliceMask | slice_bits : 0;
+  entries_ = {storage_.get(), load_entries(columns, tag_mask, storage_.get())};
   return reader.expect_end();
 }
 

@@ -44,7 +44,8 @@ class VolumeEncoder {
     if (entries_.size() >= kVolumeBlockSize &&
         (entries_.back().link != entry.link ||
          entries_.back().get_service() != entry.get_service())) [[unlikely]] {
-      write_block();
+      write_block(entries_);
+      entries_.clear();
     }
     entries_.push_back(entry);
   }
@@ -53,7 +54,7 @@ class VolumeEncoder {
   [[nodiscard]] SharedBytes finish_table() &&;
 
  private:
-  void write_block();
+  void write_block(std::span<const VolumeEntry> entries);
 
   std::vector<VolumeEntry> entries_;
   ByteWriter writer_;
@@ -69,6 +70,9 @@ class VolumeReader {
   struct Options {
     bool keeps_slices = false;                // Otherwise they are added.
     AddressPrefix destinations{.length = 0};  // Other links are omitted.
+    // Otherwise the entries of a link are added, which is faster, and have the service 0. Such a
+    // link can continue in the next result.
+    bool keeps_services = true;
   };
 
   VolumeReader(VolumeRun run, Options options);
@@ -80,6 +84,7 @@ class VolumeReader {
 
  private:
   Status decode_block(const VolumeTable::Block& block);
+  Status decode_columns(const VolumeTable::Block& block, ByteReader reader);
 
   VolumeRun run_;
   Options options_;
@@ -87,7 +92,8 @@ class VolumeReader {
   std::unique_ptr<VolumeEntry[]> storage_;
   std::size_t capacity_ = 0;
   std::span<VolumeEntry> entries_;
-  std::optional<__uint128_t> previous_key_;  // The last of the previous block, in the last slice.
+  // The last of the previous block whose services were decoded, in the last slice.
+  std::optional<__uint128_t> previous_key_;
 };
 
 // Calls `visit(entries)` for consecutive entries of `run`.

@@ -5,6 +5,8 @@
 #include <deque>
 #include <utility>
 
+#include "block/volume/entry_merge.h"
+
 namespace trafmat {
 namespace {
 
@@ -12,28 +14,6 @@ using Entries = std::span<const VolumeEntry>;
 
 // Limits the buffers of a merge to about 4 MiB, however many runs it has.
 constexpr std::size_t kMaxBufferedEntryCount = 16 * kVolumeBlockSize;
-
-// Writes the sum of `left` and `right` to `output`, and returns it.
-Entries merge_entries(Entries left, Entries right, VolumeEntry* output) {
-  const VolumeEntry* first = left.data();
-  const VolumeEntry* second = right.data();
-  const VolumeEntry* const first_end = first + left.size();
-  const VolumeEntry* const second_end = second + right.size();
-  VolumeEntry* end = output;
-  while (first != first_end && second != second_end) {
-    const bool takes_first = first->get_key() <= second->get_key();
-    const bool takes_second = second->get_key() <= first->get_key();
-    const std::uint64_t first_mask = -static_cast<std::uint64_t>(takes_first);
-    const std::uint64_t second_mask = -static_cast<std::uint64_t>(takes_second);
-    *end++ = {(first->link & first_mask) | (second->link & second_mask),
-              (first->service_and_slice & first_mask) | (second->service_and_slice & second_mask),
-              (first->packet_count & first_mask) + (second->packet_count & second_mask),
-              (first->byte_count & first_mask) + (second->byte_count & second_mask)};
-    first += static_cast<std::size_t>(takes_first);
-    second += static_cast<std::size_t>(takes_second);
-  }
-  return {output, std::copy(second, second_end, std::copy(first, first_end, end))};
-}
 
 // Adds lists of entries in a balanced tree of merges.
 class BatchMerger {
@@ -170,6 +150,15 @@ Result<SharedBytes> encode_volume_sum(std::span<const VolumeRun> runs,
   return std::move(encoder).finish_table();
 }
 
+void split_entries(Entries entries, const TileSplitter& splitter,
+                   std::span<VolumeEncoder> encoders) {
+  for (const VolumeEntry& entry : entries) {
+    if (const std::size_t part = splitter.find_part(get_tile(entry.link)); part < encoders.size()) {
+      encoders[part].append_entry(entry);
+    }
+  }
+}
+
 Result<LayerPtr> compact_volume(LayerPtr layer) {
   if (!layer->get_volume()) {
     return layer;
@@ -186,11 +175,7 @@ std::vector<LayerPtr> split_and_compact_layer(const TileSplitter& splitter, cons
   }
   std::vector<VolumeEncoder> encoders(parts.size());
   const Status status = visit_volume_sum(layer.get_volume()->get_runs(), {}, [&](Entries entries) {
-    for (const VolumeEntry& entry : entries) {
-      if (const std::size_t part = splitter.find_part(get_tile(entry.link)); part < parts.size()) {
-        encoders[part].append_entry(entry);
-      }
-    }
+    split_entries(entries, splitter, encoders);
   });
   // After a failure, the parts keep their views, and their readers get the error.
   for (std::size_t part = 0; status.ok() && part < parts.size(); ++part) {

@@ -99,14 +99,15 @@ Status attach_link_bytes(const VolumePtr& volume, std::vector<LayerPtr>& layers)
   const VolumePtr slice = slice_volume(volume, KeyRange{links.front().link, links.back().link});
   for (const VolumeRun& run : slice ? slice->get_runs() : std::span<const VolumeRun>()) {
     auto link = links.begin();
-    TRAFMAT_TRY(visit_volume_entries(run, {}, [&](std::span<const VolumeEntry> entries) {
-      for (const VolumeEntry& entry : entries) {
-        while (link->link < entry.link) {
-          ++link;
-        }
-        link->byte_count += link->link == entry.link ? entry.byte_count : 0;
-      }
-    }));
+    TRAFMAT_TRY(visit_volume_entries(
+        run, {.keeps_services = false}, [&](std::span<const VolumeEntry> entries) {
+          for (const VolumeEntry& entry : entries) {
+            while (link->link < entry.link) {
+              ++link;
+            }
+            link->byte_count += link->link == entry.link ? entry.byte_count : 0;
+          }
+        }));
   }
   VolumeEncoder encoder;
   for (const VolumeEntry& link : links) {

@@ -116,9 +116,10 @@ Status count_slices(const std::vector<LayerPtr>& slices, const LabelScanOptions&
   });
   if (const VolumePtr volume = options.sums_bytes ? sum_volumes(slices) : nullptr) {
     for (const VolumeRun& run : volume->get_runs()) {
-      TRAFMAT_TRY(visit_volume_entries(run, {}, [&](std::span<const VolumeEntry> entries) {
-        counter.add_bytes(entries, options.selection);
-      }));
+      TRAFMAT_TRY(visit_volume_entries(run, {.keeps_services = false},
+                                       [&](std::span<const VolumeEntry> entries) {
+                                         counter.add_bytes(entries, options.selection);
+                                       }));
     }
   }
   return {};

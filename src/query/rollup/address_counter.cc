@@ -406,7 +406,8 @@ Result<AddressCounts> count_addresses(std::span<const LayerPtr> layers, std::uin
   ByteColumns bytes(measure_volumes(layers).entry_count);
   if (const VolumePtr volume = sum_volumes(layers)) {
     for (const VolumeRun& run : volume->get_runs()) {
-      TRAFMAT_TRY(visit_volume_entries(run, {}, [&](auto entries) { bytes.add_entries(entries); }));
+      TRAFMAT_TRY(visit_volume_entries(run, {.keeps_services = false},
+                                       [&](auto entries) { bytes.add_entries(entries); }));
     }
   }
   counts.length_packet_count = bytes.get_packet_count();

@@ -86,7 +86,7 @@ VolumeExchangeShard::VolumeExchangeShard(std::vector<LayerPtr> layers, const Que
       layers_(std::move(layers)),
       options_(options),
       dimensions_(std::move(dimensions)),
-      selection_(options) {}
+      selection_(options, dimensions_) {}
 
 Task<Result<ShardReport>> VolumeExchangeShard::scan_links() {
   if (!options_.count_unique_addresses ||

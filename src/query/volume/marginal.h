@@ -50,13 +50,13 @@ class Marginal {
     std::uint64_t bound = 0;      // The other keys have at most this value, and these have more.
   };
 
-  // From the most significant bit: a bijective hash of the key, the bytes and the packets.
+  // From the most significant bit: the key, the bytes and the packets.
   using Entry = __uint128_t;
 
-  // `entries` may repeat a key, and be in any order.
-  Marginal(std::vector<Entry> entries, Weight weight);
+  // `entries` have distinct keys, in any order.
+  Marginal(std::span<const Entry> entries, Weight weight);
 
-  [[nodiscard]] std::size_t get_key_count() const { return entries_.size(); }
+  [[nodiscard]] std::size_t get_key_count() const { return bucket_begins_.back(); }
   [[nodiscard]] std::uint64_t get_byte_count() const { return byte_count_; }
   [[nodiscard]] std::size_t get_memory_bytes() const;
 
@@ -67,16 +67,22 @@ class Marginal {
   // Whether even the largest keys are close to the bound of the candidates, as in a flood.
   [[nodiscard]] bool is_flat() const;
 
-  // Adds the totals of each element's key to it. Takes O(log(get_key_count())) time for each.
+  // Adds the totals of each element's key to it. Takes O(1) expected time for each.
   void add_totals(std::span<KeyedVolume> sums) const;
 
   // Returns one of `page_count` disjoint sets of keys, which are the same in every marginal and
-  // have similar sizes. `page_count` is at most 2^kServiceKeyBits.
+  // have similar sizes. `page_count` is at most 2^kServiceKeyBits. Takes O(get_key_count()) time.
   [[nodiscard]] std::vector<KeyedVolume> read_page(std::uint64_t page_index,
                                                    std::uint64_t page_count) const;
 
  private:
-  std::vector<Entry> entries_;  // Sorted, with distinct keys.
+  [[nodiscard]] std::span<const Entry> get_entries() const {
+    return {entries_.get(), get_key_count()};
+  }
+  [[nodiscard]] std::size_t find_bucket(std::uint64_t key) const;
+
+  std::unique_ptr<Entry[]> entries_;          // Grouped by a hash of the key.
+  std::vector<std::uint32_t> bucket_begins_;  // Followed by the end of the last bucket.
   Weight weight_;
   std::shared_ptr<const Candidates> candidates_;
   std::uint64_t byte_count_ = 0;
@@ -90,7 +96,7 @@ using MarginalPtr = std::shared_ptr<const Marginal>;
 
 // Returns the marginal of each dimension, for the filters, the grouping and the weight of
 // `options`, in one pass. Each 2^32 packets begin a further such group of marginals. `coverage` is
-// as for VolumeSelection. Takes O(entries * log(entries)) time.
+// as for VolumeSelection. Takes O(entries) expected time.
 Result<std::vector<MarginalPtr>> compute_marginals(const VolumePtr& volume,
                                                    const QueryOptions& options,
                                                    std::span<const Dimension> dimensions,

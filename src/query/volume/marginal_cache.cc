@@ -7,7 +7,7 @@ namespace trafmat {
 namespace {
 
 // How long an unused marginal outlives its volume.
-constexpr Duration kOrphanTimeout = std::chrono::seconds(10);
+constexpr Duration kOrphanTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -44,7 +44,8 @@ Result<MarginalCache::Value> MarginalCache::get_marginals(
   std::optional<VolumeCoverage> coverage;
   for (auto other = slots_.lower_bound({id, {}, {.top_count = 0}});
        !coverage && other != slots_.end() && std::get<0>(other->first) == id; ++other) {
-    if (const std::optional<Value>& value = other->second->value) {
+    if (const std::optional<Value>& value = other->second->value;
+        value && (needs_services(std::get<1>(other->first)) || !needs_services(dimensions))) {
       coverage = value->coverage;
     }
   }

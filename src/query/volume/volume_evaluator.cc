@@ -16,6 +16,7 @@ namespace {
 constexpr RpcMethod<wire::VolumeRequest, wire::VolumeResponse> kVolumeMethod{"volume.rank",
                                                                              TrafficClass::kBulk};
 constexpr std::size_t kCacheBudgetDivisor = 6;
+constexpr std::size_t kHeldLayerBudgetDivisor = 64;
 constexpr FeatureVersion kVolumeExchangeFeatureVersion = 5;
 
 }  // namespace
@@ -23,7 +24,8 @@ constexpr FeatureVersion kVolumeExchangeFeatureVersion = 5;
 VolumeServer::VolumeServer(ServiceContext& context, ClusterView& cluster, LayerSource& layers)
     : context_(context),
       layers_(layers),
-      cache_(context.memory, context.memory.get_limit_bytes() / kCacheBudgetDivisor) {
+      cache_(context.memory, context.memory.get_limit_bytes() / kCacheBudgetDivisor),
+      held_layers_(context.memory.get_limit_bytes() / kHeldLayerBudgetDivisor) {
   cluster.get_rpc_server().register_handler(
       kVolumeMethod,
       [this](RpcRequest<wire::VolumeRequest> request) -> Task<RpcResult<wire::VolumeResponse>> {
@@ -38,9 +40,18 @@ Task<Result<wire::VolumeResponse>> VolumeServer::answer_request(wire::VolumeRequ
   const JobContext context{context_.workers, context_.memory,
                            decode_evaluation_priority(request.priority())};
   const auto answer_for_cut = [&](Cut cut) -> Task<Result<wire::VolumeResponse>> {
-    TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> layers,
-                      co_await layers_.acquire_layers(std::move(cut), tiles, context.priority));
-    co_return co_await answer_volume_request(request, std::move(layers), cache_, context);
+    const HeldLayers::Key key(request.ranking_id(), request.shard().tiles());
+    std::vector<LayerPtr> layers = held_layers_.take_layers(key);
+    if (layers.empty()) {
+      TRAFMAT_CO_ASSIGN(layers,
+                        co_await layers_.acquire_layers(std::move(cut), tiles, context.priority));
+    }
+    TRAFMAT_CO_ASSIGN(wire::VolumeResponse response,
+                      co_await answer_volume_request(request, layers, cache_, context));
+    if (request.ranking_id() != 0 && request.candidate_count() != 0 && !response.is_declined()) {
+      held_layers_.hold_layers(key, layers, context_.runtime.get_next_executor());
+    }
+    co_return response;
   };
   const Cut cut = from_wire(request.shard().cut());
   if (request.dimensions_size() != 0) {
@@ -78,7 +89,8 @@ Task<Result<VolumeAnswer>> VolumeEvaluator::rank_keys(VolumeQuery query) {
   }
   return rank_volume(
       [this](wire::VolumeRequest request) { return call_shards(std::move(request)); },
-      std::move(exchange), std::move(query), count_packets(cut_), context_);
+      std::move(exchange), std::move(query), count_packets(cut_), context_,
+      std::max<std::size_t>(cluster_.get_placement()->nodes.size(), 1));
 }
 
 Task<Status> VolumeEvaluator::require_coverage(VolumeCoverage coverage, DetailLevel level) {

@@ -2,6 +2,7 @@
 
 #include "common/cut.h"
 #include "common/service_context.h"
+#include "query/volume/held_layers.h"
 #include "query/volume/marginal_cache.h"
 #include "query/volume/volume_ranking.h"
 
@@ -23,6 +24,7 @@ class VolumeServer {
   ServiceContext& context_;
   LayerSource& layers_;
   MarginalCache cache_;
+  HeldLayers held_layers_;
 };
 
 // Ranks the volume of one cut, on the nodes that hold it. Use it from one executor.

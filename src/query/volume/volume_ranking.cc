@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <random>
 #include <utility>
 
 #include "query/execute/local_shard_group.h"
@@ -20,10 +21,10 @@ using Responses = std::vector<wire::VolumeResponse>;
 constexpr std::size_t kCandidatesPerRank = 4;
 // A second attempt lists this many times as many.
 constexpr std::size_t kCandidateGrowthFactor = 8;
-// For more, an exchange is faster.
-constexpr std::size_t kMaxListedCandidateCount = 4000;
-// A page takes about 100 bytes per key, and 1/16 of the memory budget.
-constexpr std::size_t kBudgetBytesPerPageKey = 1600;
+// A shard may list this many candidates under any budget.
+constexpr std::size_t kMinCandidateLimit = 4000;
+// A page, or the candidates of all shards, take about 100 bytes per key and 1/16 of the budget.
+constexpr std::size_t kBudgetBytesPerKey = 1600;
 constexpr std::size_t kMaxPageKeyCount = std::size_t{1} << 20;
 
 Error make_response_error() {
@@ -47,15 +48,21 @@ class VolumeRanker {
       request_.add_dimensions(static_cast<std::uint32_t>(dimension));
     }
     request_.set_priority(static_cast<std::uint32_t>(context.priority));
+    if (exchange_) {
+      thread_local std::mt19937_64 random{std::random_device()()};
+      request_.set_ranking_id(random());
+    }
     answer_.rankings.resize(query_.dimensions.size());
     contenders_.resize(query_.dimensions.size());
   }
 
-  Task<Result<VolumeAnswer>> compute_answer() {
+  Task<Result<VolumeAnswer>> compute_answer(std::size_t shard_count) {
     const std::size_t count =
         std::max(kCandidatesPerRank * query_.options.top_count, Marginal::kCachedCandidateCount);
-    const std::size_t max_count =
-        exchange_ ? kMaxListedCandidateCount : CandidateSum::kMaxCandidateCount;
+    const std::size_t budget_count = context_.memory.get_limit_bytes() /
+                                     (kBudgetBytesPerKey * shard_count * query_.dimensions.size());
+    const std::size_t max_count = std::clamp(exchange_ ? budget_count : SIZE_MAX,
+                                             kMinCandidateLimit, CandidateSum::kMaxCandidateCount);
     uses_marginals_ = count <= max_count;
     for (const std::size_t candidate_count : {count, kCandidateGrowthFactor * count}) {
       if (uses_marginals_ && !has_contenders() && candidate_count <= max_count) {
@@ -190,7 +197,7 @@ class VolumeRanker {
 
   Task<Status> rank_pages() {
     const std::size_t page_key_count = std::clamp<std::size_t>(
-        context_.memory.get_limit_bytes() / kBudgetBytesPerPageKey, 1, kMaxPageKeyCount);
+        context_.memory.get_limit_bytes() / kBudgetBytesPerKey, 1, kMaxPageKeyCount);
     wire::VolumeRequest request = request_;
     request.set_page_count((key_count_ / page_key_count) + 1);
     for (std::uint64_t index = 0; index < request.page_count(); ++index) {
@@ -274,10 +281,10 @@ class VolumeRanker {
 
 Task<Result<VolumeAnswer>> rank_volume(VolumeShards shards, VolumeExchange exchange,
                                        VolumeQuery query, std::uint64_t packet_count,
-                                       JobContext context) {
+                                       JobContext context, std::size_t shard_count) {
   VolumeRanker ranker(std::move(shards), std::move(exchange), std::move(query), packet_count,
                       context);
-  co_return co_await ranker.compute_answer();
+  co_return co_await ranker.compute_answer(shard_count);
 }
 
 Task<Result<VolumeAnswer>> rank_local_volume(std::vector<LayerPtr> layers, VolumeQuery query,

@@ -33,10 +33,11 @@ using VolumeExchange = std::function<Task<Result<Summary>>(VolumeQuery query)>;
 
 // Returns the exact rankings of a matrix of `packet_count` packets. Heavy-tailed traffic takes two
 // requests. If no key stands out, as in a flood, an exchange of all totals finds the largest keys.
-// At feature version 4, `exchange` is null, and all totals are read in pages instead.
+// At feature version 4, `exchange` is null, and all totals are read in pages instead. A request
+// has at most `shard_count` responses.
 Task<Result<VolumeAnswer>> rank_volume(VolumeShards shards, VolumeExchange exchange,
                                        VolumeQuery query, std::uint64_t packet_count,
-                                       JobContext context);
+                                       JobContext context, std::size_t shard_count = 1);
 
 // As rank_volume(), for the sum of `layers` in this process.
 Task<Result<VolumeAnswer>> rank_local_volume(std::vector<LayerPtr> layers, VolumeQuery query,

@@ -17,12 +17,12 @@ AddressPrefix find_enclosing_prefix(const AddressRangeSet& addresses) {
           static_cast<std::uint32_t>(std::countl_zero(first ^ addresses.get_ranges().back().last))};
 }
 
-void add_coverage(std::span<const VolumeEntry> entries, VolumeCoverage& coverage) {
+VolumeCoverage count_coverage(std::span<const VolumeEntry> entries) {
   VolumeCoverage sum;
   for (const VolumeEntry& entry : entries) {
     sum += {entry.packet_count, entry.get_service() != kUnrecordedService ? entry.packet_count : 0};
   }
-  coverage += sum;
+  return sum;
 }
 
 }  // namespace
@@ -40,8 +40,9 @@ Result<std::vector<Dimension>> decode_dimensions(
   return dimensions;
 }
 
-VolumeSelection::VolumeSelection(const QueryOptions& options)
-    : sources_(AddressRangeSet::from_filter(options.source_filter)),
+VolumeSelection::VolumeSelection(const QueryOptions& options, std::span<const Dimension> dimensions)
+    : reads_services_(needs_services(dimensions)),
+      sources_(AddressRangeSet::from_filter(options.source_filter)),
       destinations_(AddressRangeSet::from_filter(options.destination_filter)),
       source_prefix_(find_enclosing_prefix(sources_)),
       destination_prefix_(find_enclosing_prefix(destinations_)) {}
@@ -57,7 +58,8 @@ Status VolumeSelection::visit_entries(const VolumePtr& volume, VolumeCoverage* c
   std::vector<VolumeEntry> selected;
   const auto select_entries = [&](std::span<const VolumeEntry> entries) {
     if (coverage != nullptr) {
-      add_coverage(entries, *coverage);
+      const VolumeCoverage sum = count_coverage(entries);
+      *coverage += {sum.length_packet_count, reads_services_ ? sum.service_packet_count : 0};
     }
     if (!sources_.is_full() || !destinations_.is_full()) {
       selected.clear();
@@ -72,7 +74,7 @@ Status VolumeSelection::visit_entries(const VolumePtr& volume, VolumeCoverage* c
     visit(entries);
   };
   const VolumePtr scanned = coverage == nullptr ? restrict_sources(volume) : volume;
-  VolumeReader::Options reading;
+  VolumeReader::Options reading{.keeps_services = reads_services_};
   if (coverage == nullptr) {
     reading.destinations = destination_prefix_;
   }

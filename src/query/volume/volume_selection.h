@@ -2,6 +2,7 @@
 
 #include <google/protobuf/repeated_field.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <span>
@@ -19,6 +20,11 @@ enum class Dimension : std::uint8_t { kSource, kDestination, kService };
 // Accepts a field of a request.
 Result<std::vector<Dimension>> decode_dimensions(
     const google::protobuf::RepeatedField<std::uint32_t>& values);
+
+// A request without dimensions asks for the whole coverage.
+[[nodiscard]] inline bool needs_services(std::span<const Dimension> dimensions) {
+  return dimensions.empty() || std::ranges::count(dimensions, Dimension::kService) != 0;
+}
 
 // Maps an entry to its key in one dimension: the first address of a prefix, or a ServiceKey.
 class KeyProjection {
@@ -38,7 +44,8 @@ class KeyProjection {
   std::uint32_t prefix_mask_;
 };
 
-// The packets of a volume that have a length, and those of them that have a service.
+// The packets of a volume that have a length, and those of them that have a service. The
+// second count is valid only if needs_services().
 struct VolumeCoverage {
   VolumeCoverage& operator+=(VolumeCoverage other) {
     length_packet_count += other.length_packet_count;
@@ -55,7 +62,8 @@ class VolumeSelection {
  public:
   using Visitor = std::function<void(std::span<const VolumeEntry>)>;
 
-  explicit VolumeSelection(const QueryOptions& options);
+  // The entries have services only if needs_services(dimensions).
+  VolumeSelection(const QueryOptions& options, std::span<const Dimension> dimensions);
 
   // Omits most of the blocks that the source filter rejects.
   [[nodiscard]] VolumePtr restrict_sources(const VolumePtr& volume) const;
@@ -66,6 +74,7 @@ class VolumeSelection {
                        const Visitor& visit) const;
 
  private:
+  bool reads_services_;
   AddressRangeSet sources_;
   AddressRangeSet destinations_;
   // These contain the sets.

@@ -19,7 +19,7 @@ namespace {
 
 // Bounds the time of one job.
 constexpr std::size_t kMaxJobEntryCount = std::size_t{1} << 21;
-constexpr std::size_t kJobBytesPerEntry = 4 * sizeof(Marginal::Entry);
+constexpr std::size_t kJobBytesPerEntry = 7 * sizeof(Marginal::Entry);
 // A shard computes the marginals of fewer entries without examining a sample.
 constexpr std::size_t kMinSampledEntryCount = std::size_t{1} << 17;
 constexpr std::size_t kSampleEntryCount = std::size_t{1} << 15;
@@ -201,7 +201,8 @@ Result<bool> prefers_exchange(const Parts& parts, const QueryOptions& options,
       std::ranges::copy(part.volume->get_runs(), std::back_inserter(runs));
     }
   }
-  const VolumePtr volume = VolumeSelection(options).restrict_sources(make_volume(std::move(runs)));
+  const VolumePtr volume =
+      VolumeSelection(options, dimensions).restrict_sources(make_volume(std::move(runs)));
   if (measure_volume(volume).entry_count < kMinSampledEntryCount) {
     return false;
   }
@@ -243,7 +244,7 @@ Task<Result<wire::VolumeResponse>> answer_volume_request(const wire::VolumeReque
     TRAFMAT_CO_ASSIGN(reservation,
                       co_await context.memory.reserve(byte_count, kEvaluationMemoryTimeout));
   }
-  const VolumeSelection selection(options);
+  const VolumeSelection selection(options, dimensions);
   std::vector<KeyLookup> lookups;
   for (int index = 0; request.skips_marginals() && index < request.lookups_size(); ++index) {
     lookups.emplace_back(KeyProjection(dimensions[index], options.group_prefix_length),

@@ -106,6 +106,48 @@ TEST(VolumeRankingTest, TotalsOfOneVolumeCanExceed32Bits) {
       volume, query);
 }
 
+TEST(VolumeRankingTest, ServicesOfOneLinkInOneTableMayExceed32BitsOfPackets) {
+  constexpr std::uint64_t kPacketCount = std::uint64_t{3} << 30;
+  std::vector<VolumeEntry> entries = {{make_link_key(1, 1), 0, 7, 420}};
+  for (const std::uint64_t service : {1, 2, 3}) {
+    entries.push_back({make_link_key(1, 2), service << VolumeEntry::kSliceBits, kPacketCount,
+                       kPacketCount * kMaxPacketLength});
+  }
+  const Layers layers = {reference::make_volume_layer(entries)};
+  const reference::VolumeMap volume = reference::read_volume(layers);
+  Runtime runtime(1);
+  WorkerPool workers(2);
+  const VolumeQuery query = make_byte_query({.weight = Weight::kBytes});
+  expect_answer(
+      runtime.run_blocking(rank_local_volume(layers, query, count_all_packets(volume), workers)),
+      volume, query);
+}
+
+TEST(VolumeRankingTest, LongRankingOfHeavyTailedTrafficNeedsNoExchange) {
+  std::vector<VolumeEntry> entries;
+  for (std::uint32_t rank = 1; rank <= 50'000; ++rank) {
+    entries.push_back({make_link_key(rank, ~rank), 0, 1, 10'000'000 / rank});
+  }
+  const Layers layers = {reference::make_volume_layer(entries)};
+  ServiceContext service{1, 2, std::size_t{256} << 20};
+  MarginalCache cache(service.memory, std::size_t{32} << 20);
+  const JobContext context{service.workers, service.memory, Priority::kQuery};
+  const auto call_shard =
+      [&](wire::VolumeRequest request) -> Task<Result<std::vector<wire::VolumeResponse>>> {
+    TRAFMAT_CO_ASSIGN(auto response,
+                      co_await answer_volume_request(request, layers, cache, context));
+    co_return std::vector{response};
+  };
+  const auto refuse_exchange = [](VolumeQuery) -> Task<Result<Summary>> {
+    co_return Error{ErrorCode::kInternal, "unexpected exchange"};
+  };
+  const VolumeQuery query = make_byte_query({.top_count = 2000, .weight = Weight::kBytes});
+  expect_answer(service.runtime.run_blocking(
+                    rank_volume(call_shard, refuse_exchange, query, entries.size(), context, 3)),
+                reference::read_volume(layers), query);
+  service.stop();
+}
+
 // As at feature version 4.
 TEST(VolumeRankingTest, FlatTrafficIsRankedInPagesWithoutAnExchange) {
   const Layers layers = reference::generate_attack_layers(Attack::kSpoofedFlood, 3, 50'000);
