@@ -16,8 +16,8 @@ namespace json = boost::json;
 constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(150);
 constexpr Duration kMaxHedgeDelay = std::chrono::seconds(3);
 constexpr int kHedgeDelayFactor = 4;
-// When many nodes start at once, handshakes queue in etcd. Abandoning them would only add more.
-constexpr int kStartupTimeoutFactor = 5;
+// When many nodes connect at once, handshakes queue in etcd. Abandoning them would only add more.
+constexpr int kLongTimeoutFactor = 5;
 // Per endpoint. After a failure, the logs of a node all make several calls at once, and a handshake
 // costs more than a call. The further connections of such a burst therefore stay for a while.
 constexpr std::size_t kMaxIdleConnections = 2;
@@ -69,7 +69,6 @@ EtcdGateway::EtcdGateway(Executor executor, EtcdConfig config)
     : executor_(std::move(executor)),
       config_(std::move(config)),
       hedge_delay_(kMaxHedgeDelay),
-      timeout_(kStartupTimeoutFactor * config_.request_timeout),
       idle_connections_(config_.endpoints.size()) {
   TRAFMAT_CHECK(!config_.endpoints.empty());
 }
@@ -84,7 +83,8 @@ Task<EtcdGateway::Response> EtcdGateway::send_write(std::string path, const json
 
 Task<EtcdGateway::Response> EtcdGateway::run_hedged_read(HttpClientRequest request) {
   const TimePoint start_time = Clock::now();
-  const Duration max_next_delay = std::min(2 * hedge_delay_, kMaxHedgeDelay);
+  const Duration max_next_delay =
+      std::min(2 * hedge_delay_, kMaxHedgeDelay * (has_many_clients_ ? kLongTimeoutFactor : 1));
   const auto read = std::make_shared<HedgedRead>();
   const std::size_t first_index = preferred_index_;
   const std::size_t endpoint_count = config_.endpoints.size();
@@ -153,7 +153,9 @@ Task<EtcdGateway::Attempt> EtcdGateway::run_write_attempt(std::size_t endpoint_i
 Task<EtcdGateway::Attempt> EtcdGateway::call_endpoint(std::size_t endpoint_index,
                                                       HttpClientRequest request) {
   const TimePoint start_time = Clock::now();
-  const TimePoint deadline = start_time + timeout_;
+  const Duration timeout =
+      config_.request_timeout * (has_succeeded_ && !has_many_clients_ ? 1 : kLongTimeoutFactor);
+  const TimePoint deadline = start_time + timeout;
   std::deque<IdleConnection>& pool = idle_connections_[endpoint_index];
   HttpConnection connection(config_.endpoints[endpoint_index], config_.tls);
   if (!pool.empty()) {
@@ -162,7 +164,7 @@ Task<EtcdGateway::Attempt> EtcdGateway::call_endpoint(std::size_t endpoint_index
   }
 
   Attempt attempt;
-  const Status sent = co_await connection.send_request(std::move(request), timeout_);
+  const Status sent = co_await connection.send_request(std::move(request), timeout);
   attempt.was_sent = sent.ok();
   if (sent.ok()) {
     const auto response = co_await connection.receive_response(deadline - Clock::now());
@@ -180,7 +182,7 @@ Task<EtcdGateway::Attempt> EtcdGateway::call_endpoint(std::size_t endpoint_index
     }
     co_return attempt;
   }
-  timeout_ = config_.request_timeout;
+  has_succeeded_ = true;
   pool.push_back({std::move(connection), Clock::now()});
   while (pool.size() > kMaxIdleConnections &&
          pool.front().last_use_time + kBurstConnectionLifetime < Clock::now()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <boost/json/object.hpp>
 #include <cstddef>
 #include <deque>
@@ -28,6 +29,10 @@ class EtcdGateway {
   // leader.
   Task<Response> send_write(std::string path, const boost::json::object& body);
 
+  // Extends the timeouts and the longest hedge delay. The handshakes that replace the abandoned
+  // connections of many clients would keep a slow etcd overloaded.
+  void set_has_many_clients(bool has_many_clients) { has_many_clients_ = has_many_clients; }
+
  private:
   struct Attempt {
     Response response;
@@ -55,7 +60,8 @@ class EtcdGateway {
   const EtcdConfig config_;
   std::size_t preferred_index_ = 0;
   Duration hedge_delay_;
-  Duration timeout_;
+  bool has_succeeded_ = false;
+  std::atomic<bool> has_many_clients_ = false;
   ServedRead last_read_;
   std::vector<std::deque<IdleConnection>> idle_connections_;  // By endpoint, oldest first.
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/future.h"
+#include "control/metadata/etcd_gateway.h"
 #include "control/placement/failure_domains.h"
 #include "control/placement/placement_codec.h"
 #include "control/placement/role_assignment.h"
@@ -214,6 +215,8 @@ Task<> PlacementReplicator::poll_etcd(std::function<void(bool)> on_poll) {
   int failure_count = 0;
   while (true) {
     gauge.Set(is_etcd_reachable() ? 1 : 0);
+    context_.etcd.get_gateway().set_has_many_clients(
+        context_.placements.get_placement()->has_cells());
     const Duration interval =
         std::max(kMinPollInterval,
                  kPollIntervalPerNode * std::ssize(context_.placements.get_placement()->nodes));

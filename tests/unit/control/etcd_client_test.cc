@@ -8,6 +8,7 @@
 
 #include "common/future.h"
 #include "common/runtime.h"
+#include "control/metadata/etcd_gateway.h"
 #include "rpc/listener.h"
 #include "server/deployment/certificate_authority.h"
 #include "support/test_etcd.h"
@@ -116,6 +117,22 @@ TEST_F(EtcdClientTest, ToleratesAPausedMember) {
   ASSERT_TRUE(wait_until([&] {
     return get_entry("key").ok() && commit_transaction({.puts = {{"key", "new"}}}).ok();
   }));
+}
+
+TEST_F(EtcdClientTest, OneOfManyClientsWaitsLongerForASlowMember) {
+  etcd_.emplace(1, TlsFiles());
+  etcd_->wait_until_readable();
+  client_.emplace(runtime_.get_next_executor(),
+                  EtcdConfig{etcd_->get_endpoints(), nullptr, std::chrono::seconds(1)});
+  client_->get_gateway().set_has_many_clients(true);
+  ASSERT_OK(get_entry("key"));
+
+  etcd_->signal_member(0, SIGSTOP);
+  const auto read = start_task(runtime_.get_next_executor(), client_->get_entry("key"));
+  EXPECT_FALSE(runtime_.run_blocking(read.wait_for(std::chrono::milliseconds(1200))));
+  etcd_->signal_member(0, SIGCONT);
+
+  ASSERT_OK(runtime_.run_blocking(read.wait()));
 }
 
 TEST_F(EtcdClientTest, WriteToASilentMemberEndsOnceAnotherHasServedARead) {
