@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <iterator>
 #include <mutex>
 #include <optional>
 #include <utility>
@@ -16,9 +17,13 @@ namespace trafmat {
 namespace {
 
 constexpr std::size_t kMinJobLinkCount = std::size_t{1} << 16;
-constexpr std::size_t kMaxJobLinkCount = std::size_t{1} << 20;
-// A job holds up to two copies of its links (filtered and selected), besides tables and buffers.
-constexpr std::size_t kJobBytesPerLink = 24;
+// A job slices every layer and flushes its counters, which takes as long as scanning 2^16 links
+// and a few hundred per layer.
+constexpr std::size_t kJobLinksPerLayer = std::size_t{1} << 14;
+constexpr std::size_t kDefaultJobLinkCount = std::size_t{1} << 21;
+constexpr std::size_t kMaxJobLinkCount = std::size_t{1} << 22;
+// Finding a row in a layer takes about as long as a second pass over this many links.
+constexpr std::size_t kLinksPerRowSearch = 1024;
 constexpr std::size_t kJobFixedBytes = std::size_t{2} << 20;
 constexpr std::size_t kBytesPerSample = 72;
 
@@ -160,6 +165,25 @@ bool is_dense(const LinkSelector& selector) {
   return count_hashes(selector.get_accepted()) >= kMinDenseHashCount;
 }
 
+// Returns the keys of each row or prefix whose hash is in `hashes`, or nullopt if there are more
+// than `max_count` hashes.
+std::optional<std::vector<KeyRange>> list_rows(const AddressRangeSet& hashes,
+                                               std::uint32_t prefix_mask, std::size_t max_count) {
+  if (count_hashes(hashes) + hashes.get_ranges().size() > max_count) {
+    return std::nullopt;
+  }
+  std::vector<KeyRange> rows;
+  for (const AddressRange range : hashes.get_ranges()) {
+    for (std::uint64_t hash = range.first; hash <= range.last; ++hash) {
+      if (const std::uint32_t prefix = invert_address_hash(hash); (prefix & ~prefix_mask) == 0) {
+        rows.push_back(
+            {make_link_key(prefix, 0), make_link_key(prefix | ~prefix_mask, UINT32_MAX)});
+      }
+    }
+  }
+  return rows;
+}
+
 }  // namespace
 
 std::size_t estimate_scan_bytes(const MemoryBudget& memory, std::uint64_t packet_count) {
@@ -220,7 +244,7 @@ Task<Status> Shard::update_cached_scan(std::optional<ShardReport>& report) {
   base_state_ = base_state;
   std::optional<ScanUpdate> update;
   const auto prepare_update = [&] {
-    create_pieces(static_cast<std::size_t>(kMaxJobLinkCount / base->relative_cost));
+    create_pieces(base->relative_cost);
     sketch_reservation_ = context_.memory.force_reserve(count_sketch_bytes(base_state->sketches));
     const std::uint32_t top_count = base_state->sketches[kSourceAxis]->get_top_count();
     update.emplace(std::move(*base), kHeavyLinksPerRank * top_count);
@@ -245,7 +269,7 @@ Task<Status> Shard::update_cached_scan(std::optional<ShardReport>& report) {
 Task<Status> Shard::scan_all_links(std::optional<ShardReport>& report) {
   PerAxis<std::shared_ptr<AxisSketch>> sketches;
   const auto prepare_scan = [&] {
-    create_pieces(kMaxJobLinkCount);
+    create_pieces();
     sketches = create_sketches();
     return true;
   };
@@ -336,14 +360,6 @@ Task<Status> Shard::encode_totals(const ExchangeRound& round, MessageSink add_me
       cache_ != nullptr && std::ranges::all_of(round.selected_hashes, [](const auto& hashes) {
         return count_hashes(hashes) <= kMaxCountedHashCount;
       });
-  const auto create_selectors = [&] {
-    for (const Axis axis : kAxes) {
-      selectors.emplace_back(
-          get_projection(axis),
-          encode_candidates(sketches_[axis].get(), axis, round, counted[axis], add_messages));
-    }
-    return !std::ranges::all_of(selectors, &AddressRangeSet::empty, &LinkSelector::get_accepted);
-  };
   std::mutex mutex;
   const auto encode_piece = [&](Piece& piece) -> Status {
     if (!piece.is_selected) {
@@ -384,6 +400,18 @@ Task<Status> Shard::encode_totals(const ExchangeRound& round, MessageSink add_me
     }
     return {};
   };
+  const auto create_selectors = [&] {
+    for (const Axis axis : kAxes) {
+      selectors.emplace_back(
+          get_projection(axis),
+          encode_candidates(sketches_[axis].get(), axis, round, counted[axis], add_messages));
+    }
+    if (!selectors[kDestinationAxis].get_accepted().empty()) {
+      return true;
+    }
+    std::optional<Piece> rows = search_rows(selectors[kSourceAxis].get_accepted());
+    return !rows || !encode_piece(*rows).ok();
+  };
   const auto update_cache = [&] {
     if (counts_addresses) {
       remember_contenders(round, counted);
@@ -405,12 +433,51 @@ std::vector<LayerPtr> Shard::preselect_links(const Piece& piece,
                                               : filters_[kDestinationAxis].select_links(slices);
 }
 
-void Shard::create_pieces(std::size_t max_job_link_count) {
+std::optional<Shard::Piece> Shard::search_rows(const AddressRangeSet& hashes) const {
+  if (hashes.empty()) {
+    return Piece{.is_selected = false};
+  }
+  if (!options_.source_filter.empty() || std::ranges::any_of(layers_, is_spilled)) {
+    return std::nullopt;
+  }
+  const std::optional<std::vector<KeyRange>> rows = list_rows(
+      hashes, prefix_mask_, stored_link_count_ / (kLinksPerRowSearch * (layers_.size() + 1)));
+  if (!rows) {
+    return std::nullopt;
+  }
+  Piece piece;
+  for (const KeyRange row : *rows) {
+    std::ranges::move(slice_key_range(layers_, row).value(),
+                      std::back_inserter(piece.shared_slices));
+  }
+  piece.is_selected = !piece.shared_slices.empty();
+  if (count_stored_links(piece.shared_slices) > kMinJobLinkCount) {
+    return std::nullopt;
+  }
+  return piece;
+}
+
+// Besides tables and buffers, a job holds the links that it selects, and a copy of those that it
+// filters or reads from a spill file.
+std::size_t Shard::get_job_bytes_per_link() const {
+  const bool copies_links =
+      !options_.destination_filter.empty() || std::ranges::any_of(layers_, is_spilled);
+  return (copies_links ? 2 : 1) * kBytesPerLink;
+}
+
+void Shard::create_pieces(double relative_cost) {
   pieces_.clear();
   const std::size_t job_bytes =
       context_.memory.get_limit_bytes() / kMemoryLimitDivisor / context_.workers.get_thread_count();
+  const auto efficient_link_count = static_cast<std::size_t>(
+      std::clamp(layers_.size() * kJobLinksPerLayer, kDefaultJobLinkCount, kMaxJobLinkCount) /
+      relative_cost);
+  const std::size_t max_link_count =
+      std::clamp(job_bytes / get_job_bytes_per_link(), kMinJobLinkCount, efficient_link_count);
+  // The margin keeps the error of the sample from leaving a small last piece.
+  const std::size_t job_count = stored_link_count_ / max_link_count + 1;
   const std::size_t job_link_count =
-      std::clamp(job_bytes / kJobBytesPerLink, kMinJobLinkCount, max_job_link_count);
+      job_count == 1 ? max_link_count : stored_link_count_ / job_count * 33 / 32;
   // Keys are ordered by source, so the source filter only divides the pieces further.
   const AddressRangeSet& sources = filters_[kSourceAxis].get_accepted();
   std::vector<LinkKey> first_keys;
@@ -486,7 +553,7 @@ Task<Status> Shard::run_pass(Pass pass) {
       return;
     }
     const MemoryReservation scratch = context_.memory.force_reserve(
-        kJobFixedBytes + stored_link_count_ / pieces_.size() * kJobBytesPerLink);
+        kJobFixedBytes + stored_link_count_ / pieces_.size() * get_job_bytes_per_link());
     if (const Status visited = pass.visit_piece(pieces_[index]); visited.ok()) {
       if (++visited_count == pieces_.size()) {
         pass.finish_pass();

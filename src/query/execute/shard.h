@@ -70,7 +70,11 @@ class Shard final : public ShardBase {
   [[nodiscard]] ShardReport finish_scan(ScanState state);
   // Makes the largest addresses that `round` selects candidates of later scans.
   void remember_contenders(const ExchangeRound& round, const PerAxis<CountedAddresses>& counted);
-  void create_pieces(std::size_t max_job_link_count);
+  // Returns the links whose sources have `hashes`, unless a pass over the pieces is cheaper.
+  [[nodiscard]] std::optional<Piece> search_rows(const AddressRangeSet& hashes) const;
+  [[nodiscard]] std::size_t get_job_bytes_per_link() const;
+  // `relative_cost` is that of a link, where a full scan has 1.
+  void create_pieces(double relative_cost = 1);
   [[nodiscard]] PerAxis<std::shared_ptr<AxisSketch>> create_sketches();
   Result<std::vector<LayerPtr>> load_slices(Piece& piece) const;
   Task<Status> run_pass(Pass pass);

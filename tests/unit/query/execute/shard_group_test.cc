@@ -140,6 +140,28 @@ TEST_F(ShardGroupTest, HeavyLinksOfUnsampledAddressesNeedNoFullExchange) {
   EXPECT_FALSE(check_evaluation(layers, {.top_count = 100}, {3}).used_full_exchange);
 }
 
+// Each source has one heavy link to a frequent destination, so only the other shards lack it.
+TEST_F(ShardGroupTest, RowsThatAreHeavyInAnotherShardAreExact) {
+  auto layers = reference::generate_layers(Shape::kHeavyTailed, 4, 400'000, random);
+  const auto destination = static_cast<std::uint32_t>(
+      reference::summarize_links(reference::list_links(layers), {}).top_fan_in.front().address);
+  reference::Links heavy_links;
+  reference::Links light_links;
+  for (const std::uint32_t source : {0U, 0x12345678U, UINT32_MAX}) {
+    heavy_links.emplace_back(make_link_key(source, destination), 1'000'000'000);
+    for (const std::uint32_t other : {0U, 1U, 77U, 4096U, 99'999U, UINT32_MAX}) {
+      light_links.emplace_back(make_link_key(source, other), 2);
+      light_links.emplace_back(make_link_key(source ^ 1, other), 3);
+    }
+  }
+  layers.push_back(reference::build_layer(heavy_links));
+  layers.insert(layers.end(), 2, reference::build_layer(light_links));
+  for (const std::uint32_t prefix_length : {32, 24}) {
+    check_evaluation(layers, {.top_count = 3, .group_prefix_length = prefix_length},
+                     {.shard_count = 3, .packs_layers = true});
+  }
+}
+
 TEST_F(ShardGroupTest, FlatMatrixIsExchangedInBoundedRounds) {
   const auto layers = reference::generate_layers(Shape::kUniform, 4, 200'000, random);
   const Evaluation evaluation =
