@@ -202,12 +202,20 @@ Task<> TableStore<Table>::confirm_with_peers() {
 template <typename Table>
 Task<> TableStore<Table>::poll_for_changes() {
   const Executor executor = co_await asio::this_coro::executor;
-  while (true) {
+  for (TimePoint next_poll_time;;) {
     co_await sleep_for(get_poll_interval());
     disk_thread_.post(Priority::kIngest,
                       [this] { std::ignore = save_table(); });  // Retries a failed save.
-    // A poll that was lost in a partition must not delay the next one until it times out.
-    spawn_task(executor, poll_etcd());
+    // A poll that was lost in a partition must not delay the next one until it times out. With
+    // cells, the delegates supply the table meanwhile, and a slow etcd must get fewer polls.
+    if (!cluster_.get_placement()->has_cells() || Clock::now() >= next_poll_time) {
+      next_poll_time = TimePoint::max();
+      spawn_task(executor, [this, &next_poll_time, start_time = Clock::now()]() -> Task<> {
+        co_await poll_etcd();
+        const bool is_slow = Clock::now() - start_time > kPollDuration;
+        next_poll_time = Clock::now() + (is_slow ? get_poll_interval() : Duration::zero());
+      });
+    }
     if (get_boot_time() - etcd_response_time_.load() > get_poll_interval() + kPollDuration / 2) {
       co_await confirm_with_peers();
     }

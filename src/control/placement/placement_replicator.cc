@@ -28,6 +28,9 @@ constexpr Duration kMinPollTimeout = 1s;
 constexpr int kTimeoutPerPollTime = 8;
 constexpr int kPollTimeDecayCount = 8;
 constexpr int kFailedPollLimit = 2;
+// With cells, slow polls lengthen the interval, so that a slow etcd gets fewer of them.
+constexpr int kIntervalPerPollTime = 4;
+constexpr int kMaxIntervalFactor = 4;
 
 }  // namespace
 
@@ -213,20 +216,23 @@ Task<> PlacementReplicator::poll_etcd(std::function<void(bool)> on_poll) {
   prometheus::Gauge& gauge =
       context_.metrics.get_gauge("etcd_reachable", "1 while this node can read from etcd.");
   int failure_count = 0;
-  while (true) {
+  for (std::optional<Future<Status>> poll;;) {
     gauge.Set(is_etcd_reachable() ? 1 : 0);
-    context_.etcd.get_gateway().set_has_many_clients(
-        context_.placements.get_placement()->has_cells());
+    const bool has_cells = context_.placements.get_placement()->has_cells();
+    context_.etcd.get_gateway().set_has_many_clients(has_cells);
     const Duration interval =
         std::max(kMinPollInterval,
                  kPollIntervalPerNode * std::ssize(context_.placements.get_placement()->nodes));
-    co_await sleep_for(interval);
+    co_await sleep_for(std::clamp(kIntervalPerPollTime * poll_time_, interval,
+                                  (has_cells ? kMaxIntervalFactor : 1) * interval));
     // After a slow poll, this node or etcd is busy, and the next may be slower still.
     const Duration timeout =
         std::max({kMinPollTimeout, interval, kTimeoutPerPollTime * poll_time_});
-    const Future<Status> poll = start_task(context_.executor, time_poll());
-    const Status status = co_await poll.wait_for(timeout)
-                              ? poll.get_value()
+    if (!has_cells || !poll || poll->is_ready()) {
+      poll = start_task(context_.executor, time_poll());
+    }
+    const Status status = co_await poll->wait_for(timeout)
+                              ? poll->get_value()
                               : Error{ErrorCode::kTimeout, "the read timed out"};
     failure_count = status.ok() ? 0 : std::min(failure_count + 1, kFailedPollLimit);
     const bool is_reachable = failure_count < kFailedPollLimit;
