@@ -24,6 +24,10 @@ struct PublisherConfig {
   // time, averaged over evaluation_share_period.
   double evaluation_share = 0.03;
   Duration evaluation_share_period = std::chrono::seconds(3);
+  // The cuts of a round that analysts will ask for run as queries after this long, so that most are
+  // finished when LagLimits::publication forces their frontier out. After a longer round, the next
+  // one starts that way, because jobs that are already queued keep their priority.
+  Duration background_round_timeout = std::chrono::milliseconds(500);
   // A selector and level is evaluated ahead of publication for this long after a query for it.
   Duration demand_timeout = std::chrono::seconds(30);
   // A round that takes longer shows that the nodes lack spare processors. For demand_timeout after
@@ -52,12 +56,15 @@ struct QueryConfig {
   // A query waits this long for a confirmed, fresh frontier.
   Duration frontier_timeout = std::chrono::seconds(3);
   // A waiting query for `now`, `latest` or `open` checks this often whether its cut is superseded.
-  // The summary of such a cut is no answer from recheck_threshold after its selection.
-  Duration recheck_interval = std::chrono::milliseconds(250);
+  // The summary of a cut is no answer from recheck_threshold after it was last current, or from
+  // twice that for `open`.
+  Duration recheck_interval = std::chrono::seconds(1);
   Duration recheck_threshold = std::chrono::seconds(5);
-  // A batch of queries for `open` waits this long for the evaluation of its predecessor, and up to
-  // recheck_threshold after a slow one.
-  Duration open_batch_timeout = std::chrono::milliseconds(1200);
+  // A batch of such queries waits this long for the evaluation of a small predecessor, and
+  // recheck_threshold for that of a large one.
+  Duration small_batch_timeout = std::chrono::milliseconds(1200);
+  // The DisclosurePacer holds an answer back at most until this long after its query arrived.
+  Duration disclosure_timeout = std::chrono::milliseconds(400);
   // An answer for an index beyond the open cut waits for the next multiple of this on the wall
   // clock, so that the cut moves less often. That saves evaluations of `index=open`
   // (journal/differential-scans.md), but is off because it delays newly sealed windows. Turn it on

@@ -122,13 +122,13 @@ class QueryService::State {
         follower(context.evaluations, response_memory, logs, frontiers, resolver, summaries),
         publisher(context, executor, config.publisher, cluster, logs, publisher_log, summaries,
                   frontiers),
-        open_batcher(executor, config, cluster, resolver, summaries,
+        live_batcher(executor, config, cluster, resolver, summaries,
                      [this](int level) { publisher.report_cut_ahead(level); }) {}
 
   Task<Result<Answer>> find_answer(Selector selector, QueryOptions options,
                                    JobProgressPtr /*progress*/) {
     const Result<SelectedSummary> selected = co_await get_selected_summary(
-        config, resolver, summaries, open_batcher, selector, std::move(options));
+        config, resolver, summaries, live_batcher, selector, std::move(options));
     if (!selected) {
       co_return co_await convert_expiry(logs, cluster_view.get_placement(), selector,
                                         selected.error());
@@ -189,7 +189,7 @@ class QueryService::State {
   HistoryReader history;
   WindowFollower follower;
   Publisher publisher;
-  OpenCutBatcher open_batcher;
+  LiveCutBatcher live_batcher;
 };
 
 QueryService::QueryService(ServiceContext& context, QueryConfig config, ClusterView& cluster,

@@ -5,6 +5,7 @@
 #include "protocol/query.pb.h"
 #include "query/publish/frontier.h"
 #include "query/summary/cut_summary.h"
+#include "rpc/feature_version.h"
 #include "rpc/method.h"
 
 // The query service's RPC methods, and conversions between its types and their messages.
@@ -19,6 +20,10 @@ inline constexpr RpcMethod<wire::CutSummaryRequest, wire::CutSummary> kSummarize
     "query.summarize_cut"};
 inline constexpr RpcMethod<wire::JoinOpenBatchRequest, wire::JoinOpenBatchResponse>
     kJoinOpenBatchMethod{"query.join_open_batch"};
+inline constexpr RpcMethod<wire::WaitForDisclosureRequest, wire::WaitForDisclosureResponse>
+    kWaitForDisclosureMethod{"query.wait_for_disclosure"};
+// Adds that method, and the batches of `now` and `latest`.
+inline constexpr FeatureVersion kLiveBatchFeatureVersion = 5;
 
 [[nodiscard]] wire::Frontier to_wire(const Frontier& frontier);
 [[nodiscard]] FrontierPtr from_wire(const wire::Frontier& message);

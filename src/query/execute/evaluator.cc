@@ -86,12 +86,16 @@ class ClusterEvaluator final : public Evaluator {
   Task<Result<Evaluation>> evaluate_locally(const Cut& cut, const QueryOptions& options,
                                             const std::vector<Dimension>& dimensions,
                                             JobContext job_context) {
+    TRAFMAT_CO_ASSIGN(const auto permit,
+                      co_await shard_server_.get_admission().admit_shard(
+                          {cut, options, kTileCount, job_context.priority, get_unix_micros()}));
     const std::shared_ptr<void> latency_tracking = track_seal_latency(layers_, cut, options);
     const std::size_t scan_bytes = estimate_scan_bytes(context_.memory, count_packets(cut));
     TRAFMAT_CO_ASSIGN(const MemoryReservation reservation,
                       co_await context_.memory.reserve(scan_bytes, kEvaluationMemoryTimeout));
     TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> layers,
                       co_await layers_.acquire_layers(cut, get_all_tiles(), job_context.priority));
+    permit->mark_layers_acquired();
     LocalShardGroup shards =
         dimensions.empty()
             ? LocalShardGroup(std::move(layers), options, job_context,

@@ -13,6 +13,7 @@
 #include "matrix/layer_sum.h"
 #include "protocol/conversions.h"
 #include "query/execute/call_group.h"
+#include "query/execute/cut_cost.h"
 #include "query/execute/deferral.h"
 #include "query/execute/exchange_admission.h"
 #include "query/execute/scan_relay.h"
@@ -56,8 +57,7 @@ Error make_session_error(std::uint64_t evaluation_id) {
 
 std::shared_ptr<void> track_seal_latency(LayerSource& layers, const Cut& cut,
                                          const QueryOptions& options) {
-  const bool is_costly = options.count_unique_addresses || options.top_count > kStoredTopCount;
-  return layers.track_evaluation(cut, is_costly);
+  return layers.track_evaluation(cut, needs_full_exchange(options));
 }
 
 struct ShardServer::Round {
@@ -89,6 +89,7 @@ ShardServer::ShardServer(ServiceContext& context, const EvaluatorConfig& config,
       layers_(layers),
       executor_(context.runtime.get_next_executor()),
       scan_cache_(context),
+      admission_(context, executor_),
       session_gauge_(context.metrics.get_gauge("evaluation_sessions",
                                                "Shards held for distributed evaluations.")) {
   RpcServer& server = cluster.get_rpc_server();
@@ -118,6 +119,11 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
   TRAFMAT_CO_ASSIGN(const auto dimensions, decode_dimensions(request.volume_dimensions()));
   const ShardId shard_id = make_shard_id(cluster_.get_node_id(), tiles);
   const SessionKey key(evaluation_id, shard_id.first_tile);
+  const Cut cut = from_wire(request.cut());
+  TRAFMAT_CO_ASSIGN(auto permit, co_await admission_.admit_shard({cut, options, tiles.count(),
+                                                                  job_context.priority,
+                                                                  request.start_unix_micros()}));
+  trace.end_phase("turn");
   const auto session = std::make_shared<Session>();
   session->start_order = {request.start_unix_micros(), evaluation_id};
   session->exchange.is_for_analyst = job_context.priority == Priority::kQuery;
@@ -135,7 +141,6 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
   spawn_task(co_await asio::this_coro::executor,
              monitor_coordinator(key, request.parent(), request.coordinator(), session->closure));
 
-  const Cut cut = from_wire(request.cut());
   session->latency_tracking = track_seal_latency(layers_, cut, options);
   const std::size_t scan_bytes =
       estimate_scan_bytes(context_.memory, count_packets(cut) / kTileCount * tiles.count());
@@ -152,6 +157,7 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
                                     : layers_.acquire_layers_until(cut, tiles, job_context.priority,
                                                                    session->closure)));
   TRAFMAT_CO_TRY(co_await append_decoded_layers(std::move(encoded_layers), job_context, layers));
+  permit->mark_layers_acquired();
   trace.end_phase("layers");
   co_await session->deferral.wait_while_required();
   trace.end_phase("deferral");
@@ -183,6 +189,7 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
   TRAFMAT_CO_ASSIGN(ShardReport report, co_await session->shard->scan_links());
   trace.add_value("links", report.links.link_count);
   trace.end_phase("compute");
+  permit.reset();
   session->is_scanned = true;
   // A large round has a reducer on every shard, and the largest shard determines the round count.
   const std::size_t shard_count = kTileCount / std::max<std::size_t>(tiles.count(), 1);

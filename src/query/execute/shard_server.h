@@ -13,6 +13,7 @@
 #include "query/execute/evaluator.h"
 #include "query/execute/job_context.h"
 #include "query/execute/scan_cache.h"
+#include "query/execute/shard_admission.h"
 
 namespace trafmat {
 
@@ -30,6 +31,7 @@ class ShardServer {
               LayerSource& layers);
 
   [[nodiscard]] ScanCache& get_scan_cache() { return scan_cache_; }
+  [[nodiscard]] ShardAdmission& get_admission() { return admission_; }
 
  private:
   struct Round;
@@ -61,6 +63,7 @@ class ShardServer {
   LayerSource& layers_;
   Executor executor_;
   ScanCache scan_cache_;
+  ShardAdmission admission_;
   std::map<SessionKey, std::shared_ptr<Session>> sessions_;
   prometheus::Gauge& session_gauge_;
 };

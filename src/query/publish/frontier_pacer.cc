@@ -28,7 +28,9 @@ std::pair<int, int> get_highest_levels(const Frontier& frontier) {
   for (const FeedFrontier& entry : frontier.feeds) {
     sealed_end = std::max(sealed_end, entry.sealed_end);
   }
-  return {std::bit_width(sealed_end), std::bit_width(frontier.get_merged_end())};
+  constexpr std::uint64_t kMaxEnd = get_window_size(kMaxLevel);
+  return {std::bit_width(std::min(sealed_end, kMaxEnd)),
+          std::bit_width(std::min(frontier.get_merged_end(), kMaxEnd))};
 }
 
 // Bit L is set if a feed of `valid_end` packets has a sealed window of level L.
@@ -83,14 +85,21 @@ std::optional<EvaluationRound> FrontierPacer::start_candidate(const Frontier& pu
   // Queries for the first window of a level have no earlier answer, so they wait for it.
   const bool has_new_level =
       blocked_levels_ != 0 || get_highest_levels(next) != get_highest_levels(published);
-  if (!std::exchange(is_candidate_requested_, false) &&
-      now < std::min(next_start_time_, lag_begin_ + limits_.evaluation) && !has_new_level) {
+  const bool is_requested = std::exchange(is_candidate_requested_, false);
+  if (!is_requested && !has_new_level && now < compute_due_time()) {
     return std::nullopt;
   }
+  const bool is_round_running = running_rounds_.contains(last_round_id_);
   candidate_ = Candidate{.round_id = ++last_round_id_, .tails = tails};
-  EvaluationRound round{kind_, last_round_id_, list_cuts(next, demand)};
+  SelectorDemand evaluated = demand;
+  evaluated.now_levels |= UINT32_MAX << kMinStoredLevel;
+  EvaluationRound round{kind_, last_round_id_, list_cuts(next, evaluated)};
   if (round.cuts.empty()) {
     return std::nullopt;
+  }
+  round.awaited_cuts = list_cuts(next, {demand.now_levels, demand.latest_levels});
+  if (!is_round_running && last_round_duration_ < config_.background_round_timeout) {
+    round.background_time = config_.background_round_timeout;
   }
   running_rounds_[round.id] = {
       now, count_new_packets(round.cuts, last_round_cuts_) * kMaxChargePerPacket};
@@ -111,7 +120,8 @@ Duration FrontierPacer::complete_round(std::uint64_t id, std::vector<CutSummaryP
                start_time + limits_.evaluation);
   is_round_costly_ = cost >= limits_.evaluation;
   round_summaries_.insert(round_summaries_.end(), summaries.begin(), summaries.end());
-  return now - start_time;
+  last_round_duration_ = now - start_time;
+  return last_round_duration_;
 }
 
 bool FrontierPacer::write_candidate(TimePoint now, Frontier& next,
@@ -182,6 +192,14 @@ std::vector<FeedId> FrontierPacer::get_stale_feeds(TimePoint now) const {
   return feeds;
 }
 
+// Two rounds would only delay each other, so a running one has until shortly before the lag forces
+// the next frontier out.
+TimePoint FrontierPacer::compute_due_time() const {
+  return running_rounds_.contains(last_round_id_)
+             ? lag_begin_ + limits_.publication - ((limits_.publication - limits_.evaluation) / 4)
+             : std::min(next_start_time_, lag_begin_ + limits_.evaluation);
+}
+
 bool FrontierPacer::is_behind(const FeedFrontier& published, const FeedPrefix& tail) const {
   return kind_ == FrontierKind::kSealed
              ? published.sealed_end < align_to_window(tail.valid_end, kMinLevel)
@@ -207,7 +225,7 @@ std::vector<Cut> FrontierPacer::list_cuts(const Frontier& frontier, SelectorDema
   const bool is_sealed = kind_ == FrontierKind::kSealed;
   for (int level = kMinLevel; level <= kMaxLevel; ++level) {
     const auto has_level = [level](std::uint32_t levels) { return (levels >> level & 1) != 0; };
-    if (is_sealed && (has_level(demand.now_levels) || level >= kMinStoredLevel)) {
+    if (is_sealed && has_level(demand.now_levels)) {
       add_cut(frontier.get_now_cut(level, feeds));
     }
     if (is_sealed && has_level(demand.latest_levels)) {

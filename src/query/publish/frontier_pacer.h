@@ -19,6 +19,8 @@ struct EvaluationRound {
   FrontierKind kind = FrontierKind::kSealed;
   std::uint64_t id = 0;
   std::vector<Cut> cuts;
+  std::vector<Cut> awaited_cuts;  // Those of `cuts` that queries for `now` or `latest` will need.
+  Duration background_time{};     // After it, the awaited cuts run as queries.
 };
 
 // Decides when one of the two frontiers advances, and tracks its lag per feed. A candidate is
@@ -88,6 +90,8 @@ class FrontierPacer {
     Duration max_charge;
   };
 
+  // Requires is_lagging().
+  [[nodiscard]] TimePoint compute_due_time() const;
   [[nodiscard]] bool is_behind(const FeedFrontier& published, const FeedPrefix& tail) const;
   void advance_offsets(const ObservedTails& tails, Frontier& frontier) const;
   [[nodiscard]] std::vector<Cut> list_cuts(const Frontier& frontier, SelectorDemand demand) const;
@@ -101,6 +105,7 @@ class FrontierPacer {
   TimePoint lag_begin_ = TimePoint::max();  // The minimum over the feeds that are behind.
   TimePoint next_start_time_ = TimePoint::min();
   bool is_round_costly_ = false;
+  Duration last_round_duration_{};
   std::optional<Candidate> candidate_;
   bool is_candidate_requested_ = false;
   std::vector<CutSummaryPtr> round_summaries_;

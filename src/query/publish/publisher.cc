@@ -31,6 +31,13 @@ WorkContextPtr create_archive_context() {
   return WorkContext::create({.principal = get_analyst_principal("/archive")});
 }
 
+Task<> raise_priority_after(std::weak_ptr<WorkContext> work, Duration timeout) {
+  co_await sleep_for(timeout);
+  if (const WorkContextPtr context = work.lock()) {
+    context->merge_attributes({.priority = Priority::kQuery});
+  }
+}
+
 // Notes that the publisher's log may have lost records after that of `frontier`.
 FrontierPtr mark_truncation(Frontier frontier) {
   frontier.truncation_versions.push_back(frontier.version);
@@ -334,9 +341,17 @@ Task<> Publisher::evaluate_round(SessionPtr session, EvaluationRound round) {
   const TimePoint start_time = Clock::now();
   std::vector<Task<Result<CutSummaryPtr>>> evaluations;
   evaluations.reserve(round.cuts.size());
+  const WorkContextPtr awaited_context = WorkContext::create_shared(get_work_context());
+  if (round.background_time > Duration::zero()) {
+    spawn_task(executor_, raise_priority_after(awaited_context, round.background_time));
+  } else {
+    awaited_context->merge_attributes({.priority = Priority::kQuery});
+  }
   for (Cut& cut : round.cuts) {
-    evaluations.push_back(
-        summaries_.get_summary({.cut = std::move(cut), .requester = Requester::kPublisher}));
+    const bool is_awaited = std::ranges::count(round.awaited_cuts, cut) != 0;
+    evaluations.push_back(run_in_context(
+        is_awaited ? awaited_context : get_work_context(),
+        summaries_.get_summary({.cut = std::move(cut), .requester = Requester::kPublisher})));
   }
   std::vector<CutSummaryPtr> summaries;
   for (const Result<CutSummaryPtr>& result : co_await gather_results(std::move(evaluations))) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "query/select/open_cut_batcher.h"
+#include "query/select/live_cut_batcher.h"
 #include "query/select/selector_resolver.h"
 #include "query/summary/summary_provider.h"
 
@@ -11,14 +11,14 @@ struct SelectedSummary {
   CutSummaryPtr summary;
 };
 
-// Resolves `selector` and gets the summary of its cut. A query for a newest cut that all analysts
-// share also awaits each cut that supersedes it, and takes the first summary. The evaluation of a
-// superseded cut stops after config.recheck_threshold; an ad hoc query then gets kUnavailable. Use
-// it from the executor of `resolver` and `summaries`.
+// Resolves `selector` and gets the summary of its cut. Once a live cut has been superseded for
+// config.recheck_threshold, its evaluation stops. A query that all analysts share then moves to the
+// current cut, and an ad hoc one gets kUnavailable. Use it from the executor of `resolver` and
+// `summaries`.
 Task<Result<SelectedSummary>> get_selected_summary(const QueryConfig& config,
                                                    SelectorResolver& resolver,
                                                    SummaryProvider& summaries,
-                                                   OpenCutBatcher& batcher, Selector selector,
+                                                   LiveCutBatcher& batcher, Selector selector,
                                                    QueryOptions options);
 
 }  // namespace trafmat

@@ -25,17 +25,16 @@ Result<std::vector<FeedId>> find_oldest_feeds(const Frontier& frontier, std::siz
 
 }  // namespace
 
-bool Selection::is_batched(const QueryOptions& options) const {
-  return selector.kind == Kind::kOpen && !selector.feeds && has_default_metrics(options);
+bool Selection::is_shared(const QueryOptions& options) const {
+  return selector.is_live() && !selector.feeds && has_default_metrics(options);
 }
 
 CutSummaryRequest Selection::make_summary_request(QueryOptions options) const {
   CutSummaryRequest request{.cut = cut, .options = std::move(options)};
-  if (selector.is_live() && !selector.feeds && (!is_ahead_of_publisher || has_joined_batch) &&
-      has_default_metrics(request.options)) {
+  if (is_shared(request.options) && (!is_ahead_of_publisher || has_joined_batch)) {
     request.requester = Requester::kAllAnalysts;
   }
-  if (is_batched(request.options)) {
+  if (is_shared(request.options)) {
     request.options.top_count = kStoredTopCount;
   }
   const int level = selector.level;

@@ -18,8 +18,8 @@ struct Selection {
   bool is_ahead_of_publisher = false;
   bool has_joined_batch = false;  // All waiting queries of its level share the cut.
 
-  // Whether the OpenCutBatcher handles a query with `options`.
-  [[nodiscard]] bool is_batched(const QueryOptions& options) const;
+  // Whether a query with `options` is for a live cut that all analysts share.
+  [[nodiscard]] bool is_shared(const QueryOptions& options) const;
   [[nodiscard]] CutSummaryRequest make_summary_request(QueryOptions options) const;
 
   // `windows` is the result of look_up_windows for `cut`.

@@ -6,6 +6,7 @@
 
 #include "common/retry.h"
 #include "control/unknown_feed.h"
+#include "query/query_wire.h"
 #include "query/select/frame_boundary.h"
 
 namespace trafmat {
@@ -91,16 +92,16 @@ Error make_tail_error(FeedId feed, const Error& cause) {
 
 Task<Result<Selection>> SelectorResolver::resolve_selector(Selector selector) {
   TRAFMAT_CO_ASSIGN(Selection selection, co_await resolve_undisclosed(std::move(selector)));
-  TRAFMAT_CO_TRY(co_await disclose_selection(selection));
+  TRAFMAT_CO_TRY(co_await disclose_selection(selection, Clock::now()));
   co_return selection;
 }
 
-Task<Status> SelectorResolver::disclose_selection(const Selection& selection) {
+Task<Status> SelectorResolver::disclose_selection(const Selection& selection, TimePoint deadline) {
   if (selection.selector.kind != Kind::kIndex || !selection.is_ahead_of_publisher) {
     co_return Status{};
   }
-  co_return co_await retry_attempt(timeout_,
-                                   [&](TimePoint) { return disclose_cut(selection.cut); });
+  co_return co_await retry_attempt(
+      timeout_, [&](TimePoint) { return disclose_cut(selection.cut, deadline); });
 }
 
 Task<Result<Selection>> SelectorResolver::resolve_undisclosed(Selector selector) {
@@ -413,15 +414,14 @@ Task<Status> SelectorResolver::check_sealed(int level, Cut cut) {
 }
 
 // A disclosure moves the cut of `index=open`, so only feeds whose last one is too short get one.
-Task<Status> SelectorResolver::disclose_cut(Cut cut) {
+Task<Status> SelectorResolver::disclose_cut(Cut cut, TimePoint deadline) {
   cut = list_undisclosed_ranges(std::move(cut));
   for (const Consistency consistency : {Consistency::kLastDisclosed, Consistency::kDisclosed}) {
     if (cut.empty()) {
       break;
     }
-    if (consistency == Consistency::kDisclosed && disclosure_interval_ > Duration::zero()) {
-      const Duration now = std::chrono::microseconds(cluster_.get_cluster_time());
-      co_await sleep_for(disclosure_interval_ - now % disclosure_interval_);
+    if (consistency == Consistency::kDisclosed) {
+      co_await wait_for_disclosure(deadline);
     }
     const std::vector<Result<LogTail>> tails =
         co_await logs_.get_tails(list_feeds(cut), consistency);
@@ -439,6 +439,21 @@ Task<Status> SelectorResolver::disclose_cut(Cut cut) {
                          "the log of feed={} was cut back during the query", cut.front().feed);
   }
   co_return Status{};
+}
+
+Task<> SelectorResolver::wait_for_disclosure(TimePoint deadline) {
+  constexpr Duration kResponseTimeout = std::chrono::milliseconds(100);
+  const PlacementPtr placement = cluster_.get_placement();
+  const Duration timeout = deadline - Clock::now();
+  if (disclosure_interval_ > Duration::zero()) {
+    const Duration now = std::chrono::microseconds(cluster_.get_cluster_time());
+    co_await sleep_for(disclosure_interval_ - now % disclosure_interval_);
+  } else if (timeout > Duration::zero() && placement->feature_version >= kLiveBatchFeatureVersion) {
+    wire::WaitForDisclosureRequest request;
+    request.set_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
+    std::ignore = co_await cluster_.call(placement->publisher, kWaitForDisclosureMethod, request,
+                                         {.timeout = timeout + kResponseTimeout});
+  }
 }
 
 Cut SelectorResolver::list_undisclosed_ranges(Cut cut) {

@@ -29,9 +29,10 @@ class SelectorResolver {
   Task<Result<Selection>> resolve_selector(Selector selector);
 
   // The two steps of resolve_selector(). No client may learn of the selection before the second,
-  // after which `index=open` includes it. The later that is, the longer open cuts stay shared.
+  // after which `index=open` includes it. The later that is, the longer open cuts stay shared, so
+  // it waits for the DisclosurePacer until `deadline`.
   Task<Result<Selection>> resolve_undisclosed(Selector selector);
-  Task<Status> disclose_selection(const Selection& selection);
+  Task<Status> disclose_selection(const Selection& selection, TimePoint deadline);
 
   // Settles `time` and returns the frontier that was in effect then. Returns kInvalidArgument for a
   // future time.
@@ -71,7 +72,8 @@ class SelectorResolver {
   Task<Result<Selection>> resolve_merged_index(const Selector& selector, TimePoint deadline);
   Task<Result<Selection>> resolve_feed_indexes(const Selector& selector, TimePoint deadline);
   Task<Status> check_sealed(int level, Cut cut);
-  Task<Status> disclose_cut(Cut cut);
+  Task<Status> disclose_cut(Cut cut, TimePoint deadline);
+  Task<> wait_for_disclosure(TimePoint deadline);
   // Returns the ranges of `cut` that `index=open` is not known to include.
   [[nodiscard]] Cut list_undisclosed_ranges(Cut cut);
 

@@ -9,6 +9,7 @@
 #include "common/retry.h"
 #include "control/hedged_call.h"
 #include "control/placement/cells.h"
+#include "query/execute/cut_cost.h"
 #include "query/query_wire.h"
 #include "query/select/window_lookup.h"
 #include "query/volume/volume_ranking.h"
@@ -29,8 +30,6 @@ constexpr std::uint64_t kMaxNarrowCutPackets = std::uint64_t{1} << 24;
 // The largest addresses of more feeds are too many for the sample and the bounds of a top 10, which
 // then needs a full exchange.
 constexpr std::size_t kMaxShortRankingFeedCount = 24;
-// The approximate cost of a full exchange of totals, relative to the default metrics.
-constexpr std::uint64_t kFullExchangeCostFactor = 8;
 // A node that skips more versions has few analysts.
 constexpr std::uint64_t kMaxPrefetchedVersionCount = 4;
 
@@ -53,14 +52,9 @@ std::uint32_t round_top_count(const CutSummaryRequest& request) {
   return rounded;
 }
 
-std::uint64_t estimate_cost(const CutSummaryRequest& request) {
-  const bool is_full_exchange =
-      request.options.count_unique_addresses || request.options.top_count > kStoredTopCount;
-  return count_packets(request.cut) * (is_full_exchange ? kFullExchangeCostFactor : 1);
-}
-
 bool is_large(const CutSummaryRequest& request) {
-  return estimate_cost(request) > EvaluationAdmission::kLargeCostPackets;
+  return estimate_cost_packets(request.cut, request.options) >
+         EvaluationAdmission::kLargeCostPackets;
 }
 
 // Returns a child of the current context. No analyst is charged for a cut that most of them await.
@@ -103,21 +97,15 @@ std::size_t count_entry_bytes(const QueryOptions& options, const CutSummary& val
          value.windows.size() * (sizeof(Window) + sizeof(FeedRange));
 }
 
-bool is_open(const Cut& cut) {
-  return std::ranges::any_of(cut, [](const FeedRange& entry) {
-    return entry.range.end != align_to_window(entry.range.end, kMinLevel);
-  });
-}
-
 // Of each kSlotsPerWideCoordinator slots, the first is for wide cuts, whose shards from the log go
 // to the nodes after it. The last ones are for single feeds and large cuts.
 std::size_t choose_coordinator_slot(const Placement& placement, const Cut& cut,
                                     std::uint64_t cut_hash, bool is_large) {
   if (is_large) {
     // The open cuts of a frontier have equal ends. With one coordinator they have the same relays,
-    // which read those ends from the log once. Traffic that needs all rows has split frames, whose
-    // ends a relay collects for each cut, so one row of relays would be saturated.
-    const bool shares_relays = is_open(cut) && placement.active_row_count != 0;
+    // which read those ends from the log once. Traffic that needs several rows has split frames,
+    // whose ends a relay collects for each cut, so one row of relays would be saturated.
+    const bool shares_relays = is_open_cut(cut) && placement.active_row_count == 1;
     const std::size_t index = shares_relays ? 0 : cut_hash % kLargeCutCoordinatorCount;
     return (index + 1) * kCoordinatorSlotCount / kLargeCutCoordinatorCount - 1;
   }
@@ -164,7 +152,6 @@ SummaryProvider::SummaryProvider(ServiceContext& context, Executor executor,
       logs_(logs),
       evaluator_(evaluator),
       publisher_log_(publisher_log),
-      throttle_(context, executor_, cluster),
       cache_(context.memory, context.memory.get_limit_bytes() * config.cache_fraction),
       cache_hits_(context.metrics.get_counter("query_cache_hits_total",
                                               "Summaries found in this node's cache.")),
@@ -223,6 +210,11 @@ Task<Result<CutSummaryPtr>> SummaryProvider::get_summary(CutSummaryRequest reque
     }
   }
   co_return result;
+}
+
+bool SummaryProvider::has_cached_summary(CutSummaryRequest request) {
+  request.options.top_count = round_top_count(request);
+  return find_cached_summary({std::move(request.cut), std::move(request.options)}) != nullptr;
 }
 
 Task<> SummaryProvider::prefetch_stored_summaries(FrontierPtr previous, FrontierPtr current) {
@@ -394,22 +386,21 @@ Task<Result<CutSummaryPtr>> SummaryProvider::admit_and_evaluate(CutSummaryReques
   PhaseTrace trace("admission", kQuerySamplePeriod);
   trace.add_value("packets", count_packets(request.cut));
   trace.add_value("feeds", request.cut.size());
+  trace.add_value("open", is_open_cut(request.cut) ? 1 : 0);
+  trace.add_value("top", request.options.top_count);
   trace.add_value("requester", static_cast<std::uint64_t>(request.requester));
   FairSemaphore::Permit permit;
   if (request.requester == Requester::kAnalyst) {
-    TRAFMAT_CO_ASSIGN(permit, co_await admission_.admit_evaluation(estimate_cost(request)));
+    TRAFMAT_CO_ASSIGN(permit, co_await admission_.admit_evaluation(
+                                  estimate_cost_packets(request.cut, request.options)));
   }
   trace.end_phase("slot");
-  const bool is_small = request.requester == Requester::kAnalyst && !is_large(request);
-  TRAFMAT_CO_ASSIGN(const EvaluationThrottle::Lease lease,
-                    co_await throttle_.acquire_lease(is_small));
-  trace.end_phase("lease");
   // The publisher's evaluation becomes more urgent if an analyst joins it.
   const Priority priority =
       request.requester == Requester::kPublisher ? Priority::kBackgroundQuery : Priority::kQuery;
   Result<CutSummaryPtr> summary = co_await evaluate_cut(request.cut, request.options, priority);
   trace.end_phase("evaluation");
-  throttle_.release_lease(lease);
+  trace.add_value("links", summary ? (*summary)->summary.unique_links : 0);
   co_return summary;
 }
 

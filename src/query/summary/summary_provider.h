@@ -10,7 +10,6 @@
 #include "query/publish/publisher_log_reader.h"
 #include "query/query_service.h"
 #include "query/summary/cut_summary.h"
-#include "query/summary/evaluation_throttle.h"
 #include "query/summary/lru_cache.h"
 
 namespace trafmat {
@@ -27,9 +26,7 @@ class SummaryProvider {
   // request.cut must be committed. The rankings may be longer than request.options.top_count.
   Task<Result<CutSummaryPtr>> get_summary(CutSummaryRequest request);
 
-  [[nodiscard]] bool has_cached_summary(const CutSummaryRequest& request) {
-    return find_cached_summary({request.cut, request.options}) != nullptr;
-  }
+  [[nodiscard]] bool has_cached_summary(CutSummaryRequest request);
 
   // Caches the summaries that were stored between two frontiers, so that queries for them need no
   // other node. Does nothing after a long gap or in a cluster with relays.
@@ -70,7 +67,6 @@ class SummaryProvider {
   LogService& logs_;
   Evaluator& evaluator_;
   PublisherLogReader& publisher_log_;
-  EvaluationThrottle throttle_;
 
   LruCache<Key, CutSummaryPtr> cache_;
   // Separate, so that two nodes that each take the other for the coordinator do not deadlock.

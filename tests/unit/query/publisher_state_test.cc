@@ -95,9 +95,9 @@ TEST_F(PublisherStateTest, EvaluationsThatNeverEndNeitherDelayFrontiersNorStopLa
   simulation_.conditions.evaluation_delay = 10h;
   const auto observations = simulation_.run_for(60s);
   EXPECT_EQ(observations.stale_count, 0u);
-  // The sealed frontier has two rounds per publication limit, and advances the open one too.
-  const PublisherConfig config;
-  EXPECT_NEAR(observations.round_count, 2 * (60s / config.sealed_lag.publication), 4);
+  // The sealed frontier has a round shortly before each publication limit, and advances the open
+  // one too.
+  EXPECT_NEAR(observations.round_count, 60s / 3625ms, 2);
   EXPECT_LE(observations.record_count, observations.round_count);
 }
 
@@ -110,9 +110,9 @@ TEST_F(PublisherStateTest, EvaluationsThatNeverEndDoNotDelayTheOpenFrontierOfSlo
   simulation_.conditions.evaluation_delay = 10h;
   const auto observations = simulation_.run_for(60s);
   EXPECT_EQ(observations.stale_count, 0u);
-  // No window seals, so only the open frontier has rounds: two per publication limit.
+  // No window seals, so only the open frontier has rounds: one shortly before each limit.
   ASSERT_EQ(get_frontier().get_merged_end(), merged_end);
-  EXPECT_NEAR(observations.round_count, 2 * (60s / PublisherConfig().open_lag.publication), 2);
+  EXPECT_NEAR(observations.round_count, 60s / 8375ms, 1);
   EXPECT_LE(observations.record_count, observations.round_count);
 }
 

@@ -26,7 +26,9 @@ Task<Result<Summary>> FakeEvaluator::evaluate(Cut cut, QueryOptions options, Pri
   const int weight = options.top_count == 1 ? 0 : 1;
   call_count += weight;
   running_count += weight;
-  while ((is_paused || cut.front().range.end <= paused_end) && check_not_cancelled()) {
+  while ((is_paused || cut.front().range.end <= paused_end ||
+          count_packets(cut) >= min_paused_packet_count) &&
+         check_not_cancelled()) {
     co_await sleep_for(std::chrono::milliseconds(1));
   }
   running_count -= weight;

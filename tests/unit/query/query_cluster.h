@@ -24,6 +24,7 @@ class FakeEvaluator final : public Evaluator {
   std::atomic<int> running_count = 0;
   std::atomic<bool> is_paused = false;
   std::atomic<std::uint64_t> paused_end = 0;  // Also pauses the cuts that end by this offset.
+  std::atomic<std::uint64_t> min_paused_packet_count = UINT64_MAX;  // And those of this size.
   std::atomic<bool> is_failing = false;
 };
 

@@ -391,7 +391,7 @@ TEST(QueryServiceTest, OpenQueriesThatWaitAtALevelShareTheNextEvaluation) {
   QueryCluster cluster({}, {.publisher = {.sealed_lag = {1h, 1h, 1h}, .open_lag = {1h, 1h, 1h}},
                             .small_cut_timeout = 1h,
                             .recheck_threshold = 1h,
-                            .open_batch_timeout = 1h});
+                            .small_batch_timeout = 1h});
   ASSERT_TRUE(cluster.retry_request("query?level=27&index=open").ok());
   cluster.evaluator.is_paused = true;
   cluster.append_packets(0, 1);
@@ -413,46 +413,105 @@ TEST(QueryServiceTest, OpenQueriesThatWaitAtALevelShareTheNextEvaluation) {
   }
 }
 
-TEST(QueryServiceTest, OpenLevelsTakeTurnsOnceABatchHasExpired) {
+TEST(QueryServiceTest, SlowOpenLevelDelaysNoOtherLevel) {
   QueryCluster cluster({.node_count = 1},
                        {.publisher = {.sealed_lag = {1h, 1h, 1h}, .open_lag = {1h, 1h, 1h}},
-                        .small_cut_timeout = 400ms,
+                        .small_cut_timeout = 100ms,
+                        .large_cut_timeout = 100ms,
                         .retry_timeout = 0s,
-                        .recheck_threshold = 300ms,
-                        .open_batch_timeout = 300ms});
+                        .recheck_threshold = 100ms,
+                        .small_batch_timeout = 100ms});
+  cluster.evaluator.min_paused_packet_count = get_window_size(26);
+  cluster.append_packets(0, get_window_size(26));
+  for (int round = 0; round < 4; ++round) {
+    cluster.append_packets(0, 1);
+    EXPECT_TRUE(cluster.retry_request("windows?level=26").ok());  // Discloses the tail.
+    auto slow = std::async(std::launch::async,
+                           [&] { return cluster.send_request("query?level=27&index=open"); });
+    EXPECT_TRUE(cluster.retry_request("query?level=25&index=open").ok());
+    EXPECT_FALSE(slow.get().ok());
+  }
+}
+
+TEST(QueryServiceTest, AnswerBeyondTheOpenCutWaitsUntilItsEvaluationHasServedAllQueries) {
+  QueryCluster cluster({}, {.publisher = {.sealed_lag = {1h, 1h, 1h}, .open_lag = {1h, 1h, 1h}},
+                            .small_cut_timeout = 1h,
+                            .recheck_threshold = 1h,
+                            .small_batch_timeout = 1h,
+                            .disclosure_timeout = 1h});
+  const auto start_query = [&](const char* target) {
+    return std::async(std::launch::async, [&, target] { return cluster.get_answer(target); });
+  };
   ASSERT_TRUE(cluster.retry_request("query?level=27&index=open").ok());
+  cluster.evaluator.min_paused_packet_count = 2 * kWindow;
+  cluster.append_packets(0, 2 * kWindow);
+  // The publisher's evaluation does not end, so its frontier stands still.
+  ASSERT_TRUE(wait_until([&] { return cluster.evaluator.running_count > 0; }));
+  cluster.append_packets(0, 1);
+  const int call_count = cluster.evaluator.call_count;
+  EXPECT_TRUE(cluster.retry_request("windows?level=17").ok());  // Discloses the tail.
+  auto first = start_query("query?level=27&index=open");
+  ASSERT_TRUE(wait_until([&] { return cluster.evaluator.call_count > call_count; }));
+
+  cluster.append_packets(0, kWindow);
+  auto sealed = start_query("query?level=17&index=2&feeds=0");
+  EXPECT_EQ(sealed.wait_for(100ms), std::future_status::timeout);
+  auto second = start_query("query?level=27&index=open");
+  EXPECT_EQ(second.wait_for(50ms), std::future_status::timeout);
+  cluster.evaluator.min_paused_packet_count = UINT64_MAX;
+  EXPECT_EQ(first.get().at("valid_packets"), second.get().at("valid_packets"));
+  sealed.wait();
+  EXPECT_EQ(cluster.get_answer("query?level=27&index=open").at("valid_packets"), (3 * kWindow) + 1);
+}
+
+TEST(QueryServiceTest, QueriesForLargeNewestCutsShareOneRunningAndOnePendingEvaluation) {
+  constexpr int kFeedCount = 9;
+  QueryConfig config{.large_cut_timeout = 1h, .frontier_timeout = 1h, .recheck_threshold = 1h};
+  config.publisher.sealed_lag = {.evaluation = 20ms, .publication = 50ms, .refusal = 1h};
+  QueryCluster cluster({.node_count = 1, .feed_count = kFeedCount}, config);
+  const auto seal_window = [&](FeedId feed, std::uint64_t index) {
+    cluster.append_packets(feed, get_window_size(23));
+    return wait_until([&] {
+      const Result<ResolvedCut> cut = cluster.nodes.get_node(0).run_blocking(
+          cluster.get_service(0).resolve_cut({{"level", "23"}, {"feeds", std::to_string(feed)}}));
+      return cut && cut->get_cut() == Cut{{feed, get_window_range(23, index)}};
+    });
+  };
   cluster.evaluator.is_paused = true;
-  EXPECT_TRUE(wait_until([&] {
-    cluster.append_packets(0, 1);
-    EXPECT_TRUE(cluster.retry_request("windows?level=17").ok());  // Discloses the tail.
-    std::vector<std::future<Result<std::string>>> responses;
-    for (int level = 22; level <= kMaxLevel; ++level) {
-      responses.push_back(std::async(std::launch::async, [&cluster, level] {
-        return cluster.send_request(fmt::format("query?level={}&index=open", level));
-      }));
-    }
-    return std::ranges::count_if(responses, [](auto& response) {
-             const Result<std::string> result = response.get();
-             return !result && result.error().code == ErrorCode::kOverloaded;
-           }) >= 3;
-  }));
-  {  // A level without a long batch needs no turn.
-    cluster.append_packets(0, 1);
-    EXPECT_TRUE(cluster.retry_request("windows?level=17").ok());
-    std::vector<std::future<Result<std::string>>> responses;
-    for (int level = kMaxLevel; level >= 21; --level) {
-      responses.push_back(std::async(std::launch::async, [&cluster, level] {
-        return cluster.send_request(fmt::format("query?level={}&index=open", level));
-      }));
-      responses.back().wait_for(10ms);
-    }
-    const Result<std::string> result = responses.back().get();
-    EXPECT_TRUE(result.ok() || result.error().message.find("other open") == std::string::npos);
+  std::vector<std::future<std::string>> results;
+  for (FeedId feed = 0; feed < kFeedCount; ++feed) {
+    ASSERT_TRUE(seal_window(feed, 0));
+  }
+  for (FeedId feed = 0; feed < 4; ++feed) {
+    ASSERT_TRUE(seal_window(feed, 1));
+    results.push_back(
+        std::async(std::launch::async, [&] { return cluster.get_windows("query?level=23"); }));
+    EXPECT_EQ(results.back().wait_for(100ms), std::future_status::timeout);
   }
   cluster.evaluator.is_paused = false;
-  for (int level = 22; level <= kMaxLevel; ++level) {
-    EXPECT_TRUE(cluster.retry_request(fmt::format("query?level={}&index=open", level)).ok());
+  std::set<std::string> cuts;
+  for (auto& result : results) {
+    cuts.insert(result.get());
   }
+  EXPECT_LE(cuts.size(), 2U);
+}
+
+TEST(QueryServiceTest, SlowSummaryIsAnAnswerIfItsCutWasSupersededOnlyRecently) {
+  QueryCluster cluster({.node_count = 1}, {.publisher = {.sealed_lag = {20ms, 50ms, 1h}},
+                                           .small_cut_timeout = 1h,
+                                           .frontier_timeout = 1h,
+                                           .recheck_interval = 10ms,
+                                           .recheck_threshold = 2s});
+  cluster.append_packets(0, 2 * kWindow);
+  ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:1"));
+  cluster.evaluator.min_paused_packet_count = 0;
+  auto result = std::async(std::launch::async,
+                           [&] { return cluster.send_request("query?level=17&metrics=all"); });
+  EXPECT_EQ(result.wait_for(2100ms), std::future_status::timeout);
+  cluster.append_packets(0, kWindow);
+  EXPECT_TRUE(wait_for_published_window(cluster, 17, 2));
+  cluster.evaluator.min_paused_packet_count = UINT64_MAX;
+  EXPECT_TRUE(result.get().ok());
 }
 
 TEST(QueryServiceTest, BelowTheRetentionFloorOnlyStoredSummariesAreAnswered) {

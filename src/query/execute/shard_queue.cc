@@ -1,0 +1,103 @@
+#include "query/execute/shard_queue.h"
+
+#include <algorithm>
+
+namespace trafmat {
+namespace {
+
+constexpr Duration kBudgetDoublingTime = std::chrono::milliseconds(100);
+constexpr std::int64_t kMaxBudgetDoublingCount = 4;
+// A shard does not wait for one of over this many times its cost.
+constexpr int kMaxCostRatio = 4;
+constexpr double kMaxUsageHandicapSeconds = 2;
+
+}  // namespace
+
+Duration ShardQueue::Shard::get_wait_timeout() const { return kWaitTimeout + (10 * demand.cost); }
+
+ShardQueue::Id ShardQueue::add_shard(const ShardDemand& demand, TimePoint now) {
+  const std::chrono::duration<double> usage(
+      std::min(usage_.get_usage(demand.principal, now), kMaxUsageHandicapSeconds));
+  const Duration handicap = demand.cost + std::chrono::duration_cast<Duration>(usage);
+  const Id id = next_id_++;
+  positions_[id] = shards_
+                       .emplace(std::tuple(!demand.is_newest_cut, demand.start_time + handicap, id),
+                                Shard{demand, handicap, now})
+                       .first;
+  ++waiting_count_;
+  return id;
+}
+
+void ShardQueue::mark_layers_acquired(Id id) { positions_.at(id)->second.has_layers = true; }
+
+void ShardQueue::remove_shard(Id id, TimePoint now) {
+  const auto entry = positions_.extract(id);
+  if (!entry) {
+    return;
+  }
+  if (const Shard& shard = entry.mapped()->second; shard.is_waiting()) {
+    --waiting_count_;
+  } else {
+    usage_.add_usage(shard.demand.principal, to_seconds(now - shard.admission_time), now);
+  }
+  shards_.erase(entry.mapped());
+}
+
+ShardQueue::Decisions ShardQueue::take_decisions(bool is_saturated, TimePoint now) {
+  while (!refusals_.empty() && refusals_.front().time + kSheddingPeriod < now) {
+    refusals_.pop_front();
+  }
+  saturation_time_ = is_saturated ? now : saturation_time_;
+  Decisions decisions;
+  std::size_t kept_count = 0;
+  for (auto next = shards_.begin(); next != shards_.end() && waiting_count_ > 0; ++kept_count) {
+    const auto position = next++;
+    const Id id = std::get<Id>(position->first);
+    Shard& shard = position->second;
+    if (!shard.is_waiting()) {
+      continue;
+    }
+    if (kept_count < kMaxShardCount && can_start(position, now)) {
+      shard.admission_time = now;
+      --waiting_count_;
+      decisions.started.push_back(id);
+    } else if (kept_count >= kMaxShardCount || has_timed_out(shard, now)) {
+      record_refusal(shard.handicap, now);
+      remove_shard(id, now);
+      decisions.refused.push_back(id);
+    }
+  }
+  return decisions;
+}
+
+bool ShardQueue::can_start(Shards::const_iterator position, TimePoint now) const {
+  const Duration cost = position->second.demand.cost;
+  const Duration budget =
+      std::max(cost, kSaturatedBudget) *
+      (1 << std::min((now - saturation_time_) / kBudgetDoublingTime, kMaxBudgetDoublingCount));
+  Duration earlier_cost{};
+  for (auto entry = shards_.begin(); entry != position && earlier_cost < budget; ++entry) {
+    const Shard& earlier = entry->second;
+    const bool is_blocked = !earlier.is_waiting() && !earlier.has_layers &&
+                            now - earlier.admission_time > earlier.get_wait_timeout() / 2;
+    if (!is_blocked && earlier.demand.cost <= kMaxCostRatio * cost) {
+      earlier_cost += std::min(earlier.demand.cost, cost);
+    }
+  }
+  return earlier_cost < budget;
+}
+
+bool ShardQueue::has_timed_out(const Shard& shard, TimePoint now) const {
+  const bool is_shed = !refusals_.empty() && 2 * shard.handicap >= refusals_.front().handicap;
+  return !shard.demand.is_newest_cut &&
+         now - shard.arrival_time >= (is_shed ? kSheddingTimeout : shard.get_wait_timeout());
+}
+
+void ShardQueue::record_refusal(Duration handicap, TimePoint now) {
+  while (!refusals_.empty() && refusals_.back().handicap >= handicap) {
+    refusals_.pop_back();
+  }
+  refusals_.push_back({now, handicap});
+}
+
+}  // namespace trafmat
