@@ -20,6 +20,10 @@ constexpr std::uint64_t kMaxConcurrentMerges = 4;
 // spends most of its time waiting for threads, and whole slots would limit the rate of merges.
 constexpr std::uint64_t kLinksPerMergeSlot = std::uint64_t{1} << 19;
 
+// The newest cuts of the levels below the first merge are at most this old. Without the inputs of
+// the merges, each of their shards would decode a window of nearly every feed again.
+constexpr Duration kInputRetentionTime = std::chrono::seconds(2);
+
 // A layer is the unit of a transfer to another node.
 constexpr std::size_t kMaxEncodedSumBytes = kMaxRpcMessageBytes / 4 * 3;
 
@@ -83,6 +87,7 @@ Compactor::Compactor(ServiceContext& context, const TileConfig& config, const Ti
       merge_slots_(kLinksPerMergeSlot *
                    std::clamp<std::uint64_t>(context.workers.get_thread_count() / 2, 2,
                                              kMaxConcurrentMerges)),
+      max_retained_bytes_(get_memory_share(context.memory, config.redundant_layer_fraction) / 2),
       merged_links_(context.metrics.get_counter("tile_merged_links_total",
                                                 "Input links of cascade merges on this node.")),
       spill_failures_(context.metrics.get_counter("tile_spill_failures_total",
@@ -216,19 +221,45 @@ Task<Status> Compactor::merge_layers(LayerKey input_key) {
     co_return Status{};
   }
   std::vector<LayerPtr> inputs;
-  for (Hierarchy::Segment& input : merge->inputs) {
-    inputs.push_back(std::move(input.layer));
+  for (const Hierarchy::Segment& input : merge->inputs) {
+    inputs.push_back(input.layer);
   }
   const LayerKey output_key{input_key.feed, merge->window, input_key.tiles, stamp};
   TRAFMAT_CO_ASSIGN(const LayerPtr sum, co_await compute_sum(output_key, inputs));
   add_layer(output_key, record_terms(*sum, inputs));
-  // The DeliveryCache or the log supplies split windows from now on.
-  for (const Hierarchy::Segment& input : merge->inputs) {
-    if (input.range.size() == get_window_size(kSplitLevel)) {
-      store_.erase_layer({input_key.feed, input.range, input_key.tiles});
+  retire_inputs(output_key, merge->inputs);
+  co_return Status{};
+}
+
+void Compactor::retire_inputs(const LayerKey& output_key,
+                              const std::vector<Hierarchy::Segment>& inputs) {
+  std::vector<LayerKey> erased_keys;
+  std::unique_lock lock(retained_mutex_);
+  const TimePoint now = Clock::now();
+  for (const auto& [range, layer] : inputs) {
+    const LayerKey key{output_key.feed, range, output_key.tiles};
+    if (range.size() != get_window_size(kSplitLevel)) {
+      continue;
+    }
+    if (has_high_cardinality(key, *layer)) {
+      erased_keys.push_back(key);
+    } else {
+      retained_inputs_.push_back({key, layer->get_memory_bytes(), now});
+      retained_bytes_ += layer->get_memory_bytes();
     }
   }
-  co_return Status{};
+  for (; !retained_inputs_.empty() &&
+         (retained_bytes_ > max_retained_bytes_ ||
+          retained_inputs_.front().merge_time + kInputRetentionTime < now);
+       retained_inputs_.pop_front()) {
+    erased_keys.push_back(retained_inputs_.front().key);
+    retained_bytes_ -= retained_inputs_.front().byte_count;
+  }
+  lock.unlock();
+  // The DeliveryCache, the parts or the log supply these windows from now on.
+  for (const LayerKey& key : erased_keys) {
+    store_.erase_superseded_layer(key);
+  }
 }
 
 Task<Result<LayerPtr>> Compactor::compute_sum(LayerKey output_key, std::vector<LayerPtr> inputs) {

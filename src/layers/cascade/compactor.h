@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <deque>
 #include <list>
 #include <mutex>
 
@@ -66,6 +67,16 @@ class Compactor {
     Notifier finished;
   };
 
+  // A merged window of kSplitLevel that the store still has.
+  struct RetainedInput {
+    LayerKey key;
+    std::size_t byte_count = 0;
+    TimePoint merge_time;
+  };
+
+  // Erases the windows of kSplitLevel among `inputs` soon, and those of earlier merges that are
+  // due.
+  void retire_inputs(const LayerKey& output_key, const std::vector<Hierarchy::Segment>& inputs);
   void start_merge(const LayerKey& input_key);
   Task<> run_merge(LayerKey input_key, std::list<LayerKey>::iterator output_key,
                    std::uint64_t link_count);
@@ -93,6 +104,10 @@ class Compactor {
 
   WeightedSemaphore merge_slots_;
   std::array<FeedMerges, kMaxFeedCount> merges_;
+  const std::size_t max_retained_bytes_;
+  std::mutex retained_mutex_;
+  std::deque<RetainedInput> retained_inputs_;  // Oldest first.
+  std::size_t retained_bytes_ = 0;
   std::atomic<bool> is_spilling_ = false;
   Notifier spills_finished_;
 

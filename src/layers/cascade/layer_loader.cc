@@ -14,6 +14,7 @@
 #include "common/phase_trace.h"
 #include "layers/cascade/parallel_layers.h"
 #include "layers/reading/log_scanner.h"
+#include "matrix/packed_builder.h"
 #include "matrix/tile_split.h"
 
 namespace trafmat {
@@ -58,7 +59,7 @@ struct LayerLoader::Load {
   std::vector<LayerPtr> layers;
   std::size_t index_bytes = 0;            // Of the spilled layers that its steps have added.
   std::vector<LayerKey> missing_windows;  // The split windows among the scans.
-  std::vector<LayerKey> partial_windows;  // Of split frames. They have no steps yet.
+  std::vector<LayerKey> split_ranges;     // Small ones, of split frames. They have no steps yet.
   LayerStamp stamp;                       // Precedes the layers of its steps.
   std::optional<Error> data_loss;         // Of the last step that a prefetch has skipped.
 
@@ -85,10 +86,13 @@ struct LayerLoader::Load {
   std::shared_ptr<const TileSet> last_tiles;
   std::uint64_t step_count = 0;
   std::uint64_t max_step_packet_count = 1;
+  std::uint64_t unfinished_packet_count = 0;  // Only a prefetch reduces it.
 
   void add_step(KeyedLayer step) {
     ++step_count;
-    max_step_packet_count = std::max(max_step_packet_count, estimate_packet_count(step.key));
+    const std::uint64_t packet_count = estimate_packet_count(step.key);
+    max_step_packet_count = std::max(max_step_packet_count, packet_count);
+    unfinished_packet_count += packet_count;
     if (!last_tiles || *last_tiles != step.key.tiles) {
       last_tiles = std::make_shared<const TileSet>(step.key.tiles);
     }
@@ -135,9 +139,14 @@ Task<Result<std::vector<LayerPtr>>> LayerLoader::load_layers(std::vector<LayerKe
   PhaseTrace trace("load", kQuerySamplePeriod);
   trace.add_value("feeds", keys.size());
   trace.add_value("first_feed_packets", keys.empty() ? 0 : keys.front().range.size());
-  Load load = plan_load(keys, priority);
-  trace.add_value("missing_windows", load.missing_windows.size());
   const KeyPredicate is_needed = [&](const LayerKey&) { return !cancellation.is_ready(); };
+  Load load = co_await plan_load(keys, priority, is_needed);
+  trace.end_phase("decode");
+  trace.add_value("missing_windows", load.missing_windows.size());
+  if (co_await wait_for_prefetch(keys, load)) {
+    load = co_await plan_load(keys, priority, is_needed);
+  }
+  trace.end_phase("rebuild");
   // The tiles of another node are asked for because it is late, or because the cut is small.
   std::erase_if(load.missing_windows,
                 [owned_tiles = store_.get_owned_tiles()](const LayerKey& key) {
@@ -146,13 +155,9 @@ Task<Result<std::vector<LayerPtr>>> LayerLoader::load_layers(std::vector<LayerKe
   if (!load.missing_windows.empty() &&
       (co_await fetch_layers(std::move(load.missing_windows), FetchPurpose::kQuery, is_needed))
           .has_asked) {
-    load = plan_load(keys, priority);
+    load = co_await plan_load(keys, priority, is_needed);
   }
-  load.is_needed = is_needed;
   trace.end_phase("fetch");
-  trace.add_value("partial_windows", load.partial_windows.size());
-  co_await decode_partial_windows(load);
-  trace.end_phase("decode");
   trace.add_value("steps", load.step_count);
   Status status = co_await run_load(load);
   trace.end_phase("steps");
@@ -210,7 +215,17 @@ Task<Status> LayerLoader::scan_gaps(std::vector<LayerKey> keys, KeyPredicate is_
   for (const LayerKey& gap : store_.find_gaps(keys)) {
     plan_scans(gap, load);
   }
+  const auto set_prefetching = [&](bool is_prefetching) {
+    for (const LayerKey& key : keys) {
+      feeds_.at(key.feed).is_prefetching = is_prefetching;
+      feeds_.at(key.feed).prefetch_advanced.notify_all();
+    }
+  };
+  prefetch_packet_count_ += load.unfinished_packet_count;
+  set_prefetching(true);
   const Status status = co_await run_load(load);
+  set_prefetching(false);
+  prefetch_packet_count_ -= load.unfinished_packet_count;
   if (load.data_loss) {
     spdlog::info("tile rebuild skipped lost windows: {}", load.data_loss->message);
   }
@@ -226,12 +241,40 @@ void LayerLoader::cache_fragment(const LayerKey& key, const LayerPtr& layer,
   }
 }
 
-LayerLoader::Load LayerLoader::plan_load(const std::vector<LayerKey>& keys, Priority priority) {
-  Load load{.priority = priority, .keeps_layers = true};
+Task<bool> LayerLoader::wait_for_prefetch(const std::vector<LayerKey>& keys, const Load& load) {
+  std::uint64_t packet_count = 0;
+  for (const LayerKey& gap : load.missing_windows) {
+    if (feeds_.at(gap.feed).is_prefetching && store_.is_required(gap)) {
+      packet_count += estimate_packet_count(gap);
+    }
+  }
+  if (packet_count == 0 || 2 * packet_count < prefetch_packet_count_) {
+    co_return false;
+  }
+  for (LayerKey key : keys) {
+    key.range = get_whole_windows(key.range);
+    Feed& feed = feeds_.at(key.feed);
+    for (std::uint64_t version = feed.prefetch_advanced.get_version();
+         feed.is_prefetching && load.is_needed(key) &&
+         std::ranges::any_of(store_.find_cover(key).gaps,
+                             [&](const LayerKey& gap) { return store_.is_required(gap); });
+         version = feed.prefetch_advanced.get_version()) {
+      if (!co_await feed.prefetch_advanced.wait_unless_cancelled(version)) {
+        co_return false;
+      }
+    }
+  }
+  co_return true;
+}
+
+Task<LayerLoader::Load> LayerLoader::plan_load(const std::vector<LayerKey>& keys, Priority priority,
+                                               KeyPredicate is_needed) {
+  Load load{.priority = priority, .keeps_layers = true, .is_needed = std::move(is_needed)};
   for (const LayerKey& key : keys) {
     plan_key(key, load);
   }
-  return load;
+  co_await decode_split_ranges(load);
+  co_return load;
 }
 
 void LayerLoader::plan_key(const LayerKey& key, Load& load) {
@@ -257,7 +300,7 @@ void LayerLoader::plan_partial_window(const LayerKey& key, Load& load) const {
       cover.supersets.empty() && cover.layers.size() + cover.gaps.size() <= kMaxFragmentCount;
   if (!(is_usable && cover.gaps.empty()) && parts_.is_split(key.feed, key.range)) {
     // Reading a gap of large frames would decode about as much as reading all of `key`.
-    load.partial_windows.push_back(key);
+    load.split_ranges.push_back(key);
   } else if (is_usable && cover.gaps.size() <= 1) {
     // The open window of a slow feed grows by a small part between two cuts.
     std::ranges::move(cover.layers, std::back_inserter(load.layers));
@@ -270,30 +313,43 @@ void LayerLoader::plan_partial_window(const LayerKey& key, Load& load) const {
 }
 
 // A step per feed would cost more on the event loops than the decoding does.
-Task<> LayerLoader::decode_partial_windows(Load& load) {
-  const std::vector<LayerKey> keys = std::exchange(load.partial_windows, {});
+Task<> LayerLoader::decode_split_ranges(Load& load) {
+  const std::vector<LayerKey> keys = std::exchange(load.split_ranges, {});
   std::uint64_t packet_count = 0;
   for (const LayerKey& key : keys) {
     packet_count += estimate_packet_count(key);
   }
+  const auto is_whole = [](const LayerKey& key) {
+    return get_whole_windows(key.range) == key.range;
+  };
   std::vector<LayerPtr> layers(keys.size());
   if (!keys.empty() && packet_count <= scan_capacity_ &&
       compactor_.can_pin_bytes(packet_count * kBytesPerLink)) {
     const std::size_t job_count =
         std::min<std::size_t>(keys.size(), 1 + (packet_count / kDecodingJobPacketCount));
-    const auto decode_windows = [&](std::size_t job_index) {
-      for (std::size_t index = job_index; index < keys.size(); index += job_count) {
-        layers[index] = parts_.sum_cached_parts(keys[index]);
+    const auto decode_ranges = [&](std::size_t job_index) {
+      for (std::size_t index = job_index; index < keys.size() && check_not_cancelled();
+           index += job_count) {
+        const LayerKey& key = keys[index];
+        LayerPtr layer = parts_.sum_cached_parts(key);
+        layers[index] = layer && is_whole(key) && has_high_cardinality(key, *layer)
+                            ? pack_layer(layer)
+                            : std::move(layer);
       }
     };
     std::ignore = co_await unpinned_tail_packets_.run_task(
-        packet_count, run_jobs(context_.workers, load.priority, job_count, decode_windows),
+        packet_count, run_jobs(context_.workers, load.priority, job_count, decode_ranges),
         load.priority);
   }
   for (std::size_t index = 0; index < keys.size(); ++index) {
     const LayerKey& key = keys[index];
     if (!layers[index]) {
+      if (is_whole(key)) {
+        load.missing_windows.push_back(key);
+      }
       plan_scans(key, load);
+    } else if (is_whole(key)) {
+      load.layers.push_back(compactor_.add_layer(key, std::move(layers[index])));
     } else if (key.range.end != align_to_window(key.range.end, kMinLevel)) {
       // The open windows of all levels end with the same range.
       load.layers.push_back(tails_.insert_layer(key, std::move(layers[index])));
@@ -317,8 +373,14 @@ void LayerLoader::plan_gap(const LayerKey& gap, Load& load) const {
     }
   }
   for (const LayerKey& key : uncached_keys) {
-    load.missing_windows.push_back(key);
-    plan_scans(key, load);
+    // A stored layer that spans the boundary of such a window would prevent its merge.
+    if (key.range.begin >> kMaxScanLevel == (key.range.end - 1) >> kMaxScanLevel &&
+        parts_.is_split(key.feed, key.range)) {
+      load.split_ranges.push_back(key);
+    } else {
+      load.missing_windows.push_back(key);
+      plan_scans(key, load);
+    }
   }
 }
 
@@ -351,12 +413,12 @@ void LayerLoader::plan_scans(const LayerKey& gap, Load& load) const {
 
 // Unless the layers are compact and the budget has room, all loads together read as much as one.
 std::uint64_t LayerLoader::get_read_weight(const LayerKey& key) const {
-  const bool has_room = is_compact_.at(key.feed) && !context_.memory.is_exceeded();
+  const bool has_room = feeds_.at(key.feed).is_compact && !context_.memory.is_exceeded();
   return estimate_packet_count(key) * (has_room ? 1 : kMaxReadingLoadCount);
 }
 
 void LayerLoader::record_read_size(const LayerKey& key, const Layer& layer) {
-  is_compact_.at(key.feed) =
+  feeds_.at(key.feed).is_compact =
       !layer.get_volume() || layer.get_memory_bytes() <= estimate_packet_count(key) * kBytesPerLink;
 }
 
@@ -387,6 +449,12 @@ Task<Status> LayerLoader::run_steps(Load& load) {
     ++feed->running_count;
     Result<LayerPtr> layer = co_await run_step(step, load);
     --feed->running_count;
+    if (!load.keeps_layers) {
+      const std::uint64_t packet_count = estimate_packet_count(step.key);
+      load.unfinished_packet_count -= packet_count;
+      prefetch_packet_count_ -= packet_count;
+      feeds_[step.key.feed].prefetch_advanced.notify_all();
+    }
     if (!load.is_needed(step.key)) {
       continue;
     }

@@ -244,6 +244,15 @@ void LayerStore::erase_layer(const LayerKey& key) {
   }
 }
 
+void LayerStore::erase_superseded_layer(const LayerKey& key) {
+  LayerPtr removed;
+  const std::lock_guard lock(get_stripe(key.feed).mutex);
+  if (Hierarchy* hierarchy = find_hierarchy(key);
+      hierarchy && hierarchy->is_superseded(key.range)) {
+    removed = remove_layer(key.feed, *hierarchy, key.range);
+  }
+}
+
 template <typename Function>
 std::vector<LayerKey> LayerStore::visit_cover(const LayerKey& key, Function add_layer) {
   if (key.range.empty() || key.tiles.none()) {

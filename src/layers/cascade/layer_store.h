@@ -91,6 +91,8 @@ class LayerStore {
   // Adds or replaces the layer of `key` if is_current(key). Returns it as charged to the budget.
   LayerPtr insert_layer(const LayerKey& key, LayerPtr layer);
   void erase_layer(const LayerKey& key);
+  // Does nothing unless a merged layer of the same tiles contains key.range.
+  void erase_superseded_layer(const LayerKey& key);
 
   [[nodiscard]] LayerCover find_cover(const LayerKey& key);
   [[nodiscard]] LayerPieces find_pieces(const LayerKey& key);

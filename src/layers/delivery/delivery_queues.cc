@@ -22,9 +22,13 @@ constexpr std::size_t kSmallRequestBytes = std::size_t{256} << 10;
 constexpr std::size_t kMaxSmallRequestRate = 500;
 constexpr Duration kMaxCoalescingDelay = std::chrono::milliseconds(200);
 
-// An owner decodes one request of each leader at once, into up to six times its size.
+// An owner decodes one request of each leader at once, into up to six times its size. A late owner
+// gets one request per round trip, so large ones let it catch up.
 std::size_t get_max_request_bytes(const MemoryBudget& memory) {
-  return std::clamp(memory.get_limit_bytes() / 256, std::size_t{512} << 10, std::size_t{2} << 20);
+  constexpr std::size_t kMiB = std::size_t{1} << 20;
+  const std::size_t limit_bytes = memory.get_limit_bytes();
+  return std::max(std::clamp(limit_bytes / 256, kMiB / 2, 2 * kMiB),
+                  std::min(limit_bytes / 1024, 8 * kMiB));
 }
 
 Duration get_coalescing_delay(const Placement& placement, DeliveryHop hop) {
@@ -66,8 +70,10 @@ void DeliveryBacklog::add_delivery(FeedId feed, Duration age, std::size_t delive
   Feed& entry = feeds[feed];
   entry.lag = std::max(entry.lag, age);
   entry.byte_count += delivery_bytes;
-  entry.range = {entry.range.empty() ? range.begin : std::min(entry.range.begin, range.begin),
-                 std::max(entry.range.end, range.end)};
+  if (!range.empty()) {
+    entry.range = {entry.range.empty() ? range.begin : std::min(entry.range.begin, range.begin),
+                   std::max(entry.range.end, range.end)};
+  }
   max_lag = std::max(max_lag, age);
   byte_count += delivery_bytes;
 }
@@ -97,6 +103,11 @@ DeliveryQueues::DeliveryQueues(ServiceContext& context, const TileConfig& config
           "tile_dropped_deliveries_total",
           "Deliveries that their owner must read from the log instead.")) {}
 
+void DeliveryQueues::Queue::subtract_bytes(const Delivery& delivery) {
+  byte_count -= delivery.encoded_layer.size();
+  forwarded_byte_count -= delivery.commit_time ? 0 : delivery.encoded_layer.size();
+}
+
 void DeliveryQueues::enqueue_delivery(Delivery delivery) {
   const NodeId owner = delivery.node;
   Queue& queue = queues_[owner];
@@ -105,14 +116,26 @@ void DeliveryQueues::enqueue_delivery(Delivery delivery) {
   if (!delivery.encoded_layer.empty()) {
     delivery.encoded_layer = charge_bytes(context_.memory, delivery.encoded_layer);
     queue.byte_count += delivery.encoded_layer.size();
+    queue.forwarded_byte_count += delivery.commit_time ? 0 : delivery.encoded_layer.size();
   }
   queue.deliveries.push_back(std::move(delivery));
-  const std::size_t max_queue_bytes =
-      get_memory_share(context_.memory, config_.delivery_memory_fraction) / queues_.size();
   if (is_idle) {
     spawn_task(executor_, drain_queue(owner, queue));
-  } else if (queue.byte_count > max_queue_bytes && !is_throttled) {
-    collapse_queue(queue);
+  } else if (!is_throttled) {
+    limit_unthrottled_bytes();
+  }
+}
+
+// Few owners are late at once, so an equal share for each would drop deliveries needlessly.
+void DeliveryQueues::limit_unthrottled_bytes() {
+  std::size_t byte_count = 0;
+  Queue* largest = &queues_.begin()->second;
+  for (auto& [owner, queue] : queues_) {
+    byte_count += queue.get_unthrottled_bytes();
+    largest = queue.get_unthrottled_bytes() > largest->get_unthrottled_bytes() ? &queue : largest;
+  }
+  if (byte_count > get_memory_share(context_.memory, config_.delivery_memory_fraction)) {
+    collapse_queue(*largest);
   }
 }
 
@@ -123,7 +146,9 @@ DeliveryBacklog DeliveryQueues::get_backlog(TimePoint now) const {
       continue;
     }
     for (const Delivery& delivery : queue.deliveries) {
-      if (delivery.commit_time) {
+      if (delivery.commit_time && queue.is_rebuilding) {
+        backlog.add_delivery(delivery.fragment.feed(), {}, delivery.encoded_layer.size());
+      } else if (delivery.commit_time) {
         backlog.add_delivery(delivery.fragment.feed(), now - *delivery.commit_time,
                              delivery.encoded_layer.size(), from_wire(delivery.fragment.range()));
       }
@@ -137,7 +162,8 @@ bool DeliveryQueues::has_credit(TimePoint min_commit_time, std::size_t max_bytes
   for (const auto& [owner, queue] : queues_) {
     if (queue.is_healthy && !queue.deliveries.empty()) {
       byte_count += queue.byte_count;
-      if (queue.deliveries.front().commit_time.value_or(min_commit_time) < min_commit_time) {
+      if (!queue.is_rebuilding &&
+          queue.deliveries.front().commit_time.value_or(min_commit_time) < min_commit_time) {
         return false;
       }
     }
@@ -198,12 +224,15 @@ Task<Status> DeliveryQueues::send_request(NodeId owner, Queue& queue) {
     cluster_.record_delivery_end(owner);
   }
   const std::size_t sent_count = std::exchange(queue.in_flight_count, 0);
-  queue.is_healthy = response.ok() && !response->message.is_rebuilding();
+  queue.is_healthy = response.ok();
   if (!response.ok()) {
     co_return response.error();
   }
-  queue.deliveries.erase(queue.deliveries.begin(), queue.deliveries.begin() + sent_count);
-  queue.byte_count -= byte_count;
+  queue.is_rebuilding = response->message.is_rebuilding();
+  for (std::size_t index = 0; index < sent_count; ++index) {
+    queue.subtract_bytes(queue.deliveries.front());
+    queue.deliveries.pop_front();
+  }
   sent_bytes_.Increment(static_cast<double>(byte_count));
   co_return Status{};
 }
@@ -213,7 +242,7 @@ void DeliveryQueues::collapse_queue(Queue& queue) {
   std::map<FeedId, std::pair<std::uint64_t, std::uint64_t>> positions;  // Generation, valid end.
   for (; queue.deliveries.size() > queue.in_flight_count; queue.deliveries.pop_back()) {
     const Delivery& delivery = queue.deliveries.back();
-    queue.byte_count -= delivery.encoded_layer.size();
+    queue.subtract_bytes(delivery);
     dropped_deliveries_.Increment(delivery.fragment.has_tiles() ? 1 : 0);
     auto& position = positions[delivery.fragment.feed()];
     position =

@@ -54,8 +54,9 @@ struct DeliveryBacklog {
 };
 
 // Sends deliveries to the tile owners, in order, with one coalesced request in flight per owner.
-// The queue of an owner that fails, or overflows while it cannot withhold credit, collapses into
-// announcements. Confined to `executor`.
+// The queue of an owner that fails collapses into announcements, and so does the largest one when
+// the deliveries that cannot withhold credit exceed config.delivery_memory_fraction. Confined to
+// `executor`.
 class DeliveryQueues {
  public:
   DeliveryQueues(ServiceContext& context, const TileConfig& config, Executor executor,
@@ -74,11 +75,23 @@ class DeliveryQueues {
     TimePoint send_time;              // Of the last request.
     std::size_t in_flight_count = 0;
     std::size_t byte_count = 0;
-    // Its last request succeeded and it was not rebuilding, so it may withhold credit, however
-    // slow it is. An owner that stays late is marked overloaded, which fails its request.
+    std::size_t forwarded_byte_count = 0;  // The part of byte_count without a commit_time.
+    // Its last request succeeded, so it may withhold credit, however slow it is. An owner that
+    // stays late is marked overloaded, which fails its request.
     bool is_healthy = true;
+    // Then it withholds credit only for its bytes, not for its lag: a rebuild is temporary, and
+    // each dropped delivery would prolong it.
+    bool is_rebuilding = false;
+
+    // Returns the bytes that withhold no credit.
+    [[nodiscard]] std::size_t get_unthrottled_bytes() const {
+      return is_healthy ? forwarded_byte_count : byte_count;
+    }
+    void subtract_bytes(const Delivery& delivery);
   };
 
+  // Collapses the largest queue if those bytes of all queues exceed their limit.
+  void limit_unthrottled_bytes();
   Task<> drain_queue(NodeId owner, Queue& queue);
   Task<Status> send_request(NodeId owner, Queue& queue);
   // Replaces the deliveries that are not in flight with one announcement per feed.

@@ -128,7 +128,8 @@ FragmentAssembler::Output FragmentAssembler::take_output(TimePoint now) {
       auto& [index, window] = *entry;
       const OffsetRange range = get_window_range(kSplitLevel, index);
       window.deadline = window.deadline.value_or(now + timeout_);
-      const bool is_final = range.begin < feed.abandoned_end || now >= *window.deadline;
+      const bool is_final = range.begin < feed.abandoned_end ||
+                            now >= std::max(*window.deadline, feed.progress_time + timeout_);
       const bool is_finished = (std::exchange(window.has_changed, false) || is_final) &&
                                update_window(id, range, is_final, window, output);
       memory_bytes_ -= is_finished ? window.memory_bytes : 0;

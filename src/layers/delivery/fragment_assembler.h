@@ -50,12 +50,19 @@ class FragmentAssembler {
     Cut incomplete_windows;  // Those that end at one of these empty ranges and had fragments.
   };
 
-  // A window stays incomplete if its fragments have not arrived within `timeout` of its last range.
+  // A window stays incomplete if its fragments have not arrived within `timeout` of its last range
+  // and of its feed's last record_progress().
   explicit FragmentAssembler(Duration timeout) : timeout_(timeout) {}
 
   void set_tiles(const TileSet& owned_tiles);
 
   void add_fragment(Fragment fragment);
+
+  // Records that the oldest missing window of feed `id` has arrived, so that the later ones are
+  // probably only late.
+  void record_progress(FeedId id, TimePoint now) { feeds_[id].progress_time = now; }
+  // Returns when that last happened, or TimePoint::min().
+  [[nodiscard]] TimePoint get_progress_time(FeedId id) { return feeds_[id].progress_time; }
 
   // Records that feed `id` has reached `valid_end`, and that fragments below it may never arrive.
   void abandon_before(FeedId id, std::uint64_t valid_end);
@@ -84,6 +91,7 @@ class FragmentAssembler {
     std::map<std::uint64_t, Window> windows;  // By index.
     std::uint64_t valid_end = 0;
     std::uint64_t abandoned_end = 0;
+    TimePoint progress_time = TimePoint::min();
     bool has_announcement = false;
   };
 

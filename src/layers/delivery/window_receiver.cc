@@ -130,7 +130,8 @@ Task<Status> WindowReceiver::receive_fragments(ReceivedFragments received) {
   co_await store_owned_windows();
 
   co_await services_.compactor.wait_for_spills(received.arrival_time + kMaxSpillDelay);
-  // A rebuilding owner withholds no credit, so this delay would only make it look overloaded.
+  // The lag of a rebuilding owner withholds no credit, so this delay would only make it look
+  // overloaded.
   while (reload_count_ > kMaxPendingReloadCount && !services_.rebuilder.is_rebuilding() &&
          co_await reload_finished_.wait_until(reload_deadline)) {
   }
@@ -270,19 +271,31 @@ void WindowReceiver::apply_generation(FeedId feed, std::uint64_t generation) {
 }
 
 void WindowReceiver::record_delivery(FeedId feed, OffsetRange range) {
-  if (range.empty() || range.begin <= services_.positions.get_end(feed)) {
+  const std::uint64_t delivered_end = services_.positions.get_end(feed);
+  if (range.contains(delivered_end)) {
+    assembler_.record_progress(feed, Clock::now());
+  }
+  if (range.empty() || range.begin <= delivered_end) {
     return advance_feed(feed, range);
   }
   early_windows_[feed].insert(range.begin);
+  spawn_task(executor_, await_earlier_windows(feed, range));
+}
+
+Task<> WindowReceiver::await_earlier_windows(FeedId feed, OffsetRange range) {
+  const std::uint64_t generation = store_.get_generation(feed);
   const Duration timeout =
       config_.delivery_wait_timeout * (forwarder_.is_active() ? kHolderWaitFactor : 1);
-  spawn_task(executor_, [=, this, generation = store_.get_generation(feed)]() -> Task<> {
-    co_await sleep_for(timeout);
-    if (generation == store_.get_generation(feed)) {
-      advance_feed(feed, range);
-      services_.positions.get_delivery_notifier(feed).notify_all();
-    }
-  });
+  // A rebuild would read the windows that a late sender is still delivering.
+  for (TimePoint deadline = Clock::now() + timeout;
+       Clock::now() < deadline && services_.positions.get_end(feed) < range.begin;
+       deadline = assembler_.get_progress_time(feed) + timeout) {
+    co_await sleep_for(deadline - Clock::now());
+  }
+  if (generation == store_.get_generation(feed)) {
+    advance_feed(feed, range);
+    services_.positions.get_delivery_notifier(feed).notify_all();
+  }
 }
 
 void WindowReceiver::advance_feed(FeedId feed, OffsetRange range) {

@@ -72,6 +72,8 @@ class WindowReceiver {
   void apply_generation(FeedId feed, std::uint64_t generation);
   // Records that `range`, which is empty for an announcement, was delivered.
   void record_delivery(FeedId feed, OffsetRange range);
+  // Calls advance_feed once no missing window before `range` has arrived for a timeout.
+  Task<> await_earlier_windows(FeedId feed, OffsetRange range);
   // As record_delivery, but rebuilds the missing windows before `range` instead of awaiting them.
   void advance_feed(FeedId feed, OffsetRange range);
 

@@ -99,23 +99,40 @@ TEST_F(DeliveryQueuesTest, FailedDeliveriesBecomeOneAnnouncementAndWithholdNoCre
   EXPECT_EQ(get_backlog_bytes(), 0U);
 }
 
-TEST_F(DeliveryQueuesTest, QueueOfARebuildingOwnerStaysBounded) {
+TEST_F(DeliveryQueuesTest, RebuildingOwnerLosesNoDeliveryAndWithholdsCreditOnlyForItsBytes) {
+  const auto has_credit = [&] {
+    return call_on_loop([&] {
+      return owner_.queues.get_backlog(Clock::now() + std::chrono::seconds(4))
+          .has_credit(0, owner_.config.max_delivery_lag, std::size_t{1} << 20);
+    });
+  };
   enqueue_window(1);
   const ScriptedOwner::Call first = take_call();
   enqueue_window(2);
+  EXPECT_FALSE(has_credit());
   wire::TileDeliveryResponse rebuilding;
   rebuilding.set_is_rebuilding(true);
   first.response.set_value(rebuilding);
 
   const ScriptedOwner::Call second = take_call();
   enqueue_window(3);
+  EXPECT_TRUE(has_credit());
   enqueue_window(4);
-  EXPECT_EQ(get_backlog_bytes(), 0U);
+  EXPECT_FALSE(has_credit());
   second.response.set_value(rebuilding);
   const wire::TileDeliveryRequest third = take_call().request;
-  ASSERT_EQ(third.fragments_size(), 1);
-  EXPECT_EQ(third.fragments(0).range().end(), 4U);
-  EXPECT_FALSE(third.fragments(0).has_tiles());
+  ASSERT_EQ(third.fragments_size(), 2);
+  EXPECT_TRUE(third.fragments(0).has_tiles() && third.fragments(1).has_tiles());
+  EXPECT_TRUE(has_credit());
+}
+
+TEST_F(DeliveryQueuesTest, LateOwnerMayUseTheMemoryOfTheOtherQueues) {
+  call_on_loop([&] { owner_.queues.enqueue_delivery(make_announcement(1, 0, {0, 1})); });
+  enqueue_window(1, false);
+  const ScriptedOwner::Call first = take_call();
+  enqueue_window(2, false);
+  first.response.set_value(wire::TileDeliveryResponse());
+  EXPECT_TRUE(take_call().request.fragments(0).has_tiles());
 }
 
 TEST_F(DeliveryQueuesTest, ForwardedFragmentsWithholdNoCreditAndStayBounded) {

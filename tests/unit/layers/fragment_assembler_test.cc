@@ -73,6 +73,15 @@ TEST_F(FragmentAssemblerTest, OverdueWindowYieldsOnlyItsCompleteTiles) {
   EXPECT_EQ(output.progress, (Cut{{0, {kWindow, kWindow}}}));
 }
 
+TEST_F(FragmentAssemblerTest, WindowIsAwaitedWhileEarlierOnesArrive) {
+  add_fragment({kWindow, 2 * kWindow}, make_tiles(0, 3));
+  for (int index = 0; index < 5; ++index) {
+    assembler_.record_progress(0, TimePoint() + (index * kTimeout));
+    EXPECT_TRUE(assembler_.take_output(TimePoint() + (index * kTimeout)).progress.empty());
+  }
+  EXPECT_EQ(assembler_.take_output(TimePoint() + (5 * kTimeout)).incomplete_windows.size(), 1U);
+}
+
 TEST_F(FragmentAssemblerTest, WindowThatBeganBeforeAnAnnouncementIsNotAwaited) {
   assembler_.abandon_before(0, kWindow + 5);
   EXPECT_EQ(assembler_.take_output({}).progress, (Cut{{0, {kWindow, kWindow}}}));

@@ -38,6 +38,13 @@ TEST_F(SplitFramesTest, TailOfARecentFrameIsNotDecodedAgain) {
   EXPECT_EQ(cluster_.sum_counters("tile_decoded_part_bytes_total"), 0);
 }
 
+TEST_F(SplitFramesTest, InputsOfTheNewestMergeAreNotDecodedAgain) {
+  cluster_.commit_packets(0, 4 * kFrameSize, kFrameSize);
+  wait_for_merges(cluster_, {{0, {0, kMergedWindow}}}, 1);
+  expect_exact_on_owners(cluster_, {{0, get_window_range(kSplitLevel, 3)}});
+  EXPECT_EQ(cluster_.sum_counters("tile_decoded_part_bytes_total"), 0);
+}
+
 TEST_F(SplitFramesTest, AnyNodeSuppliesTheTilesOfOthers) {
   cluster_.commit_packets(0, 2 * kFrameSize, kFrameSize);
   TileSet tiles;

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <boost/asio/post.hpp>
 #include <future>
 #include <latch>
 #include <random>
@@ -339,6 +340,47 @@ TEST(TileServiceTest, ScansOfARebuildAreInItsClassOnOtherNodes) {
       wait_until([&] { return cluster.get_blocked_read_principal() == kRebuildPrincipal; }));
   cluster.set_log_blocked(false);
   expect_exact_on_owners(cluster, {{0, {0, kSplitWindow}}});
+}
+
+TEST(TileServiceTest, FeedsOfAllGroupsStayExactThroughAFailure) {
+  constexpr FeedId kFeedCount = 5;
+  TileCluster cluster({.profiles = std::vector(kFeedCount, TrafficProfile::kBackbone)});
+  Cut cut;
+  for (FeedId feed = 0; feed < kFeedCount; ++feed) {
+    cluster.commit_packets(feed, kSplitWindow);
+    cut.push_back({feed, {0, kSplitWindow}});
+  }
+  wait_for_owners(cluster, count_packets(cut));
+  cluster.stop_node(1);
+  expect_exact_on_owners(cluster, cut);
+  wait_for_owners(cluster, count_packets(cut));
+  EXPECT_EQ(cluster.sum_counters(kScannedPackets), count_packets(cut));
+}
+
+TEST(TileServiceTest, StoredLayersAreAcquiredWhileTheMainLoopIsBlocked) {
+  TileCluster cluster({});
+  cluster.commit_packets(0, kSplitWindow + kSmallestWindow);
+  wait_for_owners(cluster, kSplitWindow);
+  const auto release = std::make_shared<std::latch>(1);
+  asio::post(cluster.get_context(0).runtime.get_tile_executor(), [release] { release->wait(); });
+  expect_exact_on_owners(cluster, {{0, {0, kSplitWindow}}});
+  // A partial window takes a group loop.
+  expect_exact_on_owners(cluster, {{0, {0, kSplitWindow + kSmallestWindow}}});
+  release->count_down();
+}
+
+TEST(TileServiceTest, CancelledQueryStopsWaitingForADelivery) {
+  TileCluster cluster({});
+  const WorkContextPtr work = WorkContext::create({.priority = Priority::kQuery});
+  const auto layers = start_task(
+      bind_work_context(cluster.get_context(0).runtime.get_query_executor(), work),
+      cluster.get_service(0).acquire_layers(
+          {{0, {0, kSplitWindow}}}, cluster.get_placement().get_owned_tiles(0), Priority::kQuery));
+  work->cancel();
+  // The delivery_wait_timeout is one minute.
+  ASSERT_TRUE(
+      cluster.get_context(0).runtime.run_blocking(layers.wait_for(std::chrono::seconds(30))));
+  EXPECT_EQ(layers.get_value().error().code, ErrorCode::kTimeout);
 }
 
 TEST(TileServiceTest, UnreadableLogGivesAnErrorInsteadOfPartialLayers) {
