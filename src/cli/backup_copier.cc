@@ -8,7 +8,7 @@
 
 #include "common/file.h"
 #include "protocol/conversions.h"
-#include "storage/log/metadata/metadata.h"
+#include "storage/log/wire_format.h"
 
 namespace trafmat {
 namespace {
@@ -28,6 +28,7 @@ void add_incomplete_record(const RecordMetadata& metadata, BackupFile& file) {
   auto& ranges = *file.mutable_incomplete_ranges();
   if (ranges.empty() || ranges.rbegin()->sequence_end() != metadata.sequences.begin) {
     ranges.Add()->set_sequence_begin(metadata.sequences.begin);
+    ranges.rbegin()->set_valid_begin(metadata.valid.begin);
   }
   ranges.rbegin()->set_sequence_end(metadata.sequences.end);
   ranges.rbegin()->set_valid_end(metadata.valid.end);
@@ -41,6 +42,13 @@ bool is_data_loss(const Result<T>& result) {
 Error make_rollback_error(const BackupLog& log) {
   return make_error(ErrorCode::kConflict, "log={} was rolled back during the backup",
                     format_log_id(log.id()));
+}
+
+// Returns the end of the accepted loss that has `sequence`, or nullopt.
+std::optional<std::uint64_t> find_accepted_loss_end(const BackupLog& log, std::uint64_t sequence) {
+  const AcceptedLosses accepted = from_wire(log.accepted_losses());
+  const LostRecords* const lost = find_lost_records(accepted.records, {sequence, sequence + 1});
+  return lost == nullptr ? std::nullopt : std::optional(lost->sequences.end);
 }
 
 void omit_prefix(BackupLog& log, std::uint64_t sequence_floor) {
@@ -181,7 +189,8 @@ Result<LogRelation> LogCopier::compare_log(const BackupLog& log, const BackupLog
 Status LogCopier::select_files(BackupLog& log, const BackupLog& earlier, bool has_same_history,
                                std::deque<BackupFile>& files) {
   if (const std::uint64_t floor = earlier.omitted_prefix().end();
-      log.sequence_floor() < floor && floor < log.sequence_end()) {
+      log.sequence_floor() < floor && floor < log.sequence_end() &&
+      !find_accepted_loss_end(log, floor - 1)) {
     TRAFMAT_ASSIGN(const auto record, fetch_record(log, floor - 1));
     if (!record) {
       omit_prefix(log, floor);
@@ -296,10 +305,11 @@ Status LogCopier::copy_log(BackupLog& log, const KnownLog& known,
   std::deque<BackupFile> known_files;
   TRAFMAT_TRY(select_files(log, known.unfinished, /*has_same_history=*/true, known_files));
   TRAFMAT_TRY(select_files(log, known.finished, known.has_same_history, known_files));
-  while (true) {
+  for (std::uint64_t gap_end = 0;;) {
     TRAFMAT_TRY(on_progress());
-    const std::uint64_t begin =
-        log.files().empty() ? log.sequence_floor() : log.files().rbegin()->sequence_end();
+    const std::uint64_t begin = log.files().empty()
+                                    ? log.sequence_floor()
+                                    : std::max(log.files().rbegin()->sequence_end(), gap_end);
     if (begin >= log.sequence_end()) {
       return {};
     }
@@ -317,10 +327,19 @@ Status LogCopier::copy_log(BackupLog& log, const KnownLog& known,
     const OffsetRange sequences{
         begin, known_files.empty() ? log.sequence_end() : known_files.front().sequence_begin()};
     TRAFMAT_ASSIGN(const BackupFile file, copy_file(log, sequences));
-    if (file.byte_count() == 0) {
-      TRAFMAT_TRY(omit_lost_records(log, sequences));
-    } else {
+    if (file.byte_count() > 0) {
       *log.add_files() = file;
+      continue;
+    }
+    const std::optional<std::uint64_t> loss_end = find_accepted_loss_end(log, begin);
+    if (!loss_end) {
+      TRAFMAT_TRY(omit_lost_records(log, sequences));
+    } else if (std::min(*loss_end, sequences.end) == log.sequence_end()) {
+      return omit_remaining_records(log);
+    } else if (log.files().empty()) {
+      omit_prefix(log, std::min(*loss_end, sequences.end));
+    } else {
+      gap_end = std::min(*loss_end, sequences.end);
     }
   }
 }
@@ -339,6 +358,10 @@ Status LogCopier::omit_lost_records(BackupLog& log, OffsetRange sequences) {
     omit_prefix(log, readable_sequence);
     return {};
   }
+  return omit_remaining_records(log);
+}
+
+Status LogCopier::omit_remaining_records(BackupLog& log) {
   RecordMetadata last;
   const auto keep_metadata = [&](const BackupRecord& record) {
     last = record.record.metadata;

@@ -47,7 +47,7 @@ class LogCopier {
   // Sets the files of `log`, and calls `on_progress` after each change. It keeps those of `known`
   // that are intact and still a part of the log. Returns kExpired if retention has overtaken the
   // copy. If the cluster has lost records that `known` lacks, `log` is narrowed to the readable
-  // records between them, as `recover` would do, and states what it omits.
+  // records between them, and states what it omits. Only an accepted loss leaves a gap.
   Status copy_log(BackupLog& log, const KnownLog& known,
                   const std::function<Status()>& on_progress);
 
@@ -75,6 +75,8 @@ class LogCopier {
   // Returns whether the cluster has supplied a part that `record` lacked.
   Result<bool> fetch_lost_parts(const BackupLog& log, BackupRecord& record);
   Result<BackupFile> complete_file(const BackupLog& log, const BackupFile& file);
+  // Makes `log` end with its files.
+  Status omit_remaining_records(BackupLog& log);
   // Narrows `log` so that it excludes sequences.begin, which follows its files and is lost. The
   // record at sequences.end is available, unless the log ends there.
   Status omit_lost_records(BackupLog& log, OffsetRange sequences);

@@ -189,7 +189,7 @@ Task<Result<std::string>> force_log(EtcdClient& etcd, TlsContext tls, LogId log)
   if (record && record->placement.feature_version >= kSegmentLossFeatureVersion) {
     TRAFMAT_CO_ASSIGN(const bool is_accepted, co_await accept_log_losses(etcd, log));
     if (is_accepted) {
-      co_return "is not waiting for lost disks; the loss of its missing segments and parts is accepted, but not that of a corrupt record inside a segment";
+      co_return "is not waiting for lost disks; the loss of its unreadable records and parts is accepted";
     }
   }
   co_return "is not waiting for lost disks, and is unchanged";
@@ -378,10 +378,11 @@ const CommandRegistration kRegistration(
 }  // namespace
 
 Status recover_restored_cluster(const Path& cluster_directory,
-                                const RestoredCredentials& credentials) {
+                                const RestoredCredentials& credentials, bool accepts_data_loss) {
   return RecoverCommand{.cluster_directory = cluster_directory,
                         .restored_credentials = credentials,
-                        .is_restore = true}
+                        .is_restore = true,
+                        .accepts_data_loss = accepts_data_loss}
       .run();
 }
 

@@ -54,6 +54,7 @@ struct RestoreCommand {
   std::string node_list;
   RestoredCredentials credentials;
   bool only_verifies = false;
+  bool accepts_data_loss = false;
 
   void add_options(CLI::App& command) {
     command
@@ -74,6 +75,10 @@ struct RestoreCommand {
         ->check(CLI::ExistingFile)
         ->needs(local);
     credentials.add_options(command, local);
+    command
+        .add_flag("--accept-data-loss", accepts_data_loss,
+                  "Accept the loss of the parts that an incomplete backup lacks")
+        ->needs(local);
   }
 
   Status run() {
@@ -143,7 +148,7 @@ struct RestoreCommand {
     fmt::print("Restored the backup of {} to {} of {} nodes.\n", manifest.time(),
                target.data_directories.size(), target.nodes.size());
     if (is_local) {
-      return recover_restored_cluster(cluster_directory, credentials);
+      return recover_restored_cluster(cluster_directory, credentials, accepts_data_loss);
     }
     fmt::print("Once all have their data, rebuild etcd with `trafmat recover --restore`.\n");
     return {};

@@ -41,6 +41,6 @@ struct RestoredCredentials {
 
 // Runs `trafmat recover --data-dir CLUSTER_DIRECTORY --restore`.
 Status recover_restored_cluster(const std::filesystem::path& cluster_directory,
-                                const RestoredCredentials& credentials);
+                                const RestoredCredentials& credentials, bool accepts_data_loss);
 
 }  // namespace trafmat

@@ -91,12 +91,25 @@ struct ClusterView::State {
         get_member().replicator.commit_change(
             std::move(change), PlacementReplicator::kDefaultAttemptCount, std::move(request))));
     // A node that fails to answer saves the change after its next poll.
+    const PlacementPtr placement = placements.get_placement();
     std::vector<Task<RpcResult<wire::SaveMembership>>> calls;
-    for (const NodeId node : placements.get_placement()->get_up_nodes()) {
+    for (const NodeId node : placement->get_up_nodes()) {
       calls.push_back(get_member().peers.call(node, kSaveMembershipMethod, {}, kSaveTimeout));
     }
-    co_await gather_results(std::move(calls));
-    co_return Status{};
+    // A rebuild of etcd tolerates one missing disk. The last node that is up must be able to drain
+    // the others.
+    const std::size_t required_count = std::min(placement->get_min_write_quorum(), calls.size());
+    const auto results = co_await gather_results(std::move(calls));
+    const auto has_saved = [](const auto& result) { return result.ok(); };
+    const std::size_t saved_count = std::ranges::count_if(results, has_saved);
+    if (saved_count >= required_count) {
+      co_return Status{};
+    }
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the change is in etcd, but only {} of the required {} nodes have saved "
+                         "it; repeat it to confirm it: {}",
+                         saved_count, required_count,
+                         std::ranges::find_if_not(results, has_saved)->error().message);
   }
 
   Task<RpcResult<wire::SaveMembership>> save_membership() {

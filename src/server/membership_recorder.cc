@@ -60,7 +60,10 @@ MembershipRecorder::MembershipRecorder(ClusterView& cluster, LogService& logs,
       path_(std::move(path)),
       directory_birth_time_(read_birth_time(store.get_config().directory)),
       is_repair_pending_(may_lack_copies(cluster, store, previous)),
-      was_member_(previous && previous->has_node(cluster.get_node_id())) {}
+      was_member_(previous && previous->has_node(cluster.get_node_id())) {
+  // A node that has kept running would ignore a rollback that only reaches its count again.
+  merge_rollback_count(previous ? previous->rollback_count : 0);
+}
 
 void MembershipRecorder::start(const Executor& executor) {
   spawn_task(executor, record_changes());
@@ -86,6 +89,7 @@ Status MembershipRecorder::write_if_changed() {
   current.history = cluster_.get_etcd_history();
   current.incarnation = cluster_.get_incarnation();
   current.directory_birth_time = directory_birth_time_;
+  current.rollback_count = get_rollback_count();
   for (const NodeInfo& node : placement->nodes) {
     if (node.incarnation != 0) {
       current.node_incarnations[node.id] = node.incarnation;

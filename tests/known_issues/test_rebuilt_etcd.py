@@ -2,7 +2,6 @@
 
 import shutil
 
-from compatibility.test_releases import extract_fixture
 from harness.collection import query_whole_feed
 from harness.processes import run_trafmat, wait_until
 from harness.reference import make_headers
@@ -23,29 +22,6 @@ def test_close_of_an_idle_pipe_survives_a_rebuild_of_etcd(start_cluster):
 
     answer = query_whole_feed(cluster, 1010)
     check_promise(not answer.get("unknown_losses"), answer["windows"])
-
-
-@expect_failure("a raise is confirmed although every disk has failed to save it")
-def test_confirmed_feature_version_survives_a_rebuild_of_etcd(start_cluster, tmp_path):
-    extract_fixture("0.4.0", tmp_path)
-    cluster = start_cluster(node_count=len(list(tmp_path.glob("cluster/node-*"))), feed_count=2)
-    wait_until(lambda: cluster.api.get_status()["healthy"])
-    paths = list(cluster.directory.glob("node-*/membership"))
-    for path in paths:  # A directory makes the replacement of the file fail.
-        path.rename(path.with_suffix(".saved"))
-        path.mkdir()
-    result = run_trafmat("admin", "raise-feature-version", 5, "--cluster", cluster.cluster_file,
-                         "--timeout", "10s", check=False)
-
-    delete_etcd(cluster)
-    for path in paths:
-        path.rmdir()
-        path.with_suffix(".saved").rename(path)
-    run_trafmat("recover", "--data-dir", cluster.directory)
-    cluster.start()
-
-    version = cluster.api.get_status()["feature_version"]
-    check_promise(result.returncode != 0 or version == 5, f"feature_version={version}")
 
 
 @expect_failure("recover counts missing nodes, not zones")

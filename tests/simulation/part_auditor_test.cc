@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <ranges>
+#include <set>
+
 #include "simulation/simulator.h"
 
 namespace trafmat::simulation {
@@ -95,7 +98,7 @@ TEST_F(PartAuditorTest, RepairThatAlwaysFailsStarvesNoOtherGroup) {
   EXPECT_TRUE(has_repaired_second_frame_);
 }
 
-TEST_F(PartAuditorTest, PartsOfOneOfThreeZonesGetFurtherCopiesOnlyOnceItIsDrained) {
+TEST_F(PartAuditorTest, GroupsSurviveTwoFurtherNodesWhileOneOfThreeZonesIsDown) {
   fails_first_frame_repairs_ = false;
   for (NodeInfo& node : placement_->nodes) {
     node.zone = std::string(1, "aabbc"[node.id]);
@@ -105,13 +108,22 @@ TEST_F(PartAuditorTest, PartsOfOneOfThreeZonesGetFurtherCopiesOnlyOnceItIsDraine
   PartAuditor auditor(0, 1, config, std::make_shared<const Placement>(*placement_), *this, limiter);
 
   placement_->nodes[4].is_up = false;
-  const auto count_parts = [&] {
-    audit_placement(auditor);
-    return parts_[0].size() + parts_[1].size() + parts_[2].size() + parts_[3].size();
-  };
-  EXPECT_EQ(count_parts(), manifests_.size() * kNodeCount);
-  placement_->nodes[4].is_draining = true;
-  EXPECT_GT(count_parts(), manifests_.size() * kNodeCount);
+  audit_placement(auditor);
+
+  for (NodeId first = 0; first < 4; ++first) {
+    for (NodeId second = 0; second < first; ++second) {
+      std::set<PartId> parts;
+      for (const NodeId node : {first, second}) {
+        std::ranges::transform(parts_[node], std::inserter(parts, parts.end()), &PartInfo::id);
+      }
+      for (const ManifestPtr& manifest : manifests_) {
+        const auto is_stored = [&](NodeId index) {
+          return parts.contains(manifest->get_part_id(index));
+        };
+        EXPECT_GE(std::ranges::count_if(std::views::iota(NodeId{0}, kNodeCount), is_stored), 3);
+      }
+    }
+  }
 }
 
 TEST_F(PartAuditorTest, LossIsAcceptedOnlyBelowTheTruncationAndOnceEveryNodeHasAnswered) {

@@ -10,6 +10,7 @@
 #include "common/text.h"
 #include "control/cluster_view.h"
 #include "storage/log/log_service.h"
+#include "storage/log/loss_lookup.h"
 
 namespace trafmat {
 namespace {
@@ -184,7 +185,7 @@ Task<Result<SharedBytes>> LabelStore::read_record(std::string version) {
     // Only a confirmed tail proves that the record does not exist.
     const auto tails = co_await logs_.get_tails({kLabelLog}, Consistency::kConfirmed);
     if (!tails.front() || sequence < tails.front()->sequence_end) {
-      co_return records.error();
+      co_return co_await convert_accepted_loss(logs_, kLabelLog, sequence, records.error());
     }
   }
   co_return make_error(ErrorCode::kExpired,

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "query/query_wire.h"
+#include "storage/log/loss_lookup.h"
 
 namespace trafmat {
 
@@ -46,8 +47,11 @@ Task<Result<FrontierPtr>> PublisherLogReader::search_frontier(UnixMicros time,
     co_return record.error();
   }
   const std::uint64_t version = record ? record->metadata.sequences.end : 0;
-  TRAFMAT_CO_ASSIGN(const FrontierPtr next, co_await read_frontier(version + 1));
-  if (!is_later(*next)) {
+  const Result<FrontierPtr> next = co_await read_frontier(version + 1);
+  if (!next) {
+    co_return co_await convert_accepted_loss(logs_, kPublisherLog, version, next.error());
+  }
+  if (!is_later(**next)) {
     co_return next_version.error();
   }
   co_return co_await read_frontier(version);
@@ -59,7 +63,8 @@ Task<Result<FrontierPtr>> PublisherLogReader::find_frontier(UnixMicros time,
   if (!frontier && frontier.error().code == ErrorCode::kExpired) {
     co_return make_error(ErrorCode::kExpired,
                          "time={} has expired: it is beyond summary_retention_size or "
-                         "summary_retention_age; select windows by index, or a later time",
+                         "summary_retention_age, or in an accepted loss; select windows by index, "
+                         "or a later time",
                          format_time(time));
   }
   co_return frontier;
@@ -99,9 +104,23 @@ Task<Result<StepPeaks>> PublisherLogReader::read_step_peaks(const Frontier& fron
                                                             std::vector<UnixMicros> times) {
   std::vector<TimeRange> discarded_times(frontier.rollbacks.size());
   std::ranges::transform(frontier.rollbacks, discarded_times.begin(), &FeedRollback::time);
-  const auto collect_peaks = [&](PeakIndexKind kind, std::uint64_t version) {
-    return collect_step_peaks(std::bind_front(&PublisherLogReader::read_peak_index, this, kind),
-                              version, times, discarded_times);
+  const auto collect_peaks = [&](PeakIndexKind kind,
+                                 std::uint64_t version) -> Task<Result<StepPeaks>> {
+    std::uint64_t failed_version = 0;
+    const auto read_index = [&](std::uint64_t index_version) -> Task<Result<PeakIndexPtr>> {
+      Result<PeakIndexPtr> index = co_await read_peak_index(kind, index_version);
+      if (!index && index.error().code == ErrorCode::kDataLoss) {
+        failed_version = index_version;
+      }
+      co_return index;
+    };
+    Result<StepPeaks> peaks =
+        co_await collect_step_peaks(read_index, version, times, discarded_times);
+    if (!peaks) {
+      co_return co_await convert_accepted_loss(logs_, kPublisherLog, failed_version - 1,
+                                               peaks.error());
+    }
+    co_return peaks;
   };
   TRAFMAT_CO_ASSIGN(StepPeaks peaks,
                     co_await collect_peaks(PeakIndexKind::kMain, frontier.peak_index_version));
@@ -121,9 +140,12 @@ Task<Result<CutSummaryPtr>> PublisherLogReader::read_summary(std::uint64_t versi
   if (version == 0) {
     co_return nullptr;
   }
-  TRAFMAT_CO_ASSIGN(const PublisherRecord record, co_await read_record(version, true));
-  CutSummaryPtr summary = find_cut_summary(record.summaries, cut);
-  if (summary != nullptr && !co_await is_summary_intact(cut, record.frontier)) {
+  const Result<PublisherRecord> record = co_await read_record(version, true);
+  if (!record) {
+    co_return co_await convert_accepted_loss(logs_, kPublisherLog, version - 1, record.error());
+  }
+  CutSummaryPtr summary = find_cut_summary(record->summaries, cut);
+  if (summary != nullptr && !co_await is_summary_intact(cut, record->frontier)) {
     co_return nullptr;
   }
   co_return summary;

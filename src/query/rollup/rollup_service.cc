@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/retry.h"
+#include "storage/log/loss_lookup.h"
 
 namespace trafmat {
 namespace {
@@ -13,6 +14,14 @@ constexpr RpcMethod<wire::GetRollupStateRequest, wire::GetRollupStateResponse> k
 constexpr Duration kScrapeTimeout = std::chrono::seconds(1);
 // A report costs about as much as a scan of this many packets.
 constexpr std::uint64_t kCostPackets = std::uint64_t{1} << 24;
+
+Task<Result<SharedBytes>> read_payload(LogService& logs, std::uint64_t sequence) {
+  const auto records = co_await logs.read_by_sequence(kRollupLog, {sequence, sequence + 1}, 1);
+  if (!records) {
+    co_return co_await convert_accepted_loss(logs, kRollupLog, sequence, records.error());
+  }
+  co_return records->at(0).payload;
+}
 
 }  // namespace
 
@@ -25,7 +34,7 @@ RollupService::RollupService(ServiceContext& context, Executor executor, const Q
       cluster_(cluster),
       logs_(logs),
       summaries_(summaries),
-      reader_(make_rollup_reader(logs, context.workers, Priority::kQuery)) {
+      reader_(std::bind_front(read_payload, std::ref(logs)), context.workers, Priority::kQuery) {
   cluster.get_rpc_server().register_handler(kGetStateMethod, executor,
                                             [this](const auto&) { return confirm_state(); });
   if (layers == nullptr) {
@@ -100,7 +109,11 @@ Task<Result<T>> RollupService::read_with_view(Function read) {
   co_return co_await retry_attempt(timeout_, [&](TimePoint) -> Task<Result<T>> {
     TRAFMAT_CO_ASSIGN(const RollupView view, co_await fetch_view(timeout_));
     Result<T> result = co_await read(view);
-    if (!result && result.error().code == ErrorCode::kExpired) {
+    if (result || result.error().code != ErrorCode::kExpired) {
+      co_return result;
+    }
+    TRAFMAT_CO_ASSIGN(const RollupView later, co_await fetch_view(timeout_));
+    if (later.sequence_floor != view.sequence_floor) {
       co_return make_error(ErrorCode::kUnavailable, "retention has advanced during the read: {}",
                            result.error().message);
     }

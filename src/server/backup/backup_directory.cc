@@ -10,7 +10,7 @@
 #include <set>
 
 #include "server/backup/backup_audit.h"
-#include "storage/log/metadata/metadata.h"
+#include "storage/log/wire_format.h"
 
 namespace trafmat {
 namespace {
@@ -59,9 +59,19 @@ Result<SharedBytes> read_exactly(int descriptor, std::uint64_t offset, std::size
 }  // namespace
 
 std::string serialize_backup_manifest(const wire::BackupManifest& manifest) {
-  return manifest.feature_version() >= kBackupIdentityVersion
-             ? serialize_table_message(manifest)
-             : serialize_table_message(manifest, /*format_version=*/1);
+  if (manifest.feature_version() >= kBackupIdentityVersion) {
+    return serialize_table_message(manifest);
+  }
+  wire::BackupManifest first_version = manifest;
+  for (BackupLog& log : *first_version.mutable_logs()) {
+    log.clear_accepted_losses();
+    for (BackupFile& file : *log.mutable_files()) {
+      for (auto& range : *file.mutable_incomplete_ranges()) {
+        range.clear_valid_begin();
+      }
+    }
+  }
+  return serialize_table_message(first_version, /*format_version=*/1);
 }
 
 Result<wire::BackupManifest> parse_backup_manifest(const std::string& text) {
@@ -85,8 +95,10 @@ Result<wire::BackupManifest> read_backup_manifest(const Path& path) {
 std::vector<std::string> list_incomplete_ranges(const wire::BackupManifest& manifest) {
   std::vector<std::string> messages;
   for (const BackupLog& log : manifest.logs()) {
+    const AcceptedLosses accepted = from_wire(log.accepted_losses());
     for (const wire::OffsetRange* range : {&log.omitted_prefix(), &log.omitted_suffix()}) {
-      if (range->begin() < range->end()) {
+      if (range->begin() < range->end() &&
+          find_lost_records(accepted.records, from_wire(*range)) == nullptr) {
         messages.push_back(
             fmt::format("log={} lacks sequences [{}, {}), because the cluster had lost the record "
                         "of sequence={}",
@@ -95,7 +107,11 @@ std::vector<std::string> list_incomplete_ranges(const wire::BackupManifest& mani
     }
     for (const BackupFile& file : log.files()) {
       for (const auto& range : file.incomplete_ranges()) {
-        if (range.valid_end() > log.valid_floor()) {
+        const OffsetRange valid{std::max(range.valid_begin(), log.valid_floor()),
+                                range.valid_end()};
+        if (valid.begin < valid.end &&
+            std::ranges::none_of(
+                accepted.parts, [&](OffsetRange lost) { return lost.contains(valid); })) {
           messages.push_back(
               fmt::format("feed={} lacks parts of sequences [{}, {}), which the cluster had lost",
                           log.id(), range.sequence_begin(), range.sequence_end()));

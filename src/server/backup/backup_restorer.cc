@@ -136,22 +136,25 @@ class BackupRestorer {
     // An empty segment shows `recover` that its feed had no frame.
     OpenSegment segment = open_segment(log, 0);
     std::uint64_t restored_bytes = 0;
-    bool is_empty = true;
+    std::optional<std::uint64_t> sequence_end;  // Of the previous record.
     const auto restore_record = [&](const BackupRecord& entry) -> Status {
       const RecordMetadata& metadata = entry.record.metadata;
       if (metadata.sequences.end <= log.sequence_floor()) {
         return {};
       }
-      if (is_empty && metadata.sequences.begin > 0) {
+      if (!sequence_end && metadata.sequences.begin > 0) {
         create_segment(segment.stores, make_floor_marker(log.id(), metadata.sequences.begin),
                        {.valid_floor = log.valid_floor()});
       }
-      if (!std::exchange(is_empty, false) &&
-          layout_.is_segment_full(segment.totals, metadata.time, totals, restored_bytes)) {
+      // `recover` gives the unused index to the lost records.
+      const bool follows_gap = sequence_end && *sequence_end != metadata.sequences.begin;
+      if (follows_gap || (sequence_end && layout_.is_segment_full(segment.totals, metadata.time,
+                                                                  totals, restored_bytes))) {
         restored_bytes += segment.totals.stored_bytes;
         close_segment(segment);
-        segment = open_segment(log, segment.id.index + 1);
+        segment = open_segment(log, segment.id.index + (follows_gap ? 2 : 1));
       }
+      sequence_end = metadata.sequences.end;
       segment.totals.add_record(entry.record);
       for (SegmentStore* store : segment.stores) {
         const Future<Status> result;
@@ -265,9 +268,12 @@ class BackupRestorer {
         segment.stores.push_back(disk->second.segments.get());
       }
     }
-    create_segment(
-        segment.stores, segment.id,
-        {.commit_end = log.sequence_end(), .lost_periods = decode_time_ranges(log.lost_periods())});
+    SegmentHeader header{.commit_end = log.sequence_end(),
+                         .lost_periods = decode_time_ranges(log.lost_periods())};
+    if (log.has_accepted_losses()) {
+      header.accepted_losses = from_wire(log.accepted_losses());
+    }
+    create_segment(segment.stores, segment.id, header);
     return segment;
   }
 

@@ -14,6 +14,7 @@
 #include "server/table_store.h"
 #include "storage/log/leader/leader_host.h"
 #include "storage/log/log_service.h"
+#include "storage/log/wire_format.h"
 #include "storage/parts/part_service.h"
 
 namespace trafmat {
@@ -56,6 +57,9 @@ Task<Status> add_logs(const BackupServices& services, const Placement& placement
     log.set_valid_floor(tail.valid_floor);
     log.set_valid_end(tail.valid_end);
     log.set_rollback_epoch(tail.truncations.empty() ? 0 : tail.truncations.back().epoch);
+    if (!tail.lost_records.empty() || !tail.lost_ranges.empty()) {
+      *log.mutable_accepted_losses() = to_wire(AcceptedLosses{tail.lost_records, tail.lost_ranges});
+    }
     if (const FeedInfo* feed = placement.find_feed(ids[index])) {
       log.set_is_feed(true);
       log.set_is_initial(feed->is_initial);

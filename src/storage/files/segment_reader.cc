@@ -293,6 +293,7 @@ Result<LoadedSegment> load_segment_file(const std::filesystem::path& path, Segme
       index.info.may_lack_last_records = segment.file_bytes != kPageSize;
       return segment;
     }
+    index.info.has_corrupt_header = true;
     index.records_end = kPageSize;
     index.salt = *salt;
   }

@@ -46,6 +46,7 @@ struct SegmentInfo {
   // Corrupt records may precede or follow those that the other fields describe.
   bool may_lack_first_records = false;
   bool may_lack_last_records = false;
+  bool has_corrupt_header = false;  // Set only if the records of the file are readable.
 
   bool operator==(const SegmentInfo&) const = default;
 };

@@ -51,13 +51,14 @@ Task<Result<std::vector<LogRecord>>> LogReader::read_records(LogId log, SegmentR
     co_return records;
   }
   // Without the metadata, a query has no cut to compare with LogTail::lost_ranges.
+  const bool is_metadata_lookup = !query.with_payload && query.key == RecordQueryKey::kValidOffset;
   if (const StoredSegment& segment = segments.front();
-      segment.lost_valid_begin && !query.with_payload && query.key != RecordQueryKey::kSequence &&
-      is_feed_log(log)) {
+      (is_metadata_lookup || query.key == RecordQueryKey::kTime) && segment.is_record_lost(query)) {
     co_return make_error(
         ErrorCode::kExpired,
-        "an operator has accepted the loss of the valid offsets [{}, {}) of feed={}",
-        *segment.lost_valid_begin, segment.extent.valid.end, log);
+        "an operator has accepted the loss of records with the sequence numbers [{}, {}) of log {}",
+        segment.lost_records.front().sequences.begin, segment.lost_records.back().sequences.end,
+        format_log_id(log));
   }
   co_return co_await confirm_loss(segments.front(), query);
 }

@@ -10,6 +10,7 @@
 #include "common/feed_totals.h"
 #include "common/identifiers.h"
 #include "common/time_range.h"
+#include "storage/log/accepted_losses.h"
 
 // The values that LogService returns to readers.
 namespace trafmat {
@@ -59,6 +60,7 @@ struct LogTail {
   std::vector<OffsetRange> lost_ranges;
   // Of the oldest record that the leader has accepted but not committed. Only get_tails() sets it.
   std::optional<UnixMicros> pending_time;
+  std::vector<LostRecords> lost_records;  // Sorted, and not adjacent.
 };
 
 // The numeric values are part of the wire format.

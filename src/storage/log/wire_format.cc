@@ -103,6 +103,25 @@ Result<std::vector<LogRecord>> decode_records(const WireRecords& messages,
   return records;
 }
 
+using LostRecordMessages = google::protobuf::RepeatedPtrField<wire::log::LostRecords>;
+
+void encode_lost_records(const std::vector<LostRecords>& records, LostRecordMessages& messages) {
+  for (const LostRecords& lost : records) {
+    wire::log::LostRecords& message = *messages.Add();
+    *message.mutable_sequences() = to_wire(lost.sequences);
+    *message.mutable_valid() = to_wire(lost.valid);
+  }
+}
+
+std::vector<LostRecords> decode_lost_records(const LostRecordMessages& messages) {
+  std::vector<LostRecords> records;
+  for (const wire::log::LostRecords& message : messages) {
+    records.push_back(
+        {trafmat::from_wire(message.sequences()), trafmat::from_wire(message.valid())});
+  }
+  return records;
+}
+
 }  // namespace
 
 wire::log::RecordMetadata to_wire(const RecordMetadata& metadata) {
@@ -139,14 +158,29 @@ SegmentId from_wire(const wire::log::SegmentId& message) {
   return {message.log(), message.epoch(), message.index()};
 }
 
+wire::log::AcceptedLosses to_wire(const AcceptedLosses& losses) {
+  wire::log::AcceptedLosses message;
+  encode_lost_records(losses.records, *message.mutable_records());
+  for (const OffsetRange range : losses.parts) {
+    *message.add_parts() = to_wire(range);
+  }
+  return message;
+}
+
+AcceptedLosses from_wire(const wire::log::AcceptedLosses& message) {
+  AcceptedLosses losses{.records = decode_lost_records(message.records())};
+  for (const wire::OffsetRange& range : message.parts()) {
+    losses.parts.push_back(from_wire(range));
+  }
+  return losses;
+}
+
 wire::log::StoredSegment to_wire(const StoredSegment& segment) {
   wire::log::StoredSegment message;
   *message.mutable_id() = to_wire(segment.id);
   *message.mutable_extent() = to_wire(segment.extent);
   message.mutable_nodes()->Add(segment.nodes.begin(), segment.nodes.end());
-  if (segment.lost_valid_begin) {
-    message.set_lost_valid_begin(*segment.lost_valid_begin);
-  }
+  encode_lost_records(segment.lost_records, *message.mutable_lost_records());
   return message;
 }
 
@@ -154,9 +188,7 @@ StoredSegment from_wire(const wire::log::StoredSegment& message) {
   return {.id = from_wire(message.id()),
           .extent = from_wire(message.extent()),
           .nodes = {message.nodes().begin(), message.nodes().end()},
-          .lost_valid_begin = message.has_lost_valid_begin()
-                                  ? std::optional(message.lost_valid_begin())
-                                  : std::nullopt};
+          .lost_records = decode_lost_records(message.lost_records())};
 }
 
 wire::log::LogHead to_wire(const LogHead& head) {
@@ -181,6 +213,7 @@ wire::log::LogHead to_wire(const LogHead& head) {
   message.set_disk_conflict(head.disk_conflict);
   message.set_commit_end(head.commit_end);
   message.set_acceptable_sequence_end(head.acceptable_sequence_end);
+  message.set_acceptance_epoch(head.acceptance_epoch);
   encode_truncations(head.truncations, *message.mutable_truncations());
   *message.mutable_lost_periods() = encode_time_ranges(head.lost_periods);
   wire::log::PartLosses& losses = *message.mutable_part_losses();
@@ -208,6 +241,7 @@ LogHead from_wire(const wire::log::LogHead& message) {
                .truncations = decode_truncations(message.truncations()),
                .lost_periods = decode_time_ranges(message.lost_periods())};
   head.acceptable_sequence_end = message.acceptable_sequence_end();
+  head.acceptance_epoch = message.acceptance_epoch();
   for (const wire::OffsetRange& range : message.part_losses().acceptable()) {
     head.part_losses.acceptable.push_back(from_wire(range));
   }
@@ -262,6 +296,9 @@ wire::log::SegmentHeader to_wire(const SegmentHeader& header) {
   message.set_restores_removed_copy(header.restores_removed_copy);
   message.set_valid_floor(header.valid_floor);
   *message.mutable_lost_periods() = encode_time_ranges(header.lost_periods);
+  if (header.accepted_losses) {
+    *message.mutable_accepted_losses() = to_wire(*header.accepted_losses);
+  }
   if (header.takeover_end) {
     *message.mutable_takeover_end() = to_wire(*header.takeover_end);
   }
@@ -278,7 +315,9 @@ SegmentHeader from_wire(const wire::log::SegmentHeader& message) {
       message.valid_floor(),
       message.restored_end(),
       message.restores_removed_copy(),
-      decode_time_ranges(message.lost_periods())};
+      decode_time_ranges(message.lost_periods()),
+      message.has_accepted_losses() ? std::optional(from_wire(message.accepted_losses()))
+                                    : std::nullopt};
 }
 
 wire::log::CopyState to_wire(const CopyState& copy) {
@@ -327,6 +366,7 @@ wire::log::LogTail to_wire(const LogTail& tail) {
   }
   encode_truncations(tail.truncations, *message.mutable_truncations());
   *message.mutable_lost_periods() = encode_time_ranges(tail.lost_periods);
+  encode_lost_records(tail.lost_records, *message.mutable_lost_records());
   for (const OffsetRange range : tail.lost_ranges) {
     *message.add_lost_ranges() = to_wire(range);
   }
@@ -348,6 +388,7 @@ LogTail from_wire(const wire::log::LogTail& message) {
   for (const wire::OffsetRange& range : message.lost_ranges()) {
     tail.lost_ranges.push_back(from_wire(range));
   }
+  tail.lost_records = decode_lost_records(message.lost_records());
   if (message.has_pending_time()) {
     tail.pending_time = message.pending_time();
   }

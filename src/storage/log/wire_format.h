@@ -17,6 +17,9 @@ namespace trafmat {
 [[nodiscard]] wire::log::RecordMetadata to_wire(const RecordMetadata& metadata);
 [[nodiscard]] RecordMetadata from_wire(const wire::log::RecordMetadata& message);
 
+[[nodiscard]] wire::log::AcceptedLosses to_wire(const AcceptedLosses& losses);
+[[nodiscard]] AcceptedLosses from_wire(const wire::log::AcceptedLosses& message);
+
 [[nodiscard]] wire::log::StoredSegment to_wire(const StoredSegment& segment);
 [[nodiscard]] StoredSegment from_wire(const wire::log::StoredSegment& message);
 

@@ -206,6 +206,7 @@ class GroupPlanner {
       }
       lacks_spare_domain |= role == HolderRole::kLost && is_last_spare_domain(home);
     }
+    const GroupCopies::PartMask existing_parts = planned.get_remaining_parts();
     // Parts that can return to their nodes go first, so that no other part takes their place.
     for (const bool is_home_usable : {true, false}) {
       for (std::size_t position = 0; position < members_.size(); ++position) {
@@ -215,11 +216,16 @@ class GroupPlanner {
         }
       }
     }
-    if (lacks_spare_domain) {  // Further copies wait for the domain's return or its drain.
+    // The remaining domains may fill, so the missing parts of all groups go first.
+    if (lacks_spare_domain && planned.get_remaining_parts() != existing_parts) {
       return;
     }
     // A group needs further copies only if it is too wide for the nodes or for their domains.
     while (const auto lost_nodes = planned.find_fatal_loss(required_tolerance_)) {
+      // The copies for the loss of a further domain wait for the return or the drain of this one.
+      if (lacks_spare_domain && std::cmp_greater(lost_nodes->size(), kFullTolerance)) {
+        break;
+      }
       const std::size_t position = std::countr_one(planned.get_remaining_parts(*lost_nodes));
       if (!try_add_repair(planned, readable, tolerance, position, *lost_nodes)) {
         break;

@@ -71,11 +71,29 @@ def test_listing_and_rebuild_keep_the_windows_before_a_lost_segment(start_cluste
 
     check_windows()
     delete_etcd(cluster)
-    result = run_trafmat("recover", "--data-dir", cluster.directory, "--accept-data-loss")
-    assert f"[{SEGMENT_SIZE}, {2 * SEGMENT_SIZE})" in result.stderr
+    run_trafmat("recover", "--data-dir", cluster.directory)
     cluster.start()
     wait_until(lambda: cluster.api.get_status()["healthy"])
     check_windows()
+
+
+def test_rebuild_keeps_the_open_segment_after_a_lost_one(start_cluster):
+    cluster = start_cluster("--set", "segment_size=1MiB", node_count=1)
+    headers = make_headers(0, 12 * WINDOW_SIZE + 90_000, invalid_share=0)
+    cluster.api.send_headers(0, headers, batch_size=2000)
+    cluster.kill_node(0)
+    delete_etcd(cluster)
+    paths = sorted(list_segments(cluster.nodes[0], FEED_LOG))
+    [path for path in paths if len(path.read_bytes().rstrip(b"\0")) > 2**14][-2].unlink()
+
+    result = run_trafmat("recover", "--data-dir", cluster.directory, check=False)
+    assert result.returncode == 1 and "of log 0 are missing" in result.stderr
+    run_trafmat("recover", "--data-dir", cluster.directory, "--accept-data-loss")
+    cluster.start()
+
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    assert cluster.api.get_status()["feeds"][0]["next_sequence"] == len(headers)
+    check_answer(cluster.api.query(level=17, index=0), cluster.key, [headers])
 
 
 def test_stopped_drained_node_does_not_block_reads_of_a_lost_segment(start_cluster):

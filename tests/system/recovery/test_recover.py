@@ -442,6 +442,7 @@ def test_disk_that_a_rebuild_lacked_supplies_the_end_of_a_feed(start_cluster, tr
         feed for feed in cluster.api.get_status()["feeds"]
         if "next_sequence" in feed or "force-takeover" in str(feed["problem"])])[0]
     assert feed.get("next_sequence") == SENT_COUNT, feed
+    wait_until(lambda: cluster.api.get_status()["healthy"])  # The publisher's log resumes too.
 
 
 def test_log_that_waits_for_its_takeover_counts_as_degraded(cluster):

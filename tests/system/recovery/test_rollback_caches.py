@@ -1,5 +1,7 @@
 """Nodes that keep running through a forced takeover answer nothing from the discarded packets."""
 
+from pathlib import Path
+
 import numpy
 from harness.api import Api
 from harness.processes import run_trafmat, suspend_process, wait_until
@@ -22,6 +24,12 @@ def read_link_counts(api):
     counts.add(len(api.request("GET", "/v1/export?level=24&index=0&format=csv").body.split()) - 1)
     counts.add(int(numpy.sum(api.get_json("/v1/heat-map", level=24, index=0)["links"])))
     return counts
+
+
+def read_rollback_count(node):
+    """Returns the last field of the SavedMembership in a MembershipFile, if that is field 12."""
+    tag, value = (Path(node["data_directory"]) / "membership").read_bytes()[-11:-9]
+    return value if tag == 12 << 3 else 0
 
 
 def test_nodes_that_keep_running_drop_the_discarded_windows(start_cluster):
@@ -51,3 +59,10 @@ def test_nodes_that_keep_running_drop_the_discarded_windows(start_cluster):
     send_links(cluster.api, 3)
     for api in apis.values():
         assert read_link_counts(api) == {3}
+
+    # A node that is cut off would ignore a later rollback if the others counted from 0 again.
+    cluster.stop()
+    cluster.start()
+    cluster.stop()
+    for node in cluster.nodes:
+        assert read_rollback_count(node) > 0

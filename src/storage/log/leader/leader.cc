@@ -16,17 +16,17 @@ constexpr Duration kProbeInterval = std::chrono::seconds(2);
 constexpr Duration kMinCommitEndInterval = std::chrono::seconds(1);
 constexpr Duration kCommitEndIntervalPerFeed = std::chrono::milliseconds(100);
 
-std::vector<OffsetRange> list_lost_ranges(const LogHead& head, const Repairer* repairer) {
+std::vector<OffsetRange> list_lost_ranges(const LogHead& head,
+                                          const std::vector<LostRecords>& records) {
   const auto& [acceptable, confirmed] = head.part_losses;
   std::vector<OffsetRange> ranges = confirmed;
   if (ranges.size() == PartLosses::kMaxRangeCount && !acceptable.empty()) {
     ranges.back().end = std::max(ranges.back().end, acceptable.back().end);
   }
-  if (repairer != nullptr && repairer->get_health()) {
-    std::ranges::copy(repairer->get_health()->lost_ranges, std::back_inserter(ranges));
-    std::ranges::sort(ranges);
-  }
-  std::erase_if(ranges, [&](OffsetRange range) { return range.end <= head.valid_floor; });
+  std::ranges::transform(records, std::back_inserter(ranges), &LostRecords::valid);
+  std::ranges::sort(ranges);
+  std::erase_if(ranges,
+                [&](OffsetRange range) { return range.empty() || range.end <= head.valid_floor; });
   return ranges;
 }
 
@@ -34,12 +34,13 @@ std::vector<OffsetRange> list_lost_ranges(const LogHead& head, const Repairer* r
 
 Leader::Leader(LogId log, Member self, const LogConfig& config, PlacementPtr placement,
                LeaderEnvironment& environment, RateLimiter& repair_limiter, Callbacks callbacks,
-               TimePoint max_forced_claim_time)
+               TimePoint max_forced_claim_time, TimePoint max_accepting_claim_time)
     : context_{log,         self,           config,
                environment, repair_limiter, NodeSelector(self.node, std::move(placement))},
       environment_(environment),
       callbacks_(std::move(callbacks)),
-      max_forced_claim_time_(max_forced_claim_time) {
+      max_forced_claim_time_(max_forced_claim_time),
+      max_accepting_claim_time_(max_accepting_claim_time) {
   environment_.load_head(log, [this](Result<VersionedHead> head) {
     head.ok() ? claim_epoch(std::move(*head)) : stop_leading(head.error());
   });
@@ -105,7 +106,28 @@ Status Leader::request_audit(NodeId node) {
   return {};
 }
 
+std::vector<LostRecords> Leader::list_lost_records() const {
+  if (!repairer_ || !repairer_->get_health()) {
+    return {};
+  }
+  const std::vector<LostRecords>& newest_first = repairer_->get_health()->lost_records;
+  return {newest_first.rbegin(), newest_first.rend()};
+}
+
+std::optional<AcceptedLosses> Leader::list_accepted_losses() const {
+  if (!repairer_ || !repairer_->get_health() ||
+      context_.get_placement().feature_version < kSegmentLossFeatureVersion) {
+    return std::nullopt;
+  }
+  AcceptedLosses losses{list_lost_records(), get_part_losses().acceptable};
+  // A rebuild of etcd needs a new acceptance of the further ones.
+  losses.records.resize(std::min(losses.records.size(), PartLosses::kMaxRangeCount));
+  std::erase_if(losses.parts, std::mem_fn(&OffsetRange::empty));
+  return losses;
+}
+
 LogTail Leader::get_tail() const {
+  const std::vector<LostRecords> lost_records = list_lost_records();
   const RecordMetadata& last = replicator_->get_last_committed();
   return {.epoch = context_.get_epoch(),
           .sequence_end = last.sequences.end,
@@ -117,7 +139,8 @@ LogTail Leader::get_tail() const {
           .truncations = chain_->get_head().truncations,
           .last_valid_count = last.valid.size(),
           .lost_periods = chain_->get_head().lost_periods,
-          .lost_ranges = list_lost_ranges(chain_->get_head(), repairer_.get())};
+          .lost_ranges = list_lost_ranges(chain_->get_head(), lost_records),
+          .lost_records = lost_records};
 }
 
 LogStatus Leader::get_status() const {
@@ -176,6 +199,9 @@ LogStatus Leader::get_status() const {
     }
   }
   status.segment_count += chain_->get_closed_segments().size();
+  if (roller_->lacks_losses(list_accepted_losses())) {
+    status.degraded_segment_count = std::max<std::uint64_t>(status.degraded_segment_count, 1);
+  }
   if (!repairer_ || !repairer_->try_add_status(status)) {
     // Until every closed segment has been examined, any node may hold a last copy.
     ++status.degraded_segment_count;
@@ -268,7 +294,11 @@ Result<std::vector<OffsetRange>> Leader::find_part_segments(OffsetRange valid,
        segment != closed.end() && segment->extent.valid.begin < valid.end && ranges.size() < limit;
        ++segment) {
     SegmentExtent extent = segment->extent;
-    extent.valid.end = segment->lost_valid_begin.value_or(extent.valid.end);
+    for (const LostRecords& lost : segment->lost_records) {
+      extent.valid.end = lost.valid.begin;
+      add_extent(extent);
+      extent.valid = {lost.valid.end, segment->extent.valid.end};
+    }
     add_extent(extent);
   }
   // An open segment is listed as closed shortly before the replicator drops it.
@@ -303,7 +333,13 @@ void Leader::claim_epoch(VersionedHead head) {
       context_, std::move(head),
       SegmentChain::Callbacks{[this] { continue_startup(); },
                               [this](const Error& error) { stop_leading(error); }});
-  const auto set_leader = [this, epoch](LogHead& next) {
+  // An interrupted command leaves its request, which must not accept a later loss.
+  const bool has_outdated_request = chain_->get_head().has_acceptance_request() &&
+                                    environment_.get_time() > max_accepting_claim_time_;
+  const auto set_leader = [this, epoch, has_outdated_request](LogHead& next) {
+    if (has_outdated_request) {
+      next.acceptable_sequence_end = 0;
+    }
     next.epoch = epoch;
     next.leader = context_.self;
     next.awaits_lost_copies = false;
@@ -425,6 +461,7 @@ void Leader::run_periodic_checks() {
                                    context_.log, replicator_->get_pending_bytes()));
   }
   replicator_->check_lagging_members();
+  roller_->set_accepted_losses(list_accepted_losses());
   check_segments();
   store_commit_end();
   if (retention_) {
@@ -432,9 +469,8 @@ void Leader::run_periodic_checks() {
   }
   if (environment_.get_time() >= next_probe_time_) {
     next_probe_time_ = environment_.get_time() + kProbeInterval;
-    if (LogStatus status; repairer_ && repairer_->try_add_status(status) &&
-                          status.unavailable_segment_count > 0 &&
-                          status.degraded_segment_count > 0) {
+    if (LogStatus status;
+        repairer_ && repairer_->try_add_status(status) && status.unavailable_segment_count > 0) {
       check_acceptance_request();
     }
     // Members report no fence once they have restarted, or a successor has removed their copies.

@@ -33,10 +33,12 @@ class Leader {
     std::function<void(const Error&)> on_stopped;
   };
 
-  // A claim after `max_forced_claim_time` discards a request for a forced takeover.
+  // A claim after `max_forced_claim_time` discards a request for a forced takeover, and one
+  // after `max_accepting_claim_time` a request to accept losses.
   Leader(LogId log, Member self, const LogConfig& config, PlacementPtr placement,
          LeaderEnvironment& environment, RateLimiter& repair_limiter, Callbacks callbacks,
-         TimePoint max_forced_claim_time = TimePoint::max());
+         TimePoint max_forced_claim_time = TimePoint::max(),
+         TimePoint max_accepting_claim_time = TimePoint::max());
   // Fails the pending confirm_leadership calls.
   ~Leader();
 
@@ -49,6 +51,11 @@ class Leader {
 
   // The members of the open segments if the takeover has failed for lack of copies, else empty.
   [[nodiscard]] std::vector<NodeId> get_awaited_nodes() const;
+
+  // See SegmentChain. TimePoint::min() if the head is unknown.
+  [[nodiscard]] TimePoint get_time_without_request() const {
+    return chain_ ? chain_->get_time_without_request() : TimePoint::min();
+  }
 
   // The remaining methods require is_ready().
 
@@ -92,6 +99,9 @@ class Leader {
   void start_writing(const RecoveredTail& tail);
   void continue_startup();
   Status check_chain_loaded() const;
+  [[nodiscard]] std::vector<LostRecords> list_lost_records() const;
+  // For a segment header. Absent until the closed segments have been surveyed.
+  [[nodiscard]] std::optional<AcceptedLosses> list_accepted_losses() const;
   void check_segments();
   void store_commit_end();
   [[nodiscard]] bool is_retirement_blocked() const;
@@ -103,6 +113,7 @@ class Leader {
   ScopedEnvironment environment_;
   Callbacks callbacks_;
   TimePoint max_forced_claim_time_;
+  TimePoint max_accepting_claim_time_;
   std::unique_ptr<SegmentChain> chain_;
   std::unique_ptr<Takeover> takeover_;
   std::unique_ptr<Replicator> replicator_;

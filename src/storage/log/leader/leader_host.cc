@@ -13,7 +13,8 @@ namespace trafmat {
 
 namespace {
 
-// From a failed takeover to the last claim that a request can force.
+// From a failed takeover to the last claim that a request can force. Also the maximum age of a
+// request to accept losses.
 constexpr Duration kForcedClaimTimeout = std::chrono::seconds(20);
 // Lets a replaced leader see the new placement before it could claim the log again.
 constexpr Duration kMinRestartDelay = std::chrono::milliseconds(200);
@@ -156,6 +157,9 @@ void LeaderHost::start_leader(LogId log) {
     if (state.leader->awaits_lost_copies()) {
       max_forced_claim_times_[log] = Clock::now() + kForcedClaimTimeout;
     }
+    max_accepting_claim_times_[log] =
+        std::max(max_accepting_claim_times_[log],
+                 state.leader->get_time_without_request() + kForcedClaimTimeout);
     stop_leader(log, state, reason);
     state.restart_delay = std::clamp(2 * state.restart_delay, kMinRestartDelay, kMaxRestartDelay);
     environment_.schedule_callback(
@@ -168,9 +172,9 @@ void LeaderHost::start_leader(LogId log) {
       .on_change = [&state] { state.writer->refresh_state(); },
       .on_stopped = restart_leader};
   state.start_time = Clock::now();
-  state.leader =
-      std::make_unique<Leader>(log, self_, config_, placement_, environment_, repair_limiter_,
-                               std::move(callbacks), max_forced_claim_times_[log]);
+  state.leader = std::make_unique<Leader>(
+      log, self_, config_, placement_, environment_, repair_limiter_, std::move(callbacks),
+      max_forced_claim_times_[log], max_accepting_claim_times_[log]);
 }
 
 // The handover precedes the next claim, so that no takeover is forced on a node that reaches fewer

@@ -86,6 +86,7 @@ class LeaderHost {
   // A request for a forced takeover can outlast the outage for which it was made. So it applies
   // only shortly after a takeover by this process has failed for lack of copies.
   std::map<LogId, TimePoint> max_forced_claim_times_;
+  std::map<LogId, TimePoint> max_accepting_claim_times_;
 
   mutable std::mutex writers_mutex_;
   std::map<LogId, std::shared_ptr<LogWriter>> writers_;

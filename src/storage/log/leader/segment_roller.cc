@@ -39,14 +39,22 @@ void SegmentRoller::record_takeover(const RecoveredTail& tail, std::function<voi
       context_.get_placement().feature_version >= kSegmentLossFeatureVersion;
   const auto replace_open_segments = [tail, accepts_segment_losses,
                                       now = environment_.get_wall_time()](LogHead& head) {
+    // A disk that the rebuild of etcd lacked can have further records.
+    if (!head.truncations.empty() && head.truncations.back().epoch > head.newest_segment.epoch &&
+        head.truncations.back().sequence_end < tail.last_record.sequences.end) {
+      head.truncations.back().sequence_end = tail.last_record.sequences.end;
+      head.truncations.back().valid_end = tail.last_record.valid.end;
+    }
     head.set_end(tail.last_record);
     if (tail.may_lack_records) {
       head.record_truncation();
+      head.accept_part_losses();
       head.add_lost_period({tail.last_record.time, std::max(now, tail.last_record.time + 1)});
     }
     if (head.has_acceptance_request() || (tail.may_lack_records && accepts_segment_losses)) {
       head.accept_part_losses();
       head.acceptable_sequence_end = tail.last_record.sequences.end;
+      head.acceptance_epoch = head.epoch;
     }
     add_open_segment(head, tail.next_segment);
   };
@@ -95,7 +103,8 @@ bool SegmentRoller::should_roll() const {
   }
   return is_segment_full(newest) || (stalled != nullptr && stalled != &newest) ||
          can_improve_group(newest) || needs_takeover_end() ||
-         replicator_.endangers_disk_reserve() || exceeds_pair_limit(newest);
+         replicator_.endangers_disk_reserve() || exceeds_pair_limit(newest) ||
+         lacks_losses(header_.accepted_losses);
 }
 
 // A group of two has usually left out a full disk, into whose reserve a takeover copies the whole
@@ -182,6 +191,7 @@ void SegmentRoller::start_roll() {
   header_.expected_bytes = replicator_.get_segments().back().committed.byte_count;
   header_.commit_end = replicator_.get_last_committed().sequences.end;
   header_.lost_periods = chain_.get_head().lost_periods;
+  rolled_losses_ = header_.accepted_losses.value_or(AcceptedLosses());
   creation_ = std::make_unique<SegmentCreation>(
       context_, SegmentId{context_.log, context_.get_epoch(), ++last_index_}, header_,
       chain_.get_head().newest_segment,
@@ -202,6 +212,7 @@ void SegmentRoller::open_segment(const OpenSegment& segment) {
   const auto start_segment = [this, segment] {
     const bool resends_records = replicator_.find_stalled_segment() != nullptr;
     replicator_.start_segment(segment);
+    stored_losses_ = rolled_losses_;
     const bool is_preferred = std::ranges::all_of(
         segment.members, [this](Member member) { return context_.is_preferred(member.node); });
     finish_roll(resends_records || !is_preferred ? kRetryDelay : Duration::zero());

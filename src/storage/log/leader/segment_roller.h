@@ -30,6 +30,15 @@ class SegmentRoller {
   // Closes the segments of earlier epochs and opens the first of this one, in one change.
   void record_takeover(const RecoveredTail& tail, std::function<void()> done);
 
+  // Makes the headers of later segments state `losses`. A change needs a roll.
+  void set_accepted_losses(std::optional<AcceptedLosses> losses) {
+    header_.accepted_losses = std::move(losses);
+  }
+  // Whether `losses` are known, and the header of the newest segment states others.
+  [[nodiscard]] bool lacks_losses(const std::optional<AcceptedLosses>& losses) const {
+    return losses && *losses != stored_losses_;
+  }
+
   // Starts a roll if the newest segment is full, a better replica group is available, no segment
   // shows the takeover's end, or full disks have stalled a segment with records. Closes the oldest
   // segment if it is finished.
@@ -60,6 +69,8 @@ class SegmentRoller {
   std::unique_ptr<SegmentCreation> creation_;  // Set while a roll is in progress.
   ConcurrencyLimit::Permit permit_;            // Of a roll that only improves the group.
   SegmentHeader header_;
+  AcceptedLosses rolled_losses_;  // In the header of the last roll.
+  AcceptedLosses stored_losses_;  // In the header of the newest segment.
   std::uint64_t last_index_ = 0;
   TimePoint next_roll_time_;
   bool has_new_lost_period_ = false;  // The header of the epoch's first segment lacks it.

@@ -64,9 +64,10 @@ bool is_fence_complete(const OpenSegment& segment, const FenceResponses& respons
                        bool has_timed_out) {
   std::size_t intact_count = 0;
   for (const auto& [node, copy] : responses) {
-    const bool is_intact =
-        copy && (copy->is_original ||
-                 ((!copy->is_corrupt || copy->has_known_end) && !copy->is_partly_restored()));
+    // No transfer has created the copy of an only member.
+    const bool is_intact = copy && (copy->is_original ||
+                                    ((!copy->is_corrupt || copy->has_known_end) &&
+                                     (!copy->is_partly_restored() || segment.members.size() == 1)));
     intact_count += is_intact ? 1 : 0;
   }
   const std::size_t max_silent_count = has_timed_out && segment.quorum.size > 2 ? 1 : 0;

@@ -61,9 +61,22 @@ void CopyAuditor::set_copy_complete(SegmentId segment, Member member, bool is_co
   }
 }
 
-CopyHealth CopyAuditor::get_health(SegmentId segment, NodeId node) const {
+void CopyAuditor::set_remaining_copy(SegmentId segment, Member member,
+                                     const SegmentExtent& remaining) {
+  set_copy_complete(segment, member, false);
+  if (context_.get_placement().is_process_up(member.node, member.incarnation)) {
+    nodes_[member.node].damaged[segment] = {.extent = remaining};
+  }
+}
+
+CopyHealth CopyAuditor::get_health(const StoredSegment& segment, NodeId node) const {
   const NodeState& state = nodes_.at(node);
-  const bool is_damaged = state.damaged.contains(segment);
+  const auto copy = state.damaged.find(segment.id);
+  const bool is_damaged =
+      copy != state.damaged.end() &&
+      (copy->second.is_corrupt || segment.lost_records.size() != 1 ||
+       segment.get_remaining_extent().empty() ||
+       copy->second.extent.sequences.end < segment.get_remaining_extent().sequences.end);
   if (!state.unconfirmed_since) {
     return is_damaged ? CopyHealth::kDamaged : CopyHealth::kComplete;
   }
@@ -75,7 +88,7 @@ CopyHealth CopyAuditor::get_health(SegmentId segment, NodeId node) const {
 std::vector<NodeId> CopyAuditor::find_copies(const StoredSegment& segment,
                                              CopyHealth health) const {
   std::vector<NodeId> nodes = segment.nodes;
-  std::erase_if(nodes, [&](NodeId node) { return get_health(segment.id, node) != health; });
+  std::erase_if(nodes, [&](NodeId node) { return get_health(segment, node) != health; });
   return nodes;
 }
 
@@ -84,7 +97,7 @@ std::vector<NodeId> CopyAuditor::find_permanent_copies(const StoredSegment& segm
   std::erase_if(nodes, [&](NodeId node) {
     const NodeInfo* info = context_.get_placement().find_node(node);
     return info == nullptr || info->is_draining ||
-           get_health(segment.id, node) != CopyHealth::kComplete;
+           get_health(segment, node) != CopyHealth::kComplete;
   });
   return context_.get_domains().select_one_per_domain(std::move(nodes));
 }
@@ -99,15 +112,25 @@ SegmentExtent CopyAuditor::find_longest_damaged_copy(const StoredSegment& segmen
   for (const NodeId node : segment.nodes) {
     const auto& damaged = nodes_.at(node).damaged;
     if (const auto copy = damaged.find(segment.id);
-        copy != damaged.end() && copy->second.sequences.end > longest.sequences.end) {
-      longest = copy->second;
+        copy != damaged.end() && copy->second.extent.sequences.end > longest.sequences.end) {
+      longest = copy->second.extent;
     }
   }
   return longest;
 }
 
+std::vector<NodeId> CopyAuditor::find_whole_copies(const StoredSegment& segment) const {
+  std::vector<NodeId> nodes = segment.nodes;
+  std::erase_if(nodes, [&](NodeId node) {
+    const NodeState& state = nodes_.at(node);
+    return state.unconfirmed_since || state.damaged.contains(segment.id);
+  });
+  return nodes;
+}
+
 bool CopyAuditor::is_settled(const StoredSegment& segment) const {
-  return !segment.lost_valid_begin && segment.nodes.size() == context_.get_group_size() &&
+  return (!segment.has_loss() || find_whole_copies(segment).empty()) &&
+         segment.nodes.size() == context_.get_group_size() &&
          find_permanent_copies(segment).size() == segment.nodes.size();
 }
 
@@ -195,7 +218,7 @@ void CopyAuditor::reconcile_listed_copies(const Listing& listing) {
     if (copy == copies.end() || copy->id != segment.id) {
       state.damaged.try_emplace(segment.id);
     } else if (!copy->covers(segment.extent.sequences.end)) {
-      state.damaged[segment.id] = copy->get_stored_extent();
+      state.damaged[segment.id] = {copy->get_stored_extent(), copy->is_corrupt};
     } else if (!copy->is_closed) {
       context_.close_copy(node, segment.id, segment.extent.sequences);
     }

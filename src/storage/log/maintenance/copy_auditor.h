@@ -15,7 +15,7 @@
 namespace trafmat {
 
 enum class CopyHealth : std::uint8_t {
-  kComplete,
+  kComplete,     // Has all of StoredSegment::get_remaining_extent(), which is not empty.
   kDamaged,      // Missing, short or corrupt, on a node that answers.
   kUnconfirmed,  // The node has not answered for less than LogConfig::repair_delay.
   kLost,
@@ -37,6 +37,9 @@ class CopyAuditor {
   // the node has restarted since, the copy counts as damaged.
   void set_copy_complete(SegmentId segment, Member member, bool is_complete);
 
+  // As set_copy_complete, for a transfer of only the `remaining` extent of a segment.
+  void set_remaining_copy(SegmentId segment, Member member, const SegmentExtent& remaining);
+
   // No copy of `segment` is removed, because one may be about to be listed.
   void set_segment_in_repair(std::optional<SegmentId> segment) { segment_in_repair_ = segment; }
 
@@ -53,13 +56,22 @@ class CopyAuditor {
   // Returns the longest extent that the audits found in the damaged copies of `segment`.
   [[nodiscard]] SegmentExtent find_longest_damaged_copy(const StoredSegment& segment) const;
 
-  // Whether `segment` lists exactly g copies, all of them permanent, and no loss.
+  // Returns the nodes that report all records of `segment`, even the lost ones. After a restart,
+  // that includes copies whose corrupt records nobody has read yet.
+  [[nodiscard]] std::vector<NodeId> find_whole_copies(const StoredSegment& segment) const;
+
+  // Whether `segment` lists exactly g copies, all of them permanent, and no loss to verify.
   [[nodiscard]] bool is_settled(const StoredSegment& segment) const;
 
  private:
+  struct DamagedCopy {
+    SegmentExtent extent;
+    bool is_corrupt = false;
+  };
+
   struct NodeState {
     std::optional<TimePoint> unconfirmed_since;
-    std::map<SegmentId, SegmentExtent> damaged;
+    std::map<SegmentId, DamagedCopy> damaged;  // Those that are not whole.
     bool has_refused_audit = false;
     bool is_audit_due = false;
     bool is_invalidated = false;  // Since the last audit started.
@@ -74,7 +86,7 @@ class CopyAuditor {
     std::vector<CopyState> copies;
   };
 
-  [[nodiscard]] CopyHealth get_health(SegmentId segment, NodeId node) const;
+  [[nodiscard]] CopyHealth get_health(const StoredSegment& segment, NodeId node) const;
   void invalidate_node(NodeId node);
   void start_audits();
   void audit_batch(NodeId node, SegmentId first, bool should_repeat);

@@ -102,39 +102,56 @@ void Repairer::handle_scan() {
 // The acceptance ends once every segment without a complete copy has been examined, so it hides no
 // later loss. Repair still looks for the lost segments.
 void Repairer::record_accepted_losses() {
-  constexpr std::size_t kMaxSegmentsPerChange = 64;
   const LogHead& head = chain_.get_head();
   if (head.acceptable_sequence_end == 0 || is_recording_losses_) {
     return;
   }
-  ChainChange change{.on_applied = [this] {
-    is_recording_losses_ = false;
-    refresh_health();
-  }};
   bool awaits_audit = false;
   for (const SegmentId id : survey_.get_health()->unsettled_segments[3]) {
     const StoredSegment* segment = chain_.find_closed_segment(id);
-    if (segment == nullptr || segment->lost_valid_begin ||
+    if (segment == nullptr || examined_segments_.contains(id) ||
         segment->extent.sequences.end > head.acceptable_sequence_end ||
-        change.closed_segments.size() == kMaxSegmentsPerChange) {
+        segment->get_remaining_extent().empty()) {
       continue;
     }
-    const SegmentExtent longest = auditor_.find_longest_damaged_copy(*segment);
     if (auditor_.find_copies(*segment, CopyHealth::kDamaged).size() < segment->nodes.size()) {
       awaits_audit = true;
-    } else if (longest.sequences.end < segment->extent.sequences.end) {
-      change.closed_segments.emplace_back(*segment).lost_valid_begin =
-          std::max(longest.valid.end, segment->extent.valid.begin);
+      continue;
     }
+    is_recording_losses_ = true;
+    loss_finder_ = std::make_unique<LossFinder>(
+        context_, *segment, auditor_.find_longest_damaged_copy(*segment).sequences.end,
+        [this, id](Result<std::vector<LostRecords>> records) {
+          loss_finder_.reset();
+          is_recording_losses_ = false;
+          if (records.ok()) {
+            record_lost_records(id, std::move(*records));
+          }
+        });
+    return;
   }
-  if (change.closed_segments.empty()) {
-    if (awaits_audit) {
-      return;
-    }
-    change.edit_head = [](LogHead& next) { next.acceptable_sequence_end = 0; };
+  if (!awaits_audit) {
+    is_recording_losses_ = true;
+    chain_.submit_change({.edit_head = [](LogHead& next) { next.acceptable_sequence_end = 0; },
+                          .on_applied = [this] { is_recording_losses_ = false; }});
   }
+}
+
+void Repairer::record_lost_records(SegmentId id, std::vector<LostRecords> records) {
+  examined_segments_.insert(id);
+  const StoredSegment* const current = chain_.find_closed_segment(id);
+  if (current == nullptr || current->lost_records == records ||
+      !auditor_.find_copies(*current, CopyHealth::kComplete).empty()) {
+    return record_accepted_losses();
+  }
+  StoredSegment segment = *current;
+  segment.lost_records = std::move(records);
   is_recording_losses_ = true;
-  chain_.submit_change(std::move(change));
+  chain_.submit_change({.closed_segments = {segment}, .on_applied = [this] {
+                          is_recording_losses_ = false;
+                          refresh_health();
+                          record_accepted_losses();
+                        }});
 }
 
 void Repairer::schedule_pass(Duration delay) {
@@ -175,8 +192,11 @@ void Repairer::repair_next_segment() {
       continue;
     }
     auditor_.set_segment_in_repair(segment->id);
+    if (segment->has_loss() && !auditor_.find_whole_copies(*segment).empty()) {
+      return verify_whole_copies(*segment, auditor_.find_whole_copies(*segment));
+    }
     if (auditor_.find_permanent_copies(*segment).size() >= context_.get_group_size()) {
-      return record_copies(segment->id, std::nullopt);
+      return record_copies(segment->id);
     }
     const auto backoff = unreadable_segments_.find(segment->id);
     const std::optional<NodeId> target = select_target(*segment);
@@ -192,6 +212,33 @@ void Repairer::repair_next_segment() {
   }
   auditor_.set_segment_in_repair(std::nullopt);
   is_repairing_ = false;
+}
+
+void Repairer::verify_whole_copies(const StoredSegment& segment, std::vector<NodeId> nodes) {
+  const LostRecords& first = segment.lost_records.front();
+  const LostRecords& last = segment.lost_records.back();
+  const StoredSegment source{.id = segment.id,
+                             .extent = {.sequences = {first.sequences.begin, last.sequences.end},
+                                        .valid = {first.valid.begin, last.valid.end}},
+                             .nodes = std::move(nodes)};
+  loss_verifier_ = std::make_unique<LossFinder>(
+      context_, source, last.sequences.end,
+      [this, source](const Result<std::vector<LostRecords>>& records) {
+        loss_verifier_.reset();
+        const StoredSegment* const current = chain_.find_closed_segment(source.id);
+        if (current == nullptr || !records.ok() || !records->empty()) {
+          for (const NodeId node : source.nodes) {
+            auditor_.request_audit(node);  // The reads have marked the corrupt copies.
+          }
+          return repair_next_segment();
+        }
+        StoredSegment whole = *current;
+        whole.lost_records.clear();
+        chain_.submit_change({.closed_segments = {whole}, .on_applied = [this] {
+                                refresh_health();
+                                repair_next_segment();
+                              }});
+      });
 }
 
 bool Repairer::try_admit_transfer(const StoredSegment& segment) {
@@ -211,9 +258,12 @@ void Repairer::start_transfer(const StoredSegment& segment, NodeId target) {
       }
     }
   }
+  if (segment.lost_records.size() == 1 && !segment.get_remaining_extent().empty()) {
+    source.extent = segment.get_remaining_extent();
+  }
   transfer_ = std::make_unique<SegmentTransfer>(
-      context_, std::move(source), target, TransferUrgency::kBackground,
-      [this, id = segment.id](const Status& status) {
+      context_, source, target, TransferUrgency::kBackground,
+      [this, id = segment.id, extent = source.extent](const Status& status) {
         const Member member = transfer_->get_target();
         repaired_bytes_ += transfer_->get_transferred_bytes();
         transfer_.reset();
@@ -231,16 +281,24 @@ void Repairer::start_transfer(const StoredSegment& segment, NodeId target) {
           return repair_next_segment();
         }
         context_.close_copy(member.node, id, current->extent.sequences);
-        auditor_.set_copy_complete(id, member, true);
-        record_copies(id, member);
+        set_copy_transferred(id, member, extent);
+        record_copies(id, member, extent);
       },
       auditor_.find_copies(segment, CopyHealth::kComplete));
 }
 
-void Repairer::record_copies(SegmentId id, std::optional<Member> added) {
+void Repairer::set_copy_transferred(SegmentId id, Member target, const SegmentExtent& extent) {
+  const StoredSegment* const segment = chain_.find_closed_segment(id);
+  if (segment != nullptr && extent != segment->extent) {
+    return auditor_.set_remaining_copy(id, target, extent);
+  }
+  auditor_.set_copy_complete(id, target, true);
+}
+
+void Repairer::record_copies(SegmentId id, std::optional<Member> added,
+                             const SegmentExtent& added_extent) {
   const StoredSegment& current = *chain_.find_closed_segment(id);
   StoredSegment segment = current;
-  segment.lost_valid_begin.reset();
   if (added && !contains_node(segment.nodes, added->node)) {
     segment.nodes.push_back(added->node);
   }
@@ -251,10 +309,11 @@ void Repairer::record_copies(SegmentId id, std::optional<Member> added) {
     segment.nodes = std::move(permanent);
   }
   std::erase_if(unlisted, [&](NodeId node) { return contains_node(segment.nodes, node); });
-  const auto finish_repair = [this, id, added, unlisted, begin = segment.extent.sequences.begin] {
+  const auto finish_repair = [this, id, added, added_extent, unlisted,
+                              begin = segment.extent.sequences.begin] {
     // An audit after a restart of the node ignored the copy if it was not listed yet.
     if (added) {
-      auditor_.set_copy_complete(id, *added, true);
+      set_copy_transferred(id, *added, added_extent);
       // The floor marker moves with the oldest segment.
       if (const RetentionFloor floor = get_floor(chain_.get_head());
           begin != 0 && begin == floor.sequence) {

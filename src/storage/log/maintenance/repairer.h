@@ -5,9 +5,11 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "storage/log/leader/replicator.h"
 #include "storage/log/log_types.h"
+#include "storage/log/maintenance/loss_finder.h"
 #include "storage/log/recovery/chain_survey.h"
 #include "storage/log/replica/segment_transfer.h"
 
@@ -40,12 +42,18 @@ class Repairer {
 
   void handle_scan();
   void record_accepted_losses();
+  void record_lost_records(SegmentId id, std::vector<LostRecords> records);
+  // Ends the loss of `segment` if `nodes` can read its lost records.
+  void verify_whole_copies(const StoredSegment& segment, std::vector<NodeId> nodes);
+  void set_copy_transferred(SegmentId id, Member target, const SegmentExtent& extent);
   void schedule_pass(Duration delay);
   void start_pass();
   void repair_next_segment();
   [[nodiscard]] bool try_admit_transfer(const StoredSegment& segment);
   void start_transfer(const StoredSegment& segment, NodeId target);
-  void record_copies(SegmentId id, std::optional<Member> added);
+  // The node `added` has received `added_extent`.
+  void record_copies(SegmentId id, std::optional<Member> added = std::nullopt,
+                     const SegmentExtent& added_extent = {});
 
   LeaderContext& context_;
   ScopedEnvironment environment_;
@@ -63,6 +71,9 @@ class Repairer {
     TimePoint end_time;
   };
   std::map<SegmentId, Backoff> unreadable_segments_;
+  std::unique_ptr<LossFinder> loss_finder_;    // Of the acceptance.
+  std::unique_ptr<LossFinder> loss_verifier_;  // In place of transfer_.
+  std::set<SegmentId> examined_segments_;      // By the acceptance of this epoch.
   bool is_recording_losses_ = false;
   bool is_repairing_ = false;
   bool is_pass_scheduled_ = false;

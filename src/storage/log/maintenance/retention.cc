@@ -31,6 +31,24 @@ std::size_t count_overage_segments(const RetentionInput& input) {
   return count;
 }
 
+// Returns the end of the valid offsets that must expire for the size limit, which the oldest
+// `count` segments exceed. After a lower limit, the last of them can exceed it alone.
+// Its first parts are then enough, because parts are deleted at the valid floor.
+std::uint64_t find_oversized_end(const RetentionInput& input, std::size_t count) {
+  std::uint64_t later_bytes = input.stored_bytes;
+  for (std::size_t index = 0; index < count; ++index) {
+    later_bytes -= input.closed_segments[index].extent.get_stored_bytes();
+  }
+  const SegmentExtent& last = input.closed_segments[count - 1].extent;
+  const std::uint64_t max_bytes = input.limits.max_bytes;
+  if (last.get_stored_bytes() <= max_bytes || later_bytes + last.byte_count >= max_bytes) {
+    return last.valid.end;
+  }
+  const std::uint64_t kept_part_bytes = max_bytes - later_bytes - last.byte_count;
+  return last.valid.end - static_cast<std::uint64_t>(__uint128_t{last.valid.size()} *
+                                                     kept_part_bytes / last.part_bytes);
+}
+
 }  // namespace
 
 RetentionFloor compute_feed_floor(const RetentionInput& input, std::uint64_t valid_end) {
@@ -41,7 +59,7 @@ RetentionFloor compute_feed_floor(const RetentionInput& input, std::uint64_t val
   // packet expires.
   RetentionFloor floor;
   if (const std::size_t count = count_oversized_segments(input); count != 0) {
-    floor.valid = align_segment_end(count) + kFloorStep;
+    floor.valid = align_to_window(find_oversized_end(input, count), kMaxLevel) + kFloorStep;
   }
   if (const std::size_t count = count_overage_segments(input); count != 0) {
     floor.valid = std::max(floor.valid, align_segment_end(count));

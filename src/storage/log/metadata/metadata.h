@@ -103,14 +103,34 @@ struct StoredSegment {
   SegmentId id;
   SegmentExtent extent;  // Never empty.
   std::vector<NodeId> nodes;
-  // Set while no copy reaches the end, and an operator has accepted that: where the longest ends.
-  std::optional<std::uint64_t> lost_valid_begin;
+  std::vector<LostRecords> lost_records;  // Sorted. Cleared if a copy of all records returns.
+
+  [[nodiscard]] bool has_loss() const { return !lost_records.empty(); }
+
+  // Returns `extent` without the lost records at its end. Only the two ranges differ.
+  [[nodiscard]] SegmentExtent get_remaining_extent() const {
+    SegmentExtent remaining = extent;
+    if (has_loss() && lost_records.back().sequences.end == extent.sequences.end) {
+      remaining.sequences.end = lost_records.back().sequences.begin;
+      remaining.valid.end = lost_records.back().valid.begin;
+    }
+    return remaining;
+  }
+
+  // Whether the first record that `query` selects is lost. For a time, whether it may be.
+  [[nodiscard]] bool is_record_lost(const SegmentReadRequest& query) const {
+    using Key = SegmentReadRequest::Key;
+    return std::ranges::any_of(lost_records, [&](const LostRecords& lost) {
+      return query.key == Key::kTime || (query.key == Key::kSequence ? lost.sequences : lost.valid)
+                                            .contains(query.range.begin);
+    });
+  }
 
   bool operator==(const StoredSegment&) const = default;
 };
 
 inline constexpr std::size_t kMaxLostPeriodCount = 32;
-// The first with StoredSegment::lost_valid_begin and LogHead::acceptable_sequence_end.
+// The first with StoredSegment::lost_records and LogHead::acceptable_sequence_end.
 inline constexpr FeatureVersion kSegmentLossFeatureVersion = 5;
 inline constexpr std::uint64_t kAcceptanceRequest = UINT64_MAX;
 
@@ -141,6 +161,7 @@ struct LogHead {
   // find those that are lost. An operator sets kAcceptanceRequest, which the next takeover replaces
   // with its end, and which also accepts the loss of parts.
   std::uint64_t acceptable_sequence_end = 0;
+  Epoch acceptance_epoch = 0;  // Of the last takeover that has accepted losses.
 
   [[nodiscard]] bool has_acceptance_request() const {
     return acceptable_sequence_end == kAcceptanceRequest;
@@ -170,7 +191,6 @@ struct LogHead {
   void record_truncation() {
     set_end(last_closed_record);
     truncations.push_back({epoch, last_closed_record.sequences.end, last_closed_record.valid.end});
-    accept_part_losses();
   }
 
   bool operator==(const LogHead&) const = default;

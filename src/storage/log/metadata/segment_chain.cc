@@ -35,6 +35,8 @@ void SegmentChain::verify_epoch() {
     if (current.ok() &&
         (current->head.epoch > head_.epoch || current->head.has_acceptance_request())) {
       report_conflict();
+    } else if (current.ok()) {
+      time_without_request_ = environment_.get_time();
     }
   });
 }
@@ -152,6 +154,9 @@ void SegmentChain::resolve_mismatch() {
 void SegmentChain::apply_update(std::int64_t revision) {
   update_.expected_revision = revision;
   head_ = update_.head;
+  if (!head_.has_acceptance_request()) {
+    time_without_request_ = environment_.get_time();
+  }
   for (StoredSegment& segment : update_.closed_segments) {
     const auto position = std::ranges::lower_bound(closed_, segment.id, {}, &StoredSegment::id);
     if (position == closed_.end()) {

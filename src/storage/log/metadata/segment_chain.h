@@ -34,6 +34,9 @@ class SegmentChain {
   // Asks etcd whether another leader has claimed the log, and if so calls on_failure.
   void verify_epoch();
 
+  // When etcd last had no request to accept losses, as far as this object knows.
+  [[nodiscard]] TimePoint get_time_without_request() const { return time_without_request_; }
+
   [[nodiscard]] bool is_loaded() const { return unloaded_.empty(); }
   [[nodiscard]] bool has_newest_segments() const { return has_loaded_batch_ || is_loaded(); }
   // The positions before the first loaded segment. Only the two ranges are set.
@@ -64,6 +67,7 @@ class SegmentChain {
   OffsetRange unloaded_;  // The sequence numbers at which segments that are not loaded may begin.
   std::uint64_t batch_sequence_count_;
   bool has_loaded_batch_ = false;
+  TimePoint time_without_request_ = TimePoint::min();
   std::deque<StoredSegment> closed_;
   std::uint64_t closed_bytes_ = 0;
   std::deque<ChainChange> changes_;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <iterator>
 #include <optional>
+#include <ranges>
 #include <utility>
 
 namespace trafmat {
@@ -124,7 +125,7 @@ bool has_committed_end(const std::map<NodeId, CopyState>& copies) {
 // Whether `successor`, which directly follows `segment` in a run, proves that segment's end.
 bool is_end_proven_by(const StoredSegment& segment, const StoredSegment& successor,
                       const SegmentCopies& copies) {
-  if (successor.lost_valid_begin) {
+  if (successor.has_loss()) {
     return false;
   }
   const Run merged = merge_copies(successor.id, copies.at(successor.id));
@@ -142,7 +143,7 @@ std::optional<OffsetRange> extend_run_across_gap(Run& run, const Run& addition,
   auto previous = run.segments.rbegin();
   for (; previous != run.segments.rend(); ++previous) {
     if (previous->extent.sequences.end < next.extent.sequences.begin &&
-        previous->extent.valid.end <= next.extent.valid.begin && !previous->lost_valid_begin &&
+        previous->extent.valid.end <= next.extent.valid.begin && !previous->has_loss() &&
         (previous->id.epoch == next.id.epoch || has_committed_end(copies.at(previous->id)) ||
          (previous != run.segments.rbegin() &&
           is_end_proven_by(*previous, *std::prev(previous), copies)))) {
@@ -153,22 +154,22 @@ std::optional<OffsetRange> extend_run_across_gap(Run& run, const Run& addition,
     return std::nullopt;
   }
   // Equal positions of one epoch hold equal records. Otherwise, the id must name no file.
-  const StoredSegment gap{
+  StoredSegment gap{
       .id = {next.id.log, previous->id.epoch,
              previous->id.epoch == next.id.epoch ? previous->id.index + 1 : UINT32_MAX},
       .extent = {.sequences = {previous->extent.sequences.end, next.extent.sequences.begin},
                  .valid = {previous->extent.valid.end, next.extent.valid.begin},
                  .first_time = previous->extent.last_time,
                  .last_time = next.extent.first_time},
-      .nodes = next.nodes,
-      .lost_valid_begin = previous->extent.valid.end};
+      .nodes = next.nodes};
+  gap.lost_records = {{gap.extent.sequences, gap.extent.valid}};
   run.segments.erase(previous.base(), run.segments.end());
   if (gap.id == next.id) {  // The lost records are the end of the previous segment.
     StoredSegment& last = run.segments.back();
     last.extent.sequences.end = gap.extent.sequences.end;
     last.extent.valid.end = gap.extent.valid.end;
     last.extent.last_time = gap.extent.last_time;
-    last.lost_valid_begin = gap.lost_valid_begin;
+    last.lost_records = gap.lost_records;
   } else {
     run.segments.push_back(gap);
   }
@@ -298,6 +299,63 @@ void restore_lost_periods(const SegmentCopies& copies, LogHead& head) {
   }
 }
 
+// Restores what the newest statement accepts. A lost end still shortens the log, so it stays in
+// log.omitted.
+void restore_accepted_losses(const SegmentCopies& copies, ReconstructedLog& log) {
+  const AcceptedLosses* losses = nullptr;
+  for (const auto& [id, segment_copies] : copies) {
+    for (const auto& [node, copy] : segment_copies) {
+      losses = copy.header.accepted_losses ? &*copy.header.accepted_losses : losses;
+    }
+  }
+  if (losses == nullptr) {
+    return;
+  }
+  const RecordMetadata& last = log.metadata.head.last_closed_record;
+  for (const OffsetRange range : losses->parts) {
+    if (range.begin < last.valid.end) {
+      log.metadata.head.part_losses.acceptable.push_back(
+          intersect_ranges(range, {0, last.valid.end}));
+    }
+  }
+  std::erase_if(log.omitted, [&](OffsetRange range) {
+    return range.end < last.sequences.end && find_lost_records(losses->records, range) != nullptr;
+  });
+  // A file with corrupt records leaves no gap in the chain.
+  for (StoredSegment& segment : log.metadata.closed_segments) {
+    const SegmentExtent remaining = segment.get_remaining_extent();
+    std::vector<LostRecords> records;
+    for (const LostRecords& lost : losses->records) {
+      if (const OffsetRange sequences = intersect_ranges(lost.sequences, remaining.sequences);
+          !sequences.empty()) {
+        records.push_back({sequences, intersect_ranges(lost.valid, remaining.valid)});
+      }
+    }
+    segment.lost_records.insert(segment.lost_records.begin(), records.begin(), records.end());
+  }
+}
+
+// Whether an interrupted roll to the newest segment `id` can explain a gap before it. The gap is
+// then the end of an earlier segment of that epoch, which has a file and was never closed.
+bool has_open_predecessor(const SegmentCopies& copies, SegmentId first, SegmentId id) {
+  return std::any_of(copies.lower_bound(std::max(first, {id.log, id.epoch, 0})), copies.find(id),
+                     [](const auto& entry) {
+                       return std::ranges::none_of(entry.second | std::views::values,
+                                                   &CopyState::is_closed);
+                     });
+}
+
+// Whether the gap between `run` and the open `segment` lacks committed records, so that those of
+// `segment` may be committed too. In an earlier epoch, a lost takeover may have discarded them.
+bool follows_lost_records(const Run& run, const Run& segment, const SegmentCopies& copies,
+                          std::uint64_t commit_end) {
+  const SegmentId id = segment.segments.front().id;
+  const SegmentId newest = copies.rbegin()->first;
+  return id.epoch == newest.epoch &&
+         (run.get_sequences().end < commit_end ||
+          (id == newest && !has_open_predecessor(copies, run.segments.back().id, id)));
+}
+
 // Returns the last run of `segments` that has committed records, and adds the others to `omitted`.
 // The sequence numbers below `commit_end` are known to be committed. If `marks_gaps`, the run
 // continues across lost records, and `omitted` has those instead of the earlier ones.
@@ -305,7 +363,7 @@ Run select_run(std::vector<Run> segments, const SegmentCopies& copies, std::uint
                bool marks_gaps, std::vector<OffsetRange>& omitted) {
   // A crash during a roll can leave records in the new segment and a gap at the end of the old one.
   auto uncommitted = segments.begin();
-  std::optional<Run> earlier;  // The previous pass's run, which ends below `commit_end`.
+  std::optional<Run> earlier;  // The previous pass's run, which lost records follow.
   while (true) {
     Run selected = *uncommitted;
     for (auto segment = uncommitted; segment != segments.end(); ++segment) {
@@ -328,10 +386,14 @@ Run select_run(std::vector<Run> segments, const SegmentCopies& copies, std::uint
         selected = std::move(*earlier);
       }
     }
-    if (selected.get_sequences().end >= commit_end ||
-        std::none_of(uncommitted, segments.end(), [&](const Run& segment) {
-          return segment.get_sequences().begin <= commit_end;
-        })) {
+    const bool has_committed_segment =
+        selected.get_sequences().end < commit_end &&
+        std::any_of(
+            uncommitted, segments.end(),
+            [&](const Run& segment) { return segment.get_sequences().begin <= commit_end; });
+    if (!has_committed_segment &&
+        !(marks_gaps && uncommitted != segments.end() &&
+          follows_lost_records(selected, *uncommitted, copies, commit_end))) {
       std::transform(uncommitted, segments.end(), std::back_inserter(omitted),
                      std::mem_fn(&Run::get_sequences));
       return selected;
@@ -372,8 +434,12 @@ ReconstructedLog reconstruct_log(const SegmentCopies& copies, bool marks_gaps) {
       result.omitted.push_back(tail);
     }
   };
+  const auto is_interrupted_roll = [&](const Run& segment) {
+    return may_follow_empty_log(segment) &&
+           (!marks_gaps || has_open_predecessor(copies, {}, segment.segments.front().id));
+  };
   if (segments.empty() || (marked_floor == 0 && commit_end == 0 &&
-                           std::ranges::all_of(segments, may_follow_empty_log))) {
+                           std::ranges::all_of(segments, is_interrupted_roll))) {
     std::ranges::transform(segments, std::back_inserter(result.omitted), &Run::get_sequences);
     report_missing_tail();
     return result;
@@ -388,6 +454,7 @@ ReconstructedLog reconstruct_log(const SegmentCopies& copies, bool marks_gaps) {
   head.valid_floor = find_valid_floor(copies, oldest, selected.last_record.valid.end);
   result.metadata.closed_segments = std::move(selected.segments);
   report_missing_tail();
+  restore_accepted_losses(copies, result);
   return result;
 }
 

@@ -15,14 +15,15 @@ using SegmentCopies = std::map<SegmentId, std::map<NodeId, CopyState>>;
 void splice_segment(std::vector<StoredSegment>& chain, StoredSegment segment);
 
 struct ReconstructedLog {
-  LogMetadata metadata;              // All of its segments are closed.
-  std::vector<OffsetRange> omitted;  // Unexpired sequence numbers that are cut off from the log.
+  LogMetadata metadata;  // All of its segments are closed.
+  // Unexpired sequence numbers that are cut off from the log, unless their loss was accepted.
+  std::vector<OffsetRange> omitted;
 };
 
 // Derives a log's metadata from the disks alone. With all disks, or all but one, the result has
 // every committed record above the retention floor. It may end with uncommitted records, as the
 // result of a takeover may. The log begins after its last gap, unless `marks_gaps`, which sets
-// StoredSegment::lost_valid_begin instead. Such a segment may be absent from `copies`.
+// StoredSegment::lost_records instead. Such a segment may be absent from `copies`.
 [[nodiscard]] ReconstructedLog reconstruct_log(const SegmentCopies& copies,
                                                bool marks_gaps = false);
 

@@ -1,6 +1,7 @@
 #include "storage/log/recovery/chain_survey.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace trafmat {
@@ -8,6 +9,15 @@ namespace trafmat {
 namespace {
 
 constexpr Duration kBatchInterval = std::chrono::milliseconds(1);
+
+// `records` are newest first.
+void prepend_lost_records(const LostRecords& lost, std::vector<LostRecords>& records) {
+  if (records.empty() || records.back().sequences.begin != lost.sequences.end) {
+    return records.push_back(lost);
+  }
+  records.back().sequences.begin = lost.sequences.begin;
+  records.back().valid.begin = lost.valid.begin;
+}
 
 }  // namespace
 
@@ -58,25 +68,23 @@ void ChainSurvey::scan_batch(std::uint64_t sequence_end) {
 void ChainSurvey::add_segment(const StoredSegment& segment, ChainHealth& health) const {
   const std::vector<NodeId> complete = auditor_.find_copies(segment, CopyHealth::kComplete);
   // A drain has nothing to copy of an accepted loss that has left no record.
-  if (segment.lost_valid_begin != segment.extent.valid.begin || !complete.empty() ||
+  if (!segment.get_remaining_extent().empty() || !complete.empty() ||
       !auditor_.find_longest_damaged_copy(segment).empty()) {
     health.storing_nodes.insert(segment.nodes.begin(), segment.nodes.end());
   }
   if (complete.size() == 1) {
     health.critical_nodes.insert(complete.front());
   }
-  if (auditor_.is_settled(segment)) {
-    return;
-  }
-  if (segment.lost_valid_begin && complete.empty()) {
+  if (segment.has_loss()) {
     ++health.unavailable_segment_count;
-    health.unsettled_segments[3].push_back(segment.id);
-    const OffsetRange lost{*segment.lost_valid_begin, segment.extent.valid.end};
-    if (!health.lost_ranges.empty() && health.lost_ranges.back().begin == lost.end) {
-      health.lost_ranges.back().begin = lost.begin;
-    } else if (!lost.empty()) {
-      health.lost_ranges.push_back(lost);
+    for (const LostRecords& lost : segment.lost_records | std::views::reverse) {
+      prepend_lost_records(lost, health.lost_records);
     }
+    if (complete.empty()) {
+      return health.unsettled_segments[3].push_back(segment.id);
+    }
+  }
+  if (auditor_.is_settled(segment)) {
     return;
   }
   const std::size_t group_size = context_.get_group_size();

@@ -18,7 +18,7 @@ struct ChainHealth {
   std::uint64_t repair_pending_bytes = 0;
   std::set<NodeId> storing_nodes;
   std::set<NodeId> critical_nodes;
-  std::vector<OffsetRange> lost_ranges;  // The accepted ones, disjoint and newest first.
+  std::vector<LostRecords> lost_records;  // Newest first, and not adjacent.
   // The segments that need repair, newest first, with 1, 2, more and no complete copies. The last
   // class is least urgent, because its transfers probably fail.
   std::array<std::vector<SegmentId>, 4> unsettled_segments;

@@ -601,8 +601,8 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
   // The publisher writes no record while nothing changes, so an old copy of its log looks complete.
   std::set<LogId> truncated_logs = {kPublisherLog};
   for (const auto& [log, log_copies] : copies) {
-    ReconstructedLog reconstructed = reconstruct_log(
-        log_copies, is_feed_log(log) && placement.feature_version >= kSegmentLossFeatureVersion);
+    ReconstructedLog reconstructed =
+        reconstruct_log(log_copies, placement.feature_version >= kSegmentLossFeatureVersion);
     for (const OffsetRange range : reconstructed.omitted) {
       plan.risks.push_back(
           fmt::format("the sequence numbers [{}, {}) of log {} are missing or separated by a gap",
@@ -666,8 +666,10 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
     if (origin == DiskOrigin::kCurrent) {
       if (auto tail = find_unreplicated_tail(copies[log], plan.logs[log].closed_segments,
                                              !missing.empty() || !plan.risks.empty())) {
-        // A longer copy would move the end of a recorded truncation.
-        if (is_feed_log(log) && head.truncations.empty() && missing.size() == 1) {
+        // A longer copy moves the end of a recorded truncation, but not a feed's lost period.
+        if (missing.size() == 1 &&
+            (is_feed_log(log) ? head.truncations.empty()
+                              : placement.feature_version >= kSegmentLossFeatureVersion)) {
           tail->add_member(*missing.begin());
         }
         plan.tails[log] = std::move(*tail);
@@ -794,27 +796,30 @@ Task<Result<bool>> force_takeover(EtcdClient& etcd, LogId log, Duration idle_tim
 
 Task<Result<bool>> accept_log_losses(EtcdClient& etcd, LogId log) {
   constexpr Duration kAcceptanceTimeout = std::chrono::seconds(5);
-  std::optional<std::uint64_t> previous_end;
+  std::optional<LogHead> initial;  // Before the first request.
   for (TimePoint deadline = TimePoint::max();; co_await sleep_for(kHeadPollInterval)) {
     TRAFMAT_CO_ASSIGN(VersionedHead current, co_await load_log_head(etcd, log));
-    const bool is_requested = current.head.has_acceptance_request();
-    if (previous_end && !is_requested) {
+    if (initial && current.head.acceptance_epoch != initial->acceptance_epoch) {
       co_return true;
     }
-    if (previous_end && Clock::now() < deadline) {
+    // A leader discards a request whose age it cannot bound, so that one is repeated.
+    const bool is_withdrawn = initial && current.head.has_acceptance_request();
+    if (is_withdrawn && Clock::now() < deadline) {
       continue;
     }
-    // A request that stayed would accept a later loss.
-    const std::uint64_t end = is_requested ? 0 : current.head.acceptable_sequence_end;
-    MetadataUpdate update{log, current.revision, std::move(current.head)};
+    MetadataUpdate update{log, current.revision, current.head};
     ++update.head.version;
-    update.head.acceptable_sequence_end = previous_end.value_or(kAcceptanceRequest);
+    update.head.acceptable_sequence_end = kAcceptanceRequest;
+    if (is_withdrawn) {
+      update.head.acceptable_sequence_end =
+          initial->has_acceptance_request() ? 0 : initial->acceptable_sequence_end;
+    }
     TRAFMAT_CO_ASSIGN(const auto revision, co_await update_log_metadata(etcd, std::move(update)));
-    if (revision && previous_end) {
+    if (revision && is_withdrawn) {
       co_return false;
     }
     if (revision) {
-      previous_end = end;
+      initial = initial.value_or(current.head);
       deadline = Clock::now() + kAcceptanceTimeout;
     }
   }

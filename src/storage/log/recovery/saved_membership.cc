@@ -44,6 +44,7 @@ wire::log::SavedMembership to_wire(const SavedMembership& membership) {
                                               membership.node_incarnations.end());
   message.set_directory_birth_time(membership.directory_birth_time);
   message.set_feature_version(membership.feature_version);
+  message.set_rollback_count(membership.rollback_count);
   for (const FeedInfo& feed : membership.feeds) {
     wire::log::SavedFeed& entry = *message.add_feeds();
     entry.set_id(feed.id);
@@ -70,7 +71,8 @@ SavedMembership from_wire(const wire::log::SavedMembership& message) {
       .node_incarnations = {message.node_incarnations().begin(), message.node_incarnations().end()},
       .feeds = std::move(feeds),
       .directory_birth_time = message.directory_birth_time(),
-      .feature_version = std::max(message.feature_version(), kFirstFeatureVersion)};
+      .feature_version = std::max(message.feature_version(), kFirstFeatureVersion),
+      .rollback_count = static_cast<RollbackCount>(message.rollback_count())};
 }
 
 Status write_membership(const std::filesystem::path& path, const SavedMembership& membership) {

@@ -8,6 +8,7 @@
 
 #include "common/identifiers.h"
 #include "common/result.h"
+#include "common/rollback_count.h"
 #include "control/metadata/etcd_history.h"
 #include "control/placement/placement.h"
 #include "protocol/log.pb.h"
@@ -33,6 +34,7 @@ struct SavedMembership {
   // Of the segment directory, in nanoseconds since 1970. 0 if it is unknown, as before 0.4.0.
   std::int64_t directory_birth_time = 0;
   FeatureVersion feature_version = kFirstFeatureVersion;
+  RollbackCount rollback_count = 0;
 
   [[nodiscard]] bool has_node(NodeId node) const;
 

@@ -79,7 +79,7 @@ std::optional<UnreplicatedTail> find_unreplicated_tail(const SegmentCopies& copi
   // Open segments have one writer. A later epoch's takeover has committed the earlier ones.
   for (auto segment = chain.rbegin();
        segment != chain.rend() && segment->id.epoch == chain.back().id.epoch &&
-       !segment->lost_valid_begin;
+       !segment->has_loss();
        ++segment) {
     const bool is_committed = is_known_committed(copies, *segment);
     if (is_committed && (tail || replicated_end == UINT64_MAX)) {
@@ -98,7 +98,7 @@ std::optional<UnreplicatedTail> find_unreplicated_tail(const SegmentCopies& copi
         may_lack_copies ? chain.back().extent.sequences.end : replicated_end;
     const auto previous = std::next(segment);
     std::optional<RecordMetadata> preceding_record =
-        previous == chain.rend() || previous->lost_valid_begin
+        previous == chain.rend() || previous->has_loss()
             ? std::nullopt
             : find_last_record(copies.at(previous->id), *previous);
     // A takeover that must find records of this segment uses only the position of their

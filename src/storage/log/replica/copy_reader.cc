@@ -65,15 +65,12 @@ Task<Result<std::vector<LogRecord>>> CopyReader::read_records(StoredSegment segm
   if (read->records) {
     co_return std::move(*read->records);
   }
-  // A segment whose loss is accepted still lists the nodes that were drained and removed since.
-  // If the whole segment is lost, a drain does not wait for it, so the node may be stopped.
+  // A drain does not wait for lost records, so a listed node may be stopped or removed.
   const PlacementPtr placement = cluster_.get_placement();
   const auto lacks_record = [&](NodeId node) {
     const NodeInfo* info = placement->find_node(node);
     return std::ranges::count(read->damaged_nodes, node) != 0 ||
-           (info == nullptr
-                ? segment.lost_valid_begin.has_value()
-                : info->is_draining && segment.lost_valid_begin == segment.extent.valid.begin);
+           ((info == nullptr || info->is_draining) && segment.is_record_lost(query));
   };
   const bool is_lost = !segment.nodes.empty() && std::ranges::all_of(segment.nodes, lacks_record);
   co_return make_error(is_lost ? ErrorCode::kDataLoss : ErrorCode::kUnavailable,

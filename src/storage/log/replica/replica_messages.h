@@ -70,9 +70,12 @@ struct SegmentHeader {
   // In a floor marker: LogHead::valid_floor at its creation, or 0 if release 0.2.0 wrote it.
   std::uint64_t valid_floor = 0;
   // If kRestore created the file: the end of the sequence numbers that its transfer copies.
+  // UINT64_MAX in place of a corrupt header.
   std::uint64_t restored_end = 0;
   bool restores_removed_copy = false;   // That transfer had deleted a corrupt copy to free space.
   std::vector<TimeRange> lost_periods;  // See LogHead. Empty in a restored copy.
+  // Absent if the leader did not know them yet, and in a restored copy.
+  std::optional<AcceptedLosses> accepted_losses;
 };
 
 // The space of one node's segments.

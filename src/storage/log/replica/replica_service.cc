@@ -48,6 +48,10 @@ Task<Result<ReplicaResponse>> receive_response(ClusterView& cluster, NodeId node
 CopyState make_copy_state(const SegmentInfo& info) {
   wire::log::SegmentHeader header;
   const bool is_header_valid = header.ParseFromString(info.header);
+  // The file may be that of an interrupted transfer.
+  if (info.has_corrupt_header) {
+    header.set_restored_end(UINT64_MAX);
+  }
   const SegmentExtent extent{info.sequences,        info.valid,      info.first_time,
                              info.last_record.time, info.byte_count, info.part_bytes};
   return {.id = info.id,

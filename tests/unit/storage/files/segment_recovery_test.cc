@@ -159,6 +159,7 @@ TEST_F(SegmentRecoveryTest, SegmentWithACorruptHeaderIsListedAsDamagedUntilRemov
   SegmentInfo expected = get_info();
   expected.header.clear();
   expected.is_damaged = true;
+  expected.has_corrupt_header = true;
   flip_bit(40);
   reopen_store();
   EXPECT_EQ(get_info(), expected);

@@ -1,9 +1,11 @@
 #include <array>
 #include <atomic>
 #include <cerrno>
+#include <fstream>
 #include <thread>
 
 #include "storage/log/leader/leader_context.h"
+#include "storage/log/metadata/metadata_store.h"
 #include "storage/log/recovery/recovery.h"
 #include "unit/storage/log/log_fixture.h"
 
@@ -302,6 +304,51 @@ TEST_F(LogFaultTest, TakeoverAfterTwoLostDisksNeedsOperator) {
   EXPECT_TRUE(node.run_blocking(force_takeover(node.view.get_etcd(), 0, 60s)).value());
   EXPECT_EQ(cluster_->wait_for_writer(0)->get_tail().sequence_end, pattern_.get_sequence(10));
   expect_records(0, 0, 10);
+}
+
+TEST_F(LogFaultTest, CopyWithACorruptHeaderDoesNotProveTheEndOfItsSegment) {
+  start_cluster(3);
+  append_until(10);
+  ASSERT_TRUE(wait_until([&] { return stores_all_records(1, 10); }));
+  ASSERT_TRUE(wait_until_repaired());
+  cluster_->stop_etcd();  // No segment rolls between the failures.
+  std::filesystem::remove_all(stop_node(0));
+  for (const auto& entry : std::filesystem::directory_iterator(stop_node(1))) {
+    if (entry.path().filename().string().starts_with("0000-")) {
+      std::fstream(entry.path(), std::ios::in | std::ios::out).seekp(40) << "corrupt";
+    }
+  }
+  stop_node(2);
+  cluster_->start_etcd();
+  for (NodeId node = 0; node < 3; ++node) {
+    cluster_->start_node(node);
+  }
+
+  EXPECT_TRUE(wait_until(
+      [&] { return get_problem(0).find("node 1 has a corrupt copy") != std::string::npos; }));
+}
+
+TEST_F(LogFaultTest, RequestOfAnInterruptedCommandAcceptsNoLaterLoss) {
+  start_cluster(1);
+  append_until(10);
+  Runtime runtime(1);
+  EtcdClient etcd(runtime.get_next_executor(), {.endpoints = {cluster_->get_etcd_endpoint()}});
+  const auto load_head = [&] { return runtime.run_blocking(load_log_head(etcd, 0)).value(); };
+  stop_node(0);
+  ASSERT_TRUE(wait_until([&] {
+    VersionedHead current = load_head();
+    current.head.acceptable_sequence_end = kAcceptanceRequest;
+    return runtime.run_blocking(update_log_metadata(etcd, {0, current.revision, current.head}))
+        .value()
+        .has_value();
+  }));
+
+  cluster_->start_node(0);
+  append_until(11);
+
+  EXPECT_FALSE(load_head().head.has_acceptance_request());
+  EXPECT_EQ(load_head().head.acceptance_epoch, 0u);
+  runtime.stop();
 }
 
 TEST_F(LogFaultTest, ForcingAServingLogLeavesItsNextTakeoverUnforced) {

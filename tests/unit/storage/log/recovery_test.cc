@@ -246,7 +246,8 @@ TEST(ChainReconstructionTest, MarkedGapKeepsTheEarlierCommittedSegments) {
   // The lost epoch may have replaced the end of the second segment's only copy.
   const ReconstructedLog log = reconstruct_from({first, first, second, later_epoch}, true);
   EXPECT_THAT(format_chain(log), ElementsAre("1/0 0-50", "1/4294967295 50-100", "3/1 100-150"));
-  EXPECT_EQ(log.metadata.closed_segments.at(1).lost_valid_begin, 50u);
+  EXPECT_EQ(log.metadata.closed_segments.at(1).lost_records,
+            (std::vector<LostRecords>{{{50, 100}, {50, 100}}}));
   EXPECT_THAT(log.omitted, ElementsAre(OffsetRange{50, 100}));
 
   EXPECT_THAT(format_chain(reconstruct_from({first, make_copy(1, 2, {70, 90}, true)}, true)),
@@ -264,9 +265,44 @@ TEST(ChainReconstructionTest, MarkedGapBeforeAnOpenSegmentKeepsTheEarlierSegment
   EXPECT_THAT(format_chain(log), ElementsAre("1/0 0-50", "1/1 50-70", "1/2 70-90", "1/3 90-95"));
   EXPECT_EQ(log.metadata.head.last_closed_record.sequences.end, 95u);
   EXPECT_THAT(log.omitted, ElementsAre(OffsetRange{50, 70}));
+}
 
-  // An interrupted roll stays omitted.
-  EXPECT_THAT(format_chain(reconstruct_from({first, last}, true)), ElementsAre("1/0 0-50"));
+TEST(ChainReconstructionTest, OpenSegmentAfterAGapIsKeptUnlessARollExplainsIt) {
+  const CopyState first = make_copy(1, 0, {0, 50}, true);
+  const auto reconstruct_with = [&](std::uint64_t commit_end, std::vector<CopyState> copies) {
+    copies.insert(copies.end(), {first, make_copy(1, 2, {90, 95})});
+    copies.back().header.commit_end = commit_end;
+    return format_chain(reconstruct_from(copies, true));
+  };
+
+  for (const std::uint64_t commit_end : {50, 70}) {
+    EXPECT_THAT(reconstruct_with(commit_end, {}),
+                ElementsAre("1/0 0-50", "1/1 50-90", "1/2 90-95"));
+    // The lost takeover of a later epoch may have discarded it.
+    EXPECT_THAT(reconstruct_with(commit_end, {make_copy(2, 1, {})}), ElementsAre("1/0 0-50"));
+  }
+  EXPECT_THAT(reconstruct_with(70, {make_copy(1, 1, {50, 60})}),
+              ElementsAre("1/0 0-50", "1/1 50-90", "1/2 90-95"));
+  // Interrupted rolls.
+  EXPECT_THAT(reconstruct_with(50, {make_copy(1, 1, {})}), ElementsAre("1/0 0-50"));
+  EXPECT_THAT(reconstruct_with(70, {make_copy(1, 1, {50, 70})}),
+              ElementsAre("1/0 0-50", "1/1 50-70"));
+}
+
+TEST(ChainReconstructionTest, NewestHeaderStatesWhichLossesAreAccepted) {
+  CopyState second = make_copy(1, 2, {70, 90}, true);
+  second.header.accepted_losses = {.records = {{{50, 70}, {50, 70}}}, .parts = {{0, 9}}};
+  std::vector copies = {make_copy(1, 0, {0, 50}, true), second};
+  copies.back().last_record.valid = copies.back().last_record.sequences;
+
+  ReconstructedLog log = reconstruct_from(copies, true);
+  EXPECT_THAT(log.omitted, IsEmpty());
+  EXPECT_THAT(log.metadata.head.part_losses.acceptable, ElementsAre(OffsetRange{0, 9}));
+
+  copies.push_back({.id = {0, 1, 3}, .header = {.accepted_losses = AcceptedLosses()}});
+  log = reconstruct_from(copies, true);
+  EXPECT_THAT(log.omitted, ElementsAre(OffsetRange{50, 70}));
+  EXPECT_THAT(log.metadata.head.part_losses.acceptable, IsEmpty());
 }
 
 TEST(ChainReconstructionTest, SuccessorProvesTheEndOfASingleCopyBeforeAMarkedGap) {
@@ -529,7 +565,12 @@ TEST(RecoveryPlanTest, DisksOfDifferentClustersAreRefused) {
 TEST(MembershipFileTest, EveryFlippedBitIsDetected) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "membership";
-  const SavedMembership membership{5, 9, {0, 2, 7}, {2}, true};
+  const SavedMembership membership{.cluster_id = 5,
+                                   .placement_version = 9,
+                                   .nodes = {0, 2, 7},
+                                   .draining_nodes = {2},
+                                   .is_repair_pending = true,
+                                   .rollback_count = 3};
   ASSERT_OK(write_membership(path, membership));
   EXPECT_EQ(read_membership(path), membership);
 
