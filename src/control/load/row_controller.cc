@@ -57,15 +57,19 @@ void RowController::adjust_placement(double byte_rate, bool is_recovering, TimeP
       std::clamp<std::uint32_t>(placement.feeds.size(), 1, active_count);
   const Duration elapsed = samples_.empty() ? Duration::zero() : now - samples_.back().time;
   holder_bytes_ += byte_rate / placement.cell_count / used_count * to_seconds(elapsed);
+  // Shared rows have room for a short burst, such as a backlog, which new holders would prolong.
+  const double lasting_rate = active_count == 1 || samples_.empty()
+                                  ? byte_rate
+                                  : std::min(byte_rate, samples_.back().byte_rate);
   samples_.push_back({now, byte_rate});
 
   const double max_row_rate = kHolderByteRate * placement.cell_count;
   const double max_byte_rate = std::ranges::max(samples_, {}, &Sample::byte_rate).byte_rate;
   const std::uint32_t required_count = choose_shared_row_count(max_byte_rate, placement);
   const bool may_shrink = !is_recovering && now >= samples_.front().time + kMinSampledTime;
-  if (byte_rate > kTolerance * max_row_rate * active_count) {
+  if (lasting_rate > kTolerance * max_row_rate * active_count) {
     // The tolerance applies to the new count too.
-    set_shared_rows(byte_rate / kTolerance);
+    set_shared_rows(lasting_rate / kTolerance);
   } else if (may_shrink && used_count > 1 && max_byte_rate <= max_row_rate) {
     placement.active_row_count = 1;
     placement.first_active_row = (placement.first_active_row + (row_count / 2)) % row_count;

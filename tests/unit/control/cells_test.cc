@@ -148,11 +148,12 @@ TEST_F(RowControllerTest, RowsFollowTheRateFromFeatureVersion5) {
   EXPECT_EQ(placement_.active_row_count, 8);
   add_samples(0.5, 1);
   add_samples(11, 50);
+  add_samples(17, 1);
   EXPECT_EQ(placement_, idle);
   add_samples(17, 1);
   EXPECT_EQ(placement_.active_row_count, 16);
   EXPECT_EQ(placement_.first_active_row, idle.first_active_row);
-  add_samples(25, 1);
+  add_samples(25, 2);
   EXPECT_EQ(placement_.active_row_count, 0);
   add_samples(7, 20);
   EXPECT_EQ(placement_.active_row_count, 0);
