@@ -43,7 +43,11 @@ Task<Result<std::vector<LayerPtr>>> decode_in_parallel(WorkerPool& workers, Prio
   for (const SharedBytes& bytes : encoded_layers) {
     byte_count += bytes.size();
   }
-  if (byte_count < kMinWorkerEncodedBytes) {
+  // A delivery within a cell has dozens of layers, each of which is smaller than a job's overhead.
+  constexpr std::size_t kMaxSmallLayerBytes = kMinWorkerEncodedBytes / 4;
+  constexpr std::size_t kMaxSmallTotalBytes = 8 * kMinWorkerEncodedBytes;
+  if (byte_count < std::clamp(encoded_layers.size() * kMaxSmallLayerBytes, kMinWorkerEncodedBytes,
+                              kMaxSmallTotalBytes)) {
     std::vector<LayerPtr> layers;
     for (const SharedBytes& bytes : encoded_layers) {
       TRAFMAT_CO_ASSIGN(layers.emplace_back(), decode_layer(bytes.span()));
