@@ -121,6 +121,24 @@ void PeerHealth::restore_peer(NodeId node, PeerService service) {
   avoidance.period = {};
 }
 
+void PeerHealth::record_lateness(NodeId node, PeerService service, bool is_late, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  Avoidance& avoidance = get_avoidance(node, service);
+  avoidance.late_calls = (avoidance.late_calls << 1).set(0, is_late);
+  // Calls that began before the back-off do not prolong it.
+  if (is_late && avoidance.late_calls.count() > 1 && now >= avoidance.end_time) {
+    avoidance.period = std::clamp(2 * avoidance.period, kMinLatePeriod, kMaxLatePeriod);
+    avoidance.end_time = now + avoidance.period;
+  } else if (avoidance.late_calls.none() && now >= avoidance.end_time) {
+    avoidance.period = {};
+  }
+}
+
+bool PeerHealth::is_avoided(NodeId node, PeerService service, TimePoint now) const {
+  const std::lock_guard lock(mutex_);
+  return now < get_peer(node).avoidances[static_cast<std::size_t>(service)].end_time;
+}
+
 void PeerHealth::add_overdue_call(NodeId node, PeerService service, TimePoint start_time) {
   const std::lock_guard lock(mutex_);
   Avoidance& avoidance = get_avoidance(node, service);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
@@ -60,6 +61,9 @@ class PeerHealth {
   // A connection failure, or the silence of a probe that has ended, counts for this long or until
   // the next response.
   static constexpr Duration kConnectionFailurePeriod = std::chrono::seconds(1);
+  // The bounds of the back-off from a peer that is repeatedly late.
+  static constexpr Duration kMinLatePeriod = std::chrono::seconds(1);
+  static constexpr Duration kMaxLatePeriod = std::chrono::seconds(4);
 
   // `is_saturated` tells whether this process lacks processors.
   explicit PeerHealth(Metrics& metrics, std::function<bool()> is_saturated = [] { return false; });
@@ -83,6 +87,13 @@ class PeerHealth {
   // Ends the effect of the two functions above.
   void restore_peer(NodeId node, PeerService service);
 
+  // Records whether a call took far longer than those that other peers got at the same time. Backs
+  // off from a peer if it was, and one of its previous three was too. Restores it after four
+  // others.
+  void record_lateness(NodeId node, PeerService service, bool is_late, TimePoint now);
+  // Whether one of the functions above applies to `node` now, even if this process is saturated.
+  [[nodiscard]] bool is_avoided(NodeId node, PeerService service, TimePoint now) const;
+
   // Suspects `node` for `service` until each overdue call has been removed again.
   void add_overdue_call(NodeId node, PeerService service, TimePoint start_time);
   void remove_overdue_call(NodeId node, PeerService service);
@@ -104,7 +115,8 @@ class PeerHealth {
  private:
   struct Avoidance {
     TimePoint end_time = TimePoint::min();
-    Duration period{};  // Of the last back_off_peer().
+    Duration period{};          // Of the last back_off_peer().
+    std::bitset<4> late_calls;  // The last calls of record_lateness(), newest first.
     std::size_t overdue_call_count = 0;
     TimePoint overdue_time;
   };

@@ -42,9 +42,9 @@ bool RetryBudget::try_spend_unless(bool has_peer_failed, double token_count) {
   return has_peer_failed || try_spend(token_count);
 }
 
-void RetryBudget::refund() {
+void RetryBudget::refund(double token_count) {
   refunded_counter_.Increment();
-  add_tokens(1);
+  add_tokens(token_count);
 }
 
 void RetryBudget::add_tokens(double token_count) {

@@ -30,8 +30,8 @@ class RetryBudget {
   // As try_spend(), but a call that replaces a failed peer needs no token.
   [[nodiscard]] bool try_spend_unless(bool has_peer_failed, double token_count = 1);
 
-  // Returns one token of an extra call whose result was used, which therefore was no waste.
-  void refund();
+  // Returns tokens of an extra call whose result was used, which therefore was no waste.
+  void refund(double token_count = 1);
 
  private:
   void add_tokens(double token_count);

@@ -43,6 +43,10 @@ class LayerSource {
   // read them cheaply. Callable from any thread.
   [[nodiscard]] virtual std::size_t count_split_ranges(const Cut& /*cut*/) const { return 0; }
 
+  // Returns whether most ranges of `cut` are split, and probably held by the standbys and mirrors.
+  // Callable from any thread.
+  [[nodiscard]] virtual bool is_mirrored(const Cut& /*cut*/) const { return false; }
+
   // With cells, returns the row whose holders probably store the parts of `entry`, if it is split.
   // Callable from any thread.
   [[nodiscard]] virtual std::optional<std::uint32_t> find_part_row(

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/clock.h"
+#include "common/cut.h"
 #include "common/memory_budget.h"
 
 namespace trafmat {
@@ -29,7 +30,10 @@ struct TileConfig {
   // leave less to reconstruct after a failure, but cost more bytes and CPU time all the time. They
   // suit a cluster with spare capacity (journal/standby-layers.md). At 0, only planned owners get
   // layers, and a failed owner's required windows are rebuilt from the log.
-  int standby_level = 25;
+  // At kMinLevel, owners push at the last cascade level, and also copy each part to a PartMirror.
+  // That takes 0.9 more network bytes per packet, and makes hedges and promotions cheap at every
+  // level (journal/part-mirrors.md).
+  int standby_level = kMinLevel;
   // Smaller layers are pushed once they are this old. A failover scans as much of a slow feed.
   Duration max_standby_age = std::chrono::seconds(4);
   // A standby fetches a layer that has not arrived this long after it was due.
@@ -40,6 +44,7 @@ struct TileConfig {
   // For layers that save little: see LayerStore::trim_cache() and journal/cache-eviction.md.
   double redundant_layer_fraction = 0.05;
   double delivery_cache_fraction = 0.2;
+  double mirror_memory_fraction = 0.12;
   double scan_memory_fraction = 0.2;  // For scans of the log.
   double scan_cache_fraction = 0.04;
   double delivery_memory_fraction = 0.05;  // For windows on their way to the owners.
@@ -57,16 +62,15 @@ struct TileConfig {
   Duration delivery_wait_timeout = std::chrono::milliseconds(1500);
   // The log supplies a moved layer after this long, if a query waits or its holder is overloaded.
   Duration urgent_fetch_timeout = std::chrono::seconds(3);
-  // A planned owner fetches layers as background work for this long, and then ahead of queries.
-  Duration background_rebuild_timeout = std::chrono::seconds(5);
   // A scan may take any time, but its node must answer pings within this time.
   Duration scanner_silence_timeout = std::chrono::seconds(8);
   // acquire_layers waits this long for pending merges, whose results are cheaper to evaluate.
   Duration merge_wait_timeout = std::chrono::milliseconds(300);
 
   [[nodiscard]] bool has_standbys() const { return standby_level != 0; }
+  [[nodiscard]] bool has_mirrors() const { return standby_level == kMinLevel; }
   [[nodiscard]] int get_push_level() const {
-    return has_standbys() ? standby_level : cascade_levels.back();
+    return standby_level >= kSplitLevel ? standby_level : cascade_levels.back();
   }
 };
 

@@ -19,9 +19,6 @@ constexpr Duration kMaxPlacementDelay = std::chrono::milliseconds(250);
 constexpr Duration kMaxMemoryDelay = std::chrono::milliseconds(500);
 constexpr Duration kMemoryPollInterval = std::chrono::milliseconds(10);
 constexpr std::int64_t kFullMergeWaitFeedCount = 16;
-constexpr Duration kHedgeCheckInterval = std::chrono::milliseconds(100);
-// The owner may have answered with an error, such as that of a full disk.
-constexpr Duration kMaxHedgeDelay = std::chrono::seconds(5);
 
 Status validate_delivery(const RpcRequest<wire::TileDeliveryRequest>& request) {
   std::size_t layer_count = 0;
@@ -46,7 +43,8 @@ Status validate_delivery(const RpcRequest<wire::TileDeliveryRequest>& request) {
 TileOwner::TileOwner(ServiceContext& context, const TileConfig& config, const TileLoops& loops,
                      ClusterView& cluster, LayerStore& store, DeliveryCache& deliveries,
                      Compactor& compactor, LayerLoader& loader, PartReceiver& parts,
-                     PartRows& part_rows, Distributor& distributor, std::vector<LayerStore*> caches)
+                     PartRows& part_rows, Distributor& distributor, PartMirror& mirror,
+                     std::vector<LayerStore*> caches)
     : context_(context),
       config_(config),
       loops_(loops),
@@ -55,10 +53,9 @@ TileOwner::TileOwner(ServiceContext& context, const TileConfig& config, const Ti
       deliveries_(deliveries),
       compactor_(compactor),
       loader_(loader),
+      mirror_(mirror),
       caches_(std::move(caches)),
-      rebuilder_(context, config, loops.get_main_executor(), store, compactor, loader, positions_),
-      deferred_hedges_(context.metrics.get_counter(
-          "tile_deferred_hedges_total", "Hedged shards that this busy standby delayed.")) {
+      rebuilder_(context, config, loops.get_main_executor(), store, compactor, loader, positions_) {
   const WindowReceiver::Services services{context,
                                           cluster,
                                           store,
@@ -113,8 +110,7 @@ std::optional<std::vector<LayerPtr>> TileOwner::find_stored_layers(const Cut& cu
     return entry.feed < kMaxFeedCount && entry.range.begin <= entry.range.end &&
            (entry.range.empty() || get_whole_windows(entry.range) == entry.range);
   };
-  if (!std::ranges::all_of(cut, has_whole_windows) || context_.memory.is_exceeded() ||
-      should_defer_hedge(tiles)) {
+  if (!std::ranges::all_of(cut, has_whole_windows) || context_.memory.is_exceeded()) {
     return std::nullopt;
   }
   std::vector<LayerPtr> layers;
@@ -140,15 +136,6 @@ Task<Result<std::vector<LayerPtr>>> TileOwner::acquire_layers(Cut cut, TileSet t
   trace.add_value("packets", count_packets(cut));
   trace.add_value("feeds", cut.size());
   trace.add_value("tiles", tiles.count());
-  if (should_defer_hedge(tiles)) {
-    deferred_hedges_.Increment();
-    const TimePoint end_time = Clock::now() + kMaxHedgeDelay;
-    do {
-      co_await sleep_for(kHedgeCheckInterval);
-      TRAFMAT_CO_TRY(check_not_cancelled());
-    } while (!cancellation.is_ready() && Clock::now() < end_time && should_defer_hedge(tiles));
-  }
-  trace.end_phase("hedge_deferral");
   std::vector<LayerKey> keys;
   for (const auto& [feed, range] : cut) {
     if (feed >= kMaxFeedCount || range.begin > range.end) {
@@ -173,27 +160,13 @@ Task<Result<std::vector<LayerPtr>>> TileOwner::acquire_layers(Cut cut, TileSet t
   co_return co_await loader_.load_layers(std::move(keys), priority, std::move(cancellation));
 }
 
-bool TileOwner::is_busy() const {
-  constexpr Duration kBusyQueryDelay = std::chrono::milliseconds(50);
-  return context_.workers.get_queueing_delay(Priority::kQuery) >= kBusyQueryDelay;
-}
-
-bool TileOwner::should_defer_hedge(const TileSet& tiles) {
-  if (!is_busy() || tiles.none()) {
-    return false;
-  }
-  const PlacementPtr placement = cluster_.get_placement();
-  const NodeId owner =
-      placement->is_formed() ? placement->tile_owners[list_tiles(tiles).front()] : kNoNode;
-  return is_subset(tiles, store_.get_standby_tiles()) &&
-         is_subset(tiles, placement->get_owned_tiles(owner)) && owner != cluster_.get_node_id() &&
-         cluster_.check_peer(owner, PeerService::kTileScan) != PeerState::kFailed;
-}
-
 Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
     RpcRequest<wire::TileDeliveryRequest> request) {
   const TimePoint start_time = Clock::now();
   TRAFMAT_CO_TRY(validate_delivery(request));
+  for (const wire::TileFragment& fragment : request.message.fragments()) {
+    mirror_.record_commit(fragment);
+  }
   // With an older placement, this node would forward tiles to owners that have failed.
   while (placement_version_ < request.message.placement_version() &&
          co_await placement_applied_.wait_until(start_time + kMaxPlacementDelay)) {

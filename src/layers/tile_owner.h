@@ -17,7 +17,7 @@ class TileOwner {
   TileOwner(ServiceContext& context, const TileConfig& config, const TileLoops& loops,
             ClusterView& cluster, LayerStore& store, DeliveryCache& deliveries,
             Compactor& compactor, LayerLoader& loader, PartReceiver& parts, PartRows& part_rows,
-            Distributor& distributor, std::vector<LayerStore*> caches);
+            Distributor& distributor, PartMirror& mirror, std::vector<LayerStore*> caches);
 
   // Call it on the main loop.
   void apply_placement(const PlacementPtr& placement);
@@ -40,8 +40,6 @@ class TileOwner {
     return positions_.get_packet_count();
   }
 
-  // Whether queries wait long for a thread and a processor, so that optional work should not start.
-  [[nodiscard]] bool is_busy() const;
   [[nodiscard]] bool is_rebuilding() const { return rebuilder_.is_rebuilding(); }
   [[nodiscard]] SealLatencyTracker& get_seal_latency_tracker() { return seal_latency_tracker_; }
 
@@ -49,9 +47,6 @@ class TileOwner {
   // Runs on the main loop.
   Task<RpcResult<wire::TileDeliveryResponse>> handle_delivery(
       RpcRequest<wire::TileDeliveryRequest> request);
-  // Whether a request for `tiles` should wait for their owner's answer, which cancels it. A standby
-  // must reconstruct what the owner holds, so on a busy cluster a hedge only delays other queries.
-  [[nodiscard]] bool should_defer_hedge(const TileSet& tiles);
 
   // Whether the last whole window of `key` is still on its way from the leader.
   [[nodiscard]] bool is_delivery_pending(const LayerKey& key);
@@ -68,6 +63,7 @@ class TileOwner {
   DeliveryCache& deliveries_;
   Compactor& compactor_;
   LayerLoader& loader_;
+  PartMirror& mirror_;
   const std::vector<LayerStore*> caches_;
 
   FeedPositions positions_;
@@ -78,7 +74,6 @@ class TileOwner {
   std::uint64_t placement_version_ = 0;  // Confined to the main loop.
   Notifier placement_applied_;
 
-  prometheus::Counter& deferred_hedges_;
   const std::shared_ptr<void> rollback_subscription_ =
       subscribe_to_rollbacks([this] { erase_all_layers(); });
 };

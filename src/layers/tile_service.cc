@@ -9,6 +9,7 @@
 #include "layers/delivery/distributor.h"
 #include "layers/reading/holder_reader.h"
 #include "layers/reading/log_scanner.h"
+#include "layers/standby/mirror_sender.h"
 #include "layers/standby/standby_follower.h"
 #include "layers/standby/standby_pusher.h"
 #include "layers/tile_owner.h"
@@ -102,20 +103,31 @@ struct TileService::Components {
         distributor(context, config, cluster, log, scan_cache),
         scanner(context, config, cluster.get_rpc_server(), log, part_reader, scan_cache,
                 rebuild_cache),
+        catalog(config.has_mirrors()),
+        mirror_sender(context, cluster, catalog),
+        mirror(context, config, cluster, part_reader, parts),
         scan_client(context.workers, context.memory, config, cluster, log, part_reader, catalog,
                     store),
         compactor(context, config, loops, store),
         transfer(context, config, store, deliveries, part_reader, compactor),
         fetcher(context, config, executor, cluster, catalog, store, transfer,
                 [this] { return owner.is_rebuilding(); }),
-        loader(context, config, loops, store, tails, deliveries, compactor, fetcher, part_reader,
-               scan_client),
+        mirror_reader(context, config, cluster, catalog, store, compactor, part_reader, parts,
+                      mirror),
+        loader(context, config, loops, store, tails, deliveries, compactor, mirror_reader, fetcher,
+               part_reader, scan_client),
         owner(context, config, loops, cluster, store, deliveries, compactor, loader, part_receiver,
-              part_reader.get_rows(), distributor, {&scan_cache, &rebuild_cache, &tails}) {}
+              part_reader.get_rows(), distributor, mirror,
+              {&mirror.get_sum_cache(), &scan_cache, &rebuild_cache, &tails}) {
+    if (config.has_mirrors()) {
+      part_receiver.set_data_listener(std::bind_front(&MirrorSender::send_part, &mirror_sender));
+    }
+  }
 
   [[nodiscard]] std::size_t get_memory_bytes() const {
     return scan_cache.get_memory_bytes() + rebuild_cache.get_memory_bytes() +
-           tails.get_memory_bytes() + deliveries.get_memory_bytes() + store.get_memory_bytes();
+           tails.get_memory_bytes() + deliveries.get_memory_bytes() + store.get_memory_bytes() +
+           mirror.get_memory_bytes();
   }
 
   [[nodiscard]] bool is_saturated() const {
@@ -195,10 +207,13 @@ struct TileService::Components {
   Distributor distributor;
   LogScanner scanner;
   LayerCatalog catalog;
+  MirrorSender mirror_sender;
+  PartMirror mirror;
   ScanClient scan_client;
   Compactor compactor;
   LayerTransfer transfer;
   LayerFetcher fetcher;
+  MirrorReader mirror_reader;
   LayerLoader loader;
   TileOwner owner;
   HolderReader holders{context,
@@ -209,7 +224,8 @@ struct TileService::Components {
                        compactor,
                        std::bind_front(&TileOwner::acquire_layers, &owner)};
   StandbyPusher pusher{context, config, cluster, store, compactor, owner, transfer};
-  StandbyFollower follower{context, config, executor, cluster, store, owner, transfer, fetcher};
+  StandbyFollower follower{context, config,   executor, cluster,      store,
+                           owner,   transfer, fetcher,  mirror_reader};
   // Apart from the compactor's, because a file lasts as long as any of its contents.
   SpillDirectory evaluation_spills{config.spill_directory, config.get_min_free_disk_bytes,
                                    config.on_spill_failure};
@@ -248,6 +264,18 @@ std::size_t TileService::count_split_ranges(const Cut& cut) const {
     const std::uint64_t size = std::min(entry.range.size(), get_window_size(kMaxScanLevel));
     return components_->part_reader.is_split(entry.feed, {entry.range.end - size, entry.range.end});
   });
+}
+
+bool TileService::is_mirrored(const Cut& cut) const {
+  const std::size_t recent_count = std::ranges::count_if(cut, [&](const FeedRange& entry) {
+    // The standbys have the required windows, except the last one that was due.
+    const std::uint64_t pushed_end =
+        components_->store.is_required({entry.feed, entry.range})
+            ? get_newest_window_begin(entry.range.end, components_->config.get_push_level())
+            : 0;
+    return components_->mirror.is_recent(entry.feed, std::max(entry.range.begin, pushed_end));
+  });
+  return 2 * recent_count > cut.size() && 2 * count_split_ranges(cut) >= cut.size();
 }
 
 std::optional<std::uint32_t> TileService::find_part_row(const FeedRange& entry) const {

@@ -231,9 +231,10 @@ Status validate_config(const NodeConfig& config) {
                       "initial_feed_names has {} entries, more than initial_feed_count={}",
                       config.initial_feed_names.size(), cluster.initial_feed_count);
   }
-  if (config.standby_level != 0 && config.standby_level < kSplitLevel) {
-    return make_error(ErrorCode::kInvalidArgument, "standby_level={} must be 0 or at least {}",
-                      config.standby_level, kSplitLevel);
+  if (config.standby_level != 0 && config.standby_level != kMinLevel &&
+      config.standby_level < kSplitLevel) {
+    return make_error(ErrorCode::kInvalidArgument, "standby_level={} must be 0, {} or at least {}",
+                      config.standby_level, kMinLevel, kSplitLevel);
   }
   if (config.disclosure_interval > std::chrono::seconds(2)) {
     return make_error(ErrorCode::kInvalidArgument, "disclosure_interval must be at most 2s");

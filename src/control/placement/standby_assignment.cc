@@ -17,6 +17,8 @@ constexpr std::size_t kMaxPartnerCount = kPartnerCount * 3 / 2;
 constexpr std::size_t kMinMemberPartnerCount = 3;
 // An owner's tiles are divided again once a standby has this many times their mean.
 constexpr double kMaxImbalance = 1.25;
+// A node of less capacity would be a slow substitute for a whole shard.
+constexpr std::uint32_t kMinMirrorCapacityPercent = 70;
 
 using Tiles = std::vector<std::uint32_t>;
 
@@ -169,6 +171,30 @@ void assign_standbys(Placement& placement) {
   for (const auto& [owner, tiles] : tiles_by_owner) {
     assigner.assign_owner_tiles(owner, tiles);
   }
+}
+
+std::map<NodeId, NodeId> choose_mirrors(const Placement& placement) {
+  std::map<NodeId, NodeId> mirrors;
+  if (placement.has_cells() || placement.feature_version < 5) {
+    return mirrors;
+  }
+  const FailureDomains domains(placement);
+  std::vector<NodeId> ring(placement.nodes.size());
+  std::ranges::transform(placement.nodes, ring.begin(), &NodeInfo::id);
+  ring = domains.interleave_nodes(std::move(ring));
+  for (std::size_t index = 0; index < ring.size(); ++index) {
+    int best_rank = 0;
+    for (std::size_t distance = 1; distance < ring.size() && best_rank < 4; ++distance) {
+      const NodeInfo& next = *placement.find_node(ring[(index + distance) % ring.size()]);
+      const int rank = 1 + (domains.are_independent(ring[index], next.id) ? 2 : 0) +
+                       (next.capacity_percent >= kMinMirrorCapacityPercent ? 1 : 0);
+      if (next.is_eligible() && !next.is_overloaded && rank > best_rank) {
+        mirrors[ring[index]] = next.id;
+        best_rank = rank;
+      }
+    }
+  }
+  return mirrors;
 }
 
 }  // namespace trafmat

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 
 #include "control/placement/placement.h"
 
@@ -16,5 +17,11 @@ inline constexpr std::size_t kPartnerCount = 10;
 // owner's tiles while no tile is displaced or planned to move. Deterministic and idempotent. Takes
 // O(nodes^2 + kTileCount * kPartnerCount) time.
 void assign_standbys(Placement& placement);
+
+// Returns the mirror of each node that has one: the next responsive node that is not draining, in a
+// cyclic order that alternates the failure domains, if possible in another domain and of nearly
+// full capacity. So most nodes mirror one other. Empty with cells, or below feature version 5.
+// Takes O(nodes^2) time.
+[[nodiscard]] std::map<NodeId, NodeId> choose_mirrors(const Placement& placement);
 
 }  // namespace trafmat

@@ -58,6 +58,7 @@ struct LayerLoader::Load {
   KeyPredicate is_needed = [](const LayerKey&) { return true; };
   std::vector<LayerPtr> layers;
   std::size_t index_bytes = 0;            // Of the spilled layers that its steps have added.
+  std::vector<LayerKey> gaps;             // For the mirrors, or else for plan_missing_range().
   std::vector<LayerKey> missing_windows;  // The split windows among the scans.
   std::vector<LayerKey> split_ranges;     // Small ones, of split frames. They have no steps yet.
   LayerStamp stamp;                       // Precedes the layers of its steps.
@@ -116,14 +117,15 @@ struct LayerLoader::Load {
 
 LayerLoader::LayerLoader(ServiceContext& context, const TileConfig& config, const TileLoops& loops,
                          LayerStore& store, LayerStore& tails, DeliveryCache& deliveries,
-                         Compactor& compactor, LayerFetcher& fetcher, PartReader& parts,
-                         ScanClient& scans)
+                         Compactor& compactor, MirrorReader& mirrors, LayerFetcher& fetcher,
+                         PartReader& parts, ScanClient& scans)
     : context_(context),
       loops_(loops),
       store_(store),
       tails_(tails),
       deliveries_(deliveries),
       compactor_(compactor),
+      mirrors_(mirrors),
       fetcher_(fetcher),
       parts_(parts),
       scans_(scans),
@@ -170,6 +172,9 @@ Task<Result<std::vector<LayerPtr>>> LayerLoader::load_layers(std::vector<LayerKe
 }
 
 Task<Status> LayerLoader::prefetch_layers(std::vector<LayerKey> keys, KeyPredicate is_needed) {
+  // Queries wait for the same ranges, and for this node's only request to each mirror.
+  std::vector<LayerKey> gaps = store_.find_gaps(keys);
+  co_await mirrors_.read_gaps(gaps, Priority::kQuery);
   // Queries wait for the open windows, and a fast feed's sealed one may expire before its turn.
   std::vector<LayerKey> open_keys = keys;
   for (LayerKey& key : open_keys) {
@@ -273,6 +278,11 @@ Task<LayerLoader::Load> LayerLoader::plan_load(const std::vector<LayerKey>& keys
   for (const LayerKey& key : keys) {
     plan_key(key, load);
   }
+  std::ranges::move(co_await mirrors_.read_gaps(load.gaps, priority),
+                    std::back_inserter(load.layers));
+  for (const LayerKey& gap : std::exchange(load.gaps, {})) {
+    plan_missing_range(gap, load);
+  }
   co_await decode_split_ranges(load);
   co_return load;
 }
@@ -300,7 +310,7 @@ void LayerLoader::plan_partial_window(const LayerKey& key, Load& load) const {
       cover.supersets.empty() && cover.layers.size() + cover.gaps.size() <= kMaxFragmentCount;
   if (!(is_usable && cover.gaps.empty()) && parts_.is_split(key.feed, key.range)) {
     // Reading a gap of large frames would decode about as much as reading all of `key`.
-    load.split_ranges.push_back(key);
+    load.gaps.push_back(key);
   } else if (is_usable && cover.gaps.size() <= 1) {
     // The open window of a slow feed grows by a small part between two cuts.
     std::ranges::move(cover.layers, std::back_inserter(load.layers));
@@ -372,15 +382,18 @@ void LayerLoader::plan_gap(const LayerKey& gap, Load& load) const {
       append_key(uncached_keys, {gap.feed, window, gap.tiles & ~cached_tiles});
     }
   }
-  for (const LayerKey& key : uncached_keys) {
-    // A stored layer that spans the boundary of such a window would prevent its merge.
-    if (key.range.begin >> kMaxScanLevel == (key.range.end - 1) >> kMaxScanLevel &&
-        parts_.is_split(key.feed, key.range)) {
-      load.split_ranges.push_back(key);
-    } else {
-      load.missing_windows.push_back(key);
-      plan_scans(key, load);
-    }
+  std::ranges::copy(uncached_keys, std::back_inserter(load.gaps));
+}
+
+void LayerLoader::plan_missing_range(const LayerKey& key, Load& load) const {
+  // A stored layer that spans the boundary of such a window would prevent its merge.
+  if (get_whole_windows(key.range) != key.range ||
+      (key.range.begin >> kMaxScanLevel == (key.range.end - 1) >> kMaxScanLevel &&
+       parts_.is_split(key.feed, key.range))) {
+    load.split_ranges.push_back(key);
+  } else {
+    load.missing_windows.push_back(key);
+    plan_scans(key, load);
   }
 }
 

@@ -12,17 +12,18 @@
 #include "layers/delivery/delivery_cache.h"
 #include "layers/reading/part_reader.h"
 #include "layers/reading/scan_client.h"
+#include "layers/standby/mirror_reader.h"
 
 namespace trafmat {
 
 // Produces the layers of any keys: from the store or the delivery cache where possible, otherwise
-// from another holder, this node's parts or the log, and then stores them. Thread-safe:
+// from a mirror, another holder, this node's parts or the log, and then stores them. Thread-safe:
 // a load stays on its caller's loop, except that `fetcher` is called on the main loop.
 class LayerLoader {
  public:
   LayerLoader(ServiceContext& context, const TileConfig& config, const TileLoops& loops,
               LayerStore& store, LayerStore& tails, DeliveryCache& deliveries, Compactor& compactor,
-              LayerFetcher& fetcher, PartReader& parts, ScanClient& scans);
+              MirrorReader& mirrors, LayerFetcher& fetcher, PartReader& parts, ScanClient& scans);
 
   [[nodiscard]] PartReader& get_part_reader() const { return parts_; }
 
@@ -54,12 +55,14 @@ class LayerLoader {
   // The part of prefetch_layers that reads parts and the log.
   Task<Status> scan_gaps(std::vector<LayerKey> keys, KeyPredicate is_needed,
                          std::uint64_t max_concurrency);
-  // Also decodes the small ranges whose parts are in memory.
+  // Also reads what mirrors have, and decodes the small ranges whose parts are in memory.
   Task<Load> plan_load(const std::vector<LayerKey>& keys, Priority priority,
                        KeyPredicate is_needed);
   void plan_key(const LayerKey& key, Load& load);
   void plan_partial_window(const LayerKey& key, Load& load) const;
   void plan_gap(const LayerKey& gap, Load& load) const;
+  // `key` consists of split windows, or is a part of one whose frames are split.
+  void plan_missing_range(const LayerKey& key, Load& load) const;
   void plan_scans(const LayerKey& gap, Load& load) const;
   // Decodes load.split_ranges from the cached parts in a few jobs, and plans steps for the rest.
   Task<> decode_split_ranges(Load& load);
@@ -85,6 +88,7 @@ class LayerLoader {
   LayerStore& tails_;  // Caches the ranges after the last whole window of kSplitLevel.
   DeliveryCache& deliveries_;
   Compactor& compactor_;
+  MirrorReader& mirrors_;
   LayerFetcher& fetcher_;
   PartReader& parts_;
   ScanClient& scans_;

@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "control/placement/standby_assignment.h"
 #include "layers/tile_protocol.h"
 #include "matrix/tile_split.h"
 
@@ -20,6 +21,11 @@ TileSet find_tiles(const std::map<NodeId, TileSet>& tiles_by_node, NodeId node) 
   return entry == tiles_by_node.end() ? TileSet() : entry->second;
 }
 
+NodeId find_mirror(const std::map<NodeId, NodeId>& mirrors, NodeId node) {
+  const auto entry = mirrors.find(node);
+  return entry == mirrors.end() ? kNoNode : entry->second;
+}
+
 std::optional<std::uint64_t> find_end(const Cut& delivered, FeedId feed) {
   const auto entry = std::ranges::lower_bound(delivered, feed, {}, &FeedRange::feed);
   return entry != delivered.end() && entry->feed == feed ? std::optional(entry->range.end)
@@ -33,13 +39,13 @@ bool is_below_level(const Cut& cut, int level) {
 
 }  // namespace
 
-bool prefers_single_substitute(const Cut& cut, const TileSet& tiles) {
+bool prefers_single_substitute(const Cut& cut, const TileSet& tiles, bool has_mirror) {
   // With fewer feeds the scans are few, and their layers serve later cuts on the standbys.
   constexpr std::size_t kMaxNarrowFeedCount = 16;
   const bool is_wide =
       cut.size() > kMaxNarrowFeedCount &&
       count_packets(cut) / kTileCount * tiles.count() <= get_window_size(kPushLevel);
-  return is_below_level(cut, is_wide ? kPushLevel : kMaxScanLevel);
+  return is_below_level(cut, is_wide || has_mirror ? kPushLevel : kMaxScanLevel);
 }
 
 bool LayerCatalog::Change::is_after(const LayerKey& key) const {
@@ -60,11 +66,14 @@ void LayerCatalog::record_placement(const PlacementPtr& placement, const Cut& de
   const auto previous_owners = std::exchange(tiles_by_owner_, placement->get_tiles_by_owner());
   const auto previous_standbys =
       std::exchange(tiles_by_standby_, placement->split_by_standby(get_all_tiles()));
+  const auto previous_mirrors = std::exchange(
+      mirrors_, has_mirrors_ ? choose_mirrors(*placement) : std::map<NodeId, NodeId>());
   Change change{now, {}, delivered};
   const auto add_holder = [&](NodeId node, HolderRole role, const TileSet& tiles) {
     const NodeInfo* const info = previous->find_node(node);
     if (info != nullptr && tiles.any()) {
-      change.holders.push_back({{node, role, tiles}, info->incarnation});
+      change.holders.push_back(
+          {{node, role, tiles}, info->incarnation, find_mirror(previous_mirrors, node)});
     }
   };
   for (const auto& [node, tiles] : previous_owners) {
@@ -98,15 +107,17 @@ PlacementPtr LayerCatalog::find_cut_holders(const Placement& current, const Cut&
     if (cut.empty() || change.time < min_time || !change.is_after(cut)) {
       break;
     }
-    for (const auto& [holder, incarnation] : change.holders) {
+    for (const auto& [holder, incarnation, mirror] : change.holders) {
       if (holder.role != HolderRole::kFormerOwner) {
         continue;
       }
       placement = placement ? placement : std::make_shared<Placement>(current);
-      if (current.is_process_up(holder.node, incarnation) &&
-          current.is_node_responsive(holder.node)) {
+      const bool is_held = current.is_process_up(holder.node, incarnation) &&
+                           current.is_node_responsive(holder.node);
+      if (is_held || (current.is_node_responsive(mirror) &&
+                      prefers_single_substitute(cut, holder.tiles, /*has_mirror=*/true))) {
         for (const std::uint32_t tile : list_tiles(holder.tiles)) {
-          placement->tile_owners[tile] = holder.node;
+          placement->tile_owners[tile] = is_held ? holder.node : mirror;
         }
         lost_tiles &= ~holder.tiles;
       } else {
@@ -130,6 +141,55 @@ PlacementPtr LayerCatalog::find_cut_holders(const Placement& current, const Cut&
   return placement;
 }
 
+NodeId LayerCatalog::find_part_mirror(const TileSet& tiles) const {
+  const std::lock_guard lock(mutex_);
+  if (mirrors_.empty()) {
+    return kNoNode;
+  }
+  for (const auto& [owner, owned_tiles] : tiles_by_owner_) {
+    if (is_subset(tiles, owned_tiles)) {
+      return find_mirror(mirrors_, owner);
+    }
+  }
+  // The collector has an earlier layout.
+  for (const Change& change : changes_) {
+    for (const auto& [holder, incarnation, mirror] : change.holders) {
+      if (holder.role == HolderRole::kFormerOwner && (holder.tiles & tiles).any()) {
+        return placement_->is_node_responsive(mirror) ? mirror : kNoNode;
+      }
+    }
+  }
+  return kNoNode;
+}
+
+std::map<NodeId, TileSet> LayerCatalog::find_mirrors(NodeId reader, const LayerKey& key) const {
+  const std::lock_guard lock(mutex_);
+  std::map<NodeId, TileSet> tiles_by_mirror;
+  TileSet remaining_tiles = mirrors_.empty() ? TileSet() : key.tiles;
+  const auto add_owner = [&](NodeId owner, NodeId mirror, const TileSet& tiles) {
+    if ((tiles & remaining_tiles).any() && owner != reader &&
+        placement_->is_node_responsive(mirror)) {
+      tiles_by_mirror[mirror] |= tiles & remaining_tiles;
+    }
+    remaining_tiles &= ~tiles;
+  };
+  const auto earlier_changes =
+      std::ranges::find_if(changes_, [&](const Change& change) { return !change.is_after(key); });
+  for (auto change = std::reverse_iterator(earlier_changes); change != changes_.rend(); ++change) {
+    for (const auto& [holder, incarnation, mirror] : change->holders) {
+      if (holder.role == HolderRole::kFormerOwner) {
+        add_owner(holder.node, mirror, holder.tiles);
+      }
+    }
+  }
+  add_owner(reader, kNoNode, find_tiles(tiles_by_owner_, reader));
+  for (auto owner = tiles_by_owner_.begin();
+       remaining_tiles.any() && owner != tiles_by_owner_.end(); ++owner) {
+    add_owner(owner->first, find_mirror(mirrors_, owner->first), owner->second);
+  }
+  return tiles_by_mirror;
+}
+
 std::vector<LayerHolder> LayerCatalog::find_holders(const LayerKey& key) const {
   const std::lock_guard lock(mutex_);
   std::vector<LayerHolder> holders;
@@ -143,7 +203,7 @@ std::vector<LayerHolder> LayerCatalog::find_holders(const LayerKey& key) const {
       if (!change.is_after(key)) {
         break;
       }
-      for (const auto& [holder, incarnation] : change.holders) {
+      for (const auto& [holder, incarnation, mirror] : change.holders) {
         if (holder.role == role && placement_->is_process_up(holder.node, incarnation)) {
           add_holder(holder.node, role, holder.tiles);
         }
@@ -181,7 +241,7 @@ TileSet LayerCatalog::find_missing_tiles(NodeId node, const LayerKey& key) const
     if (!change.is_after(key)) {
       break;
     }
-    for (const auto& [holder, incarnation] : change.holders) {
+    for (const auto& [holder, incarnation, mirror] : change.holders) {
       missing_tiles |= holder.role == HolderRole::kFormerOwner ? holder.tiles : TileSet();
     }
   }

@@ -28,8 +28,10 @@ struct LayerHolder {
 };
 
 // Whether one node should evaluate `tiles` of `cut` in place of their holder. The standbys hold no
-// layers of so short ranges, so each of them would request its own scan of every feed.
-[[nodiscard]] bool prefers_single_substitute(const Cut& cut, const TileSet& tiles);
+// layers of so short ranges, so each of them would request its own scan of every feed, or its part
+// of the same sums from the holder's mirror.
+[[nodiscard]] bool prefers_single_substitute(const Cut& cut, const TileSet& tiles,
+                                             bool has_mirror = false);
 
 // Tells which nodes probably hold a layer, from the placements that this process has seen. A wrong
 // answer costs a request or a scan, never exactness. Performs no I/O. Thread-safe.
@@ -37,6 +39,8 @@ class LayerCatalog {
  public:
   // Ranges that are delivered this soon after a change may still have gone to the former holders.
   static constexpr Duration kTransitionTime = std::chrono::seconds(2);
+
+  explicit LayerCatalog(bool has_mirrors = false) : has_mirrors_(has_mirrors) {}
 
   // In both, the ranges of `delivered` end where the feeds stand. Call the second periodically.
   void record_placement(const PlacementPtr& placement, const Cut& delivered, TimePoint now);
@@ -51,10 +55,16 @@ class LayerCatalog {
   // Returns all tiles if neither explains it.
   [[nodiscard]] TileSet find_missing_tiles(NodeId node, const LayerKey& key) const;
 
+  // Returns the mirror that should get a data part of `tiles`, or kNoNode.
+  [[nodiscard]] NodeId find_part_mirror(const TileSet& tiles) const;
+  // Divides among their responsive mirrors those of key.tiles that were in the parts of other nodes
+  // than `reader` when key.range began.
+  [[nodiscard]] std::map<NodeId, TileSet> find_mirrors(NodeId reader, const LayerKey& key) const;
+
   // Returns `current` with the nodes that owned the tiles when the last of `cut` was delivered, as
   // far as they still hold them, or null if the current owners should evaluate it. Changes before
-  // `min_time` do not count. One node gets all tiles that have lost their holder if
-  // prefers_single_substitute().
+  // `min_time` do not count. If prefers_single_substitute(), the tiles that have lost their holder
+  // go to its mirror, or else to one other node.
   [[nodiscard]] PlacementPtr find_cut_holders(const Placement& current, const Cut& cut,
                                               TimePoint min_time) const;
 
@@ -62,6 +72,7 @@ class LayerCatalog {
   struct FormerHolder {
     LayerHolder holder;
     Incarnation incarnation = 0;
+    NodeId mirror = kNoNode;
   };
 
   // The roles that one placement has ended.
@@ -77,10 +88,13 @@ class LayerCatalog {
     [[nodiscard]] bool is_after(const Cut& cut) const;
   };
 
+  const bool has_mirrors_;
+
   mutable std::mutex mutex_;
   PlacementPtr placement_ = std::make_shared<const Placement>();
   std::map<NodeId, TileSet> tiles_by_owner_;
   std::map<NodeId, TileSet> tiles_by_standby_;
+  std::map<NodeId, NodeId> mirrors_;
   std::deque<Change> changes_;  // Newest first.
 };
 

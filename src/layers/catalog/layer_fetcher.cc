@@ -31,6 +31,9 @@ Priority get_fetch_priority(FetchPurpose purpose) {
 // A query asks for the owner's tiles on another node only if the owner is late. A standby seldom
 // has a layer below `top_level`, and the owner reads such a range from its own parts.
 bool is_worth_asking(HolderRole role, const LayerKey& gap, FetchPurpose purpose, int top_level) {
+  if (purpose == FetchPurpose::kRelief) {
+    return role == HolderRole::kStandby;
+  }
   return purpose != FetchPurpose::kQuery || role == HolderRole::kFormerOwner ||
          (role == HolderRole::kStandby && gap.range.size() >= get_window_size(top_level));
 }

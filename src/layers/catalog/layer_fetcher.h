@@ -16,6 +16,7 @@ namespace trafmat {
 enum class FetchPurpose : std::uint8_t {
   kQuery,    // An analyst waits for exactly these ranges, so a slow holder counts as a failure.
   kOwner,    // This node owns the tiles, or is about to.
+  kRelief,   // As kOwner, but only the standbys are asked.
   kStandby,  // Background work.
 };
 

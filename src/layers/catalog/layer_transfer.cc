@@ -161,6 +161,10 @@ Task<Result<std::uint64_t>> LayerTransfer::store_layer(const wire::LayerBatch::L
   LayerKey key{entry.feed(), from_wire(entry.range())};
   TRAFMAT_CO_TRY(check_whole_windows({key.feed, key.range}));
   TRAFMAT_CO_ASSIGN(key.tiles, decode_tile_runs(entry.tiles()));
+  // A mirror may have supplied it, and a replacement would invalidate the states of earlier scans.
+  if (store_.find_layer(key)) {
+    co_return std::uint64_t{0};
+  }
   const bool is_packed =
       key.range.size() > get_window_size(kSplitLevel) && !attachments.empty() &&
       (attachments.size() > 1 || attachments[0].size() >= 4 * kMinPackedLinkCount);

@@ -246,18 +246,25 @@ Task<Distributor::Deliveries> Distributor::split_fragment(
 Distributor::Deliveries Distributor::notify_holders(const SharedBytes& record) const {
   TRAFMAT_ASSIGN(const Manifest manifest, parse_manifest_record(record.span()));
   std::vector<Delivery> deliveries;
+  wire::TileFragment::Part part;
+  part.set_attempt(manifest.attempt);
+  const Placement& placement = routing_->get_placement();
+  if (config_.has_mirrors() && !placement.has_cells() && placement.feature_version >= 5) {
+    for (std::uint32_t index = 0; index < manifest.grouping.data_part_count; ++index) {
+      part.add_data_checksums(manifest.parts[index].checksum);
+    }
+  }
   bool has_unresponsive_holder = false;
   for (std::uint32_t index = 0; index < manifest.grouping.data_part_count; ++index) {
     const NodeId holder = manifest.parts[index].node;
     cluster_.record_frame_bytes(manifest.parts[index].byte_count);
-    if (!routing_->get_placement().is_node_responsive(holder)) {
+    if (!placement.is_node_responsive(holder)) {
       has_unresponsive_holder = true;
       continue;
     }
     deliveries.push_back(make_announcement(holder, manifest.feed, manifest.valid));
-    wire::TileFragment::Part& part = *deliveries.back().fragment.mutable_part();
-    part.set_attempt(manifest.attempt);
     part.set_index(index);
+    *deliveries.back().fragment.mutable_part() = part;
   }
   if (has_unresponsive_holder) {
     for (const NodeId node : routing_->list_receivers(manifest.feed)) {

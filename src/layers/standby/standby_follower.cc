@@ -1,9 +1,12 @@
 #include "layers/standby/standby_follower.h"
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
 #include <ranges>
 #include <utility>
+
+#include "control/placement/standby_assignment.h"
 
 namespace trafmat {
 namespace {
@@ -14,11 +17,8 @@ constexpr Duration kCheckInterval = std::chrono::milliseconds(500);
 constexpr Duration kCellCheckInterval = std::chrono::seconds(3);
 // A holder that lacks layers is rebuilding them, and frequent requests would slow it down.
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(4);
-// A busy standby fetches no layers for up to this long.
-constexpr Duration kMaxDeferral = std::chrono::seconds(20);
-// After a failure, queries and rebuilds have the processors for this long. A node that only
-// restarts is back by then.
-constexpr Duration kFailoverDeferral = std::chrono::seconds(3);
+// A planned owner fetches layers as background work for this long.
+constexpr Duration kBackgroundFetchTime = std::chrono::seconds(5);
 // A pushed layer takes up to this many times its encoded size while it is decoded and packed.
 constexpr std::size_t kDecodedSizeFactor = 2;
 
@@ -48,7 +48,7 @@ std::uint64_t StandbyFollower::Subscription::find_earlier_end(FeedId feed, Durat
 StandbyFollower::StandbyFollower(ServiceContext& context, const TileConfig& config,
                                  Executor executor, ClusterView& cluster, LayerStore& store,
                                  const TileOwner& owner, LayerTransfer& transfer,
-                                 LayerFetcher& fetcher)
+                                 LayerFetcher& fetcher, MirrorReader& mirrors)
     : context_(context),
       config_(config),
       executor_(std::move(executor)),
@@ -56,7 +56,8 @@ StandbyFollower::StandbyFollower(ServiceContext& context, const TileConfig& conf
       store_(store),
       owner_(owner),
       transfer_(transfer),
-      fetcher_(fetcher) {
+      fetcher_(fetcher),
+      mirrors_(mirrors) {
   cluster_.set_prepared_tiles({});
   cluster.get_rpc_server().register_handler(
       kLayerPushMethod, executor_,
@@ -85,7 +86,6 @@ bool StandbyFollower::is_current(std::uint64_t version) const {
 }
 
 Task<> StandbyFollower::follow_tiles(Subscription& subscription) {
-  TimePoint fetch_time = Clock::now();
   for (Duration delay = kCheckInterval;;) {
     while (subscription.tiles.none()) {
       co_await placement_applied_.wait();
@@ -109,17 +109,9 @@ Task<> StandbyFollower::follow_tiles(Subscription& subscription) {
       return store_.has_standby_room() && (key.tiles & subscription.tiles).any() &&
              owner_.is_required(key);
     };
-    const bool is_deferred = &subscription == &standby_ &&
-                             Clock::now() < fetch_time + kMaxDeferral &&
-                             should_defer_standby_fetch();
-    FetchOutcome outcome{.is_temporary = true};
-    if (!is_deferred) {
-      fetch_time = Clock::now();
-      outcome = co_await (
-          &subscription == &planned_
-              ? fetch_planned_layers(std::move(keys), is_needed)
-              : fetcher_.fetch_layers(std::move(keys), FetchPurpose::kStandby, is_needed));
-    }
+    const FetchOutcome outcome =
+        co_await (&subscription == &planned_ ? fetch_planned_layers(std::move(keys), is_needed)
+                                             : fetch_standby_layers(std::move(keys), is_needed));
     // After a failed fetch the tiles move anyway, and are rebuilt from the log.
     if (&subscription == &planned_) {
       cluster_.set_prepared_tiles(tiles & planned_.tiles);
@@ -137,30 +129,43 @@ Task<> StandbyFollower::follow_tiles(Subscription& subscription) {
       }
     }
     subscription.is_current = is_current;
-    delay = is_current || is_deferred ? kCheckInterval : std::min(2 * delay, kMaxRetryDelay);
+    delay = is_current ? kCheckInterval : std::min(2 * delay, kMaxRetryDelay);
   }
 }
 
-bool StandbyFollower::should_defer_standby_fetch() const {
-  // On a busy cluster a push is more often late than lost, and the fetch costs several times more.
-  return owner_.is_busy() || context_.workers.is_saturated() ||
-         (!cluster_.get_placement()->displaced_tiles.empty() &&
-          Clock::now() < standby_.gain_time + kFailoverDeferral);
+Task<FetchOutcome> StandbyFollower::fetch_standby_layers(std::vector<LayerKey> keys,
+                                                         KeyPredicate is_needed) {
+  // An owner that has missed a push is late, and each standby's fetch would cost it more.
+  if (standby_.is_current) {
+    std::erase_if(keys, std::not_fn(is_needed));
+    // Shards may be waiting for this node's only request to each mirror.
+    co_await mirrors_.read_gaps(keys, Priority::kQuery);
+  }
+  co_return co_await fetcher_.fetch_layers(std::move(keys), FetchPurpose::kStandby, is_needed);
 }
 
 Task<FetchOutcome> StandbyFollower::fetch_planned_layers(std::vector<LayerKey> keys,
                                                          KeyPredicate is_needed) {
-  // A donor that lacks processors would hardly get to background work, and delays every query until
-  // the move.
   const PlacementPtr placement = cluster_.get_placement();
   const NodeInfo* const self = placement->find_node(cluster_.get_node_id());
-  const bool relieves_donor = std::ranges::any_of(placement->planned_tiles, [&](const auto& move) {
-    return self != nullptr && move.second == self->id &&
-           placement->find_node(placement->tile_owners[move.first])->capacity_percent <
-               self->capacity_percent;
-  });
+  TileSet relief_tiles;
+  for (const auto& [tile, receiver] : placement->planned_tiles) {
+    relief_tiles[tile] = self != nullptr && receiver == self->id &&
+                         placement->find_node(placement->tile_owners[tile])->capacity_percent <
+                             self->capacity_percent;
+  }
+  // Such a donor would take seconds to copy its layers. Its mirror has what its standbys lack.
+  if (relief_tiles.any() && config_.has_mirrors() && !choose_mirrors(*placement).empty()) {
+    std::vector<LayerKey> relief_keys = keys;
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      relief_keys[index].tiles &= relief_tiles;
+      keys[index].tiles &= ~relief_tiles;
+    }
+    co_await fetcher_.fetch_layers(std::move(relief_keys), FetchPurpose::kRelief, is_needed);
+    relief_tiles.reset();
+  }
   const TimePoint deadline =
-      planned_.gain_time + (relieves_donor ? Duration() : config_.background_rebuild_timeout);
+      planned_.gain_time + (relief_tiles.any() ? Duration() : kBackgroundFetchTime);
   const FetchOutcome outcome = co_await fetcher_.fetch_layers(
       keys, FetchPurpose::kStandby,
       [&](const LayerKey& key) { return Clock::now() < deadline && is_needed(key); });

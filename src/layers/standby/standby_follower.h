@@ -7,6 +7,7 @@
 
 #include "control/cluster_view.h"
 #include "layers/catalog/layer_fetcher.h"
+#include "layers/standby/mirror_reader.h"
 #include "layers/tile_owner.h"
 
 namespace trafmat {
@@ -19,7 +20,7 @@ class StandbyFollower {
  public:
   StandbyFollower(ServiceContext& context, const TileConfig& config, Executor executor,
                   ClusterView& cluster, LayerStore& store, const TileOwner& owner,
-                  LayerTransfer& transfer, LayerFetcher& fetcher);
+                  LayerTransfer& transfer, LayerFetcher& fetcher, MirrorReader& mirrors);
 
   void start();
   void apply_placement(const Placement& placement);
@@ -49,10 +50,9 @@ class StandbyFollower {
   };
 
   Task<> follow_tiles(Subscription& subscription);
-  // Whether the layers of standby_ should leave the processors to the recovery from a failure.
-  [[nodiscard]] bool should_defer_standby_fetch() const;
-  // Fetches as background work, and ahead of queries after config.background_rebuild_timeout or
-  // from a donor of less capacity.
+  Task<FetchOutcome> fetch_standby_layers(std::vector<LayerKey> keys, KeyPredicate is_needed);
+  // Fetches as background work at first. The tiles of a donor of less capacity are fetched ahead of
+  // queries and, with mirrors, only from their standbys.
   Task<FetchOutcome> fetch_planned_layers(std::vector<LayerKey> keys, KeyPredicate is_needed);
   // Returns the ranges that the owners should have pushed since they were last checked.
   [[nodiscard]] Cut list_due_ranges(Subscription& subscription);
@@ -67,6 +67,7 @@ class StandbyFollower {
   const TileOwner& owner_;
   LayerTransfer& transfer_;
   LayerFetcher& fetcher_;
+  MirrorReader& mirrors_;
 
   Subscription standby_;
   Subscription planned_;

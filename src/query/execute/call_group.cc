@@ -65,6 +65,9 @@ Task<Status> CallGroup::wait_for_calls(const CallGroupOptions& options) {
     outcome_.set_value({});
   }
   while (!co_await outcome_.wait_for(kPeerCheckInterval)) {
+    if (options.interruption.is_ready()) {
+      TRAFMAT_CO_TRY(options.interruption.get_value());
+    }
     std::set<NodeId> nodes(options.awaited_nodes.begin(), options.awaited_nodes.end());
     for (const NodeId node : pending_nodes_) {
       nodes.insert(get_relay(node));

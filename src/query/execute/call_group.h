@@ -41,6 +41,7 @@ struct CallGroupOptions {
   // calls then fail once a node has been silent for as long as that work had taken.
   std::optional<TimePoint> restart_time;
   std::vector<NodeId> awaited_nodes;  // Further nodes for which the called ones wait.
+  Future<Status> interruption;        // The calls fail once this has an error.
 };
 
 // Tracks concurrent calls, one per node, that must all succeed. Confined to one executor.

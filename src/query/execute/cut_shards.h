@@ -24,6 +24,7 @@ struct ShardAttempt {
   const ShardPlan& plan;
   TimePoint first_start_time;  // Of the first attempt.
   TimePoint deadline;
+  bool is_first = true;
   // Set by the attempt if it failed for lack of a node that the next one can replace.
   bool has_lost_node = false;
 };
@@ -67,7 +68,7 @@ class CutShards {
     for (int failure_count = 0;;) {
       TRAFMAT_CO_TRY(check_not_cancelled());
       const std::shared_ptr<const ShardPlan> plan = plan_;
-      ShardAttempt attempt{*plan, start_time, Clock::now() + timeout};
+      ShardAttempt attempt{*plan, start_time, Clock::now() + timeout, retry_count_ == 0};
       auto result = co_await run_attempt(attempt);
       if (!result && result.error().code == ErrorCode::kTimeout &&
           Clock::now() >= attempt.deadline) {

@@ -6,6 +6,7 @@
 
 #include "protocol/conversions.h"
 #include "query/execute/call_group.h"
+#include "query/execute/round_monitor.h"
 #include "query/execute/scan_calls.h"
 #include "query/execute/shard_scatter.h"
 #include "query/execute/wire_format.h"
@@ -13,6 +14,7 @@
 namespace trafmat {
 
 Task<Result<std::vector<ShardReport>>> RemoteShardGroup::scan_shards() {
+  const TimePoint start_time = Clock::now();
   wire::EvaluationScanRequest request;
   request.set_evaluation_id(evaluation_.id);
   request.set_start_unix_micros(get_unix_micros());
@@ -35,8 +37,20 @@ Task<Result<std::vector<ShardReport>>> RemoteShardGroup::scan_shards() {
   TRAFMAT_CO_ASSIGN(ScanResults results,
                     co_await decode_scan_results(std::move(responses), context_));
   trace_.end_phase("scatter");
-  shards_ = std::move(results.shards);
-  co_return std::move(results.reports);
+  scan_time_ = Clock::now() - start_time;
+  // The first shards are the reducers, which no hedge replaces.
+  std::multimap<bool, std::size_t> indexes;
+  for (std::size_t index = 0; index < results.shards.size(); ++index) {
+    indexes.emplace(cluster_.get_peer_health().is_avoided(results.shards[index].node,
+                                                          PeerService::kShard, Clock::now()),
+                    index);
+  }
+  std::vector<ShardReport> reports;
+  for (const auto& [is_avoided, index] : indexes) {
+    shards_.push_back(results.shards[index]);
+    reports.push_back(std::move(results.reports[index]));
+  }
+  co_return reports;
 }
 
 Task<Result<RemoteShardGroup::ScanResponses>> RemoteShardGroup::scan_directly(
@@ -166,8 +180,20 @@ Task<Result<std::vector<Rankers>>> RemoteShardGroup::exchange_totals(const Excha
     }
     return request;
   };
+  const Future<Status> interruption = call_options.interruption;
+  if (const ShardAssignment& assignment = attempt_.plan.assignment;
+      assignment.is_mirrored && attempt_.is_first && next_round_index_ == 1) {
+    // A restart costs a part of all shards, because most find their scans cached.
+    spawn_task(
+        co_await asio::this_coro::executor,
+        monitor_round(cluster_, {shards_, fetch, std::max(scan_time_, hedging_.delay),
+                                 compute_shard_cost(evaluation_.cut, assignment.tiles.front()) *
+                                     static_cast<double>(assignment.nodes.size()) / 4,
+                                 interruption}));
+  }
   auto outcome = co_await CallGroup::call_nodes(cluster_, reducer_nodes, kReduceTotalsMethod,
                                                 make_request, std::move(call_options));
+  interruption.set_value({});
   trace_.add_value("reducers", reducers.size());
   trace_.end_phase("exchange");
   attempt_.has_lost_node = !outcome;

@@ -21,7 +21,8 @@ struct RemoteEvaluation {
 };
 
 // The shards of a cut on the ShardServers of several nodes. The scan is hedged, and decides which
-// shards count. Only those take part in the exchange, so the loss of one fails the attempt.
+// shards count. Only those take part in the exchange, so the loss of one fails the attempt. So does
+// a shard of a mirrored cut that is late in the exchange of the first attempt.
 class RemoteShardGroup final : public ShardGroup {
  public:
   RemoteShardGroup(ClusterView& cluster, HedgeConfig hedging, RemoteEvaluation evaluation,
@@ -53,6 +54,7 @@ class RemoteShardGroup final : public ShardGroup {
   const Duration timeout_ = attempt_.deadline - Clock::now();  // Of the scan, and of each round.
   JobContext context_;
   std::vector<ShardId> shards_;  // In the order of their reports.
+  Duration scan_time_{};
   std::uint32_t next_round_index_ = 0;
   PhaseTrace trace_{"evaluation", evaluation_.id, kQuerySamplePeriod};
 };

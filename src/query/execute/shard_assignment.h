@@ -18,6 +18,8 @@ namespace trafmat {
 struct ShardAssignment {
   std::vector<NodeId> nodes;
   std::vector<TileSet> tiles;
+  // The nodes are owners, and their standbys and mirrors have the cut without reading the log.
+  bool is_mirrored = false;
 };
 
 // Assigns a cut to the tile owners if it is large, or if at least half of its ranges are stored as

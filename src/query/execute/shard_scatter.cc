@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "common/future.h"
+#include "control/placement/standby_assignment.h"
 #include "layers/catalog/layer_catalog.h"
 
 namespace trafmat {
@@ -14,8 +15,6 @@ namespace {
 
 // A tile is requested from its shard's node and from at most this many substitutes.
 constexpr std::size_t kMaxSubstituteCount = 2;
-// A delay that more than one shard in this many shares, as in an overload, makes none late.
-constexpr std::size_t kShardsPerLateShard = 4;
 // The shards of a node that was late are hedged at once for this long, or until it is timely.
 constexpr Duration kSuspicionPeriod = std::chrono::seconds(5);
 
@@ -24,6 +23,13 @@ constexpr std::size_t kScansPerToken = 16;
 // A pending call is awaited for about as long as the scans of its hedge would take.
 constexpr Duration kDelayPerScan = std::chrono::milliseconds(2);
 constexpr Duration kMaxScanDelay = std::chrono::seconds(2);
+
+// A shard costs one token, and one more for this many packets.
+constexpr double kPacketsPerToken = 1 << 26;
+// A hedge of a mirrored cut reads no log, so its shards earn this many times as many tokens.
+constexpr double kMirroredSuccessFactor = 5;
+// At most one shard in this many goes to its substitutes without being called.
+constexpr std::size_t kShardsPerSkippedShard = 3;
 
 // Whether another node could succeed. kOverloaded is not such an error: a retry adds load.
 bool is_node_specific(ErrorCode code) {
@@ -35,7 +41,7 @@ bool is_node_specific(ErrorCode code) {
 struct SiblingTimer {
   void record_progress(std::size_t pending_count, std::size_t call_count) {
     if (!reference_time && pending_count < call_count &&
-        pending_count <= std::max<std::size_t>(call_count / kShardsPerLateShard, 1)) {
+        pending_count <= get_max_late_count(call_count)) {
       reference_time = Clock::now() - start_time;
     }
   }
@@ -80,8 +86,10 @@ struct CallTree {
   std::optional<Result<RpcPayload>> result;
   std::vector<std::shared_ptr<CallTree>> substitutes;
   SiblingTimer substitute_timer;
-  bool has_token = false;  // Of the budget, for the substitutes.
+  NodeId owner = call.node;  // The node of the tiles in the ShardAssignment.
+  double refund_count = 0;   // The tokens that are returned if the substitutes' answers are used.
   bool is_late = false;
+  bool is_skipped = false;  // Only the substitutes were called.
 };
 
 using CallTreePtr = std::shared_ptr<CallTree>;
@@ -111,8 +119,14 @@ class Scatter {
         priority_(priority) {}
 
   Task<Result<std::vector<RpcPayload>>> run_calls(const ShardAssignment& assignment) {
+    is_mirrored_ = assignment.is_mirrored;
+    std::size_t skippable_count =
+        is_mirrored_ ? (assignment.nodes.size() + 1) / kShardsPerSkippedShard : 0;
     for (std::size_t index = 0; index < assignment.nodes.size(); ++index) {
-      shards_.push_back(start_call({assignment.nodes[index], assignment.tiles[index], index}));
+      const ShardCall call{assignment.nodes[index], assignment.tiles[index], index};
+      CallTreePtr skipped = skippable_count > 0 ? try_skip_call(call) : nullptr;
+      skippable_count -= skipped ? 1 : 0;
+      shards_.push_back(skipped ? std::move(skipped) : start_call(call, call.node));
     }
     for (TimePoint check_time = timer_.start_time;;) {
       const std::uint64_t version = changed_->get_version();
@@ -140,8 +154,23 @@ class Scatter {
   }
 
  private:
-  CallTreePtr start_call(const ShardCall& call) {
-    auto tree = std::make_shared<CallTree>(CallTree{call});
+  // The substitutes repeat no work, so they need no token. The node has time to catch up, and
+  // delays no round of the exchange.
+  CallTreePtr try_skip_call(const ShardCall& call) {
+    if (!health_.is_avoided(call.node, PeerService::kShard, Clock::now()) ||
+        !has_timely_mirror(cluster_, call.node)) {
+      return nullptr;
+    }
+    auto tree = std::make_shared<CallTree>(CallTree{.call = call, .is_skipped = true});
+    tree->result = make_error(ErrorCode::kUnavailable, "node {} was late", call.node);
+    for (const auto& [node, tiles] : list_substitutes(*tree, {call.node})) {
+      tree->substitutes.push_back(start_call({node, tiles}, call.node));
+    }
+    return tree->substitutes.empty() ? nullptr : tree;
+  }
+
+  CallTreePtr start_call(const ShardCall& call, NodeId owner) {
+    auto tree = std::make_shared<CallTree>(CallTree{.call = call, .owner = owner});
     // Requests must not accumulate for a paused node that cannot be marked down.
     if (get_state(call.node) != PeerState::kFailed || !fail_if_unreachable(*tree)) {
       const WorkScope scope(tree->context);
@@ -180,14 +209,26 @@ class Scatter {
 
   void update_call(CallTree& tree, const SiblingTimer& timer, bool checks_peers) {
     if (!tree.result && checks_peers) {
-      tree.is_late = is_late(timer);
+      tree.is_late = is_mirrored_ ? is_mirrored_call_late(tree) : is_late(timer);
       check_pending_call(tree);
     }
-    if (tree.result && tree.substitutes.empty() && is_node_specific(tree.result->error().code)) {
+    if (tree.result && tree.substitutes.empty() &&
+        (is_node_specific(tree.result->error().code) || is_rare_refusal(tree))) {
       start_substitutes(
           tree, cluster_.check_peer(tree.call.node, PeerService::kShard) == PeerState::kFailed);
     }
     update_calls(tree.substitutes, tree.substitute_timer, checks_peers);
+  }
+
+  // Whether the node of `tree` is one of few that are saturated, and has cheap substitutes.
+  [[nodiscard]] bool is_rare_refusal(const CallTree& tree) const {
+    const auto is_refused = [](const CallTree& call) {
+      return call.result && !call.has_response() &&
+             call.result->error().code == ErrorCode::kOverloaded;
+    };
+    const std::size_t refused_count = std::ranges::count_if(
+        shards_, [&](const CallTreePtr& shard) { return is_refused(*shard); });
+    return is_mirrored_ && is_refused(tree) && refused_count <= get_max_late_count(shards_.size());
   }
 
   void check_pending_call(CallTree& tree) {
@@ -200,20 +241,61 @@ class Scatter {
     // A slow standby is still faster than a node that lacks the layers.
     const bool is_suspected =
         state != PeerState::kHealthy &&
-        (tree.call.shard_index ||
+        ((tree.call.shard_index && !is_mirrored_) ||
          health_.get_connection_state(node, Clock::now()) != PeerState::kHealthy);
     if (tree.substitutes.empty() && (tree.is_late || is_suspected)) {
       start_substitutes(tree, state == PeerState::kFailed);
     }
   }
 
+  [[nodiscard]] bool is_background() const {
+    return std::min(priority_, get_work_attributes().priority) == Priority::kBackgroundQuery;
+  }
+
   [[nodiscard]] bool is_late(const SiblingTimer& timer) const {
-    const bool is_background =
-        std::min(priority_, get_work_attributes().priority) == Priority::kBackgroundQuery;
     return timer.reference_time &&
            Clock::now() - timer.start_time - (config_.delay_factor * *timer.reference_time) >=
-               (is_background ? config_.background_delay : config_.delay) &&
+               (is_background() ? config_.background_delay : config_.delay) &&
            health_.allows_read_hedges();
+  }
+
+  // A cheaper hedge starts twice as early. A substitute also decodes, so it gets the whole time.
+  [[nodiscard]] bool is_mirrored_call_late(const CallTree& tree) const {
+    if (!timer_.reference_time) {
+      return false;
+    }
+    const Duration tolerance =
+        config_.delay + ((config_.delay_factor - 1) * *timer_.reference_time);
+    return Clock::now() - tree.start_time >=
+           *timer_.reference_time + (tree.call.shard_index ? tolerance / 2 : tolerance);
+  }
+
+  // `asked_nodes` are those that must not get tree.call.tiles.
+  [[nodiscard]] std::map<NodeId, TileSet> list_substitutes(
+      const CallTree& tree, const std::vector<NodeId>& asked_nodes) const {
+    const PlacementPtr placement = cluster_.get_placement();
+    const TileSet& tiles = tree.call.tiles;
+    const auto get_state = [this](NodeId node) {
+      return health_.get_state(node, PeerService::kShard, Clock::now());
+    };
+    const bool is_single = prefers_single_substitute(cut_, tiles, is_mirrored_);
+    if (is_mirrored_ && (is_single || !tree.call.shard_index)) {
+      // Any other node would only read the same ranges from the mirror.
+      const std::map<NodeId, NodeId> mirrors = choose_mirrors(*placement);
+      for (const NodeId node :
+           {tree.owner, mirrors.contains(tree.owner) ? mirrors.at(tree.owner) : kNoNode}) {
+        if (std::ranges::count(asked_nodes, node) == 0 && placement->is_node_responsive(node) &&
+            get_state(node) != PeerState::kFailed) {
+          return {{node, tiles}};
+        }
+      }
+    }
+    std::map<NodeId, TileSet> substitutes =
+        choose_substitutes(*placement, tiles, asked_nodes, get_state);
+    if (is_single && !substitutes.empty()) {
+      substitutes = {{choose_single_substitute(substitutes), tiles}};
+    }
+    return substitutes;
   }
 
   void start_substitutes(CallTree& tree, bool has_failed) {
@@ -222,29 +304,26 @@ class Scatter {
     }
     std::vector<NodeId> asked_nodes = tree.call.replaced_nodes;
     asked_nodes.push_back(tree.call.node);
-    std::map<NodeId, TileSet> substitutes = choose_substitutes(
-        *cluster_.get_placement(), tree.call.tiles, asked_nodes,
-        [this](NodeId node) { return health_.get_state(node, PeerService::kShard, Clock::now()); });
-    if (substitutes.empty()) {
-      return;
-    }
-    if (prefers_single_substitute(cut_, tree.call.tiles)) {
-      substitutes = {{choose_single_substitute(substitutes), tree.call.tiles}};
-    }
-    // Even a sealed window may need a scan: a late owner is also late with its pushes.
-    const std::size_t scan_count = cut_.size() * substitutes.size();
+    const std::map<NodeId, TileSet> substitutes = list_substitutes(tree, asked_nodes);
+    // Without mirrors, even a sealed window may need a scan: a late owner is late with its pushes.
+    const std::size_t scan_count = is_mirrored_ ? 0 : cut_.size() * substitutes.size();
     const Duration waited_time =
         std::max(Clock::now() - tree.start_time, health_.get_statistics(tree.call.node).silence);
-    const std::size_t token_count = 1 + (scan_count / kScansPerToken);
-    if ((!tree.result &&
+    const double cost = compute_shard_cost(cut_, tree.call.tiles);
+    const std::size_t scan_token_count = scan_count / kScansPerToken;
+    // A silent node may only be as busy as its substitutes, and then still runs its call.
+    const bool is_free = has_failed && (tree.result || !is_mirrored_ ||
+                                        !cluster_.get_placement()->is_node_up(tree.call.node));
+    if (substitutes.empty() ||
+        (!tree.result &&
          waited_time < std::min<Duration>(kDelayPerScan * scan_count, kMaxScanDelay)) ||
-        !budget_.try_spend_unless(has_failed, static_cast<double>(token_count))) {
+        !budget_.try_spend_unless(is_free, cost + static_cast<double>(scan_token_count))) {
       return;
     }
-    tree.has_token = !has_failed;
+    tree.refund_count = is_free ? 0 : cost;
     tree.substitute_timer = {};
     for (const auto& [node, tiles] : substitutes) {
-      tree.substitutes.push_back(start_call({node, tiles, std::nullopt, asked_nodes}));
+      tree.substitutes.push_back(start_call({node, tiles, std::nullopt, asked_nodes}, tree.owner));
     }
   }
 
@@ -255,20 +334,25 @@ class Scatter {
 
   void take_responses(CallTree& tree, std::vector<RpcPayload>& responses) {
     const NodeId node = tree.call.node;
+    if (is_mirrored_ && tree.call.shard_index && !tree.is_skipped) {
+      health_.record_lateness(node, PeerService::kShard, tree.is_late || !tree.has_response(),
+                              Clock::now());
+    }
     if (tree.has_response()) {
-      budget_.record_success();
-      if (!tree.substitutes.empty() && !tree.is_late) {
+      budget_.record_success(compute_shard_cost(cut_, tree.call.tiles) *
+                             (is_mirrored_ ? kMirroredSuccessFactor : 1));
+      if (!is_mirrored_ && !tree.substitutes.empty() && !tree.is_late) {
         health_.restore_peer(node, PeerService::kShard);
       }
       responses.push_back(std::move(**tree.result));
       return;
     }
     tree.context->cancel();
-    if (tree.has_token) {
-      budget_.refund();
+    if (tree.refund_count > 0) {
+      budget_.refund(tree.refund_count);
     }
     // A standby can be late only because it lacks layers.
-    if (tree.is_late && tree.call.shard_index) {
+    if (!is_mirrored_ && tree.is_late && tree.call.shard_index) {
       health_.avoid_peer(node, PeerService::kShard, Clock::now() + kSuspicionPeriod);
     }
     // A response of `node` that still arrives must not cancel the chosen substitutes.
@@ -297,9 +381,24 @@ class Scatter {
   const std::shared_ptr<Notifier> changed_ = std::make_shared<Notifier>();
   std::vector<CallTreePtr> shards_;
   bool sends_probes_ = false;
+  bool is_mirrored_ = false;  // As in ShardAssignment.
 };
 
 }  // namespace
+
+double compute_shard_cost(const Cut& cut, const TileSet& tiles) {
+  const double tile_share = static_cast<double>(tiles.count()) / kTileCount;
+  return 1 + (tile_share * static_cast<double>(count_packets(cut)) / kPacketsPerToken);
+}
+
+bool has_timely_mirror(ClusterView& cluster, NodeId node) {
+  const std::map<NodeId, NodeId> mirrors = choose_mirrors(*cluster.get_placement());
+  const auto mirror = mirrors.find(node);
+  const PeerHealth& health = cluster.get_peer_health();
+  return mirror != mirrors.end() &&
+         !health.is_avoided(mirror->second, PeerService::kShard, Clock::now()) &&
+         health.get_connection_state(mirror->second, Clock::now()) == PeerState::kHealthy;
+}
 
 Task<Result<std::vector<RpcPayload>>> scatter_shards(ClusterView& cluster, const Cut& cut,
                                                      const ShardAssignment& assignment,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <functional>
 #include <optional>
@@ -14,6 +15,17 @@ namespace trafmat {
 
 // A call fails once its node has not answered probes for this long.
 inline constexpr Duration kMaxPeerSilence = std::chrono::seconds(3);
+
+// A delay that more shards share, as in an overload, makes none of them late.
+[[nodiscard]] constexpr std::size_t get_max_late_count(std::size_t shard_count) {
+  return std::max<std::size_t>((shard_count + 2) / 4, 1);
+}
+
+// Returns the tokens of the budget that the work of `tiles` of `cut` is worth.
+[[nodiscard]] double compute_shard_cost(const Cut& cut, const TileSet& tiles);
+
+// Whether `node` has a mirror that is neither silent nor avoided.
+[[nodiscard]] bool has_timely_mirror(ClusterView& cluster, NodeId node);
 
 struct ShardCall {
   NodeId node = 0;
@@ -31,8 +43,10 @@ using ShardSender = std::function<Task<Result<RpcPayload>>(const ShardCall& call
 // standbys. Returns responses whose tiles partition those of `assignment`, in its order, and
 // cancels every other call. No node is called twice for one tile.
 //
-// Substitutes scan what they do not hold of `cut`. The more scans that takes, the longer a call is
-// awaited first, and the more tokens its hedge costs.
+// If assignment.is_mirrored, a node that has been late repeatedly is called only if its substitutes
+// are late, and a cut that the standbys lack goes to the node's mirror. Otherwise, substitutes scan
+// what they do not hold of `cut`. The more scans that takes, the longer a call is awaited first,
+// and the more tokens its hedge costs.
 //
 // Fails as soon as a shard can get no answer. See journal/hedged-shards.md.
 Task<Result<std::vector<RpcPayload>>> scatter_shards(ClusterView& cluster, const Cut& cut,

@@ -56,6 +56,7 @@ class JobLayerSource final : public LayerSource {
   [[nodiscard]] std::size_t count_split_ranges(const Cut& cut) const override {
     return source_.count_split_ranges(cut);
   }
+  [[nodiscard]] bool is_mirrored(const Cut& cut) const override { return source_.is_mirrored(cut); }
   [[nodiscard]] std::shared_ptr<void> track_evaluation(const Cut& cut, bool is_costly) override {
     return source_.track_evaluation(cut, is_costly);
   }

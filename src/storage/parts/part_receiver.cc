@@ -75,6 +75,9 @@ Task<RpcResult<wire::PartReceipt>> PartReceiver::handle_write(
   const SharedBytes bytes = std::move(request.attachments.front());
   const MemoryReservation reservation = context_.memory.force_reserve(bytes.size());
   received_bytes_.Increment(static_cast<double>(bytes.size()));
+  if (data_listener_ && !info.is_parity) {
+    data_listener_(info.id, bytes);
+  }
   Result<wire::PartReceipt> receipt;
   // The loop is woken once, when the part is durable or refused. This frame can end as soon as
   // `write` is set, so the job holds copies of what it uses from then on.

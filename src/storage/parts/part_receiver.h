@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <list>
 #include <map>
 #include <mutex>
@@ -28,6 +29,10 @@ class PartReceiver {
   // Registers an RPC handler and a memory reclaimer.
   PartReceiver(ServiceContext& context, ClusterView& cluster, PartService& parts);
 
+  // `listener` gets each data part as it arrives, on any loop. Call it before the server starts.
+  using DataListener = std::function<void(const PartId& id, const SharedBytes& bytes)>;
+  void set_data_listener(DataListener listener) { data_listener_ = std::move(listener); }
+
   // Returns the layers of a data part on this node, which a committed manifest must name.
   Task<Result<PartLayers>> take_committed_part(PartId id);
 
@@ -51,6 +56,7 @@ class PartReceiver {
   ClusterView& cluster_;
   PartService& parts_;
   const std::size_t max_kept_bytes_;
+  DataListener data_listener_;
 
   std::mutex mutex_;
   PartList kept_parts_;  // Oldest first.

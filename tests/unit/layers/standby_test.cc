@@ -1,4 +1,3 @@
-#include <future>
 #include <latch>
 
 #include "unit/layers/tile_expectations.h"
@@ -149,34 +148,6 @@ TEST(StandbyTest, LateStandbyIsSkippedAndCatchesUp) {
   release->count_down();
   expect_exact_on_standbys(cluster, {{0, {0, valid_end}}});
   EXPECT_GT(cluster.get_counter(node, kCopiedLinks), 0);
-}
-
-TEST(StandbyTest, BusyStandbyStartsAHedgeOnlyOnceTheOwnerHasFailed) {
-  TileCluster cluster(make_options(4));
-  cluster.commit_packets(0, kSmallestWindow);
-  const NodeId owner = get_follower(cluster);
-  const NodeId standby = get_follower(cluster, 2);
-  const Placement placement = cluster.get_placement();
-  const TileSet tiles = placement.split_by_standby(placement.get_owned_tiles(owner)).at(standby);
-  WorkerPool& workers = cluster.get_context(standby).workers;
-  const auto release = std::make_shared<std::latch>(1);
-  for (std::size_t index = 0; index <= workers.get_thread_count(); ++index) {
-    workers.post(Priority::kQuery, [release] { release->wait(); });
-  }
-  ASSERT_TRUE(wait_until([&] {
-    return workers.get_queueing_delay(Priority::kQuery) > std::chrono::milliseconds(100);
-  }));
-
-  const Cut cut = {{0, {0, kSmallestWindow}}};
-  auto layers =
-      std::async(std::launch::async, [&] { return cluster.acquire_layers(standby, cut, tiles); });
-  EXPECT_TRUE(
-      wait_until([&] { return cluster.get_counter(standby, "tile_deferred_hedges_total") == 1; }));
-  EXPECT_EQ(cluster.get_read_record_count(), 0U);
-  cluster.stop_node(owner);
-  EXPECT_TRUE(wait_until([&] { return cluster.get_read_record_count() > 0; }));
-  release->count_down();
-  EXPECT_EQ(compute_fingerprint(layers.get().value()), cluster.compute_expected(cut, tiles));
 }
 
 TEST(StandbyTest, RollbackInvalidatesTheLayersOfOwnersAndStandbys) {

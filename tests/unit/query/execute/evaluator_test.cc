@@ -1,8 +1,10 @@
 #include "query/execute/evaluator.h"
 
+#include <array>
 #include <atomic>
 #include <boost/asio/post.hpp>
 #include <future>
+#include <latch>
 
 #include "common/future.h"
 #include "layers/layer_source.h"
@@ -17,7 +19,15 @@ namespace {
 constexpr NodeId kFaultyNode = 2;
 constexpr Duration kShardDelay = std::chrono::milliseconds(500);  // Of Fault::kDelay.
 
-enum class Fault : std::uint8_t { kNone, kStall, kDelay, kExpired, kMissingLayer, kFullDisk };
+enum class Fault : std::uint8_t {
+  kNone,
+  kStall,
+  kDelay,
+  kExpired,
+  kMissingLayer,
+  kFullDisk,
+  kRefusal
+};
 
 // The matrix that every node serves, and a record of the requests. The last layer belongs to the
 // last offset of the cut, and the others to the first.
@@ -35,7 +45,9 @@ struct SharedMatrix {
   std::atomic<Fault> fault = Fault::kNone;
   std::atomic<std::uint32_t> faulty_node_mask = 1U << kFaultyNode;
   std::atomic<bool> defers_background_work = false;
+  std::atomic<bool> is_mirrored = false;
   std::atomic<int> request_count = 0;
+  std::array<std::atomic<int>, 16> node_request_counts{};
   std::atomic<int> head_request_count = 0;
   std::atomic<int> tail_request_count = 0;
   std::atomic<int> held_layer_count = 0;
@@ -66,6 +78,7 @@ class FakeLayerSource final : public LayerSource {
       parts.emplace_back(part.get(),
                          [part, &matrix = matrix_](const Layer*) { --matrix.held_layer_count; });
     }
+    ++matrix_.node_request_counts.at(node_);
     ++matrix_.request_count;
     while (has_fault(Fault::kStall)) {
       co_await sleep_for(std::chrono::milliseconds(5));
@@ -79,11 +92,16 @@ class FakeLayerSource final : public LayerSource {
     if (has_fault(Fault::kFullDisk)) {
       co_return make_error(ErrorCode::kDiskFull, "cannot spill");
     }
+    if (has_fault(Fault::kRefusal)) {
+      co_return make_error(ErrorCode::kOverloaded, "the node is saturated");
+    }
     if (has_fault(Fault::kMissingLayer)) {
       parts.erase(parts.begin());
     }
     co_return parts;
   }
+
+  [[nodiscard]] bool is_mirrored(const Cut& /*cut*/) const override { return matrix_.is_mirrored; }
 
   [[nodiscard]] bool should_defer_background_work() const override {
     return matrix_.defers_background_work;
@@ -569,6 +587,86 @@ TEST_P(HedgedEvaluatorTest, NodeThatPausesAfterItsScanIsReplacedInTheExchange) {
   const std::promise<void> pause = pause_node(2);
   matrix_.fault = Fault::kNone;
   expect_exact_summary(result, options);
+}
+
+class MirroredEvaluatorTest : public HedgedEvaluatorTest {
+ protected:
+  MirroredEvaluatorTest() { matrix_.is_mirrored = true; }
+
+  [[nodiscard]] PeerHealth& get_health() { return cluster_.get_node(0).context.peer_health; }
+  void avoid_node(NodeId node) {
+    get_health().avoid_peer(node, PeerService::kShard, TimePoint::max());
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Direct, MirroredEvaluatorTest, testing::Values(8));
+
+TEST_P(MirroredEvaluatorTest, NodeThatIsLateTwiceIsAvoided) {
+  matrix_.faulty_node_mask = 1U << 5;
+  matrix_.fault = Fault::kStall;
+  const TimePoint start_time = Clock::now();
+  expect_exact_summary(start_evaluation(0));
+  EXPECT_FALSE(get_health().is_avoided(5, PeerService::kShard, start_time));
+  expect_exact_summary(start_evaluation(0));
+  EXPECT_TRUE(get_health().is_avoided(5, PeerService::kShard, start_time));
+  matrix_.fault = Fault::kNone;
+  expect_layers_are_released();
+}
+
+TEST_P(MirroredEvaluatorTest, RefusalFailsTheEvaluationOnlyIfManyNodesRefuse) {
+  matrix_.faulty_node_mask = 1U << 5;
+  matrix_.fault = Fault::kRefusal;
+  expect_exact_summary(start_evaluation(0));
+  matrix_.faulty_node_mask = UINT32_MAX;
+  const Result<Summary> summary = wait_for_result(start_evaluation(0));
+  ASSERT_FALSE(summary.ok());
+  EXPECT_EQ(summary.error().code, ErrorCode::kOverloaded);
+}
+
+TEST_P(MirroredEvaluatorTest, MirrorReplacesAnAvoidedNodeWithoutAToken) {
+  spend_budgets();
+  avoid_node(5);
+  expect_exact_summary(start_evaluation(0));
+  EXPECT_EQ(matrix_.node_request_counts[5], 0);
+  EXPECT_EQ(matrix_.node_request_counts[6], 2);
+}
+
+TEST_P(MirroredEvaluatorTest, StandbysReplaceAnAvoidedNodeForALargeCut) {
+  matrix_.layers.insert(matrix_.layers.begin(), reference::build_layer({{10, 1 << 25}}));
+  spend_budgets();
+  avoid_node(5);
+  expect_exact_summary(start_evaluation(0));
+  EXPECT_EQ(matrix_.node_request_counts[5], 0);
+  EXPECT_EQ(matrix_.request_count, 2 * 7);
+}
+
+TEST_P(MirroredEvaluatorTest, AvoidedNodeIsCalledIfItsMirrorIsLate) {
+  avoid_node(5);
+  matrix_.faulty_node_mask = 1U << 6;
+  matrix_.fault = Fault::kStall;
+  expect_exact_summary(start_evaluation(0));
+  EXPECT_GE(matrix_.node_request_counts[5], 1);
+  matrix_.fault = Fault::kNone;
+  expect_layers_are_released();
+}
+
+TEST_P(MirroredEvaluatorTest, NodeThatIsLateOnlyInTheExchangeIsReplaced) {
+  matrix_.faulty_node_mask = 1U << 7;
+  matrix_.fault = Fault::kStall;
+  const QueryOptions options{.count_unique_addresses = true};
+  const auto result = start_evaluation(0, options);
+  prometheus::Counter& response_bytes = cluster_.get_node(2).context.metrics.get_counter(
+      "rpc_response_bytes_total", "", {{"method", "evaluate.scan"}});
+  ASSERT_TRUE(wait_until([&] { return response_bytes.Value() > 0; }));
+  // The node still answers pings.
+  WorkerPool& workers = cluster_.get_node(2).context.workers;
+  const auto release = std::make_shared<std::latch>(1);
+  for (std::size_t index = 0; index < workers.get_thread_count(); ++index) {
+    workers.post(Priority::kIngest, [release] { release->wait(); });
+  }
+  matrix_.fault = Fault::kNone;
+  expect_exact_summary(result, options);
+  release->count_down();
+  expect_layers_are_released();
 }
 
 // The parameter is max_cell_count.
