@@ -29,6 +29,9 @@ struct LoadSample {
   std::set<NodeId> writable_nodes;      // Their disks work and have free space.
   bool is_recovering = false;  // A node rebuilds tiles, so a part of the load is temporary.
   std::map<NodeId, WorkerLoad> worker_loads;  // Of the nodes that have reported both values.
+  std::set<NodeId> recovering_nodes;          // Those that rebuild tiles.
+  // The seconds for which each node's process has hardly run, whether or not it had jobs.
+  std::map<NodeId, double> stall_times;
 };
 
 // The mean round-trip time in seconds of the deliveries from a leader to a tile owner.

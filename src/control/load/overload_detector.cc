@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cmath>
 #include <functional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -18,8 +19,8 @@ namespace {
 constexpr double kMinLateSeconds = 0.4;
 constexpr double kLateRatio = 4;
 constexpr Duration kMinLateTime = std::chrono::milliseconds(750);
-// The work of a busy node, or of any node in a busy cluster, would make its successors as late, so
-// it keeps its roles up to this delay.
+// A node keeps its roles up to this delay if they would make its successors as late: it is busy or
+// rebuilds tiles, the cluster is busy, or the delay came with a feed.
 constexpr double kMinBusyLateSeconds = 3;
 
 // Senders keep the queue of a saturated link near SendWindow::kTargetDelay and hold back the rest,
@@ -40,14 +41,16 @@ constexpr double kMaxReducedShare = 0.8;
 // An idle node shows no delay, so only giving it roles again can tell whether it has recovered.
 constexpr Duration kMinHoldTime = std::chrono::seconds(30);
 constexpr Duration kMaxHoldTime = std::chrono::minutes(16);
-// Taking over a node's roles makes others late, so only slow ones are overloaded for this long. The
-// time doubles while overloads follow each other, as when a feed is too fast for any leader.
-constexpr Duration kMinCooldown = std::chrono::seconds(5);
-constexpr Duration kMaxCooldown = std::chrono::seconds(160);
+// A delay counts as that of a feed for this long after the feed has moved.
+constexpr Duration kMaxInheritanceTime = std::chrono::seconds(160);
+// Overloads that no low speed explains leave the load controller no samples, and then cause each
+// other. After a burst of this many, or of one for each local failure, they get this interval.
+constexpr std::size_t kMinBurstCount = 4;
+constexpr Duration kReliefInterval = std::chrono::seconds(40);
+// With cells, one sample changes at most this many nodes, which is about one machine.
+constexpr std::size_t kMaxChangedCellNodeCount = 8;
 // Of 50 machines with 8 nodes each, three have been slow at once.
 constexpr std::size_t kNodesPerLocalFailure = 16;
-// A rebuild excuses a delay for this long, because the late node may be what prolongs it.
-constexpr Duration kMaxTakeoverTime = std::chrono::seconds(15);
 
 double get_or_zero(const std::map<NodeId, double>& values, NodeId node) {
   return values.contains(node) ? values.at(node) : 0;
@@ -81,6 +84,15 @@ bool can_majority_spill(const LoadSample& sample, const std::vector<NodeId>& own
   return 2 * writable_count > owners.size();
 }
 
+// Whether `feed` has at least twice the traffic that the mean node leads.
+bool is_dominant_feed(const FeedInfo& feed, const Placement& placement) {
+  std::uint64_t total_weight = 0;
+  for (const FeedInfo& other : placement.feeds) {
+    total_weight += other.is_retired ? 0 : other.weight;
+  }
+  return feed.weight * placement.nodes.size() >= 2 * total_weight;
+}
+
 void reduce_capacity(double share, NodeInfo& node) {
   const double percent = std::max(100 * share, kMinCapacityPercent);
   if (percent <= kMaxReducedShare * node.capacity_percent) {
@@ -97,6 +109,7 @@ bool try_overload_node(NodeId id, bool is_slow, Placement& placement) {
   }
   NodeInfo& info = *placement.find_node(id);
   info.is_overloaded = true;
+  // With its previous share, a node of a busy cluster would be overloaded after every return.
   info.capacity_percent = std::lround(kMinCapacityPercent);
   return true;
 }
@@ -124,12 +137,7 @@ bool are_failures_local(const Placement& placement) {
 
 void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
                                         Placement& placement) {
-  update_cooldown(now, placement);
-  if (!sample.is_recovering && now >= cooldown_end_time_) {
-    rebuild_end_time_ = TimePoint::min();
-  }
-  record_takeovers(now, placement);
-  overloaded_count_ = release_nodes(now, placement);
+  release_nodes(now, placement);
   std::vector<NodeId> owners = list_tile_owners(placement);
   if (owners.size() < 2) {
     return;
@@ -143,42 +151,59 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
 
   std::ranges::sort(owners, std::greater(),
                     [&](NodeId id) { return std::pair(get_or_zero(sample.delays, id), id); });
-  const bool has_room = speeds_.has_room(placement);
-  bool are_local = are_failures_local(placement);
+  // Many nodes share processors, and their speeds are noise if all are starved.
+  const bool is_starved = placement.has_cells() &&
+                          sort_values(sample.delays, owners)[owners.size() / 2] >= kMinLateSeconds;
+  const bool has_room = !is_starved && speeds_.has_room(placement, /*is_slow=*/false);
+  const bool has_room_for_slow_node = !is_starved && speeds_.has_room(placement, /*is_slow=*/true);
+  const std::size_t burst_count =
+      std::max(kMinBurstCount, placement.nodes.size() / kNodesPerLocalFailure);
+  next_relief_time_ =
+      std::max(next_relief_time_, now - (static_cast<int>(burst_count - 1) * kReliefInterval));
+  std::size_t changed_count = 0;
+  std::set<NodeId> copying_nodes = sample.recovering_nodes;
+  for (const auto& [tile, receiver] : placement.planned_tiles) {
+    copying_nodes.insert(receiver);
+  }
   for (const NodeId id : owners) {
     Node& node = nodes_[id];
-    const bool is_affected = !are_local || now < node.takeover_end_time;
-    // Copying tiles saturates the link of a healthy node too.
-    const bool may_copy_tiles =
-        is_affected && (sample.is_recovering || !placement.planned_tiles.empty());
     const double delay = get_or_zero(sample.delays, id);
     const bool is_slow = speeds.at(id).state == ProcessorState::kSlow;
     const bool is_node_busy = speeds.at(id).state == ProcessorState::kBusy;
+    const bool has_cause = is_busy || is_node_busy || sample.recovering_nodes.contains(id);
     const double max_delay =
-        std::max(is_busy || is_node_busy ? kMinBusyLateSeconds : kMinLateSeconds, shared_delay);
+        std::max(has_cause ? kMinBusyLateSeconds : kMinLateSeconds, shared_delay);
     const bool is_late =
         track_condition(delay >= max_delay && !(is_node_busy && sample.is_recovering), now,
                         node.late_time) >= kMinLateTime;
     const double link_delay = get_or_zero(sample.link_delays, id);
     const bool is_above_start = link_delay >= kMinCongestedSeconds;
-    const bool is_congested = track_condition(!may_copy_tiles && link_delay >= max_link_delay &&
-                                                  (is_above_start || node.congestion_time),
-                                              now, node.congestion_time) >= kMinCongestionTime &&
-                              is_above_start && !is_busy;
+    // Copying tiles saturates the link of a healthy node too.
+    const bool is_congested =
+        track_condition(!copying_nodes.contains(id) && link_delay >= max_link_delay &&
+                            (is_above_start || node.congestion_time),
+                        now, node.congestion_time) >= kMinCongestionTime &&
+        is_above_start && !is_busy;
+    const bool is_delayed =
+        (is_late || is_congested) && now >= next_relief_time_ &&
+        (delay >= kMinBusyLateSeconds || !has_inherited_delay(id, now, placement));
     const bool lacks_disk =
         sample.failed_spill_nodes.contains(id) && can_majority_spill(sample, owners);
-    // Late nodes always wait for the cooldown. Overloads that follow each other leave the load
-    // controller no samples, and then cause each other.
-    const bool is_protected = is_affected ? now < std::max(cooldown_end_time_, rebuild_end_time_)
-                                          : now < cooldown_end_time_ && !is_congested;
-    if ((((is_slow || ((is_late || is_congested) && !is_protected)) && has_room) || lacks_disk) &&
+    if (placement.has_cells() && changed_count == kMaxChangedCellNodeCount) {
+      continue;
+    }
+    const NodeInfo previous = *placement.find_node(id);
+    if (((is_slow && has_room_for_slow_node) || (is_delayed && has_room) || lacks_disk) &&
         try_overload_node(id, is_slow, placement)) {
       start_overload(id, now);
-      are_local = are_failures_local(placement);
+      if (!is_slow && !lacks_disk) {
+        record_unexplained_relief(id, now, placement);
+      }
     } else if (const std::optional<double> share = speeds.at(id).sustainable_share;
                share && has_room) {
       reduce_capacity(*share, *placement.find_node(id));
     }
+    changed_count += previous == *placement.find_node(id) ? 0 : 1;
   }
 }
 
@@ -189,47 +214,35 @@ void OverloadDetector::check_publisher(const LoadSample& sample, TimePoint now,
       speeds_.classify_nodes(sample, placement, list_publisher_check_nodes(placement), now)
           .at(id)
           .state;
-  if (state == ProcessorState::kSlow && speeds_.has_room(placement) &&
+  if (state == ProcessorState::kSlow && speeds_.has_room(placement, /*is_slow=*/true) &&
       try_overload_node(id, /*is_slow=*/true, placement)) {
     start_overload(id, now);
   }
 }
 
-void OverloadDetector::update_cooldown(TimePoint now, const Placement& placement) {
-  if (std::cmp_greater(std::ranges::count_if(placement.nodes, &NodeInfo::is_overloaded),
-                       overloaded_count_)) {
-    const bool is_repeated = now < cooldown_end_time_ + (2 * cooldown_);
-    cooldown_ = is_repeated ? std::clamp(2 * cooldown_, kMinCooldown, kMaxCooldown) : kMinCooldown;
-    cooldown_end_time_ = now + cooldown_;
-    rebuild_end_time_ = now + kMaxTakeoverTime;
-  }
-  const std::size_t down_count = placement.nodes.size() - placement.get_up_nodes().size();
-  if (down_count > std::exchange(down_count_, down_count)) {
-    cooldown_end_time_ = std::max(cooldown_end_time_, now + kMinCooldown);
-    rebuild_end_time_ = now + kMaxTakeoverTime;
-  }
-}
-
-void OverloadDetector::record_takeovers(TimePoint now, const Placement& placement) {
-  std::vector<NodeId> nodes(placement.tile_owners.begin(), placement.tile_owners.end());
+void OverloadDetector::record_unexplained_relief(NodeId id, TimePoint now,
+                                                 const Placement& placement) {
+  next_relief_time_ += kReliefInterval;
   for (const FeedInfo& feed : placement.feeds) {
-    nodes.push_back(feed.leader);
-  }
-  // A new publisher does not know who took over from the nodes that have failed.
-  const bool is_unknown = role_nodes_.empty() && now < cooldown_end_time_;
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    if (is_unknown || (index < role_nodes_.size() && nodes[index] != role_nodes_[index])) {
-      nodes_[nodes[index]].takeover_end_time = now + kMaxTakeoverTime;
+    if (feed.leader == id && is_dominant_feed(feed, placement)) {
+      feed_relief_times_[feed.id] = now;
     }
   }
-  role_nodes_ = std::move(nodes);
-  for (const auto& [tile, receiver] : placement.planned_tiles) {
-    nodes_[receiver].takeover_end_time = now + kMaxTakeoverTime;
-  }
 }
 
-std::size_t OverloadDetector::release_nodes(TimePoint now, Placement& placement) {
-  std::size_t overloaded_count = 0;
+bool OverloadDetector::has_inherited_delay(NodeId id, TimePoint now,
+                                           const Placement& placement) const {
+  const Node& node = nodes_.at(id);
+  const TimePoint start_time =
+      std::min(node.late_time.value_or(now), node.congestion_time.value_or(now));
+  return std::ranges::any_of(feed_relief_times_, [&](const auto& entry) {
+    const auto [feed, relief_time] = entry;
+    return placement.get_log_leader(feed) == id && start_time > relief_time &&
+           now < relief_time + kMaxInheritanceTime;
+  });
+}
+
+void OverloadDetector::release_nodes(TimePoint now, Placement& placement) {
   for (NodeInfo& info : placement.nodes) {
     Node& node = nodes_[info.id];
     if (info.is_overloaded || !info.is_eligible()) {
@@ -240,10 +253,8 @@ std::size_t OverloadDetector::release_nodes(TimePoint now, Placement& placement)
         start_overload(info.id, now);  // It began under another publisher.
       }
       info.is_overloaded = now < *node.release_time;
-      overloaded_count += info.is_overloaded ? 1 : 0;
     }
   }
-  return overloaded_count;
 }
 
 void OverloadDetector::start_overload(NodeId id, TimePoint now) {

@@ -40,28 +40,21 @@ class OverloadDetector {
     std::optional<TimePoint> congestion_time;  // Since when its link has been congested.
     std::optional<TimePoint> release_time;     // Of its current or last overload.
     Duration hold_time{};                      // How long that overload lasts.
-    // Until then, roles that it has gained can explain its delay.
-    TimePoint takeover_end_time = TimePoint::min();
   };
 
-  // Ends the overloads that are due, and returns the number of the others.
-  std::size_t release_nodes(TimePoint now, Placement& placement);
-  // Starts a cooldown if `placement` shows a new failure or overload.
-  void update_cooldown(TimePoint now, const Placement& placement);
-  // Sets takeover_end_time of the nodes that have gained a tile or a feed since the previous call,
-  // or will gain a tile.
-  void record_takeovers(TimePoint now, const Placement& placement);
+  void release_nodes(TimePoint now, Placement& placement);
   void start_overload(NodeId id, TimePoint now);
+  // Node `id` is being overloaded for a delay, at a normal speed.
+  void record_unexplained_relief(NodeId id, TimePoint now, const Placement& placement);
+  // Whether the delay of node `id` began after it got a dominant feed from a node that was late
+  // too. The feed is then probably too fast for any leader.
+  [[nodiscard]] bool has_inherited_delay(NodeId id, TimePoint now,
+                                         const Placement& placement) const;
 
   std::map<NodeId, Node> nodes_;
   SpeedClassifier speeds_;
-  // Until then, the rebuild after a failure or an overload can explain a delay.
-  TimePoint rebuild_end_time_ = TimePoint::min();
-  std::size_t down_count_ = 0;  // These two describe the previous placement.
-  std::size_t overloaded_count_ = 0;
-  Duration cooldown_{};  // Of the last overload.
-  TimePoint cooldown_end_time_ = TimePoint::min();
-  std::vector<NodeId> role_nodes_;  // The previous placement's tile owners and feed leaders.
+  TimePoint next_relief_time_ = TimePoint::min();  // Of a node at a normal speed.
+  std::map<FeedId, TimePoint> feed_relief_times_;  // When its leader was overloaded for a delay.
 };
 
 }  // namespace trafmat

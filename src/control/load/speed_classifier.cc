@@ -19,6 +19,10 @@ constexpr double kMaxLostSeconds = 0.52;
 // Less time is lost below this utilization. It is not 1, because the event loops can be the limit.
 constexpr double kLoadedUtilization = 0.5;
 
+// A process that has hardly run for this long, and this many times as long as the median, is slow.
+constexpr double kMinStallSeconds = 1;
+constexpr double kStallRatio = 4;
+
 // A node needs a smaller share at this average utilization and share of the median speed.
 constexpr double kSaturatedUtilization = 0.85;
 constexpr double kReducedSpeedRatio = 0.7;
@@ -42,6 +46,12 @@ bool has_extra_work(const WorkerLoad& load, double peer_cpu_rate) {
   return load.cpu_rate > (kExtraWorkRatio * peer_cpu_rate) + kMinExtraCpuRate;
 }
 
+// With it, one of two nodes can be slow.
+double compute_upper_median(std::vector<double> values) {
+  std::ranges::sort(values, std::greater());
+  return values[(values.size() - 1) / 2];
+}
+
 struct MedianLoad {
   double utilization = 0;
   double cpu_rate = 0;
@@ -63,10 +73,38 @@ MedianLoad compute_median_load(const std::vector<WorkerLoad>& loads, std::size_t
   if (2 * speeds.size() <= node_count) {
     return {};
   }
-  // The upper median, so that one of two nodes can be slow.
-  std::ranges::sort(speeds, std::greater());
   return {compute_median(std::move(utilizations)), compute_median(std::move(cpu_rates)),
-          speeds[(speeds.size() - 1) / 2]};
+          compute_upper_median(std::move(speeds))};
+}
+
+// Returns the weight that corresponds to the median speed. A lower one explains a low speed. A
+// higher one may be a configured share of equal hardware.
+double find_reference_weight(const LoadSample& sample, const Placement& placement,
+                             const std::vector<NodeId>& owners) {
+  std::vector<double> speeds;
+  std::vector<double> speeds_per_weight;
+  for (const NodeId id : owners) {
+    if (const auto entry = sample.worker_loads.find(id);
+        entry != sample.worker_loads.end() && entry->second.utilization > 0) {
+      speeds.push_back(get_speed(entry->second));
+      speeds_per_weight.push_back(speeds.back() / placement.find_node(id)->weight);
+    }
+  }
+  const double speed = speeds.empty() ? 0 : compute_upper_median(std::move(speeds));
+  return speed > 0 ? speed / compute_upper_median(std::move(speeds_per_weight))
+                   : kDefaultNodeWeight;
+}
+
+std::vector<NodeId> list_stalled_nodes(const LoadSample& sample, std::vector<NodeId> owners) {
+  const auto get_stall_time = [&](NodeId id) {
+    return sample.stall_times.contains(id) ? sample.stall_times.at(id) : 0;
+  };
+  std::vector<double> stall_times(owners.size());
+  std::ranges::transform(owners, stall_times.begin(), get_stall_time);
+  const double min_seconds =
+      std::max(kMinStallSeconds, kStallRatio * compute_median(std::move(stall_times)));
+  std::erase_if(owners, [&](NodeId id) { return get_stall_time(id) < min_seconds; });
+  return owners;
 }
 
 }  // namespace
@@ -113,38 +151,36 @@ std::map<NodeId, NodeSpeed> SpeedClassifier::classify_nodes(const LoadSample& sa
       node.lost_seconds =
           std::clamp(node.lost_seconds + (seconds * weight * shortfall), 0.0, kMaxLostSeconds);
     }
+    const bool lacks_speed = node.average.utilization > 0 &&
+                             get_speed(node.average) < kReducedSpeedRatio * average.speed &&
+                             !has_extra_work(node.average, peak_cpu_rate_);
     if (node.lost_seconds == kMaxLostSeconds) {
       speeds[id].state = ProcessorState::kSlow;
-    } else if (median.speed > 0 && (has_extra_work(load, median.cpu_rate) ||
-                                    load.utilization > LoadController::kDefaultBusyUtilization)) {
+    } else if (median.speed > 0 &&
+               (has_extra_work(load, median.cpu_rate) ||
+                (load.utilization > LoadController::kDefaultBusyUtilization && !lacks_speed))) {
       speeds[id].state = ProcessorState::kBusy;
     }
-    if (node.average_load >= kSaturatedUtilization && node.average.utilization > 0 &&
-        get_speed(node.average) < kReducedSpeedRatio * average.speed &&
-        !has_extra_work(node.average, peak_cpu_rate_)) {
+    if (lacks_speed && node.average_load >= kSaturatedUtilization) {
       speeds[id].sustainable_share = get_speed(node.average) / average.speed;
     }
+  }
+  for (const NodeId id : list_stalled_nodes(sample, owners)) {
+    speeds[id].state = ProcessorState::kSlow;
   }
   return speeds;
 }
 
-bool SpeedClassifier::has_room(const Placement& placement) const {
+bool SpeedClassifier::has_room(const Placement& placement, bool is_slow) const {
   const auto owner_count = static_cast<double>(list_tile_owners(placement).size());
-  return median_utilization_ * owner_count <= kMaxReceiverUtilization * (owner_count - 1);
+  return median_utilization_ * owner_count <= kMaxReceiverUtilization * (owner_count - 1) ||
+         (is_slow && median_utilization_ <= LoadController::kDefaultBusyUtilization);
 }
 
 void SpeedClassifier::record_loads(const LoadSample& sample, const Placement& placement,
                                    const std::vector<NodeId>& owners, double seconds) {
   const double weight = 1 - std::exp(-seconds / kAveragingSeconds);
-  std::vector<double> node_weights;
-  node_weights.reserve(owners.size());
-  for (const NodeId id : owners) {
-    node_weights.push_back(placement.find_node(id)->weight);
-  }
-  // A low weight explains a low speed. A high one may be a configured share of equal hardware.
-  // This is the upper median, like that of the speeds.
-  std::ranges::sort(node_weights, std::greater());
-  const double max_node_weight = node_weights[(node_weights.size() - 1) / 2];
+  const double max_node_weight = find_reference_weight(sample, placement, owners);
   std::map<NodeId, Node> previous = std::exchange(nodes_, {});
   for (const NodeId id : owners) {
     nodes_.insert(previous.extract(id));

@@ -14,8 +14,8 @@ namespace trafmat {
 // What a node's processors contribute to its delay.
 enum class ProcessorState : std::uint8_t {
   kNormal,  // Nothing, or the node does not report its CPU time.
-  kBusy,    // It has more work than its peers, or its workers are nearly saturated.
-  kSlow,    // It has fallen behind at a small fraction of its peers' speed.
+  kBusy,    // It has more work than its peers, or is nearly saturated at about their speed.
+  kSlow,    // It has fallen behind at a small fraction of its peers' speed, or is stalled.
 };
 
 struct NodeSpeed {
@@ -38,8 +38,9 @@ class SpeedClassifier {
                                                            TimePoint now);
 
   // Whether the median node of the last few seconds could also carry a share of one node's work.
-  // Nodes that wait for a slow one soon can.
-  [[nodiscard]] bool has_room(const Placement& placement) const;
+  // Nodes that wait for a slow one soon can. If that node `is_slow`, it suffices that they are not
+  // busy yet: even a few saturated nodes do more work than a cluster that keeps its pace.
+  [[nodiscard]] bool has_room(const Placement& placement, bool is_slow) const;
 
  private:
   // The CPU rates are per weight.

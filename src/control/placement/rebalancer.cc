@@ -103,15 +103,15 @@ void Rebalancer::record_feed_bytes(FeedId feed, std::size_t byte_count) {
 
 void Rebalancer::record_delivery_start(NodeId owner) {
   const std::lock_guard lock(mutex_);
-  deliveries_[owner].start_time = Clock::now();
+  deliveries_[owner].start_times.push_back(Clock::now());
 }
 
 void Rebalancer::record_delivery_end(NodeId owner) {
   const std::lock_guard lock(mutex_);
   Deliveries& deliveries = deliveries_[owner];
-  // Two deliveries can overlap when the cluster gains or loses its cells.
-  if (const std::optional<TimePoint> start_time = std::exchange(deliveries.start_time, {})) {
-    deliveries.total_time += Clock::now() - *start_time;
+  if (!deliveries.start_times.empty()) {
+    deliveries.total_time += Clock::now() - deliveries.start_times.front();
+    deliveries.start_times.erase(deliveries.start_times.begin());
     ++deliveries.count;
   }
 }
@@ -148,6 +148,7 @@ wire::NodeLoadResponse Rebalancer::measure_workers(WorkerTimes& previous) {
   wire::NodeLoadResponse response;
   response.set_utilization(busy_seconds / seconds);
   response.set_worker_cpu_rate(cpu_seconds / seconds);
+  response.set_stall_seconds(to_seconds(stall_time_));
   response.set_queueing_seconds(std::max(
       to_seconds(std::max(
           {workers_.get_queueing_delay(Priority::kMerge), disk_delay_.load(), stall_time_})),
@@ -176,17 +177,18 @@ Task<RpcResult<wire::NodeLoadResponse>> Rebalancer::measure_load(bool is_for_pub
     (*response.mutable_feed_byte_rates())[feed] = static_cast<double>(byte_count) / seconds;
   }
   for (auto& [owner, deliveries] : deliveries_) {
-    if (deliveries.count > 0 || deliveries.start_time) {
+    const std::vector<TimePoint>& start_times = deliveries.start_times;
+    if (deliveries.count > 0 || !start_times.empty()) {
       (*response.mutable_delivery_seconds())[owner] =
           to_seconds(std::max(deliveries.total_time / std::max<std::int64_t>(deliveries.count, 1),
-                              now - deliveries.start_time.value_or(now)));
+                              start_times.empty() ? Duration() : now - start_times.front()));
     }
     if (deliveries.frame_count > 0) {
       double& delay = (*response.mutable_delivery_seconds())[owner];
       delay = std::max(delay,
                        deliveries.part_delay_seconds / static_cast<double>(deliveries.frame_count));
     }
-    deliveries = {.start_time = deliveries.start_time};
+    deliveries = {.start_times = start_times};
   }
   co_return response;
 }
@@ -393,6 +395,10 @@ Task<Result<LoadSample>> Rebalancer::collect_sample(PlacementPtr placement,
     sample.frame_byte_rate += load.frame_byte_rate();
     if (load.has_writable_disk()) {
       sample.writable_nodes.insert(node);
+    }
+    sample.stall_times[node] = load.stall_seconds();
+    if (load.is_recovering()) {
+      sample.recovering_nodes.insert(node);
     }
   }
   sample.link_delays = compute_link_delays(get_heartbeat_delays());

@@ -46,8 +46,8 @@ class Rebalancer {
   struct Deliveries {
     Duration total_time{};
     std::int64_t count = 0;
-    std::optional<TimePoint> start_time;  // Of the one in flight.
-    double part_delay_seconds = 0;        // Of all frames.
+    std::vector<TimePoint> start_times;  // Of those in flight, oldest first.
+    double part_delay_seconds = 0;       // Of all frames.
     std::int64_t frame_count = 0;
   };
 

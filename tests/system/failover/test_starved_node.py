@@ -69,6 +69,11 @@ def test_two_slow_nodes_of_eight_lose_their_tiles_within_10_seconds(start_cluste
 
 
 @pytest.mark.skipif(not RUNS_SLOW_TESTS, reason="needs TRAFMAT_SLOW_TESTS=1")
+def test_three_slow_nodes_of_eight_lose_their_tiles_within_10_seconds(start_cluster):
+    assert count_tiles_of_fast_nodes(start_cluster(node_count=8), fast_node_count=5) == TILE_COUNT
+
+
+@pytest.mark.skipif(not RUNS_SLOW_TESTS, reason="needs TRAFMAT_SLOW_TESTS=1")
 def test_slow_leader_of_the_only_active_feed_loses_it_within_10_seconds(tmp_path):
     outcome = subprocess.check_output(
         ["env", f"PYTHONPATH={SOURCE_DIRECTORY / 'tests'}", "unshare", "--map-root-user", "--net",

@@ -78,6 +78,7 @@ class LoadSimulation {
   std::vector<double> byte_rates;
   DeliveryTimes delivery_times;
   bool is_recovering = false;
+  std::set<NodeId> successors;  // They rebuild while is_recovering.
   int move_count = 0;
   std::set<NodeId> relieved_nodes;
   std::set<NodeId> raised_nodes;
@@ -92,6 +93,9 @@ class LoadSimulation {
     LoadSample sample{.is_recovering = is_recovering};
     for (const NodeId node : placement.get_up_nodes()) {
       sample.utilizations[node] = std::min(1.0, utilizations[node] * noise(random));
+      if (is_recovering && successors.contains(node)) {
+        sample.recovering_nodes.insert(node);
+      }
       // As in a queue whose jobs take 10 ms.
       sample.delays[node] = 0.01 / (1.01 - sample.utilizations[node]);
     }
@@ -189,6 +193,7 @@ TEST_P(LoadControllerTest, RebuildAfterAFailureOverloadsNoNode) {
   LoadSimulation simulation(30, 64, GetParam());
   simulation.set_node_up(5, false);
   simulation.is_recovering = true;
+  simulation.successors = {2};
   simulation.speeds[2] = 0.1;
   simulation.run_steps(10);
   EXPECT_THAT(simulation.relieved_nodes, testing::IsEmpty());

@@ -25,6 +25,8 @@ class OverloadDetectorTest : public testing::Test {
       sample.writable_nodes = writable_nodes_;
       sample.is_recovering = is_recovering_;
       sample.worker_loads = worker_loads_;
+      sample.recovering_nodes = recovering_nodes_;
+      sample.stall_times = stall_times_;
       for (const auto& [node, load] : worker_loads_) {
         sample.utilizations[node] = std::max(sample.utilizations[node], load.utilization);
       }
@@ -45,6 +47,8 @@ class OverloadDetectorTest : public testing::Test {
   std::set<NodeId> failed_spill_nodes_;
   std::set<NodeId> writable_nodes_;
   std::map<NodeId, WorkerLoad> worker_loads_;
+  std::set<NodeId> recovering_nodes_;
+  std::map<NodeId, double> stall_times_;
   bool is_recovering_ = false;
   OverloadDetector detector_;
   TimePoint now_;
@@ -54,6 +58,14 @@ TEST_F(OverloadDetectorTest, NodeThatStaysLateIsOverloadedWithinASecond) {
   delays_ = {{2, 0.6}, {5, 0.1}};
   EXPECT_THAT(run_for(1s), ElementsAre(2));
   EXPECT_EQ(placement_.find_node(2)->capacity_percent, 15U);
+}
+
+TEST_F(OverloadDetectorTest, StalledNodesAreOverloadedWhileTheyAreAMinority) {
+  placement_ = create_formed_placement(std::vector<std::uint32_t>(8, 100), 1);
+  delays_ = stall_times_ = {{3, 1}, {4, 1}, {5, 1}, {6, 1}, {7, 1}};
+  EXPECT_THAT(run_for(10s), IsEmpty());
+  delays_ = stall_times_ = {{5, 1}, {6, 1}, {7, 1}};
+  EXPECT_THAT(run_for(250ms), ElementsAre(5, 6, 7));
 }
 
 TEST_F(OverloadDetectorTest, NodeIsLateFrom400Milliseconds) {
@@ -74,18 +86,18 @@ TEST_F(OverloadDetectorTest, NodeOfABusyClusterIsOverloadedOnlyAtThreeSeconds) {
   EXPECT_THAT(run_for(1s), ElementsAre(2));
 }
 
-TEST_F(OverloadDetectorTest, FeedThatIsTooFastForAnyNodeMovesEverMoreRarely) {
+TEST_F(OverloadDetectorTest, FeedThatIsTooFastForAnyNodeMovesRarely) {
   placement_ = create_formed_placement(std::vector<std::uint32_t>(16, 100), 1);
   std::vector<int> move_seconds;
   for (int second = 0; second < 600; ++second) {
     const NodeId leader = placement_.get_log_leader(0);
     delays_ = {{leader, 1}};
-    EXPECT_LE(run_for(1s).size(), 3U);
+    EXPECT_LE(run_for(1s).size(), 1U);
     if (placement_.get_log_leader(0) != leader) {
       move_seconds.push_back(second);
     }
   }
-  EXPECT_THAT(move_seconds, ElementsAre(0, 6, 16, 36, 76, 157, 317, 477));
+  EXPECT_THAT(move_seconds, ElementsAre(0, 160, 320, 480));
 }
 
 TEST_F(OverloadDetectorTest, FailedSpillOverloadsANodeOnlyIfAMajorityCanWrite) {
@@ -142,32 +154,27 @@ TEST_F(OverloadDetectorTest, OverloadThatWasNotCommittedIsRepeatedWithTheSameHol
   EXPECT_THAT(run_for(31s), IsEmpty());
 }
 
-TEST_F(OverloadDetectorTest, NoNodeIsOverloadedJustAfterAFailureOrAnOverload) {
+TEST_F(OverloadDetectorTest, NeitherAFailureNorAnOverloadProtectsAnotherLateNode) {
   placement_.find_node(9)->is_up = false;
+  is_recovering_ = true;
+  delays_[2] = delays_[15] = 0.3;
+  EXPECT_THAT(run_for(1s), IsEmpty());
   delays_[2] = 1;
-  EXPECT_THAT(run_for(5s), IsEmpty());
-  EXPECT_THAT(run_for(250ms), ElementsAre(2));
+  EXPECT_THAT(run_for(500ms), IsEmpty());
   delays_[15] = 1;
-  EXPECT_THAT(run_for(5s), ElementsAre(2));
-  EXPECT_THAT(run_for(250ms), ElementsAre(2, 15));
+  EXPECT_THAT(run_for(500ms), ElementsAre(2));
+  EXPECT_THAT(run_for(500ms), ElementsAre(2, 15));
 }
 
-TEST_F(OverloadDetectorTest, RebuildAfterAFailureExcusesADelayFor15Seconds) {
-  placement_.find_node(9)->is_up = false;
+TEST_F(OverloadDetectorTest, OwnRebuildExcusesADelayOfUnderThreeSecondsUntilItEnds) {
   is_recovering_ = true;
-  delays_[2] = 1;
-  EXPECT_THAT(run_for(15s), IsEmpty());
-  EXPECT_THAT(run_for(250ms), ElementsAre(2));
-}
-
-TEST_F(OverloadDetectorTest, RebuildAfterAnOverloadThatEndsEarlyExcusesNoFurtherDelay) {
-  delays_[2] = 1;
-  ASSERT_THAT(run_for(1s), ElementsAre(2));
-  is_recovering_ = true;
-  delays_[3] = 1;
-  EXPECT_THAT(run_for(14s), ElementsAre(2));
-  is_recovering_ = false;
-  EXPECT_THAT(run_for(250ms), ElementsAre(2, 3));
+  recovering_nodes_ = {2, 3};
+  delays_ = {{2, 2.9}, {3, 2.9}};
+  EXPECT_THAT(run_for(20s), IsEmpty());
+  delays_[2] = 3;
+  EXPECT_THAT(run_for(1s), ElementsAre(2));
+  recovering_nodes_.clear();
+  EXPECT_THAT(run_for(1s), ElementsAre(2, 3));
 }
 
 // The nodes have 8 workers, and use two processors.
@@ -212,8 +219,9 @@ TEST_F(NodeSpeedTest, LateSuccessorsAreNotRelievedInTurn) {
   set_load(2, kOneCoreLoad, 0.2);
   ASSERT_THAT(run_for(750ms), ElementsAre(2));
   set_load(3, {.utilization = 1, .cpu_rate = 5}, 10);
-  set_load(4, {.utilization = 1, .cpu_rate = 2}, 10);    // It has lost half of its processors.
+  set_load(4, {.utilization = 1, .cpu_rate = 2}, 2);     // It has lost half of its processors.
   set_load(5, {.utilization = 0.5, .cpu_rate = 3}, 10);  // Its tile loop is the limit.
+  recovering_nodes_ = {3, 4, 5};
   is_recovering_ = true;
   EXPECT_THAT(run_for(28s), ElementsAre(2));
   is_recovering_ = false;
@@ -247,6 +255,32 @@ TEST_F(NodeSpeedTest, SmallNodesWithMatchingWeightsAreNotSlowIfHalfOfTheNodesAre
     }
   }
   EXPECT_THAT(run_for(60s), IsEmpty());
+}
+
+TEST_F(NodeSpeedTest, NodesOfEqualSpeedAreNotSlowIfHalfOfThemHaveAHighWeight) {
+  for (NodeInfo& node : placement_.nodes) {
+    node.weight = (node.id % 2 == 0 ? 4 : 1) * kDefaultNodeWeight;
+  }
+  set_all_loads({.utilization = 0.6, .cpu_rate = 3.5});
+  EXPECT_THAT(run_for(60s), IsEmpty());
+}
+
+TEST_F(NodeSpeedTest, SlowNodeOfThreeIsRelievedUnlessTheOthersAreBusy) {
+  for (const double utilization : {0.68, 0.75}) {
+    placement_ = create_formed_placement({100, 100, 100}, 3);
+    detector_ = {};
+    set_all_loads({.utilization = utilization, .cpu_rate = 6 * utilization});
+    run_for(20s);
+    set_load(1, kOneCoreLoad, 0.2);
+    EXPECT_EQ(run_for(1s).size(), utilization < 0.7 ? 1U : 0U);
+  }
+}
+
+TEST_F(NodeSpeedTest, SaturatedNodeAtHalfSpeedIsOverloadedOnceItAloneIsLate) {
+  set_load(2, {.utilization = 1, .cpu_rate = 2.3}, 0.3);
+  EXPECT_THAT(run_for(5s), IsEmpty());
+  delays_[2] = 0.5;
+  EXPECT_THAT(run_for(1s), ElementsAre(2));
 }
 
 TEST_F(NodeSpeedTest, LightlyLoadedNodeJustBelowAThirdOfTheSpeedIsRelievedLater) {
@@ -312,6 +346,7 @@ TEST_F(NodeSpeedTest, SharesOfSaturatedNodesFollowTheirSpeedsDuringARebuildAndAM
 TEST_F(NodeSpeedTest, ShareOfANodeWithASaturatedTileLoopFollowsItsSpeed) {
   placement_.find_node(9)->is_up = false;
   is_recovering_ = true;
+  recovering_nodes_ = {2};
   set_load(2, {.utilization = 0.45, .cpu_rate = 1.05}, 2);
   EXPECT_THAT(run_for(5s), IsEmpty());
   EXPECT_EQ(placement_.find_node(2)->capacity_percent, 100U);
@@ -350,38 +385,31 @@ class LargeClusterOverloadTest : public OverloadDetectorTest {
   }
 };
 
-TEST_F(LargeClusterOverloadTest, RebuildDoesNotProtectTheOtherNodesOfASlowMachine) {
-  delays_ = {{35, 0.6}};
-  EXPECT_THAT(run_for(1s), ElementsAre(35));
-  delays_ = {{85, 0.6}};
-  link_delays_ = {{135, 0.15}};
-  EXPECT_THAT(run_for(4s), ElementsAre(35));
-  EXPECT_THAT(run_for(2s), ElementsAre(35, 85, 135));
-  // A congested link does not wait for the cooldown, which now lasts 10 s.
-  delays_ = {{235, 0.6}};
-  link_delays_ = {{185, 0.15}};
-  EXPECT_THAT(run_for(6s), ElementsAre(35, 85, 135, 185));
+TEST_F(LargeClusterOverloadTest, RebuildProtectsOnlyTheNodesThatRebuild) {
+  recovering_nodes_ = {235, 285};
+  delays_ = {{85, 0.6}, {235, 0.6}};
+  link_delays_ = {{135, 0.15}, {285, 0.15}};
+  EXPECT_THAT(run_for(1s), ElementsAre(85));
+  EXPECT_THAT(run_for(20s), ElementsAre(85, 135));
 }
 
-TEST_F(LargeClusterOverloadTest, RebuildProtectsSuccessorsFor15Seconds) {
-  const NodeId node = placement_.get_log_leader(35);
-  const auto tile =
-      std::ranges::find(placement_.tile_owners, node) - placement_.tile_owners.begin();
-  delays_ = {{node, 0.6}};
-  EXPECT_THAT(run_for(1s), ElementsAre(node));
-  const NodeId leader = placement_.get_log_leader(35);
-  const NodeId owner = placement_.tile_owners[tile];
-  delays_ = {{leader, 0.6}, {owner, 0.6}};
-  EXPECT_THAT(run_for(15s), ElementsAre(node));
-  EXPECT_THAT(run_for(1s), testing::UnorderedElementsAre(node, leader, owner));
+TEST_F(LargeClusterOverloadTest, DelaysOverloadOneNodeIn16AtOnceAndThenOneEvery40Seconds) {
+  for (NodeId node = 100; node < 160; ++node) {
+    delays_[node] = 0.6;
+  }
+  EXPECT_EQ(run_for(1s).size(), 8U);
+  EXPECT_EQ(run_for(20s).size(), 400U / 16);
+  EXPECT_EQ(run_for(25s).size(), 1U);
 }
 
-TEST_F(LargeClusterOverloadTest, NewPublisherTreatsEveryNodeAsASuccessorOfAFailedOne) {
-  placement_.find_node(100)->is_up = false;
-  assign_roles(placement_);
-  delays_ = {{35, 0.6}};
-  EXPECT_THAT(run_for(15s), IsEmpty());
-  EXPECT_THAT(run_for(1s), ElementsAre(35));
+TEST_F(LargeClusterOverloadTest, NoNodeIsRelievedWhileMostAreLate) {
+  for (const NodeInfo& node : placement_.nodes) {
+    delays_[node.id] = 0.5;
+    worker_loads_[node.id] = {.utilization = 0.6, .cpu_rate = node.id % 4 == 0 ? 0.01 : 0.1};
+  }
+  const Placement initial = placement_;
+  run_for(5s);
+  EXPECT_EQ(placement_, initial);
 }
 
 TEST_F(LargeClusterOverloadTest, PlannedMoveProtectsOnlyTheLinksOfItsReceivers) {
@@ -390,15 +418,6 @@ TEST_F(LargeClusterOverloadTest, PlannedMoveProtectsOnlyTheLinksOfItsReceivers) 
   const NodeId receiver = placement_.planned_tiles.begin()->second;
   link_delays_ = {{receiver, 0.15}, {135, 0.15}};
   EXPECT_THAT(run_for(6s), ElementsAre(135));
-}
-
-TEST_F(LargeClusterOverloadTest, RebuildProtectsAllNodesOnceOneIn16IsOverloaded) {
-  delays_ = {{100, 0.6}};
-  EXPECT_THAT(run_for(1s), ElementsAre(100));
-  for (NodeId node = 101; node < 160; ++node) {
-    link_delays_[node] = 0.15;
-  }
-  EXPECT_EQ(run_for(20s).size(), 400U / 16);
 }
 
 TEST_F(OverloadDetectorTest, RebuildThatDelaysManyNodesOverloadsNone) {
@@ -469,6 +488,7 @@ TEST_F(OverloadDetectorTest, CongestionThatIsBriefOrSharedOrPartOfARebuildOverlo
   link_delays_ = {{0, 0.01}, {1, 0.01}, {2, 0.07}, {3, 0.01}, {4, 0.01}};
   EXPECT_THAT(run_for(20s), IsEmpty());
   link_delays_ = {{2, 0.2}};
+  recovering_nodes_ = {2};
   is_recovering_ = true;
   EXPECT_THAT(run_for(20s), IsEmpty());
 }
