@@ -126,6 +126,22 @@ TEST_F(PartAuditorTest, GroupsSurviveTwoFurtherNodesWhileOneOfThreeZonesIsDown) 
   }
 }
 
+TEST_F(PartAuditorTest, NoCopiesForAFurtherZoneWhileOneOfThreeIsDown) {
+  fails_first_frame_repairs_ = false;
+  for (NodeInfo& node : placement_->nodes) {
+    node.zone = std::string(1, "aaabc"[node.id]);
+  }
+  placement_->nodes[4].is_up = false;
+  const LogConfig config;
+  RateLimiter limiter(config.repair_bytes_per_second);
+  PartAuditor auditor(0, 1, config, std::make_shared<const Placement>(*placement_), *this, limiter);
+
+  audit_placement(auditor);
+
+  // Three parts of each frame would make zone b readable by itself.
+  EXPECT_LT(parts_[3].size(), 3 * manifests_.size());
+}
+
 TEST_F(PartAuditorTest, LossIsAcceptedOnlyBelowTheTruncationAndOnceEveryNodeHasAnswered) {
   for (NodeId node = 0; node < 3; ++node) {
     parts_[node].erase(parts_[node].begin());

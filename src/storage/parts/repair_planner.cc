@@ -222,7 +222,7 @@ class GroupPlanner {
     }
     // A group needs further copies only if it is too wide for the nodes or for their domains.
     while (const auto lost_nodes = planned.find_fatal_loss(required_tolerance_)) {
-      // The copies for the loss of a further domain wait for the return or the drain of this one.
+      // More than two nodes are a further domain; see is_last_spare_domain.
       if (lacks_spare_domain && std::cmp_greater(lost_nodes->size(), kFullTolerance)) {
         break;
       }
