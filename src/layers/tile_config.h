@@ -58,9 +58,11 @@ struct TileConfig {
   // A feed has no credit while a committed window has waited this long for an owner that has not
   // failed.
   Duration max_delivery_lag = std::chrono::seconds(1);
-  // An owner reads the log if a committed window does not arrive within this time.
+  // An owner reads a missing window from the log once no earlier one has arrived for this long. A
+  // query waits as long.
   Duration delivery_wait_timeout = std::chrono::milliseconds(1500);
-  // The log supplies a moved layer after this long, if a query waits or its holder is overloaded.
+  // If a query waits or the holder is overloaded, the log supplies a moved layer once its holder
+  // has sent no layer for this long.
   Duration urgent_fetch_timeout = std::chrono::seconds(3);
   // A scan may take any time, but its node must answer pings within this time.
   Duration scanner_silence_timeout = std::chrono::seconds(8);

@@ -145,7 +145,9 @@ Task<Result<std::vector<LayerPtr>>> LayerLoader::load_layers(std::vector<LayerKe
   Load load = co_await plan_load(keys, priority, is_needed);
   trace.end_phase("decode");
   trace.add_value("missing_windows", load.missing_windows.size());
-  if (co_await wait_for_prefetch(keys, load)) {
+  if (should_wait_for_prefetch(load)) {
+    load = {};  // The prefetch may need the memory of its layers.
+    TRAFMAT_CO_TRY(co_await wait_for_prefetch(keys, is_needed));
     load = co_await plan_load(keys, priority, is_needed);
   }
   trace.end_phase("rebuild");
@@ -246,30 +248,31 @@ void LayerLoader::cache_fragment(const LayerKey& key, const LayerPtr& layer,
   }
 }
 
-Task<bool> LayerLoader::wait_for_prefetch(const std::vector<LayerKey>& keys, const Load& load) {
+bool LayerLoader::should_wait_for_prefetch(const Load& load) {
   std::uint64_t packet_count = 0;
   for (const LayerKey& gap : load.missing_windows) {
     if (feeds_.at(gap.feed).is_prefetching && store_.is_required(gap)) {
       packet_count += estimate_packet_count(gap);
     }
   }
-  if (packet_count == 0 || 2 * packet_count < prefetch_packet_count_) {
-    co_return false;
-  }
+  return packet_count != 0 && 2 * packet_count >= prefetch_packet_count_;
+}
+
+Task<Status> LayerLoader::wait_for_prefetch(const std::vector<LayerKey>& keys,
+                                            const KeyPredicate& is_needed) {
   for (LayerKey key : keys) {
     key.range = get_whole_windows(key.range);
     Feed& feed = feeds_.at(key.feed);
     for (std::uint64_t version = feed.prefetch_advanced.get_version();
-         feed.is_prefetching && load.is_needed(key) &&
+         feed.is_prefetching && is_needed(key) &&
          std::ranges::any_of(store_.find_cover(key).gaps,
                              [&](const LayerKey& gap) { return store_.is_required(gap); });
          version = feed.prefetch_advanced.get_version()) {
-      if (!co_await feed.prefetch_advanced.wait_unless_cancelled(version)) {
-        co_return false;
-      }
+      co_await feed.prefetch_advanced.wait_unless_cancelled(version);
+      TRAFMAT_CO_TRY(check_not_cancelled());
     }
   }
-  co_return true;
+  co_return Status{};
 }
 
 Task<LayerLoader::Load> LayerLoader::plan_load(const std::vector<LayerKey>& keys, Priority priority,

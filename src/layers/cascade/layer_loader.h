@@ -66,9 +66,11 @@ class LayerLoader {
   void plan_scans(const LayerKey& gap, Load& load) const;
   // Decodes load.split_ranges from the cached parts in a few jobs, and plans steps for the rest.
   Task<> decode_split_ranges(Load& load);
-  // Returns false at once unless `load` needs at least half of what the running prefetch has yet to
-  // scan, so that the wait takes at most twice as long as its own scans would.
-  Task<bool> wait_for_prefetch(const std::vector<LayerKey>& keys, const Load& load);
+  // Whether `load` needs at least half of what the running prefetch has yet to scan, so that
+  // waiting for it takes at most twice as long as its own scans would.
+  [[nodiscard]] bool should_wait_for_prefetch(const Load& load);
+  // Returns once the prefetch has no required window of `keys` left, or the work is cancelled.
+  Task<Status> wait_for_prefetch(const std::vector<LayerKey>& keys, const KeyPredicate& is_needed);
   [[nodiscard]] std::uint64_t get_read_weight(const LayerKey& key) const;
   void record_read_size(const LayerKey& key, const Layer& layer);
   Task<Status> run_load(Load& load);

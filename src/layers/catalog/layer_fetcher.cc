@@ -75,8 +75,8 @@ Task<FetchOutcome> LayerFetcher::fetch_layers(std::vector<LayerKey> keys, FetchP
                                               KeyPredicate is_needed) {
   Fetch fetch{purpose, std::move(is_needed), {}, {}, {cluster_.get_node_id()}};
   query_fetch_count_ += purpose == FetchPurpose::kQuery ? 1 : 0;
-  while (true) {
-    std::vector<Task<bool>> tasks;
+  while (check_not_cancelled()) {
+    std::vector<Task<Status>> tasks;
     for (Request& request : plan_requests(store_.find_gaps(keys), fetch)) {
       const std::uint64_t weight = std::min(request.packet_count, max_request_packet_count_);
       tasks.push_back(requested_packets_.run_task(weight, run_request(std::move(request), fetch),
@@ -134,10 +134,10 @@ std::vector<LayerFetcher::Request> LayerFetcher::plan_requests(const std::vector
   return requests;
 }
 
-Task<bool> LayerFetcher::run_request(Request request, Fetch& fetch) {
+Task<Status> LayerFetcher::run_request(Request request, Fetch& fetch) {
   while (!request.ranges.empty() && !fetch.excluded_nodes.contains(request.holder)) {
     // Every evaluation that waits for moved tiles plans its own requests.
-    co_await wait_for_overlapping_requests(request, fetch.purpose);
+    TRAFMAT_CO_TRY(co_await wait_for_overlapping_requests(request, fetch.purpose));
     for (const auto& [feed, range] : std::exchange(request.ranges, {})) {
       for (const LayerKey& gap : store_.find_cover({feed, range, request.tiles}).gaps) {
         if (fetch.is_needed(gap)) {
@@ -164,10 +164,11 @@ Task<bool> LayerFetcher::run_request(Request request, Fetch& fetch) {
       break;
     }
   }
-  co_return true;
+  co_return Status{};
 }
 
-Task<> LayerFetcher::wait_for_overlapping_requests(const Request& request, FetchPurpose purpose) {
+Task<Status> LayerFetcher::wait_for_overlapping_requests(const Request& request,
+                                                         FetchPurpose purpose) {
   const auto is_overlapping = [&](const RunningRequest& running) {
     const auto intersects = [](const FeedRange& left, const FeedRange& right) {
       return left.feed == right.feed && !intersect_ranges(left.range, right.range).empty();
@@ -179,10 +180,11 @@ Task<> LayerFetcher::wait_for_overlapping_requests(const Request& request, Fetch
                request.ranges.end();
   };
   for (auto running = std::ranges::find_if(running_requests_, is_overlapping);
-       running != running_requests_.end();
+       running != running_requests_.end() && check_not_cancelled();
        running = std::ranges::find_if(running_requests_, is_overlapping)) {
-    co_await running->end.wait();
+    co_await running->end.wait_unless_cancelled();
   }
+  co_return check_not_cancelled();
 }
 
 Task<Result<Cut>> LayerFetcher::call_holder(const Request& request, Fetch& fetch) {
@@ -193,17 +195,21 @@ Task<Result<Cut>> LayerFetcher::call_holder(const Request& request, Fetch& fetch
   message.set_max_link_count(2 * max_request_packet_count_);
   message.set_is_background(fetch.purpose == FetchPurpose::kStandby);
   message.set_accepts_larger_layers(fetch.purpose != FetchPurpose::kQuery);
-  const CallOptions options{.timeout = kFetchTimeout, .connection_index = kScanConnectionIndex};
-  const TimePoint urgent_deadline = Clock::now() + config_.urgent_fetch_timeout;
-  const auto call = start_task(co_await asio::this_coro::executor,
-                               cluster_.call(request.holder, kLayerFetchMethod, message, options));
+  const TimePoint start_time = Clock::now();
+  // The layers stay useful after their query is cancelled, but not after the log has replaced them.
+  const WorkAttributes work = get_work_attributes();
+  const WorkContextPtr context = WorkContext::create({work.priority, work.principal});
+  const auto call = start_task(bind_work_context(co_await asio::this_coro::executor, context),
+                               send_request(request.holder, std::move(message)));
   while (
       !co_await call.wait_for(query_fetch_count_ > 0 ? kPeerCheckInterval : kSlowCheckInterval)) {
     // An overloaded holder must not prevent its own relief.
     const bool is_urgent =
         query_fetch_count_ > 0 || cluster_.get_placement()->is_node_overloaded(request.holder);
     if (cluster_.check_peer(request.holder, PeerService::kTileScan) == PeerState::kFailed ||
-        (is_urgent && Clock::now() >= urgent_deadline)) {
+        (is_urgent && Clock::now() >= std::max(start_time, response_times_[request.holder]) +
+                                          config_.urgent_fetch_timeout)) {
+      context->cancel();
       co_return make_error(ErrorCode::kTimeout, "node={} is silent or late", request.holder);
     }
   }
@@ -217,6 +223,17 @@ Task<Result<Cut>> LayerFetcher::call_holder(const Request& request, Fetch& fetch
       co_await transfer_.store_batch(std::move(batch), get_fetch_priority(fetch.purpose)));
   copied_links_.Increment(static_cast<double>(link_count));
   co_return from_wire(response.message.remaining_ranges());
+}
+
+Task<RpcResult<wire::LayerFetchResponse>> LayerFetcher::send_request(
+    NodeId holder, wire::LayerFetchRequest message) {
+  auto response =
+      co_await cluster_.call(holder, kLayerFetchMethod, message,
+                             {.timeout = kFetchTimeout, .connection_index = kScanConnectionIndex});
+  if (response.ok() && !response->attachments.empty()) {
+    response_times_[holder] = Clock::now();
+  }
+  co_return response;
 }
 
 Task<RpcResult<wire::LayerFetchResponse>> LayerFetcher::handle_fetch(
@@ -255,6 +272,8 @@ Task<RpcResult<wire::LayerFetchResponse>> LayerFetcher::handle_fetch(
       batch.append_batch(std::move(encoded->front()));
     }
   }
+  // The caller would take the omitted layers for ones that this node lacks.
+  TRAFMAT_CO_TRY(check_not_cancelled());
   *response.message.mutable_batch() = std::move(batch.message);
   *response.message.mutable_remaining_ranges() = to_wire(remaining_ranges);
   response.attachments = std::move(batch.attachments);

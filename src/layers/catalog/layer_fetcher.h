@@ -35,7 +35,8 @@ class LayerFetcher {
                LayerTransfer& transfer, std::function<bool()> is_rebuilding);
 
   // Stores the missing parts of `keys`, which consist of split windows, as far as other nodes hold
-  // them. Skips a range unless `is_needed` still holds when its turn comes.
+  // them. Skips a range unless `is_needed` still holds when its turn comes. If the work is
+  // cancelled, only the calls in flight finish.
   Task<FetchOutcome> fetch_layers(std::vector<LayerKey> keys, FetchPurpose purpose,
                                   KeyPredicate is_needed);
 
@@ -57,10 +58,12 @@ class LayerFetcher {
   // Assigns each tile of `gaps` to its best holder that `fetch` has not asked for it.
   [[nodiscard]] std::vector<Request> plan_requests(const std::vector<LayerKey>& gaps,
                                                    Fetch& fetch) const;
-  Task<bool> run_request(Request request, Fetch& fetch);
-  Task<> wait_for_overlapping_requests(const Request& request, FetchPurpose purpose);
+  Task<Status> run_request(Request request, Fetch& fetch);
+  Task<Status> wait_for_overlapping_requests(const Request& request, FetchPurpose purpose);
   // Returns the ranges whose layers did not fit in the response.
   Task<Result<Cut>> call_holder(const Request& request, Fetch& fetch);
+  Task<RpcResult<wire::LayerFetchResponse>> send_request(NodeId holder,
+                                                         wire::LayerFetchRequest message);
   Task<RpcResult<wire::LayerFetchResponse>> handle_fetch(wire::LayerFetchRequest request);
 
   MemoryBudget& memory_;
@@ -76,6 +79,8 @@ class LayerFetcher {
   WeightedSemaphore served_links_;
   std::list<RunningRequest> running_requests_;
   std::size_t query_fetch_count_ = 0;
+  std::map<NodeId, TimePoint>
+      response_times_;  // Of the last response with layers from each holder.
 
   prometheus::Counter& copied_links_;
 };
