@@ -26,6 +26,7 @@ std::size_t VolumeTable::count_entries(std::span<const Block> span) const {
 Volume::Volume(std::vector<VolumeRun> runs) : runs_(std::move(runs)) {
   for (const VolumeRun& run : runs_) {
     memory_bytes_ += sizeof(VolumeRun) + sizeof(VolumeTable) + run.table->bytes.size() +
+                     run.table->extra_byte_count +
                      (run.table->blocks.size() * sizeof(VolumeTable::Block));
   }
 }

@@ -60,8 +60,9 @@ struct VolumeTable {
 
   std::vector<Block> blocks;  // Never empty.
   SharedBytes bytes;
-  ByteReader reader;           // Replaces `bytes` if the table is in a spill file.
-  std::uint64_t spill_id = 0;  // Unique in this process, if the table is in a spill file.
+  std::size_t extra_byte_count = 0;  // The rest of the buffer that `bytes` keeps alive.
+  ByteReader reader;                 // Replaces `bytes` if the table is in a spill file.
+  std::uint64_t spill_id = 0;        // Unique in this process, if the table is in a spill file.
 };
 
 // The entries of a table that pass three filters.

@@ -24,9 +24,10 @@ std::vector<std::string> make_seed_inputs() {
   std::vector<std::string> tables;
   for (const std::size_t header_count : {1, 20, 1500}) {
     VolumeBuilder builder(0, header_count);
+    StatusCounts status_counts{};
     for (const std::uint64_t offset : {std::uint64_t{0}, get_window_size(kMinLevel)}) {
       builder.add_packets(make_sample_headers(header_count), make_sample_details(header_count),
-                          offset);
+                          offset, status_counts);
     }
     const auto fragments = std::move(builder).finish_tables(get_window_size(kMinLevel + 1), {}, {});
     tables.emplace_back(as_string_view(fragments.front().front().span()));

@@ -27,8 +27,8 @@ class FrameAssembler {
   // `position` is that of the first header.
   FrameAssembler(const FrameBuilder& builder, FeedPosition position, Options options);
 
-  // Digests and counts `batch`, and retains at most 16 bytes per header, or 40 with `details`.
-  // Aborts if it violates a limit of FrameBuilder::build_frame.
+  // Digests and counts `batch`, and retains at most 16 bytes per header, or 32 if only later
+  // batches have `details`. Aborts if it violates a limit of FrameBuilder::build_frame.
   void add_batch(HeaderSpan batch, DetailSpan details = {});
 
   [[nodiscard]] FeedPosition get_end() const { return {frame_.sequences.end, frame_.valid.end}; }
@@ -45,17 +45,16 @@ class FrameAssembler {
   }
 
  private:
-  void add_headers(HeaderSpan headers);
-  void add_details(HeaderSpan headers, DetailSpan details);
+  void add_headers(HeaderSpan headers, DetailSpan details);
   void complete_fragment();
-  void append_volume_sections(const TileSplitter* splitter, std::vector<SharedBytes>& outputs);
   void pass_counted_fragments();
 
   const FrameBuilder& builder_;
   Options options_;
   std::uint64_t fragment_begin_;
   FrameView frame_;  // The tables of the headers added so far.
-  LinkTable table_;
+  // Absent if the first batch has details. volume_ then counts all packets, and supplies the links.
+  std::optional<LinkTable> table_;
   std::vector<CountedFragment> counted_fragments_;
   std::optional<FrameEncoder> encoder_;
   std::optional<VolumeBuilder> volume_;  // Once a batch has had details.

@@ -3,6 +3,7 @@
 #include "block/aggregation/link_table.h"
 #include "block/extraction/block_extractor.h"
 #include "block/frame/batch_digest.h"
+#include "block/frame/detailed_digest.h"
 #include "block/frame/frame_assembler.h"
 
 namespace trafmat {
@@ -38,24 +39,7 @@ std::vector<SharedBytes> FrameBuilder::build_frame(FeedPosition position,
 }
 
 BatchDigest FrameBuilder::compute_batch_digest(HeaderSpan batch, DetailSpan details) const {
-  return combine_digests(BatchDigester::Stream(*digester_, batch).finish_digest(),
-                         compute_details_digest(details));
-}
-
-BatchDigest FrameBuilder::compute_details_digest(DetailSpan details) const {
-  if (details.empty()) {
-    return {};
-  }
-  const HeaderSpan records(reinterpret_cast<const PacketHeader*>(details.data()), details.size());
-  BatchDigest digest = BatchDigester::Stream(*digester_, records).finish_digest();
-  // Otherwise headers and details with equal bytes would cancel.
-  std::ranges::rotate(digest, digest.begin() + 1);
-  return digest;
-}
-
-BatchDigest combine_digests(BatchDigest headers, const BatchDigest& details) {
-  std::ranges::transform(headers, details, headers.begin(), std::bit_xor<std::uint8_t>());
-  return headers;
+  return DetailedDigestStream(*digester_, batch, details).finish_digest();
 }
 
 LayerPtr aggregate_headers(HeaderSpan headers, const CryptoPan* crypto_pan, DetailSpan details) {

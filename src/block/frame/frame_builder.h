@@ -49,8 +49,6 @@ class FrameBuilder {
 
   // Returns the digest that build_frame stores for `batch`.
   [[nodiscard]] BatchDigest compute_batch_digest(HeaderSpan batch, DetailSpan details = {}) const;
-  // The term of that digest for `details`, which is 0 if there are none.
-  [[nodiscard]] BatchDigest compute_details_digest(DetailSpan details) const;
 
   [[nodiscard]] KeyFingerprint get_key_fingerprint() const { return key_fingerprint_; }
   [[nodiscard]] const CryptoPan& get_crypto_pan() const { return crypto_pan_; }
@@ -61,8 +59,6 @@ class FrameBuilder {
   CryptoPan crypto_pan_;
   std::unique_ptr<const BatchDigester> digester_;
 };
-
-[[nodiscard]] BatchDigest combine_digests(BatchDigest headers, const BatchDigest& details);
 
 // Returns the matrix of the valid `headers`, without encoding it. Addresses stay unchanged if
 // `crypto_pan` is null. Aborts if headers.size() > 2^kBlockLevel.

@@ -42,6 +42,12 @@ void FrameEncoder::encode_held_fragments() {
   }
 }
 
+const TileSplitter* FrameEncoder::choose_parts(std::size_t entry_count) {
+  entry_count_ = entry_count;
+  create_writers();
+  return is_split() ? encoding_.splitter : nullptr;
+}
+
 std::vector<SharedBytes> FrameEncoder::finish_frame(FrameView tables) && {
   tables.is_split = is_split();
   ByteWriter header;
@@ -66,12 +72,16 @@ bool FrameEncoder::is_split() const {
          entry_count_ * kEstimatedBytesPerEntry >= encoding_.min_split_bytes;
 }
 
-void FrameEncoder::write_held_fragments(const std::function<void(std::size_t)>& finish_writer) {
-  std::vector<CountedFragment> fragments = std::exchange(held_fragments_, {});
+void FrameEncoder::create_writers() {
   while (writers_.size() < (is_split() ? encoding_.splitter->get_part_count() : 1)) {
     writers_.push_back(is_split() ? BlockWriter(encoding_.splitter->get_tiles(writers_.size()))
                                   : BlockWriter());
   }
+}
+
+void FrameEncoder::write_held_fragments(const std::function<void(std::size_t)>& finish_writer) {
+  std::vector<CountedFragment> fragments = std::exchange(held_fragments_, {});
+  create_writers();
   std::vector<std::pair<OffsetRange, BlockExtractor>> blocks;
   for (auto fragment = fragments.begin(); fragment != fragments.end();) {
     const bool is_paired = fragment + 1 != fragments.end() && should_pair(fragment[0], fragment[1]);

@@ -47,12 +47,21 @@ class FrameEncoder {
   // is split and the only one may form a pair with the next.
   void encode_held_fragments();
 
+  // These two replace add_fragment() for links that are already sorted. `entry_count` is as for
+  // CountedPackets, and of the whole frame. Returns the splitter of the parts, or null for one
+  // part.
+  [[nodiscard]] const TileSplitter* choose_parts(std::size_t entry_count);
+  void add_links(std::size_t part, OffsetRange fragment, const BlockLinks& links) {
+    writers_[part].add_links(fragment, links);
+  }
+
   // Returns the unsplit frame, or its tables followed by one part per tile set. The fragments must
   // cover tables.valid.
   [[nodiscard]] std::vector<SharedBytes> finish_frame(FrameView tables) &&;
 
  private:
   [[nodiscard]] bool is_split() const;
+  void create_writers();
   // Calls finish_writer(index) after each writer has received its share.
   void write_held_fragments(const std::function<void(std::size_t)>& finish_writer);
   [[nodiscard]] bool should_pair(const CountedFragment& first, const CountedFragment& second) const;

@@ -25,7 +25,7 @@ Result<std::vector<LayerPtr>> decode_part(const PartView& part, OffsetRange rang
   TRAFMAT_ASSIGN(std::vector<LayerPtr> layers,
                  decode_blocks(part.blocks, &ranks, range, filter,
                                part.volume.empty() ? form : DecodedLayers::kPerWindow));
-  TRAFMAT_TRY(attach_volume_section(part.volume, part.valid, range, filter, layers));
+  TRAFMAT_TRY(attach_volume_section(part.volume, part.valid, range, filter, layers, part.owner));
   return layers;
 }
 

@@ -22,6 +22,9 @@ struct PartView {
   TileSet tiles;                  // Never empty.
   std::vector<BlockView> blocks;  // Partitions `valid`, in order.
   ByteSpan volume;                // As in FrameView.
+  // The caller may set this to the parsed bytes. Decoded layers then share them instead of copying
+  // a large volume table.
+  SharedBytes owner;
 };
 
 struct DecodedPart {

@@ -9,6 +9,8 @@
 namespace trafmat {
 namespace {
 
+constexpr std::size_t kTypicalBytesPerEntry = 8;
+
 Error make_block_error(const VolumeTable::Block& block, std::string_view problem) {
   return make_error(ErrorCode::kInvalidArgument, "the volume block at byte_offset={} {}",
                     block.byte_offset, problem);
@@ -51,20 +53,49 @@ OffsetRange find_entries(const VolumeColumns& columns, VolumeRange range) {
 
 }  // namespace
 
-void VolumeEncoder::append_entries(std::span<const VolumeEntry> entries) {
-  while (!entries.empty()) {
-    const std::size_t count =
-        std::min(entries.size(), kVolumeBlockSize - std::min(entries_.size(), kVolumeBlockSize));
-    entries_.insert(entries_.end(), entries.data(), entries.data() + count);
-    entries = entries.subspan(count);
-    if (!entries.empty()) {
-      append_entry(entries.front());
-      entries = entries.subspan(1);
-    }
+VolumeEncoder::VolumeEncoder(std::size_t expected_entry_count) {
+  if (expected_entry_count != 0) {
+    reserve_entries(expected_entry_count);
+    writer_.reserve_bytes(expected_entry_count * kTypicalBytesPerEntry);
   }
 }
 
-void VolumeEncoder::write_block(std::span<const VolumeEntry> entries) {
+void VolumeEncoder::append_entries(std::span<const VolumeEntry> entries) {
+  if (size_ + entries.size() > max_unchecked_size_) {
+    reserve_entries(2 * (size_ + entries.size()));
+  }
+  while (!entries.empty()) {
+    append_entry(entries.front());
+    const std::size_t count =
+        std::min(entries.size() - 1, max_unchecked_size_ - std::min(size_, max_unchecked_size_));
+    std::ranges::copy(entries.subspan(1, count), entries_.get() + size_);
+    size_ += count;
+    entries = entries.subspan(1 + count);
+  }
+}
+
+void VolumeEncoder::prepare_entry(const VolumeEntry& entry) {
+  constexpr std::size_t kMinCapacity = 16;
+  if (size_ < kVolumeBlockSize) {
+    reserve_entries(std::max(kMinCapacity, 2 * size_));
+  } else if (size_ == kMaxVolumeBlockSize ||
+             entries_[size_ - 1].get_volume_key() != entry.get_volume_key()) {
+    write_block();
+  }
+}
+
+void VolumeEncoder::reserve_entries(std::size_t entry_count) {
+  if (max_unchecked_size_ < kVolumeBlockSize) {
+    max_unchecked_size_ = std::min(entry_count, kVolumeBlockSize);
+    auto entries = std::make_unique_for_overwrite<VolumeEntry[]>(
+        entry_count < kVolumeBlockSize ? entry_count : kMaxVolumeBlockSize);
+    std::copy_n(entries_.get(), size_, entries.get());
+    entries_ = std::move(entries);
+  }
+}
+
+void VolumeEncoder::write_block() {
+  const std::span<const VolumeEntry> entries(entries_.get(), std::exchange(size_, 0));
   VolumeColumns columns;
   store_entries(entries, columns);
   writer_.write_value(entries.front().link);
@@ -78,16 +109,16 @@ void VolumeEncoder::write_block(std::span<const VolumeEntry> entries) {
 }
 
 SharedBytes VolumeEncoder::finish_table() && {
-  if (entries_.empty()) {
+  if (size_ == 0) {
     return {};
   }
-  write_block(entries_);
+  write_block();
   writer_.write_padding();
   return std::move(writer_).take_bytes();
 }
 
-Result<VolumeRun> parse_volume_table(SharedBytes bytes) {
-  VolumeTable table;
+Result<VolumeRun> parse_volume_table(SharedBytes bytes, std::size_t extra_byte_count) {
+  VolumeTable table{.extra_byte_count = extra_byte_count};
   TRAFMAT_ASSIGN(ByteReader reader, ByteReader::open_padded(bytes.span()));
   std::optional<VolumeKey> decoded_key;  // The last that is exact.
   std::uint32_t entry_count = 0;
@@ -143,6 +174,10 @@ Result<std::span<const VolumeEntry>> VolumeReader::read_entries() {
 Status VolumeReader::decode_block(const VolumeTable::Block& block) {
   const VolumeTable& table = *run_.table;
   if (!table.reader) {
+    // The decoder first follows the headers of the columns, and would wait for each.
+    for (std::size_t offset = 0; offset < block.byte_count; offset += 64) {
+      __builtin_prefetch(table.bytes.data() + block.byte_offset + offset, 0, 2);
+    }
     return decode_columns(
         block, ByteReader(table.bytes.span().subspan(block.byte_offset, block.byte_count)));
   }

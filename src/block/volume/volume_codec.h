@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -39,30 +40,36 @@ inline constexpr std::size_t kMaxVolumeBlockSize = kVolumeBlockSize + VolumeEntr
 // Encodes entries that arrive in strictly increasing key order.
 class VolumeEncoder {
  public:
+  // `expected_entry_count` only sizes allocations.
+  explicit VolumeEncoder(std::size_t expected_entry_count = 0);
+
   void append_entries(std::span<const VolumeEntry> entries);
   void append_entry(const VolumeEntry& entry) {
-    if (entries_.size() >= kVolumeBlockSize &&
-        (entries_.back().link != entry.link ||
-         entries_.back().get_service() != entry.get_service())) [[unlikely]] {
-      write_block(entries_);
-      entries_.clear();
+    if (size_ >= max_unchecked_size_) [[unlikely]] {
+      prepare_entry(entry);
     }
-    entries_.push_back(entry);
+    __builtin_prefetch(entries_.get() + size_ + 4, /*rw=*/1);
+    entries_[size_++] = entry;
   }
 
   // Returns no bytes for no entries.
   [[nodiscard]] SharedBytes finish_table() &&;
 
  private:
-  void write_block(std::span<const VolumeEntry> entries);
+  // Ends the block if it is full and `entry` has another service, or else makes room for it.
+  void prepare_entry(const VolumeEntry& entry);
+  void reserve_entries(std::size_t entry_count);
+  void write_block();
 
-  std::vector<VolumeEntry> entries_;
+  std::unique_ptr<VolumeEntry[]> entries_;  // Of the open block.
+  std::size_t size_ = 0;
+  std::size_t max_unchecked_size_ = 0;  // The capacity, unless that is kMaxVolumeBlockSize.
   ByteWriter writer_;
 };
 
 // Indexes the blocks of the non-empty `bytes`. It decodes only the services of full blocks of one
-// link.
-Result<VolumeRun> parse_volume_table(SharedBytes bytes);
+// link. `extra_byte_count` is as in VolumeTable.
+Result<VolumeRun> parse_volume_table(SharedBytes bytes, std::size_t extra_byte_count = 0);
 
 // Reads the entries of a run in key order.
 class VolumeReader {

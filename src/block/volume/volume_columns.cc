@@ -221,7 +221,7 @@ bool select_links_kernel(const VolumeColumns& columns, AddressPrefix prefix, con
   }
   const Words mask = broadcast_word(get_prefix_mask(prefix.length));
   const Words first_address = broadcast_word(prefix.get_first_address());
-  Words flag_union = hn::Zero(kWords);
+  Words counts = hn::Zero(kWords);
   visit_vectors(size, [&](std::size_t index, WordMask in_range) HWY_ATTR {
     const WordMask matches =
         hn::Eq(load_words(columns[kDestinations] + index) & mask, first_address);
@@ -229,9 +229,11 @@ bool select_links_kernel(const VolumeColumns& columns, AddressPrefix prefix, con
         hn::IfThenElseZero(hn::And(in_range, matches),
                            tiles != nullptr ? load_words(flags + index) : broadcast_word(1));
     store_words(values, flags + index);
-    flag_union |= values;
+    counts += values;
   });
-  return !is_zero(flag_union);
+  const std::size_t count = hn::GetLane(hn::SumOfLanes(kWords, counts));
+  selection.has_all_entries = count == size;
+  return count != 0;
 }
 
 void remove_entries_kernel(const EntrySelection& selection, OffsetRange indexes,

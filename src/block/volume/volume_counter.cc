@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 
+#include "block/aggregation/table_kernels.h"
 #include "block/codec/scalar_loop.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -53,35 +54,43 @@ HWY_INLINE void append_slots(std::span<const Slot> slots, ChunkedBuckets& sums) 
   }
 }
 
-std::size_t add_packets_kernel(std::span<const PacketHeader> headers, const PacketDetails* details,
-                               std::uint64_t slice_index, std::span<Slot> slots,
-                               ChunkedBuckets& sums) {
-  constexpr std::size_t kPrefetchDistance = 1024;
+// `details` is null if there are none.
+void add_packets_kernel(std::span<const PacketHeader> headers, const PacketDetails* details,
+                        std::uint64_t slice_index, std::span<Slot> slots, ChunkedBuckets& sums,
+                        StatusCounts& status_counts) {
+  static constexpr std::array<PacketDetails, kStepSize> kNoDetails{};
   const int shift = 64 - std::countr_zero(slots.size());
   Slot* const table = slots.data();
   std::array<Slot, kStepSize> evicted;
-  std::size_t invalid_count = 0;
+  status_counts[0] += headers.size();
   for (std::size_t begin = 0; begin < headers.size(); begin += kStepSize) {
     const std::size_t size = std::min(kStepSize, headers.size() - begin);
     const PacketHeader* const step_headers = headers.data() + begin;
-    const PacketDetails* const step_details = details + begin;
+    const PacketDetails* const step_details =
+        details != nullptr ? details + begin : kNoDetails.data();
     Slot* evicted_end = evicted.data();
     visit_indexes(size, [&](std::size_t index) {
+      if (index % 4 == 0) {
+        __builtin_prefetch(step_headers + index + kHeaderPrefetchDistance, 0, 2);
+        __builtin_prefetch(step_details + index + kHeaderPrefetchDistance, 0, 2);
+      }
       const auto* const header = reinterpret_cast<const std::uint8_t*>(step_headers + index);
       const auto* const detail = reinterpret_cast<const std::uint8_t*>(step_details + index);
       std::uint64_t length = step_details[index].length;
-      if (step_headers[index].status != 0 || length - 1 >= kMaxPacketLength) [[unlikely]] {
-        invalid_count += step_headers[index].status != 0 ? 1 : 0;
-        if (step_headers[index].status != 0 || length == 0) {
-          return;
-        }
-        length = kMaxPacketLength;
+      std::uint64_t service = load_unaligned<std::uint64_t>(detail + 1) >> 24;
+      if (step_headers[index].status != 0) [[unlikely]] {
+        --status_counts[0];
+        ++status_counts[get_status_index(step_headers[index].status)];
+        return;
+      }
+      if (length - 1 >= kMaxPacketLength) [[unlikely]] {
+        asm volatile("");  // Keeps the branch.
+        service = length == 0 ? kAbsentService : service;
+        length = std::min<std::uint64_t>(length, kMaxPacketLength);
       }
       const auto addresses = load_unaligned<std::uint64_t>(header);
-      const std::uint64_t service = load_unaligned<std::uint64_t>(detail + 1) >> 24;
       const std::uint64_t tag = (service << VolumeEntry::kSliceBits) + slice_index;
-      Slot& slot =
-          table[((addresses * 0x9E3779B97F4A7C15) + (service * 0xD6E8FEB86659FD93)) >> shift];
+      Slot& slot = table[(addresses ^ service) * 0x9E3779B97F4A7C15 >> shift];
       const Slot previous = slot;
       const bool is_miss =
           ((previous.addresses ^ addresses) | (previous.service_and_slice ^ tag)) != 0;
@@ -90,13 +99,8 @@ std::size_t add_packets_kernel(std::span<const PacketHeader> headers, const Pack
       evicted_end += evicted_totals != 0 ? 1 : 0;
       slot = {addresses, tag, previous.totals - evicted_totals + (length << kSlicePacketBits) + 1};
     });
-    for (std::size_t offset = 0; offset < kStepSize * sizeof(PacketHeader); offset += 64) {
-      __builtin_prefetch(reinterpret_cast<const char*>(step_headers + kPrefetchDistance) + offset);
-      __builtin_prefetch(reinterpret_cast<const char*>(step_details + kPrefetchDistance) + offset);
-    }
     append_slots({evicted.data(), evicted_end}, sums);
   }
-  return headers.size() - invalid_count;
 }
 
 void flush_slots_kernel(std::span<Slot> slots, ChunkedBuckets& sums) {
@@ -130,10 +134,11 @@ constexpr std::size_t kMaxSlotCount = std::size_t{1} << 14;
 VolumeCounter::VolumeCounter(std::size_t expected_header_count)
     : slots_(std::bit_ceil(std::clamp<std::size_t>(expected_header_count, 2, kMaxSlotCount))) {}
 
-std::size_t VolumeCounter::add_packets(std::span<const PacketHeader> headers, DetailSpan details,
-                                       std::size_t slice_index, ChunkedBuckets& sums) {
-  return HWY_DYNAMIC_DISPATCH(add_packets_kernel)(headers, details.data(), slice_index, slots_,
-                                                  sums);
+void VolumeCounter::add_packets(std::span<const PacketHeader> headers, DetailSpan details,
+                                std::size_t slice_index, ChunkedBuckets& sums,
+                                StatusCounts& status_counts) {
+  HWY_DYNAMIC_DISPATCH(add_packets_kernel)(headers, details.empty() ? nullptr : details.data(),
+                                           slice_index, slots_, sums, status_counts);
 }
 
 void VolumeCounter::flush_slots(ChunkedBuckets& sums) {

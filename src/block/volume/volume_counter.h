@@ -38,6 +38,10 @@ struct PartialSum {
 inline constexpr int kSlicePacketBits = kMinLevel + 1;
 inline constexpr std::uint64_t kSlicePacketMask = (std::uint64_t{1} << kSlicePacketBits) - 1;
 
+// The key of the packets without details. No packet has these port classes.
+inline constexpr ServiceKey kAbsentService =
+    Service{kFirstHighPort, kFirstHighPort, UINT8_MAX}.get_key();
+
 // Adds the packets that repeat a recent link, service and slice in a direct-mapped table. What it
 // evicts becomes PartialSum elements, at most one per packet. Takes O(1) time per packet.
 class VolumeCounter {
@@ -52,9 +56,9 @@ class VolumeCounter {
   // `expected_header_count` only sizes the table.
   explicit VolumeCounter(std::size_t expected_header_count);
 
-  // `details` has an element for each header. Returns the number of valid headers.
-  std::size_t add_packets(std::span<const PacketHeader> headers, DetailSpan details,
-                          std::size_t slice_index, ChunkedBuckets& sums);
+  // Adds the valid `headers` to slice `slice_index`, and all of them to `status_counts`.
+  void add_packets(std::span<const PacketHeader> headers, DetailSpan details,
+                   std::size_t slice_index, ChunkedBuckets& sums, StatusCounts& status_counts);
 
   // Empties the table.
   void flush_slots(ChunkedBuckets& sums);

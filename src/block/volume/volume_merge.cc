@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "block/volume/entry_merge.h"
+#include "block/volume/entry_splitter.h"
 
 namespace trafmat {
 namespace {
@@ -95,6 +96,10 @@ Status merge_runs(std::span<const VolumeRun> runs, VolumeReader::Options options
   }
 }
 
+bool is_compact(std::span<const VolumeRun> runs) {
+  return runs.size() == 1 && runs.front().is_whole_table() && !runs.front().table->reader;
+}
+
 std::size_t count_buffered_entries(const VolumeRun& run) {
   return std::min(run.count_entries(), kVolumeBlockSize);
 }
@@ -132,7 +137,7 @@ Status visit_volume_sum(std::span<const VolumeRun> runs, VolumeReader::Options o
 
 Result<SharedBytes> encode_volume_sum(std::span<const VolumeRun> runs,
                                       VolumeReader::Options options) {
-  if (runs.size() == 1 && runs.front().is_whole_table() && !runs.front().table->reader) {
+  if (is_compact(runs)) {
     return runs.front().table->bytes;
   }
   VolumeEncoder encoder;
@@ -150,17 +155,8 @@ Result<SharedBytes> encode_volume_sum(std::span<const VolumeRun> runs,
   return std::move(encoder).finish_table();
 }
 
-void split_entries(Entries entries, const TileSplitter& splitter,
-                   std::span<VolumeEncoder> encoders) {
-  for (const VolumeEntry& entry : entries) {
-    if (const std::size_t part = splitter.find_part(get_tile(entry.link)); part < encoders.size()) {
-      encoders[part].append_entry(entry);
-    }
-  }
-}
-
 Result<LayerPtr> compact_volume(LayerPtr layer) {
-  if (!layer->get_volume()) {
+  if (!layer->get_volume() || is_compact(layer->get_volume()->get_runs())) {
     return layer;
   }
   TRAFMAT_ASSIGN(SharedBytes table, encode_volume_sum(layer->get_volume()->get_runs()));
@@ -173,14 +169,12 @@ std::vector<LayerPtr> split_and_compact_layer(const TileSplitter& splitter, cons
   if (!layer.get_volume()) {
     return parts;
   }
-  std::vector<VolumeEncoder> encoders(parts.size());
-  const Status status = visit_volume_sum(layer.get_volume()->get_runs(), {}, [&](Entries entries) {
-    split_entries(entries, splitter, encoders);
-  });
+  EntrySplitter tables(&splitter, {});
+  const Status status = visit_volume_sum(layer.get_volume()->get_runs(), {},
+                                         [&](Entries entries) { tables.add_entries(entries); });
   // After a failure, the parts keep their views, and their readers get the error.
   for (std::size_t part = 0; status.ok() && part < parts.size(); ++part) {
-    parts[part] =
-        attach_volume(parts[part], *parse_volume(std::move(encoders[part]).finish_table()));
+    parts[part] = attach_volume(parts[part], *parse_volume(tables.finish_table(part)));
   }
   return parts;
 }

@@ -19,10 +19,6 @@ Status visit_volume_sum(std::span<const VolumeRun> runs, VolumeReader::Options o
 Result<SharedBytes> encode_volume_sum(std::span<const VolumeRun> runs,
                                       VolumeReader::Options options = {});
 
-// Appends each of `entries` to the encoder of its part, if it is in one.
-void split_entries(std::span<const VolumeEntry> entries, const TileSplitter& splitter,
-                   std::span<VolumeEncoder> encoders);
-
 // Returns `layer` with its volume as at most one whole table in memory.
 Result<LayerPtr> compact_volume(LayerPtr layer);
 

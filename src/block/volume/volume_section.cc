@@ -1,6 +1,8 @@
 #include "block/volume/volume_section.h"
 
 #include <algorithm>
+#include <functional>
+#include <numeric>
 #include <utility>
 
 #include "block/codec/slice.h"
@@ -14,8 +16,26 @@ constexpr std::uint8_t kVolumeVersion = 1;
 // The result must not outlive `table`.
 Result<VolumeRun> view_table(ByteSpan table) { return parse_volume_table({nullptr, table}); }
 
+Result<VolumeRun> retain_table(ByteSpan table, const SharedBytes& owner) {
+  if (owner.empty() || 2 * table.size() < owner.size()) {
+    return parse_volume_table(SharedBytes::copy_from(table));
+  }
+  return parse_volume_table(owner.slice(table.data() - owner.data(), table.size()),
+                            owner.size() - table.size());
+}
+
+Error make_volume_error(OffsetRange fragment) {
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the volume at valid_offset={} has too many packets, an impossible "
+                    "byte_count, or a link of another tile",
+                    fragment.begin);
+}
+
 Status validate_table(ByteSpan table, OffsetRange fragment, const TileSet& tiles) {
-  TRAFMAT_ASSIGN(const VolumeRun run, view_table(table));
+  TRAFMAT_ASSIGN(VolumeRun run, view_table(table));
+  // The reader omits the entries of other tiles, so that the count falls short.
+  run.tiles = tiles.all() ? nullptr : std::make_shared<const TileSet>(tiles);
+  std::size_t entry_count = 0;
   std::array<std::uint64_t, kMaxSliceCount> remaining_counts{};
   for (std::size_t slice = 0; slice < get_slice_count(fragment); ++slice) {
     remaining_counts[slice] = get_slice_range(fragment, slice).size();
@@ -23,22 +43,20 @@ Status validate_table(ByteSpan table, OffsetRange fragment, const TileSet& tiles
   for (VolumeReader reader(run, {.keeps_slices = true});;) {
     TRAFMAT_ASSIGN(const std::span<const VolumeEntry> entries, reader.read_entries());
     if (entries.empty()) {
-      return {};
+      return entry_count == run.count_entries() ? Status{} : make_volume_error(fragment);
     }
-    bool is_valid = true;
+    // A count has at most 33 bits, so a difference wraps only if the first value is smaller.
+    std::uint64_t differences = 0;
     for (const VolumeEntry& entry : entries) {
-      std::uint64_t& remaining_count = remaining_counts[entry.get_slice()];
-      is_valid &= entry.packet_count <= remaining_count;
-      is_valid &= entry.packet_count <= entry.byte_count;
-      is_valid &= entry.byte_count <= entry.packet_count * kMaxPacketLength;
-      is_valid &= tiles[get_tile(entry.link)];
-      remaining_count -= entry.packet_count;
+      remaining_counts[entry.get_slice()] -= entry.packet_count;
+      differences |= entry.byte_count | (entry.byte_count - entry.packet_count) |
+                     ((entry.packet_count * kMaxPacketLength) - entry.byte_count);
     }
-    if (!is_valid) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "the volume at valid_offset={} has too many packets, an impossible "
-                        "byte_count, or a link of another tile",
-                        fragment.begin);
+    differences =
+        std::reduce(remaining_counts.begin(), remaining_counts.end(), differences, std::bit_or());
+    entry_count += entries.size();
+    if (differences >> 63 != 0) {
+      return make_volume_error(fragment);
     }
   }
 }
@@ -91,7 +109,8 @@ Status validate_volume_section(ByteSpan section, OffsetRange valid, const TileSe
 }
 
 Status attach_volume_section(ByteSpan section, OffsetRange valid, OffsetRange range,
-                             const TileSet& tiles, std::span<LayerPtr> layers) {
+                             const TileSet& tiles, std::span<LayerPtr> layers,
+                             const SharedBytes& owner) {
   TRAFMAT_ASSIGN(const auto tables, locate_volume_tables(section, get_fragment_count(valid)));
   auto next_layer = layers.begin();
   for (std::size_t index = 0; index < tables.size(); ++index) {
@@ -104,7 +123,7 @@ Status attach_volume_section(ByteSpan section, OffsetRange valid, OffsetRange ra
     if (tables[index].empty() || layer->empty()) {
       continue;
     }
-    TRAFMAT_ASSIGN(VolumeRun run, parse_volume_table(SharedBytes::copy_from(tables[index])));
+    TRAFMAT_ASSIGN(VolumeRun run, retain_table(tables[index], owner));
     if (overlap != fragment) {
       run.slice_mask = (2U << get_slice_index(fragment, overlap.end - 1)) -
                        (1U << get_slice_index(fragment, overlap.begin));

@@ -39,9 +39,11 @@ Result<std::vector<ByteSpan>> locate_volume_tables(ByteSpan section, std::size_t
 Status validate_volume_section(ByteSpan section, OffsetRange valid, const TileSet& tiles);
 
 // `layers` has an element for each fragment of `valid` that overlaps `range`. Gives each its volume
-// in `range` and `tiles`, which it copies without decoding.
+// in `range` and `tiles`, without decoding it. It copies each table, unless that is most of the
+// non-empty `owner`, which contains `section`.
 Status attach_volume_section(ByteSpan section, OffsetRange valid, OffsetRange range,
-                             const TileSet& tiles, std::span<LayerPtr> layers);
+                             const TileSet& tiles, std::span<LayerPtr> layers,
+                             const SharedBytes& owner = {});
 
 // Returns the tables of an unsplit frame, given the sections of its parts.
 Result<std::vector<SharedBytes>> join_volume_sections(std::span<const ByteSpan> sections,

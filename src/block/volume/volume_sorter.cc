@@ -31,7 +31,8 @@ constexpr int kSliceCount = 1 << VolumeEntry::kSliceBits;
 class BucketSorter {
  public:
   BucketSorter(std::size_t max_sum_count, std::size_t total_sum_count, const CryptoPan* crypto_pan)
-      : pairs_(max_sum_count),
+      : max_sum_count_(max_sum_count),
+        pairs_(max_sum_count),
         scratch_(max_sum_count),
         sorted_pairs_(max_sum_count),
         pair_indexes_(std::make_unique_for_overwrite<std::uint32_t[]>(max_sum_count)),
@@ -61,11 +62,12 @@ class BucketSorter {
       std::mt19937_64 random{std::random_device()()};
       return std::array<std::uint64_t, 2>{random(), random()};
     }();
-    const auto [link_seed, service_seed] = seeds;
+    const std::uint64_t link_seed = seeds[0];
+    const std::uint64_t service_seed = seeds[1];
     // Linear probing. A slot is a pair's index plus 1, or 0 if it is free.
     using Slot [[gnu::may_alias]] = std::uint32_t;
     auto* const slots = reinterpret_cast<Slot*>(scratch_.keys.get());
-    const std::size_t slot_count = 2 * sum_count;
+    const std::size_t slot_count = std::min(4 * sum_count, 2 * max_sum_count_);
     std::fill_n(slots, slot_count, 0);
     std::fill_n(slice_sets_.get(), sum_count, 0);
     LinkKey* const links = pairs_.keys.get();
@@ -73,15 +75,26 @@ class BucketSorter {
     std::uint32_t* const slice_sets = slice_sets_.get();
     std::uint32_t* pair_index = pair_indexes_.get();
     std::uint32_t pair_count = 0;
-    for (const ByteSpan chunk : chunks) {
-      for (const PartialSum sum : get_elements<PartialSum>(chunk)) {
+    for (const ByteSpan& chunk : chunks) {
+      const std::span sums = get_elements<PartialSum>(chunk);
+      const std::uint8_t* const later_chunk = std::min(&chunk + 2, &chunks.back())->data();
+      // Hashing first shortens the wait for a mispredicted collision.
+      std::array<std::uint32_t, ChunkedBuckets::kChunkBytes / sizeof(PartialSum)> first_slots;
+      visit_indexes(sums.size(), [&](std::size_t position) {
+        const __uint128_t product = __uint128_t{sums[position].get_link_suffix() ^ link_seed} *
+                                    (sums[position].get_service() ^ service_seed);
+        const std::uint64_t hash = (product ^ product >> 64) * 0x9E3779B97F4A7C15;
+        first_slots[position] = (hash >> 32) * slot_count >> 32;
+      });
+      const std::uint32_t* first_slot = first_slots.data();
+      for (const PartialSum& sum : sums) {
+        __builtin_prefetch(later_chunk + (&sum - sums.data()) * sizeof(sum));
         const LinkKey link = sum.get_link_suffix() | first_link;
         const ServiceKey service = sum.get_service();
-        const __uint128_t product = __uint128_t{link ^ link_seed} * (service ^ service_seed);
-        const std::uint64_t hash = (product ^ product >> 64) * 0x9E3779B97F4A7C15;
+        const std::uint32_t slice_bit = 1U << sum.get_slice();
         links[pair_count] = link;
         values[pair_count] = service << kIndexBits | pair_count;
-        std::size_t slot = (hash >> 32) * slot_count >> 32;
+        std::size_t slot = *first_slot++;
         std::uint32_t index = 0;
         for (;; slot = slot + 1 == slot_count ? 0 : slot + 1) {
           index = std::min(slots[slot] - 1, pair_count);
@@ -91,7 +104,7 @@ class BucketSorter {
         }
         slots[slot] = index + 1;
         pair_count += index == pair_count ? 1 : 0;
-        slice_sets[index] |= 1U << sum.get_slice();
+        slice_sets[index] |= slice_bit;
         *pair_index++ = index;
       }
     }
@@ -208,6 +221,7 @@ class BucketSorter {
     }
   }
 
+  std::size_t max_sum_count_;
   // The arrays of the first two also serve as those of the hash table and of Entries.
   TableEntries pairs_;
   TableEntries scratch_;

@@ -15,7 +15,8 @@ namespace {
 Result<LayerPtr> sum_parts(std::span<const SharedBytes> parts, const LayerKey& key) {
   std::vector<LayerPtr> layers;
   for (const SharedBytes& bytes : parts) {
-    TRAFMAT_ASSIGN(const PartView part, PartView::parse(bytes.span()));
+    TRAFMAT_ASSIGN(PartView part, PartView::parse(bytes.span()));
+    part.owner = bytes;
     TRAFMAT_ASSIGN(std::vector<LayerPtr> blocks,
                    decode_part(part, intersect_ranges(part.valid, key.range),
                                is_subset(part.tiles, key.tiles) ? get_all_tiles() : key.tiles,

@@ -3,129 +3,173 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <functional>
 #include <numeric>
-#include <random>
 #include <utility>
+
+#include "common/cut.h"
 
 namespace trafmat {
 namespace {
 
 using Entry = Marginal::Entry;
 
-constexpr int kKeyShift = 128 - kServiceKeyBits;
-constexpr Entry kTotalsMask = (Entry{1} << kKeyShift) - 1;
+constexpr int kHashShift = 128 - kServiceKeyBits;
+constexpr std::uint64_t kKeyMask = (std::uint64_t{1} << kServiceKeyBits) - 1;
+constexpr Entry kTotalsMask = (Entry{1} << kHashShift) - 1;
 constexpr std::size_t kEntriesPerBucket = 2;
-constexpr std::size_t kPrefetchDistance = 16;
+// Part of the protocol, because it defines the pages.
+constexpr std::uint64_t kMultiplier = 0x9E3779B97F;
+constexpr std::uint64_t kInverseMultiplier = [] {
+  std::uint64_t inverse = 1;
+  for (int bit_count = 1; bit_count < kServiceKeyBits; bit_count *= 2) {
+    inverse *= 2 - (kMultiplier * inverse);
+  }
+  return inverse;
+}();
 
-// Traffic must not be able to choose colliding keys.
-const std::uint64_t kHashFactor = std::mt19937_64(std::random_device()())() | 1;
+constexpr std::uint64_t hash_key(std::uint64_t key) { return key * kMultiplier & kKeyMask; }
+constexpr std::uint64_t restore_key(std::uint64_t hash) {
+  return hash * kInverseMultiplier & kKeyMask;
+}
+std::uint64_t get_hash(Entry entry) { return entry >> kHashShift; }
 
-std::uint32_t hash_key(std::uint64_t key) {
-  const std::uint64_t product = key * kHashFactor;
-  return (product ^ product >> 32) * 0x9E3779B97F4A7C15 >> 32;
+VolumeTotals get_totals(Entry entry) {
+  return {static_cast<std::uint32_t>(entry),
+          static_cast<std::uint64_t>((entry & kTotalsMask) >> 32)};
 }
 
-std::uint64_t get_key(Entry entry) { return entry >> kKeyShift; }
-
-KeyedVolume unpack_entry(Entry entry) {
-  return {
-      get_key(entry),
-      {static_cast<std::uint32_t>(entry), static_cast<std::uint64_t>((entry & kTotalsMask) >> 32)}};
-}
-
-// Adds entries by key, in a hash table of indexes with linear probing.
+// Adds most repetitions of a key, without a branch on the data.
 class MarginalBuilder {
  public:
-  static constexpr std::size_t kMinSlotsPerKey = 2;
-
-  MarginalBuilder(KeyProjection projection, std::size_t max_entry_count)
-      : projection_(projection),
+  MarginalBuilder(Dimension dimension, std::uint32_t prefix_length, std::size_t max_entry_count)
+      : dimension_(dimension),
+        prefix_mask_(get_prefix_mask(prefix_length)),
         entries_(std::make_unique_for_overwrite<Entry[]>(max_entry_count + 1)),
-        max_slot_count_(std::bit_ceil(kMinSlotsPerKey * (max_entry_count + 1))) {}
+        slots_(dimension == Dimension::kSource
+                   ? 0
+                   : std::bit_ceil(std::clamp<std::size_t>(max_entry_count, 2, kMaxSlotCount))) {}
 
-  // There are at most kMaxVolumeBlockSize `entries`.
   void add_entries(std::span<const VolumeEntry> entries) {
-    if (entries.empty()) {
-      return;
+    const std::uint32_t mask = prefix_mask_;
+    if (dimension_ == Dimension::kSource) {
+      add_sources(entries);
+    } else if (dimension_ == Dimension::kDestination) {
+      add_keys(entries, [mask](const VolumeEntry& entry) { return entry.link & mask; });
+    } else {
+      add_keys(entries, [](const VolumeEntry& entry) { return entry.get_service(); });
     }
-    // Consecutive entries often have the same key.
-    std::array<Entry, kMaxVolumeBlockSize> sums;
-    const KeyProjection projection = projection_;
-    std::size_t last_index = 0;
-    std::uint64_t previous_key = projection.get_key(entries.front());
-    VolumeTotals totals;
-    for (const VolumeEntry& entry : entries) {
-      const std::uint64_t key = projection.get_key(entry);
-      const std::uint64_t is_new = key != std::exchange(previous_key, key) ? 1 : 0;
-      last_index += is_new;
-      totals = {(totals.packet_count & (is_new - 1)) + entry.packet_count,
-                (totals.byte_count & (is_new - 1)) + entry.byte_count};
-      sums[last_index] =
-          Entry{key} << kKeyShift | Entry{totals.byte_count} << 32 | totals.packet_count;
-    }
-    add_sums(std::span(sums).first(last_index + 1));
   }
 
   MarginalPtr finish_marginal(Weight weight) && {
-    slots_ = decltype(slots_)();
-    return std::make_shared<const Marginal>(std::span(entries_.get(), key_count_), weight);
+    for (const Entry slot : slots_) {
+      entries_[size_] = slot;
+      size_ += static_cast<std::uint32_t>(slot) != 0 ? 1 : 0;
+    }
+    const std::unique_ptr<Entry[]> entries = std::move(entries_);
+    return std::make_shared<const Marginal>(std::span(entries.get(), size_), weight);
   }
 
  private:
-  static constexpr std::uint32_t kFreeSlot = UINT32_MAX;
+  static constexpr std::size_t kMaxSlotCount = std::size_t{1} << 12;
 
-  void add_sums(std::span<const Entry> sums) {
-    if (kMinSlotsPerKey * (key_count_ + sums.size()) > slots_.size()) {
-      grow_slots(kMinSlotsPerKey * (key_count_ + sums.size()));
+  // The entries of a source are consecutive, so its totals are a difference of prefix sums.
+  void add_sources(std::span<const VolumeEntry> entries) {
+    if (entries.empty()) {
+      return;
     }
-    const std::size_t mask = slots_.size() - 1;
-    std::uint32_t* const slots = slots_.data();
-    Entry* const entries = entries_.get();
-    std::array<std::uint32_t, kMaxVolumeBlockSize + kPrefetchDistance> first_slots;
-    std::fill_n(std::ranges::transform(sums, first_slots.begin(),
-                                       [mask](Entry sum) { return hash_key(get_key(sum)) & mask; })
-                    .out,
-                kPrefetchDistance, 0);
-    std::uint32_t key_count = key_count_;
-    for (std::size_t position = 0; position < sums.size(); ++position) {
-      __builtin_prefetch(slots + first_slots[position + kPrefetchDistance]);
-      const Entry sum = sums[position];
-      // A free slot refers to this candidate, so that only a collision takes a branch.
-      entries[key_count] = sum & ~kTotalsMask;
-      std::size_t slot = first_slots[position];
-      std::uint32_t index = std::min(slots[slot], key_count);
-      while (get_key(entries[index]) != get_key(sum)) [[unlikely]] {
-        slot = (slot + 1) & mask;
-        index = std::min(slots[slot], key_count);
-      }
-      slots[slot] = index;
-      entries[index] += sum & kTotalsMask;
-      key_count += index == key_count ? 1 : 0;
+    const std::uint32_t mask = prefix_mask_;
+    std::array<KeyedVolume, kMaxVolumeBlockSize> sums;
+    KeyedVolume* last = sums.data();
+    KeyedVolume sum{get_source(entries.front().link) & mask, {}};
+    for (const VolumeEntry& entry : entries) {
+      const std::uint64_t key = get_source(entry.link) & mask;
+      last += key != std::exchange(sum.key, key) ? 1 : 0;
+      sum.totals += {entry.packet_count, entry.byte_count};
+      *last = sum;
     }
-    key_count_ = key_count;
+    VolumeTotals previous;
+    Entry* output = &entries_[size_];
+    for (const auto& [key, totals] : std::span(sums.data(), last + 1)) {
+      *output++ = Entry{hash_key(key)} << kHashShift |
+                  Entry{totals.byte_count - previous.byte_count} << 32 |
+                  (totals.packet_count - previous.packet_count);
+      previous = totals;
+    }
+    size_ = output - entries_.get();
   }
 
-  void grow_slots(std::size_t min_slot_count) {
-    constexpr std::size_t kGrowthFactor = 8;
-    slots_ = decltype(slots_)();
-    slots_.assign(std::min(kGrowthFactor * std::bit_ceil(min_slot_count), max_slot_count_),
-                  kFreeSlot);
-    const std::size_t mask = slots_.size() - 1;
-    for (std::uint32_t index = 0; index < key_count_; ++index) {
-      std::size_t slot = hash_key(get_key(entries_[index])) & mask;
-      while (slots_[slot] != kFreeSlot) {
-        slot = (slot + 1) & mask;
-      }
-      slots_[slot] = index;
+  // Uses a direct-mapped table, and keeps what that evicts.
+  template <typename Projection>
+  void add_keys(std::span<const VolumeEntry> entries, Projection get_key) {
+    constexpr int kHashOffset = 64 - kServiceKeyBits;
+    const int shift = 64 - std::countr_zero(slots_.size());
+    Entry* const slots = slots_.data();
+    Entry* evicted = &entries_[size_];
+    for (const VolumeEntry& entry : entries) {
+      const std::uint64_t high_hash = get_key(entry) * (kMultiplier << kHashOffset);
+      Entry& slot = slots[high_hash >> shift];
+      const Entry previous = *evicted = slot;
+      const bool is_hit =
+          (static_cast<std::uint64_t>(previous >> 64) ^ high_hash) >> kHashOffset == 0;
+      const std::uint64_t hit_mask = -static_cast<std::uint64_t>(is_hit);
+      const std::uint64_t low = static_cast<std::uint64_t>(previous) & hit_mask;
+      const std::uint64_t high =
+          (static_cast<std::uint64_t>(previous >> 64) & hit_mask) | high_hash;
+      evicted += static_cast<std::uint32_t>(previous) != static_cast<std::uint32_t>(low) ? 1 : 0;
+      slot = (Entry{high} << 64 | low) + (Entry{entry.byte_count} << 32 | entry.packet_count);
     }
+    size_ = evicted - entries_.get();
   }
 
-  KeyProjection projection_;
-  std::unique_ptr<Entry[]> entries_;  // In the order of their first occurrence.
-  std::uint32_t key_count_ = 0;
-  std::size_t max_slot_count_;
-  std::vector<std::uint32_t> slots_;
+  Dimension dimension_;
+  std::uint32_t prefix_mask_;
+  std::unique_ptr<Entry[]> entries_;
+  std::size_t size_ = 0;
+  std::vector<Entry> slots_;  // A slot without packets is free.
 };
+
+// A value's class is its exponent and the next four bits.
+std::uint32_t get_value_class(std::uint64_t value) {
+  const auto number =
+      static_cast<float>(static_cast<std::int64_t>(std::min(value, std::uint64_t{1} << 62) + 1));
+  return (std::bit_cast<std::uint32_t>(number) - std::bit_cast<std::uint32_t>(1.0F)) >> 19;
+}
+constexpr std::size_t kValueClassCount = 64 << 4;
+
+// Appends the keys of `entries` whose values exceed `bound`. `total` is the sum of all values.
+void append_large_keys(std::span<const Entry> entries, std::uint64_t total, std::uint64_t bound,
+                       Weight weight, std::vector<RankedKey>& keys) {
+  // Usually a bucket has one large key, and the others together are within the bound.
+  Entry largest = 0;
+  for (const Entry entry : entries) {
+    largest = std::max(largest, Entry{get_totals(entry).get_value(weight)} << 64 | get_hash(entry));
+  }
+  const auto hash = static_cast<std::uint64_t>(largest);
+  std::uint64_t value = 0;
+  for (const Entry entry : entries) {
+    value +=
+        get_totals(entry).get_value(weight) & -static_cast<std::uint64_t>(get_hash(entry) == hash);
+  }
+  if (total - value <= bound) {
+    if (value > bound) {
+      keys.push_back({restore_key(hash), value});
+    }
+    return;
+  }
+  std::vector<Entry> sorted(entries.begin(), entries.end());
+  std::ranges::sort(sorted);
+  value = 0;
+  for (std::size_t index = 0; index < sorted.size(); ++index) {
+    value += get_totals(sorted[index]).get_value(weight);
+    if (index + 1 == sorted.size() || get_hash(sorted[index + 1]) != get_hash(sorted[index])) {
+      if (value > bound) {
+        keys.push_back({restore_key(get_hash(sorted[index])), value});
+      }
+      value = 0;
+    }
+  }
+}
 
 }  // namespace
 
@@ -134,51 +178,77 @@ Marginal::Marginal(std::span<const Entry> entries, Weight weight)
     : entries_(std::make_unique_for_overwrite<Entry[]>(entries.size())),
       bucket_begins_((entries.size() / kEntriesPerBucket) + 2),
       weight_(weight) {
+  std::vector<std::uint64_t> bucket_values(bucket_begins_.size() - 1);
+  std::uint32_t* const begins = bucket_begins_.data();
+  std::uint64_t byte_count = 0;
   for (const Entry entry : entries) {
-    ++bucket_begins_[find_bucket(get_key(entry))];
-    byte_count_ += unpack_entry(entry).totals.byte_count;
+    const std::size_t bucket = find_bucket(get_hash(entry));
+    ++begins[bucket];
+    bucket_values[bucket] += get_totals(entry).get_value(weight);
+    byte_count += get_totals(entry).byte_count;
   }
+  byte_count_ = byte_count;
   std::partial_sum(bucket_begins_.begin(), bucket_begins_.end(), bucket_begins_.begin());
+  Entry* const output = entries_.get();
   for (const Entry entry : entries) {
-    entries_[--bucket_begins_[find_bucket(get_key(entry))]] = entry;
+    output[--begins[find_bucket(get_hash(entry))]] = entry;
   }
-  candidates_ = find_candidates(kCachedCandidateCount);
+  candidates_ =
+      std::make_shared<const Candidates>(select_candidates(bucket_values, kCachedCandidateCount));
 }
 
-std::size_t Marginal::find_bucket(std::uint64_t key) const {
-  return hash_key(key) * (bucket_begins_.size() - 1) >> 32;
+std::size_t Marginal::find_bucket(std::uint64_t hash) const {
+  return (hash >> (kServiceKeyBits - 32)) * (bucket_begins_.size() - 1) >> 32;
 }
 
 std::shared_ptr<const Marginal::Candidates> Marginal::find_candidates(std::size_t count) const {
-  if (candidates_ && count <= kCachedCandidateCount) {
+  if (count <= kCachedCandidateCount) {
     return candidates_;
   }
-  // A value's class is its exponent and the next four bits.
-  const auto get_value = [this](Entry entry) {
-    return unpack_entry(entry).totals.get_value(weight_);
-  };
-  const auto get_class = [](std::uint64_t value) {
-    const auto number =
-        static_cast<float>(static_cast<std::int64_t>(std::max<std::uint64_t>(value, 1)));
-    return (std::bit_cast<std::uint32_t>(number) - std::bit_cast<std::uint32_t>(1.0F)) >> 19;
-  };
-  std::array<std::uint32_t, 64 << 4> class_sizes{};
-  for (const Entry entry : get_entries()) {
-    ++class_sizes[get_class(get_value(entry))];
+  std::vector<std::uint64_t> bucket_values(bucket_begins_.size() - 1);
+  for (const Entry entry : std::span(entries_.get(), get_key_count())) {
+    bucket_values[find_bucket(get_hash(entry))] += get_totals(entry).get_value(weight_);
   }
-  std::size_t min_class = class_sizes.size();
-  for (; min_class > 0 && class_sizes[min_class - 1] <= count; --min_class) {
-    count -= class_sizes[min_class - 1];
+  return std::make_shared<const Candidates>(select_candidates(bucket_values, count));
+}
+
+// The value of a bucket bounds those of its keys, so only the largest buckets are read.
+Marginal::Candidates Marginal::select_candidates(std::span<const std::uint64_t> bucket_values,
+                                                 std::size_t count) const {
+  std::array<std::uint32_t, kValueClassCount> class_sizes{};
+  for (const std::uint64_t value : bucket_values) {
+    ++class_sizes[get_value_class(value)];
+  }
+  std::uint32_t min_class = kValueClassCount;
+  std::size_t bucket_count = 0;
+  for (; min_class > 1 && bucket_count + class_sizes[min_class - 1] <= count; --min_class) {
+    bucket_count += class_sizes[min_class - 1];
+  }
+  std::vector<std::uint32_t> buckets(bucket_count + 1);
+  std::uint32_t* buckets_end = buckets.data();
+  std::uint64_t bound = 0;
+  for (std::uint32_t bucket = 0; bucket < bucket_values.size(); ++bucket) {
+    const std::uint64_t is_large = get_value_class(bucket_values[bucket]) >= min_class ? 1 : 0;
+    *buckets_end = bucket;
+    buckets_end += is_large;
+    bound = std::max(bound, bucket_values[bucket] & (is_large - 1));
   }
   Candidates candidates;
-  for (const Entry entry : get_entries()) {
-    if (const std::uint64_t value = get_value(entry); get_class(value) >= min_class) {
-      candidates.keys.push_back({unpack_entry(entry).key, value});
-    } else {
-      candidates.bound = std::max(candidates.bound, value);
-    }
+  std::vector<RankedKey>& keys = candidates.keys;
+  keys.reserve(bucket_count);
+  for (const std::uint32_t bucket : std::span(buckets).first(bucket_count)) {
+    append_large_keys(
+        {entries_.get() + bucket_begins_[bucket], entries_.get() + bucket_begins_[bucket + 1]},
+        bucket_values[bucket], bound, weight_, keys);
   }
-  return std::make_shared<const Candidates>(std::move(candidates));
+  if (keys.size() > count) {
+    const auto first_omitted = keys.begin() + static_cast<std::ptrdiff_t>(count);
+    std::ranges::nth_element(keys, first_omitted, std::greater(), &RankedKey::value);
+    bound = first_omitted->value;
+    std::erase_if(keys, [bound](RankedKey key) { return key.value <= bound; });
+  }
+  candidates.bound = bound;
+  return candidates;
 }
 
 bool Marginal::is_flat() const {
@@ -202,13 +272,13 @@ void Marginal::add_totals(std::span<KeyedVolume> sums) const {
   for (; !sums.empty(); sums = sums.subspan(std::min(kStepSize, sums.size()))) {
     const std::size_t size = std::min(kStepSize, sums.size());
     for (std::size_t index = 0; index < size; ++index) {
-      const std::uint32_t* const bounds = &bucket_begins_[find_bucket(sums[index].key)];
+      const std::uint32_t* const bounds = &bucket_begins_[find_bucket(hash_key(sums[index].key))];
       buckets[index] = {entries_.get() + bounds[0], entries_.get() + bounds[1]};
       __builtin_prefetch(buckets[index].data());
     }
     for (std::size_t index = 0; index < size; ++index) {
       for (const Entry entry : buckets[index]) {
-        sums[index].totals += unpack_entry(get_key(entry) == sums[index].key ? entry : 0).totals;
+        sums[index].totals += get_totals(get_hash(entry) == hash_key(sums[index].key) ? entry : 0);
       }
     }
   }
@@ -216,19 +286,16 @@ void Marginal::add_totals(std::span<KeyedVolume> sums) const {
 
 std::vector<KeyedVolume> Marginal::read_page(std::uint64_t page_index,
                                              std::uint64_t page_count) const {
-  // Part of the protocol, unlike hash_key().
-  constexpr std::uint64_t kPageHashFactor = 0x9E3779B97F;
   const auto get_first_hash = [&](std::uint64_t index) {
     return static_cast<std::uint64_t>((Entry{index} << kServiceKeyBits) / page_count);
   };
-  const std::uint64_t first_hash = get_first_hash(page_index);
-  const std::uint64_t hash_count = get_first_hash(page_index + 1) - first_hash;
+  const OffsetRange hashes{get_first_hash(page_index), get_first_hash(page_index + 1)};
   std::vector<KeyedVolume> page;
-  for (const Entry entry : get_entries()) {
-    const std::uint64_t hash =
-        get_key(entry) * kPageHashFactor % (std::uint64_t{1} << kServiceKeyBits);
-    if (hash - first_hash < hash_count) {
-      page.push_back(unpack_entry(entry));
+  for (const Entry entry :
+       std::span(entries_.get() + bucket_begins_[find_bucket(hashes.begin)],
+                 entries_.get() + bucket_begins_[find_bucket(hashes.end - 1) + 1])) {
+    if (hashes.contains(get_hash(entry))) {
+      page.push_back({restore_key(get_hash(entry)), get_totals(entry)});
     }
   }
   return page;
@@ -236,10 +303,13 @@ std::vector<KeyedVolume> Marginal::read_page(std::uint64_t page_index,
 
 std::size_t estimate_marginal_bytes(std::size_t entry_count, std::size_t dimension_count) {
   constexpr std::size_t kFixedBytes = std::size_t{384} << 10;
-  // A builder's slots take at most as much as its entries. The marginal replaces them.
-  constexpr std::size_t kBytesPerKey =
-      2 * sizeof(Entry) + sizeof(std::uint32_t) / kEntriesPerBucket;
-  return kFixedBytes + (entry_count * dimension_count * kBytesPerKey);
+  constexpr std::size_t kBytesPerKey = sizeof(Entry) + (sizeof(std::uint32_t) / kEntriesPerBucket);
+  // One builder at a time is copied to its marginal, with the value of each bucket.
+  constexpr std::size_t kCopyBytesPerKey =
+      sizeof(Entry) + (sizeof(std::uint64_t) / kEntriesPerBucket);
+  return kFixedBytes + (dimension_count == 0
+                            ? 0
+                            : entry_count * ((dimension_count * kBytesPerKey) + kCopyBytesPerKey));
 }
 
 Result<std::vector<MarginalPtr>> compute_marginals(const VolumePtr& volume,
@@ -254,8 +324,7 @@ Result<std::vector<MarginalPtr>> compute_marginals(const VolumePtr& volume,
   std::uint64_t packet_count = 0;  // In the builders.
   const auto start_marginals = [&] {
     for (const Dimension dimension : dimensions) {
-      builders.emplace_back(KeyProjection(dimension, options.group_prefix_length),
-                            remaining_entry_count);
+      builders.emplace_back(dimension, options.group_prefix_length, remaining_entry_count);
     }
     packet_count = 0;
   };

@@ -50,12 +50,13 @@ class Marginal {
     std::uint64_t bound = 0;      // The other keys have at most this value, and these have more.
   };
 
-  // From the most significant bit: the key, the bytes and the packets.
+  // From the most significant bit: a bijective hash of the key, the bytes and the packets.
   using Entry = __uint128_t;
 
-  // `entries` have distinct keys, in any order.
+  // `entries` may repeat a key, and be in any order.
   Marginal(std::span<const Entry> entries, Weight weight);
 
+  // Counts a key once for each of its entries.
   [[nodiscard]] std::size_t get_key_count() const { return bucket_begins_.back(); }
   [[nodiscard]] std::uint64_t get_byte_count() const { return byte_count_; }
   [[nodiscard]] std::size_t get_memory_bytes() const;
@@ -71,17 +72,17 @@ class Marginal {
   void add_totals(std::span<KeyedVolume> sums) const;
 
   // Returns one of `page_count` disjoint sets of keys, which are the same in every marginal and
-  // have similar sizes. `page_count` is at most 2^kServiceKeyBits. Takes O(get_key_count()) time.
+  // have similar sizes. `page_count` is at most 2^kServiceKeyBits. A key can occur repeatedly.
   [[nodiscard]] std::vector<KeyedVolume> read_page(std::uint64_t page_index,
                                                    std::uint64_t page_count) const;
 
  private:
-  [[nodiscard]] std::span<const Entry> get_entries() const {
-    return {entries_.get(), get_key_count()};
-  }
-  [[nodiscard]] std::size_t find_bucket(std::uint64_t key) const;
+  [[nodiscard]] std::size_t find_bucket(std::uint64_t hash) const;
+  // `bucket_values` has the sum of the values of each bucket.
+  [[nodiscard]] Candidates select_candidates(std::span<const std::uint64_t> bucket_values,
+                                             std::size_t count) const;
 
-  std::unique_ptr<Entry[]> entries_;          // Grouped by a hash of the key.
+  std::unique_ptr<Entry[]> entries_;          // Grouped by a prefix of the hash.
   std::vector<std::uint32_t> bucket_begins_;  // Followed by the end of the last bucket.
   Weight weight_;
   std::shared_ptr<const Candidates> candidates_;

@@ -19,7 +19,7 @@ namespace {
 
 // Bounds the time of one job.
 constexpr std::size_t kMaxJobEntryCount = std::size_t{1} << 21;
-constexpr std::size_t kJobBytesPerEntry = 7 * sizeof(Marginal::Entry);
+constexpr std::size_t kJobBytesPerEntry = 5 * sizeof(Marginal::Entry);
 // A shard computes the marginals of fewer entries without examining a sample.
 constexpr std::size_t kMinSampledEntryCount = std::size_t{1} << 17;
 constexpr std::size_t kSampleEntryCount = std::size_t{1} << 15;

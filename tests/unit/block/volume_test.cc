@@ -122,6 +122,49 @@ TEST_F(VolumeTest, PacketsWithoutDetailsAreAbsent) {
   EXPECT_TRUE(FrameView::parse(plain.span())->volume.empty());
 }
 
+// The links come from the volume's counter if the first batch has details.
+TEST_F(VolumeTest, DetailsOfAnyBatchesLeaveTheLinksUnchanged) {
+  for (const TrafficShape shape :
+       {TrafficShape::kHeavyTailed, TrafficShape::kSingleLink, TrafficShape::kExtremeAddresses}) {
+    generate_packets(shape, kSliceSize + 9000);
+    std::fill_n(details_.begin() + 500, 2000, PacketDetails{});
+    const std::size_t size = headers_.size() / 3;
+    const std::array batches = {HeaderSpan(headers_).first(size),
+                                HeaderSpan(headers_).subspan(size)};
+    const std::vector<SharedBytes> plain = builder_.build_frame(kPosition, batches, nullptr, 0);
+    const FrameView plain_frame = *FrameView::parse(plain.front().span());
+    const std::vector<PacketDetails> all_details = details_;
+    for (const bool is_first_detailed : {false, true}) {
+      details_ = all_details;
+      const std::array<std::span<PacketDetails>, 2> halves = {std::span(details_).first(size),
+                                                              std::span(details_).subspan(size)};
+      std::array<DetailSpan, 2> details = {halves[0], halves[1]};
+      std::ranges::fill(halves[is_first_detailed ? 1 : 0], PacketDetails{});
+      details[is_first_detailed ? 1 : 0] = {};
+      const SharedBytes bytes =
+          *join_parts(builder_.build_frame(kPosition, batches, &kSplitter, 0, details));
+      const FrameView frame = *FrameView::parse(bytes.span());
+      EXPECT_EQ(frame.status_counts, plain_frame.status_counts);
+      EXPECT_EQ(frame.boundary_sequences, plain_frame.boundary_sequences);
+      EXPECT_TRUE(std::ranges::equal(frame.blocks, plain_frame.blocks, std::ranges::equal,
+                                     &BlockView::bytes, &BlockView::bytes));
+      EXPECT_EQ(read_volume(*decode_frame(frame, frame.valid)), count_range(frame.valid));
+    }
+  }
+}
+
+TEST_F(VolumeTest, LayerThatSharesItsPartCountsAllOfItAsMemory) {
+  generate_packets(TrafficShape::kHeavyTailed, 30'000);
+  const SharedBytes bytes = build_frame(&kSplitter)[1];
+  PartView part = *PartView::parse(bytes.span());
+  part.owner = bytes;
+  const std::vector<LayerPtr> layers = *decode_part(part, part.valid);
+  EXPECT_EQ(read_volume(layers), select_tiles(count_range(part.valid), kLowTiles));
+  const Volume& volume = *layers.back()->get_volume();
+  EXPECT_EQ(volume.get_runs()[0].table->bytes.span().end(), bytes.span().end());
+  EXPECT_GT(volume.get_memory_bytes(), bytes.size());
+}
+
 TEST_F(VolumeTest, DigestCoversTheDetails) {
   generate_packets(TrafficShape::kUniform, 300);
   const SharedBytes bytes = build_frame(nullptr).front();
