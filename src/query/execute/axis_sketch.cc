@@ -226,7 +226,8 @@ std::unique_ptr<AxisSketch> AxisSketch::copy_candidates() const {
   return std::unique_ptr<AxisSketch>(new AxisSketch(*this, candidates_.size()));
 }
 
-AxisBounds AxisSketch::compute_bounds(std::span<const RankedKey> heavy_links) const {
+AxisBounds AxisSketch::compute_bounds(std::span<const RankedKey> heavy_links,
+                                      std::span<const AddressHash> contenders) const {
   std::vector<AddressHash> hashes(candidates_.get_hashes().begin(), candidates_.get_hashes().end());
   const auto first_bucket = counters_.begin() + static_cast<std::ptrdiff_t>(candidates_.size());
   std::vector<AddressTotals> addresses(counters_.begin(), first_bucket);
@@ -247,8 +248,24 @@ AxisBounds AxisSketch::compute_bounds(std::span<const RankedKey> heavy_links) co
   }
 
   AxisBounds bounds{.bucket_bits = bucket_bits_};
-  bounds.known_addresses = extract_large_entries(addresses, 3 * pad_top_count(top_count_));
-  for (KeyedTotals& address : bounds.known_addresses) {
+  const std::size_t listed_count = 3 * pad_top_count(top_count_);
+  std::vector<KeyedTotals>& known = bounds.known_addresses;
+  known = extract_large_entries(addresses, listed_count);
+  for (const AddressHash hash : contenders.first(std::min(contenders.size(), listed_count))) {
+    if (!candidates_.contains(hash)) {
+      continue;
+    }
+    if (const std::uint32_t slot = candidates_.get_slot(hash); counters_[slot].degree == 0) {
+      bounds.absent_addresses.push_back(hash);
+    } else if (addresses[slot].degree > 0) {
+      known.push_back({slot, std::exchange(addresses[slot], {})});
+    }
+  }
+  const auto is_candidate = [&](const KeyedTotals& entry) {
+    return entry.key < candidates_.size();
+  };
+  bounds.exact_count = std::ranges::partition(known, is_candidate).begin() - known.begin();
+  for (KeyedTotals& address : known) {
     address.key = hashes[address.key];
   }
   for (std::size_t index = 0; index < addresses.size(); ++index) {

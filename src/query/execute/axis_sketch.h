@@ -89,8 +89,10 @@ class AxisSketch {
   // The remaining functions require that every Accumulator has been flushed.
 
   // `heavy_links` are distinct counted links with their packets. They give lower bounds for
-  // addresses with many packets but too few links to be sampled.
-  [[nodiscard]] AxisBounds compute_bounds(std::span<const RankedKey> heavy_links) const;
+  // addresses with many packets but too few links to be sampled. The first `contenders`, which must
+  // be distinct, are listed however small they are in this shard, if they are candidates.
+  [[nodiscard]] AxisBounds compute_bounds(std::span<const RankedKey> heavy_links,
+                                          std::span<const AddressHash> contenders) const;
 
   // Returns a sketch of the same links in which those of `contenders` that are candidates or in
   // `counted` are candidates. `counted` has the exact totals of distinct addresses.

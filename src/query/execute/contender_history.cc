@@ -10,8 +10,9 @@
 namespace trafmat {
 namespace {
 
-// An entry takes up to 6 KB for a top 100.
-constexpr std::size_t kMaxEntryCount = 64;
+// Each feed has an entry for a top 10, of up to 600 contenders, and one of 1,500 for a top 100.
+constexpr std::size_t kMaxEntryCount = 512;
+constexpr std::size_t kMaxTotalContenderCount = std::size_t{1} << 19;
 
 }  // namespace
 
@@ -42,6 +43,11 @@ void ContenderHistory::add_contenders(const Key& key, Axis axis,
       }
     }
   }
+  std::size_t total_count = 0;
+  std::erase_if(entries_, [&](const Entry& entry) {
+    total_count += entry.contenders[kSourceAxis].size() + entry.contenders[kDestinationAxis].size();
+    return total_count > kMaxTotalContenderCount;
+  });
 }
 
 ContenderHistory::Entry& ContenderHistory::use_entry(const Key& key) {

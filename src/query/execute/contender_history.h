@@ -13,7 +13,7 @@
 namespace trafmat {
 
 // The recent contenders of each kind of evaluation. Rankings change slowly, so a scan that counts
-// them exactly seldom needs a second pass. They cannot change an answer. Thread-safe.
+// and reports them exactly seldom needs an exchange. They cannot change an answer. Thread-safe.
 class ContenderHistory {
  public:
   struct Key {

@@ -52,6 +52,7 @@ class ClusterEvaluator final : public Evaluator {
     latency_.Observe(to_seconds(Clock::now() - start_time));
     link_counter_.Increment(evaluation.summary.unique_links);
     full_exchange_counter_.Increment(evaluation.used_full_exchange ? 1 : 0);
+    omitted_exchange_counter_.Increment(evaluation.round_count == 0 ? 1 : 0);
     co_return std::move(evaluation.summary);
   }
 
@@ -168,6 +169,9 @@ class ClusterEvaluator final : public Evaluator {
       "evaluation_links_total", "Unique links in the evaluations that this node coordinated.");
   prometheus::Counter& full_exchange_counter_ = context_.metrics.get_counter(
       "evaluation_full_exchanges_total", "Evaluations that sent every address to reducers.");
+  prometheus::Counter& omitted_exchange_counter_ =
+      context_.metrics.get_counter("evaluation_omitted_exchanges_total",
+                                   "Evaluations that the reports of the scans determined.");
   prometheus::Counter& retry_counter_ = context_.metrics.get_counter(
       "evaluation_retries_total", "Evaluations restarted after a failure or a timeout.");
 };

@@ -21,17 +21,16 @@ using PartitionSizes = std::vector<double>;
 static_assert(kMinBucketBits >= 32 - kHashRemainderBits, "a bucket must lie in one partition");
 
 // Returns the hashes to exchange on `axis` and adds their entries to `sizes`.
-AddressRangeSet select_hashes(std::span<const ShardReport> reports, const QueryOptions& options,
-                              Axis axis, PartitionSizes& sizes) {
-  if (!options.count_unique_addresses) {
-    if (const auto contenders = find_contenders(reports, axis, options.top_count)) {
-      std::vector<AddressRange> ranges;
-      for (const auto& [hashes, estimated_entry_count] : *contenders) {
-        ranges.push_back(hashes);
-        sizes[get_totals_partition(axis, hashes.first)] += estimated_entry_count;
-      }
-      return AddressRangeSet(std::move(ranges));
+AddressRangeSet select_hashes(std::span<const ShardReport> reports,
+                              const std::optional<Contenders>& contenders, Axis axis,
+                              PartitionSizes& sizes) {
+  if (contenders) {
+    std::vector<AddressRange> ranges;
+    for (const auto& [hashes, estimated_entry_count] : contenders->ranges) {
+      ranges.push_back(hashes);
+      sizes[get_totals_partition(axis, hashes.first)] += estimated_entry_count;
     }
+    return AddressRangeSet(std::move(ranges));
   }
   double entry_count = 0;
   for (const ShardReport& report : reports) {
@@ -86,9 +85,19 @@ std::vector<double> choose_reducer_weights(std::span<const ShardReport> reports,
 
 ExchangePlan plan_exchange(std::span<const ShardReport> reports, const QueryOptions& options) {
   PartitionSizes sizes(kTotalsPartitionCount);
-  const PerAxis<AddressRangeSet> hashes = {
-      select_hashes(reports, options, kSourceAxis, sizes),
-      select_hashes(reports, options, kDestinationAxis, sizes)};
+  PerAxis<AddressRangeSet> hashes;
+  std::optional exact_totals = PerAxis<std::vector<KeyedTotals>>();
+  for (const Axis axis : kAxes) {
+    std::optional<Contenders> contenders = options.count_unique_addresses
+                                               ? std::nullopt
+                                               : find_contenders(reports, axis, options.top_count);
+    hashes[axis] = select_hashes(reports, contenders, axis, sizes);
+    if (exact_totals && contenders && contenders->exact_totals) {
+      (*exact_totals)[axis] = std::move(*contenders->exact_totals);
+    } else {
+      exact_totals.reset();
+    }
+  }
 
   const double shard_count = reports.size();
   double link_count = 0;
@@ -135,7 +144,8 @@ ExchangePlan plan_exchange(std::span<const ShardReport> reports, const QueryOpti
     }
     rounds.front().combined_round = std::make_shared<const ExchangeRound>(std::move(combined));
   }
-  return {std::move(rounds), std::ranges::any_of(hashes, &AddressRangeSet::is_full)};
+  return {std::move(rounds), std::ranges::any_of(hashes, &AddressRangeSet::is_full),
+          std::move(exact_totals)};
 }
 
 AddressRangeSet restrict_to_partitions(const AddressRangeSet& hashes, Axis axis,

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -27,6 +28,9 @@ struct ExchangeRound {
 struct ExchangePlan {
   std::vector<ExchangeRound> rounds;
   bool is_full = false;  // Whether the rounds select every address of an axis.
+  // Set if the reports determine all rankings, so that the rounds may be omitted. It includes every
+  // ranked address, with its exact totals.
+  std::optional<PerAxis<std::vector<KeyedTotals>>> exact_totals;
 };
 
 // Returns rounds with disjoint selections that together include every address that can be in a

@@ -43,6 +43,8 @@ class LocalShardGroup final : public ShardGroup {
     co_return results;
   }
 
+  Task<bool> try_release_shards() override { co_return true; }
+
  private:
   std::unique_ptr<ShardBase> shard_;
   QueryOptions options_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 #include <map>
+#include <set>
 
 #include "protocol/conversions.h"
 #include "query/execute/call_group.h"
@@ -12,6 +13,18 @@
 #include "query/execute/wire_format.h"
 
 namespace trafmat {
+namespace {
+
+using ReleaseCall = Task<RpcResult<wire::EvaluationProbeResponse>>;
+
+// A shard that misses its release learns of it from its next probe.
+Task<> finish_releases(std::vector<ReleaseCall> calls) {
+  for (ReleaseCall& call : calls) {
+    std::ignore = co_await std::move(call);
+  }
+}
+
+}  // namespace
 
 Task<Result<std::vector<ShardReport>>> RemoteShardGroup::scan_shards() {
   const TimePoint start_time = Clock::now();
@@ -207,6 +220,26 @@ Task<Result<std::vector<Rankers>>> RemoteShardGroup::exchange_totals(const Excha
         }
         return results;
       });
+}
+
+Task<bool> RemoteShardGroup::try_release_shards() {
+  if (attempt_.plan.cells ||
+      cluster_.get_placement()->feature_version < kExactReportFeatureVersion) {
+    co_return false;
+  }
+  wire::EvaluationProbeRequest request;
+  request.set_evaluation_id(evaluation_.id);
+  std::set<NodeId> nodes;
+  std::vector<ReleaseCall> calls;
+  for (const ShardId shard : shards_) {
+    if (nodes.insert(shard.node).second) {
+      calls.push_back(
+          cluster_.call(shard.node, kReleaseShardsMethod, request,
+                        {.timeout = timeout_, .connection_index = kEvaluationConnectionIndex}));
+    }
+  }
+  spawn_task(co_await asio::this_coro::executor, finish_releases(std::move(calls)));
+  co_return true;
 }
 
 std::vector<std::vector<ShardId>> RemoteShardGroup::group_shards() const {

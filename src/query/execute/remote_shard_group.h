@@ -36,6 +36,7 @@ class RemoteShardGroup final : public ShardGroup {
   Task<Result<std::vector<ShardReport>>> scan_shards() override;
   Task<Result<std::vector<Rankers>>> exchange_totals(const ExchangeRound& round,
                                                      bool is_last_round) override;
+  Task<bool> try_release_shards() override;
 
  private:
   using ScanResponses = std::vector<RpcResponse<wire::EvaluationScanResults>>;

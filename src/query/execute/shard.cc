@@ -206,9 +206,8 @@ Shard::Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobConte
       cache_(cache),
       history_key_(ContenderHistory::make_key(cut, options)) {
   if (cache != nullptr &&
-      (stored_link_count_ < cache->get_min_link_count() || !options.source_filter.empty() ||
-       !options.destination_filter.empty() || options.count_unique_addresses ||
-       std::ranges::any_of(layers_, is_spilled))) {
+      (!options.source_filter.empty() || !options.destination_filter.empty() ||
+       options.count_unique_addresses || std::ranges::any_of(layers_, is_spilled))) {
     cache_ = nullptr;
   }
   std::ranges::partition(std::ranges::partition(layers_, std::not_fn(is_flat_or_spilled)),
@@ -217,7 +216,7 @@ Shard::Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobConte
 
 Task<Result<ShardReport>> Shard::scan_links() {
   std::optional<ShardReport> report;
-  if (cache_ != nullptr) {
+  if (keeps_state()) {
     TRAFMAT_CO_TRY(co_await update_cached_scan(report));
   }
   if (!report) {
@@ -231,6 +230,11 @@ Task<Result<ShardReport>> Shard::scan_links() {
   }
   prepare_exchange(stored_link_count_, std::ranges::any_of(layers_, is_spilled), *report);
   co_return std::move(*report);
+}
+
+std::vector<AddressHash> Shard::get_contenders(Axis axis) const {
+  return cache_ == nullptr ? std::vector<AddressHash>()
+                           : cache_->get_contender_history().get_contenders(history_key_, axis);
 }
 
 Task<Status> Shard::update_cached_scan(std::optional<ShardReport>& report) {
@@ -313,7 +317,7 @@ ShardReport Shard::finish_scan(ScanState state) {
   ShardReport report{.unfiltered_packet_count = state.links.packet_count, .links = state.links};
   for (const Axis axis : kAxes) {
     if (const AxisSketch* const sketch = state.sketches[axis].get()) {
-      report.bounds[axis] = sketch->compute_bounds(state.heavy_links);
+      report.bounds[axis] = sketch->compute_bounds(state.heavy_links, get_contenders(axis));
       sketches_[axis] = sketch->copy_candidates();
     } else {
       report.bounds[axis].residual_bound = {state.links.packet_count, link_count};
@@ -322,7 +326,7 @@ ShardReport Shard::finish_scan(ScanState state) {
   }
   sketch_reservation_.shrink_to(count_sketch_bytes(sketches_));
   // With more packets, the counts of the heavy links may be incomplete.
-  if (cache_ != nullptr && sketches_[kSourceAxis] && sketches_[kDestinationAxis] &&
+  if (keeps_state() && sketches_[kSourceAxis] && sketches_[kDestinationAxis] &&
       state.links.packet_count <= UINT32_MAX) {
     const auto cached = std::make_shared<const ScanState>(std::move(state));
     cached_state_ = cached;
@@ -519,11 +523,8 @@ PerAxis<std::shared_ptr<AxisSketch>> Shard::create_sketches() {
   }
   const MemoryReservation scratch = context_.memory.force_reserve(sample_size * kBytesPerSample);
   for (const Axis axis : kAxes) {
-    const std::vector<AddressHash> contenders =
-        cache_ == nullptr ? std::vector<AddressHash>()
-                          : cache_->get_contender_history().get_contenders(history_key_, axis);
-    AxisSketch::Choice choice =
-        AxisSketch::from_samples(samples, contenders, get_projection(axis), options_.top_count);
+    AxisSketch::Choice choice = AxisSketch::from_samples(samples, get_contenders(axis),
+                                                         get_projection(axis), options_.top_count);
     sketches[axis] = std::move(choice.sketch);
     dominant_shares_[axis] = choice.dominant_share;
   }

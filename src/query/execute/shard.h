@@ -59,6 +59,11 @@ class Shard final : public ShardBase {
   };
 
   [[nodiscard]] AddressProjection get_projection(Axis axis) const { return {axis, prefix_mask_}; }
+  [[nodiscard]] bool keeps_state() const {
+    return cache_ != nullptr && stored_link_count_ >= cache_->get_min_link_count();
+  }
+  // Returns the recent contenders of similar evaluations.
+  [[nodiscard]] std::vector<AddressHash> get_contenders(Axis axis) const;
   // Applies the destination filter only if it rejects most addresses. Otherwise a copy would cost
   // more than filtering the streamed sum, which the caller must therefore do.
   [[nodiscard]] std::vector<LayerPtr> preselect_links(const Piece& piece,
@@ -84,7 +89,7 @@ class Shard final : public ShardBase {
   std::uint32_t prefix_mask_;
   std::size_t stored_link_count_;
   PerAxis<LinkSelector> filters_;
-  ScanCache* cache_;  // Null if this scan is not cached.
+  ScanCache* cache_;  // Null if this scan uses neither its states nor its contenders.
   ContenderHistory::Key history_key_;
 
   // Set by scan_links().

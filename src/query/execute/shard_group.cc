@@ -71,6 +71,18 @@ Task<Result<Evaluation>> evaluate_shards(ShardGroup& shards, const QueryOptions&
   }
 
   Rankers rankers = make_rankers(options.top_count);
+  if (plan.exact_totals && co_await shards.try_release_shards()) {
+    evaluation.round_count = 0;
+    co_await run_on_rankings(context, options.top_count, [&] {
+      for (const Axis axis : kAxes) {
+        for (const auto& [hash, totals] : (*plan.exact_totals)[axis]) {
+          rankers[axis].offer_address(invert_address_hash(hash), totals);
+        }
+      }
+      evaluation.summary = make_summary(links, rankers, options);
+    });
+    co_return evaluation;
+  }
   for (const ExchangeRound& round : plan.rounds) {
     const bool is_last_round = &round == &plan.rounds.back();
     TRAFMAT_CO_ASSIGN(const std::vector<Rankers> results,

@@ -24,6 +24,10 @@ class ShardGroup {
   // Returns one result per reducer. The shards are released after the last round.
   virtual Task<Result<std::vector<Rankers>>> exchange_totals(const ExchangeRound& round,
                                                              bool is_last_round) = 0;
+
+  // Releases the scanned shards instead of an exchange. Returns false, with no effect, if only an
+  // exchange can release them.
+  virtual Task<bool> try_release_shards() = 0;
 };
 
 struct Evaluation {

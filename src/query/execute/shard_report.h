@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <vector>
 
@@ -24,6 +25,10 @@ struct AxisBounds {
   std::uint32_t bucket_bits = kMinBucketBits;
   std::vector<KeyedTotals> heavy_buckets;
   AddressTotals residual_bound;
+  // The first `exact_count` of known_addresses have their exact totals, and `absent_addresses` have
+  // no link. All of them are distinct.
+  std::size_t exact_count = 0;
+  std::vector<AddressHash> absent_addresses;
 };
 
 // The result of scanning one shard.

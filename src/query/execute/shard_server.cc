@@ -102,6 +102,9 @@ ShardServer::ShardServer(ServiceContext& context, const EvaluatorConfig& config,
   server.register_handler(kReduceTotalsMethod, executor_, [this](auto request) {
     return handle_reduce(std::move(request.message));
   });
+  server.register_handler(kReleaseShardsMethod, executor_, [this](const auto& request) {
+    return handle_release(request.message.evaluation_id());
+  });
 }
 
 JobContext ShardServer::make_job_context(std::uint32_t wire_priority) const {
@@ -191,6 +194,12 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
   trace.end_phase("compute");
   permit.reset();
   session->is_scanned = true;
+  if (cluster_.get_placement()->feature_version < kExactReportFeatureVersion) {
+    for (AxisBounds& bounds : report.bounds) {
+      bounds.exact_count = 0;
+      bounds.absent_addresses.clear();
+    }
+  }
   // A large round has a reducer on every shard, and the largest shard determines the round count.
   const std::size_t shard_count = kTileCount / std::max<std::size_t>(tiles.count(), 1);
   report.max_round_entry_count =
@@ -248,6 +257,17 @@ Task<RpcResult<wire::EvaluationReduceResponse>> ShardServer::handle_reduce(
       co_await reduce_totals(std::move(totals.messages), options, job_context, round->weight));
   co_return co_await run_on_rankings(job_context, options.top_count,
                                      [&] { return encode_rankers(rankers); });
+}
+
+Task<RpcResult<wire::EvaluationProbeResponse>> ShardServer::handle_release(
+    std::uint64_t evaluation_id) {
+  for (auto entry = sessions_.lower_bound({evaluation_id, 0});
+       entry != sessions_.end() && entry->first.first == evaluation_id;) {
+    if (const auto [key, session] = *entry++; session->is_scanned) {
+      close_session(key);
+    }
+  }
+  co_return wire::EvaluationProbeResponse();
 }
 
 Result<std::shared_ptr<ShardServer::Round>> ShardServer::join_round(

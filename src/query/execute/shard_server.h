@@ -24,7 +24,7 @@ namespace trafmat {
 // Serves this node's shard, relay and reducer roles in evaluations that any node coordinates.
 //
 // A session holds a shard from its scan until its last round has been fetched, or until its
-// coordinator no longer confirms that the evaluation is active.
+// coordinator releases it or no longer confirms that the evaluation is active.
 class ShardServer {
  public:
   ShardServer(ServiceContext& context, const EvaluatorConfig& config, ClusterView& cluster,
@@ -44,6 +44,7 @@ class ShardServer {
   Task<RpcResult<wire::EvaluationFetchResponse>> handle_fetch(wire::EvaluationFetchRequest request);
   Task<RpcResult<wire::EvaluationReduceResponse>> handle_reduce(
       wire::EvaluationReduceRequest request);
+  Task<RpcResult<wire::EvaluationProbeResponse>> handle_release(std::uint64_t evaluation_id);
 
   // Returns the round that `request` names. The first request of a round starts its collection.
   Result<std::shared_ptr<Round>> join_round(const wire::EvaluationFetchRequest& request);

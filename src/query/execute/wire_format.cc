@@ -133,6 +133,9 @@ wire::EvaluationScanResponse encode_shard_report(const ShardReport& report) {
     wire::EvaluationScanResponse::Bounds& output = *message.add_axes();
     encode_totals_list(bounds.known_addresses, *output.mutable_known_addresses());
     encode_totals_list(bounds.heavy_buckets, *output.mutable_heavy_buckets());
+    output.set_exact_count(bounds.exact_count);
+    output.mutable_absent_addresses()->Assign(bounds.absent_addresses.begin(),
+                                              bounds.absent_addresses.end());
     output.set_bucket_bits(bounds.bucket_bits);
     output.set_residual_packets(bounds.residual_bound.packets);
     output.set_residual_degree(bounds.residual_bound.degree);
@@ -160,6 +163,10 @@ Result<ShardReport> decode_shard_report(const wire::EvaluationScanResponse& mess
     TRAFMAT_ASSIGN(bounds.known_addresses, decode_totals_list(input.known_addresses(), UINT32_MAX));
     TRAFMAT_ASSIGN(bounds.heavy_buckets,
                    decode_totals_list(input.heavy_buckets(), (1U << bounds.bucket_bits) - 1));
+    bounds.exact_count = input.exact_count();
+    TRAFMAT_TRY(check_field(bounds.exact_count <= bounds.known_addresses.size(), "exact_count"));
+    bounds.absent_addresses.assign(input.absent_addresses().begin(),
+                                   input.absent_addresses().end());
   }
   return report;
 }

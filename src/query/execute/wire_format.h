@@ -9,6 +9,7 @@
 #include "query/execute/axis_ranker.h"
 #include "query/execute/exchange_plan.h"
 #include "query/execute/shard_report.h"
+#include "rpc/feature_version.h"
 #include "rpc/method.h"
 
 // The RPC methods of an evaluation and the conversions of their messages. The decode functions
@@ -24,6 +25,12 @@ inline constexpr RpcMethod<wire::EvaluationReduceRequest, wire::EvaluationReduce
     kReduceTotalsMethod{"evaluate.reduce", TrafficClass::kReplication};
 inline constexpr RpcMethod<wire::EvaluationProbeRequest, wire::EvaluationProbeResponse>
     kProbeEvaluationMethod{"evaluate.probe", TrafficClass::kControl};
+
+// From this version, a report states which totals are exact, and the next method exists.
+inline constexpr FeatureVersion kExactReportFeatureVersion = 5;
+// Closes the scanned shards of an evaluation that needs no exchange.
+inline constexpr RpcMethod<wire::EvaluationProbeRequest, wire::EvaluationProbeResponse>
+    kReleaseShardsMethod{"evaluate.release", TrafficClass::kReplication};
 
 // Maps an unknown value to the lowest priority.
 [[nodiscard]] Priority decode_evaluation_priority(std::uint32_t value);

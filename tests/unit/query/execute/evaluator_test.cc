@@ -272,6 +272,23 @@ TEST_F(EvaluatorTest, ConcurrentEvaluationsFromEveryNodeAreExact) {
   expect_layers_are_released();
 }
 
+TEST_F(EvaluatorTest, KnownContendersNeedNoExchangeAndTheShardsAreReleased) {
+  generate_matrix(reference::Shape::kHeavyTailed, 50'000);
+  const auto count_requests = [&](const std::string& method) {
+    return cluster_.get_node(1)
+        .context.metrics.get_counter("rpc_requests_total", "", {{"method", method}})
+        .Value();
+  };
+  expect_exact_summary(start_evaluation(0));
+  expect_layers_are_released();
+  const double fetch_count = count_requests("evaluate.fetch");
+  const double release_count = count_requests("evaluate.release");
+  expect_exact_summary(start_evaluation(0));
+  expect_layers_are_released();
+  EXPECT_EQ(count_requests("evaluate.fetch"), fetch_count);
+  EXPECT_EQ(count_requests("evaluate.release"), release_count + 1);
+}
+
 TEST_F(EvaluatorTest, SmallCutIsEvaluatedOnTheCoordinatorAlone) {
   generate_matrix(reference::Shape::kFlood, 500);
   EXPECT_EQ(wait_for_result(start_evaluation(1)).value(), compute_expected());

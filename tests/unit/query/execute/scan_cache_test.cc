@@ -34,7 +34,9 @@ SplitLayer split_layer(const LayerPtr& layer, std::size_t shard_count, bool is_p
 
 // All shards share one cache, as on a node that substitutes for others.
 struct CacheHarness {
-  void check_evaluation(const std::vector<SplitLayer>& layers, const QueryOptions& options = {}) {
+  // Returns the number of rounds.
+  std::size_t check_evaluation(const std::vector<SplitLayer>& layers,
+                               const QueryOptions& options = {}) {
     ShardLayers shard_layers(layers.front().parts.size());
     std::vector<LayerPtr> whole_layers;
     for (const SplitLayer& layer : layers) {
@@ -51,6 +53,7 @@ struct CacheHarness {
     EXPECT_EQ(evaluation.summary, reference::summarize_links(links, options));
     EXPECT_EQ(evaluation.unfiltered_packet_count,
               reference::summarize_links(links, {.top_count = 1}).valid_packets);
+    return evaluation.round_count;
   }
 
   std::vector<SplitLayer> generate_layers(Shape shape, std::size_t layer_count,
@@ -166,6 +169,27 @@ TEST_P(ScanCachePropertyTest, UpdatedScansMatchReferenceForRandomSequencesOfCuts
 }
 
 class ScanCacheTest : public testing::Test, public CacheHarness {};
+
+// The heavy source has a single link, so it is absent from all shards but one.
+TEST_F(ScanCacheTest, OnlyNewContendersNeedAnExchange) {
+  constexpr std::size_t kShardCount = 3;
+  const auto layers = generate_layers(Shape::kHeavyTailed, 4, 300'000, kShardCount);
+  const auto make_heavy_layer = [](LinkKey key) {
+    return split_layer(reference::build_layer({{key, 1'000'000'000}}), kShardCount);
+  };
+  const auto check_cut = [&](std::vector<LinkKey> heavy_links, const QueryOptions& options = {}) {
+    std::vector<SplitLayer> cut = layers;
+    std::ranges::transform(heavy_links, std::back_inserter(cut), make_heavy_layer);
+    return check_evaluation(cut, options);
+  };
+  const LinkKey first = make_link_key(12'345'678, 87'654'321);
+  const LinkKey second = make_link_key(23'456'789, 98'765'432);
+  EXPECT_EQ(check_cut({first}), 1);
+  EXPECT_EQ(check_cut({first}), 0);
+  EXPECT_EQ(check_cut({second}), 1);
+  EXPECT_EQ(check_cut({first, second}), 0);
+  EXPECT_EQ(check_cut({first, second}, {.count_unique_addresses = true}), 1);
+}
 
 TEST_F(ScanCacheTest, LargestLinkIsFoundAfterAllListedLinksAreRemoved) {
   std::vector<SplitLayer> layers = generate_layers(Shape::kHeavyTailed, 4, 100'000);

@@ -42,10 +42,18 @@ struct EvaluationHarness {
   Evaluation check_evaluation(const std::vector<LayerPtr>& layers, const QueryOptions& options,
                               ShardLayout layout = {}) {
     const JobContext job_context{context.workers, context.memory, Priority::kQuery};
-    SimulatedShardGroup shards(split_layers(layers, layout), options, job_context,
-                               layout.max_round_entry_count);
-    Evaluation evaluation =
-        context.runtime.run_blocking(evaluate_shards(shards, options, job_context)).value();
+    const auto evaluate_layers = [&](bool requires_exchange) {
+      SimulatedShardGroup shards(split_layers(layers, layout), options, job_context,
+                                 layout.max_round_entry_count);
+      if (requires_exchange) {
+        shards.require_exchange();
+      }
+      return context.runtime.run_blocking(evaluate_shards(shards, options, job_context)).value();
+    };
+    Evaluation evaluation = evaluate_layers(false);
+    if (evaluation.round_count == 0) {
+      EXPECT_EQ(evaluate_layers(true).summary, evaluation.summary);
+    }
     const reference::Links links = reference::list_links(layers);
     std::uint64_t packet_count = 0;
     for (const auto& [key, count] : links) {

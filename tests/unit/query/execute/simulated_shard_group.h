@@ -59,6 +59,10 @@ class SimulatedShardGroup final : public ShardGroup {
     co_return results;
   }
 
+  Task<bool> try_release_shards() override { co_return !requires_exchange_; }
+
+  void require_exchange() { requires_exchange_ = true; }
+
   // Of the reports and totals so far.
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
 
@@ -68,6 +72,7 @@ class SimulatedShardGroup final : public ShardGroup {
   JobContext context_;
   std::deque<Shard> shards_;
   std::size_t byte_count_ = 0;
+  bool requires_exchange_ = false;
 };
 
 }  // namespace trafmat
