@@ -1,1 +1,1 @@
-trafmat_add_library(anonymize trafmat_common OpenSSL::Crypto PkgConfig::highway)
+trafmat_add_library(anonymize trafmat_matrix OpenSSL::Crypto PkgConfig::highway)

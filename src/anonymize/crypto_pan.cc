@@ -3,38 +3,128 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
-#include <cstring>
 
 #include "anonymize/flip_kernel.h"
 #include "anonymize/prefix_table.h"
 #include "common/bytes.h"
 
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "anonymize/crypto_pan.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "matrix/vector_ops-inl.h"
+
+// If bit i of a difference is 0, flip bits i and i + 1 have the same AES input. So an address needs
+// one AES call per 1 in its difference, and none for its last bit. flip_kernel.h defines the terms.
+HWY_BEFORE_NAMESPACE();
+namespace trafmat::HWY_NAMESPACE {
+namespace {
+
+constexpr std::size_t kGroupSize = 512;
+// Of a pass. One covers the bits that the prefix table leaves.
+constexpr int kPassBitCount = 31 - PrefixTable::kPrefixBits;
+
+template <std::size_t kSize>
+struct alignas(64) WordArray : std::array<std::uint32_t, kSize + FlipKernel::kInputMultiple> {};
+
+// Lists the AES input of each 1 in bits [first_bit, first_bit + kPassBitCount) of `differences`,
+// and replaces it with its flip.
+HWY_INLINE void compute_pass(const FlipKernel& kernel, std::span<const std::uint32_t> differences,
+                             int first_bit, PrefetchedEntries entries, std::uint32_t* inputs) {
+  const WordTag d;
+  std::uint32_t* end = inputs;
+  for (std::size_t i = 0; i < differences.size(); i += hn::Lanes(d)) {
+    const Words vector = hn::Load(d, &differences[i]);
+    HWY_UNROLL(7)
+    for (int bit = first_bit; bit < first_bit + kPassBitCount; ++bit) {
+      const std::uint32_t bit_mask = 1U << (31 - bit);
+      append_selected(vector & hn::Set(d, -bit_mask), hn::TestBit(vector, hn::Set(d, bit_mask)),
+                      end);
+    }
+  }
+  std::fill_n(end, FlipKernel::kInputMultiple, 0);
+  kernel.compute_flips({inputs, round_up(end - inputs, FlipKernel::kInputMultiple)}, entries);
+}
+
+// Each result of compute_pass() replaces the flip bits after the position of its 1.
+HWY_INLINE void apply_pass(std::span<const std::uint32_t> differences, int first_bit,
+                           const std::uint32_t* results, std::uint32_t* flips) {
+  const WordTag d;
+  for (std::size_t i = 0; i < differences.size(); i += hn::Lanes(d)) {
+    const Words vector = hn::Load(d, &differences[i]);
+    Words bits = hn::Load(d, flips + i);
+    HWY_UNROLL(7)
+    for (int bit = first_bit; bit < first_bit + kPassBitCount; ++bit) {
+      const std::uint32_t bit_mask = 1U << (31 - bit);
+      const WordMask is_set = hn::TestBit(vector, hn::Set(d, bit_mask));
+      const Words changes = (expand_selected(is_set, results) ^ bits) & hn::Set(d, bit_mask - 1);
+      bits = bits ^ hn::IfThenElseZero(is_set, changes);
+    }
+    hn::Store(bits, d, flips + i);
+  }
+}
+
+// Takes bytes, because an address may be half of a 64-bit link key. `table` may be null.
+void anonymize_bytes(const FlipKernel& kernel, const PrefixTable* table, std::uint32_t zero_flips,
+                     std::span<std::byte> bytes) {
+  const std::uint32_t pad_bits = kernel.get_pad_bits();
+  WordArray<kGroupSize> difference_array;
+  WordArray<kGroupSize> flips;
+  WordArray<kGroupSize * kPassBitCount> results;
+  while (!bytes.empty()) {
+    const std::size_t count = std::min(bytes.size() / sizeof(std::uint32_t), kGroupSize);
+    auto* const addresses = reinterpret_cast<std::uint8_t*>(bytes.data());
+    for (std::size_t i = 0; i < count; ++i) {
+      difference_array[i] = load_unaligned<std::uint32_t>(addresses + (4 * i)) ^ pad_bits;
+    }
+    std::fill_n(&difference_array[count], FlipKernel::kInputMultiple, 0);
+    const std::span differences(difference_array.data(),
+                                round_up(count, FlipKernel::kInputMultiple));
+    if (table != nullptr) {
+      compute_pass(kernel, differences, PrefixTable::kPrefixBits, table->get_entries(differences),
+                   results.data());
+      table->look_up_flips(differences, flips.data());
+      apply_pass(differences, PrefixTable::kPrefixBits, results.data(), flips.data());
+    } else {
+      std::fill_n(flips.data(), differences.size(), zero_flips);
+      // The last two passes overlap.
+      for (const int first_bit : {0, 7, 14, 21, PrefixTable::kPrefixBits}) {
+        compute_pass(kernel, differences, first_bit, {}, results.data());
+        apply_pass(differences, first_bit, results.data(), flips.data());
+      }
+    }
+    for (std::size_t i = 0; i < count; ++i) {
+      store_unaligned(addresses + (4 * i), differences[i] ^ pad_bits ^ flips[i]);
+    }
+    bytes = bytes.subspan(count * sizeof(std::uint32_t));
+  }
+}
+
+}  // namespace
+}  // namespace trafmat::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
 namespace trafmat {
+
+HWY_EXPORT(anonymize_bytes);
 
 class CryptoPan::Implementation {
  public:
   Implementation(const AnonymizationKey& key, AesTarget target)
-      : kernel_(make_flip_kernel(key, target)) {}
+      : kernel_(make_flip_kernel(key, target)) {
+    std::array<std::uint32_t, FlipKernel::kInputMultiple> zeros{};
+    kernel_->compute_flips(zeros, {});
+    zero_flips_ = zeros[0];
+  }
 
-  // Takes bytes, because an address may be half of a 64-bit link key.
   void anonymize_words(std::span<std::byte> bytes) {
     const PrefixTable* const table = acquire_table(bytes.size() / sizeof(std::uint32_t));
-    Group group;
-    while (!bytes.empty()) {
-      const std::size_t byte_count = std::min(bytes.size(), sizeof(Group));
-      const std::size_t address_count =
-          round_up(byte_count / sizeof(std::uint32_t), FlipKernel::kAddressMultiple);
-      std::memcpy(group.data(), bytes.data(), byte_count);
-      std::fill(group.data() + byte_count / sizeof(std::uint32_t), group.data() + address_count, 0);
-      anonymize_group(table, {group.data(), address_count});
-      std::memcpy(bytes.data(), group.data(), byte_count);
-      bytes = bytes.subspan(byte_count);
-    }
+    HWY_DYNAMIC_DISPATCH(anonymize_bytes)(*kernel_, table, zero_flips_, bytes);
   }
 
  private:
-  using Group = std::array<std::uint32_t, FlipKernel::kMaxAddressCount>;
-
   // Returns null until the table is ready. Only the call that reaches kPrefixTableThreshold builds
   // it, so no other thread waits.
   const PrefixTable* acquire_table(std::size_t address_count) {
@@ -51,20 +141,8 @@ class CryptoPan::Implementation {
     return table_.get();
   }
 
-  void anonymize_group(const PrefixTable* table, std::span<std::uint32_t> addresses) const {
-    Group flips;
-    kernel_->compute_flips(addresses, table != nullptr ? PrefixTable::kPrefixBits : 0, 32,
-                           flips.data(),
-                           table != nullptr ? table->get_entries() : PrefetchedTable{});
-    if (table != nullptr) {
-      table->anonymize_prefixes(addresses);
-    }
-    for (std::size_t i = 0; i < addresses.size(); ++i) {
-      addresses[i] ^= flips[i];
-    }
-  }
-
   std::unique_ptr<const FlipKernel> kernel_;
+  std::uint32_t zero_flips_;  // Of the difference 0.
   std::atomic<std::size_t> address_count_ = 0;
   std::atomic<bool> is_table_ready_ = false;
   std::unique_ptr<const PrefixTable> table_;
@@ -98,3 +176,4 @@ std::uint32_t CryptoPan::reveal_address(std::uint32_t pseudonym) const {
 }
 
 }  // namespace trafmat
+#endif

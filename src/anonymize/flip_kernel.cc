@@ -15,31 +15,29 @@
 namespace trafmat {
 namespace {
 
-// Selects address bits [0, bit_count) in the first 4 bytes of a block, which are big-endian.
-std::uint32_t get_prefix_mask(int bit_count) {
-  return __builtin_bswap32(~(UINT32_MAX >> bit_count));
+std::uint32_t load_pad_bits(const AesBlock& pad) {
+  return __builtin_bswap32(load_unaligned<std::uint32_t>(pad.data()));
 }
 
 class OpenSslKernel final : public FlipKernel {
  public:
-  OpenSslKernel(const AesKey& key, const AesBlock& pad) : cipher_(key), pad_(pad) {}
+  OpenSslKernel(const AesKey& key, const AesBlock& pad)
+      : FlipKernel(load_pad_bits(pad)), cipher_(key), pad_(pad) {}
 
-  void compute_flips(std::span<const std::uint32_t> addresses, int first_bit, int end_bit,
-                     std::uint32_t* flips, PrefetchedTable /*table*/) const override {
-    const auto pad_word = load_unaligned<std::uint32_t>(pad_.data());
-    std::array<AesBlock, kMaxAddressCount> blocks;
-    std::fill_n(flips, addresses.size(), 0);
-    for (int bit = first_bit; bit < end_bit; ++bit) {
-      const std::uint32_t mask = get_prefix_mask(bit);
-      for (std::size_t i = 0; i < addresses.size(); ++i) {
+  void compute_flips(std::span<std::uint32_t> differences,
+                     PrefetchedEntries /*entries*/) const override {
+    std::array<AesBlock, 512> blocks;
+    while (!differences.empty()) {
+      const std::size_t count = std::min(differences.size(), blocks.size());
+      for (std::size_t i = 0; i < count; ++i) {
         blocks[i] = pad_;
-        store_unaligned(blocks[i].data(),
-                        (__builtin_bswap32(addresses[i]) & mask) | (pad_word & ~mask));
+        store_unaligned(blocks[i].data(), __builtin_bswap32(differences[i] ^ get_pad_bits()));
       }
-      cipher_.encrypt_blocks({blocks.data(), addresses.size()});
-      for (std::size_t i = 0; i < addresses.size(); ++i) {
-        flips[i] = flips[i] << 1 | blocks[i][0] >> 7;
+      cipher_.encrypt_blocks({blocks.data(), count});
+      for (std::size_t i = 0; i < count; ++i) {
+        differences[i] = blocks[i][0] >= 0x80 ? UINT32_MAX : 0;
       }
+      differences = differences.subspan(count);
     }
   }
 
@@ -83,8 +81,7 @@ RotatedBlocks rotate_columns(const Columns& columns) {
 
 // The constants of flip_rounds-inl.h.
 struct KeySchedule {
-  KeySchedule(const AesKey& key, const AesBlock& pad)
-      : pad_word(load_unaligned<std::uint32_t>(pad.data())) {
+  KeySchedule(const AesKey& key, const AesBlock& pad) {
     auto round_key = load_unaligned<__m128i>(key.data());
     round_keys[0] =
         rotate_columns(std::bit_cast<Columns>(round_key ^ load_unaligned<__m128i>(pad.data())));
@@ -104,7 +101,6 @@ struct KeySchedule {
   std::array<RepeatedBlock, 2> merged_keys;  // Column 0 of the last two round keys.
   RotatedBlocks column_masks = rotate_columns({UINT32_MAX, 0, 0, 0});
   RotatedBlocks diagonal_masks = rotate_columns({0xFF, 0xFF00, 0xFF0000, 0xFF000000});
-  std::uint32_t pad_word;
 };
 
 // NOLINTBEGIN(readability-duplicate-include)
@@ -139,11 +135,12 @@ Words run_last_round(Words state, Words key) { return _mm512_aesenclast_epi128(s
 template <auto kComputeFlips>
 class X86Kernel final : public FlipKernel {
  public:
-  X86Kernel(const AesKey& key, const AesBlock& pad) : schedule_(key, pad) {}
+  X86Kernel(const AesKey& key, const AesBlock& pad)
+      : FlipKernel(load_pad_bits(pad)), schedule_(key, pad) {}
 
-  void compute_flips(std::span<const std::uint32_t> addresses, int first_bit, int end_bit,
-                     std::uint32_t* flips, PrefetchedTable table) const override {
-    kComputeFlips(schedule_, addresses, first_bit, end_bit, flips, table);
+  void compute_flips(std::span<std::uint32_t> differences,
+                     PrefetchedEntries entries) const override {
+    kComputeFlips(schedule_, differences, entries);
   }
 
  private:

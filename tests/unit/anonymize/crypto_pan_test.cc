@@ -11,6 +11,7 @@
 #include "anonymize/aes_cipher.h"
 #include "common/bytes.h"
 #include "common/text.h"
+#include "support/simd_targets.h"
 
 namespace trafmat {
 namespace {
@@ -113,6 +114,38 @@ TEST_P(CryptoPanTest, AnonymizesBothHalvesOfALink) {
 
 INSTANTIATE_TEST_SUITE_P(SupportedTargets, CryptoPanTest,
                          testing::ValuesIn(get_supported_aes_targets()));
+
+using CryptoPanSimdTest = SimdTargetTest;
+
+// The number of AES calls of an address is that of the bits in which it differs from the pad.
+TEST_P(CryptoPanSimdTest, MatchesTheDefinitionAtEveryDistanceFromThePad) {
+  const AesBlock pad = AesCipher(load_unaligned<AesKey>(kSampleKey.bytes.data()))
+                           .encrypt_block(load_unaligned<AesBlock>(&kSampleKey.bytes[16]));
+  const std::uint32_t pad_bits = __builtin_bswap32(load_unaligned<std::uint32_t>(pad.data()));
+  std::vector<std::uint32_t> addresses(1024, pad_bits);
+  addresses.resize(2048, ~pad_bits);
+  for (int shift = 0; shift <= 24; ++shift) {
+    for (std::uint32_t byte = 0; byte < 256; ++byte) {
+      addresses.push_back(pad_bits ^ byte << shift);
+      addresses.push_back(~pad_bits ^ byte << shift);
+    }
+  }
+  std::vector<std::uint32_t> expected = addresses;
+  for (std::uint32_t& address : expected) {
+    address = anonymize_by_definition(kSampleKey, address);
+  }
+
+  const CryptoPan crypto_pan(kSampleKey);
+  for (const bool has_table : {false, true}) {
+    std::vector<std::uint32_t> pseudonyms(has_table ? CryptoPan::kPrefixTableThreshold : 0);
+    crypto_pan.anonymize_addresses(pseudonyms);
+    pseudonyms = addresses;
+    crypto_pan.anonymize_addresses(pseudonyms);
+    EXPECT_EQ(pseudonyms, expected) << "has_table=" << has_table;
+  }
+}
+
+INSTANTIATE_FOR_SIMD_TARGETS(CryptoPanSimdTest);
 
 TEST(CryptoPanConcurrencyTest, ThreadsAgreeWhileThePrefixTableIsBuilt) {
   const CryptoPan crypto_pan(kSampleKey);
