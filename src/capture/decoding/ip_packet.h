@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <boost/endian/conversion.hpp>
 #include <cstddef>
 #include <cstdint>
@@ -28,6 +29,15 @@ inline constexpr std::uint8_t kUdpProtocol = 17;
   return boost::endian::load_big_u16(header + 2) >= kMinIpv4HeaderBytes;
 }
 
+// A table needs no branch between TCP and UDP, which a processor cannot predict.
+inline constexpr std::array<bool, 256> kHasPortsByProtocol = [] {
+  std::array<bool, 256> table{};
+  for (std::size_t protocol = 0; protocol < table.size(); ++protocol) {
+    table[protocol] = has_ports(static_cast<std::uint8_t>(protocol));
+  }
+  return table;
+}();
+
 // `packet` has at least the addresses of an IPv4 header, and may end with link-layer padding.
 [[nodiscard, gnu::always_inline]] inline PacketDetails read_ipv4_details(
     ByteSpan packet, std::size_t uncaptured_bytes) {
@@ -37,12 +47,17 @@ inline constexpr std::uint8_t kUdpProtocol = 17;
           : std::min<std::size_t>(packet.size() + uncaptured_bytes, kMaxPacketLength);
   const std::size_t offset = std::size_t{packet[0] & 0xFU} * 4;
   const bool is_later_fragment = (boost::endian::load_big_u16(&packet[6]) & 0x1FFF) != 0;
-  if (is_later_fragment || offset + kPortPairBytes > std::min(length, packet.size())) {
-    return {static_cast<std::uint32_t>(length), Service::without_ports(packet[9])};
+  const std::uint8_t protocol = packet[9];
+  std::uint32_t ports = std::uint32_t{kNoPort} << 16 | kNoPort;
+  if (kHasPortsByProtocol[protocol] && !is_later_fragment &&
+      offset + kPortPairBytes <= std::min(length, packet.size())) [[likely]] {
+    // Applies classify_port() to both, also without a branch.
+    static_assert(kFirstHighPort == 0x8000 && kHighPort == 0xFFFF);
+    ports = boost::endian::load_big_u32(&packet[offset]);
+    ports |= (ports >> 15 & 0x00010001) * kHighPort;
   }
   return {static_cast<std::uint32_t>(length),
-          Service::from_ports(packet[9], boost::endian::load_big_u16(&packet[offset]),
-                              boost::endian::load_big_u16(&packet[offset + 2]))};
+          {static_cast<PortClass>(ports), static_cast<PortClass>(ports >> 16), protocol}};
 }
 
 struct DecodedPacket {

@@ -20,17 +20,26 @@ std::size_t decode_plain_packets(std::span<const CapturedPacket> packets,
   PacketHeader* headers = batch.headers.data() + index;
   PacketDetails* details = batch.details.data() + (kKeepsDetails ? index : 0);
   return visit_plain_packets(
-      packets, [&](const CapturedPacket& packet, const std::uint8_t* ipv4_header) {
+      packets, [&](const CapturedPacket& packet,
+                   const std::uint8_t* ipv4_header) __attribute__((always_inline)) {
         if (packet.get_wire_bytes() > max_wire_bytes ||
             (kReadsHandshakes &&
              segment_sizes->needs_packet({ipv4_header, packet.bytes.data() + packet.bytes.size()})))
             [[unlikely]] {
           return false;
         }
-        *headers++ = read_ipv4_addresses(ipv4_header);
+        const PacketHeader header = read_ipv4_addresses(ipv4_header);
         if constexpr (kKeepsDetails) {
-          *details++ = read_plain_details(packet, ipv4_header);
+          // Assigning the whole struct would reload its fields with one wide load, which stalls
+          // store forwarding.
+          const PacketDetails fields = read_plain_details(packet, ipv4_header);
+          details->length = fields.length;
+          details->service.destination_port = fields.service.destination_port;
+          details->service.source_port = fields.service.source_port;
+          details->service.protocol = fields.service.protocol;
+          ++details;
         }
+        *headers++ = header;
         return true;
       });
 }

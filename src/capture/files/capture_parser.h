@@ -72,8 +72,14 @@ class CaptureParser {
                                                    InterfaceId interface = kUnnamedInterface) {
     __builtin_prefetch(bytes.data() + kPrefetchDistanceBytes);
     __builtin_prefetch(bytes.data() + kPrefetchDistanceBytes + 64);
-    // push_back would reload a temporary with one wide load, which stalls store forwarding.
-    packets.emplace_back(link_layer, bytes, wire_bytes, timestamp, interface);
+    // push_back would reload a temporary with one wide load, which stalls store forwarding, and the
+    // arguments of emplace_back would be stored on the stack for its reallocation.
+    CapturedPacket& packet = packets.emplace_back();
+    packet.link_layer = link_layer;
+    packet.interface = interface;
+    packet.wire_bytes = static_cast<std::uint32_t>(wire_bytes);
+    packet.bytes = bytes;
+    packet.timestamp = timestamp;
   }
 
   [[nodiscard]] bool is_big_endian() const { return is_big_endian_; }
