@@ -227,6 +227,12 @@ Task<error_code> Stream::receive_ciphertext() {
   const std::size_t byte_count = co_await socket_.async_read_some(
       asio::buffer(space.data(), space.size()), asio::redirect_error(asio::use_awaitable, error));
   tls_->commit_input(byte_count);
+  if (byte_count == space.size()) {
+    // After a failure, the next read reports the end of the stream.
+    const std::span<std::uint8_t> extension = tls_->extend_input();
+    tls_->commit_input(std::max<ssize_t>(
+        ::recv(socket_.native_handle(), extension.data(), extension.size(), MSG_DONTWAIT), 0));
+  }
   co_return error;
 }
 

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <boost/asio/ip/address.hpp>
 #include <cstring>
 #include <utility>
@@ -16,10 +15,11 @@
 namespace trafmat {
 namespace {
 
-constexpr std::size_t kMinInputBytes = 2048;
-constexpr std::size_t kMaxInputBytes = std::size_t{256} << 10;
+constexpr std::size_t kExtendedInputBytes = std::size_t{256} << 10;
 
-// Lent to the session that is encrypting, so that an idle one holds no buffer.
+// Lent to the session that is decrypting or encrypting. They stay in the cache, and an idle session
+// holds no large buffer.
+thread_local ByteBuffer spare_input;
 thread_local std::string spare_output;
 
 // SSL_get_error() needs an empty queue. Testing it costs much less than clearing it.
@@ -90,7 +90,8 @@ BIO* TlsSession::create_bio(TlsSession* session) {
 }
 
 int TlsSession::read_input(BIO* bio, char* data, std::size_t size, std::size_t* byte_count) {
-  ByteSpan& unread = static_cast<TlsSession*>(BIO_get_data(bio))->unread_input_;
+  TlsSession& session = *static_cast<TlsSession*>(BIO_get_data(bio));
+  ByteSpan& unread = session.unread_input_;
   BIO_clear_retry_flags(bio);
   *byte_count = std::min(size, unread.size());
   if (*byte_count == 0) {
@@ -99,6 +100,9 @@ int TlsSession::read_input(BIO* bio, char* data, std::size_t size, std::size_t* 
   }
   std::memcpy(data, unread.data(), *byte_count);
   unread = unread.subspan(*byte_count);
+  if (unread.empty() && session.extended_input_.size() != 0) {
+    spare_input = std::exchange(session.extended_input_, {});
+  }
   return 1;
 }
 
@@ -219,18 +223,21 @@ void TlsSession::consume_output(std::size_t byte_count) {
 
 std::span<std::uint8_t> TlsSession::prepare_input() {
   TRAFMAT_CHECK(unread_input_.empty());
-  // The size follows the traffic, so a connection with small messages holds little memory.
-  const std::size_t size =
-      std::clamp(4 * std::bit_floor(last_input_bytes_), kMinInputBytes, kMaxInputBytes);
-  if (input_.size() != size) {
-    input_ = ByteBuffer(size);
-  }
-  return input_.span();
+  return input_;
 }
 
 void TlsSession::commit_input(std::size_t byte_count) {
-  last_input_bytes_ = byte_count;
-  unread_input_ = input_.span().first(byte_count);
+  const ByteSpan buffer = extended_input_.size() != 0 ? extended_input_.span() : ByteSpan(input_);
+  unread_input_ = buffer.first(unread_input_.size() + byte_count);
+}
+
+std::span<std::uint8_t> TlsSession::extend_input() {
+  TRAFMAT_CHECK(!unread_input_.empty() && extended_input_.size() == 0);
+  extended_input_ =
+      spare_input.size() != 0 ? std::exchange(spare_input, {}) : ByteBuffer(kExtendedInputBytes);
+  std::ranges::copy(unread_input_, extended_input_.data());
+  unread_input_ = extended_input_.span().first(unread_input_.size());
+  return extended_input_.span().subspan(unread_input_.size());
 }
 
 const X509* TlsSession::get_peer_certificate() const { return SSL_get0_peer_certificate(ssl_); }

@@ -2,6 +2,7 @@
 
 #include <openssl/types.h>
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -51,6 +52,9 @@ class TlsSession {
   // After kNeedsInput, receive ciphertext into prepare_input() and pass its size to commit_input().
   [[nodiscard]] std::span<std::uint8_t> prepare_input();
   void commit_input(std::size_t byte_count);
+  // That buffer is small. If it is full, receive what has already arrived into extend_input(),
+  // without waiting, and call commit_input() again.
+  [[nodiscard]] std::span<std::uint8_t> extend_input();
 
   [[nodiscard]] bool has_verified_peer_certificate() const;
   [[nodiscard]] const X509* get_peer_certificate() const;
@@ -66,13 +70,13 @@ class TlsSession {
   Progress interpret_result(int result);
 
   SSL* ssl_;
-  ByteBuffer input_;
+  ByteBuffer extended_input_;  // Empty unless it holds unread_input_.
   ByteSpan unread_input_;
-  std::size_t last_input_bytes_ = 0;
   std::string output_;
   std::size_t sent_bytes_ = 0;        // Of output_.
   std::size_t key_record_count_ = 0;  // Records encrypted with the current key.
   std::string failure_reason_;
+  std::array<std::uint8_t, 2048> input_;
 };
 
 // Returns the oldest error in this thread's OpenSSL error queue, and clears the queue.

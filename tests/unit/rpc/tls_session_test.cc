@@ -82,6 +82,40 @@ TEST_F(TlsSessionTest, PiecesOfAnySizeFillWholeRecords) {
   }
 }
 
+// Receives all output of `sender`, which must exceed the small input buffer, without decrypting it.
+void receive_into_extension(TlsSession& sender, TlsSession& receiver) {
+  const std::span<std::uint8_t> input = receiver.prepare_input();
+  const ByteSpan rest = sender.get_output().subspan(input.size());
+  std::ranges::copy(sender.get_output().first(input.size()), input.begin());
+  receiver.commit_input(input.size());
+  const std::span<std::uint8_t> extension = receiver.extend_input();
+  ASSERT_LE(rest.size(), extension.size());
+  std::ranges::copy(rest, extension.begin());
+  receiver.commit_input(rest.size());
+  sender.consume_output(sender.get_output().size());
+}
+
+TEST_F(TlsSessionTest, SessionKeepsItsUnreadInputWhileAnotherOfTheThreadReceives) {
+  run_handshake();
+  const auto decrypt_text = [](TlsSession& session, std::size_t size) {
+    std::vector<std::uint8_t> plaintext(size);
+    std::size_t byte_count = 0;
+    EXPECT_EQ(session.decrypt_bytes(plaintext, byte_count), Progress::kDone);
+    return std::string(as_string_view(plaintext));
+  };
+  for (const char letter : {'a', 'c', 'e'}) {
+    const std::string request(100'000, letter);
+    const std::string response(70'000, letter + 1);
+    ASSERT_EQ(client_->encrypt_bytes(as_byte_span(request)), Progress::kDone);
+    ASSERT_EQ(server_->encrypt_bytes(as_byte_span(response)), Progress::kDone);
+    receive_into_extension(*client_, *server_);
+    EXPECT_EQ(decrypt_text(*server_, 30'000), request.substr(0, 30'000));
+    receive_into_extension(*server_, *client_);
+    EXPECT_EQ(decrypt_text(*client_, response.size()), response);
+    EXPECT_EQ(decrypt_text(*server_, 70'000), request.substr(30'000));
+  }
+}
+
 TEST_F(TlsSessionTest, HostMustEqualANameOrAddressOfTheCertificate) {
   for (const char* host : {"127.0.0.1", "a.example"}) {
     run_handshake(host);
