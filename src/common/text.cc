@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/hex.hpp>
 #include <charconv>
 #include <cmath>
 
@@ -143,6 +144,8 @@ std::string format_address(std::uint32_t address) {
                      address & 255);
 }
 
-std::string format_hex(ByteSpan bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
+std::string format_hex(ByteSpan bytes) {
+  return boost::algorithm::hex_lower(std::string(as_string_view(bytes)));
+}
 
 }  // namespace trafmat

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <google/protobuf/util/json_util.h>
+#include <openssl/evp.h>
 #include <openssl/sha.h>
 
 #include <array>
@@ -20,7 +21,10 @@ inline constexpr std::uint32_t kTableFormatVersion = 3;
 
 [[nodiscard]] inline std::string compute_sha256(std::string_view text) {
   std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(as_byte_span(text).data(), text.size(), digest.data());
+  // Every request's token is hashed, and looking up the algorithm costs more than running it.
+  static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  TRAFMAT_CHECK(EVP_Digest(text.data(), text.size(), digest.data(), nullptr, kAlgorithm, nullptr) ==
+                1);
   return format_hex(digest);
 }
 
