@@ -46,6 +46,8 @@ class LayerSource {
   // Returns whether most ranges of `cut` are split, and probably held by the standbys and mirrors.
   // Callable from any thread.
   [[nodiscard]] virtual bool is_mirrored(const Cut& /*cut*/) const { return false; }
+  // Returns whether the mirrors alone probably hold every range of a mirrored `cut`.
+  [[nodiscard]] virtual bool is_fully_mirrored(const Cut& /*cut*/) const { return false; }
 
   // With cells, returns the row whose holders probably store the parts of `entry`, if it is split.
   // Callable from any thread.

@@ -278,6 +278,13 @@ bool TileService::is_mirrored(const Cut& cut) const {
   return 2 * recent_count > cut.size() && 2 * count_split_ranges(cut) >= cut.size();
 }
 
+bool TileService::is_fully_mirrored(const Cut& cut) const {
+  return std::ranges::all_of(cut, [&](const FeedRange& entry) {
+    return entry.range.size() < get_window_size(kMaxMirrorRangeLevel) ||
+           components_->mirror.is_recent(entry.feed, entry.range.begin);
+  });
+}
+
 std::optional<std::uint32_t> TileService::find_part_row(const FeedRange& entry) const {
   return components_->part_reader.get_rows().find_row(entry.feed, entry.range);
 }

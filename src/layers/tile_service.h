@@ -44,6 +44,7 @@ class TileService final : public LayerSource {
       Cut cut, TileSet tiles, Priority priority, const Future<bool>& cancellation) override;
   [[nodiscard]] std::size_t count_split_ranges(const Cut& cut) const override;
   [[nodiscard]] bool is_mirrored(const Cut& cut) const override;
+  [[nodiscard]] bool is_fully_mirrored(const Cut& cut) const override;
   [[nodiscard]] std::optional<std::uint32_t> find_part_row(const FeedRange& entry) const override;
   [[nodiscard]] PlacementPtr find_previous_owners(const Cut& cut) const override;
   [[nodiscard]] std::shared_ptr<void> track_evaluation(const Cut& cut, bool is_costly) override;

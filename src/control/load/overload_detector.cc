@@ -36,6 +36,9 @@ constexpr Duration kMinCongestionTime = std::chrono::seconds(5);
 constexpr std::size_t kNodesPerOverloadedNode = 4;
 // Nodes that were only late must not use up the limit for slow ones.
 constexpr std::size_t kNodesPerSlowNode = 3;
+// Below this share, a node would lose most of its tiles, and rewrite the layers of the others. A
+// promotion of all costs less, unless a rebuild is running.
+constexpr double kMinReducedShare = 0.5;
 // A smaller decrease of a node's share is not worth a move.
 constexpr double kMaxReducedShare = 0.8;
 // An idle node shows no delay, so only giving it roles again can tell whether it has recovered.
@@ -168,7 +171,11 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
   for (const NodeId id : owners) {
     Node& node = nodes_[id];
     const double delay = get_or_zero(sample.delays, id);
-    const bool is_slow = speeds.at(id).state == ProcessorState::kSlow;
+    const std::optional<double> share = speeds.at(id).sustainable_share;
+    const bool is_slow =
+        speeds.at(id).state == ProcessorState::kSlow ||
+        (share && *share < kMinReducedShare && has_room && !sample.is_recovering &&
+         100 * *share <= kMaxReducedShare * placement.find_node(id)->capacity_percent);
     const bool is_node_busy = speeds.at(id).state == ProcessorState::kBusy;
     const bool has_cause = is_busy || is_node_busy || sample.recovering_nodes.contains(id);
     const double max_delay =
@@ -199,8 +206,7 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
       if (!is_slow && !lacks_disk) {
         record_unexplained_relief(id, now, placement);
       }
-    } else if (const std::optional<double> share = speeds.at(id).sustainable_share;
-               share && has_room) {
+    } else if (share && has_room) {
       reduce_capacity(*share, *placement.find_node(id));
     }
     changed_count += previous == *placement.find_node(id) ? 0 : 1;

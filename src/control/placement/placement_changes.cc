@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/placement/standby_assignment.h"
+
 namespace trafmat {
 
 Placement create_initial_placement(std::uint32_t node_count, std::uint32_t feed_count) {
@@ -42,8 +44,13 @@ void apply_startup_timeout(Placement& placement) {
 void apply_planned_moves(Placement& placement) {
   placement.tile_standbys.resize(placement.tile_owners.size(), kNoNode);
   for (const auto& [tile, receiver] : std::exchange(placement.planned_tiles, {})) {
-    // The previous owner has the layers already.
-    placement.tile_standbys[tile] = std::exchange(placement.tile_owners[tile], receiver);
+    const NodeId donor = std::exchange(placement.tile_owners[tile], receiver);
+    // Both have the layers already, but a slow donor should not get further work.
+    if (NodeId& standby = placement.tile_standbys[tile];
+        standby == receiver || standby == kNoNode ||
+        placement.find_node(donor)->capacity_percent >= kMinFullCapacityPercent) {
+      standby = donor;
+    }
   }
 }
 

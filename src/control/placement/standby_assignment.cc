@@ -17,8 +17,6 @@ constexpr std::size_t kMaxPartnerCount = kPartnerCount * 3 / 2;
 constexpr std::size_t kMinMemberPartnerCount = 3;
 // An owner's tiles are divided again once a standby has this many times their mean.
 constexpr double kMaxImbalance = 1.25;
-// A node of less capacity would be a slow substitute for a whole shard.
-constexpr std::uint32_t kMinMirrorCapacityPercent = 70;
 
 using Tiles = std::vector<std::uint32_t>;
 
@@ -67,7 +65,8 @@ class StandbyAssigner {
     // The owner of tiles from many nodes would otherwise inherit all their standbys.
     partners.resize(std::min(partners.size(), kMaxPartnerCount));
     if (partner_count > 0 && placement_.displaced_tiles.empty() &&
-        placement_.planned_tiles.empty()) {
+        placement_.planned_tiles.empty() &&
+        placement_.find_node(owner)->capacity_percent >= kMinFullCapacityPercent) {
       release_excess_tiles(partners, (tiles.size() + partner_count - 1) / partner_count);
     }
     const Tiles unassigned = list_unassigned_tiles(tiles, partners);
@@ -187,7 +186,7 @@ std::map<NodeId, NodeId> choose_mirrors(const Placement& placement) {
     for (std::size_t distance = 1; distance < ring.size() && best_rank < 4; ++distance) {
       const NodeInfo& next = *placement.find_node(ring[(index + distance) % ring.size()]);
       const int rank = 1 + (domains.are_independent(ring[index], next.id) ? 2 : 0) +
-                       (next.capacity_percent >= kMinMirrorCapacityPercent ? 1 : 0);
+                       (next.capacity_percent >= kMinFullCapacityPercent ? 1 : 0);
       if (next.is_eligible() && !next.is_overloaded && rank > best_rank) {
         mirrors[ring[index]] = next.id;
         best_rank = rank;

@@ -39,7 +39,7 @@ PartMirror::PartMirror(ServiceContext& context, const TileConfig& config, Cluste
       parts_(parts),
       store_(context.memory, get_memory_share(context.memory, config.mirror_memory_fraction)),
       sums_(context.memory,
-            {.limit_bytes = get_memory_share(context.memory, config.scan_cache_fraction),
+            {.limit_bytes = get_memory_share(context.memory, config.mirror_memory_fraction) / 2,
              .pool = MemoryPool::kScans}),
       decoded_bytes_(context.metrics.get_counter("tile_mirror_decoded_bytes_total",
                                                  "Bytes of mirrored parts that were decoded.")),

@@ -80,6 +80,8 @@ void CutShards::update_plan() {
     plan.assignment = assign_shards(cut_, layers_.count_split_ranges(cut_), *owners, coordinator,
                                     config_, memory_limit_bytes, worker_count);
     plan.assignment.is_mirrored = layers_.is_mirrored(cut_);
+    plan.assignment.is_fully_mirrored =
+        plan.assignment.is_mirrored && layers_.is_fully_mirrored(cut_);
   }
   if (placement->has_cells() && plan.assignment.nodes.size() > placement->cell_count) {
     plan.cells.emplace(placement);

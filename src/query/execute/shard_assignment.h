@@ -20,6 +20,7 @@ struct ShardAssignment {
   std::vector<TileSet> tiles;
   // The nodes are owners, and their standbys and mirrors have the cut without reading the log.
   bool is_mirrored = false;
+  bool is_fully_mirrored = false;  // If is_mirrored: the mirrors need no standbys.
 };
 
 // Assigns a cut to the tile owners if it is large, or if at least half of its ranges are stored as

@@ -37,6 +37,11 @@ bool is_node_specific(ErrorCode code) {
          code == ErrorCode::kIoError || code == ErrorCode::kCorrupt;
 }
 
+NodeId find_mirror(const Placement& placement, NodeId node) {
+  const std::map<NodeId, NodeId> mirrors = choose_mirrors(placement);
+  return mirrors.contains(node) ? mirrors.at(node) : kNoNode;
+}
+
 // Measures calls that started together, so that each can be compared with the others.
 struct SiblingTimer {
   void record_progress(std::size_t pending_count, std::size_t call_count) {
@@ -120,6 +125,7 @@ class Scatter {
 
   Task<Result<std::vector<RpcPayload>>> run_calls(const ShardAssignment& assignment) {
     is_mirrored_ = assignment.is_mirrored;
+    is_fully_mirrored_ = assignment.is_fully_mirrored;
     std::size_t skippable_count =
         is_mirrored_ ? (assignment.nodes.size() + 1) / kShardsPerSkippedShard : 0;
     for (std::size_t index = 0; index < assignment.nodes.size(); ++index) {
@@ -279,19 +285,28 @@ class Scatter {
       return health_.get_state(node, PeerService::kShard, Clock::now());
     };
     const bool is_single = prefers_single_substitute(cut_, tiles, is_mirrored_);
+    const auto is_available = [&](NodeId node) {
+      return std::ranges::count(asked_nodes, node) == 0 && placement->is_node_responsive(node) &&
+             get_state(node) != PeerState::kFailed;
+    };
+    const NodeId mirror = is_mirrored_ ? find_mirror(*placement, tree.owner) : kNoNode;
+    const bool prefers_mirror =
+        is_fully_mirrored_ && is_available(mirror) && has_timely_mirror(cluster_, tree.owner);
     if (is_mirrored_ && (is_single || !tree.call.shard_index)) {
       // Any other node would only read the same ranges from the mirror.
-      const std::map<NodeId, NodeId> mirrors = choose_mirrors(*placement);
-      for (const NodeId node :
-           {tree.owner, mirrors.contains(tree.owner) ? mirrors.at(tree.owner) : kNoNode}) {
-        if (std::ranges::count(asked_nodes, node) == 0 && placement->is_node_responsive(node) &&
-            get_state(node) != PeerState::kFailed) {
+      for (const NodeId node : {prefers_mirror ? mirror : tree.owner, mirror}) {
+        if (is_available(node)) {
           return {{node, tiles}};
         }
       }
     }
-    std::map<NodeId, TileSet> substitutes =
-        choose_substitutes(*placement, tiles, asked_nodes, get_state);
+    std::map<NodeId, TileSet> substitutes;
+    for (const auto& [node, part] : choose_substitutes(*placement, tiles, asked_nodes, get_state)) {
+      // A node that stalls is late with a tenth of a shard too.
+      const bool is_replaced =
+          prefers_mirror && health_.is_avoided(node, PeerService::kShard, Clock::now());
+      substitutes[is_replaced ? mirror : node] |= part;
+    }
     if (is_single && !substitutes.empty()) {
       substitutes = {{choose_single_substitute(substitutes), tiles}};
     }
@@ -381,7 +396,8 @@ class Scatter {
   const std::shared_ptr<Notifier> changed_ = std::make_shared<Notifier>();
   std::vector<CallTreePtr> shards_;
   bool sends_probes_ = false;
-  bool is_mirrored_ = false;  // As in ShardAssignment.
+  bool is_mirrored_ = false;  // These two are as in ShardAssignment.
+  bool is_fully_mirrored_ = false;
 };
 
 }  // namespace
@@ -392,12 +408,10 @@ double compute_shard_cost(const Cut& cut, const TileSet& tiles) {
 }
 
 bool has_timely_mirror(ClusterView& cluster, NodeId node) {
-  const std::map<NodeId, NodeId> mirrors = choose_mirrors(*cluster.get_placement());
-  const auto mirror = mirrors.find(node);
+  const NodeId mirror = find_mirror(*cluster.get_placement(), node);
   const PeerHealth& health = cluster.get_peer_health();
-  return mirror != mirrors.end() &&
-         !health.is_avoided(mirror->second, PeerService::kShard, Clock::now()) &&
-         health.get_connection_state(mirror->second, Clock::now()) == PeerState::kHealthy;
+  return mirror != kNoNode && !health.is_avoided(mirror, PeerService::kShard, Clock::now()) &&
+         health.get_connection_state(mirror, Clock::now()) == PeerState::kHealthy;
 }
 
 Task<Result<std::vector<RpcPayload>>> scatter_shards(ClusterView& cluster, const Cut& cut,

@@ -57,6 +57,9 @@ class JobLayerSource final : public LayerSource {
     return source_.count_split_ranges(cut);
   }
   [[nodiscard]] bool is_mirrored(const Cut& cut) const override { return source_.is_mirrored(cut); }
+  [[nodiscard]] bool is_fully_mirrored(const Cut& cut) const override {
+    return source_.is_fully_mirrored(cut);
+  }
   [[nodiscard]] std::shared_ptr<void> track_evaluation(const Cut& cut, bool is_costly) override {
     return source_.track_evaluation(cut, is_costly);
   }

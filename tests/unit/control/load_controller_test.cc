@@ -1,7 +1,6 @@
 #include "control/load/load_controller.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <numeric>
@@ -325,15 +324,13 @@ TEST(LoadControllerRandomTest, PlacementOfABusyClusterSettles) {
   }
 }
 
-// Expected to fail with cells: one feed takes up to 90% of a node, and capacities still change
-// after 400 s.
+// One feed takes up to 90% of a node.
 TEST(LoadControllerRandomTest, PlacementOfABusyClusterOf400NodesSettles) {
   LoadSimulation without_cells =
       run_random_disturbances(40, kDefaultThreshold, 0.55, kMaxNodeCount);
   EXPECT_TRUE(check_stable_placement(without_cells));
   LoadSimulation with_cells = run_random_disturbances(0, kDefaultThreshold, 0.55);
-  const bool is_stable = check_stable_placement(with_cells);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stable), "is_stable");
+  EXPECT_TRUE(check_stable_placement(with_cells));
 }
 
 }  // namespace

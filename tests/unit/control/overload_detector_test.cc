@@ -276,8 +276,16 @@ TEST_F(NodeSpeedTest, SlowNodeOfThreeIsRelievedUnlessTheOthersAreBusy) {
   }
 }
 
-TEST_F(NodeSpeedTest, SaturatedNodeAtHalfSpeedIsOverloadedOnceItAloneIsLate) {
+TEST_F(NodeSpeedTest, SaturatedNodeBelowHalfSpeedLosesAllTilesInOneStep) {
   set_load(2, {.utilization = 1, .cpu_rate = 2.3}, 0.3);
+  EXPECT_THAT(run_for(3s), ElementsAre(2));
+  EXPECT_TRUE(placement_.planned_tiles.empty());
+}
+
+TEST_F(NodeSpeedTest, SaturatedNodeAboveHalfSpeedIsOverloadedOnceItAloneIsLate) {
+  set_all_loads({.utilization = 0.5, .cpu_rate = 3});
+  run_for(5s);
+  set_load(2, {.utilization = 1, .cpu_rate = 3.4}, 0.3);
   EXPECT_THAT(run_for(5s), IsEmpty());
   delays_[2] = 0.5;
   EXPECT_THAT(run_for(1s), ElementsAre(2));

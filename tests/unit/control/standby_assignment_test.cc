@@ -43,6 +43,23 @@ TEST(StandbyAssignmentTest, EachOwnerHasAboutTenStandbysWithEqualParts) {
   }
 }
 
+TEST(StandbyAssignmentTest, ReliefOfASlowNodeNeedsNoNewStandbysAndGivesItFewTiles) {
+  Placement placement = create_equal_nodes(28);
+  const Placement initial = placement;
+  placement.find_node(5)->capacity_percent = 50;
+  assign_roles(placement);
+  ASSERT_GT(placement.planned_tiles.size(), 60U);
+  apply_planned_moves(placement);
+  assign_roles(placement);
+  expect_valid_standbys(placement);
+  for (std::uint32_t tile = 0; tile < kTileCount; ++tile) {
+    if (const NodeId standby = initial.tile_standbys[tile];
+        initial.tile_owners[tile] == 5 && placement.tile_owners[tile] != standby) {
+      EXPECT_EQ(placement.tile_standbys[tile], standby) << "tile=" << tile;
+    }
+  }
+}
+
 TEST(StandbyAssignmentTest, SingleNodeHasNoStandby) {
   const Placement placement = create_equal_nodes(1);
   EXPECT_TRUE(placement.split_by_standby(get_all_tiles()).at(kNoNode).all());
