@@ -7,40 +7,17 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "matrix/vector_ops-inl.h"
+#include "block/aggregation/header_scan-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace trafmat::HWY_NAMESPACE {
 namespace {
 
-// Eight headers fill nine 64-bit words, and header i starts at byte i of word i.
-constexpr std::size_t kGroupSize = 8;
-
-// Returns the number of leading headers that are read as vectors.
-constexpr std::size_t count_vector_headers(HeaderSpan headers) {
-  return HWY_CAP_GE256 != 0 ? headers.size() / kGroupSize * kGroupSize : 0;
-}
-
-// Returns the keys and statuses of the headers from `index`, and selects the valid ones.
-HWY_INLINE EntryLanes load_headers(HeaderSpan headers, std::size_t index) {
-  const KeyTag d;
-  const std::size_t first_lane = index % kGroupSize / hn::Lanes(d) * hn::Lanes(d);
-  const auto* const bytes = reinterpret_cast<const std::uint8_t*>(&headers[index]) - first_lane;
-  Keys low;
-  Keys high;
-  hwy::CopyBytes<sizeof(Keys)>(bytes, &low);
-  hwy::CopyBytes<sizeof(Keys)>(bytes + 8, &high);
-  const Keys shifts = hn::ShiftLeft<3>(hn::Iota(d, 0) + hn::Set(d, first_lane));
-  const Keys addresses = (low >> shifts) | (hn::ShiftLeft<8>(high) << (hn::Set(d, 56) - shifts));
-  const Keys statuses = (high >> shifts) & hn::Set(d, 0xFF);
-  return {hn::RotateRight<32>(addresses), statuses, hn::Eq(statuses, hn::Zero(d))};
-}
-
 std::uint64_t count_valid(HeaderSpan headers) {
   std::uint64_t valid_count = 0;
-  for (std::size_t begin = 0; begin < count_vector_headers(headers); begin += kGroupSize) {
+  for (std::size_t begin = 0; begin < count_vector_headers(headers); begin += kHeaderGroupSize) {
     prefetch_ahead(&headers[begin]);
-    for (std::size_t i = 0; i < kGroupSize; i += hn::Lanes(KeyTag())) {
+    for (std::size_t i = 0; i < kHeaderGroupSize; i += hn::Lanes(KeyTag())) {
       valid_count += hn::CountTrue(KeyTag(), load_headers(headers.subspan(begin), i).mask);
     }
   }

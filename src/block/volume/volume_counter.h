@@ -48,7 +48,7 @@ class VolumeCounter {
  public:
   // A slot without packets is free.
   struct Slot {
-    std::uint64_t addresses;  // As in a PacketHeader.
+    LinkKey link;
     std::uint64_t service_and_slice;
     std::uint64_t totals;  // The bytes, above kSlicePacketBits of packets.
   };

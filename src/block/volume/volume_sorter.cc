@@ -16,13 +16,15 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "matrix/vector_ops-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace trafmat::HWY_NAMESPACE {
 namespace {
 
 using Visitor = std::function<void(std::span<const VolumeEntry>)>;
 
-// A *pair* is a distinct link and service. Its index is its order of appearance in the bucket.
+// A *pair* is a distinct link and service. Its index is that of one of its sums in the bucket.
 constexpr int kIndexBits = kBlockLevel;
 constexpr std::uint64_t kIndexMask = (std::uint64_t{1} << kIndexBits) - 1;
 constexpr int kSliceCount = 1 << VolumeEntry::kSliceBits;
@@ -35,7 +37,8 @@ class BucketSorter {
         pairs_(max_sum_count),
         scratch_(max_sum_count),
         sorted_pairs_(max_sum_count),
-        pair_indexes_(std::make_unique_for_overwrite<std::uint32_t[]>(max_sum_count)),
+        pair_indexes_(
+            std::make_unique_for_overwrite<std::uint32_t[]>(max_sum_count + kLinkPadding)),
         slice_sets_(std::make_unique_for_overwrite<std::uint32_t[]>(max_sum_count)) {
     if (crypto_pan != nullptr) {
       pseudonyms_.emplace(*crypto_pan, total_sum_count);
@@ -44,7 +47,9 @@ class BucketSorter {
 
   void visit_bucket(std::uint64_t prefix, std::span<const ByteSpan> chunks, std::size_t sum_count,
                     std::span<const ByteSpan> later_chunks, const Visitor& visit) {
-    find_pairs(prefix << (64 - PartialSum::kPrefixBits), chunks, sum_count);
+    read_keys(prefix << (64 - PartialSum::kPrefixBits), chunks);
+    find_pair_indexes(sum_count);
+    remove_repeated_keys(sum_count);
     anonymize_pairs();
     sorted_pairs_.size = 0;
     sort_leading_entries(pairs_, pairs_.size, PartialSum::kPrefixBits, scratch_, sorted_pairs_,
@@ -54,61 +59,86 @@ class BucketSorter {
   }
 
  private:
-  // The value of a pair is its service, above its index.
-  HWY_NOINLINE void find_pairs(LinkKey first_link, std::span<const ByteSpan> chunks,
-                               std::size_t sum_count) {
+  // Gives each sum an element of pairs_, whose value is its service above its index.
+  HWY_NOINLINE void read_keys(LinkKey first_link, std::span<const ByteSpan> chunks) {
+    std::size_t begin = 0;
+    for (const ByteSpan& chunk : chunks) {
+      const std::uint8_t* const later_chunk = std::min(&chunk + 2, &chunks.back())->data();
+      for (std::size_t offset = 0; offset < ChunkedBuckets::kChunkBytes; offset += 64) {
+        prefetch_to_l2(later_chunk + offset);
+      }
+      const std::span sums = get_elements<PartialSum>(chunk);
+      LinkKey* HWY_RESTRICT const links = &pairs_.keys[begin];
+      std::uint64_t* HWY_RESTRICT const values = &pairs_.slice_counts[begin];
+      std::uint32_t* HWY_RESTRICT const slice_sets = &slice_sets_[begin];
+      for (std::size_t index = 0; index < sums.size(); ++index) {
+        links[index] = sums[index].get_link_suffix() | first_link;
+        values[index] = sums[index].get_service() << kIndexBits | (begin + index);
+        slice_sets[index] = 1U << sums[index].get_slice();
+      }
+      begin += sums.size();
+    }
+  }
+
+  // In each round, the last sum of each slot of a direct-mapped table becomes the pair of those
+  // with its key. The others try again with another hash. No store address depends on a loaded
+  // slot.
+  HWY_NOINLINE void find_pair_indexes(std::size_t sum_count) {
     // Traffic must not be able to choose colliding keys.
-    static const std::array<std::uint64_t, 2> seeds = [] {
-      std::mt19937_64 random{std::random_device()()};
-      return std::array<std::uint64_t, 2>{random(), random()};
-    }();
-    const std::uint64_t link_seed = seeds[0];
-    const std::uint64_t service_seed = seeds[1];
-    // Linear probing. A slot is a pair's index plus 1, or 0 if it is free.
-    using Slot [[gnu::may_alias]] = std::uint32_t;
-    auto* const slots = reinterpret_cast<Slot*>(scratch_.keys.get());
-    const std::size_t slot_count = std::min(4 * sum_count, 2 * max_sum_count_);
-    std::fill_n(slots, slot_count, 0);
-    std::fill_n(slice_sets_.get(), sum_count, 0);
+    static const std::uint64_t seed = std::mt19937_64(std::random_device()())();
+    using Word [[gnu::may_alias]] = std::uint32_t;
+    auto* const table = reinterpret_cast<Word*>(scratch_.keys.get());
+    auto* const slots = reinterpret_cast<Word*>(scratch_.slice_counts.get());
+    Word* const pending_indexes = slots + sum_count;
+    const LinkKey* const links = pairs_.keys.get();
+    const std::uint64_t* const values = pairs_.slice_counts.get();
+    std::uint32_t* const pair_indexes = pair_indexes_.get();
+    std::uint64_t factor = seed;
+    const auto run_round = [&](std::size_t count, auto get_index) HWY_ATTR {
+      factor = (factor * 0xD1342543DE82EF95) + 1;
+      const std::uint64_t link_factor = factor | 1;
+      const std::uint64_t service_factor = std::rotl(factor, 29) | 1;
+      const std::uint64_t slot_count = std::min(8 * count, 2 * (max_sum_count_ + kLinkPadding));
+      visit_indexes(count, [&](std::size_t position) {
+        const std::size_t index = get_index(position);
+        const std::uint64_t hash =
+            (links[index] * link_factor) + ((values[index] >> kIndexBits) * service_factor);
+        const std::uint32_t slot = (hash >> 32) * slot_count >> 32;
+        slots[position] = slot;
+        table[slot] = index;
+      });
+      std::size_t pending_count = 0;
+      visit_indexes(count, [&](std::size_t position) {
+        const std::size_t index = get_index(position);
+        const std::size_t last = pair_indexes[index] = table[slots[position]];
+        pending_indexes[pending_count] = index;
+        pending_count +=
+            ((links[last] ^ links[index]) | (values[last] ^ values[index]) >> kIndexBits) != 0 ? 1
+                                                                                               : 0;
+      });
+      return pending_count;
+    };
+    for (std::size_t count = run_round(sum_count, std::identity()); count != 0;) {
+      count = run_round(count, [=](std::size_t position) { return pending_indexes[position]; });
+    }
+  }
+
+  HWY_NOINLINE void remove_repeated_keys(std::size_t sum_count) {
+    const std::uint32_t* const pair_indexes = pair_indexes_.get();
+    std::uint32_t* const slice_sets = slice_sets_.get();
+    visit_indexes(sum_count,
+                  [&](std::size_t index) { slice_sets[pair_indexes[index]] |= slice_sets[index]; });
     LinkKey* const links = pairs_.keys.get();
     std::uint64_t* const values = pairs_.slice_counts.get();
-    std::uint32_t* const slice_sets = slice_sets_.get();
-    std::uint32_t* pair_index = pair_indexes_.get();
-    std::uint32_t pair_count = 0;
-    for (const ByteSpan& chunk : chunks) {
-      const std::span sums = get_elements<PartialSum>(chunk);
-      const std::uint8_t* const later_chunk = std::min(&chunk + 2, &chunks.back())->data();
-      // Hashing first shortens the wait for a mispredicted collision.
-      std::array<std::uint32_t, ChunkedBuckets::kChunkBytes / sizeof(PartialSum)> first_slots;
-      visit_indexes(sums.size(), [&](std::size_t position) {
-        const __uint128_t product = __uint128_t{sums[position].get_link_suffix() ^ link_seed} *
-                                    (sums[position].get_service() ^ service_seed);
-        const std::uint64_t hash = (product ^ product >> 64) * 0x9E3779B97F4A7C15;
-        first_slots[position] = (hash >> 32) * slot_count >> 32;
-      });
-      const std::uint32_t* first_slot = first_slots.data();
-      for (const PartialSum& sum : sums) {
-        __builtin_prefetch(later_chunk + (&sum - sums.data()) * sizeof(sum));
-        const LinkKey link = sum.get_link_suffix() | first_link;
-        const ServiceKey service = sum.get_service();
-        const std::uint32_t slice_bit = 1U << sum.get_slice();
-        links[pair_count] = link;
-        values[pair_count] = service << kIndexBits | pair_count;
-        std::size_t slot = *first_slot++;
-        std::uint32_t index = 0;
-        for (;; slot = slot + 1 == slot_count ? 0 : slot + 1) {
-          index = std::min(slots[slot] - 1, pair_count);
-          if (((links[index] ^ link) | (values[index] >> kIndexBits ^ service)) == 0) [[likely]] {
-            break;
-          }
-        }
-        slots[slot] = index + 1;
-        pair_count += index == pair_count ? 1 : 0;
-        slice_sets[index] |= slice_bit;
-        *pair_index++ = index;
-      }
-    }
-    pairs_.size = pair_count;
+    const KeyTag d;
+    pairs_.size =
+        select_entries(sum_count, links, values, [&](std::size_t index, auto in_range) HWY_ATTR {
+          const Keys indexes = hn::PromoteTo(
+              d, hn::LoadU(hn::Rebind<std::uint32_t, KeyTag>(), pair_indexes + index));
+          const Keys vector = hn::LoadU(d, values + index);
+          return EntryLanes{hn::LoadU(d, links + index), vector,
+                            hn::And(in_range, hn::Eq(indexes, vector & hn::Set(d, kIndexMask)))};
+        });
   }
 
   void anonymize_pairs() {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cstring>
 #include <functional>
 #include <numeric>
 #include <utility>
@@ -62,10 +63,7 @@ class MarginalBuilder {
   }
 
   MarginalPtr finish_marginal(Weight weight) && {
-    for (const Entry slot : slots_) {
-      entries_[size_] = slot;
-      size_ += static_cast<std::uint32_t>(slot) != 0 ? 1 : 0;
-    }
+    append_used_slots(slots_);
     const std::unique_ptr<Entry[]> entries = std::move(entries_);
     return std::make_shared<const Marginal>(std::span(entries.get(), size_), weight);
   }
@@ -105,21 +103,31 @@ class MarginalBuilder {
     constexpr int kHashOffset = 64 - kServiceKeyBits;
     const int shift = 64 - std::countr_zero(slots_.size());
     Entry* const slots = slots_.data();
-    Entry* evicted = &entries_[size_];
-    for (const VolumeEntry& entry : entries) {
+    // The previous contents of each slot, without packets unless they were evicted. A store address
+    // that depended on a loaded slot would make each load wait for the previous one.
+    std::array<Entry, kMaxVolumeBlockSize> evicted;
+    for (Entry* next = evicted.data(); const VolumeEntry& entry : entries) {
       const std::uint64_t high_hash = get_key(entry) * (kMultiplier << kHashOffset);
       Entry& slot = slots[high_hash >> shift];
-      const Entry previous = *evicted = slot;
-      const bool is_hit =
-          (static_cast<std::uint64_t>(previous >> 64) ^ high_hash) >> kHashOffset == 0;
-      const std::uint64_t hit_mask = -static_cast<std::uint64_t>(is_hit);
-      const std::uint64_t low = static_cast<std::uint64_t>(previous) & hit_mask;
-      const std::uint64_t high =
-          (static_cast<std::uint64_t>(previous >> 64) & hit_mask) | high_hash;
-      evicted += static_cast<std::uint32_t>(previous) != static_cast<std::uint32_t>(low) ? 1 : 0;
-      slot = (Entry{high} << 64 | low) + (Entry{entry.byte_count} << 32 | entry.packet_count);
+      const auto low = static_cast<std::uint64_t>(slot);
+      const auto high = static_cast<std::uint64_t>(slot >> 64);
+      const std::uint64_t hit_mask =
+          -static_cast<std::uint64_t>((high ^ high_hash) >> kHashOffset == 0);
+      *next++ = Entry{high} << 64 | (low & ~hit_mask);
+      slot = (Entry{(high & hit_mask) | high_hash} << 64 | (low & hit_mask)) +
+             (Entry{entry.byte_count} << 32 | entry.packet_count);
     }
-    size_ = evicted - entries_.get();
+    append_used_slots(std::span(evicted).first(entries.size()));
+  }
+
+  void append_used_slots(std::span<const Entry> slots) {
+    Entry* output = &entries_[size_];
+    for (const Entry& slot : slots) {
+      const std::size_t is_used = static_cast<std::uint32_t>(slot) != 0 ? 1 : 0;
+      std::memcpy(output, &slot, sizeof(slot));
+      output += is_used;
+    }
+    size_ = output - entries_.get();
   }
 
   Dimension dimension_;
@@ -190,8 +198,18 @@ Marginal::Marginal(std::span<const Entry> entries, Weight weight)
   byte_count_ = byte_count;
   std::partial_sum(bucket_begins_.begin(), bucket_begins_.end(), bucket_begins_.begin());
   Entry* const output = entries_.get();
-  for (const Entry entry : entries) {
-    output[--begins[find_bucket(get_hash(entry))]] = entry;
+  // Finding the positions first lets the cache misses of a step overlap.
+  std::array<std::uint32_t, 256> positions;
+  for (std::size_t begin = 0; begin < entries.size(); begin += positions.size()) {
+    const std::span step =
+        entries.subspan(begin, std::min(positions.size(), entries.size() - begin));
+    for (std::size_t index = 0; index < step.size(); ++index) {
+      positions[index] = --begins[find_bucket(get_hash(step[index]))];
+      __builtin_prefetch(output + positions[index], /*rw=*/1);
+    }
+    for (std::size_t index = 0; index < step.size(); ++index) {
+      output[positions[index]] = step[index];
+    }
   }
   candidates_ =
       std::make_shared<const Candidates>(select_candidates(bucket_values, kCachedCandidateCount));
