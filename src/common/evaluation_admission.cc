@@ -13,9 +13,6 @@ constexpr std::uint64_t kMinSlotCount = 8;
 constexpr std::size_t kMemoryBytesPerSlot = std::size_t{20} << 20;
 // Larger evaluations stream their layers and exchange totals in rounds, so they hold no more.
 constexpr std::uint64_t kMaxSlotsPerEvaluation = 6;
-// With fewer slots, the largest evaluation would block all others of its principal, so those of
-// one slot are admitted separately.
-constexpr std::uint64_t kMinSharedSlotCount = 16;
 constexpr std::uint64_t kPacketsPerSlot = EvaluationAdmission::kLargeCostPackets / 2;
 
 }  // namespace
@@ -27,7 +24,8 @@ EvaluationAdmission::EvaluationAdmission(std::size_t memory_limit_bytes)
 Task<Result<FairSemaphore::Permit>> EvaluationAdmission::admit_evaluation(
     std::uint64_t cost_packets) {
   const std::uint64_t weight = std::min(1 + cost_packets / kPacketsPerSlot, kMaxSlotsPerEvaluation);
-  FairSemaphore& slots = weight == 1 && slot_count_ < kMinSharedSlotCount ? small_slots_ : slots_;
+  // Large evaluations would otherwise block the small ones of their principal.
+  FairSemaphore& slots = weight == 1 ? small_slots_ : slots_;
   return slots.acquire_permit(weight, cost_packets > kLargeCostPackets ? 15s : 5s);
 }
 

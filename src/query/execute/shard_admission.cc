@@ -52,7 +52,7 @@ ShardAdmission::Permit::~Permit() {
 void ShardAdmission::Permit::mark_layers_acquired() {
   if (id_) {
     const std::lock_guard lock(admission_.mutex_);
-    admission_.queue_.mark_layers_acquired(*id_);
+    admission_.queue_.mark_layers_acquired(*id_, Clock::now());
   }
 }
 
@@ -75,10 +75,11 @@ ShardAdmission::ShardAdmission(ServiceContext& context, const Executor& executor
 
 Task<Result<std::unique_ptr<ShardAdmission::Permit>>> ShardAdmission::admit_shard(Request request) {
   TRAFMAT_CO_TRY(check_not_cancelled());
-  const WorkAttributes work = get_work_attributes();
-  const bool is_newest_cut = is_awaited_by_all(work) && !is_open_cut(request.cut);
+  const auto is_newest_cut = [&] {
+    return is_awaited_by_all(get_work_attributes()) && !is_open_cut(request.cut);
+  };
   auto permit = std::make_unique<Permit>(*this);
-  if (request.priority == Priority::kBackgroundQuery && !is_newest_cut) {
+  if (request.priority == Priority::kBackgroundQuery && !is_newest_cut()) {
     co_return permit;
   }
   const TimePoint now = Clock::now();
@@ -86,23 +87,29 @@ Task<Result<std::unique_ptr<ShardAdmission::Permit>>> ShardAdmission::admit_shar
   const Duration age =
       std::clamp<Duration>(std::chrono::microseconds(get_unix_micros() - request.start_time), -1s,
                            ShardQueue::kWaitTimeout);
+  const ShardDemand demand{now - age, estimate_cost(request, workers_.get_thread_count()),
+                           get_work_attributes().principal, is_newest_cut()};
   const Future<bool> may_start;
   {
     const std::lock_guard lock(mutex_);
-    permit->id_ = queue_.add_shard({now - age, estimate_cost(request, workers_.get_thread_count()),
-                                    work.principal, is_newest_cut},
-                                   now);
+    permit->id_ = queue_.add_shard(demand, now);
     waiters_.emplace(*permit->id_, may_start);
     apply_decisions();
   }
-  if (!may_start.is_ready() && !co_await may_start.wait_unless_cancelled()) {
-    co_return make_error(ErrorCode::kTimeout, "the shard was cancelled before its turn");
-  }
-  if (!may_start.get_value()) {
-    co_return make_error(ErrorCode::kOverloaded,
-                         "the evaluation got no turn within {:.1f} s, because the node lacks "
-                         "processors",
-                         to_seconds(Clock::now() - now));
+  while (!may_start.is_ready() || !may_start.get_value()) {
+    TRAFMAT_CO_TRY(check_not_cancelled());
+    // The queries for a newest cut can join one analyst's evaluation of it.
+    if (!demand.is_newest_cut && is_newest_cut()) {
+      permit.reset();
+      co_return co_await admit_shard(request);
+    }
+    if (may_start.is_ready() && !may_start.get_value()) {
+      co_return make_error(
+          ErrorCode::kOverloaded,
+          "the evaluation got no turn within {:.1f} s, because the node lacks processors",
+          to_seconds(Clock::now() - now));
+    }
+    co_await may_start.wait_unless_cancelled(Clock::now() + kSampleInterval);
   }
   co_return permit;
 }

@@ -9,11 +9,25 @@ constexpr Duration kBudgetDoublingTime = std::chrono::milliseconds(100);
 constexpr std::int64_t kMaxBudgetDoublingCount = 4;
 // A shard does not wait for one of over this many times its cost.
 constexpr int kMaxCostRatio = 4;
+// The costs assume an idle node. On a slower one, the ages of the running shards fill the budget:
+// after 2 s of scans in total, or 4 s of waits for layers.
+constexpr int kScanAgeDivisor = 50;
+constexpr int kWaitAgeDivisor = 100;
 constexpr double kMaxUsageHandicapSeconds = 2;
 
 }  // namespace
 
 Duration ShardQueue::Shard::get_wait_timeout() const { return kWaitTimeout + (10 * demand.cost); }
+
+Duration ShardQueue::Shard::compute_weight(Duration later_cost, TimePoint now) const {
+  const bool has_layers = layers_time <= now;
+  const Duration age = now - std::min(has_layers ? layers_time : admission_time, now);
+  if (demand.cost > kMaxCostRatio * later_cost || (!has_layers && age > get_wait_timeout() / 2)) {
+    return {};
+  }
+  return std::min(demand.cost, later_cost) +
+         (age / (has_layers ? kScanAgeDivisor : kWaitAgeDivisor));
+}
 
 ShardQueue::Id ShardQueue::add_shard(const ShardDemand& demand, TimePoint now) {
   const std::chrono::duration<double> usage(
@@ -28,7 +42,9 @@ ShardQueue::Id ShardQueue::add_shard(const ShardDemand& demand, TimePoint now) {
   return id;
 }
 
-void ShardQueue::mark_layers_acquired(Id id) { positions_.at(id)->second.has_layers = true; }
+void ShardQueue::mark_layers_acquired(Id id, TimePoint now) {
+  positions_.at(id)->second.layers_time = now;
+}
 
 void ShardQueue::remove_shard(Id id, TimePoint now) {
   const auto entry = positions_.extract(id);
@@ -77,12 +93,7 @@ bool ShardQueue::can_start(Shards::const_iterator position, TimePoint now) const
       (1 << std::min((now - saturation_time_) / kBudgetDoublingTime, kMaxBudgetDoublingCount));
   Duration earlier_cost{};
   for (auto entry = shards_.begin(); entry != position && earlier_cost < budget; ++entry) {
-    const Shard& earlier = entry->second;
-    const bool is_blocked = !earlier.is_waiting() && !earlier.has_layers &&
-                            now - earlier.admission_time > earlier.get_wait_timeout() / 2;
-    if (!is_blocked && earlier.demand.cost <= kMaxCostRatio * cost) {
-      earlier_cost += std::min(earlier.demand.cost, cost);
-    }
+    earlier_cost += entry->second.compute_weight(cost, now);
   }
   return earlier_cost < budget;
 }

@@ -52,7 +52,7 @@ class ShardQueue {
   [[nodiscard]] Id add_shard(const ShardDemand& demand, TimePoint now);
   // A started shard that lacks its layers for long probably waits for another node or a rebuild.
   // It then takes no budget until this call.
-  void mark_layers_acquired(Id id);
+  void mark_layers_acquired(Id id, TimePoint now);
   // Does nothing for a refused shard.
   void remove_shard(Id id, TimePoint now);
 
@@ -68,10 +68,12 @@ class ShardQueue {
     Duration handicap{};
     TimePoint arrival_time;
     TimePoint admission_time = TimePoint::max();
-    bool has_layers = false;
+    TimePoint layers_time = TimePoint::max();
 
     [[nodiscard]] bool is_waiting() const { return admission_time == TimePoint::max(); }
     [[nodiscard]] Duration get_wait_timeout() const;
+    // Returns how much of the budget of a later shard of `later_cost` this one takes.
+    [[nodiscard]] Duration compute_weight(Duration later_cost, TimePoint now) const;
   };
   using Shards = std::map<std::tuple<bool, TimePoint, Id>, Shard>;
   struct Refusal {

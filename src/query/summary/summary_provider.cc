@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <array>
+#include <bit>
 #include <cmath>
 
 #include "common/phase_trace.h"
@@ -63,6 +64,19 @@ WorkContextPtr create_waiter_context(Requester requester) {
   if (requester == Requester::kAllAnalysts) {
     context->merge_attributes({.priority = Priority::kQuery, .deadline = TimePoint::min()});
   }
+  return context;
+}
+
+// Returns a child of the current context. Many analysts can share a credential, so its evaluations
+// of each size are a principal of their own, and the small ones overtake the costly ones.
+WorkContextPtr create_evaluation_context(std::uint64_t cost_packets) {
+  constexpr int kBitsPerSize = 3;
+  WorkAttributes attributes = get_work_attributes();
+  if (attributes.principal != kSharedPrincipal && attributes.priority == Priority::kQuery) {
+    attributes.principal ^= static_cast<PrincipalId>(std::bit_width(cost_packets) / kBitsPerSize);
+  }
+  WorkContextPtr context = WorkContext::create(attributes);
+  std::ignore = context->add_waiter(get_work_context());
   return context;
 }
 
@@ -407,7 +421,7 @@ Task<Result<CutSummaryPtr>> SummaryProvider::admit_and_evaluate(CutSummaryReques
 Task<Result<CutSummaryPtr>> SummaryProvider::evaluate_cut(Cut cut, QueryOptions options,
                                                           Priority priority) {
   // The lookup detects an expired range at almost no cost, and then ends the evaluation.
-  const WorkContextPtr context = WorkContext::create_shared(get_work_context());
+  const WorkContextPtr context = create_evaluation_context(estimate_cost_packets(cut, options));
   const auto lookup = start_task(co_await asio::this_coro::executor,
                                  cancel_on_error(context, look_up_windows(logs_, cut)));
   Result<Summary> summary = Summary();

@@ -11,7 +11,6 @@ namespace {
 
 using enum SimulatedSelector;
 
-constexpr int kAnalystCount = 6;
 constexpr Duration kMaxQueryInterval = 2s;
 constexpr Duration kQueryTimeout = 15s;
 
@@ -25,13 +24,13 @@ ClusterClients::ClusterClients(Scheduler& scheduler, const NodeGroup& nodes, con
       client_(CollectorClient::create(context_, nodes.get_access().get_cluster_file()).value()),
       feeds_(nodes.get_shape().feed_count) {}
 
-void ClusterClients::start(double packets_per_second, TimePoint end_time) {
+void ClusterClients::start(double packets_per_second, int analyst_count, TimePoint end_time) {
   for (FeedId feed = 0; feed < feeds_.size(); ++feed) {
     const double divisor = feed == 0 ? 1 : simulator_.draw_element({1.0, 1.0, 1.3, 6.0});
     std::thread(&ClusterClients::run_collector, this, feed, packets_per_second / divisor, end_time)
         .detach();
   }
-  for (int index = 0; index < kAnalystCount; ++index) {
+  for (int index = 0; index < analyst_count; ++index) {
     std::thread(&ClusterClients::run_analyst, this, end_time).detach();
   }
 }
@@ -151,13 +150,19 @@ bool ClusterClients::check_query(HttpConnection& connection, const SimulatedQuer
   const bool is_answered = response && response->status == 200;
   spdlog::info("{}{} after {:.3f} s: {}", connection.get_address(), target, to_seconds(duration),
                !response ? response.error().message : (is_answered ? "200" : response->body));
+  const bool is_refused = response && (response->status == 429 || response->status == 503);
+  if ((query.selector == kNow || query.selector == kLatest) && query.feeds.empty() &&
+      query.top_count <= kStoredTopCount) {
+    simulator_.count_situation(is_refused || duration > 2s ? "late_newest_merged_query"
+                                                           : "timely_newest_merged_query");
+  }
   if (!is_answered) {
     // `latest` and `now` may be 5 s behind the first seal.
     const bool may_be_unsealed =
         query.selector != kIndex && query.selector != kOpen && earlier_cut.empty();
     if (!response) {
       simulator_.count_situation("failed_connection");
-    } else if (response->status == 429 || response->status == 503) {
+    } else if (is_refused) {
       const bool is_avoided =
           avoided_node_ != kNoNode &&
           connection.get_address() ==

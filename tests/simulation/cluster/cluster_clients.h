@@ -20,7 +20,7 @@ class ClusterClients {
                  std::size_t link_count);
 
   // Feed 0 sends `packets_per_second`, and the others a random fraction of that, until `end_time`.
-  void start(double packets_per_second, TimePoint end_time);
+  void start(double packets_per_second, int analyst_count, TimePoint end_time);
 
   [[nodiscard]] bool is_all_acknowledged() const;
 

@@ -77,6 +77,19 @@ void ClusterFaults::inject_crashes_and_zone_pause() {
   clients_.check_early_windows(3);
 }
 
+void ClusterFaults::inject_shortage(double mean_share, TimePoint end_time) {
+  const NodeId node_count = nodes_.get_shape().node_count;
+  for (; Clock::now() < end_time; std::this_thread::sleep_for(1s)) {
+    for (NodeId node = 0; node < node_count; ++node) {
+      nodes_.get_process(node).processor_share =
+          mean_share * static_cast<double>(random_.draw_integer(75, 125)) / 100;
+    }
+  }
+  for (NodeId node = 0; node < node_count; ++node) {
+    nodes_.get_process(node).processor_share.reset();
+  }
+}
+
 void ClusterFaults::inject_two_slow_nodes(TimePoint end_time) {
   constexpr double kSlowShare = 0.02;
   constexpr Duration kMaxReliefTime = 2s;

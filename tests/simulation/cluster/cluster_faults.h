@@ -31,6 +31,10 @@ class ClusterFaults {
   // Records as a violation if one keeps its tiles for over 2 s, or another node loses all of its.
   void inject_two_slow_nodes(TimePoint end_time);
 
+  // Until `end_time`, gives every node a share of a processor within 25% of `mean_share`, which
+  // changes each second.
+  void inject_shortage(double mean_share, TimePoint end_time);
+
   [[nodiscard]] bool have_all_ended() const { return running_count_ == 0; }
 
  private:

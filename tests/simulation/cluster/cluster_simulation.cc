@@ -92,7 +92,8 @@ ClusterShape draw_shape(Simulator& simulator, bool has_cells) {
   const std::size_t split_count = shape.node_count > shape.max_cell_count ? 200'000
                                   : shape.node_count > 16 ? 16'000 * shape.node_count
                                                           : 60'000;
-  const auto link_count = simulator.draw_element<std::size_t>({4'000, split_count, split_count});
+  const auto link_count = options.link_count.value_or(
+      simulator.draw_element<std::size_t>({4'000, split_count, split_count}));
   NodeGroup nodes(scheduler, directory, shape, key);
   ClusterClients clients(scheduler, nodes, key, link_count);
   const auto is_healthy = [&] { return clients.is_cluster_healthy(); };
@@ -101,11 +102,13 @@ ClusterShape draw_shape(Simulator& simulator, bool has_cells) {
   const CounterMonitor monitor(nodes, clients.get_runtime());
   ClusterFaults faults(scheduler, nodes, clients, options.seed);
   const TimePoint end_time = Clock::now() + options.duration;
-  clients.start(options.packets_per_second, end_time);
+  clients.start(options.packets_per_second, options.analyst_count, end_time);
   if (options.has_crashes_and_zone_pause) {
     faults.inject_crashes_and_zone_pause();
   } else if (options.has_two_slow_nodes) {
     faults.inject_two_slow_nodes(end_time);
+  } else if (options.mean_processor_share > 0) {
+    faults.inject_shortage(options.mean_processor_share, end_time);
   } else if (options.has_overlapping_faults) {
     faults.inject_faults(end_time - 1s, options.has_link_and_disk_faults);
   } else {

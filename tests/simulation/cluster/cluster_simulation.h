@@ -11,14 +11,17 @@ namespace trafmat::simulation {
 
 struct ClusterSimulationOptions {
   std::uint64_t seed = 0;
-  std::optional<ClusterShape> shape;  // Drawn from the seed if unset.
-  bool has_cells = false;             // Draws a shape whose cells have several nodes.
-  Duration duration = 20s;            // Of the traffic and the faults.
-  double packets_per_second = 4e6;    // Of the fastest feed.
+  std::optional<ClusterShape> shape;      // Drawn from the seed if unset.
+  bool has_cells = false;                 // Draws a shape whose cells have several nodes.
+  Duration duration = 20s;                // Of the traffic and the faults.
+  double packets_per_second = 4e6;        // Of the fastest feed.
+  std::optional<std::size_t> link_count;  // Of the traffic. Drawn from the seed if unset.
+  int analyst_count = 6;
   bool has_overlapping_faults = true;
   bool has_link_and_disk_faults = true;     // Among the overlapping ones.
   bool has_crashes_and_zone_pause = false;  // Instead of random faults.
   bool has_two_slow_nodes = false;          // Likewise.
+  double mean_processor_share = 0;          // Likewise, if it is set. See inject_shortage().
 };
 
 struct ClusterSimulationOutcome {

@@ -64,6 +64,34 @@ TEST(ClusterSimulationTest, TwoSlowNodesDelayNoQueryByThreeSeconds) {
   }
 }
 
+ClusterSimulationOutcome simulate_shortage(std::uint64_t seed, int analyst_count,
+                                           double mean_processor_share) {
+  return run_checked_simulation(
+      {.seed = seed,
+       .shape = ClusterShape{.node_count = 4, .feed_count = 3, .memory_limit_bytes = 1 << 30},
+       .duration = 15s,
+       .packets_per_second = 1e6,
+       .link_count = 1000,
+       .analyst_count = analyst_count,
+       .mean_processor_share = mean_processor_share});
+}
+
+TEST(ClusterSimulationTest, OverloadedNodesAnswerTheNewestMergedWindowsAndRefuseOtherQueries) {
+  for (const std::uint64_t seed : list_seeds(1)) {
+    ClusterSimulationOutcome outcome = simulate_shortage(seed, 60, 0.02);
+    const double timely_count = outcome.counts["timely_newest_merged_query"];
+    EXPECT_GE(timely_count, 90) << "seed=" << seed;
+    EXPECT_LE(outcome.counts["late_newest_merged_query"], timely_count / 99) << "seed=" << seed;
+    EXPECT_EQ(outcome.counts["failed_connection"], 0) << "seed=" << seed;  // Includes timeouts.
+  }
+}
+
+TEST(ClusterSimulationTest, SlowNodesThatKeepUpRefuseNoQuery) {
+  for (const std::uint64_t seed : list_seeds(1)) {
+    EXPECT_EQ(simulate_shortage(seed, 20, 0.04).counts["refusal"], 0) << "seed=" << seed;
+  }
+}
+
 TEST(ClusterSimulationTest, SeedDeterminesEveryContextSwitch) {
   const auto compute_hash = [](std::uint64_t seed) {
     return run_checked_simulation({.seed = seed, .duration = 4s}).schedule_hash;

@@ -34,7 +34,7 @@ class ShardQueueTest : public testing::Test {
   ShardQueue::Decisions take_decisions(bool is_saturated = true) {
     ShardQueue::Decisions decisions = queue_.take_decisions(is_saturated, now_);
     for (const ShardQueue::Id id : decisions.started) {
-      queue_.mark_layers_acquired(id);
+      queue_.mark_layers_acquired(id, now_);
     }
     return decisions;
   }
@@ -49,9 +49,9 @@ TEST_F(ShardQueueTest, OnlyASaturatedNodeRunsFewShards) {
   queue_.remove_shard(0, now_);
   EXPECT_THAT(take_decisions().started, ElementsAre(10));
   now_ += 100ms;
-  EXPECT_EQ(take_decisions(/*is_saturated=*/false).started.size(), 10U);
+  EXPECT_EQ(take_decisions(/*is_saturated=*/false).started.size(), 5U);
   now_ += 300ms;
-  EXPECT_EQ(take_decisions(/*is_saturated=*/false).started.size(), 79U);
+  EXPECT_EQ(take_decisions(/*is_saturated=*/false).started.size(), 84U);
 }
 
 TEST_F(ShardQueueTest, ShardsStartInTheOrderOfTheirEvaluationsWhateverTheirArrival) {
@@ -74,6 +74,14 @@ TEST_F(ShardQueueTest, SmallShardNeverWaitsForLargeOnes) {
   now_ += 2s;
   const ShardQueue::Id small = add_shard(kSmall);
   EXPECT_THAT(take_decisions().started, ElementsAre(small));
+}
+
+TEST_F(ShardQueueTest, SlowScansLeaveRoomForFewerShards) {
+  add_shards(2, kSmall);
+  take_decisions();
+  now_ += 700ms;
+  add_shards(10, kSmall);
+  EXPECT_EQ(take_decisions().started.size(), 1U);
 }
 
 TEST_F(ShardQueueTest, NewestCutsGoFirstAndAreNeverRefused) {
@@ -166,7 +174,7 @@ void simulate_load(double load, std::size_t max_refusal_percent, Duration max_ti
     }
     const ShardQueue::Decisions decisions = queue.take_decisions(kSaturated, now);
     for (const ShardQueue::Id id : decisions.started) {
-      queue.mark_layers_acquired(id);
+      queue.mark_layers_acquired(id, now);
       shards.at(id).is_running = true;
     }
     refusal_count += decisions.refused.size();
