@@ -53,6 +53,9 @@ With 8 rows, a delivery has about 25 windows of 400 links, and exceeded the size
 
 A leader's notice waited 100 ms for a second one, although a feed has a frame only every 130 to 250 ms. With cells, that delay now counts from the previous request. Not timed.
 
+Every owner polled all feeds' retention floors: with 400 nodes, 100 requests for 64 tails per second on the publisher's loop. Deliveries now carry the floor, and the poll is deleted. Not timed.
+With `retention_age=1s`, a node's layers stay between 334 and 396 MB. A 0.4.0 leader sends no floor, so during an upgrade its expired layers stay until they are evicted.
+
 A rotation moves all feeds to new holders at once, so its interval grows with the rows: about 17 minutes at 8 MiB/s per holder.
 
 ## Overload

@@ -5,7 +5,6 @@
 #include <functional>
 #include <utility>
 
-#include "layers/cascade/retention_watcher.h"
 #include "layers/delivery/distributor.h"
 #include "layers/reading/holder_reader.h"
 #include "layers/reading/log_scanner.h"
@@ -18,8 +17,6 @@ namespace trafmat {
 namespace {
 
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(500);
-// All nodes together read the retention floors at most 100 times per second.
-constexpr Duration kRetentionIntervalPerNode = std::chrono::milliseconds(10);
 // The caches of small scans and tails have room for at least this many feeds.
 constexpr std::size_t kMinCachedFeedCount = 64;
 // The workers are saturated while a seal waits this long for a thread and a processor.
@@ -92,12 +89,6 @@ struct TileService::Components {
                                .max_redundant_bytes = get_memory_share(
                                    context.memory, config.redundant_layer_fraction),
                                .live_horizon = kLiveHorizon}),
-        retention(
-            cluster.get_node_id(),
-            [&log](std::vector<LogId> feeds) {
-              return log.get_tails(std::move(feeds), Consistency::kCommitted);
-            },
-            store, deliveries),
         part_receiver(context, cluster, parts),
         part_reader(context, config, cluster.get_node_id(), log, parts),
         distributor(context, config, cluster, log, scan_cache),
@@ -155,16 +146,6 @@ struct TileService::Components {
     follower.apply_placement(*placement);
   }
 
-  // Apart from run_maintenance(), because it waits for other nodes.
-  Task<> watch_retention() {
-    while (true) {
-      co_await sleep_for(std::max<Duration>(
-          kMaintenanceInterval,
-          kRetentionIntervalPerNode * std::ssize(cluster.get_placement()->nodes)));
-      co_await retention.erase_expired_windows(owner.list_required_ranges());
-    }
-  }
-
   Task<> run_maintenance() {
     prometheus::Gauge& memory_bytes =
         context.metrics.get_gauge("tile_memory_bytes", "Memory of the layers on this node.");
@@ -201,7 +182,6 @@ struct TileService::Components {
   LayerStore tails;
   DeliveryCache deliveries;
   LayerStore store;
-  RetentionWatcher retention;
   PartReceiver part_receiver;
   PartReader part_reader;
   Distributor distributor;
@@ -243,7 +223,6 @@ void TileService::start() {
   components_->cluster.subscribe(components_->executor,
                                  std::bind_front(&Components::apply_placement, components_.get()));
   spawn_task(components_->executor, components_->run_maintenance());
-  spawn_task(components_->executor, components_->watch_retention());
   spawn_task(components_->executor, components_->pusher.run_rounds());
   components_->follower.start();
 }

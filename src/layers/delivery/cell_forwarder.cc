@@ -157,6 +157,7 @@ Task<> CellForwarder::send_windows(std::vector<AssembledWindow> windows, Generat
     for (Delivery& delivery : deliveries[index]) {
       delivery.commit_time = start_time;
       delivery.fragment.set_generation(generations[key.feed]);
+      delivery.fragment.set_valid_floor(valid_floors_[key.feed]);
       queues_.enqueue_delivery(std::move(delivery));
     }
   }

@@ -31,6 +31,11 @@ class CellForwarder {
   // As add_fragment, for one of a part on this node.
   void add_part(Fragment fragment);
 
+  // The windows of `feed` that follow pass it on to the owners.
+  void set_valid_floor(FeedId feed, std::uint64_t valid_floor) {
+    valid_floors_[feed] = valid_floor;
+  }
+
   // For announcements, rollbacks and the release of memory.
   [[nodiscard]] FragmentAssembler& get_assembler() { return assembler_; }
 
@@ -76,6 +81,7 @@ class CellForwarder {
   WeightedSemaphore running_passes_{1};  // An announcement must not overtake a window.
 
   std::size_t reload_count_ = 0;
+  std::map<FeedId, std::uint64_t> valid_floors_;
   std::optional<Cells> cells_;
   std::size_t cell_ = 0;
   TileSet tiles_;

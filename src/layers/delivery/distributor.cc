@@ -31,6 +31,7 @@ struct Distributor::Feed {
   };
 
   FeedId id = 0;
+  std::shared_ptr<LogWriter> writer;
   Epoch epoch = 0;
   std::uint64_t generation = 0;  // As in wire::TileFragment.
   RunAssembler assembler;
@@ -122,6 +123,7 @@ void Distributor::open_feed(const std::shared_ptr<LogWriter>& writer, std::uint6
   const std::vector<LogTruncation> truncations = writer->get_tail().truncations;
   const auto feed =
       std::make_shared<Feed>(Feed{.id = writer->get_log(),
+                                  .writer = writer,
                                   .epoch = writer->get_epoch(),
                                   .generation = truncations.empty() ? 0 : truncations.back().epoch,
                                   .assembler = RunAssembler(valid_end),
@@ -286,7 +288,9 @@ Task<> Distributor::enqueue_steps(std::shared_ptr<Feed> feed) {
       announce_position(*feed, routing_->list_receivers(feed->id));
       continue;
     }
+    const std::uint64_t valid_floor = feed->writer->get_tail().valid_floor;
     for (Delivery& delivery : *deliveries) {
+      delivery.fragment.set_valid_floor(valid_floor);
       delivery.commit_time = step.commit_time;
       delivery.fragment.set_generation(feed->generation);
       queues_.enqueue_delivery(std::move(delivery));

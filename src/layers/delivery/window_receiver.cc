@@ -93,6 +93,7 @@ Task<Status> WindowReceiver::receive_fragments(ReceivedFragments received) {
   for (const wire::TileFragment* const entry : received.fragments) {
     const wire::TileFragment& fragment = *entry;
     apply_generation(fragment.feed(), fragment.generation());
+    apply_valid_floor(fragment);
     if (fragment.has_tiles()) {
       TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_runs(fragment.tiles()));
       Fragment decoded =
@@ -268,6 +269,19 @@ void WindowReceiver::apply_generation(FeedId feed, std::uint64_t generation) {
   forwarder_.get_assembler().erase_feed(feed);
   services_.part_rows.erase_feed(feed);
   early_windows_.erase(feed);
+  valid_floors_.erase(feed);
+  forwarder_.set_valid_floor(feed, 0);
+}
+
+void WindowReceiver::apply_valid_floor(const wire::TileFragment& fragment) {
+  const FeedId feed = fragment.feed();
+  const std::uint64_t valid_floor = fragment.valid_floor();
+  if (valid_floor > valid_floors_[feed] && fragment.generation() >= store_.get_generation(feed)) {
+    valid_floors_[feed] = valid_floor;
+    forwarder_.set_valid_floor(feed, valid_floor);
+    store_.erase_layers_before(feed, valid_floor);
+    services_.deliveries.erase_windows_before(feed, valid_floor);
+  }
 }
 
 void WindowReceiver::record_delivery(FeedId feed, OffsetRange range) {

@@ -70,6 +70,8 @@ class WindowReceiver {
   void reclaim_fragments(std::size_t byte_count);
   // Forgets where `feed` stands, and all that came from its log, if `generation` is new.
   void apply_generation(FeedId feed, std::uint64_t generation);
+  // Erases the cached windows below a new retention floor.
+  void apply_valid_floor(const wire::TileFragment& fragment);
   // Records that `range`, which is empty for an announcement, was delivered.
   void record_delivery(FeedId feed, OffsetRange range);
   // Calls advance_feed once no missing window before `range` has arrived for a timeout.
@@ -93,6 +95,7 @@ class WindowReceiver {
   Notifier reload_finished_;
   // The begins of the windows that arrived before one of their predecessors.
   std::map<FeedId, std::set<std::uint64_t>> early_windows_;
+  std::map<FeedId, std::uint64_t> valid_floors_;
 
   prometheus::Counter& received_links_;
   prometheus::Counter& reloaded_windows_;

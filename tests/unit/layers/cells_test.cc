@@ -31,6 +31,18 @@ TEST_F(CellTilesTest, FrameHasOnePartPerCellAndOwnersGetWindowsWithoutTheLog) {
   expect_exact_on_owners(cluster_, {{0, {0, 2 * kSplitWindow}}});
 }
 
+TEST_F(CellTilesTest, DeliveryErasesTheWindowsBelowTheRetentionFloor) {
+  cluster_.commit_packets(0, 4 * kFrameSize, kFrameSize);
+  wait_for_owners(cluster_, 2 * kSplitWindow);
+  cluster_.set_valid_floor(kSplitWindow);
+  cluster_.commit_packets(0, 6 * kFrameSize, kFrameSize);
+  wait_for_owners(cluster_, 3 * kSplitWindow);
+
+  cluster_.set_log_readable(false);
+  expect_exact_on_owners(cluster_, {{0, {kSplitWindow, 3 * kSplitWindow}}});
+  EXPECT_EQ(cluster_.get_service(5).get_status().layer_count, 2);
+}
+
 TEST_F(CellTilesTest, SmallCutTakesOneRequestPerCellAndNoScan) {
   cluster_.commit_packets(0, 3 * kFrameSize, kFrameSize);
   wait_for_owners(cluster_, kSplitWindow);

@@ -22,6 +22,7 @@ struct FakeLogs {
   std::atomic<PrincipalId> blocked_read_principal = kSharedPrincipal;
   std::atomic<Duration> read_delay = Duration::zero();
   std::atomic<std::size_t> read_record_count = 0;
+  std::atomic<std::uint64_t> valid_floor = 0;  // Of every log.
 };
 
 // Implements only what TileService and a cursor search call. The test decides which node leads a
@@ -34,7 +35,7 @@ class FakeLogService final : public LogService {
                  std::vector<LogTruncation> truncations = {}) const {
     const LogTail tail{
         .epoch = epoch, .valid_end = valid_end, .truncations = std::move(truncations)};
-    writer_listener_(std::make_shared<Writer>(log, tail, loss));
+    writer_listener_(std::make_shared<Writer>(logs_, log, tail, loss));
   }
 
   void commit_record(LogId log, Epoch epoch, const LogRecord& record) {
@@ -113,17 +114,22 @@ class FakeLogService final : public LogService {
  private:
   class Writer final : public LogWriter {
    public:
-    Writer(LogId log, LogTail tail, Future<Error> loss)
-        : log_(log), tail_(std::move(tail)), loss_(std::move(loss)) {}
+    Writer(const FakeLogs& logs, LogId log, LogTail tail, Future<Error> loss)
+        : logs_(logs), log_(log), tail_(std::move(tail)), loss_(std::move(loss)) {}
 
     LogId get_log() const override { return log_; }
     Epoch get_epoch() const override { return tail_.epoch; }
-    LogTail get_tail() const override { return tail_; }
+    LogTail get_tail() const override {
+      LogTail tail = tail_;
+      tail.valid_floor = logs_.valid_floor;
+      return tail;
+    }
     Future<Error> get_loss() const override { return loss_; }
     Result<Future<Status>> append(LogRecord) override { std::abort(); }
     Task<Status> confirm_leadership() override { co_return Status{}; }
 
    private:
+    const FakeLogs& logs_;
     LogId log_;
     LogTail tail_;
     Future<Error> loss_;

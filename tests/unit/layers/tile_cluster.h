@@ -54,6 +54,7 @@ class TileCluster {
 
   void set_log_readable(bool is_readable) { logs_.is_readable = is_readable; }
   void set_log_blocked(bool is_blocked) { logs_.is_blocked = is_blocked; }
+  void set_valid_floor(std::uint64_t valid_floor) { logs_.valid_floor = valid_floor; }
   void set_log_read_delay(Duration delay) { logs_.read_delay = delay; }
 
   Result<std::vector<LayerPtr>> acquire_layers(NodeId node, const Cut& cut, const TileSet& tiles);
