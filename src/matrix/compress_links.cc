@@ -33,10 +33,10 @@ HWY_INLINE std::size_t compress_word(LinkSpan links, std::uint64_t bits, Mutable
   const std::size_t link_count = std::popcount(bits);
   for (std::size_t index = 0; index < links.size;
        index += hn::Lanes(WordTag()), bits >>= hn::Lanes(WordTag())) {
-    __builtin_prefetch(output.counts + kPrefetchDistance, 0, 2);
+    __builtin_prefetch(output.counts + kPrefetchDistance);
     append_vector(WordTag(), links.counts + index, bits, output.counts);
     for (std::size_t lane = 0; lane < hn::Lanes(WordTag()); lane += hn::Lanes(KeyTag())) {
-      __builtin_prefetch(output.keys + kPrefetchDistance, 0, 2);
+      __builtin_prefetch(output.keys + kPrefetchDistance);
       append_vector(KeyTag(), links.keys + index + lane, bits >> lane, output.keys);
     }
   }

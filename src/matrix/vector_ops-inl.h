@@ -25,7 +25,9 @@ using WordTag = hn::CappedTag<std::uint32_t, 16>;
 using Words = hn::Vec<WordTag>;
 using WordMask = hn::Mask<WordTag>;
 
-HWY_API void prefetch_to_l2(const void* address) { __builtin_prefetch(address, 0, 2); }
+// For a line that may leave L1 before its use. It still has the hint for L1, because on Zen 5 loads
+// often miss after the hint for L2 (journal/ingest-cpu-time.md).
+HWY_API void prefetch_to_l2(const void* address) { __builtin_prefetch(address); }
 
 // Requests the cache line one page after `address`, which may be outside its allocation.
 HWY_API void prefetch_ahead(const void* address) {

@@ -5,6 +5,8 @@
 #include <bit>
 #include <numeric>
 
+#include "common/prefetch.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "block/aggregation/bucket_anonymizer.cc"
 #include <hwy/foreach_target.h>
@@ -209,10 +211,7 @@ void BucketAnonymizer::prefetch_chunks(std::size_t chunk_count) {
   const std::size_t end =
       std::min({prefetch_end_ + chunk_count, step_end_ + kMaxL2PrefetchDistance, chunks_.size()});
   for (; prefetch_end_ < end; ++prefetch_end_) {
-    const ByteSpan bytes = chunks_[prefetch_end_];
-    for (std::size_t offset = 0; offset < bytes.size(); offset += 64) {
-      __builtin_prefetch(&bytes[offset], 0, 2);
-    }
+    prefetch_bytes(chunks_[prefetch_end_]);
   }
 }
 
