@@ -1,4 +1,6 @@
+#include <atomic>
 #include <random>
+#include <thread>
 
 #include "layers/reading/part_scanner.h"
 #include "unit/layers/tile_expectations.h"
@@ -152,6 +154,41 @@ TEST_F(SplitFramesTest, PlannedMoveScansOnlyTheWindowThatSpansIt) {
   expect_exact_on_owners(cluster_, {{0, {0, kMergedWindow}}});
   expect_exact_on_owners(cluster_, {{0, get_window_range(kSplitLevel, 4)}});
   EXPECT_LE(cluster_.sum_counters(kScannedPackets), kSplitWindow);
+}
+
+TEST(SplitFramesConcurrencyTest, QueriesOfSeveralThreadsStayExactDuringDeliveriesAndAFailure) {
+  constexpr FeedId kFeedCount = 3;
+  TileCluster cluster(
+      {.node_count = kNodeCount, .profiles = std::vector(kFeedCount, TrafficProfile::kBackbone)});
+  cluster.set_layout(cluster.get_current_layout());
+  Cut cut;
+  for (FeedId feed = 0; feed < kFeedCount; ++feed) {
+    cluster.commit_packets(feed, 2 * kFrameSize, kFrameSize);
+    cut.push_back({feed, {feed * kSmallestWindow, 2 * kSplitWindow}});
+  }
+  std::atomic<bool> is_finished = false;
+  std::vector<std::jthread> threads;
+  for (const NodeId node : {0, 0, 1}) {
+    const TileSet tiles = cluster.get_placement().get_owned_tiles(node);
+    threads.emplace_back([&, node, tiles, expected = cluster.compute_expected(cut, tiles),
+                          &runtime = cluster.get_context(node).runtime,
+                          &service = cluster.get_service(node)] {
+      do {
+        const auto layers =
+            runtime.run_blocking(service.acquire_layers(cut, tiles, Priority::kQuery));
+        ASSERT_OK(layers);
+        ASSERT_EQ(compute_fingerprint(*layers), expected) << "node=" << node;
+      } while (!is_finished);
+    });
+  }
+  for (FeedId feed = 0; feed < kFeedCount; ++feed) {
+    cluster.commit_packets(feed, 4 * kFrameSize, kFrameSize);
+  }
+  cluster.stop_node(kNodeCount - 1);
+  wait_for_owners(cluster, kFeedCount * kMergedWindow);
+  is_finished = true;
+  threads.clear();
+  expect_exact_on_owners(cluster, cut);
 }
 
 TEST(SplitFramesMemoryTest, OwnersDropOpenWindowsAndReadThemFromTheirParts) {
