@@ -58,6 +58,12 @@ With `retention_age=1s`, a node's layers stay between 334 and 396 MB. A 0.4.0 le
 
 A rotation moves all feeds to new holders at once, so its interval grows with the rows: about 17 minutes at 8 MiB/s per holder.
 
+## Checks
+
+- 26 nodes in two cells, 8 of 13 rows, 8 feeds at 20 million packets/s, 5 analysts, a kill and a restart: valid, with 45 exact answers (one run). 50 nodes with that load saturated the 4 cores, and were exact but not timely.
+- A loaded 0.4.0 cluster of 24 nodes in two cells was upgraded at about one node per second, without waiting for `safe_to_stop`. Three windows' totals and top five sources stayed equal, every header was acknowledged, and the raise to version 5 selected 8 rows.
+  The slowest pair of queries took 22 s. The same restarts with only 0.4.0 gave 43 s.
+
 ## Overload
 
 `overload --nodes 100 --feeds 32 --rate 5M --duration 36s --analysts 15` on 4 cores, four runs: no node was marked down, goodput during the backlog was 73 to 78%, and queries did not recover. [etcd collapsed](bugs/bug-etcd_collapse.md) in two, which is fixed.
