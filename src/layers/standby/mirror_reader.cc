@@ -18,8 +18,8 @@
 namespace trafmat {
 namespace {
 
-// The scanners replace a mirror that takes longer.
-constexpr Duration kReadTimeout = std::chrono::seconds(2);
+// The scanners, which take seconds too, replace a mirror that takes longer, for as long.
+constexpr Duration kReadTimeout = std::chrono::seconds(4);
 // A job on the mirror decodes at most about this many packets.
 constexpr std::uint64_t kMaxJobPacketCount = std::uint64_t{1} << 22;
 // The decoded layers, relative to the response.
@@ -63,8 +63,10 @@ Task<std::vector<LayerPtr>> MirrorReader::read_gaps(std::vector<LayerKey>& gaps,
   std::erase_if(gaps, [](const LayerKey& gap) { return gap.tiles.none(); });
   std::vector<Task<Outcome>> tasks;
   for (Request& request : requests) {
-    WeightedSemaphore& slot = get_request_slot(request.mirror);
-    tasks.push_back(slot.run_task(1, run_request(std::move(request), priority), priority));
+    WeightedSemaphore* const slot = request.is_whole ? &get_request_slot(request.mirror) : nullptr;
+    Task<Outcome> task = run_request(std::move(request), priority);
+    tasks.push_back(slot != nullptr ? slot->run_task(1, std::move(task), priority)
+                                    : std::move(task));
   }
   for (Outcome& outcome : co_await gather_results(std::move(tasks))) {
     std::ranges::move(outcome.layers, std::back_inserter(layers));
@@ -105,11 +107,12 @@ void MirrorReader::append_requests(NodeId mirror, const LayerKey& key,
                            std::uint64_t{1} << std::countr_zero(begin | max_range_size));
     }
     auto request = std::ranges::find_if(requests.rbegin(), requests.rend(), [&](const auto& other) {
-      return other.mirror == mirror && other.keys.front().tiles == key.tiles;
+      return other.mirror == mirror && other.is_whole == is_whole &&
+             other.keys.front().tiles == key.tiles;
     });
     if (request == requests.rend() || request->keys.size() == kMaxMirrorReadRangeCount ||
         request->packet_count + estimate_packet_count(piece) > max_request_packet_count_) {
-      requests.push_back({mirror});
+      requests.push_back({mirror, is_whole});
       request = requests.rbegin();
     }
     request->keys.push_back(piece);
@@ -167,8 +170,10 @@ Task<Result<std::vector<LayerPtr>>> MirrorReader::call_mirror(const Request& req
                                                               Priority priority) {
   const auto check_mirror = [&]() -> Status {
     if (cluster_.check_peer(request.mirror, PeerService::kTileScan) == PeerState::kFailed ||
-        cluster_.get_placement()->is_node_overloaded(request.mirror)) {
-      return Error{ErrorCode::kUnavailable, "it is silent or overloaded"};
+        cluster_.get_placement()->is_node_overloaded(request.mirror) ||
+        cluster_.get_peer_health().is_avoided(request.mirror, PeerService::kTileScan,
+                                              Clock::now())) {
+      return Error{ErrorCode::kUnavailable, "it is silent, overloaded or late"};
     }
     return {};
   };
@@ -182,12 +187,17 @@ Task<Result<std::vector<LayerPtr>>> MirrorReader::call_mirror(const Request& req
     *entry.mutable_range() = to_wire(key.range);
     entry.set_generation(store_.get_generation(key.feed));
   }
+  const TimePoint deadline = Clock::now() + kReadTimeout;
   const auto call = start_task(
       co_await asio::this_coro::executor,
       cluster_.call(request.mirror, kMirrorReadMethod, message,
                     {.timeout = kReadTimeout, .connection_index = kScanConnectionIndex}));
   while (!co_await call.wait_for(4 * kPeerCheckInterval)) {
     TRAFMAT_CO_TRY(check_mirror());
+  }
+  if (!call.get_value().ok() && Clock::now() >= deadline) {
+    cluster_.get_peer_health().avoid_peer(request.mirror, PeerService::kTileScan,
+                                          Clock::now() + kReadTimeout);
   }
   TRAFMAT_CO_ASSIGN(const auto response, std::move(call.get_value()));
   const auto& indexes = response.message.range_indexes();

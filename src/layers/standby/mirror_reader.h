@@ -28,6 +28,7 @@ class MirrorReader {
   // The subject of one call. Its keys have equal tiles.
   struct Request {
     NodeId mirror = kNoNode;
+    bool is_whole = false;  // Whether the keys consist of split windows.
     std::vector<LayerKey> keys;
     std::uint64_t packet_count = 0;
   };
@@ -56,7 +57,8 @@ class MirrorReader {
   const std::uint64_t max_request_packet_count_;
 
   std::mutex mutex_;
-  // One request per mirror runs at a time, so that concurrent loads find each other's layers.
+  // One request for whole windows runs per mirror, so that concurrent loads find each other's
+  // layers.
   std::map<NodeId, WeightedSemaphore> request_slots_;
 };
 

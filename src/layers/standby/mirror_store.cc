@@ -23,10 +23,11 @@ MirrorStore::MirrorStore(MemoryBudget& budget, std::size_t limit_bytes)
   budget.add_reclaimer(std::bind_front(&MirrorStore::evict_bytes, this));
 }
 
-MirrorStore::Frame& MirrorStore::get_frame(const FrameKey& key) {
+MirrorStore::Frame& MirrorStore::get_frame(const FrameKey& key, MemoryReservation& reservation) {
   const auto [entry, is_new] = frames_.try_emplace(key);
   if (is_new) {
     insertion_order_.push_back(entry);
+    entry->second.reservation = std::move(reservation);
     memory_bytes_ += kFrameOverheadBytes;
   }
   return entry->second;
@@ -38,20 +39,23 @@ void MirrorStore::insert_part(const PartId& id, SharedBytes bytes) {
     return;
   }
   // The allocator rounds a size up by an eighth on average.
-  const std::size_t byte_count = (bytes.size() * 9 / 8) + kPartOverheadBytes + kFrameOverheadBytes;
+  const std::size_t byte_count = (bytes.size() * 9 / 8) + kPartOverheadBytes;
+  MemoryReservation reservation = budget_.force_reserve(kFrameOverheadBytes, MemoryPool::kCaches);
   Part part{view->tiles, std::move(bytes), budget_.force_reserve(byte_count, MemoryPool::kCaches)};
-  if (const std::lock_guard lock(mutex_); get_frame({id.feed, id.valid_begin, id.attempt})
-                                              .parts.try_emplace(id.index, std::move(part))
-                                              .second) {
+  if (const std::lock_guard lock(mutex_);
+      get_frame({id.feed, id.valid_begin, id.attempt}, reservation)
+          .parts.try_emplace(id.index, std::move(part))
+          .second) {
     memory_bytes_ += byte_count;
   }
   evict_bytes(0);
 }
 
 void MirrorStore::record_commit(FrameCommit commit) {
+  MemoryReservation reservation = budget_.force_reserve(kFrameOverheadBytes, MemoryPool::kCaches);
   {
     const std::lock_guard lock(mutex_);
-    Frame& frame = get_frame({commit.feed, commit.valid.begin, commit.attempt});
+    Frame& frame = get_frame({commit.feed, commit.valid.begin, commit.attempt}, reservation);
     frame.commit = std::move(commit);
   }
   evict_bytes(0);
@@ -65,7 +69,7 @@ MirrorStore::Cover MirrorStore::find_cover(const LayerKey& key, std::uint64_t ge
       key.range.begin - std::min<std::uint64_t>(key.range.begin, kMaxFrameHeaderCount);
   const auto end = frames_.lower_bound({key.feed, key.range.end, 0});
   for (auto entry = frames_.lower_bound({key.feed, min_begin, 0}); entry != end; ++entry) {
-    const auto& [commit, parts] = entry->second;
+    const auto& [commit, parts, reservation] = entry->second;
     PartSeries frame{intersect_ranges(commit.valid, remainder)};
     if (frame.range.empty() || commit.generation != generation) {
       continue;

@@ -72,10 +72,12 @@ class MirrorStore {
   struct Frame {
     FrameCommit commit;  // Without checksums until it commits.
     std::map<std::uint32_t, Part> parts;
+    MemoryReservation reservation;
   };
   using Frames = std::map<FrameKey, Frame>;
 
-  [[nodiscard]] Frame& get_frame(const FrameKey& key);  // Requires mutex_.
+  // Requires mutex_. A new frame takes `reservation`.
+  [[nodiscard]] Frame& get_frame(const FrameKey& key, MemoryReservation& reservation);
 
   MemoryBudget& budget_;
   const std::size_t limit_bytes_;

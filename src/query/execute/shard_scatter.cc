@@ -137,6 +137,10 @@ class Scatter {
     for (TimePoint check_time = timer_.start_time;;) {
       const std::uint64_t version = changed_->get_version();
       const bool checks_peers = Clock::now() >= check_time;
+      // After a pause of this process, the timer can precede responses that have long arrived.
+      if (checks_peers && timer_.reference_time) {
+        pause_time_ += Clock::now() - check_time;
+      }
       if (std::ranges::all_of(shards_, &CallTree::is_answered)) {
         break;
       }
@@ -218,10 +222,15 @@ class Scatter {
       tree.is_late = is_mirrored_ ? is_mirrored_call_late(tree) : is_late(timer);
       check_pending_call(tree);
     }
-    if (tree.result && tree.substitutes.empty() &&
-        (is_node_specific(tree.result->error().code) || is_rare_refusal(tree))) {
-      start_substitutes(
-          tree, cluster_.check_peer(tree.call.node, PeerService::kShard) == PeerState::kFailed);
+    if (tree.result && tree.substitutes.empty()) {
+      const ErrorCode code = tree.result->error().code;
+      const bool has_failed =
+          cluster_.check_peer(tree.call.node, PeerService::kShard) == PeerState::kFailed;
+      // The handshake with a paused node times out.
+      if (is_node_specific(code) || (has_failed && code == ErrorCode::kTimeout) ||
+          is_rare_refusal(tree)) {
+        start_substitutes(tree, has_failed);
+      }
     }
     update_calls(tree.substitutes, tree.substitute_timer, checks_peers);
   }
@@ -272,7 +281,7 @@ class Scatter {
     }
     const Duration tolerance =
         config_.delay + ((config_.delay_factor - 1) * *timer_.reference_time);
-    return Clock::now() - tree.start_time >=
+    return Clock::now() - tree.start_time - pause_time_ >=
            *timer_.reference_time + (tree.call.shard_index ? tolerance / 2 : tolerance);
   }
 
@@ -327,8 +336,8 @@ class Scatter {
     const double cost = compute_shard_cost(cut_, tree.call.tiles);
     const std::size_t scan_token_count = scan_count / kScansPerToken;
     // A silent node may only be as busy as its substitutes, and then still runs its call.
-    const bool is_free = has_failed && (tree.result || !is_mirrored_ ||
-                                        !cluster_.get_placement()->is_node_up(tree.call.node));
+    const bool is_free =
+        has_failed && (tree.result || !cluster_.get_placement()->is_node_up(tree.call.node));
     if (substitutes.empty() ||
         (!tree.result &&
          waited_time < std::min<Duration>(kDelayPerScan * scan_count, kMaxScanDelay)) ||
@@ -395,6 +404,7 @@ class Scatter {
   SiblingTimer timer_;
   const std::shared_ptr<Notifier> changed_ = std::make_shared<Notifier>();
   std::vector<CallTreePtr> shards_;
+  Duration pause_time_{};  // By which the checks since timer_.reference_time have been late.
   bool sends_probes_ = false;
   bool is_mirrored_ = false;  // These two are as in ShardAssignment.
   bool is_fully_mirrored_ = false;

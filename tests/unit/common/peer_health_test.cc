@@ -168,6 +168,26 @@ TEST_F(PeerHealthTest, BackoffDoublesUpToItsLimitUntilThePeerIsRestored) {
   EXPECT_EQ(get_state(), PeerState::kHealthy);
 }
 
+TEST_F(PeerHealthTest, PeerIsAvoidedWhileTwoOfItsLastFourCallsWereLate) {
+  const auto record_calls = [&](std::initializer_list<bool> are_late) {
+    for (const bool is_late : are_late) {
+      health_.record_lateness(kPeer, PeerService::kShard, is_late, now_);
+    }
+    int second_count = 0;
+    for (; health_.is_avoided(kPeer, PeerService::kShard, now_); now_ += seconds(1)) {
+      ++second_count;
+    }
+    return second_count;
+  };
+  is_saturated_ = true;
+  EXPECT_EQ(record_calls({true, false, false, false, true}), 0);
+  EXPECT_EQ(record_calls({false, true, true, true}), 1);
+  EXPECT_EQ(record_calls({true}), 2);
+  EXPECT_EQ(record_calls({true}), 4);
+  EXPECT_EQ(record_calls({true}), 4);
+  EXPECT_EQ(record_calls({false, false, false, false, true, true}), 1);
+}
+
 TEST_F(PeerHealthTest, PeerIsSuspectedUntilItsLastOverdueCallEnds) {
   health_.add_overdue_call(kPeer, PeerService::kShard, now_);
   health_.add_overdue_call(kPeer, PeerService::kShard, now_ + seconds(1));

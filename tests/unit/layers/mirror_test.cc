@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "control/placement/standby_assignment.h"
+#include "layers/standby/mirror_store.h"
 #include "unit/layers/tile_expectations.h"
 
 namespace trafmat {
@@ -115,6 +116,20 @@ TEST_F(MirrorTest, RollbackInvalidatesTheMirroredParts) {
   cluster_.set_log_readable(true);
   ASSERT_NE(cluster_.compute_expected(cut, tiles), lost_fingerprint);
   expect_exact(get_mirror(owner), cut, tiles);
+}
+
+TEST(MirrorStoreTest, OldestFramesGoAtTheLimitAndWhenTheBudgetIsShort) {
+  constexpr std::size_t kLimitBytes = std::size_t{16} << 10;
+  MemoryBudget budget(4 * kLimitBytes);
+  MirrorStore store(budget, kLimitBytes);
+  for (std::uint64_t offset = 0; offset < 100; ++offset) {
+    store.record_commit({.valid = {offset, offset + 1}, .checksums = {1}});
+  }
+  EXPECT_EQ(budget.get_used_bytes(), kLimitBytes);
+  EXPECT_FALSE(store.has_earlier_frame(0, 50));
+  EXPECT_TRUE(store.has_earlier_frame(0, 90));
+  EXPECT_TRUE(budget.try_reserve(4 * kLimitBytes));
+  EXPECT_EQ(store.get_memory_bytes(), 0U);
 }
 
 TEST(MirrorAssignmentTest, EachNodeMirrorsOneNodeOfAnotherZone) {

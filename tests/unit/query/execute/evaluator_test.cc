@@ -103,6 +103,8 @@ class FakeLayerSource final : public LayerSource {
 
   [[nodiscard]] bool is_mirrored(const Cut& /*cut*/) const override { return matrix_.is_mirrored; }
 
+  [[nodiscard]] bool is_fully_mirrored(const Cut& /*cut*/) const override { return true; }
+
   [[nodiscard]] bool should_defer_background_work() const override {
     return matrix_.defers_background_work;
   }
@@ -654,6 +656,23 @@ TEST_P(MirroredEvaluatorTest, StandbysReplaceAnAvoidedNodeForALargeCut) {
   expect_exact_summary(start_evaluation(0));
   EXPECT_EQ(matrix_.node_request_counts[5], 0);
   EXPECT_EQ(matrix_.request_count, 2 * 7);
+}
+
+TEST_P(MirroredEvaluatorTest, AvoidedNodeIsNoStandbyOfAnother) {
+  matrix_.layers.insert(matrix_.layers.begin(), reference::build_layer({{10, 1 << 25}}));
+  spend_budgets();
+  avoid_node(2);
+  avoid_node(5);
+  expect_exact_summary(start_evaluation(0));
+  EXPECT_EQ(matrix_.node_request_counts[2] + matrix_.node_request_counts[5], 0);
+}
+
+TEST_P(MirroredEvaluatorTest, SilentNodeIsHedgedOnlyWithATokenUntilItsCallFails) {
+  spend_budgets();
+  const std::promise<void> pause = pause_node(5);
+  const auto result = start_evaluation(0);
+  EXPECT_FALSE(cluster_.get_node(0).run_blocking(result.wait_for(std::chrono::seconds(1))));
+  expect_exact_summary(result);
 }
 
 TEST_P(MirroredEvaluatorTest, AvoidedNodeIsCalledIfItsMirrorIsLate) {
