@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <array>
 #include <bitset>
 #include <functional>
 #include <mutex>
@@ -47,14 +48,25 @@ class KeyLookup {
     return totals;
   }
 
-  // `totals` is a result of create_totals(). Thread-safe.
+  // `totals` is a result of create_totals(). There are at most kMaxVolumeBlockSize `entries`.
+  // Thread-safe.
   void add_entries(std::span<const VolumeEntry> entries, std::span<KeyedVolume> totals) const {
     const KeyProjection projection = projection_;
-    for (const VolumeEntry& entry : entries) {
-      if (const std::uint64_t key = projection.get_key(entry); filter_[get_filter_index(key)]) {
-        if (const auto index = indexes_.find(key); index != indexes_.end()) {
-          totals[index->second].totals += {entry.packet_count, entry.byte_count};
-        }
+    std::array<std::uint16_t, kMaxVolumeBlockSize> matches;
+    std::size_t match_count = 0;
+    for (std::size_t position = 0; position < entries.size(); ++position) {
+      matches[match_count] = position;
+      match_count += filter_[get_filter_index(projection.get_key(entries[position]))] ? 1 : 0;
+    }
+    // Under an attack, most matches have one key.
+    for (std::size_t match = 0; match < match_count;) {
+      const std::uint64_t key = projection.get_key(entries[matches[match]]);
+      VolumeTotals sum;
+      for (; match < match_count && projection.get_key(entries[matches[match]]) == key; ++match) {
+        sum += {entries[matches[match]].packet_count, entries[matches[match]].byte_count};
+      }
+      if (const auto index = indexes_.find(key); index != indexes_.end()) {
+        totals[index->second].totals += sum;
       }
     }
   }
