@@ -8,8 +8,10 @@
 #include "block/frame/frame_part.h"
 #include "block/volume/volume_merge.h"
 #include "block/volume/volume_section.h"
+#include "common/service_context.h"
 #include "matrix/layer_sum.h"
-#include "query/volume/marginal.h"
+#include "query/volume/volume_ranking.h"
+#include "query/volume/volume_shard.h"
 #include "workload/traffic_generator.h"
 
 namespace trafmat {
@@ -21,14 +23,14 @@ constexpr std::size_t kWindowSize = std::size_t{1} << kBlockLevel;
 const TrafficGenerator kGenerator(1, 0, TrafficProfile::kBackbone);
 
 struct Packets {
-  explicit Packets(std::size_t window_index)
-      : position{kGenerator.find_sequence_end(window_index * kWindowSize),
+  explicit Packets(std::size_t window_index, const TrafficGenerator& generator = kGenerator)
+      : position{generator.find_sequence_end(window_index * kWindowSize),
                  window_index * kWindowSize},
-        headers(kGenerator.find_sequence_end(position.valid_offset + kWindowSize) -
+        headers(generator.find_sequence_end(position.valid_offset + kWindowSize) -
                 position.sequence),
         details(headers.size()) {
-    kGenerator.generate_headers(position.sequence, headers);
-    kGenerator.generate_details(position.sequence, headers, DetailLevel::kServices, details);
+    generator.generate_headers(position.sequence, headers);
+    generator.generate_details(position.sequence, headers, DetailLevel::kServices, details);
   }
 
   [[nodiscard]] std::vector<SharedBytes> build_frame(const TileSplitter& splitter,
@@ -156,6 +158,61 @@ void compute_byte_marginals(benchmark::State& state) {
   });
 }
 BENCHMARK(compute_byte_marginals)->ArgsProduct({{6, 28}, {17, 20, 22, 25}});
+
+// A ranking of one window of each of 64 feeds, on 28 shards whose marginals are cached. The
+// arguments are the level and the top count.
+void rank_merged_window(benchmark::State& state) {
+  constexpr std::size_t kFeedCount = 64;
+  constexpr std::size_t kShardCount = 28;
+  const std::uint64_t window_size = std::uint64_t{1} << state.range(0);
+  std::vector<std::vector<LayerPtr>> shards(kShardCount);
+  for (std::size_t feed = 0; feed < kFeedCount; ++feed) {
+    const std::vector<SharedBytes> outputs =
+        Packets(0, TrafficGenerator(1, feed, TrafficProfile::kBackbone))
+            .build_frame(make_splitter(kShardCount), true);
+    for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+      const PartView part = *PartView::parse(outputs[1 + shard].span());
+      shards[shard].push_back(decode_part(part, {0, window_size})->front());
+    }
+  }
+  ServiceContext service{1, 1, std::size_t{8} << 30};
+  MarginalCache cache(service.memory, std::size_t{2} << 30);
+  const JobContext context{service.workers, service.memory, Priority::kQuery};
+  std::size_t request_count = 0;
+  std::size_t contender_count = 0;
+  using Responses = std::vector<wire::VolumeResponse>;
+  const auto call_shards = [&](wire::VolumeRequest request) -> Task<Result<Responses>> {
+    ++request_count;
+    contender_count = request.lookups().empty() ? 0 : request.lookups(1).keys_size();
+    Responses responses;
+    for (const std::vector<LayerPtr>& layers : shards) {
+      TRAFMAT_CO_ASSIGN(responses.emplace_back(),
+                        co_await answer_volume_request(request, layers, cache, context));
+    }
+    co_return responses;
+  };
+  const VolumeQuery query = make_byte_query(
+      {.top_count = static_cast<std::uint32_t>(state.range(1)), .weight = Weight::kBytes});
+  const auto rank_keys = [&] {
+    request_count = 0;
+    TRAFMAT_CHECK(service.runtime
+                      .run_blocking(rank_volume(call_shards, nullptr, query,
+                                                kFeedCount * window_size, context))
+                      .ok());
+  };
+  rank_keys();
+  for ([[maybe_unused]] const auto iteration : state) {
+    rank_keys();
+  }
+  state.counters["requests"] = static_cast<double>(request_count);
+  state.counters["contenders"] = static_cast<double>(contender_count);
+  service.stop();
+}
+BENCHMARK(rank_merged_window)
+    ->ArgsProduct({{17, 20}, {100}})
+    ->MeasureProcessCPUTime()
+    ->Iterations(5)
+    ->Unit(benchmark::kMillisecond);
 
 }  // namespace
 }  // namespace trafmat

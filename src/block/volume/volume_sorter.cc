@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <random>
+#include <utility>
 
 #include "block/aggregation/bucket_anonymizer.h"
 #include "block/aggregation/entry_sort.h"
@@ -29,6 +30,10 @@ constexpr int kIndexBits = kBlockLevel;
 constexpr std::uint64_t kIndexMask = (std::uint64_t{1} << kIndexBits) - 1;
 constexpr int kSliceCount = 1 << VolumeEntry::kSliceBits;
 
+// A larger bucket, as of an attack, is sorted with its repetitions. Hashing it would miss the cache
+// several times per sum.
+constexpr std::size_t kMaxHashedSumCount = std::size_t{1} << 17;
+
 // Processes one bucket at a time, which usually fits the cache.
 class BucketSorter {
  public:
@@ -48,14 +53,21 @@ class BucketSorter {
   void visit_bucket(std::uint64_t prefix, std::span<const ByteSpan> chunks, std::size_t sum_count,
                     std::span<const ByteSpan> later_chunks, const Visitor& visit) {
     read_keys(prefix << (64 - PartialSum::kPrefixBits), chunks);
-    find_pair_indexes(sum_count);
-    remove_repeated_keys(sum_count);
+    pairs_.size = sum_count;
+    if (sum_count <= kMaxHashedSumCount) {
+      find_pair_indexes(sum_count);
+      remove_repeated_keys(sum_count);
+    }
     anonymize_pairs();
     sorted_pairs_.size = 0;
     sort_leading_entries(pairs_, pairs_.size, PartialSum::kPrefixBits, scratch_, sorted_pairs_,
                          later_chunks);
     sort_services();
-    visit_entries(add_sums(chunks), visit);
+    if (sum_count <= kMaxHashedSumCount) {
+      visit_entries(add_sums(chunks), visit);
+    } else {
+      visit_repeated_pairs(chunks, visit);
+    }
   }
 
  private:
@@ -248,6 +260,43 @@ class BucketSorter {
                        totals & kSlicePacketMask, totals >> kSlicePacketBits};
       });
       visit(std::span(step).first(size));
+    }
+  }
+
+  // As add_sums() and visit_entries(), if sorted_pairs_ has an element for each sum.
+  HWY_NOINLINE void visit_repeated_pairs(std::span<const ByteSpan> chunks,
+                                         const Visitor& visit) const {
+    constexpr std::size_t kChunkSize = ChunkedBuckets::kChunkBytes / sizeof(PartialSum);
+    constexpr std::size_t kPrefetchDistance = 32;
+    const std::size_t size = sorted_pairs_.size;
+    const LinkKey* const links = sorted_pairs_.keys.get();
+    const std::uint64_t* const values = sorted_pairs_.slice_counts.get();
+    const auto find_sum = [&](std::size_t rank) {
+      const std::size_t index = values[rank] & kIndexMask;
+      return &get_elements<PartialSum>(chunks[index / kChunkSize])[index % kChunkSize];
+    };
+    std::array<VolumeEntry, 256> step;
+    std::size_t step_size = 0;
+    std::array<std::uint64_t, kSliceCount> totals{};
+    std::uint32_t slice_set = 0;
+    for (std::size_t rank = 0; rank < size; ++rank) {
+      __builtin_prefetch(find_sum(std::min(rank + kPrefetchDistance, size - 1)));
+      const PartialSum& sum = *find_sum(rank);
+      totals[sum.get_slice()] += sum.get_byte_count() << kSlicePacketBits | sum.get_packet_count();
+      slice_set |= 1U << sum.get_slice();
+      if (rank + 1 < size && links[rank + 1] == links[rank] &&
+          values[rank + 1] >> kIndexBits == sum.get_service()) {
+        continue;
+      }
+      for (; slice_set != 0; slice_set &= slice_set - 1) {
+        const int slice = std::countr_zero(slice_set);
+        step[step_size++] = {links[rank], sum.get_service() << VolumeEntry::kSliceBits | slice,
+                             totals[slice] & kSlicePacketMask, totals[slice] >> kSlicePacketBits};
+        totals[slice] = 0;
+      }
+      if (step_size + kSliceCount > step.size() || rank + 1 == size) {
+        visit(std::span(step).first(std::exchange(step_size, 0)));
+      }
     }
   }
 

@@ -1,8 +1,11 @@
 #include "query/volume/candidate_sum.h"
 
 #include <algorithm>
+#include <bit>
 #include <functional>
+#include <iterator>
 #include <tuple>
+#include <utility>
 
 namespace trafmat {
 namespace {
@@ -12,13 +15,32 @@ std::size_t get_kept_count(std::size_t candidate_count) {
   return std::max<std::size_t>(candidate_count, 1 << 15);
 }
 
+constexpr std::size_t kMaxPendingCount = std::size_t{1} << 17;
+
+// Returns a value that about `rank` of `values` exceed. It examines a sample.
+std::uint64_t estimate_rank_value(std::span<const std::uint64_t> values, std::size_t rank) {
+  constexpr std::size_t kSampleRank = 100;
+  const std::size_t divisor = std::max<std::size_t>(rank / kSampleRank, 1);
+  std::vector<std::uint64_t> sample(values.data(), values.data() + (values.size() / divisor));
+  const auto element = sample.begin() + static_cast<std::ptrdiff_t>(rank / divisor);
+  std::ranges::nth_element(sample, element, std::greater());
+  return *element;
+}
+
 }  // namespace
 
 std::size_t CandidateSum::estimate_memory_bytes(std::size_t marginal_count,
                                                 std::size_t candidate_count) {
   constexpr std::size_t kBytesPerCandidate = 80;  // In the table, and in make_message().
-  return kBytesPerCandidate * std::min(marginal_count * candidate_count,
-                                       (2 * get_kept_count(candidate_count)) + candidate_count);
+  constexpr std::size_t kBytesPerPendingKey = 20;
+  const std::size_t list_size = std::max(candidate_count, Marginal::kMaxFullyListedCount);
+  const std::size_t pending_count =
+      std::min(marginal_count * list_size, kMaxPendingCount + list_size);
+  // Of the pending keys, the histogram passes a few for each candidate.
+  const std::size_t added_count = std::min(pending_count, 32 * candidate_count);
+  return (kBytesPerPendingKey * pending_count) +
+         (kBytesPerCandidate * std::min(marginal_count * candidate_count,
+                                        (2 * get_kept_count(candidate_count)) + added_count));
 }
 
 void CandidateSum::add_candidate(std::uint64_t key, Bounds bounds) {
@@ -28,15 +50,48 @@ void CandidateSum::add_candidate(std::uint64_t key, Bounds bounds) {
 }
 
 void CandidateSum::add_marginal(const Marginal& marginal, std::size_t candidate_count) {
-  const std::shared_ptr<const Marginal::Candidates> candidates =
-      marginal.find_candidates(candidate_count);
-  for (const auto [key, value] : candidates->keys) {
-    add_candidate(key, {value, value - candidates->bound});
-  }
-  bound_ += candidates->bound;
+  pending_lists_.push_back(marginal.find_candidates(candidate_count));
+  pending_count_ += pending_lists_.back()->keys.size();
   key_count_ += marginal.get_key_count();
+  if (pending_count_ >= kMaxPendingCount) {
+    add_pending_lists(candidate_count);
+  }
+}
+
+// Most keys of many marginals are far from the largest of their sum. A histogram of the excesses by
+// hash bounds those keys, so that only the others enter a hash table.
+void CandidateSum::add_pending_lists(std::size_t candidate_count) {
+  constexpr std::size_t kKeysPerCell = 4;
+  const auto lists = std::exchange(pending_lists_, {});
+  const std::size_t cell_count =
+      std::bit_ceil((std::exchange(pending_count_, 0) / kKeysPerCell) + 2);
+  const auto get_cell = [shift = 64 - std::countr_zero(cell_count)](std::uint64_t key) {
+    return key * 0x9E3779B97F4A7C15 >> shift;
+  };
+  const std::size_t kept_cell_count = 2 * candidate_count;
+  std::vector<std::uint64_t> cells(cell_count);
+  for (const auto& list : lists) {
+    for (const std::uint64_t bound = list->bound; const auto [key, value] : list->keys) {
+      cells[get_cell(key)] += value - bound;
+    }
+  }
+  const std::uint64_t omitted_excess =
+      cell_count > 2 * kept_cell_count ? estimate_rank_value(cells, kept_cell_count) : 0;
+  CandidateSum selected;
+  CandidateSum& sum = omitted_excess != 0 ? selected : *this;
+  for (const auto& list : lists) {
+    sum.bound_ += list->bound;
+    for (const auto [key, value] : list->keys) {
+      if (cells[get_cell(key)] > omitted_excess) {
+        sum.add_candidate(key, {value, value - list->bound});
+      }
+    }
+  }
+  if (omitted_excess != 0) {
+    std::ignore = add_message(selected.list_candidates(SIZE_MAX, omitted_excess));
+  }
   if (const std::size_t count = get_kept_count(candidate_count); candidates_.size() >= 2 * count) {
-    const Message message = make_message(count);
+    const Message message = list_candidates(count, 0);
     *this = {};
     std::ignore = add_message(message);
   }
@@ -55,9 +110,17 @@ Status CandidateSum::add_message(const Message& message) {
   return {};
 }
 
-CandidateSum::Message CandidateSum::make_message(std::size_t candidate_count) const {
-  std::vector<std::pair<std::uint64_t, Bounds>> listed(candidates_.begin(), candidates_.end());
-  std::uint64_t omitted_excess = 0;
+CandidateSum::Message CandidateSum::make_message(std::size_t candidate_count) {
+  add_pending_lists(candidate_count);
+  return list_candidates(candidate_count, 0);
+}
+
+CandidateSum::Message CandidateSum::list_candidates(std::size_t candidate_count,
+                                                    std::uint64_t omitted_excess) const {
+  std::vector<std::pair<std::uint64_t, Bounds>> listed;
+  std::ranges::copy_if(candidates_, std::back_inserter(listed), [&](const auto& entry) {
+    return omitted_excess == 0 || entry.second.excess > omitted_excess;
+  });
   if (listed.size() > candidate_count) {
     std::ranges::nth_element(listed, listed.begin() + static_cast<std::ptrdiff_t>(candidate_count),
                              std::greater(), [](const auto& entry) { return entry.second.excess; });

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -27,10 +28,11 @@ class CandidateSum {
   void add_marginal(const Marginal& marginal, std::size_t candidate_count);
   Status add_message(const Message& message);
 
-  // Lists the `candidate_count` keys with the largest upper bounds.
-  [[nodiscard]] Message make_message(std::size_t candidate_count) const;
+  // Lists the `candidate_count` keys with about the largest upper bounds.
+  [[nodiscard]] Message make_message(std::size_t candidate_count);
 
   // Returns a superset of the first `top_count` keys, or nullopt if an unlisted key may be one.
+  // Ignores the marginals since the last make_message().
   [[nodiscard]] std::optional<std::vector<std::uint64_t>> find_contenders(
       std::size_t top_count) const;
 
@@ -45,6 +47,13 @@ class CandidateSum {
 
   void add_candidate(std::uint64_t key, Bounds bounds);
 
+  // Omits at least the keys whose excess is at most `omitted_excess`.
+  [[nodiscard]] Message list_candidates(std::size_t candidate_count,
+                                        std::uint64_t omitted_excess) const;
+  void add_pending_lists(std::size_t candidate_count);
+
+  std::vector<std::shared_ptr<const Marginal::Candidates>> pending_lists_;  // Not yet added.
+  std::size_t pending_count_ = 0;                                           // Of their keys.
   absl::flat_hash_map<std::uint64_t, Bounds> candidates_;
   std::uint64_t bound_ = 0;
   std::uint64_t key_count_ = 0;

@@ -19,6 +19,7 @@ constexpr int kHashShift = 128 - kServiceKeyBits;
 constexpr std::uint64_t kKeyMask = (std::uint64_t{1} << kServiceKeyBits) - 1;
 constexpr Entry kTotalsMask = (Entry{1} << kHashShift) - 1;
 constexpr std::size_t kEntriesPerBucket = 2;
+constexpr std::size_t kBytesPerBucket = sizeof(std::uint32_t) + sizeof(std::uint16_t);
 // Part of the protocol, because it defines the pages.
 constexpr std::uint64_t kMultiplier = 0x9E3779B97F;
 constexpr std::uint64_t kInverseMultiplier = [] {
@@ -33,6 +34,8 @@ constexpr std::uint64_t hash_key(std::uint64_t key) { return key * kMultiplier &
 constexpr std::uint64_t restore_key(std::uint64_t hash) {
   return hash * kInverseMultiplier & kKeyMask;
 }
+// Uses bits below those of the bucket index.
+constexpr std::uint16_t get_filter_bit(std::uint64_t hash) { return 1U << (hash >> 14) % 16; }
 std::uint64_t get_hash(Entry entry) { return entry >> kHashShift; }
 
 VolumeTotals get_totals(Entry entry) {
@@ -185,13 +188,16 @@ void append_large_keys(std::span<const Entry> entries, std::uint64_t total, std:
 Marginal::Marginal(std::span<const Entry> entries, Weight weight)
     : entries_(std::make_unique_for_overwrite<Entry[]>(entries.size())),
       bucket_begins_((entries.size() / kEntriesPerBucket) + 2),
+      bucket_filters_(bucket_begins_.size() - 1),
       weight_(weight) {
   std::vector<std::uint64_t> bucket_values(bucket_begins_.size() - 1);
   std::uint32_t* const begins = bucket_begins_.data();
+  std::uint16_t* const filters = bucket_filters_.data();
   std::uint64_t byte_count = 0;
   for (const Entry entry : entries) {
     const std::size_t bucket = find_bucket(get_hash(entry));
     ++begins[bucket];
+    filters[bucket] |= get_filter_bit(get_hash(entry));
     bucket_values[bucket] += get_totals(entry).get_value(weight);
     byte_count += get_totals(entry).byte_count;
   }
@@ -220,7 +226,7 @@ std::size_t Marginal::find_bucket(std::uint64_t hash) const {
 }
 
 std::shared_ptr<const Marginal::Candidates> Marginal::find_candidates(std::size_t count) const {
-  if (count <= kCachedCandidateCount) {
+  if (count <= kCachedCandidateCount || candidates_->bound == 0) {
     return candidates_;
   }
   std::vector<std::uint64_t> bucket_values(bucket_begins_.size() - 1);
@@ -233,6 +239,15 @@ std::shared_ptr<const Marginal::Candidates> Marginal::find_candidates(std::size_
 // The value of a bucket bounds those of its keys, so only the largest buckets are read.
 Marginal::Candidates Marginal::select_candidates(std::span<const std::uint64_t> bucket_values,
                                                  std::size_t count) const {
+  Candidates candidates;
+  std::vector<RankedKey>& keys = candidates.keys;
+  if (get_key_count() <= std::max(count, kMaxFullyListedCount)) {
+    keys.resize(get_key_count());
+    std::ranges::transform(std::span(entries_.get(), keys.size()), keys.begin(), [&](Entry entry) {
+      return RankedKey{restore_key(get_hash(entry)), get_totals(entry).get_value(weight_)};
+    });
+    return candidates;
+  }
   std::array<std::uint32_t, kValueClassCount> class_sizes{};
   for (const std::uint64_t value : bucket_values) {
     ++class_sizes[get_value_class(value)];
@@ -251,8 +266,6 @@ Marginal::Candidates Marginal::select_candidates(std::span<const std::uint64_t> 
     buckets_end += is_large;
     bound = std::max(bound, bucket_values[bucket] & (is_large - 1));
   }
-  Candidates candidates;
-  std::vector<RankedKey>& keys = candidates.keys;
   keys.reserve(bucket_count);
   for (const std::uint32_t bucket : std::span(buckets).first(bucket_count)) {
     append_large_keys(
@@ -279,25 +292,37 @@ bool Marginal::is_flat() const {
 
 std::size_t Marginal::get_memory_bytes() const {
   return sizeof(*this) + (get_key_count() * sizeof(Entry)) +
-         (bucket_begins_.size() * sizeof(std::uint32_t)) +
+         (bucket_begins_.size() * kBytesPerBucket) +
          (candidates_->keys.capacity() * sizeof(RankedKey));
 }
 
 void Marginal::add_totals(std::span<KeyedVolume> sums) const {
-  // The cache misses of a step overlap.
-  constexpr std::size_t kStepSize = 64;
+  // The cache misses of each loop overlap.
+  constexpr std::size_t kStepSize = 256;
+  std::array<std::uint32_t, kStepSize> matches;
   std::array<std::span<const Entry>, kStepSize> buckets;
   for (; !sums.empty(); sums = sums.subspan(std::min(kStepSize, sums.size()))) {
-    const std::size_t size = std::min(kStepSize, sums.size());
-    for (std::size_t index = 0; index < size; ++index) {
-      const std::uint32_t* const bounds = &bucket_begins_[find_bucket(hash_key(sums[index].key))];
-      buckets[index] = {entries_.get() + bounds[0], entries_.get() + bounds[1]};
-      __builtin_prefetch(buckets[index].data());
+    std::size_t match_count = 0;
+    for (std::size_t index = 0; index < std::min(kStepSize, sums.size()); ++index) {
+      const std::uint64_t hash = hash_key(sums[index].key);
+      matches[match_count] = index;
+      match_count += (bucket_filters_[find_bucket(hash)] & get_filter_bit(hash)) != 0 ? 1 : 0;
     }
-    for (std::size_t index = 0; index < size; ++index) {
-      for (const Entry entry : buckets[index]) {
-        sums[index].totals += get_totals(get_hash(entry) == hash_key(sums[index].key) ? entry : 0);
+    for (std::size_t match = 0; match < match_count; ++match) {
+      const std::uint32_t* const bounds =
+          &bucket_begins_[find_bucket(hash_key(sums[matches[match]].key))];
+      buckets[match] = {entries_.get() + bounds[0], entries_.get() + bounds[1]};
+      __builtin_prefetch(buckets[match].data());
+    }
+    for (std::size_t match = 0; match < match_count; ++match) {
+      KeyedVolume& sum = sums[matches[match]];
+      const std::uint64_t hash = hash_key(sum.key);
+      VolumeTotals totals;
+      for (const Entry entry : buckets[match]) {
+        totals += get_totals(
+            entry & static_cast<Entry>(-static_cast<std::int64_t>(get_hash(entry) == hash)));
       }
+      sum.totals += totals;
     }
   }
 }
@@ -321,7 +346,7 @@ std::vector<KeyedVolume> Marginal::read_page(std::uint64_t page_index,
 
 std::size_t estimate_marginal_bytes(std::size_t entry_count, std::size_t dimension_count) {
   constexpr std::size_t kFixedBytes = std::size_t{384} << 10;
-  constexpr std::size_t kBytesPerKey = sizeof(Entry) + (sizeof(std::uint32_t) / kEntriesPerBucket);
+  constexpr std::size_t kBytesPerKey = sizeof(Entry) + (kBytesPerBucket / kEntriesPerBucket);
   // One builder at a time is copied to its marginal, with the value of each bucket.
   constexpr std::size_t kCopyBytesPerKey =
       sizeof(Entry) + (sizeof(std::uint64_t) / kEntriesPerBucket);

@@ -45,8 +45,11 @@ class Marginal {
   // Enough for rankings of kStoredTopCount.
   static constexpr std::size_t kCachedCandidateCount = 400;
 
+  // Selecting from this many entries would take longer than adding them all.
+  static constexpr std::size_t kMaxFullyListedCount = 4 * kCachedCandidateCount;
+
   struct Candidates {
-    std::vector<RankedKey> keys;  // Unordered.
+    std::vector<RankedKey> keys;  // Unordered. If `bound` is 0, a key can have several addends.
     std::uint64_t bound = 0;      // The other keys have at most this value, and these have more.
   };
 
@@ -61,8 +64,8 @@ class Marginal {
   [[nodiscard]] std::uint64_t get_byte_count() const { return byte_count_; }
   [[nodiscard]] std::size_t get_memory_bytes() const;
 
-  // Returns at most max(`count`, kCachedCandidateCount) keys. Takes O(get_key_count()) time unless
-  // the second is larger.
+  // Returns at most max(`count`, kMaxFullyListedCount) keys. Takes O(get_key_count()) time if
+  // `count` exceeds kCachedCandidateCount.
   [[nodiscard]] std::shared_ptr<const Candidates> find_candidates(std::size_t count) const;
 
   // Whether even the largest keys are close to the bound of the candidates, as in a flood.
@@ -84,6 +87,8 @@ class Marginal {
 
   std::unique_ptr<Entry[]> entries_;          // Grouped by a prefix of the hash.
   std::vector<std::uint32_t> bucket_begins_;  // Followed by the end of the last bucket.
+  // Most lookups are of keys of other feeds. Each key sets one bit of its bucket's element.
+  std::vector<std::uint16_t> bucket_filters_;
   Weight weight_;
   std::shared_ptr<const Candidates> candidates_;
   std::uint64_t byte_count_ = 0;

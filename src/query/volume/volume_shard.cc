@@ -21,8 +21,8 @@ namespace {
 // Bounds the time of one job.
 constexpr std::size_t kMaxJobEntryCount = std::size_t{1} << 21;
 constexpr std::size_t kJobBytesPerEntry = 5 * sizeof(Marginal::Entry);
-// A shard computes the marginals of fewer entries without examining a sample.
-constexpr std::size_t kMinSampledEntryCount = std::size_t{1} << 17;
+// Parts share a job up to this many entries.
+constexpr std::size_t kSharedJobEntryCount = std::size_t{1} << 18;
 constexpr std::size_t kSampleEntryCount = std::size_t{1} << 15;
 // A sample has fewer repeated keys than a marginal, so it overestimates the memory.
 constexpr double kMaxSampleExcess = 2;
@@ -91,22 +91,31 @@ class ResponseSum {
         candidates_(request.dimensions_size()),
         totals_(request.dimensions_size()) {}
 
-  void add_marginals(const MarginalCache::Value& value) {
-    std::vector<std::vector<KeyedVolume>> totals;
-    totals.reserve(value.marginals.size());
-    for (const MarginalPtr& marginal : value.marginals) {
-      totals.push_back(read_totals(*marginal, static_cast<int>(totals.size() % totals_.size())));
+  void add_marginals(std::span<const MarginalCache::Value> values) {
+    std::vector<std::vector<KeyedVolume>> totals(totals_.size());
+    for (int index = 0; index < std::min<int>(request_.lookups_size(), totals.size()); ++index) {
+      for (const std::uint64_t key : request_.lookups(index).keys()) {
+        totals[index].push_back({key, {}});
+      }
+    }
+    for (const MarginalCache::Value& value : values) {
+      for (std::size_t index = 0; const MarginalPtr& marginal : value.marginals) {
+        add_requested_totals(*marginal, totals[index++ % totals.size()]);
+      }
     }
     const std::lock_guard lock(mutex_);
-    coverage_ += value.coverage;
-    for (std::size_t index = 0; index < totals.size(); ++index) {
-      const std::size_t dimension_index = index % totals_.size();
-      byte_count_ += dimension_index == 0 ? value.marginals[index]->get_byte_count() : 0;
-      if (request_.candidate_count() != 0) {
-        candidates_[dimension_index].add_marginal(*value.marginals[index],
-                                                  request_.candidate_count());
+    for (const MarginalCache::Value& value : values) {
+      coverage_ += value.coverage;
+      for (std::size_t index = 0; const MarginalPtr& marginal : value.marginals) {
+        const std::size_t dimension_index = index++ % totals.size();
+        byte_count_ += dimension_index == 0 ? marginal->get_byte_count() : 0;
+        if (request_.candidate_count() != 0) {
+          candidates_[dimension_index].add_marginal(*marginal, request_.candidate_count());
+        }
       }
-      add_totals(dimension_index, totals[index]);
+    }
+    for (std::size_t index = 0; index < totals.size(); ++index) {
+      add_totals(index, totals[index]);
     }
   }
 
@@ -133,7 +142,7 @@ class ResponseSum {
     return {};
   }
 
-  [[nodiscard]] wire::VolumeResponse make_response() const {
+  [[nodiscard]] wire::VolumeResponse make_response() {
     wire::VolumeResponse response;
     wire::VolumeResponse::Coverage& coverage = *response.add_coverages();
     coverage.set_length_packet_count(coverage_.length_packet_count);
@@ -160,18 +169,13 @@ class ResponseSum {
     }
   }
 
-  [[nodiscard]] std::vector<KeyedVolume> read_totals(const Marginal& marginal, int index) const {
-    if (request_.page_count() != 0) {
-      return marginal.read_page(request_.page_index(), request_.page_count());
-    }
-    std::vector<KeyedVolume> totals;
-    if (index < request_.lookups_size()) {
-      for (const std::uint64_t key : request_.lookups(index).keys()) {
-        totals.push_back({key, {}});
-      }
+  void add_requested_totals(const Marginal& marginal, std::vector<KeyedVolume>& totals) const {
+    if (request_.page_count() == 0) {
       marginal.add_totals(totals);
+    } else {
+      std::ranges::copy(marginal.read_page(request_.page_index(), request_.page_count()),
+                        std::back_inserter(totals));
     }
-    return totals;
   }
 
   const wire::VolumeRequest& request_;
@@ -204,6 +208,33 @@ Parts divide_layers(std::span<const LayerPtr> layers, JobContext context) {
   return parts;
 }
 
+// Returns consecutive parts for each job.
+std::vector<std::span<const MarginalCache::Part>> group_parts(const Parts& parts,
+                                                              JobContext context) {
+  const std::size_t max_entry_count =
+      choose_job_size(kJobBytesPerEntry, kSharedJobEntryCount, context);
+  std::vector<std::span<const MarginalCache::Part>> jobs;
+  std::size_t job_entry_count = 0;
+  for (const MarginalCache::Part& part : parts) {
+    const std::size_t entry_count = measure_volume(part.volume).entry_count;
+    job_entry_count += entry_count;
+    if (jobs.empty() || job_entry_count > max_entry_count) {
+      jobs.emplace_back(&part, 1);
+      job_entry_count = entry_count;
+    } else {
+      jobs.back() = {jobs.back().data(), &part + 1};
+    }
+  }
+  return jobs;
+}
+
+// A shard computes the marginals of fewer entries without examining a sample.
+std::size_t get_min_sampled_count(const MarginalCache& cache) {
+  constexpr std::size_t kCacheBytesPerEntry = 1024;
+  return std::clamp(cache.get_limit_bytes() / kCacheBytesPerEntry, std::size_t{1} << 17,
+                    std::size_t{1} << 20);
+}
+
 // Judges the parts that have no marginals yet by a sample. A wrong result only costs time.
 Result<bool> prefers_exchange(const Parts& parts, const QueryOptions& options,
                               const std::vector<Dimension>& dimensions, MarginalCache& cache) {
@@ -215,7 +246,7 @@ Result<bool> prefers_exchange(const Parts& parts, const QueryOptions& options,
   }
   const VolumePtr volume =
       VolumeSelection(options, dimensions).restrict_sources(make_volume(std::move(runs)));
-  if (measure_volume(volume).entry_count < kMinSampledEntryCount) {
+  if (measure_volume(volume).entry_count < get_min_sampled_count(cache)) {
     return false;
   }
   const VolumeSample sample = sample_volume(volume, kSampleEntryCount);
@@ -238,7 +269,8 @@ Task<Result<wire::VolumeResponse>> answer_volume_request(const wire::VolumeReque
   TRAFMAT_CO_ASSIGN(const auto dimensions, decode_dimensions(request.dimensions()));
   TRAFMAT_CO_ASSIGN(const QueryOptions options, decode_query_options(request.options()));
   const Parts parts = divide_layers(layers, context);
-  if (request.may_decline() && measure_volumes(layers).entry_count >= kMinSampledEntryCount) {
+  if (request.may_decline() &&
+      measure_volumes(layers).entry_count >= get_min_sampled_count(cache)) {
     const auto examine_sample = [&] { return prefers_exchange(parts, options, dimensions, cache); };
     TRAFMAT_CO_ASSIGN(const bool is_declined,
                       co_await context.workers.run(context.priority, examine_sample));
@@ -263,19 +295,23 @@ Task<Result<wire::VolumeResponse>> answer_volume_request(const wire::VolumeReque
                          request.lookups(index));
   }
   ResponseSum sum(request);
-  std::vector<Status> statuses(parts.size());
-  const auto run_job = [&](const MarginalCache::Part& part) -> Status {
+  const auto jobs = group_parts(parts, context);
+  std::vector<Status> statuses(jobs.size());
+  const auto run_job = [&](std::span<const MarginalCache::Part> job) -> Status {
     TRAFMAT_TRY(check_not_cancelled());
-    if (request.skips_marginals()) {
-      return sum.add_volume(part.volume, selection, lookups);
+    std::vector<MarginalCache::Value> values;
+    for (const MarginalCache::Part& part : job) {
+      if (request.skips_marginals()) {
+        TRAFMAT_TRY(sum.add_volume(part.volume, selection, lookups));
+      } else {
+        TRAFMAT_ASSIGN(values.emplace_back(), cache.get_marginals(part, options, dimensions));
+      }
     }
-    TRAFMAT_ASSIGN(const MarginalCache::Value value,
-                   cache.get_marginals(part, options, dimensions));
-    sum.add_marginals(value);
+    sum.add_marginals(values);
     return {};
   };
-  co_await context.workers.run_parallel(context.priority, parts.size(), [&](std::size_t index) {
-    statuses[index] = run_job(parts[index]);
+  co_await context.workers.run_parallel(context.priority, jobs.size(), [&](std::size_t index) {
+    statuses[index] = run_job(jobs[index]);
   });
   for (const Status& status : statuses) {
     TRAFMAT_CO_TRY(status);

@@ -145,6 +145,21 @@ TEST_P(VolumeKernelTest, BuilderCountsEveryLinkAndService) {
   }
 }
 
+TEST(VolumeBuilderTest, CountsAFloodOfOnePrefixWhoseKeysRepeat) {
+  std::mt19937 random(1);
+  std::vector<PacketHeader> headers(3 * kSliceSize / 2);
+  std::vector<PacketDetails> details(headers.size());
+  for (std::size_t index = 0; index < headers.size(); ++index) {
+    headers[index] = {7, static_cast<std::uint32_t>(random() % 3), 0};
+    details[index] = {static_cast<std::uint32_t>(1 + (random() % 1500)),
+                      Service::from_ports(17, random() % 250, random() % 250)};
+  }
+  const CryptoPan crypto_pan(kTestKey);
+  const VolumePtr volume = aggregate_volume(headers, details, &crypto_pan);
+  EXPECT_TRUE(reference::read_volume(attach_volume(std::make_shared<const Layer>(), volume)) ==
+              reference::count_volume(headers, details, &crypto_pan));
+}
+
 INSTANTIATE_FOR_SIMD_TARGETS(VolumeKernelTest);
 
 }  // namespace

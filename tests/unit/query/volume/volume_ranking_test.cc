@@ -148,6 +148,32 @@ TEST(VolumeRankingTest, LongRankingOfHeavyTailedTrafficNeedsNoExchange) {
   service.stop();
 }
 
+// The sum of the candidates takes several histograms, and marginals of both sizes.
+TEST(VolumeRankingTest, HundredsOfLayersWithCommonAndOwnKeysAreExact) {
+  std::mt19937_64 random(1);
+  Layers layers;
+  for (std::uint32_t feed = 0; feed < 200; ++feed) {
+    std::vector<VolumeEntry> entries(feed % 4 == 0 ? 5000 : 900);
+    const auto draw_address = [&] {
+      const auto rank = static_cast<std::uint32_t>(1 + (random() >> 40 >> random() % 24));
+      return rank + (rank % 3 == 0 ? 0 : feed << 24);
+    };
+    for (VolumeEntry& entry : entries) {
+      entry = {make_link_key(draw_address(), draw_address()), 0, 1, 40 + (random() % 1460)};
+    }
+    layers.push_back(reference::make_volume_layer(entries));
+  }
+  const reference::VolumeMap volume = reference::read_volume(layers);
+  Runtime runtime(1);
+  WorkerPool workers(2);
+  for (const std::uint32_t top_count : {10, 100, 3000}) {
+    const VolumeQuery query = make_byte_query({.top_count = top_count, .weight = Weight::kBytes});
+    expect_answer(
+        runtime.run_blocking(rank_local_volume(layers, query, count_all_packets(volume), workers)),
+        volume, query);
+  }
+}
+
 // As at feature version 4.
 TEST(VolumeRankingTest, FlatTrafficIsRankedInPagesWithoutAnExchange) {
   const Layers layers = reference::generate_attack_layers(Attack::kSpoofedFlood, 3, 50'000);
