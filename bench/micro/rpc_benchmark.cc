@@ -80,7 +80,7 @@ void measure_calls(benchmark::State& state, decltype(run_calls) run_client) {
     TRAFMAT_CHECK(issue_certificate(directory, {"127.0.0.1"}, directory / "node").ok());
     tls = get_tls_files(directory / "node");
   }
-  ServiceContext context(1, 1, 0);
+  ServiceContext context(1, 1, std::size_t{8} << 30);
   RpcServer server(context, {.tls = tls});
   server.register_handler(kDiscardMethod, [](auto request) -> Task<RpcResult<Empty>> {
     co_return std::move(request.message);
