@@ -31,9 +31,12 @@ struct TileConfig {
   // suit a cluster with spare capacity (journal/standby-layers.md). At 0, only planned owners get
   // layers, and a failed owner's required windows are rebuilt from the log.
   // At kMinLevel, owners push at the last cascade level, and also copy each part to a PartMirror.
-  // That takes 0.9 more network bytes per packet, and makes hedges and promotions cheap at every
-  // level (journal/part-mirrors.md).
-  int standby_level = kMinLevel;
+  // That makes hedges and promotions cheap at every level, for 0.85 more network bytes per packet.
+  // It is off because on shared machines at 2 billion packets/s, the slow nodes could not send
+  // those bytes, and the hedges that relied on them collapsed the cluster. Turn it on where the
+  // links and event loops have spare capacity, and tile_mirror_dropped_parts_total stays 0
+  // (journal/part-mirrors.md).
+  int standby_level = 25;
   // Smaller layers are pushed once they are this old. A failover scans as much of a slow feed.
   Duration max_standby_age = std::chrono::seconds(4);
   // A standby fetches a layer that has not arrived this long after it was due.

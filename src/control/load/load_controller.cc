@@ -7,6 +7,7 @@
 
 #include "control/load/capacity_adjustment.h"
 #include "control/load/load_window.h"
+#include "control/placement/leader_assignment.h"
 
 namespace trafmat {
 namespace {
@@ -26,7 +27,8 @@ constexpr double kMinTotalByteRate = 16 << 20;
 
 // Returns whether any load_percent changed.
 bool update_loads(std::span<const LoadSample> samples, Placement& placement) {
-  const std::vector<NodeId> nodes = placement.get_up_nodes();
+  std::vector<NodeId> nodes = placement.get_up_nodes();
+  std::erase_if(nodes, [&](NodeId id) { return is_lagging(*placement.find_node(id)); });
   const LoadWindow window(samples,
                           samples.size() == kLongWindowSize ? kLongWindowSize : kShortWindowSize,
                           &LoadSample::utilizations, nodes);

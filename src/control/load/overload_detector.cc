@@ -10,6 +10,7 @@
 
 #include "control/load/capacity_adjustment.h"
 #include "control/load/load_controller.h"
+#include "control/placement/leader_assignment.h"
 
 namespace trafmat {
 namespace {
@@ -52,6 +53,9 @@ constexpr std::size_t kMinBurstCount = 4;
 constexpr Duration kReliefInterval = std::chrono::seconds(40);
 // With cells, one sample changes at most this many nodes, which is about one machine.
 constexpr std::size_t kMaxChangedCellNodeCount = 8;
+// With fewer nodes, the other leaders would get much more work.
+constexpr std::size_t kMinLagNodeCount = 8;
+constexpr Duration kLagHoldTime = std::chrono::seconds(20);
 // Of 50 machines with 8 nodes each, three have been slow at once.
 constexpr std::size_t kNodesPerLocalFailure = 16;
 
@@ -143,6 +147,7 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
   release_nodes(now, placement);
   std::vector<NodeId> owners = list_tile_owners(placement);
   if (owners.size() < 2) {
+    update_lags({}, /*has_room=*/false, now, placement);
     return;
   }
   const bool is_busy = sort_values(sample.utilizations, owners)[owners.size() / 2] >
@@ -210,6 +215,30 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
       reduce_capacity(*share, *placement.find_node(id));
     }
     changed_count += previous == *placement.find_node(id) ? 0 : 1;
+  }
+  update_lags(speeds, has_room, now, placement);
+}
+
+void OverloadDetector::update_lags(const std::map<NodeId, NodeSpeed>& speeds, bool has_room,
+                                   TimePoint now, Placement& placement) {
+  // With cells, few nodes lead a feed, and the speeds of those that share a machine are noise.
+  const bool can_mark = has_room && !placement.has_cells() && placement.feature_version >= 5 &&
+                        speeds.size() >= kMinLagNodeCount;
+  std::size_t lag_count = std::ranges::count_if(placement.nodes, is_lagging);
+  for (NodeInfo& info : placement.nodes) {
+    std::optional<TimePoint>& lag_time = nodes_[info.id].lag_time;
+    const bool is_behind = speeds.contains(info.id) && speeds.at(info.id).is_lagging;
+    if (is_behind && !is_lagging(info) && can_mark && 2 * (lag_count + 1) < speeds.size()) {
+      info.load_percent = kLaggingLoadPercent;
+      ++lag_count;
+    }
+    if (!is_lagging(info)) {
+      lag_time.reset();
+    } else if (is_behind || !lag_time) {
+      lag_time = now;
+    } else if (now >= *lag_time + kLagHoldTime) {
+      clear_lag(info);
+    }
   }
 }
 

@@ -27,7 +27,8 @@ class OverloadDetector {
  public:
   // A node without an entry in `sample.delays` has no delay. Sets or clears is_overloaded, and
   // gives a node that becomes overloaded the lowest capacity_percent. Lowers that of a saturated
-  // node to match its speed. The caller then applies assign_roles().
+  // node to match its speed. Marks lagging nodes (leader_assignment.h). The caller then applies
+  // assign_roles().
   void update_placement(const LoadSample& sample, TimePoint now, Placement& placement);
 
   // Overloads only the publisher, and only if it is slow. `sample` is of the non-empty
@@ -40,9 +41,14 @@ class OverloadDetector {
     std::optional<TimePoint> congestion_time;  // Since when its link has been congested.
     std::optional<TimePoint> release_time;     // Of its current or last overload.
     Duration hold_time{};                      // How long that overload lasts.
+    std::optional<TimePoint> lag_time;         // When it last lagged, while it is marked.
   };
 
   void release_nodes(TimePoint now, Placement& placement);
+  // Marks and unmarks lagging nodes. A takeover costs far less than a move of tiles, so it needs
+  // less evidence.
+  void update_lags(const std::map<NodeId, NodeSpeed>& speeds, bool has_room, TimePoint now,
+                   Placement& placement);
   void start_overload(NodeId id, TimePoint now);
   // Node `id` is being overloaded for a delay, at a normal speed.
   void record_unexplained_relief(NodeId id, TimePoint now, const Placement& placement);

@@ -28,6 +28,10 @@ constexpr double kSaturatedUtilization = 0.85;
 constexpr double kReducedSpeedRatio = 0.7;
 constexpr double kAveragingSeconds = 1.5;
 
+// A node lags once it has lost this much time against that share while it had this load.
+constexpr double kMaxLagSeconds = 0.15;
+constexpr double kMinLaggingLoad = 0.6;
+
 // The limit for the utilization after a move, and the time over which that is averaged.
 constexpr double kMaxReceiverUtilization = 0.8;
 constexpr double kRoomAveragingSeconds = 4;
@@ -143,8 +147,13 @@ std::map<NodeId, NodeSpeed> SpeedClassifier::classify_nodes(const LoadSample& sa
     const WorkerLoad& load = node.latest;
     // Nodes that share processors slow themselves down by working more.
     if (min_speed == 0 || load.utilization == 0 || has_extra_work(load, peak_cpu_rate_)) {
-      node.lost_seconds = 0;
+      node.lost_seconds = node.lag_seconds = 0;
     } else {
+      const double lag = 1 - (get_speed(load) * kMinSpeedRatio / (min_speed * kReducedSpeedRatio));
+      if (lag < 0 || node.latest_load >= kMinLaggingLoad) {
+        node.lag_seconds = std::clamp(node.lag_seconds + (seconds * lag), 0.0, kMaxLagSeconds);
+        speeds[id].is_lagging = node.lag_seconds == kMaxLagSeconds;
+      }
       const double shortfall = 1 - (get_speed(load) / min_speed);
       const double weight =
           shortfall > 0 ? std::min(node.latest_load / kLoadedUtilization, 1.0) : 1;

@@ -22,6 +22,7 @@ struct NodeSpeed {
   ProcessorState state = ProcessorState::kNormal;
   // Its speed divided by the median. Set only if it stays saturated for lack of speed.
   std::optional<double> sustainable_share;
+  bool is_lagging = false;  // It is loaded, and has just fallen behind at a reduced speed.
 };
 
 // A node's *speed* is the CPU time that its workers get per second of having jobs, per weight. More
@@ -50,6 +51,7 @@ class SpeedClassifier {
     double latest_load = 0;  // As in LoadSample::utilizations.
     double average_load = 0;
     double lost_seconds = 0;  // By how much it has fallen behind a node of the minimum speed.
+    double lag_seconds = 0;   // The same for a reduced speed.
   };
 
   void record_loads(const LoadSample& sample, const Placement& placement,

@@ -51,7 +51,7 @@ using Feeds = std::vector<FeedInfo*>;
 
 std::vector<Leader> select_leaders(const Placement& placement) {
   return select_candidates<Leader>(placement, [](const NodeInfo& node) {
-    return std::tuple(node.reaches_etcd, !node.is_draining, !node.is_overloaded);
+    return std::tuple(node.reaches_etcd, !node.is_draining, !node.is_overloaded, !is_lagging(node));
   });
 }
 
@@ -126,6 +126,7 @@ void assign_leaders(Placement& placement) {
 std::vector<NodeId> list_leader_candidates(Placement placement) {
   for (NodeInfo& node : placement.nodes) {
     node.is_overloaded = false;
+    clear_lag(node);
   }
   std::vector<NodeId> nodes;
   std::ranges::transform(select_leaders(placement), std::back_inserter(nodes), &Leader::id);
@@ -135,6 +136,7 @@ std::vector<NodeId> list_leader_candidates(Placement placement) {
 void apply_log_handover(Placement& placement, LogId log, NodeId receiver) {
   if (NodeInfo* node = placement.find_node(receiver)) {
     node->is_overloaded = false;
+    clear_lag(*node);
   }
   if (!is_feed_log(log)) {
     placement.publisher = receiver;

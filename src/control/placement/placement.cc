@@ -4,6 +4,8 @@
 #include <cmath>
 #include <functional>
 
+#include "control/placement/leader_assignment.h"
+
 namespace trafmat {
 namespace {
 
@@ -41,7 +43,9 @@ double NodeInfo::compute_rendezvous_cost(std::uint64_t hash) const {
     return HUGE_VAL;
   }
   // An exponential variate whose rate is the capacity.
-  return -std::log(std::ldexp(static_cast<double>(hash | 1), -64)) /
+  constexpr double kLaggingFactor = 16;
+  return (is_lagging(*this) ? kLaggingFactor : 1) *
+         -std::log(std::ldexp(static_cast<double>(hash | 1), -64)) /
          static_cast<double>(get_capacity());
 }
 

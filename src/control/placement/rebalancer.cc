@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "common/future.h"
+#include "control/placement/leader_assignment.h"
 #include "control/placement/placement_changes.h"
 #include "protocol/conversions.h"
 
@@ -59,6 +60,9 @@ void log_adjustments(const Placement& before, const Placement& after) {
         previous.is_overloaded != node.is_overloaded) {
       spdlog::info("node={} goes from capacity_percent={} to {}, with is_overloaded={}", node.id,
                    previous.capacity_percent, node.capacity_percent, node.is_overloaded);
+    }
+    if (is_lagging(previous) != is_lagging(node)) {
+      spdlog::info("node={} goes to is_lagging={}", node.id, is_lagging(node));
     }
   }
   if (before.active_row_count != after.active_row_count ||

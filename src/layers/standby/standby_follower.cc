@@ -154,14 +154,19 @@ Task<FetchOutcome> StandbyFollower::fetch_planned_layers(std::vector<LayerKey> k
                          placement->find_node(placement->tile_owners[tile])->capacity_percent <
                              self->capacity_percent;
   }
-  // Such a donor would take seconds to copy its layers. Its mirror has what its standbys lack.
-  if (relief_tiles.any() && config_.has_mirrors() && !choose_mirrors(*placement).empty()) {
+  // Such a donor would take seconds to copy all its layers.
+  if (relief_tiles.any() && config_.has_standbys()) {
     std::vector<LayerKey> relief_keys = keys;
-    for (std::size_t index = 0; index < keys.size(); ++index) {
-      relief_keys[index].tiles &= relief_tiles;
-      keys[index].tiles &= ~relief_tiles;
+    for (LayerKey& key : relief_keys) {
+      key.tiles &= relief_tiles;
     }
     co_await fetcher_.fetch_layers(std::move(relief_keys), FetchPurpose::kRelief, is_needed);
+  }
+  // Its mirror has what its standbys lack.
+  if (config_.has_mirrors() && !choose_mirrors(*placement).empty()) {
+    for (LayerKey& key : keys) {
+      key.tiles &= ~relief_tiles;
+    }
     relief_tiles.reset();
   }
   const TimePoint deadline =

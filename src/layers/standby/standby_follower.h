@@ -52,7 +52,7 @@ class StandbyFollower {
   Task<> follow_tiles(Subscription& subscription);
   Task<FetchOutcome> fetch_standby_layers(std::vector<LayerKey> keys, KeyPredicate is_needed);
   // Fetches as background work at first. The tiles of a donor of less capacity are fetched ahead of
-  // queries and, with mirrors, only from their standbys.
+  // queries and first from their standbys.
   Task<FetchOutcome> fetch_planned_layers(std::vector<LayerKey> keys, KeyPredicate is_needed);
   // Returns the ranges that the owners should have pushed since they were last checked.
   [[nodiscard]] Cut list_due_ranges(Subscription& subscription);

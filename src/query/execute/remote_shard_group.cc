@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "control/placement/leader_assignment.h"
 #include "protocol/conversions.h"
 #include "query/execute/call_group.h"
 #include "query/execute/round_monitor.h"
@@ -52,11 +53,15 @@ Task<Result<std::vector<ShardReport>>> RemoteShardGroup::scan_shards() {
   trace_.end_phase("scatter");
   scan_time_ = Clock::now() - start_time;
   // The first shards are the reducers, which no hedge replaces.
+  const PlacementPtr placement = cluster_.get_placement();
   std::multimap<bool, std::size_t> indexes;
   for (std::size_t index = 0; index < results.shards.size(); ++index) {
-    indexes.emplace(cluster_.get_peer_health().is_avoided(results.shards[index].node,
-                                                          PeerService::kShard, Clock::now()),
-                    index);
+    const NodeId node = results.shards[index].node;
+    const NodeInfo* const info = placement->find_node(node);
+    indexes.emplace(
+        (info != nullptr && is_lagging(*info)) ||
+            cluster_.get_peer_health().is_avoided(node, PeerService::kShard, Clock::now()),
+        index);
   }
   std::vector<ShardReport> reports;
   for (const auto& [is_avoided, index] : indexes) {

@@ -84,7 +84,10 @@ ClusterShape draw_shape(Simulator& simulator, bool has_cells) {
   };
   KeyBytes key;
   std::ranges::generate(key, [&] { return simulator.draw_integer(0, UINT8_MAX); });
-  const ClusterShape shape = options.shape.value_or(draw_shape(simulator, options.has_cells));
+  ClusterShape shape = options.shape.value_or(draw_shape(simulator, options.has_cells));
+  if (options.seed % 2 == 1) {
+    shape.standby_level = kMinLevel;
+  }
   spdlog::info("node_count={} zone_count={} feed_count={} memory_limit_bytes={} max_cell_count={}",
                shape.node_count, shape.zone_count, shape.feed_count, shape.memory_limit_bytes,
                shape.max_cell_count);

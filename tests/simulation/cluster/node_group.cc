@@ -38,6 +38,7 @@ NodeGroup::NodeGroup(Scheduler& scheduler, const std::filesystem::path& director
                                       .etcd_endpoints = {kEtcdAddress},
                                       .initial_node_count = shape.node_count,
                                       .initial_feed_count = shape.feed_count}};
+    config.standby_level = shape.standby_level;
     config.cluster.max_cell_count = shape.max_cell_count;
     if (shape.zone_count != 0) {
       config.cluster.zone = fmt::format("zone-{}", node % shape.zone_count);

@@ -16,6 +16,7 @@ struct ClusterShape {
   std::uint32_t feed_count = 0;
   std::uint64_t memory_limit_bytes = 0;
   std::uint32_t max_cell_count = kDefaultMaxCellCount;
+  std::uint32_t standby_level = TileConfig().standby_level;
 };
 
 // The product's Nodes and a MemoryEtcd, each in a process of the scheduler.

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "control/membership/heartbeat_delays.h"
+#include "control/placement/leader_assignment.h"
 #include "unit/control/formed_placement.h"
 
 namespace trafmat {
@@ -289,6 +290,44 @@ TEST_F(NodeSpeedTest, SaturatedNodeAboveHalfSpeedIsOverloadedOnceItAloneIsLate) 
   EXPECT_THAT(run_for(5s), IsEmpty());
   delays_[2] = 0.5;
   EXPECT_THAT(run_for(1s), ElementsAre(2));
+}
+
+TEST_F(NodeSpeedTest, LoadedNodeAtHalfSpeedLosesItsLogsWithinASecondAndKeepsItsTiles) {
+  placement_.feature_version = 5;
+  run_for(5s);
+  const Placement initial = placement_;
+  const NodeId node = placement_.publisher;
+  const auto count_feeds = [&] {
+    return std::ranges::count(placement_.feeds, node, &FeedInfo::leader);
+  };
+  set_load(node, {.utilization = 0.4, .cpu_rate = 1.2}, 0.1);
+  run_for(5s);
+  EXPECT_EQ(placement_, initial);
+
+  set_load(node, {.utilization = 0.7, .cpu_rate = 2.1}, 0.1);
+  for (const Duration duration : {1s, 60s}) {
+    EXPECT_THAT(run_for(duration), IsEmpty());
+    EXPECT_EQ(count_feeds(), 0);
+    EXPECT_NE(placement_.publisher, node);
+  }
+  set_load(node, kNormalLoad, 0);
+  run_for(19s);
+  EXPECT_EQ(count_feeds(), 0);
+  run_for(2s);
+  EXPECT_GT(count_feeds(), 0);
+  EXPECT_EQ(placement_.tile_owners, initial.tile_owners);
+  EXPECT_THAT(placement_.planned_tiles, IsEmpty());
+}
+
+TEST_F(NodeSpeedTest, MostNodesKeepTheirLogsWhicheverAreSlowInTurn) {
+  placement_.feature_version = 5;
+  run_for(5s);
+  for (NodeId node = 0; node < 16; ++node) {
+    set_all_loads(kNormalLoad);
+    set_load(node, {.utilization = 0.7, .cpu_rate = 2.1}, 0.1);
+    run_for(1s);
+  }
+  EXPECT_EQ(std::ranges::count_if(placement_.nodes, is_lagging), 7);
 }
 
 TEST_F(NodeSpeedTest, LightlyLoadedNodeJustBelowAThirdOfTheSpeedIsRelievedLater) {
