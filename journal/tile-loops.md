@@ -69,10 +69,29 @@ Six nodes, six feeds, 54 million packets/s and 40 analysts, one run each:
 
 **The loops cost a hop per delivery.** With eight nodes and 40 million packets/s, the tile threads took 2,610 and 2,820 samples against 2,391 and 2,237, which is 0.3 to 0.7 ns per packet.
 
-ThreadSanitizer reported nothing in the layers' tests of the service, the standbys, the cells and the store. 43 further seeds of the cluster simulation, in which half of the nodes of 1 GiB have two group loops, were exact.
+ThreadSanitizer reported nothing in the layers' tests of the service, the standbys, the cells and the store. 45 seeds of the cluster simulation, in which half of the nodes of 1 GiB have two group loops, were exact.
+
+## At full size
+
+The lead's runs on 28 servers had these changes and the others of the round, so they show no change by itself. The machines differ from those of the first run.
+
+| | Before | After |
+|---|---|---|
+| Merged shards of level 20 or 21 that take steps, without a relief | 92%, at 1 billion packets/s with faults | 0 to 5%, at 2 billion |
+| Their mean time to load | 128 to 147 ms | 5 to 8 ms |
+| Longest rebuild after the relief of a slow node, at 2 billion | 39 s, with six reliefs | 2.4 s, with one |
+| The busiest event loop of any node during that rebuild | | 0.46 of a processor; all tile loops of one node took 0.96 |
+| Restart of all servers at 1 billion | | Rebuilds of 6.6 to 12 s, and 16 dropped deliveries. **Queries were under 1 s only 26 s after the start,** 9 s after the backlog had drained. |
+
+After the relief, a successor's level-27 load took 270 to 390 steps of about 15,000 packets, 64 at a time and 275 ms each, while no loop was half busy. Such loads now run up to 512 steps at once (`SmallScansOfALoadTakeOneRound`).
+Its gain at full size is not measured. My first version did so for whole frames too. After a kill among eight local nodes, its slowest query took 1.7, 1.9 and 1.7 s against 0.8, 1.5 and 1.4 s, with 3 to 11% more scanned packets, so whole frames count with all their tiles.
+
+In the first seconds after the restart, 210 of 224 processors were busy. The nodes read about five times the bytes of the required windows from their disks, I believe for the analysts' earlier cuts below level 25.
+They also made up to 45,000 reads of manifests per second, because `PartInfo::is_committed` is kept only in memory.
 
 ## What remains
 
+- A restart of all servers is not timely within 15 s. Storing which parts are committed would remove the reads of manifests. One pass that marks them was not built: most reads come before it could end.
 - Owners that rebuild whole frames at different times each cause their own scan, because a small scanner caches only about three windows.
 - A queued worker job or part read keeps its class when a query joins it. Only `WeightedSemaphore` moves its waiters.
 - `LogScanner` and `PartFetcher` each run on one general loop.

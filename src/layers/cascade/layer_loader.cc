@@ -21,6 +21,10 @@ namespace trafmat {
 namespace {
 
 constexpr std::uint64_t kMaxConcurrentSteps = 64;
+// A step that decodes few packets mostly waits for other nodes, so a load of such steps runs more
+// of them, until they have about this many packets together.
+constexpr std::uint64_t kMinConcurrentPacketCount = std::uint64_t{1} << 23;
+constexpr std::uint64_t kMaxConcurrentSmallSteps = 512;
 // Further small scans wait here, where those of a cancelled evaluation cost nothing.
 constexpr std::uint64_t kMaxSmallScanCount = 256;
 // A requested scan cannot be cancelled, so all loads of a node together request only about as many
@@ -88,6 +92,7 @@ struct LayerLoader::Load {
   std::uint64_t step_count = 0;
   std::uint64_t max_step_packet_count = 1;
   std::uint64_t unfinished_packet_count = 0;  // Only a prefetch reduces it.
+  std::uint64_t unsplit_packet_count = 0;  // Of the scans of whole frames, which decode all tiles.
 
   void add_step(KeyedLayer step) {
     ++step_count;
@@ -409,6 +414,7 @@ void LayerLoader::plan_scans(const LayerKey& gap, Load& load) const {
   const int split_level = std::clamp<int>(
       std::min(capacity_level - 1, kMaxScanLevel) + std::bit_width(kTileCount / tile_count) - 1,
       level, kMaxSplitScanLevel);
+  load.unsplit_packet_count += parts_.is_split(gap.feed, gap.range) ? 0 : gap.range.size();
   for (OffsetRange remainder = gap.range; !remainder.empty();) {
     const auto get_prefix = [&](int prefix_level) {
       return intersect_ranges(remainder,
@@ -439,8 +445,12 @@ void LayerLoader::record_read_size(const LayerKey& key, const Layer& layer) {
 }
 
 Task<Status> LayerLoader::run_load(Load& load) {
-  const std::uint64_t concurrency = std::min(
-      {1 + scan_capacity_ / load.max_step_packet_count, load.max_concurrency, load.step_count});
+  const std::uint64_t small_step_count = std::min(
+      kMaxConcurrentSmallSteps, kMinConcurrentPacketCount * load.step_count /
+                                    (1 + load.unfinished_packet_count + load.unsplit_packet_count));
+  const std::uint64_t concurrency =
+      std::min({1 + scan_capacity_ / load.max_step_packet_count,
+                std::max(load.max_concurrency, small_step_count), load.step_count});
   std::vector<Task<Status>> runners;
   std::generate_n(std::back_inserter(runners), concurrency, [&] { return run_steps(load); });
   for (const Status& status : co_await gather_results(std::move(runners))) {

@@ -369,6 +369,23 @@ TEST(TileServiceTest, StoredLayersAreAcquiredWhileTheMainLoopIsBlocked) {
   release->count_down();
 }
 
+TEST(TileServiceTest, SmallScansOfALoadTakeOneRound) {
+  constexpr FeedId kFeedCount = 80;
+  TileCluster cluster({.profiles = std::vector(kFeedCount, TrafficProfile::kBackbone)});
+  Cut cut;
+  for (FeedId feed = 0; feed < kFeedCount; ++feed) {
+    cluster.commit_packets(feed, 1000);
+    cut.push_back({feed, {0, 1000}});
+  }
+  const TileSet tiles = cluster.get_placement().get_owned_tiles(0);
+  cluster.set_log_blocked(true);
+  auto layers =
+      std::async(std::launch::async, [&] { return cluster.acquire_layers(0, cut, tiles); });
+  EXPECT_TRUE(wait_until([&] { return cluster.get_blocked_read_count() >= kFeedCount; }));
+  cluster.set_log_blocked(false);
+  EXPECT_EQ(compute_fingerprint(layers.get().value()), cluster.compute_expected(cut, tiles));
+}
+
 TEST(TileServiceTest, CancelledQueryStopsWaitingForADelivery) {
   TileCluster cluster({});
   const WorkContextPtr work = WorkContext::create({.priority = Priority::kQuery});
