@@ -6,7 +6,7 @@ In 0.4.0, a second slow machine collapsed a cluster of 28 at 2 billion packets/s
 relieved their late successors in turn. The detector saw only *delay*, which a slow machine and a node with recovery work share.
 
 The aim was four rules: one measure of speed; lateness creates no work; shed the right load; never mark a busy node down. The first is built, the third and fourth in part, and the second hardly.
-**None of the required figures at 2 billion packets/s is met.** [What remains](#what-remains) lists them.
+**None of the required figures at 2 billion packets/s is met.** [What remains](#what-remains) lists them. [shard-admission](shard-admission.md) has since replaced the throttle and the turns of open levels.
 
 ## Design
 

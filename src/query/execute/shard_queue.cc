@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kBudgetDoublingTime = std::chrono::milliseconds(100);
 constexpr std::int64_t kMaxBudgetDoublingCount = 4;
 // A shard does not wait for one of over this many times its cost.
-constexpr int kMaxCostRatio = 4;
+constexpr int kMaxCostRatio = 2;
 // The costs assume an idle node. On a slower one, the ages of the running shards fill the budget:
 // after 2 s of scans in total, or 4 s of waits for layers.
 constexpr int kScanAgeDivisor = 50;
@@ -73,11 +73,13 @@ ShardQueue::Decisions ShardQueue::take_decisions(bool is_saturated, TimePoint no
     if (!shard.is_waiting()) {
       continue;
     }
-    if (kept_count < kMaxShardCount && can_start(position, now)) {
+    const bool is_overdue = has_timed_out(shard, now);
+    if (kept_count < kMaxShardCount &&
+        (can_start(position, now) || (is_overdue && !is_size_running(shard.demand.cost)))) {
       shard.admission_time = now;
       --waiting_count_;
       decisions.started.push_back(id);
-    } else if (kept_count >= kMaxShardCount || has_timed_out(shard, now)) {
+    } else if (kept_count >= kMaxShardCount || is_overdue) {
       record_refusal(shard.handicap, now);
       remove_shard(id, now);
       decisions.refused.push_back(id);
@@ -96,6 +98,14 @@ bool ShardQueue::can_start(Shards::const_iterator position, TimePoint now) const
     earlier_cost += entry->second.compute_weight(cost, now);
   }
   return earlier_cost < budget;
+}
+
+bool ShardQueue::is_size_running(Duration cost) const {
+  return std::ranges::any_of(shards_, [cost](const auto& entry) {
+    const Duration other_cost = entry.second.demand.cost;
+    return !entry.second.is_waiting() && other_cost <= kMaxCostRatio * cost &&
+           cost <= kMaxCostRatio * other_cost;
+  });
 }
 
 bool ShardQueue::has_timed_out(const Shard& shard, TimePoint now) const {

@@ -35,7 +35,8 @@ class ShardQueue {
   static constexpr Duration kSaturatedBudget = std::chrono::milliseconds(40);
   static constexpr Duration kMaxCost = std::chrono::milliseconds(1300);
   static constexpr std::size_t kMaxShardCount = 1024;
-  // A shard is refused after waiting this long, plus ten times its cost.
+  // A shard is refused after waiting this long, plus ten times its cost. It starts instead if none
+  // of its size runs, so that small shards do not starve large ones.
   static constexpr Duration kWaitTimeout = std::chrono::seconds(2);
   // For kSheddingPeriod after a refusal, this replaces it for shards of at least half that
   // handicap. A standing queue adds no throughput, and keeps its clients from asking for shared
@@ -82,6 +83,7 @@ class ShardQueue {
   };
 
   [[nodiscard]] bool can_start(Shards::const_iterator position, TimePoint now) const;
+  [[nodiscard]] bool is_size_running(Duration cost) const;
   [[nodiscard]] bool has_timed_out(const Shard& shard, TimePoint now) const;
   void record_refusal(Duration handicap, TimePoint now);
 

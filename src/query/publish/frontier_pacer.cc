@@ -93,6 +93,10 @@ std::optional<EvaluationRound> FrontierPacer::start_candidate(const Frontier& pu
   candidate_ = Candidate{.round_id = ++last_round_id_, .tails = tails};
   SelectorDemand evaluated = demand;
   evaluated.now_levels |= UINT32_MAX << kMinStoredLevel;
+  // Its open cuts would not be finished in time either. Queries evaluate those that they need.
+  if (is_round_running && kind_ == FrontierKind::kSealed) {
+    evaluated.open_levels = 0;
+  }
   EvaluationRound round{kind_, last_round_id_, list_cuts(next, evaluated)};
   if (round.cuts.empty()) {
     return std::nullopt;

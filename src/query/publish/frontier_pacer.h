@@ -14,7 +14,7 @@ namespace trafmat {
 enum class FrontierKind : std::uint8_t { kSealed, kOpen };
 
 // The cuts of a candidate frontier that should be evaluated before it is published. A round
-// makes all but its predecessor obsolete, because their frontiers are no longer in effect.
+// makes its predecessor obsolete.
 struct EvaluationRound {
   FrontierKind kind = FrontierKind::kSealed;
   std::uint64_t id = 0;

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <deque>
 #include <map>
 
 #include "common/random_id.h"
@@ -18,6 +17,7 @@ namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kCommitWaitTimeout = std::chrono::seconds(1);
+constexpr Duration kObsoleteRoundTimeout = std::chrono::milliseconds(500);
 // The publisher continues without an old record that has been unreadable for this long.
 constexpr Duration kLostRecordTimeout = std::chrono::seconds(30);
 // The same for its last record, from when every copy is known to be damaged. A read error can pass.
@@ -36,6 +36,12 @@ Task<> raise_priority_after(std::weak_ptr<WorkContext> work, Duration timeout) {
   if (const WorkContextPtr context = work.lock()) {
     context->merge_attributes({.priority = Priority::kQuery});
   }
+}
+
+// Meanwhile the next round joins the cuts that have not changed, and usually takes effect.
+Task<> cancel_obsolete_round(WorkContextPtr context) {
+  co_await sleep_for(kObsoleteRoundTimeout);
+  context->cancel();
 }
 
 // Notes that the publisher's log may have lost records after that of `frontier`.
@@ -103,8 +109,8 @@ struct Publisher::Session {
   TimePoint peak_time = Clock::now();  // When the interval that is being recorded began.
   Notifier input_received;
   Notifier actions_started;
-  std::map<FrontierKind, std::deque<WorkContextPtr>> round_contexts;  // The last two, oldest first.
-  std::map<MergedWindowId, WorkContextPtr> archive_contexts;          // Of the running evaluations.
+  std::map<FrontierKind, WorkContextPtr> round_contexts;      // Of the last rounds.
+  std::map<MergedWindowId, WorkContextPtr> archive_contexts;  // Of the running evaluations.
 };
 
 Publisher::Publisher(ServiceContext& context, Executor executor, const PublisherConfig& config,
@@ -289,13 +295,14 @@ void Publisher::start_actions(const SessionPtr& session, PublisherActions action
     }
   }
   for (EvaluationRound& round : actions.rounds) {
-    std::deque<WorkContextPtr>& contexts = session->round_contexts[round.kind];
-    const WorkContextPtr context = contexts.emplace_back(WorkContext::create({}));
-    spawn_task(bind_work_context(executor_, context), evaluate_round(session, std::move(round)));
-    if (contexts.size() > 2) {
-      contexts.front()->cancel();
-      contexts.pop_front();
+    // The sealed frontier advances the open one too.
+    for (const FrontierKind kind : {round.kind, FrontierKind::kOpen}) {
+      if (auto earlier = session->round_contexts.extract(kind)) {
+        spawn_task(executor_, cancel_obsolete_round(std::move(earlier.mapped())));
+      }
     }
+    const WorkContextPtr context = session->round_contexts[round.kind] = WorkContext::create({});
+    spawn_task(bind_work_context(executor_, context), evaluate_round(session, std::move(round)));
   }
   for (const MergedWindowId window : actions.archive.overtaken_windows) {
     session->archive_contexts.at(window)->cancel();

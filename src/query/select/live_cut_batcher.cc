@@ -18,6 +18,16 @@ bool is_large(const Cut& cut) {
   return count_packets(cut) > EvaluationAdmission::kLargeCostPackets;
 }
 
+// Returns the lowest level whose open cut is `cut`, an open cut of `level`.
+int find_lowest_level(const Cut& cut, int level) {
+  while (level > kMinLevel && std::ranges::all_of(cut, [level](const FeedRange& entry) {
+           return entry.range.size() < get_window_size(level - 1);
+         })) {
+    --level;
+  }
+  return level;
+}
+
 }  // namespace
 
 LiveCutBatcher::LiveCutBatcher(Executor executor, const QueryConfig& config, ClusterView& cluster,
@@ -46,7 +56,9 @@ LiveCutBatcher::LiveCutBatcher(Executor executor, const QueryConfig& config, Clu
         }
         Selector selector;
         selector.kind = kBatchedKinds[message.selector()];
-        selector.level = message.level();
+        selector.level = selector.kind == Kind::kOpen
+                             ? find_lowest_level(decoded.cut, message.level())
+                             : message.level();
         wire::JoinOpenBatchResponse response;
         if (const FrontierPtr frontier = co_await wait_for_batch(selector, std::move(decoded))) {
           *response.mutable_frontier() = to_wire(*frontier);

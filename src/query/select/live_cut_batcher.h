@@ -14,7 +14,7 @@ namespace trafmat {
 // Limits the on-demand evaluations of `now`, `latest` and `open` over all feeds to one running and
 // one pending *batch* per selector and level in the cluster. Queries that need another cut than the
 // running one wait at the publisher's node, and share a cut that is resolved after all of them have
-// arrived. Use it from `executor`.
+// arrived. Levels with equal open windows share their batches. Use it from `executor`.
 class LiveCutBatcher {
  public:
   using Listener = std::function<void(int level)>;

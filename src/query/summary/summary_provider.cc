@@ -41,8 +41,9 @@ std::uint32_t round_top_count(const CutSummaryRequest& request) {
     return request.options.top_count;
   }
   // The publisher may be evaluating the same cut.
-  const bool may_be_stored = request.cut.size() > kMaxNarrowCutFeedCount &&
-                             request.cut.front().range.size() >= get_window_size(kMinStoredLevel);
+  const bool may_be_stored =
+      (request.cut.size() > kMaxNarrowCutFeedCount || request.hint.is_merged_window) &&
+      request.cut.front().range.size() >= get_window_size(kMinStoredLevel);
   std::uint32_t rounded = request.requester == Requester::kAnalyst && !may_be_stored &&
                                   request.cut.size() <= kMaxShortRankingFeedCount
                               ? kDefaultTopCount
@@ -388,9 +389,14 @@ Task<Result<CutSummaryPtr>> SummaryProvider::load_or_evaluate(CutSummaryRequest 
 }
 
 Task<Result<CutSummaryPtr>> SummaryProvider::evaluate_by_bytes(CutSummaryRequest request) {
-  TRAFMAT_CO_ASSIGN(const CutSummaryPtr bytes, co_await admit_and_evaluate(request));
-  request.options.weight = Weight::kPackets;
-  TRAFMAT_CO_ASSIGN(const CutSummaryPtr packets, co_await get_summary(std::move(request)));
+  CutSummaryRequest packet_request = request;
+  packet_request.options.weight = Weight::kPackets;
+  const WorkContextPtr context = WorkContext::create_shared(get_work_context());
+  const Outcome packet_outcome =
+      start_task(bind_work_context(executor_, context), get_summary(std::move(packet_request)));
+  TRAFMAT_CO_ASSIGN(const CutSummaryPtr bytes,
+                    co_await cancel_on_error(context, admit_and_evaluate(std::move(request))));
+  TRAFMAT_CO_ASSIGN(const CutSummaryPtr packets, co_await packet_outcome.wait());
   CutSummary combined = *packets;
   combined.summary = combine_summaries(std::move(combined.summary), bytes->summary);
   co_return std::make_shared<const CutSummary>(std::move(combined));

@@ -401,8 +401,10 @@ TEST(QueryServiceTest, OpenQueriesThatWaitAtALevelShareTheNextEvaluation) {
   for (int index = 0; index < 6; ++index) {
     cluster.append_packets(0, 1);
     EXPECT_TRUE(cluster.retry_request("windows?level=17").ok());  // Discloses the tail.
-    answers.push_back(std::async(std::launch::async,
-                                 [&] { return cluster.get_answer("query?level=27&index=open"); }));
+    // The open windows of these levels are equal.
+    answers.push_back(std::async(std::launch::async, [&cluster, index] {
+      return cluster.get_answer(fmt::format("query?level={}&index=open", kMaxLevel - index));
+    }));
     EXPECT_EQ(answers.back().wait_for(50ms), std::future_status::timeout);
   }
   EXPECT_LE(cluster.evaluator.running_count, 2);
@@ -612,6 +614,21 @@ TEST(QueryServiceTest, ConcurrentQueriesOnAllNodesShareOneEvaluation) {
   }
   EXPECT_EQ(cluster.get_windows("query?level=17&index=0&top=1"), "0:0");
   EXPECT_EQ(cluster.evaluator.call_count, 2);
+}
+
+TEST(QueryServiceTest, ShortRankingOfAMergedWindowJoinsThePublishersEvaluation) {
+  QueryCluster cluster({.node_count = 1});
+  cluster.append_packets(0, get_window_size(24) - 1);
+  ASSERT_TRUE(wait_for_published_window(cluster, 23, 0));
+  cluster.evaluator.min_paused_packet_count = get_window_size(24);
+  cluster.append_packets(0, 1);
+  ASSERT_TRUE(wait_until([&] { return cluster.evaluator.running_count == 1; }));
+  auto result =
+      std::async(std::launch::async, [&] { return cluster.get_windows("query?level=24&index=0"); });
+  EXPECT_EQ(result.wait_for(200ms), std::future_status::timeout);
+  EXPECT_EQ(cluster.evaluator.running_count, 1);
+  cluster.evaluator.min_paused_packet_count = UINT64_MAX;
+  EXPECT_EQ(result.get(), "0:0");
 }
 
 TEST(QueryServiceTest, CutThatIsSupersededDuringASlowEvaluationIsRefused) {

@@ -73,7 +73,8 @@ TEST_F(ShardQueueTest, SmallShardNeverWaitsForLargeOnes) {
   EXPECT_EQ(take_decisions().started.size(), 1U);
   now_ += 2s;
   const ShardQueue::Id small = add_shard(kSmall);
-  EXPECT_THAT(take_decisions().started, ElementsAre(small));
+  const ShardQueue::Id medium = add_shard(kLarge / 3);
+  EXPECT_THAT(take_decisions().started, ElementsAre(small, medium));
 }
 
 TEST_F(ShardQueueTest, SlowScansLeaveRoomForFewerShards) {
@@ -82,6 +83,19 @@ TEST_F(ShardQueueTest, SlowScansLeaveRoomForFewerShards) {
   now_ += 700ms;
   add_shards(10, kSmall);
   EXPECT_EQ(take_decisions().started.size(), 1U);
+}
+
+TEST_F(ShardQueueTest, SlowSmallShardsStarveNoLargeOne) {
+  add_shards(10, kSmall);
+  take_decisions();
+  now_ += 1s;
+  const ShardQueue::Id first = add_shard(kLarge);
+  const ShardQueue::Id second = add_shard(kLarge);
+  EXPECT_THAT(take_decisions().started, IsEmpty());
+  now_ += 4s;
+  const ShardQueue::Decisions decisions = take_decisions();
+  EXPECT_THAT(decisions.started, ElementsAre(first));
+  EXPECT_THAT(decisions.refused, ElementsAre(second));
 }
 
 TEST_F(ShardQueueTest, NewestCutsGoFirstAndAreNeverRefused) {
