@@ -376,6 +376,16 @@ Status LogCopier::omit_remaining_records(BackupLog& log) {
 
 Result<SharedBytes> LogCopier::fetch_records(const BackupLog& log, OffsetRange sequences,
                                              std::uint64_t valid_floor) {
+  // The cluster confirms a loss only while every node answers, so an accepted one is not requested.
+  for (const LostRecords& lost : from_wire(log.accepted_losses()).records) {
+    if (lost.sequences.contains(sequences.begin)) {
+      return make_error(ErrorCode::kDataLoss, "the loss of sequence={} of log={} is accepted",
+                        sequences.begin, format_log_id(log.id()));
+    }
+    if (sequences.contains(lost.sequences.begin)) {
+      sequences.end = lost.sequences.begin;
+    }
+  }
   TRAFMAT_ASSIGN(
       std::string body,
       client_.send_request({.path = fmt::format("/v1/backup/logs/{}", log.id()),

@@ -191,6 +191,11 @@ Task<Result<std::string>> force_log(EtcdClient& etcd, TlsContext tls, LogId log)
     if (is_accepted) {
       co_return "is not waiting for lost disks; the loss of its unreadable records and parts is accepted";
     }
+  } else if (record) {
+    co_return fmt::format(
+        "is not waiting for lost disks, and is unchanged; to accept the loss of unreadable records "
+        "or parts, first raise the feature version from {} to {}",
+        record->placement.feature_version, kSegmentLossFeatureVersion);
   }
   co_return "is not waiting for lost disks, and is unchanged";
 }

@@ -26,6 +26,9 @@ struct ManifestBatch {
   std::set<std::uint64_t> segment_begins;  // Of the segments that have them.
   std::vector<ManifestPtr> manifests;
   bool is_unreadable = false;  // The manifests of `range` are unknown.
+  // The valid offsets of the records whose loss is accepted. They keep their parts, because a copy
+  // of them can return.
+  std::vector<OffsetRange> lost_ranges;
 };
 
 // The clock, log and network of a PartAuditor. Each callback runs once, later, on the auditor's

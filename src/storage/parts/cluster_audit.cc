@@ -158,6 +158,9 @@ class ClusterAudit::FeedAudit final : public LeaderExtension, private AuditEnvir
   }
 
   void check_acceptance_requests() {
+    if (access_.leader.is_ready() && access_.leader.take_ended_loss()) {
+      auditor_.verify_all_parts();
+    }
     if (auditor_.has_unavailable_group() && access_.leader.is_ready()) {
       access_.leader.check_acceptance_request();
     }
@@ -191,7 +194,13 @@ class ClusterAudit::FeedAudit final : public LeaderExtension, private AuditEnvir
   void read_manifests(OffsetRange range, std::function<void(Result<ManifestBatch>)> done) override {
     run_task(read_batch(owner_.logs_, feed_, range,
                         access_.leader.find_part_segments(range, kMaxBatchSegmentCount)),
-             std::move(done));
+             [done = std::move(done),
+              lost_ranges = access_.leader.find_lost_ranges(range)](Result<ManifestBatch> batch) {
+               if (batch) {
+                 batch->lost_ranges = lost_ranges;
+               }
+               done(std::move(batch));
+             });
   }
 
   void call_holder(NodeId node, AuditRequest request,

@@ -296,6 +296,13 @@ RepairPlan PartAuditor::plan_batch(const ManifestBatch& batch,
   RepairPlan plan = plan_repairs(batch.manifests, listings, holders_.get_domains(),
                                  holders_.get_required_tolerance(), try_accept_loss);
   losses_.mark_readable(readable_frames);
+  for (auto& [node, parts] : plan.removals) {
+    std::erase_if(parts, [&](const PartId& part) {
+      return std::ranges::any_of(batch.lost_ranges,
+                                 [&](OffsetRange lost) { return lost.contains(part.valid_begin); });
+    });
+  }
+  std::erase_if(plan.removals, [](const auto& entry) { return entry.second.empty(); });
   return plan;
 }
 

@@ -33,6 +33,9 @@ class PartAuditor {
   // cost nothing.
   void activate();
 
+  // Call it when lost records have returned, whose parts no audit has seen.
+  void verify_all_parts() { handle_change(/*affects_settled=*/true); }
+
   // Adds the state of the parts. A degraded or unavailable group counts for each segment of its
   // batch.
   void add_status(LogStatus& status) const;

@@ -16,6 +16,12 @@ constexpr Duration kProbeInterval = std::chrono::seconds(2);
 constexpr Duration kMinCommitEndInterval = std::chrono::seconds(1);
 constexpr Duration kCommitEndIntervalPerFeed = std::chrono::milliseconds(100);
 
+// Returns the first segment that ends after `valid_offset`.
+auto find_first_segment(const std::deque<StoredSegment>& segments, std::uint64_t valid_offset) {
+  return std::ranges::partition_point(
+      segments, [&](const StoredSegment& entry) { return entry.extent.valid.end <= valid_offset; });
+}
+
 std::vector<OffsetRange> list_lost_ranges(const LogHead& head,
                                           const std::vector<LostRecords>& records) {
   const auto& [acceptable, confirmed] = head.part_losses;
@@ -277,20 +283,29 @@ Result<std::vector<StoredSegment>> Leader::find_segments(const SegmentReadReques
   return matches;
 }
 
+std::vector<OffsetRange> Leader::find_lost_ranges(OffsetRange valid) const {
+  std::vector<OffsetRange> ranges;
+  const std::deque<StoredSegment>& closed = chain_->get_closed_segments();
+  for (auto segment = find_first_segment(closed, valid.begin);
+       segment != closed.end() && segment->extent.valid.begin < valid.end; ++segment) {
+    std::ranges::transform(segment->lost_records, std::back_inserter(ranges), &LostRecords::valid);
+  }
+  return ranges;
+}
+
 Result<std::vector<OffsetRange>> Leader::find_part_segments(OffsetRange valid,
                                                             std::size_t limit) const {
   TRAFMAT_TRY(check_chain_loaded());
   std::vector<OffsetRange> ranges;
   const auto add_extent = [&](const SegmentExtent& extent) {
-    if (extent.part_bytes > 0 && ranges.size() < limit &&
+    // A rebuild of etcd does not know the sizes of a lost segment.
+    if ((extent.part_bytes > 0 || extent.byte_count == 0) && ranges.size() < limit &&
         !intersect_ranges(extent.valid, valid).empty()) {
       ranges.push_back(extent.valid);
     }
   };
   const std::deque<StoredSegment>& closed = chain_->get_closed_segments();
-  for (auto segment = std::ranges::partition_point(
-           closed,
-           [&](const StoredSegment& entry) { return entry.extent.valid.end <= valid.begin; });
+  for (auto segment = find_first_segment(closed, valid.begin);
        segment != closed.end() && segment->extent.valid.begin < valid.end && ranges.size() < limit;
        ++segment) {
     SegmentExtent extent = segment->extent;

@@ -88,6 +88,11 @@ class Leader {
   Result<std::vector<StoredSegment>> find_segments(const SegmentReadRequest& query,
                                                    std::size_t limit) const;
 
+  // Returns the valid offsets of the accepted losses of the segments that intersect `valid`.
+  [[nodiscard]] std::vector<OffsetRange> find_lost_ranges(OffsetRange valid) const;
+  // Returns whether lost records have become readable since the last call.
+  [[nodiscard]] bool take_ended_loss() { return repairer_ && repairer_->take_ended_loss(); }
+
   // Returns the committed valid offsets of the first `limit` segments that name parts and intersect
   // `valid`. Fails with kUnavailable until the whole chain is loaded.
   Result<std::vector<OffsetRange>> find_part_segments(OffsetRange valid, std::size_t limit) const;

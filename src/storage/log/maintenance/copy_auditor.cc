@@ -128,8 +128,25 @@ std::vector<NodeId> CopyAuditor::find_whole_copies(const StoredSegment& segment)
   return nodes;
 }
 
+std::vector<NodeId> CopyAuditor::find_nonempty_copies(const StoredSegment& segment) const {
+  std::vector<NodeId> nodes = segment.nodes;
+  std::erase_if(nodes, [&](NodeId node) {
+    const NodeState& state = nodes_.at(node);
+    const auto copy = state.damaged.find(segment.id);
+    return state.unconfirmed_since ||
+           (copy != state.damaged.end() && !copy->second.is_corrupt && copy->second.extent.empty());
+  });
+  return nodes;
+}
+
+std::optional<NodeId> CopyAuditor::take_returned_copy(SegmentId segment) {
+  const auto entry = returned_copies_.extract(segment);
+  return entry.empty() ? std::nullopt : std::optional(entry.mapped());
+}
+
 bool CopyAuditor::is_settled(const StoredSegment& segment) const {
-  return (!segment.has_loss() || find_whole_copies(segment).empty()) &&
+  return !returned_copies_.contains(segment.id) &&
+         (!segment.has_loss() || find_whole_copies(segment).empty()) &&
          segment.nodes.size() == context_.get_group_size() &&
          find_permanent_copies(segment).size() == segment.nodes.size();
 }
@@ -244,6 +261,11 @@ bool CopyAuditor::remove_unlisted_copies(const Listing& listing) {
       } else if (copy.extent.sequences.begin < sequence_floor) {
         expired.push_back(copy.id);
       }
+    } else if (segment->has_loss() && copy.covers(segment->extent.sequences.end)) {
+      returned_copies_[copy.id] = member.node;
+    } else if (segment->has_loss() && copy.get_stored_extent().sequences.end >
+                                          segment->get_remaining_extent().sequences.end) {
+      continue;  // It is the only copy of some lost records.
     } else if (copy.id != segment_in_repair_ &&
                find_permanent_copies(*segment).size() >= context_.get_group_size()) {
       context_.remove_copy(member, copy.id);

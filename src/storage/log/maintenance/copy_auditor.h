@@ -60,6 +60,12 @@ class CopyAuditor {
   // that includes copies whose corrupt records nobody has read yet.
   [[nodiscard]] std::vector<NodeId> find_whole_copies(const StoredSegment& segment) const;
 
+  // Returns the nodes that have any records of `segment`, complete or not.
+  [[nodiscard]] std::vector<NodeId> find_nonempty_copies(const StoredSegment& segment) const;
+
+  // Returns, once, an unlisted node that reports all records of a segment with a loss.
+  [[nodiscard]] std::optional<NodeId> take_returned_copy(SegmentId segment);
+
   // Whether `segment` lists exactly g copies, all of them permanent, and no loss to verify.
   [[nodiscard]] bool is_settled(const StoredSegment& segment) const;
 
@@ -101,6 +107,7 @@ class CopyAuditor {
   LeadershipProbe& probe_;
   std::function<void()> on_change_;
   std::map<NodeId, NodeState> nodes_;
+  std::map<SegmentId, NodeId> returned_copies_;
   std::optional<SegmentId> segment_in_repair_;
   std::size_t running_audit_count_ = 0;
 };

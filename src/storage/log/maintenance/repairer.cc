@@ -192,6 +192,15 @@ void Repairer::repair_next_segment() {
       continue;
     }
     auditor_.set_segment_in_repair(segment->id);
+    if (const std::optional<NodeId> node = auditor_.take_returned_copy(segment->id);
+        node && !contains_node(segment->nodes, *node)) {
+      StoredSegment listed = *segment;
+      listed.nodes.push_back(*node);
+      return chain_.submit_change({.closed_segments = {listed}, .on_applied = [this] {
+                                     refresh_health();
+                                     repair_next_segment();
+                                   }});
+    }
     if (segment->has_loss() && !auditor_.find_whole_copies(*segment).empty()) {
       return verify_whole_copies(*segment, auditor_.find_whole_copies(*segment));
     }
@@ -235,6 +244,7 @@ void Repairer::verify_whole_copies(const StoredSegment& segment, std::vector<Nod
         StoredSegment whole = *current;
         whole.lost_records.clear();
         chain_.submit_change({.closed_segments = {whole}, .on_applied = [this] {
+                                has_ended_loss_ = true;
                                 refresh_health();
                                 repair_next_segment();
                               }});

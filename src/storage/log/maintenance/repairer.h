@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <utility>
 
 #include "storage/log/leader/replicator.h"
 #include "storage/log/log_types.h"
@@ -27,6 +28,9 @@ class Repairer {
   [[nodiscard]] const std::optional<ChainHealth>& get_health() const {
     return survey_.get_health();
   }
+
+  // Returns whether lost records have become readable since the last call.
+  [[nodiscard]] bool take_ended_loss() { return std::exchange(has_ended_loss_, false); }
 
   // Call it as soon as the chain lists `segment` as closed.
   void add_closed_segment(const SegmentProgress& segment);
@@ -74,6 +78,7 @@ class Repairer {
   std::unique_ptr<LossFinder> loss_finder_;    // Of the acceptance.
   std::unique_ptr<LossFinder> loss_verifier_;  // In place of transfer_.
   std::set<SegmentId> examined_segments_;      // By the acceptance of this epoch.
+  bool has_ended_loss_ = false;
   bool is_recording_losses_ = false;
   bool is_repairing_ = false;
   bool is_pass_scheduled_ = false;

@@ -134,6 +134,26 @@ bool is_end_proven_by(const StoredSegment& segment, const StoredSegment& success
           merged.epoch_sequence_begin == segment.extent.sequences.end);
 }
 
+// Returns the newest statement of the accepted losses, or null.
+const AcceptedLosses* find_accepted_losses(const SegmentCopies& copies) {
+  const AcceptedLosses* losses = nullptr;
+  for (const auto& [id, segment_copies] : copies) {
+    for (const auto& [node, copy] : segment_copies) {
+      losses = copy.header.accepted_losses ? &*copy.header.accepted_losses : losses;
+    }
+  }
+  return losses;
+}
+
+// An accepted loss begins at the end of the committed records that the leader could still read.
+bool precedes_accepted_loss(const StoredSegment& segment, const SegmentCopies& copies) {
+  const AcceptedLosses* const losses = find_accepted_losses(copies);
+  return losses != nullptr && std::ranges::any_of(losses->records, [&](const LostRecords& lost) {
+           return lost.sequences.begin == segment.extent.sequences.end &&
+                  lost.valid.begin == segment.extent.valid.end;
+         });
+}
+
 // Appends `addition`, which follows a committed record, and marks the records before it as lost.
 // Those include the last segments of `run` if a lost epoch may have replaced their records. Returns
 // the lost sequence numbers, or nothing and leaves `run` unchanged if none of its segments remains.
@@ -145,6 +165,7 @@ std::optional<OffsetRange> extend_run_across_gap(Run& run, const Run& addition,
     if (previous->extent.sequences.end < next.extent.sequences.begin &&
         previous->extent.valid.end <= next.extent.valid.begin && !previous->has_loss() &&
         (previous->id.epoch == next.id.epoch || has_committed_end(copies.at(previous->id)) ||
+         precedes_accepted_loss(*previous, copies) ||
          (previous != run.segments.rbegin() &&
           is_end_proven_by(*previous, *std::prev(previous), copies)))) {
       break;
@@ -302,12 +323,7 @@ void restore_lost_periods(const SegmentCopies& copies, LogHead& head) {
 // Restores what the newest statement accepts. A lost end still shortens the log, so it stays in
 // log.omitted.
 void restore_accepted_losses(const SegmentCopies& copies, ReconstructedLog& log) {
-  const AcceptedLosses* losses = nullptr;
-  for (const auto& [id, segment_copies] : copies) {
-    for (const auto& [node, copy] : segment_copies) {
-      losses = copy.header.accepted_losses ? &*copy.header.accepted_losses : losses;
-    }
-  }
+  const AcceptedLosses* const losses = find_accepted_losses(copies);
   if (losses == nullptr) {
     return;
   }

@@ -19,6 +19,10 @@ void prepend_lost_records(const LostRecords& lost, std::vector<LostRecords>& rec
   records.back().valid.begin = lost.valid.begin;
 }
 
+bool has_remaining_records(const StoredSegment& segment) {
+  return find_lost_records(segment.lost_records, segment.extent.sequences) == nullptr;
+}
+
 }  // namespace
 
 ChainSurvey::ChainSurvey(LeaderContext& context, const SegmentChain& chain,
@@ -81,6 +85,15 @@ void ChainSurvey::add_segment(const StoredSegment& segment, ChainHealth& health)
       prepend_lost_records(lost, health.lost_records);
     }
     if (complete.empty()) {
+      // Repair cannot copy the records that follow a lost one, so each of their copies matters.
+      if (has_remaining_records(segment)) {
+        const std::vector<NodeId> partial = auditor_.find_nonempty_copies(segment);
+        health.degraded_segment_count +=
+            context_.get_domains().count_domains(partial) < context_.get_group_size() ? 1 : 0;
+        if (partial.size() == 1) {
+          health.critical_nodes.insert(partial.front());
+        }
+      }
       return health.unsettled_segments[3].push_back(segment.id);
     }
   }
