@@ -16,6 +16,7 @@ constexpr Duration kLeaderTimeout = std::chrono::seconds(3);
 
 constexpr RpcMethod<wire::log::LeaderRequest, wire::log::LeaderResponse> kLeaderRelayMethod{
     "log.leader_relay", TrafficClass::kControl};
+constexpr Duration kRelayTimeout = std::chrono::milliseconds(500);
 constexpr std::size_t kMaxDirectQueryCount = 8;
 // The publisher's node sends about 670 calls per second, or more to over 160 leaders.
 constexpr Duration kBatchIntervalPerCall = std::chrono::microseconds(1500);
@@ -116,15 +117,27 @@ Task<std::vector<Result<LeaderAnswer>>> LeaderRelay::send_queries(
   if (has_many_leaders(*placement) && queries.size() > kMaxDirectQueryCount) {
     wire::log::LeaderRequest request;
     request.mutable_queries()->Assign(queries.begin(), queries.end());
+    // With cells, direct calls would open a connection to every leader.
+    const Duration timeout = placement->has_cells() ? 2 * kLeaderTimeout : kRelayTimeout;
     LeaderResult response = co_await cluster_.call(placement->publisher, kLeaderRelayMethod,
-                                                   request, {.timeout = 2 * kLeaderTimeout});
-    if (response.ok()) {
-      std::vector<Result<LeaderAnswer>> answers(queries.size());
-      for (int index = 0; index < request.queries_size(); ++index) {
-        answers[index] = take_answer(placement->publisher, response, index);
+                                                   request, {.timeout = timeout});
+    // This node may reach a leader that the publisher's node cannot.
+    std::vector<Result<LeaderAnswer>> answers(queries.size());
+    std::vector<int> failed_indexes;
+    std::vector<wire::log::LeaderQuery> failed_queries;
+    for (int index = 0; index < request.queries_size(); ++index) {
+      answers[index] = take_answer(placement->publisher, response, index);
+      if (!answers[index] && answers[index].error().code == ErrorCode::kUnavailable) {
+        failed_indexes.push_back(index);
+        failed_queries.push_back(std::move(queries[index]));
       }
-      co_return answers;
     }
+    auto failed_index = failed_indexes.begin();
+    for (Result<LeaderAnswer>& answer :
+         co_await query_leaders(cluster_, std::move(failed_queries))) {
+      answers[*failed_index++] = std::move(answer);
+    }
+    co_return answers;
   }
   co_return co_await query_leaders(cluster_, std::move(queries));
 }

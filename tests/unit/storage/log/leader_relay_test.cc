@@ -32,6 +32,10 @@ class LeaderRelayTest : public testing::Test {
         kLeaderMethod,
         [this, id = node.view.get_node_id()](RpcRequest<wire::log::LeaderRequest> request)
             -> Task<RpcResult<wire::log::LeaderResponse>> {
+          if (failing_node_ == id) {
+            failing_node_ = kNoNode;
+            co_return make_error(ErrorCode::kUnavailable, "the connection is broken");
+          }
           wire::log::LeaderResponse response;
           for (const wire::log::LeaderQuery& query : request.message.queries()) {
             auto& tail = *response.add_answers()->mutable_tail();
@@ -73,6 +77,7 @@ class LeaderRelayTest : public testing::Test {
   std::atomic<std::uint64_t> sequence_end_ = 1;
   std::atomic<std::uint32_t> call_count_ = 0;
   std::atomic<NodeId> paused_node_ = kNoNode;
+  std::atomic<NodeId> failing_node_ = kNoNode;  // Fails one call.
   TestCluster cluster_;
   const PlacementPtr placement_ = cluster_.wait_until_converged();
   const NodeId publisher_ = placement_->publisher;
@@ -125,6 +130,15 @@ TEST_F(LeaderRelayTest, QueryNeverGetsTheAnswerOfAnEarlierCall) {
   paused_node_ = kNoNode;
   ASSERT_TRUE(wait_until([&] { return earlier.is_ready() && later.is_ready(); }));
   expect_tails(later.get_value(), 2);
+}
+
+TEST_F(LeaderRelayTest, CallerAsksALeaderThatThePublisherCannotReach) {
+  const NodeId caller = (publisher_ + 1) % kNodeCount;
+  failing_node_ = (publisher_ + 2) % kNodeCount;
+  const auto answers = start_on_node(caller, query_tails(caller));
+  ASSERT_TRUE(wait_until([&] { return answers.is_ready(); }));
+  EXPECT_EQ(failing_node_, kNoNode);
+  expect_tails(answers.get_value(), 1);
 }
 
 TEST_F(LeaderRelayTest, UnresponsiveLeaderDelaysOnlyItsOwnLogs) {
