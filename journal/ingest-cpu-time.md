@@ -2,7 +2,7 @@
 
 ## Problem
 
-Collectors take 13 ns per packet against a limit of 5, and the nodes' event loops and system time 6 to 17 against 2.3. **Both aims were missed: the changes below save a few percent of the job.**
+Collectors take 13 ns per packet against a limit of 5, and the nodes' event loops and system time 6 to 17 against 2.3. **Both aims were missed: the changes below speed up single kernels, but no gain of the whole job was measurable.**
 This entry has the profiles, and the options with their numbers, most of which failed.
 
 Unless stated, the machine was four cores of a shared Zen 5, at load averages of 30 to 110 and without performance counters. One binary varies by 2×. In a *pair*, two builds ran at once on one core.
@@ -18,14 +18,14 @@ Not measurably. `reference --feeds 3 --rate 50M` for 20 s, alternating, took 49.
 
 | Share | What |
 |---|---|
-| 15% | The first touch of 33 GB: 22 GB of layers, and about 5 of cached parts. jemalloc's resident size is within 7% of its allocated size, so only keeping less would help. |
+| 15% | The first touch of 33 GB: 22 GB of layers, and up to 5 of cached parts. In a smaller run, jemalloc's resident size was within 7% of its allocated size, so only keeping less would help. |
 | 5% | The generator |
 | 3% | AES |
 | 13% | The event loops, half of it in the kernel |
 | Under 2% each | Every other function of the collectors and of validation |
 
 With 20 nodes and TLS, the loops' time is the kernel's for 30%, our code's for 15%, OpenSSL's for 13%, Asio's for 11%, the C library's for 9% and jemalloc's for 8%. No function of ours has 1%, as in [wakeups.md](wakeups.md).
-Of the wakeups in a cluster of 10 nodes, 33% came from sockets, 19% were to and from workers, 15% between loops and 8% to and from disk threads.
+Of the wakeups in a cluster of 10 nodes, 33% came from sockets, 19% were to and from workers, 17% between loops and 8% to and from disk threads.
 
 ## Kept
 
@@ -59,7 +59,7 @@ These are the ratios of each function's samples. Functions without a prefetch sh
 | `load_resident_keys` | 1.23 | 1.00 | 1.07 | 0.96 |
 | All user code of workers and generators | 1.16 | 0.93 | 0.92 | 1.05 |
 
-Reading layers gains about a fifth, which is 2% of the workers' time and invisible in their total. Five pairs of `time_feed` encoded 2 to 6% faster. Intel processors were not measured.
+Reading layers gains about a fifth, which is 2% of the workers' time and invisible in their total. In `time_feed`, eight pairs encoded `backbone` and `scan` 2 to 6% faster, and three encoded `churn` from 2% faster to 4% slower. Intel processors were not measured.
 
 ### Lengths and ports of a capture
 
@@ -74,6 +74,22 @@ A connection resized its own buffer after every read, and kept up to 256 KiB whi
 In `rpc_benchmark`, a single call of 30 KiB takes 1 to 10% longer, for its second `recv`. So the gain is memory, not time.
 
 A request's token is hashed without OpenSSL's lookup by name and without `fmt`. Authentication had 0.8% of the general loops' time; the change was not timed.
+
+### All of them together
+
+`a6e463ef` with and without only these changes, on `reference` with 2 or 3 feeds, in ns per packet:
+
+| | Before | After |
+|---|---|---|
+| Alternating, five seeds: all processes | 54.5, 53.6, 48.9, 47.4, 45.7 | 57.3, 51.3, 55.6, 47.8, 54.9 |
+| Of that, collectors | 12.7, 12.7, 12.7, 12.0, 12.2 | 13.2, 12.1, 12.7, 11.6, 12.1 |
+| Of that, the nodes' system time | 13.9, 11.9, 9.4, 9.9, 5.4 | 17.0, 13.7, 15.7, 10.2, 14.7 |
+| At the same time, four seeds: user code without the generator | 44.1, 43.9, 40.3, 43.6 | 45.1, 39.9, 40.7, 43.9 |
+| The same runs: clearing pages | 4.2, 11.2, 6.1, 3.2 | 5.5, 10.9, 8.1, 2.8 |
+
+**The new build had more system time in all five alternating pairs, and in six further ones. I found no cause.** The difference was the time to clear a page, which depends on whether the host still has it.
+Both builds had equally many faults, the new one 0 to 17% more huge pages, and the difference already showed in the main threads, which only start the processes. One build's own runs ranged from 3.5 to 13.2 ns, and runs at the same time differed little.
+So it may be chance, but a quiet machine should repeat this comparison. None was free.
 
 ## Not kept
 
