@@ -14,6 +14,11 @@ inline constexpr std::uint32_t kLaggingLoadPercent = 10'000;
   return node.load_percent == kLaggingLoadPercent;
 }
 
+[[nodiscard]] inline bool is_node_lagging(const Placement& placement, NodeId id) {
+  const NodeInfo* const node = placement.find_node(id);
+  return node != nullptr && is_lagging(*node);
+}
+
 inline void clear_lag(NodeInfo& node) {
   node.load_percent = is_lagging(node) ? NodeInfo().load_percent : node.load_percent;
 }

@@ -5,6 +5,7 @@
 
 #include "control/hedged_call.h"
 #include "control/placement/cells.h"
+#include "control/placement/leader_assignment.h"
 #include "layers/reading/scan_response.h"
 #include "layers/tile_config.h"
 #include "layers/tile_protocol.h"
@@ -22,22 +23,6 @@ constexpr Duration kScannerCheckInterval = 4 * kPeerCheckInterval;
 
 constexpr std::size_t kAttemptCount = 3;
 
-// Any node can gather parts, so the scans of a feed spread over all owners, as their tiles do.
-std::vector<NodeId> choose_part_scanners(const Placement& placement, const LayerKey& key) {
-  const auto stripe = static_cast<std::uint32_t>(key.range.begin >> kStripeLevel);
-  std::vector<NodeId> nodes;
-  for (std::uint32_t attempt = 0;
-       attempt < 4 * kAttemptCount && nodes.size() < kAttemptCount && placement.is_formed();
-       ++attempt) {
-    const LinkKey hash_input = make_link_key(stripe, (attempt * kMaxFeedCount) + key.feed);
-    if (const NodeId node = placement.tile_owners[get_tile(hash_input)];
-        std::ranges::count(nodes, node) == 0) {
-      nodes.push_back(node);
-    }
-  }
-  return nodes;
-}
-
 // Returns the holders of the cell of key.tiles, or nothing unless those are a part of one cell.
 std::vector<NodeId> list_cell_holders(const PlacementPtr& placement, const LayerKey& key,
                                       PartRows::Row row) {
@@ -52,6 +37,25 @@ std::vector<NodeId> list_cell_holders(const PlacementPtr& placement, const Layer
 }
 
 }  // namespace
+
+std::vector<NodeId> choose_part_scanners(const Placement& placement, const LayerKey& key) {
+  const auto stripe = static_cast<std::uint32_t>(key.range.begin >> kStripeLevel);
+  std::vector<NodeId> nodes;
+  std::vector<NodeId> lagging_nodes;
+  for (std::uint32_t attempt = 0;
+       attempt < 4 * kAttemptCount && nodes.size() < kAttemptCount && placement.is_formed();
+       ++attempt) {
+    const LinkKey hash_input = make_link_key(stripe, (attempt * kMaxFeedCount) + key.feed);
+    const NodeId node = placement.tile_owners[get_tile(hash_input)];
+    if (std::vector<NodeId>& list = is_node_lagging(placement, node) ? lagging_nodes : nodes;
+        std::ranges::count(list, node) == 0) {
+      list.push_back(node);
+    }
+  }
+  nodes.insert(nodes.end(), lagging_nodes.begin(), lagging_nodes.end());
+  nodes.resize(std::min(nodes.size(), kAttemptCount));
+  return nodes;
+}
 
 Task<Result<LayerPtr>> ScanClient::fetch_layer(LayerKey key, Priority priority) {
   const LayerKey shared_key = get_shared_key(key);

@@ -10,6 +10,12 @@
 
 namespace trafmat {
 
+// Returns the nodes to ask for a scan of split frames, in order. Any node can gather parts, so the
+// scans of a feed spread over all owners, as their tiles do. A load waits for its slowest scan, so
+// lagging owners come last.
+[[nodiscard]] std::vector<NodeId> choose_part_scanners(const Placement& placement,
+                                                       const LayerKey& key);
+
 // Gets layers from the LogScanner of a node that has their frames, or gathers their parts. Confined
 // to one executor.
 class ScanClient {

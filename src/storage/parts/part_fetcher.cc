@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "block/frame/parity.h"
+#include "control/placement/leader_assignment.h"
 #include "storage/files/part_store.h"
 #include "storage/parts/part_layout.h"
 #include "storage/parts/repair_planner.h"
@@ -172,9 +173,10 @@ void PartFetcher::start_members(const Executor& executor, const std::shared_ptr<
     const NodeId node = read->manifest->parts[member.index].node;
     if (member.state == Member::State::kIdle) {
       const std::size_t pending_count = progress_[node].pending_count;
-      candidates.emplace_back(
-          !placement->is_node_responsive(node) || (pending_count > 0 && is_late(node)),
-          pending_count, &member);
+      candidates.emplace_back(!placement->is_node_responsive(node) ||
+                                  is_node_lagging(*placement, node) ||
+                                  (pending_count > 0 && is_late(node)),
+                              pending_count, &member);
     }
   }
   std::ranges::sort(candidates);
