@@ -20,7 +20,7 @@ A run of 0.4.0's design on poor machines showed three more causes:
 | A window is given up only when its feed has made no progress for 1.5 s | `WindowIsAwaitedWhileEarlierOnesArrive` |
 | The delivery queues share their memory. A rebuilding owner withholds credit for its bytes, never for its lag. | `DeliveryQueuesTest` |
 | The inputs of a merge stay for 2 s, and older windows up to level 22 are decoded in a few jobs | `InputsOfTheNewestMergeAreNotDecodedAgain` |
-| A query that needs half of the remaining scans of a rebuild waits for them. A fetch ends only when its holder has sent nothing for 3 s. | No test of their own |
+| A fetch ends only when its holder has sent nothing for 3 s | No test of its own |
 
 ## Options
 
@@ -30,6 +30,7 @@ A run of 0.4.0's design on poor machines showed three more causes:
 | **Only the assembly of windows per group.** The store, the compactor, the loader, `SingleFlight` and `WeightedSemaphore` are thread-safe. | Chosen. A load stays on one loop, and the standbys' code stays on the main loop unchanged. |
 | A new `Priority` for rebuilds | Not built: its order is part of the wire format, and of many comparisons. A reserved principal already travels with each RPC, and 0.4.0 takes it for an analyst. |
 | Every query waits for a running rebuild | Not built. A query of one feed would wait 64 times as long as its own scans take. |
+| A query waits for a rebuild if it needs half of the remaining scans ([rebuild-wait.patch](rebuild-wait.patch)) | **Landed, and deleted after a run at full size.** I had claimed that the wait at most doubles the query's time, which assumes that scans take equally long. With two confined machines, passes lasted 8 s. Near the end of a pass every query needs half of it, so 41 traced loads waited 0.7 to 6.7 s, and most then had 40 to 1,400 steps left. Equal steps are shared anyway. |
 | A rebuilding owner withholds credit for its lag ([overload-credit.patch](overload-credit.patch)) | Stays reverted: one slow successor stopped all feeds. The queue now absorbs that lag, and credit ends only when it is full. |
 | A holder delays its response while it has forwarded fragments queued | Not built. The delay of that response is the holder's measured load, so the wrong node would be relieved. |
 
@@ -41,7 +42,7 @@ That also closes the races across suspensions that the review listed.
 The machine was shared with builds, at a load average of 40 to 110, so only counts and large differences mean much.
 
 *Small nodes* are three of 256 MiB on one core, with 25 million packets in each of four feeds (two are scans), 300,000 packets/s and twelve analysts in closed loops. One node is killed, and started 2 s later.
-The three variants ran at once, on a core each. `Before` is a6e463ef, and the others also have the other changes of this round up to 1bba97cf.
+The three variants ran at once, on a core each. `Before` is a6e463ef, and the others also have the other changes of this round up to 1bba97cf, including the wait for rebuilds.
 
 | | First answer for open level 27 after the start, s | Longest rebuild, s |
 |---|---|---|
@@ -54,8 +55,8 @@ I did not reproduce the 22 to 30 s of [overload-control](overload-control.md) wi
 | | First answer, s | Scanned packets, millions; 100 are required |
 |---|---|---|
 | Three analysts: before; after | 22.3; 14.5 and 13.6 | 460; 403 and 401 |
-| Twelve analysts, after | 28.4, 10.9 | 544, 171 |
-| The same, if no query waits for the rebuild | 31.3, 17.7 | 511, 438 |
+| Twelve analysts, after, with the wait for rebuilds | 28.4, 10.9 | 544, 171 |
+| The same without it, as in the final code | 31.3, 17.7 | 511, 438 |
 
 The spread comes from the placement. In the run that I traced, a node had been marked down before the others were killed, and its tiles moved back during their rebuild, so each window was scanned twice.
 
@@ -86,12 +87,16 @@ The lead's runs on 28 servers had these changes and the others of the round, so 
 After the relief, a successor's level-27 load took 270 to 390 steps of about 15,000 packets, 64 at a time and 275 ms each, while no loop was half busy. Such loads now run up to 512 steps at once (`SmallScansOfALoadTakeOneRound`).
 Its gain at full size is not measured. My first version did so for whole frames too. After a kill among eight local nodes, its slowest query took 1.7, 1.9 and 1.7 s against 0.8, 1.5 and 1.4 s, with 3 to 11% more scanned packets, so whole frames count with all their tiles.
 
+A later run at 2 billion without a fault had a slowest query of 1.6 s, and dropped no delivery. **With two confined machines and `io_threads=2`, it was 11.6 s.** A third node was relieved too, and the wait for rebuilds was still there.
+Loads of only three to six steps also took 2 to 3 s, I believe on a slow scanner that had not been relieved yet: a scan is hedged only when its node has failed.
+
 In the first seconds after the restart, 210 of 224 processors were busy. The nodes read about five times the bytes of the required windows from their disks, I believe for the analysts' earlier cuts below level 25.
 They also made up to 45,000 reads of manifests per second, because `PartInfo::is_committed` is kept only in memory.
 
 ## What remains
 
 - A restart of all servers is not timely within 15 s. Storing which parts are committed would remove the reads of manifests. One pass that marks them was not built: most reads come before it could end.
+- Scans of parts are not hedged against a slow scanner, and a rebuild starts its next pass only after its slowest scan.
 - Owners that rebuild whole frames at different times each cause their own scan, because a small scanner caches only about three windows.
 - A queued worker job or part read keeps its class when a query joins it. Only `WeightedSemaphore` moves its waiters.
 - `LogScanner` and `PartFetcher` each run on one general loop.

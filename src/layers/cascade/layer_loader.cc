@@ -91,14 +91,14 @@ struct LayerLoader::Load {
   std::shared_ptr<const TileSet> last_tiles;
   std::uint64_t step_count = 0;
   std::uint64_t max_step_packet_count = 1;
-  std::uint64_t unfinished_packet_count = 0;  // Only a prefetch reduces it.
+  std::uint64_t step_packet_count = 0;
   std::uint64_t unsplit_packet_count = 0;  // Of the scans of whole frames, which decode all tiles.
 
   void add_step(KeyedLayer step) {
     ++step_count;
     const std::uint64_t packet_count = estimate_packet_count(step.key);
     max_step_packet_count = std::max(max_step_packet_count, packet_count);
-    unfinished_packet_count += packet_count;
+    step_packet_count += packet_count;
     if (!last_tiles || *last_tiles != step.key.tiles) {
       last_tiles = std::make_shared<const TileSet>(step.key.tiles);
     }
@@ -150,12 +150,6 @@ Task<Result<std::vector<LayerPtr>>> LayerLoader::load_layers(std::vector<LayerKe
   Load load = co_await plan_load(keys, priority, is_needed);
   trace.end_phase("decode");
   trace.add_value("missing_windows", load.missing_windows.size());
-  if (should_wait_for_prefetch(load)) {
-    load = {};  // The prefetch may need the memory of its layers.
-    TRAFMAT_CO_TRY(co_await wait_for_prefetch(keys, is_needed));
-    load = co_await plan_load(keys, priority, is_needed);
-  }
-  trace.end_phase("rebuild");
   // The tiles of another node are asked for because it is late, or because the cut is small.
   std::erase_if(load.missing_windows,
                 [owned_tiles = store_.get_owned_tiles()](const LayerKey& key) {
@@ -227,17 +221,7 @@ Task<Status> LayerLoader::scan_gaps(std::vector<LayerKey> keys, KeyPredicate is_
   for (const LayerKey& gap : store_.find_gaps(keys)) {
     plan_scans(gap, load);
   }
-  const auto set_prefetching = [&](bool is_prefetching) {
-    for (const LayerKey& key : keys) {
-      feeds_.at(key.feed).is_prefetching = is_prefetching;
-      feeds_.at(key.feed).prefetch_advanced.notify_all();
-    }
-  };
-  prefetch_packet_count_ += load.unfinished_packet_count;
-  set_prefetching(true);
   const Status status = co_await run_load(load);
-  set_prefetching(false);
-  prefetch_packet_count_ -= load.unfinished_packet_count;
   if (load.data_loss) {
     spdlog::info("tile rebuild skipped lost windows: {}", load.data_loss->message);
   }
@@ -251,33 +235,6 @@ void LayerLoader::cache_fragment(const LayerKey& key, const LayerPtr& layer,
       !context_.memory.is_exceeded()) {
     tails_.insert_layer(key, layer);
   }
-}
-
-bool LayerLoader::should_wait_for_prefetch(const Load& load) {
-  std::uint64_t packet_count = 0;
-  for (const LayerKey& gap : load.missing_windows) {
-    if (feeds_.at(gap.feed).is_prefetching && store_.is_required(gap)) {
-      packet_count += estimate_packet_count(gap);
-    }
-  }
-  return packet_count != 0 && 2 * packet_count >= prefetch_packet_count_;
-}
-
-Task<Status> LayerLoader::wait_for_prefetch(const std::vector<LayerKey>& keys,
-                                            const KeyPredicate& is_needed) {
-  for (LayerKey key : keys) {
-    key.range = get_whole_windows(key.range);
-    Feed& feed = feeds_.at(key.feed);
-    for (std::uint64_t version = feed.prefetch_advanced.get_version();
-         feed.is_prefetching && is_needed(key) &&
-         std::ranges::any_of(store_.find_cover(key).gaps,
-                             [&](const LayerKey& gap) { return store_.is_required(gap); });
-         version = feed.prefetch_advanced.get_version()) {
-      co_await feed.prefetch_advanced.wait_unless_cancelled(version);
-      TRAFMAT_CO_TRY(check_not_cancelled());
-    }
-  }
-  co_return Status{};
 }
 
 Task<LayerLoader::Load> LayerLoader::plan_load(const std::vector<LayerKey>& keys, Priority priority,
@@ -435,19 +392,19 @@ void LayerLoader::plan_scans(const LayerKey& gap, Load& load) const {
 
 // Unless the layers are compact and the budget has room, all loads together read as much as one.
 std::uint64_t LayerLoader::get_read_weight(const LayerKey& key) const {
-  const bool has_room = feeds_.at(key.feed).is_compact && !context_.memory.is_exceeded();
+  const bool has_room = is_compact_.at(key.feed) && !context_.memory.is_exceeded();
   return estimate_packet_count(key) * (has_room ? 1 : kMaxReadingLoadCount);
 }
 
 void LayerLoader::record_read_size(const LayerKey& key, const Layer& layer) {
-  feeds_.at(key.feed).is_compact =
+  is_compact_.at(key.feed) =
       !layer.get_volume() || layer.get_memory_bytes() <= estimate_packet_count(key) * kBytesPerLink;
 }
 
 Task<Status> LayerLoader::run_load(Load& load) {
   const std::uint64_t small_step_count = std::min(
       kMaxConcurrentSmallSteps, kMinConcurrentPacketCount * load.step_count /
-                                    (1 + load.unfinished_packet_count + load.unsplit_packet_count));
+                                    (1 + load.step_packet_count + load.unsplit_packet_count));
   const std::uint64_t concurrency =
       std::min({1 + scan_capacity_ / load.max_step_packet_count,
                 std::max(load.max_concurrency, small_step_count), load.step_count});
@@ -475,12 +432,6 @@ Task<Status> LayerLoader::run_steps(Load& load) {
     ++feed->running_count;
     Result<LayerPtr> layer = co_await run_step(step, load);
     --feed->running_count;
-    if (!load.keeps_layers) {
-      const std::uint64_t packet_count = estimate_packet_count(step.key);
-      load.unfinished_packet_count -= packet_count;
-      prefetch_packet_count_ -= packet_count;
-      feeds_[step.key.feed].prefetch_advanced.notify_all();
-    }
     if (!load.is_needed(step.key)) {
       continue;
     }

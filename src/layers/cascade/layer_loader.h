@@ -31,10 +31,10 @@ class LayerLoader {
   Task<Result<std::vector<LayerPtr>>> load_layers(std::vector<LayerKey> keys, Priority priority,
                                                   Future<bool> cancellation);
 
-  // Stores the missing parts of `keys`, which consist of split windows, without pinning them. One
-  // call at a time. Each feed is read on the loop of its group. Skips a scan unless `is_needed`,
-  // which must be thread-safe, still holds when its turn comes. A scan that fails with kDataLoss is
-  // no error: its windows stay missing, so each query of them reads the log again.
+  // Stores the missing parts of `keys`, which consist of split windows, without pinning them. Each
+  // feed is read on the loop of its group. Skips a scan unless `is_needed`, which must be
+  // thread-safe, still holds when its turn comes. A scan that fails with kDataLoss is no error: its
+  // windows stay missing, so each query of them reads the log again.
   Task<Status> prefetch_layers(std::vector<LayerKey> keys, KeyPredicate is_needed);
 
   // Keeps a delivered fragment that ends within its window, for the open cuts that end with it or
@@ -43,12 +43,6 @@ class LayerLoader {
 
  private:
   struct Load;
-  struct Feed {
-    // Whether its last read had no volume, or at most kBytesPerLink per packet.
-    std::atomic<bool> is_compact = false;
-    std::atomic<bool> is_prefetching = false;  // While scan_gaps() has it.
-    Notifier prefetch_advanced;
-  };
 
   Task<FetchOutcome> fetch_layers(std::vector<LayerKey> keys, FetchPurpose purpose,
                                   KeyPredicate is_needed);
@@ -66,11 +60,6 @@ class LayerLoader {
   void plan_scans(const LayerKey& gap, Load& load) const;
   // Decodes load.split_ranges from the cached parts in a few jobs, and plans steps for the rest.
   Task<> decode_split_ranges(Load& load);
-  // Whether `load` needs at least half of what the running prefetch has yet to scan, so that
-  // waiting for it takes at most twice as long as its own scans would.
-  [[nodiscard]] bool should_wait_for_prefetch(const Load& load);
-  // Returns once the prefetch has no required window of `keys` left, or the work is cancelled.
-  Task<Status> wait_for_prefetch(const std::vector<LayerKey>& keys, const KeyPredicate& is_needed);
   [[nodiscard]] std::uint64_t get_read_weight(const LayerKey& key) const;
   void record_read_size(const LayerKey& key, const Layer& layer);
   Task<Status> run_load(Load& load);
@@ -95,8 +84,8 @@ class LayerLoader {
   PartReader& parts_;
   ScanClient& scans_;
   const std::uint64_t scan_capacity_;
-  std::array<Feed, kMaxFeedCount> feeds_;
-  std::atomic<std::uint64_t> prefetch_packet_count_ = 0;  // Of its unfinished steps.
+  // Whether each feed's last read had no volume, or at most kBytesPerLink per packet.
+  std::array<std::atomic<bool>, kMaxFeedCount> is_compact_{};
 
   SingleFlight<LayerKey, Result<LayerPtr>, RangeHash> running_steps_;
   WeightedSemaphore requested_small_scans_;
