@@ -49,6 +49,7 @@ The three variants ran at once, on a core each. `Before` is a6e463ef, and the ot
 | Before | 12.3, 12.6, 10.9 | 5.5, 6.4, 6.5 |
 | After | 3.1, 6.2, 8.1 | 3.8, 4.1, 4.3 |
 | After, with rebuilds as background work | 5.2, 6.3, 7.3 | 5.2, 5.8, 5.3 |
+| The final code, e67fdff2, in a later set | 2.3, 5.4, 5.7 | 2.7, 3.4, 3.2 |
 
 I did not reproduce the 22 to 30 s of [overload-control](overload-control.md) with one restart. With all three nodes restarted:
 
@@ -88,7 +89,7 @@ After the relief, a successor's level-27 load took 270 to 390 steps of about 15,
 Its gain at full size is not measured. My first version did so for whole frames too. After a kill among eight local nodes, its slowest query took 1.7, 1.9 and 1.7 s against 0.8, 1.5 and 1.4 s, with 3 to 11% more scanned packets, so whole frames count with all their tiles.
 
 A later run at 2 billion without a fault had a slowest query of 1.6 s, and dropped no delivery. **With two confined machines and `io_threads=2`, it was 11.6 s.** A third node was relieved too, and the wait for rebuilds was still there.
-Loads of only three to six steps also took 2 to 3 s, I believe on a slow scanner that had not been relieved yet: a scan is hedged only when its node has failed.
+Loads of only three to six steps also took 2 to 3 s. The lead traced that to parity reads that waited for a slow member of their group, whose hedges were refused.
 
 In the first seconds after the restart, 210 of 224 processors were busy. The nodes read about five times the bytes of the required windows from their disks, I believe for the analysts' earlier cuts below level 25.
 They also made up to 45,000 reads of manifests per second, because `PartInfo::is_committed` is kept only in memory.
