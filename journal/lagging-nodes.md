@@ -9,7 +9,7 @@ Its planned moves took 9 s, because the receivers copied through its own loops. 
 
 | Change | Evidence |
 |---|---|
-| **A loaded node below 70% of the median speed is *lagging*:** it loses its logs and most coordination, and keeps its tiles | The threshold comes from that later run: the failing node had about 57% of the median speed at 82% utilization, and two always slow ones 70% at 50%. A takeover takes 0.1 s. Locally, a stalled node lost its feed after about 1.3 s. **Not measured at full size.** |
+| **A loaded node below 70% of the median speed is *lagging*:** it loses its logs and most coordination, and keeps its tiles | The threshold comes from that later run: the failing node had about 57% of the median speed at 82% utilization, and two always slow ones 70% at 50%. A takeover takes 0.1 s. Locally, a stalled node lost its feed after about 1.3 s. At full size, six nodes lagged in 45 s, all with stolen processors, and none flapped. That run was timely, but also had other changes and faster machines. |
 | Only a node's own rebuild excuses its delay, up to 3 s. The cooldowns, `takeover_end_time` and the 15 s are deleted. | Unit tests. A run at full size had one overload, one smaller share, and no cascade. |
 | A stalled process is slow, whatever its workers show | Three stalled nodes of eight lose their tiles within 10 s. Before, they counted as a shared delay. |
 | A saturated node below half speed is overloaded instead of getting a smaller share | Locally, the share fell to 30%, the move made the node late, and it was overloaded 1 s later. The second move's rebuild took 3.6 s. The new rule has only a unit test. |
@@ -19,6 +19,9 @@ Its planned moves took 9 s, because the receivers copied through its own loops. 
 | The reference weight is the median speed divided by the median speed per weight | Unit test: equal machines, of which half have four times the weight |
 
 The mark is a value of `load_percent`, so the placement's format is unchanged.
+
+Two machines confined to one core, 4 s apart, at 2 billion packets/s (76c2e756, one run) were relieved after 1.2 and 1.1 s. **The limit of 3 s is still missed:** the rebuilds took 8.5 s and queries 12 s, with 209 refusals,
+because reads of parity waited for a third, lagging node.
 
 ## What failed
 
