@@ -36,12 +36,15 @@ Deleted: `EvaluationThrottle` with its three RPCs, `LoopPressure`, the overlappi
 | `scanner`, 4 feeds, 14 million/s: p99 of newest and open; refusals | 7.2 and 7.5 s; 457 | 0.4 and 2.3 s; 0 |
 | `reference`, 12 feeds, 70 million/s | 3.5 and 4.7 s; 241 | 1.2 and 2.4 s; 0 |
 | 85 million/s: p99 of newest; refusals | 3.8 s; 315 | 3.0 s; 334 |
+| The same with the final code and a new seed, on slower cores: median and p99 of newest; its refusals; all refusals | 5.7 and 21 s; 39; 1,000 | 0.26 and **7.3 s**; 0; 692 |
 | `uneven`, 45 million/s: p99 of newest and open; no refusals | 0.8 and 1.3 s | **0.8 and 2.0 s** |
 | 3,000 analysts, 25 million/s: median of newest; its refusals; all refusals | 3.2 s; 1,772; 8,966 | 0.65 s; 0; 7,648, of which 4,567 were open |
 | Ten costly analysts (`bench/interference.py`): p99 of the five classes | 2.4 to 3.6 s | 0.7 to 1.0 s, but open 2.0 and 2.3 s. Without them, 0.3 to 1.6 s. |
 | 28 servers, 2 billion/s, the first commit: p99; refusals | 5 s; 104 | 1.2 to 3.2 s; 0. One node lost half its cores in each run. |
 
 Times count from the scheduled send, so they include the wait behind the analyst's previous query. One run each; those at 70 and 85 million/s had earlier versions of the budget.
+
+The promise check held on four nodes through five rounds of faults. A rolling upgrade from the 0.4.0 binary under ten analysts had no refusal, and no open prefix moved backward.
 
 ### Each change by itself
 
@@ -91,6 +94,9 @@ Only a longer hold would remove more open cuts, and 0.4 s is what a p99 of 1 s l
 
 - At 110 million packets/s on four cores, the newest cuts alone exceed the processors, and took up to 15 s. Ingest has the larger share by design.
 - An admitted large ad hoc cut can take 3 to 8 s in an overload, and delays its analyst's next queries. The exchange takes no budget.
+  So **99% of the newest queries within 2 s holds in the simulation, which times from the actual send, but not in the benchmark's heavier overloads.** Refusing every other query after 1 s would bound that wait.
+  It was not built: a retry selects a new open cut, so small nodes would never answer level 27.
+- Five nodes on one core with scans (`test_overloaded_nodes_answer_two_analysts_within_5_seconds`) took up to 19, 41 and 48 s, against 38 and 65 s before. No traced shard waited for a turn; a node spent that time loading windows that it lacked.
 - Under many analysts, open batches are refused like any cut of their size, although each would serve dozens.
 - A distributed attempt still restarts after 60 s with twice the timeout, and an evaluation of an immutable cut still waits 60 s for a [slow retry](bugs/bug-k10-slow-retry.md).
 - Only the shards' loop, the query loop and the main tile loop are sampled.

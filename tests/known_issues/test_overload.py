@@ -1,12 +1,14 @@
 """Overloaded nodes that also serve analysts answer sealed windows late."""
 
+import json
 import os
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.processes import start_trafmat
+from harness.processes import BINARY, start_trafmat
 from known_issues.expected_failures import check_promise, expect_slow_failure
-from known_issues.test_time_limits import MAX_SEAL_SECONDS
+from known_issues.test_time_limits import MAX_SEAL_SECONDS, run_program
 
 LEVEL = 22
 
@@ -42,3 +44,18 @@ def test_overloaded_nodes_answer_two_analysts_within_5_seconds(start_cluster, tm
         finally:
             sender.kill()
     check_promise(seconds <= MAX_SEAL_SECONDS, f"an answer took {seconds:.1f} s")
+
+
+@expect_slow_failure("an admitted costly query delays the later queries of its connection")
+def test_newest_merged_windows_take_under_2_seconds_in_an_overload(tmp_path):
+    cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:2]))
+    try:
+        report = json.loads(run_program(
+            ["taskset", "--cpu-list", cores, BINARY, "bench", "reference", "--nodes=4",
+             "--feeds=12", "--rate=45M", "--duration=30s", "--memory-limit=2GiB", "--checks=0",
+             "--format=json", "--data-dir", tmp_path], timeout_seconds=300))
+    finally:
+        shutil.rmtree(tmp_path)
+
+    (row,) = (row for row in report["query_latency"] if row["class"] == "newest_merged")
+    check_promise(row["p99_ms"] is not None and row["p99_ms"] < 2000, row)
