@@ -41,6 +41,8 @@ Deleted: `EvaluationThrottle` with its three RPCs, `LoopPressure`, the overlappi
 | 3,000 analysts, 25 million/s: median of newest; its refusals; all refusals | 3.2 s; 1,772; 8,966 | 0.65 s; 0; 7,648, of which 4,567 were open |
 | Ten costly analysts (`bench/interference.py`): p99 of the five classes | 2.4 to 3.6 s | 0.7 to 1.0 s, but open 2.0 and 2.3 s. Without them, 0.3 to 1.6 s. |
 | 28 servers, 2 billion/s, the first commit: p99; refusals | 5 s; 104 | 1.2 to 3.2 s; 0. One node lost half its cores in each run. |
+| Another set of machines, with the other changes until then; 45 s | Not run | 0.25 to 0.81 s; 0 |
+| The same with two machines confined to one core | Not run | 10 s; 209, none of a newest merged window. The rebuilds took 8.5 s. |
 
 Times count from the scheduled send, so they include the wait behind the analyst's previous query. One run each; those at 70 and 85 million/s had earlier versions of the budget.
 
