@@ -93,7 +93,8 @@ void PartIndex::add_part(const LocatedPart& part) {
   ++entry_count_;
 }
 
-void PartIndex::move_part(const LocatedPart& part, PartPosition previous) {
+void PartIndex::move_part(LocatedPart part, PartPosition previous) {
+  part.info.is_committed = false;
   const std::optional<LocatedPart> current = find_part(part.info.id);
   current && current->position == previous ? add_part(part)
                                            : add_file(part.position.file, part.info.byte_count);
@@ -104,6 +105,17 @@ void PartIndex::mark_committed(const PartId& id) {
   if (const auto entry = entries.find({id.valid_begin, id.attempt, id.index});
       entry != entries.end()) {
     entry->is_committed = true;
+  }
+}
+
+void PartIndex::clear_commit_flags() {
+  for (const auto& [id, feed] : feeds_) {
+    for (const Entry& entry : feed.entries) {
+      entry.is_committed = false;
+    }
+  }
+  for (auto& [number, file] : files_) {
+    file.is_committed.assign(file.is_committed.size(), false);
   }
 }
 

@@ -45,7 +45,8 @@ class PartIndex {
   // Replaces a part of equal id, keeping its flags. A part below the floor counts as dead.
   void add_part(const LocatedPart& part);
   // As add_part, if the part is still at `previous`. Otherwise its new record counts as dead.
-  void move_part(const LocatedPart& part, PartPosition previous);
+  // Ignores part.info.is_committed, which can precede clear_commit_flags().
+  void move_part(LocatedPart part, PartPosition previous);
   // Adds a part that was found on the disk. Of two copies, a relocated one or else the newer one
   // gets the entry. Returns the other, which counts as dead.
   std::optional<LocatedPart> restore_part(const LocatedPart& part);
@@ -54,6 +55,8 @@ class PartIndex {
   // These two do nothing for an unknown id.
   void mark_committed(const PartId& id);
   void remove_part(const PartId& id);
+  // Resets PartInfo::is_committed of all parts, also in unloaded files.
+  void clear_commit_flags();
   // Removes the parts that end at or below `valid_floor`. Ignores a lower floor.
   void raise_floor(FeedId feed, std::uint64_t valid_floor);
   void lower_floor(FeedId feed, std::uint64_t valid_floor) { floors_[feed] = valid_floor; }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/rollback_count.h"
 #include "storage/files/compaction_policy.h"
 #include "storage/files/scrub_order.h"
 #include "storage/files/segment_format.h"
@@ -66,7 +67,12 @@ PartStore::PartStore(SegmentStore& segments, Executor executor, PartStoreLimits 
                            /*use_reserve=*/true, kMaxBackgroundWriteInterval),
       saved_floors_(read_part_floors(segments)),
       loader_(segments, executor_, mutex_, index_, limits.max_entry_bytes,
-              std::bind_front(&PartStore::handle_load, this)) {}
+              std::bind_front(&PartStore::handle_load, this)),
+      // The parts of discarded frames stay until the log has passed their offsets again.
+      rollback_subscription_(subscribe_to_rollbacks([this] {
+        const std::lock_guard lock(mutex_);
+        index_.clear_commit_flags();
+      })) {}
 
 Task<Result<std::unique_ptr<PartStore>>> PartStore::open(SegmentStore& segments, Executor executor,
                                                          PartStoreLimits limits) {
@@ -309,7 +315,9 @@ Task<Result<SharedBytes>> PartStore::read_quarantined_copies(PartId id, Error er
         std::ranges::count(quarantine_.list_copies(id), copy.position, &LocatedPart::position) > 0;
     if (records) {
       if (is_quarantined && !index_.find_part(id)) {
-        index_.revive_part(copy);
+        LocatedPart revived = copy;
+        revived.info.is_committed = false;  // A rollback may have followed the quarantine.
+        index_.revive_part(revived);
         quarantine_.remove_copies(id);
         // The feed's leader then visits the frame again.
         std::uint64_t& oldest = summaries_[id.feed].oldest_written_offset;

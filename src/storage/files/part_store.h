@@ -87,7 +87,7 @@ class PartStore final : public PartInventory {
   void set_floor(FeedId feed, std::uint64_t valid_floor) override;
 
   [[nodiscard]] std::uint64_t get_floor(FeedId feed) const;
-  // Sets PartInfo::is_committed, if the part exists.
+  // Sets PartInfo::is_committed, if the part exists, until the next rollback of any log.
   void mark_committed(const PartId& id);
 
   // Reads every part once, and what a restart needs to find it. After each read it waits for
@@ -183,6 +183,7 @@ class PartStore final : public PartInventory {
   std::uint64_t total_uncommitted_bytes_ = 0;
   std::uint64_t compacted_bytes_ = 0;
   std::atomic<std::uint64_t> scrubbed_bytes_ = 0;
+  const std::shared_ptr<void> rollback_subscription_;
 };
 
 // Returns a range that the frame of the part intersects.

@@ -5,7 +5,7 @@ from pathlib import Path
 import numpy
 from harness.api import Api
 from harness.processes import run_trafmat, suspend_process, wait_until
-from harness.reference import make_headers
+from harness.reference import check_answer, make_headers
 from harness.segment_files import FEED_LOG, list_segments
 
 PACKET_COUNT = 2**24
@@ -32,17 +32,8 @@ def read_rollback_count(node):
     return value if tag == 12 << 3 else 0
 
 
-def test_nodes_that_keep_running_drop_the_discarded_windows(start_cluster):
-    cluster = start_cluster(node_count=6, feed_count=1)
-    send_links(cluster.api, 7)
-    wait_until(lambda: cluster.api.get_status()["healthy"])
-    status = cluster.api.get_status()
-    members = status["feeds"][0]["replicas"]
-    apis = {node["id"]: Api([node["http_address"]]) for node in cluster.nodes}
-    wait_until(lambda: cluster.api.request("GET", "/v1/query?level=24").status == 200)
-    for api in apis.values():
-        assert read_link_counts(api) == {7}
-
+def discard_open_segment(cluster):
+    members = cluster.api.get_status()["feeds"][0]["replicas"]
     for node in members:  # A takeover would close the open segment.
         suspend_process(cluster.nodes[node]["pid"])
     for node in members:
@@ -53,6 +44,18 @@ def test_nodes_that_keep_running_drop_the_discarded_windows(start_cluster):
     wait_until(lambda: "--force-takeover 0" in str(cluster.api.get_status()["feeds"][0]["problem"]))
     run_trafmat("recover", "--config", cluster.nodes[0]["config_path"],
                 "--force-takeover", 0, "--accept-data-loss")
+
+
+def test_nodes_that_keep_running_drop_the_discarded_windows(start_cluster):
+    cluster = start_cluster(node_count=6, feed_count=1)
+    send_links(cluster.api, 7)
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    apis = {node["id"]: Api([node["http_address"]]) for node in cluster.nodes}
+    wait_until(lambda: cluster.api.request("GET", "/v1/query?level=24").status == 200)
+    for api in apis.values():
+        assert read_link_counts(api) == {7}
+
+    discard_open_segment(cluster)
 
     for api in apis.values():
         wait_until(lambda: api.request_once("GET", "/v1/query?level=24&index=0").status == 404)
@@ -66,3 +69,20 @@ def test_nodes_that_keep_running_drop_the_discarded_windows(start_cluster):
     cluster.stop()
     for node in cluster.nodes:
         assert read_rollback_count(node) > 0
+
+
+def test_nodes_that_keep_running_ignore_the_discarded_parts(start_cluster):
+    cluster = start_cluster(node_count=6, feed_count=1)
+    old_headers, new_headers = (make_headers(0, 3 << 20, invalid_share=0) for _ in range(2))
+    old_headers["source"] = numpy.arange(len(old_headers))  # The batches are stored as parts.
+    new_headers["source"] = numpy.arange(len(new_headers)) + len(old_headers)
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    cluster.api.send_headers(0, old_headers, batch_size=2**19)
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+
+    discard_open_segment(cluster)
+
+    wait_until(lambda: cluster.api.request_once("GET", "/v1/query?level=17&index=0").status == 404)
+    cluster.api.send_headers(0, new_headers, batch_size=2**19)
+    for index in range(len(new_headers) >> 17):
+        check_answer(cluster.api.query(level=17, index=index), cluster.key, [new_headers])
