@@ -69,6 +69,10 @@ class PartAuditorTest : public testing::Test, public AuditEnvironment {
     return status;
   }
 
+  [[nodiscard]] std::vector<std::size_t> count_parts_of_up_nodes() {
+    return {parts_[0].size(), parts_[1].size(), parts_[2].size(), parts_[3].size()};
+  }
+
   // Leaves the first frame's parts only on nodes 3 and 4.
   void accept_loss_of_first_frame() {
     for (NodeId node = 0; node < 3; ++node) {
@@ -110,6 +114,7 @@ TEST_F(PartAuditorTest, GroupsSurviveTwoFurtherNodesWhileOneOfThreeZonesIsDown) 
   placement_->nodes[4].is_up = false;
   audit_placement(auditor);
 
+  EXPECT_EQ(count_parts_of_up_nodes(), (std::vector<std::size_t>{4, 4, 2, 4}));
   for (NodeId first = 0; first < 4; ++first) {
     for (NodeId second = 0; second < first; ++second) {
       std::set<PartId> parts;
@@ -136,10 +141,15 @@ TEST_F(PartAuditorTest, NoCopiesForAFurtherZoneWhileOneOfThreeIsDown) {
   RateLimiter limiter(config.repair_bytes_per_second);
   PartAuditor auditor(0, 1, config, std::make_shared<const Placement>(*placement_), *this, limiter);
 
-  audit_placement(auditor);
-
   // Three parts of each frame would make zone b readable by itself.
-  EXPECT_LT(parts_[3].size(), 3 * manifests_.size());
+  const std::vector<std::size_t> expected_counts = {4, 4, 2, 4};
+  EXPECT_EQ(audit_placement(auditor).degraded_segment_count, 1);
+  EXPECT_EQ(count_parts_of_up_nodes(), expected_counts);
+
+  // Two zones are too few for domains, so the copies that survive two nodes are then sufficient.
+  placement_->nodes[4].is_draining = true;
+  EXPECT_EQ(audit_placement(auditor).degraded_segment_count, 0);
+  EXPECT_EQ(count_parts_of_up_nodes(), expected_counts);
 }
 
 TEST_F(PartAuditorTest, LossIsAcceptedOnlyBelowTheTruncationAndOnceEveryNodeHasAnswered) {

@@ -1,5 +1,6 @@
 """Rebuilds, backups, restores and drains keep exactly the losses that an operator has accepted."""
 
+import math
 import os
 import time
 from urllib.parse import urlencode
@@ -26,11 +27,20 @@ def delete_parts(cluster):
         path.unlink()
 
 
-def accept_loss(cluster, log):
+def accept_loss(cluster, log, timeout_seconds=math.inf):
+    """`timeout_seconds` bounds the time from the end of the command to a healthy status."""
     wait_until(lambda: "have data without" in str(cluster.api.get_status()["warnings"]))
     run_trafmat("recover", "--config", cluster.nodes[0]["config_path"],
                 "--force-takeover", log, "--accept-data-loss")
-    wait_until(lambda: cluster.api.get_status()["healthy"])
+    deadline = time.monotonic() + timeout_seconds
+
+    def is_healthy():
+        is_late = time.monotonic() > deadline  # A slow response does not count.
+        status = cluster.api.get_status()
+        assert status["healthy"] or not is_late, status["warnings"]
+        return status["healthy"]
+
+    wait_until(is_healthy)
 
 
 def delete_segments(cluster, log, write_later_records):
@@ -72,6 +82,28 @@ def test_accepted_loss_of_parts_survives_a_rebuild_and_a_restore(start_cluster, 
         check_first_window_is_lost(restored.api)
 
 
+def wait_for_complete_audit(cluster):
+    """Returns once the leader has audited all frames of feed 0 with the listings of all nodes.
+
+    After the restart of a holder, it audits all frames before it repairs the parts of any.
+    """
+    wait_until(lambda: all(node["state"] == "up" for node in cluster.api.get_status()["nodes"]))
+    cluster.api.send_headers(0, HEADERS, begin=FIRST_COUNT, batch_size=FIRST_COUNT)
+
+    def list_part_files(node):
+        return list(cluster.directory.glob(f"node-{node}/segments/{PART_FILE_PREFIX}*"))
+
+    leader = cluster.api.get_status()["feeds"][0]["leader"]
+    node = next(node["id"] for node in cluster.nodes
+                if node["id"] != leader and list_part_files(node["id"]))
+    cluster.kill_node(node)
+    for path in list_part_files(node):
+        path.unlink()
+    cluster.restart_node(node)
+    wait_until(lambda: list_part_files(node)
+               and cluster.api.get_status()["feeds"][0].get("repaired_bytes"))
+
+
 def test_restore_accepts_no_loss_without_an_operator(start_cluster, tmp_path):
     cluster = start_cluster(node_count=5)
     cluster.api.send_headers(0, HEADERS, end=FIRST_COUNT, batch_size=FIRST_COUNT)
@@ -87,9 +119,13 @@ def test_restore_accepts_no_loss_without_an_operator(start_cluster, tmp_path):
 
     restore_without_parts()
     wait_until(lambda: "have data without" in str(cluster.api.get_status()["warnings"]))
-    time.sleep(3)  # An acceptance follows the audit within a second.
-    status = cluster.api.get_status()
-    assert not status["healthy"] and not status["feeds"][0].get("lost_ranges")
+    wait_for_complete_audit(cluster)
+    deadline = time.monotonic() + 3  # The leader stores an acceptance 100 ms after the audit.
+    while time.monotonic() < deadline:
+        status = cluster.api.get_status()
+        assert not status["healthy"] and not status["feeds"][0].get("lost_ranges")
+        assert status["feeds"][0]["unavailable_segments"]
+        time.sleep(0.1)
     restore_without_parts("--accept-data-loss")
     check_first_window_is_lost(cluster.api)
 
@@ -131,7 +167,7 @@ def test_accepted_loss_of_records_costs_no_others(start_cluster, tmp_path):
     invert_byte(paths[7], 3 * 4096)  # The first of its two records.
     cluster.start()
     wait_until(lambda: cluster.api.get_status()["feeds"][0].get("unavailable_segments") == 3)
-    accept_loss(cluster, 0)
+    accept_loss(cluster, 0, timeout_seconds=2)
 
     def check_windows(api):
         wait_until(lambda: api.get_status()["healthy"])

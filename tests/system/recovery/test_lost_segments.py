@@ -2,7 +2,7 @@
 
 from harness.processes import run_trafmat, wait_until
 from harness.reference import check_answer, make_headers
-from harness.segment_files import FEED_LOG, list_segments
+from harness.segment_files import FEED_LOG, invert_byte, list_segments
 from system.recovery.test_recover import delete_etcd
 
 WINDOW_SIZE = 2**17
@@ -13,6 +13,14 @@ HEADERS = make_headers(0, 4 * SEGMENT_SIZE, invalid_share=0)
 def list_written_segments(cluster):
     return [path for path in list_segments(cluster.nodes[0], FEED_LOG)
             if path.stat().st_size > 2**16]
+
+
+def write_three_segments(cluster):
+    for index in range(3):
+        cluster.api.send_headers(0, HEADERS, index * SEGMENT_SIZE, (index + 1) * SEGMENT_SIZE)
+        cluster.stop()
+        cluster.start()  # Closes the segment.
+        wait_until(lambda: cluster.api.get_status()["healthy"])
 
 
 def accept_loss(cluster):
@@ -50,11 +58,7 @@ def test_reports_continue_after_a_lost_first_segment(start_cluster):
 
 def test_listing_and_rebuild_keep_the_windows_before_a_lost_segment(start_cluster):
     cluster = start_cluster(node_count=1)
-    for index in range(3):
-        cluster.api.send_headers(0, HEADERS, index * SEGMENT_SIZE, (index + 1) * SEGMENT_SIZE)
-        cluster.stop()
-        cluster.start()  # Closes the segment.
-        wait_until(lambda: cluster.api.get_status()["healthy"])
+    write_three_segments(cluster)
     cluster.stop()
     _, lost_path, _ = list_written_segments(cluster)
     lost_path.unlink()
@@ -75,6 +79,36 @@ def test_listing_and_rebuild_keep_the_windows_before_a_lost_segment(start_cluste
     cluster.start()
     wait_until(lambda: cluster.api.get_status()["healthy"])
     check_windows()
+
+
+def test_rebuild_names_the_exact_range_of_an_unaccepted_loss(start_cluster):
+    cluster = start_cluster(node_count=1)
+    write_three_segments(cluster)
+    delete_etcd(cluster)
+    list_written_segments(cluster)[1].unlink()
+
+    refusal = run_trafmat("recover", "--data-dir", cluster.directory, check=False)
+    result = run_trafmat("recover", "--data-dir", cluster.directory, "--accept-data-loss")
+
+    expected = f"[{SEGMENT_SIZE}, {2 * SEGMENT_SIZE}) of log 0 are missing"
+    assert refusal.returncode == 1 and expected in refusal.stderr
+    assert expected in result.stderr
+
+
+def test_rebuild_uses_a_disk_whose_file_headers_are_all_corrupt(start_cluster):
+    cluster = start_cluster(node_count=3)
+    cluster.api.send_headers(0, HEADERS)
+    delete_etcd(cluster)
+    for path in cluster.directory.glob("node-0/segments/*"):
+        if path.is_file() and path.stat().st_size > 20:
+            invert_byte(path, 20)
+
+    run_trafmat("recover", "--data-dir", cluster.directory)
+    cluster.start()
+
+    wait_until(lambda: cluster.api.get_status()["feeds"][0].get("next_sequence") == len(HEADERS))
+    for index in (0, 11):
+        check_answer(cluster.api.query(level=17, index=index), cluster.key, [HEADERS])
 
 
 def test_rebuild_keeps_the_open_segment_after_a_lost_one(start_cluster):

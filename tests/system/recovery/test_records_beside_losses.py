@@ -5,6 +5,7 @@ import shutil
 import time
 
 import numpy
+import pytest
 from harness.processes import wait_until
 from harness.reference import check_answer, make_headers
 from harness.segment_files import FEED_LOG, invert_byte, list_segments
@@ -100,6 +101,22 @@ def test_rebuild_keeps_the_records_before_an_accepted_loss(start_cluster):
     check_windows(cluster, [3, 4, 9])
 
 
+def test_rebuild_keeps_the_records_between_two_accepted_losses(start_cluster):
+    cluster = start_cluster(node_count=1)
+    write_segments(cluster, 2**16)
+    cluster.stop()
+    paths = [path for path in list_segments(cluster.nodes[0], FEED_LOG)
+             if count_data_bytes(path) > 4200]
+    for path in paths[:2]:
+        os.truncate(path, count_data_bytes(path) * 4 // 5)
+    cluster.start()
+    accept_loss(cluster, 0)
+
+    rebuild_etcd(cluster)
+
+    check_windows(cluster, [1, 5, 9])
+
+
 def test_unlisted_copy_ends_a_loss(start_cluster):
     cluster = start_cluster(node_count=4)
     paths, content = accept_loss_of_segment_end(cluster)
@@ -113,12 +130,14 @@ def test_unlisted_copy_ends_a_loss(start_cluster):
     check_windows(cluster, range(4, 8))
 
 
-def test_missing_copy_of_the_records_after_a_loss_is_reported(start_cluster):
+@pytest.mark.parametrize(("corrupt_share", "first_intact_window"), [(0.05, 5), (0.3, 6)])
+def test_missing_copy_of_the_records_after_a_loss_is_reported(
+        start_cluster, corrupt_share, first_intact_window):
     cluster = start_cluster("--set", "scrub_interval=1s", node_count=3)
     name = write_segments(cluster, 2**16)
     cluster.stop()
     for path in list_copies(cluster, name):
-        invert_byte(path, 3 * 4096)  # In the first record.
+        invert_byte(path, int(count_data_bytes(path) * corrupt_share))  # Record 0 or 2 of 8.
     cluster.start()
     accept_loss(cluster, 0)
 
@@ -129,4 +148,4 @@ def test_missing_copy_of_the_records_after_a_loss_is_reported(start_cluster):
     wait_until(lambda: len(list_segments(cluster.nodes[0], FEED_LOG)) >= 3)
     time.sleep(3)  # Repair has copied the other segments.
     assert cluster.api.get_status()["feeds"][0]["degraded_segments"] == 1
-    check_windows(cluster, range(5, 8))
+    check_windows(cluster, range(first_intact_window, 8))

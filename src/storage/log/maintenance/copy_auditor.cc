@@ -128,13 +128,14 @@ std::vector<NodeId> CopyAuditor::find_whole_copies(const StoredSegment& segment)
   return nodes;
 }
 
-std::vector<NodeId> CopyAuditor::find_nonempty_copies(const StoredSegment& segment) const {
+std::vector<NodeId> CopyAuditor::find_full_length_copies(const StoredSegment& segment) const {
   std::vector<NodeId> nodes = segment.nodes;
   std::erase_if(nodes, [&](NodeId node) {
     const NodeState& state = nodes_.at(node);
     const auto copy = state.damaged.find(segment.id);
     return state.unconfirmed_since ||
-           (copy != state.damaged.end() && !copy->second.is_corrupt && copy->second.extent.empty());
+           (copy != state.damaged.end() &&
+            copy->second.extent.sequences.end < segment.get_remaining_extent().sequences.end);
   });
   return nodes;
 }

@@ -60,8 +60,9 @@ class CopyAuditor {
   // that includes copies whose corrupt records nobody has read yet.
   [[nodiscard]] std::vector<NodeId> find_whole_copies(const StoredSegment& segment) const;
 
-  // Returns the nodes that have any records of `segment`, complete or not.
-  [[nodiscard]] std::vector<NodeId> find_nonempty_copies(const StoredSegment& segment) const;
+  // Returns the nodes whose copy reaches the end of the remaining extent, even with corrupt
+  // records.
+  [[nodiscard]] std::vector<NodeId> find_full_length_copies(const StoredSegment& segment) const;
 
   // Returns, once, an unlisted node that reports all records of a segment with a loss.
   [[nodiscard]] std::optional<NodeId> take_returned_copy(SegmentId segment);

@@ -15,7 +15,7 @@ namespace {
 struct Run {
   std::vector<StoredSegment> segments;
   RecordMetadata last_record;
-  // Known if its first segment is closed or starts an epoch.
+  // Known if its first segment is closed, starts an epoch or precedes an accepted loss.
   bool follows_committed_record = false;
   std::uint64_t epoch_sequence_begin = UINT64_MAX;  // Of its first segment; see SegmentHeader.
   bool has_corrupt_begin = false;  // No copy of its first segment has that one's first record.
@@ -278,6 +278,9 @@ std::vector<Run> list_unexpired_segments(const SegmentCopies& copies,
   for (const auto& [id, segment_copies] : copies) {
     Run segment = merge_copies(id, segment_copies);
     apply_takeover_ends(segment, takeover_ends);
+    // A copy that lacks the segment's end is never closed.
+    segment.follows_committed_record = segment.follows_committed_record ||
+                                       precedes_accepted_loss(segment.segments.front(), copies);
     // An epoch that began below the floor has replaced all that earlier ones wrote above it.
     if (segment.epoch_sequence_begin < sequence_floor) {
       std::erase_if(segments, [epoch = id.epoch](const Run& earlier) {

@@ -87,7 +87,7 @@ void ChainSurvey::add_segment(const StoredSegment& segment, ChainHealth& health)
     if (complete.empty()) {
       // Repair cannot copy the records that follow a lost one, so each of their copies matters.
       if (has_remaining_records(segment)) {
-        const std::vector<NodeId> partial = auditor_.find_nonempty_copies(segment);
+        const std::vector<NodeId> partial = auditor_.find_full_length_copies(segment);
         health.degraded_segment_count +=
             context_.get_domains().count_domains(partial) < context_.get_group_size() ? 1 : 0;
         if (partial.size() == 1) {

@@ -87,14 +87,18 @@ bool is_feed_published(FeedId feed, const std::vector<DiskInventory>& inventorie
 
 // Fails unless the disks have segments, and all belong to one cluster.
 Result<StoreIdentity> find_identity(const std::vector<DiskInventory>& inventories) {
-  const auto first = std::ranges::find_if(
-      inventories, [](const DiskInventory& inventory) { return !inventory.copies.empty(); });
+  // If all file headers of a disk are corrupt, only its membership file names its cluster.
+  const auto has_identity = [](const DiskInventory& inventory) {
+    return !inventory.copies.empty() &&
+           (inventory.identity.cluster_id != 0 || !inventory.membership);
+  };
+  const auto first = std::ranges::find_if(inventories, has_identity);
   if (first == inventories.end()) {
     return make_error(ErrorCode::kNotFound, "none of the {} disks has a segment",
                       inventories.size());
   }
   for (const DiskInventory& inventory : inventories) {
-    if ((!inventory.copies.empty() && inventory.identity != first->identity) ||
+    if ((has_identity(inventory) && inventory.identity != first->identity) ||
         (inventory.membership && inventory.membership->cluster_id != first->identity.cluster_id)) {
       return make_error(ErrorCode::kConflict, "nodes {} and {} belong to different clusters",
                         first->node, inventory.node);
