@@ -7,6 +7,7 @@ from harness.processes import wait_until
 from harness.segment_files import FEED_LOG, invert_byte, list_segments
 from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
 from system.recovery.test_accepted_losses import HEADERS
+from system.recovery.test_backup import restore_to_new_cluster, run_backup
 from system.recovery.test_forced_takeover import discard_feed_log, format_current_time
 from system.recovery.test_loss_records import accept_loss
 
@@ -51,3 +52,50 @@ def test_drain_copies_the_records_after_an_accepted_corrupt_one(start_cluster):
     time.sleep(20)
     status = cluster.api.get_status()["nodes"][max(paths)]
     check_promise(status["state"] == "drained", status)
+
+
+def accept_loss_of_last_segment(cluster):
+    """Returns a time range that has all lost packets, the second half of HEADERS."""
+    cluster.api.send_headers(0, HEADERS, end=len(HEADERS) // 2)
+    cluster.stop()
+    kept_paths = list_segments(cluster.nodes[0], FEED_LOG)
+    cluster.start()  # Closes the segment.
+    time_range = {"from": format_current_time()}
+    cluster.api.send_headers(0, HEADERS, begin=len(HEADERS) // 2)
+    time_range["to"] = format_current_time()
+    cluster.stop()
+    lost_paths = set(list_segments(cluster.nodes[0], FEED_LOG)) - set(kept_paths)
+    cluster.start()
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    cluster.stop()
+    for path in lost_paths:
+        path.unlink(missing_ok=True)
+    cluster.start()
+    accept_loss(cluster, 0)
+    return time_range
+
+
+@expect_failure("a lookup by sequence number ignores the acceptance")
+def test_time_range_at_the_start_of_an_accepted_loss_gets_410(start_cluster):
+    cluster = start_cluster(node_count=1)
+    time_range = accept_loss_of_last_segment(cluster)
+
+    response = cluster.api.request("GET", "/v1/query?" + urlencode(time_range))
+
+    check_promise(response.status == 410, response.body)
+
+
+@expect_failure("a restored log ends at its last record")
+def test_restore_keeps_the_accepted_loss_of_a_last_segment(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    accept_loss_of_last_segment(cluster)
+    backup = tmp_path / "backup"
+    run_backup(cluster, backup)
+    cluster.stop()
+
+    with restore_to_new_cluster(cluster, backup, tmp_path / "restored", "--credentials",
+                                backup / "credentials.json") as restored:
+        wait_until(lambda: restored.api.get_status()["healthy"])
+        feed = restored.api.get_status()["feeds"][0]
+
+    check_promise(feed["next_sequence"] == len(HEADERS), feed)

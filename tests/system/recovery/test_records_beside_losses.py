@@ -25,11 +25,12 @@ def write_segments(cluster, batch_size):
     """Closes three segments of four windows, and returns the name of the second one."""
     for begin in range(0, len(HEADERS), 4 * WINDOW_SIZE):
         cluster.api.send_headers(0, HEADERS, begin, begin + 4 * WINDOW_SIZE, batch_size)
-        cluster.stop()
+        cluster.stop()  # A running node deletes its empty segments.
+        names = {path.name for node in cluster.nodes for path in list_segments(node, FEED_LOG)
+                 if count_data_bytes(path) > 4200}
         cluster.start()
         wait_until(lambda: cluster.api.get_status()["healthy"])
-    return sorted({path.name for node in cluster.nodes for path in list_segments(node, FEED_LOG)
-                   if count_data_bytes(path) > 4200})[1]
+    return sorted(names)[1]
 
 
 def list_copies(cluster, name):
