@@ -10,6 +10,8 @@ from system.recovery.test_accepted_losses import HEADERS
 from system.recovery.test_backup import restore_to_new_cluster, run_backup
 from system.recovery.test_forced_takeover import discard_feed_log, format_current_time
 from system.recovery.test_loss_records import accept_loss
+from system.recovery.test_records_beside_losses import (accept_loss_of_segment_end,
+                                                        count_data_bytes, get_node)
 
 
 @expect_failure("nothing records that the feed was idle")
@@ -99,3 +101,20 @@ def test_restore_keeps_the_accepted_loss_of_a_last_segment(start_cluster, tmp_pa
         feed = restored.api.get_status()["feeds"][0]
 
     check_promise(feed["next_sequence"] == len(HEADERS), feed)
+
+
+@expect_slow_failure("a loss ends for all records of a segment or for none")
+def test_returned_copy_with_a_corrupt_record_ends_the_loss_of_the_others(start_cluster):
+    cluster = start_cluster(node_count=4)
+    paths, content = accept_loss_of_segment_end(cluster)
+    cluster.stop()
+    [unlisted_node] = set(range(4)) - set(map(get_node, paths))
+    path = cluster.directory / f"node-{unlisted_node}/segments/{paths[0].name}"
+    path.write_bytes(content)
+    invert_byte(path, count_data_bytes(path) * 9 // 10)  # In window 7.
+
+    cluster.start()
+
+    time.sleep(15)
+    response = cluster.api.request("GET", "/v1/export?level=17&index=6")
+    check_promise(response.status == 200, response.body)

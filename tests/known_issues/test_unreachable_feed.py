@@ -1,0 +1,61 @@
+"""Queries of a feed whose leader is unreachable hold the evaluation slots of other feeds."""
+
+import json
+import os
+import random
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness.api import Api
+from harness.processes import suspend_process, wait_until
+from harness.reference import make_headers
+from known_issues.expected_failures import check_promise, expect_slow_failure
+
+WINDOW_COUNT = 20
+BLOCKED_ANALYST_COUNT = 100
+
+
+@expect_slow_failure("an evaluation keeps its slot while it waits for a leader")
+def test_queries_of_an_unreachable_feed_cause_no_refusal_for_other_feeds(start_cluster):
+    cluster = start_cluster("--set", "memory_limit=1GiB", node_count=3, feed_count=3)
+    for feed in range(3):
+        headers = make_headers(feed, WINDOW_COUNT << 17, invalid_share=0)
+        cluster.api.send_headers(feed, headers, batch_size=10**6)
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    status = cluster.api.get_status()
+    leaders = [feed["leader"] for feed in status["feeds"]]
+    paused_node = next(node for node in leaders if node != status["publisher"]["leader"])
+    other_feed = next(feed for feed, node in enumerate(leaders) if node != paused_node)
+    paused_feed = leaders.index(paused_node)
+    api = Api([node["http_address"] for node in cluster.nodes if node["id"] != paused_node],
+              cluster.read_token("operator"))
+    for index in range(WINDOW_COUNT):
+        for variant in range(12):
+            window = {"level": 17, "feeds": paused_feed, "index": index}
+            api.query(**window, exclude_sources=f"9.9.9.{variant}", metrics="all")
+            api.get_json("/v1/drill-down", **window, address=f"9.9.9.{variant}")
+    pids = [member["pid"] for member in json.loads(cluster.cluster_file.read_text())["etcd"]]
+    pids.append(cluster.nodes[paused_node]["pid"])
+    deadline = time.monotonic() + 20
+
+    def collect_statuses(feed):
+        statuses = []
+        while time.monotonic() < deadline:
+            statuses.append(api.request_once(
+                "GET", f"/v1/query?level=17&feeds={feed}&index={random.randrange(WINDOW_COUNT)}"
+                f"&exclude_sources=1.2.{random.randrange(256)}.{random.randrange(256)}").status)
+            time.sleep(0.5)
+        return statuses
+
+    feeds = [other_feed] * 3 + [paused_feed] * BLOCKED_ANALYST_COUNT
+    try:
+        for pid in pids:
+            suspend_process(pid)
+        time.sleep(2)
+        with ThreadPoolExecutor(len(feeds)) as executor:
+            statuses = sum(list(executor.map(collect_statuses, feeds))[:3], [])
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+    check_promise(429 not in statuses, statuses)
