@@ -2,11 +2,12 @@
 
 import os
 import shutil
+import signal
 import time
 
 import numpy
 import pytest
-from harness.processes import wait_until
+from harness.processes import suspend_process, wait_until
 from harness.reference import check_answer, make_headers
 from harness.segment_files import FEED_LOG, invert_byte, list_segments
 from system.recovery.test_backup import restore_to_new_cluster, run_backup
@@ -129,6 +130,30 @@ def test_unlisted_copy_ends_a_loss(start_cluster):
 
     wait_until_loss_ends(cluster)
     check_windows(cluster, range(4, 8))
+
+
+def test_returned_copy_that_fails_its_verification_is_kept(start_cluster):
+    cluster = start_cluster("--set", "scrub_rate=1KiB", node_count=4)
+    paths, content = accept_loss_of_segment_end(cluster)
+    [unlisted_node] = set(range(4)) - set(map(get_node, paths))
+    path = cluster.directory / f"node-{unlisted_node}/segments/{paths[0].name}"
+    pids = [cluster.nodes[get_node(listed)]["pid"] for listed in paths]
+    cluster.kill_node(unlisted_node)
+    wait_until(lambda: cluster.api.get_status()["feeds"][0].get("lost_ranges"))
+    path.write_bytes(content)
+    try:
+        for pid in pids:
+            suspend_process(pid)
+        cluster.restart_node(unlisted_node)
+        time.sleep(2)  # The node has loaded the intact file, and no leader has read it.
+        invert_byte(path, count_data_bytes(path) * 9 // 10)
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    time.sleep(3)  # Repair has listed, read and unlisted the copy.
+    assert path.exists() and count_data_bytes(path) == len(content.rstrip(b"\0"))
 
 
 @pytest.mark.parametrize(("corrupt_share", "first_intact_window"), [(0.05, 5), (0.3, 6)])

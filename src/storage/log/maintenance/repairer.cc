@@ -320,6 +320,7 @@ void Repairer::record_copies(SegmentId id, std::optional<Member> added,
   }
   std::erase_if(unlisted, [&](NodeId node) { return contains_node(segment.nodes, node); });
   const auto finish_repair = [this, id, added, added_extent, unlisted,
+                              has_loss = segment.has_loss(),
                               begin = segment.extent.sequences.begin] {
     // An audit after a restart of the node ignored the copy if it was not listed yet.
     if (added) {
@@ -332,7 +333,8 @@ void Repairer::record_copies(SegmentId id, std::optional<Member> added,
     }
     refresh_health();
     for (const NodeId node : unlisted) {
-      context_.remove_copy(node, id);
+      // The audit keeps a copy that has some of the lost records.
+      has_loss ? auditor_.request_audit(node) : context_.remove_copy(node, id);
     }
     repair_next_segment();
   };
