@@ -81,6 +81,8 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [tile-moves](tile-moves.md) | The new owner copies layers before a planned move |
 | [tile-rebuild](tile-rebuild.md) | A lost node's tiles are rebuilt from the log and parts |
 | [standby-layers](standby-layers.md) | Owners push level-25 layers to standbys; one catalog finds layers and directs old cuts |
+| [tile-loops](tile-loops.md) | The tile service on one loop per group of feeds; queries that wait for a rebuild lost |
+| [part-mirrors](part-mirrors.md) | A standby with all levels wins on one machine and collapses at full size, so it is off |
 
 ## Queries
 
@@ -111,6 +113,9 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [skipped-packets](skipped-packets.md) | Counts by reason at each window boundary, in the frame's tables |
 | [partial-window-reads](partial-window-reads.md) | Small windows are decoded from cached parts in a few jobs, instead of a step per feed |
 | [export-pipeline](export-pipeline.md) | Exports stream in pages, with bounded memory |
+| [shard-admission](shard-admission.md) | Each node admits its shards, and a live selector has one evaluation per level |
+| [omitted-exchanges](omitted-exchanges.md) | Larger jobs and omitted exchanges gain a tenth; why the scan cannot be halved |
+| [volume-speed](volume-speed.md) | One aggregation for links and volume, and SIMD kernels, save a third |
 
 ## Membership and placement
 
@@ -127,6 +132,8 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [four-hundred-nodes](four-hundred-nodes.md) | Rebuilds no longer keep slow nodes in their roles, and tiles move within a cell |
 | [overload-control](overload-control.md) | Shares follow speed, tiles move only with room, and ad hoc work is shed first |
 | [bounded-recovery](bounded-recovery.md) | Budgets, leases and adaptive timeouts keep an overload from feeding itself |
+| [lagging-nodes](lagging-nodes.md) | A slow node loses its logs first, and reliefs have no cooldown |
+| [rows-and-idle-costs](rows-and-idle-costs.md) | What 400 nodes spend their time on, and why holders use fewer rows |
 
 ## Metadata and recovery
 
@@ -150,6 +157,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [access-control](access-control.md) | Where credentials are stored, and how a local etcd is protected |
 | [feed-names](feed-names.md) | Names appear in no answer, and former names stay valid |
 | [safe-defaults](safe-defaults.md) | Defaults and checks that refuse unsafe operations |
+| [accepted-losses](accepted-losses.md) | One record of accepted losses in etcd, segment headers and backups |
 
 ## Runtime and interfaces
 
@@ -168,6 +176,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [console-and-python-client](console-and-python-client.md) | The libraries and costs of both clients |
 | [source-layout](source-layout.md) | Directories by subsystem, with one library each |
 | [manual-size](manual-size.md) | The manual states what readers need; thresholds and byte layouts stay in the code |
+| [ingest-cpu-time](ingest-cpu-time.md) | Faster Crypto-PAn and prefetches, without a measurable gain for the whole job |
 
 ## Measurements and checks
 
@@ -203,3 +212,4 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [test-changes-scale](test-changes-scale.md) | The same check after cells, bytes and reports; one test and two known issues are weaker |
 | [tester-leads](tester-leads.md) | Eleven testers (models) after 0.4.0: what held, and the leads that remain |
 | [checks-0.4.0](checks-0.4.0.md) | Sanitizers, fuzzers, simulations, bug scripts and changed tests before 0.4.0; two fixes and one open liveness bug |
+| [full-size-runs](full-size-runs.md) | The first valid run at 2 billion packets/s, all the others, and what stands in the way |

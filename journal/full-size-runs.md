@@ -9,3 +9,70 @@ One machine carries 300 million packets/s on 6 nodes that share their processors
 2. After the first changes: what did they gain against that code on the same machines, does a standby with all levels pay, and what is next?
 3. On the final code: are `exchange`, `failover` and `attack` valid with the whole oracle, and are the bounds of the overload control met?
 4. Do 400 nodes carry 1 billion packets/s, and what happens when they are offered more?
+
+## Where the time goes
+
+Three traced `exchange` runs at 2 billion packets/s, each on another set of machines. Times are the median and the slowest 1%, in ms. The limits are those of [where-the-time-goes](where-the-time-goes.md).
+**The columns differ in their machines as much as in their code:** the generator, which did not change, took 3.7, 3.9 and 2.0 ns.
+
+| | Limit | Before, a6e463ef | Halfway, 69bd0f31 | Final, fb02b7b7 |
+|---|---|---|---|---|
+| Cores stolen from the 224 | | 74 | 22 | 17 |
+| **The job,** ns per packet | 19 | 73 | 62 | 45 |
+| Collectors; evaluation; nodes' system time | 7.5; 6; 2.3 | 19; 16; 12 | 19; 21; 7 | 12; 15; 5 |
+| **A frame's parts:** half are durable | | 33, 168 | 28, 71 | 22, 67 |
+| 90% | | 83, 790 | 46, 121 | 33, 93 |
+| The last | 20 | 199, 1,114 | 73, 314 | 59, 240 |
+| **An evaluation's shards:** half are scanned | | 19, 5,257 | 12, 172 | 9, 114 |
+| 90% | | 157, 20,619 | 27, 649 | 19, 209 |
+| The last | | 553, 21,847 | 57, 868 | 42, 408 |
+| The exchange | 6 | 99, 479 | 28, 516 | 22, 237 |
+| The whole evaluation | 12 | 312, 28,797 | 133, 1,883 | 84, 535 |
+| **The first 90% of the shards,** mean: request; layers; computing | | 145; 314; 4 | 5; 10; 11 | 3; 3; 8 |
+| **The last shard,** the same | | 754; 1,950; 6 | 32; 50; 35 | 23; 19; 29 |
+| The node that was last most often | 4% | 20% | 29% | 28%, and it had the most steal |
+| **A server's 8 cores:** workers | | 1.0 | 1.8 | 1.4 |
+| Loops that send and receive; tile loops | | 0.7; 0.3 | 0.7; 0.3 | 0.5; 0.25 |
+| The tunnel, the disk and the rest of the kernel | | 1.1 | 1.1 | 1.0 |
+| Stolen; idle | | 1.7; 3.1 | 0.7; 3.4 | 0.6; 4.2 |
+
+The last machines are last because they are slower: a stolen processor stalls at each wake-up, so a request that changes threads often takes long while its machine idles.
+
+## Every run
+
+298 core-hours on seven sets. Every one of the 425 checked answers was exact. I kept the last set for long runs because a first run of 20 s was timely, and gave the two before it back after their first results, so **the long runs are not a random sample of machines.**
+[Performance](../docs/reference/performance.md#separate-machines) has the runs of the final code, apart from that short one (43 ns, a p99 of 0.5 s, and a backlog of 2.5 s in its first second). The earlier ones had the oracle up to level 17 to 19:
+
+| Set | Code | Run | Stolen | ns | Result |
+|---|---|---|---|---|---|
+| 1 | a6e463ef | 2 billion | 74 | 73 | Collapsed at second 3; 795 refusals |
+| 1 | a6e463ef | 1 billion | 39 | 85 | A median of 1.7 s with 88 cores busy; 155 refusals |
+| 1 | a6e463ef | `volume`, 400 million | 59 | 300 | A median of 9 s |
+| 2 | 69bd0f31 | 2 billion, mirrors | 28 | 69 | A median of 4.6 s; 172 refusals |
+| 2 | 69bd0f31 | 2 billion | 22 | 62 | A p99 of 1.2 to 3.2 s; none |
+| 2 | a6e463ef | 2 billion | 17 | 64 | A p99 of 4.9 s or more; 104 refusals |
+| 2 | 69bd0f31 | 1 billion, mirrors, all servers restart | 21 | 96 | The backlog was gone after 17 s, and queries were timely after 26 s |
+| 2 | 69bd0f31 | `volume`, 400 million, mirrors | 22 | 326 | A p99 of 7 to 8 s |
+| 4 | 76c2e756 | 2 billion | 18 | 41 | Timely for 45 s |
+| 4 | 76c2e756 | Two servers on one core, `io_threads=2` | 22 | 48 | 12 s; 209 refusals |
+| 4 | 76c2e756 | `volume`, 400 million | 24 | 173 | A p99 of 1.2 to 3.1 s |
+
+Set 3 ran the 400 nodes.
+
+## Two changes that these runs prompted
+
+| Change | How I knew | Its own effect |
+|---|---|---|
+| From nine leaders, reads of all tails go through the publisher in batches, as with cells | `log.leader` and `log.replica.probe` were 30% of all calls: each open query confirmed 64 logs | 506,000 to 264,000 of those calls in 30 s on set 2, together with the new open batches. Its CPU time was not measured alone. A tester found that it made one broken path fail every node, which is fixed. |
+| Lagging nodes are asked last for scans and parity reads | Every rebuild of set 4 ended just after a node with two thirds of its cores stolen was relieved; it had kept its share of the scans. My first guess was the parity reads alone. | Not measured alone. With the deleted wait for rebuilds, the slowest query after two confined servers went from 12 s to 7 s, on another set. |
+
+Not built: recording disclosed tails at the publisher, so that an open query asks no leader. It would save about 0.6 ns per packet by estimate, but needs both protocols during an upgrade.
+
+## What stands in the way
+
+1. **A relief costs more than a slow machine.** The two long runs with an unscheduled relief and no kill had their slowest queries around it (3.9 s and 12 s), and the valid run had none. Successors compute the recent small windows of the lost tiles from eight times their bytes, in
+   scans that each wait for the slowest of all nodes: 574,000 `tile.scan` and 852,000 `part.read` calls in the collapsed run, against 36,000 and 27,000 in a timely one. Mirrors remove that, but slow machines cannot send the copies ([part-mirrors](part-mirrors.md)). Collectors could send them.
+2. **On slower machines there is no headroom.** With 51 cores stolen, the nodes took 113 and the tunnel about 46, of 224. Evaluation is still 2.5 times its limit, and the collectors twice ([omitted-exchanges](omitted-exchanges.md), [ingest-cpu-time](ingest-cpu-time.md)).
+3. **One collector carries the scan,** at 290 MB/s with three other feeds. With 2.3 of its 6 cores stolen it fell behind, whatever the servers did.
+4. **Open windows miss first.** They wait for a running evaluation and then for their own, so their p99 is two to three times that of the other classes.
+5. **400 nodes** spend more time in their event loops than in their workers (19% against 13% of the samples), on 19,000 deliveries and as many scans per second. No hedge replaces a slow holder ([rows-and-idle-costs](rows-and-idle-costs.md)).

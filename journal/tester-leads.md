@@ -81,3 +81,17 @@ Power loss under a spool or of the backup's disk; certificates under faults; fiv
 | `sample_stream_test.cc`, held records | Accepts a stated loss beyond 65,536 of 120,000 records | Kept: the former test accepted records without their lengths |
 | `test_view_changes.py` | No assertion on the URL's `at` | That behaviour was the bug. A containing window that is not sealed is untested. |
 | `volume_test.cc`, `layer_catalog_test.cc`, `query_service_test.cc`, `test_directory_listings.py` | Expectations are reversed with the design | Kept |
+
+## Testers of the speed work and of the accepted losses
+
+Three independent testers (models) made 16 finds. The new kernels, tile loops, admission and hedges held: about 1,700 recomputed answers under faults and 312 requests with unusual traffic were exact, also in clusters with 0.4.0.
+Twelve finds were beside an accepted loss, and one gave wrong bytes after a forced takeover. Their last fixes, and the choice of scanners, have had no tester. Not run:
+
+- Under a flood of small queries, a level-24 query took 9 s, against 3 to 4 s in 0.4.0 (one run).
+- `hdrx` batches of the maximum size reached 265 of 256 MiB, against 257 in 0.4.0 (one run).
+- A drill-down into a flood of ports often took 11 to 16 CPU seconds instead of 2, perhaps through hedges.
+- Shard admission under clock skew; adding or retiring feeds during live batches; stale `accepted_losses` over reused sequence numbers; the loss of the labels' log.
+- An intact window beside a loss is answered before a restore, but gets 410 after it.
+
+A second reader found these changed tests weaker: `LateSuccessorsAreNotRelievedInTurn` (a delay of 2 s instead of 10), `NodeThatHasOverAThirdOfTheSpeedOrRecovers...` (a speed of 0.4 instead of 0.35), and the replacements of the tests of the
+deleted cooldowns, deferral, throttle and retention watcher. The acceptance of a corrupt record no longer has its limit of 2 s, because CI asserts no timing.

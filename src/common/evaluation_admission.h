@@ -29,7 +29,7 @@ class EvaluationAdmission {
  private:
   std::uint64_t slot_count_;
   FairSemaphore slots_{"an evaluation slot", slot_count_};
-  FairSemaphore small_slots_{"an evaluation slot", slot_count_};  // Used only by small nodes.
+  FairSemaphore small_slots_{"an evaluation slot", slot_count_};  // For a weight of 1.
 };
 
 }  // namespace trafmat

@@ -8,7 +8,8 @@ from harness.segment_files import FEED_LOG, invert_byte, list_segments
 from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
 from system.recovery.test_accepted_losses import HEADERS
 from system.recovery.test_backup import restore_to_new_cluster, run_backup
-from system.recovery.test_forced_takeover import discard_feed_log, format_current_time
+from system.recovery.test_forced_takeover import (discard_feed_log, format_current_time,
+                                                  start_with_open_segment)
 from system.recovery.test_loss_records import accept_loss
 from system.recovery.test_records_beside_losses import (accept_loss_of_segment_end,
                                                         count_data_bytes, get_node)
@@ -23,7 +24,7 @@ def test_lost_period_excludes_the_idle_time_of_its_feed(start_cluster):
     time_range["to"] = format_current_time()
     cluster.stop()
     kept_paths = list_segments(cluster.nodes[0], FEED_LOG)
-    cluster.start()  # Closes the segment, so the lost one begins after the range.
+    start_with_open_segment(cluster)  # The lost segment begins after the range.
     cluster.api.send_headers(0, HEADERS, begin=1000, end=2000)
     assert cluster.api.query(**time_range)["valid_packets"] == 1000
 

@@ -43,6 +43,13 @@ def strip_frontier(cursor):
     return re.sub(r"@[\d-]+", "", cursor)
 
 
+def start_with_open_segment(cluster):
+    """Starts the cluster, and waits until the next batches of feed 0 stay in an open segment."""
+    cluster.start()
+    # A tail is confirmed only after the roll that follows a takeover.
+    cluster.api.get_json("/v1/windows", level=17, feeds=0)
+
+
 def discard_feed_log(cluster, feed, kept_paths=(), next_sequence=0, before_takeover=lambda: None):
     """Deletes every copy of the feed's segments except `kept_paths`, and forces a takeover."""
     api = cluster.api
@@ -240,7 +247,7 @@ def test_recovery_from_an_old_disk_rewinds_a_cursor_of_a_lost_rollback(start_clu
         cluster.api.query(level=17, at=format_current_time())
     cluster.stop()
     kept_paths = list_segment_paths(cluster)
-    cluster.start()
+    start_with_open_segment(cluster)
     send_windows(cluster, 0, range(1, 2))
     discard_feed_log(cluster, 0, kept_paths, next_sequence=2**17)
     cluster.stop()

@@ -9,8 +9,9 @@ from harness.processes import run_trafmat, wait_until
 from harness.reference import make_headers
 from harness.reports import wait_for_report
 from harness.segment_files import FEED_LOG, list_segments
-from system.recovery.test_forced_takeover import (
-    discard_feed_log, format_current_time, list_segment_paths, send_windows)
+from system.recovery.test_forced_takeover import (discard_feed_log, format_current_time,
+                                                  list_segment_paths, send_windows,
+                                                  start_with_open_segment)
 from system.recovery.test_lost_feed import (
     recover_from_all_disks, remove_first_disk, wait_until_healthy)
 from system.recovery.test_recover import delete_etcd
@@ -41,7 +42,7 @@ def test_range_that_a_forced_takeover_discarded_is_expired(start_cluster):
     kept_answer = cluster.api.query(feeds=0, **kept_range)
     cluster.stop()
     kept_paths = list_segment_paths(cluster)
-    cluster.start()  # Closes the segments.
+    start_with_open_segment(cluster)  # Closes the segments.
     lost_range = send_sealed_range(cluster, 2)
 
     discard_feed_log(cluster, 0, kept_paths, next_sequence=2 << 17)
