@@ -9,6 +9,7 @@ import socket
 import struct
 import termios
 import time
+from pathlib import Path
 
 import pytest
 from harness.collection import open_collector, run_collect, write_input
@@ -62,6 +63,9 @@ def open_tun_interface():
         descriptor = os.open("/dev/net/tun", os.O_RDWR)
         name = fcntl.ioctl(descriptor, TUNSETIFF, struct.pack(
             "16sH22x", b"trafmat%d", IFF_TUN | IFF_NO_PI))[:16].rstrip(b"\0")
+        # The kernel would send router solicitations and MLD reports at random times.
+        with contextlib.suppress(FileNotFoundError):  # The kernel lacks IPv6.
+            Path(f"/proc/sys/net/ipv6/conf/{name.decode()}/disable_ipv6").write_text("1")
         with socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as control_socket:
             fcntl.ioctl(control_socket, SIOCSIFFLAGS, struct.pack("16sH22x", name, IFF_UP))
     except OSError as error:

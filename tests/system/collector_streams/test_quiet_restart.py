@@ -28,12 +28,13 @@ def test_only_the_time_between_collectors_is_unobserved(request, start_cluster, 
 
     restart_seconds = []
     stop_time = None
-    for packet_count in (10, 0, 10):
+    for packet_count, total_count in (10, 10), (0, 10), (10, 20):
         with open_collector(cluster, name) as collector:
             if stop_time is not None:
                 restart_seconds.append(time.time() - stop_time)
                 time.sleep(PAUSE_SECONDS)
             send_packets(packet_count)
+            assert wait_for_totals(cluster, total_count) == [total_count, 0, 0]
             time.sleep(PAUSE_SECONDS)
             stop_time = time.time()
             collector.terminate()
@@ -41,5 +42,23 @@ def test_only_the_time_between_collectors_is_unobserved(request, start_cluster, 
         time.sleep(DOWNTIME_SECONDS)
 
     assert wait_for_totals(cluster, 20) == [20, 0, 0]
-    # The conversion of clocks can add a round trip.
-    assert 2 * DOWNTIME_SECONDS <= get_unobserved_seconds(cluster) <= sum(restart_seconds) + 0.5
+    assert 2 * DOWNTIME_SECONDS <= get_unobserved_seconds(cluster) <= sum(restart_seconds)
+
+
+def test_stop_soon_after_a_packet_is_unobserved_since_that_packet(start_cluster, request):
+    """A collector records no pause of under 0.5 s before its stop."""
+    cluster = start_cluster(node_count=1)
+    name, send_packets = request.getfixturevalue("interface")
+    with open_collector(cluster, name) as collector:
+        send_time = time.time()
+        send_packets(10)
+        wait_for_totals(cluster, 10)
+        stop_time = time.time()
+        collector.terminate()
+        assert collector.wait(TIMEOUT_SECONDS) == 0
+    time.sleep(DOWNTIME_SECONDS)
+    with open_collector(cluster, name):
+        max_seconds = time.time() - max(send_time, stop_time - 0.5)
+        send_packets(10)
+        assert wait_for_totals(cluster, 20) == [20, 0, 0]
+    assert DOWNTIME_SECONDS <= get_unobserved_seconds(cluster) <= max_seconds

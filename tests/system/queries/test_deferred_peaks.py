@@ -1,4 +1,4 @@
-"""Ingest overtakes the publisher, which must then evaluate an incident's interval from the log."""
+"""Ingest overtakes the recorder, which must then evaluate an incident's interval from the log."""
 
 import os
 import re
@@ -35,15 +35,15 @@ def test_scan_in_an_overtaken_interval_reaches_history_and_gauges(start_cluster)
 
     cluster = start_cluster(feed_count=3)
     status = wait_until(lambda: (status := cluster.api.get_status())["healthy"] and status)
-    publisher = status["publisher"]["leader"]
-    feed = next(feed for feed in status["feeds"] if feed["leader"] != publisher)
+    recorder = status["rollups"]["leader"]
+    feed = next(feed for feed in status["feeds"] if feed["leader"] != recorder)
     api = Api([cluster.nodes[feed["leader"]]["http_address"]])
     scan = make_headers(0, SCAN_SIZE, invalid_share=0)
     scan["source"], scan["destination"] = 1, np.arange(SCAN_SIZE)
     flood = np.repeat(scan[:1], 1 << 22)
 
-    # Without etcd, no other node becomes the publisher.
-    pids = [*list_etcd_pids(cluster), cluster.nodes[publisher]["pid"]]
+    # Without etcd, no other node becomes the recorder.
+    pids = [*list_etcd_pids(cluster), cluster.nodes[recorder]["pid"]]
     for pid in pids:
         suspend_process(pid)
     try:

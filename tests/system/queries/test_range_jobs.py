@@ -2,6 +2,7 @@
 
 import json
 import re
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -43,10 +44,13 @@ def read_gauge(api, name):
 def test_every_interface_answers_a_range_that_exceeds_the_memory(start_cluster):
     cluster = start_cluster(*OPTIONS, node_count=1, feed_count=3)
     send_batches(cluster, 40)
-    # A client that does not ask for 202 never gets it.
-    answer = cluster.api.query(**{"from": "-1h"}, metrics="all")
+    with ThreadPoolExecutor() as executor:  # The gauge returns to 0 once the job has ended.
+        spill = executor.submit(
+            wait_until, lambda: read_gauge(cluster.api, "range_job_spilled_bytes") > 0)
+        # A client that does not ask for 202 never gets it.
+        answer = cluster.api.query(**{"from": "-1h"}, metrics="all")
+    assert spill.result()
     check_metrics(answer, cluster.key, 40)
-    assert read_gauge(cluster.api, "range_job_spilled_bytes") > 0
 
     client = trafmat.Client.from_cluster_file(cluster.cluster_file)
     links = client.read_links(start="-1h")
