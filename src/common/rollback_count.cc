@@ -11,7 +11,8 @@ namespace {
 std::mutex rollback_mutex;  // Held during a rollback, and guards `subscribers`.
 std::list<std::function<void()>> subscribers;
 std::atomic<RollbackCount> rollback_count = 0;
-// Changes before and after the subscribers run, because a cache can be read in between.
+// Changes before and after the subscribers run, because a cache can be read in between, and
+// after the count, so that a stamp is outdated if the count has risen since its construction.
 std::atomic<std::uint32_t> cache_generation = 0;
 
 // Requires rollback_mutex.
@@ -22,6 +23,7 @@ void raise_count(RollbackCount count) {
   }
   ++cache_generation;
   rollback_count = count;
+  ++cache_generation;
 }
 
 }  // namespace

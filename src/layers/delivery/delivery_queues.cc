@@ -118,6 +118,7 @@ void DeliveryQueues::enqueue_delivery(Delivery delivery) {
     queue.byte_count += delivery.encoded_layer.size();
     queue.forwarded_byte_count += delivery.commit_time ? 0 : delivery.encoded_layer.size();
   }
+  delivery.fragment.set_rollback_count(get_rollback_count());
   queue.deliveries.push_back(std::move(delivery));
   if (is_idle) {
     spawn_task(executor_, drain_queue(owner, queue));

@@ -94,7 +94,12 @@ Task<Status> WindowReceiver::receive_fragments(ReceivedFragments received) {
     const wire::TileFragment& fragment = *entry;
     apply_generation(fragment.feed(), fragment.generation());
     apply_valid_floor(fragment);
-    if (fragment.has_tiles()) {
+    const CacheStamp stamp;
+    // It may have been discarded. The rebuild after the rollback reads it if it was not.
+    const bool is_outdated =
+        fragment.has_rollback_count() && fragment.rollback_count() < get_rollback_count();
+    index += is_outdated && fragment.has_tiles() ? 1 : 0;
+    if (fragment.has_tiles() && !is_outdated) {
       TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_runs(fragment.tiles()));
       Fragment decoded =
           make_fragment(context_.memory, {fragment.feed(), from_wire(fragment.range()), tiles},
@@ -108,8 +113,8 @@ Task<Status> WindowReceiver::receive_fragments(ReceivedFragments received) {
       services_.loader.cache_fragment(decoded.key, decoded.layer, fragment.generation());
       is_for_holder ? forwarder_.add_fragment(std::move(decoded))
                     : assembler_.add_fragment(std::move(decoded));
-    } else if (fragment.has_part()) {
-      co_await add_part(fragment, is_for_holder);
+    } else if (fragment.has_part() && !is_outdated) {
+      co_await add_part(fragment, is_for_holder, stamp);
       if (get_assembler(is_for_holder).get_memory_bytes() > max_fragment_bytes_) {
         co_await store_assembled_windows();
       }
@@ -139,16 +144,17 @@ Task<Status> WindowReceiver::receive_fragments(ReceivedFragments received) {
   co_return Status{};
 }
 
-Task<> WindowReceiver::add_part(const wire::TileFragment& notice, bool is_for_holder) {
+Task<> WindowReceiver::add_part(const wire::TileFragment& notice, bool is_for_holder,
+                                CacheStamp stamp) {
   const FeedId feed = notice.feed();
   Result<PartLayers> part = co_await services_.parts.take_committed_part(
-      {feed, notice.range().begin(), notice.part().attempt(), notice.part().index()});
+      {feed, notice.range().begin(), notice.part().attempt(), notice.part().index()}, stamp);
   if (notice.generation() < store_.get_generation(feed)) {
     co_return;  // A rollback has overtaken it.
   }
-  if (!part.ok()) {
-    spdlog::debug("feed={} has a committed part that is unreadable: {}", feed,
-                  part.error().message);
+  if (!part.ok() || !stamp.is_current()) {
+    spdlog::debug("feed={} has a committed part that is unusable: {}", feed,
+                  part.ok() ? "a rollback followed its notice" : part.error().message);
     get_assembler(is_for_holder).abandon_before(feed, notice.range().end());
     co_return;
   }

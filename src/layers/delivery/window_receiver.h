@@ -59,7 +59,7 @@ class WindowReceiver {
 
  private:
   // `is_for_holder` selects forwarder_ instead of assembler_.
-  Task<> add_part(const wire::TileFragment& notice, bool is_for_holder);
+  Task<> add_part(const wire::TileFragment& notice, bool is_for_holder, CacheStamp stamp);
   [[nodiscard]] FragmentAssembler& get_assembler(bool is_for_holder) {
     return is_for_holder ? forwarder_.get_assembler() : assembler_;
   }

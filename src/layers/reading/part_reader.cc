@@ -142,7 +142,7 @@ Task<Result<KeyedLayer>> PartReader::sum_own_tiles(LayerKey key, Priority priori
   } else {
     TRAFMAT_CO_ASSIGN(manifests, co_await read_manifests(key.feed, key.range));
     for (const ManifestPtr& manifest : manifests) {
-      restrict_to_own_tiles(*manifest, key.tiles);
+      restrict_to_own_tiles(*manifest, key);
     }
     byte_count = estimate_sum_bytes(manifests, key);
   }
@@ -255,14 +255,14 @@ Task<Result<std::vector<PartReader::ManifestPtr>>> PartReader::read_manifests(Fe
   co_return manifests;
 }
 
-void PartReader::restrict_to_own_tiles(const Manifest& manifest, TileSet& tiles) {
+void PartReader::restrict_to_own_tiles(const Manifest& manifest, LayerKey& key) {
   for (std::uint32_t index = 0; index < manifest.grouping.data_part_count; ++index) {
     const ManifestEntry& part = manifest.parts[index];
     if (part.node == node_) {
-      parts_.get_store().mark_committed(manifest.get_part_id(index));
-    } else if (2 * (part.tiles & tiles).count() <= part.tiles.count()) {
+      parts_.get_store().mark_committed(manifest.get_part_id(index), key.stamp);
+    } else if (2 * (part.tiles & key.tiles).count() <= part.tiles.count()) {
       // Many owners share this part, so one scan decodes it for all of them.
-      tiles &= ~part.tiles;
+      key.tiles &= ~part.tiles;
     }
   }
 }

@@ -51,8 +51,8 @@ class PartReader {
   // lacks.
   Task<Result<std::vector<SharedBytes>>> read_local_parts(std::span<const PartInfo> committed_parts,
                                                           TileSet& tiles);
-  // Removes from `tiles` those of parts that are neither on this node nor mostly within `tiles`.
-  void restrict_to_own_tiles(const Manifest& manifest, TileSet& tiles);
+  // Removes from `key` the tiles of parts that are neither on this node nor mostly within it.
+  void restrict_to_own_tiles(const Manifest& manifest, LayerKey& key);
   Task<Result<KeyedLayer>> sum_own_tiles(LayerKey key, Priority priority);
   // Runs `read`, which may restrict key.tiles, and sums its parts. Charges `byte_count` meanwhile.
   Task<Result<KeyedLayer>> read_and_sum_parts(Task<Result<std::vector<SharedBytes>>> read,

@@ -401,9 +401,11 @@ std::vector<FeedId> PartStore::list_feeds() const {
   return index_.list_feeds();
 }
 
-void PartStore::mark_committed(const PartId& id) {
+void PartStore::mark_committed(const PartId& id, CacheStamp stamp) {
   const std::lock_guard lock(mutex_);
-  index_.mark_committed(id);
+  if (stamp.is_current()) {
+    index_.mark_committed(id);
+  }
 }
 
 void PartStore::set_committed_end(FeedId feed, std::uint64_t valid_end) {

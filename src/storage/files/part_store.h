@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/future.h"
+#include "common/rollback_count.h"
 #include "storage/files/part_appender.h"
 #include "storage/files/part_index_loader.h"
 #include "storage/files/part_inventory.h"
@@ -87,8 +88,9 @@ class PartStore final : public PartInventory {
   void set_floor(FeedId feed, std::uint64_t valid_floor) override;
 
   [[nodiscard]] std::uint64_t get_floor(FeedId feed) const;
-  // Sets PartInfo::is_committed, if the part exists, until the next rollback of any log.
-  void mark_committed(const PartId& id);
+  // Sets PartInfo::is_committed, if the part exists, until the next rollback of any log. Does
+  // nothing after a rollback since `stamp`, which precedes the evidence of the commit.
+  void mark_committed(const PartId& id, CacheStamp stamp = {});
 
   // Reads every part once, and what a restart needs to find it. After each read it waits for
   // `get_delay(byte_count)`. A file with any damage is replaced in the background.

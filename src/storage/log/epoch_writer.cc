@@ -3,10 +3,12 @@
 #include <boost/asio/post.hpp>
 #include <utility>
 
+#include "storage/log/metadata/metadata_store.h"
+
 namespace trafmat {
 
-EpochWriter::EpochWriter(Executor executor, LogId log, Leader& leader, const ClusterView& cluster,
-                         std::size_t max_pending_bytes)
+EpochWriter::EpochWriter(Executor executor, LogId log, Leader& leader, ClusterView& cluster,
+                         std::size_t max_pending_bytes, CacheStamp claim_stamp)
     : executor_(std::move(executor)),
       log_(log),
       cluster_(cluster),
@@ -14,6 +16,7 @@ EpochWriter::EpochWriter(Executor executor, LogId log, Leader& leader, const Clu
       max_pending_bytes_(max_pending_bytes),
       leader_(&leader),
       disclosed_tail_(leader.get_tail()),
+      verified_stamp_(claim_stamp),
       tail_(leader.get_tail()) {}
 
 LogTail EpochWriter::get_tail() const {
@@ -54,6 +57,26 @@ Status EpochWriter::check_writable() const {
 
 Task<Status> EpochWriter::confirm_leadership() {
   return run_on(executor_, confirm_on_executor(shared_from_this()));
+}
+
+Future<Status> EpochWriter::verify_epoch() {
+  if (!verification_ || verification_->is_ready()) {
+    verification_ = start_task(executor_, read_epoch(shared_from_this()));
+  }
+  return *verification_;
+}
+
+Task<Status> EpochWriter::wait_for_verified_epoch() {
+  const std::shared_ptr<EpochWriter> self = shared_from_this();
+  const TimePoint deadline = Clock::now() + kControlTimeout;
+  while (leader_ != nullptr && !is_epoch_verified()) {
+    if (!co_await verify_epoch().wait_until(deadline)) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "etcd has not confirmed epoch {} of log {} since a forced takeover",
+                           epoch_, format_log_id(log_));
+    }
+  }
+  co_return Status{};
 }
 
 LogTail EpochWriter::read_tail(Consistency consistency) {
@@ -101,6 +124,7 @@ void EpochWriter::end_epoch(const Error& reason) {
 }
 
 Task<Status> EpochWriter::confirm_on_executor(std::shared_ptr<EpochWriter> self) {
+  TRAFMAT_CO_TRY(co_await self->wait_for_verified_epoch());
   if (self->leader_ == nullptr || !self->leader_->is_ready()) {
     co_return make_error(ErrorCode::kNotLeader, "epoch {} of log {} has ended", self->epoch_,
                          self->log_);
@@ -108,6 +132,25 @@ Task<Status> EpochWriter::confirm_on_executor(std::shared_ptr<EpochWriter> self)
   const Future<Status> outcome;
   self->leader_->confirm_leadership([outcome](const Status& status) { outcome.set_value(status); });
   co_return co_await outcome.wait();
+}
+
+Task<Status> EpochWriter::read_epoch(std::shared_ptr<EpochWriter> self) {
+  while (self->leader_ != nullptr) {
+    const CacheStamp stamp;
+    const Result<VersionedHead> head =
+        co_await load_log_head(self->cluster_.get_etcd(), self->log_);
+    if (self->leader_ != nullptr && self->leader_->is_ready() && head.ok()) {
+      if (head->head.epoch == self->epoch_) {
+        self->verified_stamp_ = stamp;
+        co_return Status{};
+      }
+      self->leader_->stop_leading(make_error(ErrorCode::kNotLeader,
+                                             "another leader has claimed log {} in etcd",
+                                             format_log_id(self->log_)));
+    }
+    co_await sleep_for(kRetryDelay);
+  }
+  co_return self->loss_.get_value();
 }
 
 void EpochWriter::flush_queue() {

@@ -4,8 +4,10 @@
 #include <deque>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
+#include "common/rollback_count.h"
 #include "control/cluster_view.h"
 #include "storage/log/leader/leader.h"
 #include "storage/log/leader/log_writer.h"
@@ -15,8 +17,9 @@ namespace trafmat {
 // The thread-safe handle to a ready Leader that runs on `executor`. It can outlive the Leader.
 class EpochWriter final : public LogWriter, public std::enable_shared_from_this<EpochWriter> {
  public:
-  EpochWriter(Executor executor, LogId log, Leader& leader, const ClusterView& cluster,
-              std::size_t max_pending_bytes);
+  // `claim_stamp` precedes the claim of the epoch.
+  EpochWriter(Executor executor, LogId log, Leader& leader, ClusterView& cluster,
+              std::size_t max_pending_bytes, CacheStamp claim_stamp);
 
   [[nodiscard]] LogId get_log() const override { return log_; }
   [[nodiscard]] Epoch get_epoch() const override { return epoch_; }
@@ -30,6 +33,15 @@ class EpochWriter final : public LogWriter, public std::enable_shared_from_this<
   [[nodiscard]] std::uint64_t get_appended_end() const;
 
   // The remaining methods run on the executor.
+
+  // A forced takeover fences no member, so a quorum still confirms the leader that it replaced, and
+  // commits its records. Until etcd has shown the epoch after the last rollback, nothing may
+  // learn of this Leader's records.
+  [[nodiscard]] bool is_epoch_verified() const { return verified_stamp_.is_current(); }
+  // Asks etcd unless it is being asked. Fails if the epoch ends before etcd has shown it.
+  Future<Status> verify_epoch();
+  // Returns once is_epoch_verified(), or fails after a timeout.
+  Task<Status> wait_for_verified_epoch();
 
   // Returns the tail that `consistency` selects, without confirming the leadership.
   [[nodiscard]] LogTail read_tail(Consistency consistency);
@@ -47,19 +59,22 @@ class EpochWriter final : public LogWriter, public std::enable_shared_from_this<
   };
 
   static Task<Status> confirm_on_executor(std::shared_ptr<EpochWriter> self);
+  static Task<Status> read_epoch(std::shared_ptr<EpochWriter> self);
   void flush_queue();
   // Call it with mutex_ held, so that no record is accepted after a tail was reported as closed.
   [[nodiscard]] bool is_retired() const;
 
   const Executor executor_;
   const LogId log_;
-  const ClusterView& cluster_;
+  ClusterView& cluster_;
   const Epoch epoch_;
   const std::size_t max_pending_bytes_;
   const Future<Error> loss_;
   Leader* leader_;  // Confined to executor_; null after end_epoch().
   // Confined to executor_. The first tail of an epoch includes those that earlier epochs disclosed.
   LogTail disclosed_tail_;
+  CacheStamp verified_stamp_;                   // Confined to executor_.
+  std::optional<Future<Status>> verification_;  // Likewise.
 
   mutable std::mutex mutex_;
   LogTail tail_;

@@ -56,8 +56,8 @@ PartReceiver::PartReceiver(ServiceContext& context, ClusterView& cluster, PartSe
                                             std::bind_front(&PartReceiver::handle_write, this));
 }
 
-Task<Result<PartLayers>> PartReceiver::take_committed_part(PartId id) {
-  parts_.get_store().mark_committed(id);
+Task<Result<PartLayers>> PartReceiver::take_committed_part(PartId id, CacheStamp stamp) {
+  parts_.get_store().mark_committed(id, stamp);
   if (std::optional<PartLayers> layers = take_layers(id)) {
     co_return std::move(*layers);
   }

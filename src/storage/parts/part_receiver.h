@@ -34,7 +34,8 @@ class PartReceiver {
   void set_data_listener(DataListener listener) { data_listener_ = std::move(listener); }
 
   // Returns the layers of a data part on this node, which a committed manifest must name.
-  Task<Result<PartLayers>> take_committed_part(PartId id);
+  // See PartStore::mark_committed() for `stamp`.
+  Task<Result<PartLayers>> take_committed_part(PartId id, CacheStamp stamp);
 
  private:
   struct UncommittedPart {

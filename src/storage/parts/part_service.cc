@@ -153,8 +153,7 @@ class PartService::State {
                         .valid_end = manifest->valid.end,
                         .byte_count = manifest->parts[index].byte_count,
                         .is_parity = manifest->grouping.is_parity(index),
-                        .is_relocated = true,
-                        .is_committed = true};
+                        .is_relocated = true};
     TRAFMAT_CO_TRY(co_await store.write_part(info, std::move(bytes)).wait());
     // The disk may have lost the previous copy because it fails every read.
     TRAFMAT_CO_TRY(co_await store.read_part(info.id));

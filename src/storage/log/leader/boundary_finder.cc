@@ -32,7 +32,7 @@ Status check_offset(BoundaryKey key, const LogTail& tail) {
 }  // namespace
 
 Task<Result<Boundary>> BoundaryFinder::find_boundary(BoundaryKey key, bool reads_ahead) {
-  TRAFMAT_CO_ASSIGN(const Leader* const leader, host_.find_leader(key.log));
+  TRAFMAT_CO_ASSIGN(const Leader* const leader, co_await host_.find_verified_leader(key.log));
   const LogTail tail = leader->get_tail();
   TRAFMAT_CO_TRY(check_offset(key, tail));
   if (const std::optional<Boundary> recent = host_.find_recent_boundary(key)) {

@@ -71,6 +71,8 @@ class Leader {
     return chain_->get_head().commit_end;
   }
 
+  // Ends the epoch, with a later call of on_stopped.
+  void stop_leading(const Error& reason);
   // Ends the epoch if an operator asks to accept a loss, which takes a takeover. Call it
   // periodically while data is unreadable.
   void check_acceptance_request();
@@ -111,7 +113,6 @@ class Leader {
   void store_commit_end();
   [[nodiscard]] bool is_retirement_blocked() const;
   void run_periodic_checks();
-  void stop_leading(const Error& reason);
   [[nodiscard]] std::uint64_t get_stored_bytes() const;
 
   LeaderContext context_;

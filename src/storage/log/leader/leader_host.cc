@@ -123,6 +123,17 @@ Result<Leader*> LeaderHost::find_leader(LogId log) {
   return state.leader.get();
 }
 
+Task<Result<Leader*>> LeaderHost::find_verified_leader(LogId log) {
+  while (true) {
+    TRAFMAT_CO_ASSIGN(Leader* const leader, find_leader(log));
+    const AssignedLog& state = logs_.at(log);
+    if (state.writer->is_epoch_verified()) {
+      co_return leader;
+    }
+    TRAFMAT_CO_TRY(co_await state.writer->wait_for_verified_epoch());
+  }
+}
+
 LogStatus LeaderHost::get_status(LogId log) const {
   const AssignedLog& state = logs_.at(log);
   LogStatus status = state.leader->get_status();
@@ -169,9 +180,15 @@ void LeaderHost::start_leader(LogId log) {
       .on_ready = [this, log, &state] { handle_ready(log, state); },
       .on_commit = [this, log,
                     &state](const LogRecord& record) { handle_commit(log, state, record); },
-      .on_change = [&state] { state.writer->refresh_state(); },
+      .on_change =
+          [&state] {
+            if (state.unreported_records.empty()) {
+              state.writer->refresh_state();
+            }
+          },
       .on_stopped = restart_leader};
   state.start_time = Clock::now();
+  state.claim_stamp.renew();
   state.leader = std::make_unique<Leader>(
       log, self_, config_, placement_, environment_, repair_limiter_, std::move(callbacks),
       max_forced_claim_times_[log], max_accepting_claim_times_[log]);
@@ -196,7 +213,7 @@ void LeaderHost::handle_ready(LogId log, AssignedLog& state) {
   state.problem.clear();
   state.restart_delay = {};
   state.writer = std::make_shared<EpochWriter>(executor_, log, *state.leader, cluster_,
-                                               config_.max_pending_bytes);
+                                               config_.max_pending_bytes, state.claim_stamp);
   if (extension_factory_ && is_feed_log(log)) {
     state.extension =
         extension_factory_({executor_, *state.leader, *state.writer, repair_limiter_, placement_});
@@ -215,6 +232,28 @@ void LeaderHost::handle_ready(LogId log, AssignedLog& state) {
 
 void LeaderHost::handle_commit(LogId log, AssignedLog& state, const LogRecord& record) {
   state.boundaries.add_record(record.metadata);
+  if (state.unreported_records.empty() && state.writer->is_epoch_verified()) {
+    return report_commit(log, state, record);
+  }
+  state.unreported_records.push_back(record);
+  if (state.unreported_records.size() == 1) {
+    spawn_task(executor_, report_verified_commits(log, state.writer));
+  }
+}
+
+Task<> LeaderHost::report_verified_commits(LogId log, std::shared_ptr<EpochWriter> writer) {
+  do {
+    if (!co_await writer->verify_epoch().wait() || writer->get_loss().is_ready()) {
+      co_return;
+    }
+  } while (!writer->is_epoch_verified());
+  AssignedLog& state = logs_.at(log);
+  for (const LogRecord& record : std::exchange(state.unreported_records, {})) {
+    report_commit(log, state, record);
+  }
+}
+
+void LeaderHost::report_commit(LogId log, AssignedLog& state, const LogRecord& record) {
   state.writer->refresh_state();
   if (state.extension) {
     state.extension->handle_commit(record);
@@ -238,6 +277,7 @@ void LeaderHost::stop_leader(LogId log, AssignedLog& state, const Error& reason)
   }
   state.leader.reset();
   state.boundaries = {};
+  state.unreported_records.clear();
 }
 
 }  // namespace trafmat

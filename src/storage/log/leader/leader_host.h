@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -37,8 +38,9 @@ class LeaderHost {
 
   [[nodiscard]] std::shared_ptr<LogWriter> find_writer(LogId log) const;
 
-  // Returns the ready Leader of `log`, valid until the caller suspends, or kUnavailable.
-  Result<Leader*> find_leader(LogId log);
+  // Returns the ready Leader of `log`, valid until the caller suspends, or kUnavailable. See
+  // EpochWriter::is_epoch_verified().
+  Task<Result<Leader*>> find_verified_leader(LogId log);
 
   // `log` must have a ready Leader. The caller confirms the leadership if `consistency` needs it.
   [[nodiscard]] LogTail read_tail(LogId log, Consistency consistency) {
@@ -59,16 +61,21 @@ class LeaderHost {
     std::shared_ptr<EpochWriter> writer;         // Set while the leader is ready.
     std::unique_ptr<LeaderExtension> extension;  // Likewise, for a feed.
     BoundaryIndex boundaries;
-    std::string problem;  // Why the previous Leader stopped.
+    CacheStamp claim_stamp;
+    std::deque<LogRecord> unreported_records;  // Committed while the epoch was not verified.
+    std::string problem;                       // Why the previous Leader stopped.
     TimePoint start_time;
     Duration restart_delay{};
   };
 
+  Result<Leader*> find_leader(LogId log);
   void start_leader(LogId log);
   // As start_leader(), unless another node reaches more of `awaited_nodes` and takes the log.
   void retry_takeover(LogId log, std::vector<NodeId> awaited_nodes);
   void handle_ready(LogId log, AssignedLog& state);
   void handle_commit(LogId log, AssignedLog& state, const LogRecord& record);
+  void report_commit(LogId log, AssignedLog& state, const LogRecord& record);
+  Task<> report_verified_commits(LogId log, std::shared_ptr<EpochWriter> writer);
   void stop_leader(LogId log, AssignedLog& state, const Error& reason);
 
   Executor executor_;

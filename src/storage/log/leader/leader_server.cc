@@ -53,7 +53,7 @@ Task<RpcResult<wire::log::LeaderResponse>> LeaderServer::handle_request(
 }
 
 Task<Status> LeaderServer::answer_query(const LeaderQuery& query, wire::log::LeaderAnswer& answer) {
-  TRAFMAT_CO_ASSIGN(Leader* const leader, host_.find_leader(query.log()));
+  TRAFMAT_CO_ASSIGN(Leader* const leader, co_await host_.find_verified_leader(query.log()));
   switch (query.kind_case()) {
     case LeaderQuery::kTailConsistency: {
       const auto consistency = static_cast<Consistency>(query.tail_consistency());

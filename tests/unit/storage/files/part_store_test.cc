@@ -165,6 +165,18 @@ TEST_F(PartStoreTest, ListsThePartsWhoseFramesIntersectTheRange) {
   EXPECT_THAT(store_->list_parts(2, {0, 500}), testing::IsEmpty());
 }
 
+TEST_F(PartStoreTest, EvidenceFromBeforeARollbackMarksNoPartAsCommitted) {
+  const PartInfo info = make_info(0, 0);
+  ASSERT_OK(write_part(info));
+  const CacheStamp earlier_stamp;
+  record_rollback();
+
+  store_->mark_committed(info.id, earlier_stamp);
+  EXPECT_FALSE(store_->list_parts(0, {0, 1}).front().is_committed);
+  store_->mark_committed(info.id, CacheStamp());
+  EXPECT_TRUE(store_->list_parts(0, {0, 1}).front().is_committed);
+}
+
 TEST_F(PartStoreTest, RepeatedWriteSucceedsUnlessItsBytesDiffer) {
   PartInfo info = make_info(0, 0);
   const Future<Status> first = store_->write_part(info, make_bytes(info));
