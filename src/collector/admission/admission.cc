@@ -9,9 +9,9 @@
 #include "collector/admission/chain_matcher.h"
 #include "collector/admission/entry_writer.h"
 #include "collector/admission/file_relations.h"
+#include "collector/admission/handovers.h"
 #include "collector/admission/key_comparison.h"
 #include "collector/admission/key_queue.h"
-#include "collector/admission/repeated_tail.h"
 
 namespace trafmat {
 namespace {
@@ -22,10 +22,10 @@ using Cause = Ambiguity::Cause;
 // The keys of a longer prefix are not kept while it is matched against an entry.
 constexpr std::size_t kMaxHeldPrefixCount = std::size_t{1} << 16;
 
-// A RepeatedTail is awaited for this many idle reads of 100 ms, because tcpdump writes the packets
-// of a quiet link once a second, and for as many records as a stream can hold undecided.
-constexpr int kMaxTailIdleCount = 12;
-constexpr std::size_t kMaxTailSearchCount = std::size_t{1} << 20;
+// The records that decide a handover are awaited for this many idle reads of 100 ms, because
+// tcpdump writes the packets of a quiet link once a second, and up to as many as a stream can hold.
+constexpr int kMaxHandoverIdleCount = 12;
+constexpr std::size_t kMaxHandoverRecordCount = std::size_t{1} << 20;
 
 // Bounds the memory of a comparison whose decisions alternate.
 constexpr std::size_t kMaxRunCount = 1024;
@@ -49,9 +49,10 @@ struct Run {
 
 // The oldest undecided record is decided by the first of these that applies:
 // 1. It begins the records of an entry, as a ChainMatcher proves. They are skipped.
-// 2. An earlier input has its key. A KeyComparison decides it, with the records that follow.
-// 3. An earlier input has its time, and unknown keys or a similar one. It is ambiguous.
-// 4. It is sent.
+// 2. A second capture of its traffic covers its time, as Handovers decides. It is ambiguous.
+// 3. An earlier input has its key. A KeyComparison decides it, with the records that follow.
+// 4. An earlier input has its time, and unknown keys or a similar one. It is ambiguous.
+// 5. It is sent.
 class Admission::Implementation {
  public:
   Implementation(InputLedger& ledger, InputDescription description, OverlapPolicy policy)
@@ -59,8 +60,10 @@ class Admission::Implementation {
         description_(std::move(description)),
         policy_(policy),
         inputs_(ledger, description_),
+        handovers_(ledger, description_),
         writer_(ledger, description_),
         summary_(!description_.is_hdr) {
+    inputs_.set_handover_ranges(handovers_.get_ranges());
     if (const LedgerEntry* entry = ledger.find_entry(description_.continued_entry_id)) {
       summary_ = InputSummary(*entry);
       offset_ = entry->chain.record_count;
@@ -92,9 +95,14 @@ class Admission::Implementation {
 
       return;
     }
-    const Verdict verdict = exclusive_begin_ != UINT64_MAX
-                                ? Verdict{}
-                                : get_unmatched_verdict(inputs_.look_up_period(period), period);
+    KeyLookup lookup =
+        exclusive_begin_ != UINT64_MAX ? KeyLookup{} : inputs_.look_up_period(period);
+    if (const LedgerEntry* entry = handovers_.add_headers(headers, period);
+        entry != nullptr && policy_ != OverlapPolicy::kReplay) {
+      lookup.covering_entry = entry;
+    }
+    sampler_.add_headers(headers, period);
+    const Verdict verdict = get_unmatched_verdict(lookup, period);
     runs_.push_back(
         {choose_action(verdict), headers.size(), verdict.ambiguity, std::nullopt, period});
     has_keys_ = false;
@@ -106,7 +114,7 @@ class Admission::Implementation {
 
   void end_input(bool is_final) {
     is_idle_ = true;
-    idle_count_ += tail_ ? 1 : 0;
+    handover_idle_count_ += is_handover_pending_ ? 1 : 0;
     is_final_ |= is_final;
   }
 
@@ -150,7 +158,7 @@ class Admission::Implementation {
     }
     // Within a match, the summary is still that of its beginning.
     if (summary_.get_record_count() == offset_ && offset_ > 0) {
-      writer_.update_entry(summary_, totals, compared_record_count_);
+      writer_.update_entry(summary_, sampler_, totals, compared_record_count_);
     }
   }
 
@@ -171,6 +179,11 @@ class Admission::Implementation {
 
   void add_contained_entry(const LedgerEntry& entry, bool is_prefix) {
     inputs_.exclude_entry(entry);
+    handovers_.exclude_capture(entry);
+    inputs_.set_handover_ranges(handovers_.get_ranges());
+    if (is_prefix) {
+      sampler_ = TailSampler(entry.tail_sample);
+    }
     writer_.add_contained_entry(entry, is_prefix);
   }
 
@@ -217,9 +230,9 @@ class Admission::Implementation {
     if (description_.followed_point_id == 0 || description_.is_hdr || ambiguity.entry == nullptr) {
       return false;
     }
-    const std::uint64_t point_id = ambiguity.entry->observation_point.id;
     const CaptureRange period = ambiguity.entry->get_period();
-    return (point_id != 0 && point_id != description_.followed_point_id) ||
+    return has_other_observation_point(*ambiguity.entry, description_) ||
+           ambiguity.entry->may_be_followed() ||
            (ambiguity.cause == Cause::kUnavailableKeys && !period.is_empty() &&
             first_time_ > period.begin &&
             first_time_ >= period.end - std::min(period.end, kMaxTimestampSkew));
@@ -282,27 +295,21 @@ class Admission::Implementation {
     if (offset_ == 0 && !first_time_) {
       first_time_ = keys.front().time;
       inputs_.set_first_key(keys.front());
-      tail_ = RepeatedTail::find_stopped_pipe(ledger_, description_, keys.front());
-    }
-    if (tail_) {
-      return decide_repeated_tail(keys);
     }
     return comparison_ ? continue_comparison()
                        : decide_keys(keys.first(
                              std::min<std::uint64_t>(keys.size(), exclusive_begin_ - offset_)));
   }
 
-  std::optional<Action> decide_repeated_tail(std::span<const RecordKey> keys) {
-    const std::optional<std::size_t> count = tail_->count_repeated_keys(
-        keys, is_final_ || idle_count_ >= kMaxTailIdleCount || keys.size() >= kMaxTailSearchCount);
-    if (!count) {
+  std::optional<Action> decide_handover(std::span<const RecordKey> keys) {
+    const bool is_final = is_final_ || handover_idle_count_ >= kMaxHandoverIdleCount ||
+                          keys.size() >= kMaxHandoverRecordCount;
+    const RecordKey& first_key = offset_ == 0 ? keys.front() : summary_.get_first_key();
+    is_handover_pending_ = !handovers_.decide_keys(keys, first_key.time, is_final);
+    if (is_handover_pending_) {
       return Action::kNeedsRecords;
     }
-    if (*count > 0) {
-      const CaptureRange period{keys.front().time, keys[*count - 1].time};
-      add_run({.ambiguity = Ambiguity{Cause::kSimilarKeys, &tail_->get_entry(), period}}, *count);
-    }
-    tail_.reset();
+    inputs_.set_handover_ranges(handovers_.get_ranges());
     return std::nullopt;
   }
 
@@ -321,6 +328,9 @@ class Admission::Implementation {
         return index > 0 ? std::nullopt : begin_capture_match(keys);
       }
       const KeyLookup lookup = inputs_.look_up_key(key);
+      if (lookup.needs_handover_decision) {
+        return index > 0 ? std::nullopt : decide_handover(keys);
+      }
       if (lookup.unread_input == nullptr && lookup.matching_inputs.empty()) {
         Verdict verdict = get_unmatched_verdict(lookup, {key.time, key.time});
         const CaptureTime previous_time =
@@ -352,8 +362,8 @@ class Admission::Implementation {
   // Whether `verdict` lacks the keys of a file of the same directory, which ended before `time`.
   [[nodiscard]] bool follows_rotated_file(const Verdict& verdict, CaptureTime time) const {
     const LedgerEntry* entry = verdict.ambiguity ? verdict.ambiguity->entry : nullptr;
-    return entry != nullptr && time > entry->get_period().end && !inputs_.is_concurrent(*entry) &&
-           is_in_same_directory(description_.file, *entry);
+    return entry != nullptr && verdict.ambiguity->cause != Cause::kHandover &&
+           time > entry->get_period().end && is_in_same_directory(description_.file, *entry);
   }
 
   std::optional<Action> begin_capture_match(std::span<const RecordKey> keys) {
@@ -559,8 +569,13 @@ class Admission::Implementation {
     if (!has_keys_) {
       summary_.add_period(run.period, record_count);
     } else if (!match_) {
-      summary_.add_keys(keys_.get_keys_from(offset_).first(record_count));
+      const auto keys = keys_.get_keys_from(offset_).first(record_count);
+      summary_.add_keys(keys);
+      if (is_sampled_) {
+        sampler_.add_keys(keys);
+      }
     }
+    handover_idle_count_ = 0;
     offset_ += record_count;
     if (has_keys_) {
       keys_.remove_keys_before(offset_);
@@ -601,6 +616,7 @@ class Admission::Implementation {
   const InputDescription description_;
   const OverlapPolicy policy_;
   EarlierInputs inputs_;
+  Handovers handovers_;
   EntryWriter writer_;
 
   std::uint64_t offset_ = 0;  // The records that have been advanced past.
@@ -616,8 +632,12 @@ class Admission::Implementation {
   EarlierInput* unread_input_ = nullptr;
 
   std::optional<CaptureTime> first_time_;
-  std::optional<RepeatedTail> tail_;  // Until the first records are decided.
-  int idle_count_ = 0;                // While there is one.
+  // The sequence numbers of a socket's datagrams show their repetitions.
+  const bool is_sampled_ = !description_.is_hdr && !description_.has_receive_times &&
+                           (description_.origin || description_.followed_point_id != 0);
+  TailSampler sampler_;
+  bool is_handover_pending_ = false;  // Whether the records at offset_ are held for Handovers.
+  int handover_idle_count_ = 0;       // Since then.
 
   std::optional<ChainMatcher> matcher_;       // Begins at offset_.
   std::optional<ChainMatcher::Match> match_;  // Of the first run.

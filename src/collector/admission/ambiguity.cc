@@ -37,6 +37,8 @@ std::string_view get_explanation(Ambiguity::Cause cause) {
     case Ambiguity::Cause::kSimilarKeys:
       return "they differ only slightly in their timestamps, as in a second capture of one "
              "interface";
+    case Ambiguity::Cause::kHandover:
+      return "that is another capture, which can have received them at other times";
     case Ambiguity::Cause::kUnnamedInterfaces:
       return "they are equal, but a file does not name its interfaces, and repeated packets or "
              "reordered timestamps show that a second interface may have captured them too";

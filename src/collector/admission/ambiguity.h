@@ -13,7 +13,8 @@ struct Ambiguity {
     kHorizon,
     kUnavailableKeys,
     kPartlyEqualKeys,
-    kSimilarKeys,        // They differ only by the skew between two capture sockets or paths.
+    kSimilarKeys,        // They differ only by the skew between two capture sockets.
+    kHandover,           // Another collector's capture can have it with any timestamp.
     kUnnamedInterfaces,  // The keys are equal, but a second interface can have them too.
     kFewEqualKeys,
     kRotation,  // As kFewEqualKeys, in another file of the same directory.

@@ -9,17 +9,6 @@
 namespace trafmat {
 namespace {
 
-CaptureRange widen_range(const CaptureRange& range, CaptureTime margin) {
-  return {range.begin - std::min(range.begin, margin),
-          range.end + std::min(UINT64_MAX - range.end, margin)};
-}
-
-// Whether `entry` is that of an interface or a socket, whose own clock readings bound its period.
-bool has_receive_times(const LedgerEntry& entry) {
-  return entry.clock_offset && !entry.stream_ids.empty() &&
-         (entry.chain.prefix_digests.empty() || !entry.totals.exporter_ranges.ranges.empty());
-}
-
 // Returns the period of `entry` on the interfaces that can be that of `key`.
 CaptureRange get_interface_period(const LedgerEntry& entry, const RecordKey& key) {
   CaptureRange period;
@@ -31,30 +20,11 @@ CaptureRange get_interface_period(const LedgerEntry& entry, const RecordKey& key
   return period;
 }
 
-// Whether an input that begins with `first_key` overlaps the follower's `entry` by more than a late
-// record of the same capture can explain.
-bool overlaps_follower(RecordKey first_key, const LedgerEntry& entry) {
-  constexpr CaptureTime kMaxRecordLag = kMicrosecondsPerSecond / 20;
-  first_key.time = widen_range({first_key.time, first_key.time}, kMaxRecordLag).end;
-  return begins_before_end(first_key, entry);
-}
-
-// Whether another input of the observation point `point_id` has run beside `entry`.
-bool has_concurrent_entry(std::span<const EarlierInput> inputs, std::uint64_t point_id,
-                          const LedgerEntry& entry) {
-  return std::ranges::any_of(inputs, [&](const EarlierInput& input) {
-    const LedgerEntry& other = *input.entry;
-    return other.observation_point.id == point_id && !other.contains_entry(entry) &&
-           other.get_period().intersects(entry.get_period()) &&
-           overlaps_follower(other.first_key, entry);
-  });
-}
-
 // Whether the live input of `entry` can have run beside the input of `description`. A pipe of the
 // same host that had reached its end has not.
 bool is_concurrent_stream(const LedgerEntry& entry, const InputDescription& description) {
   const bool has_ended = entry.is_closed && !entry.totals.is_interrupted &&
-                         !has_receive_times(entry) && !description.has_receive_times &&
+                         !entry.has_receive_times() && !description.has_receive_times &&
                          entry.has_same_clock(description.clock_offset);
   return description.is_live && entry.clock_offset && !has_ended;
 }
@@ -77,16 +47,8 @@ bool EarlierInput::confirm_second_capture(const RecordKey& key) {
   return is_second_capture;
 }
 
-bool begins_before_end(const RecordKey& first_key, const LedgerEntry& entry) {
-  // The buffers of unnamed interfaces make the files of a rotation overlap by any time. Reordering
-  // makes them overlap by less than kMaxTimestampSkew.
-  const CaptureTime end = get_interface_period(entry, first_key).end;
-  return !(entry.has_lagging_records && first_key.interface == kUnnamedInterface) &&
-         first_key.time < end - std::min(end, kMaxTimestampSkew);
-}
-
 bool has_similar_key(std::span<const RecordKey> keys, const RecordKey& key, CaptureTime max_skew) {
-  const CaptureRange times = widen_range({key.time, key.time}, max_skew);
+  const CaptureRange times = CaptureRange{key.time, key.time}.widen(max_skew);
   for (auto other = std::ranges::lower_bound(keys, times.begin, {}, &RecordKey::time);
        other != keys.end() && other->time <= times.end; ++other) {
     if (other->hash == key.hash && may_be_same_interface(other->interface, key.interface)) {
@@ -97,7 +59,7 @@ bool has_similar_key(std::span<const RecordKey> keys, const RecordKey& key, Capt
 }
 
 EarlierInputs::EarlierInputs(const InputLedger& ledger, const InputDescription& description)
-    : description_(description), is_hdr_(description.is_hdr), cut_width_(ledger.get_cut_width()) {
+    : is_hdr_(description.is_hdr), cut_width_(ledger.get_cut_width()) {
   inputs_.reserve(ledger.get_entries().size());
   for (const auto& [id, entry] : ledger.get_entries()) {
     if (entry->is_hdr != is_hdr_) {
@@ -121,35 +83,10 @@ EarlierInputs::EarlierInputs(const InputLedger& ledger, const InputDescription& 
   }
 }
 
-void EarlierInputs::set_first_key(const RecordKey& key) {
-  first_key_ = key;
-  const std::uint64_t own_point_id = description_.followed_point_id;
-  if (!description_.origin && own_point_id == 0) {
-    return;
-  }
-  // Only an overlap shows that another follower or an ended pipe had a second capture, and not an
-  // earlier part of this one.
-  for (EarlierInput& input : inputs_) {
-    const LedgerEntry& entry = *input.entry;
-    const std::uint64_t point_id = entry.observation_point.id;
-    const bool is_follower = !entry.clock_offset && point_id != 0 && point_id != own_point_id;
-    if (!is_follower && !(entry.clock_offset && description_.origin)) {
-      continue;
-    }
-    const CaptureRange period = entry.get_period();
-    const CaptureRange delayed = widen_range(period, kMaxPathDelay);
-    const bool has_overlap = is_follower && own_point_id != 0 ? overlaps_follower(key, entry)
-                                                              : begins_before_end(key, entry);
-    if (!has_overlap && !(is_follower && own_point_id != 0 && delayed.contains(key.time) &&
-                          has_concurrent_entry(inputs_, own_point_id, entry))) {
-      continue;
-    }
-    input.keys = nullptr;
-    input.may_read_file = false;
-    if (is_follower) {
-      concurrent_ids_.insert(entry.id);
-      ranges_.push_back({{period.end, delayed.end}, kUnnamedInterface, &input, true});
-    }
+void EarlierInputs::set_handover_ranges(std::span<const Handovers::Range> ranges) {
+  std::erase_if(ranges_, [](const Range& range) { return range.handover.has_value(); });
+  for (const Handovers::Range& range : ranges) {
+    ranges_.push_back({.times = range.times, .handover = range});
   }
   intervals_.clear();
 }
@@ -157,14 +94,6 @@ void EarlierInputs::set_first_key(const RecordKey& key) {
 void EarlierInputs::add_entry_ranges(EarlierInput& input, const InputDescription& description) {
   const LedgerEntry& entry = *input.entry;
   const CaptureRange period = entry.get_period();
-  // The interfaces of another path have other names.
-  const auto add_delayed_range = [&](const CaptureRange& range) {
-    const CaptureRange delayed =
-        description.origin ? add_path_delay(range, entry, *description.origin) : range;
-    if (delayed != range) {
-      ranges_.push_back({delayed, kUnnamedInterface, &input, true});
-    }
-  };
   for (const auto& [interface, ranges] : entry.ranges) {
     for (CaptureRange range : ranges.get_ranges()) {
       if (entry.clock_offset && description.is_live && description.has_receive_times &&
@@ -173,8 +102,8 @@ void EarlierInputs::add_entry_ranges(EarlierInput& input, const InputDescription
       }
       // Another socket stamps the first and the last packet of a range differently. Beyond the ends
       // of a capture are the adjoining files of its rotation, so there only a key can show that.
-      const CaptureRange skewed = widen_range(range, kUsualTimestampSkew);
-      if (!has_receive_times(entry)) {
+      const CaptureRange skewed = range.widen(kUsualTimestampSkew);
+      if (!entry.has_receive_times()) {
         range.extend_to({std::max(skewed.begin, period.begin), std::min(skewed.end, period.end)});
         if (input.keys && range != skewed) {
           ranges_.push_back(
@@ -185,12 +114,10 @@ void EarlierInputs::add_entry_ranges(EarlierInput& input, const InputDescription
       }
       // A pipe's times can be those of either clock, and the leaders' clocks can differ.
       ranges_.push_back({range, interface, &input});
-      add_delayed_range(range);
       CaptureRange converted = entry.convert_range(range, description.clock_offset);
       converted.end = std::min(converted.end, description.session_time);
       if (!converted.is_empty() && converted != range) {
         ranges_.push_back({converted, interface, &input, true});
-        add_delayed_range(converted);
       }
     }
   }
@@ -206,7 +133,7 @@ bool EarlierInputs::may_be_second_capture(const LedgerEntry& entry, const Record
   const CaptureTime margin = kMaxTimestampSkew;
   const CaptureTime end = period.end - std::min(period.end, margin);
   const bool begins_within = first_key_.interface == key.interface &&
-                             widen_range(period, kUsualTimestampSkew).contains(first_key_.time) &&
+                             period.widen(kUsualTimestampSkew).contains(first_key_.time) &&
                              first_key_.time < end;
   return begins_within || (key.time - std::min(key.time, margin) > period.begin && key.time < end);
 }
@@ -249,9 +176,20 @@ std::size_t EarlierInputs::count_uncovered_keys(std::span<const RecordKey> keys)
 
 KeyLookup EarlierInputs::look_up_key(const RecordKey& key) {
   KeyLookup lookup;
-  for (const auto& [times, interface, input, is_converted, is_margin] :
-       find_interval(key.time).ranges) {
-    if (!may_be_same_interface(interface, key.interface)) {
+  const std::vector<Range>& ranges = find_interval(key.time).ranges;
+  for (const Range& range : ranges) {
+    if (range.handover && range.handover->is_decided) {
+      lookup.covering_entry = range.handover->entry;
+    } else if (range.handover) {
+      lookup.needs_handover_decision = true;
+    }
+  }
+  // The keys of a second capture prove nothing.
+  if (lookup.covering_entry != nullptr) {
+    return lookup;
+  }
+  for (const auto& [times, interface, input, is_converted, is_margin, handover] : ranges) {
+    if (handover || !may_be_same_interface(interface, key.interface)) {
       continue;
     }
     if (input == nullptr) {
@@ -278,7 +216,9 @@ KeyLookup EarlierInputs::look_up_period(const CaptureRange& period) {
     if (range.is_margin || !range.times.intersects(period) || is_excluded(range.input)) {
       continue;
     }
-    if (range.input == nullptr) {
+    if (range.handover) {
+      lookup.covering_entry = range.handover->entry;
+    } else if (range.input == nullptr) {
       lookup.horizon_range = range.times;
     } else {
       lookup.unknown_input = range.input;

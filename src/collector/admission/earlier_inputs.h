@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "collector/admission/handovers.h"
 #include "collector/admission/input_description.h"
 #include "collector/ledger/input_ledger.h"
 
@@ -17,10 +18,6 @@ namespace trafmat {
 // matches it.
 [[nodiscard]] bool has_similar_key(std::span<const RecordKey> keys, const RecordKey& key,
                                    CaptureTime max_skew);
-
-// Returns whether an input that begins with `first_key` is too early to be the next file of the
-// rotation of `entry`.
-[[nodiscard]] bool begins_before_end(const RecordKey& first_key, const LedgerEntry& entry);
 
 // An entry, and what is known of its keys.
 struct EarlierInput {
@@ -39,17 +36,18 @@ struct EarlierInput {
 
 // What the earlier inputs show about one record. It is absent if no member is set.
 struct KeyLookup {
-  std::vector<EarlierInput*> matching_inputs;  // They have its key.
-  EarlierInput* unknown_input = nullptr;       // Has its time, and its keys are unavailable.
-  EarlierInput* similar_input = nullptr;       // May have it with another timestamp.
-  CaptureRange horizon_range;                  // The one that has its time.
-  EarlierInput* unread_input = nullptr;        // If set, nothing is known until its file is read.
+  std::vector<EarlierInput*> matching_inputs;   // They have its key.
+  EarlierInput* unknown_input = nullptr;        // Has its time, and its keys are unavailable.
+  const LedgerEntry* covering_entry = nullptr;  // Of a predecessor, in a decided Handovers::Range.
+  bool needs_handover_decision = false;         // If set, nothing is known until then.
+  EarlierInput* similar_input = nullptr;        // May have it with another timestamp.
+  CaptureRange horizon_range;                   // The one that has its time.
+  EarlierInput* unread_input = nullptr;         // If set, nothing is known until its file is read.
 };
 
 // The entries and the horizon of a ledger, as they were at construction, indexed by time.
 class EarlierInputs {
  public:
-  // `description` must outlive this object.
   EarlierInputs(const InputLedger& ledger, const InputDescription& description);
 
   // Ignores an entry and those that it contains from now on, because the input has their records at
@@ -57,11 +55,9 @@ class EarlierInputs {
   void exclude_entry(const LedgerEntry& entry);
 
   // Call it before the first lookup of a key.
-  void set_first_key(const RecordKey& key);
-  // Whether `entry` is of another follower, whose capture has run beside this input.
-  [[nodiscard]] bool is_concurrent(const LedgerEntry& entry) const {
-    return concurrent_ids_.contains(entry.id);
-  }
+  void set_first_key(const RecordKey& key) { first_key_ = key; }
+  // Replaces those of the previous call.
+  void set_handover_ranges(std::span<const Handovers::Range> ranges);
 
   // The input repeats an entry, so its times are not those of the collector's clock.
   void ignore_clock_offsets();
@@ -85,9 +81,10 @@ class EarlierInputs {
   struct Range {
     CaptureRange times;
     InterfaceId interface = kUnnamedInterface;
-    EarlierInput* input = nullptr;  // Null for the horizon.
-    bool is_converted = false;      // To the clock of this host.
-    bool is_margin = false;         // Then only a similar key makes a record ambiguous.
+    EarlierInput* input = nullptr;             // Null for the horizon.
+    bool is_converted = false;                 // To the clock of this host.
+    bool is_margin = false;                    // Then only a similar key makes a record ambiguous.
+    std::optional<Handovers::Range> handover;  // If set, `input` is null.
   };
 
   // A longest interval that every range either contains or does not intersect.
@@ -105,14 +102,12 @@ class EarlierInputs {
     return input != nullptr && excluded_ids_.contains(input->entry->id);
   }
 
-  const InputDescription& description_;
   bool is_hdr_;
   std::uint64_t cut_width_;
   RecordKey first_key_;  // Of the input.
   std::vector<EarlierInput> inputs_;
   std::vector<Range> ranges_;
   std::set<EntryId> excluded_ids_;
-  std::set<EntryId> concurrent_ids_;
   std::map<CaptureTime, Interval> intervals_;  // A cache, by their ends.
 };
 

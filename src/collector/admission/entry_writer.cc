@@ -38,8 +38,8 @@ void EntryWriter::add_contained_entry(const LedgerEntry& entry, bool is_prefix) 
   }
 }
 
-void EntryWriter::update_entry(const InputSummary& summary, const InputTotals& totals,
-                               std::uint64_t comparison_record_count) {
+void EntryWriter::update_entry(const InputSummary& summary, const TailSampler& sampler,
+                               const InputTotals& totals, std::uint64_t comparison_record_count) {
   const LedgerEntry* current = find_current_entry(summary);
   if (current != nullptr) {
     if (current->totals != totals) {
@@ -78,6 +78,8 @@ void EntryWriter::update_entry(const InputSummary& summary, const InputTotals& t
       .ranges = summary.get_ranges(),
       .stream_ids = stream_ids_,
       .clock_offset = description_.clock_offset,
+      .is_unfollowed_file = description_.file && description_.followed_point_id == 0,
+      .tail_sample = sampler.get_sample(),
       .totals = totals,
       .contained_entries = contained_entries_,
       .comparison_record_count = comparison_record_count};

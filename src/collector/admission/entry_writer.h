@@ -8,6 +8,7 @@
 
 #include "collector/admission/input_description.h"
 #include "collector/admission/input_summary.h"
+#include "collector/admission/tail_sample.h"
 #include "collector/ledger/input_ledger.h"
 
 namespace trafmat {
@@ -34,8 +35,8 @@ class EntryWriter {
     return record_digests_;
   }
 
-  void update_entry(const InputSummary& summary, const InputTotals& totals,
-                    std::uint64_t comparison_record_count);
+  void update_entry(const InputSummary& summary, const TailSampler& sampler,
+                    const InputTotals& totals, std::uint64_t comparison_record_count);
   void close_entry(const InputSummary& summary, const std::optional<FileIdentity>& file,
                    std::uint64_t comparison_record_count);
 

@@ -104,6 +104,10 @@ int get_precedence(const Verdict& verdict) {
 }  // namespace
 
 Verdict get_unmatched_verdict(const KeyLookup& lookup, const CaptureRange& times) {
+  if (const LedgerEntry* entry = lookup.covering_entry) {
+    const CaptureRange period{times.begin, std::max(times.begin, entry->get_period().end)};
+    return {.ambiguity = Ambiguity{Cause::kHandover, entry, period}};
+  }
   if (lookup.unknown_input != nullptr) {
     const LedgerEntry& entry = *lookup.unknown_input->entry;
     const CaptureRange period{times.begin, std::max(times.begin, entry.get_period().end)};

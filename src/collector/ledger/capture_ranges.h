@@ -16,6 +16,15 @@ struct CaptureRange {
   [[nodiscard]] bool intersects(const CaptureRange& other) const {
     return std::max(begin, other.begin) <= std::min(end, other.end);
   }
+  // Each saturates. Unlike widen(), narrow() can return a range whose `begin` exceeds its `end`.
+  [[nodiscard]] CaptureRange widen(CaptureTime leading, CaptureTime trailing) const {
+    return {begin - std::min(begin, leading), end + std::min(UINT64_MAX - end, trailing)};
+  }
+  [[nodiscard]] CaptureRange widen(CaptureTime margin) const { return widen(margin, margin); }
+  [[nodiscard]] CaptureRange narrow(CaptureTime margin) const {
+    return {begin + std::min(UINT64_MAX - 1 - std::min(begin, UINT64_MAX - 1), margin),
+            end - std::min(end, margin)};
+  }
   void extend_to(const CaptureRange& other) {
     begin = std::min(begin, other.begin);
     end = std::max(end, other.end);

@@ -130,6 +130,13 @@ void encode_entry(const LedgerEntry& entry, wire::LedgerEntry& message) {
   }
   message.set_observation_point_id(entry.observation_point.id);
   message.set_observation_endpoint(entry.observation_point.endpoint);
+  message.set_is_unfollowed_file(entry.is_unfollowed_file);
+  CaptureTime previous_time = 0;
+  for (const RecordKey& key : entry.tail_sample) {
+    message.add_tail_times(
+        static_cast<std::int64_t>(key.time - std::exchange(previous_time, key.time)));
+    message.add_tail_hashes(key.hash);
+  }
   message.set_header_count(entry.totals.header_count);
   message.set_lost_packet_count(entry.totals.recorded_loss.packet_count);
   message.set_unknown_loss_count(entry.totals.recorded_loss.unknown_loss_count);
@@ -181,6 +188,7 @@ Result<LedgerEntry> decode_entry(const wire::LedgerEntry& message) {
                          {message.record_digests().begin(), message.record_digests().end()}},
       .stream_ids = {message.stream_ids().begin(), message.stream_ids().end()},
       .observation_point = {message.observation_point_id(), message.observation_endpoint()},
+      .is_unfollowed_file = message.is_unfollowed_file(),
       .totals = {message.header_count(),
                  {message.lost_packet_count(), message.unknown_loss_count(),
                   message.unobserved_microseconds()},
@@ -195,6 +203,14 @@ Result<LedgerEntry> decode_entry(const wire::LedgerEntry& message) {
        ++index) {
     entry.contained_entries.push_back(
         {message.contained_ids(index), message.contained_record_counts(index)});
+  }
+  if (message.tail_times_size() != message.tail_hashes_size()) {
+    return make_field_error("tail_sample");
+  }
+  CaptureTime time = 0;
+  for (int index = 0; index < message.tail_times_size(); ++index) {
+    time += static_cast<CaptureTime>(message.tail_times(index));
+    entry.tail_sample.push_back({time, message.tail_hashes(index)});
   }
   std::vector<ExporterRanges::Range>& exporter_ranges = entry.totals.exporter_ranges.ranges;
   for (int index = 0; index + 2 < message.exporter_ranges_size(); index += 3) {

@@ -81,6 +81,16 @@ CaptureRange LedgerEntry::convert_range(const CaptureRange& range,
   return {shift_time(range.begin, shift - error), shift_time(range.end, shift + error)};
 }
 
+bool LedgerEntry::has_receive_times() const {
+  return clock_offset && !stream_ids.empty() &&
+         (chain.prefix_digests.empty() || !totals.exporter_ranges.ranges.empty());
+}
+
+bool LedgerEntry::may_be_followed() const {
+  return !files.empty() && !is_unfollowed_file && observation_point.id == 0 && !clock_offset &&
+         legacy_cursor.empty();
+}
+
 bool LedgerEntry::contains_entry(const LedgerEntry& other) const {
   return std::ranges::count(contained_entries,
                             ContainedEntry{other.id, other.chain.record_count}) != 0;

@@ -99,6 +99,10 @@ struct LedgerEntry {
   // offsets are known.
   [[nodiscard]] CaptureRange convert_range(const CaptureRange& range,
                                            const std::optional<ClockOffset>& offset) const;
+  // Whether it is of an interface or a socket, whose own clock readings bound its period.
+  [[nodiscard]] bool has_receive_times() const;
+  // Whether it is of a file of release 0.4.0, which did not record whether that was followed.
+  [[nodiscard]] bool may_be_followed() const;
   // Whether contained_entries shows that this entry has all records that `other` has now.
   [[nodiscard]] bool contains_entry(const LedgerEntry& other) const;
 
@@ -119,6 +123,8 @@ struct LedgerEntry {
   std::vector<std::uint64_t> stream_ids;
   std::optional<ClockOffset> clock_offset;  // Of a live input.
   ObservationPoint observation_point;       // Of a live input or a followed file.
+  bool is_unfollowed_file = false;
+  std::vector<RecordKey> tail_sample;  // Of a live input or a followed file. See TailSampler.
   InputTotals totals;
   // The newest entries whose records are among this one's.
   std::vector<ContainedEntry> contained_entries;

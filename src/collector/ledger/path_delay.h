@@ -26,6 +26,16 @@ struct StreamOrigin {
   std::set<std::uint64_t> open_streams;  // Of the feed.
 };
 
+// How much earlier and later than an entry a stream can have received its packets.
+struct PathDelays {
+  CaptureTime leading = 0;
+  CaptureTime trailing = 0;
+};
+
+// Each is `max_delay` if `origin` can have had another path on that side of `entry`, and else 0.
+[[nodiscard]] PathDelays get_path_delays(const LedgerEntry& entry, const StreamOrigin& origin,
+                                         CaptureTime max_delay = kMaxPathDelay);
+
 // Returns the times at which `origin` can have received the packets that `entry` has in `range`.
 [[nodiscard]] CaptureRange add_path_delay(const CaptureRange& range, const LedgerEntry& entry,
                                           const StreamOrigin& origin);

@@ -22,6 +22,10 @@ bool have_common_prefix(const KeyChain& left, const KeyChain& right) {
          (left.record_count != right.record_count || left.digest == right.digest);
 }
 
+// Relates an entry without a chain to the entry whose later records it has. It has none of the
+// first ones.
+ContainedEntry make_detached_mark(EntryId original_id) { return {original_id, 0}; }
+
 class FramePlanner {
  public:
   FramePlanner(const RecoveryContext& context, SpoolProgress& progress, InputLedger& ledger)
@@ -91,6 +95,7 @@ class FramePlanner {
                          sequence_ == frame.position().sequence();
     sequence_.reset();
     const LedgerEntry* entry = ledger_.find_entry(frame.extent().entry_id());
+    restore_detached_entry(frame.extent().entry_id());
     Verdict verdict = Verdict::kAbsent;
     if (!is_next && context_.policy != OverlapPolicy::kReplay) {
       TRAFMAT_ASSIGN(verdict, compare_with_ledger(frame.extent(), entry, updates));
@@ -140,6 +145,18 @@ class FramePlanner {
     return {};
   }
 
+  // Continues the entry that merge_after_gap() has added in an interrupted delivery.
+  void restore_detached_entry(EntryId original_id) {
+    if (!restored_ids_.insert(original_id).second) {
+      return;
+    }
+    for (const auto& [id, entry] : ledger_.get_entries()) {
+      if (std::ranges::count(entry->contained_entries, make_detached_mark(original_id)) != 0) {
+        detached_entries_.try_emplace(original_id, *entry);
+      }
+    }
+  }
+
   // The chain of the frame's entry includes records that the feed lacks, so a copy would be skipped
   // whole. The frame gets an entry without a chain instead, which has only its period.
   Status merge_after_gap(const wire::StreamExtent& extent,
@@ -159,6 +176,7 @@ class FramePlanner {
           previous ? ledger_.choose_entry_id(entry->first_key, extent.source_end()) : entry->id;
       detached.clock_offset = entry->clock_offset;
       detached.observation_point = entry->observation_point;
+      detached.contained_entries = {make_detached_mark(extent.entry_id())};
     }
     detached.chain.record_count += extent.entry_end() - extent.entry_begin();
     if (extent.max_time() != 0) {
@@ -250,6 +268,7 @@ class FramePlanner {
   std::optional<std::uint64_t> sequence_;
   std::set<std::uint64_t> open_streams_;
   std::map<EntryId, LedgerEntry> detached_entries_;  // Of merge_after_gap(), by the original id.
+  std::set<EntryId> restored_ids_;                   // Of restore_detached_entry().
   // For the next group.
   PacketLoss loss_;
   std::vector<Descriptor> lost_frames_;

@@ -43,9 +43,10 @@ def count_sent_packets(cluster, *arguments):
     return json.loads(run_collect(cluster, *arguments).stdout)["valid_packets"]
 
 
-def make_recent_records(count, age_seconds=0):
+def make_recent_records(count, age_seconds=0, first_source=0):
+    """Equal packets up to 750 ms later are a second capture, so new ones need other sources."""
     first_time = int((time.time() - age_seconds) * 10**6) - 1_700_000_000 * 10**6
-    return [make_record(first_time + index, index) for index in range(count)]
+    return [make_record(first_time + index, first_source + index) for index in range(count)]
 
 
 @pytest.mark.parametrize("has_spool, has_outage", [(True, False), (True, True), (False, True)])
@@ -383,7 +384,8 @@ def test_saved_copy_without_the_spool_directory_is_no_loss(
 
     # The last 10 packets follow any loss.
     if has_next_capture:
-        (tmp_path / "next.pcap").write_bytes(FILE_HEADER + b"".join(make_recent_records(10)))
+        (tmp_path / "next.pcap").write_bytes(
+            FILE_HEADER + b"".join(make_recent_records(10, first_source=1000)))
         collect_pipe(cluster, ["cat", tmp_path / "next.pcap"], *options)
     else:
         cluster.kill_node(0)
@@ -473,7 +475,8 @@ def test_saved_copy_is_no_loss_after_another_pipe(start_cluster, tmp_path):
     records = make_recent_records(100)
     kill_spooling_collector(cluster, tmp_path / "spool", records)
     collect_file(cluster, tmp_path / "saved.pcap", FILE_HEADER + b"".join(records))
-    (tmp_path / "other.pcap").write_bytes(FILE_HEADER + b"".join(make_recent_records(100)))
+    (tmp_path / "other.pcap").write_bytes(
+        FILE_HEADER + b"".join(make_recent_records(100, first_source=1000)))
     collect_pipe(cluster, ["cat", tmp_path / "other.pcap"])
     cluster.kill_node(0)
     cluster.restart_node(0)

@@ -15,6 +15,7 @@ from harness.sflow import SflowAgent, find_free_udp_port
 from harness.streams import (
     FENCED_OPTION, PCAP_HEADER, collect_pipe, deliver_spool, make_capture, make_ip_packet,
     open_tun_interface, wait_for_spool_files)
+from known_issues.expected_failures import RUNS_SLOW_TESTS
 
 
 @pytest.fixture
@@ -107,7 +108,10 @@ def hand_over_feed(cluster, kind, delay_seconds):
 
 
 @pytest.mark.parametrize("kind, delay_seconds", [
-    ("interface", 0.5), ("pipe", 0.5), ("sflow", 0.5), ("sflow", 3), ("ipfix", 3)])
+    ("interface", 0.5), ("pipe", 0.5), ("sflow", 0.5), ("sflow", 3), ("ipfix", 3),
+    pytest.param("interface", 2, marks=pytest.mark.skipif(
+        not RUNS_SLOW_TESTS,
+        reason="needs TRAFMAT_SLOW_TESTS=1: a stall of the sender makes the delay unmeasurable"))])
 def test_successor_on_a_longer_path_adds_no_duplicate(cluster, kind, delay_seconds):
     answer = hand_over_feed(cluster, kind, delay_seconds)
 

@@ -674,8 +674,9 @@ TEST(SecondCaptureTest, FollowerDiscardsOnlyThePeriodOfItsPredecessor) {
         follow_file(driver, "/a/2.pcap", make_skewed_keys(5000, 20'000, 1, 500'000), 2);
 
     EXPECT_EQ(first.discarded_count, 4000U);
-    EXPECT_EQ(second.discarded_count, 6500U);
-    EXPECT_EQ(count_sent_records(second), 8500U);
+    // The boundary keys of a closed entry show where the repetition ends.
+    EXPECT_EQ(second.discarded_count, is_closed ? 4000U : 6500U);
+    EXPECT_EQ(count_sent_records(second), is_closed ? 11'000U : 8500U);
   }
 }
 

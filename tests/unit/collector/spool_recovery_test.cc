@@ -174,6 +174,21 @@ TEST_F(SpoolRecoveryTest, CompleteCopyFillsTheGapOfALostFrame) {
   EXPECT_EQ(sent_count, 100U);
 }
 
+TEST_F(SpoolRecoveryTest, InterruptedDeliveryAfterAGapLosesNoFurtherFrame) {
+  // Consecutive frames of an interface overlap in time.
+  frames[3].mutable_extent()->set_min_time(frames[2].extent().max_time() - 10);
+  const Descriptor last_frame = frames[3];
+  frames.pop_back();
+  frames[1].set_form(Descriptor::UNREADABLE);
+  ASSERT_EQ(plan_recovery(), "SLSR");
+  ledger = InputLedger::parse_table(collect_table(), kCursorKey).value();
+
+  frames = {last_frame};
+
+  EXPECT_EQ(plan_recovery(), "RRRS");
+  EXPECT_TRUE(loss.is_empty());
+}
+
 TEST_F(SpoolRecoveryTest, LongerCopyAlsoCoversUndecodedRecords) {
   collect_other_input(make_keys(0, 450));
   EXPECT_EQ(plan_recovery(), "DDDD");

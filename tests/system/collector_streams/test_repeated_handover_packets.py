@@ -3,9 +3,9 @@
 import struct
 import time
 
+import pytest
 from harness.collection import open_collector, write_input
 from harness.processes import TIMEOUT_SECONDS, wait_until
-from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
 from system.collector_files.test_rotated_files import (
     FILE_HEADER, get_feed_status, make_pcapng_block)
 
@@ -13,8 +13,14 @@ PATH_DELAY_MICROSECONDS = 300_000
 IPV6_PACKET = struct.pack(">IHBBH14xH14x", 6 << 28, 0, 59, 64, 0x2001, 0x2002)
 
 
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(node_count=1)
+
+
 def get_start_microseconds():
-    return time.time_ns() // 1000 - 3_000_000
+    """A pipe with these timestamps is live, however long the test takes."""
+    return time.time_ns() // 1000 + 3600 * 10**6
 
 
 def make_packet(index):
@@ -52,11 +58,9 @@ def check_no_duplicates(cluster, min_valid_count):
         return answer if answer["valid_packets"] >= min_valid_count else None
 
     answer = wait_until(query_open_window)
-    duplicate_count = answer["valid_packets"] - answer["unique_links"]
-    check_promise(duplicate_count == 0, f"{duplicate_count} packets count twice")
+    assert answer["valid_packets"] == answer["unique_links"]
 
 
-@expect_failure("has_lagging_records disables the allowance for a longer path")
 def test_handover_after_a_late_record_adds_no_duplicate(cluster, tmp_path):
     start = get_start_microseconds()
     indexes = [*range(100), *range(101, 121), 100, *range(121, 20_000)]
@@ -67,7 +71,6 @@ def test_handover_after_a_late_record_adds_no_duplicate(cluster, tmp_path):
     check_no_duplicates(cluster, 40_000)
 
 
-@expect_failure("packets of interfaces with different names are never compared")
 def test_handover_to_another_interface_name_adds_no_duplicate(cluster, tmp_path):
     start = get_start_microseconds()
     follow_capture(cluster, tmp_path / "first", make_pcapng(b"eth0", range(20_000), start), 20_000)
@@ -77,7 +80,6 @@ def test_handover_to_another_interface_name_adds_no_duplicate(cluster, tmp_path)
     check_no_duplicates(cluster, 40_000)
 
 
-@expect_failure("a resumed file gets no allowance for a longer path")
 def test_follower_that_takes_over_again_adds_no_duplicate(cluster, tmp_path):
     start = get_start_microseconds()
     delayed_start = start + PATH_DELAY_MICROSECONDS
@@ -91,19 +93,18 @@ def test_follower_that_takes_over_again_adds_no_duplicate(cluster, tmp_path):
     check_no_duplicates(cluster, 75_000)
 
 
-@expect_slow_failure("a follower gets no allowance for a longer path than that of a pipe")
-def test_follower_that_replaces_a_pipe_adds_no_duplicate(cluster, tmp_path):
+@pytest.mark.parametrize("delay", [PATH_DELAY_MICROSECONDS, 2_000_000])
+def test_follower_that_replaces_a_pipe_adds_no_duplicate(cluster, tmp_path, delay):
     start = get_start_microseconds()
     with open_collector(cluster, "-") as collector:
-        write_input(collector, FILE_HEADER + make_records(range(20_000), start))
-        wait_until(lambda: get_feed_status(cluster, 20_000))
+        write_input(collector, FILE_HEADER + make_records(range(30_000), start))
+        wait_until(lambda: get_feed_status(cluster, 30_000))
         follow_capture(cluster, tmp_path / "second", FILE_HEADER + make_records(
-            range(10_000, 50_000), start + PATH_DELAY_MICROSECONDS), 40_000)
+            range(1000, 50_000), start + delay), 40_000)
 
     check_no_duplicates(cluster, 40_000)
 
 
-@expect_slow_failure("RepeatedTail needs unique hashes, and the packets of an IPv6 flow share one")
 def test_successor_of_a_stopped_pipe_with_mostly_ipv6_adds_no_duplicate(cluster):
     def make_mixed_packet(index):
         return IPV6_PACKET if index % 5 else make_packet(index)
