@@ -5,6 +5,8 @@
 namespace trafmat {
 namespace {
 
+// Exceeds the time between two failed heartbeats.
+constexpr Duration kUnreachablePeriod = std::chrono::seconds(5);
 // A peer is probed once it has not responded for this long.
 constexpr Duration kProbeDelay = 2 * kPeerCheckInterval;
 // A node sends and receives at most 125 probes per second, however many are waiting or late.
@@ -97,6 +99,17 @@ PeerStatistics PeerHealth::get_statistics(NodeId node) const {
   return get_peer(node).statistics;
 }
 
+std::vector<NodeId> PeerHealth::list_unreachable_peers(TimePoint now) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<NodeId> nodes;
+  for (const auto& [node, peer] : peers_) {
+    if (now < peer.unreachable_end_time) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
 RetryBudget& PeerHealth::get_budget(PeerService service) {
   return budgets_[static_cast<std::size_t>(service)];
 }
@@ -177,8 +190,11 @@ void PeerHealth::record_call_end(NodeId node, CallOutcome outcome, TimePoint now
     }
     peer.statistics.last_response_time = now;
     peer.statistics.silence = {};
-    peer.failure_end_time = TimePoint::min();
+    peer.failure_end_time = peer.unreachable_end_time = TimePoint::min();
     return;
+  }
+  if (peer.statistics.last_response_time + kConnectionFailurePeriod < now) {
+    peer.unreachable_end_time = now + kUnreachablePeriod;
   }
   ++peer.statistics.error_count;
   // A timeout alone says nothing about the peer: its handler may only be costly.

@@ -10,6 +10,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <vector>
 
 #include "common/clock.h"
 #include "common/identifiers.h"
@@ -77,6 +78,8 @@ class PeerHealth {
   // As get_state(), but ignores avoid_peer() and overdue calls.
   [[nodiscard]] PeerState get_connection_state(NodeId node, TimePoint now) const;
   [[nodiscard]] PeerStatistics get_statistics(NodeId node) const;
+  // Returns the peers of which a call has failed recently, after a second without any response.
+  [[nodiscard]] std::vector<NodeId> list_unreachable_peers(TimePoint now) const;
   [[nodiscard]] RetryBudget& get_budget(PeerService service);
 
   // Suspects `node` for `service` until `end_time`, which replaces an earlier one.
@@ -123,6 +126,7 @@ class PeerHealth {
 
   struct Peer {
     PeerStatistics statistics;
+    TimePoint unreachable_end_time = TimePoint::min();
     TimePoint failure_end_time = TimePoint::min();
     TimePoint silence_end_time = TimePoint::min();  // Of the effect of statistics.silence.
     TimePoint probe_time = TimePoint::min();        // Of the last probe's start.

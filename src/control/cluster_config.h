@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -35,6 +36,7 @@ struct ClusterConfig {
 
   std::vector<std::string> etcd_endpoints;  // host:port
   TlsFiles etcd_tls;
+  std::optional<UnixMicros> certificate_expiry;  // The earliest of those that this node loaded.
 
   // Must equal the fingerprint given by the node that created the cluster.
   std::uint64_t key_fingerprint = 0;

@@ -119,8 +119,10 @@ Task<Result<Stream>> Stream::connect(std::string address, TlsContext tls, Durati
     stream->tls_ = TlsSession::create_client(tls, target.host);
     const StreamTimeout handshake_timeout(*stream, deadline - Clock::now());
     if (const Status status = co_await stream->run_tls_handshake(nullptr); !status.ok()) {
-      co_return make_error(status.error().code, "connect to {}: {}", address,
-                           status.error().message);
+      // That is a fault of one server, which a renewal ends.
+      co_return make_error(stream->tls_->is_peer_certificate_outdated() ? ErrorCode::kUnavailable
+                                                                        : status.error().code,
+                           "connect to {}: {}", address, status.error().message);
     }
   }
   co_return stream;

@@ -41,7 +41,8 @@ class Stream {
   ~Stream();
 
   // Connects to `address` (host:port) on the caller's executor, with TLS unless `tls` is null.
-  // Returns kUnavailable, kTimeout, or kUnauthenticated if the TLS handshake is rejected.
+  // Returns kUnavailable, kTimeout, or kUnauthenticated if the TLS handshake is rejected for
+  // another reason than the validity period of the server's certificate.
   static Task<Result<Stream>> connect(std::string address, TlsContext tls, Duration timeout);
 
   // Runs the server side of the TLS handshake; does nothing if `tls` is null. A requested client

@@ -132,6 +132,11 @@ TlsSession::Progress TlsSession::interpret_result(int result) {
   }
 }
 
+bool TlsSession::is_peer_certificate_outdated() const {
+  const auto verdict = SSL_get_verify_result(ssl_);
+  return verdict == X509_V_ERR_CERT_HAS_EXPIRED || verdict == X509_V_ERR_CERT_NOT_YET_VALID;
+}
+
 TlsSession::Progress TlsSession::advance_handshake() {
   ERR_clear_error();
   return interpret_result(SSL_do_handshake(ssl_));

@@ -57,6 +57,8 @@ class TlsSession {
   [[nodiscard]] std::span<std::uint8_t> extend_input();
 
   [[nodiscard]] bool has_verified_peer_certificate() const;
+  // Whether the peer's certificate was refused because it has expired or is not yet valid.
+  [[nodiscard]] bool is_peer_certificate_outdated() const;
   [[nodiscard]] const X509* get_peer_certificate() const;
 
   // Empty unless an operation returned kFailed.

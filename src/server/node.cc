@@ -236,6 +236,7 @@ class Node::Services {
 
   Status connect_to_cluster() {
     ClusterConfig cluster_config = config_.cluster;
+    cluster_config.certificate_expiry = find_certificate_expiry(config_);
     cluster_config.key_fingerprint = compute_key_fingerprint(key_);
     cluster_config.expected_cluster_id = directory_.get_cluster_id();
     saved_membership_ = read_membership(directory_.get_membership_file());
@@ -365,7 +366,7 @@ class Node::Services {
                         directory_.get_membership_file(), saved_membership_);
     status_.emplace(StatusSources{context_, *cluster_, *store_, *part_store_, *logs_, *tiles_,
                                   *queries_, *etcd_monitor_, *feed_names_, *audit_, *membership_,
-                                  find_certificate_expiry(config_), config_.memory_limit_bytes});
+                                  config_.memory_limit_bytes});
   }
 
   // The disk records this start before it stores a record. A full disk must not prevent the start.

@@ -33,6 +33,8 @@ constexpr double kCongestedRatio = 8;
 constexpr double kRecoveredLinkSeconds = 0.008;
 // A link delay is an average over 3 s, so one burst or a change of latency ends sooner.
 constexpr Duration kMinCongestionTime = std::chrono::seconds(5);
+// Equal links that one exchange saturates drain at different times, and the last is no slower.
+constexpr Duration kSharedSaturationTime = std::chrono::minutes(1);
 
 constexpr std::size_t kNodesPerOverloadedNode = 4;
 // Nodes that were only late must not use up the limit for slow ones.
@@ -173,6 +175,7 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
   for (const auto& [tile, receiver] : placement.planned_tiles) {
     copying_nodes.insert(receiver);
   }
+  const bool is_network_saturated = track_link_saturation(sample, owners, copying_nodes, now);
   for (const NodeId id : owners) {
     Node& node = nodes_[id];
     const double delay = get_or_zero(sample.delays, id);
@@ -195,7 +198,7 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
         track_condition(!copying_nodes.contains(id) && link_delay >= max_link_delay &&
                             (is_above_start || node.congestion_time),
                         now, node.congestion_time) >= kMinCongestionTime &&
-        is_above_start && !is_busy;
+        is_above_start && !is_busy && !is_network_saturated;
     const bool is_delayed =
         (is_late || is_congested) && now >= next_relief_time_ &&
         (delay >= kMinBusyLateSeconds || !has_inherited_delay(id, now, placement));
@@ -217,6 +220,22 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
     changed_count += previous == *placement.find_node(id) ? 0 : 1;
   }
   update_lags(speeds, has_room, now, placement);
+}
+
+bool OverloadDetector::track_link_saturation(const LoadSample& sample,
+                                             const std::vector<NodeId>& owners,
+                                             const std::set<NodeId>& copying_nodes, TimePoint now) {
+  std::size_t saturated_count = 0;
+  for (const NodeId id : owners) {
+    Node& node = nodes_[id];
+    const bool has_queue =
+        !copying_nodes.contains(id) && get_or_zero(sample.link_delays, id) >= kMinCongestedSeconds;
+    if (track_condition(has_queue, now, node.queue_time) >= kMinCongestionTime) {
+      node.saturation_time = now;
+    }
+    saturated_count += node.saturation_time && now < *node.saturation_time + kSharedSaturationTime;
+  }
+  return saturated_count > (owners.size() + 2) / 4;
 }
 
 void OverloadDetector::update_lags(const std::map<NodeId, NodeSpeed>& speeds, bool has_room,
@@ -281,7 +300,7 @@ void OverloadDetector::release_nodes(TimePoint now, Placement& placement) {
   for (NodeInfo& info : placement.nodes) {
     Node& node = nodes_[info.id];
     if (info.is_overloaded || !info.is_eligible()) {
-      node.late_time = node.congestion_time = std::nullopt;
+      node.late_time = node.congestion_time = node.queue_time = node.saturation_time = std::nullopt;
     }
     if (info.is_overloaded) {
       if (!node.release_time) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "common/clock.h"
@@ -39,12 +40,18 @@ class OverloadDetector {
   struct Node {
     std::optional<TimePoint> late_time;        // Since when it has been late in every sample.
     std::optional<TimePoint> congestion_time;  // Since when its link has been congested.
-    std::optional<TimePoint> release_time;     // Of its current or last overload.
-    Duration hold_time{};                      // How long that overload lasts.
-    std::optional<TimePoint> lag_time;         // When it last lagged, while it is marked.
+    // Since when its link has had a queue, whatever the others had, and when that last lasted long.
+    std::optional<TimePoint> queue_time;
+    std::optional<TimePoint> saturation_time;
+    std::optional<TimePoint> release_time;  // Of its current or last overload.
+    Duration hold_time{};                   // How long that overload lasts.
+    std::optional<TimePoint> lag_time;      // When it last lagged, while it is marked.
   };
 
   void release_nodes(TimePoint now, Placement& placement);
+  // Returns whether the links of over a quarter of `owners` have been saturated recently.
+  bool track_link_saturation(const LoadSample& sample, const std::vector<NodeId>& owners,
+                             const std::set<NodeId>& copying_nodes, TimePoint now);
   // Marks and unmarks lagging nodes. A takeover costs far less than a move of tiles, so it needs
   // less evidence.
   void update_lags(const std::map<NodeId, NodeSpeed>& speeds, bool has_room, TimePoint now,

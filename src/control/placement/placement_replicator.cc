@@ -206,6 +206,10 @@ Task<Status> PlacementReplicator::refresh_placement() {
 }
 
 Task<Status> PlacementReplicator::time_poll() {
+  // The open connections outlast the certificate, but a leader must also accept new ones.
+  if (get_unix_micros() >= context_.config.certificate_expiry.value_or(INT64_MAX)) {
+    co_return make_error(ErrorCode::kUnauthenticated, "the certificate of this node has expired");
+  }
   const TimePoint start_time = Clock::now();
   TRAFMAT_CO_TRY(co_await refresh_placement());
   poll_time_ = std::max(Clock::now() - start_time, poll_time_ - (poll_time_ / kPollTimeDecayCount));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/json/value_from.hpp>
+#include <set>
 
 #include "common/packet_header.h"
 #include "control/placement/redundancy.h"
@@ -92,9 +93,29 @@ bool are_layers_settled(const Placement& placement, const NodeReports& reports) 
          });
 }
 
-// After the stop, roles move through etcd, and their takeovers need a quorum of disks that are at
-// worst full, because they use the reserve. Ingest needs a quorum with space, unless it has none
-// now.
+// Returns both ends of every failed link between nodes other than `stopped_node`.
+std::set<NodeId> list_disconnected_nodes(const NodeReports& reports, NodeId stopped_node) {
+  std::set<NodeId> nodes;
+  for (const auto& [id, report] : reports) {
+    const json::value* peers = report.if_contains(kUnreachablePeersField);
+    if (peers == nullptr || id == stopped_node) {
+      continue;
+    }
+    for (const json::value& entry : peers->as_array()) {
+      // A peer that did not report is in no quorum anyway.
+      const auto peer = reports.find(entry.to_number<NodeId>());
+      if (peer != reports.end() && peer->first != stopped_node &&
+          peer->second.contains(kIncarnationField)) {
+        nodes.insert({id, peer->first});
+      }
+    }
+  }
+  return nodes;
+}
+
+// After the stop, roles move to a node that reaches etcd, and their takeovers need a connected
+// quorum of disks that are at worst full, because they use the reserve. Ingest needs a quorum with
+// space, unless it has none now.
 bool is_safe_to_stop(const NodeInfo& node, const Placement& placement,
                      const FailureDomains& domains, const std::vector<LogStatus>& logs,
                      const NodeReports& reports, bool is_etcd_usable) {
@@ -102,13 +123,17 @@ bool is_safe_to_stop(const NodeInfo& node, const Placement& placement,
     return false;
   }
   const auto has_quorum = [&](NodeId excluded_node, auto predicate) {
+    const std::set<NodeId> disconnected_nodes = list_disconnected_nodes(reports, excluded_node);
     std::vector<NodeId> nodes;
+    bool has_leader = false;
     for (const auto& [id, report] : reports) {
-      if (id != excluded_node && placement.find_node(id)->is_eligible() && predicate(report)) {
+      if (id != excluded_node && placement.find_node(id)->is_eligible() && predicate(report) &&
+          !disconnected_nodes.contains(id)) {
         nodes.push_back(id);
+        has_leader |= !is_field_false(report, "etcd_reachable");
       }
     }
-    return get_current_write_quorum(placement, domains).is_reached_by(nodes, domains);
+    return has_leader && get_current_write_quorum(placement, domains).is_reached_by(nodes, domains);
   };
   return !node.is_up ||
          (is_etcd_usable && are_layers_settled(placement, reports) &&
@@ -181,6 +206,7 @@ json::object describe_node(const NodeInfo& node, const Placement& placement,
       output[key] = value;
     }
     output.erase(kIncarnationField);
+    output.erase(kUnreachablePeersField);
   }
   return output;
 }

@@ -15,6 +15,8 @@ namespace trafmat {
 using NodeReports = std::map<NodeId, boost::json::object>;
 // Identifies the process that sent a report. It is not part of the HTTP API.
 inline constexpr std::string_view kIncarnationField = "incarnation";
+// The up nodes that the sender of a report cannot reach, if any. Not part of the HTTP API either.
+inline constexpr std::string_view kUnreachablePeersField = "unreachable_peers";
 // Present only until a replaced or old disk has recorded that its copies are repaired.
 inline constexpr std::string_view kRepairPendingField = "disk_repair_pending";
 

@@ -78,6 +78,14 @@ StatusService::StatusService(StatusSources sources) : sources_(sources) {
           status[kRepairPendingField] = true;
         }
         status[kIncarnationField] = sources_.cluster.get_incarnation();
+        std::vector<NodeId> peers =
+            sources_.cluster.get_peer_health().list_unreachable_peers(Clock::now());
+        std::erase_if(peers, [placement = sources_.cluster.get_placement()](NodeId peer) {
+          return !placement->is_node_up(peer);
+        });
+        if (!peers.empty()) {
+          status[kUnreachablePeersField] = json::array(peers.begin(), peers.end());
+        }
         wire::NodeStatusResponse response;
         response.set_json(json::serialize(status));
         co_return response;
@@ -154,9 +162,8 @@ Task<json::object> StatusService::get_node_status() {
       {"running_evaluations", queries.running_evaluation_count},
       {"queued_evaluations", queries.queued_evaluation_count},
       {"feed_lag_seconds", feed_lags}};
-  if (sources_.certificate_expiry) {
-    status["certificate_remaining_seconds"] =
-        (*sources_.certificate_expiry - get_unix_micros()) / 1'000'000;
+  if (const auto expiry = sources_.cluster.get_config().certificate_expiry) {
+    status["certificate_remaining_seconds"] = (*expiry - get_unix_micros()) / 1'000'000;
   }
   co_return status;
 }

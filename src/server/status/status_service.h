@@ -37,7 +37,6 @@ struct StatusSources {
   TableStore<FeedNameTable>& feed_names;
   AuditLog& audit;
   const MembershipRecorder& membership;
-  std::optional<UnixMicros> certificate_expiry;  // The earliest of those that this node loaded.
   std::uint64_t memory_limit_bytes = 0;
 };
 

@@ -40,10 +40,15 @@ void check_etcd_members(const json::array& members, json::array& warnings) {
 void check_nodes(const json::array& nodes, json::array& warnings) {
   std::set<std::string> versions;
   std::vector<std::int64_t> expiring_nodes;
+  std::vector<std::int64_t> nodes_without_etcd;
   std::int64_t min_remaining_days = kCertificateWarningDays;
   for (const json::value& node : nodes) {
     if (const json::value* version = node.as_object().if_contains("version")) {
       versions.emplace(version->as_string());
+    }
+    if (const json::value* field = node.as_object().if_contains("etcd_reachable");
+        field != nullptr && *field == false) {
+      nodes_without_etcd.push_back(node.at("id").to_number<std::int64_t>());
     }
     if (const auto days = find_remaining_certificate_days(node)) {
       expiring_nodes.push_back(node.at("id").to_number<std::int64_t>());
@@ -53,6 +58,10 @@ void check_nodes(const json::array& nodes, json::array& warnings) {
   if (versions.size() > 1) {
     warnings.emplace_back(
         fmt::format("the nodes run different versions: {}", fmt::join(versions, ", ")));
+  }
+  if (!nodes_without_etcd.empty()) {
+    warnings.emplace_back(fmt::format("nodes={} cannot reach etcd, so they can take no role",
+                                      fmt::join(nodes_without_etcd, ",")));
   }
   if (!expiring_nodes.empty()) {
     warnings.emplace_back(fmt::format("the certificates of nodes={} expire, the first in {} days",

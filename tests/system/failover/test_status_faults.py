@@ -1,4 +1,4 @@
-"""`safe_to_stop`, /v1/ready and the warnings cover etcd, full disks and etcd's certificates."""
+"""`safe_to_stop`, /v1/ready and the warnings cover etcd, full disks and certificates."""
 
 import datetime
 from concurrent.futures import ThreadPoolExecutor
@@ -113,17 +113,37 @@ def test_full_disks_allow_a_rolling_restart(start_cluster, node_count):
     wait_until(lambda: cluster.api.get_status()["healthy"])
 
 
+def reissue_certificate(deployment, name, lifetime):
+    """Returns the time at which the new certificate expires."""
+    path = deployment.site / name / "node.pem"
+    old = x509.load_pem_x509_certificate(path.read_bytes())
+    expiry = datetime.datetime.utcnow() + lifetime
+    builder = x509.CertificateBuilder(old.issuer, old.subject, old.public_key(), old.serial_number,
+                                      old.not_valid_before, expiry, list(old.extensions))
+    key = serialization.load_pem_private_key(
+        (deployment.site / "authority" / "ca-key.pem").read_bytes(), None)
+    path.write_bytes(builder.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM))
+    return expiry
+
+
+def test_clients_avoid_a_node_whose_certificate_has_expired(site, tmp_path):  # noqa: F811
+    site.write_files(3, "--etcd-hosts", "127.0.0.1", "--set", "memory_limit=256MiB")
+    site.start_processes("etcd-0")
+    expiry = reissue_certificate(site, "node-1", datetime.timedelta(seconds=10))
+    site.start_nodes(range(3))
+    wait_until(lambda: datetime.datetime.utcnow() > expiry)
+
+    for feed in range(2):
+        make_headers(feed, 100).tofile(tmp_path / f"{feed}.hdr")
+        site.run_as(f"feed-{feed}", "collect", "--feed", feed, tmp_path / f"{feed}.hdr")
+    for _ in range(10):  # Each command begins with a random node.
+        site.run_as("ana", "query", "--level", 17, "--index", "open")
+
+
 def test_expiring_certificate_of_an_etcd_member_is_reported(site):  # noqa: F811
     site.create_cluster(node_count=1)
     assert site.get_status()["warnings"] == []
-    path = site.site / "etcd-0" / "node.pem"
-    old = x509.load_pem_x509_certificate(path.read_bytes())
-    builder = x509.CertificateBuilder(
-        old.issuer, old.subject, old.public_key(), old.serial_number, old.not_valid_before,
-        datetime.datetime.utcnow() + datetime.timedelta(days=5, hours=1), list(old.extensions))
-    key = serialization.load_pem_private_key(
-        (site.site / "authority" / "ca-key.pem").read_bytes(), None)
-    path.write_bytes(builder.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM))
+    reissue_certificate(site, "etcd-0", datetime.timedelta(days=5, hours=1))
     site.stop_processes("etcd-0")
     site.start_processes("etcd-0")
     wait_until(lambda: any("etcd member" in warning and "expires in 5 days" in warning

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 #include <google/protobuf/wrappers.pb.h>
+#include <openssl/ssl.h>
 
 #include <atomic>
 #include <boost/asio/write.hpp>
@@ -475,6 +476,17 @@ TEST_F(RpcTlsTest, ServerNeedsACertificateOfTheClusterAuthorityForItsHost) {
   server_config_.tls = create_tls_files("cluster", "other.invalid");
   restart_server();
   EXPECT_THAT(get_call_error(server_config_.tls).message, HasSubstr("mismatch"));
+}
+
+TEST_F(RpcTlsTest, ExpiredCertificateOfAServerIsRetryable) {
+  client_config_.tls = create_tls_context(server_config_.tls).value();
+  X509_VERIFY_PARAM_set_time(
+      SSL_CTX_get0_param(client_config_.tls.get()),
+      std::time(nullptr) + std::chrono::seconds(std::chrono::years(11)).count());
+  recreate_client();
+  const Error error = execute_call(kCountMethod).error();
+  EXPECT_EQ(error.code, ErrorCode::kUnavailable);
+  EXPECT_THAT(error.message, HasSubstr("certificate has expired"));
 }
 
 TEST_F(RpcTlsTest, MissingOrMismatchedFilesAreNamed) {

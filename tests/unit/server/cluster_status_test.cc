@@ -85,6 +85,38 @@ TEST(ClusterStatusTest, StopIsUnsafeUntilRebuildsMovesAndStandbysHaveFinished) {
   EXPECT_FALSE(is_safe());
 }
 
+TEST(ClusterStatusTest, StopIsUnsafeUnlessTheOtherNodesReachEtcdAndEachOther) {
+  const auto list_safe_nodes = [](NodeId node_count, const NodeReports& changes) {
+    Placement placement;
+    NodeReports reports = changes;
+    for (NodeId node = 0; node < node_count; ++node) {
+      placement.nodes.push_back({.id = node, .is_up = true});
+      reports[node].insert({{"disk_writable", true},
+                            {"disk_available_bytes", UINT32_MAX},
+                            {"audit_copies_pending", false},
+                            {"etcd_reachable", true},
+                            {kIncarnationField, 1}});
+    }
+    const boost::json::object status = describe_cluster(1, placement, {}, reports, true);
+    std::vector<NodeId> nodes;
+    for (NodeId node = 0; node < node_count; ++node) {
+      if (status.at("nodes").at(node).at("safe_to_stop").as_bool()) {
+        nodes.push_back(node);
+      }
+    }
+    return nodes;
+  };
+  const boost::json::object without_etcd = {{"etcd_reachable", false}};
+  boost::json::object without_node_2;
+  without_node_2[kUnreachablePeersField].emplace_array().push_back(2);
+
+  EXPECT_EQ(list_safe_nodes(3, {{1, without_etcd}}), (std::vector<NodeId>{0, 1, 2}));
+  EXPECT_EQ(list_safe_nodes(3, {{1, without_etcd}, {2, without_etcd}}),
+            (std::vector<NodeId>{1, 2}));
+  EXPECT_EQ(list_safe_nodes(3, {{1, without_node_2}}), (std::vector<NodeId>{1, 2}));
+  EXPECT_EQ(list_safe_nodes(5, {{1, without_node_2}}).size(), 5U);
+}
+
 TEST(ClusterStatusTest, PendingRepairOfADrainedNodeIsNotHealthy) {
   Placement placement;
   NodeReports reports;
