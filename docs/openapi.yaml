@@ -54,6 +54,7 @@ paths:
         - $ref: "#/components/parameters/at"
         - $ref: "#/components/parameters/range_from"
         - $ref: "#/components/parameters/range_to"
+        - $ref: "#/components/parameters/sequence_end"
         - $ref: "#/components/parameters/feeds"
         - $ref: "#/components/parameters/top"
         - $ref: "#/components/parameters/metrics"
@@ -201,6 +202,7 @@ paths:
         - $ref: "#/components/parameters/at"
         - $ref: "#/components/parameters/range_from"
         - $ref: "#/components/parameters/range_to"
+        - $ref: "#/components/parameters/sequence_end"
         - $ref: "#/components/parameters/feeds"
         - $ref: "#/components/parameters/top"
         - $ref: "#/components/parameters/weight"
@@ -225,6 +227,7 @@ paths:
         - $ref: "#/components/parameters/at"
         - $ref: "#/components/parameters/range_from"
         - $ref: "#/components/parameters/range_to"
+        - $ref: "#/components/parameters/sequence_end"
         - $ref: "#/components/parameters/feeds"
         - {name: source, in: query, schema: {type: string, default: 0.0.0.0/0}}
         - {name: destination, in: query, schema: {type: string, default: 0.0.0.0/0}}
@@ -247,6 +250,7 @@ paths:
         - $ref: "#/components/parameters/at"
         - $ref: "#/components/parameters/range_from"
         - $ref: "#/components/parameters/range_to"
+        - $ref: "#/components/parameters/sequence_end"
         - $ref: "#/components/parameters/feeds"
         - {name: top, in: query, description: Labels per axis, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - $ref: "#/components/parameters/weight"
@@ -264,7 +268,7 @@ paths:
   /v1/labels:
     get:
       operationId: listLabelTables
-      summary: The label tables
+      summary: The label tables. Needs no role.
       responses:
         "200":
           description: By name
@@ -339,6 +343,7 @@ paths:
         - $ref: "#/components/parameters/at"
         - $ref: "#/components/parameters/range_from"
         - $ref: "#/components/parameters/range_to"
+        - $ref: "#/components/parameters/sequence_end"
         - $ref: "#/components/parameters/feeds"
         - $ref: "#/components/parameters/sources"
         - $ref: "#/components/parameters/destinations"
@@ -426,7 +431,7 @@ paths:
         - {name: before, in: query, schema: {$ref: "#/components/schemas/TimeParameter"}, example: now}
       responses:
         "200":
-          description: Complete if unreachable_nodes has at most one entry
+          description: Complete if unreachable_nodes has at most one entry, or none in a cluster of one
           content:
             application/json: {schema: {$ref: "#/components/schemas/AuditList"}}
         default: {$ref: "#/components/responses/Error"}
@@ -745,6 +750,12 @@ components:
       description: Selects each feed's newest sealed window at this time. The default selector is at=now.
       schema: {$ref: "#/components/schemas/TimeParameter"}
       example: now
+    sequence_end:
+      name: sequence_end
+      in: query
+      description: With a time range, FEED:SEQUENCE pairs from the windows of an open answer, which omit the packets that have joined it since
+      schema: {type: string, pattern: '^\d+:\d+(,\d+:\d+)*$'}
+      example: "0:0,1:0"
     from: {name: from, in: query, schema: {$ref: "#/components/schemas/TimeParameter"}, example: -1h}
     to: {name: to, in: query, schema: {$ref: "#/components/schemas/TimeParameter"}, example: now}
     feeds:
@@ -988,7 +999,7 @@ components:
         value: {$ref: "#/components/schemas/Count"}
         sampling_rate: {type: integer, minimum: 2}
         mixed_rates: {type: boolean, description: The value counts the represented packets of feeds with different sampling rates}
-        max_error: {type: integer, format: int64, description: By which the peak of a prefix can be higher}
+        max_error: {type: integer, format: int64, description: By which the peak of a prefix or of bytes can be higher}
         from: {type: string, format: date-time}
         to: {type: string, format: date-time}
         feed: {$ref: "#/components/schemas/Id"}

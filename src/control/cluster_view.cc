@@ -270,6 +270,12 @@ UnixMicros ClusterView::get_cluster_time() const { return state_->get_member().c
 bool ClusterView::is_cluster_time_confirmed() const {
   return state_->get_member().clock.is_confirmed();
 }
+UnixMicros ClusterView::get_max_published_time() const {
+  return state_->get_member().clock.get_max_published_time();
+}
+void ClusterView::record_published_time(UnixMicros time) {
+  state_->get_member().clock.record_published_time(time);
+}
 PlacementPtr ClusterView::get_placement() const { return state_->placements.get_placement(); }
 
 ClusterViewStatus ClusterView::get_status() const {

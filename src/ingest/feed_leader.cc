@@ -11,12 +11,14 @@
 #include "feed_protocol/methods.h"
 #include "ingest/feed_checkpoint.h"
 #include "ingest/session_store.h"
+#include "protocol/frame_time.h"
 #include "storage/parts/manifest.h"
 #include "storage/parts/receipts.h"
 
 namespace trafmat {
 namespace {
 
+constexpr FeatureVersion kClockStepFeatureVersion = 5;
 // Tile credit and space in the log are polled.
 constexpr Duration kAppendRetryInterval = std::chrono::milliseconds(5);
 constexpr Duration kSessionSaveTimeout = std::chrono::seconds(2);
@@ -241,11 +243,18 @@ Status FeedLeader::try_append_frame(const wire::AppendFrameRequest& request,
     return make_error(ErrorCode::kUnavailable, "node={} is comparing its clock with its peers'",
                       cluster_.get_node_id());
   }
-  LogRecord log_record = state_.make_record(request, record.frame, cluster_.get_cluster_time());
+  const UnixMicros now = cluster_.get_cluster_time();
+  const UnixMicros clock_offset = now - (get_boot_time() / std::chrono::microseconds(1));
+  std::optional<ClockState> clock;
+  if (cluster_.get_placement()->feature_version >= kClockStepFeatureVersion) {
+    clock = {clock_offset > clock_offset_.value_or(clock_offset) + kMaxIgnoredClockStep};
+  }
+  LogRecord log_record = state_.make_record(request, record.frame, now, clock);
   log_record.metadata.part_bytes = record.part_bytes;
   log_record.payload = record.payload;
   TRAFMAT_ASSIGN(last_commit_, writer_->append(log_record));
   state_.accept_record(log_record);
+  clock_offset_ = clock_offset;
   update_ledger_reservation();
   state_changed_.notify_all();
   return {};

@@ -88,6 +88,7 @@ class FeedLeader {
 
   FeedState state_;
   TimePoint takeover_time_ = Clock::now();
+  std::optional<UnixMicros> clock_offset_;  // From the boot time, at this epoch's last frame.
   std::shared_ptr<LogWriter> writer_;
   LogService& logs_;
   ClusterView& cluster_;

@@ -7,6 +7,7 @@
 #include "feed_protocol/methods.h"
 #include "ingest/feed_checkpoint.h"
 #include "protocol/checkpoint_totals.h"
+#include "protocol/frame_time.h"
 
 namespace trafmat {
 namespace {
@@ -74,6 +75,22 @@ void record_skipped_suffixes(const FrameView& frame, wire::FeedCheckpoint& check
     wire::SkippedSuffix& suffix = *checkpoint.add_skipped_suffixes();
     suffix.set_valid_offset(offset);
     *suffix.mutable_counts() = encode_skipped_counts(total - preceding);
+  }
+}
+
+void record_last_packet(const wire::FrameAnnotations& annotations, const FrameView& frame,
+                        const wire::FeedCheckpoint& previous, wire::FeedCheckpoint& checkpoint) {
+  checkpoint.clear_last_packet_skipped();
+  const SkippedCounts total = count_skipped_before_last_packet(checkpoint, frame.valid.end);
+  SkippedCounts counts = count_skipped_before_last_packet(previous, frame.valid.begin);
+  if (!frame.valid.empty()) {
+    const SkippedCounts own = SkippedCounts::from_statuses(frame.status_counts);
+    counts = total - own;
+    counts += own - decode_skipped_counts(annotations.trailing_skipped_counts());
+  }
+  if (counts != total) {
+    checkpoint.mutable_last_packet_skipped()->set_valid_end(frame.valid.end);
+    *checkpoint.mutable_last_packet_skipped()->mutable_counts() = encode_skipped_counts(counts);
   }
 }
 
@@ -290,7 +307,7 @@ Result<FrameAction> FeedState::classify_frame(const wire::AppendFrameRequest& re
 }
 
 LogRecord FeedState::make_record(const wire::AppendFrameRequest& request, const FrameView& frame,
-                                 UnixMicros now) const {
+                                 UnixMicros now, std::optional<ClockState> clock) const {
   LogRecord record{.metadata = {.sequences = frame.sequences,
                                 .valid = frame.valid,
                                 .time = std::max(time_, now),
@@ -314,6 +331,12 @@ LogRecord FeedState::make_record(const wire::AppendFrameRequest& request, const 
   annotations.MergeFrom(request.annotations());
   record_annotations(annotations, frame.valid, checkpoint);
   record_skipped_suffixes(frame, checkpoint);
+  record_last_packet(request.annotations(), frame, checkpoint_, checkpoint);
+  if (clock) {
+    record_frame_time(
+        {.sequences = {.end = end_.sequence}, .valid = {.end = end_.valid_offset}, .time = time_},
+        now, clock->has_stepped_forward, checkpoint);
+  }
   record.metadata.checkpoint = checkpoint.SerializeAsString();
   return record;
 }

@@ -13,6 +13,10 @@
 
 namespace trafmat {
 
+struct ClockState {
+  bool has_stepped_forward = false;  // Since the feed's last frame.
+};
+
 enum class FrameAction : std::uint8_t {
   kAppend,
   kWaitForPredecessor,  // An earlier frame of its session has not arrived.
@@ -66,9 +70,11 @@ class FeedState {
   Result<FrameAction> classify_frame(const wire::AppendFrameRequest& request,
                                      const FrameView& frame);
 
-  // Returns the record, without the payload, of a frame whose action is kAppend.
+  // Returns the record, without the payload, of a frame whose action is kAppend. Without `clock`,
+  // the frame has the time of its record.
   [[nodiscard]] LogRecord make_record(const wire::AppendFrameRequest& request,
-                                      const FrameView& frame, UnixMicros now) const;
+                                      const FrameView& frame, UnixMicros now,
+                                      std::optional<ClockState> clock = std::nullopt) const;
 
   // Call once the log has accepted a record with the result of make_record().
   void accept_record(const LogRecord& record);

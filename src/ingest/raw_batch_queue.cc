@@ -7,6 +7,7 @@
 #include "common/random_id.h"
 #include "feed_protocol/methods.h"
 #include "feed_protocol/raw_frame.h"
+#include "protocol/checkpoint_totals.h"
 
 namespace trafmat {
 namespace {
@@ -115,6 +116,13 @@ Task<RpcResult<wire::BatchDecision>> RawBatchQueue::append_group(
     pending = start_frame(executor, position, {group.begin(), group.end()});
   }
   TRAFMAT_CO_ASSIGN(frame.attachments, co_await pending->attachments.wait());
+  if (as_header_span(group.back()).back().status != 0) {
+    co_await run_ingest_job(context_.workers, group.back().size(), [&] {
+      for (const SharedBytes& batch : group) {
+        record_trailing_headers(as_header_span(batch), *frame.request.mutable_annotations());
+      }
+    });
+  }
   if (std::vector<SharedBytes> next_group = get_group(group.size());
       RpcPayload{.attachments = next_group}.get_byte_count() >=
       get_window_size(kBlockLevel) * sizeof(PacketHeader)) {

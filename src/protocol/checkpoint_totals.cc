@@ -65,6 +65,27 @@ void add_event_loss(const PacketLoss& loss, wire::LossEvent& event) {
   event.set_unobserved_microseconds(event.unobserved_microseconds() + loss.unobserved_microseconds);
 }
 
+void record_trailing_headers(std::span<const PacketHeader> batch,
+                             wire::FrameAnnotations& annotations) {
+  SkippedCounts counts;
+  auto header = batch.rbegin();
+  for (; header != batch.rend() && header->status != 0; ++header) {
+    ++counts.values[std::min<std::size_t>(header->status, SkippedCounts::kReasonCount) - 1];
+  }
+  if (header == batch.rend()) {
+    counts += decode_skipped_counts(annotations.trailing_skipped_counts());
+  }
+  *annotations.mutable_trailing_skipped_counts() = encode_skipped_counts(counts);
+}
+
+SkippedCounts count_skipped_before_last_packet(const wire::FeedCheckpoint& checkpoint,
+                                               std::uint64_t valid_end) {
+  const wire::SkippedPrefix& prefix = checkpoint.last_packet_skipped();
+  return checkpoint.has_last_packet_skipped() && prefix.valid_end() == valid_end
+             ? decode_skipped_counts(prefix.counts())
+             : SkippedCounts::from_statuses(as_count_span(checkpoint.status_counts()));
+}
+
 CheckpointTotals::CheckpointTotals(const std::string& checkpoint) {
   if (!checkpoint_.ParseFromString(checkpoint)) {
     checkpoint_.Clear();

@@ -203,8 +203,9 @@ QueryService::~QueryService() = default;
 Task<Result<SharedBytes>> QueryService::answer_query(Parameters parameters,
                                                      JobProgressPtr progress) {
   TRAFMAT_CO_TRY(check_parameter_names(
-      parameters, {"level", "index", "at", "from", "to", "feeds", "top", "metrics", "weight",
-                   "group", "sources", "destinations", "exclude_sources", "exclude_destinations"}));
+      parameters,
+      {"level", "index", "at", "from", "to", "sequence_end", "feeds", "top", "metrics", "weight",
+       "group", "sources", "destinations", "exclude_sources", "exclude_destinations"}));
   TRAFMAT_CO_ASSIGN(const CutSelector selector,
                     parse_cut_selector(parameters, state_->cluster_view.get_cluster_time()));
   TRAFMAT_CO_ASSIGN(const QueryOptions options, parse_query_options(parameters));

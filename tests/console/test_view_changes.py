@@ -6,7 +6,9 @@ import pytest
 from console.test_console import wait_for_metrics, wait_for_statistic
 from console.test_navigation import make_scan, publish_window
 from harness.processes import wait_until
+from harness.reference import make_headers
 from selenium.webdriver.common.keys import Keys
+from system.queries.test_intervals import format_time
 
 HISTORY_CHART = '[aria-label="Unique links over time"] canvas'
 
@@ -63,6 +65,49 @@ def test_unapplied_filter_and_the_next_click_both_apply(cluster, browser, select
     browser.click_slowly(control)
     wait_until(lambda: browser.get_view().get(field) == "0:0~silent_feeds:0")
     assert browser.get_view()["exclude_sources"] == "1.2.3.4"
+
+
+def test_pin_of_an_open_range_keeps_its_total(browser, start_cluster):
+    api = start_cluster(node_count=1, feed_count=2).api
+    headers = make_headers(0, 3000, invalid_share=0)
+    api.send_headers(0, headers, end=1000)
+    # A later end keeps the range open, as a frame that is not committed yet does for a moment.
+    browser.open_console(api.addresses[0], f"from=-1h&to={format_time(time.time() + 600)}")
+    wait_for_statistic(browser, "Valid packets", 1000)
+    browser.click_control("Pin")
+    pin = wait_until(lambda: browser.get_view().get("pin"))
+
+    api.send_headers(0, headers, begin=1000)
+    api.send_headers(1, headers)
+    browser.driver.refresh()
+
+    assert wait_until(
+        lambda: browser.read_attributes('dl[aria-label="Valid packets"] dd')) == ["1,000 "]
+    browser.find_element('section[aria-label="Top sources"] a').click()
+    assert wait_until(lambda: browser.get_view().get("clicked")) == pin
+
+
+def test_history_point_without_a_feed_is_hollow(cluster, browser):
+    wait_until(lambda: cluster.api.get_json("/v1/history", level=17)["points"][-1:] and [1] == (
+        cluster.api.get_json("/v1/history", level=17)["points"][-1].get("missing_feeds")))
+    browser.open_console(cluster.api.addresses[0], "level=17")
+    browser.wait_for_text("Hollow points", 'section[aria-label="Unique links over time"]')
+    browser.find_element(HISTORY_CHART).send_keys(Keys.ARROW_RIGHT)
+    browser.wait_for_text("Omits feed #1")
+
+
+def test_pin_at_a_lower_level_names_no_sealed_feed_as_missing(cluster, browser):
+    publish_window(cluster.api, 0, 1, make_scan(700))
+    publish_window(cluster.api, 1, 0, make_scan(700))
+    browser.open_console(cluster.api.addresses[0], "level=18")
+    browser.wait_for_text("no sealed window: feed #1", ".badge")
+    browser.click_control("Pin")
+    browser.wait_for_text("fixed", ".badge")
+
+    browser.select_option("Level", "17")
+
+    browser.wait_for_text("not in the pin: feed #1", ".badge")
+    assert "no sealed window: feed #1" not in browser.read_attributes(".badge")
 
 
 def test_pin_keeps_the_baseline_that_was_shown(cluster, browser):

@@ -16,7 +16,8 @@ DOCUMENT_PATH = SOURCE_DIRECTORY / "docs" / "openapi.yaml"
 DOCUMENT = yaml.safe_load(DOCUMENT_PATH.read_text())
 OPENAPI_SCHEMA_PATH = Path("/usr/share/openapi-specification/schemas/v3.0/schema.json")
 METHODS = {"get", "post", "put", "delete", "patch"}
-REQUIRED_COMPANIONS = {"byte_order": {"format": "links"}, "to": {"from": "-1h"}}
+REQUIRED_COMPANIONS = {"byte_order": {"format": "links"}, "to": {"from": "-1h"},
+                       "sequence_end": {"from": "-1h"}}
 BATCH_BODIES = {"hdr": bytes(9), "hdrx": make_records(0, 1, invalid_share=0).tobytes()}
 
 

@@ -29,6 +29,8 @@ export interface Cut extends Quality {
   windows: FeedWindow[];
   silent_feeds?: number[];
   missing_feeds?: number[];
+  /** Only in a pin: the missing_feeds of a higher level, which may have a window at this one. */
+  omitted_feeds?: number[];
 }
 
 export interface WindowList {

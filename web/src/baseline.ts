@@ -52,6 +52,7 @@ function findObstacle(cut: Cut, baseline?: Cut): string | undefined {
     return "Open windows are partial, so no earlier window is comparable. Select sealed windows or a time range.";
   if (!baseline) return;
   if (baseline.missing_feeds?.length) return "Some of these feeds had no sealed window then.";
+  if (baseline.omitted_feeds?.length) return "The pinned baseline omits some of these feeds.";
   const getRate = ({ sampling_rate: rate = 1 }: Cut) => rate;
   const hasRateChanged = ({ feed, sampling_rate: rate }: FeedWindow) =>
     baseline.windows.some((earlier) => earlier.feed === feed && earlier.sampling_rate !== rate);

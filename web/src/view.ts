@@ -21,7 +21,7 @@ const DEFAULT_VIEW = {
   /** With `to`, a time range that overrides `level`, `index` and `at`. */
   from: "",
   to: "",
-  /** FEED:INDEX pairs or FROM/TO, which override the selection above. See makePin. */
+  /** FEED:INDEX pairs or FROM/TO[/FEED:SEQUENCE pairs], which override the selection above. See makePin. */
   pin: "",
   /** The same, for the cut in which `address` was clicked. It ends with the drill-down. */
   clicked: "",
@@ -67,7 +67,7 @@ export const NO_FILTERS = {
   exclude_destinations: "",
 };
 
-const PIN_MARKS = ["silent_feeds", "missing_feeds"] as const;
+const PIN_MARKS = ["silent_feeds", "missing_feeds", "omitted_feeds"] as const;
 
 function parseView(fragment: string): View {
   const parameters = new URLSearchParams(fragment.slice(1));
@@ -105,10 +105,14 @@ export function changeView(changes: Partial<View>, url: { hash: string } = locat
 
 /**
  * Returns the `pin` that selects `cut` again. Open windows cannot be pinned. The answer to an index
- * has no PIN_MARKS, so they follow the pairs, as in 0:7,1:3~silent_feeds:1.
+ * has no PIN_MARKS, so they follow the pairs, as in 0:7,1:3~silent_feeds:1. An open time range
+ * also has the end of each feed, because further packets can join it.
  */
 export function makePin(cut: Cut): string {
-  if (cut.from && cut.to) return `${cut.from}/${cut.to}`;
+  if (cut.from && cut.to) {
+    const ends = cut.windows.map(({ feed, sequence_end: end }) => [feed, end].join(":")).join();
+    return `${cut.from}/${cut.to}${cut.state === "open" ? `/${ends}` : ""}`;
+  }
   if (cut.state !== "sealed") return "";
   const marks = PIN_MARKS.map((name) => (cut[name]?.length ? `~${name}:${cut[name].join()}` : ""));
   return cut.windows.map(({ feed, index }) => [feed, index].join(":")).join() + marks.join("");
@@ -133,7 +137,8 @@ export function getCutParameters(view: View): Parameters {
   const [pin] = getPin(view).split("~");
   if (pin && !pin.includes("/"))
     return { level, feeds: pin.replace(/:\d+/g, ""), index: pin.replace(/\d+:/g, "") };
-  const [from = "", to = ""] = pin ? pin.split("/") : [view.from, view.to];
+  const [from = "", to = "", ends] = pin ? pin.split("/") : [view.from, view.to];
+  if (ends) return { feeds: ends.replace(/:\d+/g, ""), from, to, sequence_end: ends };
   return from ? { feeds, from, to } : { level, feeds, index, at };
 }
 
@@ -219,7 +224,7 @@ export function getLevelChanges(view: View, level: string): Partial<View> {
   const convertPin = (pin: string) =>
     pin.includes("/")
       ? pin
-      : pin.replace(/^[^~]*/, (pairs) =>
+      : (ratio > 1 ? pin.replace("~missing_feeds", "~omitted_feeds") : pin).replace(/^[^~]*/, (pairs) =>
           pairs.replace(/(?<=:)\d+/g, (index) => `${Math.ceil((Number(index) + 1) * ratio) - 1}`),
         );
   return {

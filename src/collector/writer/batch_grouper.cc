@@ -7,6 +7,7 @@
 #include "collector/writer/spool_progress.h"
 #include "feed_protocol/methods.h"
 #include "feed_protocol/raw_frame.h"
+#include "protocol/checkpoint_totals.h"
 
 namespace trafmat {
 namespace {
@@ -220,6 +221,7 @@ void BatchGrouper::add_batch(const AnnotatedBatch& batch, const SharedBytes* own
 
 std::uint64_t BatchGrouper::store_headers(const AnnotatedBatch& batch, const SharedBytes* owner) {
   OpenGroup& group = open_group_;
+  record_trailing_headers(batch.headers, group.annotations);
   if (group.batch_count == 0 && resources_.builder != nullptr) {
     group.assembler = std::make_unique<FrameAssembler>(
         *resources_.builder, get_feed_position(group.begin), FrameAssembler::Options{});

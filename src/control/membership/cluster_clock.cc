@@ -42,6 +42,7 @@ Task<RpcResult<wire::ReadClockResponse>> ClusterClock::read_clock() {
   wire::ReadClockResponse response;
   const UnixMicros time = get_time();
   response.set_unix_micros(get_unix_micros());
+  response.set_max_published_micros(get_max_published_time());
   if (const std::lock_guard lock(mutex_); samples_.has_agreement()) {
     response.set_cluster_micros(time);
   }
@@ -79,6 +80,16 @@ bool ClusterClock::is_confirmed() {
   }
   agreement_deadline_ = std::min(agreement_deadline_, Clock::now() + kAgreementTimeout);
   return Clock::now() >= agreement_deadline_;
+}
+
+UnixMicros ClusterClock::get_max_published_time() {
+  const std::lock_guard lock(mutex_);
+  return max_published_time_;
+}
+
+void ClusterClock::record_published_time(UnixMicros time) {
+  const std::lock_guard lock(mutex_);
+  max_published_time_ = std::max(max_published_time_, time);
 }
 
 ClockOffset ClusterClock::observe_own_offset() {
@@ -121,6 +132,7 @@ Task<Status> ClusterClock::poll_peer(NodeId node) {
   const std::lock_guard lock(mutex_);
   const BootTime receive_time = get_boot_time();
   samples_.add_sample(node, response.message.unix_micros(), send_time, receive_time);
+  max_published_time_ = std::max(max_published_time_, response.message.max_published_micros());
   if (response.message.has_cluster_micros()) {
     samples_.inherit_offset(response.message.cluster_micros() - (receive_time / kMicrosecond));
   }

@@ -24,6 +24,11 @@ class ClusterClock {
   // asked. Also false, for at most 3 s after the first call, until a majority of clocks has agreed.
   [[nodiscard]] bool is_confirmed();
 
+  // The latest time of a publisher's record, which the polls spread to all nodes. It is later than
+  // get_time() after most clocks were ahead.
+  [[nodiscard]] UnixMicros get_max_published_time();
+  void record_published_time(UnixMicros time);
+
  private:
   Task<RpcResult<wire::ReadClockResponse>> read_clock();
   Task<> schedule_polls();
@@ -38,6 +43,7 @@ class ClusterClock {
 
   std::mutex mutex_;
   ClockSamples samples_;
+  UnixMicros max_published_time_ = 0;
   // This node's offset at the start of the newest poll, and of the last finished one.
   ClockOffset polling_offset_ = 0;
   ClockOffset polled_offset_ = 0;

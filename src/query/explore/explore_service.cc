@@ -187,8 +187,9 @@ ExploreService::~ExploreService() = default;
 
 Task<Result<std::string>> ExploreService::answer_drill_down(Parameters parameters,
                                                             JobProgressPtr progress) {
-  TRAFMAT_CO_TRY(check_parameter_names(parameters, {"level", "index", "at", "from", "to", "feeds",
-                                                    "address", "top", "weight", "services"}));
+  TRAFMAT_CO_TRY(
+      check_parameter_names(parameters, {"level", "index", "at", "from", "to", "sequence_end",
+                                         "feeds", "address", "top", "weight", "services"}));
   TRAFMAT_CO_ASSIGN(const std::string_view address, get_required_parameter(parameters, "address"));
   TRAFMAT_CO_ASSIGN(const AddressPrefix prefix, parse_prefix("address", address));
   TRAFMAT_CO_ASSIGN(const QueryOptions options, parse_query_options(parameters));
@@ -213,7 +214,8 @@ Task<Result<std::string>> ExploreService::answer_drill_down(Parameters parameter
 Task<Result<std::string>> ExploreService::answer_heat_map(Parameters parameters,
                                                           JobProgressPtr progress) {
   TRAFMAT_CO_TRY(check_parameter_names(
-      parameters, {"level", "index", "at", "from", "to", "feeds", "source", "destination"}));
+      parameters,
+      {"level", "index", "at", "from", "to", "sequence_end", "feeds", "source", "destination"}));
   HeatMapQuery query;
   TRAFMAT_CO_ASSIGN(query.source, parse_heat_map_prefix(parameters, "source"));
   TRAFMAT_CO_ASSIGN(query.destination, parse_heat_map_prefix(parameters, "destination"));
@@ -230,9 +232,9 @@ Task<Result<std::string>> ExploreService::answer_heat_map(Parameters parameters,
 Task<Result<std::string>> ExploreService::answer_by_label(Parameters parameters, bool is_matrix,
                                                           JobProgressPtr progress) {
   TRAFMAT_CO_TRY(check_parameter_names(
-      parameters,
-      {"level", "index", "at", "from", "to", "feeds", "group", "label_version", "top", "metrics",
-       "weight", "sources", "destinations", "exclude_sources", "exclude_destinations"}));
+      parameters, {"level", "index", "at", "from", "to", "sequence_end", "feeds", "group",
+                   "label_version", "top", "metrics", "weight", "sources", "destinations",
+                   "exclude_sources", "exclude_destinations"}));
   LabelQuery query{.name = parameters.extract("group").mapped(),
                    .version = parameters.extract("label_version").mapped(),
                    .is_matrix = is_matrix};
@@ -261,8 +263,9 @@ Task<Result<std::string>> ExploreService::answer_by_label(Parameters parameters,
 Task<Result<RunningExport>> ExploreService::start_export(Parameters parameters,
                                                          JobProgressPtr progress) {
   TRAFMAT_CO_TRY(check_parameter_names(
-      parameters, {"level", "index", "at", "from", "to", "feeds", "format", "byte_order", "weight",
-                   "sources", "destinations", "exclude_sources", "exclude_destinations"}));
+      parameters,
+      {"level", "index", "at", "from", "to", "sequence_end", "feeds", "format", "byte_order",
+       "weight", "sources", "destinations", "exclude_sources", "exclude_destinations"}));
   TRAFMAT_CO_ASSIGN(const ExportOptions options, parse_export_options(parameters));
   TRAFMAT_CO_ASSIGN(const ResolvedCut cut, co_await state_->queries.resolve_cut(parameters));
   const auto run_export = [&state = *state_, cut, options, progress](ExportSink& sink) {

@@ -14,6 +14,7 @@ constexpr Duration kMicrosecond = std::chrono::microseconds(1);
 // An interval is cut this fraction of its length after its end, when its frames have
 // committed and their layers are merged.
 constexpr int kDelayDivisor = 5;
+constexpr UnixMicros kMaxClockDrift = 500'000;  // Between two cuts. More is a step.
 
 bool is_expired_or_lost(const Error& error) {
   return error.code == ErrorCode::kExpired || error.code == ErrorCode::kDataLoss;
@@ -22,15 +23,16 @@ bool is_expired_or_lost(const Error& error) {
 // Returns the end of an interval that has the packets from `begin` that precede `end_time`. Returns
 // kExpired only if the packet at `begin` has expired, or if the end is in a lost segment.
 Task<Result<FrameBoundary>> find_interval_end(LogService& logs, FeedId feed, const LogTail& tail,
-                                              FrameBoundary begin, UnixMicros end_time) {
-  Result<FrameBoundary> end = co_await find_frame_boundary(logs, feed, tail, end_time);
+                                              ClockRun run, FrameBoundary begin,
+                                              UnixMicros end_time) {
+  Result<FrameBoundary> end = co_await find_run_boundary(logs, feed, tail, run, end_time);
   const std::uint64_t offset = begin.previous.valid.end;
   if (end || !is_expired_or_lost(end.error()) || offset < tail.valid_floor) {
     co_return end;
   }
   // No stored frame precedes `end_time`, as after a backward clock step: the interval is empty.
   if (offset < tail.valid_end) {
-    TRAFMAT_CO_ASSIGN(begin.next_time, co_await read_packet_time(logs, feed, offset));
+    TRAFMAT_CO_ASSIGN(begin.next_time, co_await read_frame_time(logs, feed, offset));
     if (*begin.next_time < end_time) {
       co_return end;
     }
@@ -71,6 +73,16 @@ void IntervalCutter::apply_rollbacks(const std::vector<FeedRollback>& rollbacks)
   }
 }
 
+bool IntervalCutter::skip_intervals(UnixMicros time) {
+  if (time >
+      std::min(next_time_, cluster_.get_cluster_time()) + (kMaxAbsorbedStep / kMicrosecond)) {
+    return false;
+  }
+  next_time_ = recorded_end_ = time;
+  step_end_ = Clock::now() + (4 * interval_);
+  return true;
+}
+
 UnixMicros IntervalCutter::find_corrected_time(UnixMicros now) const {
   if (next_time_ <= now + interval_micros_) {
     return next_time_;
@@ -98,6 +110,11 @@ Duration IntervalCutter::get_delay() const {
 
 Task<std::optional<CutInterval>> IntervalCutter::cut_next_interval() {
   const UnixMicros now = cluster_.get_cluster_time();
+  const UnixMicros clock_offset = now - (get_boot_time() / kMicrosecond);
+  if (clock_offset + kMaxClockDrift < std::exchange(clock_offset_, clock_offset) ||
+      now < next_time_) {
+    step_end_ = Clock::now() + (4 * interval_);
+  }
   if (const UnixMicros time = find_corrected_time(now); time != next_time_) {
     next_time_ = time;
     recorded_end_ = std::min(recorded_end_, time);
@@ -217,13 +234,17 @@ Task<Status> IntervalCutter::add_feed(FeedId feed, Result<LogTail> tail, Interva
   }
   const FrameBoundary begin{.previous = {.valid = {.end = cursor.valid_end.value_or(0)}}};
   UnixMicros first_time = begin_time;
+  std::optional<UnixMicros> first_frame_time;
   if (const std::uint64_t offset = begin.previous.valid.end;
       tail->valid_floor <= offset && offset < tail->valid_end) {
-    const Result<UnixMicros> packet_time = co_await read_packet_time(logs_, feed, offset);
+    const Result<UnixMicros> packet_time = co_await read_frame_time(logs_, feed, offset);
     if (!packet_time && is_retryable(packet_time.error().code)) {
       co_return packet_time.error();
     }
-    first_time = packet_time ? align_time(*packet_time) : begin_time;
+    if (packet_time) {
+      first_frame_time = *packet_time;
+      first_time = align_time(*packet_time);
+    }
     if (store_ == IntervalStore::kRollups && packet_time &&
         std::max(first_time, begin_time) < time.from) {
       cursor.pending_time = std::max(first_time, begin_time);
@@ -231,24 +252,31 @@ Task<Status> IntervalCutter::add_feed(FeedId feed, Result<LogTail> tail, Interva
       co_return Status{};
     }
   }
-  // The times of a log never decrease, so after a clock was ahead they say nothing about when its
-  // frames arrived. The current interval then takes all of them.
-  const UnixMicros now = cluster_.get_cluster_time();
-  const bool takes_tail =
-      tail->time > now + interval_micros_ && time.to + (2 * interval_micros_) > now;
-  const Result<FrameBoundary> found_end =
-      co_await find_interval_end(logs_, feed, *tail, begin, takes_tail ? tail->time + 1 : time.to);
+  const Result<FeedEnd> found_end =
+      co_await find_feed_end(feed, *tail, begin, first_frame_time, time);
   if (!found_end) {
     co_return co_await skip_accepted_loss(feed, *tail, found_end.error(), interval);
   }
-  const FrameBoundary& end = *found_end;
+  const FrameBoundary& end = found_end->boundary;
   if (end.previous.valid.end > begin.previous.valid.end) {
     Window& window = interval.cut.windows.emplace_back(make_window(feed, begin, end));
     // A truncation can have discarded a part of the cursor's loss.
     const PacketLoss loss = window.end_totals.value_or(FeedTotals{}).loss;
     window.preceding_loss = get_min_loss(loss, std::exchange(cursor.loss, loss));
+    // The headers that follow the last valid packet belong to the interval of the next one.
     window.preceding_skipped = std::exchange(
-        cursor.skipped, CheckpointTotals(end.previous.checkpoint).get_skipped_counts());
+        cursor.skipped,
+        CheckpointTotals(end.previous.checkpoint).get_skipped_counts(window.valid.end));
+    if (window.end_totals && window.end_totals->skipped) {
+      window.end_totals->skipped = cursor.skipped;
+    }
+    for (const TimeRange shifted : found_end->shifted_times) {
+      interval.shifted_times.push_back(shifted);
+      first_time = std::min(first_time, align_time(shifted.from));
+      if (shifted.to > time.to) {
+        window.time_end = end.previous.time;  // No earlier frame has a later time.
+      }
+    }
     interval.cut.earliest_time = std::min(interval.cut.earliest_time, first_time);
     interval.is_overtaken |=
         tail->valid_end > end.previous.valid.end + SummaryMaterializer::kMaxLeadPackets;
@@ -267,9 +295,51 @@ Task<Status> IntervalCutter::add_feed(FeedId feed, Result<LogTail> tail, Interva
   co_return Status{};
 }
 
+Task<Result<IntervalCutter::FeedEnd>> IntervalCutter::find_feed_end(
+    FeedId feed, const LogTail& tail, const FrameBoundary& begin,
+    std::optional<UnixMicros> first_time, TimeRange time) {
+  const UnixMicros now = cluster_.get_cluster_time();
+  const std::uint64_t offset = begin.previous.valid.end;
+  FeedEnd end;
+  for (const ClockRun& run : list_clock_runs(tail)) {
+    if (run.valid.end <= offset && run.sequences.end != tail.sequence_end) {
+      continue;
+    }
+    const UnixMicros min_time =
+        run.valid.begin <= offset ? first_time.value_or(time.from) : run.min_time;
+    // The frames of a clock that was ahead would block the later ones, so the current interval
+    // takes them.
+    const bool takes_run = !run.is_sorted || (run.max_time > now + interval_micros_ &&
+                                              time.to + (2 * interval_micros_) > now);
+    TRAFMAT_CO_ASSIGN(end.boundary,
+                      co_await find_interval_end(logs_, feed, tail, run, begin,
+                                                 takes_run ? run.max_time + 1 : time.to));
+    if (end.boundary.previous.valid.end > std::max(offset, run.valid.begin)) {
+      if (takes_run && run.max_time >= time.to) {
+        const Result<FrameBoundary> next =
+            co_await find_run_boundary(logs_, feed, tail, run, time.to);
+        const UnixMicros next_time = next ? next->next_time.value_or(time.to) : time.to;
+        end.shifted_times.push_back({std::max(min_time, next_time), run.max_time + 1});
+      }
+      // Without a step, a frame is late only by a fault that `pending_time` states.
+      if (min_time < time.from && (run.min_time != 0 || Clock::now() < step_end_)) {
+        const UnixMicros max_time =
+            takes_run ? run.max_time : get_frame_time(end.boundary.previous);
+        end.shifted_times.push_back({min_time, std::min(time.from, max_time + 1)});
+      }
+    }
+    if (end.boundary.previous.sequences.end < run.sequences.end) {
+      break;
+    }
+  }
+  co_return end;
+}
+
 Task<Status> IntervalCutter::find_first_cursor(FeedId feed, const LogTail& tail, UnixMicros time) {
+  const std::vector<ClockRun> runs = list_clock_runs(tail);
+  const ClockRun& run = runs.back().min_time < time ? runs.back() : runs.front();
   TRAFMAT_CO_ASSIGN(const FrameBoundary boundary,
-                    co_await find_frame_boundary(logs_, feed, tail, time));
+                    co_await find_run_boundary(logs_, feed, tail, run, time));
   if (boundary.previous.valid.end < tail.valid_floor) {
     co_return make_error(ErrorCode::kExpired, "valid_offset={} of feed={} is below valid_floor={}",
                          boundary.previous.valid.end, feed, tail.valid_floor);
@@ -278,7 +348,7 @@ Task<Status> IntervalCutter::find_first_cursor(FeedId feed, const LogTail& tail,
   cursor.valid_end = boundary.previous.valid.end;
   const CheckpointTotals totals(boundary.previous.checkpoint);
   cursor.loss = totals.get_at_end().value_or(FeedTotals{}).loss;
-  cursor.skipped = totals.get_skipped_counts();
+  cursor.skipped = totals.get_skipped_counts(boundary.previous.valid.end);
   co_return Status{};
 }
 
@@ -299,7 +369,7 @@ Task<Status> IntervalCutter::skip_accepted_loss(FeedId feed, const LogTail& tail
     }
     Result<UnixMicros> end_time = tail.time + 1;
     if (lost.end < tail.valid_end) {
-      end_time = co_await read_packet_time(logs_, feed, lost.end);
+      end_time = co_await read_frame_time(logs_, feed, lost.end);
     }
     if (!end_time && is_retryable(end_time.error().code)) {
       co_return end_time.error();

@@ -27,6 +27,8 @@ struct CutInterval {
   // the log would only add to the load that has delayed it.
   bool is_overtaken = false;
   bool has_rollback = false;  // A truncation has moved a cursor back.
+  // The times of its frames that are outside cut.time because of a step of the clock.
+  std::vector<TimeRange> shifted_times;
 };
 
 // Divides the frames of all feeds into consecutive intervals by their times, as time ranges do. A
@@ -49,6 +51,10 @@ class IntervalCutter {
   // Returns nullopt if no interval is due yet, or if there is nothing to record for it.
   Task<std::optional<CutInterval>> cut_next_interval();
 
+  // Continues at `time`, the end of recorded intervals from get_next_time(), as after a backward
+  // step. Returns false if that step would exceed kMaxAbsorbedStep.
+  bool skip_intervals(UnixMicros time);
+
   // Moves the cursors back to the `rollbacks` that they do not reflect yet.
   void apply_rollbacks(const std::vector<FeedRollback>& rollbacks);
 
@@ -64,6 +70,11 @@ class IntervalCutter {
     TimePoint commit_deadline;  // Until then, uncommitted frames are awaited.
   };
 
+  struct FeedEnd {
+    FrameBoundary boundary;
+    std::vector<TimeRange> shifted_times;  // As in CutInterval.
+  };
+
   [[nodiscard]] UnixMicros align_time(UnixMicros time) const {
     return time - (time % interval_micros_);
   }
@@ -74,6 +85,9 @@ class IntervalCutter {
   Task<Interval> cut_late_interval();
   Task<Status> add_feeds(std::vector<FeedId>& remaining_feeds, Interval& interval);
   Task<Status> add_feed(FeedId feed, Result<LogTail> tail, Interval& interval);
+  // `first_time` is that of the frame at `begin`, if it is stored.
+  Task<Result<FeedEnd>> find_feed_end(FeedId feed, const LogTail& tail, const FrameBoundary& begin,
+                                      std::optional<UnixMicros> first_time, TimeRange time);
   Task<Status> find_first_cursor(FeedId feed, const LogTail& tail, UnixMicros time);
   Task<Status> skip_accepted_loss(FeedId feed, const LogTail& tail, Error error,
                                   Interval& interval);
@@ -84,6 +98,8 @@ class IntervalCutter {
   UnixMicros next_time_;
   UnixMicros recorded_end_ = next_time_;  // The intervals from here to next_time_ were empty.
   TimePoint last_cut_time_ = Clock::now();
+  UnixMicros clock_offset_ = INT64_MIN;    // From the boot time, at the last cut.
+  TimePoint step_end_ = TimePoint::min();  // Until then, intervals can reflect a backward step.
   IntervalStore store_;
   ClusterView& cluster_;
   LogService& logs_;

@@ -238,6 +238,7 @@ Task<> Publisher::run_epoch(std::shared_ptr<LogWriter> writer) {
 // Returns null if the epoch ends first.
 Task<Publisher::SessionPtr> Publisher::create_session(std::shared_ptr<LogWriter> writer) {
   const LogTail tail = writer->get_tail();
+  cluster_.record_published_time(tail.time);
   const bool is_migrated = tail.checkpoint.empty() && tail.sequence_end != 0;
   const TimePoint deadline = Clock::now() + kLostRecordTimeout;
   TimePoint loss_deadline = TimePoint::max();
@@ -449,6 +450,7 @@ Task<> Publisher::evaluate_deferred_peaks(SessionPtr session, FrontierPtr publis
 Task<> Publisher::append_record(SessionPtr session, PublisherRecord record) {
   const TimePoint start_time = Clock::now();
   const LogRecord encoded = encode_publisher_record(record);
+  cluster_.record_published_time(encoded.metadata.time);
   Result<Future<Status>> commit = session->writer->append(encoded);
   while (!commit && !session->has_ended()) {
     co_await sleep_for(kRetryDelay);

@@ -304,24 +304,66 @@ Task<Result<std::vector<RollupPeaks>>> collect_peaks(const RollupReader& reader,
   co_return steps;
 }
 
+// States the shifts of which the period `requested` has only a part, since `report` then differs
+// from its time range.
+void add_divided_shifts(const RollupState& state, TimeRange requested, PeriodReport& report) {
+  const TimeRange period{std::min(requested.from, report.time.from),
+                         std::max(requested.to, report.time.to)};
+  for (const auto& [intervals, frame_times] : state.shifts) {
+    if (clamp_period(intervals, period) != intervals ||
+        clamp_period(frame_times, period) != frame_times) {
+      for (const TimeRange time : {intervals, frame_times}) {
+        add_time_range(clamp_period(time, report.time), SIZE_MAX, report.lost_periods);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 Task<Result<RollupReport>> read_report(const RollupReader& reader, RollupView view,
                                        const ReportRequest& request, UnixMicros interval) {
   TRAFMAT_CO_ASSIGN(const TimeRange recorded, co_await find_recorded_period(reader, view));
   // After a clock was ahead, `now` includes the intervals that have later times.
-  const TimeRange period =
-      clamp_period({request.time.from, request.ends_now ? INT64_MAX : request.time.to}, recorded);
+  const TimeRange requested{request.time.from, request.ends_now ? INT64_MAX : request.time.to};
+  const TimeRange period = clamp_period(requested, recorded);
   TRAFMAT_CO_ASSIGN(std::vector<UnixMicros> times, list_step_times(request, period, interval));
   RollupReport report;
   PeriodCollector current(reader, request, std::move(times));
   TRAFMAT_CO_ASSIGN(report.current, co_await current.collect_period(view));
+  add_divided_shifts(view.state, requested, report.current);
   if (const UnixMicros offset = request.compare_offset; offset != 0) {
     const TimeRange earlier = clamp_period({period.from + offset, period.to + offset}, recorded);
     PeriodCollector previous(reader, request, {earlier.from, earlier.to});
     TRAFMAT_CO_ASSIGN(report.previous, co_await previous.collect_period(view));
+    add_divided_shifts(view.state, earlier, *report.previous);
   }
   co_return report;
+}
+
+Task<Result<std::vector<TimeRange>>> list_stored_intervals(const RollupReader& reader,
+                                                           const RollupView& view,
+                                                           TimeRange period) {
+  std::vector<TimeRange> times;
+  const auto select_parents = [&](Links links) {
+    std::erase_if(links, [&](const RollupLink& link) { return !is_relevant(link, period, view); });
+    std::erase_if(links, [&](const RollupLink& link) {
+      if (link.tier == RollupTier::kInterval) {
+        times.push_back(link.time);
+      }
+      return link.tier == RollupTier::kInterval;
+    });
+    return links;
+  };
+  TRAFMAT_CO_TRY(co_await visit_rollups(
+      select_parents(view.state.roots), [&](RollupLink link) -> Task<Result<Links>> {
+        TRAFMAT_CO_ASSIGN(const RollupHead head, co_await reader.read_head(link.sequence));
+        Links children(head.children.size());
+        std::ranges::transform(head.children, children.begin(), &RollupChild::link);
+        co_return select_parents(std::move(children));
+      }));
+  std::ranges::sort(times, {}, &TimeRange::from);
+  co_return times;
 }
 
 Task<Status> add_stored_peaks(const RollupReader& reader, const RollupView& view,

@@ -42,6 +42,11 @@ struct RollupReport {
 Task<Result<RollupReport>> read_report(const RollupReader& reader, RollupView view,
                                        const ReportRequest& request, UnixMicros interval);
 
+// Returns the times of the stored intervals that overlap `period`, sorted by their start.
+Task<Result<std::vector<TimeRange>>> list_stored_intervals(const RollupReader& reader,
+                                                           const RollupView& view,
+                                                           TimeRange period);
+
 // A pending feed divides an interval into several rollups. Adds the bounds of the prefix peaks and
 // the totals of those that `view` has to the peaks of `head`, a further one.
 Task<Status> add_stored_peaks(const RollupReader& reader, const RollupView& view, RollupHead& head);

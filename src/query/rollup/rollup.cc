@@ -42,6 +42,17 @@ void truncate_ranking(BoundedRanking& ranking, RollupTier tier, std::size_t coun
 // Hours and days are too few to matter for the size of the log.
 std::size_t get_entry_factor(RollupTier tier) { return tier == RollupTier::kInterval ? 1 : 2; }
 
+bool is_nearby(TimeRange left, TimeRange right) {
+  return is_overlapping({left.from - kMicrosPerMinute, left.to + kMicrosPerMinute}, right);
+}
+
+void join_shift(const TimeShift& other, TimeShift& shift) {
+  for (TimeRange TimeShift::* field : {&TimeShift::intervals, &TimeShift::frame_times}) {
+    shift.*field = {std::min((shift.*field).from, (other.*field).from),
+                    std::max((shift.*field).to, (other.*field).to)};
+  }
+}
+
 }  // namespace
 
 UnixMicros get_tier_period(RollupTier tier) {
@@ -165,6 +176,22 @@ const BoundedRankings& Rollup::get_feed_rankings(FeedId feed) const {
   static const BoundedRankings kEmpty;
   const auto traffic = feed_traffic.find(feed);
   return traffic == feed_traffic.end() ? kEmpty : traffic->second.rankings;
+}
+
+void RollupState::record_shift(TimeShift shift) {
+  const auto nearby = std::ranges::find_if(shifts, [&](const TimeShift& other) {
+    return is_nearby(other.intervals, shift.intervals) &&
+           is_nearby(other.frame_times, shift.frame_times);
+  });
+  if (nearby != shifts.end()) {
+    join_shift(shift, *nearby);
+    return;
+  }
+  shifts.push_back(shift);
+  if (shifts.size() > kMaxLostPeriodCount) {
+    join_shift(shifts.front(), shifts[1]);
+    shifts.erase(shifts.begin());
+  }
 }
 
 void RollupState::record_expiry(TimeRange time) {

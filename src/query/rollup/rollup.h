@@ -164,6 +164,14 @@ struct SpilledQueue {
   bool operator==(const SpilledQueue&) const = default;
 };
 
+// After a step of the clock, `intervals` count frames whose times are in `frame_times`.
+struct TimeShift {
+  TimeRange intervals;
+  TimeRange frame_times;
+
+  bool operator==(const TimeShift&) const = default;
+};
+
 // The checkpoint of the rollup log.
 struct RollupState {
   UnixMicros begin_time = 0;   // Earlier packets are in no rollup. 0 in an empty log.
@@ -176,6 +184,10 @@ struct RollupState {
   // The periods in which the rollups may lack packets, or count packets that a log has discarded.
   std::vector<TimeRange> lost_periods;
   std::array<std::uint64_t, kPrefixPeakCount> gauges = {};  // The last minute's prefix peaks.
+  std::vector<TimeShift> shifts;
+
+  // Joins it with a nearby shift, and the oldest two beyond kMaxLostPeriodCount.
+  void record_shift(TimeShift shift);
 
   // Notes that the rollups of `time` have expired. They expire in the order of the log, so times
   // after next_time, from a clock that was ahead, are a lost period and hide no earlier ones.

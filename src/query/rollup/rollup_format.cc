@@ -365,6 +365,10 @@ std::string encode_rollup_state(const RollupState& state) {
   message.set_spilled_deferred_sequence(state.spilled_deferred.sequence);
   message.set_spilled_deferred_count(state.spilled_deferred.count);
   *message.mutable_lost_periods() = encode_time_ranges(state.lost_periods);
+  for (const TimeShift& shift : state.shifts) {
+    message.mutable_shifted_intervals()->MergeFrom(encode_time_ranges({shift.intervals}));
+    message.mutable_shifted_frame_times()->MergeFrom(encode_time_ranges({shift.frame_times}));
+  }
   message.mutable_gauge_values()->Assign(state.gauges.begin(), state.gauges.end());
   return message.SerializeAsString();
 }
@@ -391,6 +395,11 @@ Result<RollupState> decode_rollup_state(std::string_view checkpoint) {
         .epoch = entry.epoch(),
         .loss = decode_loss(entry),
         .skipped = decode_skipped_counts(entry.skipped_counts())};
+  }
+  const std::vector<TimeRange> intervals = decode_time_ranges(message.shifted_intervals());
+  const std::vector<TimeRange> frame_times = decode_time_ranges(message.shifted_frame_times());
+  for (std::size_t index = 0; index < std::min(intervals.size(), frame_times.size()); ++index) {
+    state.shifts.push_back({intervals[index], frame_times[index]});
   }
   state.deferred_sequences.assign(message.deferred_sequences().begin(),
                                   message.deferred_sequences().end());

@@ -17,11 +17,24 @@ constexpr Duration kDataLossTimeout = std::chrono::seconds(30);  // A read error
 // Every record repeats the queue of deferred intervals, so it keeps only about this many.
 constexpr std::size_t kMaxDeferredCount = 256;
 constexpr std::size_t kRefillDeferredCount = 16;
+constexpr UnixMicros kMaxAbsorbedMicros =
+    IntervalCutter::kMaxAbsorbedStep / std::chrono::microseconds(1);
 constexpr FeatureVersion kSpilledQueueFeatureVersion = 5;
 
 // An empty log begins a little in the past, because feeds accept packets before it has a writer.
 UnixMicros get_start_time(const RollupState& state, UnixMicros now) {
   return state.begin_time != 0 ? state.next_time : now - kMicrosPerMinute;
+}
+
+// Continues a period that has ended shortly before `time`, so that one step of the clock takes few
+// of the entries.
+void extend_lost_periods(TimeRange time, std::vector<TimeRange>& periods) {
+  for (const TimeRange period : periods) {
+    if (period.to <= time.from && time.from <= period.to + kMaxAbsorbedMicros) {
+      time.from = period.from;
+    }
+  }
+  add_time_range(time, kMaxLostPeriodCount, periods);
 }
 
 // Returns kExpired if a truncation has discarded packets of `windows`, whose offsets may now denote
@@ -46,7 +59,8 @@ Task<Status> check_windows_intact(LogService& logs, const std::vector<Window>& w
     if (!last) {
       co_return last.error();
     }
-    if (last->time != window.time_end || last->valid.end != window.valid.end) {
+    if ((last->time != window.time_end && get_frame_time(*last) != window.time_end) ||
+        last->valid.end != window.valid.end) {
       co_return make_error(ErrorCode::kExpired,
                            "a forced takeover or a recovery has discarded packets of feed={}",
                            window.feed);
@@ -133,8 +147,11 @@ Task<Status> RollupRecorder::run_step() {
     TRAFMAT_CO_TRY(co_await refill_deferred_queue());
     co_return co_await advance_late_evaluation();
   }
+  const bool is_next_recorded = !co_await skip_recorded_intervals();
+  const UnixMicros next_time = cutter_.get_next_time();
   if (std::optional<CutInterval> interval = co_await cutter_.cut_next_interval()) {
-    TRAFMAT_CO_TRY(co_await record_interval(std::move(*interval)));
+    const bool is_repeated = is_next_recorded && interval->cut.time.from == next_time;
+    TRAFMAT_CO_TRY(co_await record_interval(std::move(*interval), is_repeated));
     TRAFMAT_CO_TRY(co_await spill_deferred_queue());
   }
   // An idle cluster writes no records.
@@ -148,7 +165,30 @@ Task<Status> RollupRecorder::run_step() {
   co_return co_await writer_.merge_roots(log_->get_tail().sequence_floor);
 }
 
-Task<Status> RollupRecorder::record_interval(CutInterval interval) {
+Task<std::vector<TimeRange>> RollupRecorder::list_recorded_times(TimeRange period) {
+  if (std::ranges::none_of(writer_.get_state().roots, [&](const RollupLink& root) {
+        return is_overlapping(root.time, period);
+      })) {
+    co_return std::vector<TimeRange>();
+  }
+  const RollupView view{writer_.get_state(), log_->get_tail().sequence_floor};
+  Result<std::vector<TimeRange>> times = co_await list_stored_intervals(reader_, view, period);
+  co_return times ? std::move(*times) : std::vector{period};
+}
+
+Task<bool> RollupRecorder::skip_recorded_intervals() {
+  const UnixMicros from = cutter_.get_next_time();
+  if ((co_await list_recorded_times({from, from + 1})).empty()) {
+    co_return true;
+  }
+  UnixMicros end = from;
+  for (const TimeRange time : co_await list_recorded_times({from, from + kMaxAbsorbedMicros + 1})) {
+    end = time.from <= end ? std::max(end, time.to) : end;
+  }
+  co_return cutter_.skip_intervals(end);
+}
+
+Task<Status> RollupRecorder::record_interval(CutInterval interval, bool is_repeated) {
   const IntervalCut& cut = interval.cut;
   Result<Rollup> rollup = make_error(ErrorCode::kOverloaded, "ingest has overtaken the recorder");
   if (!cut.windows.empty() && !interval.is_overtaken) {
@@ -175,6 +215,12 @@ Task<Status> RollupRecorder::record_interval(CutInterval interval) {
         [&](const Error&, Duration) { return !log_->get_loss().is_ready(); });
   }
   RollupState next = prepare_state(rollup ? rollup->head.peaks : RollupPeaks());
+  if (is_repeated && !cut.windows.empty()) {
+    extend_lost_periods(cut.time, next.lost_periods);
+  }
+  for (const TimeRange time : interval.shifted_times) {
+    next.record_shift({cut.time, time});
+  }
   if (interval.has_expired_packets || !totals) {
     add_time_range({cut.earliest_time, cut.time.to}, kMaxLostPeriodCount, next.lost_periods);
   }

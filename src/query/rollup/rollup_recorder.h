@@ -49,7 +49,13 @@ class RollupRecorder {
   Task<> watch_last_roots();
   Task<> watch_addresses(const Rollup& rollup);
   Task<Status> run_step();
-  Task<Status> record_interval(CutInterval interval);
+  // Returns the times of the stored intervals that overlap `period`, and all of it after an error.
+  Task<std::vector<TimeRange>> list_recorded_times(TimeRange period);
+  // After a backward step of the clock, moves the cutter past the stored intervals that it would
+  // repeat. Returns false if they are too many.
+  Task<bool> skip_recorded_intervals();
+  // `is_repeated` tells that a clock has had its time before.
+  Task<Status> record_interval(CutInterval interval, bool is_repeated);
   // See add_stored_peaks.
   Task<Status> add_earlier_peaks(Rollup& rollup);
   Task<Status> spill_deferred_queue();

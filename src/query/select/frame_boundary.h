@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "protocol/frame_time.h"
 #include "query/publish/frontier.h"
 #include "storage/log/log_service.h"
 
@@ -17,19 +18,29 @@ struct FrameBoundary {
   bool next_has_valid_packet = false;
 };
 
-// Considers the frames up to `tail`, a committed tail of `feed`. Returns kExpired if the boundary
-// is no longer stored.
+// Searches by the times of the records up to `tail`, a committed tail of `feed`. Returns kExpired
+// if the boundary is no longer stored.
 Task<Result<FrameBoundary>> find_frame_boundary(LogService& logs, FeedId feed, LogTail tail,
                                                 UnixMicros time);
+
+[[nodiscard]] std::vector<ClockRun> list_clock_runs(const LogTail& tail);
+
+// As find_frame_boundary, but among the frames of `run`, and by their own times. Also returns
+// kExpired if `time` is within a run that is not sorted.
+Task<Result<FrameBoundary>> find_run_boundary(LogService& logs, FeedId feed, const LogTail& tail,
+                                              ClockRun run, UnixMicros time);
+
+[[nodiscard]] Error make_repeated_time_error(FeedId feed, TimeRange period);
 
 // Selects the record that has `sequence`.
 [[nodiscard]] inline SegmentReadRequest make_sequence_query(std::uint64_t sequence) {
   return {.key = RecordQueryKey::kSequence, .range = {sequence, sequence + 1}};
 }
 
-// Returns when the leader of `feed` accepted the committed packet at `valid_offset`.
+// Return the time of the record and of the frame that has the committed packet at `valid_offset`.
 Task<Result<UnixMicros>> read_packet_time(LogService& logs, FeedId feed,
                                           std::uint64_t valid_offset);
+Task<Result<UnixMicros>> read_frame_time(LogService& logs, FeedId feed, std::uint64_t valid_offset);
 
 [[nodiscard]] FeedPrefix make_feed_prefix(const LogTail& tail);
 

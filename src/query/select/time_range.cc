@@ -6,7 +6,9 @@
 #include <set>
 
 #include "common/evaluation_admission.h"
+#include "common/list_text.h"
 #include "common/retry.h"
+#include "common/text.h"
 #include "query/select/frame_boundary.h"
 
 namespace trafmat {
@@ -22,7 +24,7 @@ constexpr std::uint64_t kCostPacketsPerFeed = std::uint64_t{1} << 16;
 
 struct RangeWindow {
   Window window;
-  bool is_final = false;  // The feed has committed a frame after the range, or its log is closed.
+  bool is_final = false;  // No further frame of the feed can be in the range.
 };
 
 Task<Error> explain_expiry(LogService& logs, FeedId feed, std::uint64_t valid_floor) {
@@ -33,27 +35,110 @@ Task<Error> explain_expiry(LogService& logs, FeedId feed, std::uint64_t valid_fl
       floor && floor->time_after ? "; from must be after " + format_time(*floor->time_after) : "");
 }
 
-Task<Result<RangeWindow>> read_window(LogService& logs, FeedId feed, LogTail tail,
-                                      TimeRange range) {
-  const Result<FrameBoundary> begin = co_await find_frame_boundary(logs, feed, tail, range.from);
+struct FrameSpan {
+  FrameBoundary begin;
+  FrameBoundary end;
+
+  [[nodiscard]] OffsetRange get_sequences() const {
+    return {begin.previous.sequences.end, end.previous.sequences.end};
+  }
+};
+
+Task<Result<FrameSpan>> find_run_frames(LogService& logs, FeedId feed, const LogTail& tail,
+                                        ClockRun run, TimeRange range) {
+  Result<FrameBoundary> begin = co_await find_run_boundary(logs, feed, tail, run, range.from);
   if (begin ? begin->previous.valid.end < tail.valid_floor
-            : begin.error().code == ErrorCode::kExpired) {
+            : begin.error().code == ErrorCode::kExpired && run.is_sorted) {
     co_return co_await explain_expiry(logs, feed, tail.valid_floor);
   }
   if (!begin) {
     co_return begin.error();
   }
-  TRAFMAT_CO_ASSIGN(const FrameBoundary end,
-                    co_await find_frame_boundary(logs, feed, tail, range.to));
-  Window window = make_window(feed, *begin, end);
+  TRAFMAT_CO_ASSIGN(FrameBoundary end, co_await find_run_boundary(logs, feed, tail, run, range.to));
+  co_return FrameSpan{std::move(*begin), std::move(end)};
+}
+
+// Returns kExpired unless the frames of `range` are consecutive.
+Task<Result<FrameSpan>> find_frames(LogService& logs, FeedId feed, const LogTail& tail,
+                                    const std::vector<ClockRun>& runs, TimeRange range) {
+  std::optional<FrameSpan> span;
+  UnixMicros max_time = 0;  // Of the runs in `span`.
+  for (std::size_t index = 0; index < runs.size(); ++index) {
+    const ClockRun& run = runs[index];
+    if (span && run.min_time >= range.to) {
+      continue;
+    }
+    if (index + 1 < runs.size()) {
+      // Expired frames of a clock that was ahead must not hide the later ones.
+      const ClockRun& next = runs[index + 1];
+      if (run.max_time < range.from ||
+          (run.valid.end < tail.valid_floor && !next.return_time && next.min_time <= range.from)) {
+        continue;
+      }
+    }
+    if (span && run.max_time < range.from) {
+      continue;
+    }
+    TRAFMAT_CO_ASSIGN(FrameSpan part, co_await find_run_frames(logs, feed, tail, run, range));
+    if (span && part.get_sequences().empty()) {
+      continue;
+    }
+    if (!span || span->get_sequences().empty()) {
+      span = std::move(part);
+    } else if (const std::uint64_t end = span->get_sequences().end;
+               end == part.get_sequences().begin ||
+               // The clock was behind only within the range.
+               (end == run.sequences.begin && run.return_time.value_or(range.to) < range.to)) {
+      span->end = std::move(part.end);
+    } else {
+      co_return make_repeated_time_error(feed, {run.min_time, max_time + 1});
+    }
+    max_time = std::max(max_time, run.max_time);
+  }
+  co_return std::move(*span);
+}
+
+// Returns `tail` as it was after the frame that ends at `sequence_end`.
+Task<Result<LogTail>> shorten_tail(LogService& logs, FeedId feed, LogTail tail,
+                                   std::uint64_t sequence_end) {
+  RecordMetadata last;
+  if (sequence_end != 0) {
+    TRAFMAT_CO_ASSIGN(last,
+                      co_await logs.read_metadata(feed, make_sequence_query(sequence_end - 1)));
+  }
+  if (last.sequences.end != sequence_end) {
+    co_return make_error(
+        ErrorCode::kInvalidArgument,
+        "sequence_end={} of feed={} must be that of an earlier answer to a time range",
+        sequence_end, feed);
+  }
+  tail.sequence_end = sequence_end;
+  tail.valid_end = last.valid.end;
+  tail.last_valid_count = last.valid.size();
+  tail.time = last.time;
+  tail.checkpoint = std::move(last.checkpoint);
+  co_return tail;
+}
+
+Task<Result<RangeWindow>> read_window(LogService& logs, FeedId feed, LogTail tail, TimeRange range,
+                                      UnixMicros now, std::uint64_t sequence_end) {
+  // The steps that follow sequence_end are ignored, like the frames.
+  if (sequence_end < tail.sequence_end) {
+    TRAFMAT_CO_ASSIGN(tail, co_await shorten_tail(logs, feed, std::move(tail), sequence_end));
+  }
+  const std::vector<ClockRun> runs = list_clock_runs(tail);
+  TRAFMAT_CO_ASSIGN(const FrameSpan span, co_await find_frames(logs, feed, tail, runs, range));
+  Window window = make_window(feed, span.begin, span.end);
   // The first and last frames may have only skipped headers.
-  if (!window.valid.empty() && !begin->next_has_valid_packet) {
-    TRAFMAT_CO_ASSIGN(window.time_begin, co_await read_packet_time(logs, feed, window.valid.begin));
+  if (!window.valid.empty() && !span.begin.next_has_valid_packet) {
+    TRAFMAT_CO_ASSIGN(window.time_begin, co_await read_frame_time(logs, feed, window.valid.begin));
   }
-  if (!window.valid.empty() && end.previous.valid.empty()) {
-    TRAFMAT_CO_ASSIGN(window.time_end, co_await read_packet_time(logs, feed, window.valid.end - 1));
+  if (!window.valid.empty() && span.end.previous.valid.empty()) {
+    TRAFMAT_CO_ASSIGN(window.time_end, co_await read_frame_time(logs, feed, window.valid.end - 1));
   }
-  co_return RangeWindow{window, end.next_time || tail.is_closed};
+  const UnixMicros last_time = runs.back().max_time;
+  const UnixMicros min_next_time = now + kMaxIgnoredClockStep < last_time ? now : last_time;
+  co_return RangeWindow{window, min_next_time >= range.to || tail.is_closed};
 }
 
 Task<Result<std::vector<LogTail>>> read_tails(LogService& logs, const std::vector<FeedId>& feeds) {
@@ -102,6 +187,23 @@ std::vector<FeedId> list_candidate_feeds(const Frontier& frontier, TimeRange ran
   return feeds;
 }
 
+Result<std::map<FeedId, std::uint64_t>> parse_sequence_ends(std::string_view text) {
+  std::map<FeedId, std::uint64_t> ends;
+  for (const std::string& item : split_list(text)) {
+    const std::size_t separator = item.find(':');
+    if (separator == std::string::npos) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "sequence_end must be a list of FEED:SEQUENCE, such as 0:1000,1:250");
+    }
+    TRAFMAT_ASSIGN(
+        const FeedId feed,
+        parse_integer("a feed of sequence_end", item.substr(0, separator), 0, kMaxFeedCount - 1));
+    TRAFMAT_ASSIGN(ends[feed],
+                   parse_integer("sequence_end", item.substr(separator + 1), 0, INT64_MAX));
+  }
+  return ends;
+}
+
 }  // namespace
 
 Result<TimeRangeSelector> parse_time_range_selector(const Parameters& parameters, UnixMicros now) {
@@ -115,6 +217,9 @@ Result<TimeRangeSelector> parse_time_range_selector(const Parameters& parameters
   TimeRangeSelector selector{.includes_tails = get_parameter_or(parameters, "to", "now") == "now"};
   TRAFMAT_ASSIGN(selector.feeds, parse_feeds(parameters));
   TRAFMAT_ASSIGN(selector.range, parse_time_range(parameters, now));
+  if (parameters.contains("sequence_end")) {
+    TRAFMAT_ASSIGN(selector.sequence_ends, parse_sequence_ends(parameters.at("sequence_end")));
+  }
   return selector;
 }
 
@@ -170,15 +275,46 @@ Status TimeRangeResolver::check_packet_limit(std::uint64_t packet_count) const {
   return {};
 }
 
+// A feed that was added while the publisher's time was ahead has frames before min_frame_time. Its
+// failure is ignored, because it must not fail the ranges from before every other added feed.
+Task<std::vector<FeedId>> TimeRangeResolver::list_predated_feeds(const Frontier& frontier,
+                                                                 TimeRange range) {
+  std::vector<FeedId> later_feeds;
+  for (const FeedFrontier& entry : frontier.feeds) {
+    if (entry.min_frame_time >= range.to && !entry.is_active_at(range.to)) {
+      later_feeds.push_back(entry.feed);
+    }
+  }
+  std::vector<FeedId> feeds;
+  if (later_feeds.empty()) {
+    co_return feeds;
+  }
+  const auto tails = co_await logs_.get_tails(later_feeds, Consistency::kCommitted);
+  for (std::size_t index = 0; index < tails.size(); ++index) {
+    if (tails[index] &&
+        std::ranges::any_of(list_clock_runs(*tails[index]), [&](const ClockRun& run) {
+          return run.min_time != 0 && is_overlapping({run.min_time, run.max_time + 1}, range);
+        })) {
+      feeds.push_back(later_feeds[index]);
+    }
+  }
+  co_return feeds;
+}
+
 Task<Result<ResolvedCut>> TimeRangeResolver::admit_and_read_cut(
     const TimeRangeSelector& selector, const std::optional<FrontierView>& view) {
   const TimeRange widest_range{selector.range.from,
                                selector.includes_tails ? INT64_MAX : selector.range.to};
-  const std::vector<FeedId> feeds = view ? list_candidate_feeds(*view->frontier, widest_range)
-                                         : selector.feeds.value_or(std::vector<FeedId>());
+  std::vector<FeedId> feeds = view ? list_candidate_feeds(*view->frontier, widest_range)
+                                   : selector.feeds.value_or(std::vector<FeedId>());
   TRAFMAT_CO_ASSIGN(
       const FairSemaphore::Permit permit,
       co_await context_.evaluations.admit_evaluation(feeds.size() * kCostPacketsPerFeed));
+  if (view) {
+    std::ranges::copy(co_await list_predated_feeds(*view->frontier, widest_range),
+                      std::back_inserter(feeds));
+    std::ranges::sort(feeds);
+  }
   co_return co_await retry_attempt(timeout_,
                                    [&](TimePoint) { return read_cut(selector, feeds, view); });
 }
@@ -188,9 +324,29 @@ Task<Result<ResolvedCut>> TimeRangeResolver::read_cut(const TimeRangeSelector& s
                                                       const std::optional<FrontierView>& view) {
   TRAFMAT_CO_ASSIGN(const std::vector<LogTail> tails, co_await read_tails(logs_, feeds));
   TimeRange range = selector.range;
-  for (const LogTail& tail : tails) {
-    range.to = selector.includes_tails ? std::max(range.to, tail.time + 1) : range.to;
+  TimeRange past_range = range;
+  if (selector.includes_tails) {
+    const UnixMicros max_past_time = cluster_.get_cluster_time() + kMaxIgnoredClockStep;
+    for (const LogTail& tail : tails) {
+      range.to = std::max(range.to, tail.time + 1);
+      const UnixMicros time =
+          tail.time <= max_past_time ? tail.time : list_clock_runs(tail).back().max_time;
+      past_range.to = std::max(past_range.to, time <= max_past_time ? time + 1 : 0);
+    }
   }
+  Result<ResolvedCut> cut = co_await read_windows(selector, range, feeds, tails, view);
+  // The frames of a clock that was ahead then precede the range.
+  if (!cut && cut.error().code == ErrorCode::kExpired && past_range != range) {
+    cut = co_await read_windows(selector, past_range, feeds, tails, view);
+  }
+  co_return cut;
+}
+
+Task<Result<ResolvedCut>> TimeRangeResolver::read_windows(const TimeRangeSelector& selector,
+                                                          TimeRange range,
+                                                          const std::vector<FeedId>& feeds,
+                                                          const std::vector<LogTail>& tails,
+                                                          const std::optional<FrontierView>& view) {
   TRAFMAT_CO_TRY(check_lost_periods(range, feeds, tails));
   for (const TimeRange period : view ? list_lost_periods() : std::vector<TimeRange>()) {
     if (is_overlapping(period, range)) {
@@ -202,11 +358,15 @@ Task<Result<ResolvedCut>> TimeRangeResolver::read_cut(const TimeRangeSelector& s
   }
   std::vector<Task<Result<RangeWindow>>> reads;
   reads.reserve(tails.size());
+  const UnixMicros now = cluster_.get_cluster_time();
   for (std::size_t index = 0; index < tails.size(); ++index) {
-    reads.push_back(read_window(logs_, feeds[index], tails[index], range));
+    const auto end = selector.sequence_ends.find(feeds[index]);
+    reads.push_back(read_window(logs_, feeds[index], tails[index], range, now,
+                                end == selector.sequence_ends.end() ? UINT64_MAX : end->second));
   }
 
   ResolvedCut cut{.time_range = range};
+  cut.is_open = !selector.sequence_ends.empty();
   cut.silent_feeds.emplace();
   cut.missing_feeds.emplace();
   for (Result<RangeWindow>& result : co_await gather_results(std::move(reads))) {

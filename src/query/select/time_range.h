@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -16,13 +17,16 @@ struct TimeRangeSelector {
   TimeRange range;
   // For `to=now`, which includes every acknowledged frame even if a leader's clock is ahead.
   bool includes_tails = false;
+  // The frames of a feed that end after this are omitted, so that an open range can be repeated.
+  std::map<FeedId, std::uint64_t> sequence_ends;
 };
 
 [[nodiscard]] inline bool has_time_range(const Parameters& parameters) {
-  return parameters.contains("from") || parameters.contains("to");
+  return parameters.contains("from") || parameters.contains("to") ||
+         parameters.contains("sequence_end");
 }
 
-// Reads `from`, `to` and `feeds`, and refuses `level`, `index` and `at`.
+// Reads `from`, `to`, `sequence_end` and `feeds`, and refuses `level`, `index` and `at`.
 Result<TimeRangeSelector> parse_time_range_selector(const Parameters& parameters, UnixMicros now);
 
 // Use it from the executor of `resolver`.
@@ -34,7 +38,8 @@ class TimeRangeResolver {
       : timeout_(timeout), context_(context), cluster_(cluster), logs_(logs), resolver_(resolver) {}
 
   // The cut includes every frame of the range that was acknowledged before the call. Returns
-  // kExpired if a part of it is below a retention floor or in a lost period.
+  // kExpired if a part of it is below a retention floor or in a lost period, or if a backward step
+  // of the clock has left other frames between its own.
   Task<Result<ResolvedCut>> resolve_range(TimeRangeSelector selector);
 
   // Returns kExpired if `cut`, a result of resolve_range, has since come to overlap a lost period.
@@ -53,6 +58,11 @@ class TimeRangeResolver {
   Task<Result<ResolvedCut>> read_cut(const TimeRangeSelector& selector,
                                      const std::vector<FeedId>& feeds,
                                      const std::optional<FrontierView>& view);
+  Task<Result<ResolvedCut>> read_windows(const TimeRangeSelector& selector, TimeRange range,
+                                         const std::vector<FeedId>& feeds,
+                                         const std::vector<LogTail>& tails,
+                                         const std::optional<FrontierView>& view);
+  Task<std::vector<FeedId>> list_predated_feeds(const Frontier& frontier, TimeRange range);
 
   Duration timeout_;
   ServiceContext& context_;

@@ -17,6 +17,9 @@ class ClusterEnvironment final : public LeaderEnvironment {
 
   [[nodiscard]] TimePoint get_time() const override { return Clock::now(); }
   [[nodiscard]] UnixMicros get_wall_time() const override { return cluster_.get_cluster_time(); }
+  [[nodiscard]] UnixMicros get_max_published_time() const override {
+    return cluster_.get_max_published_time();
+  }
   void schedule_callback(Duration delay, std::function<void()> callback) override;
   void call_replica(NodeId node, ReplicaRequest request, Duration timeout,
                     ReplicaCallback done) override;

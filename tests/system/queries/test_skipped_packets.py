@@ -5,6 +5,7 @@ import json
 from collections import Counter
 
 import numpy as np
+import pytest
 import trafmat
 from harness.collection import run_collect
 from harness.processes import run_trafmat, wait_until
@@ -19,6 +20,10 @@ REASONS = ["not_ip", "ipv6", "truncated", "malformed", "unsupported_encapsulatio
 def count_reasons(headers):
     counts = np.bincount(np.minimum(headers["status"], len(REASONS)))[1:]
     return +Counter(dict(zip(REASONS, counts.tolist())))
+
+
+def count_reported_reasons(headers):
+    return count_reasons(headers[:np.flatnonzero(headers["status"] == 0)[-1]])
 
 
 def make_ipv6_headers(count):
@@ -55,14 +60,33 @@ def test_every_cut_states_them_exactly_and_repeatably(start_cluster, tmp_path):
     check_response(OPERATIONS["queryCut"], api.request("GET", targets[0]))
     expected = [count_reasons(headers) for headers in traffic]
     report = wait_for_report(api, 3_000_000 - sum(counts.total() for counts in expected))
-    assert report["skipped_by_reason"] == expected[0] + expected[1]
+    assert report["skipped_by_reason"] == sum(map(count_reported_reasons, traffic), Counter())
 
     cluster.stop()
     cluster.start()
     assert [cluster.api.request("GET", target).body for target in targets] == bodies
     cluster.api.send_headers(0, np.tile(traffic[0], 2), begin=len(traffic[0]))
     report = wait_for_report(cluster.api, 2 * (1_500_000 - expected[0].total()), feeds=0)
-    assert report["feeds"][0]["skipped_by_reason"] == expected[0] + expected[0]
+    assert report["feeds"][0]["skipped_by_reason"] == count_reported_reasons(np.tile(traffic[0], 2))
+
+
+@pytest.mark.parametrize("sender", ["http", "collect"])
+def test_report_counts_them_with_the_next_valid_packet(start_cluster, tmp_path, sender):
+    cluster = start_cluster(node_count=1)
+    skipped = make_ipv6_headers(5368)
+    valid = make_headers(0, 2000, invalid_share=0)
+    parts = [[skipped[:7], valid[:1000], skipped[7:5007]], [skipped[5007:5367]],
+             [valid[1000:], skipped[5367:]]]
+    sequence = 0
+    for index, (packet_count, expected) in enumerate([(1000, 7), (1000, 7), (2000, 5367)]):
+        headers = np.concatenate(parts[index])
+        if sender == "http":
+            assert cluster.api.post_batch(0, sequence, headers).status == 200
+        else:
+            headers.tofile(tmp_path / f"{index}.hdr")
+            run_collect(cluster, tmp_path / f"{index}.hdr", feed=0)
+        sequence += len(headers)
+        assert wait_for_report(cluster.api, packet_count)["skipped_by_reason"] == {"ipv6": expected}
 
 
 def test_stored_summary_states_them(start_cluster):

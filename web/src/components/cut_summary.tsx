@@ -94,6 +94,9 @@ export function CoverageBadges({ cut, isCurrent }: { cut: Cut; isCurrent?: boole
       {missingFeeds.length > 0 && (
         <Badge state="missing">no sealed window: {describeFeeds(feeds, missingFeeds)}</Badge>
       )}
+      {cut.omitted_feeds && (
+        <Badge state="missing">not in the pin: {describeFeeds(feeds, cut.omitted_feeds)}</Badge>
+      )}
       {lossyFeeds.length > 0 && (
         <Badge state="lost">
           lost packets{rate !== null && `: ${formatLoss(cut)}`} in{" "}

@@ -45,6 +45,8 @@ function HistoryChart({
     const silentFeeds = getFeeds(cut).filter((feed) => cut.silent_feeds?.includes(feed));
     if (silentFeeds.length > 0)
       return `Counts an old window of the silent ${describeFeeds(feeds, silentFeeds)}.`;
+    if (cut.missing_feeds?.length)
+      return `Omits ${describeFeeds(feeds, cut.missing_feeds)}, without a sealed window.`;
     if (cut.lost_packets || cut.unknown_losses) return "Packets were lost.";
     return isUnobserved(cut) ? `No input covered ${formatUnobserved(cut)}.` : undefined;
   };

@@ -29,6 +29,8 @@ class LeaderEnvironment {
 
   [[nodiscard]] virtual TimePoint get_time() const = 0;
   [[nodiscard]] virtual UnixMicros get_wall_time() const = 0;
+  // As in ClusterClock. 0 if it is unknown.
+  [[nodiscard]] virtual UnixMicros get_max_published_time() const { return 0; }
   virtual void schedule_callback(Duration delay, std::function<void()> callback) = 0;
 
   virtual void call_replica(NodeId node, ReplicaRequest request, Duration timeout,
@@ -79,6 +81,9 @@ class ScopedEnvironment final : public LeaderEnvironment {
 
   [[nodiscard]] TimePoint get_time() const override { return target_.get_time(); }
   [[nodiscard]] UnixMicros get_wall_time() const override { return target_.get_wall_time(); }
+  [[nodiscard]] UnixMicros get_max_published_time() const override {
+    return target_.get_max_published_time();
+  }
   void schedule_callback(Duration delay, std::function<void()> callback) override {
     target_.schedule_callback(delay, guard_callback(std::move(callback)));
   }

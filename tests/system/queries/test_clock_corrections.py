@@ -1,0 +1,143 @@
+"""Backward steps of most clocks, which the cluster's median follows. Each cluster has one node."""
+
+import random
+import time
+from urllib.parse import urlencode
+
+import pytest
+from harness.processes import wait_until
+from harness.reference import make_headers
+from harness.reports import wait_for_report
+from system.queries.test_clock_steps import machine  # noqa: F401
+from system.queries.test_intervals import format_time, parse_time
+
+HEADERS = make_headers(0, 3000, invalid_share=0)
+
+
+def read_clock(machine):  # noqa: F811
+    return time.time() + machine.control.clock_offset_seconds
+
+
+def send_headers(machine, api, feed, begin, end):  # noqa: F811
+    """Returns the time range of the batch."""
+    begin_time = read_clock(machine)
+    api.send_headers(feed, HEADERS, begin=begin, end=end)
+    return {"from": format_time(begin_time), "to": format_time(read_clock(machine))}
+
+
+def request_range(api, time_range):
+    return api.request("GET", "/v1/query?" + urlencode(time_range))
+
+
+@pytest.mark.parametrize("offset_seconds", [300, 400 * 86_400])
+def test_range_has_the_packets_that_follow_a_clock_correction(
+        machine, start_cluster, offset_seconds):  # noqa: F811
+    api = start_cluster(node_count=1).api
+    machine.control.clock_offset_seconds = offset_seconds
+    api.query(**send_headers(machine, api, 0, 0, 1000))
+    assert api.request("PUT", "/v1/feeds/1").status == 200
+    machine.control.clock_offset_seconds = 0
+    begin_time = format_time(time.time())
+    assert api.query(feeds=0, **{"from": begin_time, "to": format_time(time.time() + 100)})[
+        "state"] == "open"
+
+    first_range = send_headers(machine, api, 0, 1000, 1200)
+    added_range = send_headers(machine, api, 1, 0, 30)
+    last_range = send_headers(machine, api, 0, 1200, 3000)
+
+    assert api.query(**first_range)["valid_packets"] == 200
+    assert api.query(**added_range)["valid_packets"] == 30
+    answer = api.query(**{"from": last_range["from"]})
+    assert answer["valid_packets"] == 1800
+    assert last_range["from"] <= answer["windows"][0]["time_end"] < last_range["to"]
+
+
+def test_range_contains_a_period_in_which_the_clock_was_behind(
+        machine, start_cluster):  # noqa: F811
+    api = start_cluster(node_count=1).api
+    first_range = send_headers(machine, api, 0, 0, 1000)
+    machine.control.clock_offset_seconds = -86_400
+    send_headers(machine, api, 0, 1000, 2000)
+    machine.control.clock_offset_seconds = 0
+    send_headers(machine, api, 0, 2000, 3000)
+
+    assert api.query(**first_range)["valid_packets"] == 1000
+    assert api.query(**{"from": first_range["from"]})["valid_packets"] == 3000
+
+
+@pytest.mark.parametrize("seed, step_count", [(1, 0), (2, 3), (3, 8), (4, 12)])
+def test_ranges_and_reports_are_exact_or_state_the_step(
+        machine, start_cluster, seed, step_count):  # noqa: F811
+    generator = random.Random(seed)
+    api = start_cluster(node_count=1).api
+    # Batches are at the start of slots of an hour, and the ends of ranges in their middle.
+    origin = time.time() // 5 * 5
+    slots = [20]
+    step_indexes = generator.sample(range(1, 40), step_count)
+    for index in range(1, 40):
+        distance = generator.randint(1, 6) if index in step_indexes else -generator.randint(0, 1)
+        slots.append(slots[-1] - distance)
+    for index, slot in enumerate(slots):
+        machine.control.clock_offset_seconds = 3600 * slot
+        api.send_headers(0, HEADERS, begin=index, end=index + 1)
+    machine.control.clock_offset_seconds = 3600 * (max(slots) + 1)
+    recorded_time = parse_time(wait_for_report(api, len(slots), **{"from": "-30d"})["from"])
+
+    for _ in range(60):
+        first, end = sorted(generator.sample(range(min(slots), max(slots) + 2), 2))
+        times = [origin + 3600 * slot - 1800 for slot in (first, end)]
+        time_range = {"from": format_time(times[0]), "to": format_time(times[1])}
+        indexes = [index for index, slot in enumerate(slots) if first <= slot < end]
+        hull = list(range(min(indexes, default=0), max(indexes, default=-1) + 1))
+        response = request_range(api, time_range | {"feeds": 0})
+        if response.status == 410:
+            assert b"stepped back" in response.body
+            assert indexes != hull or step_count > 8, (slots, first, end)
+            continue
+        [window] = response.json["windows"]
+        assert list(range(window["sequence_begin"], window["sequence_end"])) == hull
+        # The others had a clock that was behind, and that has returned within the range.
+        assert all(slots[index] < end for index in hull), (slots, first, end)
+        report = api.get_json("/v1/report", **time_range)
+        assert step_count > 0 or not report["lost_periods"]
+        if not report["lost_periods"] and times[0] >= recorded_time:
+            assert report["valid_packets"] == len(indexes), (slots, first, end, report)
+
+
+def test_large_backward_step_changes_no_reported_period(machine, start_cluster):  # noqa: F811
+    api = start_cluster(node_count=1, feed_count=3).api
+    api.send_headers(0, HEADERS, end=1000)
+    begin_time = parse_time(api.query(**{"from": "-1h"})["windows"][0]["time_end"]) // 5 * 5
+    period = {"from": format_time(begin_time), "to": format_time(begin_time + 5)}
+    machine.control.clock_offset_seconds = 900
+    api.send_headers(1, HEADERS, end=1000)
+    machine.control.clock_offset_seconds = 910
+    wait_for_report(api, 2000, **{"from": period["from"]})
+    assert api.get_json("/v1/report", **period)["valid_packets"] == 1000
+
+    machine.control.clock_offset_seconds = int(begin_time - time.time()) - 3
+    wait_until(lambda: read_clock(machine) > begin_time)
+    api.send_headers(2, HEADERS, end=1000)
+
+    assert wait_for_report(api, 3000, **{"from": "-1h"})["lost_periods"] == []
+    report = api.get_json("/v1/report", **period)
+    assert report["valid_packets"] == 1000
+    assert report["lost_periods"] or api.query(**period)["valid_packets"] == 1000
+
+
+def test_report_states_intervals_that_a_large_step_repeats(machine, start_cluster):  # noqa: F811
+    api = start_cluster(node_count=1, feed_count=2).api
+    begin_time = time.time()
+    batch_count = 700  # Their intervals are consecutive for over 10 minutes.
+    for index in range(batch_count):
+        machine.control.clock_offset_seconds = index
+        api.send_headers(0, HEADERS, begin=index, end=index + 1)
+    machine.control.clock_offset_seconds = batch_count + 10
+    wait_for_report(api, batch_count, **{"from": "-1h"})
+
+    machine.control.clock_offset_seconds = round(begin_time - time.time()) + 10
+    api.send_headers(1, HEADERS, end=1000)
+
+    period = {"from": format_time(begin_time), "to": format_time(begin_time + batch_count)}
+    wait_for_report(api, batch_count + 1000, **{"from": "-1h"})
+    assert api.get_json("/v1/report", **period)["lost_periods"]
