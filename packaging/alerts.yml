@@ -47,13 +47,14 @@ groups:
           summary: "Tile owners slow down feed {{ $labels.feed }}"
       - alert: TrafmatPacketsLost
         # The series moves with the feed's leader, so increase() would miss a loss in a failover.
-        # The second comparison spans an outage, during which there is no series.
+        # The second comparison spans an outage, during which there is no series, and a restore,
+        # which can lower the count.
         # The third is for a feed that was just added, and so was listed later than the others.
         expr: >-
           max by (feed, feed_name) (trafmat_feed_lost_packets + trafmat_feed_unknown_losses)
           > min by (feed, feed_name) (min_over_time(trafmat_feed_lost_packets[10m]) + min_over_time(trafmat_feed_unknown_losses[10m]))
           or max by (feed, feed_name) (trafmat_feed_lost_packets + trafmat_feed_unknown_losses)
-          > on (feed) group_left
+          != on (feed) group_left
           max by (feed) (last_over_time(trafmat_feed_lost_packets[3d] offset 10m) + last_over_time(trafmat_feed_unknown_losses[3d] offset 10m))
           or max by (feed, feed_name) (trafmat_feed_lost_packets + trafmat_feed_unknown_losses) > 0
           unless on (feed) last_over_time(trafmat_feed_lost_packets[3d] offset 10m)
@@ -146,9 +147,10 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Reports and prefix peaks are late or incomplete
-  # Each gauge is a peak over the 5-second intervals of the last minute, so scrape at least once a
-  # minute. An incident is 4 times the median of the last day, or half of all links.
+  # Each gauge is a peak over the 5-second intervals of the last minute, so scrape at least every
+  # 45 s. An incident is 4 times the median of the last day, or half of all links.
   - name: trafmat-traffic
+    interval: 15s  # Prometheus's default of 1m would skip scrapes, and with them peaks.
     rules:
       # Times without traffic are not part of the medians.
       - record: trafmat:unique_links:peak

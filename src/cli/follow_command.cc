@@ -1,3 +1,5 @@
+#include <unistd.h>
+
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 #include <cerrno>
@@ -56,6 +58,10 @@ struct FollowCommand {
     const std::string cursor = format_cell(response.at("cursor"));
     if (std::exchange(request.parameters["cursor"], cursor) == cursor || cursor_path.empty()) {
       return {};
+    }
+    // A pipe or a terminal gives EINVAL.
+    if (fdatasync(STDOUT_FILENO) != 0 && errno != EINVAL) {
+      return make_system_error(errno, "fdatasync of standard output");
     }
     return write_file_atomically(cursor_path, cursor + "\n");
   }

@@ -50,9 +50,28 @@ Task<Result<HttpClientResponse>> send_and_receive_header(HttpConnection& connect
 // A slow link empties a socket's buffer in steps of many seconds, so only probes find a paused
 // node.
 Task<Result<HttpClientResponse>> request_header(HttpConnection& connection,
-                                                HttpClientRequest message) {
+                                                HttpClientRequest message,
+                                                Duration probe_timeout = kConnectTimeout) {
   return connection.wait_while_responsive(send_and_receive_header(connection, std::move(message)),
-                                          kConnectTimeout);
+                                          probe_timeout);
+}
+
+// Returns `response` with its body, unless `consumer` has taken that of a 200.
+Task<Result<HttpClientResponse>> receive_body(HttpConnection& connection,
+                                              HttpClientResponse response,
+                                              const ApiClient::BodyConsumer& consumer) {
+  while (true) {
+    TRAFMAT_CO_ASSIGN(const std::string part,
+                      co_await connection.receive_body_part(kResponseTimeout));
+    if (part.empty()) {
+      co_return response;
+    }
+    if (response.status == 200) {
+      TRAFMAT_CO_TRY(consumer(response, part));
+    } else {
+      response.body += part;
+    }
+  }
 }
 
 // Returns whether to continue.
@@ -88,7 +107,7 @@ Result<std::string> ApiClient::send_request(const ApiRequest& request) {
     body += part;
     return Status();
   };
-  TRAFMAT_TRY(call_nodes(request, append_part, [&] {
+  TRAFMAT_TRY(call_nodes(request, append_part, /*can_repeat_body=*/true, [&] {
     body.clear();
     return true;
   }));
@@ -117,17 +136,23 @@ Status ApiClient::stream_response(const ApiRequest& request, const BodyConsumer&
     has_consumed = true;
     return consumer(header, part);
   };
-  return call_nodes(request, tracking_consumer, [&] { return !has_consumed; });
+  return call_nodes(request, tracking_consumer, /*can_repeat_body=*/false,
+                    [&] { return !has_consumed; });
 }
 
 Status ApiClient::call_nodes(const ApiRequest& request, const BodyConsumer& consumer,
-                             const std::function<bool()>& prepare_retry) {
+                             bool can_repeat_body, const std::function<bool()>& prepare_retry) {
   TimePoint start_time = Clock::now();
   bool has_lost_job = false;
   std::map<std::string, NodeResponse> responses;
-  for (has_retried_ = false;; has_retried_ = true) {
-    Status status = runtime_.run_blocking(
-        call_node(addresses_.front(), request, consumer, responses[addresses_.front()]));
+  // It doubles after each attempt without a response, so a distant or busy cluster still answers.
+  Duration probe_timeout = addresses_.size() > 1 && retry_timeout_ > kConnectTimeout
+                               ? kFirstConnectTimeout
+                               : kConnectTimeout;
+  for (has_retried_ = false;;) {
+    NodeResponse& node_response = responses[addresses_.front()];
+    Status status = runtime_.run_blocking(call_node(addresses_.front(), request, consumer,
+                                                    probe_timeout, can_repeat_body, node_response));
     if (status || !is_retryable(status.error().code) || !prepare_retry()) {
       return status;
     }
@@ -136,10 +161,12 @@ Status ApiClient::call_nodes(const ApiRequest& request, const BodyConsumer& cons
       // the attempt on its node.
       std::ranges::for_each(addresses_, prefetch_address);
     }
-    const bool is_refused = responses[addresses_.front()].refusal.has_value();
+    has_retried_ |= node_response.has_sent_request;
+    const bool is_refused = node_response.refusal.has_value();
+    probe_timeout = std::min(is_refused ? probe_timeout : 2 * probe_timeout, kConnectTimeout);
     const TimePoint now = Clock::now();
     // A job can run for longer than retry_timeout_ before its node fails.
-    if (responses[addresses_.front()].has_run_job && !std::exchange(has_lost_job, true)) {
+    if (node_response.has_run_job && !std::exchange(has_lost_job, true)) {
       start_time = now;
     }
     const auto get_ready_time = [&](const std::string& address) {
@@ -196,7 +223,8 @@ Task<Result<HttpClientResponse>> ApiClient::wait_for_job(HttpConnection& connect
 }
 
 Task<Status> ApiClient::call_node(const std::string& address, const ApiRequest& request,
-                                  const BodyConsumer& consumer, NodeResponse& node_response) const {
+                                  const BodyConsumer& consumer, Duration probe_timeout,
+                                  bool can_repeat_body, NodeResponse& node_response) const {
   node_response = {};
   HttpClientRequest message{.method = request.method,
                             .target = encode_target(request),
@@ -205,35 +233,32 @@ Task<Status> ApiClient::call_node(const std::string& address, const ApiRequest& 
   message.headers["Prefer"] = "respond-async";
   HttpConnection connection(address, tls_);
   // A paused node still accepts connections. This finds it without waiting for kResponseTimeout.
-  const bool can_try_other_node = !has_retried_ && request.method == "GET" &&
-                                  addresses_.size() > 1 && retry_timeout_ > kConnectTimeout;
-  TRAFMAT_CO_TRY(co_await connection.execute_request(
-      {.target = "/healthz"}, can_try_other_node ? kFirstConnectTimeout : kConnectTimeout));
-  TRAFMAT_CO_ASSIGN(HttpClientResponse response,
-                    co_await request_header(connection, add_authorization(std::move(message))));
+  TRAFMAT_CO_TRY(co_await connection.execute_request({.target = "/healthz"}, probe_timeout));
+  node_response.has_sent_request = true;
+  // The repeat of another method can add an audit record, or a long upload.
+  if (request.method != "GET") {
+    probe_timeout = kConnectTimeout;
+  }
+  TRAFMAT_CO_ASSIGN(
+      HttpClientResponse response,
+      co_await request_header(connection, add_authorization(std::move(message)), probe_timeout));
   if (response.status == 202) {
     node_response.has_run_job = true;
+    probe_timeout = kConnectTimeout;
     TRAFMAT_CO_ASSIGN(response, co_await wait_for_job(connection, std::move(response)));
   }
   if (std::uint32_t seconds = 0; response.headers.contains("retry-after") &&
                                  absl::SimpleAtoi(response.headers.at("retry-after"), &seconds)) {
     node_response.ready_time = Clock::now() + std::chrono::seconds(seconds);
   }
-  while (true) {
-    TRAFMAT_CO_ASSIGN(const std::string part,
-                      co_await connection.receive_body_part(kResponseTimeout));
-    if (part.empty()) {
-      if (response.status == 200) {
-        co_return Status();
-      }
-      co_return node_response.refusal.emplace(parse_error_body(response.status, response.body));
-    }
-    if (response.status == 200) {
-      TRAFMAT_CO_TRY(consumer(response, part));
-    } else {
-      response.body += part;
-    }
+  Task<Result<HttpClientResponse>> body = receive_body(connection, std::move(response), consumer);
+  TRAFMAT_CO_ASSIGN(response, co_await (can_repeat_body ? connection.wait_while_responsive(
+                                                              std::move(body), probe_timeout)
+                                                        : std::move(body)));
+  if (response.status == 200) {
+    co_return Status();
   }
+  co_return node_response.refusal.emplace(parse_error_body(response.status, response.body));
 }
 
 }  // namespace trafmat

@@ -63,15 +63,19 @@ class ApiClient {
   struct NodeResponse {
     TimePoint ready_time;  // From Retry-After.
     std::optional<Error> refusal;
+    bool has_sent_request = false;
     bool has_run_job = false;
   };
 
   // Calls `prepare_retry` before each retry, which it can forbid by returning false.
-  Status call_nodes(const ApiRequest& request, const BodyConsumer& consumer,
+  Status call_nodes(const ApiRequest& request, const BodyConsumer& consumer, bool can_repeat_body,
                     const std::function<bool()>& prepare_retry);
 
+  // A node that does not answer /healthz within `probe_timeout` counts as paused. Within the body,
+  // that applies only if `can_repeat_body`.
   Task<Status> call_node(const std::string& address, const ApiRequest& request,
-                         const BodyConsumer& consumer, NodeResponse& node_response) const;
+                         const BodyConsumer& consumer, Duration probe_timeout, bool can_repeat_body,
+                         NodeResponse& node_response) const;
   // Polls the job of `response`, a 202, and returns the header of its result.
   Task<Result<HttpClientResponse>> wait_for_job(HttpConnection& connection,
                                                 HttpClientResponse response) const;
@@ -83,7 +87,7 @@ class ApiClient {
   std::string token_;
   Duration retry_timeout_{};
   std::function<std::unique_ptr<JobObserver>()> create_job_observer_;
-  bool has_retried_ = false;  // In the last call of call_nodes.
+  bool has_retried_ = false;  // The last call of call_nodes has sent an attempt that failed.
 };
 
 }  // namespace trafmat

@@ -50,6 +50,13 @@ Task<Result<std::optional<EtcdTransaction>>> prepare_admin_change(EtcdClient& et
   if (std::ranges::count(etags, request.new_etag) > 0) {
     co_return std::nullopt;
   }
+  // The ETag of a request with a body ends with "-DIGEST".
+  const auto get_prefix = [](std::string_view etag) { return etag.substr(0, etag.find('-')); };
+  if (std::ranges::count(etags, get_prefix(request.new_etag), get_prefix) > 0) {
+    co_return Error{ErrorCode::kConflict,
+                    "an earlier request with this Idempotency-Key had another body; send it with "
+                    "new headers"};
+  }
   if (stored.get_current_etag() != request.expected_etag) {
     co_return make_error(ErrorCode::kPreconditionFailed,
                          "another admin change has replaced etag={}; check the cluster's state, "

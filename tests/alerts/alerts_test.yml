@@ -86,6 +86,18 @@ tests:
           - exp_labels: { feed: "0", feed_name: ams, severity: critical }
             exp_annotations: { summary: Feed 0 lost packets in the last 10 minutes }
       - { eval_time: 72m, alertname: TrafmatPacketsLost, exp_alerts: [] }
+  - name: A restore that lowers the count of losses raises an alert
+    interval: 1m
+    input_series:
+      - { series: 'trafmat_feed_lost_packets{feed="0"}', values: 70x4 stale _x54 7x20 }
+      - { series: 'trafmat_feed_unknown_losses{feed="0"}', values: 0x4 stale _x54 1x20 }
+    alert_rule_test:
+      - eval_time: 61m
+        alertname: TrafmatPacketsLost
+        exp_alerts:
+          - exp_labels: { feed: "0", severity: critical }
+            exp_annotations: { summary: Feed 0 lost packets in the last 10 minutes }
+      - { eval_time: 72m, alertname: TrafmatPacketsLost, exp_alerts: [] }
   - name: Over a second of unobserved time raises an alert, also in a failover or an outage
     interval: 1m
     input_series:

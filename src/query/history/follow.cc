@@ -205,7 +205,17 @@ Task<Result<FollowedWindows>> WindowFollower::follow_windows(FollowRequest reque
                         co_await memory_.acquire_grant(windows.size() * answer_bytes));
       followed.grant.begin_building(windows.size() * answer_bytes);
       auto summaries = co_await describe_windows(request, windows);
-      if (!summaries && summaries.error().code == ErrorCode::kExpired) {
+      // A page ends before the first window that is refused. With `options`, describe_windows does
+      // that for an expired one.
+      while (!summaries && windows.size() > 1 &&
+             (summaries.error().code == ErrorCode::kInvalidArgument ||
+              (summaries.error().code == ErrorCode::kExpired && !request.options))) {
+        windows.resize(windows.size() / 2);
+        summaries = co_await describe_windows(request, windows);
+      }
+      if (!summaries && (summaries.error().code == ErrorCode::kInvalidArgument ||
+                         summaries.error().code == ErrorCode::kExpired)) {
+        ++followed.cursor.positions.at(windows.front().feed).index;
         summaries = co_await explain_expiry(summaries.error(), request.selector.level,
                                             followed.cursor, view.frontier);
       }
@@ -337,8 +347,8 @@ Task<Error> WindowFollower::explain_expiry(Error error, int level, FollowCursor 
                                 get_next_complete_index(*frontier, feeds[index], level));
     }
   }
-  co_return make_error(ErrorCode::kExpired, "{}; the remaining windows follow cursor={}",
-                       error.message, format_cursor(level, cursor));
+  co_return make_error(error.code, "{}; the remaining windows follow cursor={}", error.message,
+                       format_cursor(level, cursor));
 }
 
 Task<Result<std::vector<CutSummaryPtr>>> WindowFollower::describe_windows(

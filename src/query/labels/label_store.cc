@@ -89,7 +89,6 @@ Task<bool> LabelStore::has_table(std::string version) {
 
 Task<Result<std::string>> LabelStore::store_table(SharedBytes table, std::string previous_version) {
   const std::array<std::string, 2> suffixes = list_digest_suffixes(table.span());
-  const std::string& suffix = suffixes[uses_keyed_digests() ? 1 : 0];
   const auto tails = co_await logs_.get_tails({kLabelLog}, Consistency::kCommitted);
   for (const std::string& version :
        split_versions(previous_version + "," + (tails.front() ? tails.front()->checkpoint : ""))) {
@@ -109,7 +108,8 @@ Task<Result<std::string>> LabelStore::store_table(SharedBytes table, std::string
                          "cannot store the label table on node={}: {}", leader,
                          response.error().message);
   }
-  co_return std::to_string(response->message.sequence()) + suffix;
+  const bool is_keyed = uses_keyed_digests() || response->message.requires_keyed_digest();
+  co_return std::to_string(response->message.sequence()) + suffixes[is_keyed ? 1 : 0];
 }
 
 Task<RpcResult<wire::AppendLabelTableResponse>> LabelStore::append_table(Attachments attachments) {
@@ -138,6 +138,7 @@ Task<RpcResult<wire::AppendLabelTableResponse>> LabelStore::append_table(Attachm
   TRAFMAT_CO_TRY(std::move(status));
   wire::AppendLabelTableResponse response;
   response.set_sequence(sequence);
+  response.set_requires_keyed_digest(!versions.empty());
   co_return response;
 }
 
@@ -178,10 +179,15 @@ void LabelStore::keep_recent_table(const LabelTablePtr& table) {
 Task<Result<SharedBytes>> LabelStore::read_record(std::string version) {
   TRAFMAT_CO_ASSIGN(const std::uint64_t sequence, parse_sequence(version));
   const auto records = co_await logs_.read_by_sequence(kLabelLog, {sequence, sequence + 1}, 1);
-  if (records && has_any_suffix(version, list_digest_suffixes(records->front().payload.span()))) {
-    co_return records->front().payload;
-  }
-  if (!records) {
+  if (records) {
+    // Only a record from before feature version 5, which has no checkpoint, has an unkeyed version.
+    const LogRecord& record = records->front();
+    const auto [unkeyed, keyed] = list_digest_suffixes(record.payload.span());
+    if (version.ends_with(keyed) ||
+        (version.ends_with(unkeyed) && record.metadata.checkpoint.empty())) {
+      co_return record.payload;
+    }
+  } else {
     // Only a confirmed tail proves that the record does not exist.
     const auto tails = co_await logs_.get_tails({kLabelLog}, Consistency::kConfirmed);
     if (!tails.front() || sequence < tails.front()->sequence_end) {

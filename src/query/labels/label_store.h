@@ -40,6 +40,9 @@ class LabelStore {
     return run_on(executor_, coordinator_bytes_.run_task(byte_count, std::move(task)));
   }
 
+  // True from feature version 5.
+  [[nodiscard]] bool uses_keyed_digests() const;
+
   // Whether `version` is readable.
   Task<bool> has_table(std::string version);
 
@@ -51,7 +54,6 @@ class LabelStore {
  private:
   // Returns "-DIGEST" without and with the key.
   [[nodiscard]] std::array<std::string, 2> list_digest_suffixes(ByteSpan table) const;
-  [[nodiscard]] bool uses_keyed_digests() const;
   Task<Result<LabelTablePtr>> find_or_read_table(std::string version);
   void keep_recent_table(const LabelTablePtr& table);
   Task<Result<SharedBytes>> read_record(std::string version);

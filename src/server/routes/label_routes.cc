@@ -147,6 +147,11 @@ Task<HttpResult> set_table(LabelServices services, std::shared_ptr<LastUpload> l
     last->set_table(table);
   }
   request.body = {};
+  // A node of 0.4.0 would not recognize a repeat by this ETag.
+  const bool has_file_in_etag = services.tables.uses_keyed_digests();
+  if (has_file_in_etag) {
+    request.admin.new_etag += fmt::format("-{:016x}", digest.low64);
+  }
   TRAFMAT_CO_TRY(co_await services.names.update_table(
       request.admin,
       [&](FeedNameTable& stored) { return stored.set_label_table(name, table.entry); },
@@ -157,15 +162,16 @@ Task<HttpResult> set_table(LabelServices services, std::shared_ptr<LastUpload> l
   };
   const auto names = services.names.get_table();
   const auto stored = names->get_label_tables().find(name);
-  if (stored == names->get_label_tables().end() ||
-      get_digest(stored->second.version) != get_digest(table.entry.version)) {
+  const bool is_current = stored != names->get_label_tables().end() &&
+                          get_digest(stored->second.version) == get_digest(table.entry.version);
+  if (!is_current && !has_file_in_etag) {
     co_return make_error(
         ErrorCode::kConflict,
         "label table {} is not this file: an earlier request with this Idempotency-Key had another "
         "one, or a later request has replaced it; send it with new headers",
         name);
   }
-  json::object document = describe_table(name, stored->second);
+  json::object document = describe_table(name, is_current ? stored->second : table.entry);
   document["skipped_ipv6_rows"] = table.ipv6_row_count;
   document["columns"] = table.columns;
   co_return make_admin_response(request.admin.new_etag, std::move(document));

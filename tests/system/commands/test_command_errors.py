@@ -47,3 +47,39 @@ def test_lists_may_end_with_a_comma(start_cluster):
     cluster = start_cluster("--feed-names", "ams,fra,", node_count=1)
     answer = cluster.api.query(level=17, index="open", feeds="fra, ", sources="10.0.0.0/8,")
     assert [window["feed"] for window in answer["windows"]] == [1]
+
+
+def test_command_leaves_a_node_that_pauses_within_a_body(tmp_path):
+    paused_servers = []
+    has_finished = threading.Event()
+
+    class PausingHandler(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_GET(self):
+            body = b'{"label_tables": []}'
+            if self.server not in paused_servers:
+                self.send_response(200)
+                self.send_header("Content-Length", str(len(body)))
+                self.end_headers()
+                if self.path != "/healthz" and not paused_servers:
+                    paused_servers.append(self.server)
+                self.wfile.write(body[:1] if self.server in paused_servers else body)
+            if self.server in paused_servers:
+                has_finished.wait()
+
+    servers = [ThreadingHTTPServer(("127.0.0.1", 0), PausingHandler) for _ in range(2)]
+    path = tmp_path / "cluster.json"
+    path.write_text(json.dumps({"nodes": [
+        {"id": node, "http_address": f"127.0.0.1:{server.server_port}"}
+        for node, server in enumerate(servers)]}))
+    for server in servers:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+    try:  # Without probes, the body's timeout of 90 s exceeds that of the retries.
+        run_trafmat("admin", "--cluster", path, "list-labels")
+    finally:
+        has_finished.set()
+        for server in servers:
+            server.shutdown()
+            server.server_close()
+    assert len(paused_servers) == 1

@@ -1,10 +1,14 @@
 import itertools
 import json
+import re
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import trafmat
-from harness.processes import run_trafmat
+from harness.processes import BINARY, run_trafmat, wait_until
 from harness.reference import check_answer, make_headers
+from harness.volume import make_records, post_records
+from system.recovery.test_lost_segments import accept_loss, list_written_segments
 
 WINDOW_SIZE = 1 << 17
 HEADERS = {feed: make_headers(feed, count * WINDOW_SIZE, invalid_share=0)
@@ -50,3 +54,59 @@ def test_command_resumes_from_its_cursor_file(start_cluster, tmp_path):
         answers += map(json.loads, output.splitlines())
     assert list_windows(answers) == EXPECTED_WINDOWS
     assert "unique_links" not in answers[0]
+
+
+def test_window_without_lengths_has_a_cursor_that_continues(start_cluster):
+    api = start_cluster(node_count=1).api
+    records = make_records(0, WINDOW_SIZE, invalid_share=0)
+    assert post_records(api, 0, 0, records).status == 200
+    api.send_headers(0, HEADERS[0], begin=WINDOW_SIZE, end=2 * WINDOW_SIZE)
+    assert post_records(api, 0, 2 * WINDOW_SIZE, records).status == 200
+    wait_until(lambda: len(api.get_json("/v1/follow", level=17, cursor="17,0:0")["answers"]) == 3)
+
+    first = api.get_json("/v1/follow", level=17, weight="bytes", cursor="17,0:0")
+    refusal = api.request("GET", f"/v1/follow?level=17&weight=bytes&cursor={first['cursor']}")
+    assert refusal.status == 400
+    cursor = re.search(r"follow cursor=(\S+)", refusal.json["message"])[1]
+    last = api.get_json("/v1/follow", level=17, weight="bytes", cursor=cursor)
+    assert list_windows(first["answers"] + last["answers"]) == [(0, 0), (0, 2)]
+
+
+def test_command_synchronizes_its_output_before_its_cursor(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    cluster.api.send_headers(0, HEADERS[0], end=WINDOW_SIZE)
+    with (tmp_path / "answers").open("w") as output:
+        subprocess.run(
+            ["strace", "-f", "-o", tmp_path / "trace", "-e", "trace=write,fdatasync,/rename",
+             BINARY, "follow", "--cluster", cluster.cluster_file, "--level", "17", "--from=-1h",
+             "--count", "1", "--cursor-file", tmp_path / "cursor"], stdout=output, check=True)
+    calls = re.findall(r"write\(1,|fdatasync\(1\b|rename", (tmp_path / "trace").read_text())
+    assert calls[-3:] == ["write(1,", "fdatasync(1", "rename"]
+
+
+def test_cursor_of_each_refusal_continues_after_an_accepted_loss(start_cluster):
+    cluster = start_cluster(node_count=1)
+    for index in range(3):  # Each restart closes a segment of two windows.
+        begin = 2 * index * WINDOW_SIZE
+        cluster.api.send_headers(0, HEADERS[0], begin, begin + 2 * WINDOW_SIZE)
+        cluster.stop()
+        if index == 2:
+            list_written_segments(cluster)[1].unlink()
+        cluster.start()
+        if index == 2:
+            accept_loss(cluster)
+        wait_until(lambda: cluster.api.get_status()["healthy"])
+
+    for metrics in ("default", "none"):
+        cursor, indexes = "17,0:0", []
+        while 5 not in indexes:
+            response = cluster.api.request(
+                "GET", f"/v1/follow?level=17&metrics={metrics}&cursor={cursor}")
+            if response.status == 410:
+                next_cursor = re.search(r"follow cursor=(\S+)", response.json["message"])[1]
+                assert next_cursor.partition(",")[2] != cursor.partition(",")[2]
+                cursor = next_cursor
+            else:
+                indexes += [index for _, index in list_windows(response.json["answers"])]
+                cursor = response.json["cursor"]
+        assert {0, 5} <= set(indexes) <= {0, 1, 4, 5}

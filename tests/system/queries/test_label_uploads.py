@@ -83,6 +83,27 @@ def test_repeated_headers_with_another_file_are_refused(start_cluster):
     assert responses[0].json == responses[2].json
 
 
+def test_repeat_succeeds_after_a_later_upload_and_changes_nothing(start_cluster):
+    api = start_cluster(node_count=1).api
+    headers = api.get_admin_headers()
+    first = api.request("PUT", "/v1/labels/members", "10.0.0.0/8,A", headers)
+    later = api.request("PUT", "/v1/labels/members", "10.0.0.0/8,B")
+
+    assert api.request("PUT", "/v1/labels/members", "10.0.0.0/8,A", headers).json == first.json
+    [table] = api.get_json("/v1/labels")["label_tables"]
+    assert table["label_version"] == later.json["label_version"]
+
+
+def test_digest_without_the_key_selects_no_new_table(start_cluster):
+    cluster = start_cluster(node_count=1)
+    cluster.api.send_headers(0, make_headers(0, 10))
+    response = cluster.api.request("PUT", "/v1/labels/members", "0.0.0.0/0,A")
+    unkeyed_version = "0-8ad62fcdbf805af7"  # Release 0.4.0 gives it to this table, under every key.
+    assert [make_label_api(cluster).request(
+        "GET", f"/v1/query?from=-1h&group=members&label_version={version}").status
+        for version in (response.json["label_version"], unkeyed_version)] == [200, 410]
+
+
 def test_version_depends_on_the_key(start_cluster):
     """The default route has the same pseudonyms under every key."""
     versions = set()

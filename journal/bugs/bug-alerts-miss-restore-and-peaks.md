@@ -1,0 +1,8 @@
+# Alerts could miss a restore's loss, and a peak
+
+- Found by: an independent tester (a model), by reading.
+- Showed as: A count of losses that fell from 70 to 8 raised no alert.
+- Cause: The rule looked only for an increase. The traffic rules ran at Prometheus's default of a minute, which skips scrapes.
+- Fix: The comparison across an outage accepts any change, and the traffic group has `interval: 15s`.
+- Tests: alerts_test.yml: A restore that lowers the count of losses raises an alert. The interval has no test.
+- Cost: Four times as many samples of the recorded series.
