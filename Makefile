@@ -6,7 +6,7 @@ PYTHON ?= /usr/bin/python3
 # A multi-process test keeps several cores busy.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: build build-all demo package test lint clean dependencies
+.PHONY: build build-all demo package releases test lint clean dependencies
 
 build: $(BUILD_DIRECTORY)/build.ninja
 	cmake --build $(BUILD_DIRECTORY) --target trafmat
@@ -23,6 +23,9 @@ test: build-all build/scipy
 	@scripts/install-packages.sh scripts/test-packages.txt
 	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $(TEST_JOBS)
 	TRAFMAT_BINARY=$(CURDIR)/$(BUILD_DIRECTORY)/trafmat $(PYTHON) -m pytest --numprocesses $(TEST_JOBS)
+
+releases:
+	scripts/build-releases.sh
 
 lint: build-all
 	scripts/lint.sh

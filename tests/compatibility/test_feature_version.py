@@ -1,4 +1,4 @@
-"""Rolling upgrades between this release and later ones, which trafmat_other_release stands for."""
+"""Rolling upgrades between releases. trafmat_other_release stands for those without a binary."""
 
 import concurrent.futures
 import contextlib
@@ -12,13 +12,14 @@ from pathlib import Path
 import numpy as np
 import pytest
 from harness.api import Api
-from harness.processes import BINARY, TIMEOUT_SECONDS, run_trafmat, wait_until
+from harness.processes import BINARY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, run_trafmat, wait_until
 from harness.reference import HEADER, check_answer, make_headers
 from system.recovery.test_recover import delete_etcd
 
 OTHER_BINARY = Path(BINARY).parent / "tests" / "trafmat_other_release"
 # Each release is its range of supported feature versions.
 PREVIOUS_RELEASE, THIS_RELEASE, NEXT_RELEASE = (4, 4), (4, 5), (5, 6)
+BINARIES = {PREVIOUS_RELEASE: OTHER_BINARY, THIS_RELEASE: BINARY}
 NODE_COUNT = 3
 BATCH_SIZE = 20_000
 MAX_BATCHES_PER_STEP = 8
@@ -26,7 +27,7 @@ MAX_BATCHES_PER_STEP = 8
 
 def start_release(release, *arguments, **options):
     return subprocess.Popen(
-        [BINARY if release == THIS_RELEASE else OTHER_BINARY, *map(str, arguments)],
+        [BINARIES.get(release, OTHER_BINARY), *map(str, arguments)],
         env=os.environ | {"TRAFMAT_TEST_FEATURE_VERSIONS": "{} {}".format(*release)}, **options)
 
 
@@ -46,9 +47,15 @@ def get_node_ranges(cluster):
             for node in cluster.api.get_status()["nodes"]]
 
 
-def wait_for_feature_versions(api, current_version, max_version):
-    wait_until(lambda: (status := api.get_status())["feature_version"] == current_version
-               and status["max_feature_version"] == max_version)
+def wait_for_feature_versions(api, expected, earlier=()):
+    """Each is (current, maximum). A node whose placement is late may state one of `earlier`."""
+    def has_expected_versions():
+        status = api.get_status()
+        versions = status["feature_version"], status["max_feature_version"]
+        assert versions in (expected, *earlier)
+        return versions == expected
+
+    wait_until(has_expected_versions)
 
 
 def start_node(cluster, node_id, release):
@@ -135,11 +142,16 @@ class Load:
 
 
 @pytest.fixture
-def cluster(start_cluster, monkeypatch):
-    """A cluster of the previous release."""
+def cluster(request, start_cluster, monkeypatch):
+    """A cluster of the previous release. The parameter is the version of its real binary."""
     assert OTHER_BINARY.exists(), f"build the target {OTHER_BINARY.name}"
+    if version := getattr(request, "param", None):
+        binary = SOURCE_DIRECTORY / "build" / f"trafmat-{version}"
+        if not binary.exists():
+            pytest.skip(f"needs {binary}")
+        monkeypatch.setitem(BINARIES, PREVIOUS_RELEASE, binary)
     with monkeypatch.context() as patch:
-        patch.setattr("harness.processes.BINARY", OTHER_BINARY)
+        patch.setattr("harness.processes.BINARY", BINARIES[PREVIOUS_RELEASE])
         patch.setenv("TRAFMAT_TEST_FEATURE_VERSIONS", "{} {}".format(*PREVIOUS_RELEASE))
         return start_cluster(node_count=NODE_COUNT, feed_count=3)
 
@@ -150,22 +162,23 @@ def upgrade_cluster(cluster):
     raise_version(cluster, 5)
 
 
+@pytest.mark.parametrize("cluster", [None, "0.4.0"], indirect=True)
 def test_rolling_upgrade_downgrade_and_raise_keep_every_packet_and_answer(cluster):
     with contextlib.ExitStack() as stack:
         load = Load(cluster, stack)
         for node_id in range(NODE_COUNT):
-            wait_for_feature_versions(cluster.api, 4, 4)
+            wait_for_feature_versions(cluster.api, (4, 4))
             messages = raise_version(cluster, 5, check=False).stderr
             assert f"{NODE_COUNT - node_id} of 3 nodes: node={node_id} supports [4, 4]" in messages
             load.run_step(restart_node, node_id, THIS_RELEASE)
-        wait_for_feature_versions(cluster.api, 4, 5)
+        wait_for_feature_versions(cluster.api, (4, 5), earlier=[(4, 4)])
 
         load.run_step(restart_node, 1, PREVIOUS_RELEASE)
         assert cluster.api.request("PUT", "/v1/feature-version/5").status == 409
         load.run_step(restart_node, 1, THIS_RELEASE)
         load.run_step(raise_version, 5)
         for address in cluster.api.addresses:
-            wait_for_feature_versions(Api([address]), 5, 5)
+            wait_for_feature_versions(Api([address]), (5, 5), earlier=[(4, 4), (4, 5)])
         # The collector of this release reconnects to a node at the new version.
         load.run_step(restart_node, cluster.api.get_status()["feeds"][1]["leader"], THIS_RELEASE)
         load.run_step(raise_version, 5)
@@ -191,14 +204,14 @@ def test_raise_counts_a_node_that_is_down_and_compares_the_etag(cluster):
     for headers, expected_status in [(outdated_headers, 412), ({}, 428)]:
         response = cluster.api.request("PUT", "/v1/feature-version/5", headers=headers)
         assert response.status == expected_status
-    wait_for_feature_versions(cluster.api, 4, 5)
+    wait_for_feature_versions(cluster.api, (4, 5), earlier=[(4, 4)])
     raise_version(cluster, 5)
 
     # Its disk has missed the raise.
     messages = run_refused_node(cluster, 2, PREVIOUS_RELEASE)
     assert "the cluster has feature_version=5" in messages and "supports [4, 4]" in messages
     start_node(cluster, 2, NEXT_RELEASE)
-    wait_for_feature_versions(cluster.api, 5, 5)
+    wait_for_feature_versions(cluster.api, (5, 5), earlier=[(4, 5)])
 
 
 def test_collector_below_the_range_of_the_nodes_is_refused(cluster, tmp_path):

@@ -239,13 +239,23 @@ def read_responses(cluster, targets):
     return responses
 
 
+def remove_silent_feeds(export):
+    """The description of the format `links` has them since 0.2.0, if a feed was idle for 5 s."""
+    if not export.startswith(b"TRAFLINK"):
+        return export
+    end = 24 + int.from_bytes(export[12:16], "little")
+    description = re.sub(rb',"silent_feeds":\[[\d,]+\]', b"", export[24:end]).rstrip()
+    return export[:12] + export[16:24] + description + export[end:]
+
+
 def compare_responses(cluster, expected_responses):
     """JSON may gain fields. `silent_feeds` and `peaks_to` describe the present."""
     for target, response in read_responses(cluster, expected_responses).items():
         expected = expected_responses[target]
         if target.startswith("/v1/export"):
-            is_equal = response.body == expected.body  # Too large for pytest's comparison.
-            assert is_equal, target
+            # Too large for pytest's comparison.
+            is_equal = remove_silent_feeds(response.body) == remove_silent_feeds(expected.body)
+            assert is_equal, f"{target}: {response.body[:2000]} != {expected.body[:2000]}"
         else:
             fields = {name: value for name, value in expected.json.items()
                       if name not in ("silent_feeds", "peaks_to")}
