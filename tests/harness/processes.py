@@ -1,4 +1,5 @@
 import functools
+import mmap
 import os
 import signal
 import subprocess
@@ -16,7 +17,9 @@ BASE_PORT = 4000 + 160 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").remove
 
 @functools.cache
 def is_sanitizer_build():
-    return b"__sanitizer" in Path(BINARY).read_bytes()
+    # The binary has hundreds of megabytes, and many threads can make the first call at once.
+    with open(BINARY, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as content:
+        return content.find(b"__sanitizer") >= 0
 
 
 def run_trafmat(*arguments, check=True, **options):

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from compatibility.collected_inputs import make_ipfix_packet, make_sflow_packet, make_udp_packet
 from harness.collection import open_collector, write_input
-from harness.processes import TIMEOUT_SECONDS
+from harness.processes import TIMEOUT_SECONDS, wait_until
 from harness.sflow import SflowAgent, find_free_udp_port
 from harness.streams import (  # noqa: F401
     PCAP_HEADER, collect_pipe, crash_before_session, deliver_spool, interface, list_spool_files,
@@ -19,6 +19,7 @@ from harness.streams import (  # noqa: F401
 from known_issues.expected_failures import RUNS_SLOW_TESTS
 from system.collector_streams.test_collector_faults import make_valid_headers
 from system.collector_streams.test_collector_handovers import cluster  # noqa: F401
+from system.security.test_delayed_admin_requests import pause_process
 
 SESSION_CASES = pytest.mark.parametrize("has_session", [False, True])
 
@@ -91,21 +92,21 @@ def test_payloads_of_a_pipe_take_no_buffer(cluster, start_seconds, has_session):
 
 
 @SESSION_CASES
-@pytest.mark.parametrize("is_terminated", [False, pytest.param(
-    True, marks=pytest.mark.skipif(not RUNS_SLOW_TESTS, reason="needs TRAFMAT_SLOW_TESTS=1"))])
+@pytest.mark.parametrize("ending", ["close", "paused_terminate", pytest.param(
+    "terminate", marks=pytest.mark.skipif(not RUNS_SLOW_TESTS, reason="needs TRAFMAT_SLOW_TESTS=1"))])
 def test_pipe_that_ends_during_the_outage_is_delivered(
-        cluster, start_seconds, has_session, is_terminated):  # noqa: F811
-    """After SIGTERM, the node must restart within kShutdownTimeout."""
+        cluster, start_seconds, has_session, ending):  # noqa: F811
+    """Unless the collector is paused, the node must restart within its kShutdownTimeout."""
     with (ThreadPoolExecutor() as pool,
           open_collector_in_outage(cluster, has_session, "-") as collector):
         pool.submit(write_input, collector, make_capture(start_seconds, 100_000)).result(
             TIMEOUT_SECONDS)
         wait_until_read(collector.stdin)
-        if is_terminated:
-            collector.terminate()
-        else:
-            collector.stdin.close()
-        cluster.restart_node(0)
+        is_paused = ending == "paused_terminate"
+        with pause_process(collector.pid) if is_paused else contextlib.nullcontext():
+            (collector.stdin.close if ending == "close" else collector.terminate)()
+            cluster.restart_node(0)
+            wait_until(lambda: cluster.api.get_status()["healthy"])
 
         assert wait_for_totals(cluster, 100_000) == [100_000, 0, 0]
 

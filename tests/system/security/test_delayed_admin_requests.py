@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness.api import Api
-from harness.processes import run_trafmat, suspend_process, wait_until
+from harness.processes import TIMEOUT_SECONDS, run_trafmat, suspend_process, wait_until
 
 
 @contextlib.contextmanager
@@ -180,7 +180,8 @@ def test_concurrent_admin_commands_all_succeed(start_cluster):
 
     def add_credential(name):
         return run_trafmat("admin", "--cluster", cluster.cluster_file, "--token-file",
-                           cluster.directory / "tokens" / "operator.token", "add-credential", name,
+                           cluster.directory / "tokens" / "operator.token",
+                           f"--timeout={TIMEOUT_SECONDS}s", "add-credential", name,
                            "--roles", "analyst").stdout.strip()
 
     with ThreadPoolExecutor(len(names)) as executor:

@@ -220,13 +220,24 @@ TEST_F(NodeSpeedTest, LateSuccessorsAreNotRelievedInTurn) {
   set_load(2, kOneCoreLoad, 0.2);
   ASSERT_THAT(run_for(750ms), ElementsAre(2));
   set_load(3, {.utilization = 1, .cpu_rate = 5}, 10);
-  set_load(4, {.utilization = 1, .cpu_rate = 2}, 2);     // It has lost half of its processors.
+  set_load(4, {.utilization = 1, .cpu_rate = 2}, 2.9);   // It has lost half of its processors.
   set_load(5, {.utilization = 0.5, .cpu_rate = 3}, 10);  // Its tile loop is the limit.
   recovering_nodes_ = {3, 4, 5};
   is_recovering_ = true;
   EXPECT_THAT(run_for(28s), ElementsAre(2));
   is_recovering_ = false;
   EXPECT_THAT(run_for(500ms), ElementsAre(2));
+}
+
+TEST_F(NodeSpeedTest, OnlyTheSuccessorAtHalfSpeedIsRelievedIfAllAre10SecondsLate) {
+  set_load(2, kOneCoreLoad, 0.2);
+  ASSERT_THAT(run_for(750ms), ElementsAre(2));
+  set_load(3, {.utilization = 1, .cpu_rate = 5}, 10);
+  set_load(4, {.utilization = 1, .cpu_rate = 2}, 10);
+  set_load(5, {.utilization = 0.5, .cpu_rate = 3}, 10);
+  recovering_nodes_ = {3, 4, 5};
+  is_recovering_ = true;
+  EXPECT_THAT(run_for(28s), ElementsAre(2, 4));
 }
 
 TEST_F(NodeSpeedTest, BusyNodeIsNotOverloadedUntilTheRebuildAfterAFailureEnds) {
