@@ -88,6 +88,11 @@ bool may_be_evicted_hdr_file(const std::optional<FileIdentity>& file, const Inpu
           }));
 }
 
+bool is_interrupted_pipe(const LedgerEntry& entry) {
+  return entry.files.empty() && !entry.stream_ids.empty() &&
+         (entry.totals.is_interrupted || (entry.is_hdr && !entry.is_closed));
+}
+
 CaptureTime measure_uncovered_time(const std::optional<FileIdentity>& file, CaptureTime end_time,
                                    const InputLedger& ledger) {
   std::multimap<CaptureTime, CaptureTime> periods{{end_time, end_time}};  // Ends by beginnings.
@@ -99,7 +104,7 @@ CaptureTime measure_uncovered_time(const std::optional<FileIdentity>& file, Capt
     }
     // The period of any other .hdr input is only when it was read.
     if (entry->clock_offset || entry->observation_point.id != 0 || entry->totals.is_interrupted ||
-        is_in_same_directory(file, *entry)) {
+        is_interrupted_pipe(*entry) || is_in_same_directory(file, *entry)) {
       covered_end = std::max(covered_end, period.end);
     } else if (!entry->is_hdr) {
       periods.emplace(period.begin, period.end);

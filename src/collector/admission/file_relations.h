@@ -25,9 +25,13 @@ namespace trafmat {
 [[nodiscard]] bool may_be_evicted_hdr_file(const std::optional<FileIdentity>& file,
                                            const InputLedger& ledger);
 
+// Whether `entry` is a pipe with RecordBatch::is_interrupted, or a .hdr pipe whose collector has
+// crashed. Its traffic has continued, whatever its timestamps say.
+[[nodiscard]] bool is_interrupted_pipe(const LedgerEntry& entry);
+
 // Returns the time that no capture covers between the last continuous input and `end_time`, or 0 if
-// there is no such input. Those are live inputs, stopped pipes, followed files, and the files of
-// the directory of `file`. A command that names other files states no gap before them.
+// there is no such input. Those are live inputs, interrupted pipes, followed files, and the files
+// of the directory of `file`. A command that names other files states no gap before them.
 [[nodiscard]] CaptureTime measure_uncovered_time(const std::optional<FileIdentity>& file,
                                                  CaptureTime end_time, const InputLedger& ledger);
 

@@ -9,7 +9,7 @@ import pytest
 from harness.collection import open_collector, run_collect, wait_for_seen_packets, write_input
 from harness.processes import TIMEOUT_SECONDS, wait_until
 from harness.streams import (
-    PCAP_HEADER, collect_pipe, get_unobserved_seconds, make_capture, make_hdr_content,
+    HDR_PIPE, PCAP_HEADER, collect_pipe, get_unobserved_seconds, make_capture, make_hdr_content,
     make_ip_packet, make_records, wait_for_totals)
 from system.collector_streams.test_collector_handovers import cluster  # noqa: F401
 from system.collector_streams.test_delayed_paths import make_record
@@ -27,6 +27,23 @@ def test_named_file_does_not_hide_the_gap_between_two_pipes(cluster, tmp_path, n
 
     assert wait_for_totals(cluster, 3) == [3, 0, 0]
     assert get_unobserved_seconds(cluster) == 3600
+
+
+def test_gaps_after_a_stopped_and_two_crashed_pipes_are_stated_once(cluster):  # noqa: F811
+    """Each gap lies between the write to one pipe and the acknowledgement of the next one."""
+    write_time, stated_seconds = None, 0
+    for index, ending in enumerate(["terminate", "kill", "kill", "kill"]):
+        with open_collector(cluster, *HDR_PIPE) as collector:
+            previous_write_time, write_time = write_time, time.time()
+            write_input(collector, make_hdr_content(100))
+            wait_for_totals(cluster, 100 * (index + 1))
+            max_seconds = time.time() - previous_write_time if index else 0
+            getattr(collector, ending)()
+            collector.wait(TIMEOUT_SECONDS)
+        gap_seconds = get_unobserved_seconds(cluster) - stated_seconds
+        assert min(index, 1) <= gap_seconds <= max_seconds
+        stated_seconds += gap_seconds
+        time.sleep(1)
 
 
 def test_gap_after_a_running_capture_with_a_late_clock_is_unobserved(cluster):  # noqa: F811
