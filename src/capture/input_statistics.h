@@ -30,6 +30,8 @@ struct SampleStatistics {
   std::uint64_t dropped_sample_count = 0;          // By sFlow agents, according to their samples.
   std::uint64_t other_direction_sample_count = 0;  // Excluded by the SflowDirection.
   std::uint64_t ambiguous_sample_count = 0;        // See SflowDirection::kUnspecified.
+  std::uint64_t uncertain_sample_count = 0;        // Whose device may sample their packets twice.
+  std::uint64_t unverified_agent_count = 0;        // New ones that may be linked to another.
   std::uint64_t excluded_port_sample_count = 0;    // See DecodeOptions::sflow_excluded_ports.
   std::uint64_t shared_traffic_sample_count =
       0;  // Counted, although another agent has their traffic.

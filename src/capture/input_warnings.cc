@@ -35,6 +35,15 @@ void add_sample_warnings(const Input& input, const SampleStatistics& samples, Wa
                  "{} {} samples were not counted, because their agent samples the same traffic "
                  "at ingress and egress; --sflow-direction selects the samples that count",
                  protocol);
+  list.add_count(samples.uncertain_sample_count,
+                 "{} {} samples do not show whether their packets are also sampled in the other "
+                 "direction, which is an unknown loss; sample one direction, and pass "
+                 "--sflow-direction both if these are distinct packets",
+                 protocol);
+  list.add_count(samples.unverified_agent_count,
+                 "{} new sFlow agents may be linked to an earlier one, which is an unknown "
+                 "loss; list the ports of such links with --sflow-exclude-ports, or pass "
+                 "--sflow-exclude-ports none");
   list.add_count(samples.shared_traffic_sample_count,
                  "{} sFlow samples are of traffic that another agent also samples, so it counts "
                  "twice; add the ports that connect them to --sflow-exclude-ports");

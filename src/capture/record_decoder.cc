@@ -11,7 +11,7 @@ Result<std::unique_ptr<RecordDecoder>> RecordDecoder::create(InputFormat format,
   if (has_samples(format)) {
     return make_sample_decoder(format, options, state);
   }
-  return std::make_unique<CaptureDecoder>(options);
+  return std::make_unique<CaptureDecoder>(options, true, state);
 }
 
 }  // namespace trafmat

@@ -594,6 +594,8 @@ Status InputSender::submit_commit(bool has_successor, const RecordBatch& records
       ledger_.set_exporter_snapshot(config_.format, decoder_.serialize_state());
       commit.requires_frame = outcome_.sent_record_count != 0 && is_state_needed;
     }
+  } else if (!has_samples(config_.format) && decoder_.has_changed_state()) {
+    ledger_.set_exporter_snapshot(config_.format, decoder_.serialize_state());
   }
   if (advanced_end_ == processed_end_) {
     commit.loss.unobserved_microseconds += std::exchange(unobserved_microseconds_, 0);

@@ -44,6 +44,19 @@ std::uint64_t hash_direction(const IpPayload& payload, std::size_t sender_index)
   return hash;
 }
 
+std::size_t count_header_bytes(const IpPayload& payload) {
+  return payload.header_bytes + static_cast<std::size_t>(payload.bytes[12] >> 4) * 4;
+}
+
+// Returns the number of segments at `mtu`, and whether all are full. `mtu` and the packet's length
+// must exceed its headers.
+std::pair<std::size_t, bool> divide_data(const IpPayload& payload, std::uint32_t mtu) {
+  const std::size_t header_bytes = count_header_bytes(payload);
+  const std::size_t data_bytes = payload.header_bytes + payload.wire_bytes - header_bytes;
+  const std::size_t segment_bytes = mtu - header_bytes;
+  return {(data_bytes + segment_bytes - 1) / segment_bytes, data_bytes % segment_bytes == 0};
+}
+
 }  // namespace
 
 std::optional<SegmentSizes::ConnectionMtu> SegmentSizes::record_packet(
@@ -59,87 +72,79 @@ std::optional<SegmentSizes::ConnectionMtu> SegmentSizes::record_packet(
         (packet.status == HeaderStatus::kValid ? kMinIpv4HeaderBytes : kIpv6HeaderBytes);
     const std::optional<std::uint32_t> size = find_segment_size_option(payload->bytes);
     const std::uint64_t key = hash_direction(*payload, 0);
-    set_mtu(key, size ? static_cast<std::uint32_t>(*size + header_bytes) : link_mtu_);
-    set_mtu(key + 1, link_mtu_);
+    const std::uint32_t mtu =
+        size ? std::min(static_cast<std::uint32_t>(*size + header_bytes), link_mtu_) : link_mtu_;
+    previous_.erase(key);
+    if (mtu < link_mtu_ || has_earlier_sizes_) {
+      insert_sender(key, {mtu});
+    } else {
+      current_.erase(key);
+    }
     return std::nullopt;
   }
   const std::size_t total_bytes = payload->header_bytes + payload->wire_bytes;
   if (total_bytes <= min_mtu_) {
     return std::nullopt;
   }
-  ConnectionMtu mtu{find_mtu(hash_direction(*payload, 1))};
+  const Sender* receiver = find_sender(hash_direction(*payload, 1));
+  const bool has_receiver = receiver != nullptr;
+  ConnectionMtu mtu{has_receiver ? receiver->mtu : link_mtu_};
   // A sender may exceed the size that it has announced itself, so that proves no merge.
   if (total_bytes > mtu.bytes || is_offloaded_tcp(packet)) {
-    mtu = select_mtu(*payload, hash_direction(*payload, 0), mtu.bytes);
+    if (Sender* sender = find_sender(hash_direction(*payload, 0))) {
+      mtu = select_mtu(*payload, *sender, mtu.bytes);
+    } else if (has_earlier_sizes_ && !has_receiver && total_bytes > link_mtu_ &&
+               link_mtu_ > count_header_bytes(*payload)) {
+      mtu.is_upper_bound = !divide_data(*payload, link_mtu_).second;
+    }
   }
   return mtu.is_upper_bound || (mtu.bytes < link_mtu_ && total_bytes > mtu.bytes)
              ? std::optional(mtu)
              : std::nullopt;
 }
 
-SegmentSizes::ConnectionMtu SegmentSizes::select_mtu(const IpPayload& payload, std::uint64_t key,
+SegmentSizes::ConnectionMtu SegmentSizes::select_mtu(const IpPayload& payload, Sender& sender,
                                                      std::uint32_t receiver_mtu) {
-  const std::uint32_t sender_mtu = find_mtu(key);
-  const std::size_t header_bytes =
-      payload.header_bytes + static_cast<std::size_t>(payload.bytes[12] >> 4) * 4;
-  const std::size_t total_bytes = payload.header_bytes + payload.wire_bytes;
-  if (sender_mtu >= receiver_mtu || sender_mtu <= header_bytes || total_bytes <= sender_mtu) {
+  if (sender.mtu >= receiver_mtu || sender.mtu <= count_header_bytes(payload) ||
+      payload.header_bytes + payload.wire_bytes <= sender.mtu) {
     return {receiver_mtu};
   }
-  const auto divide_data = [&](std::uint32_t mtu) {
-    const std::size_t data_bytes = total_bytes - header_bytes;
-    const std::size_t segment_bytes = mtu - header_bytes;
-    return std::pair((data_bytes + segment_bytes - 1) / segment_bytes,
-                     data_bytes % segment_bytes == 0);
-  };
-  const auto [sender_count, fits_sender] = divide_data(sender_mtu);
-  const auto [receiver_count, fits_receiver] = divide_data(receiver_mtu);
-  const bool is_sender_confirmed = find_mtu(key + 1) == sender_mtu;
-  const bool fits_only_receiver = fits_receiver && receiver_count > 1 && !fits_sender;
-  // Once packets have fitted both sizes, neither is confirmed again. `key + 1` then has this value.
-  const std::uint32_t conflict_marker = sender_mtu - 1;
-  if ((is_sender_confirmed && fits_only_receiver) || find_mtu(key + 1) == conflict_marker) {
-    set_mtu(key + 1, conflict_marker);
-    return fits_sender && !fits_receiver
-               ? ConnectionMtu{sender_mtu}
-               : ConnectionMtu{receiver_mtu, sender_count != receiver_count};
+  const auto [sender_count, fits_sender] = divide_data(payload, sender.mtu);
+  const auto [receiver_count, fits_receiver] = divide_data(payload, receiver_mtu);
+  const bool had_conflict = sender.fits_own_size && sender.fits_receiver_size;
+  const bool fits_only_sender = fits_sender && !fits_receiver;
+  sender.fits_own_size |= fits_only_sender;
+  sender.fits_receiver_size |= fits_receiver && receiver_count > 1 && !fits_sender;
+  if (sender.fits_own_size != sender.fits_receiver_size) {
+    return {sender.fits_own_size ? sender.mtu : receiver_mtu};
   }
-  if (fits_only_receiver) {
-    set_mtu(key, link_mtu_);
-    return {receiver_mtu};
-  }
-  if (is_sender_confirmed || (fits_sender && !fits_receiver)) {
-    set_mtu(key + 1, sender_mtu);
-    return {sender_mtu};
-  }
-  return {receiver_mtu, sender_count != receiver_count};
+  // The packet that shows a conflict also stands for the earlier ones, whose count is now in doubt.
+  const bool is_new_conflict = sender.fits_own_size && !had_conflict;
+  return fits_only_sender
+             ? ConnectionMtu{sender.mtu, is_new_conflict}
+             : ConnectionMtu{receiver_mtu, is_new_conflict || sender_count != receiver_count};
 }
 
-std::uint32_t SegmentSizes::find_mtu(std::uint64_t key) {
+SegmentSizes::Sender* SegmentSizes::find_sender(std::uint64_t key) {
   if (const auto entry = current_.find(key); entry != current_.end()) {
-    return entry->second;
+    return &entry->second;
   }
   const auto entry = previous_.find(key);
   if (entry == previous_.end()) {
-    return link_mtu_;
+    return nullptr;
   }
-  const std::uint32_t mtu = entry->second;
-  set_mtu(key, mtu);
-  return mtu;
+  const Sender sender = entry->second;
+  previous_.erase(entry);
+  return &insert_sender(key, sender);
 }
 
-void SegmentSizes::set_mtu(std::uint64_t key, std::uint32_t mtu) {
-  previous_.erase(key);
-  if (mtu >= link_mtu_) {
-    current_.erase(key);
-    return;
-  }
+SegmentSizes::Sender& SegmentSizes::insert_sender(std::uint64_t key, Sender sender) {
   if (current_.size() >= kGenerationSize) {
     std::swap(current_, previous_);
     current_.clear();
   }
-  current_[key] = mtu;
-  min_mtu_ = std::min(min_mtu_, mtu);
+  min_mtu_ = sender.mtu < link_mtu_ ? std::min(min_mtu_, sender.mtu) : min_mtu_;
+  return current_[key] = sender;
 }
 
 }  // namespace trafmat

@@ -13,7 +13,13 @@ namespace trafmat {
 // as far as they are smaller than the link allows. Keeps the last 2^18 to 2^19 that were used.
 class SegmentSizes {
  public:
-  explicit SegmentSizes(std::uint32_t link_mtu) : link_mtu_(link_mtu) {}
+  // With `has_earlier_sizes`, a connection whose handshake is absent may have such a size too.
+  SegmentSizes(std::uint32_t link_mtu, bool has_earlier_sizes)
+      : link_mtu_(link_mtu),
+        has_earlier_sizes_(has_earlier_sizes),
+        min_mtu_(has_earlier_sizes ? link_mtu : UINT32_MAX) {}
+
+  [[nodiscard]] bool has_small_sizes() const { return min_mtu_ < link_mtu_; }
 
   // Returns false if record_packet() has no effect and no result for a TCP packet with these bytes
   // from its plain IPv4 header on.
@@ -35,19 +41,28 @@ class SegmentSizes {
  private:
   static constexpr std::uint8_t kSynFlag = 2;
 
+  // One direction of a connection.
+  struct Sender {
+    std::uint32_t mtu = 0;  // The size that its SYN announced, plus the fixed headers.
+    // Whether one of its merged packets was a multiple of only its own size, or the receiver's.
+    bool fits_own_size = false;
+    bool fits_receiver_size = false;
+  };
+
   // A sender's own announced size may limit its segments or not. Decides that by the sizes of its
-  // merged packets, most of which have only full segments. `key` is that of the sender's SYN.
-  ConnectionMtu select_mtu(const IpPayload& payload, std::uint64_t key, std::uint32_t receiver_mtu);
-  // Returns link_mtu_ if `key` is absent.
-  std::uint32_t find_mtu(std::uint64_t key);
-  void set_mtu(std::uint64_t key, std::uint32_t mtu);
+  // merged packets, most of which have only full segments.
+  static ConnectionMtu select_mtu(const IpPayload& payload, Sender& sender,
+                                  std::uint32_t receiver_mtu);
+  // The result is null or valid until the next call.
+  Sender* find_sender(std::uint64_t key);
+  Sender& insert_sender(std::uint64_t key, Sender sender);
 
   std::uint32_t link_mtu_;
-  std::uint32_t min_mtu_ = UINT32_MAX;
-  // The announced size plus the fixed headers, by the addresses and ports of the SYN. The next
-  // key has the same value once the sender is known to use that size.
-  boost::unordered_flat_map<std::uint64_t, std::uint32_t> current_;
-  boost::unordered_flat_map<std::uint64_t, std::uint32_t> previous_;
+  bool has_earlier_sizes_;
+  std::uint32_t min_mtu_;
+  // By the addresses and ports of the SYN.
+  boost::unordered_flat_map<std::uint64_t, Sender> current_;
+  boost::unordered_flat_map<std::uint64_t, Sender> previous_;
 };
 
 }  // namespace trafmat

@@ -59,11 +59,18 @@ std::size_t get_max_plain_bytes(const DecodeOptions& options) {
   return options.mtu != 0 ? 0 : get_max_unmerged_bytes(options);
 }
 
-CaptureDecoder::CaptureDecoder(const DecodeOptions& options, bool reads_handshakes)
-    : options_(options) {
+CaptureDecoder::CaptureDecoder(const DecodeOptions& options, bool reads_handshakes,
+                               std::string_view state)
+    : options_(options), has_state_(!state.empty()) {
   if (reads_handshakes && options.mtu != 0) {
-    segment_sizes_.emplace(options.mtu);
+    segment_sizes_.emplace(options.mtu, has_state_);
   }
+}
+
+std::string CaptureDecoder::serialize_state() {
+  constexpr char kStateVersion = 1;
+  has_state_ |= has_changed_state();
+  return has_state_ ? std::string{kStateVersion} : "";
 }
 
 std::size_t CaptureDecoder::decode_packets(std::span<const CapturedPacket> packets,
@@ -93,8 +100,9 @@ std::size_t CaptureDecoder::decode_packets(std::span<const CapturedPacket> packe
                                       ? find_first_release_packet(packet)
                                       : find_counted_packet(packet, options_.decapsulates);
     const std::optional<Segments> segments = count_headers(packet, network);
-    if (!segments || segments->is_lower_bound) {
+    if (std::exchange(has_pending_bound_, false) || !segments || segments->is_lower_bound) {
       if (packet_count != 0) {
+        has_pending_bound_ = true;
         break;
       }
       merged_packet_count_ += segments ? 0 : 1;

@@ -19,16 +19,14 @@ namespace trafmat {
 class CaptureDecoder final : public RecordDecoder {
  public:
   // With `reads_handshakes` and an MTU, a connection's SYN packets give the size of its segments.
-  // Otherwise no packet's headers depend on another packet.
-  explicit CaptureDecoder(const DecodeOptions& options, bool reads_handshakes = true);
+  // Otherwise no packet's headers depend on another packet. `state` is as for create().
+  explicit CaptureDecoder(const DecodeOptions& options, bool reads_handshakes = true,
+                          std::string_view state = {});
 
   // As decode_records(), but it cannot fail, and it replaces the headers of `batch`.
   std::size_t decode_packets(std::span<const CapturedPacket> packets, HeaderBatch& batch);
 
-  void begin_input(const DecodedInputTraits& /*traits*/) override {
-    merged_packet_count_ = 0;
-    drops_ = {};
-  }
+  void begin_input(const DecodedInputTraits& /*traits*/) override { merged_packet_count_ = 0; }
   Result<std::size_t> decode_records(std::span<const CapturedPacket> packets,
                                      HeaderBatch& batch) override;
   std::size_t skip_records(std::span<const CapturedPacket> packets) override;
@@ -36,6 +34,11 @@ class CaptureDecoder final : public RecordDecoder {
   void add_statistics(InputStatistics& statistics) const override {
     statistics.merged_packet_count += merged_packet_count_;
   }
+  // The state says only that a handshake of the feed has announced a small segment size.
+  [[nodiscard]] bool has_changed_state() const override {
+    return !has_state_ && segment_sizes_ && segment_sizes_->has_small_sizes();
+  }
+  [[nodiscard]] std::string serialize_state() override;
 
  private:
   // Returns the packets that `network`, the counted part of `packet`, stands for, or
@@ -45,6 +48,10 @@ class CaptureDecoder final : public RecordDecoder {
 
   DecodeOptions options_;
   std::optional<SegmentSizes> segment_sizes_;
+  bool has_state_;
+  // Whether the last call ended before a packet whose count is a lower bound. SegmentSizes has
+  // recorded that packet, and may not report it again.
+  bool has_pending_bound_ = false;
   MergedDrops drops_;
   std::uint64_t merged_packet_count_ = 0;
   HeaderBatch skipped_batch_;

@@ -3,125 +3,128 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "capture/decoding/decode_options.h"
 #include "capture/input_statistics.h"
 #include "capture/sampling/exporter_table.h"
 #include "capture/sampling/recent_samples.h"
+#include "capture/sampling/repetition_detector.h"
 #include "capture/sampling/sflow_ingress_ports.h"
 #include "capture/sampling/sflow_sample.h"
-#include "capture/sampling/source_interfaces.h"
 
 namespace trafmat {
 
-// An sFlow sample or an IPFIX record. Its interfaces are those of FlowSampleHeader.
-struct DirectedSample {
-  [[nodiscard]] SampledPacketHashes compute_hashes() const {
-    return packet != nullptr ? SampledPacketHashes::compute_from(*packet)
-                             : SampledPacketHashes::compute_from(*sflow_records);
-  }
-
-  // Both are equal if the sample does not show its direction.
-  bool is_ingress = false;
-  bool is_egress = false;
-  bool is_inferred = false;  // Whether only SourceInterfaces shows the direction.
-  // Whether it shows that samples count twice, and that their directions cannot prevent that.
-  bool is_unresolved_copy = false;
-  bool is_copy = false;  // Whether another data source's sample of the same packet has counted.
-  // Whether its input is its output. Equal addresses in both directions then prove no repetition.
-  bool is_from_probe = false;
-  std::uint32_t sampling_rate = 0;
-  std::uint64_t input = 0;
-  std::uint64_t output = 0;
-  // One is set.
-  const PacketReader* sflow_records = nullptr;
-  const CapturedPacket* packet = nullptr;
-};
-
 // Selects the samples that count if a device samples the packets that enter and those that leave.
+// A sample is omitted only if the datagrams show that another sampler sees its packets. If they
+// show only that this is possible, the sample counts, and its period has one unknown loss.
 class DirectionFilter {
  public:
-  using DeviceKey = std::pair<IpAddress, IpAddress>;  // Any agent address, and the sender.
+  // The agent address of sFlow or make_ipfix_key(), and the sender.
+  using DeviceKey = std::pair<IpAddress, IpAddress>;
 
   explicit DirectionFilter(SflowDirection direction) : direction_(direction) {}
+
+  // `id` identifies an exporter address, or else an observation domain. The domains of a sender can
+  // be line cards or routers behind a relay, so each is a device until two report the same traffic.
+  static DeviceKey make_ipfix_key(const IpAddress& sender, std::uint64_t id, bool is_domain);
 
   // Returns the index of the device, or nullopt if the table is full.
   std::optional<std::size_t> find_device(const DeviceKey& key);
   void record_use(std::size_t device_index, std::uint64_t use) {
-    devices_.get_states()[device_index].last_use = use;
+    get_device(device_index).last_use = use;
   }
 
-  // `records` is at the records of `header`, and must outlive the result.
-  DirectedSample find_direction(const FlowSampleHeader& header, const PacketReader& records,
-                                std::optional<std::size_t> device_index);
-
-  // Returns whether `sample` counts. If a device turns out to sample twice, the count of its
-  // earlier samples without a direction is inexact, which is one unknown loss. An
-  // inferred direction excludes no sample before that.
+  // Returns whether `sample` counts.
   bool check_sample(const DirectedSample& sample, std::optional<std::size_t> device_index,
                     SampleStatistics& statistics, PacketLoss& loss);
 
   // Whether the missing neighbors of an ingress sample count.
   [[nodiscard]] bool counts_ingress() const { return direction_ != SflowDirection::kEgress; }
-  // Whether the device has had an IPFIX record of egress, or an sFlow sample that only
-  // SourceInterfaces has shown to be one. Snapshots before version 3 lack the state for those.
-  [[nodiscard]] bool has_extended_state(std::size_t device_index) const {
-    return devices_.get_states()[device_index].has_extended_state;
+  [[nodiscard]] bool has_egress_records(std::size_t device_index) {
+    return get_device(device_index).has_egress_records;
   }
-  [[nodiscard]] bool has_extended_state() const;
-  // Returns whether a port or a device's has_extended_state() has changed since the previous call.
+  // Returns whether a port or a device's properties have changed since the previous call.
   [[nodiscard]] bool take_change() { return std::exchange(has_change_, false); }
 
   // Omits the devices whose last use is below `min_use`.
-  void write_to(SnapshotWriter& writer, std::uint64_t min_use, std::size_t max_link_count) const {
-    recent_links_.write_to(writer, max_link_count);
-    devices_.write_to(writer, min_use);
-  }
-  void read_from(SnapshotReader& reader) {
-    recent_links_.read_from(reader);
-    devices_.read_from(reader);
-  }
+  void write_to(SnapshotWriter& writer, std::uint64_t min_use, std::size_t max_link_count) const;
+  void read_from(SnapshotReader& reader);
 
  private:
   struct Device {
     void visit_fields(auto& archive) {
       archive(last_use, ports);
-      if (archive.version >= kExtendedSnapshotVersion) {
-        archive(sources, has_extended_state, has_repetition);
-      }
+      archive.visit_extension([&] {
+        archive(source_inputs, source_outputs, suspect_count, forwarding_count, has_overlap,
+                has_egress_records, has_unnamed_outputs, has_undirected, has_unstated_undirected);
+      });
     }
 
     std::uint64_t last_use = 0;
     IngressPorts ports;
-    SourceInterfaces sources;
-    bool has_extended_state = false;
-    bool has_repetition = false;  // Whether both directions have stood for the same packets.
-    // The flows whose source has alternated, and those that had one source for as many samples.
-    std::uint64_t alternating_flow_count = 0;
-    std::uint64_t single_source_flow_count = 0;
-    std::uint64_t last_unresolved_index = 0;  // sample_count at the last is_unresolved_copy.
-    std::uint64_t undirected_count = 0;       // Since the last such loss.
-    std::uint64_t sample_count = 0;           // Of this process.
-    DeviceKey key;                            // Set by find_device().
+    // The inputs and the outputs that are sFlow data sources. Each sees all packets of its
+    // interface, so it stands for the samples that other sources report with that interface.
+    IngressPorts source_inputs;
+    IngressPorts source_outputs;
+    // So many further samples without a direction may repeat others.
+    std::uint64_t suspect_count = 0;
+    // So many further IPFIX egress records are covered by a link that had both directions.
+    std::uint64_t forwarding_count = 0;
+    bool has_overlap = false;  // Whether Repetition::kOverlap has occurred.
+    bool has_egress_records = false;
+    bool has_unnamed_outputs = false;  // See DirectedSample::has_unnamed_output.
+    bool has_undirected = false;
+    bool has_unstated_undirected = false;  // Whether one has counted while suspect_count was 0.
+    std::uint64_t unmatched_count = 0;     // See check_origin().
+    std::optional<DeviceKey> key;          // Set by find_device().
   };
 
-  struct SourceObservation {
-    std::uint64_t source_id = 0;
-    std::uint32_t change_count = 0;  // Of its flow's source.
-    std::uint32_t sample_count = 1;  // Of its flow.
-    std::uint64_t interface = 0;     // At which its packet was sampled.
+  // An IPFIX record with a direction.
+  struct RecordObservation {
+    void visit_fields(auto& archive) { archive(device, input, output, time); }
+
+    IpAddress device{};  // Its DeviceKey::first.
+    std::uint64_t input = 0;
+    std::uint64_t output = 0;
+    CaptureTime time = 0;
   };
 
-  // Learns from other sources' samples of the same packet or flow, and marks `sample` as a copy.
-  void compare_sources(const FlowSampleHeader& header, DirectedSample& sample, Device& device);
+  struct Verdict {
+    bool is_ingress = false;  // Both are equal if the direction is unknown.
+    bool is_egress = false;
+    bool is_repeated = false;  // Whether other samples stand for its packets.
+    bool is_uncertain = false;
+  };
+
+  Device& get_device(std::size_t index) {
+    return devices_.get_states()[devices_.resolve_index(index)];
+  }
+  Verdict check_directed(const DirectedSample& sample, std::size_t device_index);
+  Verdict check_undirected(const DirectedSample& sample, Device& device);
   bool check_repetition(const DirectedSample& sample, IngressPorts& ports) const;
-  void compare_links(const DirectedSample& sample, Device& device);
+  bool check_source_port(const DirectedSample& sample, Device& device, bool is_repeated);
+  // The next three return whether the count is uncertain.
+  bool compare_records(const DirectedSample& sample, std::size_t device_index);
+  bool compare_links(const DirectedSample& sample, Device& device);
+  bool check_origin(const DirectedSample& sample, Device& device);
+  void suspect_device(Device& device, std::uint64_t sample_count);
 
   SflowDirection direction_;
   ExporterTable<DeviceKey, Device> devices_;
-  RecentSamples<std::uint64_t> recent_links_;        // Output ports, by device, link and direction.
-  RecentSamples<SourceObservation> recent_sources_;  // By device, interfaces, and packet or flow.
+  RecentSamples<std::uint64_t> recent_links_;  // Output ports, by device, link and direction.
+  // By sender, and by link and direction or by the input port of an ingress record.
+  RecentSamples<RecordObservation> recent_records_;
+  RecentSamples<std::uint32_t> recent_origins_;  // See check_origin().
+  RepetitionDetector repetitions_;
+  std::set<IpAddress> senders_;
+  bool has_shared_sender_ = false;  // Whether two devices have had one sender.
+  bool has_egress_records_ = false;
+  std::uint64_t sample_count_ = 0;
+  // The period of the last unknown loss ends at either of these.
+  std::uint64_t period_end_count_ = 0;
+  CaptureTime period_end_time_ = 0;
   bool has_change_ = false;
 };
 

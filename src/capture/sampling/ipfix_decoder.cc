@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <memory>
 #include <tuple>
 
 #include "capture/decoding/packet_decoder.h"
@@ -36,6 +35,10 @@ constexpr std::int64_t kRateTimeoutSeconds = 900;
 constexpr std::size_t kMaxStoredRecordBytes = std::size_t{896} << 10;
 // If messages are missing during a longer pause, templates and rates may have changed.
 constexpr CaptureTime kMaxUnobservedPause = kRateTimeoutSeconds * kMicrosecondsPerSecond;
+// An exporter can restart within so long a pause, and its new sequence can pass the former one.
+constexpr CaptureTime kMinRestartDuration = kMicrosecondsPerSecond;
+// The message that refutes an apparent restart may take this long.
+constexpr CaptureTime kRestartTimeout = 60 * kMicrosecondsPerSecond;
 
 constexpr DecodedPacket kUnsupportedHeader{
     {.status = static_cast<std::uint8_t>(HeaderStatus::kUnsupportedEncapsulation)}};
@@ -92,12 +95,6 @@ struct DomainRun {
            });
   }
 
-  [[nodiscard]] bool needs_other_scopes() const {
-    return rates.has_several_other_scopes() ||
-           std::ranges::any_of(
-               templates, [&](const auto& entry) { return has_further_scope(entry.second, {}); });
-  }
-
   // In the unit of kMaxStateCount.
   [[nodiscard]] std::size_t count_elements() const {
     std::size_t count = rates.get_size();
@@ -131,7 +128,13 @@ struct Domain {
   [[nodiscard]] DomainRun& get_run() { return runs.get_current(); }
   [[nodiscard]] const DomainRun& get_run() const { return runs.get_current(); }
   // IpfixDecoder stores held_records.
-  void visit_fields(auto& archive) { archive(last_use, id, runs, hold_start_time); }
+  void visit_fields(auto& archive) {
+    archive(last_use, id, runs, hold_start_time);
+    archive.visit_extension([&] {
+      archive(exporter_id, template_sequences, former_run, has_separate_numbers,
+              has_unconfirmed_rate, has_unconfirmed_records);
+    });
+  }
 
   std::uint64_t last_use = 0;
   std::uint64_t id = 0;  // A hash of its key.
@@ -144,7 +147,12 @@ struct Domain {
   std::map<std::uint16_t, std::uint32_t> template_sequences;
   // The run before an apparent restart, until a message with packets confirms that. An exporter may
   // number its templates or options separately.
-  std::shared_ptr<const DomainRun> former_run;
+  std::optional<DomainRun> former_run;
+  bool has_separate_numbers = false;  // Whether former_run has ever been restored.
+  // Whether the exporter may have restarted unnoticed since its last options record, and whether
+  // records have counted since.
+  bool has_unconfirmed_rate = false;
+  bool has_unconfirmed_records = false;
 };
 
 // A held packet in a snapshot.
@@ -184,7 +192,7 @@ bool visit_sets(ByteSpan sets, Visitor visit) {
   return true;
 }
 
-// A snapshot before version 3 has only these members of a field.
+// A snapshot without an extension has only these members of a field.
 bool has_same_layout(const IpfixTemplate::Field& left, const IpfixTemplate::Field& right) {
   return left.element == right.element && left.length == right.length;
 }
@@ -197,18 +205,24 @@ bool has_data_sets(ByteSpan sets) {
 }
 
 // Appends the held records of the domain with `index` to `stored`, and adds their size to `size`.
+// Those whose scope needs the extension go to `extended`, and into the count without a scope.
 void store_held_records(const Domain& domain, std::size_t index, std::vector<StoredRecords>& stored,
-                        SnapshotWriter& size) {
+                        std::vector<StoredRecords>& extended, SnapshotWriter& size) {
   HeldRecords unscoped;
   for (const auto& [scope, held] : domain.held_records) {
-    if (size.get_size() >= kMaxStoredRecordBytes || scope == IpfixScope{}) {
+    const bool is_omitted = size.get_size() >= kMaxStoredRecordBytes || scope == IpfixScope{};
+    if (is_omitted || !scope.others.empty()) {
       unscoped.record_count += held.record_count;
       unscoped.stated_count += held.stated_count;
+    }
+    if (is_omitted) {
       continue;
     }
-    size(
-        stored.emplace_back(StoredRecords{index, scope, held.record_count, held.stated_count, {}}));
-    std::vector<StoredPacket>& packets = std::get<4>(stored.back());
+    StoredRecords& records =
+        (scope.others.empty() ? stored : extended)
+            .emplace_back(StoredRecords{index, scope, held.record_count, held.stated_count, {}});
+    size(records);
+    std::vector<StoredPacket>& packets = std::get<4>(records);
     while (packets.size() < held.headers.size() && size.get_size() < kMaxStoredRecordBytes) {
       const auto& [header, details] = held.headers[packets.size()];
       size(packets.emplace_back(
@@ -291,6 +305,7 @@ class IpfixDecoder final : public SampleDecoder {
     sender_ = address;
     select_device(domain);
     if (std::int64_t{message.export_time} - domain.hold_start_time > kRateTimeoutSeconds) {
+      release_held_records(domain, batch, /*is_final=*/true);
       expire_held_records(domain, batch);
     }
     if (domain.held_records.empty()) {
@@ -300,6 +315,10 @@ class IpfixDecoder final : public SampleDecoder {
         decode_sets(sets, datagram.bytes.first(datagram.decoded_bytes), domain, message, batch) &&
         !reader.is_overrun();
     count_datagram(datagram, !is_well_formed);
+    if (std::exchange(has_rate_record_, false) && domain.has_unconfirmed_rate) {
+      domain.has_unconfirmed_rate = domain.has_unconfirmed_records = false;
+      has_configuration_change_ = true;
+    }
     if (!domain.template_sequences.empty() && has_data_sets(sets)) {
       domain.template_sequences.clear();
     }
@@ -311,7 +330,7 @@ class IpfixDecoder final : public SampleDecoder {
     has_configuration_change_ |= directions_.take_change();
     if ((sequence.has_open_gap() || sequence.may_skip_records(message.sequence)) &&
         (domain.get_run().rates.has_several_rates() ||
-         (device_index_ && directions_.has_extended_state(*device_index_)))) {
+         (device_index_ && directions_.has_egress_records(*device_index_)))) {
       sequence.set_sample_weight(0);  // The missing records can have any rate or direction.
     }
     open_gap_count_ -= sequence.has_open_gap() ? 1 : 0;
@@ -321,15 +340,19 @@ class IpfixDecoder final : public SampleDecoder {
 
   void close_gaps(CaptureTime end_time) override {
     for (Domain& domain : domains_.get_states()) {
-      close_domain_gaps(domain, end_time);
+      // The gap at an apparent restart is none if the former sequence continues.
+      const CaptureTime delay = domain.former_run && end_time != UINT64_MAX ? kRestartTimeout : 0;
+      if (!domain.former_run || !domain.has_separate_numbers) {
+        close_domain_gaps(domain, end_time - std::min(end_time, delay));
+      }
     }
   }
 
   // The held records remain, because a later command may read their rate.
   void finish_stream(HeaderBatch& batch) override {
+    close_gaps(UINT64_MAX);
     for (Domain& domain : domains_.get_states()) {
-      release_held_records(domain, batch);
-      close_domain_gaps(domain, UINT64_MAX);
+      release_held_records(domain, batch, /*is_final=*/true);
       if (counts_unknown_rate()) {
         expire_held_records(domain, batch);
       } else {
@@ -365,16 +388,6 @@ class IpfixDecoder final : public SampleDecoder {
     return {};
   }
 
-  [[nodiscard]] bool needs_extended_snapshot() const override {
-    return directions_.has_extended_state() ||
-           std::ranges::any_of(domains_.get_states(), [](const Domain& domain) {
-             return domain.get_run().needs_other_scopes() ||
-                    std::ranges::any_of(domain.held_records, [](const auto& entry) {
-                      return !entry.first.others.empty();
-                    });
-           });
-  }
-
   [[nodiscard]] std::vector<ExporterUse> list_exporter_uses() const override {
     std::vector<ExporterUse> uses;
     for (const Domain& domain : domains_.get_states()) {
@@ -388,17 +401,19 @@ class IpfixDecoder final : public SampleDecoder {
                                            const SnapshotExtent& extent) const override {
     std::vector<std::size_t> new_indexes = domains_.write_to(writer, extent.min_use);
     std::vector<StoredRecords> stored;
+    std::vector<StoredRecords> extended;
     SnapshotWriter size;
-    size.version = writer.version;
     for (std::size_t index = 0; index < new_indexes.size(); ++index) {
       if (new_indexes[index] != SIZE_MAX) {
-        store_held_records(domains_.get_states()[index], new_indexes[index], stored, size);
+        store_held_records(domains_.get_states()[index], new_indexes[index], stored, extended,
+                           size);
       }
     }
     writer(stored);
-    if (writer.version >= kExtendedSnapshotVersion) {
+    writer.visit_extension([&] {
+      writer(extended);
       directions_.write_to(writer, extent.min_use, extent.recent_count / 4);
-    }
+    });
     return new_indexes;
   }
 
@@ -412,9 +427,10 @@ class IpfixDecoder final : public SampleDecoder {
     }
     std::vector<StoredRecords> stored;
     reader(stored);
-    if (reader.version >= kExtendedSnapshotVersion) {
+    reader.visit_extension([&] {
+      reader(stored);
       directions_.read_from(reader);
-    }
+    });
     for (const auto& [index, scope, record_count, stated_count, headers] : stored) {
       reader.require_condition(index < domains.size() && headers.size() <= record_count &&
                                stated_count <= record_count);
@@ -427,8 +443,19 @@ class IpfixDecoder final : public SampleDecoder {
           held.headers.push_back({{packet.source, packet.destination, status},
                                   {packet.length, Service::from_key(packet.service)}});
         }
-        held_count_ += record_count;
-        statistics_.held_sample_count += record_count - stated_count;
+        if (scope.others.empty()) {
+          held_count_ += record_count;
+          statistics_.held_sample_count += record_count - stated_count;
+          continue;
+        }
+        HeldRecords& unscoped = domains[index].held_records[{}];
+        reader.require_condition(unscoped.record_count >= record_count &&
+                                 unscoped.stated_count >= stated_count);
+        unscoped.record_count -= record_count;
+        unscoped.stated_count -= stated_count;
+        if (unscoped.record_count == 0) {
+          domains[index].held_records.erase(IpfixScope{});
+        }
       }
     }
     return domains.size();
@@ -436,9 +463,9 @@ class IpfixDecoder final : public SampleDecoder {
 
   // The routers behind one relay or NAT address have different ports with the same numbers.
   void select_device(const Domain& domain) {
-    IpAddress exporter{};
-    boost::endian::store_big_u64(exporter.data(), domain.exporter_id);
-    device_index_ = directions_.find_device({exporter, sender_});
+    const bool is_domain = domain.exporter_id == 0;
+    device_index_ = directions_.find_device(DirectionFilter::make_ipfix_key(
+        sender_, is_domain ? domain.id : domain.exporter_id, is_domain));
     if (device_index_) {
       directions_.record_use(*device_index_, use_count_);
     }
@@ -470,19 +497,13 @@ class IpfixDecoder final : public SampleDecoder {
     } else if (domain.former_run && time_ <= previous_time + kMaxUnobservedPause &&
                domain.former_run->sequence.is_continued_by(message.sequence, run.sequence)) {
       restore_former_run(domain);
+    } else if (run.sequence.is_old_message(message) && has_packet_records(sets, domain)) {
+      ++loss_.unknown_loss_count;
+      if (run.sequence.is_restart(message, true)) {
+        restart_run(message, domain, batch);
+      }
     } else if (run.sequence.is_restart(message, has_data_sets(sets))) {
-      // A message without records may have brought the new templates already.
-      const bool keeps_configuration = run.sequence.is_continuous_restart(message);
-      close_domain_gaps(domain, UINT64_MAX);
-      if (!domain.former_run) {
-        domain.former_run = std::make_shared<DomainRun>(run);
-      }
-      if (!keeps_configuration) {
-        std::erase_if(domain.template_sequences,
-                      [&](const auto& entry) { return entry.second > message.sequence; });
-        discard_configuration(domain, batch);
-      }
-      run.sequence.restart_numbers(message.sequence);
+      restart_run(message, domain, batch);
     } else if (time_ > previous_time + kMaxUnobservedPause &&
                run.sequence.may_skip_records(message.sequence)) {
       // The messages that replaced the templates or rates may be among the missing ones.
@@ -490,12 +511,32 @@ class IpfixDecoder final : public SampleDecoder {
       domain.former_run.reset();
       domain.template_sequences.clear();
       discard_configuration(domain, batch);
+    } else if (previous_time != 0 && time_ > previous_time + kMinRestartDuration &&
+               run.sequence.may_skip_records(message.sequence)) {
+      has_configuration_change_ |= !std::exchange(domain.has_unconfirmed_rate, true);
     }
+  }
+
+  void restart_run(const IpfixSequence::Message& message, Domain& domain, HeaderBatch& batch) {
+    DomainRun& run = domain.get_run();
+    // A message without records may have brought the new templates already.
+    const bool keeps_configuration = run.sequence.is_continuous_restart(message);
+    close_domain_gaps(domain, UINT64_MAX);
+    if (!domain.former_run) {
+      domain.former_run = run;
+    }
+    if (!keeps_configuration) {
+      std::erase_if(domain.template_sequences,
+                    [&](const auto& entry) { return entry.second > message.sequence; });
+      discard_configuration(domain, batch);
+    }
+    run.sequence.restart_numbers(message.sequence);
   }
 
   // The templates and rates since the apparent restart take precedence.
   void restore_former_run(Domain& domain) {
-    DomainRun former = *std::exchange(domain.former_run, nullptr);
+    DomainRun former = std::exchange(domain.former_run, std::nullopt).value_or(DomainRun{});
+    domain.has_separate_numbers = true;
     DomainRun& run = domain.get_run();
     state_count_ -= run.count_elements();
     run.merge_configuration(former);
@@ -511,6 +552,7 @@ class IpfixDecoder final : public SampleDecoder {
     const std::uint64_t unchecked_count = unchecked_unknown_rate_count_;
     expire_held_records(domain, batch);
     unchecked_unknown_rate_count_ = unchecked_count;
+    domain.has_unconfirmed_rate = domain.has_unconfirmed_records = false;
     DomainRun& run = domain.get_run();
     state_count_ -= run.count_elements();
     std::erase_if(run.templates, [&](const auto& entry) {
@@ -635,9 +677,15 @@ class IpfixDecoder final : public SampleDecoder {
   }
 
   void record_options(const IpfixRecord& record, Domain& domain) {
+    has_rate_record_ |= record.sampling_rate != 0;
     if (state_count_ < kMaxStateCount) {
       const std::size_t initial_size = domain.get_run().rates.get_size();
       if (domain.get_run().rates.record_options(record)) {
+        // A changed rate may have applied to those records already.
+        if (domain.get_run().rates.get_size() == initial_size &&
+            std::exchange(domain.has_unconfirmed_records, false)) {
+          ++loss_.unknown_loss_count;
+        }
         domain.get_run().rate_change_time = time_;
         has_configuration_change_ = true;
       }
@@ -656,12 +704,13 @@ class IpfixDecoder final : public SampleDecoder {
                                      : kUnsupportedHeader;
     const std::uint32_t rate =
         record.sampling_rate != 0 ? record.sampling_rate : find_rate(record.scope, domain);
-    if (record.is_egress && !check_direction(record, rate, domain)) {
+    if (!check_direction(record, rate, domain)) {
       ++statistics_.other_direction_sample_count;
       return;
     }
     const bool is_counted = period_.contains_time(time_);
     if (rate != 0) {
+      domain.has_unconfirmed_records |= domain.has_unconfirmed_rate && record.sampling_rate == 0;
       record_known_rate(rate);
       append_headers({&header, is_counted ? 1U : 0U}, rate, domain, batch);
       return;
@@ -683,20 +732,34 @@ class IpfixDecoder final : public SampleDecoder {
     }
   }
 
-  // Returns whether `record`, which has a packet and a direction, counts.
+  // Returns whether `record`, which has a packet, counts.
   bool check_direction(const IpfixRecord& record, std::uint32_t rate, Domain& domain) {
+    const auto& elements = record.scope.common;
+    if (!record.is_egress) {
+      const std::array sampler = {elements[kSelectorScope].value_or(0),
+                                  elements[kSelectionSequenceScope].value_or(0),
+                                  elements[kTemplateScope].value_or(0)};
+      return directions_.check_sample(
+          {.sampling_rate = rate,
+           .sampler = XXH3_64bits_withSeed(sampler.data(), sizeof(sampler), domain.id),
+           .input = elements[kIngressScope].value_or(0),
+           .output = elements[kEgressScope].value_or(0),
+           .time = time_,
+           .packet = &*record.packet},
+          device_index_, statistics_, loss_);
+    }
     if (const std::uint64_t id = record.get_exporter_id(); id != domain.exporter_id) {
       domain.exporter_id = id;
       select_device(domain);
     }
     // Stands for the port at which a record was sampled, if the record names none.
     constexpr std::uint64_t kUnnamedPort = std::uint64_t{1} << 32;
+    const std::uint64_t input = elements[kIngressScope].value_or(0);
+    const std::uint64_t output = elements[kEgressScope].value_or(0);
     // A probe can state its one interface as both.
-    const bool has_one_port =
-        record.scope.common[kIngressScope] == record.scope.common[kEgressScope];
-    const auto get_port = [&](IpfixScopeIndex index, bool is_sampled) {
-      const std::uint64_t port = record.scope.common[index].value_or(0);
-      if (FlowSampleHeader::is_port(port) && (is_sampled || !has_one_port)) {
+    const bool is_from_probe = input == output && FlowSampleHeader::is_port(input);
+    const auto get_port = [&](std::uint64_t port, bool is_sampled) {
+      if (FlowSampleHeader::is_port(port) && (is_sampled || !is_from_probe)) {
         return port;
       }
       return is_sampled ? kUnnamedPort : FlowSampleHeader::kInternalInterface;
@@ -705,11 +768,13 @@ class IpfixDecoder final : public SampleDecoder {
     return directions_.check_sample(
         {.is_ingress = !is_egress,
          .is_egress = is_egress,
-         .is_from_probe = has_one_port &&
-                          FlowSampleHeader::is_port(record.scope.common[kIngressScope].value_or(0)),
+         .is_from_probe = is_from_probe,
+         .has_unnamed_output =
+             is_egress && FlowSampleHeader::is_port(input) && !FlowSampleHeader::is_port(output),
          .sampling_rate = rate,
-         .input = get_port(kIngressScope, !is_egress),
-         .output = get_port(kEgressScope, is_egress),
+         .input = get_port(input, !is_egress),
+         .output = get_port(output, is_egress),
+         .time = time_,
          .packet = &*record.packet},
         device_index_, statistics_, loss_);
   }
@@ -728,7 +793,8 @@ class IpfixDecoder final : public SampleDecoder {
     }
   }
 
-  void release_held_records(Domain& domain, HeaderBatch& batch) {
+  // With `is_final`, no further options record is awaited.
+  void release_held_records(Domain& domain, HeaderBatch& batch, bool is_final = false) {
     std::erase_if(domain.held_records, [&](const auto& entry) {
       const auto& [scope, held] = entry;
       // The record may have preceded the options template that made one of its fields a scope.
@@ -737,7 +803,9 @@ class IpfixDecoder final : public SampleDecoder {
           run.templates.find(static_cast<std::uint16_t>(scope.common[kTemplateScope].value_or(0)));
       const bool is_incomplete =
           layout != run.templates.end() && run.has_further_scope(layout->second, scope);
-      const std::uint32_t rate = is_incomplete ? default_rate_ : find_rate(scope, domain);
+      const std::uint32_t only_rate = is_incomplete && is_final ? run.rates.find_only_rate() : 0;
+      const std::uint32_t rate =
+          is_incomplete ? (only_rate != 0 ? only_rate : default_rate_) : find_rate(scope, domain);
       if (rate != 0) {
         record_known_rate(rate);
         append_headers(held.headers, rate, domain, batch);
@@ -795,6 +863,7 @@ class IpfixDecoder final : public SampleDecoder {
   DirectionFilter directions_;
   std::optional<std::size_t> device_index_;  // Of the current message.
   IpAddress sender_{};                       // Likewise.
+  bool has_rate_record_ = false;             // Likewise.
   bool has_known_rate_ = false;
   CaptureTime time_ = 0;  // Of the current message.
   // By source address, source port and observation domain id.

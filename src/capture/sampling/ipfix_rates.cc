@@ -12,7 +12,7 @@ constexpr std::size_t kMaxCachedRateCount = 4096;
 
 bool IpfixRates::record_options(const IpfixRecord& record) {
   const std::optional<std::uint64_t> sequence_id = record.scope.common[kSelectionSequenceScope];
-  // A snapshot before version 3 has this rate without those elements.
+  // A snapshot without an extension has this rate without those elements.
   if (record.sampling_rate != 0 && !record.scope.others.empty()) {
     rates_.erase({record.scope.common});
   }
@@ -38,9 +38,8 @@ bool IpfixRates::has_several_rates() const {
       rates_, [&](const auto& entry) { return entry.second != rates_.begin()->second; });
 }
 
-bool IpfixRates::has_several_other_scopes() const {
-  return std::ranges::adjacent_find(
-             rates_, {}, [](const auto& entry) { return entry.first.common; }) != rates_.end();
+std::uint32_t IpfixRates::find_only_rate() const {
+  return rates_.empty() || has_several_rates() || !selectors_.empty() ? 0 : rates_.begin()->second;
 }
 
 std::uint32_t IpfixRates::find_rate(const IpfixScope& scope) {

@@ -25,8 +25,8 @@ class IpfixRates {
 
   // Returns whether the records of different scopes can have different rates.
   [[nodiscard]] bool has_several_rates() const;
-  // Returns whether IpfixScope::others may be all that tells two of the rates apart.
-  [[nodiscard]] bool has_several_other_scopes() const;
+  // Returns 0 unless all scopes have one rate.
+  [[nodiscard]] std::uint32_t find_only_rate() const;
 
   // Returns the number of stored elements.
   [[nodiscard]] std::size_t get_size() const { return rates_.size() + selectors_.size(); }

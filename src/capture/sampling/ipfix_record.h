@@ -27,11 +27,10 @@ struct IpfixTemplate {
     bool operator==(const Field&) const = default;
     void visit_fields(auto& archive) {
       archive(element, length);
-      if (archive.version >= kExtendedSnapshotVersion) {
-        archive(key, is_scope);
-      } else if constexpr (std::is_same_v<decltype(archive), SnapshotReader&>) {
+      if constexpr (std::is_same_v<decltype(archive), SnapshotReader&>) {
         key = element;
       }
+      archive.visit_extension([&] { archive(key, is_scope); });
     }
 
     std::uint16_t element = 0;  // 0 for an enterprise's own.
@@ -55,9 +54,7 @@ struct IpfixScope {
   [[nodiscard]] static bool is_common_element(std::uint64_t key);
   void visit_fields(auto& archive) {
     archive(common);
-    if (archive.version >= kExtendedSnapshotVersion) {
-      archive(others);
-    }
+    archive.visit_extension([&] { archive(others); });
   }
 
   std::array<std::optional<std::uint64_t>, 8> common;

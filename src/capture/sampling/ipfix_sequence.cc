@@ -55,6 +55,15 @@ bool IpfixSequence::is_restart(const Message& message, bool has_data_sets) const
                               [&](const Gap& gap) { return gap.contains_sequence(sequence); });
 }
 
+bool IpfixSequence::is_old_message(const Message& message) const {
+  const auto has_message = [&](const Gap& gap) { return gap.contains_sequence(message.sequence); };
+  return next_sequence_ && message.export_time < export_time_ &&
+         export_time_ - message.export_time <= kMaxDelaySeconds &&
+         message.sequence - first_sequence_ < *next_sequence_ - first_sequence_ &&
+         std::ranges::none_of(gaps_, has_message) &&
+         std::ranges::none_of(closed_gaps_, has_message);
+}
+
 void IpfixSequence::restart_numbers(std::uint32_t sequence) {
   // Otherwise the feed may have those records, and has stated an unknown loss.
   const bool was_measured = next_sequence_.has_value();

@@ -24,6 +24,9 @@ class IpfixSequence {
   // Returns whether `message` neither continues the messages so far, nor can be a late one. Its
   // records need not be counted yet.
   [[nodiscard]] bool is_restart(const Message& message, bool has_data_sets) const;
+  // Returns whether `message` is older than the newest one and fills no gap, so it may be a copy of
+  // one that RecentDatagrams no longer has.
+  [[nodiscard]] bool is_old_message(const Message& message) const;
   // Returns whether records may be missing before `sequence`.
   [[nodiscard]] bool may_skip_records(std::uint32_t sequence) const {
     return !next_sequence_ || count_skipped(sequence).value_or(0) != 0;

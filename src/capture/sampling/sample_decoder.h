@@ -70,6 +70,10 @@ class SampleDecoder {
   // Whether the cause of that refusal may have made earlier samples count twice.
   [[nodiscard]] bool is_refusal_late() const { return is_refusal_late_; }
 
+  // If an agent has appeared since the previous call whose samples may cause such a refusal,
+  // returns its sampling rate, and otherwise 0.
+  [[nodiscard]] std::uint32_t take_new_agent_rate() { return std::exchange(new_agent_rate_, 0); }
+
   [[nodiscard]] bool has_loss() const { return !loss_.is_empty(); }
   // Returns the loss since the previous call, in packets on the wire.
   [[nodiscard]] PacketLoss take_loss() {
@@ -88,7 +92,6 @@ class SampleDecoder {
   [[nodiscard]] bool take_configuration_change() {
     return std::exchange(has_configuration_change_, false);
   }
-  [[nodiscard]] virtual bool needs_extended_snapshot() const = 0;
   [[nodiscard]] virtual std::vector<ExporterUse> list_exporter_uses() const = 0;
   void write_to(SnapshotWriter& writer, const SnapshotExtent& extent) const {
     writer(use_count_, earlier_min_rate_, loss_.packet_count, loss_.unknown_loss_count);
@@ -144,6 +147,7 @@ class SampleDecoder {
   std::size_t open_gap_count_ = 0;      // The exporters that have one.
   std::uint64_t use_count_ = 0;         // The greatest ExporterUse::last_use.
   std::uint32_t earlier_min_rate_ = 0;  // Of the last input that had a sample.
+  std::uint32_t new_agent_rate_ = 0;
   bool has_configuration_change_ = false;
   bool has_final_refusal_ = false;
   bool is_refusal_late_ = false;

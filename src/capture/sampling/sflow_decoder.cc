@@ -20,6 +20,8 @@ constexpr std::uint32_t kVersion = 5;
 constexpr std::uint32_t kFlowSample = 1;
 constexpr std::uint32_t kExpandedFlowSample = 3;
 constexpr std::array<std::size_t, 3> kAddressBytes = {0, 4, 16};  // Unknown, IPv4, IPv6.
+// The agents that appear within this time are one unknown loss.
+constexpr CaptureTime kAgentPeriod = 60 * kMicrosecondsPerSecond;
 
 using SubAgent = std::pair<IpAddress, std::uint32_t>;  // The agent address and the sub-agent id.
 
@@ -30,13 +32,20 @@ struct Exporter {
     return sub_agent.first == IpAddress{} || sub_agent.first == kUnspecifiedIpv4 ? sender
                                                                                  : sub_agent.first;
   }
-  void visit_fields(auto& archive) { archive(last_use, sub_agent, sender, max_sequence, runs); }
+  void visit_fields(auto& archive) {
+    archive(last_use, sub_agent, sender, max_sequence, runs);
+    if constexpr (std::is_same_v<decltype(archive), SnapshotReader&>) {
+      has_samples = true;
+    }
+    archive.visit_extension([&] { archive(has_samples); });
+  }
 
   std::uint64_t last_use = 0;  // 0 if its sequences are not tracked.
   SubAgent sub_agent;
   IpAddress sender{};              // The first of its relays.
   std::uint32_t max_sequence = 0;  // Includes the time before any restart.
   ExporterRuns<SflowStream> runs;
+  bool has_samples = false;                 // Whether one has counted.
   std::optional<std::size_t> switch_index;  // Cached.
 };
 
@@ -139,10 +148,6 @@ class SflowDecoder final : public SampleDecoder {
         second.input_port);
   }
 
-  [[nodiscard]] bool needs_extended_snapshot() const override {
-    return directions_.has_extended_state();
-  }
-
   [[nodiscard]] std::vector<ExporterUse> list_exporter_uses() const override {
     std::vector<ExporterUse> uses;
     for (const Exporter& exporter : exporters_.get_states()) {
@@ -157,16 +162,21 @@ class SflowDecoder final : public SampleDecoder {
     // An observation takes 5 times the bytes of a datagram's hash.
     shared_traffic_.write_to(writer, extent.recent_count / 8);
     directions_.write_to(writer, extent.min_use, extent.recent_count / 4);
+    writer.visit_extension([&] { writer(agent_period_end_); });
     return exporters_.write_to(writer, extent.min_use);
   }
 
   std::size_t read_exporters(SnapshotReader& reader) override {
     shared_traffic_.read_from(reader);
     directions_.read_from(reader);
+    reader.visit_extension([&] { reader(agent_period_end_); });
     exporters_.read_from(reader);
     for (const Exporter& exporter : exporters_.get_states()) {
       std::uint32_t& max_sequence = max_sequences_[exporter.sub_agent];
       max_sequence = std::max(max_sequence, exporter.max_sequence);
+      if (exporter.has_samples) {
+        sampling_agents_.insert(exporter.get_agent());
+      }
       open_gap_count_ += exporter.runs.get_current().has_open_gap() ? 1 : 0;
     }
     return exporters_.get_states().size();
@@ -200,6 +210,7 @@ class SflowDecoder final : public SampleDecoder {
         Exporter& relay = exporters_.get_states()[*index];
         std::uint32_t& max_sequence = exporters_.get_states()[target].max_sequence;
         max_sequence = std::max(max_sequence, relay.max_sequence);
+        exporters_.get_states()[target].has_samples |= relay.has_samples;
         close_exporter_gaps(relay, UINT64_MAX);
         exporters_.replace_state(*index, target);
       }
@@ -230,8 +241,14 @@ class SflowDecoder final : public SampleDecoder {
     if (reader.is_overrun()) {
       return false;
     }
-    const DirectedSample directed =
-        directions_.find_direction(sample, reader, exporter.switch_index);
+    const DirectedSample directed{.is_ingress = sample.is_ingress(),
+                                  .is_egress = sample.is_egress(),
+                                  .sampling_rate = sample.sampling_rate,
+                                  .sampler = sample.counters.source_id,
+                                  .input = sample.input,
+                                  .output = sample.output,
+                                  .time = time_,
+                                  .sflow_records = &reader};
     const bool has_direction =
         directions_.check_sample(directed, exporter.switch_index, statistics_, loss_);
     const bool is_excluded =
@@ -245,6 +262,9 @@ class SflowDecoder final : public SampleDecoder {
     const std::uint32_t weight = has_weight ? std::max(sample.sampling_rate, 1U) : 0;
     bool is_well_formed = true;
     if (has_direction && !is_excluded) [[likely]] {
+      if (!exporter.has_samples && exporter.last_use != 0) [[unlikely]] {
+        record_first_sample(sample, exporter);
+      }
       check_shared_traffic(sample, reader, exporter);
       record_sampling_rate(sample.sampling_rate);
       const std::size_t initial_count = batch.headers.size();
@@ -323,6 +343,21 @@ class SflowDecoder final : public SampleDecoder {
            (is_ingress && excluded_ports_->contains({agent, sample.counters.source_id}));
   }
 
+  // At 1:N, a link to an earlier agent can take N samples to show, which count twice meanwhile.
+  void record_first_sample(const FlowSampleHeader& sample, Exporter& exporter) {
+    exporter.has_samples = true;
+    if (sampling_agents_.insert(agent_).second && sampling_agents_.size() > 1 &&
+        sample.sampling_rate > 1 && !excluded_ports_) {
+      ++statistics_.unverified_agent_count;
+      new_agent_rate_ = sample.sampling_rate;
+      if (time_ >= agent_period_end_ || time_ + 2 * kAgentPeriod < agent_period_end_) {
+        agent_period_end_ = time_ + kAgentPeriod;
+        ++loss_.unknown_loss_count;
+        has_configuration_change_ = true;
+      }
+    }
+  }
+
   // `reader` is at the records of `sample`.
   void check_shared_traffic(const FlowSampleHeader& sample, const PacketReader& reader,
                             const Exporter& exporter) {
@@ -350,6 +385,8 @@ class SflowDecoder final : public SampleDecoder {
   IpAddress agent_{};                                                  // Likewise.
   std::map<SubAgent, std::uint32_t> max_sequences_;                    // From all senders.
   ExporterTable<std::pair<SubAgent, IpAddress>, Exporter> exporters_;  // Also by sender.
+  std::set<IpAddress> sampling_agents_;  // Of the exporters with has_samples.
+  CaptureTime agent_period_end_ = 0;
   SharedTrafficDetector shared_traffic_;
   std::array<SharedTrafficDetector::Observation, 2> shared_observations_;  // Of the refusal.
 };

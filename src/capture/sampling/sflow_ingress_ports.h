@@ -84,13 +84,32 @@ class IngressPorts {
   }
 
   // Records that a packet which left through `output_port` has the addresses of an ingress sample.
-  void add_forwarding_port(std::uint64_t output_port, std::uint32_t rate) {
-    if (forwarding_ports_.size() < kMaxPortCount && forwarding_ports_.insert(output_port).second) {
-      remaining_packets_[kAnyPort] = kMaxMissedSampleCount * std::max(rate, 1U);
-      const std::uint64_t counted_count = counted_packets_[kAnyPort + output_port];
-      counted_packets_.erase(kAnyPort + output_port);
-      counted_packets_[kAnyPort] += counted_count;
+  // Returns false if too many of that port's samples have counted to deduct them.
+  bool add_forwarding_port(std::uint64_t output_port, std::uint32_t rate) {
+    if (forwarding_ports_.size() >= kMaxPortCount ||
+        !forwarding_ports_.insert(output_port).second) {
+      return true;
     }
+    const std::uint64_t weight = std::max(rate, 1U);
+    remaining_packets_[kAnyPort] = kMaxMissedSampleCount * weight;
+    const std::uint64_t counted_count = counted_packets_[kAnyPort + output_port];
+    counted_packets_.erase(kAnyPort + output_port);
+    return (counted_packets_[kAnyPort] += counted_count) <= kMaxLeadingSampleCount * weight;
+  }
+
+  // Adds the ports of another part of the same device.
+  void merge_from(const IngressPorts& other) {
+    remaining_packets_.insert(other.remaining_packets_.begin(), other.remaining_packets_.end());
+    for (const auto& [port, count] : other.counted_packets_) {
+      counted_packets_[port] += count;
+    }
+    first_ingress_keys_.insert(other.first_ingress_keys_.begin(), other.first_ingress_keys_.end());
+    std::ranges::copy(other.egress_keys_, std::back_inserter(egress_keys_));
+    egress_keys_.erase(egress_keys_.begin(),
+                       egress_keys_.end() -
+                           std::min<std::ptrdiff_t>(std::ssize(egress_keys_), kMaxEgressKeyCount));
+    forwarding_ports_.insert(other.forwarding_ports_.begin(), other.forwarding_ports_.end());
+    has_unknown_inputs_ |= other.has_unknown_inputs_;
   }
 
   // As record_egress() and record_ingress().

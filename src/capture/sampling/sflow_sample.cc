@@ -14,19 +14,18 @@ std::uint64_t hash_bytes(ByteSpan bytes, std::uint64_t seed = 0) {
 }
 
 bool has_subflows(std::uint32_t protocol, std::uint32_t destination_port) {
-  // IPv4, IPv6, GRE, ESP, AH, EtherIP, L2TP, MPLS and Ethernet.
-  constexpr std::array<std::uint32_t, 9> kTunnelProtocols = {4, 41, 47, 50, 51, 97, 115, 137, 143};
   // L2TP, GTP-U and IPsec, whose source port does not depend on the inner flow.
   constexpr std::array<std::uint32_t, 3> kTunnelPorts = {1701, 2152, 4500};
   return protocol == kUdpProtocol
              ? std::ranges::find(kTunnelPorts, destination_port) != kTunnelPorts.end()
-             : std::ranges::find(kTunnelProtocols, protocol) != kTunnelProtocols.end();
+             : protocol != kTcpProtocol;
 }
 
 // Does nothing for multicast, and for a source that is unspecified, loopback or link-local.
 void hash_flow(ByteSpan addresses, std::uint32_t protocol, std::uint32_t ports,
                SampledPacketHashes& hashes) {
   const std::size_t size = addresses.size() / 2;
+  hashes.origin = hash_bytes(addresses.first(size));
   const bool is_multicast = addresses[size] >= (size == 4 ? 224 : 255);
   if (!is_multicast && addresses[0] != 0 && addresses[0] != (size == 4 ? 127 : 0xFE)) {
     hashes.link = hash_bytes(addresses);
@@ -42,11 +41,16 @@ SampledPacketHashes hash_packet(const NetworkPacket& network, ByteSpan header) {
   }
   // The 8 bytes that follow the IP header have a TCP sequence number or a UDP checksum.
   const ByteSpan transport = payload->bytes.first(std::min<std::size_t>(payload->bytes.size(), 8));
-  const std::uint64_t fields = std::uint64_t{payload->fragment_id} << 32 ^
-                               payload->fragment_offset << 24 ^ payload->wire_bytes << 8 ^
-                               payload->protocol;
+  // These include a TCP checksum, and are within a header of 64 bytes with two VLAN tags.
+  const ByteSpan content = payload->bytes.first(std::min<std::size_t>(payload->bytes.size(), 20));
+  const std::uint64_t fields =
+      payload->fragment_offset << 24 ^ payload->wire_bytes << 8 ^ payload->protocol;
+  const std::uint64_t id_field = std::uint64_t{payload->fragment_id} << 32;
   SampledPacketHashes hashes{
-      .packet = hash_bytes(transport, hash_bytes(payload->addresses, fields)),
+      .packet = hash_bytes(transport, hash_bytes(payload->addresses, id_field ^ fields)),
+      .content = hash_bytes(content, hash_bytes(payload->addresses, fields)),
+      .packet_id = payload->fragment_id,
+      .hop_limit = network.bytes[network.status == HeaderStatus::kValid ? 8 : 7],
       .has_raw_header = true};
   const bool has_ports = (payload->protocol == kTcpProtocol || payload->protocol == kUdpProtocol) &&
                          payload->fragment_offset == 0;

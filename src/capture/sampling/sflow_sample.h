@@ -102,6 +102,11 @@ struct SampledPacketHashes {
   static SampledPacketHashes compute_from(const CapturedPacket& packet);
 
   std::uint64_t packet = 0;
+  // Of the addresses, the length and more bytes of the payload, without the next two fields.
+  std::uint64_t content = 0;
+  std::uint32_t packet_id = 0;
+  std::uint8_t hop_limit = 0;  // Routing does change this one.
+  std::uint64_t origin = 0;    // Of the source address, or 0 unless the packet is IP.
   // The others are 0 unless the packet is unicast IP, whose addresses have a single origin.
   std::uint64_t link = 0;       // Of both addresses.
   std::uint64_t flow = 0;       // Also of the protocol and the ports.

@@ -84,14 +84,24 @@ void SflowStream::track_datagram(Position position, CaptureTime pause, const Con
         return has_restarted || sequence_ - gap.datagram_sequence >= kMaxReorderDistance;
       },
       context.loss);
-  std::uint32_t expected = std::exchange(sequence_, sequence) + 1;
+  const std::uint32_t previous_sequence = std::exchange(sequence_, sequence);
+  std::uint32_t expected = previous_sequence + 1;
   const std::uint32_t previous_uptime_ms = std::exchange(uptime_ms_, uptime_ms);
   if (has_restarted) {
     // Otherwise the datagram is the first one, or an old one, which shows nothing about others.
     const bool is_new_sequence =
         received_mask_ != 0 &&
         (uptime_ms > previous_uptime_ms || uptime_ms <= pause / 1000 + kMaxUptimeErrorMilliseconds);
-    expected = is_new_sequence ? std::min(sequence, 1U) : sequence;
+    // A greater number may also continue the sequence of an agent whose uptime alone has restarted.
+    const bool is_measured = is_new_sequence && (distance <= 0 || sequence < previous_sequence);
+    expected = is_measured ? std::min(sequence, 1U) : sequence;
+    // An old one may be a copy of one that RecentDatagrams no longer has.
+    const bool may_repeat = sequence - first_sequence_ <= previous_sequence - first_sequence_;
+    if (received_mask_ != 0 && (is_new_sequence ? !is_measured : may_repeat)) {
+      ++context.loss.unknown_loss_count;
+    } else {
+      first_sequence_ = sequence;
+    }
     received_mask_ = 1;
     state_provisional_drops(context);
     sources_.clear();

@@ -58,6 +58,7 @@ class SflowStream {
   void visit_fields(auto& archive) {
     archive(sequence_, uptime_ms_, received_mask_, absent_datagram_count_, datagram_gaps_,
             sample_gaps_, lost_datagrams_, sources_, may_have_provisional_drops_);
+    archive.visit_extension([&] { archive(first_sequence_); });
   }
 
  private:
@@ -122,6 +123,7 @@ class SflowStream {
   void close_datagram_gap(const Gap& gap, PacketLoss& loss);
   void close_sample_gap(const Gap& gap, PacketLoss& loss) const;
 
+  std::uint32_t first_sequence_ = 0;  // Since the last restart.
   // Of the newest datagram that was not late.
   std::uint32_t sequence_ = 0;
   std::uint32_t uptime_ms_ = 0;

@@ -13,20 +13,20 @@
 #include <utility>
 
 #include "capture/files/packet_reader.h"
+#include "capture/sampling/snapshot_parts.h"
 
 // The encoding of exporter snapshots. A class lists its stored members once, for both directions:
 //
 //   void visit_fields(auto& archive) { archive(sequence_, gaps_); }
 //
 // An integer is a varint, an optional has a leading flag, and a container its element count. A
-// change of any such list requires a new snapshot version.
+// change of any such list requires a new snapshot version. The fields that are visited within
+// visit_extension() are in SnapshotParts::extension, and keep their defaults if that is absent.
 namespace trafmat {
 
-// Version 1 lacks the details of held packets. Version 3 adds IPFIX scopes and directions, and the
-// interfaces of sFlow data sources. It is written only if an exporter needs those, because release
-// 0.4.0 refuses it.
-inline constexpr std::uint32_t kBasicSnapshotVersion = 2;
-inline constexpr std::uint32_t kExtendedSnapshotVersion = 3;
+// Version 1 lacks the details of held packets.
+inline constexpr std::uint32_t kBaseSnapshotVersion = 2;
+inline constexpr std::uint32_t kExtensionVersion = 1;
 
 template <typename T>
 concept TupleLike = requires { std::tuple_size<T>::value; };
@@ -35,10 +35,19 @@ class SnapshotWriter {
  public:
   void operator()(const auto&... values) { (write_value(values), ...); }
 
-  [[nodiscard]] std::string take_bytes() { return std::move(bytes_); }
-  [[nodiscard]] std::size_t get_size() const { return bytes_.size(); }
+  void visit_extension(auto visit) {
+    if (std::exchange(is_in_extension_, true)) {
+      visit();
+      return;
+    }
+    std::swap(bytes_, other_bytes_);
+    visit();
+    std::swap(bytes_, other_bytes_);
+    is_in_extension_ = false;
+  }
 
-  std::uint32_t version = kBasicSnapshotVersion;
+  [[nodiscard]] std::string join_parts() const;
+  [[nodiscard]] std::size_t get_size() const { return bytes_.size() + other_bytes_.size(); }
 
  private:
   template <typename T>
@@ -71,25 +80,38 @@ class SnapshotWriter {
     }
   }
 
-  std::string bytes_;
+  std::string bytes_;  // The part that is being written.
+  std::string other_bytes_;
+  bool is_in_extension_ = false;
 };
 
 // Accepts arbitrary bytes. Each element consumes at least one, which bounds time and memory.
 class SnapshotReader {
  public:
-  explicit SnapshotReader(ByteSpan bytes) : reader_(bytes) {}
+  explicit SnapshotReader(const SnapshotParts& parts);
 
-  // The containers among `values` must be empty.
+  // Inserts the elements of a container among `values` at its end.
   void operator()(auto&... values) { (read_value(values), ...); }
+
+  void visit_extension(auto visit) {
+    if (is_in_extension_) {
+      visit();
+    } else if (extension_) {
+      is_in_extension_ = true;
+      std::swap(reader_, other_reader_);
+      visit();
+      std::swap(reader_, other_reader_);
+      is_in_extension_ = false;
+    }
+  }
 
   // Makes is_complete() false unless `condition` holds.
   void require_condition(bool condition) { is_valid_ &= condition; }
   // Returns whether all values were valid, and no byte remains.
   [[nodiscard]] bool is_complete() const {
-    return is_valid_ && !reader_.is_overrun() && reader_.get_remaining().empty();
+    return is_valid_ && !reader_.is_overrun() && reader_.get_remaining().empty() &&
+           !other_reader_.is_overrun() && other_reader_.get_remaining().empty();
   }
-
-  std::uint32_t version = 0;
 
  private:
   std::uint64_t read_varint() {
@@ -140,8 +162,11 @@ class SnapshotReader {
     }
   }
 
-  PacketReader reader_;
-  bool is_valid_ = true;
+  const std::optional<std::string> extension_;  // Decompressed.
+  PacketReader reader_;                         // Of the part that is being read.
+  PacketReader other_reader_;
+  bool is_in_extension_ = false;
+  bool is_valid_;
 };
 
 }  // namespace trafmat

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "capture/sampling/snapshot_parts.h"
 #include "collector/ledger/ledger_codec.h"
 #include "collector/ledger/ledger_table.h"
 #include "feed_protocol/methods.h"
@@ -504,13 +505,14 @@ void InputLedger::set_watermark(const std::string& directory, std::int64_t chang
   }
 }
 
-std::string_view InputLedger::get_exporter_snapshot(InputFormat format) const {
+std::string InputLedger::get_exporter_snapshot(InputFormat format) const {
   const auto snapshot = state_->exporter_snapshots.find(static_cast<std::uint32_t>(format));
-  return snapshot == state_->exporter_snapshots.end() ? std::string_view()
-                                                      : snapshot->second.state();
+  return snapshot == state_->exporter_snapshots.end()
+             ? std::string()
+             : SnapshotParts{snapshot->second.state(), snapshot->second.extension()}.join_parts();
 }
 
-void InputLedger::set_exporter_snapshot(InputFormat format, std::string snapshot) {
+void InputLedger::set_exporter_snapshot(InputFormat format, std::string_view snapshot) {
   TRAFMAT_CHECK(snapshot.size() <= kMaxExporterSnapshotBytes);
   if (snapshot == get_exporter_snapshot(format)) {
     return;
@@ -520,7 +522,9 @@ void InputLedger::set_exporter_snapshot(InputFormat format, std::string snapshot
   message.set_capture_time(
       std::max(state_->newest_capture_time,
                state_->exporter_snapshots[message.input_format()].capture_time()));
-  message.set_state(std::move(snapshot));
+  const auto [base, extension] = SnapshotParts::split_snapshot(snapshot);
+  message.set_state(std::string(base));
+  message.set_extension(std::string(extension));
   state_->merge_exporter_snapshot(message);
 }
 

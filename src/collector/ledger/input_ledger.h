@@ -102,8 +102,8 @@ class InputLedger {
   void set_watermark(const std::string& directory, std::int64_t change_time);
 
   // Empty if there is none. `snapshot` must not exceed kMaxExporterSnapshotBytes.
-  [[nodiscard]] std::string_view get_exporter_snapshot(InputFormat format) const;
-  void set_exporter_snapshot(InputFormat format, std::string snapshot);
+  [[nodiscard]] std::string get_exporter_snapshot(InputFormat format) const;
+  void set_exporter_snapshot(InputFormat format, std::string_view snapshot);
 
   // Returns true unless `id` is among the last 4,096 that were recorded.
   [[nodiscard]] bool record_refusal(std::uint64_t id);

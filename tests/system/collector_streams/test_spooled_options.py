@@ -51,7 +51,8 @@ def test_refused_pipe_keeps_the_spool_and_states_its_unread_rest(cluster, tmp_pa
 
     deliver_spool(cluster, spool_directory, "--sflow-exclude-ports=none")
 
-    assert wait_for_totals(cluster, 40) == [40, 0, 1]
+    # The refusal also marks the first two samples, which were committed before it.
+    assert wait_for_totals(cluster, 40) == [40, 0, 2]
 
 
 @pytest.mark.parametrize("repeats_refusal", [False, True])

@@ -12,7 +12,7 @@ from system.collector_files.test_repeated_inputs import upgrade_from_first_relea
 from system.collector_files.test_rotated_files import cluster, directory  # noqa: F401
 from system.sampling.test_sample_and_segment_counts import (
     collect_from_socket, make_ingress_datagram)
-from system.sampling.test_sample_continuation import SOURCE_OFFSET, replace_word
+from system.sampling.test_sample_continuation import replace_port
 from system.sampling.test_sample_exporter_state import LOOPBACK_SENDER
 from system.sampling.test_sample_rotations import make_sflow_datagrams, write_rotated_file
 from system.sampling.test_sampled_captures import (
@@ -32,9 +32,9 @@ def make_datagrams(input_format, indexes):
 
 
 def collect_separately(cluster, directory, input_format, captures,  # noqa: F811
-                       seconds=range(100)):
+                       seconds=range(100), options=()):
     for second, datagrams in zip(seconds, captures):
-        run_collect(cluster, f"--input-format={input_format}",
+        run_collect(cluster, f"--input-format={input_format}", *options,
                     write_capture(directory / f"{second}.pcap", datagrams, second))
 
 
@@ -143,7 +143,8 @@ def make_port_datagrams(capture_index, agent_count, port_count):
 def collect_port_captures(cluster, directory, agent_count, port_count):  # noqa: F811
     """Returns the valid packets of five captures, less the number of ingress samples."""
     collect_separately(cluster, directory, "sflow", [
-        make_port_datagrams(index, agent_count, port_count) for index in range(5)])
+        make_port_datagrams(index, agent_count, port_count) for index in range(5)],
+        options=["--sflow-exclude-ports=none"])
     ingress_count = 5 * agent_count * port_count
     valid_count, _, *losses = read_counts(cluster, ingress_count)
     assert losses == [0, 0]
@@ -204,7 +205,7 @@ def test_order_of_two_relays_is_no_loss(cluster, directory, input_format):  # no
 
 def test_socket_samples_of_a_quiet_source_are_no_loss(cluster, directory):  # noqa: F811
     def make_quiet_datagram(index, sample_sequence):
-        return replace_word(make_ingress_datagram(index, sample_sequence), SOURCE_OFFSET, 7)
+        return replace_port(make_ingress_datagram(index, sample_sequence), 7)
 
     def collect_capture(second, datagrams):
         run_collect(cluster, "--input-format=sflow", write_capture(

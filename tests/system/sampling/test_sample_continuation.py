@@ -11,10 +11,16 @@ from system.sampling.test_sampled_captures import RATE, read_counts, write_captu
 
 SUB_AGENT_OFFSET = 12
 SOURCE_OFFSET = 40
+INPUT_OFFSET = 56
 
 
 def replace_word(datagram, offset, value):
     return datagram[:offset] + struct.pack(">I", value) + datagram[offset + 4:]
+
+
+def replace_port(datagram, port):
+    """Makes `datagram` an ingress sample of `port`."""
+    return replace_word(replace_word(datagram, SOURCE_OFFSET, port), INPUT_OFFSET, port)
 
 
 def collect_sflow_capture(cluster, directory, second, datagrams):  # noqa: F811
@@ -26,7 +32,7 @@ def collect_sflow_capture(cluster, directory, second, datagrams):  # noqa: F811
 def test_gap_between_commands_is_a_loss_if_its_source_does_not_recur(
         cluster, directory, missing_count):  # noqa: F811
     collect_sflow_capture(cluster, directory, 0, make_sflow_datagrams(range(10)))
-    datagrams = [replace_word(datagram, SOURCE_OFFSET, 3)
+    datagrams = [replace_port(datagram, 3)
                  for datagram in make_sflow_datagrams(range(10 + missing_count, 200))]
     for count in (10, 10, 100):
         collect_sflow_capture(cluster, directory, 1, datagrams[:count])

@@ -9,7 +9,8 @@ from system.collector_files.test_rotated_files import FILE_HEADER, cluster, dire
 from system.sampling.test_sample_and_segment_counts import make_ingress_datagram
 from system.sampling.test_sample_command_boundaries import (
     collect_separately, interrupt_follower, make_datagrams)
-from system.sampling.test_sample_continuation import SOURCE_OFFSET, SUB_AGENT_OFFSET, replace_word
+from system.sampling.test_sample_continuation import (SOURCE_OFFSET, SUB_AGENT_OFFSET,
+                                                      replace_port, replace_word)
 from system.sampling.test_sample_rotations import make_sflow_datagrams, write_rotated_file
 from system.sampling.test_sampled_captures import (
     RATE, make_ipfix_message, make_ipfix_messages, read_counts, write_capture)
@@ -65,7 +66,7 @@ def test_consecutive_captures_of_many_exporters_state_no_loss(
 @pytest.mark.parametrize("missing_count", [0, 5])
 def test_gap_across_a_capture_of_many_other_data_sources_is_a_loss(
         cluster, directory, missing_count):  # noqa: F811
-    others = [replace_word(replace_word(datagram, SUB_AGENT_OFFSET, 1), SOURCE_OFFSET, 10 + index)
+    others = [replace_port(replace_word(datagram, SUB_AGENT_OFFSET, 1), 10 + index)
               for index, datagram in enumerate(make_sflow_datagrams(range(100)))]
 
     collect_separately(cluster, directory, "sflow", [

@@ -141,6 +141,7 @@ def test_counts_and_losses_match_the_model(
     written_counts = {}  # The datagrams of each capture that were offered.
     paths = {}
     log = []
+    options = [f"--input-format={input_format}", "--sflow-exclude-ports=none"]
 
     def write_file(index, count):
         datagrams = captures[index][:count]
@@ -165,7 +166,7 @@ def test_counts_and_losses_match_the_model(
 
     def check_command(*inputs):
         log.append(f"collect {[path.name for path in inputs]}")
-        result = run_collect(cluster, f"--input-format={input_format}", *inputs, check=False)
+        result = run_collect(cluster, *options, *inputs, check=False)
         assert result.returncode == 0, "\n".join([*log, result.stderr])
         add_report(result.stdout)
         assert totals == {"valid_packets": sum_offered("sample_count"),
@@ -175,8 +176,7 @@ def test_counts_and_losses_match_the_model(
     def interrupt_follower(signal_number):
         """It leaves the gaps among the last datagrams to the next command."""
         log.append(f"follow until {signal_number.name}")
-        with open_collector(cluster, f"--input-format={input_format}", "--format=json", "--follow",
-                            directory) as collector:
+        with open_collector(cluster, *options, "--format=json", "--follow", directory) as collector:
             valid_count, _, lost_count, unknown_loss_count = read_counts(
                 cluster, sum_offered("sample_count"))
             collector.send_signal(signal_number)

@@ -59,7 +59,8 @@ def test_samples_that_counted_before_a_refusal_are_an_unknown_loss(
                          write_capture(directory / "1.pcap", datagrams[60:], 1), check=False)
 
     assert "--sflow-exclude-ports" in result.stderr
-    assert read_counts(cluster, 60) == [60, RATE, 0, 1]
+    # One for the second agent, and one for the refusal.
+    assert read_counts(cluster, 60) == [60, RATE, 0, 2]
 
 
 @pytest.mark.parametrize("first_shared_index", [0, 30])
@@ -80,7 +81,9 @@ def test_refused_capture_of_two_switches_counts_once_with_the_option(
     options = ["--input-format=sflow", f"--sflow-exclude-ports={ports}"]
     run_collect(cluster, *options, path)
 
-    assert read_counts(cluster, expected_count) == [expected_count, RATE, 0, 0]
+    # The first command could not rule out a link if it had both agents.
+    assert read_counts(cluster, expected_count) == [
+        expected_count, RATE, 0, int(first_shared_index != 0)]
     report = analyze_file(path, *options)
     assert report["valid_packets"] == expected_count
     assert report["inputs"][0]["sflow"]["excluded_port_samples"] == 100 - expected_count

@@ -287,6 +287,7 @@ TEST(IpfixTest, OptionsWithTheirOwnSequenceAreNoRestart) {
       messages.push_back(
           make_timed_message(100 + index, index, make_ipfix_set(256, make_sample(1, index))));
     }
+    messages.push_back(make_timed_message(200, 5 * step, options));
     const DecodedInput input = decode_messages(messages);
     EXPECT_EQ(input.sampling_rates, std::vector<std::uint32_t>(99, 100));
     EXPECT_EQ(input.total_loss, PacketLoss{});
@@ -319,6 +320,20 @@ TEST(IpfixTest, ProbeKeepsItsEgressRecordsAfterOneLinkInBothDirections) {
       make_message(0, make_ipfix_set(2, encode_u16({256, 4, 10, 4, 14, 4, 61, 4, 313, 20})) +
                           make_ipfix_set(256, records))};
   EXPECT_GE(decode_messages(messages, {.ipfix_sampling_rate = 10}).headers.size(), 199U);
+}
+
+TEST(IpfixTest, ProbeThatStatesOnlyAnIngressInterfaceKeepsItsEgressRecords) {
+  std::string records;
+  for (std::uint32_t index = 0; index < 200; ++index) {
+    records += encode_u32({1, index % 2}) + make_ipv4_header((10U << 24) + index, 9);
+  }
+  const std::vector messages = {
+      make_message(0, make_ipfix_set(2, encode_u16({256, 3, 10, 4, 61, 4, 313, 20})) +
+                          make_ipfix_set(256, records))};
+  const DecodedInput input = decode_messages(messages, {.ipfix_sampling_rate = 10});
+  EXPECT_EQ(input.headers.size(), 200U);
+  // A router that samples both directions can send the same records.
+  EXPECT_EQ(input.total_loss, (PacketLoss{0, 1}));
 }
 
 TEST(IpfixTest, EqualOptionsOfTwoExportersApplyToBoth) {

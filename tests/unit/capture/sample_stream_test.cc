@@ -6,6 +6,7 @@
 #include <random>
 
 #include "capture/sampling/sample_record_decoder.h"
+#include "capture/sampling/snapshot_parts.h"
 #include "support/capture_samples.h"
 #include "support/test_utilities.h"
 
@@ -289,7 +290,9 @@ class SampleStreamTest : public testing::TestWithParam<InputFormat> {
     ASSERT_OK(feed_.collect_file(records));
   }
 
-  Feed feed_{GetParam()};
+  // No link connects the exporters.
+  const DecodeOptions options_{.sflow_excluded_ports = std::set<SflowPort>{}};
+  Feed feed_{GetParam(), options_};
 };
 
 INSTANTIATE_TEST_SUITE_P(Formats, SampleStreamTest,
@@ -365,7 +368,7 @@ TEST_P(SampleStreamTest, OldFileThatHasGrownOpensNoGap) {
 TEST_P(SampleStreamTest, CrashWhoseRecordsAreGoneStatesNoFalseNumber) {
   for (const bool is_large : {false, true}) {
     for (const DecodedInputTraits& traits : {kFile, kPipe}) {
-      feed_ = Feed(GetParam());
+      feed_ = Feed(GetParam(), options_);
       collect_exporters(100, is_large ? 500 : 1, 0);
       ASSERT_OK(feed_.read_records(make_records(0, 100, 0), traits, 0, 1));
       ASSERT_OK(feed_.collect_file(make_records(100, 200, 1)));
@@ -456,7 +459,7 @@ TEST_P(SampleStreamTest, ReplayCountsAgain) {
 
 TEST_P(SampleStreamTest, OmittedExportersAreOneLossUnlessTheyWereSilentForADay) {
   for (const CaptureTime second : {1, 100'000}) {
-    feed_ = Feed(GetParam());
+    feed_ = Feed(GetParam(), options_);
     collect_exporters(100, 6000, 0);
     collect_exporters(10'000, 6000, second);
     EXPECT_GT(feed_.snapshot.size(), kMaxSampleSnapshotBytes / 2);
@@ -516,10 +519,27 @@ TEST_P(SampleStreamTest, CaptureStatesTheGapOfASilentExporterAfterAMinute) {
   EXPECT_EQ(feed_.loss.packet_count, kRate);
 }
 
-// Release 0.4.0 refuses a later version.
-TEST_P(SampleStreamTest, ExportersOfOneDirectionAndScopeNeedOnlyVersion2) {
+// Release 0.4.0 refuses a later version, and stores no extension.
+TEST_P(SampleStreamTest, BaseOfASnapshotHasVersion2AndContinuesAlone) {
   ASSERT_OK(feed_.collect_file(make_records(0, 3, 0)));
+  feed_.snapshot = std::string(SnapshotParts::split_snapshot(feed_.snapshot).base);
   EXPECT_EQ(feed_.snapshot.front(), 2);
+  ASSERT_OK(feed_.collect_file(make_records(4, 6, 1)));
+  EXPECT_EQ(feed_.samples.size(), 5U);
+  EXPECT_EQ(feed_.loss, (PacketLoss{kRate}));
+}
+
+TEST_P(SampleStreamTest, CopyOfAForgottenDatagramIsAnUnknownLoss) {
+  // The uptime or the export time increases.
+  std::vector<Record> records = make_records(0, 5000, 0);
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    const bool is_sflow = GetParam() == InputFormat::kSflow;
+    records[index].packet.replace(is_sflow ? 48 : 32, 4,
+                                  encode_u32({1'000'000 + (is_sflow ? 1000 * index : index / 10)}));
+  }
+  ASSERT_OK(feed_.collect_file(records));
+  ASSERT_OK(feed_.collect_file({{{records[10].packet, records.back().time + 1}}}));
+  EXPECT_NE(feed_.loss.unknown_loss_count, 0U);
 }
 
 // Feeds store snapshots, so every later release must read these.
@@ -597,6 +617,69 @@ TEST(IpfixStreamTest, RestartDiscardsTheRateWithOrWithoutAStopOrACrash) {
     ASSERT_OK(feed.finish_input(false));
     EXPECT_THAT(feed.samples, ElementsAre(std::pair(11, 10)));
     EXPECT_EQ(feed.loss, PacketLoss{interruption == kCrash ? 10U : 110U});
+  }
+}
+
+TEST(IpfixStreamTest, RateThatHasChangedAfterAnUnobservedPauseIsAnUnknownLoss) {
+  for (const std::uint32_t rate : {10, 1000}) {
+    Feed feed(InputFormat::kIpfix);
+    ASSERT_OK(feed.collect_file({{make_ipfix_record(0, 0, make_ipfix_configuration(10))}}));
+    ASSERT_OK(feed.collect_file({{make_ipfix_record(50, 300)}}));
+    ASSERT_OK(feed.collect_file({{make_ipfix_record(51, 301, make_ipfix_configuration(rate))}}));
+    EXPECT_EQ(feed.loss, (PacketLoss{480, rate == 10 ? 0U : 1U}));
+  }
+}
+
+TEST(IpfixStreamTest, RecordsBeforeTheirScopeCountAtTheOnlyRate) {
+  // The scope is dot1qCustomerVlanId.
+  const std::string records = make_ipfix_set(2, encode_u16({256, 2, 245, 2, 313, 20})) +
+                              make_ipfix_set(256, encode_u16({7}) + make_ipv4_header(1, 9));
+  const std::string options = make_ipfix_set(3, encode_u16({257, 2, 1, 245, 2, 34, 2})) +
+                              make_ipfix_set(257, encode_u16({7, 10}));
+  Feed feed(InputFormat::kIpfix);
+  ASSERT_OK(feed.collect_file({{{make_udp_packet(make_ipfix_message(0, records)), kStartTime},
+                                {make_udp_packet(make_ipfix_message(1, options)), kStartTime}}}));
+  EXPECT_THAT(feed.samples, ElementsAre(std::pair(1, 10)));
+  EXPECT_EQ(feed.loss, PacketLoss{});
+}
+
+TEST(IpfixStreamTest, HeldRecordsOfSeveralExporterAddressesContinueAcrossCommands) {
+  const std::string sets = make_ipfix_set(2, encode_u16({256, 2, 130, 4, 313, 20})) +
+                           make_ipfix_set(256, encode_u32({1}) + make_ipv4_header(1, 9) +
+                                                   encode_u32({2}) + make_ipv4_header(2, 9));
+  const std::string options =
+      make_ipfix_set(3, encode_u16({257, 1, 1, 34, 4})) + make_ipfix_set(257, encode_u32({10}));
+  for (const bool has_extension : {true, false}) {
+    Feed feed(InputFormat::kIpfix);
+    ASSERT_OK(feed.read_records({{{make_udp_packet(make_ipfix_message(0, sets)), kStartTime}}}));
+    ASSERT_OK(feed.finish_input(true));
+    if (!has_extension) {
+      feed.snapshot = std::string(SnapshotParts::split_snapshot(feed.snapshot).base);
+    }
+    ASSERT_OK(
+        feed.collect_file({{{make_udp_packet(make_ipfix_message(2, options)), kStartTime + 1}}}));
+    EXPECT_EQ(feed.samples.size(), has_extension ? 2U : 0U);
+    EXPECT_EQ(feed.loss, PacketLoss{has_extension ? 0U : 20U});
+  }
+}
+
+TEST(SflowStreamTest, SocketDelaysSamplesOnceAfterAFurtherAgent) {
+  const auto make_record = [](std::uint32_t agent, std::uint32_t sequence, std::uint32_t host) {
+    const std::string record = make_sflow_header_record(make_ipv4_header(10U << 24 | host, 9), 11);
+    return Record{make_udp_packet(make_sflow_datagram(
+                      agent, sequence, {make_sflow_flow_sample(kRate, {record}, {sequence})})),
+                  kStartTime};
+  };
+  for (const bool is_linked : {false, true}) {
+    Feed feed(InputFormat::kSflow);
+    const std::vector records = {make_record(1, 1, 1), make_record(2, 1, 2), make_record(1, 2, 3),
+                                 make_record(2, 2, is_linked ? 3 : 4)};
+    ASSERT_EQ(feed.read_records(records, kSocket, 0, 1).ok(), !is_linked);
+    EXPECT_EQ(feed.samples.size(), 1U);
+    EXPECT_EQ(feed.decoder->take_refusal_loss().unknown_loss_count, is_linked ? 1U : 0U);
+    HeaderBatch batch;
+    ASSERT_OK(feed.decoder->advance_time(kStartTime + 10 * kMicrosecondsPerSecond, batch));
+    EXPECT_EQ(batch.headers.size(), is_linked ? 0U : 3U);
   }
 }
 

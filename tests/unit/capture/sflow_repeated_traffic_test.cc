@@ -94,7 +94,7 @@ TEST(SflowRepeatedTrafficTest, AgentThatOmitsOneInterfaceCountsOnce) {
   }
 }
 
-TEST(SflowRepeatedTrafficTest, MembersOfAggregatesCountOnce) {
+TEST(SflowRepeatedTrafficTest, MembersOfAggregatesCountOnceOrStateEachPeriod) {
   // The aggregate 1000 + n has the members 10 n and 10 n + 1. A flow keeps its members.
   for (const std::uint32_t aggregate_count : {2, 5}) {
     for (const bool samples_egress : {false, true}) {
@@ -115,12 +115,9 @@ TEST(SflowRepeatedTrafficTest, MembersOfAggregatesCountOnce) {
               {1, source, 1001 + input, 1001 + output, 1 + flow, 0, is_copy ? index - 1 : index});
         }
         const DecodedInput input = decode_samples(samples);
-        const DecodedInput first_half = decode_samples({samples.begin(), samples.begin() + 5000});
-        EXPECT_EQ(input.headers.size() - first_half.headers.size(), samples_egress ? 2500U : 5000U);
-        // The samples before the detection can count twice.
-        const bool is_exact = input.headers.size() == (samples_egress ? 5000U : 10'000U);
-        EXPECT_TRUE(samples_egress ? is_exact || input.total_loss == (PacketLoss{0, 1})
-                                   : is_exact && input.total_loss.is_empty());
+        // Without a shared packet, these are also the samples of a neighbor that sprays its flows.
+        EXPECT_EQ(input.headers.size(), samples_egress && !are_independent ? 5000U : 10'000U);
+        EXPECT_EQ(input.total_loss, (PacketLoss{0, samples_egress ? 10U : 0U}));
       }
     }
   }
@@ -142,7 +139,8 @@ TEST(SflowRepeatedTrafficTest, FlowsThatANeighborBalancesOverMembersAllCount) {
     }
     const DecodedInput input = decode_samples(samples);
     EXPECT_EQ(input.headers.size(), samples.size()) << protocol << ' ' << balanced_count;
-    EXPECT_EQ(input.total_loss, PacketLoss{});
+    // A TCP flow at two sources can also have been sampled in both directions.
+    EXPECT_EQ(input.total_loss.is_empty(), protocol == 50);
   }
 }
 
@@ -263,6 +261,15 @@ TEST(SflowRepeatedTrafficTest, UnrelatedTrafficAndReroutedFlowsNeedNoOption) {
   const DecodedInput input = decode_samples(samples);
   EXPECT_OK(input.status);
   EXPECT_EQ(input.headers.size(), 6000U);
+}
+
+TEST(SflowRepeatedTrafficTest, AgentsThatMayBeLinkedAreOneUnknownLoss) {
+  std::vector<Sample> samples(100);
+  for (std::uint32_t index = 0; index < samples.size(); ++index) {
+    samples[index] = {1 + index % 5, 1, 1, 2, index, 99, index};
+  }
+  EXPECT_EQ(decode_samples(samples).total_loss, (PacketLoss{0, 1}));
+  EXPECT_EQ(decode_samples(samples, exclude_ports("none")).total_loss, PacketLoss{});
 }
 
 TEST(SflowRepeatedTrafficTest, ExcludedPortIncludesItsSubinterfacesAndItsEgressSamples) {

@@ -156,6 +156,15 @@ TEST(SflowTest, DatagramsThatAreMissingAfterARestartAreALoss) {
   EXPECT_EQ(decode_datagrams({last, make_datagram(900, 8'000'000)}).total_loss, PacketLoss{});
 }
 
+TEST(SflowTest, UptimeThatRestartsAloneStatesNoFalseNumber) {
+  const auto make_datagram = [](std::uint32_t sequence, std::uint32_t uptime_ms) {
+    return make_sflow_datagram(
+        1, sequence, {make_sflow_flow_sample(10, {make_record(sequence)}, {sequence})}, uptime_ms);
+  };
+  EXPECT_EQ(decode_datagrams({make_datagram(1000, 900'000'000), make_datagram(1100, 5)}).total_loss,
+            (PacketLoss{0, 1}));
+}
+
 TEST(SflowTest, RecordOfLength0HasTheLengthOfAHeader) {
   const std::string datagram = make_sflow_datagram(
       1, 1,

@@ -180,6 +180,7 @@ TEST(StreamSourceTest, MergedPacketIsSplitByTheSegmentSizeOfItsHandshake) {
   EXPECT_THAT(decode_after_syn({4 * 524, 3000}), testing::Pair(4 + 6, 0));
   EXPECT_THAT(decode_after_syn({3000}), testing::Pair(3, 1));
   EXPECT_THAT(decode_after_syn({4 * 524, 3 * 1448, 3 * 1448}), testing::Pair(4 + 3 + 3, 2));
+  EXPECT_THAT(decode_after_syn({2 * 1448, 4 * 524, 4 * 524}), testing::Pair(2 + 4 + 4, 1));
 }
 
 TEST(StreamSourceTest, DropsAmongMergedPacketsAreALowerBound) {

@@ -1,10 +1,9 @@
-"""Merged packets whose handshake an earlier command has read."""
+"""Merged packets whose count depends on earlier packets, files or commands."""
 
 import struct
 
 from harness.collection import run_collect
 from harness.processes import wait_until
-from known_issues.expected_failures import check_promise, expect_failure
 from system.collector_files.test_decoding_changes import make_packet_record
 from system.sampling.test_sample_and_segment_counts import analyze_file
 from system.sampling.test_sampled_captures import make_ip_packet
@@ -18,8 +17,7 @@ def make_tcp_file(index, flags, options=b"", data_bytes=0):
         index, make_ip_packet(1, 6, header + options + bytes(data_bytes)))
 
 
-@expect_failure("the feed does not store the MSS of a connection")
-def test_second_command_splits_by_the_handshake_in_a_collected_file(start_cluster, tmp_path):
+def test_handshake_in_a_collected_file_is_not_forgotten_silently(start_cluster, tmp_path):
     cluster = start_cluster(node_count=1, feed_count=1)
     directory = tmp_path / "captures"
     directory.mkdir()
@@ -32,10 +30,9 @@ def test_second_command_splits_by_the_handshake_in_a_collected_file(start_cluste
 
     wait_until(lambda: cluster.api.get_status()["feeds"][0].get("valid_packets", 0) > 11)
     feed = cluster.api.get_status()["feeds"][0]
-    check_promise(feed["valid_packets"] == 21 or feed["unknown_losses"], feed)
+    assert feed["valid_packets"] == 21 or feed["unknown_losses"], feed
 
 
-@expect_failure("one multiple of the receiver's MSS discards the sender's")
 def test_first_write_does_not_select_the_wrong_segment_size(tmp_path):
     contents = [make_tcp_file(0, 2, struct.pack(">BBH", 2, 4, 536)),
                 make_tcp_file(1, 16, data_bytes=2 * 1460),
@@ -45,4 +42,21 @@ def test_first_write_does_not_select_the_wrong_segment_size(tmp_path):
 
     report = analyze_file(path, "--mtu=1500")
 
-    check_promise(report["valid_packets"] == 17 or report.get("unknown_losses"), report)
+    assert report["valid_packets"] == 17 or report.get("unknown_losses"), report
+
+
+def test_drops_in_a_file_after_merged_packets_are_a_lower_bound(tmp_path):
+    def make_block(block_type, body):
+        return struct.pack("<II", block_type, 12 + len(body)) + body + struct.pack(
+            "<I", 12 + len(body))
+
+    merged_path, drops_path = tmp_path / "0.pcap", tmp_path / "1.pcapng"
+    merged_path.write_bytes(make_tcp_file(0, 16, data_bytes=2 * 1460))
+    drops_path.write_bytes(
+        make_block(0x0A0D0D0A, struct.pack("<IHHq", 0x1A2B3C4D, 1, 0, -1))
+        + make_block(1, struct.pack("<HHI", 101, 0, 0))
+        + make_block(5, struct.pack("<3IHHQ", 0, 0, 0, 7, 8, 3)))
+
+    report = analyze_file(drops_path, "--mtu=1500", merged_path)
+
+    assert (report["lost_packets"], report["unknown_losses"]) == (3, 1)

@@ -4,12 +4,10 @@ import struct
 
 from harness.collection import run_collect
 from harness.processes import wait_until
-from known_issues.expected_failures import check_promise, expect_failure
 from system.sampling.test_sampled_captures import (make_ipfix_message, make_ipfix_messages,
                                                    write_capture)
 
 
-@expect_failure("the snapshot lacks the templates from before an apparent restart")
 def test_command_that_ends_with_an_options_message_keeps_the_templates(start_cluster, tmp_path):
     cluster = start_cluster(node_count=1, feed_count=1)
     directory = tmp_path / "captures"
@@ -26,5 +24,5 @@ def test_command_that_ends_with_an_options_message_keeps_the_templates(start_clu
     def get_feed():
         return cluster.api.get_status()["feeds"][0]
 
-    wait_until(lambda: get_feed().get("valid_packets", 0) > 100 or get_feed().get("unknown_losses"))
-    check_promise(get_feed()["valid_packets"] == 200, get_feed())
+    wait_until(lambda: get_feed().get("valid_packets", 0) >= 200)
+    assert get_feed()["valid_packets"] == 200, get_feed()
