@@ -68,6 +68,7 @@ void omit_suffix(BackupLog& log, const RecordMetadata& last) {
   log.set_sequence_end(last.sequences.end);
   log.set_valid_floor(std::min(log.valid_floor(), last.valid.end));
   log.set_valid_end(last.valid.end);
+  log.clear_lost_last_record();
   // A feed's last period ends with the backup.
   if (std::vector<TimeRange> periods = decode_time_ranges(log.lost_periods()); !periods.empty()) {
     add_time_range({last.time, periods.back().to}, kMaxLostPeriodCount, periods);
@@ -307,9 +308,8 @@ Status LogCopier::copy_log(BackupLog& log, const KnownLog& known,
   TRAFMAT_TRY(select_files(log, known.finished, known.has_same_history, known_files));
   for (std::uint64_t gap_end = 0;;) {
     TRAFMAT_TRY(on_progress());
-    const std::uint64_t begin = log.files().empty()
-                                    ? log.sequence_floor()
-                                    : std::max(log.files().rbegin()->sequence_end(), gap_end);
+    const std::uint64_t begin = std::max(
+        log.files().empty() ? log.sequence_floor() : log.files().rbegin()->sequence_end(), gap_end);
     if (begin >= log.sequence_end()) {
       return {};
     }
@@ -334,10 +334,6 @@ Status LogCopier::copy_log(BackupLog& log, const KnownLog& known,
     const std::optional<std::uint64_t> loss_end = find_accepted_loss_end(log, begin);
     if (!loss_end) {
       TRAFMAT_TRY(omit_lost_records(log, sequences));
-    } else if (std::min(*loss_end, sequences.end) == log.sequence_end()) {
-      return omit_remaining_records(log);
-    } else if (log.files().empty()) {
-      omit_prefix(log, std::min(*loss_end, sequences.end));
     } else {
       gap_end = std::min(*loss_end, sequences.end);
     }

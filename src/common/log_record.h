@@ -23,6 +23,11 @@ struct RecordMetadata {
   std::string checkpoint;
   // The size of the data parts that the payload names. It counts toward retention_size.
   std::uint64_t part_bytes = 0;
+  // In a segment file, for a record whose loss is accepted. Only reads of metadata return one.
+  bool is_payload_lost = false;
+  // As is_payload_lost, which is also set, for records whose metadata is lost too. No reader gets
+  // one.
+  bool is_placeholder = false;
 
   bool operator==(const RecordMetadata&) const = default;
 };

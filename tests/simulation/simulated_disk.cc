@@ -21,6 +21,9 @@ Result<std::vector<LogRecord>> read_file(const SimulatedFile* file,
         intersect_ranges(select_range(query, record.metadata), query.range).empty()) {
       continue;
     }
+    if (file->corrupt_indexes.contains(index) && query.lists_intact_records) {
+      continue;
+    }
     if (file->corrupt_indexes.contains(index)) {
       return Error{ErrorCode::kCorrupt, "bad checksum"};
     }
@@ -95,7 +98,7 @@ void SimulatedDisk::append_records(SegmentId id, std::vector<LogRecord> records,
   });
 }
 
-void SimulatedDisk::replace_segment(SegmentId id, OffsetRange sequences,
+void SimulatedDisk::replace_segment(SegmentId id, SegmentHeader header, OffsetRange sequences,
                                     std::vector<LogRecord> records, bool closes_file,
                                     bool use_reserve, Callback done) {
   if (is_full() && !use_reserve) {
@@ -115,10 +118,13 @@ void SimulatedDisk::replace_segment(SegmentId id, OffsetRange sequences,
                                record.metadata.sequences.begin);
     written.push_back(std::move(record));
   }
-  const auto rename_file = [this, id, sequences, closes_file, records = written] {
+  const auto rename_file = [this, id, header, sequences, closes_file, records = written] {
     if (records.back().metadata.sequences.end == sequences.end && files_.contains(id)) {
       simulator_.count_situation("copy replaced in place");
-      files_[id] = {.records = records, .synced_count = records.size(), .is_closed = closes_file};
+      files_[id] = {.header = header,
+                    .records = records,
+                    .synced_count = records.size(),
+                    .is_closed = closes_file};
     }
   };
   change_atomically(rename_file, std::move(done));

@@ -44,11 +44,10 @@ Task<Result<std::vector<Window>>> read_windows(LogService& logs,
   for (const auto& [feed, range] : ranges) {
     Window window{.feed = feed, .valid = range};
     if (begins_at_boundary(range)) {
-      TRAFMAT_CO_ASSIGN(const Boundary first, *next_boundary++);
+      TRAFMAT_CO_ASSIGN(Boundary first, *next_boundary++);
+      // The packet is lost, or the leader had not reached it.
       if (!range.empty() && !first.time_after) {
-        co_return make_error(ErrorCode::kUnavailable,
-                             "the leader of feed={} has not reached valid_offset={}", feed,
-                             range.begin);
+        TRAFMAT_CO_ASSIGN(first.time_after, co_await read_packet_time(logs, feed, range.begin));
       }
       window.sequences.begin = first.sequence_end;
       const FeedTotals preceding = first.totals.value_or(FeedTotals{});

@@ -16,6 +16,7 @@
 #include "server/credential_table.h"
 #include "server/data_directory.h"
 #include "storage/files/part_store.h"
+#include "storage/log/placeholders.h"
 #include "storage/log/recovery/saved_membership.h"
 #include "storage/log/wire_format.h"
 
@@ -133,35 +134,63 @@ class BackupRestorer {
   }
 
   Status restore_log(const BackupLog& log, const RecordTotals& totals) {
-    // An empty segment shows `recover` that its feed had no frame.
-    OpenSegment segment = open_segment(log, 0);
+    const AcceptedLosses accepted = from_wire(log.accepted_losses());
+    std::optional<OpenSegment> segment;
     std::uint64_t restored_bytes = 0;
-    std::optional<std::uint64_t> sequence_end;  // Of the previous record.
+    std::optional<RecordMetadata> previous;
+    const auto start_segment = [&](std::vector<LostRecords> lost_records) {
+      if (segment) {
+        restored_bytes += segment->totals.stored_bytes;
+        close_segment(*segment);
+      }
+      segment = open_segment(log, segment ? segment->id.index + 1 : 0, std::move(lost_records));
+    };
+    const auto append_record = [&](const LogRecord& record) {
+      if (const std::uint64_t begin = record.metadata.sequences.begin; !previous && begin > 0) {
+        create_segment(segment->stores, make_floor_marker(log.id(), begin),
+                       {.valid_floor = log.valid_floor()});
+      }
+      previous = record.metadata;
+      segment->totals.add_record(record);
+      for (SegmentStore* store : segment->stores) {
+        const Future<Status> result;
+        store->append_records(segment->id, {record}, /*use_reserve=*/false,
+                              [result](const Status& status) { result.set_value(status); });
+        add_write(result, record.count_data_bytes());
+      }
+    };
+    // Gives the records that the backup lacks before these positions a segment of placeholders.
+    const auto fill_gap = [&](std::uint64_t sequence_end, std::uint64_t valid_end,
+                              const RecordMetadata& last) -> Status {
+      const std::uint64_t begin = previous ? previous->sequences.end : log.sequence_floor();
+      if (begin >= sequence_end) {
+        return {};
+      }
+      const LostRecords* const loss = find_lost_records(accepted.records, {begin, sequence_end});
+      if (loss == nullptr) {
+        return make_error(ErrorCode::kCorrupt, "log={} lacks sequences [{}, {})",
+                          format_log_id(log.id()), begin, sequence_end);
+      }
+      const LostRecords lost{{begin, sequence_end},
+                             {previous ? previous->valid.end : loss->valid.begin, valid_end}};
+      start_segment({lost});
+      for (const LogRecord& record : make_placeholders(lost, previous ? previous->time : 0, last)) {
+        append_record(record);
+      }
+      return {};
+    };
     const auto restore_record = [&](const BackupRecord& entry) -> Status {
       const RecordMetadata& metadata = entry.record.metadata;
       if (metadata.sequences.end <= log.sequence_floor()) {
         return {};
       }
-      if (!sequence_end && metadata.sequences.begin > 0) {
-        create_segment(segment.stores, make_floor_marker(log.id(), metadata.sequences.begin),
-                       {.valid_floor = log.valid_floor()});
+      TRAFMAT_TRY(
+          fill_gap(metadata.sequences.begin, metadata.valid.begin, {.time = metadata.time}));
+      if (!previous || previous->is_placeholder ||
+          layout_.is_segment_full(segment->totals, metadata.time, totals, restored_bytes)) {
+        start_segment({});
       }
-      // `recover` gives the unused index to the lost records.
-      const bool follows_gap = sequence_end && *sequence_end != metadata.sequences.begin;
-      if (follows_gap || (sequence_end && layout_.is_segment_full(segment.totals, metadata.time,
-                                                                  totals, restored_bytes))) {
-        restored_bytes += segment.totals.stored_bytes;
-        close_segment(segment);
-        segment = open_segment(log, segment.id.index + (follows_gap ? 2 : 1));
-      }
-      sequence_end = metadata.sequences.end;
-      segment.totals.add_record(entry.record);
-      for (SegmentStore* store : segment.stores) {
-        const Future<Status> result;
-        store->append_records(segment.id, {entry.record}, /*use_reserve=*/false,
-                              [result](const Status& status) { result.set_value(status); });
-        add_write(result, entry.record.count_data_bytes());
-      }
+      append_record(entry.record);
       if (entry.manifest && metadata.valid.end > log.valid_floor()) {
         for (std::uint32_t group = 0; group < entry.manifest->grouping.group_count; ++group) {
           restore_group(*entry.manifest, group, entry.parts);
@@ -173,7 +202,11 @@ class BackupRestorer {
       TRAFMAT_TRY(
           directory_.read_records(log, file, create_part_filter(layout_, target_), restore_record));
     }
-    close_segment(segment);
+    if (log.has_lost_last_record()) {
+      TRAFMAT_TRY(fill_gap(log.sequence_end(), log.valid_end(), from_wire(log.lost_last_record())));
+    }
+    // An empty segment shows `recover` that its feed had no frame.
+    close_segment(segment ? *segment : open_segment(log, 0, {}));
     return wait_for_writes(kMaxPendingBytes);
   }
 
@@ -261,7 +294,8 @@ class BackupRestorer {
     }
   }
 
-  OpenSegment open_segment(const BackupLog& log, std::uint64_t index) {
+  OpenSegment open_segment(const BackupLog& log, std::uint64_t index,
+                           std::vector<LostRecords> lost_records) {
     OpenSegment segment{.id = make_restored_id(log, index)};
     for (const NodeId node : layout_.select_segment_holders(log.id(), index)) {
       if (const auto disk = disks_.find(node); disk != disks_.end()) {
@@ -269,9 +303,10 @@ class BackupRestorer {
       }
     }
     SegmentHeader header{.commit_end = log.sequence_end(),
-                         .lost_periods = decode_time_ranges(log.lost_periods())};
+                         .lost_periods = decode_time_ranges(log.lost_periods()),
+                         .lost_records = std::move(lost_records)};
     if (log.has_accepted_losses()) {
-      header.accepted_losses = from_wire(log.accepted_losses());
+      header.part_losses = from_wire(log.accepted_losses()).parts;
     }
     create_segment(segment.stores, segment.id, header);
     return segment;

@@ -60,6 +60,13 @@ Task<Status> add_logs(const BackupServices& services, const Placement& placement
     if (!tail.lost_records.empty() || !tail.lost_ranges.empty()) {
       *log.mutable_accepted_losses() = to_wire(AcceptedLosses{tail.lost_records, tail.lost_ranges});
     }
+    if (!tail.lost_records.empty() && tail.lost_records.back().sequences.end == tail.sequence_end) {
+      *log.mutable_lost_last_record() =
+          to_wire(RecordMetadata{.sequences = {tail.sequence_end, tail.sequence_end},
+                                 .valid = {tail.valid_end - tail.last_valid_count, tail.valid_end},
+                                 .time = tail.time,
+                                 .checkpoint = tail.checkpoint});
+    }
     if (const FeedInfo* feed = placement.find_feed(ids[index])) {
       log.set_is_feed(true);
       log.set_is_initial(feed->is_initial);

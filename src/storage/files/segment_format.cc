@@ -107,6 +107,8 @@ wire::SegmentFileRecord encode_metadata(const RecordMetadata& metadata) {
                                                metadata.boundary_sequences.end());
   message.set_checkpoint(metadata.checkpoint);
   message.set_part_bytes(metadata.part_bytes);
+  message.set_is_payload_lost(metadata.is_payload_lost);
+  message.set_is_placeholder(metadata.is_placeholder);
   return message;
 }
 
@@ -118,7 +120,9 @@ RecordMetadata decode_metadata(const wire::SegmentFileRecord& message) {
       .boundary_sequences = {message.boundary_sequences().begin(),
                              message.boundary_sequences().end()},
       .checkpoint = message.checkpoint(),
-      .part_bytes = message.part_bytes()};
+      .part_bytes = message.part_bytes(),
+      .is_payload_lost = message.is_payload_lost(),
+      .is_placeholder = message.is_placeholder()};
 }
 
 // Passes the readable bytes of `file_range` and their offset to `visit`, in chunks, until it

@@ -38,6 +38,8 @@
 // Its entries have four 8-byte fields: file offset, first sequence number, first valid offset, and
 // microseconds since the Unix epoch.
 //
+// From feature version 5, records without a payload fill the ranges of accepted losses.
+//
 // A log's file of epoch 0 has no records and marks the retention floor: the segments that begin
 // below the sequence number in its index have expired. Its header states the valid floor, unless
 // release 0.2.0 wrote it.

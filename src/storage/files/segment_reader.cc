@@ -186,6 +186,27 @@ class RecordScanner {
     return std::move(records_);
   }
 
+  Result<std::vector<LogRecord>> list_intact_records() {
+    while (!is_finished() && sequence_end_ < request_.range.end &&
+           (records_.empty() || byte_count_ < request_.max_bytes)) {
+      Result<DecodedRecordHeader> header =
+          read_next_header([](const RecordMetadata&) { return true; });
+      TRAFMAT_ASSIGN(const bool has_header, check_intact(header));
+      if (!has_header) {
+        break;
+      }
+      if (is_within_limit() &&
+          !intersect_ranges(header->metadata.sequences, request_.range).empty()) {
+        TRAFMAT_ASSIGN(const bool is_intact,
+                       check_intact(verify_record_payload(header->payload, input_)));
+        byte_count_ += header->payload.file_range.size();
+        header->metadata.is_payload_lost |= !is_intact;
+        TRAFMAT_TRY(add_record(std::move(*header)));
+      }
+    }
+    return std::move(records_);
+  }
+
   Result<std::vector<LogRecord>> read_by_time() {
     std::optional<DecodedRecordHeader> match;
     const auto is_later_match = [this](const RecordMetadata& metadata) {
@@ -329,6 +350,9 @@ Result<std::vector<LogRecord>> read_segment_file(const std::filesystem::path& pa
     TRAFMAT_TRY(verify_header_and_footer(file->get(), location));
   }
   RecordScanner scanner(file->get(), location, request);
+  if (request.lists_intact_records) {
+    return scanner.list_intact_records();
+  }
   return request.key == SegmentReadRequest::Key::kTime ? scanner.read_by_time()
                                                        : scanner.read_by_range();
 }

@@ -70,6 +70,11 @@ struct SegmentReadRequest {
   // Also verifies what only a restart needs: the file's header, and its footer or else that the
   // bytes after its records are readable. Local reads only.
   bool verifies_file = false;
+  // With kSequence and without payloads: skips corrupt headers, and sets is_payload_lost for
+  // corrupt payloads, which count toward max_bytes. The result is empty only if no further header
+  // is intact.
+  bool lists_intact_records = false;
+  bool includes_lost_records = false;  // Otherwise a Replica stops before one. Local reads only.
 
   // After a takeover, the first acknowledgement waits for a read by sequence. It must not queue
   // behind the scans of the tile rebuild, which read by valid offset.

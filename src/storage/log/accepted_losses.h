@@ -14,8 +14,8 @@ struct LostRecords {
   bool operator==(const LostRecords&) const = default;
 };
 
-// What an operator has accepted of one log. Segment headers and backups repeat it from etcd, so
-// that neither a rebuild of etcd nor a restore forgets or extends it.
+// What an operator has accepted of one log. Backups repeat it from etcd, so that a restore neither
+// forgets nor extends it.
 struct AcceptedLosses {
   std::vector<LostRecords> records;
   std::vector<OffsetRange> parts;  // The valid offsets of frames; see PartLosses::acceptable.

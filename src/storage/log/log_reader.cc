@@ -46,21 +46,26 @@ Task<Result<std::vector<LogRecord>>> LogReader::read_records(LogId log, SegmentR
     }
   }
   TRAFMAT_CO_ASSIGN(const auto segments, co_await fetch_segments(log, query));
-  Result<std::vector<LogRecord>> records = co_await read_segment(segments.front(), query);
-  if (records.ok() || records.error().code != ErrorCode::kDataLoss) {
-    co_return records;
+  const StoredSegment& segment = segments.front();
+  // The copies can still have the metadata, and only they tell which record a time selects.
+  const bool is_lost = query.key != RecordQueryKey::kTime && segment.is_record_lost(query);
+  if (!is_lost || !query.with_payload) {
+    Result<std::vector<LogRecord>> records = co_await read_segment(segment, query);
+    if (records.ok() || (!is_lost && records.error().code != ErrorCode::kDataLoss)) {
+      co_return records;
+    }
+    if (!segment.is_record_lost(query)) {
+      co_return co_await confirm_loss(segment, query);
+    }
   }
   // Without the metadata, a query has no cut to compare with LogTail::lost_ranges.
   const bool is_metadata_lookup = !query.with_payload && query.key == RecordQueryKey::kValidOffset;
-  if (const StoredSegment& segment = segments.front();
-      (is_metadata_lookup || query.key == RecordQueryKey::kTime) && segment.is_record_lost(query)) {
-    co_return make_error(
-        ErrorCode::kExpired,
-        "an operator has accepted the loss of records with the sequence numbers [{}, {}) of log {}",
-        segment.lost_records.front().sequences.begin, segment.lost_records.back().sequences.end,
-        format_log_id(log));
-  }
-  co_return co_await confirm_loss(segments.front(), query);
+  co_return make_error(
+      is_metadata_lookup || query.key == RecordQueryKey::kTime ? ErrorCode::kExpired
+                                                               : ErrorCode::kDataLoss,
+      "an operator has accepted the loss of records with the sequence numbers [{}, {}) of log {}",
+      segment.lost_records.front().sequences.begin, segment.lost_records.back().sequences.end,
+      format_log_id(log));
 }
 
 // The copies also seem lost if repair or retention has just removed them, or if a replaced leader

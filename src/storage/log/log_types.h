@@ -88,7 +88,7 @@ struct Boundary {
   // The sequence number plus 1, and the time, of the packet at valid_offset - 1. 0 at offset 0.
   std::uint64_t sequence_end = 0;
   UnixMicros time_before = 0;
-  // The time of the packet at valid_offset, if it is committed.
+  // The time of the packet at valid_offset, if it is committed and not lost.
   std::optional<UnixMicros> time_after;
   // Up to the packet at valid_offset - 1. Absent at offset 0 and in the records of release 0.1.0.
   std::optional<FeedTotals> totals;

@@ -133,6 +133,8 @@ wire::log::RecordMetadata to_wire(const RecordMetadata& metadata) {
                                             metadata.boundary_sequences.end());
   message.set_checkpoint(metadata.checkpoint);
   message.set_part_bytes(metadata.part_bytes);
+  message.set_is_payload_lost(metadata.is_payload_lost);
+  message.set_is_placeholder(metadata.is_placeholder);
   return message;
 }
 
@@ -143,7 +145,9 @@ RecordMetadata from_wire(const wire::log::RecordMetadata& message) {
           .boundary_sequences = {message.boundary_sequences().begin(),
                                  message.boundary_sequences().end()},
           .checkpoint = message.checkpoint(),
-          .part_bytes = message.part_bytes()};
+          .part_bytes = message.part_bytes(),
+          .is_payload_lost = message.is_payload_lost(),
+          .is_placeholder = message.is_placeholder()};
 }
 
 wire::log::SegmentId to_wire(SegmentId id) {
@@ -272,6 +276,7 @@ wire::log::ReadRequest to_wire(const SegmentReadRequest& query) {
   message.set_sequence_limit(query.sequence_limit);
   message.set_max_bytes(query.max_bytes);
   message.set_with_payload(query.with_payload);
+  message.set_lists_intact_records(query.lists_intact_records);
   return message;
 }
 
@@ -281,7 +286,8 @@ SegmentReadRequest from_wire(const wire::log::ReadRequest& message) {
           .time = message.time(),
           .sequence_limit = message.sequence_limit(),
           .max_bytes = std::min(message.max_bytes(), kMaxReadBytes),
-          .with_payload = message.with_payload()};
+          .with_payload = message.with_payload(),
+          .lists_intact_records = message.lists_intact_records()};
 }
 
 wire::log::SegmentHeader to_wire(const SegmentHeader& header) {
@@ -296,9 +302,13 @@ wire::log::SegmentHeader to_wire(const SegmentHeader& header) {
   message.set_restores_removed_copy(header.restores_removed_copy);
   message.set_valid_floor(header.valid_floor);
   *message.mutable_lost_periods() = encode_time_ranges(header.lost_periods);
-  if (header.accepted_losses) {
-    *message.mutable_accepted_losses() = to_wire(*header.accepted_losses);
+  if (header.part_losses) {
+    auto& ranges = *message.mutable_part_losses()->mutable_acceptable();
+    for (const OffsetRange range : *header.part_losses) {
+      *ranges.Add() = to_wire(range);
+    }
   }
+  encode_lost_records(header.lost_records, *message.mutable_lost_records());
   if (header.takeover_end) {
     *message.mutable_takeover_end() = to_wire(*header.takeover_end);
   }
@@ -306,6 +316,13 @@ wire::log::SegmentHeader to_wire(const SegmentHeader& header) {
 }
 
 SegmentHeader from_wire(const wire::log::SegmentHeader& message) {
+  std::optional<std::vector<OffsetRange>> part_losses;
+  if (message.has_part_losses()) {
+    part_losses.emplace();
+    for (const wire::OffsetRange& range : message.part_losses().acceptable()) {
+      part_losses->push_back(from_wire(range));
+    }
+  }
   return {
       message.has_epoch_sequence_begin() ? message.epoch_sequence_begin() : UINT64_MAX,
       message.expected_bytes(),
@@ -316,8 +333,8 @@ SegmentHeader from_wire(const wire::log::SegmentHeader& message) {
       message.restored_end(),
       message.restores_removed_copy(),
       decode_time_ranges(message.lost_periods()),
-      message.has_accepted_losses() ? std::optional(from_wire(message.accepted_losses()))
-                                    : std::nullopt};
+      std::move(part_losses),
+      decode_lost_records(message.lost_records())};
 }
 
 wire::log::CopyState to_wire(const CopyState& copy) {

@@ -2,15 +2,14 @@
 
 import os
 import shutil
-import signal
-import time
 
 import numpy
 import pytest
-from harness.processes import suspend_process, wait_until
+from harness.processes import wait_until
 from harness.reference import check_answer, make_headers
 from harness.segment_files import FEED_LOG, invert_byte, list_segments
 from system.recovery.test_backup import restore_to_new_cluster, run_backup
+from system.recovery.test_forced_takeover import format_current_time
 from system.recovery.test_loss_records import accept_loss, rebuild_etcd
 
 WINDOW_SIZE = 2**17
@@ -132,46 +131,133 @@ def test_unlisted_copy_ends_a_loss(start_cluster):
     check_windows(cluster, range(4, 8))
 
 
-def test_returned_copy_that_fails_its_verification_is_kept(start_cluster):
-    cluster = start_cluster("--set", "scrub_rate=1KiB", node_count=4)
+def wait_for_lost_ranges(api, expected):
+    wait_until(lambda: (status := api.get_status())["healthy"] and expected == [
+        (lost["valid_begin"], lost["valid_end"])
+        for lost in status["feeds"][0].get("lost_ranges", [])])
+
+
+@pytest.mark.parametrize("is_listed", [True, False])
+def test_returned_copy_with_a_corrupt_record_ends_the_loss_of_the_others(start_cluster, is_listed):
+    cluster = start_cluster(node_count=4)
     paths, content = accept_loss_of_segment_end(cluster)
+    cluster.stop()
     [unlisted_node] = set(range(4)) - set(map(get_node, paths))
-    path = cluster.directory / f"node-{unlisted_node}/segments/{paths[0].name}"
-    pids = [cluster.nodes[get_node(listed)]["pid"] for listed in paths]
-    cluster.kill_node(unlisted_node)
-    wait_until(lambda: cluster.api.get_status()["feeds"][0].get("lost_ranges"))
+    node = get_node(paths[0]) if is_listed else unlisted_node
+    path = cluster.directory / f"node-{node}/segments/{paths[0].name}"
     path.write_bytes(content)
-    try:
-        for pid in pids:
-            suspend_process(pid)
-        cluster.restart_node(unlisted_node)
-        time.sleep(2)  # The node has loaded the intact file, and no leader has read it.
-        invert_byte(path, count_data_bytes(path) * 9 // 10)
-    finally:
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
+    invert_byte(path, count_data_bytes(path) * 9 // 10)  # In window 7.
 
-    wait_until(lambda: cluster.api.get_status()["healthy"])
-    time.sleep(3)  # Repair has listed, read and unlisted the copy.
-    assert path.exists() and count_data_bytes(path) == len(content.rstrip(b"\0"))
+    cluster.start()
+
+    wait_until(lambda: (status := cluster.api.get_status())["healthy"] and [
+        lost["valid_end"] - lost["valid_begin"]
+        for lost in status["feeds"][0].get("lost_ranges", [])] == [2**13])
+    check_windows(cluster, range(4, 7))
+    assert cluster.api.request("GET", "/v1/export?level=17&index=7").status == 410
 
 
-@pytest.mark.parametrize(("corrupt_share", "first_intact_window"), [(0.05, 5), (0.3, 6)])
-def test_missing_copy_of_the_records_after_a_loss_is_reported(
-        start_cluster, corrupt_share, first_intact_window):
-    cluster = start_cluster("--set", "scrub_interval=1s", node_count=3)
+def accept_corrupt_record(cluster, corrupt_share):
+    """Returns the paths of the copies of a segment with eight records, one of which is lost."""
     name = write_segments(cluster, 2**16)
     cluster.stop()
     for path in list_copies(cluster, name):
-        invert_byte(path, int(count_data_bytes(path) * corrupt_share))  # Record 0 or 2 of 8.
+        invert_byte(path, int(count_data_bytes(path) * corrupt_share))
     cluster.start()
     accept_loss(cluster, 0)
+    return list_copies(cluster, name)
 
-    cluster.kill_node(0)
-    shutil.rmtree(cluster.nodes[0]["data_directory"])
-    cluster.restart_node(0)
 
-    wait_until(lambda: len(list_segments(cluster.nodes[0], FEED_LOG)) >= 3)
-    time.sleep(3)  # Repair has copied the other segments.
-    assert cluster.api.get_status()["feeds"][0]["degraded_segments"] == 1
-    check_windows(cluster, range(first_intact_window, 8))
+@pytest.mark.parametrize(("corrupt_share", "lost_record"), [(0.05, 0), (0.45, 3)])
+def test_records_after_a_loss_outlast_the_replacement_of_every_disk(
+        start_cluster, corrupt_share, lost_record):
+    cluster = start_cluster("--set", "scrub_interval=1s", node_count=3)
+    paths = accept_corrupt_record(cluster, corrupt_share)
+    lost_begin = 4 * WINDOW_SIZE + lost_record * 2**16
+
+    for node in cluster.nodes:
+        cluster.kill_node(node["id"])
+        shutil.rmtree(node["data_directory"])
+        cluster.restart_node(node["id"])
+        wait_until(paths[node["id"]].exists)
+        wait_for_lost_ranges(cluster.api, [(lost_begin, lost_begin + 2**16)])
+
+    # The last lost packet of record 3 defines a boundary, which the record's header still has.
+    check_windows(cluster, set(range(4, 8)) - {4 + lost_record // 2})
+
+
+def test_corruption_beside_an_accepted_record_is_repaired(start_cluster):
+    cluster = start_cluster("--set", "scrub_interval=1s", node_count=3)
+    path = accept_corrupt_record(cluster, 0.3)[0]
+    offset = count_data_bytes(path) * 8 // 10
+    intact_byte = path.read_bytes()[offset]
+
+    invert_byte(path, offset)
+
+    wait_until(lambda: path.read_bytes()[offset] == intact_byte)
+
+
+def test_drain_copies_the_records_after_an_accepted_corrupt_one(start_cluster):
+    cluster = start_cluster("--set", "scrub_interval=1s", node_count=4)
+    paths = accept_corrupt_record(cluster, 0.05)
+    node = get_node(paths[0])
+
+    assert cluster.api.request("PUT", f"/v1/nodes/{node}/drain").status == 200
+
+    wait_until(lambda: cluster.api.get_status()["nodes"][node]["state"] == "drained")
+    assert set(map(get_node, list_copies(cluster, paths[0].name))) >= set(range(4)) - {node}
+
+
+def accept_loss_of_last_segment(cluster):
+    """Returns a time range that has all lost packets, the second half of HEADERS."""
+    cluster.api.send_headers(0, HEADERS, end=len(HEADERS) // 2)
+    cluster.stop()
+    kept_paths = list_segments(cluster.nodes[0], FEED_LOG)
+    cluster.start()  # Closes the segment.
+    time_range = {"from": format_current_time()}
+    cluster.api.send_headers(0, HEADERS, begin=len(HEADERS) // 2)
+    time_range["to"] = format_current_time()
+    cluster.stop()
+    lost_paths = set(list_segments(cluster.nodes[0], FEED_LOG)) - set(kept_paths)
+    cluster.start()
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    cluster.stop()
+    for path in lost_paths:
+        path.unlink(missing_ok=True)
+    cluster.start()
+    accept_loss(cluster, 0)
+    return time_range
+
+
+def test_window_before_a_lost_segment_is_answered(start_cluster):
+    cluster = start_cluster(node_count=1)
+
+    accept_loss_of_last_segment(cluster)
+
+    index = len(HEADERS) // 2 // WINDOW_SIZE
+    check_windows(cluster, [index - 1])
+    assert cluster.api.request("GET", f"/v1/query?level=17&index={index}").status == 410
+
+
+def test_rebuild_and_restore_keep_the_accepted_loss_of_a_last_segment(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    accept_loss_of_last_segment(cluster)
+    backup = tmp_path / "backup"
+    run_backup(cluster, backup)
+    run_backup(cluster, backup, "--prune")
+
+    def check_feed(api):
+        wait_for_lost_ranges(api, [(len(HEADERS) // 2, len(HEADERS))])
+        feed = api.get_status()["feeds"][0]
+        assert feed["next_sequence"] == feed["valid_packets"] == len(HEADERS)
+        headers = numpy.concatenate([HEADERS, HEADERS[:2 * WINDOW_SIZE]])
+        api.send_headers(0, headers, begin=len(HEADERS))
+        check_answer(api.query(level=17, index=13, metrics="all"), cluster.key, {0: headers},
+                     all_metrics=True)
+
+    rebuild_etcd(cluster)
+    check_feed(cluster.api)
+    cluster.stop()
+    with restore_to_new_cluster(cluster, backup, tmp_path / "restored", "--credentials",
+                                backup / "credentials.json") as restored:
+        check_feed(restored.api)

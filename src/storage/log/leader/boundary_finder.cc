@@ -66,6 +66,11 @@ Task<Result<Boundary>> BoundaryFinder::read_boundaries(BoundaryKey key, std::uin
     if (!records && query.range.begin > offset) {
       break;  // Only the read-ahead has failed.
     }
+    // The window that ends at an accepted loss needs no time_after.
+    if (!records && records.error().code == ErrorCode::kExpired && offset > 0 &&
+        query.range.begin == offset) {
+      break;
+    }
     if (!records) {
       co_return records.error();
     }

@@ -120,15 +120,12 @@ std::vector<LostRecords> Leader::list_lost_records() const {
   return {newest_first.rbegin(), newest_first.rend()};
 }
 
-std::optional<AcceptedLosses> Leader::list_accepted_losses() const {
-  if (!repairer_ || !repairer_->get_health() ||
-      context_.get_placement().feature_version < kSegmentLossFeatureVersion) {
+std::optional<std::vector<OffsetRange>> Leader::list_header_part_losses() const {
+  if (context_.get_placement().feature_version < kSegmentLossFeatureVersion) {
     return std::nullopt;
   }
-  AcceptedLosses losses{list_lost_records(), get_part_losses().acceptable};
-  // A rebuild of etcd needs a new acceptance of the further ones.
-  losses.records.resize(std::min(losses.records.size(), PartLosses::kMaxRangeCount));
-  std::erase_if(losses.parts, std::mem_fn(&OffsetRange::empty));
+  std::vector<OffsetRange> losses = get_part_losses().acceptable;
+  std::erase_if(losses, std::mem_fn(&OffsetRange::empty));
   return losses;
 }
 
@@ -205,7 +202,7 @@ LogStatus Leader::get_status() const {
     }
   }
   status.segment_count += chain_->get_closed_segments().size();
-  if (roller_->lacks_losses(list_accepted_losses())) {
+  if (roller_->lacks_losses(list_header_part_losses())) {
     status.degraded_segment_count = std::max<std::uint64_t>(status.degraded_segment_count, 1);
   }
   if (!repairer_ || !repairer_->try_add_status(status)) {
@@ -476,7 +473,7 @@ void Leader::run_periodic_checks() {
                                    context_.log, replicator_->get_pending_bytes()));
   }
   replicator_->check_lagging_members();
-  roller_->set_accepted_losses(list_accepted_losses());
+  roller_->set_part_losses(list_header_part_losses());
   check_segments();
   store_commit_end();
   if (retention_) {

@@ -108,7 +108,7 @@ class Leader {
   Status check_chain_loaded() const;
   [[nodiscard]] std::vector<LostRecords> list_lost_records() const;
   // For a segment header. Absent until the closed segments have been surveyed.
-  [[nodiscard]] std::optional<AcceptedLosses> list_accepted_losses() const;
+  [[nodiscard]] std::optional<std::vector<OffsetRange>> list_header_part_losses() const;
   void check_segments();
   void store_commit_end();
   [[nodiscard]] bool is_retirement_blocked() const;

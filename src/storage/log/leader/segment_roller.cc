@@ -104,7 +104,7 @@ bool SegmentRoller::should_roll() const {
   return is_segment_full(newest) || (stalled != nullptr && stalled != &newest) ||
          can_improve_group(newest) || needs_takeover_end() ||
          replicator_.endangers_disk_reserve() || exceeds_pair_limit(newest) ||
-         lacks_losses(header_.accepted_losses);
+         lacks_losses(header_.part_losses);
 }
 
 // A group of two has usually left out a full disk, into whose reserve a takeover copies the whole
@@ -191,7 +191,7 @@ void SegmentRoller::start_roll() {
   header_.expected_bytes = replicator_.get_segments().back().committed.byte_count;
   header_.commit_end = replicator_.get_last_committed().sequences.end;
   header_.lost_periods = chain_.get_head().lost_periods;
-  rolled_losses_ = header_.accepted_losses.value_or(AcceptedLosses());
+  rolled_losses_ = header_.part_losses.value_or(std::vector<OffsetRange>());
   creation_ = std::make_unique<SegmentCreation>(
       context_, SegmentId{context_.log, context_.get_epoch(), ++last_index_}, header_,
       chain_.get_head().newest_segment,

@@ -31,11 +31,11 @@ class SegmentRoller {
   void record_takeover(const RecoveredTail& tail, std::function<void()> done);
 
   // Makes the headers of later segments state `losses`. A change needs a roll.
-  void set_accepted_losses(std::optional<AcceptedLosses> losses) {
-    header_.accepted_losses = std::move(losses);
+  void set_part_losses(std::optional<std::vector<OffsetRange>> losses) {
+    header_.part_losses = std::move(losses);
   }
   // Whether `losses` are known, and the header of the newest segment states others.
-  [[nodiscard]] bool lacks_losses(const std::optional<AcceptedLosses>& losses) const {
+  [[nodiscard]] bool lacks_losses(const std::optional<std::vector<OffsetRange>>& losses) const {
     return losses && *losses != stored_losses_;
   }
 
@@ -69,8 +69,8 @@ class SegmentRoller {
   std::unique_ptr<SegmentCreation> creation_;  // Set while a roll is in progress.
   ConcurrencyLimit::Permit permit_;            // Of a roll that only improves the group.
   SegmentHeader header_;
-  AcceptedLosses rolled_losses_;  // In the header of the last roll.
-  AcceptedLosses stored_losses_;  // In the header of the newest segment.
+  std::vector<OffsetRange> rolled_losses_;  // In the header of the last roll.
+  std::vector<OffsetRange> stored_losses_;  // In the header of the newest segment.
   std::uint64_t last_index_ = 0;
   TimePoint next_roll_time_;
   bool has_new_lost_period_ = false;  // The header of the epoch's first segment lacks it.

@@ -12,6 +12,10 @@ namespace {
 constexpr std::size_t kMaxRunningAudits = 8;
 constexpr Duration kAuditRetryDelay = std::chrono::seconds(2);
 
+bool may_have_lost_records(const CopyState& copy, const StoredSegment& segment) {
+  return segment.has_loss() && copy.header.lost_records != segment.lost_records;
+}
+
 }  // namespace
 
 CopyAuditor::CopyAuditor(LeaderContext& context, const SegmentChain& chain, LeadershipProbe& probe,
@@ -25,6 +29,11 @@ CopyAuditor::CopyAuditor(LeaderContext& context, const SegmentChain& chain, Lead
   for (const StoredSegment& segment : chain.get_closed_segments()) {
     for (const NodeId node : segment.nodes) {
       nodes_.try_emplace(node, initial);
+    }
+  }
+  if (std::ranges::any_of(chain.get_closed_segments(), &StoredSegment::has_loss)) {
+    for (const NodeInfo& node : context.get_placement().nodes) {
+      nodes_.try_emplace(node.id, initial);
     }
   }
   start_audits();
@@ -48,35 +57,42 @@ void CopyAuditor::handle_placement_change(const Placement& previous) {
   on_change_();
 }
 
-void CopyAuditor::set_copy_complete(SegmentId segment, Member member, bool is_complete) {
+void CopyAuditor::set_copy_complete(SegmentId segment, Member member, bool is_complete,
+                                    std::vector<LostRecords> lost_records) {
   const NodeId node = member.node;
   const NodeInfo* info = context_.get_placement().find_node(node);
-  if (is_complete && info != nullptr && info->incarnation == member.incarnation) {
-    nodes_[node].damaged.erase(segment);
+  NodeState& state = nodes_[node];
+  state.unexamined_segments.erase(segment);
+  if (!is_complete || info == nullptr || info->incarnation != member.incarnation) {
+    state.partial_copies.try_emplace(segment);
+  } else if (lost_records.empty()) {
+    state.partial_copies.erase(segment);
   } else {
-    nodes_[node].damaged.try_emplace(segment);
+    state.partial_copies[segment] = {true, std::move(lost_records)};
   }
   if (!context_.get_placement().is_node_up(node)) {
     invalidate_node(node);
   }
 }
 
-void CopyAuditor::set_remaining_copy(SegmentId segment, Member member,
-                                     const SegmentExtent& remaining) {
-  set_copy_complete(segment, member, false);
-  if (context_.get_placement().is_process_up(member.node, member.incarnation)) {
-    nodes_[member.node].damaged[segment] = {.extent = remaining};
+void CopyAuditor::remove_examined_copies(const StoredSegment& segment,
+                                         const std::vector<Member>& examined_members) {
+  for (const Member member : examined_members) {
+    if (!contains_node(segment.nodes, member.node)) {
+      context_.remove_copy(member, segment.id);
+      nodes_[member.node].unexamined_segments.erase(segment.id);
+    }
   }
 }
 
 CopyHealth CopyAuditor::get_health(const StoredSegment& segment, NodeId node) const {
   const NodeState& state = nodes_.at(node);
-  const auto copy = state.damaged.find(segment.id);
+  const auto copy = state.partial_copies.find(segment.id);
+  // After a restart, a closed file with corrupt records seems whole until they are read.
   const bool is_damaged =
-      copy != state.damaged.end() &&
-      (copy->second.is_corrupt || segment.lost_records.size() != 1 ||
-       segment.get_remaining_extent().empty() ||
-       copy->second.extent.sequences.end < segment.get_remaining_extent().sequences.end);
+      copy == state.partial_copies.end()
+          ? segment.has_loss()
+          : !segment.has_loss() || copy->second.lost_records != segment.lost_records;
   if (!state.unconfirmed_since) {
     return is_damaged ? CopyHealth::kDamaged : CopyHealth::kComplete;
   }
@@ -107,47 +123,43 @@ bool CopyAuditor::has_refused_audit(NodeId node) const {
   return state != nodes_.end() && state->second.has_refused_audit;
 }
 
-SegmentExtent CopyAuditor::find_longest_damaged_copy(const StoredSegment& segment) const {
-  SegmentExtent longest;
-  for (const NodeId node : segment.nodes) {
-    const auto& damaged = nodes_.at(node).damaged;
-    if (const auto copy = damaged.find(segment.id);
-        copy != damaged.end() && copy->second.extent.sequences.end > longest.sequences.end) {
-      longest = copy->second.extent;
+std::vector<NodeId> CopyAuditor::find_partial_copies(const StoredSegment& segment) const {
+  std::vector<NodeId> nodes = find_copies(segment, CopyHealth::kDamaged);
+  std::erase_if(nodes, [&](NodeId node) {
+    const auto& copies = nodes_.at(node).partial_copies;
+    const auto copy = copies.find(segment.id);
+    return copy != copies.end() && !copy->second.has_records;
+  });
+  return nodes;
+}
+
+std::vector<NodeId> CopyAuditor::find_unexamined_copies(const StoredSegment& segment) const {
+  if (!segment.has_loss()) {
+    return {};
+  }
+  std::vector<NodeId> nodes = find_partial_copies(segment);
+  for (const auto& [node, state] : nodes_) {
+    if (state.unexamined_segments.contains(segment.id) && !contains_node(segment.nodes, node) &&
+        context_.get_placement().is_node_up(node)) {
+      nodes.push_back(node);
     }
   }
-  return longest;
-}
-
-std::vector<NodeId> CopyAuditor::find_whole_copies(const StoredSegment& segment) const {
-  std::vector<NodeId> nodes = segment.nodes;
-  std::erase_if(nodes, [&](NodeId node) {
-    const NodeState& state = nodes_.at(node);
-    return state.unconfirmed_since || state.damaged.contains(segment.id);
-  });
   return nodes;
 }
 
-std::vector<NodeId> CopyAuditor::find_full_length_copies(const StoredSegment& segment) const {
-  std::vector<NodeId> nodes = segment.nodes;
-  std::erase_if(nodes, [&](NodeId node) {
-    const NodeState& state = nodes_.at(node);
-    const auto copy = state.damaged.find(segment.id);
-    return state.unconfirmed_since ||
-           (copy != state.damaged.end() &&
-            copy->second.extent.sequences.end < segment.get_remaining_extent().sequences.end);
-  });
+std::vector<NodeId> CopyAuditor::list_unaudited_nodes() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, state] : nodes_) {
+    if (state.unconfirmed_since && context_.get_placement().is_node_up(node) &&
+        !state.has_refused_audit) {
+      nodes.push_back(node);
+    }
+  }
   return nodes;
-}
-
-std::optional<NodeId> CopyAuditor::take_returned_copy(SegmentId segment) {
-  const auto entry = returned_copies_.extract(segment);
-  return entry.empty() ? std::nullopt : std::optional(entry.mapped());
 }
 
 bool CopyAuditor::is_settled(const StoredSegment& segment) const {
-  return !returned_copies_.contains(segment.id) &&
-         (!segment.has_loss() || find_whole_copies(segment).empty()) &&
+  return find_unexamined_copies(segment).empty() &&
          segment.nodes.size() == context_.get_group_size() &&
          find_permanent_copies(segment).size() == segment.nodes.size();
 }
@@ -223,8 +235,19 @@ void CopyAuditor::reconcile_listed_copies(const Listing& listing) {
   if (!end && !state.is_invalidated) {
     state.unconfirmed_since.reset();
   }
-  state.damaged.erase(state.damaged.lower_bound(first),
-                      end ? state.damaged.lower_bound(*end) : state.damaged.end());
+  const auto erase_listed_range = [&listing](auto& entries) {
+    entries.erase(entries.lower_bound(listing.first),
+                  listing.end ? entries.lower_bound(*listing.end) : entries.end());
+  };
+  erase_listed_range(state.partial_copies);
+  erase_listed_range(state.unexamined_segments);
+  for (const CopyState& copy : copies) {
+    const StoredSegment* segment = chain_.find_closed_segment(copy.id);
+    if (segment != nullptr && may_have_lost_records(copy, *segment) &&
+        !contains_node(segment->nodes, node)) {
+      state.unexamined_segments.insert(copy.id);
+    }
+  }
   const std::deque<StoredSegment>& segments = chain_.get_closed_segments();
   for (auto position = std::ranges::lower_bound(segments, first, {}, &StoredSegment::id);
        position != segments.end() && (!end || position->id < *end); ++position) {
@@ -234,9 +257,11 @@ void CopyAuditor::reconcile_listed_copies(const Listing& listing) {
     }
     const auto copy = std::ranges::lower_bound(copies, segment.id, {}, &CopyState::id);
     if (copy == copies.end() || copy->id != segment.id) {
-      state.damaged.try_emplace(segment.id);
+      state.partial_copies.try_emplace(segment.id);
+    } else if (copy->is_intact_with_placeholders(segment.extent.sequences.end)) {
+      state.partial_copies[segment.id] = {true, copy->header.lost_records};
     } else if (!copy->covers(segment.extent.sequences.end)) {
-      state.damaged[segment.id] = {copy->get_stored_extent(), copy->is_corrupt};
+      state.partial_copies[segment.id] = {.has_records = !copy->get_stored_extent().empty()};
     } else if (!copy->is_closed) {
       context_.close_copy(node, segment.id, segment.extent.sequences);
     }
@@ -262,12 +287,7 @@ bool CopyAuditor::remove_unlisted_copies(const Listing& listing) {
       } else if (copy.extent.sequences.begin < sequence_floor) {
         expired.push_back(copy.id);
       }
-    } else if (segment->has_loss() && copy.covers(segment->extent.sequences.end)) {
-      returned_copies_[copy.id] = member.node;
-    } else if (segment->has_loss() && copy.get_stored_extent().sequences.end >
-                                          segment->get_remaining_extent().sequences.end) {
-      continue;  // It is the only copy of some lost records.
-    } else if (copy.id != segment_in_repair_ &&
+    } else if (copy.id != segment_in_repair_ && !may_have_lost_records(copy, *segment) &&
                find_permanent_copies(*segment).size() >= context_.get_group_size()) {
       context_.remove_copy(member, copy.id);
     } else {

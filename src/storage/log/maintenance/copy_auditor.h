@@ -15,8 +15,8 @@
 namespace trafmat {
 
 enum class CopyHealth : std::uint8_t {
-  kComplete,     // Has all of StoredSegment::get_remaining_extent(), which is not empty.
-  kDamaged,      // Missing, short or corrupt, on a node that answers.
+  kComplete,     // Has placeholders for exactly the lost records, and all other records.
+  kDamaged,      // Any other copy, or none, on a node that answers.
   kUnconfirmed,  // The node has not answered for less than LogConfig::repair_delay.
   kLost,
 };
@@ -34,11 +34,15 @@ class CopyAuditor {
   void handle_placement_change(const Placement& previous);
 
   // Records what the writer or a transfer has learned about a copy from the process `member`. If
-  // the node has restarted since, the copy counts as damaged.
-  void set_copy_complete(SegmentId segment, Member member, bool is_complete);
+  // the node has restarted since, the copy counts as damaged. It has placeholders for
+  // `lost_records`.
+  void set_copy_complete(SegmentId segment, Member member, bool is_complete,
+                         std::vector<LostRecords> lost_records = {});
 
-  // As set_copy_complete, for a transfer of only the `remaining` extent of a segment.
-  void set_remaining_copy(SegmentId segment, Member member, const SegmentExtent& remaining);
+  // Removes the copies of `examined_members` that `segment` does not list. They must have no lost
+  // record, and the listed ones must be complete.
+  void remove_examined_copies(const StoredSegment& segment,
+                              const std::vector<Member>& examined_members);
 
   // No copy of `segment` is removed, because one may be about to be listed.
   void set_segment_in_repair(std::optional<SegmentId> segment) { segment_in_repair_ = segment; }
@@ -53,32 +57,30 @@ class CopyAuditor {
   // Whether `node` has refused its last audit, as it does while its disk is stalled.
   [[nodiscard]] bool has_refused_audit(NodeId node) const;
 
-  // Returns the longest extent that the audits found in the damaged copies of `segment`.
-  [[nodiscard]] SegmentExtent find_longest_damaged_copy(const StoredSegment& segment) const;
+  // Returns the listed nodes whose damaged copy of `segment` has any record.
+  [[nodiscard]] std::vector<NodeId> find_partial_copies(const StoredSegment& segment) const;
 
-  // Returns the nodes that report all records of `segment`, even the lost ones. After a restart,
-  // that includes copies whose corrupt records nobody has read yet.
-  [[nodiscard]] std::vector<NodeId> find_whole_copies(const StoredSegment& segment) const;
+  // Returns the nodes, also unlisted ones, whose audited copy may have lost records of `segment`.
+  // Only a LossFinder can tell, so this object removes no such copy by itself.
+  [[nodiscard]] std::vector<NodeId> find_unexamined_copies(const StoredSegment& segment) const;
 
-  // Returns the nodes whose copy reaches the end of the remaining extent, even with corrupt
-  // records.
-  [[nodiscard]] std::vector<NodeId> find_full_length_copies(const StoredSegment& segment) const;
+  // Returns the nodes that are up, and whose copies are about to be audited.
+  [[nodiscard]] std::vector<NodeId> list_unaudited_nodes() const;
 
-  // Returns, once, an unlisted node that reports all records of a segment with a loss.
-  [[nodiscard]] std::optional<NodeId> take_returned_copy(SegmentId segment);
-
-  // Whether `segment` lists exactly g copies, all of them permanent, and no loss to verify.
+  // Whether `segment` lists exactly g copies, all of them permanent, and has no unexamined one.
   [[nodiscard]] bool is_settled(const StoredSegment& segment) const;
 
  private:
-  struct DamagedCopy {
-    SegmentExtent extent;
-    bool is_corrupt = false;
+  // A listed copy that lacks a record.
+  struct PartialCopy {
+    bool has_records = false;
+    std::vector<LostRecords> lost_records;  // Set only if it has all other records.
   };
 
   struct NodeState {
     std::optional<TimePoint> unconfirmed_since;
-    std::map<SegmentId, DamagedCopy> damaged;  // Those that are not whole.
+    std::map<SegmentId, PartialCopy> partial_copies;
+    std::set<SegmentId> unexamined_segments;  // Of its unlisted copies.
     bool has_refused_audit = false;
     bool is_audit_due = false;
     bool is_invalidated = false;  // Since the last audit started.
@@ -108,7 +110,6 @@ class CopyAuditor {
   LeadershipProbe& probe_;
   std::function<void()> on_change_;
   std::map<NodeId, NodeState> nodes_;
-  std::map<SegmentId, NodeId> returned_copies_;
   std::optional<SegmentId> segment_in_repair_;
   std::size_t running_audit_count_ = 0;
 };

@@ -7,89 +7,92 @@ namespace trafmat {
 
 namespace {
 
-constexpr std::size_t kChunkBytes = std::size_t{1} << 20;
+constexpr std::size_t kChunkBytes = std::size_t{4} << 20;
 constexpr Duration kReadTimeout = std::chrono::seconds(20);
+
+// Returns the first element of `records` that ends after `sequence`.
+auto find_next_loss(std::vector<LostRecords>& records, std::uint64_t sequence) {
+  return std::ranges::partition_point(
+      records, [&](const LostRecords& lost) { return lost.sequences.end <= sequence; });
+}
 
 }  // namespace
 
-LossFinder::LossFinder(LeaderContext& context, StoredSegment segment, std::uint64_t stored_end,
-                       Callback done)
+LossFinder::LossFinder(LeaderContext& context, StoredSegment segment, Callback done)
     : environment_(context.environment),
       segment_(std::move(segment)),
-      stored_end_(stored_end),
       done_(std::move(done)),
-      unread_{segment_.extent.sequences, segment_.extent.valid} {
-  environment_.schedule_callback(Duration::zero(), [this] { read_next_records(); });
+      result_{.lost_records = segment_.lost_records} {
+  list_records(0);
 }
 
-void LossFinder::read_records(OffsetRange sequences, std::size_t node_index,
-                              ReadCallback next_step) {
-  if (node_index == segment_.nodes.size() || sequences.begin >= stored_end_) {
-    return next_step({});
+void LossFinder::list_records(std::uint64_t sequence) {
+  if (node_index_ == segment_.nodes.size() || result_.lost_records.empty()) {
+    return environment_.finish_with([done = done_, result = result_] { done(result); });
   }
-  environment_.call_replica(
-      segment_.nodes[node_index],
-      {.operation = ReplicaOperation::kRead,
-       .segment = segment_.id,
-       .query = {.range = sequences,
-                 .sequence_limit = segment_.extent.sequences.end,
-                 .max_bytes = kChunkBytes}},
-      kReadTimeout,
-      [=, this, next_step = std::move(next_step)](const Result<ReplicaResponse>& response) {
-        if (response.ok() &&
-            response->records.front().metadata.sequences.contains(sequences.begin)) {
-          return next_step(response->records);
-        }
-        if (!response.ok() && response.error().code != ErrorCode::kCorrupt &&
-            response.error().code != ErrorCode::kNotFound) {
-          return finish_search(response.error());
-        }
-        read_records(sequences, node_index + 1, next_step);
-      });
+  const NodeId node = segment_.nodes[node_index_];
+  const auto lost = find_next_loss(result_.lost_records, sequence);
+  if (lost == result_.lost_records.end()) {
+    result_.examined_members.push_back({node, incarnation_.value_or(0)});
+    return start_next_node();
+  }
+  const OffsetRange sequences{std::max(sequence, lost->sequences.begin), lost->sequences.end};
+  environment_.call_replica(node,
+                            {.operation = ReplicaOperation::kRead,
+                             .segment = segment_.id,
+                             .query = {.range = sequences,
+                                       .sequence_limit = segment_.extent.sequences.end,
+                                       .max_bytes = kChunkBytes,
+                                       .with_payload = false,
+                                       .lists_intact_records = true}},
+                            kReadTimeout,
+                            [this, sequences](const Result<ReplicaResponse>& response) {
+                              handle_response(sequences, response);
+                            });
 }
 
-void LossFinder::read_next_records() {
-  if (unread_.sequences.empty()) {
-    return finish_search(losses_);
+void LossFinder::handle_response(OffsetRange sequences, const Result<ReplicaResponse>& response) {
+  if (!response.ok() || incarnation_.value_or(response->incarnation) != response->incarnation) {
+    result_.failed_nodes.push_back(segment_.nodes[node_index_]);
+    return start_next_node();
   }
-  read_records(unread_.sequences, 0, [this](const std::vector<LogRecord>& records) {
-    if (records.empty()) {
-      losses_.push_back(unread_);
-      return search_loss_end(unread_.sequences.begin, 1);
+  incarnation_ = response->incarnation;
+  for (const LogRecord& record : response->records) {
+    if (!record.metadata.is_payload_lost) {
+      remove_lost_record(record.metadata);
+    } else if (!record.metadata.is_placeholder) {
+      result_.intact_metadata.emplace(record.metadata.sequences.begin, record.metadata);
     }
-    unread_.sequences.begin = records.back().metadata.sequences.end;
-    unread_.valid.begin = records.back().metadata.valid.end;
-    read_next_records();
-  });
-}
-
-// An exponential and then a binary search, because a corrupt header does not state its record's
-// end.
-void LossFinder::search_loss_end(std::uint64_t lost_sequence, std::uint64_t step) {
-  const LostRecords& lost = losses_.back();
-  if (lost_sequence + 1 >= lost.sequences.end) {
-    unread_.sequences.begin = lost.sequences.end;
-    unread_.valid.begin = lost.valid.end;
-    return read_next_records();
   }
-  step = std::min(step, (lost.sequences.end - lost_sequence) / 2);
-  const std::uint64_t sequence = lost_sequence + step;
-  read_records({sequence, sequence + 1}, 0, [=, this](const std::vector<LogRecord>& records) {
-    if (!records.empty()) {
-      const RecordMetadata& metadata = records.front().metadata;
-      if (metadata.sequences.begin <= lost_sequence) {
-        return finish_search(
-            make_error(ErrorCode::kUnavailable, "sequence={} is readable again", lost_sequence));
-      }
-      losses_.back().sequences.end = metadata.sequences.begin;
-      losses_.back().valid.end = metadata.valid.begin;
-    }
-    search_loss_end(records.empty() ? sequence : lost_sequence, 2 * step);
-  });
+  list_records(response->records.empty() ? sequences.end
+                                         : response->records.back().metadata.sequences.end);
 }
 
-void LossFinder::finish_search(Result<std::vector<LostRecords>> result) {
-  environment_.finish_with([done = done_, result = std::move(result)] { done(result); });
+void LossFinder::remove_lost_record(const RecordMetadata& record) {
+  std::vector<LostRecords>& records = result_.lost_records;
+  auto position = find_next_loss(records, record.sequences.begin);
+  if (position == records.end() || !position->sequences.contains(record.sequences)) {
+    return;
+  }
+  const LostRecords lost = *position;
+  position = records.erase(position);
+  for (const LostRecords remainder :
+       {LostRecords{{record.sequences.end, lost.sequences.end}, {record.valid.end, lost.valid.end}},
+        LostRecords{{lost.sequences.begin, record.sequences.begin},
+                    {lost.valid.begin, record.valid.begin}}}) {
+    if (!remainder.sequences.empty()) {
+      position = records.insert(position, remainder);
+    }
+  }
+  if (const NodeId node = segment_.nodes[node_index_]; !contains_node(result_.holders, node)) {
+    result_.holders.push_back(node);
+  }
+}
+
+void LossFinder::start_next_node() {
+  ++node_index_;
+  incarnation_.reset();
+  list_records(0);
 }
 
 }  // namespace trafmat

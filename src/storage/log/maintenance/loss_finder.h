@@ -1,40 +1,45 @@
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
+#include <optional>
 #include <vector>
 
 #include "storage/log/leader/leader_context.h"
 
 namespace trafmat {
 
-// Reads a closed segment to find the records that no listed copy has intact.
+struct LossSearchResult {
+  std::vector<LostRecords> lost_records;  // Sorted, and not adjacent.
+  std::vector<NodeId> holders;            // They have a record that no earlier node had.
+  std::vector<Member> examined_members;   // They have no record of `lost_records`.
+  std::vector<NodeId> failed_nodes;       // They did not answer, or restarted.
+  // Of the records whose payload some node lacks, by first sequence number.
+  std::map<std::uint64_t, RecordMetadata> intact_metadata;
+};
+
+// Reads the copies of a closed segment to find the records that none of them has intact.
 class LossFinder {
  public:
-  // Fails if a node does not answer. May destroy the LossFinder.
-  using Callback = std::function<void(Result<std::vector<LostRecords>>)>;
+  using Callback = std::function<void(LossSearchResult)>;  // May destroy the LossFinder.
 
-  // No copy has a record from `stored_end` on.
-  LossFinder(LeaderContext& context, StoredSegment segment, std::uint64_t stored_end,
-             Callback done);
+  // Searches segment.nodes, in order, for the records of segment.lost_records.
+  LossFinder(LeaderContext& context, StoredSegment segment, Callback done);
 
  private:
-  // Gets no record if every copy lacks the first one.
-  using ReadCallback = std::function<void(const std::vector<LogRecord>&)>;
-
-  void read_records(OffsetRange sequences, std::size_t node_index, ReadCallback next_step);
-  void read_next_records();
-  // Narrows the last element of `losses_`, which has `lost_sequence`, to its end.
-  void search_loss_end(std::uint64_t lost_sequence, std::uint64_t step);
-  void finish_search(Result<std::vector<LostRecords>> result);
+  // Continues on the current node, with the lost records that follow `sequence`.
+  void list_records(std::uint64_t sequence);
+  void handle_response(OffsetRange sequences, const Result<ReplicaResponse>& response);
+  void remove_lost_record(const RecordMetadata& record);
+  void start_next_node();
 
   ScopedEnvironment environment_;
   StoredSegment segment_;
-  std::uint64_t stored_end_;
   Callback done_;
-  LostRecords unread_;
-  std::vector<LostRecords> losses_;
+  std::size_t node_index_ = 0;
+  std::optional<Incarnation> incarnation_;  // Of the current node.
+  LossSearchResult result_;
 };
 
 }  // namespace trafmat

@@ -17,6 +17,7 @@ constexpr Duration kPassInterval = std::chrono::seconds(1);      // While repair
 constexpr Duration kBatchInterval = std::chrono::milliseconds(5);
 constexpr Duration kPermitPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kMaxUnreadableDelay = std::chrono::seconds(16);
+constexpr Duration kAcceptanceTimeout = std::chrono::seconds(30);
 
 void merge_nodes(std::set<NodeId> nodes, std::vector<NodeId>& output) {
   nodes.insert(output.begin(), output.end());
@@ -29,8 +30,10 @@ Repairer::Repairer(LeaderContext& context, SegmentChain& chain, LeadershipProbe&
     : context_(context),
       environment_(context.environment),
       chain_(chain),
+      probe_(probe),
       auditor_(context, chain, probe, [this] { refresh_health(); }),
-      survey_(context, chain, auditor_, [this] { handle_scan(); }) {
+      survey_(context, chain, auditor_, [this] { handle_scan(); }),
+      acceptance_deadline_(environment_.get_time() + kAcceptanceTimeout) {
   refresh_health();
 }
 
@@ -71,7 +74,8 @@ std::optional<NodeId> Repairer::select_target(const StoredSegment& segment) cons
   std::ranges::copy(auditor_.find_copies(segment, CopyHealth::kUnconfirmed),
                     std::back_inserter(expected_nodes));
   const bool has_source =
-      !damaged.empty() || !auditor_.find_copies(segment, CopyHealth::kComplete).empty();
+      !damaged.empty() || !auditor_.find_copies(segment, CopyHealth::kComplete).empty() ||
+      find_lost_records(segment.lost_records, segment.extent.sequences) != nullptr;
   if (domains.count_domains(expected_nodes) >= context_.get_group_size() || !has_source) {
     return std::nullopt;
   }
@@ -100,58 +104,147 @@ void Repairer::handle_scan() {
 }
 
 // The acceptance ends once every segment without a complete copy has been examined, so it hides no
-// later loss. Repair still looks for the lost segments.
-void Repairer::record_accepted_losses() {
-  const LogHead& head = chain_.get_head();
-  if (head.acceptable_sequence_end == 0 || is_recording_losses_) {
-    return;
+// later loss. It passes over a segment that a node which is down may have, unless that node is
+// draining.
+bool Repairer::try_continue_acceptance() {
+  const std::uint64_t sequence_end = chain_.get_head().acceptable_sequence_end;
+  if (sequence_end == 0) {
+    return false;
   }
-  bool awaits_audit = false;
+  const TimePoint now = environment_.get_time();
+  const std::vector<NodeId> unaudited_nodes = auditor_.list_unaudited_nodes();
+  const auto is_unaudited = [&](NodeId node) { return contains_node(unaudited_nodes, node); };
+  const auto may_return = [this](NodeId node) {
+    const NodeInfo* const info = context_.get_placement().find_node(node);
+    return info != nullptr && !info->is_up && !info->is_draining;
+  };
+  bool is_waiting = false;
   for (const SegmentId id : survey_.get_health()->unsettled_segments[3]) {
     const StoredSegment* segment = chain_.find_closed_segment(id);
-    if (segment == nullptr || examined_segments_.contains(id) ||
-        segment->extent.sequences.end > head.acceptable_sequence_end ||
-        segment->get_remaining_extent().empty()) {
+    const auto next_time = next_acceptance_times_.find(id);
+    const bool has_attempt = next_time != next_acceptance_times_.end();
+    if (segment == nullptr || segment->extent.sequences.end > sequence_end ||
+        (has_attempt && (next_time->second == TimePoint::max() || now >= acceptance_deadline_)) ||
+        !auditor_.find_copies(*segment, CopyHealth::kComplete).empty() ||
+        std::ranges::any_of(segment->nodes, may_return)) {
       continue;
     }
-    if (auditor_.find_copies(*segment, CopyHealth::kDamaged).size() < segment->nodes.size()) {
-      awaits_audit = true;
+    if (std::ranges::any_of(segment->nodes, is_unaudited) ||
+        (has_attempt && now < next_time->second)) {
+      is_waiting = now < acceptance_deadline_;
       continue;
     }
-    is_recording_losses_ = true;
-    loss_finder_ = std::make_unique<LossFinder>(
-        context_, *segment, auditor_.find_longest_damaged_copy(*segment).sequences.end,
-        [this, id](Result<std::vector<LostRecords>> records) {
-          loss_finder_.reset();
-          is_recording_losses_ = false;
-          if (records.ok()) {
-            record_lost_records(id, std::move(*records));
-          }
-        });
-    return;
+    accept_segment_loss(*segment);
+    return true;
   }
-  if (!awaits_audit) {
-    is_recording_losses_ = true;
+  if (!is_waiting) {
+    next_acceptance_times_.clear();
     chain_.submit_change({.edit_head = [](LogHead& next) { next.acceptable_sequence_end = 0; },
-                          .on_applied = [this] { is_recording_losses_ = false; }});
+                          .on_applied = [this] { repair_next_segment(); }});
   }
+  return !is_waiting;
 }
 
-void Repairer::record_lost_records(SegmentId id, std::vector<LostRecords> records) {
-  examined_segments_.insert(id);
-  const StoredSegment* const current = chain_.find_closed_segment(id);
-  if (current == nullptr || current->lost_records == records ||
-      !auditor_.find_copies(*current, CopyHealth::kComplete).empty()) {
-    return record_accepted_losses();
+void Repairer::accept_segment_loss(const StoredSegment& segment) {
+  StoredSegment source = segment;
+  source.lost_records = {{segment.extent.sequences, segment.extent.valid}};
+  source.nodes = context_.get_placement().get_up_nodes();
+  std::ranges::partition(source.nodes,
+                         [&](NodeId node) { return contains_node(segment.nodes, node); });
+  auditor_.set_segment_in_repair(segment.id);
+  find_losses(std::move(source), [this, id = segment.id](const LossSearchResult& result) {
+    const StoredSegment& current = *chain_.find_closed_segment(id);
+    const bool has_failed = std::ranges::any_of(
+        result.failed_nodes, [&](NodeId node) { return contains_node(current.nodes, node); });
+    next_acceptance_times_[id] =
+        has_failed ? environment_.get_time() + kPassInterval : TimePoint::max();
+    if (has_failed || !try_record_losses(current, result)) {
+      repair_next_segment();
+    }
+  });
+}
+
+void Repairer::examine_copies(const StoredSegment& segment, std::optional<NodeId> target) {
+  StoredSegment source = segment;
+  source.nodes = auditor_.find_unexamined_copies(segment);
+  // Complete copies can have the metadata of lost records.
+  std::ranges::copy(auditor_.find_copies(segment, CopyHealth::kComplete),
+                    std::back_inserter(source.nodes));
+  if (target && !contains_node(source.nodes, *target)) {
+    source.nodes.push_back(*target);
   }
-  StoredSegment segment = *current;
-  segment.lost_records = std::move(records);
-  is_recording_losses_ = true;
-  chain_.submit_change({.closed_segments = {segment}, .on_applied = [this] {
-                          is_recording_losses_ = false;
-                          refresh_health();
-                          record_accepted_losses();
-                        }});
+  find_losses(std::move(source), [this, id = segment.id, target](const LossSearchResult& result) {
+    const StoredSegment& current = *chain_.find_closed_segment(id);
+    if (try_record_losses(current, result)) {
+      return permit_.reset();
+    }
+    examined_members_ = result.examined_members;
+    if (const auto member = std::ranges::find(examined_members_, target, &Member::node);
+        member != examined_members_.end()) {
+      const RecordMetadata& last = chain_.get_head().last_closed_record;
+      PlaceholderOptions options{member->incarnation, result.intact_metadata, last};
+      if (!last.is_placeholder && !last.sequences.empty()) {
+        options.intact_metadata.emplace(last.sequences.begin, last);
+      }
+      return start_transfer(current, *target, std::move(options));
+    }
+    permit_.reset();
+    if (target) {
+      transfer_failure_times_[*target] = environment_.get_time();
+    }
+    const bool is_repaired =
+        auditor_.find_permanent_copies(current).size() >= context_.get_group_size();
+    if (!is_repaired || !result.failed_nodes.empty()) {
+      extend_backoff(id);
+    }
+    is_repaired ? record_copies(id) : repair_next_segment();
+  });
+}
+
+// `done` runs only if the segment still exists.
+void Repairer::find_losses(StoredSegment source, LossFinder::Callback done) {
+  const SegmentId id = source.id;
+  loss_finder_ = std::make_unique<LossFinder>(
+      context_, std::move(source), [this, id, done = std::move(done)](LossSearchResult result) {
+        loss_finder_.reset();
+        if (chain_.find_closed_segment(id) != nullptr) {
+          return done(std::move(result));
+        }
+        permit_.reset();
+        repair_next_segment();
+      });
+}
+
+bool Repairer::try_record_losses(const StoredSegment& segment, const LossSearchResult& result) {
+  StoredSegment changed = segment;
+  changed.lost_records = result.lost_records;
+  for (const NodeId node : result.holders) {
+    if (!contains_node(changed.nodes, node)) {
+      changed.nodes.push_back(node);
+      auditor_.set_copy_complete(segment.id, {node}, false);
+    }
+  }
+  if (changed == segment) {
+    return false;
+  }
+  const auto finish_change = [this, id = segment.id, had_loss = segment.has_loss(),
+                              holders = result.holders] {
+    has_ended_loss_ = has_ended_loss_ || had_loss;
+    unreadable_segments_.erase(id);
+    for (const NodeId node : holders) {
+      auditor_.request_audit(node);
+    }
+    refresh_health();
+    repair_next_segment();
+  };
+  chain_.submit_change({.closed_segments = {changed}, .on_applied = finish_change});
+  return true;
+}
+
+void Repairer::extend_backoff(SegmentId id) {
+  Backoff& backoff = unreadable_segments_[id];
+  backoff.delay = std::clamp(2 * backoff.delay, kPassInterval, kMaxUnreadableDelay);
+  backoff.end_time = environment_.get_time() + backoff.delay;
 }
 
 void Repairer::schedule_pass(Duration delay) {
@@ -162,7 +255,6 @@ void Repairer::schedule_pass(Duration delay) {
 
 void Repairer::start_pass() {
   is_pass_scheduled_ = false;
-  record_accepted_losses();
   if (std::exchange(is_queue_outdated_, false) || queue_.empty()) {
     queue_.clear();
     for (const std::vector<SegmentId>& segments : survey_.get_health()->unsettled_segments) {
@@ -182,6 +274,10 @@ void Repairer::start_pass() {
 
 void Repairer::repair_next_segment() {
   is_repairing_ = true;
+  examined_members_.clear();
+  if (try_continue_acceptance()) {
+    return;
+  }
   for (std::size_t count = 0; !queue_.empty(); ++count) {
     if (count == context_.config.segment_batch_size) {
       return environment_.schedule_callback(kBatchInterval, [this] { repair_next_segment(); });
@@ -192,63 +288,27 @@ void Repairer::repair_next_segment() {
       continue;
     }
     auditor_.set_segment_in_repair(segment->id);
-    if (const std::optional<NodeId> node = auditor_.take_returned_copy(segment->id);
-        node && !contains_node(segment->nodes, *node)) {
-      StoredSegment listed = *segment;
-      listed.nodes.push_back(*node);
-      return chain_.submit_change({.closed_segments = {listed}, .on_applied = [this] {
-                                     refresh_health();
-                                     repair_next_segment();
-                                   }});
-    }
-    if (segment->has_loss() && !auditor_.find_whole_copies(*segment).empty()) {
-      return verify_whole_copies(*segment, auditor_.find_whole_copies(*segment));
-    }
-    if (auditor_.find_permanent_copies(*segment).size() >= context_.get_group_size()) {
+    const bool is_repaired =
+        auditor_.find_permanent_copies(*segment).size() >= context_.get_group_size();
+    const bool needs_examination = !auditor_.find_unexamined_copies(*segment).empty();
+    if (is_repaired && !needs_examination) {
       return record_copies(segment->id);
     }
     const auto backoff = unreadable_segments_.find(segment->id);
     const std::optional<NodeId> target = select_target(*segment);
-    if (!target || (backoff != unreadable_segments_.end() &&
-                    environment_.get_time() < backoff->second.end_time)) {
+    if ((!target && !needs_examination) || (backoff != unreadable_segments_.end() &&
+                                            environment_.get_time() < backoff->second.end_time)) {
       continue;
     }
-    if (try_admit_transfer(*segment)) {
-      return start_transfer(*segment, *target);
+    if (!target || try_admit_transfer(*segment)) {
+      return segment->has_loss() ? examine_copies(*segment, target)
+                                 : start_transfer(*segment, *target);
     }
     queue_.push_front(segment->id);
     return environment_.schedule_callback(kPermitPollInterval, [this] { repair_next_segment(); });
   }
   auditor_.set_segment_in_repair(std::nullopt);
   is_repairing_ = false;
-}
-
-void Repairer::verify_whole_copies(const StoredSegment& segment, std::vector<NodeId> nodes) {
-  const LostRecords& first = segment.lost_records.front();
-  const LostRecords& last = segment.lost_records.back();
-  const StoredSegment source{.id = segment.id,
-                             .extent = {.sequences = {first.sequences.begin, last.sequences.end},
-                                        .valid = {first.valid.begin, last.valid.end}},
-                             .nodes = std::move(nodes)};
-  loss_verifier_ = std::make_unique<LossFinder>(
-      context_, source, last.sequences.end,
-      [this, source](const Result<std::vector<LostRecords>>& records) {
-        loss_verifier_.reset();
-        const StoredSegment* const current = chain_.find_closed_segment(source.id);
-        if (current == nullptr || !records.ok() || !records->empty()) {
-          for (const NodeId node : source.nodes) {
-            auditor_.request_audit(node);  // The reads have marked the corrupt copies.
-          }
-          return repair_next_segment();
-        }
-        StoredSegment whole = *current;
-        whole.lost_records.clear();
-        chain_.submit_change({.closed_segments = {whole}, .on_applied = [this] {
-                                has_ended_loss_ = true;
-                                refresh_health();
-                                repair_next_segment();
-                              }});
-      });
 }
 
 bool Repairer::try_admit_transfer(const StoredSegment& segment) {
@@ -258,7 +318,8 @@ bool Repairer::try_admit_transfer(const StoredSegment& segment) {
   return permit_ != nullptr;
 }
 
-void Repairer::start_transfer(const StoredSegment& segment, NodeId target) {
+void Repairer::start_transfer(const StoredSegment& segment, NodeId target,
+                              PlaceholderOptions placeholder_options) {
   // If the listed copies lack a record, an unlisted one may have it.
   StoredSegment source = segment;
   if (unreadable_segments_.contains(segment.id)) {
@@ -268,21 +329,16 @@ void Repairer::start_transfer(const StoredSegment& segment, NodeId target) {
       }
     }
   }
-  if (segment.lost_records.size() == 1 && !segment.get_remaining_extent().empty()) {
-    source.extent = segment.get_remaining_extent();
-  }
   transfer_ = std::make_unique<SegmentTransfer>(
       context_, source, target, TransferUrgency::kBackground,
-      [this, id = segment.id, extent = source.extent](const Status& status) {
+      [this, id = segment.id](const Status& status) {
         const Member member = transfer_->get_target();
         repaired_bytes_ += transfer_->get_transferred_bytes();
         transfer_.reset();
         permit_.reset();
         // Each attempt reads the segment up to its unreadable record, within the repair rate.
         if (!status.ok() && status.error().code == ErrorCode::kCorrupt) {
-          Backoff& backoff = unreadable_segments_[id];
-          backoff.delay = std::clamp(2 * backoff.delay, kPassInterval, kMaxUnreadableDelay);
-          backoff.end_time = environment_.get_time() + backoff.delay;
+          extend_backoff(id);
         }
         const StoredSegment* current = chain_.find_closed_segment(id);
         if (!status.ok() || current == nullptr) {
@@ -291,22 +347,13 @@ void Repairer::start_transfer(const StoredSegment& segment, NodeId target) {
           return repair_next_segment();
         }
         context_.close_copy(member.node, id, current->extent.sequences);
-        set_copy_transferred(id, member, extent);
-        record_copies(id, member, extent);
+        auditor_.set_copy_complete(id, member, true, current->lost_records);
+        record_copies(id, member);
       },
-      auditor_.find_copies(segment, CopyHealth::kComplete));
+      auditor_.find_copies(segment, CopyHealth::kComplete), std::move(placeholder_options));
 }
 
-void Repairer::set_copy_transferred(SegmentId id, Member target, const SegmentExtent& extent) {
-  const StoredSegment* const segment = chain_.find_closed_segment(id);
-  if (segment != nullptr && extent != segment->extent) {
-    return auditor_.set_remaining_copy(id, target, extent);
-  }
-  auditor_.set_copy_complete(id, target, true);
-}
-
-void Repairer::record_copies(SegmentId id, std::optional<Member> added,
-                             const SegmentExtent& added_extent) {
+void Repairer::record_copies(SegmentId id, std::optional<Member> added) {
   const StoredSegment& current = *chain_.find_closed_segment(id);
   StoredSegment segment = current;
   if (added && !contains_node(segment.nodes, added->node)) {
@@ -319,24 +366,33 @@ void Repairer::record_copies(SegmentId id, std::optional<Member> added,
     segment.nodes = std::move(permanent);
   }
   std::erase_if(unlisted, [&](NodeId node) { return contains_node(segment.nodes, node); });
-  const auto finish_repair = [this, id, added, added_extent, unlisted,
-                              has_loss = segment.has_loss(),
-                              begin = segment.extent.sequences.begin] {
+  const bool is_repaired =
+      auditor_.find_permanent_copies(segment).size() >= context_.get_group_size();
+  const auto finish_repair = [this, segment, added, unlisted, is_repaired] {
     // An audit after a restart of the node ignored the copy if it was not listed yet.
     if (added) {
-      set_copy_transferred(id, *added, added_extent);
+      auditor_.set_copy_complete(segment.id, *added, true, segment.lost_records);
       // The floor marker moves with the oldest segment.
       if (const RetentionFloor floor = get_floor(chain_.get_head());
-          begin != 0 && begin == floor.sequence) {
+          floor.sequence != 0 && segment.extent.sequences.begin == floor.sequence) {
         expire_copies(context_, environment_, added->node, floor, {});
       }
     }
     refresh_health();
     for (const NodeId node : unlisted) {
-      // The audit keeps a copy that has some of the lost records.
-      has_loss ? auditor_.request_audit(node) : context_.remove_copy(node, id);
+      segment.has_loss() ? auditor_.request_audit(node) : context_.remove_copy(node, segment.id);
     }
-    repair_next_segment();
+    if (!is_repaired || examined_members_.empty()) {
+      return repair_next_segment();
+    }
+    // A replaced leader does not know which copies its successor has listed.
+    probe_.confirm_leadership(environment_.guard_callback([this, segment](const Status& status) {
+      if (status.ok()) {
+        auditor_.remove_examined_copies(segment, examined_members_);
+        refresh_health();
+      }
+      repair_next_segment();
+    }));
   };
   if (segment == current) {
     return finish_repair();

@@ -5,8 +5,8 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <utility>
+#include <vector>
 
 #include "storage/log/leader/replicator.h"
 #include "storage/log/log_types.h"
@@ -19,6 +19,10 @@ namespace trafmat {
 // Keeps each closed segment of a log at g complete copies in different failure domains, on nodes
 // that are not draining. It repairs one segment at a time, those with the fewest copies first. A
 // copy is unlisted only once g others are complete, and deleted only after etcd has recorded that.
+//
+// A segment's lost records are those that an operator has accepted, minus those that any copy has
+// intact. Directly before a copy of such a segment is replaced or deleted, a LossFinder therefore
+// searches it for them, and etcd records what it finds.
 class Repairer {
  public:
   Repairer(LeaderContext& context, SegmentChain& chain, LeadershipProbe& probe);
@@ -45,23 +49,28 @@ class Repairer {
   [[nodiscard]] std::optional<NodeId> select_target(const StoredSegment& segment) const;
 
   void handle_scan();
-  void record_accepted_losses();
-  void record_lost_records(SegmentId id, std::vector<LostRecords> records);
-  // Ends the loss of `segment` if `nodes` can read its lost records.
-  void verify_whole_copies(const StoredSegment& segment, std::vector<NodeId> nodes);
-  void set_copy_transferred(SegmentId id, Member target, const SegmentExtent& extent);
+  // Returns whether it has started a step, which ends with repair_next_segment().
+  [[nodiscard]] bool try_continue_acceptance();
+  void accept_segment_loss(const StoredSegment& segment);
+  // Searches the unexamined copies and that of `target` for lost records, and then repairs.
+  void examine_copies(const StoredSegment& segment, std::optional<NodeId> target);
+  void find_losses(StoredSegment source, LossFinder::Callback done);
+  // Returns whether `result` changes `segment`. If so, ends with repair_next_segment().
+  [[nodiscard]] bool try_record_losses(const StoredSegment& segment,
+                                       const LossSearchResult& result);
+  void extend_backoff(SegmentId id);
   void schedule_pass(Duration delay);
   void start_pass();
   void repair_next_segment();
   [[nodiscard]] bool try_admit_transfer(const StoredSegment& segment);
-  void start_transfer(const StoredSegment& segment, NodeId target);
-  // The node `added` has received `added_extent`.
-  void record_copies(SegmentId id, std::optional<Member> added = std::nullopt,
-                     const SegmentExtent& added_extent = {});
+  void start_transfer(const StoredSegment& segment, NodeId target,
+                      PlaceholderOptions placeholder_options = {});
+  void record_copies(SegmentId id, std::optional<Member> added = std::nullopt);
 
   LeaderContext& context_;
   ScopedEnvironment environment_;
   SegmentChain& chain_;
+  LeadershipProbe& probe_;
   CopyAuditor auditor_;
   ChainSurvey survey_;
   std::deque<SegmentId> queue_;
@@ -75,11 +84,12 @@ class Repairer {
     TimePoint end_time;
   };
   std::map<SegmentId, Backoff> unreadable_segments_;
-  std::unique_ptr<LossFinder> loss_finder_;    // Of the acceptance.
-  std::unique_ptr<LossFinder> loss_verifier_;  // In place of transfer_.
-  std::set<SegmentId> examined_segments_;      // By the acceptance of this epoch.
+  std::unique_ptr<LossFinder> loss_finder_;  // In place of transfer_.
+  std::vector<Member> examined_members_;     // Of the segment in repair.
+  // Until then, the acceptance of this epoch waits for nodes that are up but do not answer.
+  TimePoint acceptance_deadline_;
+  std::map<SegmentId, TimePoint> next_acceptance_times_;  // The maximum once it is examined.
   bool has_ended_loss_ = false;
-  bool is_recording_losses_ = false;
   bool is_repairing_ = false;
   bool is_pass_scheduled_ = false;
   bool is_queue_outdated_ = false;

@@ -78,10 +78,12 @@ Task<> Scrubber::probe_disk_periodically() {
 
 Task<bool> Scrubber::scrub_copy(SegmentId id, OffsetRange sequences) {
   for (bool verifies_file = true; verifies_file || !sequences.empty();) {
-    const ReplicaRequest request{
-        .operation = ReplicaOperation::kRead,
-        .segment = id,
-        .query = {.range = sequences, .max_bytes = kChunkBytes, .verifies_file = verifies_file}};
+    const ReplicaRequest request{.operation = ReplicaOperation::kRead,
+                                 .segment = id,
+                                 .query = {.range = sequences,
+                                           .max_bytes = kChunkBytes,
+                                           .verifies_file = verifies_file,
+                                           .includes_lost_records = true}};
     const Result<ReplicaResponse> response =
         co_await transfer_memory_.run_read(request, replica_.execute_request(request));
     if (!response.ok() && response.error().code == ErrorCode::kOverloaded) {

@@ -68,7 +68,8 @@ struct SegmentExtent {
 
   // Approximates the size of `record` on disk and in memory.
   [[nodiscard]] static std::size_t estimate_record_bytes(const LogRecord& record) {
-    return sizeof(LogRecord) + record.count_data_bytes() + record.metadata.checkpoint.size() +
+    constexpr std::size_t kOverheadBytes = 168;
+    return kOverheadBytes + record.count_data_bytes() + record.metadata.checkpoint.size() +
            record.metadata.boundary_sequences.size() * sizeof(std::uint64_t);
   }
 
@@ -103,19 +104,10 @@ struct StoredSegment {
   SegmentId id;
   SegmentExtent extent;  // Never empty.
   std::vector<NodeId> nodes;
-  std::vector<LostRecords> lost_records;  // Sorted. Cleared if a copy of all records returns.
+  // Sorted, and not adjacent. A record leaves it as soon as any copy has it intact.
+  std::vector<LostRecords> lost_records;
 
   [[nodiscard]] bool has_loss() const { return !lost_records.empty(); }
-
-  // Returns `extent` without the lost records at its end. Only the two ranges differ.
-  [[nodiscard]] SegmentExtent get_remaining_extent() const {
-    SegmentExtent remaining = extent;
-    if (has_loss() && lost_records.back().sequences.end == extent.sequences.end) {
-      remaining.sequences.end = lost_records.back().sequences.begin;
-      remaining.valid.end = lost_records.back().valid.begin;
-    }
-    return remaining;
-  }
 
   // Whether the first record that `query` selects is lost. For a time, whether it may be.
   [[nodiscard]] bool is_record_lost(const SegmentReadRequest& query) const {

@@ -15,7 +15,7 @@ namespace {
 struct Run {
   std::vector<StoredSegment> segments;
   RecordMetadata last_record;
-  // Known if its first segment is closed, starts an epoch or precedes an accepted loss.
+  // Known if its first segment is closed or starts an epoch.
   bool follows_committed_record = false;
   std::uint64_t epoch_sequence_begin = UINT64_MAX;  // Of its first segment; see SegmentHeader.
   bool has_corrupt_begin = false;  // No copy of its first segment has that one's first record.
@@ -61,8 +61,10 @@ Run merge_copies(SegmentId id, const std::map<NodeId, CopyState>& copies) {
     segment.nodes.push_back(node);
     run.follows_committed_record = run.follows_committed_record || copy.is_closed;
     run.epoch_sequence_begin = std::min(run.epoch_sequence_begin, copy.header.epoch_sequence_begin);
-    if (const SegmentExtent& extent = copy.get_stored_extent();
-        extent.sequences.end > segment.extent.sequences.end &&
+    // A placeholder may lack the checkpoint of the record.
+    const SegmentExtent& extent = copy.get_stored_extent();
+    if (std::pair(extent.sequences.end, run.last_record.is_placeholder) >
+            std::pair(segment.extent.sequences.end, copy.last_record.is_placeholder) &&
         extent.sequences.end <= sequence_limit) {
       segment.extent = extent;
       run.last_record = copy.last_record;
@@ -134,26 +136,6 @@ bool is_end_proven_by(const StoredSegment& segment, const StoredSegment& success
           merged.epoch_sequence_begin == segment.extent.sequences.end);
 }
 
-// Returns the newest statement of the accepted losses, or null.
-const AcceptedLosses* find_accepted_losses(const SegmentCopies& copies) {
-  const AcceptedLosses* losses = nullptr;
-  for (const auto& [id, segment_copies] : copies) {
-    for (const auto& [node, copy] : segment_copies) {
-      losses = copy.header.accepted_losses ? &*copy.header.accepted_losses : losses;
-    }
-  }
-  return losses;
-}
-
-// An accepted loss begins at the end of the committed records that the leader could still read.
-bool precedes_accepted_loss(const StoredSegment& segment, const SegmentCopies& copies) {
-  const AcceptedLosses* const losses = find_accepted_losses(copies);
-  return losses != nullptr && std::ranges::any_of(losses->records, [&](const LostRecords& lost) {
-           return lost.sequences.begin == segment.extent.sequences.end &&
-                  lost.valid.begin == segment.extent.valid.end;
-         });
-}
-
 // Appends `addition`, which follows a committed record, and marks the records before it as lost.
 // Those include the last segments of `run` if a lost epoch may have replaced their records. Returns
 // the lost sequence numbers, or nothing and leaves `run` unchanged if none of its segments remains.
@@ -165,7 +147,6 @@ std::optional<OffsetRange> extend_run_across_gap(Run& run, const Run& addition,
     if (previous->extent.sequences.end < next.extent.sequences.begin &&
         previous->extent.valid.end <= next.extent.valid.begin && !previous->has_loss() &&
         (previous->id.epoch == next.id.epoch || has_committed_end(copies.at(previous->id)) ||
-         precedes_accepted_loss(*previous, copies) ||
          (previous != run.segments.rbegin() &&
           is_end_proven_by(*previous, *std::prev(previous), copies)))) {
       break;
@@ -177,7 +158,8 @@ std::optional<OffsetRange> extend_run_across_gap(Run& run, const Run& addition,
   // Equal positions of one epoch hold equal records. Otherwise, the id must name no file.
   StoredSegment gap{
       .id = {next.id.log, previous->id.epoch,
-             previous->id.epoch == next.id.epoch ? previous->id.index + 1 : UINT32_MAX},
+             std::max<std::uint64_t>(previous->id.index + 1,
+                                     previous->id.epoch == next.id.epoch ? 0 : UINT32_MAX)},
       .extent = {.sequences = {previous->extent.sequences.end, next.extent.sequences.begin},
                  .valid = {previous->extent.valid.end, next.extent.valid.begin},
                  .first_time = previous->extent.last_time,
@@ -278,9 +260,6 @@ std::vector<Run> list_unexpired_segments(const SegmentCopies& copies,
   for (const auto& [id, segment_copies] : copies) {
     Run segment = merge_copies(id, segment_copies);
     apply_takeover_ends(segment, takeover_ends);
-    // A copy that lacks the segment's end is never closed.
-    segment.follows_committed_record = segment.follows_committed_record ||
-                                       precedes_accepted_loss(segment.segments.front(), copies);
     // An epoch that began below the floor has replaced all that earlier ones wrote above it.
     if (segment.epoch_sequence_begin < sequence_floor) {
       std::erase_if(segments, [epoch = id.epoch](const Run& earlier) {
@@ -323,34 +302,49 @@ void restore_lost_periods(const SegmentCopies& copies, LogHead& head) {
   }
 }
 
-// Restores what the newest statement accepts. A lost end still shortens the log, so it stays in
-// log.omitted.
-void restore_accepted_losses(const SegmentCopies& copies, ReconstructedLog& log) {
-  const AcceptedLosses* const losses = find_accepted_losses(copies);
+// The newest statement counts, because an acceptance ends if its parts return.
+void restore_part_losses(const SegmentCopies& copies, LogHead& head) {
+  const std::vector<OffsetRange>* losses = nullptr;
+  for (const auto& [id, segment_copies] : copies) {
+    for (const auto& [node, copy] : segment_copies) {
+      losses = copy.header.part_losses ? &*copy.header.part_losses : losses;
+    }
+  }
   if (losses == nullptr) {
     return;
   }
-  const RecordMetadata& last = log.metadata.head.last_closed_record;
-  for (const OffsetRange range : losses->parts) {
-    if (range.begin < last.valid.end) {
-      log.metadata.head.part_losses.acceptable.push_back(
-          intersect_ranges(range, {0, last.valid.end}));
+  const std::uint64_t valid_end = head.last_closed_record.valid.end;
+  for (const OffsetRange range : *losses) {
+    if (range.begin < valid_end) {
+      head.part_losses.acceptable.push_back(intersect_ranges(range, {0, valid_end}));
     }
   }
-  std::erase_if(log.omitted, [&](OffsetRange range) {
-    return range.end < last.sequences.end && find_lost_records(losses->records, range) != nullptr;
-  });
-  // A file with corrupt records leaves no gap in the chain.
-  for (StoredSegment& segment : log.metadata.closed_segments) {
-    const SegmentExtent remaining = segment.get_remaining_extent();
-    std::vector<LostRecords> records;
-    for (const LostRecords& lost : losses->records) {
-      if (const OffsetRange sequences = intersect_ranges(lost.sequences, remaining.sequences);
+}
+
+// Adds the records for which any copy has placeholders. Repair then finds those that another has.
+void restore_lost_records(const SegmentCopies& copies, StoredSegment& segment) {
+  const auto entry = copies.find(segment.id);
+  if (entry == copies.end()) {
+    return;
+  }
+  std::vector<LostRecords> records = std::exchange(segment.lost_records, {});
+  for (const auto& [node, copy] : entry->second) {
+    for (const LostRecords& lost : copy.header.lost_records) {
+      if (const OffsetRange sequences = intersect_ranges(lost.sequences, segment.extent.sequences);
           !sequences.empty()) {
-        records.push_back({sequences, intersect_ranges(lost.valid, remaining.valid)});
+        records.push_back({sequences, intersect_ranges(lost.valid, segment.extent.valid)});
       }
     }
-    segment.lost_records.insert(segment.lost_records.begin(), records.begin(), records.end());
+  }
+  std::ranges::sort(records, {}, &LostRecords::sequences);
+  for (const LostRecords& lost : records) {
+    if (!segment.has_loss() || segment.lost_records.back().sequences.end < lost.sequences.begin) {
+      segment.lost_records.push_back(lost);
+    } else if (LostRecords& last = segment.lost_records.back();
+               last.sequences.end < lost.sequences.end) {
+      last.sequences.end = lost.sequences.end;
+      last.valid.end = lost.valid.end;
+    }
   }
 }
 
@@ -444,7 +438,13 @@ ReconstructedLog reconstruct_log(const SegmentCopies& copies, bool marks_gaps) {
   }
   restore_lost_periods(copies, head);
   const std::uint64_t marked_floor = find_marked_floor(copies);
-  const std::vector<Run> segments = list_unexpired_segments(copies, marked_floor);
+  std::vector<Run> segments = list_unexpired_segments(copies, marked_floor);
+  // No writer can resume after a placeholder without a checkpoint, which fills a whole segment.
+  for (; !segments.empty() && segments.back().last_record.is_placeholder &&
+         segments.back().last_record.checkpoint.empty();
+       segments.pop_back()) {
+    result.omitted.push_back(segments.back().get_sequences());
+  }
   const std::uint64_t commit_end = find_commit_end(copies);
   const auto report_missing_tail = [&] {
     if (const OffsetRange tail{head.last_closed_record.sequences.end,
@@ -473,7 +473,10 @@ ReconstructedLog reconstruct_log(const SegmentCopies& copies, bool marks_gaps) {
   head.valid_floor = find_valid_floor(copies, oldest, selected.last_record.valid.end);
   result.metadata.closed_segments = std::move(selected.segments);
   report_missing_tail();
-  restore_accepted_losses(copies, result);
+  restore_part_losses(copies, head);
+  for (StoredSegment& segment : result.metadata.closed_segments) {
+    restore_lost_records(copies, segment);
+  }
   return result;
 }
 

@@ -1,6 +1,7 @@
 #include "storage/log/recovery/chain_survey.h"
 
 #include <algorithm>
+#include <iterator>
 #include <ranges>
 #include <utility>
 
@@ -17,10 +18,6 @@ void prepend_lost_records(const LostRecords& lost, std::vector<LostRecords>& rec
   }
   records.back().sequences.begin = lost.sequences.begin;
   records.back().valid.begin = lost.valid.begin;
-}
-
-bool has_remaining_records(const StoredSegment& segment) {
-  return find_lost_records(segment.lost_records, segment.extent.sequences) == nullptr;
 }
 
 }  // namespace
@@ -71,31 +68,26 @@ void ChainSurvey::scan_batch(std::uint64_t sequence_end) {
 
 void ChainSurvey::add_segment(const StoredSegment& segment, ChainHealth& health) const {
   const std::vector<NodeId> complete = auditor_.find_copies(segment, CopyHealth::kComplete);
-  // A drain has nothing to copy of an accepted loss that has left no record.
-  if (!segment.get_remaining_extent().empty() || !complete.empty() ||
-      !auditor_.find_longest_damaged_copy(segment).empty()) {
-    health.storing_nodes.insert(segment.nodes.begin(), segment.nodes.end());
-  }
+  health.storing_nodes.insert(segment.nodes.begin(), segment.nodes.end());
   if (complete.size() == 1) {
     health.critical_nodes.insert(complete.front());
   }
+  // No audit tells which records a damaged copy has, so each may be the only one of some.
+  if (complete.empty()) {
+    std::ranges::copy(auditor_.find_partial_copies(segment),
+                      std::inserter(health.critical_nodes, health.critical_nodes.end()));
+  }
+  health.unavailable_segment_count += complete.empty() || segment.has_loss() ? 1 : 0;
   if (segment.has_loss()) {
-    ++health.unavailable_segment_count;
     for (const LostRecords& lost : segment.lost_records | std::views::reverse) {
       prepend_lost_records(lost, health.lost_records);
     }
-    if (complete.empty()) {
-      // Repair cannot copy the records that follow a lost one, so each of their copies matters.
-      if (has_remaining_records(segment)) {
-        const std::vector<NodeId> partial = auditor_.find_full_length_copies(segment);
-        health.degraded_segment_count +=
-            context_.get_domains().count_domains(partial) < context_.get_group_size() ? 1 : 0;
-        if (partial.size() == 1) {
-          health.critical_nodes.insert(partial.front());
-        }
-      }
-      return health.unsettled_segments[3].push_back(segment.id);
+    for (const NodeId node : auditor_.find_unexamined_copies(segment)) {
+      health.storing_nodes.insert(node);
+      health.critical_nodes.insert(node);
     }
+    const std::vector<NodeId> unaudited_nodes = auditor_.list_unaudited_nodes();
+    health.storing_nodes.insert(unaudited_nodes.begin(), unaudited_nodes.end());
   }
   if (auditor_.is_settled(segment)) {
     return;
@@ -104,7 +96,6 @@ void ChainSurvey::add_segment(const StoredSegment& segment, ChainHealth& health)
   const std::size_t permanent_count = auditor_.find_permanent_copies(segment).size();
   const std::size_t domain_count = context_.get_domains().count_domains(complete);
   health.degraded_segment_count += domain_count < group_size ? 1 : 0;
-  health.unavailable_segment_count += complete.empty() ? 1 : 0;
   health.repair_pending_bytes +=
       segment.extent.byte_count * (group_size - std::min(group_size, permanent_count));
   const std::size_t priority = complete.empty() ? 3 : std::min<std::size_t>(domain_count - 1, 2);

@@ -48,7 +48,8 @@ void read_published_feeds(SegmentStore& store, DiskInventory& inventory) {
     const SegmentInfo& segment = segments.back();
     const auto records = runtime.run_blocking(
         store.read_records(segment.id, {.range = segment.last_record.sequences}));
-    if (!records.ok() || records->empty()) {
+    if (!records.ok() || records->empty() ||
+        (segment.last_record.is_payload_lost && segment.last_record.checkpoint.empty())) {
       continue;
     }
     // A record with a checkpoint lists only the retired feeds in its payload.

@@ -65,14 +65,7 @@ Task<Result<std::vector<LogRecord>>> CopyReader::read_records(StoredSegment segm
   if (read->records) {
     co_return std::move(*read->records);
   }
-  // A drain does not wait for lost records, so a listed node may be stopped or removed.
-  const PlacementPtr placement = cluster_.get_placement();
-  const auto lacks_record = [&](NodeId node) {
-    const NodeInfo* info = placement->find_node(node);
-    return std::ranges::count(read->damaged_nodes, node) != 0 ||
-           ((info == nullptr || info->is_draining) && segment.is_record_lost(query));
-  };
-  const bool is_lost = !segment.nodes.empty() && std::ranges::all_of(segment.nodes, lacks_record);
+  const bool is_lost = !segment.nodes.empty() && read->damaged_nodes.size() == segment.nodes.size();
   co_return make_error(is_lost ? ErrorCode::kDataLoss : ErrorCode::kUnavailable,
                        "no copy of segment {} is readable{}", format_segment_id(segment.id),
                        read->failures);

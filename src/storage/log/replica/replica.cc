@@ -186,20 +186,22 @@ Result<Replica::Copy*> Replica::admit_write(const ReplicaRequest& request) {
     TRAFMAT_TRY(check_not_fenced(request));
   }
   // A full disk refuses kReplace itself, because it must also discard the unfinished file.
-  const bool adds_copy = request.operation == ReplicaOperation::kCreate ||
-                         request.operation == ReplicaOperation::kRestore;
+  const bool restores_copy = request.operation == ReplicaOperation::kRestore ||
+                             (is_replacement && !request.header.lost_records.empty() &&
+                              !copies_.contains(request.segment));
+  const bool adds_copy = request.operation == ReplicaOperation::kCreate || restores_copy;
   if (adds_copy && !may_use_reserve(request) && disk_.is_full()) {
     return Error{ErrorCode::kDiskFull, "the disk is full"};
   }
   if (request.operation == ReplicaOperation::kCreate) {
     return admit_creation(request);
   }
-  if (request.operation == ReplicaOperation::kRestore ||
-      request.operation == ReplicaOperation::kMarkFloor) {
+  if (restores_copy || request.operation == ReplicaOperation::kMarkFloor) {
     Copy& copy = find_or_add_copy(request.segment);
     if (!copy.has_file && !copy.is_writing) {
       copy.state.header = request.header;
-      if (request.operation == ReplicaOperation::kRestore) {
+      if (restores_copy) {
+        copy.state.header.lost_records.clear();
         copy.state.header.restored_end = request.sequences.end;
       }
     }
@@ -256,21 +258,33 @@ void Replica::remove_older_markers(SegmentId marker) {
 void Replica::read_records(SegmentId id, SegmentReadRequest query, const ReplicaCallback& respond) {
   const auto copy = copies_.find(id);
   if (copy == copies_.end() || !copy->second.has_file) {
-    return respond(make_missing_error(id));
+    return query.lists_intact_records ? respond(ReplicaResponse{.incarnation = incarnation_})
+                                      : respond(make_missing_error(id));
   }
   const std::uint64_t copy_number = copy->second.number;
   disk_.read_records(id, query, [=, this](Result<std::vector<LogRecord>> records) mutable {
-    if (records.ok() && (!records->empty() || query.verifies_file)) {
+    const auto entry = copies_.find(id);
+    // The file disappears before its removal completes, and repair may then create another.
+    const bool is_current = entry != copies_.end() && entry->second.number == copy_number &&
+                            !entry->second.is_being_removed();
+    if (query.lists_intact_records && !is_current) {
+      return respond(make_missing_error(id));
+    }
+    if (records.ok() && !query.lists_intact_records && !query.includes_lost_records) {
+      const auto is_lost = [&](const LogRecord& record) {
+        return query.with_payload ? record.metadata.is_payload_lost
+                                  : record.metadata.is_placeholder;
+      };
+      records->erase(std::ranges::find_if(*records, is_lost), records->end());
+    }
+    if (records.ok() && (!records->empty() || query.verifies_file || query.lists_intact_records)) {
       return respond(ReplicaResponse{.incarnation = incarnation_, .records = std::move(*records)});
     }
     if (records.ok()) {
       return respond(make_error(ErrorCode::kNotFound, "the copy of segment {} is incomplete",
                                 format_segment_id(id)));
     }
-    const auto entry = copies_.find(id);
-    // The file disappears before its removal completes, and repair may then create another.
-    if (entry == copies_.end() || entry->second.number != copy_number ||
-        entry->second.is_being_removed()) {
+    if (!is_current) {
       return respond(make_missing_error(id));
     }
     // kNotFound means that another program deleted the file.
@@ -278,6 +292,9 @@ void Replica::read_records(SegmentId id, SegmentReadRequest query, const Replica
     if (code == ErrorCode::kCorrupt || code == ErrorCode::kNotFound) {
       entry->second.state.is_corrupt = true;
       corrupt_copies_.insert(id);
+      if (query.lists_intact_records) {
+        return respond(ReplicaResponse{.incarnation = incarnation_});
+      }
       // The first record may be intact, and corrupt in every other copy.
       if (std::exchange(query.max_bytes, 0) != 0) {
         return read_records(id, query, respond);
@@ -370,7 +387,8 @@ void Replica::start_replacement(Copy& copy) {
   copy.is_fenced = true;
   copy.stamp = std::max(copy.stamp, request.stamp);
   // The copy has been found intact since, and a fence may report its further records at any time.
-  if (copy.state.covers(request.sequences.end + 1)) {
+  const bool has_placeholders = !request.header.lost_records.empty();
+  if (!has_placeholders && copy.state.covers(request.sequences.end + 1)) {
     return complete_first_write(copy, {});
   }
   const std::uint64_t begin = request.records.front().metadata.sequences.begin;
@@ -386,10 +404,15 @@ void Replica::start_replacement(Copy& copy) {
     extent.add_record(record);
   }
   const bool is_last = extent.sequences.end == request.sequences.end;
-  const auto finish_write = [this, &copy, extent, is_last](const Status& status) {
-    copy.replacement_extent = status.ok() && !is_last ? extent : SegmentExtent{};
+  const CopyState replacement{.id = copy.state.id,
+                              .extent = extent,
+                              .is_closed = copy.state.is_closed || has_placeholders,
+                              .header = {.is_only_copy = request.header.is_only_copy,
+                                         .lost_records = request.header.lost_records}};
+  const auto finish_write = [this, &copy, replacement, is_last](const Status& status) {
+    copy.replacement_extent = status.ok() && !is_last ? replacement.extent : SegmentExtent{};
     if (status.ok() && is_last) {
-      copy.state = {.id = copy.state.id, .extent = extent, .is_closed = copy.state.is_closed};
+      copy.state = replacement;
       if (!copy.state.is_closed) {
         copy.state.last_record = copy.queue.front().request.records.back().metadata;
       }
@@ -398,8 +421,9 @@ void Replica::start_replacement(Copy& copy) {
     }
     complete_first_write(copy, status);
   };
-  disk_.replace_segment(copy.state.id, request.sequences, request.records, copy.state.is_closed,
-                        may_use_reserve(request), begin_disk_write(copy, finish_write));
+  disk_.replace_segment(copy.state.id, replacement.header, request.sequences, request.records,
+                        replacement.is_closed, may_use_reserve(request),
+                        begin_disk_write(copy, finish_write));
 }
 
 void Replica::start_close(Copy& copy) {

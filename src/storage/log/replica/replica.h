@@ -29,9 +29,10 @@ class ReplicaDisk {
   virtual void create_segment(SegmentId id, SegmentHeader header, Callback done) = 0;
   virtual void append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,
                               Callback done) = 0;
-  // See SegmentStore::replace_segment. The new file has a default header.
-  virtual void replace_segment(SegmentId id, OffsetRange sequences, std::vector<LogRecord> records,
-                               bool closes_file, bool use_reserve, Callback done) = 0;
+  // See SegmentStore::replace_segment.
+  virtual void replace_segment(SegmentId id, SegmentHeader header, OffsetRange sequences,
+                               std::vector<LogRecord> records, bool closes_file, bool use_reserve,
+                               Callback done) = 0;
   virtual void close_segment(SegmentId id, Callback done) = 0;
   virtual void remove_segment(SegmentId id, Callback done) = 0;
   // Returns durable records only, kNotFound, kCorrupt or kOverloaded.

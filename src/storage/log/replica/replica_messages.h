@@ -42,6 +42,7 @@ enum class ReplicaOperation : std::uint8_t {
   kMarkFloor = 11,
   // Adds `records` to a second file for the segment. That file atomically replaces the copy once it
   // has all of `sequences`, and starts anew with their first record. It is closed if the copy is.
+  // With header.lost_records, it is always closed, and may replace a missing copy.
   kReplace = 12,
 };
 
@@ -74,8 +75,9 @@ struct SegmentHeader {
   std::uint64_t restored_end = 0;
   bool restores_removed_copy = false;   // That transfer had deleted a corrupt copy to free space.
   std::vector<TimeRange> lost_periods;  // See LogHead. Empty in a restored copy.
-  // Absent if the leader did not know them yet, and in a restored copy.
-  std::optional<AcceptedLosses> accepted_losses;
+  // PartLosses::acceptable. Absent in an epoch's first segment, and in a restored copy.
+  std::optional<std::vector<OffsetRange>> part_losses;
+  std::vector<LostRecords> lost_records;  // This file has them without their payloads.
 };
 
 // The space of one node's segments.
@@ -104,7 +106,9 @@ struct ReplicaRequest {
   bool is_urgent = false;
   SegmentReadRequest query;    // kRead.
   std::size_t copy_limit = 0;  // kList.
-  SegmentHeader header;        // kCreate, kMarkFloor. kRestore: restores_removed_copy.
+  // kCreate, kMarkFloor. kRestore: restores_removed_copy. kReplace: that, lost_records and
+  // is_only_copy.
+  SegmentHeader header;
   // kCreate: a node that is short of this much space refuses with kOverloaded.
   std::uint64_t min_free_bytes = 0;
 };
@@ -131,7 +135,12 @@ struct CopyState {
     return get_stored_extent().sequences.end < header.restored_end;
   }
   [[nodiscard]] bool covers(std::uint64_t sequence_end) const {
-    return !is_corrupt && extent.sequences.end >= sequence_end;
+    return !is_corrupt && header.lost_records.empty() && extent.sequences.end >= sequence_end;
+  }
+  // Whether it has all records up to `sequence_end`, except for those of header.lost_records.
+  [[nodiscard]] bool is_intact_with_placeholders(std::uint64_t sequence_end) const {
+    return !is_corrupt && is_closed && !header.lost_records.empty() &&
+           extent.sequences.end == sequence_end;
   }
 };
 

@@ -152,14 +152,13 @@ void ReplicaService::append_records(SegmentId id, std::vector<LogRecord> records
                         });
 }
 
-void ReplicaService::replace_segment(SegmentId id, OffsetRange sequences,
+void ReplicaService::replace_segment(SegmentId id, SegmentHeader header, OffsetRange sequences,
                                      std::vector<LogRecord> records, bool closes_file,
                                      bool use_reserve, Callback done) {
-  std::string header = to_wire(SegmentHeader{}).SerializeAsString();
   spawn_with_callback(executor_,
                       store_
-                          .replace_segment(id, std::move(header), sequences, std::move(records),
-                                           closes_file, use_reserve)
+                          .replace_segment(id, to_wire(header).SerializeAsString(), sequences,
+                                           std::move(records), closes_file, use_reserve)
                           .wait(),
                       std::move(done));
 }

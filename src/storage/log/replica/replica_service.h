@@ -35,8 +35,9 @@ class ReplicaService final : private ReplicaDisk {
   void create_segment(SegmentId id, SegmentHeader header, Callback done) override;
   void append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,
                       Callback done) override;
-  void replace_segment(SegmentId id, OffsetRange sequences, std::vector<LogRecord> records,
-                       bool closes_file, bool use_reserve, Callback done) override;
+  void replace_segment(SegmentId id, SegmentHeader header, OffsetRange sequences,
+                       std::vector<LogRecord> records, bool closes_file, bool use_reserve,
+                       Callback done) override;
   void close_segment(SegmentId id, Callback done) override;
   void remove_segment(SegmentId id, Callback done) override;
   void read_records(SegmentId id, SegmentReadRequest query, ReadCallback done) override;

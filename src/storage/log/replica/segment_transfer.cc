@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "storage/log/placeholders.h"
+
 namespace trafmat {
 
 namespace {
@@ -22,7 +24,8 @@ std::size_t get_chunk_bytes(const LogConfig& config, TransferUrgency urgency) {
 
 SegmentTransfer::SegmentTransfer(LeaderContext& context, StoredSegment segment, NodeId target,
                                  TransferUrgency urgency, StatusCallback done,
-                                 std::vector<NodeId> complete_nodes)
+                                 std::vector<NodeId> complete_nodes,
+                                 PlaceholderOptions placeholder_options)
     : context_(context),
       environment_(context.environment),
       segment_(std::move(segment)),
@@ -30,10 +33,11 @@ SegmentTransfer::SegmentTransfer(LeaderContext& context, StoredSegment segment, 
       urgency_(urgency),
       done_(std::move(done)),
       complete_nodes_(std::move(complete_nodes)),
-      next_sequence_(segment_.extent.sequences.begin),
+      placeholder_options_(std::move(placeholder_options)),
       // Only the end of a closed segment is final.
       may_read_target_(urgency == TransferUrgency::kBackground &&
                        contains_node(segment_.nodes, target)) {
+  rewind_transfer();
   std::erase(segment_.nodes, target);
   std::erase(complete_nodes_, target);
   sort_by_proximity(segment_.nodes, context.self.node, context.get_placement());
@@ -43,6 +47,11 @@ SegmentTransfer::SegmentTransfer(LeaderContext& context, StoredSegment segment, 
 
 void SegmentTransfer::inspect_copy(const ReplicaResponse& response) {
   target_.incarnation = response.incarnation;
+  if (segment_.has_loss() && target_.incarnation != placeholder_options_.examined_incarnation) {
+    return finish_transfer(make_error(ErrorCode::kUnavailable,
+                                      "the copy of segment {} on node {} may have lost records",
+                                      format_segment_id(segment_.id), target_.node));
+  }
   context_.space_tracker.record_space(target_.node, response.space);
   initial_free_bytes_ = response.space.free_bytes;
   const auto may_return = [this](NodeId node) {
@@ -59,8 +68,15 @@ void SegmentTransfer::inspect_copy(const ReplicaResponse& response) {
                                       response.space.free_bytes));
   }
   for (const CopyState& copy : response.copies) {
-    is_verifying_sources_ =
-        !copy.covers(segment_.extent.sequences.end) && (copy.is_corrupt || copy.is_closed);
+    const std::uint64_t end = segment_.extent.sequences.end;
+    if (copy.is_intact_with_placeholders(end) &&
+        copy.header.lost_records == segment_.lost_records) {
+      return finish_transfer({});
+    }
+    const bool is_appendable =
+        !copy.is_corrupt && !copy.is_closed && copy.header.lost_records.empty();
+    is_verifying_sources_ = segment_.has_loss() ? !is_appendable || !copy.extent.empty()
+                                                : !is_appendable && !copy.covers(end);
     is_replacing_ = is_verifying_sources_;
     if (!is_replacing_) {
       next_sequence_ = std::max(next_sequence_, copy.extent.sequences.end);
@@ -102,12 +118,21 @@ void SegmentTransfer::prepare_removal() {
   is_replacing_ = false;
   is_verifying_sources_ = true;
   may_read_target_ = false;
-  next_sequence_ = segment_.extent.sequences.begin;
+  rewind_transfer();
   std::erase_if(segment_.nodes,
                 [this](NodeId node) { return !contains_node(complete_nodes_, node); });
 }
 
+void SegmentTransfer::rewind_transfer() {
+  next_sequence_ = segment_.extent.sequences.begin;
+  previous_record_ = {.time = segment_.extent.first_time};
+}
+
 void SegmentTransfer::continue_transfer() {
+  if (const LostRecords* const lost =
+          find_lost_records(segment_.lost_records, {next_sequence_, next_sequence_ + 1})) {
+    return write_lost_records(*lost);
+  }
   if (next_sequence_ < segment_.extent.sequences.end) {
     return read_records(0);
   }
@@ -115,9 +140,9 @@ void SegmentTransfer::continue_transfer() {
     return finish_transfer({});
   }
   is_verifying_sources_ = false;
-  next_sequence_ = segment_.extent.sequences.begin;
+  rewind_transfer();
   if (is_replacing_) {
-    return read_records(0);
+    return continue_transfer();
   }
   // Ingest may take the freed space, which must not leave the segment with a single copy.
   may_use_reserve_ = complete_nodes_.size() == 1;
@@ -145,11 +170,15 @@ void SegmentTransfer::read_records(std::size_t attempt_count, bool has_timeout) 
                                       format_segment_id(segment_.id), next_sequence_));
   }
   const std::uint64_t end = segment_.extent.sequences.end;
+  const auto lost = std::ranges::find_if(segment_.lost_records, [this](const LostRecords& records) {
+    return records.sequences.begin > next_sequence_;
+  });
+  const std::uint64_t read_end = lost == segment_.lost_records.end() ? end : lost->sequences.begin;
   environment_.call_replica(segment_.nodes.front(),
                             {.operation = ReplicaOperation::kRead,
                              .segment = segment_.id,
                              .is_urgent = urgency_ == TransferUrgency::kTakeover,
-                             .query = {.range = {next_sequence_, end},
+                             .query = {.range = {next_sequence_, read_end},
                                        .sequence_limit = end,
                                        .max_bytes = get_chunk_bytes(context_.config, urgency_)}},
                             get_transfer_timeout(max_byte_count, timeout_round_count_),
@@ -164,12 +193,50 @@ void SegmentTransfer::read_records(std::size_t attempt_count, bool has_timeout) 
                             });
 }
 
+void SegmentTransfer::write_lost_records(LostRecords lost) {
+  constexpr std::size_t kMaxRecordCount = 64;
+  const auto& intact_metadata = placeholder_options_.intact_metadata;
+  std::vector<LogRecord> records;
+  std::uint64_t sequence = next_sequence_;
+  auto entry = intact_metadata.lower_bound(sequence);
+  for (; entry != intact_metadata.end() && entry->first == sequence &&
+         entry->second.sequences.end <= lost.sequences.end && records.size() < kMaxRecordCount;
+       ++entry) {
+    records.push_back({.metadata = entry->second});
+    records.back().metadata.is_payload_lost = true;
+    sequence = entry->second.sequences.end;
+  }
+  if (!records.empty()) {
+    return write_records(std::move(records));
+  }
+  if (sequence > lost.sequences.begin) {
+    lost.sequences.begin = sequence;
+    lost.valid.begin = previous_record_.valid.end;
+  }
+  if (entry != intact_metadata.end() && sequence < entry->first &&
+      entry->first < lost.sequences.end) {
+    lost.sequences.end = entry->first;
+    lost.valid.end = entry->second.valid.begin;
+  }
+  const SegmentExtent& extent = segment_.extent;
+  // If a rebuild of etcd lacks the later segments, the log resumes from the preceding checkpoint.
+  RecordMetadata last{.time = lost.sequences.end == extent.sequences.end ? extent.last_time : 0,
+                      .checkpoint = previous_record_.checkpoint};
+  if (placeholder_options_.last_closed_record.sequences.end == lost.sequences.end) {
+    last = placeholder_options_.last_closed_record;
+  }
+  // The parts of records that return must still be audited after a rebuild.
+  last.part_bytes = extent.part_bytes > 0 || extent.byte_count == 0 ? 1 : 0;
+  write_records(make_placeholders(lost, previous_record_.time, last));
+}
+
 void SegmentTransfer::write_records(std::vector<LogRecord> records) {
   SegmentExtent extent;
   for (const LogRecord& record : records) {
     extent.add_record(record);
   }
   next_sequence_ = extent.sequences.end;
+  previous_record_ = records.back().metadata;
   const auto pace_transfer = [this, byte_count = extent.byte_count](const ReplicaResponse&) {
     const Duration delay =
         urgency_ == TransferUrgency::kBackground
@@ -181,7 +248,8 @@ void SegmentTransfer::write_records(std::vector<LogRecord> records) {
     return pace_transfer({});
   }
   transferred_bytes_ += extent.byte_count;
-  call_target({.operation = is_replacing_ ? ReplicaOperation::kReplace : ReplicaOperation::kRestore,
+  call_target({.operation = is_replacing_ || segment_.has_loss() ? ReplicaOperation::kReplace
+                                                                 : ReplicaOperation::kRestore,
                .records = std::move(records),
                .is_urgent = urgency_ == TransferUrgency::kTakeover || may_use_reserve_},
               pace_transfer);
@@ -193,6 +261,8 @@ void SegmentTransfer::call_target(ReplicaRequest request,
   request.incarnation = target_.incarnation;
   request.sequences = segment_.extent.sequences;
   request.header.restores_removed_copy = has_removed_copy_;
+  request.header.lost_records = segment_.lost_records;
+  request.header.is_only_copy = segment_.has_loss() && context_.get_group_size() == 1;
   request.stamp = context_.issue_stamp();
   const Duration timeout =
       request.operation == ReplicaOperation::kFence ? kControlTimeout : kDiskTimeout;

@@ -289,20 +289,40 @@ TEST(ChainReconstructionTest, OpenSegmentAfterAGapIsKeptUnlessARollExplainsIt) {
               ElementsAre("1/0 0-50", "1/1 50-70"));
 }
 
-TEST(ChainReconstructionTest, NewestHeaderStatesWhichLossesAreAccepted) {
-  CopyState second = make_copy(1, 2, {70, 90}, true);
-  second.header.accepted_losses = {.records = {{{50, 70}, {50, 70}}}, .parts = {{0, 9}}};
-  std::vector copies = {make_copy(1, 0, {0, 50}, true), second};
+TEST(ChainReconstructionTest, NewestHeaderStatesWhichLossesOfPartsAreAccepted) {
+  std::vector copies = {make_copy(1, 0, {0, 50}, true)};
+  copies.back().header.part_losses = std::vector{OffsetRange{0, 9}};
   copies.back().last_record.valid = copies.back().last_record.sequences;
+  EXPECT_THAT(reconstruct_from(copies, true).metadata.head.part_losses.acceptable,
+              ElementsAre(OffsetRange{0, 9}));
 
-  ReconstructedLog log = reconstruct_from(copies, true);
+  copies.push_back({.id = {0, 1, 3}, .header = {.part_losses = std::vector<OffsetRange>()}});
+  EXPECT_THAT(reconstruct_from(copies, true).metadata.head.part_losses.acceptable, IsEmpty());
+}
+
+TEST(ChainReconstructionTest, OnlyPlaceholdersStateWhichLossesOfRecordsAreAccepted) {
+  std::vector copies = {make_copy(1, 0, {0, 50}, true), make_copy(1, 2, {700, 900}, true)};
+  EXPECT_THAT(reconstruct_from(copies, true).omitted, ElementsAre(OffsetRange{50, 700}));
+
+  copies.push_back(make_copy(1, 1, {50, 700}, true));
+  for (std::uint64_t begin = 50; begin < 700; begin += 2) {
+    copies.back().header.lost_records.push_back({{begin, begin + 1}, {begin, begin + 1}});
+  }
+  const ReconstructedLog log = reconstruct_from(copies, true);
   EXPECT_THAT(log.omitted, IsEmpty());
-  EXPECT_THAT(log.metadata.head.part_losses.acceptable, ElementsAre(OffsetRange{0, 9}));
+  EXPECT_EQ(log.metadata.closed_segments.at(1).lost_records, copies.back().header.lost_records);
+}
 
-  copies.push_back({.id = {0, 1, 3}, .header = {.accepted_losses = AcceptedLosses()}});
-  log = reconstruct_from(copies, true);
-  EXPECT_THAT(log.omitted, ElementsAre(OffsetRange{50, 70}));
-  EXPECT_THAT(log.metadata.head.part_losses.acceptable, IsEmpty());
+TEST(ChainReconstructionTest, LogEndsWithAPlaceholderOnlyIfThatHasACheckpoint) {
+  std::vector copies = {make_copy(1, 0, {0, 50}, true), make_copy(1, 1, {50, 70}, true)};
+  copies.back().header.lost_records = {{{50, 70}, {50, 70}}};
+  copies.back().last_record.is_placeholder = true;
+  EXPECT_THAT(format_chain(reconstruct_from(copies, true)), ElementsAre("1/0 0-50"));
+  EXPECT_THAT(reconstruct_from(copies, true).omitted, ElementsAre(OffsetRange{50, 70}));
+
+  copies.back().last_record.checkpoint = "state";
+  EXPECT_THAT(format_chain(reconstruct_from(copies, true)), ElementsAre("1/0 0-50", "1/1 50-70"));
+  EXPECT_THAT(reconstruct_from(copies, true).omitted, IsEmpty());
 }
 
 TEST(ChainReconstructionTest, SuccessorProvesTheEndOfASingleCopyBeforeAMarkedGap) {

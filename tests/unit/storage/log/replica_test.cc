@@ -27,7 +27,7 @@ class ManualDisk : public ReplicaDisk {
     append_sizes.push_back(records.size());
     pending.push_back(done);
   }
-  void replace_segment(SegmentId, OffsetRange, std::vector<LogRecord>, bool, bool,
+  void replace_segment(SegmentId, SegmentHeader, OffsetRange, std::vector<LogRecord>, bool, bool,
                        Callback done) override {
     pending.push_back(done);
   }
