@@ -24,6 +24,41 @@ None was measured against another: losses are rare, so the choice was by the num
 
 A first version ended a loss as soon as an audit listed a whole copy. After a restart, a closed file with a corrupt record looks whole until it is read, so each restart erased the acceptance. The leader now reads the lost records first.
 
+## Complete copies
+
+Testers then found 14 bugs beside an accepted loss, many in the fixes of earlier ones. The cause was common: such a segment had no complete copy, so the auditor, the survey, the transfer and the rebuild each
+had its own guess of what a damaged copy was worth (its length, whether it had any record, whether a header named its end).
+
+The invariants are now:
+
+1. A segment's lost records are the accepted ones minus those that any copy has intact.
+2. A copy is complete if it is intact, and its header lists exactly the lost records. All health counts use only that.
+3. A copy of a segment with a loss is replaced or deleted only directly after a search of that process has found no lost record in it.
+
+| Option | Outcome |
+|---|---|
+| Each replica reports the set of its readable records, and the corrupt files stay | Rejected by reasoning. The sets are unknown after each restart until a scrub, a new copy still needs a format with gaps, and the rebuild keeps its special cases. |
+| Files with gaps | Rejected by reasoning. Loading tells corruption from a torn write by continuity, and a footer could not state a lost first or last record. |
+| **Records without payloads in the lost ranges** | Chosen, although the first table rejects it. The head has the checkpoint of a lost last record, and invariant 3 protects a file that returns. Files stay contiguous and get closed, so the rebuild needs no proof of their ends. |
+
+The first version wrote one placeholder per lost range. A tester's script showed that the window after a corrupt payload then got 410: the record's header had been intact, and has that window's boundary. Intact metadata is now kept.
+
+The former search for the end of a loss was exponential and binary, and could pass over an intact record between two corrupt ones. A replica now lists the intact records of a range, and sends no payload.
+No examination is cached, because a read error can pass.
+
+`RandomLossTest` damages and returns files on 1 to 4 real nodes, and compares the stated loss, the copies on the disks, all reads and a rebuild with the union that it reads from the files itself.
+
+Adding a field to `RecordMetadata` changed `sizeof(LogRecord)`, thereby the pace of simulated repairs, and thereby the trace of every recorded seed. The estimate of a record's size now uses a constant.
+
+### Cost
+
+- An acceptance, and each change of a loss, rewrites the segment's copies, which needs space for one more file on each. The log is not `healthy` until then.
+- A payload that no copy could read at that time is gone afterwards, even if the read error would have passed.
+- While a segment has no complete copy, no node with a part of it is `safe_to_stop`.
+- A leader of a log with a loss audits all nodes, not only the listed ones.
+- Segment files, reads and headers have new fields from feature version 5. Paths without a loss only test one more flag per record that is read.
+
 ## What remains
 
-A backup still begins after a loss that is not accepted. Headers hold 128 ranges of each kind. A rebuild needs a new acceptance of a lost last segment, because it then shortens the log.
+A backup still begins after a loss that is not accepted, and lacks the metadata of lost records. Headers hold 128 ranges of lost parts. If a rebuild itself finds a gap between two epochs, the gap's id names no file, so
+files that return afterwards need another rebuild.

@@ -6,3 +6,4 @@
 - **Fix:** only a copy that reaches the end of the remaining records counts. Repair still cannot copy the records after the loss, which is a known issue.
 - **Test:** `test_missing_copy_of_the_records_after_a_loss_is_reported[0.3-6]`.
 - **Cost:** the cluster is not `healthy` after such a replacement, until retention deletes the segment.
+- **Since then** [complete copies](../accepted-losses.md#complete-copies) have replaced this fix, and `test_records_after_a_loss_outlast_the_replacement_of_every_disk` its test.

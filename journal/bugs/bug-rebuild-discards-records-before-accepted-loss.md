@@ -5,3 +5,5 @@
 - **Cause:** a shortened copy is never closed, so nothing proved the end of its segment.
 - **Fix:** an accepted loss that begins exactly at that end proves it.
 - **Test:** `test_rebuild_keeps_the_records_before_an_accepted_loss`
+- **Cost:** `recover` read all headers of a log once per segment, which is quadratic; not measured. No format changed.
+- **Since then** [complete copies](../accepted-losses.md#complete-copies) have replaced this fix.

@@ -6,3 +6,4 @@
 - **Fix:** repair only unlists a copy of a segment with a loss. The audit then removes it unless it has lost records.
 - **Test:** `test_returned_copy_that_fails_its_verification_is_kept`. Corrupting the file before the node's start did not trigger the bug.
 - **Cost:** one more audit of that node.
+- **Since then** [complete copies](../accepted-losses.md#complete-copies) have replaced this fix, and `test_returned_copy_with_a_corrupt_record_ends_the_loss_of_the_others` its test.
