@@ -551,6 +551,14 @@ TEST_F(OverloadDetectorTest, CongestionThatIsBriefOrSharedOrPartOfARebuildOverlo
   EXPECT_THAT(run_for(20s), IsEmpty());
 }
 
+TEST_F(OverloadDetectorTest, LastOfSeveralSaturatedLinksIsOverloadedOnlyAfterAMinute) {
+  link_delays_ = {{0, 0.1}, {1, 0.1}, {2, 0.1}};
+  EXPECT_THAT(run_for(10s), IsEmpty());
+  link_delays_ = {{2, 0.1}};
+  EXPECT_THAT(run_for(59s), IsEmpty());
+  EXPECT_THAT(run_for(2s), ElementsAre(2));
+}
+
 TEST_F(OverloadDetectorTest, FluctuatingDelayOfALossyLinkIsOneCongestion) {
   link_delays_[2] = 0.03;
   EXPECT_THAT(run_for(1s), IsEmpty());

@@ -1,4 +1,4 @@
-"""Queries of a feed whose leader is unreachable hold the evaluation slots of other feeds."""
+"""Queries of a feed whose leader is unreachable hold no evaluation slot."""
 
 import json
 import os
@@ -7,16 +7,17 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from harness.api import Api
 from harness.processes import suspend_process, wait_until
 from harness.reference import make_headers
-from known_issues.expected_failures import check_promise, expect_slow_failure
+from known_issues.expected_failures import RUNS_SLOW_TESTS
 
 WINDOW_COUNT = 20
 BLOCKED_ANALYST_COUNT = 100
 
 
-@expect_slow_failure("an evaluation keeps its slot while it waits for a leader")
+@pytest.mark.skipif(not RUNS_SLOW_TESTS, reason="needs TRAFMAT_SLOW_TESTS=1")
 def test_queries_of_an_unreachable_feed_cause_no_refusal_for_other_feeds(start_cluster):
     cluster = start_cluster("--set", "memory_limit=1GiB", node_count=3, feed_count=3)
     for feed in range(3):
@@ -58,4 +59,4 @@ def test_queries_of_an_unreachable_feed_cause_no_refusal_for_other_feeds(start_c
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
-    check_promise(429 not in statuses, statuses)
+    assert 429 not in statuses
