@@ -76,3 +76,8 @@ Not built: recording disclosed tails at the publisher, so that an open query ask
 3. **One collector carries the scan,** at 290 MB/s with three other feeds. With 2.3 of its 6 cores stolen it fell behind, whatever the servers did.
 4. **Open windows miss first.** They wait for a running evaluation and then for their own, so their p99 is two to three times that of the other classes.
 5. **400 nodes** spend more time in their event loops than in their workers (19% against 13% of the samples), on 19,000 deliveries and as many scans per second. No hedge replaces a slow holder ([rows-and-idle-costs](rows-and-idle-costs.md)).
+
+## Faults at the peak rate, after the later fixes
+
+**Questions,** which one machine cannot answer because it carries a sixth of the rate: do the frame times, the ledger's samples and the verification of epochs cost anything at 2 billion packets/s?
+And are the answers exact, and timely again, after all 28 servers are killed at that rate, which has never been run? One set of 320 cores, kept as it comes.

@@ -552,6 +552,7 @@ TEST_F(OverloadDetectorTest, CongestionThatIsBriefOrSharedOrPartOfARebuildOverlo
 }
 
 TEST_F(OverloadDetectorTest, LastOfSeveralSaturatedLinksIsOverloadedOnlyAfterAMinute) {
+  placement_ = create_formed_placement(std::vector<std::uint32_t>(3, 100), 1);
   link_delays_ = {{0, 0.1}, {1, 0.1}, {2, 0.1}};
   EXPECT_THAT(run_for(10s), IsEmpty());
   link_delays_ = {{2, 0.1}};
