@@ -22,7 +22,7 @@ std::vector<std::string> describe_input_problems(const InputReport& report) {
   std::vector<std::string> problems = describe_warnings(report.input, outcome.statistics);
   if (!outcome.discard_message.empty()) {
     problems.push_back(fmt::format("{} packets were discarded, with a loss of unknown size: {}",
-                                   outcome.ambiguous_record_count, outcome.discard_message));
+                                   outcome.discarded_record_count, outcome.discard_message));
   }
   return problems;
 }

@@ -329,6 +329,7 @@ Result<bool> InputSender::skip_records(const Decision& decision) {
   is_loss_foreign_ = !decision.entry && !is_discard;
   if (is_discard) {
     outcome_.discard_message = decision.message;
+    outcome_.discarded_record_count += decision.record_count;
     batch_.loss.unknown_loss_count += is_discarding_ ? 0 : 1;
   } else {
     outcome_.resumed_header_count += count;
@@ -356,6 +357,7 @@ std::uint64_t InputSender::skip_packets(std::span<const CapturedPacket> packets)
 
 void InputSender::omit_repeated_datagrams(std::size_t count) {
   outcome_.ambiguous_record_count += count;
+  outcome_.discarded_record_count += count;
   // A range of positions does not prove that the other socket has received each of them.
   if (outcome_.discard_message.empty() && config_.policy != OverlapPolicy::kSkip) {
     outcome_.discard_message =

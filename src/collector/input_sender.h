@@ -64,6 +64,7 @@ struct InputOutcome {
   std::uint64_t sent_record_count = 0;
   std::uint64_t resumed_header_count = 0;    // Of the skipped records.
   std::uint64_t ambiguous_record_count = 0;  // Sent, skipped or discarded without proof.
+  std::uint64_t discarded_record_count = 0;  // Of those.
   std::string discard_message;               // Why records of a live input were last discarded.
   InputStatistics statistics;                // InputSender leaves status_counts empty.
 };

@@ -99,11 +99,12 @@ void record_last_packet(const wire::FrameAnnotations& annotations, const FrameVi
 // clocks must agree, so that no single skew refuses the only collector of a feed.
 bool has_started_earlier(const wire::CollectorStart& start, const wire::CollectorSession& session,
                          Epoch epoch, UnixMicros takeover_time) {
-  if (start.clock_id() != 0 && start.clock_id() == session.clock_id()) {
+  const bool has_clocks = session.clock_collector_id() == session.collector_id();
+  if (has_clocks && start.clock_id() != 0 && start.clock_id() == session.clock_id()) {
     return start.monotonic_time() < session.monotonic_time();
   }
   const bool has_later_wall_time =
-      session.wall_time() != 0 && start.wall_time() >= session.wall_time();
+      has_clocks && session.wall_time() != 0 && start.wall_time() >= session.wall_time();
   return start.latest_time() < session.start_time() &&
          (session.epoch() == epoch ||
           (session.start_time() <= takeover_time && !has_later_wall_time));
@@ -259,6 +260,7 @@ Result<wire::CollectorSession> FeedState::open_collector_session(
   newest.set_clock_id(start.clock_id());
   newest.set_monotonic_time(start.monotonic_time());
   newest.set_wall_time(start.wall_time());
+  newest.set_clock_collector_id(collector_id);
   return open_session();
 }
 

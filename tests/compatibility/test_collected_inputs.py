@@ -189,6 +189,24 @@ def test_excerpt_of_a_deleted_file_after_the_last_collected_one_is_refused(
     feed.check_totals(900)
 
 
+@use_binaries("0.1.0")
+def test_file_that_contains_a_deleted_later_capture_is_refused(upgrade_feed):
+    def collect_out_of_order(cluster, feed, directory):
+        for number in (2, 0):
+            path = directory / f"{number}.pcap"
+            run_collect(cluster, write_capture(path, range(300 * number, 300 * number + 300)),
+                        feed=feed)
+        (directory / "2.pcap").unlink()
+
+    feed = upgrade_feed(collect_out_of_order)
+    path = write_capture(feed.directory / "concatenation", range(300, 900))
+
+    for _ in range(2):
+        assert "--overlap" in run_collect(feed.cluster, path, feed=feed.feed, check=False).stderr
+    assert json.loads(run_collect(
+        feed.cluster, "--overlap=skip", path, feed=feed.feed).stdout)["next_sequence"] == 900
+
+
 def collect_beside_a_filtered_copy(cluster, feed, directory):
     """Both files are created with their first packet, as by `tee`."""
     first_second = int(time.time())

@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "capture/files/decompressor.h"
 #include "collector/admission/chain_matcher.h"
 #include "collector/admission/entry_writer.h"
 #include "collector/admission/file_relations.h"
@@ -34,6 +35,17 @@ constexpr std::size_t kMaxRunCount = 1024;
 bool is_burst(const LedgerEntry& entry) {
   const CaptureRange period = entry.get_period();
   return period.end - period.begin <= kMicrosecondsPerSecond / 1000;
+}
+
+// Whether `file` has the modification time that a compressor copies from a file of the entry.
+bool is_compressed_version(const std::optional<FileIdentity>& file, const LedgerEntry& entry) {
+  constexpr std::int64_t kNanosecondsPerSecond = 1'000'000'000;  // Many files share a whole second.
+  return file && find_compression_by_suffix(file->path) != nullptr &&
+         file->status.modification_time % kNanosecondsPerSecond != 0 &&
+         std::ranges::any_of(entry.files, [&](const FileIdentity& other) {
+           return find_compression_by_suffix(other.path) == nullptr &&
+                  other.status.modification_time == file->status.modification_time;
+         });
 }
 
 // Consecutive records with one decision.
@@ -225,17 +237,27 @@ class Admission::Implementation {
   }
 
   // Whether a followed file continues the input that makes some of its records ambiguous, so that
-  // the others must not wait for an operator: after a handover, or as the next file of a rotation.
+  // the others must not wait for an operator: after a handover, or as a later file of its
+  // directory.
   [[nodiscard]] bool continues_capture(const Ambiguity& ambiguity) const {
     if (description_.followed_point_id == 0 || description_.is_hdr || ambiguity.entry == nullptr) {
       return false;
     }
-    const CaptureRange period = ambiguity.entry->get_period();
-    return has_other_observation_point(*ambiguity.entry, description_) ||
-           ambiguity.entry->may_be_followed() ||
-           (ambiguity.cause == Cause::kUnavailableKeys && !period.is_empty() &&
-            first_time_ > period.begin &&
-            first_time_ >= period.end - std::min(period.end, kMaxTimestampSkew));
+    const LedgerEntry& entry = *ambiguity.entry;
+    if (has_other_observation_point(entry, description_) || entry.may_be_followed()) {
+      return true;
+    }
+    const CaptureRange period = entry.get_period();
+    if (period.is_empty() || first_time_ <= period.begin) {
+      return false;
+    }
+    // A capture program was replaced by one that ran beside it.
+    const bool is_second_capture =
+        entry.observation_point.id != 0 &&
+        (ambiguity.cause == Cause::kSimilarKeys || ambiguity.cause == Cause::kPartlyEqualKeys);
+    return is_second_capture || (ambiguity.cause == Cause::kUnavailableKeys &&
+                                 (entry.observation_point.id != 0 ||
+                                  first_time_ >= period.narrow(kMaxTimestampSkew).end));
   }
 
   void add_run(const Verdict& verdict, std::uint64_t record_count) {
@@ -381,7 +403,8 @@ class Admission::Implementation {
     for (const auto& entry : inputs_.find_entries(keys.front())) {
       const bool is_other_burst = is_burst(*entry) && !is_concatenation &&
                                   !is_same_file(description_.file, *entry) &&
-                                  !has_same_name(description_.file, *entry);
+                                  !has_same_name(description_.file, *entry) &&
+                                  !is_compressed_version(description_.file, *entry);
       if (is_other_burst && !has_lookahead) {
         return Action::kNeedsRecords;
       }

@@ -20,6 +20,14 @@ CaptureRange get_interface_period(const LedgerEntry& entry, const RecordKey& key
   return period;
 }
 
+// Whether another socket can have given the packet of `key` a time of `ranges`.
+bool is_near_ranges(const InterfaceRanges& ranges, const RecordKey& key) {
+  return std::ranges::any_of(ranges, [&](const auto& item) {
+    return may_be_same_interface(item.first, key.interface) &&
+           item.second.intersects(CaptureRange{key.time, key.time}.widen(kUsualTimestampSkew));
+  });
+}
+
 // Whether the live input of `entry` can have run beside the input of `description`. A pipe of the
 // same host that had reached its end has not.
 bool is_concurrent_stream(const LedgerEntry& entry, const InputDescription& description) {
@@ -75,6 +83,13 @@ EarlierInputs::EarlierInputs(const InputLedger& ledger, const InputDescription& 
       // A record without a timestamp has the time 0.
       ranges_.push_back(
           {{1, description.untimed_entry->max_time}, kUnnamedInterface, &inputs_.back()});
+      if (const UntimedEntry& untimed = *description.untimed_entry;
+          untimed.max_later_time > untimed.max_time) {
+        is_start_time_ = untimed.is_start_time;
+        ranges_.push_back({.times = {untimed.max_time + 1, untimed.max_later_time},
+                           .input = &inputs_.back(),
+                           .needs_start_time = true});
+      }
     }
     add_entry_ranges(inputs_.back(), description);
   }
@@ -188,8 +203,11 @@ KeyLookup EarlierInputs::look_up_key(const RecordKey& key) {
   if (lookup.covering_entry != nullptr) {
     return lookup;
   }
-  for (const auto& [times, interface, input, is_converted, is_margin, handover] : ranges) {
-    if (handover || !may_be_same_interface(interface, key.interface)) {
+  for (const auto& [times, interface, input, is_converted, is_margin, needs_start_time, handover] :
+       ranges) {
+    has_start_time_ = has_start_time_ || (needs_start_time && is_start_time_(key.time));
+    if (handover || (needs_start_time && !has_start_time_) ||
+        !may_be_same_interface(interface, key.interface)) {
       continue;
     }
     if (input == nullptr) {
@@ -201,10 +219,13 @@ KeyLookup EarlierInputs::look_up_key(const RecordKey& key) {
                                    [&](const RecordKey& other) { return key.matches(other); })) {
       lookup.matching_inputs.push_back(input);
     } else if (input->keys && may_be_second_capture(*input->entry, key) &&
-               input->find_equal_keys(key).empty() &&
-               has_similar_key(input->keys->keys, key, kUsualTimestampSkew) &&
-               input->confirm_second_capture(key)) {
-      lookup.similar_input = input;
+               input->find_equal_keys(key).empty()) {
+      if (has_similar_key(input->keys->keys, key, kUsualTimestampSkew) &&
+          input->confirm_second_capture(key)) {
+        lookup.similar_input = input;
+      } else if (is_near_ranges(input->keys->interior_ranges, key)) {
+        (input->may_read_file ? lookup.unread_input : lookup.unknown_input) = input;
+      }
     }
   }
   return lookup;

@@ -81,9 +81,10 @@ class EarlierInputs {
   struct Range {
     CaptureRange times;
     InterfaceId interface = kUnnamedInterface;
-    EarlierInput* input = nullptr;             // Null for the horizon.
-    bool is_converted = false;                 // To the clock of this host.
-    bool is_margin = false;                    // Then only a similar key makes a record ambiguous.
+    EarlierInput* input = nullptr;  // Null for the horizon.
+    bool is_converted = false;      // To the clock of this host.
+    bool is_margin = false;         // Then only a similar key makes a record ambiguous.
+    bool needs_start_time = false;  // Then it applies once UntimedEntry::is_start_time has held.
     std::optional<Handovers::Range> handover;  // If set, `input` is null.
   };
 
@@ -103,6 +104,8 @@ class EarlierInputs {
   }
 
   bool is_hdr_;
+  std::function<bool(CaptureTime)> is_start_time_;  // Of UntimedEntry.
+  bool has_start_time_ = false;
   std::uint64_t cut_width_;
   RecordKey first_key_;  // Of the input.
   std::vector<EarlierInput> inputs_;

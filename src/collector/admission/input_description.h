@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -36,6 +37,9 @@ struct VerifiedPrefix {
 struct UntimedEntry {
   EntryId id = 0;
   CaptureTime max_time = 0;
+  // It may also have those up to this time, from the first one with whose time it can have begun.
+  CaptureTime max_later_time = 0;
+  std::function<bool(CaptureTime)> is_start_time;
 };
 
 struct InputDescription {

@@ -9,6 +9,9 @@
 namespace trafmat {
 namespace {
 
+// A capture program keeps its file open for longer, and an upload rarely does.
+constexpr CaptureTime kMinCaptureDuration = kMicrosecondsPerSecond / 5;
+
 bool is_visible(std::string_view path) {
   return !path.substr(path.rfind('/') + 1).starts_with('.');
 }
@@ -23,11 +26,15 @@ void DirectoryEvents::apply_event(const DirectoryEvent& event) {
                                .writer = FileWriterState::kOpen,
                                .may_be_link = true,
                                .was_created = true});
+      record_open(get_file(event.path), event);
       break;
     case DirectoryEvent::Kind::kModify: {
       File& file = get_file(event.path);
       if (file.writer != FileWriterState::kOpen && file.has_unlisted_write()) {
         file.reopen_serial = serial_;
+      }
+      if (file.writer != FileWriterState::kOpen) {
+        record_open(file, event);
       }
       file.write_serial = file.event_serial = serial_;
       file.has_single_write = file.writer != FileWriterState::kOpen;
@@ -39,6 +46,7 @@ void DirectoryEvents::apply_event(const DirectoryEvent& event) {
     case DirectoryEvent::Kind::kCloseWrite: {
       File& file = get_file(event.path);
       file.event_serial = serial_;
+      record_close(file, event);
       file.writer = FileWriterState::kClosed;
       exclude_link(file);
       file.may_be_link = false;
@@ -70,6 +78,7 @@ void DirectoryEvents::apply_event(const DirectoryEvent& event) {
     case DirectoryEvent::Kind::kOverflow:
       files_.clear();
       moved_files_.clear();
+      writer_close_times_ = {};
       has_missed_events_ = true;
       break;
   }
@@ -97,6 +106,8 @@ void DirectoryEvents::end_listing(DirectoryListing& listing) {
     entry.activity.was_written =
         file.event_serial > file.listing_serial || former_paths_.contains(entry.path);
     entry.activity.was_reopened = file.reopen_serial > file.listing_serial;
+    entry.activity.open_times = file.open_times;
+    entry.activity.preceding_close_times = file.preceding_close_times;
     // Otherwise the entry can be that of the file that had the name before.
     const bool has_stable_name = file.name_serial <= begin_serial_;
     if (has_stable_name) {
@@ -147,6 +158,29 @@ DirectoryEvents::File& DirectoryEvents::get_file(const std::string& path) {
   File& file = files_[path];
   file.was_visible |= is_visible(path);
   return file;
+}
+
+void DirectoryEvents::record_open(File& file, const DirectoryEvent& event) const {
+  file.open_serial = serial_;
+  file.open_times = event.times;
+  file.preceding_close_times = writer_close_times_;
+}
+
+void DirectoryEvents::record_close(const File& file, const DirectoryEvent& event) {
+  // All files of one read, as after a pause, follow its first close.
+  if (remove_compression_suffix(event.path) != event.path ||
+      writer_close_times_.intersects(event.times)) {
+    return;
+  }
+  const bool is_last_capture = file.writer == FileWriterState::kOpen &&
+                               event.times.end >= file.open_times.widen(kMinCaptureDuration).end &&
+                               std::ranges::none_of(files_, [&](const auto& item) {
+                                 const auto& [path, other] = item;
+                                 return other.writer == FileWriterState::kOpen &&
+                                        other.open_serial > file.open_serial &&
+                                        remove_compression_suffix(path) == path;
+                               });
+  writer_close_times_ = is_last_capture ? event.times : CaptureRange{};
 }
 
 void DirectoryEvents::insert_file(const std::string& path, File file) {

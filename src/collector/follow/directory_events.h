@@ -26,6 +26,7 @@ struct DirectoryEvent {
   Kind kind = Kind::kOverflow;
   std::string path;
   std::uint32_t cookie = 0;  // Pairs kMoveFrom with kMoveTo.
+  CaptureRange times;        // From the last read that lacked it to the one that had it.
 };
 
 // Adds to each listing what happened since the previous one. Performs no I/O.
@@ -55,9 +56,12 @@ class DirectoryEvents {
     bool was_visible = false;
     bool may_be_link = false;  // It was created, and neither modified nor closed.
     bool replaces_original = false;
-    bool was_created = false;           // Under its current name.
-    bool has_single_write = false;      // Whether one kModify is all that shows its open writer.
-    bool is_compressor_output = false;  // As in FileActivity.
+    bool was_created = false;            // Under its current name.
+    bool has_single_write = false;       // Whether one kModify is all that shows its open writer.
+    bool is_compressor_output = false;   // As in FileActivity.
+    CaptureRange open_times;             // Likewise.
+    CaptureRange preceding_close_times;  // Likewise.
+    std::uint64_t open_serial = 0;
   };
 
   struct MovedFile {
@@ -71,6 +75,8 @@ class DirectoryEvents {
   };
 
   File& get_file(const std::string& path);
+  void record_open(File& file, const DirectoryEvent& event) const;
+  void record_close(const File& file, const DirectoryEvent& event);
   // Removes any other file that has `path`.
   void insert_file(const std::string& path, File file);
   void remove_file(const std::string& path);
@@ -90,6 +96,7 @@ class DirectoryEvents {
   std::uint64_t begin_serial_ = 0;
   std::uint64_t previous_begin_serial_ = 0;
   bool has_missed_events_ = false;
+  CaptureRange writer_close_times_;  // FileActivity::preceding_close_times of the next file.
 };
 
 }  // namespace trafmat

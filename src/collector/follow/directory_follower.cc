@@ -123,7 +123,8 @@ class DirectoryFollower {
       tracker_.advance_watermark(collector_.get_ledger());
       return listing_status_.ok() && tracker_.may_grow(status, Clock::now());
     };
-    if (may_grow() && entry.head.kind == FileHead::Kind::kRecords && !entry.head.is_compressed) {
+    if ((may_grow() || step.is_late_upload) && entry.head.kind == FileHead::Kind::kRecords &&
+        !entry.head.is_compressed) {
       input->may_grow = may_grow;
     }
     TRAFMAT_ASSIGN(const InputOutcome outcome, collector_.collect_file(*input));

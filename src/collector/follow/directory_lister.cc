@@ -168,15 +168,19 @@ void DirectoryLister::read_events() {
   const std::filesystem::path directory(directory_);
   // A busy writer never leaves the queue empty, but it cannot fill the buffer between two reads.
   for (bool is_full = inotify_.get() >= 0; is_full;) {
+    const CaptureTime begin_time = get_capture_time();
     const ssize_t size = read(inotify_.get(), buffer.data(), buffer.size());
+    const CaptureRange times{read_time_, get_capture_time()};
     is_full = size > std::ssize(buffer) / 2;
+    read_time_ = is_full ? read_time_ : begin_time;
     for (ssize_t offset = 0; offset < size;) {
       const auto* event = reinterpret_cast<const inotify_event*>(buffer.data() + offset);
       offset += static_cast<ssize_t>(sizeof(inotify_event) + event->len);
       const bool is_of_file = event->wd == watch_ && event->len != 0 && !(event->mask & IN_ISDIR);
       for (const auto& [mask, kind] : kEventKinds) {
         if ((event->mask & mask) != 0 && (is_of_file || mask == IN_Q_OVERFLOW)) {
-          events_.apply_event({kind, is_of_file ? directory / event->name : "", event->cookie});
+          events_.apply_event(
+              {kind, is_of_file ? directory / event->name : "", event->cookie, times});
         }
       }
     }

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "capture/input.h"
+#include "capture/record_source.h"
 #include "collector/follow/directory_events.h"
 #include "collector/follow/directory_listing.h"
 #include "common/file.h"
@@ -40,7 +41,8 @@ class DirectoryLister {
   FileDescriptor inotify_;
   int watch_ = -1;
   DirectoryEvents events_;
-  std::map<FileId, ListingEntry> entries_;  // Of the previous listing.
+  CaptureTime read_time_ = get_capture_time();  // Precedes all events that have not been read.
+  std::map<FileId, ListingEntry> entries_;      // Of the previous listing.
 };
 
 }  // namespace trafmat

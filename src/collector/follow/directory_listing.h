@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "capture/files/file_status.h"
-#include "collector/ledger/record_key.h"
+#include "collector/ledger/capture_ranges.h"
 
 namespace trafmat {
 
@@ -45,6 +45,10 @@ struct FileActivity {
   // Since the previous listing, it has replaced the file of its name in the way of a compressor: it
   // was created beside that file, which was deleted once this one had been closed.
   bool is_compressor_output = false;
+  // Each bounds the time of an event, and is empty without one: its writer's open, and before that
+  // the close by which a capture program had left the directory without an open file.
+  CaptureRange open_times;
+  CaptureRange preceding_close_times;
 };
 
 struct ListingEntry {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cstdlib>
 #include <ranges>
 #include <tuple>
 #include <utility>
@@ -42,8 +43,54 @@ bool has_temporary_hdr_name(const ListingEntry& entry) {
          name.find(".hdr") != std::string_view::npos;
 }
 
+// Whether a capture program has stopped before the new capture `entry`, or may have while the
+// follower was paused. A rotation opens the next file at once, and often for a packet that it has.
+bool follows_stopped_writer(const ListingEntry& entry, const DirectoryListing& listing) {
+  constexpr CaptureTime kMaxRotationTime = kMicrosecondsPerSecond / 200;
+  constexpr CaptureTime kMinPause = kMicrosecondsPerSecond / 5;
+  const CaptureRange& close_times = entry.activity.preceding_close_times;
+  if (close_times.is_empty() || entry.head.kind != Kind::kRecords || entry.head.is_hdr ||
+      entry.head.first_key.time < close_times.begin) {
+    return false;
+  }
+  const std::int64_t birth_time = entry.status.id.get_birth_time();
+  const CaptureTime open_time =
+      std::max(entry.activity.open_times.begin, static_cast<CaptureTime>(birth_time / 1000));
+  if (!entry.head.is_compressed && entry.head.first_key.time > close_times.end &&
+      open_time >= close_times.end + kMaxRotationTime) {
+    return true;
+  }
+  // Otherwise only the last write to an earlier capture shows when that was closed.
+  return close_times.end - close_times.begin >= kMinPause &&
+         std::ranges::none_of(listing.entries, [&](const ListingEntry& other) {
+           return other.head.kind == Kind::kRecords &&
+                  other.head.first_key.time < entry.head.first_key.time &&
+                  std::abs(other.status.modification_time - birth_time) <=
+                      kFileTimeResolution.count();
+         });
+}
+
 std::uint64_t hash_fingerprint(const FileHead& head, std::uint64_t seed) {
   return XXH3_64bits_withSeed(head.fingerprint.data(), head.fingerprint.size(), seed);
+}
+
+// Returns whether the feed had later packets of a follower before it had any of the file.
+// The ledger records that, because the file's end can be missing in a later run too.
+bool record_late_upload(const ListingEntry& entry, InputLedger& ledger) {
+  if (entry.head.kind != Kind::kRecords || entry.head.is_hdr ||
+      ledger.is_within_horizon(entry.head.first_key.time)) {
+    return false;
+  }
+  const std::uint64_t mark = hash_fingerprint(entry.head, /*seed=*/UINT64_MAX);
+  if (!ledger.has_first_key(entry.head.first_key) &&
+      ledger.find_unchanged_file(entry.status) == nullptr &&
+      std::ranges::any_of(ledger.get_entries() | std::views::values, [&](const auto& other) {
+        return !other->is_hdr && other->first_key.time > entry.head.first_key.time &&
+               other->observation_point.id != 0 && !other->clock_offset;
+      })) {
+    std::ignore = ledger.record_refusal(mark);
+  }
+  return ledger.has_refusal(mark);
 }
 
 }  // namespace
@@ -131,7 +178,9 @@ void DirectoryTracker::apply_listing(const DirectoryListing& listing, TimePoint 
     // In the first listing, a search for each file's other versions would take quadratic time.
     const bool follows_original = remove_compression_suffix(file->entry.path) == previous_path;
     previous_path = file->entry.path;
-    assign_capture(*file, has_gap || has_earlier_gap, listing_count_ > 1 || follows_original);
+    assign_capture(*file,
+                   has_gap || has_earlier_gap || follows_stopped_writer(file->entry, listing),
+                   listing_count_ > 1 || follows_original);
     has_new_capture |= file->entry.head.kind == Kind::kRecords && !file->entry.head.is_compressed &&
                        !file->capture->is_collected;
     if (listing_count_ == 1 && file->entry.head.kind == Kind::kRecords &&
@@ -406,7 +455,8 @@ FollowStep DirectoryTracker::take_step(InputLedger& ledger, TimePoint now, bool 
     const bool follows_removed_file = std::any_of(
         pending_files_.begin(), std::ranges::find(pending_files_, current_),
         [](const FilePtr& file) { return file->is_removed && !file->has_usable_copy(); });
-    const Capture& capture = *current_->capture;
+    Capture& capture = *current_->capture;
+    step_.is_late_upload = capture.is_late_upload = record_late_upload(current_->entry, ledger);
     const bool follows_truncated_file =
         last_capture_ && last_capture_->is_truncated && last_capture_ != current_->capture;
     step_.follows_unobserved_time = has_gap_before_next_read_ || follows_removed_file ||
@@ -453,8 +503,9 @@ bool DirectoryTracker::may_grow(const FileStatus& status, TimePoint now) {
   const bool is_idle = current_->entry.activity.writer == FileWriterState::kClosed ||
                        now - current_->change_time >= kIdleTimeout;
   // Only its end decides the records that a late upload shares with its successor.
-  const bool is_late_upload = current_->capture->first_time < max_collected_time_ &&
-                              current_->entry.activity.writer != FileWriterState::kOpen;
+  const bool is_late_upload =
+      (current_->capture->is_late_upload || current_->capture->first_time < max_collected_time_) &&
+      current_->entry.activity.writer != FileWriterState::kOpen;
   if (!is_idle) {
     return true;
   }
@@ -533,7 +584,8 @@ void DirectoryTracker::finish_file(const InputOutcome& outcome, const FileStatus
       capture.is_truncated = outcome.statistics.is_truncated;
     }
     // The gap after a late upload precedes packets that the feed has, so it cannot be measured.
-    if (capture.is_truncated && outcome.sent_record_count != 0 && last_capture_ != file->capture) {
+    if (capture.is_truncated && (capture.is_late_upload || (outcome.sent_record_count != 0 &&
+                                                            last_capture_ != file->capture))) {
       // The failure is not definite, because an interrupted upload can be resumed.
       file->failure =
           make_error(kPartlyOverwrittenCode, "{}: the file ends within a record", file->entry.path);
@@ -641,10 +693,11 @@ DirectoryTracker::Action DirectoryTracker::choose_action(const File& file, TimeP
     return is_awaited || may_be_longer_version ? Action::kWait : Action::kSkip;
   }
   // A compressed or partly overwritten file has failed, and may yet be completed.
-  const bool is_abandoned =
-      idle_duration >= (writer == FileWriterState::kClosed ? kUploadTimeout : kOpenUploadTimeout) ||
-      (is_awaited && writer != FileWriterState::kOpen && idle_duration >= kIdleTimeout &&
-       has_later_capture(file));
+  const bool has_ended = writer == FileWriterState::kClosed ||
+                         (writer == FileWriterState::kUnknown && file.capture->is_truncated);
+  const bool is_abandoned = idle_duration >= (has_ended ? kUploadTimeout : kOpenUploadTimeout) ||
+                            (is_awaited && writer != FileWriterState::kOpen &&
+                             idle_duration >= kIdleTimeout && has_later_capture(file));
   if (is_abandoned) {
     return Action::kResolve;
   }

@@ -27,7 +27,8 @@ struct FollowStep {
   bool follows_unobserved_time = false;           // Of `file`. See Input.
   std::optional<std::uint64_t> overwritten_size;  // Likewise.
   bool is_running_capture = false;                // Likewise.
-  std::optional<Error> error;                     // Ends the follower.
+  bool is_late_upload = false;  // Then `file` must be read to its end, even if the ledger has it.
+  std::optional<Error> error;   // Ends the follower.
 };
 
 // Decides from listings in which order a directory's files are read, and what the feed states about
@@ -68,6 +69,7 @@ class DirectoryTracker {
     bool has_compressed_read = false;  // Whether one of them was of a compressed, final version.
     bool is_truncated = false;         // Whether the longest of them ended within a record.
     std::optional<std::uint64_t> refused_size;  // Of the first file that was refused.
+    bool is_late_upload = false;                // Then no unobserved time can state a missing end.
     bool is_lost = false;
     bool follows_unobserved_time = false;
   };

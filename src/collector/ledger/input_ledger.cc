@@ -530,6 +530,10 @@ void InputLedger::set_exporter_snapshot(InputFormat format, std::string_view sna
 
 bool InputLedger::record_refusal(std::uint64_t id) { return state_->add_refusals({&id, 1}); }
 
+bool InputLedger::has_refusal(std::uint64_t id) const {
+  return std::ranges::count(state_->refusals.ids(), id) != 0;
+}
+
 void InputLedger::record_refused_file(const FileStatus& status) {
   std::ignore = record_refusal(state_->compute_file_mark("refused", status));
 }

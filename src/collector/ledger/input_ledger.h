@@ -107,6 +107,7 @@ class InputLedger {
 
   // Returns true unless `id` is among the last 4,096 that were recorded.
   [[nodiscard]] bool record_refusal(std::uint64_t id);
+  [[nodiscard]] bool has_refusal(std::uint64_t id) const;
 
   // A version of a file that was refused, and not accepted since, is not collected although it can
   // be below its directory's watermark.

@@ -278,22 +278,30 @@ std::optional<UntimedEntry> LegacyEntries::find_untimed_entry(const Input& input
   if (directory && cursor.continued_time() != 0 && cursor.continued_directory() == *directory &&
       (first_time > entry->max_time ||
        !may_follow_untimed_start(input.format, first_time, cursor))) {
+    entry->max_later_time = entry->max_time;
     entry->max_time = std::min(entry->max_time, cursor.continued_time() - 1);
+    entry->is_start_time = make_start_time_predicate(
+        input.format, {cursor.continued_time(), cursor.continued_timestamp_bits()},
+        get_untimed_aliases());
   }
   return entry;
 }
 
-bool LegacyEntries::may_follow_untimed_start(InputFormat format, CaptureTime first_time,
-                                             const wire::LegacyCursor& untimed_cursor) const {
+std::vector<std::uint64_t> LegacyEntries::get_untimed_aliases() const {
   std::vector<std::uint64_t> aliases;
   for (const auto& [id, cursor] : cursors_) {
     if (is_untimed(id)) {
       aliases.insert(aliases.end(), cursor.aliases().begin(), cursor.aliases().end());
     }
   }
+  return aliases;
+}
+
+bool LegacyEntries::may_follow_untimed_start(InputFormat format, CaptureTime first_time,
+                                             const wire::LegacyCursor& untimed_cursor) const {
   return may_start_within(
       format, {untimed_cursor.continued_time(), untimed_cursor.continued_timestamp_bits()},
-      {ledger_.get_max_capture_time(first_time), first_time}, aliases);
+      {ledger_.get_max_capture_time(first_time), first_time}, get_untimed_aliases());
 }
 
 Result<std::optional<VerifiedPrefix>> LegacyEntries::verify_file(RereadableInput input,

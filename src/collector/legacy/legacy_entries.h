@@ -63,6 +63,7 @@ class LegacyEntries {
   [[nodiscard]] bool may_follow_untimed_start(InputFormat format, CaptureTime first_time,
                                               const wire::LegacyCursor& untimed_cursor) const;
   [[nodiscard]] bool is_untimed(EntryId id) const;
+  [[nodiscard]] std::vector<std::uint64_t> get_untimed_aliases() const;
 
   InputLedger& ledger_;
   AnonymizationKey cursor_key_{};

@@ -33,6 +33,26 @@ std::uint64_t hash_start_alias(InputFormat format, std::uint64_t timestamp_bits)
   return hash_alias(format, {text.data(), end});
 }
 
+using AliasSet = boost::unordered_flat_set<std::uint64_t>;
+
+const TimeEncoding* find_time_encoding(const EncodedTime& example) {
+  const auto* encoding = std::ranges::find_if(kTimeEncodings, [&](const TimeEncoding& candidate) {
+    return example.bits - candidate.encode_time(example.time) < candidate.ticks_per_microsecond;
+  });
+  return encoding != kTimeEncodings.end() ? encoding : nullptr;
+}
+
+bool has_start_alias(InputFormat format, const TimeEncoding& encoding, CaptureTime time,
+                     const AliasSet& aliases) {
+  const std::uint64_t bits = encoding.encode_time(time);
+  for (std::uint64_t tick = 0; tick < encoding.ticks_per_microsecond; ++tick) {
+    if (aliases.contains(hash_start_alias(format, bits + tick))) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 std::uint64_t hash_alias(InputFormat format, std::string_view text) {
@@ -53,23 +73,33 @@ std::vector<std::uint64_t> compute_start_aliases(InputFormat format, CaptureTime
 
 bool may_start_within(InputFormat format, const EncodedTime& example, const CaptureRange& period,
                       std::span<const std::uint64_t> aliases) {
-  const auto* encoding = std::ranges::find_if(kTimeEncodings, [&](const TimeEncoding& candidate) {
-    return example.bits - candidate.encode_time(example.time) < candidate.ticks_per_microsecond;
-  });
-  if (encoding == kTimeEncodings.end() ||
+  const TimeEncoding* encoding = find_time_encoding(example);
+  if (encoding == nullptr ||
       period.end - period.begin >= kMaxTriedTimestampCount / encoding->ticks_per_microsecond) {
     return true;
   }
-  const boost::unordered_flat_set<std::uint64_t> alias_set(aliases.begin(), aliases.end());
+  const AliasSet alias_set(aliases.begin(), aliases.end());
   for (CaptureTime offset = 0; offset <= period.end - period.begin; ++offset) {
-    const std::uint64_t bits = encoding->encode_time(period.begin + offset);
-    for (std::uint64_t tick = 0; tick < encoding->ticks_per_microsecond; ++tick) {
-      if (alias_set.contains(hash_start_alias(format, bits + tick))) {
-        return true;
-      }
+    if (has_start_alias(format, *encoding, period.begin + offset, alias_set)) {
+      return true;
     }
   }
   return false;
+}
+
+std::function<bool(CaptureTime)> make_start_time_predicate(InputFormat format,
+                                                           const EncodedTime& example,
+                                                           std::span<const std::uint64_t> aliases) {
+  return [format, encoding = find_time_encoding(example),
+          alias_set = AliasSet(aliases.begin(), aliases.end()),
+          tried_count = std::uint64_t{0}](CaptureTime time) mutable {
+    if (encoding == nullptr) {
+      return true;
+    }
+    tried_count += encoding->ticks_per_microsecond - 1;
+    return tried_count < kMaxTriedTimestampCount &&
+           has_start_alias(format, *encoding, time, alias_set);
+  };
 }
 
 }  // namespace trafmat

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -30,5 +31,10 @@ struct EncodedTime {
 [[nodiscard]] bool may_start_within(InputFormat format, const EncodedTime& example,
                                     const CaptureRange& period,
                                     std::span<const std::uint64_t> aliases);
+
+// Returns a function that tells whether a time in the encoding of `example` has one of `aliases`.
+// In an encoding of nanoseconds, it tries only the first 2^27 timestamps.
+[[nodiscard]] std::function<bool(CaptureTime)> make_start_time_predicate(
+    InputFormat format, const EncodedTime& example, std::span<const std::uint64_t> aliases);
 
 }  // namespace trafmat

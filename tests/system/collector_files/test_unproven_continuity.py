@@ -1,11 +1,13 @@
 """Followed files that are truncated, removed under their writer, damaged, renamed or mapped."""
 
+import json
 import lzma
 import mmap
 import os
 import shutil
 import struct
 import subprocess
+import time
 
 import pytest
 from harness.collection import open_collector, run_collect
@@ -14,8 +16,8 @@ from system.collector_files.test_directory_listings import pause_process
 from system.collector_files.test_repeated_inputs import make_hdr_records
 from system.collector_files.test_replaced_files import wait_for_listing
 from system.collector_files.test_rotated_files import (  # noqa: F401
-    FILE_HEADER, cluster, directory, make_capture, make_records, wait_for_counts, wait_for_gap,
-    write_idle_file)
+    FILE_HEADER, cluster, directory, make_capture, make_record, make_records, wait_for_counts,
+    wait_for_gap, write_idle_file)
 
 
 def wait_for_losses(cluster, loss_count):  # noqa: F811
@@ -86,6 +88,30 @@ def test_time_without_a_capture_program_is_unobserved(
         wait_for_gap(cluster, 200, 0 if is_rotation else 800)
 
 
+def make_current_capture():
+    return FILE_HEADER + make_record(time.time_ns() // 1000 - 1_700_000_000 * 10**6, 1)
+
+
+@pytest.mark.parametrize("is_rotation", [False, True])
+def test_restart_of_the_capture_program_during_a_pause_of_the_follower_is_unobserved(
+        cluster, directory, is_rotation):  # noqa: F811
+    """tcpdump rotates its file for a packet that it has already captured."""
+    with open_collector(cluster, "--follow", directory) as follower:
+        with open(directory / "0.pcap", "wb", buffering=0) as file:
+            file.write(make_current_capture())
+            wait_for_listing(directory, 3)
+            waiting_content = make_current_capture()
+            wait_for_listing(directory)
+            with pause_process(follower):
+                file.close()
+                time.sleep(0.3)  # The duration of the pause.
+                (directory / "1.pcap").write_bytes(
+                    waiting_content if is_rotation else make_current_capture())
+        unobserved_seconds = wait_for_counts(cluster, 2, 0)["unobserved_seconds"]
+
+    assert unobserved_seconds == 0 if is_rotation else unobserved_seconds >= 0.3
+
+
 @pytest.mark.parametrize("is_completed", [False, True])
 def test_file_that_ends_within_a_record_precedes_a_gap(
         cluster, directory, is_completed):  # noqa: F811
@@ -109,6 +135,33 @@ def test_late_upload_that_ends_within_a_record_is_a_loss(cluster, directory):  #
     wait_for_losses(cluster, 1)
 
 
+@pytest.mark.parametrize("ending", ["stop", "crash", "absent"])
+def test_truncated_late_upload_is_a_loss_after_a_restart(cluster, directory, ending):  # noqa: F811
+    """The upload is open when the follower ends, or is written while none runs."""
+    def write_upload():
+        file.write(make_capture(0)[:len(FILE_HEADER) + 36 * 30 + 20])
+
+    with open(directory / "0.pcap", "wb", buffering=0) as file:
+        with open_collector(cluster, "--follow", directory) as follower:
+            write_idle_file(directory / "1.pcap", make_capture(1))
+            wait_for_counts(cluster, 100, 0)
+            if ending != "absent":
+                write_upload()
+                wait_for_counts(cluster, 130, 0)
+            if ending == "stop":
+                follower.terminate()
+                assert follower.wait(TIMEOUT_SECONDS) == 0
+        if ending == "absent":
+            write_upload()
+    os.utime(directory / "0.pcap", (1, 1))  # Exceeds the timeout of an upload.
+
+    for valid_count in (230, 330):
+        with open_collector(cluster, "--follow", directory):
+            wait_for_losses(cluster, 1)
+            write_idle_file(directory / f"{valid_count}.pcap", make_capture(valid_count // 100))
+            wait_for_counts(cluster, valid_count, 1)
+
+
 def test_late_upload_that_is_resumed_is_no_loss(cluster, directory):  # noqa: F811
     content = make_capture(0)
     split_offset = len(FILE_HEADER) + 36 * 30 + 20
@@ -121,6 +174,15 @@ def test_late_upload_that_is_resumed_is_no_loss(cluster, directory):  # noqa: F8
         with open(directory / "0.pcap", "ab") as file:
             file.write(content[split_offset:])
         wait_for_counts(cluster, 200, 0)
+
+
+def test_burst_that_is_renamed_and_compressed_counts_once(cluster, directory):  # noqa: F811
+    (directory / "0.pcap").write_bytes(FILE_HEADER + 3 * make_record(0, 1))
+    os.utime(directory / "0.pcap", (1000.5, 1000.5))
+    run_collect(cluster, directory / "0.pcap")
+    subprocess.run(["gzip", (directory / "0.pcap").rename(directory / "1.pcap")], check=True)
+
+    assert json.loads(run_collect(cluster, directory / "1.pcap.gz").stdout)["next_sequence"] == 3
 
 
 def test_damaged_longer_version_of_a_collected_capture_is_a_loss(cluster, directory):  # noqa: F811

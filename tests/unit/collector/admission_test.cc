@@ -680,6 +680,24 @@ TEST(SecondCaptureTest, FollowerDiscardsOnlyThePeriodOfItsPredecessor) {
   }
 }
 
+TEST(SecondCaptureTest, FollowerSendsTheRestOfAFileThatBeginsWithinAnEarlierOne) {
+  for (const bool is_deleted : {false, true}) {
+    for (const std::size_t skew_period : {1, 2}) {
+      AdmissionDriver driver;
+      follow_file(driver, "/a/0.pcap", make_keys(0, 9000), 1);
+      if (is_deleted) {
+        driver.delete_file("/a/0.pcap");
+      }
+
+      const auto result =
+          follow_file(driver, "/a/1.pcap", make_skewed_keys(4000, 20'000, skew_period, 3), 1);
+
+      EXPECT_EQ(result.discarded_count, 5000U);
+      EXPECT_EQ(count_sent_records(result), 11'000U);
+    }
+  }
+}
+
 TEST(SecondCaptureTest, FollowerOfTheNextDirectoryDiscardsNothing) {
   AdmissionDriver driver;
   follow_file(driver, "/a/0.pcap", make_keys(0, 3001), 1, 3000);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "collector/follow/directory_events.h"
+
 namespace trafmat {
 namespace {
 
@@ -40,6 +42,45 @@ TEST(DirectoryTrackerTest, RemovalOfAnEvictedFileIsALossOnlyIfItHasChanged) {
   EXPECT_EQ(count_losses_of_removal(file), 0U);
   ++file.status.size;
   EXPECT_EQ(count_losses_of_removal(file), 1U);
+}
+
+// A capture program closes file 1 at 10 s. Returns whether a gap precedes file 2, which is opened
+// and gets its first packet that many milliseconds later. Events are read every 10 ms.
+bool has_gap_after_close(int open_delay_ms, int packet_delay_ms) {
+  using Kind = DirectoryEvent::Kind;
+  const auto get_time = [](int delay_ms) -> CaptureTime { return 1000 * (10'000 + delay_ms); };
+  DirectoryEvents events;
+  const auto apply_event = [&](Kind kind, std::uint64_t number, int delay_ms) {
+    events.apply_event(
+        {kind, make_listed_capture(number).path, 0, {get_time(delay_ms - 10), get_time(delay_ms)}});
+  };
+  DirectoryTracker tracker;
+  InputLedger ledger(std::string(32, 'k'));
+  DirectoryListing listing;
+  const auto read_next_file = [&](std::uint64_t number, CaptureTime first_time) {
+    listing.entries.push_back(make_listed_capture(number));
+    listing.entries.back().head.first_key.time = first_time;
+    events.begin_listing();
+    events.end_listing(listing);
+    tracker.apply_listing(listing, {});
+    const FollowStep step = tracker.take_step(ledger, {});
+    tracker.finish_file({.is_complete = true, .record_count = 1, .sent_record_count = 1},
+                        step.file.value().status);
+    return step.follows_unobserved_time;
+  };
+  tracker.apply_listing({}, {});
+  apply_event(Kind::kCreate, 1, -5000);
+  read_next_file(1, get_time(-5000));
+  apply_event(Kind::kCloseWrite, 1, 0);
+  apply_event(Kind::kCreate, 2, open_delay_ms);
+  return read_next_file(2, get_time(packet_delay_ms));
+}
+
+TEST(DirectoryTrackerTest, RestartOfTheCaptureProgramBetweenTwoListingsIsAGap) {
+  EXPECT_TRUE(has_gap_after_close(20, 21));
+  EXPECT_FALSE(has_gap_after_close(20, -1));   // A slow rotation.
+  EXPECT_FALSE(has_gap_after_close(0, 5000));  // A rotation by a timer, on a quiet link.
+  EXPECT_FALSE(has_gap_after_close(10, 5000));
 }
 
 }  // namespace

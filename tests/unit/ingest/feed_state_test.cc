@@ -324,6 +324,27 @@ TEST_F(FeedStateTest, SkewOfALeaderDoesNotReorderCollectorsAcrossAFailover) {
   EXPECT_OK(state.open_collector_session(4, make_host_start(8, 101, -20)));
 }
 
+TEST_F(FeedStateTest, ClocksOfAnEarlierSessionDoNotAdmitAnOlderCollector) {
+  const auto make_host_start = [](UnixMicros time) {
+    wire::CollectorStart start = make_start(time, time);
+    start.set_clock_id(7);
+    start.set_monotonic_time(time);
+    start.set_wall_time(time);
+    return start;
+  };
+  wire::CollectorSession session = state.open_collector_session(1, make_host_start(-30)).value();
+  // A leader of release 0.4.0 opens the next session.
+  session.set_number(session.number() + 1);
+  session.set_collector_id(2);
+  session.set_start_time(-10);
+  replace_leader();
+  ASSERT_OK(offer_frame(make_request(session, false), 0));
+
+  const auto older = state.open_collector_session(3, make_host_start(-20));
+
+  EXPECT_TRUE(!older.ok() && older.error().code == ErrorCode::kFenced);
+}
+
 TEST_F(FeedStateTest, FrameDoesNotWaitForPredecessorsThatTheLogHasLost) {
   wire::AppendFrameRequest request = make_request(state.open_session(), true);
   request.set_committed_sequence(10);
