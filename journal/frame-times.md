@@ -44,3 +44,4 @@ The clock was ahead for no longer than has passed since the last kept frame, whi
 - If clocks were ahead for long on a busy cluster, ranges that end within the repeated time get 410.
 - A step of at most 5 s only stops a feed's time. Windows and `at=TIME` keep the records' times. Peaks of addresses can repeat an interval after a step of over 10 minutes.
 - A feed that was added while the publisher's time was ahead is in the earlier ranges of `feeds=all` only while it is reachable. An error would fail every old range while any newer feed is down.
+- `recover --accept-data-loss` begins a lost period at the last kept frame. If that has a future time, and the correction is among the lost frames, the period omits the frames after the correction. It cannot tell that from its own clock being behind.

@@ -7,6 +7,7 @@
 #include "query/explore/audit_log.h"
 #include "query/query_request.h"
 #include "query/query_service.h"
+#include "query/select/frame_boundary.h"
 #include "server/backup/backup_directory.h"
 #include "server/credential_table.h"
 #include "server/feed_name_table.h"
@@ -24,6 +25,8 @@ namespace {
 constexpr std::size_t kResponseBytes = std::size_t{4} << 20;
 // No frame stays uncommitted for this long after its leader has accepted it.
 constexpr UnixMicros kMaxCommitMicros = 60'000'000;
+constexpr UnixMicros kMaxClockErrorMicros = 1'000'000;  // Between two nodes' cluster times.
+constexpr FeatureVersion kPendingTimeFeatureVersion = 5;
 
 std::vector<std::pair<FeedId, bool>> list_feed_states(const Placement& placement) {
   std::vector<std::pair<FeedId, bool>> states;
@@ -32,6 +35,19 @@ std::vector<std::pair<FeedId, bool>> list_feed_states(const Placement& placement
     states.emplace_back(feed.id, feed.is_retired);
   }
   return states;
+}
+
+// Returns the earliest time of a frame that follows `tail`, which was read after `start_time`.
+UnixMicros find_min_next_time(const LogTail& tail, UnixMicros start_time,
+                              const Placement& placement) {
+  const UnixMicros last_time = list_clock_runs(tail).back().max_time;
+  // pending_time is that of a record, which is not the frame's after a clock was ahead.
+  const bool knows_pending_time =
+      placement.feature_version >= kPendingTimeFeatureVersion && last_time == tail.time;
+  const UnixMicros time = knows_pending_time ? std::min(start_time - kMaxClockErrorMicros,
+                                                        tail.pending_time.value_or(INT64_MAX))
+                                             : start_time - kMaxCommitMicros;
+  return last_time > start_time + kMaxCommitMicros ? time : std::max(time, last_time);
 }
 
 Task<Status> add_logs(const BackupServices& services, const Placement& placement,
@@ -71,8 +87,8 @@ Task<Status> add_logs(const BackupServices& services, const Placement& placement
       log.set_is_feed(true);
       log.set_is_initial(feed->is_initial);
       log.set_is_retired(feed->is_retired);
-      // Another log's later record does not prove that this one was idle until then.
-      add_time_range({std::max(tail.time, start_time - kMaxCommitMicros), end_time + 1},
+      add_time_range({tail.is_closed ? end_time : find_min_next_time(tail, start_time, placement),
+                      end_time + 1},
                      kMaxLostPeriodCount, tail.lost_periods);
       *log.mutable_lost_periods() = encode_time_ranges(tail.lost_periods);
     }

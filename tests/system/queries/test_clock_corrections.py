@@ -10,6 +10,7 @@ from harness.reference import make_headers
 from harness.reports import wait_for_report
 from system.queries.test_clock_steps import machine  # noqa: F401
 from system.queries.test_intervals import format_time, parse_time
+from system.recovery.test_forced_takeover import discard_feed_log
 
 HEADERS = make_headers(0, 3000, invalid_share=0)
 
@@ -102,6 +103,28 @@ def test_ranges_and_reports_are_exact_or_state_the_step(
         assert step_count > 0 or not report["lost_periods"]
         if not report["lost_periods"] and times[0] >= recorded_time:
             assert report["valid_packets"] == len(indexes), (slots, first, end, report)
+
+
+@pytest.mark.parametrize("is_corrected_before_loss", [False, True])
+def test_lost_period_covers_frames_with_future_times(
+        machine, start_cluster, is_corrected_before_loss):  # noqa: F811
+    cluster = start_cluster(node_count=1)
+    machine.control.clock_offset_seconds = 3600
+    time_ranges = [send_headers(machine, cluster.api, 0, 0, 1000)]
+    send_headers(machine, cluster.api, 0, 1000, 2000)
+    answer = cluster.api.query(**time_ranges[0])
+    assert (answer["state"], answer["valid_packets"]) == ("sealed", 1000)
+    machine.control.clock_offset_seconds = 0
+    if is_corrected_before_loss:
+        time_ranges.append(send_headers(machine, cluster.api, 0, 2000, 3000))
+
+    discard_feed_log(cluster, 0)
+
+    machine.control.clock_offset_seconds = 3600  # The range's time has come.
+    for time_range in time_ranges:
+        for feeds in ("all", 0):
+            response = request_range(cluster.api, time_range | {"feeds": feeds})
+            assert response.status == 410, response.body
 
 
 def test_large_backward_step_changes_no_reported_period(machine, start_cluster):  # noqa: F811

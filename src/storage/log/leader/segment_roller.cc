@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/rollback_count.h"
+#include "protocol/frame_time.h"
 
 namespace trafmat {
 
@@ -38,7 +39,9 @@ void SegmentRoller::record_takeover(const RecoveredTail& tail, std::function<voi
   const bool accepts_segment_losses =
       context_.get_placement().feature_version >= kSegmentLossFeatureVersion;
   const auto replace_open_segments = [tail, accepts_segment_losses,
-                                      now = environment_.get_wall_time()](LogHead& head) {
+                                      now = environment_.get_wall_time(),
+                                      published_time =
+                                          environment_.get_max_published_time()](LogHead& head) {
     // A disk that the rebuild of etcd lacked can have further records.
     if (!head.truncations.empty() && head.truncations.back().epoch > head.newest_segment.epoch &&
         head.truncations.back().sequence_end < tail.last_record.sequences.end) {
@@ -49,7 +52,9 @@ void SegmentRoller::record_takeover(const RecoveredTail& tail, std::function<voi
     if (tail.may_lack_records) {
       head.record_truncation();
       head.accept_part_losses();
-      head.add_lost_period({tail.last_record.time, std::max(now, tail.last_record.time + 1)});
+      for (const TimeRange period : list_following_periods(tail.last_record, now, published_time)) {
+        head.add_lost_period(period);
+      }
     }
     if (head.has_acceptance_request() || (tail.may_lack_records && accepts_segment_losses)) {
       head.accept_part_losses();

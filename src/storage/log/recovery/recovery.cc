@@ -10,6 +10,7 @@
 #include "common/file.h"
 #include "common/runtime.h"
 #include "control/placement/placement_changes.h"
+#include "protocol/frame_time.h"
 #include "protocol/query.pb.h"
 #include "storage/log/leader/leader_host.h"
 #include "storage/log/metadata/metadata_store.h"
@@ -425,8 +426,11 @@ UnixMicros find_backup_end_time(const LogHead& head, const SegmentCopies& copies
       copy_time = std::max(copy_time, disk_times.at(node));
     }
   }
-  const UnixMicros last_time = head.last_closed_record.time;
-  return copy_time - last_time < kMinIdleMicros ? last_time : copy_time + 1;
+  const UnixMicros last_time = get_frame_time(head.last_closed_record);
+  // After a backward step of the clock, the times of records prove nothing about those of frames.
+  return copy_time - last_time < kMinIdleMicros || last_time < head.last_closed_record.time
+             ? last_time
+             : copy_time + 1;
 }
 
 // Returns, by feed, the earliest time of a frame that the backup of `trafmat restore` can lack. Its
@@ -684,7 +688,7 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
       continue;
     }
     if (missing.size() > 1 || truncated_logs.contains(log)) {
-      head.add_lost_period({head.last_closed_record.time, loss_time});
+      head.add_lost_period({get_frame_time(head.last_closed_record), loss_time});
     } else if (stated_end_times.contains(log)) {
       head.add_lost_period({stated_end_times.at(log), loss_time});
     } else if (origin == DiskOrigin::kBackup) {
