@@ -8,6 +8,7 @@ from harness.reference import HEADER
 # A prime, so that drops fall at every position within windows and frames.
 DROP_INTERVAL = 50_021
 FINAL_DROP_COUNT = 1000
+PACKET_BYTES = 20
 RAW_IP_LINK_TYPE = 101
 SYSTEM_DROPS_OPTION = 7
 PACKET_BLOCK = np.dtype([
@@ -36,7 +37,7 @@ def make_packet_blocks(stream, begin, end):
     blocks["type"] = 6
     blocks["length"] = blocks["trailer"] = PACKET_BLOCK.itemsize
     blocks["time_high"], blocks["time_low"] = divmod(np.arange(begin, end) + 1, 1 << 32)
-    blocks["captured_length"] = blocks["wire_length"] = blocks["total_length"] = 20
+    blocks["captured_length"] = blocks["wire_length"] = blocks["total_length"] = PACKET_BYTES
     blocks["version"] = np.where(headers["status"] == 0, 0x45, 0x60)
     blocks["source"], blocks["destination"] = headers["source"], headers["destination"]
     return blocks.tobytes()

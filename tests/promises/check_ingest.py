@@ -72,8 +72,9 @@ def check_collectors(runs):
     for run in runs:
         allowed_codes = [0] + [-9] * run["killed"] + [1] * run["contested"]
         if run.get("terminated"):
-            # A process that has read nothing may not have its signal handler yet.
-            allowed_codes += [1] + [-15] * (run["count"] <= MAX_UNREAD_COUNT)
+            # A process reads nothing before it handles the signal.
+            is_starting = not run.get("handles_sigterm") and run["count"] <= MAX_UNREAD_COUNT
+            allowed_codes += [1] + [-15] * is_starting
         if run["exit_code"] not in allowed_codes:
             yield Violation("collector_retries", f"exit_code={run['exit_code']}", run)
 

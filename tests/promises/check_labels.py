@@ -37,7 +37,21 @@ def parse_label_queries(events, model):
             yield Query(event, model)
 
 
+def check_credential_is_kept(events):
+    """Without a fault, a node that has accepted the analyst's credential never refuses it."""
+    faults, acceptances = select_events(events, "fault"), {}
+    for event in select_events(events, "label_query"):
+        if event["status"] in (200, 400, 404, 410):
+            acceptances[event["node"]] = event
+        elif event["status"] == 401 and (accepted := acceptances.get(event["node"])):
+            if accepted["end"] < event["begin"] and not any(
+                    fault["begin"] < event["end"] and accepted["begin"] < fault["end"]
+                    for fault in faults):
+                yield Violation("credentials", f"line {accepted['line']} was accepted", event)
+
+
 def check_labels(events):
+    yield from check_credential_is_kept(events)
     indexes, changes = map_versions(events), select_events(events, "set_labels")
     faults, restart_time = select_events(events, "fault"), get_restart_time(events)
     for event in select_events(events, "label_query"):

@@ -65,6 +65,19 @@ def check_stated_loss(values, packet_count, unknown_counts, event):
         yield Violation("stated_loss", f"{stated}, expected {expected} and {unknown_counts}", event)
 
 
+def check_gaps(values, sequence_begin, sequence_end, event, model):
+    """The headers of that range must state each gap before one of them once, and no other."""
+    gaps = model.gaps[values["feed"]]
+    min_seconds = sum(gap.min_seconds for gap in gaps
+                      if sequence_begin <= gap.min_sequence and gap.max_sequence < sequence_end)
+    max_seconds = sum(gap.max_seconds for gap in gaps
+                      if sequence_begin <= gap.max_sequence and gap.min_sequence < sequence_end)
+    if gaps and not min_seconds <= values.get("unobserved_seconds", 0) <= max_seconds:
+        stated = {name: values.get(name) for name in ["feed", "index", "unobserved_seconds"]}
+        yield Violation(
+            "stated_loss", f"{stated}, expected [{min_seconds}, {max_seconds}] seconds", event)
+
+
 def check_cut(cut, event, losses, model):
     windows = cut["windows"]
     if not all(is_content_known(window, model) for window in windows):
@@ -75,6 +88,8 @@ def check_cut(cut, event, losses, model):
         unknown_counts = bound_unknown_losses(model.unclosed_streams[window["feed"]],
                                               window["sequence_begin"], window["sequence_end"])
         yield from check_stated_loss(window, packet_count, unknown_counts, event)
+        yield from check_gaps(
+            window, window["sequence_begin"], window["sequence_end"], event, model)
     total, unknown_total = (sum(window.get(name, 0) for window in windows)
                             for name in ["lost_packets", "unknown_losses"])
     if "state" in cut and (total or unknown_total or "lost_packets" in cut):
@@ -131,3 +146,4 @@ def check_loss(events, model):
                 unknown_counts = bound_unknown_losses(
                     model.unclosed_streams[feed["feed"]], 0, sequence)
                 yield from check_stated_loss(feed, packet_count, unknown_counts, event)
+                yield from check_gaps(feed, 0, sequence, event, model)

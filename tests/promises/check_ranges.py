@@ -72,27 +72,45 @@ def check_sealed_boundaries(queries, model):
                     "time_ranges", f"{feed=} contradicts line {event['line']}", later_event)
 
 
-def may_overlap_lost_period(event, faults, model):
-    """A forced takeover loses the period from the feed's last frame until the takeover."""
-    feeds = parse_feeds(event["parameters"]) or model.feeds
-    time = model.clock.parse_time(event["parameters"]["from"])
-    return any(set(fault.get("forced_feeds", [])) & set(feeds) and event["end"] > fault["begin"]
-               and time - model.clock.get_error(time) <= fault["end"] for fault in faults)
+def list_lost_periods(events, model):
+    """Returns (fault, feed, earliest begin) for each forced takeover of a feed.
+
+    The period begins at the feed's last frame, and the fault keeps every frame that was answered.
+    """
+    def find_last_frame_time(feed, time):
+        return max((model.clock.parse_time(window["time_end"])
+                    for event in select_events(events, "query", status=200) if event["end"] < time
+                    for window in json.loads(event["body"]).get("windows", [])
+                    if window["feed"] == feed and window.get("time_end")), default=-math.inf)
+
+    return [(fault, feed, find_last_frame_time(feed, fault["begin"]))
+            for fault in select_events(events, "fault", name="forced_takeover")
+            for feed in set(fault.get("forced_feeds", []))]
 
 
-def list_allowed_statuses(event, faults, model):
+def may_overlap_lost_period(event, lost_periods, model):
+    parameters = event["parameters"]
+    feeds = parse_feeds(parameters) or model.feeds
+    begin = model.clock.parse_time(parameters["from"])
+    end = model.clock.parse_time(parameters["to"]) if "to" in parameters else math.inf
+    return any(feed in feeds and event["end"] > fault["begin"] and end >= earliest_begin
+               and begin - model.clock.get_error(begin) <= fault["end"]
+               for fault, feed, earliest_begin in lost_periods)
+
+
+def list_allowed_statuses(event, lost_periods, model):
     """`from` is in the future for a node whose clock is behind."""
     time = model.clock.parse_time(event["parameters"]["from"])
     may_be_future = "to" not in event["parameters"] and time + max(
         map(model.clock.get_error, (event["begin"], event["end"]))) > event["begin"]
-    may_be_expired = model.has_retention or may_overlap_lost_period(event, faults, model)
+    may_be_expired = model.has_retention or may_overlap_lost_period(event, lost_periods, model)
     return [410] * may_be_expired + [400] * may_be_future
 
 
 def check_ranges(events, model, oracle):
-    faults = select_events(events, "fault", name="forced_takeover")
+    lost_periods = list_lost_periods(events, model)
     for event in select_events(events, "range"):
-        yield from check_refusal(event, list_allowed_statuses(event, faults, model))
+        yield from check_refusal(event, list_allowed_statuses(event, lost_periods, model))
     queries = list(map(RangeQuery, select_events(events, "range", status=200)))
     for query in queries:
         yield from check_bounds(query, model)

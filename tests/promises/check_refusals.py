@@ -2,6 +2,8 @@
 
 import json
 
+from promises.check_retention import RECOVER_FAULTS
+from promises.history import select_events
 from promises.model import Violation
 
 # Statuses besides 429 and 503. The operators run concurrently, so each change can get 412. A retry
@@ -29,18 +31,24 @@ def list_batch_statuses(batch, model):
     return statuses + ([401] + [404] * (added.retirement.begin < batch["end"]) if added else [])
 
 
+def may_repeat_forgotten_removal(removal, events):
+    """An attempt without a definite response may have applied, and `recover` forgets its id."""
+    return any(
+        attempt["status"] in (0, 503) and attempt["begin"] < min(removal["begin"], fault["end"])
+        for fault in select_events(events, "fault")
+        if fault["name"] in RECOVER_FAULTS and fault["begin"] < removal["end"]
+        for attempt in select_events(events, "remove_credential", credential=removal["credential"]))
+
+
 def check_refusals(events, queries, model):
-    # A removal without a definite response may have applied. `recover` forgets its request id.
-    maybe_removed = set()
     for event in events:
         if event["type"] == "batch":
             yield from check_refusal(event, list_batch_statuses(event, model))
         elif event["type"] == "use_credential":
             yield from check_refusal(event, [401] + [403] * (event["operation"] == "forbidden"))
         elif event["type"] == "remove_credential":
-            yield from check_refusal(event, [412] + [404] * (event["credential"] in maybe_removed))
-            if event["status"] in (0, 503):
-                maybe_removed.add(event["credential"])
+            is_repeat = event["status"] == 404 and may_repeat_forgotten_removal(event, events)
+            yield from check_refusal(event, [412] + [404] * is_repeat)
         elif event["type"] in OPERATOR_STATUSES:
             yield from check_refusal(event, OPERATOR_STATUSES[event["type"]])
         elif event.get("endpoint") in ("history", "windows"):

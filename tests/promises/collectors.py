@@ -5,6 +5,8 @@ import gzip
 import itertools
 import json
 import queue
+import re
+import signal
 import subprocess
 import tempfile
 import threading
@@ -23,6 +25,16 @@ FOLLOWED_SHARE = 0.25
 ROTATED_FILE_COUNT = 4
 # Separates the stream offsets of successive standard input collectors.
 RUN_OFFSET_STEP = 123_457
+# Half of the successors of a stopped pipe start after this time, which the feed must state.
+DOWNTIME_SECONDS = 0.5
+
+
+def handles_sigterm(pid):
+    """Whether the process blocks or catches the signal."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # It has exited.
+        masks = re.findall(r"Sig(?:Blk|Cgt):\s(\w+)", Path(f"/proc/{pid}/status").read_text())
+        return any(int(mask, 16) >> (signal.SIGTERM - 1) & 1 for mask in masks)
+    return False
 
 
 class CollectorProcess:
@@ -54,7 +66,7 @@ class CollectorProcess:
         self.process.kill()
 
     def terminate_process(self):
-        self.fields["terminated"] = True
+        self.fields.update(terminated=True, handles_sigterm=handles_sigterm(self.process.pid))
         self.process.terminate()
 
     def mark_contested(self, other):
@@ -231,6 +243,7 @@ class StdinCollectorDriver(CollectorDriver):
         super().__init__(context, feed, rate)
         # `collect` refuses a .hdr pipe that begins like an earlier one.
         self.run_offsets = itertools.count(RUN_OFFSET_STEP, RUN_OFFSET_STEP)
+        self.downtime_random = context.make_random(f"downtime {feed}")
 
     def write_input(self, collector, finished):
         rate_limiter = RateLimiter(self.context, self.rate)
@@ -259,6 +272,8 @@ class StdinCollectorDriver(CollectorDriver):
         if fault != "duplicate":
             (collector.kill_process if fault == "kill" else collector.terminate_process)()
             collector.process.wait()
+            collector.fields["exit_time"] = self.context.history.get_time()
+            time.sleep(self.downtime_random.choice([0, DOWNTIME_SECONDS]))
             spool_directory = collector.spool_directory
         with self.supply_collector(spool_directory) as successor:
             if fault == "duplicate":

@@ -25,6 +25,8 @@ class FeedContent:
         self.sequence_begins = []
         self.valid_begins = []
         self.length = 0
+        # The (sequence_begin, sequence_end) of each input that is a capture.
+        self.capture_ranges = []
 
     def append_headers(self, stream, offset, count):
         shift = offset - self.length
@@ -54,6 +56,12 @@ class FeedContent:
             return 0
         extent = self.find_extent(sequence)
         return extent.valid_base + extent.stream.count_valid_before(sequence + extent.shift)
+
+    def count_captured_packets(self, begin, end):
+        """Returns the valid packets of captures among the headers [begin, end)."""
+        return sum(
+            self.count_valid_before(min(end, last)) - self.count_valid_before(max(begin, first))
+            for first, last in self.capture_ranges if first < end and begin < last)
 
     def count_links_before(self, sequence):
         """Returns the valid packets of each link, or the scalar 0 for an empty prefix."""

@@ -10,7 +10,7 @@ import numpy as np
 from promises.analysts import QueryGenerator
 from promises.operators import Operator
 from promises.time_analysts import TimeClient
-from promises.traffic import FEED_COUNT, FILE_FEED
+from promises.traffic import FEED_COUNT
 
 TABLE_NAME = "members"
 LABEL_COUNT = 40
@@ -52,10 +52,8 @@ class LabelAnalyst(TimeClient):
         random, generator = self.random, self.generator
         has_bytes = random.random() < 0.3
         endpoint = random.choice(["query", "query", "matrix"])
-        # A matrix has bytes, which the oracle does not know for the captures of FILE_FEED.
-        feeds = [feed for feed in range(FEED_COUNT) if endpoint == "query" or feed != FILE_FEED]
         feeds = generator.select_hdrx_feeds() if has_bytes else sorted(
-            random.sample(feeds, random.randint(1, len(feeds))))
+            random.sample(range(FEED_COUNT), random.randint(1, FEED_COUNT)))
         level = generator.select_level()
         return endpoint, {
             "group": TABLE_NAME, "level": level, "feeds": ",".join(map(str, feeds)),

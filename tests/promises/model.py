@@ -71,6 +71,16 @@ class UnclosedStream:
     is_certain: bool
 
 
+@dataclass(frozen=True)
+class Gap:
+    """The unobserved time after failed pipes. It precedes one header between the two numbers."""
+
+    min_sequence: int
+    max_sequence: int
+    min_seconds: float
+    max_seconds: float
+
+
 class Model:
     """`violations` lists acknowledgements that contradict each other."""
 
@@ -87,6 +97,7 @@ class Model:
         # Maps (feed, first, count) of each acknowledged HTTP batch to its stream.
         self.batch_streams = {}
         self.unclosed_streams = [[] for _ in self.feeds]
+        self.gaps = [[] for _ in self.feeds]
         self.violations = [
             *self.add_batches(select_events(events, "batch", status=200)),
             *self.add_files(select_events(events, "collector", input="file", exit_code=0)),
@@ -139,6 +150,8 @@ class Model:
             content, summary = self.contents[run["feed"]], run["summary"]
             if run["offset"] == content.length:
                 content.append_headers(self.streams[run["feed"]], run["offset"], run["count"])
+                if run["has_drops"]:
+                    content.capture_ranges.append((run["offset"], content.length))
             if (summary["next_sequence"] != content.length
                     or summary["resumed_packets"] + summary["total_packets"] != run["count"]):
                 yield Violation("exactly_once", f"the file must end at {content.length}", run)
@@ -155,6 +168,7 @@ class Model:
             if missing_count < 0:
                 yield Violation("durability", f"the log had reached {content.length}", run)
                 return
+            has_committed_headers = missing_count > 0
             missing_count += run["summary"].get("recovered_packets", 0)
             if missing_count > (predecessors[0]["count"] if predecessors else 0):
                 yield Violation("exactly_once", f"no client sent {missing_count} headers", run)
@@ -170,6 +184,14 @@ class Model:
                                is_certain=index == 0 and missing_count > 0
                                and not other.get("terminated"))
                 for index, other in enumerate(predecessors) if not is_spooled_at_exit(other)]
+            if predecessors:
+                # The feed cannot know of a pipe that has committed nothing.
+                exit_time = predecessors[0].get("exit_time", math.inf)
+                is_known = has_committed_headers and len(predecessors) == 1
+                self.gaps[run["feed"]].append(Gap(
+                    run["summary"]["first_sequence"], content.length,
+                    min_seconds=max(0, run["begin"] - exit_time) if is_known else 0,
+                    max_seconds=run["end"] - predecessors[0]["begin"]))
             content.append_headers(stream, run["offset"], run["count"])
             if run["summary"]["next_sequence"] != content.length:
                 yield Violation("exactly_once", f"the input must end at {content.length}", run)

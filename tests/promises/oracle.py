@@ -5,6 +5,7 @@ import ipaddress
 
 import numpy as np
 from harness.reference import anonymize_addresses
+from promises.captures import PACKET_BYTES
 from promises.exports import RECORD, compute_digest
 from promises.labels import find_labels, make_label_table
 from promises.query import FILTERS
@@ -180,12 +181,15 @@ class Oracle:
     def sum_label_pairs(self, cut, parameters):
         """Returns the labels, and a matrix of each total with sources as rows."""
         counts = self.count_links(cut, parameters)
+        captured_counts = self.count_links(
+            [window for window in cut if self.contents[window[0]].capture_ranges], parameters)
+        byte_counts = (counts - captured_counts) * self.lengths + captured_counts * PACKET_BYTES
         labels, pairs = self.label_links(parameters["table_index"])
         return labels, {
             name: np.bincount(pairs, weights, len(labels)**2).astype(np.int64).reshape(
                 len(labels), -1)
             for name, weights in [
-                ("packets", counts), ("bytes", counts * self.lengths), ("links", counts > 0)]}
+                ("packets", counts), ("bytes", byte_counts), ("links", counts > 0)]}
 
     def compute_label_metrics(self, cut, parameters):
         labels, totals = self.sum_label_pairs(cut, parameters)
@@ -204,8 +208,9 @@ class Oracle:
             [labels[index] for index in rank_indexes(
                 totals[parameters["weight"]].sum(summed_axis), parameters["top"])]
             for summed_axis in (1, 0))
-        has_lengths = all(feed in self.traffic.hdrx_feeds for feed, begin, end in cut
-                          if np.any(self.count_range(feed, begin, end)))
+        has_lengths = all(
+            feed in self.traffic.hdrx_feeds or np.sum(self.count_range(feed, begin, end))
+            == self.contents[feed].count_captured_packets(begin, end) for feed, begin, end in cut)
         pairs = {}
         for row, column in np.argwhere(totals["packets"]):
             key = (labels[row] if labels[row] in sources else None,

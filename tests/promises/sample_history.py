@@ -104,7 +104,7 @@ def make_sealed_answer(index, feeds=(0,)):
 
 def make_query(time, body, status=200, endpoint="query", **parameters):
     return {"type": "query", "begin": time, "end": time + 0.5, "status": status, "body": body,
-            "endpoint": endpoint, "retry_after": status == 503,
+            "node": 0, "endpoint": endpoint, "retry_after": status == 503,
             "parameters": {"level": LEVEL, "feeds": "0"} | parameters}
 
 

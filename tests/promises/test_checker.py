@@ -9,7 +9,7 @@ from promises.check_loss import check_unobserved_time
 from promises.checker import PROMISES, check_history
 from promises.sample_history import (
     KEY, TRAFFIC, encode_events, format_time, make_batch, make_named_events, make_query,
-    make_sealed_answer)
+    make_request, make_sealed_answer)
 from promises.schedule import draw_rounds, is_in_fault_model
 
 NOT_SEALED = {"error": "not_sealed"}
@@ -393,12 +393,40 @@ def test_unobserved_time_of_consecutive_failed_pipes_counts_once(seconds, is_acc
     assert (not list(violations)) == is_accepted
 
 
-def test_repeated_removal_may_find_no_credential(named_events):
+@pytest.mark.parametrize("name", ["etcd_data_loss", "etcd_down"])
+def test_repeated_removal_may_find_no_credential_only_after_recover(named_events, name):
     def modify(events):
         events["repeat"] = events["remove_credential"] | {"status": 404, "begin": 4.6, "end": 4.9}
         events["remove_credential"]["status"] = 0
+        events["etcd_fault"] = {"type": "fault", "begin": 4.1, "end": 4.5, "name": name}
 
-    assert not find_violated_promises(named_events, modify)
+    assert find_violated_promises(named_events, modify) == (
+        {"explicit_refusals"} if name == "etcd_down" else set())
+
+
+@pytest.mark.parametrize("time, has_fault", [(17, False), (31, True)])
+def test_node_keeps_the_credential_of_the_label_analyst(named_events, time, has_fault):
+    refusal = make_query(time, {"error": "unauthorized"}, 401) | {"type": "label_query"}
+    promises = find_violated_promises(named_events, add_event(refusal))
+    assert ("credentials" in promises) != has_fault
+
+
+@pytest.mark.parametrize("handles_sigterm", [False, True])
+def test_sigterm_may_kill_only_a_collector_that_is_starting(named_events, handles_sigterm):
+    modify = set_fields("killed_stdin", killed=False, terminated=True, has_key=False,
+                        exit_code=-15, handles_sigterm=handles_sigterm)
+    assert ("collector_retries" in find_violated_promises(named_events, modify)) == handles_sigterm
+
+
+@pytest.mark.parametrize("end_time, is_accepted", [(0.5, False), (19, True)])
+def test_range_may_expire_only_after_the_last_frame_of_a_forced_feed(
+        named_events, end_time, is_accepted):
+    modify = set_fields(
+        takeover={"type": "fault", "begin": 20, "end": 21, "name": "forced_takeover",
+                  "forced_feeds": [0]},
+        expired=make_request(22, "range", 410, body={"error": "expired"}, endpoint="query",
+                             parameters={"from": format_time(0), "to": format_time(end_time)}))
+    assert ("explicit_refusals" not in find_violated_promises(named_events, modify)) == is_accepted
 
 
 def test_time_during_a_recovery_may_expire(named_events):
