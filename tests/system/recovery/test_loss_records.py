@@ -127,8 +127,10 @@ def test_accepted_loss_of_history_gets_410(start_cluster, log):
     wait_until(lambda: cluster.api.request("GET", "/v1/query?level=19").status == 200)
     target = "/v1/query?" + urlencode({"level": 19, "at": format_current_time()})
     if log == "rollups":
-        wait_for_report(cluster.api, FIRST_COUNT, **{"from": "-1h"})
-        target = "/v1/report?from=-1h"
+        # A longer period could be answered by the rollup of its minute, which is stored later.
+        steps = wait_for_report(cluster.api, FIRST_COUNT, step="5s")["steps"]
+        step = next(step for step in steps if step["valid_packets"])
+        target = "/v1/report?" + urlencode({name: step[name] for name in ("from", "to")})
 
     def write_later_records():
         cluster.api.send_headers(0, HEADERS, begin=FIRST_COUNT)
