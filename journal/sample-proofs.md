@@ -48,11 +48,12 @@ A packet without an IP id that one sampler reports twice is no evidence either, 
 | One for the agents of a minute, and a socket delays its samples for up to 10 s | Chosen. The tester's script leaves 0 packets in the feed, instead of 14.5 million for 7.3 million. |
 
 The delay helps only if the evidence comes within it. With another seed, that script's samplers share no packet in 61% of the runs (e^(-2000/4096)); the feed then has both counts, and the unknown loss.
+A refused socket leaves its stream open, so the next collector states the loss of the discarded samples.
 
 ## Snapshot
 
 A feature version cannot protect a collector of 0.4.0, which may connect at version 5 too, and which refused snapshot version 3. The snapshot is now a base of version 2 and an extension, in two fields of one ledger value.
-0.4.0 reads the base, and drops the extension when it writes. Uncompressed, the extension made 6,000 exporters exceed 1 MiB, so it is compressed. Held IPFIX records whose scope needs it are a count in the base, which 0.4.0 states as a loss.
+0.4.0 reads the base, and drops the extension when it writes. Uncompressed, the extension made 6,000 exporters exceed 1 MiB, so it is compressed. A feed then kept 8,000 but not 9,000 IPFIX exporters, against 10,000 before, so beyond 1,024 it omits the ports while no device has a second direction. Held IPFIX records whose scope needs it are a count in the base, which 0.4.0 states as a loss.
 
 ## Model
 

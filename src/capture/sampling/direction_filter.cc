@@ -59,6 +59,10 @@ std::optional<std::size_t> DirectionFilter::find_device(const DeviceKey& key) {
   return index;
 }
 
+bool DirectionFilter::has_second_direction() const {
+  return has_egress_records_ || std::ranges::any_of(devices_.get_states(), &Device::suspect_count);
+}
+
 void DirectionFilter::write_to(SnapshotWriter& writer, std::uint64_t min_use,
                                std::size_t max_link_count) const {
   recent_links_.write_to(writer, max_link_count);

@@ -45,6 +45,8 @@ class DirectionFilter {
   [[nodiscard]] bool has_egress_records(std::size_t device_index) {
     return get_device(device_index).has_egress_records;
   }
+  // Returns whether any device has had an IPFIX egress record, or may repeat samples.
+  [[nodiscard]] bool has_second_direction() const;
   // Returns whether a port or a device's properties have changed since the previous call.
   [[nodiscard]] bool take_change() { return std::exchange(has_change_, false); }
 

@@ -33,6 +33,8 @@ constexpr std::size_t kMaxHeldScopeCount = 4096;
 constexpr std::int64_t kRateTimeoutSeconds = 900;
 // Of the held records in a snapshot. Further ones are stored as a count, and become a loss.
 constexpr std::size_t kMaxStoredRecordBytes = std::size_t{896} << 10;
+// With more domains, a snapshot omits their ports until a second direction makes them matter.
+constexpr std::size_t kMaxIngressDeviceCount = 1024;
 // If messages are missing during a longer pause, templates and rates may have changed.
 constexpr CaptureTime kMaxUnobservedPause = kRateTimeoutSeconds * kMicrosecondsPerSecond;
 // An exporter can restart within so long a pause, and its new sequence can pass the former one.
@@ -412,7 +414,10 @@ class IpfixDecoder final : public SampleDecoder {
     writer(stored);
     writer.visit_extension([&] {
       writer(extended);
-      directions_.write_to(writer, extent.min_use, extent.recent_count / 4);
+      const bool has_devices =
+          new_indexes.size() <= kMaxIngressDeviceCount || directions_.has_second_direction();
+      directions_.write_to(writer, has_devices ? extent.min_use : UINT64_MAX,
+                           extent.recent_count / 4);
     });
     return new_indexes;
   }

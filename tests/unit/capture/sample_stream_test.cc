@@ -529,6 +529,12 @@ TEST_P(SampleStreamTest, BaseOfASnapshotHasVersion2AndContinuesAlone) {
   EXPECT_EQ(feed_.loss, (PacketLoss{kRate}));
 }
 
+TEST_P(SampleStreamTest, ExtensionLeavesTheSnapshotToTheExporters) {
+  collect_exporters(100, 6000, 0);
+  EXPECT_LT(SnapshotParts::split_snapshot(feed_.snapshot).extension.size(),
+            kMaxSampleSnapshotBytes / 32);
+}
+
 TEST_P(SampleStreamTest, CopyOfAForgottenDatagramIsAnUnknownLoss) {
   // The uptime or the export time increases.
   std::vector<Record> records = make_records(0, 5000, 0);
