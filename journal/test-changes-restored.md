@@ -19,7 +19,8 @@ An engineer (a model) who wrote none of these tests went through the lists D and
 |---|---|---|
 | 10 to 18 workers on 5 cores, at a load average of about 120 | 1,862: all Python tests except `tests/promises` | 1, 2, 3 |
 | 9 workers on 5 cores, with the whole process tree stopped for 1.5 s about every 12 s | 1,232: compatibility, collectors, sampling, known issues, console, Python client | 4 |
-| The tests that need earlier releases | 331 | 5 |
+| The files whose tests need earlier releases, beside the first run | 331 | 5 |
+| With the same stops, after these fixes | 392: the files that changed in this session, intervals, peaks, reports, feed changes, credential faults | None |
 
 | | Test | Cause | Fix |
 |---|---|---|---|
@@ -44,7 +45,8 @@ The unit tests were not run under contention.
 | 0.4.0 | 2,845 | 21 MB |
 
 That is 4.2 minutes of 32 processors, plus the serial steps. The rolling upgrade of `test_feature_version.py` now also runs with the real 0.4.0.
-No expected failure of lost data or a wrong count is left among those that CI does not run: the four that were have been fixed.
+No expected failure of lost data or a wrong count is left among those that CI does not run: the four that were have been fixed. The successor of one, the handover between
+interfaces whose paths differ by 2 s, still needs `TRAFMAT_SLOW_TESTS`, because a stall of the sender makes the delay unmeasurable.
 
 ## Weakened checks
 

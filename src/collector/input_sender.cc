@@ -55,12 +55,9 @@ const LedgerEntry* find_newest_entry(const InputLedger& ledger) {
   return newest == entries.end() ? nullptr : (*newest).get();
 }
 
-// Whether the feed's last input is a pipe with RecordBatch::is_interrupted, or a .hdr pipe whose
-// collector has crashed. Its traffic has continued, whatever its timestamps say.
 bool ends_with_interrupted_pipe(const InputLedger& ledger) {
   const LedgerEntry* entry = find_newest_entry(ledger);
-  return entry != nullptr && entry->files.empty() && !entry->stream_ids.empty() &&
-         (entry->totals.is_interrupted || (entry->is_hdr && !entry->is_closed));
+  return entry != nullptr && is_interrupted_pipe(*entry);
 }
 
 }  // namespace
