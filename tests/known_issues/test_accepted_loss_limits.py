@@ -7,7 +7,8 @@ from known_issues.expected_failures import check_promise, expect_failure
 from system.recovery.test_accepted_losses import HEADERS
 from system.recovery.test_forced_takeover import (discard_feed_log, format_current_time,
                                                   start_with_open_segment)
-from system.recovery.test_records_beside_losses import accept_loss_of_last_segment
+from system.recovery.test_loss_records import accept_loss
+from system.recovery.test_records_beside_losses import list_copies, write_segments
 
 
 @expect_failure("nothing records that the feed was idle")
@@ -30,11 +31,15 @@ def test_lost_period_excludes_the_idle_time_of_its_feed(start_cluster):
     assert response.json["valid_packets"] == 1000
 
 
-@expect_failure("a lookup by sequence number ignores the acceptance")
-def test_time_range_at_the_start_of_an_accepted_loss_gets_410(start_cluster):
+@expect_failure("only the last lost record had the totals at the window's start")
+def test_window_after_a_lost_segment_is_answered(start_cluster):
     cluster = start_cluster(node_count=1)
-    time_range = accept_loss_of_last_segment(cluster)
+    name = write_segments(cluster, 2**16)
+    cluster.stop()
+    list_copies(cluster, name)[0].unlink()
+    cluster.start()
+    accept_loss(cluster, 0)
 
-    response = cluster.api.request("GET", "/v1/query?" + urlencode(time_range))
+    response = cluster.api.request("GET", "/v1/query?level=17&index=8")
 
-    check_promise(response.status == 410, response.body)
+    check_promise(response.status == 200, response.body)

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/checkpoint_totals.h"
+#include "storage/log/loss_lookup.h"
 
 namespace trafmat {
 namespace {
@@ -14,6 +15,15 @@ RecordMetadata get_last_record(const LogTail& tail) {
           .checkpoint = tail.checkpoint};
 }
 
+// Returns kExpired if the record's header is an accepted loss.
+Task<Result<RecordMetadata>> read_frame(LogService& logs, FeedId feed, std::uint64_t sequence) {
+  Result<RecordMetadata> record = co_await logs.read_metadata(feed, make_sequence_query(sequence));
+  if (!record) {
+    co_return co_await convert_accepted_loss(logs, feed, sequence, record.error());
+  }
+  co_return record;
+}
+
 // `sequence` is the start of a record up to `tail`, or the end of the last one.
 Task<Result<FrameBoundary>> read_boundary(LogService& logs, FeedId feed, const LogTail& tail,
                                           std::uint64_t sequence) {
@@ -23,11 +33,9 @@ Task<Result<FrameBoundary>> read_boundary(LogService& logs, FeedId feed, const L
     co_return boundary;
   }
   if (sequence != 0) {
-    TRAFMAT_CO_ASSIGN(boundary.previous,
-                      co_await logs.read_metadata(feed, make_sequence_query(sequence - 1)));
+    TRAFMAT_CO_ASSIGN(boundary.previous, co_await read_frame(logs, feed, sequence - 1));
   }
-  TRAFMAT_CO_ASSIGN(const RecordMetadata next,
-                    co_await logs.read_metadata(feed, make_sequence_query(sequence)));
+  TRAFMAT_CO_ASSIGN(const RecordMetadata next, co_await read_frame(logs, feed, sequence));
   boundary.next_time = get_frame_time(next);
   boundary.next_has_valid_packet = !next.valid.empty();
   co_return boundary;
@@ -36,7 +44,7 @@ Task<Result<FrameBoundary>> read_boundary(LogService& logs, FeedId feed, const L
 }  // namespace
 
 Task<Result<FrameBoundary>> find_frame_boundary(LogService& logs, FeedId feed, LogTail tail,
-                                                UnixMicros time) {
+                                                UnixMicros time, bool may_precede_loss) {
   FrameBoundary boundary;
   if (tail.sequence_end == 0 || tail.time < time) {
     boundary.previous = get_last_record(tail);
@@ -49,6 +57,10 @@ Task<Result<FrameBoundary>> find_frame_boundary(LogService& logs, FeedId feed, L
     co_return record.error();
   }
   const std::uint64_t sequence = boundary.previous.sequences.end;
+  if (may_precede_loss &&
+      find_lost_records(tail.lost_records, {sequence, sequence + 1}) != nullptr) {
+    co_return boundary;
+  }
   TRAFMAT_CO_ASSIGN(const RecordMetadata next,
                     co_await logs.read_metadata(feed, make_sequence_query(sequence)));
   boundary.next_time = next.time;
@@ -66,7 +78,8 @@ std::vector<ClockRun> list_clock_runs(const LogTail& tail) {
 }
 
 Task<Result<FrameBoundary>> find_run_boundary(LogService& logs, FeedId feed, const LogTail& tail,
-                                              ClockRun run, UnixMicros time) {
+                                              ClockRun run, UnixMicros time,
+                                              bool may_precede_loss) {
   OffsetRange candidates = run.sequences;
   if (time > run.max_time) {
     candidates.begin = candidates.end;
@@ -75,14 +88,13 @@ Task<Result<FrameBoundary>> find_run_boundary(LogService& logs, FeedId feed, con
   } else if (!run.is_sorted) {
     co_return make_repeated_time_error(feed, {run.min_time, run.max_time + 1});
   } else if (run.min_time == 0 || time > run.min_record_time) {
-    co_return co_await find_frame_boundary(logs, feed, tail, time);
+    co_return co_await find_frame_boundary(logs, feed, tail, time, may_precede_loss);
   }
   // All these records have the same time, so the log's index cannot find the frame.
   candidates.begin = std::clamp(tail.sequence_floor, candidates.begin, candidates.end);
   while (!candidates.empty()) {
     const std::uint64_t middle = candidates.begin + (candidates.size() / 2);
-    TRAFMAT_CO_ASSIGN(const RecordMetadata record,
-                      co_await logs.read_metadata(feed, make_sequence_query(middle)));
+    TRAFMAT_CO_ASSIGN(const RecordMetadata record, co_await read_frame(logs, feed, middle));
     if (get_frame_time(record) < time) {
       candidates.begin = std::min(record.sequences.end, candidates.end);
     } else {

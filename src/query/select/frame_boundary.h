@@ -19,16 +19,18 @@ struct FrameBoundary {
 };
 
 // Searches by the times of the records up to `tail`, a committed tail of `feed`. Returns kExpired
-// if the boundary is no longer stored.
+// if the boundary is no longer stored. If it `may_precede_loss`, the next frame can be an accepted
+// loss, and next_time is then absent too.
 Task<Result<FrameBoundary>> find_frame_boundary(LogService& logs, FeedId feed, LogTail tail,
-                                                UnixMicros time);
+                                                UnixMicros time, bool may_precede_loss = false);
 
 [[nodiscard]] std::vector<ClockRun> list_clock_runs(const LogTail& tail);
 
 // As find_frame_boundary, but among the frames of `run`, and by their own times. Also returns
 // kExpired if `time` is within a run that is not sorted.
 Task<Result<FrameBoundary>> find_run_boundary(LogService& logs, FeedId feed, const LogTail& tail,
-                                              ClockRun run, UnixMicros time);
+                                              ClockRun run, UnixMicros time,
+                                              bool may_precede_loss = false);
 
 [[nodiscard]] Error make_repeated_time_error(FeedId feed, TimeRange period);
 

@@ -46,15 +46,18 @@ struct FrameSpan {
 
 Task<Result<FrameSpan>> find_run_frames(LogService& logs, FeedId feed, const LogTail& tail,
                                         ClockRun run, TimeRange range) {
-  Result<FrameBoundary> begin = co_await find_run_boundary(logs, feed, tail, run, range.from);
+  Result<FrameBoundary> begin =
+      co_await find_run_boundary(logs, feed, tail, run, range.from, /*may_precede_loss=*/true);
   if (begin ? begin->previous.valid.end < tail.valid_floor
-            : begin.error().code == ErrorCode::kExpired && run.is_sorted) {
+            : begin.error().code == ErrorCode::kExpired && run.is_sorted &&
+                  tail.lost_records.empty()) {
     co_return co_await explain_expiry(logs, feed, tail.valid_floor);
   }
   if (!begin) {
     co_return begin.error();
   }
-  TRAFMAT_CO_ASSIGN(FrameBoundary end, co_await find_run_boundary(logs, feed, tail, run, range.to));
+  TRAFMAT_CO_ASSIGN(FrameBoundary end, co_await find_run_boundary(logs, feed, tail, run, range.to,
+                                                                  /*may_precede_loss=*/true));
   co_return FrameSpan{std::move(*begin), std::move(end)};
 }
 

@@ -2,15 +2,17 @@
 
 import os
 import shutil
+from urllib.parse import urlencode
 
 import numpy
 import pytest
-from harness.processes import wait_until
+from harness.processes import run_trafmat, wait_until
 from harness.reference import check_answer, make_headers
 from harness.segment_files import FEED_LOG, invert_byte, list_segments
 from system.recovery.test_backup import restore_to_new_cluster, run_backup
 from system.recovery.test_forced_takeover import format_current_time
 from system.recovery.test_loss_records import accept_loss, rebuild_etcd
+from system.recovery.test_recover import delete_etcd
 
 WINDOW_SIZE = 2**17
 HEADERS = make_headers(0, 12 * WINDOW_SIZE, invalid_share=0)
@@ -116,6 +118,26 @@ def test_rebuild_keeps_the_records_between_two_accepted_losses(start_cluster):
     rebuild_etcd(cluster)
 
     check_windows(cluster, [1, 5, 9])
+
+
+def test_loss_that_a_rebuild_has_accepted_needs_no_second_acceptance(start_cluster):
+    cluster = start_cluster(node_count=1)
+    [path] = list_copies(cluster, write_segments(cluster, 2**16))
+    delete_etcd(cluster)
+    content = path.read_bytes()
+    os.truncate(path, count_data_bytes(path) // 2)
+    run_trafmat("recover", "--data-dir", cluster.directory, "--accept-data-loss")
+    cluster.start()
+    wait_for_lost_ranges(cluster.api, [(4 * WINDOW_SIZE, 8 * WINDOW_SIZE)])
+
+    rebuild_etcd(cluster)
+
+    wait_for_lost_ranges(cluster.api, [(4 * WINDOW_SIZE, 8 * WINDOW_SIZE)])
+    cluster.stop()
+    path.write_bytes(content)
+    rebuild_etcd(cluster)
+    wait_until_loss_ends(cluster)
+    check_windows(cluster, range(3, 9))
 
 
 def test_unlisted_copy_ends_a_loss(start_cluster):
@@ -237,6 +259,19 @@ def test_window_before_a_lost_segment_is_answered(start_cluster):
     index = len(HEADERS) // 2 // WINDOW_SIZE
     check_windows(cluster, [index - 1])
     assert cluster.api.request("GET", f"/v1/query?level=17&index={index}").status == 410
+
+
+def test_time_ranges_at_the_start_of_an_accepted_loss(start_cluster):
+    cluster = start_cluster(node_count=1)
+    begin_time = format_current_time()
+
+    lost_range = accept_loss_of_last_segment(cluster)
+
+    answer = cluster.api.query(**{"from": begin_time, "to": lost_range["from"]})
+    assert answer["valid_packets"] == len(HEADERS) // 2
+    for time_range in (lost_range, {**lost_range, "from": begin_time}):
+        response = cluster.api.request("GET", "/v1/query?" + urlencode(time_range))
+        assert response.status == 410 and b"accepted the loss" in response.body, response.body
 
 
 def test_rebuild_and_restore_keep_the_accepted_loss_of_a_last_segment(start_cluster, tmp_path):

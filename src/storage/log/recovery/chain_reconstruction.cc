@@ -155,11 +155,15 @@ std::optional<OffsetRange> extend_run_across_gap(Run& run, const Run& addition,
   if (previous == run.segments.rend()) {
     return std::nullopt;
   }
-  // Equal positions of one epoch hold equal records. Otherwise, the id must name no file.
+  // Equal positions of one epoch hold equal records. Otherwise, the id must name no file, and
+  // follow the segments that the gap replaces, so that its placeholders replace them in the next
+  // rebuild.
+  const SegmentId last_id = run.segments.back().id;
   StoredSegment gap{
-      .id = {next.id.log, previous->id.epoch,
-             std::max<std::uint64_t>(previous->id.index + 1,
-                                     previous->id.epoch == next.id.epoch ? 0 : UINT32_MAX)},
+      .id = previous->id.epoch == next.id.epoch
+                ? SegmentId{next.id.log, next.id.epoch, previous->id.index + 1}
+                : SegmentId{next.id.log, std::min(last_id.epoch, next.id.epoch - 1),
+                            std::max<std::uint64_t>(last_id.index + 1, UINT32_MAX)},
       .extent = {.sequences = {previous->extent.sequences.end, next.extent.sequences.begin},
                  .valid = {previous->extent.valid.end, next.extent.valid.begin},
                  .first_time = previous->extent.last_time,

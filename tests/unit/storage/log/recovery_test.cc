@@ -332,7 +332,7 @@ TEST(ChainReconstructionTest, SuccessorProvesTheEndOfASingleCopyBeforeAMarkedGap
   };
 
   EXPECT_THAT(reconstruct_with(make_copy(2, 0, {45, 70})),
-              ElementsAre("1/0 0-45", "1/4294967295 45-100", "4/0 100-150"));
+              ElementsAre("1/0 0-45", "2/4294967295 45-100", "4/0 100-150"));
   EXPECT_THAT(reconstruct_with(make_copy(1, 1, {50, 70}, true)),
               ElementsAre("1/0 0-50", "1/4294967295 50-100", "4/0 100-150"));
   // Neither an interrupted roll nor a restored copy from within a later epoch is a proof.
