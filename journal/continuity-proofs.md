@@ -58,3 +58,15 @@ It now also removes files under their writer, in about 200 of 8,000 seeds. It ha
 
 Collecting 10M packets with one thread, on three cores that the node shared, took the same time as with 0.4.0 in four alternating runs: 0.84 to 1.00 s against
 0.82 to 1.05 s from a file, and 0.80 to 1.17 s against 0.86 to 1.39 s from a pipe. Comparisons of overlapping files were not timed.
+
+## What stays open
+
+| Case | Why |
+|---|---|
+| A full `.hdr` pipe, and the time after one whose writer exits | Undecidable. A paced producer that waits at a full pipe, as in `tests/promises`, and one that drops packets there write the same bytes at the same times. `.hdr` has no timestamps to show a gap. |
+| Drops in dumpcap's ring mode | The files have no count, like every pcap file. A file with drops equals one of a quieter link. |
+| A file that is deleted while no follower runs, or between two listings without inotify | Stated as unobserved time of its true length. Nothing shows whether that time had packets. |
+| Consecutive late packets in the period of a deleted file | They equal an excerpt of that file. Sending them would widen an inference, so `collect` still refuses with the cause. |
+| A new collector whose clock and whose leader's clock are both behind | Its start equals that of an older collector under correct clocks, which must be fenced. |
+| The interface `any` | Not built. Classic BPF cannot read the input interface of an outgoing packet, and eBPF needs CAP_BPF. Omitting foreign source addresses would miss NAT, bridges and VLAN devices. |
+| Reading after `copytruncate`; the close of an idle stream in the log | Not tried. Each is a stated loss. The second needs a log record without packets. |

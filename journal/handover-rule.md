@@ -55,4 +55,5 @@ One more limit is not undecidable: an interface has only addresses, and a captur
 
 ## Cost
 
-About 450 bytes in each ledger update of a follower, a live pipe or an interface.
+About 450 bytes in each ledger update of a follower, a live pipe or an interface. A live pipe of 10 million packets took 0.49 to 0.55 s of user time against 0.48 to 0.62 s before at
+1 million packets per second of capture, and 0.53 to 0.65 s against 0.54 to 0.62 s at 1,000 (four alternating runs each, on three shared cores).

@@ -5,4 +5,4 @@
 - **Cause:** Only the follower's memory knew that later packets had preceded the file, and the next run skipped it unread.
 - **Fix:** The ledger marks a late upload with its first records. Every run reads such a file to its end, and states one loss once it has been truncated and idle for 20 s.
 - **Test:** `test_truncated_late_upload_is_a_loss_after_a_restart`.
-- **Cost:** Uncompressed late uploads are read again at each start. If such a file is deleted or compressed before the next run, its loss is still not stated.
+- **Cost:** Uncompressed late uploads are read again at each start. If such a file is deleted before the next run, or was uploaded compressed and its follower crashes within 20 s, its loss is still not stated.

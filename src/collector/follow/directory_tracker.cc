@@ -60,14 +60,19 @@ bool follows_stopped_writer(const ListingEntry& entry, const DirectoryListing& l
       open_time >= close_times.end + kMaxRotationTime) {
     return true;
   }
-  // Otherwise only the last write to an earlier capture shows when that was closed.
-  return close_times.end - close_times.begin >= kMinPause &&
-         std::ranges::none_of(listing.entries, [&](const ListingEntry& other) {
-           return other.head.kind == Kind::kRecords &&
-                  other.head.first_key.time < entry.head.first_key.time &&
-                  std::abs(other.status.modification_time - birth_time) <=
-                      kFileTimeResolution.count();
-         });
+  if (close_times.end - close_times.begin < kMinPause) {
+    return false;
+  }
+  // Only a last write at about the first packet's time shows that the capture has continued. A
+  // compressor that does not copy the modification time hides that.
+  return std::ranges::none_of(listing.entries, [&](const ListingEntry& other) {
+    const FileStatus& status = other.status;
+    return other.head.kind == Kind::kRecords &&
+           other.head.first_key.time < entry.head.first_key.time &&
+           (!other.head.is_compressed || status.modification_time < status.id.get_birth_time()) &&
+           std::cmp_greater_equal((status.modification_time + kFileTimeResolution.count()) / 1000,
+                                  entry.head.first_key.time);
+  });
 }
 
 std::uint64_t hash_fingerprint(const FileHead& head, std::uint64_t seed) {

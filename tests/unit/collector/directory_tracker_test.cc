@@ -44,15 +44,18 @@ TEST(DirectoryTrackerTest, RemovalOfAnEvictedFileIsALossOnlyIfItHasChanged) {
   EXPECT_EQ(count_losses_of_removal(file), 1U);
 }
 
-// A capture program closes file 1 at 10 s. Returns whether a gap precedes file 2, which is opened
-// and gets its first packet that many milliseconds later. Events are read every 10 ms.
-bool has_gap_after_close(int open_delay_ms, int packet_delay_ms) {
+// A capture program writes file 1 until 9.5 s, and its close is read at 10 s. Returns whether a gap
+// precedes file 2, which is opened and gets its first packet that many milliseconds later. Each
+// read of events follows the previous one by `read_interval_ms`.
+bool has_gap_after_close(int open_delay_ms, int packet_delay_ms, int read_interval_ms = 10) {
   using Kind = DirectoryEvent::Kind;
   const auto get_time = [](int delay_ms) -> CaptureTime { return 1000 * (10'000 + delay_ms); };
   DirectoryEvents events;
   const auto apply_event = [&](Kind kind, std::uint64_t number, int delay_ms) {
-    events.apply_event(
-        {kind, make_listed_capture(number).path, 0, {get_time(delay_ms - 10), get_time(delay_ms)}});
+    events.apply_event({kind,
+                        make_listed_capture(number).path,
+                        0,
+                        {get_time(delay_ms - read_interval_ms), get_time(delay_ms)}});
   };
   DirectoryTracker tracker;
   InputLedger ledger(std::string(32, 'k'));
@@ -60,6 +63,7 @@ bool has_gap_after_close(int open_delay_ms, int packet_delay_ms) {
   const auto read_next_file = [&](std::uint64_t number, CaptureTime first_time) {
     listing.entries.push_back(make_listed_capture(number));
     listing.entries.back().head.first_key.time = first_time;
+    listing.entries.back().status.modification_time = 9'500'000'000;
     events.begin_listing();
     events.end_listing(listing);
     tracker.apply_listing(listing, {});
@@ -81,6 +85,11 @@ TEST(DirectoryTrackerTest, RestartOfTheCaptureProgramBetweenTwoListingsIsAGap) {
   EXPECT_FALSE(has_gap_after_close(20, -1));   // A slow rotation.
   EXPECT_FALSE(has_gap_after_close(0, 5000));  // A rotation by a timer, on a quiet link.
   EXPECT_FALSE(has_gap_after_close(10, 5000));
+}
+
+TEST(DirectoryTrackerTest, RotationDuringAPauseIsAGapUnlessTheLastWriteAdjoinsIt) {
+  EXPECT_FALSE(has_gap_after_close(0, -490, 1000));
+  EXPECT_TRUE(has_gap_after_close(0, -400, 1000));
 }
 
 }  // namespace
