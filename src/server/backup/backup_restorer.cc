@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <iterator>
 #include <memory>
 
 #include "block/frame/parity.h"
@@ -86,6 +87,33 @@ Result<std::optional<CredentialTable>> read_saved_credentials(const Path& path) 
         path.string(), table.error().message);
   }
   return std::optional(*table);
+}
+
+// As make_placeholders, but with the headers that the backup has.
+std::vector<LogRecord> make_lost_records(const BackupLog& log, LostRecords lost,
+                                         UnixMicros begin_time, const RecordMetadata& last) {
+  std::vector<LogRecord> records;
+  for (const wire::log::RecordMetadata& message : log.lost_boundary_records()) {
+    RecordMetadata metadata = from_wire(message);
+    if (!lost.sequences.contains(metadata.sequences)) {
+      continue;
+    }
+    if (lost.sequences.begin < metadata.sequences.begin) {
+      records = make_placeholders({{lost.sequences.begin, metadata.sequences.begin},
+                                   {lost.valid.begin, metadata.valid.begin}},
+                                  begin_time, {});
+    }
+    lost.sequences.begin = metadata.sequences.end;
+    lost.valid.begin = metadata.valid.end;
+    begin_time = metadata.time;
+    metadata.is_payload_lost = true;
+    records.push_back({.metadata = std::move(metadata)});
+    break;  // Each loss has at most one.
+  }
+  if (!lost.sequences.empty()) {
+    std::ranges::move(make_placeholders(lost, begin_time, last), std::back_inserter(records));
+  }
+  return records;
 }
 
 // One node's data directory. Its segments get their final name last, so that an interrupted restore
@@ -174,9 +202,8 @@ class BackupRestorer {
       const LostRecords lost{{begin, sequence_end},
                              {previous ? previous->valid.end : loss->valid.begin, valid_end}};
       start_segment({lost});
-      for (const LogRecord& record : make_placeholders(lost, previous ? previous->time : 0, last)) {
-        append_record(record);
-      }
+      std::ranges::for_each(make_lost_records(log, lost, previous ? previous->time : 0, last),
+                            append_record);
       return {};
     };
     const auto restore_record = [&](const BackupRecord& entry) -> Status {
@@ -186,7 +213,7 @@ class BackupRestorer {
       }
       TRAFMAT_TRY(
           fill_gap(metadata.sequences.begin, metadata.valid.begin, {.time = metadata.time}));
-      if (!previous || previous->is_placeholder ||
+      if (!previous || previous->is_payload_lost ||
           layout_.is_segment_full(segment->totals, metadata.time, totals, restored_bytes)) {
         start_segment({});
       }

@@ -15,6 +15,7 @@
 #include "server/table_store.h"
 #include "storage/log/leader/leader_host.h"
 #include "storage/log/log_service.h"
+#include "storage/log/record_query.h"
 #include "storage/log/wire_format.h"
 #include "storage/parts/part_service.h"
 
@@ -50,6 +51,20 @@ UnixMicros find_min_next_time(const LogTail& tail, UnixMicros start_time,
   return last_time > start_time + kMaxCommitMicros ? time : std::max(time, last_time);
 }
 
+// A window that begins where a loss ends needs the header of the last lost record.
+Task<> add_lost_boundary_records(LogService& logs, std::vector<LostRecords> losses,
+                                 BackupLog& log) {
+  for (const LostRecords& lost : losses) {
+    if (lost.valid.empty() || lost.valid.end % get_window_size(kMinLevel) != 0) {
+      continue;
+    }
+    if (const Result<RecordMetadata> record =
+            co_await logs.read_metadata(log.id(), make_packet_query(lost.valid.end - 1))) {
+      *log.add_lost_boundary_records() = to_wire(*record);
+    }
+  }
+}
+
 Task<Status> add_logs(const BackupServices& services, const Placement& placement,
                       std::vector<LogId> ids, wire::BackupManifest& manifest) {
   const UnixMicros start_time = services.cluster.get_cluster_time();
@@ -76,6 +91,7 @@ Task<Status> add_logs(const BackupServices& services, const Placement& placement
     if (!tail.lost_records.empty() || !tail.lost_ranges.empty()) {
       *log.mutable_accepted_losses() = to_wire(AcceptedLosses{tail.lost_records, tail.lost_ranges});
     }
+    co_await add_lost_boundary_records(services.logs, tail.lost_records, log);
     if (!tail.lost_records.empty() && tail.lost_records.back().sequences.end == tail.sequence_end) {
       *log.mutable_lost_last_record() =
           to_wire(RecordMetadata{.sequences = {tail.sequence_end, tail.sequence_end},

@@ -208,6 +208,19 @@ def test_records_after_a_loss_outlast_the_replacement_of_every_disk(
     check_windows(cluster, set(range(4, 8)) - {4 + lost_record // 2})
 
 
+def test_restore_keeps_the_window_after_a_corrupt_payload(start_cluster, tmp_path):
+    cluster = start_cluster("--set", "scrub_interval=1s", node_count=1)
+    accept_corrupt_record(cluster, 0.45)
+    backup = tmp_path / "backup"
+    run_backup(cluster, backup)
+    cluster.stop()
+
+    with restore_to_new_cluster(cluster, backup, tmp_path / "restored", "--credentials",
+                                backup / "credentials.json") as restored:
+        wait_for_lost_ranges(restored.api, [(6 * WINDOW_SIZE - 2**16, 6 * WINDOW_SIZE)])
+        check_windows(restored, [4, 6])
+
+
 def test_corruption_beside_an_accepted_record_is_repaired(start_cluster):
     cluster = start_cluster("--set", "scrub_interval=1s", node_count=3)
     path = accept_corrupt_record(cluster, 0.3)[0]
