@@ -120,6 +120,9 @@ class LogSimulation {
       case Incident::kZoneAssignment:
         assign_zones();
         break;
+      case Incident::kRestartBeforeRoll:
+        restart_member_before_roll();
+        break;
     }
     wait_for_recovery();
     storage_.check_reconstruction();
@@ -326,6 +329,43 @@ class LogSimulation {
     }
     simulator_.count_situation("lost zone");
     lose_disks(nodes);
+  }
+
+  void restart_member_before_roll() {
+    end_drain();
+    const NodeId leader = cluster_.get_assigned_leader();
+    const NodeId member = (leader + 1) % scenario_.node_count;
+    for (NodeId node = 0; node < scenario_.node_count; ++node) {
+      cluster_.get_disk(node).fill_for(node == leader || node == member ? 0s : kFaultPeriod);
+    }
+    collector_.set_enabled(true);
+    const auto run_until = [this](const std::function<bool()>& condition) {
+      for (Duration elapsed{}; elapsed < kFaultPeriod && !condition(); elapsed += 1ms) {
+        simulator_.run_for(1ms);
+      }
+      return condition();
+    };
+    const auto get_newest_segment = [this] { return cluster_.etcd.get_head().newest_segment; };
+    SegmentId next;
+    const auto has_unlisted_segment = [&] {
+      next = get_newest_segment();
+      ++next.index;
+      return cluster_.get_disk(member).find_file(next) != nullptr &&
+             cluster_.get_disk(leader).find_file(next) != nullptr;
+    };
+    if (!run_until(has_unlisted_segment)) {
+      return;
+    }
+    cluster_.crash_node(member);
+    cluster_.start_node(member);
+    cluster_.publish_placement();
+    if (run_until([&] { return get_newest_segment() == next; })) {
+      cluster_.crash_node(leader);
+      cluster_.publish_placement(member);
+      wait_for_acknowledgement();
+      cluster_.start_node(leader);
+      cluster_.publish_placement();
+    }
   }
 
   void erase_disk(NodeId node) {

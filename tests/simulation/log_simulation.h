@@ -32,6 +32,8 @@ enum class Incident : std::uint8_t {
   kTwoLostDisks,        // At once, while the log changes leaders. Needs ClusterShape::kLarge.
   kResizing,            // The number of nodes that are not draining changes during random faults.
   kZoneAssignment,      // The nodes get zones one by one, and then a zone loses its disks.
+  // A member of a new segment of two restarts before etcd lists it, and then the leader fails.
+  kRestartBeforeRoll,
 };
 
 // Applies `incident` to a log that has recovered from random faults. No committed record may be

@@ -59,9 +59,14 @@ TEST(LogSimulationTest, EveryQuorumSpansTwoHostsAndTheLogOutlastsOne) {
 
 // An expected failure (docs/known-issues.md).
 TEST(LogSimulationTest, NextSegmentWithARestartedMemberDoesNotBlockTheTakeover) {
-  const std::string violation =
-      run_log_simulation(20773, Defect::kNone, false, ClusterShape::kSharedHosts).violation;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "node 3 is unreachable, node 1 restarted");
+  std::string violation;
+  for (std::uint64_t seed = 0; seed < 60 && violation.empty(); ++seed) {
+    violation = run_incident_simulation(seed, Incident::kRestartBeforeRoll, false,
+                                        ClusterShape::kSharedHosts)
+                    .violation;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), " restarted");
+  EXPECT_NE(violation.find("cannot determine the end of segment"), std::string::npos) << violation;
 }
 
 TEST(LargeLogSimulationTest, LogOutlastsAZoneOrTwoNodes) {
