@@ -81,3 +81,18 @@ Not built: recording disclosed tails at the publisher, so that an open query ask
 
 **Questions,** which one machine cannot answer because it carries a sixth of the rate: do the frame times, the ledger's samples and the verification of epochs cost anything at 2 billion packets/s?
 And are the answers exact, and timely again, after all 28 servers are killed at that rate, which has never been run? One set of 320 cores, kept as it comes.
+
+Two sets, about 60 core-hours. All 60 checked answers were exact (up to level 19, 17 and 24).
+
+| Set | Code | Run | Stolen | ns | Result |
+|---|---|---|---|---|---|
+| 8 | c2be5934 | 2 billion, 40 s | 21 | 42 | Timely until a node slowed at 23 s; then 2 to 8 s, and 43 refusals |
+| 8 | a6941c94 | The same | 23 | 43 | Timely until a node slowed at 7 s; then 2 to 12 s for 15 s, and 132 refusals |
+| 9 | c2be5934 | 2 billion, all servers killed at 20 s and started at 22 s | 81 | 79 | Collapsed at second 4, before the fault. Ingest resumed after 12 s, and did not reduce its backlog of 17 s. Queries were not timely again; 6,721 refusals |
+
+The fixes cost nothing that one pair of runs can show. Both runs of set 8 failed in one way that I had not seen so clearly: a machine fell to 36% of the speed, and kept all its tiles for 9 and 14 s. It was marked as lagging at once,
+but its share fell only 3 and 9 s later, and the planned move took another 4 to 6 s. Whether an immediate relief would have been better is not known: it took 7 s on another set.
+
+After the restart of set 9, the owners made 1.7 million scans and 2.2 million reads of remote parts, which is every byte once more. Nine moves of tiles had separated the owners from the parts that they store.
+
+One further run was lost, about 15 core-hours: I put two runs into one command, and the second joined the first one's etcd.
