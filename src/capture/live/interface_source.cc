@@ -6,12 +6,15 @@
 
 #include <algorithm>
 #include <chrono>
+#include <deque>
 #include <future>
+#include <optional>
 #include <thread>
 #include <vector>
 
 #include "capture/decoding/payload_probe.h"
 #include "capture/files/capture_decoder.h"
+#include "capture/live/drop_estimator.h"
 #include "capture/live/network_interface.h"
 #include "capture/live/packet_ring.h"
 #include "common/clock.h"
@@ -28,6 +31,9 @@ constexpr Duration kMaxBatchDelay = std::chrono::milliseconds(50);
 // While packets arrive, looking at the rings this often costs less than a wake-up for each block.
 constexpr Duration kScanInterval = std::chrono::milliseconds(4);
 constexpr Duration kInterfaceCheckInterval = std::chrono::milliseconds(200);
+// After this time, the kernel has delivered the block of a captured packet.
+constexpr Duration kMaxBlockDelay =
+    std::chrono::milliseconds(4 * PacketRing::kBlockTimeoutMilliseconds);
 
 class InterfaceSource final : public RecordSource {
  public:
@@ -41,6 +47,8 @@ class InterfaceSource final : public RecordSource {
     for (const PacketRing& ring : rings_) {
       poll_requests_.push_back({.fd = ring.get_descriptor(), .events = POLLIN});
     }
+    // The counters include frames of unknown protocols, which only a running capture explains.
+    std::ignore = interface_.take_drop_counts();
   }
 
   // The kernel takes tens of milliseconds to close each ring, but can wait for all at once.
@@ -75,7 +83,7 @@ class InterfaceSource final : public RecordSource {
     record_outages();
     if (Clock::now() >= next_check_time_) {
       next_check_time_ = Clock::now() + kInterfaceCheckInterval;
-      add_drops(interface_.take_drop_count());
+      sample_drop_counters();
       if (const Status status = headers_.empty() ? interface_.check_existence() : Status{};
           !status.ok()) {
         error_ = status.error();
@@ -113,8 +121,10 @@ class InterfaceSource final : public RecordSource {
 
   void read_blocks() {
     while (headers_.size() < kMaxReadHeaderCount) {
+      const TimePoint now = Clock::now();
       PacketRing* ring = find_oldest_block();
       if (ring == nullptr) {
+        evaluate_drop_samples(now - kMaxBlockDelay);
         return;
       }
       // The kernel's timestamps are nanoseconds, or 0 for a block without a first packet.
@@ -122,9 +132,9 @@ class InterfaceSource final : public RecordSource {
         min_time_ = min_time_ == 0 ? time : std::min(min_time_, time);
       }
       packets_.clear();
-      const MergedPackets merged = ring->read_block(decapsulates_, packets_);
-      merged_count_ += merged.unsegmented_count;
-      loss_ += merged.loss;
+      const BlockSummary summary = ring->read_block(decapsulates_, packets_);
+      merged_count_ += summary.unsegmented_count;
+      loss_ += summary.loss;
       probe_.inspect_packets(packets_);
       for (std::span<const CapturedPacket> packets = packets_; !packets.empty();) {
         packets = packets.subspan(decoder_.decode_packets(packets, block_));
@@ -133,19 +143,32 @@ class InterfaceSource final : public RecordSource {
       }
       if (!details_.empty()) {
         const std::span block_details = std::span(details_).last(packets_.size());
-        for (const auto& [index, segments] : merged.segmented) {
+        for (const auto& [index, segments] : summary.segmented) {
           segments.divide_length(block_details.subspan(index, segments.count));
         }
       }
       ring->release_block();
       // Only a ring with blocks to read drops packets, so none goes unnoticed.
       const std::uint64_t drop_count = ring->take_drop_count();
-      add_drops(drop_count);
-      merged_drops_.record_drops(drop_count);
-      if (!merged.segmented.empty() || merged.unsegmented_count != 0) {
+      drop_estimator_.record_unhandled_frames(summary.unhandled_count + drop_count, now);
+      if (!summary.segmented.empty() || summary.unsegmented_count != 0) {
         merged_drops_.record_merged_packet();
       }
-      loss_.unknown_loss_count += merged_drops_.take_unknown_loss_count();
+      add_drops({.packet_count = drop_count});
+    }
+  }
+
+  void sample_drop_counters() {
+    const DropCounts counts = interface_.take_drop_counts();
+    drop_samples_.emplace_back(Clock::now(), counts);
+  }
+
+  // All packets that were captured up to `read_time` must have been read.
+  void evaluate_drop_samples(TimePoint read_time) {
+    for (; !drop_samples_.empty() && drop_samples_.front().first <= read_time;
+         drop_samples_.pop_front()) {
+      const auto& [time, counts] = drop_samples_.front();
+      add_drops(drop_estimator_.estimate_loss(counts, time));
     }
   }
 
@@ -175,20 +198,21 @@ class InterfaceSource final : public RecordSource {
 
   Status stop_capture() {
     is_stopped_ = true;
+    sample_drop_counters();
     for (PacketRing& ring : rings_) {
       TRAFMAT_TRY(ring.set_snapshot_length(0));
     }
     stop_time_ = get_capture_time();
-    add_drops(interface_.take_drop_count());
     next_check_time_ = TimePoint::max();
-    std::this_thread::sleep_for(
-        std::chrono::milliseconds(4 * PacketRing::kBlockTimeoutMilliseconds));
+    std::this_thread::sleep_for(kMaxBlockDelay);
     return {};
   }
 
-  void add_drops(std::uint64_t count) {
-    drop_count_ += count;
-    loss_.packet_count += count;
+  void add_drops(const PacketLoss& loss) {
+    drop_count_ += loss.packet_count;
+    loss_ += loss;
+    merged_drops_.record_drops(loss.packet_count);
+    loss_.unknown_loss_count += merged_drops_.take_unknown_loss_count();
   }
 
   NetworkInterface interface_;
@@ -212,6 +236,8 @@ class InterfaceSource final : public RecordSource {
   CaptureTime min_time_ = 0;  // Of headers_.
   PacketLoss loss_;
   MergedDrops merged_drops_;
+  std::deque<std::pair<TimePoint, DropCounts>> drop_samples_;  // Not yet evaluated.
+  DropEstimator drop_estimator_;
   std::uint64_t drop_count_ = 0;
   std::uint64_t merged_count_ = 0;
 };
@@ -231,20 +257,24 @@ Result<std::unique_ptr<RecordSource>> open_interface_source(const std::string& n
                                                             const DecodeOptions& options,
                                                             RingLayout layout) {
   TRAFMAT_ASSIGN(NetworkInterface interface, NetworkInterface::open_for_capture(name));
-  // As with closing, the kernel waits for an RCU grace period for each ring.
-  std::vector<std::future<Result<PacketRing>>> futures(layout.ring_count);
-  for (auto& future : futures) {
-    future = std::async(std::launch::async, PacketRing::open_socket, interface.get_index(),
-                        layout.ring_bytes / PacketRing::kBlockBytes);
-  }
   std::vector<PacketRing> rings;
   std::optional<std::uint16_t> group_id;
-  for (auto& future : futures) {
-    TRAFMAT_ASSIGN(PacketRing ring, future.get());
+  while (rings.size() < layout.ring_count) {
+    TRAFMAT_ASSIGN(PacketRing ring, PacketRing::open_socket(interface.get_index()));
     TRAFMAT_ASSIGN(group_id, ring.join_group(group_id));
     rings.push_back(std::move(ring));
   }
-  // Until it has joined the group, each ring would get its own copy of every packet.
+  // As with closing, the kernel waits for an RCU grace period for each ring.
+  std::vector<std::future<Status>> futures;
+  futures.reserve(rings.size());
+  for (PacketRing& ring : rings) {
+    futures.push_back(std::async(std::launch::async, &PacketRing::allocate_blocks, &ring,
+                                 layout.ring_bytes / PacketRing::kBlockBytes));
+  }
+  for (std::future<Status>& future : futures) {
+    TRAFMAT_TRY(future.get());
+  }
+  // A packet whose delivery began before the rings joined the group would enter several of them.
   for (PacketRing& ring : rings) {
     TRAFMAT_TRY(
         ring.set_snapshot_length(options.decapsulates ? kTunnelSnapshotBytes : kSnapshotBytes));

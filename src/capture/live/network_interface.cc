@@ -1,10 +1,7 @@
 #include "capture/live/network_interface.h"
 
-#include <ifaddrs.h>
 #include <linux/ethtool.h>
-#include <linux/if_link.h>
-#include <linux/if_packet.h>
-#include <linux/rtnetlink.h>
+#include <linux/netlink.h>
 #include <linux/sockios.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
@@ -12,12 +9,8 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <memory>
-#include <optional>
+#include <set>
 #include <utility>
-#include <vector>
-
-#include "common/bytes.h"
 
 namespace trafmat {
 namespace {
@@ -31,38 +24,40 @@ bool has_large_receive_offload(const FileDescriptor& socket, ifreq request) {
   return ioctl(socket.get(), SIOCETHTOOL, &request) == 0 && (setting.data & ETH_FLAG_LRO) != 0;
 }
 
-struct CarrierState {
-  std::uint32_t loss_counter = 0;  // IFLA_CARRIER_DOWN_COUNT.
-  bool has_carrier = false;
-};
-
-// Returns nullopt if the interface no longer exists.
-std::optional<CarrierState> read_carrier_state(const FileDescriptor& socket, int index) {
-  struct {
-    nlmsghdr header;
-    ifinfomsg link;
-  } const request{{sizeof(request), RTM_GETLINK, NLM_F_REQUEST}, {.ifi_index = index}};
-  std::vector<std::uint8_t> response(std::size_t{1} << 15);
-  // The kernel queues the response during send().
-  const ssize_t size = send(socket.get(), &request, sizeof(request), 0) < 0
-                           ? -1
-                           : recv(socket.get(), response.data(), response.size(), MSG_DONTWAIT);
-  if (size < 0 || load_unaligned<nlmsghdr>(response.data()).nlmsg_type != RTM_NEWLINK) {
-    return std::nullopt;
-  }
-  for (std::size_t offset = sizeof(request);
-       offset + sizeof(rtattr) + sizeof(std::uint32_t) <= static_cast<std::size_t>(size);) {
-    const auto attribute = load_unaligned<rtattr>(&response[offset]);
-    if (attribute.rta_type == IFLA_CARRIER_DOWN_COUNT) {
-      // IFF_LOWER_UP, which <net/if.h> lacks. IFF_RUNNING follows it by up to a second.
-      constexpr unsigned kCarrierFlag = 1U << 16;
-      return CarrierState{
-          load_unaligned<std::uint32_t>(&response[offset + sizeof(rtattr)]),
-          (load_unaligned<ifinfomsg>(&response[sizeof(nlmsghdr)]).ifi_flags & kCarrierFlag) != 0};
+// Returns the devices whose packets can reach the one with `index`: the members of a bond or a
+// bridge, the device below a VLAN, and so on. For 0, those are all that are up.
+std::set<int> find_lower_devices(const std::map<int, LinkState>& states, int index) {
+  std::set<int> devices;
+  const auto is_included = [&](int other) {
+    return other != 0 && (other == index || devices.contains(other));
+  };
+  for (std::size_t count = SIZE_MAX; std::exchange(count, devices.size()) != devices.size();) {
+    for (const auto& [other, state] : states) {
+      if (index == 0 ? state.is_up : is_included(state.master_index)) {
+        devices.insert(other);
+      }
+      // The two ends of a veth pair name each other.
+      if (const auto link = states.find(state.link_index);
+          is_included(other) && link != states.end() && link->second.link_index != other) {
+        devices.insert(link->first);
+      }
     }
-    offset += round_up(std::max<std::size_t>(attribute.rta_len, sizeof(rtattr)), RTA_ALIGNTO);
   }
-  return std::nullopt;
+  return devices;
+}
+
+DropCounts compute_increases(const rtnl_link_stats64& previous, const rtnl_link_stats64& current) {
+  const auto compute_increase = [&](auto field) -> std::uint64_t {
+    // Some drivers' counters wrap at 2^32, and a reset clears them.
+    const auto increase = static_cast<std::uint32_t>(current.*field - previous.*field);
+    return increase <= INT32_MAX ? increase : current.*field;
+  };
+  return {.missed_count = compute_increase(&rtnl_link_stats64::rx_missed_errors),
+          .fifo_error_count = compute_increase(&rtnl_link_stats64::rx_fifo_errors),
+          .overflow_count = compute_increase(&rtnl_link_stats64::rx_over_errors),
+          .checksum_error_count = compute_increase(&rtnl_link_stats64::rx_crc_errors),
+          .dropped_count = compute_increase(&rtnl_link_stats64::rx_dropped),
+          .length_error_count = compute_increase(&rtnl_link_stats64::rx_length_errors)};
 }
 
 }  // namespace
@@ -73,6 +68,11 @@ bool is_network_interface(const std::string& name) {
 
 Result<NetworkInterface> NetworkInterface::open_for_capture(const std::string& name) {
   NetworkInterface interface;
+  interface.netlink_socket_ =
+      FileDescriptor(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
+  if (interface.netlink_socket_.get() < 0) {
+    return make_system_error(errno, "cannot open a netlink socket");
+  }
   if (name == kAllInterfaces) {
     return interface;
   }
@@ -93,14 +93,8 @@ Result<NetworkInterface> NetworkInterface::open_for_capture(const std::string& n
                       "`ethtool -K {} lro off`",
                       name);
   }
-  interface.netlink_socket_ =
-      FileDescriptor(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
-  if (interface.netlink_socket_.get() < 0) {
-    return make_system_error(errno, "cannot open a netlink socket");
-  }
-  std::ignore = interface.take_drop_count();
-  if (const auto state = read_carrier_state(interface.netlink_socket_, interface.index_)) {
-    interface.carrier_loss_counter_ = state->loss_counter - (state->has_carrier ? 0 : 1);
+  for (const auto& [index, state] : read_link_states(interface.netlink_socket_, interface.index_)) {
+    interface.carrier_loss_counter_ = state.carrier_loss_counter - (state.has_carrier ? 0 : 1);
   }
   return interface;
 }
@@ -115,30 +109,40 @@ Status NetworkInterface::check_existence() const {
 }
 
 std::uint64_t NetworkInterface::take_carrier_loss_count() {
-  const std::optional<CarrierState> state =
-      index_ == 0 ? std::nullopt : read_carrier_state(netlink_socket_, index_);
-  return state ? state->loss_counter - std::exchange(carrier_loss_counter_, state->loss_counter)
-               : 0;
-}
-
-std::uint64_t NetworkInterface::take_drop_count() {
-  ifaddrs* first = nullptr;
-  if (index_ == 0 || getifaddrs(&first) != 0) {
+  if (index_ == 0) {
     return 0;
   }
-  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(first, &freeifaddrs);
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    const auto* link = reinterpret_cast<const sockaddr_ll*>(entry->ifa_addr);
-    if (link != nullptr && link->sll_family == AF_PACKET && link->sll_ifindex == index_ &&
-        entry->ifa_data != nullptr) {
-      const auto& counters = *static_cast<const rtnl_link_stats*>(entry->ifa_data);
-      // Drivers count an overflow in either or in both. The counters wrap, and a reset clears them.
-      const std::uint32_t counter = std::max(counters.rx_missed_errors, counters.rx_fifo_errors);
-      const std::uint32_t increase = counter - std::exchange(drop_counter_, counter);
-      return increase <= INT32_MAX ? increase : counter;
+  const std::map<int, LinkState> states = read_link_states(netlink_socket_, index_);
+  const std::uint32_t counter =
+      states.contains(index_) ? states.at(index_).carrier_loss_counter : carrier_loss_counter_;
+  return counter - std::exchange(carrier_loss_counter_, counter);
+}
+
+DropCounts NetworkInterface::take_drop_counts() {
+  const std::map<int, LinkState> states = read_link_states(netlink_socket_, 0);
+  const auto take_increases = [&](int index) {
+    const auto [previous, is_new] = link_states_.try_emplace(index, states.at(index));
+    return compute_increases(std::exchange(previous->second, states.at(index)).counters,
+                             states.at(index).counters);
+  };
+  DropCounts counts = states.contains(index_) ? take_increases(index_) : DropCounts{};
+  const std::set<int> lower_devices = find_lower_devices(states, index_);
+  for (const int index : lower_devices) {
+    const DropCounts lower = take_increases(index);
+    counts.related_card_count += std::max({lower.missed_count, lower.fifo_error_count,
+                                           lower.overflow_count, lower.checksum_error_count});
+    counts.related_dropped_count += lower.dropped_count;
+    // A bond adds its members' counters, and so frames that never reach it, such as LLDP.
+    if (states.at(index).master_index == index_) {
+      counts.related_dropped_count += std::exchange(counts.dropped_count, 0);
     }
   }
-  return 0;
+  std::erase_if(link_states_, [&](const auto& entry) {
+    return entry.first != index_ && !lower_devices.contains(entry.first);
+  });
+  const std::uint32_t backlog_counter = read_backlog_drop_counter();
+  counts.backlog_count = backlog_counter - std::exchange(backlog_drop_counter_, backlog_counter);
+  return counts;
 }
 
 }  // namespace trafmat

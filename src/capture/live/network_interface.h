@@ -1,8 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 
+#include "capture/live/drop_estimator.h"
+#include "capture/live/link_state.h"
 #include "common/file.h"
 #include "common/result.h"
 
@@ -23,8 +26,8 @@ class NetworkInterface {
   // Fails if the interface was deleted.
   Status check_existence() const;
 
-  // Returns the number of packets that the hardware has had no room for since the previous call.
-  [[nodiscard]] std::uint64_t take_drop_count();
+  // Returns the increases since the previous call. The first call only sets their start.
+  [[nodiscard]] DropCounts take_drop_counts();
 
   // Returns the number of times that the link has lost its carrier since the previous call. The
   // first call includes an outage that had begun before the interface was opened.
@@ -33,7 +36,8 @@ class NetworkInterface {
  private:
   FileDescriptor control_socket_;
   int index_ = 0;
-  std::uint32_t drop_counter_ = 0;
+  std::map<int, LinkState> link_states_;  // Of the previous take_drop_counts().
+  std::uint32_t backlog_drop_counter_ = 0;
   FileDescriptor netlink_socket_;
   std::uint32_t carrier_loss_counter_ = 0;
 };

@@ -75,10 +75,10 @@ std::optional<IpPayload> find_merged_payload(const OffloadHeader& offload,
   return payload && payload->protocol == protocol ? payload : std::nullopt;
 }
 
-// Repeats the merged packets.back() for each of its other segments, or adds them to merged.loss.
+// Repeats the merged packets.back() for each of its other segments, or adds them to summary.loss.
 [[gnu::noinline]] void append_segments(const OffloadHeader& offload, const CapturedPacket& frame,
                                        bool decapsulates, std::vector<CapturedPacket>& packets,
-                                       MergedPackets& merged) {
+                                       BlockSummary& summary) {
   const CapturedPacket packet = packets.back();
   const std::optional<IpPayload> payload = find_merged_payload(offload, frame, packet);
   const std::optional<Segments> segments =
@@ -86,42 +86,32 @@ std::optional<IpPayload> find_merged_payload(const OffloadHeader& offload,
                                offload.segment_bytes)
               : std::nullopt;
   if (!segments) {
-    ++merged.unsegmented_count;
-    ++merged.loss.unknown_loss_count;
+    ++summary.unsegmented_count;
+    ++summary.loss.unknown_loss_count;
   } else if (decapsulates && find_tunneled_packet(*payload)) {
     // The snapshot ends before the inner packets of the other segments.
-    ++merged.unsegmented_count;
-    merged.loss.packet_count += segments->count - 1;
+    ++summary.unsegmented_count;
+    summary.loss.packet_count += segments->count - 1;
   } else {
-    merged.segmented.emplace_back(packets.size() - 1, *segments);
+    summary.segmented.emplace_back(packets.size() - 1, *segments);
     packets.insert(packets.end(), segments->count - 1, packet);
   }
 }
 
 }  // namespace
 
-Result<PacketRing> PacketRing::open_socket(int interface_index, std::size_t block_count) {
+Result<PacketRing> PacketRing::open_socket(int interface_index) {
   PacketRing ring;
   ring.socket_ = FileDescriptor(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
   if (ring.socket_.get() < 0) {
     return make_system_error(errno, "cannot capture, which requires CAP_NET_RAW");
   }
-  const tpacket_req3 layout{.tp_block_size = kBlockBytes,
-                            .tp_block_nr = static_cast<unsigned>(block_count),
-                            .tp_frame_size = kBlockBytes,
-                            .tp_frame_nr = static_cast<unsigned>(block_count),
-                            .tp_retire_blk_tov = kBlockTimeoutMilliseconds};
+  ring.has_ipv6_handler_ =
+      FileDescriptor(socket(AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0)).get() >= 0;
   TRAFMAT_TRY(ring.set_snapshot_length(0));
   TRAFMAT_TRY(
       set_option(ring.socket_, SOL_PACKET, PACKET_VERSION, int{TPACKET_V3}, "select TPACKET_V3"));
   TRAFMAT_TRY(set_option(ring.socket_, SOL_PACKET, PACKET_VNET_HDR, 1, "request offload headers"));
-  TRAFMAT_TRY(set_option(ring.socket_, SOL_PACKET, PACKET_RX_RING, layout, "allocate a ring"));
-  const std::size_t size = block_count * kBlockBytes;
-  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, ring.socket_.get(), 0);
-  if (memory == MAP_FAILED) {
-    return make_system_error(errno, "cannot map a ring");
-  }
-  ring.memory_ = {static_cast<std::uint8_t*>(memory), Unmapper{size}};
   const sockaddr_ll address{AF_PACKET, htons(ETH_P_ALL), interface_index};
   if (bind(ring.socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
     return make_system_error(errno, "cannot bind");
@@ -144,6 +134,22 @@ Result<std::uint16_t> PacketRing::join_group(std::optional<std::uint16_t> group_
     return make_system_error(errno, "cannot read the fanout group");
   }
   return static_cast<std::uint16_t>(setting);
+}
+
+Status PacketRing::allocate_blocks(std::size_t block_count) {
+  const tpacket_req3 layout{.tp_block_size = kBlockBytes,
+                            .tp_block_nr = static_cast<unsigned>(block_count),
+                            .tp_frame_size = kBlockBytes,
+                            .tp_frame_nr = static_cast<unsigned>(block_count),
+                            .tp_retire_blk_tov = kBlockTimeoutMilliseconds};
+  TRAFMAT_TRY(set_option(socket_, SOL_PACKET, PACKET_RX_RING, layout, "allocate a ring"));
+  const std::size_t size = block_count * kBlockBytes;
+  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, socket_.get(), 0);
+  if (memory == MAP_FAILED) {
+    return make_system_error(errno, "cannot map a ring");
+  }
+  memory_ = {static_cast<std::uint8_t*>(memory), Unmapper{size}};
+  return {};
 }
 
 Status PacketRing::set_snapshot_length(std::uint32_t snapshot_bytes) {
@@ -177,14 +183,13 @@ std::optional<std::uint64_t> PacketRing::find_next_block_time() const {
              : std::uint64_t{first.tp_sec} * 1'000'000'000 + first.tp_nsec;
 }
 
-MergedPackets PacketRing::read_block(bool decapsulates,
-                                     std::vector<CapturedPacket>& packets) const {
+BlockSummary PacketRing::read_block(bool decapsulates, std::vector<CapturedPacket>& packets) const {
   // Another core wrote the records, and each one's address depends on the previous length.
   constexpr std::size_t kPrefetchDistanceBytes = 2048;
   const tpacket_hdr_v1& block =
       reinterpret_cast<const tpacket_block_desc*>(get_next_block())->hdr.bh1;
   const std::uint8_t* record = get_next_block() + block.offset_to_first_pkt;
-  MergedPackets merged;
+  BlockSummary summary;
   for (std::uint32_t remaining = block.num_pkts; remaining > 0; --remaining) {
     for (const std::size_t offset : {0, 64, 128}) {
       __builtin_prefetch(record + kPrefetchDistanceBytes + offset);
@@ -196,6 +201,10 @@ MergedPackets PacketRing::read_block(bool decapsulates,
     }
     const auto& link =
         *reinterpret_cast<const sockaddr_ll*>(record + TPACKET_ALIGN(sizeof(header)));
+    if (link.sll_protocol != htons(ETH_P_IP)) [[unlikely]] {
+      summary.unhandled_count +=
+          link.sll_protocol != htons(ETH_P_IPV6) || !has_ipv6_handler_ ? 1 : 0;
+    }
     const std::uint8_t* bytes = record + header.tp_mac;
     CapturedPacket& packet = packets.emplace_back();
     packet.wire_bytes = header.tp_len;
@@ -206,11 +215,11 @@ MergedPackets PacketRing::read_block(bool decapsulates,
     const auto offload = load_unaligned<OffloadHeader>(bytes - sizeof(OffloadHeader));
     if (offload.segmentation_type != 0) [[unlikely]] {
       append_segments(offload, {LinkLayer::kOther, {bytes, header.tp_snaplen}, header.tp_len},
-                      decapsulates, packets, merged);
+                      decapsulates, packets, summary);
     }
     record += header.tp_next_offset;
   }
-  return merged;
+  return summary;
 }
 
 void PacketRing::release_block() {

@@ -16,8 +16,11 @@
 
 namespace trafmat {
 
-// The packets of one block that offload merged.
-struct MergedPackets {
+// What PacketRing::read_block() finds besides the packets.
+struct BlockSummary {
+  // Frames of protocols that the host may have no handler for. See DropCounts.
+  std::size_t unhandled_count = 0;
+  // The packets that offload merged:
   std::vector<std::pair<std::size_t, Segments>> segmented;  // With the index of the first segment.
   std::size_t unsegmented_count = 0;                        // These count once each.
   PacketLoss loss;                                          // Their other segments.
@@ -30,13 +33,18 @@ class PacketRing {
   // The kernel delivers a partly filled block after one or two such periods.
   static constexpr int kBlockTimeoutMilliseconds = 20;
 
-  // Binds to the interface with `interface_index`, or to all if that is 0. The ring stays empty
-  // until set_snapshot_length(). Needs CAP_NET_RAW.
-  static Result<PacketRing> open_socket(int interface_index, std::size_t block_count);
+  // Binds to the interface with `interface_index`, or to all if that is 0. Needs CAP_NET_RAW.
+  // join_group() and allocate_blocks() must follow, and no packet enters before
+  // set_snapshot_length().
+  static Result<PacketRing> open_socket(int interface_index);
 
   // Makes the rings of a group share the packets: each CPU writes to one, and to the others once
   // that is full. Without `group_id`, creates a group. Returns the id.
   Result<std::uint16_t> join_group(std::optional<std::uint16_t> group_id);
+
+  // Takes an RCU grace period, which join_group() omits. So afterward no packet is still being
+  // delivered to a socket that had joined before, except through the group.
+  Status allocate_blocks(std::size_t block_count);
 
   // Each packet is cut to `snapshot_bytes`. With 0, no more packets enter the ring.
   Status set_snapshot_length(std::uint32_t snapshot_bytes);
@@ -49,7 +57,7 @@ class PacketRing {
   // Appends the packets of the next block, which must be ready. They are valid until
   // release_block(). A packet that offload merged is appended once for each of its segments,
   // unless their number is unknown, or `decapsulates` is set and each has its own inner packet.
-  MergedPackets read_block(bool decapsulates, std::vector<CapturedPacket>& packets) const;
+  BlockSummary read_block(bool decapsulates, std::vector<CapturedPacket>& packets) const;
   void release_block();
 
   // Returns the number of packets that found the ring full since the previous call.
@@ -68,6 +76,7 @@ class PacketRing {
   FileDescriptor socket_;
   std::unique_ptr<std::uint8_t, Unmapper> memory_;
   std::size_t block_offset_ = 0;
+  bool has_ipv6_handler_ = false;
 };
 
 }  // namespace trafmat

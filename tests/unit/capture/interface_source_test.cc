@@ -223,6 +223,48 @@ TEST(InterfaceSourceTest, PacketsThatOverflowOneRingComeFromTheOthersInOrder) {
   });
 }
 
+TEST(InterfaceSourceTest, PacketsThatTheDriverDropsAreLost) {
+  run_with_tap([](FileDescriptor) {
+    const FileDescriptor device(open("/dev/net/tun", O_RDWR));
+    ifreq request{.ifr_ifrn = {"tun0"}};
+    request.ifr_flags = IFF_TUN | IFF_NO_PI;
+    ASSERT_EQ(ioctl(device.get(), TUNSETIFF, &request), 0);
+    request.ifr_flags = IFF_UP;
+    ASSERT_EQ(ioctl(FileDescriptor(socket(AF_INET, SOCK_DGRAM, 0)).get(), SIOCSIFFLAGS, &request),
+              0);
+    // The driver counts a packet without an IP version in rx_dropped, as for a full backlog.
+    const auto drop_packet = [&] {
+      EXPECT_FALSE(write_all(device.get(), as_byte_span(std::string(40, 0))).ok());
+    };
+    drop_packet();
+    const StopFlag stop = true;
+    const auto source = open_interface_source("tun0", stop, {}, {2, 1 << 20}).value();
+    for (int count = 0; count < 3; ++count) {
+      drop_packet();
+    }
+    EXPECT_EQ(read_all_headers(*source).total_loss, (PacketLoss{3, 0}));
+  });
+}
+
+TEST(InterfaceSourceTest, CapturedFramesOfUnknownProtocolsAreNotLost) {
+  run_with_tap([](FileDescriptor device) {
+    const StopFlag stop = true;
+    // The kernel counts these in rx_dropped, because no protocol takes them after their tag.
+    const std::string frame =
+        std::string(10, 0) +
+        make_ethernet_frame(0x8100, encode_u16({5, 0x88B5}) + std::string(50, 0));
+    for (const char* name : {"tap0", "any"}) {
+      const auto source = open_interface_source(name, stop, {}, {2, 1 << 20}).value();
+      for (int count = 0; count < 100; ++count) {
+        ASSERT_OK(write_all(device.get(), as_byte_span(frame)));
+      }
+      const DecodedInput input = read_all_headers(*source);
+      EXPECT_GE(input.headers.size(), 100U);
+      EXPECT_EQ(input.total_loss.packet_count, 0U);
+    }
+  });
+}
+
 TEST(InterfaceSourceTest, LostCarrierAndRestartAreOneUnknownLossEach) {
   run_with_tap([](FileDescriptor device) {
     const StopFlag stop = true;
