@@ -83,26 +83,50 @@ bool is_readable(const wire::GroupDescriptor& descriptor) {
   return descriptor.attachment_sizes_size() != 0;
 }
 
-// Returns nullopt if the file is damaged.
-Result<std::optional<wire::GroupDescriptor>> read_descriptor(const std::filesystem::path& path) {
-  TRAFMAT_ASSIGN(const FileDescriptor file, open_file(path, O_RDONLY));
-  const auto read_exactly = [&](void* destination, std::size_t size, off_t offset) {
-    return pread(file.get(), destination, size, offset) == static_cast<ssize_t>(size);
+// Returns nullopt if the file is missing, unreadable or corrupt. Reads and verifies the attachments
+// only if `attachments` is set.
+Result<std::optional<wire::GroupDescriptor>> read_group_file(const std::filesystem::path& path,
+                                                             Attachments* attachments) {
+  std::optional<wire::GroupDescriptor> damaged;  // Stays empty.
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.get() < 0) {
+    // File systems report a corrupt inode as one of the last two.
+    if (errno == ENOENT || errno == EIO || errno == EUCLEAN || errno == EBADMSG) {
+      return damaged;
+    }
+    return make_system_error(errno, "cannot open " + path.string());
+  }
+  const auto read_exactly = [&](void* destination, std::size_t size, std::uint64_t offset) {
+    return TEMP_FAILURE_RETRY(pread(file.get(), destination, size, static_cast<off_t>(offset))) ==
+           static_cast<ssize_t>(size);
   };
   const auto file_size = static_cast<std::uint64_t>(lseek(file.get(), 0, SEEK_END));
-  std::optional<wire::GroupDescriptor> descriptor;
   GroupFileHeader header;
   if (!read_exactly(&header, sizeof(header), 0) || header.descriptor_size > file_size) {
-    return descriptor;
+    return damaged;
   }
   std::string bytes(header.descriptor_size, '\0');
+  const std::uint64_t attachment_offset = sizeof(header) + bytes.size();
+  wire::GroupDescriptor descriptor;
   if (!read_exactly(bytes.data(), bytes.size(), sizeof(header)) ||
-      compute_checksum(bytes) != header.descriptor_checksum ||
-      !descriptor.emplace().ParseFromString(bytes) ||
-      file_size != sizeof(header) + bytes.size() + sum_attachment_sizes(*descriptor)) {
-    descriptor.reset();
+      compute_checksum(bytes) != header.descriptor_checksum || !descriptor.ParseFromString(bytes) ||
+      file_size != attachment_offset + sum_attachment_sizes(descriptor)) {
+    return damaged;
   }
-  return descriptor;
+  if (attachments != nullptr) {
+    bytes.resize(file_size - attachment_offset);
+    if (!read_exactly(bytes.data(), bytes.size(), attachment_offset) ||
+        compute_checksum(bytes) != descriptor.attachment_checksum()) {
+      return damaged;
+    }
+    const SharedBytes contents = SharedBytes::from_string(std::move(bytes));
+    std::size_t offset = 0;
+    for (const std::uint64_t size : descriptor.attachment_sizes()) {
+      attachments->push_back(contents.slice(offset, size));
+      offset += size;
+    }
+  }
+  return std::optional(std::move(descriptor));
 }
 
 }  // namespace
@@ -276,10 +300,13 @@ Status Spool::list_files() {
       continue;
     }
     if (named->index() == kRunMarkerIndex) {
-      TRAFMAT_ASSIGN(const std::string capture, read_file(path));
-      named->mutable_annotations()->set_running_capture(parse_number(capture));
+      const Result<std::string> capture = read_file(path);
+      named->mutable_annotations()->set_running_capture(capture ? parse_number(*capture) : 0);
     }
-    TRAFMAT_ASSIGN(const auto stored, read_descriptor(path));
+    // read_group() cannot have truncated a damaged file that is not writable.
+    Attachments attachments;
+    TRAFMAT_ASSIGN(const auto stored,
+                   read_group_file(path, access(path.c_str(), W_OK) == 0 ? nullptr : &attachments));
     const wire::GroupDescriptor& group = stored && get_path(*stored) == path ? *stored : *named;
     const bool is_chunk = group.form() == wire::GroupDescriptor::RECORDS;
     (is_chunk ? recovered_.chunks : recovered_.frames).push_back(group);
@@ -333,22 +360,14 @@ Status Spool::write_group(wire::GroupDescriptor descriptor, const Attachments& a
 
 Result<Attachments> Spool::read_group(const wire::GroupDescriptor& descriptor) const {
   const std::filesystem::path path = get_path(descriptor);
-  TRAFMAT_ASSIGN(const auto stored, read_descriptor(path));
-  TRAFMAT_ASSIGN(std::string contents, read_file(path, SIZE_MAX));
-  const SharedBytes bytes = SharedBytes::from_string(std::move(contents));
-  std::size_t offset = stored ? bytes.size() - sum_attachment_sizes(*stored) : 0;
-  if (!stored || offset > bytes.size() ||
-      compute_checksum(as_string_view(bytes.span().subspan(offset))) !=
-          stored->attachment_checksum()) {
-    TRAFMAT_TRY(open_file(path, O_WRONLY | O_TRUNC));  // Needs no free space.
+  Attachments attachments;
+  TRAFMAT_ASSIGN(const auto stored, read_group_file(path, &attachments));
+  if (!stored) {
+    // Needs no free space. A missing file becomes an empty one, so that its loss is stated.
+    static_cast<void>(open_file(path, O_WRONLY | O_CREAT | O_TRUNC));
     return make_error(ErrorCode::kCorrupt,
                       "{} is damaged; after a restart, its packets are counted as lost",
                       path.string());
-  }
-  Attachments attachments;
-  for (const std::uint64_t size : stored->attachment_sizes()) {
-    attachments.push_back(bytes.slice(offset, size));
-    offset += size;
   }
   return attachments;
 }
