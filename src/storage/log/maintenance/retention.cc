@@ -33,7 +33,8 @@ std::size_t count_overage_segments(const RetentionInput& input) {
 
 // Returns the end of the valid offsets that must expire for the size limit, which the oldest
 // `count` segments exceed. After a lower limit, the last of them can exceed it alone.
-// Its first parts are then enough, because parts are deleted at the valid floor.
+// Then only its share above the limit expires: parts are deleted at the valid floor, and the file
+// once later segments have displaced the rest.
 std::uint64_t find_oversized_end(const RetentionInput& input, std::size_t count) {
   std::uint64_t later_bytes = input.stored_bytes;
   for (std::size_t index = 0; index < count; ++index) {
@@ -41,12 +42,13 @@ std::uint64_t find_oversized_end(const RetentionInput& input, std::size_t count)
   }
   const SegmentExtent& last = input.closed_segments[count - 1].extent;
   const std::uint64_t max_bytes = input.limits.max_bytes;
-  if (last.get_stored_bytes() <= max_bytes || later_bytes + last.byte_count >= max_bytes) {
+  if (last.get_stored_bytes() <= max_bytes || later_bytes >= max_bytes) {
     return last.valid.end;
   }
-  const std::uint64_t kept_part_bytes = max_bytes - later_bytes - last.byte_count;
-  return last.valid.end - static_cast<std::uint64_t>(__uint128_t{last.valid.size()} *
-                                                     kept_part_bytes / last.part_bytes);
+  const auto kept_count = static_cast<std::uint64_t>(
+      __uint128_t{last.valid.size()} * (max_bytes - later_bytes) / last.get_stored_bytes());
+  // Fewer packets than one step of the floor do not justify keeping the file.
+  return last.valid.end - (kept_count < kFloorStep ? 0 : kept_count);
 }
 
 }  // namespace

@@ -43,14 +43,16 @@ TEST_F(RetentionTest, SizeLimitIsMet) {
   EXPECT_EQ(compute_publisher_floor(make_input({.max_bytes = 850})), (RetentionFloor{0, 20}));
 }
 
-TEST_F(RetentionTest, LoweredSizeLimitKeepsTheLastPartsOfALargerSegment) {
-  segments_ = {{.extent = {.sequences = {0, 10},
-                           .valid = {0, 100 * kWindow},
-                           .byte_count = 10,
-                           .part_bytes = 990}}};
+TEST_F(RetentionTest, LoweredSizeLimitKeepsTheLastPacketsOfALargerSegment) {
+  for (const std::uint64_t part_bytes : {0, 500, 990}) {
+    segments_ = {{.extent = {.sequences = {0, 10},
+                             .valid = {0, 100 * kWindow},
+                             .byte_count = 1000 - part_bytes,
+                             .part_bytes = part_bytes}}};
 
-  EXPECT_EQ(compute_feed_floor(make_input({.max_bytes = 505}), 101 * kWindow),
-            (RetentionFloor{51 * kWindow, 0}));
+    EXPECT_EQ(compute_feed_floor(make_input({.max_bytes = 500}), 101 * kWindow),
+              (RetentionFloor{51 * kWindow, 0}));
+  }
 }
 
 TEST_F(RetentionTest, NewestClosedSegmentIsKeptBelowTheFloor) {
