@@ -234,7 +234,8 @@ void ClusterView::start() {
   member.monitor.start();
   member.replicator.start(std::bind_front(&PeerMonitor::record_etcd_poll, &member.monitor));
   member.membership.start(
-      [this] { state_->callbacks.on_superseded(make_removal_error(get_node_id())); });
+      [this] { state_->callbacks.on_superseded(make_removal_error(get_node_id())); },
+      [this](const Error& reason) { state_->callbacks.on_superseded(reason); });
   member.rebalancer.start();
   subscribe(state_->executor, [this](const PlacementPtr& placement) {
     export_placement_metrics(state_->services.metrics, get_node_id(), *placement);

@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::seconds(1);
 // The time that a change allows a poll to take.
 constexpr Duration kPollDuration = std::chrono::seconds(1);
+// No restore is completed during a shorter pause of a process.
+constexpr Duration kMinPauseDuration = std::chrono::seconds(2);
 constexpr int kBroadcastsPerLease = 5;
 // Limits the polls of a large cluster to 40 per second.
 constexpr Duration kPollIntervalPerNode = std::chrono::milliseconds(25);
@@ -141,6 +143,26 @@ Status TableStore<Table>::check_is_current() const {
 }
 
 template <typename Table>
+bool TableStore<Table>::is_poll_overdue() const {
+  const BootTime poll_time = poll_time_;
+  return poll_time != BootTime() &&
+         get_boot_time() - poll_time > get_poll_interval() + kMinPauseDuration;
+}
+
+template <typename Table>
+Status TableStore<Table>::check_etcd_after_pause() const {
+  // In this order, because poll_for_changes() sets resume_time_ first.
+  const bool is_overdue = is_poll_overdue();
+  const BootTime resume_time = resume_time_;
+  if (is_overdue || (etcd_response_time_.load() < resume_time &&
+                     get_boot_time() - resume_time < 2 * get_broadcast_timeout())) {
+    return make_error(ErrorCode::kUnavailable,
+                      "this node was paused, and has not yet reached etcd");
+  }
+  return {};
+}
+
+template <typename Table>
 Duration TableStore<Table>::get_confirmation_age() const {
   const BootTime confirmation_time = confirmation_time_;
   return get_boot_time() - confirmation_time;
@@ -202,8 +224,13 @@ Task<> TableStore<Table>::confirm_with_peers() {
 template <typename Table>
 Task<> TableStore<Table>::poll_for_changes() {
   const Executor executor = co_await asio::this_coro::executor;
+  poll_time_ = get_boot_time();
   for (TimePoint next_poll_time;;) {
     co_await sleep_for(get_poll_interval());
+    if (is_poll_overdue()) {
+      resume_time_ = get_boot_time();
+    }
+    poll_time_ = get_boot_time();
     disk_thread_.post(Priority::kIngest,
                       [this] { std::ignore = save_table(); });  // Retries a failed save.
     // A poll that was lost in a partition must not delay the next one until it times out. With

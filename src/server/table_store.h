@@ -54,6 +54,10 @@ class TableStore {
   // Returns kUnavailable if a change that the table lacks can have been reported as complete.
   Status check_is_current() const;
 
+  // Returns kUnavailable after a pause of this process, until etcd has answered or had time to. The
+  // cluster can have been restored meanwhile, which only etcd reveals.
+  Status check_etcd_after_pause() const;
+
   // After success, get_table() has every change that was committed before this call.
   Task<Status> synchronize_table();
 
@@ -107,6 +111,7 @@ class TableStore {
   [[nodiscard]] Duration get_broadcast_timeout() const;
   [[nodiscard]] Duration get_lease_duration() const;
   [[nodiscard]] Duration get_confirmation_age() const;
+  [[nodiscard]] bool is_poll_overdue() const;
   Status check_confirmation_age(Duration max_age) const;
   void record_confirmation(BootTime request_time);
   Task<> confirm_with_peers();
@@ -130,6 +135,8 @@ class TableStore {
   std::shared_ptr<const Table> table_ = std::make_shared<Table>();
   std::atomic<BootTime> confirmation_time_{};  // Written under table_mutex_.
   std::atomic<BootTime> etcd_response_time_{};
+  std::atomic<BootTime> poll_time_{};           // Of the last iteration of poll_for_changes().
+  std::atomic<BootTime> resume_time_{};         // Of the last one that followed a pause.
   std::atomic<bool> is_reconfiguring_ = false;  // Because of a poll.
   // These two are confined to save_table().
   std::shared_ptr<const Table> saved_table_ = table_;

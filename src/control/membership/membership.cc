@@ -49,7 +49,9 @@ Membership::Membership(const MemberContext& context, PlacementReplicator& replic
   });
 }
 
-void Membership::start(std::function<void()> on_removed) {
+void Membership::start(std::function<void()> on_removed,
+                       std::function<void(const Error&)> on_replaced) {
+  on_replaced_ = std::move(on_replaced);
   spawn_task(context_.executor, commit_join_batches());
   spawn_task(context_.executor, run_lifecycle());
   context_.placements.subscribe(
@@ -166,25 +168,33 @@ Task<> Membership::rejoin_when_reachable() {
     if (context_.is_listed_up(*placement)) {
       co_return;
     }
-    if (!co_await check_superseded(placement) && co_await check_connectivity(placement)) {
-      std::ignore = co_await try_join();
+    if (const NodeInfo* entry = placement->find_node(context_.config.node_id)) {
+      if (const Status status = co_await check_not_replaced(*entry); !status) {
+        if (status.error().code == ErrorCode::kConflict) {
+          on_replaced_(status.error());
+        }
+      } else if (co_await check_connectivity(placement)) {
+        std::ignore = co_await try_join();
+      }
     }
     co_await context_.placements.wait_for_placement(
         placement->version, Clock::now() + context_.config.failure_timeout / 2);
   }
 }
 
-// Whether this node was removed, or another process now has its id.
-Task<bool> Membership::check_superseded(PlacementPtr placement) {
-  const NodeInfo* entry = placement->find_node(context_.config.node_id);
-  if (entry == nullptr || entry->rpc_address != context_.config.rpc_address) {
-    co_return true;
+// Returns kConflict if another process now has this node's id. `entry` has that id.
+Task<Status> Membership::check_not_replaced(const NodeInfo& entry) {
+  if (entry.rpc_address != context_.config.rpc_address) {
+    co_return make_error(ErrorCode::kConflict, "node_id={} has moved to the process at {}",
+                         entry.id, entry.rpc_address);
+  }
+  if (entry.incarnation == context_.incarnation) {
+    co_return Status{};
   }
   // The entry may also come from a delayed join of this process's predecessor.
-  co_return entry->incarnation != context_.incarnation &&
-      !co_await check_node_id_is_free(context_.runtime, context_.config,
-                                      context_.server.get_config().tls, entry->rpc_address,
-                                      context_.incarnation);
+  co_return co_await check_node_id_is_free(context_.runtime, context_.config,
+                                           context_.server.get_config().tls, entry.rpc_address,
+                                           context_.incarnation);
 }
 
 Task<bool> Membership::check_connectivity(PlacementPtr placement) {

@@ -18,8 +18,9 @@ class Membership {
  public:
   Membership(const MemberContext& context, PlacementReplicator& replicator, PeerMonitor& monitor);
 
-  // Calls `on_removed` for each placement that no longer lists this node.
-  void start(std::function<void()> on_removed);
+  // Calls `on_removed` for each placement that no longer lists this node, and `on_replaced` once
+  // another process has this node's id.
+  void start(std::function<void()> on_removed, std::function<void(const Error&)> on_replaced);
 
  private:
   struct Join {
@@ -32,7 +33,7 @@ class Membership {
   Task<Status> try_join();
   Task<> maintain_while_up();
   Task<> rejoin_when_reachable();
-  Task<bool> check_superseded(PlacementPtr placement);
+  Task<Status> check_not_replaced(const NodeInfo& entry);
   Task<bool> check_connectivity(PlacementPtr placement);
   Task<std::size_t> count_connected_nodes(std::vector<NodeId> nodes);
   [[nodiscard]] std::vector<NodeId> sample_peers(std::vector<NodeId> nodes, std::size_t count);
@@ -44,6 +45,7 @@ class Membership {
   PlacementReplicator& replicator_;
   PeerMonitor& monitor_;
   bool was_member_;  // A placement has listed this node, so no join of this process adds it.
+  std::function<void(const Error&)> on_replaced_;
   absl::InsecureBitGen random_;
   std::map<NodeId, Join> join_batch_;
   Future<Status> join_batch_result_;

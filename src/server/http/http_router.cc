@@ -100,6 +100,7 @@ Result<RoutedRequest> HttpRouter::route_request(const HttpRequestHead& head) con
     if (route.authentication != Authentication::kNever) {
       TRAFMAT_TRY(check_same_origin(head));
       TRAFMAT_ASSIGN(request.principal, authorize_request(route, head));
+      TRAFMAT_TRY(read_check_ && head.method == "GET" ? read_check_() : Status());
     }
     TRAFMAT_ASSIGN(request.parameters, decode_parameters(*url));
     if (rewriter_ && route.authentication != Authentication::kNever) {

@@ -75,6 +75,8 @@ class HttpRouter {
   // Add all routes, from one thread, and then call start(). Earlier requests get kUnavailable.
   void add_route(HttpRoute route) { routes_.push_back(std::move(route)); }
   void set_request_rewriter(RequestRewriter rewriter) { rewriter_ = std::move(rewriter); }
+  // `check` runs before each GET of the cluster's data. An Error refuses the request.
+  void set_read_check(std::function<Status()> check) { read_check_ = std::move(check); }
   void start() { is_started_ = true; }
 
   Result<RoutedRequest> route_request(const HttpRequestHead& head) const;
@@ -86,6 +88,7 @@ class HttpRouter {
   bool has_tls_;
   Authenticator authenticator_;
   RequestRewriter rewriter_;
+  std::function<Status()> read_check_;
   std::vector<HttpRoute> routes_;
   std::atomic<bool> is_started_ = false;
 };

@@ -70,6 +70,7 @@ Task<HttpResult> remove_credential(CredentialStore* store, HttpRequest request) 
 }  // namespace
 
 void add_credential_routes(HttpRouter& router, CredentialStore& credentials) {
+  router.set_read_check([&credentials] { return credentials.check_etcd_after_pause(); });
   const auto add_route = [&](const char* method, const char* path, auto handler) {
     router.add_route({.method = method,
                       .path = path,

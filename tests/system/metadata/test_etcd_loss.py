@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import secrets
 import shutil
 import signal
@@ -299,3 +300,23 @@ def test_copy_of_a_running_node_on_another_host_is_refused(site):
            if not line.startswith(("data_directory", "listen_host"))]))
 
     site.check_refusal(9, "node_id=0 is in use by the process at")
+
+
+def test_paused_process_exits_once_its_node_has_moved_to_another_address(site):
+    site.create_cluster()
+    original = site.running["node-2"]
+    original.send_signal(signal.SIGSTOP)
+    wait_until(lambda: site.get_status()["nodes"][2]["state"] == "down")
+    shutil.copytree(site.site / "node-2", site.site / "node-9")
+    path = site.get_config(9)
+    text = re.sub(r"(?m)^data_directory.*", f"data_directory = '{site.data / 'moved'}'",
+                  path.read_text())
+    path.write_text(re.sub(r"(?m)^((?:rpc|http)_address.*:)(\d+)",
+                           lambda match: f"{match[1]}{int(match[2]) + 7}", text))
+    site.start_nodes([9])
+    wait_until(lambda: "joined cluster" in (site.directory / "node-9.log").read_text())
+
+    original.send_signal(signal.SIGCONT)
+
+    wait_until(lambda: original.poll() is not None)
+    assert "node_id=2 has moved" in (site.directory / "node-2.log").read_text()
