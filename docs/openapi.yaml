@@ -611,6 +611,10 @@ paths:
           in: query
           description: States that the node's process has ended, so that revocations no longer wait for it
           schema: {type: boolean, default: false}
+        - name: accept_data_loss
+          in: query
+          description: Removes the node even if it has the only copies of audit records
+          schema: {type: boolean, default: false}
       responses:
         "200": {$ref: "#/components/responses/AdminEtag"}
         default: {$ref: "#/components/responses/Error"}

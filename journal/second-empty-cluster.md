@@ -21,3 +21,9 @@ it must create the cluster in the first. Only evidence outside the host can sepa
 
 A cluster that began with three or more hosts has etcd members on three of them, so one host cannot form an etcd. In the remaining case the other nodes refuse the new etcd when they return,
 and their data is intact. Batches that the empty cluster has acknowledged meanwhile belong to another cluster.
+
+## A second reading
+
+Another model checked the argument. Its one assumption is that the host has the same files in both executions. Making the files of `init` usable once would need a write to the operator's copy of them,
+which a host cannot do, and which a copy from before the first installation would lack. A token that the operator must supply anew is the `--format` token: choosing a new one is the act that both executions share.
+So the undetectable case is exactly this: the hosts that are installed again have a majority of the initial etcd members, keep no file, and receive no message from any other node or member.

@@ -50,3 +50,17 @@ segments; without the change the feed resumed silently. Waiting for the publishe
 first three writes, or their disks are rolled back too; the copies of r are then rolled back. In run 2, the power fails at S. Every durable byte that can depend on r's commit is in the table, so both runs restart from
 equal bytes and without a process that remembers r. A deterministic or randomized takeover thus has the same outcomes in both. Run 2 must resume without an operator, so run 1 does too. Only a write before t to a disk
 that is not rolled back separates them, and that is a larger quorum. `test_snapshots_from_just_before_a_crash_are_detected` is run 1, and stays an expected failure.
+
+## A second reading
+
+Another model checked the argument and looked for evidence outside the bytes.
+
+| Evidence | Verdict |
+|---|---|
+| A file's inode, birth time or change time | Reveals a copy by `cp`, which `recover` uses. A block snapshot restores them too. |
+| The time since the last write | A long power loss has the same. |
+| The boot id | A rollback and a power loss both reboot. A crash of the process does not, but neither does restoring its volume. |
+| A counter in a TPM | Not rolled back with the disk, but a write before each acknowledgement takes milliseconds, and wears it out. |
+| A running collector | Used already: each frame names the sequence up to which it was acknowledged, and gets a gap error. |
+
+The argument holds for snapshots below the file system. No design separates those two runs without a larger quorum.

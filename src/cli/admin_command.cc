@@ -74,6 +74,10 @@ struct AdminCommand {
         ->add_flag_callback(
             "--confirm-stopped", [this] { request.parameters["confirm_stopped"] = "true"; },
             "State that its process has ended, so that revocations no longer wait for it");
+    command.get_subcommand("remove-node")
+        ->add_flag_callback(
+            "--accept-data-loss", [this] { request.parameters["accept_data_loss"] = "true"; },
+            "Remove it even if it has the only copies of audit records");
     CLI::App& add_credential = *command.get_subcommand("add-credential");
     add_parameter_option(add_credential, request.parameters, "roles",
                          "Any of analyst,operator,reveal,labels");

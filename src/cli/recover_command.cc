@@ -15,6 +15,7 @@
 #include "common/text.h"
 #include "control/metadata/etcd_members.h"
 #include "query/explore/audit_log.h"
+#include "query/labels/label_store.h"
 #include "rpc/http_connection.h"
 #include "server/data_directory.h"
 #include "server/deployment/local_cluster.h"
@@ -49,6 +50,10 @@ Result<DiskInventory> scan_node(const NodeConfig& config) {
       inventory.membership && is_copied_directory(directory, *inventory.membership);
   inventory.tables =
       read_saved_tables(directory.get_credentials_file(), directory.get_feed_names_file());
+  if (auto keys = read_expected_audit_keys(directory.get_audit_file());
+      keys && inventory.membership) {
+    inventory.tables[format_expected_keys_key(inventory.node)] = std::move(*keys);
+  }
   return inventory;
 }
 
@@ -61,6 +66,25 @@ Result<LogId> parse_log_id(const FeedNameTable& feed_names, const std::string& n
   TRAFMAT_ASSIGN(const std::string id, feed_names.resolve_names("--force-takeover", name));
   TRAFMAT_ASSIGN(const auto feed, parse_integer("--force-takeover", id, 0, kMaxFeedCount - 1));
   return static_cast<LogId>(feed);
+}
+
+// The labels' log shows no gap if its end is lost, but the table of names refers to its records.
+void add_missing_label_tables(RecoveryPlan& plan) {
+  const auto text = plan.tables.find(get_table_key(kFeedNameTableName));
+  const Result<FeedNameTable> names =
+      text != plan.tables.end() ? FeedNameTable::parse(text->second) : FeedNameTable();
+  if (!names) {
+    return;
+  }
+  const auto log = plan.logs.find(kLabelLog);
+  const LogHead& head = log != plan.logs.end() ? log->second.head : plan.initial_head;
+  const std::uint64_t end = std::max(head.last_closed_record.sequences.end, head.commit_end);
+  for (const auto& [name, entry] : names->get_label_tables()) {
+    if (const Result<std::uint64_t> sequence = parse_label_sequence(entry.version);
+        sequence && *sequence >= end) {
+      plan.risks.push_back(fmt::format("the label table {} is missing", name));
+    }
+  }
 }
 
 void print_plan(const RecoveryPlan& plan) {
@@ -326,6 +350,15 @@ struct RecoverCommand {
       TRAFMAT_TRY(restored_credentials.replace_tables(snapshots));
     }
     plan.tables = merge_saved_tables(snapshots);
+    for (const DiskInventory& inventory : inventories) {
+      if (const auto keys = inventory.tables.find(format_expected_keys_key(inventory.node));
+          keys != inventory.tables.end()) {
+        plan.tables.insert(*keys);
+      }
+    }
+    if (!is_restore) {
+      add_missing_label_tables(plan);
+    }
     // Every disk of `trafmat restore` has all audit records, so drained nodes need not start.
     const bool has_restored_disk = std::ranges::any_of(inventories, [](const DiskInventory& disk) {
       return disk.membership && disk.membership->is_newly_restored();

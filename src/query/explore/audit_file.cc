@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <sstream>
 
 #include "common/file.h"
 
@@ -18,6 +19,7 @@ using LineVisitor = std::function<Status(const std::string& line, std::uint64_t 
 
 // The unit in which a file system reports a bad sector.
 constexpr std::uint64_t kReadUnitBytes = 4096;
+constexpr std::size_t kMaxLostKeyCount = 64;
 
 // Calls `visit` with each line of `range`, which begins at a line. Returns the ranges of the lines
 // that it skipped because of a bad sector.
@@ -69,9 +71,39 @@ Result<std::vector<OffsetRange>> visit_lines(const std::filesystem::path& path, 
   return skipped_ranges;
 }
 
+std::filesystem::path get_expected_keys_path(std::filesystem::path path) {
+  return path.replace_extension(".expected");
+}
+
 }  // namespace
 
+std::optional<std::string> read_expected_audit_keys(const std::filesystem::path& path) {
+  if (Result<std::string> text = read_file(get_expected_keys_path(path))) {
+    return std::move(*text);
+  }
+  return ::access(path.c_str(), F_OK) != 0 && errno == ENOENT ? std::optional<std::string>("")
+                                                              : std::nullopt;
+}
+
+std::string format_audit_keys(const std::set<AuditKey>& keys) {
+  std::string text;
+  for (const AuditKey& key : keys) {
+    text += fmt::format("{} {}\n", key.time, key.checksum);
+  }
+  return text;
+}
+
+std::vector<AuditKey> parse_audit_keys(const std::string& text) {
+  std::istringstream lines(text);
+  std::vector<AuditKey> keys;
+  for (AuditKey key; lines >> key.time >> key.checksum && lines.get() == '\n';) {
+    keys.push_back(key);
+  }
+  return keys;
+}
+
 Status AuditFile::append_record(const std::string& record) {
+  std::ignore = update_index();  // Before the new line can hide that the file has shrunk.
   TRAFMAT_ASSIGN(const FileDescriptor file, open_file(path_, O_RDWR | O_CREAT | O_DSYNC));
   off_t offset = ::lseek(file.get(), 0, SEEK_END);
   char last_character = offset == 0 ? '\n' : '\0';
@@ -84,7 +116,9 @@ Status AuditFile::append_record(const std::string& record) {
   }
   const std::string line = (last_character == '\n' ? "" : "\n") + record + "\n";
   TRAFMAT_TRY(write_all(file.get(), as_byte_span(line)));
-  return sync_directory(path_.parent_path());
+  TRAFMAT_TRY(sync_directory(path_.parent_path()));
+  std::ignore = update_index();
+  return {};
 }
 
 Status AuditFile::restore_records(std::span<const std::string> records) {
@@ -176,7 +210,40 @@ Result<AuditPage> AuditFile::read_page(AuditKey before, std::size_t limit) {
   return page;
 }
 
+Result<std::vector<AuditKey>> AuditFile::list_lost_keys() {
+  TRAFMAT_TRY(update_index());
+  return find_missing_keys({expected_keys_.begin(), expected_keys_.end()});
+}
+
+Status AuditFile::add_expected_keys(std::span<const AuditKey> keys) {
+  expected_keys_.insert(keys.begin(), keys.end());
+  return update_index();
+}
+
+void AuditFile::update_expected_keys() {
+  const std::filesystem::path path = get_expected_keys_path(path_);
+  if (!stored_expected_keys_) {
+    const Result<std::string> text = read_file(path);
+    for (const AuditKey& key : parse_audit_keys(stored_expected_keys_.emplace(text ? *text : ""))) {
+      expected_keys_.insert(key);
+    }
+  }
+  std::erase_if(expected_keys_, [this](const AuditKey& key) { return index_.contains(key); });
+  while (expected_keys_.size() > kMaxLostKeyCount) {
+    expected_keys_.erase(expected_keys_.begin());
+  }
+  for (const auto& [origin, key] : last_keys_) {
+    expected_keys_.insert(key);
+  }
+  // After a failure, as on a full disk, the earlier keys stay valid.
+  if (std::string text = format_audit_keys(expected_keys_);
+      text != *stored_expected_keys_ && write_file_atomically(path, text)) {
+    stored_expected_keys_ = std::move(text);
+  }
+}
+
 void AuditFile::clear_index() {
+  last_keys_.clear();
   index_.clear();
   digests_.clear();
   unreadable_ranges_.clear();
@@ -184,6 +251,12 @@ void AuditFile::clear_index() {
 }
 
 Status AuditFile::update_index() {
+  TRAFMAT_TRY(index_file());
+  update_expected_keys();
+  return {};
+}
+
+Status AuditFile::index_file() {
   TRAFMAT_ASSIGN(const bool has_old_format, index_new_lines());
   if (!has_old_format) {
     return {};
@@ -229,6 +302,7 @@ Result<bool> AuditFile::index_lines(int descriptor, OffsetRange range) {
     const Entry entry{info ? info->origin : 0, static_cast<std::uint32_t>(line.size()), offset};
     if (info && index_.try_emplace(info->key, entry).second) {
       digests_[info->origin] ^= info->key.checksum;
+      last_keys_[info->origin] = info->key;
     } else if (!info && !line.empty()) {
       damaged_offsets_.insert(offset);
     }

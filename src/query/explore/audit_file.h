@@ -23,8 +23,21 @@ namespace trafmat {
 // By origin: a hash of the set of that node's records.
 using AuditDigests = std::map<NodeId, std::uint64_t>;
 
+// Each line of the text has a key's time and checksum, in decimal. Parsing ends at a damaged line.
+[[nodiscard]] std::string format_audit_keys(const std::set<AuditKey>& keys);
+[[nodiscard]] std::vector<AuditKey> parse_audit_keys(const std::string& text);
+
+// Returns the text of the expected keys of the AuditFile at `path`, without changing any file, or
+// nullopt if they are unknown.
+[[nodiscard]] std::optional<std::string> read_expected_audit_keys(
+    const std::filesystem::path& path);
+
 // One node's audit records, one per line, with an index in memory. A damaged, torn or unreadable
 // line counts as absent. A missing file has no records. Blocking, and not thread-safe.
+//
+// A file that is emptied, cut or rolled back loses its last record. So a second file, with the
+// extension `.expected`, has the *expected keys*: that of each origin's last record, and those of
+// earlier last records that are absent.
 class AuditFile {
  public:
   // Applied to the fields of a record of format 1. Every node must compute the same result.
@@ -61,6 +74,12 @@ class AuditFile {
     return damaged_offsets_.size() + truncation_count_;
   }
 
+  // Returns the expected keys of absent records.
+  Result<std::vector<AuditKey>> list_lost_keys();
+
+  [[nodiscard]] const std::set<AuditKey>& get_expected_keys() const { return expected_keys_; }
+  Status add_expected_keys(std::span<const AuditKey> keys);
+
   // Makes the next call verify the whole file again.
   void clear_index();
 
@@ -71,8 +90,11 @@ class AuditFile {
     std::uint64_t offset = 0;
   };
 
-  // Indexes the lines that were added since the last call, and converts those of format 1.
+  // Indexes the lines that were added since the last call, converts those of format 1, and updates
+  // the expected keys.
   Status update_index();
+  Status index_file();
+  void update_expected_keys();
   // Both return whether a line has format 1.
   Result<bool> index_new_lines();
   Result<bool> index_lines(int descriptor, OffsetRange range);
@@ -88,6 +110,9 @@ class AuditFile {
   std::vector<OffsetRange> unreadable_ranges_;  // Of whole lines.
   std::set<std::uint64_t> damaged_offsets_;     // Outlasts clear_index().
   std::size_t truncation_count_ = 0;
+  std::map<NodeId, AuditKey> last_keys_;  // By origin, of the last line that was indexed.
+  std::set<AuditKey> expected_keys_;
+  std::optional<std::string> stored_expected_keys_;  // Unset until their file has been read.
   std::uint64_t indexed_bytes_ = 0;
   ino_t indexed_inode_ = 0;
 };

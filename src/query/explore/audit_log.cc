@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "common/file.h"
@@ -31,7 +32,11 @@ constexpr RpcMethod<wire::AuditRestoreRequest, wire::AuditAppendResponse> kResto
 constexpr const char* kConfirmedDomainsKey = "/trafmat/audit/domains_version";
 
 constexpr Duration kRepairInterval = std::chrono::seconds(2);
+// Limits a node's writes of its expected keys to etcd.
+constexpr Duration kMinSynchronizationInterval = std::chrono::milliseconds(100);
 constexpr Duration kAllNodesTimeout = std::chrono::seconds(30);
+// From this version, every node that has run has stored its expected keys.
+constexpr FeatureVersion kExpectedKeysFeatureVersion = 5;
 constexpr std::size_t kRepairChunkBytes = std::size_t{1} << 20;
 constexpr std::size_t kComparedKeyCount = 16384;
 // This many nodes can refuse a record, as with a full disk, and be replaced by their successors.
@@ -72,6 +77,8 @@ RpcResult<wire::AuditListResponse> list_local_records(const wire::AuditListReque
     response.add_records(record);
   }
   response.set_has_unreadable_lines(file.has_unreadable_lines());
+  TRAFMAT_ASSIGN(const std::vector<AuditKey> lost_keys, file.list_lost_keys());
+  add_wire_keys(lost_keys, *response.mutable_lost_keys());
   return response;
 }
 
@@ -122,6 +129,10 @@ Status check_copy_count(std::size_t copy_count, std::size_t required_count,
 
 std::string format_drain_key(NodeId node) { return fmt::format("/trafmat/audit/drained/{}", node); }
 
+std::string format_expected_keys_key(NodeId node) {
+  return fmt::format("/trafmat/audit/expected/{}", node);
+}
+
 std::uint64_t hash_audit_holders(const Placement& placement) {
   std::vector<Incarnation> processes;
   for (const NodeInfo& node : placement.nodes) {
@@ -145,7 +156,9 @@ AuditLog::AuditLog(ClusterView& cluster, WorkerPool& disk_thread, AuditFile file
     return disk_thread_.run(Priority::kIngest, [this, message = std::move(request.message)] {
       const Status status = check_accepts_records();
       has_records_ = has_records_ || status.ok();
-      return make_append_response(status ? file_.append_record(message.record()) : status);
+      const Status result = status ? file_.append_record(message.record()) : status;
+      file_changed_.notify_all();
+      return make_append_response(result);
     });
   });
   server.register_handler(kRestoreAuditMethod, [this](auto request) {
@@ -181,6 +194,101 @@ AuditLog::AuditLog(ClusterView& cluster, WorkerPool& disk_thread, AuditFile file
       return compare_local_records(message, file_);
     });
   });
+}
+
+Task<> AuditLog::synchronize_continuously() {
+  while (true) {
+    const std::uint64_t version = file_changed_.get_version();
+    const Status status = co_await synchronize_expected_keys();
+    co_await sleep_for(status ? kMinSynchronizationInterval : kRepairInterval);
+    co_await file_changed_.wait_for_change(version, Clock::now() + kRepairInterval);
+  }
+}
+
+Task<Status> AuditLog::synchronize_expected_keys() {
+  const std::string key = format_expected_keys_key(cluster_.get_node_id());
+  if (!has_merged_etcd_keys_) {
+    TRAFMAT_CO_ASSIGN(const auto entry, co_await cluster_.get_etcd().get_entry(key));
+    etcd_expected_keys_ = entry ? std::optional(entry->value) : std::nullopt;
+    const std::vector<AuditKey> keys = parse_audit_keys(etcd_expected_keys_.value_or(""));
+    TRAFMAT_CO_TRY(co_await use_file([&] { return file_.add_expected_keys(keys); }));
+    has_merged_etcd_keys_ = true;
+  }
+  const std::string text =
+      co_await use_file([this] { return format_audit_keys(file_.get_expected_keys()); });
+  if (text != etcd_expected_keys_) {
+    EtcdTransaction transaction{.puts = {{key, text}}};
+    TRAFMAT_CO_TRY(co_await cluster_.get_etcd().commit_transaction(std::move(transaction)));
+    etcd_expected_keys_ = text;
+  }
+  co_return Status{};
+}
+
+Task<std::vector<AuditKey>> AuditLog::find_absent_keys(std::vector<AuditKey> keys,
+                                                       NodeId first_node) {
+  std::vector<NodeId> nodes = cluster_.get_placement()->get_up_nodes();
+  std::ranges::rotate(nodes, std::ranges::lower_bound(nodes, first_node));
+  for (auto node = nodes.begin(); node != nodes.end() && !keys.empty(); ++node) {
+    wire::AuditCompareRequest request;
+    add_wire_keys(keys, *request.mutable_keys());
+    if (const auto response = co_await cluster_.call(*node, kCompareAuditMethod, request)) {
+      keys = parse_wire_keys(response->message.missing_keys());
+    }
+  }
+  co_return keys;
+}
+
+Task<Result<std::optional<std::vector<AuditKey>>>> AuditLog::find_absent_keys_of_node(NodeId node) {
+  TRAFMAT_CO_ASSIGN(const auto entry,
+                    co_await cluster_.get_etcd().get_entry(format_expected_keys_key(node)));
+  std::optional<std::vector<AuditKey>> keys;
+  if (entry) {
+    keys = co_await find_absent_keys(parse_audit_keys(entry->value), node);
+  }
+  co_return keys;
+}
+
+Task<Status> AuditLog::check_node_is_dispensable(NodeId node) {
+  const PlacementPtr placement = cluster_.get_placement();
+  const NodeInfo* info = placement->find_node(node);
+  // A rebuild of etcd forgets which nodes have joined.
+  const auto may_hide_records = [is_rebuilt = cluster_.get_etcd_history().added_feed_epoch !=
+                                              0](const NodeInfo& other) {
+    return !other.is_up && (other.incarnation != 0 || is_rebuilt);
+  };
+  if (info == nullptr || !may_hide_records(*info) || co_await is_drained(*info)) {
+    co_return Status{};
+  }
+  TRAFMAT_CO_ASSIGN(const auto absent_keys, co_await find_absent_keys_of_node(node));
+  if (!absent_keys && placement->feature_version < kExpectedKeysFeatureVersion) {
+    co_return Status{};
+  }
+  std::vector<NodeId> down_nodes;
+  for (const NodeInfo& other : placement->nodes) {
+    if (!absent_keys && may_hide_records(other) && !co_await is_drained(other)) {
+      down_nodes.push_back(other.id);
+    }
+  }
+  if (absent_keys ? absent_keys->empty() : (co_await check_copies_outside(down_nodes)).ok()) {
+    co_return Status{};
+  }
+  co_return make_error(
+      ErrorCode::kConflict,
+      "node={} {} audit records that no running node has; start it, or if its disk "
+      "is lost, remove it with --accept-data-loss",
+      node, absent_keys ? "has" : "may have");
+}
+
+Task<Status> AuditLog::inherit_lost_keys(NodeId node, bool accepts_loss) {
+  TRAFMAT_CO_ASSIGN(auto keys, co_await find_absent_keys_of_node(node));
+  if (!keys && accepts_loss) {
+    keys = {AuditKey{.time = get_unix_micros()}};  // Stands for any earlier record.
+  }
+  if (keys && !keys->empty()) {
+    TRAFMAT_CO_TRY(co_await use_file([&] { return file_.add_expected_keys(*keys); }));
+    file_changed_.notify_all();
+  }
+  co_return Status{};
 }
 
 Task<> AuditLog::repair_continuously() {
@@ -248,7 +356,11 @@ Task<bool> AuditLog::is_drained(const NodeInfo& node) {
     co_return false;
   }
   const auto entry = co_await cluster_.get_etcd().get_entry(format_drain_key(node.id));
-  co_return entry && *entry && (*entry)->value == std::to_string(node.incarnation);
+  if (!entry || (*entry && (*entry)->value == std::to_string(node.incarnation))) {
+    co_return entry.ok();
+  }
+  const auto absent_keys = co_await find_absent_keys_of_node(node.id);
+  co_return !node.is_up && absent_keys && *absent_keys && (*absent_keys)->empty();
 }
 
 Task<std::optional<std::vector<NodeId>>> AuditLog::list_nodes_if_complete(PlacementPtr placement) {
@@ -497,6 +609,8 @@ Task<AuditPage> AuditLog::read_page(AuditCursor& cursor) {
   // Asking one node at a time bounds the memory.
   const PlacementPtr placement = cluster_.get_placement();
   std::set<NodeId> incomplete_nodes;
+  std::set<NodeId> answering_nodes;
+  std::multimap<AuditKey, NodeId> lost_keys;
   bool has_hidden_records = false;
   for (const NodeInfo& node : placement->nodes) {
     RpcResult<wire::AuditListResponse> response;
@@ -509,6 +623,10 @@ Task<AuditPage> AuditLog::read_page(AuditCursor& cursor) {
         has_hidden_records = true;
       }
       continue;
+    }
+    answering_nodes.insert(node.id);
+    for (const AuditKey& key : parse_wire_keys(response->message.lost_keys())) {
+      lost_keys.emplace(key, node.id);
     }
     has_hidden_records |= response->message.has_unreadable_lines();
     if (response->message.has_unreadable_lines() || response->message.has_replaced_disk()) {
@@ -525,6 +643,25 @@ Task<AuditPage> AuditLog::read_page(AuditCursor& cursor) {
                                 placement->get_min_write_quorum()) {
     cursor.incomplete_nodes.merge(incomplete_nodes);
   }
+  // A node can also have lost any records before that of a lost key.
+  if (page.is_full()) {
+    lost_keys.erase(lost_keys.begin(), lost_keys.lower_bound(page.get_records().rbegin()->first));
+  }
+  std::vector<AuditKey> absent_keys;
+  std::ranges::copy(std::views::keys(lost_keys), std::back_inserter(absent_keys));
+  absent_keys = co_await find_absent_keys(std::move(absent_keys), cluster_.get_node_id());
+  std::set<NodeId> lacking_nodes;
+  for (const auto& [key, node] : lost_keys) {
+    if (std::ranges::binary_search(absent_keys, key)) {
+      lacking_nodes.insert(node);
+    }
+  }
+  if (!lacking_nodes.empty() &&
+      lacking_nodes.size() + cursor.unreachable_nodes.size() < placement->get_min_write_quorum()) {
+    lacking_nodes = answering_nodes;  // Fewer would mean that the listing is complete.
+  }
+  (has_hidden_records ? cursor.incomplete_nodes : cursor.nodes_lacking_records)
+      .merge(lacking_nodes);
   if (page.is_full()) {
     cursor.remaining_count -= page.get_records().size();
     cursor.before = page.get_records().rbegin()->first;

@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/notifier.h"
 #include "common/result.h"
 #include "common/worker_pool.h"
 #include "control/placement/placement.h"
@@ -26,10 +27,15 @@ struct AuditCursor {
   std::size_t remaining_count = 0;  // 0 at the end of the listing.
   std::set<NodeId> unreachable_nodes;
   std::set<NodeId> incomplete_nodes;  // They may lack records that no reachable node has.
+  // Not empty if all nodes lack a record that one of them once had. Waiting cannot restore it.
+  std::set<NodeId> nodes_lacking_records;
 };
 
 // The key in etcd that has the incarnation of a process whose records are drained, in decimal.
 [[nodiscard]] std::string format_drain_key(NodeId node);
+
+// The key in etcd that has a copy of the expected keys of a node's AuditFile.
+[[nodiscard]] std::string format_expected_keys_key(NodeId node);
 
 // Identifies the processes that `placement` lets hold audit records.
 [[nodiscard]] std::uint64_t hash_audit_holders(const Placement& placement);
@@ -47,7 +53,10 @@ class AuditLog {
            std::filesystem::path replaced_disk_marker, Duration scrub_interval);
 
   // Keeps copying this node's records to the replicas that lack them.
-  void start(const Executor& executor) { spawn_task(executor, repair_continuously()); }
+  void start(const Executor& executor) {
+    spawn_task(executor, synchronize_continuously());
+    spawn_task(executor, repair_continuously());
+  }
 
   // Stores `event`, with a version, time and identity, on a replica group. Succeeds once it is
   // durable on a write quorum. After an error the record may or may not exist.
@@ -60,6 +69,13 @@ class AuditLog {
   // one node, this needs etcd.
   Task<Status> check_copies_outside(std::vector<NodeId> nodes);
 
+  // Returns kConflict if `node` is down, and can have the only copy of an answered record.
+  Task<Status> check_node_is_dispensable(NodeId node);
+
+  // Makes listings state the loss of the records that only `node` has had. Call it before that node
+  // is removed. `accepts_loss` is for a node that check_node_is_dispensable() refuses.
+  Task<Status> inherit_lost_keys(NodeId node, bool accepts_loss);
+
   // False only if this node has no records, or has confirmed their copies on the processes of
   // `holders_hash`, a result of hash_audit_holders(). A draining node must also have stored that.
   [[nodiscard]] bool has_unconfirmed_copies(std::uint64_t holders_hash) const;
@@ -71,12 +87,20 @@ class AuditLog {
   }
 
   Task<> repair_continuously();
+  Task<> synchronize_continuously();
+  // Merges the file's expected keys with their copy in etcd, which outlasts a rollback of the disk.
+  Task<Status> synchronize_expected_keys();
+  // Returns those of `keys` that no node that is up has, in their order. Asks `first_node` first.
+  Task<std::vector<AuditKey>> find_absent_keys(std::vector<AuditKey> keys, NodeId first_node);
+  // The same for the expected keys of `node`. Returns nullopt if etcd lacks them.
+  Task<Result<std::optional<std::vector<AuditKey>>>> find_absent_keys_of_node(NodeId node);
   Task<Status> confirm_copies(PlacementPtr placement);
   // Before confirm_copies(): makes a draining node refuse records, and any other accept them again.
   Task<Status> follow_drain(PlacementPtr placement);
   // After confirm_copies(): stores in etcd that this process has no record that others lack.
   Task<Status> record_drain();
-  // Whether the latest process of `node` has stored that.
+  // Whether the latest process of the draining `node` has stored that, or nodes that are up have
+  // the records of all its expected keys.
   Task<bool> is_drained(const NodeInfo& node);
   // Returns the nodes that are up, or nullopt if one that is not drained is down.
   Task<std::optional<std::vector<NodeId>>> list_nodes_if_complete(PlacementPtr placement);
@@ -98,6 +122,9 @@ class AuditLog {
   const std::filesystem::path replaced_disk_marker_;
   std::atomic<bool> has_replaced_disk_;
   std::size_t damage_count_ = 0;  // Confined to the disk thread.
+  bool has_merged_etcd_keys_ = false;
+  std::optional<std::string> etcd_expected_keys_;
+  Notifier file_changed_;
   std::atomic<TimePoint> min_repaired_time_ = TimePoint::min();
   const Duration scrub_interval_;
   std::atomic<std::uint64_t> next_sequence_ = 0;

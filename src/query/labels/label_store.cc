@@ -47,7 +47,9 @@ bool has_any_suffix(std::string_view version, const std::array<std::string, 2>& 
   return version.ends_with(suffixes[0]) || version.ends_with(suffixes[1]);
 }
 
-Result<std::uint64_t> parse_sequence(std::string_view version) {
+}  // namespace
+
+Result<std::uint64_t> parse_label_sequence(std::string_view version) {
   const std::size_t dash = version.find('-');
   const auto sequence = parse_integer("", version.substr(0, dash), 0, UINT64_MAX - 1);
   if (!sequence || dash == std::string_view::npos || version.size() != dash + 1 + kDigestLength) {
@@ -56,8 +58,6 @@ Result<std::uint64_t> parse_sequence(std::string_view version) {
   }
   return *sequence;
 }
-
-}  // namespace
 
 LabelStore::LabelStore(ServiceContext& context, ClusterView& cluster, LogService& logs,
                        const AnonymizationKey& key)
@@ -177,7 +177,7 @@ void LabelStore::keep_recent_table(const LabelTablePtr& table) {
 }
 
 Task<Result<SharedBytes>> LabelStore::read_record(std::string version) {
-  TRAFMAT_CO_ASSIGN(const std::uint64_t sequence, parse_sequence(version));
+  TRAFMAT_CO_ASSIGN(const std::uint64_t sequence, parse_label_sequence(version));
   const auto records = co_await logs_.read_by_sequence(kLabelLog, {sequence, sequence + 1}, 1);
   if (records) {
     // Only a record from before feature version 5, which has no checkpoint, has an unkeyed version.

@@ -20,6 +20,9 @@ namespace trafmat {
 class ClusterView;
 class LogService;
 
+// Returns the sequence number of the record of a table's `version`.
+Result<std::uint64_t> parse_label_sequence(std::string_view version);
+
 // Keeps every version of every label table as a record of kLabelLog. A version is the text
 // SEQUENCE-DIGEST, so it never names another table, even after a restore. From feature version 5,
 // the digest is keyed, and a record's checkpoint lists the recent versions. Thread-safe.

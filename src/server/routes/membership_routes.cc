@@ -2,6 +2,7 @@
 #include "common/text.h"
 #include "control/cluster_view.h"
 #include "control/placement/placement_changes.h"
+#include "query/query_request.h"
 #include "query/query_service.h"
 #include "server/credential_table.h"
 #include "server/feed_name_table.h"
@@ -63,20 +64,25 @@ Task<Status> confirm_node_stopped(MembershipServices services, NodeId node, Admi
   co_return co_await services.feed_names.confirm_node_stopped(node, request);
 }
 
-Task<HttpResult> remove_drained_node(MembershipServices services, HttpRequest request) {
-  TRAFMAT_CO_TRY(check_parameter_names(request.parameters, {"confirm_stopped"}));
-  TRAFMAT_CO_ASSIGN(const NodeId node, parse_id(request, kMaxNodeCount));
-  const std::string& confirmation =
-      request.parameters.try_emplace("confirm_stopped", "false").first->second;
-  if (confirmation != "true" && confirmation != "false") {
-    co_return make_error(ErrorCode::kInvalidArgument, "confirm_stopped={} must be true or false",
-                         confirmation);
+Result<bool> parse_flag(const Parameters& parameters, const char* name) {
+  const std::string_view value = get_parameter_or(parameters, name, "false");
+  if (value != "true" && value != "false") {
+    return make_error(ErrorCode::kInvalidArgument, "{}={} must be true or false", name, value);
   }
+  return value == "true";
+}
+
+Task<HttpResult> remove_drained_node(MembershipServices services, HttpRequest request) {
+  TRAFMAT_CO_TRY(
+      check_parameter_names(request.parameters, {"confirm_stopped", "accept_data_loss"}));
+  TRAFMAT_CO_ASSIGN(const NodeId node, parse_id(request, kMaxNodeCount));
+  TRAFMAT_CO_ASSIGN(const bool is_stopped, parse_flag(request.parameters, "confirm_stopped"));
+  TRAFMAT_CO_ASSIGN(const bool accepts_loss, parse_flag(request.parameters, "accept_data_loss"));
   const std::vector<LogStatus> logs = co_await services.logs.get_log_statuses();
   TRAFMAT_CO_TRY(check_node_stores_no_segments(*services.cluster.get_placement(), logs, node));
-  TRAFMAT_CO_TRY(co_await services.status.check_audit_copies());
+  TRAFMAT_CO_TRY(co_await services.status.prepare_audit_for_removal(node, accepts_loss));
   // The removal comes last, because it replaces the ETag and so ends all other attempts.
-  if (confirmation == "true") {
+  if (is_stopped) {
     TRAFMAT_CO_TRY(co_await confirm_node_stopped(services, node, request.admin));
   }
   TRAFMAT_CO_TRY(co_await services.cluster.remove_node(node, request.admin));

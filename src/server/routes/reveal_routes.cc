@@ -116,6 +116,7 @@ struct AuditListing {
     text += co_await workers->run(Priority::kQuery, [&] { return format_records(page); });
     if (cursor.remaining_count == 0) {
       cursor.unreachable_nodes.merge(cursor.incomplete_nodes);
+      cursor.unreachable_nodes.merge(cursor.nodes_lacking_records);
       text +=
           fmt::format("],\"unreachable_nodes\":[{}]}}\n", fmt::join(cursor.unreachable_nodes, ","));
     }

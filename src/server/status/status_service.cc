@@ -211,6 +211,18 @@ Task<json::object> StatusService::collect_cluster_status() {
                               });
   json::object status = describe_cluster(sources_.cluster.get_cluster_id(), *placement, logs,
                                          co_await reports.wait(), is_etcd_usable);
+  for (json::value& value : status["nodes"].as_array()) {
+    json::object& node = value.as_object();
+    if (is_etcd_usable && node["state"] == "drained") {
+      const Status check =
+          co_await sources_.audit.check_node_is_dispensable(node["id"].to_number<NodeId>());
+      if (!check) {
+        node["state"] = "down";
+        node["problem"] = check.error().message;
+        status["healthy"] = false;
+      }
+    }
+  }
   status["fault_tolerance"] = describe_fault_tolerance(*placement, sources_.etcd.list_hosts());
   status["etcd"] = std::move(etcd);
   const auto names = sources_.feed_names.get_table();
@@ -335,7 +347,7 @@ Task<Status> StatusService::check_disks_have_space() {
   co_return Status();
 }
 
-Task<Status> StatusService::check_audit_copies() {
+Task<Status> StatusService::prepare_audit_for_removal(NodeId removed_node, bool accepts_loss) {
   const PlacementPtr placement = sources_.cluster.get_placement();
   for (const auto& [node, report] :
        co_await collect_node_reports(placement, placement->get_up_nodes())) {
@@ -344,7 +356,14 @@ Task<Status> StatusService::check_audit_copies() {
                            "node={} has not confirmed the copies of its audit records", node);
     }
   }
-  co_return Status();
+  const Status status = co_await sources_.audit.check_node_is_dispensable(removed_node);
+  if (!status && (!accepts_loss || status.error().code != ErrorCode::kConflict)) {
+    co_return status;
+  }
+  // The removal of a node that is up fails.
+  co_return placement->is_node_up(removed_node)
+      ? Status()
+      : co_await sources_.audit.inherit_lost_keys(removed_node, !status.ok());
 }
 
 }  // namespace trafmat

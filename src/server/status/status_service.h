@@ -57,8 +57,9 @@ class StatusService {
   Status check_joined() const;
   Task<Status> check_logs_writable();
 
-  // Succeeds if every node that is up has confirmed the copies of its audit records.
-  Task<Status> check_audit_copies();
+  // Succeeds if every node that is up has confirmed the copies of its audit records, and
+  // `removed_node` has no only copy. With `accepts_loss`, listings state the loss of such copies.
+  Task<Status> prepare_audit_for_removal(NodeId removed_node, bool accepts_loss);
 
  private:
   Task<std::map<NodeId, boost::json::object>> collect_node_reports(PlacementPtr placement,

@@ -449,3 +449,18 @@ def test_log_that_waits_for_its_takeover_counts_as_degraded(cluster):
     restart_with_two_erased_disks(cluster)
     status = cluster.api.get_status()
     assert status["degraded_segments"] >= status["unreported_logs"] > 0
+
+
+def test_lost_label_log_needs_an_acceptance(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    (path := tmp_path / "labels.csv").write_text("10.0.0.0/8,internal\n")
+    run_trafmat("admin", "--cluster", cluster.cluster_file, "set-labels", "members", path)
+    delete_etcd(cluster)
+    assert "label table" not in run_trafmat(
+        "recover", "--data-dir", cluster.directory, "--dry-run").stderr
+    for segment in cluster.directory.glob(f"node-0/segments/{2**32 - 4}-*"):
+        segment.unlink()
+
+    result = run_trafmat("recover", "--data-dir", cluster.directory, check=False)
+
+    assert result.returncode == 1 and "the label table members is missing" in result.stderr

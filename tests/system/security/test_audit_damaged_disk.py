@@ -8,9 +8,10 @@ import pytest
 from harness.api import Api
 from harness.processes import wait_until
 from harness.segment_files import invert_byte
+from system.recovery.test_backup import read_etcd_value, run_backup
 
 
-@pytest.mark.parametrize("damage", ["old_disk", "corrupt_line"])
+@pytest.mark.parametrize("damage", ["old_disk", "corrupt_line", "emptied_file"])
 def test_listing_without_a_record_is_not_complete(start_cluster, tmp_path, damage):
     cluster = start_cluster()
     operator = Api([cluster.nodes[1]["http_address"]], cluster.read_token("operator"))
@@ -35,6 +36,8 @@ def test_listing_without_a_record_is_not_complete(start_cluster, tmp_path, damag
     if damage == "old_disk":
         shutil.rmtree(directory)
         (tmp_path / "old-disk").rename(directory)
+    elif damage == "emptied_file":
+        (directory / "audit.jsonl").write_text("")
     else:
         invert_byte(directory / "audit.jsonl", 30)
     cluster.restart_node(1)
@@ -44,7 +47,47 @@ def test_listing_without_a_record_is_not_complete(start_cluster, tmp_path, damag
     assert operator.get_json("/v1/audit") == {"records": [], "unreachable_nodes": [0, 1]}
 
     cluster.restart_node(0)
+    wait_until(lambda: any(path.stat().st_size for path in directory.glob("audit.jsonl")))
     wait_for_repair()
     cluster.kill_node(0)
     listing = operator.get_json("/v1/audit")
     assert len(listing["records"]) == 1 and listing["unreachable_nodes"] == [0]
+
+
+@pytest.mark.parametrize("damage", ["emptied", "deleted", "cut", "snapshot", "none"])
+def test_record_without_any_copy_is_stated(start_cluster, tmp_path, damage):
+    cluster = start_cluster(node_count=1)
+    operator = Api(cluster.api.addresses, cluster.read_token("operator"))
+    revealer = Api(cluster.api.addresses, cluster.read_token("reveal"))
+    path = Path(cluster.nodes[0]["data_directory"], "audit.jsonl")
+    expected_path = path.with_suffix(".expected")
+
+    def reveal_address():
+        body = json.dumps({"pseudonyms": ["135.242.180.132"]})
+        assert revealer.request("POST", "/v1/reveal", body).status == 200
+
+    reveal_address()
+    snapshot = {file: file.read_bytes() for file in path.parent.glob("audit.[je]*")}
+    reveal_address()
+    if damage == "snapshot":
+        wait_until(lambda: read_etcd_value(cluster, "/trafmat/audit/expected/0").split()
+                   == expected_path.read_bytes().split())
+    cluster.kill_node(0)
+    if damage == "deleted":
+        path.unlink()
+    elif damage == "snapshot":
+        for file, content in snapshot.items():
+            file.write_bytes(content)
+    elif damage != "none":
+        path.write_bytes(snapshot[path] if damage == "cut" else b"")
+
+    expected_nodes = [] if damage == "none" else [0]
+    for _ in range(2):  # Neither a new record nor a restart hides the loss.
+        cluster.restart_node(0)
+        wait_until(lambda: operator.get_status()["healthy"])
+        assert operator.get_json("/v1/audit")["unreachable_nodes"] == expected_nodes
+        reveal_address()
+        assert operator.get_json("/v1/audit", limit=1)["unreachable_nodes"] == []
+        cluster.kill_node(0)
+    cluster.restart_node(0)
+    run_backup(cluster, tmp_path / "backup")
