@@ -60,5 +60,5 @@ Adding a field to `RecordMetadata` changed `sizeof(LogRecord)`, thereby the pace
 
 ## What remains
 
-A backup still begins after a loss that is not accepted, and has the header of a lost record only if a window begins at its end. Headers hold 128 ranges of lost parts. If a rebuild itself finds a gap between two epochs, the gap's id names no file, so
-files that return afterwards need another rebuild.
+A backup still begins after a loss that is not accepted, and has the header of a lost record only if a window begins at its end. Headers hold 128 ranges of lost parts. If a rebuild itself finds a gap, the gap has at most the id of its first segment, so
+other files that return afterwards need another rebuild.

@@ -211,8 +211,7 @@ class BackupRestorer {
       if (metadata.sequences.end <= log.sequence_floor()) {
         return {};
       }
-      TRAFMAT_TRY(
-          fill_gap(metadata.sequences.begin, metadata.valid.begin, {.time = metadata.time}));
+      TRAFMAT_TRY(fill_gap(metadata.sequences.begin, metadata.valid.begin, {}));
       if (!previous || previous->is_payload_lost ||
           layout_.is_segment_full(segment->totals, metadata.time, totals, restored_bytes)) {
         start_segment({});

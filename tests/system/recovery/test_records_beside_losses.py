@@ -221,6 +221,33 @@ def test_restore_keeps_the_window_after_a_corrupt_payload(start_cluster, tmp_pat
         check_windows(restored, [4, 6])
 
 
+def test_time_of_a_single_lost_frame_gets_410_after_a_restore(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    times = []
+    for sequence in range(3):
+        cluster.api.send_headers(0, HEADERS, sequence, sequence + 1)
+        times.append(format_current_time())
+        cluster.stop()
+        if sequence == 1:
+            lost_path = max(path for path in list_segments(cluster.nodes[0], FEED_LOG)
+                            if count_data_bytes(path) > 4096)
+        cluster.start()
+        wait_until(lambda: cluster.api.get_status()["healthy"])
+    cluster.stop()
+    lost_path.unlink()
+    cluster.start()
+    accept_loss(cluster, 0)
+    backup = tmp_path / "backup"
+    run_backup(cluster, backup)
+    cluster.stop()
+
+    with restore_to_new_cluster(cluster, backup, tmp_path / "restored", "--credentials",
+                                backup / "credentials.json") as restored:
+        wait_for_lost_ranges(restored.api, [(1, 2)])
+        time_range = {"from": times[0], "to": times[1]}
+        assert restored.api.request("GET", "/v1/query?" + urlencode(time_range)).status == 410
+
+
 def test_corruption_beside_an_accepted_record_is_repaired(start_cluster):
     cluster = start_cluster("--set", "scrub_interval=1s", node_count=3)
     path = accept_corrupt_record(cluster, 0.3)[0]

@@ -11,6 +11,9 @@ namespace trafmat {
 
 namespace {
 
+// Of a gap between two epochs. Its files only state that its loss is accepted.
+constexpr std::uint64_t kGapIndex = UINT32_MAX;
+
 // Contiguous segments.
 struct Run {
   std::vector<StoredSegment> segments;
@@ -98,14 +101,30 @@ bool can_extend_run(const Run& run, const Run& addition) {
           run.segments.back().id.epoch == addition.segments.front().id.epoch);
 }
 
+// Whether a copy of segment `id` lacks the payloads of all of `sequences`.
+bool is_stated_lost(const SegmentCopies& copies, SegmentId id, OffsetRange sequences) {
+  const auto entry = copies.find(id);
+  return entry != copies.end() && std::ranges::any_of(entry->second, [&](const auto& copy) {
+           return find_lost_records(copy.second.header.lost_records, sequences) != nullptr;
+         });
+}
+
 // A later epoch replaces whatever follows its first sequence number. Within an epoch, equal
 // positions hold equal records, so a segment matters only if it extends that epoch's records in
-// either direction.
-void extend_run(Run& run, const Run& addition) {
+// either direction. The placeholders of a gap can span other segments, whose files take precedence.
+void extend_run(Run& run, Run addition, const SegmentCopies& copies) {
   const StoredSegment& segment = addition.segments.front();
+  const StoredSegment& last = run.segments.back();
+  const OffsetRange overlap{segment.extent.sequences.begin, last.extent.sequences.end};
+  const bool overlaps_epoch = last.id.epoch == segment.id.epoch && overlap.begin < overlap.end;
+  const bool replaces_loss = overlaps_epoch && is_stated_lost(copies, last.id, overlap);
+  if (overlaps_epoch && !replaces_loss && overlap.end < segment.extent.sequences.end &&
+      is_stated_lost(copies, segment.id, overlap)) {
+    set_begin(addition, overlap.end, last.extent.valid.end, last.extent.last_time);
+  }
   const auto epoch_begin = std::ranges::lower_bound(
       run.segments, SegmentId{segment.id.log, segment.id.epoch, 0}, {}, &StoredSegment::id);
-  if (epoch_begin == run.segments.end() ||
+  if (epoch_begin == run.segments.end() || replaces_loss ||
       segment.extent.sequences.begin < epoch_begin->extent.sequences.begin ||
       segment.extent.sequences.end > run.get_sequences().end) {
     splice_segment(run.segments, segment);
@@ -155,15 +174,10 @@ std::optional<OffsetRange> extend_run_across_gap(Run& run, const Run& addition,
   if (previous == run.segments.rend()) {
     return std::nullopt;
   }
-  // Equal positions of one epoch hold equal records. Otherwise, the id must name no file, and
-  // follow the segments that the gap replaces, so that its placeholders replace them in the next
-  // rebuild.
-  const SegmentId last_id = run.segments.back().id;
+  // Equal positions of one epoch hold equal records. Otherwise, the id must name no earlier file.
   StoredSegment gap{
-      .id = previous->id.epoch == next.id.epoch
-                ? SegmentId{next.id.log, next.id.epoch, previous->id.index + 1}
-                : SegmentId{next.id.log, std::min(last_id.epoch, next.id.epoch - 1),
-                            std::max<std::uint64_t>(last_id.index + 1, UINT32_MAX)},
+      .id = {next.id.log, previous->id.epoch,
+             previous->id.epoch == next.id.epoch ? previous->id.index + 1 : kGapIndex},
       .extent = {.sequences = {previous->extent.sequences.end, next.extent.sequences.begin},
                  .valid = {previous->extent.valid.end, next.extent.valid.begin},
                  .first_time = previous->extent.last_time,
@@ -270,7 +284,8 @@ std::vector<Run> list_unexpired_segments(const SegmentCopies& copies,
         return earlier.segments.front().id.epoch < epoch;
       });
     }
-    if (!segment.get_sequences().empty() && segment.get_sequences().begin >= sequence_floor) {
+    if (id.index != kGapIndex && !segment.get_sequences().empty() &&
+        segment.get_sequences().begin >= sequence_floor) {
       segments.push_back(std::move(segment));
     }
   }
@@ -352,6 +367,39 @@ void restore_lost_records(const SegmentCopies& copies, StoredSegment& segment) {
   }
 }
 
+// No writer can resume after a wholly lost segment that lacks its checkpoint. The records of
+// earlier releases can have none anyway.
+void omit_unresumable_segments(const SegmentCopies& copies, std::vector<Run>& segments,
+                               std::vector<OffsetRange>& omitted) {
+  const auto has_checkpoint = [](const Run& segment) {
+    return !segment.last_record.checkpoint.empty();
+  };
+  for (; !segments.empty(); segments.pop_back()) {
+    const Run& last = segments.back();
+    const SegmentId id = last.segments.front().id;
+    if (has_checkpoint(last) || !is_stated_lost(copies, id, last.get_sequences()) ||
+        (!is_feed_log(id.log) && std::ranges::none_of(segments, has_checkpoint))) {
+      return;
+    }
+    omitted.push_back(last.get_sequences());
+  }
+}
+
+// Removes from log.omitted the gaps that the placeholders of an earlier rebuild contain.
+void remove_accepted_gaps(const SegmentCopies& copies, ReconstructedLog& log) {
+  const std::vector<StoredSegment>& chain = log.metadata.closed_segments;
+  std::erase_if(log.omitted, [&](OffsetRange range) {
+    return range.end < log.metadata.head.last_closed_record.sequences.end &&
+           std::ranges::any_of(
+               copies | std::views::keys,
+               [&](SegmentId id) {
+                 return (id.index == kGapIndex ||
+                         std::ranges::binary_search(chain, id, {}, &StoredSegment::id)) &&
+                        is_stated_lost(copies, id, range);
+               });
+  });
+}
+
 // Whether an interrupted roll to the newest segment `id` can explain a gap before it. The gap is
 // then the end of an earlier segment of that epoch, which has a file and was never closed.
 bool has_open_predecessor(const SegmentCopies& copies, SegmentId first, SegmentId id) {
@@ -386,7 +434,7 @@ Run select_run(std::vector<Run> segments, const SegmentCopies& copies, std::uint
     for (auto segment = uncommitted; segment != segments.end(); ++segment) {
       fill_corrupt_begin(*segment, selected.last_record);
       if (can_extend_run(selected, *segment)) {
-        extend_run(selected, *segment);
+        extend_run(selected, *segment, copies);
         uncommitted = segment + 1;
       } else if (segment->follows_committed_record) {
         const std::optional<OffsetRange> gap =
@@ -443,12 +491,7 @@ ReconstructedLog reconstruct_log(const SegmentCopies& copies, bool marks_gaps) {
   restore_lost_periods(copies, head);
   const std::uint64_t marked_floor = find_marked_floor(copies);
   std::vector<Run> segments = list_unexpired_segments(copies, marked_floor);
-  // No writer can resume after a placeholder without a checkpoint, which fills a whole segment.
-  for (; !segments.empty() && segments.back().last_record.is_placeholder &&
-         segments.back().last_record.checkpoint.empty();
-       segments.pop_back()) {
-    result.omitted.push_back(segments.back().get_sequences());
-  }
+  omit_unresumable_segments(copies, segments, result.omitted);
   const std::uint64_t commit_end = find_commit_end(copies);
   const auto report_missing_tail = [&] {
     if (const OffsetRange tail{head.last_closed_record.sequences.end,
@@ -477,6 +520,7 @@ ReconstructedLog reconstruct_log(const SegmentCopies& copies, bool marks_gaps) {
   head.valid_floor = find_valid_floor(copies, oldest, selected.last_record.valid.end);
   result.metadata.closed_segments = std::move(selected.segments);
   report_missing_tail();
+  remove_accepted_gaps(copies, result);
   restore_part_losses(copies, head);
   for (StoredSegment& segment : result.metadata.closed_segments) {
     restore_lost_records(copies, segment);

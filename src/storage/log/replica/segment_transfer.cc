@@ -219,8 +219,11 @@ void SegmentTransfer::write_lost_records(LostRecords lost) {
     lost.valid.end = entry->second.valid.begin;
   }
   const SegmentExtent& extent = segment_.extent;
+  // After a rebuild, extent.last_time is only an upper bound.
+  const bool has_last_time =
+      lost.sequences.end == extent.sequences.end && lost.sequences.size() > 1;
   // If a rebuild of etcd lacks the later segments, the log resumes from the preceding checkpoint.
-  RecordMetadata last{.time = lost.sequences.end == extent.sequences.end ? extent.last_time : 0,
+  RecordMetadata last{.time = has_last_time ? extent.last_time : 0,
                       .checkpoint = previous_record_.checkpoint};
   if (placeholder_options_.last_closed_record.sequences.end == lost.sequences.end) {
     last = placeholder_options_.last_closed_record;

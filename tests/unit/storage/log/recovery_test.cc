@@ -313,6 +313,58 @@ TEST(ChainReconstructionTest, OnlyPlaceholdersStateWhichLossesOfRecordsAreAccept
   EXPECT_EQ(log.metadata.closed_segments.at(1).lost_records, copies.back().header.lost_records);
 }
 
+// An earlier rebuild has found [40, 80) missing. Any subset of its segments then returns.
+TEST(ChainReconstructionTest, PlaceholdersOfAGapHideNoReturnedSegment) {
+  for (const Epoch last_epoch : {1, 2}) {
+    const auto make_closed_copy = [&](std::uint64_t index) {
+      const bool is_later = last_epoch == 2 && index >= 4;
+      return make_copy(is_later ? 2 : 1, is_later ? index - 4 : index,
+                       {index == 0 ? 0 : 20 + (10 * index), 30 + (10 * index)}, true);
+    };
+    for (unsigned returned = 0; returned < 16; ++returned) {
+      SCOPED_TRACE(fmt::format("last_epoch={} returned={:04b}", last_epoch, returned));
+      CopyState gap = make_copy(1, last_epoch == 1 ? 2 : UINT32_MAX, {40, 80}, true);
+      gap.header.lost_records = {{{40, 80}, {40, 80}}};
+      gap.last_record.is_placeholder = true;
+      std::vector<CopyState> copies;
+      std::vector<std::uint64_t> expected;
+      for (std::uint64_t index = 0; index < 7; ++index) {
+        if (index < 2 || index == 6 || (returned >> (index - 2) & 1) != 0) {
+          copies.insert(copies.end(), 2, make_closed_copy(index));
+        } else {
+          expected.push_back(20 + (10 * index));
+        }
+      }
+      if (last_epoch == 2 || (returned & 1) == 0) {
+        copies.insert(copies.end(), 2, gap);
+      }
+
+      const ReconstructedLog log = reconstruct_from(copies, true);
+
+      std::vector<std::uint64_t> lost_begins;
+      for (const StoredSegment& segment : log.metadata.closed_segments) {
+        for (const LostRecords& lost : segment.lost_records) {
+          for (std::uint64_t begin = lost.sequences.begin; begin < lost.sequences.end;
+               begin += 10) {
+            lost_begins.push_back(begin);
+          }
+        }
+      }
+      EXPECT_EQ(lost_begins, expected);
+      EXPECT_TRUE(log.omitted.empty() || copies.back().id != gap.id);
+    }
+  }
+}
+
+TEST(ChainReconstructionTest, PlaceholdersOfAGapHideNoReturnedEndOfItsPredecessor) {
+  CopyState gap = make_copy(1, 1, {30, 80}, true);
+  gap.header.lost_records = {{{30, 80}, {30, 80}}};
+
+  EXPECT_THAT(format_chain(reconstruct_from(
+                  {make_copy(1, 0, {0, 50}, true), gap, make_copy(1, 2, {80, 90}, true)}, true)),
+              ElementsAre("1/0 0-50", "1/1 50-80", "1/2 80-90"));
+}
+
 TEST(ChainReconstructionTest, LogEndsWithAPlaceholderOnlyIfThatHasACheckpoint) {
   std::vector copies = {make_copy(1, 0, {0, 50}, true), make_copy(1, 1, {50, 70}, true)};
   copies.back().header.lost_records = {{{50, 70}, {50, 70}}};
@@ -325,6 +377,20 @@ TEST(ChainReconstructionTest, LogEndsWithAPlaceholderOnlyIfThatHasACheckpoint) {
   EXPECT_THAT(reconstruct_from(copies, true).omitted, IsEmpty());
 }
 
+TEST(ChainReconstructionTest, LogWithoutCheckpointsKeepsItsLostEnd) {
+  for (const OffsetRange lost : {OffsetRange{2, 3}, OffsetRange{0, 3}}) {
+    CopyState copy = make_copy(1, 0, {0, 3}, true);
+    copy.id.log = kLabelLog;
+    copy.header.lost_records = {{lost, lost}};
+    copy.last_record.is_placeholder = true;
+
+    const ReconstructedLog log = reconstruct_from({copy}, true);
+
+    EXPECT_THAT(format_chain(log), ElementsAre("1/0 0-3"));
+    EXPECT_THAT(log.omitted, IsEmpty());
+  }
+}
+
 TEST(ChainReconstructionTest, SuccessorProvesTheEndOfASingleCopyBeforeAMarkedGap) {
   const auto reconstruct_with = [](const CopyState& successor) {
     return format_chain(reconstruct_from(
@@ -332,7 +398,7 @@ TEST(ChainReconstructionTest, SuccessorProvesTheEndOfASingleCopyBeforeAMarkedGap
   };
 
   EXPECT_THAT(reconstruct_with(make_copy(2, 0, {45, 70})),
-              ElementsAre("1/0 0-45", "2/4294967295 45-100", "4/0 100-150"));
+              ElementsAre("1/0 0-45", "1/4294967295 45-100", "4/0 100-150"));
   EXPECT_THAT(reconstruct_with(make_copy(1, 1, {50, 70}, true)),
               ElementsAre("1/0 0-50", "1/4294967295 50-100", "4/0 100-150"));
   // Neither an interrupted roll nor a restored copy from within a later epoch is a proof.
