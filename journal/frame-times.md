@@ -26,7 +26,7 @@ The steps divide a log into runs, in each of which time increases. While the rec
 
 - A range has the frames of its time from every run, or gets 410 if those are not consecutive.
 - A report equals that range, or has `lost_periods`. The rollups store each pair of an interval and the other times of its frames. A report that contains both, or neither, is right and says nothing.
-- A clock that was behind and returns, as after a boot without a battery, would have made every range across it 410. The leader sees the forward step against its boot time, and such a range then contains those frames.
+- A clock that was behind and returns, as after a boot without a battery, would have made every range across it 410. The leader sees the forward step against its boot time, and those frames then count at the time of that step.
 
 ## The end of a lost period
 

@@ -271,6 +271,7 @@ UnixMicros ClusterView::get_cluster_time() const { return state_->get_member().c
 bool ClusterView::is_cluster_time_confirmed() const {
   return state_->get_member().clock.is_confirmed();
 }
+bool ClusterView::has_clock_agreement() const { return state_->get_member().clock.has_agreement(); }
 UnixMicros ClusterView::get_max_published_time() const {
   return state_->get_member().clock.get_max_published_time();
 }

@@ -78,6 +78,7 @@ class ClusterView {
   // Every time that a node stores, or compares with a stored one, comes from this ClusterClock.
   [[nodiscard]] UnixMicros get_cluster_time() const;
   [[nodiscard]] bool is_cluster_time_confirmed() const;
+  [[nodiscard]] bool has_clock_agreement() const;
   [[nodiscard]] UnixMicros get_max_published_time() const;
   void record_published_time(UnixMicros time);
 

@@ -247,7 +247,8 @@ Status FeedLeader::try_append_frame(const wire::AppendFrameRequest& request,
   const UnixMicros clock_offset = now - (get_boot_time() / std::chrono::microseconds(1));
   std::optional<ClockState> clock;
   if (cluster_.get_placement()->feature_version >= kClockStepFeatureVersion) {
-    clock = {clock_offset > clock_offset_.value_or(clock_offset) + kMaxIgnoredClockStep};
+    clock = {clock_offset > clock_offset_.value_or(clock_offset) + kMaxIgnoredClockStep,
+             cluster_.has_clock_agreement()};
   }
   LogRecord log_record = state_.make_record(request, record.frame, now, clock);
   log_record.metadata.part_bytes = record.part_bytes;

@@ -337,7 +337,10 @@ LogRecord FeedState::make_record(const wire::AppendFrameRequest& request, const 
   if (clock) {
     record_frame_time(
         {.sequences = {.end = end_.sequence}, .valid = {.end = end_.valid_offset}, .time = time_},
-        now, clock->has_stepped_forward, checkpoint);
+        clock->has_agreement
+            ? now
+            : std::max(now, checkpoint.has_frame_time() ? checkpoint.frame_time() : time_),
+        clock->has_stepped_forward, checkpoint);
   }
   record.metadata.checkpoint = checkpoint.SerializeAsString();
   return record;

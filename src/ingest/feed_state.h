@@ -15,6 +15,7 @@ namespace trafmat {
 
 struct ClockState {
   bool has_stepped_forward = false;  // Since the feed's last frame.
+  bool has_agreement = true;         // Otherwise an earlier time may be that of one wrong clock.
 };
 
 enum class FrameAction : std::uint8_t {

@@ -98,6 +98,7 @@ struct HttpConnection::Session {
         co_return fail("receive from", error);
       }
       body->resize(body->size() - parser->get().body().size);
+      body_time = Clock::now();
     }
     if (body->size() == initial_size) {
       if (!parser->keep_alive()) {
@@ -114,6 +115,7 @@ struct HttpConnection::Session {
   std::optional<Error> failure;
   Notifier state_changed;
   std::size_t outstanding_count = 0;
+  TimePoint body_time = TimePoint::min();  // When the last bytes of a body arrived.
   boost::beast::flat_buffer input{std::size_t{2} * kMaxHttpHeaderBytes};
   std::optional<BoundedHttpParser<false, http::buffer_body>> parser;
 };
@@ -219,10 +221,14 @@ Task<Result<HttpClientResponse>> HttpConnection::wait_while_responsive(
   const Future<bool> completion;
   spawn_task(executor, [this, completion, timeout, address = address_, tls = tls_]() -> Task<> {
     HttpConnection probe(address, tls);
+    // After the completion, `this` may be destroyed.
+    const auto is_silent = [&] {
+      return !completion.is_ready() && (!session_ || session_->body_time + timeout <= Clock::now());
+    };
     while (!co_await completion.wait_for(timeout)) {
-      const auto health = co_await probe.execute_request({.target = "/healthz"}, timeout);
-      // After the completion, `this` may be destroyed.
-      if (!health.ok() && !completion.is_ready()) {
+      // On a slow link, the probe waits behind the body.
+      if (is_silent() && !co_await probe.execute_request({.target = "/healthz"}, timeout) &&
+          is_silent()) {
         close();
       }
     }

@@ -82,6 +82,12 @@ bool ClusterClock::is_confirmed() {
   return Clock::now() >= agreement_deadline_;
 }
 
+bool ClusterClock::has_agreement() {
+  const bool is_only_node = context_.placements.get_placement()->nodes.size() < 2;
+  const std::lock_guard lock(mutex_);
+  return is_only_node || samples_.has_agreement();
+}
+
 UnixMicros ClusterClock::get_max_published_time() {
   const std::lock_guard lock(mutex_);
   return max_published_time_;

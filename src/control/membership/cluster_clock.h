@@ -23,6 +23,8 @@ class ClusterClock {
   // False after a step of this node's wall clock until the peers have confirmed it or were all
   // asked. Also false, for at most 3 s after the first call, until a majority of clocks has agreed.
   [[nodiscard]] bool is_confirmed();
+  // Whether get_time() is that of a majority of the clocks.
+  [[nodiscard]] bool has_agreement();
 
   // The latest time of a publisher's record, which the polls spread to all nodes. It is later than
   // get_time() after most clocks were ahead.

@@ -82,16 +82,21 @@ Task<Result<FrameSpan>> find_frames(LogService& logs, FeedId feed, const LogTail
     if (span && run.max_time < range.from) {
       continue;
     }
-    TRAFMAT_CO_ASSIGN(FrameSpan part, co_await find_run_frames(logs, feed, tail, run, range));
+    // The frames of a clock that was behind count at the time of its return.
+    TimeRange run_range = range;
+    if (run.return_time && range.from <= *run.return_time) {
+      run_range.from = *run.return_time < range.to ? run.min_time : range.from;
+    }
+    TRAFMAT_CO_ASSIGN(FrameSpan part, co_await find_run_frames(logs, feed, tail, run, run_range));
+    if (run.return_time >= range.to && !part.get_sequences().empty()) {
+      co_return make_repeated_time_error(feed, {run.min_time, *run.return_time + 1});
+    }
     if (span && part.get_sequences().empty()) {
       continue;
     }
     if (!span || span->get_sequences().empty()) {
       span = std::move(part);
-    } else if (const std::uint64_t end = span->get_sequences().end;
-               end == part.get_sequences().begin ||
-               // The clock was behind only within the range.
-               (end == run.sequences.begin && run.return_time.value_or(range.to) < range.to)) {
+    } else if (span->get_sequences().end == part.get_sequences().begin) {
       span->end = std::move(part.end);
     } else {
       co_return make_repeated_time_error(feed, {run.min_time, max_time + 1});

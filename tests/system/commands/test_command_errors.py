@@ -49,6 +49,42 @@ def test_lists_may_end_with_a_comma(start_cluster):
     assert [window["feed"] for window in answer["windows"]] == [1]
 
 
+def test_command_keeps_a_slow_body_although_its_probes_time_out(tmp_path):
+    """A probe waits behind the body in the queue of a slow link."""
+    is_sending = threading.Event()
+    has_finished = threading.Event()
+
+    class SlowHandler(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_GET(self):
+            if is_sending.is_set():
+                has_finished.wait()
+                return
+            padding_count = 0 if self.path == "/healthz" else 80
+            body = b'{"label_tables": []}'
+            self.send_response(200)
+            self.send_header("Content-Length", str(padding_count + len(body)))
+            self.end_headers()
+            for _ in range(padding_count):
+                is_sending.set()
+                self.wfile.write(b" ")
+                has_finished.wait(0.1)
+            self.wfile.write(body)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), SlowHandler) as server:
+        path = tmp_path / "cluster.json"
+        path.write_text(json.dumps(
+            {"nodes": [{"id": 0, "http_address": f"127.0.0.1:{server.server_port}"}]}))
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            result = run_trafmat("admin", "--cluster", path, "list-labels", check=False)
+        finally:
+            has_finished.set()
+            server.shutdown()
+    assert result.returncode == 0, result.stderr
+
+
 def test_command_leaves_a_node_that_pauses_within_a_body(tmp_path):
     paused_servers = []
     has_finished = threading.Event()

@@ -1,7 +1,8 @@
-"""Backward steps of most clocks, which the cluster's median follows. Each cluster has one node."""
+"""Backward steps of most clocks, which the cluster's median follows."""
 
 import random
 import time
+from pathlib import Path
 from urllib.parse import urlencode
 
 import pytest
@@ -9,7 +10,7 @@ from harness.processes import wait_until
 from harness.reference import make_headers
 from harness.reports import wait_for_report
 from system.queries.test_clock_steps import machine  # noqa: F401
-from system.queries.test_intervals import format_time, parse_time
+from system.queries.test_intervals import format_time, parse_time, use_machine
 from system.recovery.test_forced_takeover import discard_feed_log
 
 HEADERS = make_headers(0, 3000, invalid_share=0)
@@ -53,17 +54,51 @@ def test_range_has_the_packets_that_follow_a_clock_correction(
     assert last_range["from"] <= answer["windows"][0]["time_end"] < last_range["to"]
 
 
+def test_range_follows_a_step_of_all_clocks(machine, start_cluster):  # noqa: F811
+    machine.control.clock_offset_seconds = 3600
+    api = start_cluster(node_count=3).api
+    wait_until(lambda: api.get_status()["healthy"])
+    send_headers(machine, api, 0, 0, 1)
+    machine.control.clock_offset_seconds = 0
+    ends = iter(range(2, len(HEADERS)))
+
+    def is_next_batch_in_its_range():
+        end = next(ends)
+        send_headers(machine, api, 0, end - 1, end)
+        period = {"from": format_time(time.time() - 1800), "to": format_time(time.time() + 1800)}
+        return api.query(feeds=0, **period)["valid_packets"] > 0
+
+    wait_until(is_next_batch_in_its_range)
+
+
+def test_early_clock_of_one_of_two_nodes_changes_no_range(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(node_count=2)
+    earlier_range = {"from": format_time(time.time() - 600), "to": format_time(time.time() - 10)}
+    cluster.api.send_headers(0, HEADERS, end=1000)
+    for node in range(2):
+        cluster.kill_node(node)
+    cluster.restart_node(0)
+    with monkeypatch.context() as patch:
+        use_machine(patch, Path("/proc"), tmp_path).control.clock_offset_seconds = -300
+        cluster.restart_node(1)
+    cluster.api.send_headers(0, HEADERS, begin=1000)
+
+    assert cluster.api.query(feeds=0, **earlier_range)["valid_packets"] == 0
+
+
 def test_range_contains_a_period_in_which_the_clock_was_behind(
         machine, start_cluster):  # noqa: F811
     api = start_cluster(node_count=1).api
     first_range = send_headers(machine, api, 0, 0, 1000)
     machine.control.clock_offset_seconds = -86_400
-    send_headers(machine, api, 0, 1000, 2000)
+    early_range = send_headers(machine, api, 0, 1000, 2000)
     machine.control.clock_offset_seconds = 0
     send_headers(machine, api, 0, 2000, 3000)
 
     assert api.query(**first_range)["valid_packets"] == 1000
     assert api.query(**{"from": first_range["from"]})["valid_packets"] == 3000
+    assert api.query(**{"from": first_range["to"]})["valid_packets"] == 2000
+    assert request_range(api, early_range).status == 410
 
 
 @pytest.mark.parametrize("seed, step_count", [(1, 0), (2, 3), (3, 8), (4, 12)])
@@ -78,6 +113,13 @@ def test_ranges_and_reports_are_exact_or_state_the_step(
     for index in range(1, 40):
         distance = generator.randint(1, 6) if index in step_indexes else -generator.randint(0, 1)
         slots.append(slots[-1] - distance)
+    # The batches of a clock that was behind count in the slot to which it returns.
+    counted_slots = list(slots)
+    for step_index in step_indexes:
+        for index in range(step_index + 1, min({40} | {i for i in step_indexes if i > step_index})):
+            if slots[index] == slots[step_index - 1]:
+                counted_slots[step_index:index] = [slots[index]] * (index - step_index)
+                break
     for index, slot in enumerate(slots):
         machine.control.clock_offset_seconds = 3600 * slot
         api.send_headers(0, HEADERS, begin=index, end=index + 1)
@@ -88,17 +130,18 @@ def test_ranges_and_reports_are_exact_or_state_the_step(
         first, end = sorted(generator.sample(range(min(slots), max(slots) + 2), 2))
         times = [origin + 3600 * slot - 1800 for slot in (first, end)]
         time_range = {"from": format_time(times[0]), "to": format_time(times[1])}
-        indexes = [index for index, slot in enumerate(slots) if first <= slot < end]
+        indexes = [index for index, slot in enumerate(counted_slots) if first <= slot < end]
+        has_early_batch = any(first <= slot < end <= counted_slot
+                              for slot, counted_slot in zip(slots, counted_slots))
         hull = list(range(min(indexes, default=0), max(indexes, default=-1) + 1))
         response = request_range(api, time_range | {"feeds": 0})
         if response.status == 410:
             assert b"stepped back" in response.body
-            assert indexes != hull or step_count > 8, (slots, first, end)
+            assert indexes != hull or has_early_batch or step_count > 8, (slots, first, end)
             continue
         [window] = response.json["windows"]
-        assert list(range(window["sequence_begin"], window["sequence_end"])) == hull
-        # The others had a clock that was behind, and that has returned within the range.
-        assert all(slots[index] < end for index in hull), (slots, first, end)
+        assert list(range(window["sequence_begin"], window["sequence_end"])) == indexes
+        assert not has_early_batch, (slots, first, end)
         report = api.get_json("/v1/report", **time_range)
         assert step_count > 0 or not report["lost_periods"]
         if not report["lost_periods"] and times[0] >= recorded_time:
