@@ -85,6 +85,8 @@ def test_record_without_any_copy_is_stated(start_cluster, tmp_path, damage):
     for _ in range(2):  # Neither a new record nor a restart hides the loss.
         cluster.restart_node(0)
         wait_until(lambda: operator.get_status()["healthy"])
+        if damage == "snapshot":  # The node reads etcd's keys in the background.
+            wait_until(lambda: expected_path.read_bytes() != snapshot[expected_path])
         assert operator.get_json("/v1/audit")["unreachable_nodes"] == expected_nodes
         reveal_address()
         assert operator.get_json("/v1/audit", limit=1)["unreachable_nodes"] == []
