@@ -9,6 +9,3 @@ None of these loses data. Each was examined by reading, and nothing was built.
 | `recover` without one zone | It must know that every segment, and every confirmed change of nodes, feeds and credentials, is on two zones. Disks save no zones, and those changes are confirmed by counting nodes. Both must change first; accepting a zone without that could lose a revocation silently. |
 | A feed whose ledger records are all unreachable | The leader would have to hold retention until it has loaded the ledger, and so would every later leader, also of 0.4.0. It needs three unreachable copies. |
 | A rebuild of etcd forgets a session that no record has followed | The fenced collector can then append first. Its successor's frames and its `expected_sequence` name the former end, so they are refused, and nothing counts twice. The wrong collector continues, or neither, and the open stream states the loss. The fix is the same as for the close of an idle stream: disks must save `StoredSession`. |
-
-A related lead stays open: after a rollback, `backup` drops an earlier file whose last record the cluster has lost, because only that record shows which history the file has. The backup point could list the log's truncations,
-but a rebuild of etcd forgets them, so an incomplete list could keep discarded packets. The earlier manifest still has the file until `--prune`.

@@ -14,6 +14,7 @@
 #include "cli/client_options.h"
 #include "common/file.h"
 #include "common/text.h"
+#include "protocol/conversions.h"
 #include "server/backup/backup_audit.h"
 
 namespace trafmat {
@@ -49,6 +50,26 @@ bool has_same_history(const wire::BackupManifest& earlier, const BackupLog& log,
   const auto other = std::ranges::find(later.logs(), log.id(), &BackupLog::id);
   return (earlier.cluster_id() == 0 || earlier.cluster_id() == later.cluster_id()) &&
          other != later.logs().end() && other->rollback_epoch() == log.rollback_epoch();
+}
+
+// Returns a time before which `later` has discarded no record of `log` of `earlier`. Each rollback
+// of a feed adds a lost period that covers its records, and that outlasts a rebuild of etcd.
+UnixMicros find_min_rollback_time(const wire::BackupManifest& earlier, const BackupLog& log,
+                                  const wire::BackupManifest& later) {
+  if (has_same_history(earlier, log, later)) {
+    return INT64_MAX;
+  }
+  const auto other = std::ranges::find(later.logs(), log.id(), &BackupLog::id);
+  if (log.is_feed() && earlier.cluster_id() != 0 && earlier.cluster_id() == later.cluster_id() &&
+      other != later.logs().end()) {
+    const std::vector<TimeRange> earlier_periods = decode_time_ranges(log.lost_periods());
+    for (const TimeRange period : decode_time_ranges(other->lost_periods())) {
+      if (std::ranges::count(earlier_periods, period) == 0) {
+        return period.from;
+      }
+    }
+  }
+  return INT64_MIN;
 }
 
 // Whether a restore or a recovery has left `point` without packets that `earlier` has. Retention
@@ -219,12 +240,12 @@ class BackupWriter {
     std::vector<KnownLog> known_logs;
     for (const BackupLog& log : manifest.logs()) {
       const BackupLog& finished = find_log(finished_, log.id());
-      known_logs.push_back({.finished = finished,
-                            .has_same_history = has_same_history(finished_, finished, manifest),
-                            .may_mix_histories = finished.rollback_epoch() != 0 &&
-                                                 finished_.cluster_id() == 0 &&
-                                                 manifest.cluster_id() != 0,
-                            .unfinished = find_log(unfinished_, log.id())});
+      known_logs.push_back(
+          {.finished = finished,
+           .min_rollback_time = find_min_rollback_time(finished_, finished, manifest),
+           .may_mix_histories = finished.rollback_epoch() != 0 && finished_.cluster_id() == 0 &&
+                                manifest.cluster_id() != 0,
+           .unfinished = find_log(unfinished_, log.id())});
     }
     // Retention overtakes the logs that begin at their floors, so those come first.
     std::vector<int> order(manifest.logs_size());

@@ -187,8 +187,18 @@ Result<LogRelation> LogCopier::compare_log(const BackupLog& log, const BackupLog
   return LogRelation::kUnknown;
 }
 
-Status LogCopier::select_files(BackupLog& log, const BackupLog& earlier, bool has_same_history,
-                               std::deque<BackupFile>& files) {
+bool LogCopier::ends_before(const BackupLog& log, const BackupFile& file, UnixMicros time) const {
+  const auto check_time = [&](const BackupRecord& record) -> Status {
+    return record.record.metadata.time < time
+               ? Status()
+               : make_error(ErrorCode::kConflict, "the search has ended");
+  };
+  const auto skip_part = [](const Manifest&, std::uint32_t) { return false; };
+  return time == INT64_MAX || directory_.read_records(log, file, skip_part, check_time).ok();
+}
+
+Status LogCopier::select_files(BackupLog& log, const BackupLog& earlier,
+                               UnixMicros min_rollback_time, std::deque<BackupFile>& files) {
   if (const std::uint64_t floor = earlier.omitted_prefix().end();
       log.sequence_floor() < floor && floor < log.sequence_end() &&
       !find_accepted_loss_end(log, floor - 1)) {
@@ -209,7 +219,8 @@ Status LogCopier::select_files(BackupLog& log, const BackupLog& earlier, bool ha
   // equal record shows that all earlier ones are equal.
   for (; files.size() > previous_count; files.pop_back()) {
     TRAFMAT_ASSIGN(const auto record, fetch_record(log, files.back().sequence_end() - 1));
-    if (record ? record->id == files.back().last_record_id() : has_same_history) {
+    if (record ? record->id == files.back().last_record_id()
+               : ends_before(earlier, files.back(), min_rollback_time)) {
       break;
     }
   }
@@ -304,8 +315,8 @@ Result<std::optional<BackupFile>> LogCopier::reuse_file(const BackupLog& log,
 Status LogCopier::copy_log(BackupLog& log, const KnownLog& known,
                            const std::function<Status()>& on_progress) {
   std::deque<BackupFile> known_files;
-  TRAFMAT_TRY(select_files(log, known.unfinished, /*has_same_history=*/true, known_files));
-  TRAFMAT_TRY(select_files(log, known.finished, known.has_same_history, known_files));
+  TRAFMAT_TRY(select_files(log, known.unfinished, /*min_rollback_time=*/INT64_MAX, known_files));
+  TRAFMAT_TRY(select_files(log, known.finished, known.min_rollback_time, known_files));
   for (std::uint64_t gap_end = 0;;) {
     TRAFMAT_TRY(on_progress());
     const std::uint64_t begin = std::max(

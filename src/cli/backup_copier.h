@@ -29,8 +29,8 @@ class BackupProgress {
 // What a backup directory already has of one log.
 struct KnownLog {
   BackupLog finished;  // Of the newest manifest.
-  // The log was not rolled back since that manifest.
-  bool has_same_history = false;
+  // No rollback since that manifest has discarded a record with an earlier time.
+  UnixMicros min_rollback_time = INT64_MIN;
   // Release 0.4.0 kept the files of a backup that spanned a rollback.
   bool may_mix_histories = false;
   BackupLog unfinished;  // Of a later attempt, after whose start the log was not rolled back.
@@ -66,8 +66,10 @@ class LogCopier {
   Result<std::optional<BackupRecord>> fetch_record(const BackupLog& log, std::uint64_t sequence,
                                                    std::uint64_t valid_floor = INT64_MAX);
   // Appends the files of `earlier` that follow `files` and are a part of `log`.
-  Status select_files(BackupLog& log, const BackupLog& earlier, bool has_same_history,
+  Status select_files(BackupLog& log, const BackupLog& earlier, UnixMicros min_rollback_time,
                       std::deque<BackupFile>& files);
+  // Whether `file` is intact, and all its records are earlier than `time`.
+  bool ends_before(const BackupLog& log, const BackupFile& file, UnixMicros time) const;
   // Reads `file`. Returns nullopt if it must be copied again, and otherwise the file itself or one
   // that also has the parts that have returned to the cluster.
   Result<std::optional<BackupFile>> reuse_file(const BackupLog& log, const BackupFile& file,

@@ -8,11 +8,12 @@ import resource
 import shutil
 import threading
 
+import pytest
 from compatibility.test_releases import check_stored_answers, extract_fixture
 from harness.api import Api
 from harness.processes import run_trafmat, wait_until
 from harness.reference import check_answer, make_headers
-from harness.segment_files import invert_byte
+from harness.segment_files import FEED_LOG, invert_byte, list_segments
 from system.metadata.test_etcd_loss import site  # noqa: F401
 from system.recovery.test_backup import (BATCH_SIZE, HEADERS, erase_cluster, list_record_files,
                                          restore_to_new_cluster, run_backup)
@@ -90,6 +91,53 @@ def test_backup_that_spans_a_rollback_has_only_the_new_history(start_cluster, tm
     restore_in_place(cluster, tmp_path / "backup", tmp_path / "backup" / "credentials.json")
     cluster.start()
     check_answer(cluster.api.query(level=22, index=0), cluster.key, {0: new_headers})
+
+
+@pytest.mark.parametrize("is_discarded", [False, True])
+def test_rollback_drops_a_lost_file_only_if_it_discards_its_records(
+        start_cluster, tmp_path, is_discarded):
+    cluster = start_cluster(node_count=1)
+    backup, window_size = tmp_path / "backup", 2**17
+    headers = make_headers(3, 5 * window_size, invalid_share=0)
+
+    def write_segment(index):
+        """Returns the files of the window with `index`. The node is then down."""
+        cluster.api.send_headers(0, headers, index * window_size, (index + 1) * window_size)
+        if index == 1 and not backup.exists():
+            run_backup(cluster, backup)
+        cluster.kill_node(0)
+        paths = set(list_segments(cluster.nodes[0], FEED_LOG)) - known_paths
+        known_paths.update(paths)
+        return paths
+
+    def lose_segments(paths):
+        for path in paths:
+            path.unlink(missing_ok=True)
+        cluster.restart_node(0)
+        wait_until(lambda: "--force-takeover 0" in str(cluster.api.get_status()))
+        run_trafmat("recover", "--config", cluster.nodes[0]["config_path"],
+                    "--force-takeover", 0, "--accept-data-loss")
+        wait_until(lambda: cluster.api.get_status()["healthy"])
+
+    known_paths = set()
+    write_segment(0)
+    cluster.restart_node(0)
+    paths = write_segment(1)
+    if is_discarded:  # Other packets replace those of the backup, and are then lost.
+        lose_segments(paths)
+        headers[window_size:]["source"] += 1
+        paths = write_segment(1)
+    cluster.restart_node(0)
+    write_segment(2)
+    cluster.restart_node(0)
+    lose_segments(paths | write_segment(3))
+    files = list_record_files(backup).keys()
+    (feed_file,) = [path for path in files if path.stat().st_size > window_size]
+
+    run_backup(cluster, backup, "--prune")
+
+    assert feed_file.exists() != is_discarded
+    run_trafmat("restore", "--from", backup, "--verify")
 
 
 def test_first_backup_finishes_although_retention_overtakes_each_attempt(start_cluster, tmp_path):
