@@ -40,6 +40,18 @@ unclosed entry and a deleted file. The sampler skips hashes that recur, so IPv6 
 jitter, late records, interface names, rotations and deleted files. It requires no duplicate and a bounded discard, also for a follower that takes over again, and no discard in a
 continuation. 4,000 seeds of each of its three tests pass; CI runs 100.
 
+## What a tester found in the first version
+
+| Wrong guess | Effect | Correction |
+|---|---|---|
+| A hash that occurs once in the sample and once in 750 ms is unique | Hosts that send every 500 ms with a constant id made 37 of 59 continuations discard packets. | The sample has the previous occurrence of its last hashes, and a match is confirmed over twice its delay. |
+| Three votes suffice, and one unless the sample's own hashes recur | 2 of 118 continuations of ordinary flows discarded packets. | Four are needed once any of the first 256 keys recurs. None of 354 continuations now discards. |
+| The last 16 keys arrive in order | One swapped pair of recurring hashes let 3,000 packets count twice. | Ten or more distinct hashes may lie in any order within 24 keys, and a mirror port's copies count once. |
+| Any file of 0.4.0 can be a follower's | Another interface's whole capture was discarded. | Only a run with an unclosed file is a predecessor. |
+
+The stricter votes have a cost. In that tester's 125 handovers with constant ids, 5 of 100 with ordinary flows repeat 2 to 11 packets, and 8 of 25 with nearly only periodic hosts repeat up to 21.
+None of those states a loss. Each successor began less than 100 ms before the predecessor's end, or after it.
+
 ## What stays undecidable
 
 A collector sees only the bytes and times of both captures. In each row, those are equal for two histories that need different counts.
@@ -55,5 +67,5 @@ One more limit is not undecidable: an interface has only addresses, and a captur
 
 ## Cost
 
-About 450 bytes in each ledger update of a follower, a live pipe or an interface. A live pipe of 10 million packets took 0.49 to 0.55 s of user time against 0.48 to 0.62 s before at
+About 500 bytes in each ledger update of a follower, a live pipe or an interface. A live pipe of 10 million packets took 0.49 to 0.55 s of user time against 0.48 to 0.62 s before at
 1 million packets per second of capture, and 0.53 to 0.65 s against 0.54 to 0.62 s at 1,000 (four alternating runs each, on three shared cores).

@@ -7,3 +7,6 @@
 - **Fix:** `Handovers` replaces them; see [handover-rule.md](../handover-rule.md).
 - **Test:** `HandoverPropertyTest`, `test_repeated_handover_packets.py`, and with `TRAFMAT_SLOW_TESTS=1` `test_successor_on_a_longer_path_adds_no_duplicate[interface-2]`.
 - **Cost:** New optional fields of about 450 bytes in ledger entries. Any change of the observation point can hold its first packets for about 1 s.
+- **Regressions:** A second tester found false discards of periodic traffic and after a named file of 0.4.0, and a repetition that one swapped pair hid. The design entry has their causes.
+  With `--overlap skip`, the margin after the predecessor was omitted without a loss; it is now stated (`SkipPolicyStatesTheMarginOfAHandover`).
+  Tests: `PeriodicPacketsAreNoRepetition`, `ClosedFileOfThePreviousReleaseIsNoFollower`, `SwappedPairHidesNoRepetitionOfRecurringHashes`.

@@ -224,7 +224,11 @@ class Admission::Implementation {
       return Action::kSend;
     }
     if (policy_ == OverlapPolicy::kSkip) {
-      return Action::kSkip;
+      // The margin of a handover has new packets unless the paths differ, so its loss is stated.
+      const auto& [cause, entry, period] = *verdict.ambiguity;
+      return cause == Cause::kHandover && !entry->get_period().contains(period.begin)
+                 ? Action::kDiscard
+                 : Action::kSkip;
     }
     if (policy_ == OverlapPolicy::kAppend ||
         (policy_ == OverlapPolicy::kDefault && verdict.ambiguity->cause == Cause::kRotation)) {

@@ -97,15 +97,26 @@ CaptureTime measure_uncovered_time(const std::optional<FileIdentity>& file, Capt
                                    const InputLedger& ledger) {
   std::multimap<CaptureTime, CaptureTime> periods{{end_time, end_time}};  // Ends by beginnings.
   CaptureTime covered_end = 0;
+  std::map<std::uint64_t, const LedgerEntry*> entries;  // By their revisions.
   for (const auto& [id, entry] : ledger.get_entries()) {
+    entries.emplace(entry->revision, entry.get());
+  }
+  bool has_unstated_gap = false;  // After a capture. A .hdr pipe does not state that one.
+  for (const auto& [revision, entry] : entries) {
     const auto period = entry->get_period();
     if (period.is_empty() || period.begin > end_time) {
       continue;
     }
     // The period of any other .hdr input is only when it was read.
-    if (entry->clock_offset || entry->observation_point.id != 0 || entry->totals.is_interrupted ||
-        is_interrupted_pipe(*entry) || is_in_same_directory(file, *entry)) {
+    if (entry->is_hdr && is_interrupted_pipe(*entry)) {
+      // Its successor states the gap in any case.
+      if (!std::exchange(has_unstated_gap, false)) {
+        covered_end = std::max(covered_end, period.end);
+      }
+    } else if (entry->clock_offset || entry->observation_point.id != 0 ||
+               entry->totals.is_interrupted || is_in_same_directory(file, *entry)) {
       covered_end = std::max(covered_end, period.end);
+      has_unstated_gap = !is_interrupted_pipe(*entry);
     } else if (!entry->is_hdr) {
       periods.emplace(period.begin, period.end);
     }

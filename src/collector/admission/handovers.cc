@@ -58,6 +58,12 @@ Handovers::Handovers(const InputLedger& ledger, const InputDescription& descript
       add_entry(entry, period);
     }
   }
+  // Of the files of release 0.4.0, only an unclosed one shows a follower.
+  std::erase_if(predecessors_, [](const Predecessor& predecessor) {
+    return std::ranges::all_of(predecessor.entries, [](const auto& entry) {
+      return entry->may_be_followed() && entry->is_closed;
+    });
+  });
   for (const LedgerEntry* entry : own_entries) {
     for (const ContainedEntry& contained : entry->contained_entries) {
       if (const LedgerEntry* original = ledger.find_entry(contained.id)) {
@@ -221,16 +227,23 @@ bool Handovers::decide_trailing_keys(Predecessor& predecessor, std::span<const R
   }
 
   std::optional<CaptureTime> delay;
-  const CaptureTime search_end = CaptureRange{0, std::max(end, time)}.widen(kMaxPathDelay).end;
+  CaptureTime& search_end = predecessor.search_end;
+  search_end = std::max(search_end, CaptureRange{0, std::max(end, time)}.widen(kMaxPathDelay).end);
   std::size_t& count = predecessor.scanned_count;
-  if (predecessor.search) {
+  for (CaptureTime scanned_end = 0; predecessor.search && scanned_end < search_end;) {
     for (; count < keys.size() && keys[count].time <= search_end; ++count) {
       predecessor.search->add_key(keys[count]);
     }
     if (count == keys.size() && !is_final) {
       return false;
     }
+    scanned_end = search_end;
     delay = predecessor.search->measure_delay(max_delay);
+    // Periodic traffic has the same packets again after twice the delay.
+    if (delay && !predecessor.is_second_capture) {
+      search_end =
+          std::max(search_end, predecessor.period.widen((2 * *delay) + kMaxDelayJitter).end);
+    }
   }
   predecessor.undecided_times = {};
   predecessor.is_second_capture |= delay.has_value();

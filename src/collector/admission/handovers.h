@@ -66,6 +66,7 @@ class Handovers {
     CaptureTime trailing_delay = 0;
     CaptureRange undecided_times;
     std::optional<TailSearch> search;
+    CaptureTime search_end = 0;
     std::size_t scanned_count = 0;  // Of the keys of decide_keys().
   };
 

@@ -1,6 +1,7 @@
 #include "collector/admission/tail_sample.h"
 
 #include <algorithm>
+#include <bitset>
 #include <cstdlib>
 #include <ranges>
 #include <set>
@@ -25,9 +26,20 @@ constexpr std::size_t kMaxOccurrenceCount = 64;
 constexpr std::int64_t kMaxDuplicateDelay = kMicrosecondsPerSecond / 1000;
 constexpr std::size_t kMaxDuplicateCount = 3;
 
+// Where hashes recur, fewer unique ones can match by chance.
+constexpr std::size_t kMinVoteCount = 4;
+
+// A path that reorders packets has the consecutive keys within this many.
+constexpr std::size_t kUnorderedKeyCount = 24;
+constexpr std::size_t kMinUnorderedHashCount = 10;
+
 std::int64_t subtract_times(CaptureTime left, CaptureTime right) {
   constexpr __int128 kLimit = INT64_MAX / 4;
   return static_cast<std::int64_t>(std::clamp(__int128{left} - right, -kLimit, kLimit));
+}
+
+bool may_be_duplicate(CaptureTime left, CaptureTime right) {
+  return std::abs(subtract_times(left, right)) <= kMaxDuplicateDelay;
 }
 
 }  // namespace
@@ -124,6 +136,19 @@ std::vector<RecordKey> TailSampler::get_sample() const {
       sample.push_back({key.time, key.hash});
     }
   }
+  // The previous occurrence of each of those hashes shows that it recurs, and after what time.
+  std::vector<RecordKey> unique_keys = sample;
+  std::bitset<1024> filter;
+  std::ranges::for_each(sample,
+                        [&](const RecordKey& key) { filter.set(key.hash % filter.size()); });
+  for (const RecordKey& key : last_keys_ | std::views::reverse | std::views::drop(scanned_count)) {
+    if (filter[key.hash % filter.size()] && std::erase_if(unique_keys, [&](const RecordKey& other) {
+                                              return other.hash == key.hash &&
+                                                     !may_be_duplicate(other.time, key.time);
+                                            }) != 0) {
+      sample.push_back({key.time, key.hash});
+    }
+  }
   for (const auto& [key, offset] : sparse_keys_ | std::views::reverse) {
     if (offset + scanned_count < record_count_ &&
         std::abs(subtract_times(sample.front().time, key.time)) <=
@@ -138,15 +163,28 @@ std::vector<RecordKey> TailSampler::get_sample() const {
 TailSearch::TailSearch(std::vector<RecordKey> sample)
     : sample_(std::move(sample)),
       consecutive_count_(std::min(sample_.size(), TailSampler::kConsecutiveKeyCount)) {
-  for (const RecordKey& key : sample_) {
-    ++occurrences_[key.hash].sample_count;
-    hash_filter_[key.hash % hash_filter_.size()] = true;
+  for (auto key = sample_.begin(); key != sample_.end(); ++key) {
+    Occurrences& occurrences = occurrences_[key->hash];
+    if (std::none_of(sample_.begin(), key, [&](const RecordKey& other) {
+          return other.hash == key->hash && may_be_duplicate(other.time, key->time);
+        })) {
+      has_recurring_hash_ |= ++occurrences.sample_count > 1;
+    }
+    hash_filter_[key->hash % hash_filter_.size()] = true;
+    if (std::cmp_less_equal(sample_.end() - key, consecutive_count_) &&
+        std::ranges::count(last_occurrences_, &occurrences) == 0) {
+      last_occurrences_.push_back(&occurrences);
+    }
   }
 }
 
 void TailSearch::add_key(const RecordKey& key) {
   last_hashes_[key_count_++ % last_hashes_.size()] = key.hash;
   period_.extend_to({key.time, key.time});
+  if (key_count_ <= kMaxAttemptCount) {
+    has_recurring_hash_ |=
+        !may_be_duplicate(first_times_.try_emplace(key.hash, key.time).first->second, key.time);
+  }
   if (!hash_filter_[key.hash % hash_filter_.size()]) {
     return;
   }
@@ -154,8 +192,26 @@ void TailSearch::add_key(const RecordKey& key) {
   if (item == occurrences_.end()) {
     return;
   }
-  if (++item->second.count <= kMaxOccurrenceCount) {
-    item->second.times.push_back(key.time);
+  Occurrences& found = item->second;
+  ++found.key_count;
+  found.last_end = key_count_;
+  if ((found.times.empty() || !may_be_duplicate(found.times.back(), key.time)) &&
+      ++found.count <= kMaxOccurrenceCount) {
+    found.times.push_back(key.time);
+  }
+  match_last_keys(key);
+}
+
+void TailSearch::match_last_keys(const RecordKey& key) {
+  const std::int64_t delay = subtract_times(key.time, sample_.back().time);
+  const auto is_recent = [&](std::size_t end) {
+    return end != 0 && end + kUnorderedKeyCount > key_count_;
+  };
+  if (sequence_matches_.size() < kMaxOccurrenceCount &&
+      last_occurrences_.size() >= kMinUnorderedHashCount && !is_recent(unordered_match_end_) &&
+      std::ranges::all_of(last_occurrences_, is_recent, &Occurrences::last_end)) {
+    unordered_match_end_ = key_count_;
+    sequence_matches_.push_back({consecutive_count_, delay, false});
   }
   // The input can begin within the consecutive keys.
   const std::size_t count = std::min(key_count_, consecutive_count_);
@@ -165,7 +221,7 @@ void TailSearch::add_key(const RecordKey& key) {
   };
   if (sequence_matches_.size() < kMaxOccurrenceCount &&
       std::ranges::all_of(std::views::iota(std::size_t{1}, count + 1), is_equal)) {
-    sequence_matches_.push_back({count, subtract_times(key.time, sample_.back().time)});
+    sequence_matches_.push_back({count, delay});
   }
 }
 
@@ -186,49 +242,73 @@ std::optional<CaptureTime> TailSearch::measure_delay(CaptureTime max_delay) cons
     }
   }
   // If every hash recurs, only their order is evidence, unless that is periodic.
-  std::vector<SequenceMatch> matches = sequence_matches_;
-  std::erase_if(matches, [&](const SequenceMatch& match) { return !is_significant(match); });
-  if (!best_delay && matches.size() == 1) {
-    propose_delay(matches.front().delay, matches.front().key_count);
+  for (const bool is_ordered : {true, false}) {
+    std::vector<SequenceMatch> matches = sequence_matches_;
+    std::erase_if(matches, [&](const SequenceMatch& match) {
+      return match.is_ordered != is_ordered || !is_significant(match);
+    });
+    if (!best_delay && matches.size() == 1 && !is_periodic(matches.front().delay)) {
+      propose_delay(matches.front().delay, matches.front().key_count);
+    }
   }
   return best_delay ? std::optional<CaptureTime>(std::max<std::int64_t>(*best_delay, 0))
                     : std::nullopt;
 }
 
+bool TailSearch::is_periodic(std::int64_t delay) const {
+  const auto recurs = [&](const RecordKey& key) {
+    return std::ranges::any_of(sample_, [&](const RecordKey& other) {
+      return other.hash == key.hash && other.time < key.time &&
+             std::abs(subtract_times(key.time, other.time) - delay) < delay / 8;
+    });
+  };
+  return std::cmp_greater(
+      2 * std::ranges::count_if(std::span(sample_).last(consecutive_count_), recurs),
+      consecutive_count_);
+}
+
 std::size_t TailSearch::count_votes(std::int64_t delay) const {
-  std::size_t vote_count = 0;
+  std::set<std::uint32_t> unique_hashes;
   std::size_t missing_count = 0;
-  std::set<std::uint32_t> recurring_hashes;
+  bool has_recurring_hash = has_recurring_hash_;
   for (const RecordKey& key : sample_) {
     const Occurrences& found = occurrences_.at(key.hash);
     const bool has_delay = std::ranges::any_of(found.times, [&](CaptureTime time) {
       return std::abs(subtract_times(time, key.time) - delay) <= std::int64_t{kMaxDelayJitter / 2};
     });
-    if (found.sample_count > 1 || found.count > (has_delay ? 1 : 0)) {
-      recurring_hashes.insert(key.hash);
-    }
+    has_recurring_hash |= found.count > (has_delay ? 1 : 0);
     if (has_delay) {
-      vote_count += found.count == 1 && found.sample_count == 1 ? 1 : 0;
+      if (found.count == 1 && found.sample_count == 1) {
+        unique_hashes.insert(key.hash);
+      }
     } else if (found.count <= kMaxOccurrenceCount &&
                subtract_times(period_.begin, key.time) <= delay &&
                delay <= subtract_times(period_.end, key.time)) {
       ++missing_count;
     }
   }
-  // Where several hashes recur, one or two others can match by chance.
-  const std::size_t min_vote_count = std::min<std::size_t>(recurring_hashes.size(), 3);
-  return vote_count > missing_count && vote_count >= min_vote_count ? vote_count : 0;
+  const std::size_t vote_count = unique_hashes.size();
+  return vote_count > missing_count && (vote_count >= kMinVoteCount || !has_recurring_hash)
+             ? vote_count
+             : 0;
 }
 
 bool TailSearch::is_significant(const SequenceMatch& match) const {
   constexpr double kMaxCoincidenceProbability = 1e-6;
   const auto key_count = static_cast<double>(key_count_);
   double probability = match.key_count == consecutive_count_ ? key_count : 1;
+  if (!match.is_ordered) {
+    for (const Occurrences* found : last_occurrences_) {
+      probability *=
+          std::min(1.0, static_cast<double>(found->key_count * kUnorderedKeyCount) / key_count);
+    }
+    return probability < kMaxCoincidenceProbability;
+  }
   const auto keys = std::span(sample_).last(match.key_count);
   for (std::size_t index = 0; index < keys.size(); ++index) {
     // The packets of a train are not independent.
     if (index == 0 || keys[index].hash != keys[index - 1].hash) {
-      probability *= static_cast<double>(occurrences_.at(keys[index].hash).count) / key_count;
+      probability *= static_cast<double>(occurrences_.at(keys[index].hash).key_count) / key_count;
     }
   }
   return probability < kMaxCoincidenceProbability;

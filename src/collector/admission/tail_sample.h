@@ -62,6 +62,8 @@ class TailSampler {
 class TailSearch {
  public:
   explicit TailSearch(std::vector<RecordKey> sample);
+  TailSearch(TailSearch&&) = default;
+  TailSearch& operator=(TailSearch&&) = default;
 
   void add_key(const RecordKey& key);
 
@@ -71,17 +73,24 @@ class TailSearch {
 
  private:
   struct Occurrences {
+    // Both count the copies of a mirror port once.
     std::size_t sample_count = 0;
     std::size_t count = 0;
-    std::vector<CaptureTime> times;  // Of the first ones.
+    std::size_t key_count = 0;
+    std::size_t last_end = 0;        // The number of keys up to the last one.
+    std::vector<CaptureTime> times;  // Of the first `count`.
   };
 
-  // The last `key_count` keys of the sample, consecutive and in order.
+  // The last `key_count` keys of the sample, consecutive, and in order if `is_ordered`.
   struct SequenceMatch {
     std::size_t key_count = 0;
     std::int64_t delay = 0;
+    bool is_ordered = true;
   };
 
+  void match_last_keys(const RecordKey& key);
+  // Whether the sample's own traffic repeats its last keys after `delay`.
+  [[nodiscard]] bool is_periodic(std::int64_t delay) const;
   // Returns the number of unique hashes that have `delay`, or 0 if they prove nothing.
   [[nodiscard]] std::size_t count_votes(std::int64_t delay) const;
   // Whether the frequencies of its hashes exclude that the match is a coincidence.
@@ -93,6 +102,10 @@ class TailSearch {
   std::array<bool, 4096> hash_filter_{};              // By their low bits.
   std::array<std::uint32_t, TailSampler::kConsecutiveKeyCount> last_hashes_{};  // A ring.
   std::vector<SequenceMatch> sequence_matches_;
+  std::vector<const Occurrences*> last_occurrences_;  // Of the distinct consecutive hashes.
+  std::size_t unordered_match_end_ = 0;               // As Occurrences::last_end.
+  std::map<std::uint32_t, CaptureTime> first_times_;  // By the hashes of the first keys.
+  bool has_recurring_hash_ = false;                   // Among those, or in the sample.
   std::size_t key_count_ = 0;
   CaptureRange period_;  // Of the added keys.
 };

@@ -46,6 +46,23 @@ def test_gaps_after_a_stopped_and_two_crashed_pipes_are_stated_once(cluster):  #
         time.sleep(1)
 
 
+@pytest.mark.parametrize("ending", ["terminate", "kill"])
+def test_interrupted_hdr_pipe_does_not_hide_the_gap_between_two_pipes(
+        cluster, ending):  # noqa: F811
+    start_seconds = int(time.time()) - 5
+    collect_pipe(cluster, make_capture(start_seconds, 1))
+    with open_collector(cluster, *HDR_PIPE) as collector:
+        write_input(collector, make_hdr_content(100))
+        wait_for_totals(cluster, 101)
+        getattr(collector, ending)()
+        collector.wait(TIMEOUT_SECONDS)
+
+    collect_pipe(cluster, make_capture(start_seconds + 3600, 1))
+
+    wait_for_totals(cluster, 102)
+    assert get_unobserved_seconds(cluster) == 3600
+
+
 def test_gap_after_a_running_capture_with_a_late_clock_is_unobserved(cluster):  # noqa: F811
     with open_collector(cluster, "-") as collector:
         write_input(collector, PCAP_HEADER)

@@ -698,6 +698,20 @@ TEST(SecondCaptureTest, FollowerSendsTheRestOfAFileThatBeginsWithinAnEarlierOne)
   }
 }
 
+TEST(SecondCaptureTest, SkipPolicyStatesTheMarginOfAHandover) {
+  AdmissionDriver driver;
+  follow_file(driver, "/a/0.pcap", make_keys(0, 9001), 1, 9000);
+  const Keys keys = make_skewed_keys(4000, 20'000, 1, 20);
+  driver.write_file("/b/0.pcap", keys);
+  InputDescription description = driver.describe_file("/b/0.pcap");
+  description.followed_point_id = 2;
+
+  const auto result = driver.collect_input(description, keys, OverlapPolicy::kSkip);
+
+  EXPECT_EQ(result.discarded_count, 7500U);
+  EXPECT_EQ(count_sent_records(result), 3501U);
+}
+
 TEST(SecondCaptureTest, FollowerOfTheNextDirectoryDiscardsNothing) {
   AdmissionDriver driver;
   follow_file(driver, "/a/0.pcap", make_keys(0, 3001), 1, 3000);
@@ -785,6 +799,48 @@ TEST(SecondCaptureTest, FlowsWithConstantIdsAreNoRepetition) {
                 19'500U);
     }
   }
+}
+
+TEST(SecondCaptureTest, PeriodicPacketsAreNoRepetition) {
+  // Each host sends every 500 ms. With 20, the predecessor's last keys show that.
+  for (const auto& [host_count, packet_count] :
+       {std::pair(20U, 25U), {20U, 400U}, {2000U, 8000U}}) {
+    const auto make_host_key = [&, count = host_count](std::size_t index) {
+      return make_key(index * 500'000 / count, index % count);
+    };
+    EXPECT_EQ(count_sent_after_pipe(generate_keys(0, 8000, 1, make_host_key), false,
+                                    generate_keys(8000, 8000 + packet_count, 1, make_host_key)),
+              packet_count);
+  }
+}
+
+TEST(SecondCaptureTest, SwappedPairHidesNoRepetitionOfRecurringHashes) {
+  for (const bool is_mirrored : {false, true}) {
+    std::mt19937_64 random(1);
+    Keys keys = generate_keys(0, 40'000, 1, [&](std::size_t index) {
+      return make_key(100 * index, is_mirrored ? index / 2 : random() % 200);
+    });
+    const Keys earlier_keys(keys.begin(), keys.begin() + 20'000);
+    std::swap(keys[19'991].hash, keys[19'992].hash);
+    std::ranges::for_each(keys, [](RecordKey& key) { key.time += 400'000; });
+
+    EXPECT_LE(count_sent_after_pipe(earlier_keys, true, Keys(keys.begin() + 17'000, keys.end())),
+              20'000U);
+  }
+}
+
+TEST(SecondCaptureTest, ClosedFileOfThePreviousReleaseIsNoFollower) {
+  AdmissionDriver driver;
+  const EntryId id = driver.write_and_collect("/a/0.pcap", make_keys(0, 3000)).entry_id;
+  InputLedger ledger = driver.load_ledger();
+  LedgerEntry entry = *ledger.find_entry(id);
+  entry.is_unfollowed_file = false;
+  ledger.put_entry(entry);
+  driver.commit_updates(ledger);
+  const Keys keys = generate_keys(
+      0, 3000, 1, [](std::size_t index) { return make_key((100 * index) + 50, 10'000 + index); });
+
+  EXPECT_EQ(count_sent_records(follow_file(driver, "/b/0.pcap", keys, 2)), 3000U);
 }
 
 TEST(SecondCaptureTest, FollowerSendsTheRestOfAFileThatAdjoinsAnUnclosedDeletedOne) {
