@@ -43,6 +43,9 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [idle-streams](idle-streams.md) | Unobserved time and losses of an interface or a socket without packets |
 | [continuity-proofs](continuity-proofs.md) | What proves that a collector has missed nothing, and repeats nothing |
 | [exporter-restarts-and-directions](exporter-restarts-and-directions.md) | Restarts of IPFIX exporters across a crash, and samples of both directions |
+| [sample-proofs](sample-proofs.md) | A sample is omitted only with a proof; the undecidable cases |
+| [handover-rule](handover-rule.md) | One rule for every change of a feed's observation point |
+| [interface-drops](interface-drops.md) | The counters of drops before a capture socket |
 | [collector-simulation](collector-simulation.md) | Seeded capture programs, crashes and outages account for every packet |
 
 ## Ingest and storage
@@ -108,6 +111,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [labels](labels.md) | Label tables are records of a log, and shards return the totals of all labels |
 | [label-layout](label-layout.md) | A table's columns are chosen by names or by all rows, or it is refused |
 | [cluster-clock](cluster-clock.md) | Times come from the median of five clocks, and late frames get further rollups |
+| [frame-times](frame-times.md) | A frame's time after most clocks step back |
 | [bytes-and-ports](bytes-and-ports.md) | One optional table per layer; two to three times the CPU time, above the targets |
 | [attacks-with-ports](attacks-with-ports.md) | Work is sized by links and services, and flat rankings use the exchange |
 | [skipped-packets](skipped-packets.md) | Counts by reason at each window boundary, in the frame's tables |
@@ -158,6 +162,8 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [feed-names](feed-names.md) | Names appear in no answer, and former names stay valid |
 | [safe-defaults](safe-defaults.md) | Defaults and checks that refuse unsafe operations |
 | [accepted-losses](accepted-losses.md) | One record of accepted losses in etcd, segment headers and backups |
+| [audit-expected-keys](audit-expected-keys.md) | What shows that audit records are missing |
+| [waits-that-protect-records](waits-that-protect-records.md) | Waits and refusals that were examined and kept |
 
 ## Runtime and interfaces
 
@@ -208,6 +214,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [external-interfaces](external-interfaces.md) | Assumptions about etcd, OpenSSL, Linux and capture formats, checked |
 | [document-contradictions](document-contradictions.md) | How the contradictions of 0.2.0's manual were resolved |
 | [test-changes-review](test-changes-review.md), [test-changes-ledger](test-changes-ledger.md) | Changed tests, checked by independent reviewers (models) |
+| [test-changes-restored](test-changes-restored.md) | Flaky tests and their causes, earlier releases in CI, and the outcome of each weakened check |
 | [test-changes-failover](test-changes-failover.md) | The same check after standbys, hedges and zones; one known issue restored |
 | [test-changes-scale](test-changes-scale.md) | The same check after cells, bytes and reports; one test and two known issues are weaker |
 | [tester-leads](tester-leads.md) | Eleven testers (models) after 0.4.0: what held, and the leads that remain |

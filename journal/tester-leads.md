@@ -36,12 +36,6 @@ The fixes of those 44 had 11 regressions of their own, 8 of them in the same inf
 
 - `SegmentTransfer::call_target` writes with a fixed timeout, so a takeover over a slow link may never finish.
 - The rollback count is only in memory. A node that is cut off with count N misses a takeover if the others restart and reach N again. With count 0, `is_summary_intact` trusts stored summaries until the publisher states the rollback.
-- An interrupted `recover --force-takeover` leaves its request in etcd, which accepts a later loss without an operator.
-- A copy with a corrupt file header counts as intact in a fence, although its `restored_end` is unknown.
-- A drain or removal is confirmed even if no disk has saved it (`ClusterView::State::commit_change`), so a rebuild can forget it.
-- A process whose node id has moved to another address never exits (`Membership::check_superseded`).
-- A rebuild of etcd forgets collectors' sessions, so a paused, fenced collector may append again.
-- `select_files` drops a backup's file whose last record the cluster has lost if the log was also rolled back.
 - A restored cluster with half of its nodes draining and absent has no majority, so it can add no credential.
 
 ## Collectors
@@ -50,20 +44,12 @@ The fixes of those 44 had 11 regressions of their own, 8 of them in the same inf
 - A socket's overflow is both `lost_packets` and an unknown loss if no datagram follows within 100 ms (seen).
 - An HTTP batch between a collector's session and the opening of its stream fences it, although no newer collector exists (`select_session`). The manual's command that delivers a spool fences the feed's live collector.
 - A spooled batch with a loss and no record is stated again if the collector crashes after its commit (`SpooledSource::read_records`).
-- `RepeatedTail` gives up after 800 ms, but tcpdump delivers a quiet link's packets once a second.
-- A complete, recent followed file with an ambiguous start is refused whole. A second invalid file with a reused inode and equal first bytes is only a gap.
-- `MergedDrops` is reset per file, so drops in a file without merged packets count once.
-- An IPFIX probe that states its one interface as `ingressInterface` in both directions loses its egress records. Records that are held before an options template with a further scope are never released.
-- An sFlow agent whose uptime restarts while its sequence number continues may state all earlier datagrams as lost.
+- A second invalid file with a reused inode and equal first bytes is only a gap.
 
 ## Queries, clients and alerts
 
-- A `label_version` with the unkeyed digest of 0.4.0 is accepted for every table, so 200 or 410 confirms a guess of a small table's pseudonyms, at one request per guess.
-- The repeat of a successful label upload gets 409 once a later request has replaced the table.
 - An idle cluster commits no change of `pending_time`, so `pending_feeds` can outlast the feed's return. Late intervals are cut only while no interval is due.
 - A job leaves both partial level-20 windows of every feed outside its external sum, so a long range of hundreds of slow feeds is mostly loaded directly.
-- `follow --weight bytes` gets 400 for ever at one window without lengths. `follow --cursor-file` does not synchronize a redirected standard output.
-- A restore lowers `lost_packets`, so `TrafmatPacketsLost` can miss the restore's own loss. The rule groups have no `interval`, so a traffic alert can miss a peak.
 
 ## Not tried by any of them
 
@@ -95,3 +81,29 @@ Twelve finds were beside an accepted loss, and one gave wrong bytes after a forc
 
 A second reader found these changed tests weaker: `LateSuccessorsAreNotRelievedInTurn` (a delay of 2 s instead of 10), `NodeThatHasOverAThirdOfTheSpeedOrRecovers...` (a speed of 0.4 instead of 0.35), and the replacements of the tests of the
 deleted cooldowns, deferral, throttle and retention watcher. The acceptance of a corrupt record no longer has its limit of 2 s, because CI asserts no timing.
+
+## Testers of the limits, and of the rewrites of repair, handovers and frame times
+
+Three independent testers (models) tried the system as a whole, and four more the fixes that followed.
+
+| Tester | Finds | What held |
+|---|---|---|
+| Core at its limits | 2, both of memory | 16 billion packets and 96 faults, with saturation, slowed nodes, cells, 200 feeds and skew. All 2,129 recomputed answers were exact, 206 of them above 2^27 packets. |
+| Clients | 8, one a silent loss | 127 collectors with TLS under 62 power losses of a spool, rebuilds of etcd and upgrades |
+| Operator | 4, one a loss of audit records | 239 faults with five etcd members, 138 power losses of the backup's disk, 30 restores and 40 changes of the release |
+| Frame times and rollbacks | 5, all from the fixes | 24 forced takeovers with returning members; 1,400 ranges against their reports |
+| Handovers and samples | 9, seven from the fixes | 29 rounds of kills and pauses with both releases |
+| Repair and accepted losses | 4, all from the fix | Ordinary repair, and about 40 steps with 0.4.0 |
+
+The rewrites that replaced special cases by one rule had about as many regressions as the special cases had had, and each tester found them within half an hour. A rewrite needs its tester as much as a patch does.
+
+Leads:
+
+- A node that is cut off from one peer is first overloaded, so it is marked down after 12 s instead of 4; its roles move within 2 s. With a one-way fault it rejoins every 15 s.
+- Under saturation, the peaks once lagged 75 s without a skipped interval. With 200 feeds on saturated cores, drill-downs of open windows took 21 to over 60 s.
+- A history of 33 level-27 windows got 413 on five nodes of 512 MiB.
+- If step 4 of a rebuild of etcd is skipped, two old members of five can return as a majority, and split the cluster.
+- With one node down, a time range that ends within an accepted loss gets 503 instead of 410. By reading, a file that is copied into a running node may be overwritten.
+- A node with an expired certificate is reported as unable to reach etcd. With all expired, the cluster stays `healthy`.
+- Python's frame of a history omits `missing_feeds`.
+- Not tried: a real memory limit (the machine's cgroup was not ours to change); full disks or retention with an accepted loss; clock steps with retention or with 0.4.0; VLAN, GRE and Geneve devices.
