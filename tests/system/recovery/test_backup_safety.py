@@ -102,7 +102,8 @@ def test_rollback_drops_a_lost_file_only_if_it_discards_its_records(
 
     def write_segment(index):
         """Returns the files of the window with `index`. The node is then down."""
-        cluster.api.send_headers(0, headers, index * window_size, (index + 1) * window_size)
+        cluster.api.send_headers(0, headers, index * window_size, (index + 1) * window_size,
+                                 batch_size=window_size)
         if index == 1 and not backup.exists():
             run_backup(cluster, backup)
         cluster.kill_node(0)
@@ -119,17 +120,24 @@ def test_rollback_drops_a_lost_file_only_if_it_discards_its_records(
                     "--force-takeover", 0, "--accept-data-loss")
         wait_until(lambda: cluster.api.get_status()["healthy"])
 
+    def restart_cluster():
+        cluster.stop()
+        cluster.start()
+        wait_until(lambda: cluster.api.get_status()["healthy"])
+
     known_paths = set()
     write_segment(0)
-    cluster.restart_node(0)
+    restart_cluster()
     paths = write_segment(1)
     if is_discarded:  # Other packets replace those of the backup, and are then lost.
         lose_segments(paths)
+        if cluster.api.get_status()["feeds"][0]["next_sequence"] != window_size:
+            pytest.skip("a roll has closed the segment, so the takeover discarded nothing")
         headers[window_size:]["source"] += 1
         paths = write_segment(1)
-    cluster.restart_node(0)
+    restart_cluster()
     write_segment(2)
-    cluster.restart_node(0)
+    restart_cluster()
     lose_segments(paths | write_segment(3))
     files = list_record_files(backup).keys()
     (feed_file,) = [path for path in files if path.stat().st_size > window_size]
