@@ -105,5 +105,5 @@ Leads:
 - If step 4 of a rebuild of etcd is skipped, two old members of five can return as a majority, and split the cluster.
 - With one node down, a time range that ends within an accepted loss gets 503 instead of 410. By reading, a file that is copied into a running node may be overwritten.
 - A node with an expired certificate is reported as unable to reach etcd. With all expired, the cluster stays `healthy`.
-- Python's frame of a history omits `missing_feeds`.
+- A second Pin on the console's Labels page drops the pin's marks.
 - Not tried: a real memory limit (the machine's cgroup was not ours to change); full disks or retention with an accepted loss; clock steps with retention or with 0.4.0; VLAN, GRE and Geneve devices.

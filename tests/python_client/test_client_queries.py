@@ -64,6 +64,9 @@ def test_times_select_history_and_windows(client):
     assert history.iloc[0].isna().all()
     assert history.iloc[-1].unique_sources == newest["unique_sources"]
     assert history.iloc[-1].max_fan_in == newest["top_fan_in"][0]["value"]
+    partial_point = {**points[-1], "missing_feeds": [2, 3]}
+    partial_history = trafmat.make_history_frame([expired_point, points[-1], partial_point])
+    assert list(partial_history.missing_feed_count.fillna(-1)) == [-1, 0, 2]
     time = history.index[-1].tz_convert("+02:00")
     assert client.query_cut(level=17, at=time)["windows"] == newest["windows"]
     assert trafmat.make_history_frame(client.get_history(level=27)).empty

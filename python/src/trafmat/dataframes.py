@@ -29,6 +29,7 @@ _MAXIMUM_BY_RANKING = {
     "top_source_links": "max_source_links",
     "top_destination_links": "max_destination_links",
 }
+_COUNT_BY_FEED_LIST = {"missing_feeds": "missing_feed_count", "silent_feeds": "silent_feed_count"}
 
 
 def _add_skipped_columns(rows: Sequence[Mapping[str, Any]], frame: "pandas.DataFrame") -> None:
@@ -103,18 +104,26 @@ def make_window_frame(answer: Cut | FeedWindows) -> "pandas.DataFrame":
 def _add_maxima(point: Mapping[str, Any]) -> Mapping[str, object]:
     # Mixed sampling rates also leave a ranking empty.
     empty_maximum = None if point.get("unique_links") else 0
-    return {**point, "skipped_windows": point.get("step", {}).get("skipped_windows"),
+    counts = {column: len(point.get(name, [])) for name, column in _COUNT_BY_FEED_LIST.items()
+              if "error" not in point}
+    return {**point, **counts,
+            "skipped_windows": point.get("step", {}).get("skipped_windows"),
             **{maximum: point[name][0]["value"] if point[name] else empty_maximum
                for name, maximum in _MAXIMUM_BY_RANKING.items() if name in point}}
 
 
 def make_history_frame(points: Sequence[HistoryPoint | ExpiredPoint]) -> "pandas.DataFrame":
-    """Returns the totals and each ranking's largest value by time. Expired points have NA."""
+    """Returns the totals and each ranking's largest value by time. Expired points have NA.
+
+    If any point has missing or silent feeds, missing_feed_count or silent_feed_count counts them.
+    """
     columns = ["time", "valid_packets", "unique_links", "max_link_packets",
                *_MAXIMUM_BY_RANKING.values()]
     if any("unique_sources" in point for point in points):
         columns += ["unique_sources", "unique_destinations"]
     columns += [*Quality.__annotations__, "skipped_windows"]
+    columns += [column for name, column in _COUNT_BY_FEED_LIST.items()
+                if any(point.get(name) for point in points)]
     has_bytes = any("valid_bytes" in point for point in points)
     if has_bytes:
         columns.insert(2, "valid_bytes")
