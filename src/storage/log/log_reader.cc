@@ -51,7 +51,7 @@ Task<Result<std::vector<LogRecord>>> LogReader::read_records(LogId log, SegmentR
   const bool is_lost = query.key != RecordQueryKey::kTime && segment.is_record_lost(query);
   if (!is_lost || !query.with_payload) {
     Result<std::vector<LogRecord>> records = co_await read_segment(segment, query);
-    if (records.ok() || (!is_lost && records.error().code != ErrorCode::kDataLoss)) {
+    if (records.ok() || records.error().code != ErrorCode::kDataLoss) {
       co_return records;
     }
     if (!segment.is_record_lost(query)) {

@@ -327,8 +327,9 @@ def test_rebuild_and_restore_keep_the_accepted_loss_of_a_last_segment(start_clus
         assert feed["next_sequence"] == feed["valid_packets"] == len(HEADERS)
         headers = numpy.concatenate([HEADERS, HEADERS[:2 * WINDOW_SIZE]])
         api.send_headers(0, headers, begin=len(HEADERS))
-        check_answer(api.query(level=17, index=13, metrics="all"), cluster.key, {0: headers},
-                     all_metrics=True)
+        for index in (len(HEADERS) // WINDOW_SIZE, len(HEADERS) // WINDOW_SIZE + 1):
+            check_answer(api.query(level=17, index=index, metrics="all"), cluster.key,
+                         {0: headers}, all_metrics=True)
 
     rebuild_etcd(cluster)
     check_feed(cluster.api)

@@ -30,6 +30,7 @@ struct CopyReader::Read {
   std::optional<std::vector<LogRecord>> records;
   std::string failures;
   std::vector<NodeId> damaged_nodes;  // Those that have the record corrupt, or lack it.
+  bool has_stated_loss = false;       // A copy has the record as lost.
   Notifier changed;
 };
 
@@ -65,7 +66,9 @@ Task<Result<std::vector<LogRecord>>> CopyReader::read_records(StoredSegment segm
   if (read->records) {
     co_return std::move(*read->records);
   }
-  const bool is_lost = !segment.nodes.empty() && read->damaged_nodes.size() == segment.nodes.size();
+  const bool is_lost =
+      (!segment.nodes.empty() && read->damaged_nodes.size() == segment.nodes.size()) ||
+      (read->has_stated_loss && segment.is_record_lost(query));
   co_return make_error(is_lost ? ErrorCode::kDataLoss : ErrorCode::kUnavailable,
                        "no copy of segment {} is readable{}", format_segment_id(segment.id),
                        read->failures);
@@ -91,7 +94,9 @@ Task<> CopyReader::read_copy(std::shared_ptr<Read> read, NodeId node) {
   if (!response.ok()) {
     read->failures += fmt::format("; node {}: {}", node, response.error().message);
     const ErrorCode code = response.error().code;
-    if (code == ErrorCode::kCorrupt || code == ErrorCode::kNotFound) {
+    read->has_stated_loss = read->has_stated_loss || code == ErrorCode::kDataLoss;
+    if (code == ErrorCode::kCorrupt || code == ErrorCode::kNotFound ||
+        code == ErrorCode::kDataLoss) {
       read->damaged_nodes.push_back(node);
     }
   } else if (!read->records) {

@@ -18,8 +18,9 @@ class CopyReader {
   explicit CopyReader(ClusterView& cluster) : cluster_(cluster) {}
 
   // Ignores query.sequence_limit. Returns kDataLoss if every node answers that its copy is corrupt
-  // or lacks the first record, and kUnavailable if they fail otherwise. A read that `is_large` for
-  // this node's memory asks a second copy only if the first seems to have stalled.
+  // or lacks the first record, or if one confirms its accepted loss, and kUnavailable if they fail
+  // otherwise. A read that `is_large` for this node's memory asks a second copy only if the first
+  // seems to have stalled.
   Task<Result<std::vector<LogRecord>>> read_records(StoredSegment segment, SegmentReadRequest query,
                                                     bool is_large = false);
 

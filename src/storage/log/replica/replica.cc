@@ -275,6 +275,10 @@ void Replica::read_records(SegmentId id, SegmentReadRequest query, const Replica
         return query.with_payload ? record.metadata.is_payload_lost
                                   : record.metadata.is_placeholder;
       };
+      if (!records->empty() && is_lost(records->front())) {
+        return respond(make_error(ErrorCode::kDataLoss, "the copy of segment {} states a loss",
+                                  format_segment_id(id)));
+      }
       records->erase(std::ranges::find_if(*records, is_lost), records->end());
     }
     if (records.ok() && (!records->empty() || query.verifies_file || query.lists_intact_records)) {

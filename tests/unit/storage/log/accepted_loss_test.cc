@@ -293,6 +293,37 @@ std::vector<RandomCase> list_random_cases() {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomLossTest, testing::ValuesIn(list_random_cases()));
 
+TEST_F(AcceptedLossTest, UnreachableMetadataOfALostPayloadIsNotLost) {
+  start_with_closed_segments(3);
+  stop_nodes();
+  for (const auto& [node, directory] : directories_) {
+    corrupt_record(directory, 1);
+  }
+  start_nodes();
+  ASSERT_TRUE(wait_until([&] {
+    if (get_status().tail.lost_records.empty() && load_head().acceptable_sequence_end == 0) {
+      accept_losses();
+    }
+    return do_copies_match({1});
+  }));
+  const NodeId leader = cluster_->wait_for_leader(0);
+  const auto read_metadata = [&] {
+    return call_logs(leader, [&](LogService& logs) {
+      return logs.read_metadata(0, make_packet_query(pattern_.valid_count));
+    });
+  };
+  ASSERT_OK(call_until_available(read_metadata));
+
+  cluster_->stop_node((leader + 1) % 3);
+  cluster_->stop_node((leader + 2) % 3);
+  const std::vector<Path> paths = list_files();
+  std::filesystem::remove(*std::ranges::find(paths, directories_.at(leader), &Path::parent_path));
+
+  const Result<RecordMetadata> metadata = read_metadata();
+  ASSERT_FALSE(metadata.ok());
+  EXPECT_TRUE(is_retryable(metadata.error().code)) << metadata.error().message;
+}
+
 TEST_F(AcceptedLossTest, AcceptanceEndsWithoutTheSegmentsOfANodeThatIsDown) {
   start_with_closed_segments(3);
   stop_nodes();
