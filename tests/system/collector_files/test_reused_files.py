@@ -169,6 +169,7 @@ def test_command_waits_for_a_file_that_is_overwritten_in_place(cluster, director
 
     # The command waits only while no pause of the writer reaches 1 s.
     if max(end - begin for begin, end in zip(write_times, write_times[2:])) > 0.9:
+        assert collector.returncode in (0, 1), messages
         run_collect(cluster, directory)
     else:
         assert collector.returncode == 0, messages

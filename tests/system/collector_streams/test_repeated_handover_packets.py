@@ -93,14 +93,15 @@ def test_follower_that_takes_over_again_adds_no_duplicate(cluster, tmp_path):
     check_no_duplicates(cluster, 75_000)
 
 
-@pytest.mark.parametrize("delay", [PATH_DELAY_MICROSECONDS, 2_000_000])
-def test_follower_that_replaces_a_pipe_adds_no_duplicate(cluster, tmp_path, delay):
+@pytest.mark.parametrize("delay, first_index", [
+    (PATH_DELAY_MICROSECONDS, 20_000), (PATH_DELAY_MICROSECONDS, 1000), (2_000_000, 1000)])
+def test_follower_that_replaces_a_pipe_adds_no_duplicate(cluster, tmp_path, delay, first_index):
     start = get_start_microseconds()
     with open_collector(cluster, "-") as collector:
         write_input(collector, FILE_HEADER + make_records(range(30_000), start))
         wait_until(lambda: get_feed_status(cluster, 30_000))
         follow_capture(cluster, tmp_path / "second", FILE_HEADER + make_records(
-            range(1000, 50_000), start + delay), 40_000)
+            range(first_index, 50_000), start + delay), 40_000)
 
     check_no_duplicates(cluster, 40_000)
 

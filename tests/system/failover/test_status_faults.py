@@ -8,7 +8,7 @@ import numpy
 import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
-from harness.processes import wait_until
+from harness.processes import TIMEOUT_SECONDS, wait_until
 from harness.reference import make_headers
 from promises.machine import Machine, build_shim
 from system.metadata.test_etcd_loss import site  # noqa: F401
@@ -137,7 +137,8 @@ def test_clients_avoid_a_node_whose_certificate_has_expired(site, tmp_path):  # 
         make_headers(feed, 100).tofile(tmp_path / f"{feed}.hdr")
         site.run_as(f"feed-{feed}", "collect", "--feed", feed, tmp_path / f"{feed}.hdr")
     for _ in range(10):  # Each command begins with a random node.
-        site.run_as("ana", "query", "--level", 17, "--index", "open")
+        site.run_as("ana", "query", "--level", 17, "--index", "open",
+                    f"--timeout={TIMEOUT_SECONDS}s")
 
 
 def test_expiring_certificate_of_an_etcd_member_is_reported(site):  # noqa: F811

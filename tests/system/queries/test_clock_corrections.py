@@ -195,9 +195,14 @@ def test_report_states_intervals_that_a_large_step_repeats(machine, start_cluste
     api = start_cluster(node_count=1, feed_count=2).api
     begin_time = time.time()
     batch_count = 700  # Their intervals are consecutive for over 10 minutes.
+    times = []
     for index in range(batch_count):
         machine.control.clock_offset_seconds = index
+        times.append(read_clock(machine))
         api.send_headers(0, HEADERS, begin=index, end=index + 1)
+    times.append(read_clock(machine))
+    if max(end - begin for begin, end in zip(times, times[2:])) >= 5:
+        pytest.skip("a stall of the machine has left an empty interval")
     machine.control.clock_offset_seconds = batch_count + 10
     wait_for_report(api, batch_count, **{"from": "-1h"})
 

@@ -131,8 +131,10 @@ def test_rollback_drops_a_lost_file_only_if_it_discards_its_records(
     paths = write_segment(1)
     if is_discarded:  # Other packets replace those of the backup, and are then lost.
         lose_segments(paths)
-        if cluster.api.get_status()["feeds"][0]["next_sequence"] != window_size:
+        next_sequence = cluster.api.get_status()["feeds"][0]["next_sequence"]
+        if next_sequence == 2 * window_size:
             pytest.skip("a roll has closed the segment, so the takeover discarded nothing")
+        assert next_sequence == window_size
         headers[window_size:]["source"] += 1
         paths = write_segment(1)
     restart_cluster()

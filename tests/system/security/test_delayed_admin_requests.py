@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness.api import Api
 from harness.processes import TIMEOUT_SECONDS, run_trafmat, suspend_process, wait_until
+from known_issues.expected_failures import RUNS_SLOW_TESTS
 
 
 @contextlib.contextmanager
@@ -177,11 +178,12 @@ def test_failover_keeps_the_etag_and_recovery_replaces_it(start_cluster):
 def test_concurrent_admin_commands_all_succeed(start_cluster):
     cluster = start_cluster()
     names = [f"user-{index:02}" for index in range(24)]
+    options = [] if RUNS_SLOW_TESTS else [f"--timeout={TIMEOUT_SECONDS}s"]
 
     def add_credential(name):
         return run_trafmat("admin", "--cluster", cluster.cluster_file, "--token-file",
                            cluster.directory / "tokens" / "operator.token",
-                           f"--timeout={TIMEOUT_SECONDS}s", "add-credential", name,
+                           *options, "add-credential", name,
                            "--roles", "analyst").stdout.strip()
 
     with ThreadPoolExecutor(len(names)) as executor:
