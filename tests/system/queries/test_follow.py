@@ -80,7 +80,8 @@ def test_command_synchronizes_its_output_before_its_cursor(start_cluster, tmp_pa
             ["strace", "-f", "-o", tmp_path / "trace", "-e", "trace=write,fdatasync,/rename",
              BINARY, "follow", "--cluster", cluster.cluster_file, "--level", "17", "--from=-1h",
              "--count", "1", "--cursor-file", tmp_path / "cursor"], stdout=output, check=True)
-    calls = re.findall(r"write\(1,|fdatasync\(1\b|rename(?=\w*\()", (tmp_path / "trace").read_text())
+    trace = (tmp_path / "trace").read_text()
+    calls = re.findall(r"write\(1,|fdatasync\(1\b|rename(?=\w*\()", trace)
     assert calls[-3:] == ["write(1,", "fdatasync(1", "rename"]
 
 
