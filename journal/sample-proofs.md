@@ -45,10 +45,8 @@ A packet without an IP id that one sampler reports twice is no evidence either, 
 | Refuse two agents without the option | Refuses ordinary use. |
 | Refuse one MAC address pair at two agents | Also true of a multi-chassis aggregate, which 0.4.0 counted right. |
 | One unknown loss for each new agent | Each loss is a commit with a snapshot: the unit test with 12,000 agents did not end within 7 minutes. |
-| One for the agents of a minute, and a socket delays its samples for up to 10 s | Chosen. The tester's script leaves 0 packets in the feed, instead of 14.5 million for 7.3 million. |
-
-The delay helps only if the evidence comes within it. With another seed, that script's samplers share no packet in 61% of the runs (e^(-2000/4096)); the feed then has both counts, and the unknown loss.
-A refused socket leaves its stream open, so the next collector states the loss of the discarded samples.
+| One for the agents of a minute | Chosen. The feed has both counts until the refusal, and says so. |
+| That, and a socket delays its samples in memory for up to 10 s | Built and deleted. The tester's script left 0 packets in the feed, instead of 14.5 million for 7.3 million. But with another seed its samplers share no packet in 61% of the runs (e^(-2000/4096)), and the delay lost spooled samples ([bug](bugs/bug-sflow-delay-loses-samples.md)). |
 
 ## Snapshot
 

@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::size_t kTcpHeaderBytes = 20;
 constexpr std::size_t kGenerationSize = std::size_t{1} << 18;
+constexpr std::size_t kFilterBytes = 1024;
 // Linux raises a smaller announced size to this one.
 constexpr std::uint32_t kMinSegmentBytes = 48;
 
@@ -44,6 +45,28 @@ std::uint64_t hash_direction(const IpPayload& payload, std::size_t sender_index)
   return hash;
 }
 
+// Returns the index and the mask of the filter's bit for both directions of an address pair.
+std::pair<std::size_t, std::uint8_t> find_filter_bit(const IpPayload& payload) {
+  const std::size_t size = payload.addresses.size() / 2;
+  const std::uint64_t hash =
+      XXH3_64bits(payload.addresses.data(), size) + XXH3_64bits(&payload.addresses[size], size);
+  return {hash / 8 % kFilterBytes, static_cast<std::uint8_t>(1U << hash % 8)};
+}
+
+bool contains_pair(std::string_view filter, const IpPayload& payload) {
+  if (filter.empty()) {
+    return false;
+  }
+  const auto [index, mask] = find_filter_bit(payload);
+  return (static_cast<std::uint8_t>(filter[index]) & mask) != 0;
+}
+
+void insert_pair(std::string& filter, const IpPayload& payload) {
+  const auto [index, mask] = find_filter_bit(payload);
+  filter.resize(kFilterBytes);
+  filter[index] = static_cast<char>(static_cast<std::uint8_t>(filter[index]) | mask);
+}
+
 std::size_t count_header_bytes(const IpPayload& payload) {
   return payload.header_bytes + static_cast<std::size_t>(payload.bytes[12] >> 4) * 4;
 }
@@ -58,6 +81,15 @@ std::pair<std::size_t, bool> divide_data(const IpPayload& payload, std::uint32_t
 }
 
 }  // namespace
+
+SegmentSizes::SegmentSizes(std::uint32_t link_mtu, std::string_view earlier_filter)
+    : link_mtu_(link_mtu),
+      // A filter of another size excludes no pair.
+      earlier_filter_(earlier_filter.empty() || earlier_filter.size() == kFilterBytes
+                          ? std::string(earlier_filter)
+                          : std::string(kFilterBytes, '\xff')),
+      pair_filter_(earlier_filter_),
+      min_mtu_(earlier_filter.empty() ? UINT32_MAX : link_mtu) {}
 
 std::optional<SegmentSizes::ConnectionMtu> SegmentSizes::record_packet(
     const NetworkPacket& packet) {
@@ -75,7 +107,10 @@ std::optional<SegmentSizes::ConnectionMtu> SegmentSizes::record_packet(
     const std::uint32_t mtu =
         size ? std::min(static_cast<std::uint32_t>(*size + header_bytes), link_mtu_) : link_mtu_;
     previous_.erase(key);
-    if (mtu < link_mtu_ || has_earlier_sizes_) {
+    if (mtu < link_mtu_) {
+      insert_pair(pair_filter_, *payload);
+    }
+    if (mtu < link_mtu_ || contains_pair(earlier_filter_, *payload)) {
       insert_sender(key, {mtu});
     } else {
       current_.erase(key);
@@ -93,8 +128,10 @@ std::optional<SegmentSizes::ConnectionMtu> SegmentSizes::record_packet(
   if (total_bytes > mtu.bytes || is_offloaded_tcp(packet)) {
     if (Sender* sender = find_sender(hash_direction(*payload, 0))) {
       mtu = select_mtu(*payload, *sender, mtu.bytes);
-    } else if (has_earlier_sizes_ && !has_receiver && total_bytes > link_mtu_ &&
-               link_mtu_ > count_header_bytes(*payload)) {
+    } else if (!has_receiver && total_bytes > link_mtu_ &&
+               link_mtu_ > count_header_bytes(*payload) &&
+               contains_pair(earlier_filter_, *payload)) {
+      mtu.has_earlier_handshake = true;
       mtu.is_upper_bound = !divide_data(*payload, link_mtu_).second;
     }
   }

@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <string>
+#include <string_view>
 
 #include "capture/decoding/ip_packet.h"
 
@@ -13,13 +15,12 @@ namespace trafmat {
 // as far as they are smaller than the link allows. Keeps the last 2^18 to 2^19 that were used.
 class SegmentSizes {
  public:
-  // With `has_earlier_sizes`, a connection whose handshake is absent may have such a size too.
-  SegmentSizes(std::uint32_t link_mtu, bool has_earlier_sizes)
-      : link_mtu_(link_mtu),
-        has_earlier_sizes_(has_earlier_sizes),
-        min_mtu_(has_earlier_sizes ? link_mtu : UINT32_MAX) {}
+  // `earlier_filter` is empty, or the get_pair_filter() of an earlier command.
+  SegmentSizes(std::uint32_t link_mtu, std::string_view earlier_filter);
 
-  [[nodiscard]] bool has_small_sizes() const { return min_mtu_ < link_mtu_; }
+  // A Bloom filter of the address pairs whose handshakes have had such a size, also in earlier
+  // commands. It is empty if there is none.
+  [[nodiscard]] const std::string& get_pair_filter() const { return pair_filter_; }
 
   // Returns false if record_packet() has no effect and no result for a TCP packet with these bytes
   // from its plain IPv4 header on.
@@ -33,6 +34,7 @@ class SegmentSizes {
   struct ConnectionMtu {
     std::uint32_t bytes = 0;      // The IP length of a full segment.
     bool is_upper_bound = false;  // Whether the packet may have more segments than that gives.
+    bool has_earlier_handshake = false;  // Whether the cause of that is `earlier_filter`.
   };
 
   // Records a SYN. Has a result for a merged TCP packet of a known connection.
@@ -58,7 +60,8 @@ class SegmentSizes {
   Sender& insert_sender(std::uint64_t key, Sender sender);
 
   std::uint32_t link_mtu_;
-  bool has_earlier_sizes_;
+  std::string earlier_filter_;
+  std::string pair_filter_;
   std::uint32_t min_mtu_;
   // By the addresses and ports of the SYN.
   boost::unordered_flat_map<std::uint64_t, Sender> current_;

@@ -10,6 +10,9 @@
 namespace trafmat {
 namespace {
 
+constexpr std::uint64_t kPeriodHeaderCount = 1024;
+constexpr CaptureTime kPeriodDuration = 60 * kMicrosecondsPerSecond;
+
 // The fast path: decodes the leading packets that are plain and at most `max_wire_bytes` long, and
 // returns their number.
 template <bool kKeepsDetails, bool kReadsHandshakes>
@@ -61,16 +64,17 @@ std::size_t get_max_plain_bytes(const DecodeOptions& options) {
 
 CaptureDecoder::CaptureDecoder(const DecodeOptions& options, bool reads_handshakes,
                                std::string_view state)
-    : options_(options), has_state_(!state.empty()) {
+    : options_(options), state_(state) {
   if (reads_handshakes && options.mtu != 0) {
-    segment_sizes_.emplace(options.mtu, has_state_);
+    segment_sizes_.emplace(options.mtu, state);
   }
 }
 
 std::string CaptureDecoder::serialize_state() {
-  constexpr char kStateVersion = 1;
-  has_state_ |= has_changed_state();
-  return has_state_ ? std::string{kStateVersion} : "";
+  if (segment_sizes_) {
+    state_ = segment_sizes_->get_pair_filter();
+  }
+  return state_;
 }
 
 std::size_t CaptureDecoder::decode_packets(std::span<const CapturedPacket> packets,
@@ -99,7 +103,8 @@ std::size_t CaptureDecoder::decode_packets(std::span<const CapturedPacket> packe
     const NetworkPacket network = options_.decodes_as_first_release
                                       ? find_first_release_packet(packet)
                                       : find_counted_packet(packet, options_.decapsulates);
-    const std::optional<Segments> segments = count_headers(packet, network);
+    const std::optional<Segments> segments =
+        count_headers(packet, network, header_count_ + packet_count + added_count);
     if (std::exchange(has_pending_bound_, false) || !segments || segments->is_lower_bound) {
       if (packet_count != 0) {
         has_pending_bound_ = true;
@@ -125,6 +130,7 @@ std::size_t CaptureDecoder::decode_packets(std::span<const CapturedPacket> packe
     }
   }
   resize_batch(packet_count + added_count);
+  header_count_ += packet_count + added_count;
   return packet_count;
 }
 
@@ -157,7 +163,8 @@ void CaptureDecoder::add_loss(PacketLoss loss, HeaderBatch& batch) {
 }
 
 std::optional<Segments> CaptureDecoder::count_headers(const CapturedPacket& packet,
-                                                      const NetworkPacket& network) {
+                                                      const NetworkPacket& network,
+                                                      std::uint64_t header_index) {
   if (options_.decapsulates && has_merged_tunnel_datagrams(packet, network)) {
     return std::nullopt;
   }
@@ -190,6 +197,14 @@ std::optional<Segments> CaptureDecoder::count_headers(const CapturedPacket& pack
   }
   if (count && connection && network.status == HeaderStatus::kValid) {
     count->is_lower_bound = connection->is_upper_bound;
+    if (connection->is_upper_bound && connection->has_earlier_handshake) {
+      count->is_lower_bound =
+          header_index >= period_end_count_ || packet.timestamp >= period_end_time_;
+      if (count->is_lower_bound) {
+        period_end_count_ = header_index + kPeriodHeaderCount;
+        period_end_time_ = packet.timestamp + kPeriodDuration;
+      }
+    }
   }
   // A skipped packet belongs to no window, however many it stands for.
   return network.status == HeaderStatus::kValid ? count : count.value_or(Segments{});

@@ -34,9 +34,9 @@ class CaptureDecoder final : public RecordDecoder {
   void add_statistics(InputStatistics& statistics) const override {
     statistics.merged_packet_count += merged_packet_count_;
   }
-  // The state says only that a handshake of the feed has announced a small segment size.
+  // The state is SegmentSizes::get_pair_filter().
   [[nodiscard]] bool has_changed_state() const override {
-    return !has_state_ && segment_sizes_ && segment_sizes_->has_small_sizes();
+    return segment_sizes_ && segment_sizes_->get_pair_filter() != state_;
   }
   [[nodiscard]] std::string serialize_state() override;
 
@@ -44,11 +44,16 @@ class CaptureDecoder final : public RecordDecoder {
   // Returns the packets that `network`, the counted part of `packet`, stands for, or
   // nullopt if it is unknown.
   [[nodiscard]] std::optional<Segments> count_headers(const CapturedPacket& packet,
-                                                      const NetworkPacket& network);
+                                                      const NetworkPacket& network,
+                                                      std::uint64_t header_index);
 
   DecodeOptions options_;
   std::optional<SegmentSizes> segment_sizes_;
-  bool has_state_;
+  std::string state_;
+  // Earlier handshakes are one unknown loss until header_count_ or the time reaches these values.
+  std::uint64_t period_end_count_ = 0;
+  CaptureTime period_end_time_ = 0;
+  std::uint64_t header_count_ = 0;  // Before the current call.
   // Whether the last call ended before a packet whose count is a lower bound. SegmentSizes has
   // recorded that packet, and may not report it again.
   bool has_pending_bound_ = false;

@@ -70,10 +70,6 @@ class SampleDecoder {
   // Whether the cause of that refusal may have made earlier samples count twice.
   [[nodiscard]] bool is_refusal_late() const { return is_refusal_late_; }
 
-  // If an agent has appeared since the previous call whose samples may cause such a refusal,
-  // returns its sampling rate, and otherwise 0.
-  [[nodiscard]] std::uint32_t take_new_agent_rate() { return std::exchange(new_agent_rate_, 0); }
-
   [[nodiscard]] bool has_loss() const { return !loss_.is_empty(); }
   // Returns the loss since the previous call, in packets on the wire.
   [[nodiscard]] PacketLoss take_loss() {
@@ -147,7 +143,6 @@ class SampleDecoder {
   std::size_t open_gap_count_ = 0;      // The exporters that have one.
   std::uint64_t use_count_ = 0;         // The greatest ExporterUse::last_use.
   std::uint32_t earlier_min_rate_ = 0;  // Of the last input that had a sample.
-  std::uint32_t new_agent_rate_ = 0;
   bool has_configuration_change_ = false;
   bool has_final_refusal_ = false;
   bool is_refusal_late_ = false;

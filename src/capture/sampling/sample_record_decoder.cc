@@ -31,11 +31,6 @@ constexpr CaptureTime kCapturedGapTimeout = 60 * kMicrosecondsPerSecond;
 constexpr CaptureTime kMinRenewalInterval = kMicrosecondsPerSecond / 10;
 constexpr CaptureTime kMaxRenewalInterval = 60 * kMicrosecondsPerSecond;
 constexpr CaptureTime kRenewalIntervalPerByte = 50;
-// When a further agent appears, a socket delays all samples once, so that a refusal of linked
-// agents precedes them. The delay ends at the first of these limits.
-constexpr CaptureTime kVerificationTimeout = 10 * kMicrosecondsPerSecond;
-constexpr std::size_t kVerifiedSamplesPerRate = 16;
-constexpr std::size_t kMaxDelayedSampleCount = std::size_t{1} << 18;
 
 // Identifies a captured record in every file format and at every snapshot length.
 struct RecordIdentity {
@@ -112,13 +107,6 @@ struct DatagramStream {
   CaptureTime last_time = 0;  // Of the last UDP record.
 };
 
-void move_samples(HeaderBatch& source, HeaderBatch& target) {
-  std::ranges::copy(source.headers, std::back_inserter(target.headers));
-  std::ranges::copy(source.details, std::back_inserter(target.details));
-  std::ranges::copy(source.sampling_rates, std::back_inserter(target.sampling_rates));
-  source.clear_headers();
-}
-
 class SampleRecordDecoder final : public RecordDecoder {
  public:
   SampleRecordDecoder(InputFormat format, DecodeOptions options)
@@ -184,7 +172,6 @@ class SampleRecordDecoder final : public RecordDecoder {
     if (decoder.has_final_refusal()) {
       TRAFMAT_TRY(check_refusal());
     }
-    delay_samples(packets[count - 1].timestamp, batch);
     input_.is_resuming = false;
     state_.last_record = RecordIdentity::compute_from(packets[count - 1]);
     state_.is_of_stream = traits_.is_stream;
@@ -236,7 +223,6 @@ class SampleRecordDecoder final : public RecordDecoder {
       return {};
     }
     input_.check_time = now;
-    delay_samples(now, batch);
     if (input_.unmeasured_drop_count != 0) {
       input_.drop_time = input_.drop_time.value_or(now);
       if (now - *input_.drop_time >= kGapTimeout) {
@@ -256,7 +242,6 @@ class SampleRecordDecoder final : public RecordDecoder {
 
   Status finish_input(bool is_continued, HeaderBatch& batch) override {
     state_.skipped_stream.reset();
-    release_samples(batch);
     measure_drops(batch);
     if (state_.is_outdated) {
       return {};
@@ -331,37 +316,9 @@ class SampleRecordDecoder final : public RecordDecoder {
     CaptureTime check_time = 0;            // Of the last timeout check.
     bool is_resuming = false;              // Whether no batch has followed the skipped records.
     PacketLoss refusal_loss;
-    std::optional<CaptureTime> delay_start_time;
-    std::size_t max_delayed_count = 0;  // 0 unless samples are being delayed.
-    HeaderBatch delayed;
-    bool has_delayed_samples = false;  // A refusal then discards samples, or follows them.
   };
 
   [[nodiscard]] SampleDecoder& get_decoder() const { return *state_.stream.decoder; }
-
-  // Moves the samples of `batch` to input_.delayed, or all of those back at the end of the delay.
-  void delay_samples(CaptureTime now, HeaderBatch& batch) {
-    if (const std::uint32_t rate = get_decoder().take_new_agent_rate();
-        rate != 0 && traits_.is_socket && !input_.delay_start_time) {
-      input_.delay_start_time = now;
-      input_.max_delayed_count = std::min(kVerifiedSamplesPerRate * rate, kMaxDelayedSampleCount);
-    }
-    if (input_.max_delayed_count == 0) [[likely]] {
-      return;
-    }
-    input_.has_delayed_samples |= !batch.headers.empty();
-    move_samples(batch, input_.delayed);
-    const CaptureTime start_time = input_.delay_start_time.value_or(now);
-    if (input_.delayed.headers.size() >= input_.max_delayed_count ||
-        std::max(now, start_time) - std::min(now, start_time) >= kVerificationTimeout) {
-      release_samples(batch);
-    }
-  }
-
-  void release_samples(HeaderBatch& batch) {
-    move_samples(input_.delayed, batch);
-    input_.max_delayed_count = 0;
-  }
 
   [[nodiscard]] bool is_renewal_due() const {
     const CaptureTime interval =
@@ -430,11 +387,7 @@ class SampleRecordDecoder final : public RecordDecoder {
     if (!status.ok()) {
       // Without a snapshot, the feed has no samples. A rerun repeats a refusal that was stated.
       input_.refusal_loss.unknown_loss_count =
-          (get_decoder().is_refusal_late() && !snapshot_.empty() && !input_.is_resuming) ||
-                  input_.has_delayed_samples
-              ? 1
-              : 0;
-      input_.delayed = {};
+          get_decoder().is_refusal_late() && !snapshot_.empty() && !input_.is_resuming ? 1 : 0;
       TRAFMAT_TRY(restore_snapshot(std::move(snapshot_)));
     }
     return status;

@@ -349,7 +349,6 @@ class SflowDecoder final : public SampleDecoder {
     if (sampling_agents_.insert(agent_).second && sampling_agents_.size() > 1 &&
         sample.sampling_rate > 1 && !excluded_ports_) {
       ++statistics_.unverified_agent_count;
-      new_agent_rate_ = sample.sampling_rate;
       if (time_ >= agent_period_end_ || time_ + 2 * kAgentPeriod < agent_period_end_) {
         agent_period_end_ = time_ + kAgentPeriod;
         ++loss_.unknown_loss_count;

@@ -1,10 +1,8 @@
 """Spooled records and the options of two commands: refusals of the decoder, and sampling rates."""
 
-import signal
-
 import pytest
 from harness.collection import open_collector, write_input
-from harness.processes import TIMEOUT_SECONDS, suspend_process
+from harness.processes import TIMEOUT_SECONDS
 from harness.sflow import SflowAgent
 from harness.streams import (
     HDR_PIPE, collect_pipe, deliver_spool, list_spool_files, make_capture, make_hdr_content,
@@ -21,11 +19,12 @@ def test_refusal_of_two_switches_keeps_the_spool(cluster, open_listener, tmp_pat
     cluster.kill_node(0)
     with open_listener("--spool-dir", spool_directory, first_message=b"retrying") as (
             collector, send_datagrams):
-        # In one read, because a refusal after a commit of the stream is an unknown loss.
-        suspend_process(collector.pid)
-        send_datagrams(make_two_switch_datagrams(range(20), first_shared_index=5))
-        collector.send_signal(signal.SIGCONT)
-        wait_for_spool_files(spool_directory, "*.records")
+        datagrams = make_two_switch_datagrams(range(20), first_shared_index=5)
+        # The decoder divides batches by arrival time, so the unshared traffic gets its own chunk.
+        send_datagrams(datagrams[:10])
+        chunk_count = len(wait_for_spool_files(spool_directory, "*.records"))
+        send_datagrams(datagrams[10:])
+        wait_for_spool_files(spool_directory, "*.records", chunk_count + 1)
         cluster.restart_node(0)
         _, messages = collector.communicate(timeout=TIMEOUT_SECONDS)
     assert collector.returncode == 1 and b"--sflow-exclude-ports" in messages
@@ -33,7 +32,8 @@ def test_refusal_of_two_switches_keeps_the_spool(cluster, open_listener, tmp_pat
 
     deliver_spool(cluster, spool_directory, "--sflow-exclude-ports=none")
 
-    assert wait_for_totals(cluster, 40) == [40, 0, 0]
+    # One for the second agent, and one for the refusal.
+    assert wait_for_totals(cluster, 40) == [40, 0, 2]
     assert list_spool_files(spool_directory) == []
 
 

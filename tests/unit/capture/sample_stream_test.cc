@@ -669,7 +669,7 @@ TEST(IpfixStreamTest, HeldRecordsOfSeveralExporterAddressesContinueAcrossCommand
   }
 }
 
-TEST(SflowStreamTest, SocketDelaysSamplesOnceAfterAFurtherAgent) {
+TEST(SflowStreamTest, SocketReturnsTheSamplesOfAFurtherAgentAtOnce) {
   const auto make_record = [](std::uint32_t agent, std::uint32_t sequence, std::uint32_t host) {
     const std::string record = make_sflow_header_record(make_ipv4_header(10U << 24 | host, 9), 11);
     return Record{make_udp_packet(make_sflow_datagram(
@@ -681,11 +681,9 @@ TEST(SflowStreamTest, SocketDelaysSamplesOnceAfterAFurtherAgent) {
     const std::vector records = {make_record(1, 1, 1), make_record(2, 1, 2), make_record(1, 2, 3),
                                  make_record(2, 2, is_linked ? 3 : 4)};
     ASSERT_EQ(feed.read_records(records, kSocket, 0, 1).ok(), !is_linked);
-    EXPECT_EQ(feed.samples.size(), 1U);
+    EXPECT_EQ(feed.samples.size(), is_linked ? 3U : 4U);
+    EXPECT_EQ(feed.loss.unknown_loss_count, 1U);
     EXPECT_EQ(feed.decoder->take_refusal_loss().unknown_loss_count, is_linked ? 1U : 0U);
-    HeaderBatch batch;
-    ASSERT_OK(feed.decoder->advance_time(kStartTime + 10 * kMicrosecondsPerSecond, batch));
-    EXPECT_EQ(batch.headers.size(), is_linked ? 0U : 3U);
   }
 }
 
