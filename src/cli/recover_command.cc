@@ -135,8 +135,25 @@ Task<Status> remove_absent_members(EtcdClient& etcd) {
   co_return Status{};
 }
 
+// Repeats `read` for up to kForcedTakeoverTimeout while etcd does not answer.
+template <typename Read>
+std::invoke_result_t<Read> retry_read(Read read) {
+  const TimePoint deadline = Clock::now() + kForcedTakeoverTimeout;
+  for (;; co_await sleep_for(kPollInterval)) {
+    auto result = co_await read();
+    if (!should_retry_request(result, deadline)) {
+      co_return result;
+    }
+  }
+}
+
+auto wait_for_cluster_record(EtcdClient& etcd) {
+  return retry_read([&etcd] { return read_cluster_record(etcd); });
+}
+
 Task<Result<std::vector<LogId>>> resolve_logs(EtcdClient& etcd, std::vector<std::string> names) {
-  TRAFMAT_CO_ASSIGN(const auto entry, co_await etcd.get_entry(get_table_key(kFeedNameTableName)));
+  const auto read_table = [&] { return etcd.get_entry(get_table_key(kFeedNameTableName)); };
+  TRAFMAT_CO_ASSIGN(const auto entry, co_await retry_read(read_table));
   FeedNameTable feed_names;
   if (entry) {
     TRAFMAT_CO_ASSIGN(feed_names, FeedNameTable::parse(entry->value));
@@ -158,7 +175,7 @@ Task<Result<std::vector<LogId>>> resolve_logs(EtcdClient& etcd, std::vector<std:
 Task<Status> wait_for_write_quorum(EtcdClient& etcd, Duration timeout) {
   const TimePoint deadline = Clock::now() + timeout;
   for (;; co_await sleep_for(kPollInterval)) {
-    TRAFMAT_CO_ASSIGN(const auto record, co_await read_cluster_record(etcd));
+    TRAFMAT_CO_ASSIGN(const auto record, co_await wait_for_cluster_record(etcd));
     if (!record) {
       co_return make_error(ErrorCode::kNotFound,
                            "etcd holds no cluster; follow \"Rebuild etcd\" in the runbook");
@@ -180,7 +197,7 @@ Task<Status> wait_for_write_quorum(EtcdClient& etcd, Duration timeout) {
 
 // Only a running leader starts a takeover, and the placement has a stopped cluster's nodes as up.
 Task<Status> check_leader_runs(EtcdClient& etcd, TlsContext tls, LogId log) {
-  TRAFMAT_CO_ASSIGN(const auto record, co_await read_cluster_record(etcd));
+  TRAFMAT_CO_ASSIGN(const auto record, co_await wait_for_cluster_record(etcd));
   const NodeInfo* leader =
       record ? record->placement.find_node(record->placement.get_log_leader(log)) : nullptr;
   std::string cause = "it has no leader";
@@ -209,7 +226,7 @@ Task<Result<std::string>> force_log(EtcdClient& etcd, TlsContext tls, LogId log)
     co_return "has resumed from the longest copy that answered";
   }
   TRAFMAT_CO_TRY(co_await check_leader_runs(etcd, std::move(tls), log));
-  TRAFMAT_CO_ASSIGN(const auto record, co_await read_cluster_record(etcd));
+  TRAFMAT_CO_ASSIGN(const auto record, co_await wait_for_cluster_record(etcd));
   if (record && record->placement.feature_version >= kSegmentLossFeatureVersion) {
     TRAFMAT_CO_ASSIGN(const bool is_accepted, co_await accept_log_losses(etcd, log));
     if (is_accepted) {

@@ -6,10 +6,11 @@ import json
 import os
 import re
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
-from harness.processes import is_sanitizer_build, run_trafmat, suspend_process, wait_until
+from harness.processes import BINARY, is_sanitizer_build, run_trafmat, suspend_process, wait_until
 from harness.reference import make_headers
 from harness.reports import wait_for_report
 from promises.machine import Control, build_shim
@@ -362,6 +363,24 @@ def test_log_is_reported_as_not_waiting_only_while_its_leader_runs(site):  # noq
 
     assert result.returncode != 0 and "start the nodes" in result.stderr
     assert "is not waiting" not in result.stdout
+
+
+def test_command_outlasts_an_outage_of_etcd(site):  # noqa: F811
+    def get_raft_index():
+        members = json.loads(site.run_etcdctl("endpoint", "status", "-w", "json").stdout)
+        return members[0]["Status"]["raftIndex"]
+
+    site.create_cluster(node_count=1)
+    site.stop_processes("node-0")
+    initial_index = get_raft_index()
+    with subprocess.Popen([BINARY, "recover", "--config", site.get_config(0), "--accept-data-loss",
+                           "--force-takeover", "0"], stderr=subprocess.PIPE, text=True) as command:
+        # Each read of the command is a raft entry, so it has begun to poll the log's head.
+        wait_until(lambda: get_raft_index() > initial_index + 10)
+        site.stop_processes("etcd-0")
+        site.start_processes("etcd-0")
+
+        assert "its leader node=0 does not serve" in command.communicate()[1]
 
 
 def test_request_from_before_a_restart_of_all_nodes_forces_no_takeover(site):  # noqa: F811

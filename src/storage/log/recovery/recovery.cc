@@ -24,7 +24,6 @@ namespace {
 
 constexpr std::uint32_t kInventoryVersion = 6;
 constexpr std::size_t kMaxInventoryBytes = std::size_t{1} << 30;
-constexpr std::chrono::microseconds kForcedTakeoverTimeout = std::chrono::seconds(60);
 // Leaders compare the deadline with their own clocks, so the command enforces the timeout itself.
 constexpr UnixMicros kNoDeadline = std::numeric_limits<UnixMicros>::max();
 constexpr Duration kHeadPollInterval = std::chrono::milliseconds(50);
@@ -762,11 +761,18 @@ Task<Status> remove_outdated_floors(EtcdClient& etcd, SegmentStore& store) {
 
 Task<Result<bool>> force_takeover(EtcdClient& etcd, LogId log, Duration idle_timeout) {
   const TimePoint start_time = Clock::now();
+  const TimePoint retry_deadline = start_time + kForcedTakeoverTimeout;
+  TimePoint idle_deadline = start_time + idle_timeout;
   EtcdRevision first_revision = 0;
   bool was_taking_over = false;
   bool was_forced = false;
   for (;; co_await sleep_for(kHeadPollInterval)) {
-    TRAFMAT_CO_ASSIGN(const VersionedHead current, co_await load_log_head(etcd, log));
+    Result<VersionedHead> loaded = co_await load_log_head(etcd, log);
+    if (should_retry_request(loaded, retry_deadline)) {
+      idle_deadline = Clock::now() + idle_timeout;  // No takeover can begin without etcd.
+      continue;
+    }
+    TRAFMAT_CO_ASSIGN(const VersionedHead current, std::move(loaded));
     const LogHead& head = current.head;
     if (current.revision == 0) {
       co_return make_error(ErrorCode::kNotFound, "log {} does not exist", format_log_id(log));
@@ -776,9 +782,8 @@ Task<Result<bool>> force_takeover(EtcdClient& etcd, LogId log, Duration idle_tim
                            head.disk_conflict);
     }
     first_revision = first_revision == 0 ? current.revision : first_revision;
-    const Duration elapsed = Clock::now() - start_time;
     if (head.epoch == head.newest_segment.epoch) {
-      if (was_taking_over || elapsed >= idle_timeout) {
+      if (was_taking_over || Clock::now() >= idle_deadline) {
         co_return was_forced;
       }
       continue;
@@ -786,7 +791,7 @@ Task<Result<bool>> force_takeover(EtcdClient& etcd, LogId log, Duration idle_tim
     was_taking_over = true;
     const bool is_requested = head.forced_takeover_deadline == kNoDeadline;
     was_forced |= is_requested;
-    if (elapsed >= kForcedTakeoverTimeout) {
+    if (Clock::now() >= retry_deadline) {
       if (is_requested) {
         TRAFMAT_CO_TRY(co_await set_forced_deadline(etcd, log, current, 0));
       }
@@ -796,18 +801,26 @@ Task<Result<bool>> force_takeover(EtcdClient& etcd, LogId log, Duration idle_tim
     }
     // A leader accepts the request only shortly after its own failure.
     if (head.awaits_lost_copies && !is_requested && current.revision != first_revision) {
-      TRAFMAT_CO_ASSIGN(const bool is_set,
-                        co_await set_forced_deadline(etcd, log, current, kNoDeadline));
-      was_forced |= is_set;
+      const Result<bool> is_set = co_await set_forced_deadline(etcd, log, current, kNoDeadline);
+      if (!is_set && !should_retry_request(is_set, retry_deadline)) {
+        co_return is_set.error();
+      }
+      was_forced |= !is_set || *is_set;  // A write without an answer may have been applied.
     }
   }
 }
 
 Task<Result<bool>> accept_log_losses(EtcdClient& etcd, LogId log) {
   constexpr Duration kAcceptanceTimeout = std::chrono::seconds(5);
+  const TimePoint retry_deadline = Clock::now() + kForcedTakeoverTimeout;
   std::optional<LogHead> initial;  // Before the first request.
   for (TimePoint deadline = TimePoint::max();; co_await sleep_for(kHeadPollInterval)) {
-    TRAFMAT_CO_ASSIGN(VersionedHead current, co_await load_log_head(etcd, log));
+    Result<VersionedHead> loaded = co_await load_log_head(etcd, log);
+    if (should_retry_request(loaded, retry_deadline)) {
+      deadline = Clock::now() + kAcceptanceTimeout;  // The leader needs etcd too.
+      continue;
+    }
+    TRAFMAT_CO_ASSIGN(VersionedHead current, std::move(loaded));
     if (initial && current.head.acceptance_epoch != initial->acceptance_epoch) {
       co_return true;
     }
@@ -823,11 +836,16 @@ Task<Result<bool>> accept_log_losses(EtcdClient& etcd, LogId log) {
       update.head.acceptable_sequence_end =
           initial->has_acceptance_request() ? 0 : initial->acceptable_sequence_end;
     }
-    TRAFMAT_CO_ASSIGN(const auto revision, co_await update_log_metadata(etcd, std::move(update)));
-    if (revision && is_withdrawn) {
+    const auto revision = co_await update_log_metadata(etcd, std::move(update));
+    if (!revision && !should_retry_request(revision, retry_deadline)) {
+      co_return revision.error();
+    }
+    const bool is_applied = revision && revision->has_value();
+    if (is_applied && is_withdrawn) {
       co_return false;
     }
-    if (revision) {
+    // A write without an answer may have been applied.
+    if (is_applied || (!revision && !is_withdrawn)) {
       initial = initial.value_or(current.head);
       deadline = Clock::now() + kAcceptanceTimeout;
     }

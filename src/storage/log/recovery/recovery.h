@@ -86,9 +86,18 @@ Task<Status> apply_recovery(EtcdClient& etcd, RecoveryPlan plan);
 // log uses their positions again. Call it before the store's parts and replicas are opened.
 Task<Status> remove_outdated_floors(EtcdClient& etcd, SegmentStore& store);
 
+inline constexpr Duration kForcedTakeoverTimeout = std::chrono::seconds(60);
+
+// Returns whether `result` is a transient failure of etcd before `deadline`.
+template <typename T>
+[[nodiscard]] bool should_retry_request(const Result<T>& result, TimePoint deadline) {
+  return !result && is_retryable(result.error().code) && Clock::now() < deadline;
+}
+
 // Lets a takeover of `log` that has just failed for lack of copies complete with whichever members
 // answer, and waits for that. Returns false, having changed nothing, if the log resumes by itself
-// or no takeover begins within `idle_timeout`. Never affects a later takeover.
+// or no takeover begins within `idle_timeout`. Never affects a later takeover. This function and
+// the next retry etcd for kForcedTakeoverTimeout.
 Task<Result<bool>> force_takeover(EtcdClient& etcd, LogId log, Duration idle_timeout);
 
 // Makes the running leader of `log` accept the loss of the closed segments and the parts that are
