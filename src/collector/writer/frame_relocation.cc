@@ -42,7 +42,7 @@ Result<std::vector<VolumeEntry>> list_entries(const Layer& layer) {
 }
 
 // Appends `packet_count` packets of `layer`. Only the sum of an entry's lengths is known, so one
-// with bytes is divided only if the whole ones that fit do not suffice.
+// with bytes is divided only if the whole ones that fit do not suffice, and then has no lengths.
 Status append_packets(const Layer& layer, std::uint64_t packet_count, const CryptoPan& crypto_pan,
                       HeaderBatch& output) {
   TRAFMAT_ASSIGN(std::vector<VolumeEntry> entries, list_entries(layer));
@@ -58,11 +58,14 @@ Status append_packets(const Layer& layer, std::uint64_t packet_count, const Cryp
         continue;
       }
       const std::uint64_t count = std::min(entry.packet_count, packet_count);
+      const bool is_divided = count < entry.packet_count;
       for (std::uint64_t packet = 0; packet < count; ++packet) {
         output.headers.push_back({get_source(links[index]), get_destination(links[index]), 0});
         output.details.push_back(
-            {static_cast<std::uint32_t>((entry.byte_count + packet) / entry.packet_count),
-             Service::from_key(entry.get_service())});
+            is_divided ? PacketDetails{}
+                       : PacketDetails{static_cast<std::uint32_t>((entry.byte_count + packet) /
+                                                                  entry.packet_count),
+                                       Service::from_key(entry.get_service())});
       }
       packet_count -= count;
       entry.packet_count -= count;

@@ -29,7 +29,7 @@ struct RelocatedSlice {
 
 // Returns the kept packets of `slices` with their real addresses, and all invalid headers. `frame`
 // is a result of encode_frame(). Packets of one link and service get nearly equal lengths with the
-// stored sum.
+// stored sum. If only some of them are kept, those have no details.
 Result<HeaderBatch> expand_frame(const Attachments& frame, std::span<const RelocatedSlice> slices,
                                  const CryptoPan& crypto_pan);
 

@@ -98,19 +98,20 @@ std::map<std::uint32_t, std::pair<int, int>> relocate_two_links(std::uint64_t ke
     auto& [packet_count, byte_count] = totals[std::uint32_t{expanded.headers[index].source}];
     ++packet_count;
     byte_count += static_cast<int>(expanded.details.at(index).length);
-    EXPECT_EQ(expanded.details[index].service.get_key(), details[0].service.get_key());
+    EXPECT_EQ(expanded.details[index].service.get_key(), expanded.details[index].length != 0
+                                                             ? details[0].service.get_key()
+                                                             : kUnrecordedService);
   }
   return totals;
 }
 
-TEST(FrameRelocationTest, OnlyTheLinkThatIsDividedHasProratedBytes) {
+TEST(FrameRelocationTest, OnlyTheLinkThatIsDividedHasNoLengths) {
   using testing::Pair;
   const auto is_whole_link = Pair(testing::_, Pair(10, 1905));
   EXPECT_THAT(relocate_two_links(20), testing::ElementsAre(is_whole_link, is_whole_link));
   EXPECT_THAT(relocate_two_links(10), testing::ElementsAre(is_whole_link));
-  // 4 of 10 packets have 762 bytes, less the rounding of each length.
   EXPECT_THAT(relocate_two_links(14),
-              testing::UnorderedElementsAre(is_whole_link, Pair(testing::_, Pair(4, 4 * 190))));
+              testing::UnorderedElementsAre(is_whole_link, Pair(testing::_, Pair(4, 0))));
 }
 
 TEST(FrameRelocationTest, SkippedPacketsStayInTheirSlices) {

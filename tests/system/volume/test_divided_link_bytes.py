@@ -5,8 +5,7 @@ import time
 import numpy
 from harness.processes import wait_until
 from harness.streams import PCAP_HEADER, crash_during_session, deliver_spool
-from harness.volume import HDRX, make_capture, send_records
-from known_issues.expected_failures import check_promise, expect_failure
+from harness.volume import HDRX, make_capture, post_records, send_records
 
 WINDOW_SIZE = 2**17
 SMALL_LENGTH, LARGE_LENGTH = 40, 1500
@@ -19,8 +18,7 @@ def make_link_records(count):
     return records
 
 
-@expect_failure("a frame has only the sum of a link's lengths")
-def test_divided_link_has_the_bytes_of_whole_packets(start_cluster, tmp_path):
+def test_divided_link_has_no_bytes(start_cluster, tmp_path):
     cluster = start_cluster(node_count=1)
     send_records(cluster.api, 0, make_link_records(WINDOW_SIZE - 210))
     # The last frame has 200 packets of the second window, and keeps 100 once it has moved back.
@@ -36,6 +34,10 @@ def test_divided_link_has_the_bytes_of_whole_packets(start_cluster, tmp_path):
     deliver_spool(cluster, spool_directory)
 
     wait_until(lambda: cluster.api.request("GET", "/v1/query?level=17&index=0").status == 200)
-    byte_count = cluster.api.query(level=17, index=0, weight="bytes")["valid_bytes"]
-    check_promise(byte_count - WINDOW_SIZE * SMALL_LENGTH in (0, LARGE_LENGTH - SMALL_LENGTH),
-                  f"valid_bytes={byte_count}")
+    assert cluster.api.query(level=17, index=0)["valid_packets"] == WINDOW_SIZE
+    response = cluster.api.request("GET", "/v1/query?level=17&index=0&weight=bytes")
+    assert response.status == 400 and "length" in response.json["message"], response.json
+    sequence = cluster.api.get_status()["feeds"][0]["next_sequence"]
+    assert post_records(cluster.api, 0, sequence, make_link_records(WINDOW_SIZE)).status == 200
+    answer = cluster.api.query(level=17, index=1, weight="bytes")
+    assert answer["valid_bytes"] == WINDOW_SIZE * SMALL_LENGTH
