@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <chrono>
@@ -106,6 +107,12 @@ class MemoryBudget {
   explicit MemoryBudget(std::size_t limit_bytes) : limit_bytes_(limit_bytes) {}
 
   [[nodiscard]] std::size_t get_limit_bytes() const { return limit_bytes_; }
+  // The lowest limit among the cluster's nodes. Every size that another node must hold, such as
+  // that of a message or of its share of a query, derives from this and not from get_limit_bytes().
+  [[nodiscard]] std::size_t get_cluster_limit_bytes() const { return cluster_limit_bytes_.load(); }
+  void set_cluster_limit_bytes(std::size_t byte_count) {
+    cluster_limit_bytes_ = std::min(byte_count, limit_bytes_);
+  }
   [[nodiscard]] std::size_t get_used_bytes() const { return used_bytes_.load(); }
   [[nodiscard]] std::size_t get_pool_bytes(MemoryPool pool) const;
   // The part of get_used_bytes() that jobs in reserve_for_job() have yet to allocate.
@@ -181,6 +188,7 @@ class MemoryBudget {
   [[nodiscard]] bool try_admit_job(const Job& job, TimePoint now);
 
   const std::size_t limit_bytes_;
+  std::atomic<std::size_t> cluster_limit_bytes_ = limit_bytes_;
   std::atomic<std::size_t> used_bytes_ = 0;
   // Of all pools but kWork, which has the rest.
   std::array<std::atomic<std::size_t>, kMemoryPools.size() - 1> pool_bytes_{};

@@ -26,6 +26,7 @@ struct ClusterConfig {
   std::uint32_t weight = kDefaultNodeWeight;             // As in NodeInfo.
   std::string zone;                                      // As in NodeInfo.
   std::uint32_t max_cell_count = kDefaultMaxCellCount;   // As in NodeInfo.
+  std::uint64_t memory_budget_bytes = 0;                 // As in NodeInfo.
   // With 2, a holder also merges and caches its cell's layers, and evaluates larger cuts from them.
   // With 1, it only forwards windows. See journal/cells.md.
   std::uint32_t cell_stage_count = 2;

@@ -64,8 +64,8 @@ Task<RpcResult<wire::BatchDecision>> acknowledge_only_duplicates(
   co_return decision;
 }
 
-// A larger window lets a fast feed overlap more transfers, but its frames wait in this node's
-// memory.
+// A larger window lets a fast feed overlap more transfers, but its frames wait in the memory of
+// the leader, the replicas and the holders of parts.
 std::size_t choose_window_bytes(std::size_t budget_bytes) {
   return std::clamp(std::size_t{24} << 20, budget_bytes / 48, budget_bytes / 16);
 }
@@ -165,7 +165,7 @@ Task<RpcResult<wire::OpenSessionResponse>> IngestService::open_session(
   TRAFMAT_CO_ASSIGN(auto response, co_await leader->open_session(request.message));
   const AesKey cursor_key = derive_key(key_, fmt::format("input cursor of feed {}", feed));
   response.set_cursor_key(cursor_key.data(), cursor_key.size());
-  response.set_window_bytes(choose_window_bytes(context_.memory.get_limit_bytes()));
+  response.set_window_bytes(choose_window_bytes(context_.memory.get_cluster_limit_bytes()));
   co_return response;
 }
 

@@ -36,6 +36,7 @@ class IngestService {
 
   // Cheap enough to call for every HTTP connection.
   [[nodiscard]] std::unique_ptr<RawBatchPipeline> make_raw_pipeline();
+  [[nodiscard]] MemoryBudget& get_memory_budget() const { return context_.memory; }
 
  private:
   Task<RpcResult<wire::FindFeedLeaderResponse>> find_leader(

@@ -92,7 +92,7 @@ std::vector<NodeId> TileRouting::list_changed_receivers(const TileRouting& previ
   return {receivers.begin(), receivers.end()};
 }
 
-std::vector<Delivery> TileRouting::split_layer(const LayerKey& key, const Layer& layer,
+std::vector<Delivery> TileRouting::split_layer(const LayerKey& key, LayerPtr layer,
                                                NodeId excluded_node,
                                                std::optional<std::uint32_t> part_row) const {
   std::vector<Delivery> deliveries;
@@ -102,7 +102,7 @@ std::vector<Delivery> TileRouting::split_layer(const LayerKey& key, const Layer&
     const NodeId node = get_receiver(owner, key.feed);
     if (const TileSet tiles = cell_tiles & key.tiles; node != excluded_node && tiles.any()) {
       if (layers.empty()) {
-        layers = split_and_compact_layer(splitter_, layer);
+        layers = split_and_compact_layer(splitter_, *std::exchange(layer, nullptr));
       }
       deliveries.push_back(make_delivery(node, {key.feed, key.range, tiles},
                                          *std::exchange(layers[index], nullptr), part_row));

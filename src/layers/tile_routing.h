@@ -31,7 +31,7 @@ class TileRouting {
 
   // Returns the fragments of `layer` for the receivers other than `excluded_node`, in O(links +
   // nodes) time. key.range must lie in one window of kSplitLevel.
-  [[nodiscard]] std::vector<Delivery> split_layer(const LayerKey& key, const Layer& layer,
+  [[nodiscard]] std::vector<Delivery> split_layer(const LayerKey& key, LayerPtr layer,
                                                   NodeId excluded_node = kNoNode,
                                                   std::optional<std::uint32_t> part_row = {}) const;
 

@@ -54,12 +54,20 @@ constexpr Duration kCreationDelay = 3s;
 
 constexpr Duration kExitTimeout = 2s;
 
+// memory_limit bounds the resident size, which also has code, stacks and the allocator's free
+// pages.
+std::size_t get_budget_bytes(std::uint64_t memory_limit_bytes) {
+  constexpr std::uint64_t kIdleResidentBytes = std::uint64_t{32} << 20;
+  return (memory_limit_bytes - kIdleResidentBytes) / 5 * 4;
+}
+
 NodeConfig resolve_defaults(NodeConfig config) {
   const auto cpu_count = static_cast<std::uint32_t>(get_cpu_count());
   if (config.memory_limit_bytes == 0) {
     config.memory_limit_bytes =
         std::max<std::uint64_t>(get_physical_memory_bytes() / 2, kMinMemoryLimitBytes);
   }
+  config.cluster.memory_budget_bytes = get_budget_bytes(config.memory_limit_bytes);
   if (config.worker_thread_count == 0) {
     config.worker_thread_count = std::max(cpu_count, 2U);
   }
@@ -80,13 +88,6 @@ NodeConfig resolve_defaults(NodeConfig config) {
     config.cluster.weight = kDefaultNodeWeight * std::min(config.worker_thread_count, cpu_count);
   }
   return config;
-}
-
-// memory_limit bounds the resident size, which also has code, stacks and the allocator's free
-// pages.
-std::size_t get_budget_bytes(std::uint64_t memory_limit_bytes) {
-  constexpr std::uint64_t kIdleResidentBytes = std::uint64_t{32} << 20;
-  return (memory_limit_bytes - kIdleResidentBytes) / 5 * 4;
 }
 
 QueryConfig make_query_config(const NodeConfig& node_config) {
@@ -143,7 +144,7 @@ class Node::Services {
   explicit Services(NodeConfig config)
       : config_(std::move(config)),
         context_(config_.io_thread_count, config_.worker_thread_count,
-                 get_budget_bytes(config_.memory_limit_bytes)),
+                 config_.cluster.memory_budget_bytes),
         rpc_server_(
             context_,
             {.listen_address = get_listen_address(config_, config_.cluster.rpc_address),
@@ -386,6 +387,10 @@ class Node::Services {
   }
 
   void start_services() {
+    cluster_->subscribe(
+        context_.runtime.get_next_executor(), [this](const PlacementPtr& placement) {
+          context_.memory.set_cluster_limit_bytes(placement->get_min_memory_budget());
+        });
     rpc_server_.start();
     cluster_->start();
     logs_->start();
@@ -404,9 +409,9 @@ class Node::Services {
     add_query_routes(router_, *queries_, http_jobs_, labels);
     add_explore_routes(router_, http_jobs_, *explore_, compute_key_fingerprint(key_));
     add_reveal_routes(router_, key_, context_.workers, *audit_);
-    add_backup_routes(
-        router_, {*cluster_, context_.workers, *logs_, *parts_, *queries_, *audit_, *credentials_,
-                  *feed_names_, compute_key_fingerprint(key_), config_.log.segment_bytes});
+    add_backup_routes(router_, {*cluster_, context_.workers, context_.memory, *logs_, *parts_,
+                                *queries_, *audit_, *credentials_, *feed_names_,
+                                compute_key_fingerprint(key_), config_.log.segment_bytes});
     add_status_routes(router_, *status_);
     add_membership_routes(router_,
                           {*cluster_, *logs_, *queries_, *status_, *credentials_, *feed_names_});

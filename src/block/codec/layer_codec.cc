@@ -11,19 +11,7 @@ constexpr std::uint8_t kLayerVersion = 1;
 // A section with a volume table precedes the links.
 constexpr std::uint8_t kVolumeLayerVersion = 2;
 
-}  // namespace
-
-SharedBytes encode_layer(const Layer& layer) {
-  ByteWriter writer;
-  // Callers that store the result have loaded the volume. Others need only the links.
-  const Result<SharedBytes> table =
-      layer.get_volume() ? encode_volume_sum(layer.get_volume()->get_runs()) : SharedBytes();
-  if (table.ok() && !table->empty()) {
-    writer.write_value(kVolumeLayerVersion);
-    writer.write_section([&] { writer.write_bytes(table->span()); });
-  } else {
-    writer.write_value(kLayerVersion);
-  }
+void encode_links(const Layer& layer, ByteWriter& writer) {
   const std::span chunks = layer.get_chunks();
   std::vector<KeySpan> runs;
   for (const LayerChunk& chunk : chunks) {
@@ -33,6 +21,28 @@ SharedBytes encode_layer(const Layer& layer) {
     encode_group_counts({chunks[index].links.counts + group.begin, group.size()}, 1, writer);
   });
   writer.write_padding();
+}
+
+}  // namespace
+
+SharedBytes encode_layer(const Layer& layer) {
+  ByteWriter writer;
+  // Callers that store the result have loaded the volume. Others need only the links.
+  const Result<SharedBytes> table =
+      layer.get_volume() ? encode_volume_sum(layer.get_volume()->get_runs()) : SharedBytes();
+  if (!table.ok() || table->empty()) {
+    writer.write_value(kLayerVersion);
+    encode_links(layer, writer);
+    return std::move(writer).take_bytes();
+  }
+  // A buffer of the exact size saves two temporary copies of the table.
+  ByteWriter links;
+  encode_links(layer, links);
+  writer.reserve_bytes(sizeof(kVolumeLayerVersion) + sizeof(std::uint32_t) + table->size() +
+                       links.get_bytes().size());
+  writer.write_value(kVolumeLayerVersion);
+  writer.write_section([&] { writer.write_bytes(table->span()); });
+  writer.write_bytes(links.get_bytes());
   return std::move(writer).take_bytes();
 }
 

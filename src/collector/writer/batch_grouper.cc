@@ -200,6 +200,8 @@ void BatchGrouper::add_batch(const AnnotatedBatch& batch, const SharedBytes* own
   const bool is_new = ++group.batch_count == 1;
   if (is_new) {
     open_time_ = Clock::now();
+    // A node holds whole frames, and its memory_limit determines the window.
+    sizer_.set_max_frame_bytes(queue_->get_session().window_bytes());
     sizer_.open_frame(get_feed_position(group.begin).valid_offset, open_time_);
     group.annotations.set_sampling_rate(batch.sampling_rate);
   }

@@ -55,7 +55,12 @@ int FrameSizer::get_max_level() const {
   const std::uint64_t header_count = get_window_size(frame_level_);
   const bool fits = header_count <= max_buffered_headers_ / kMinBufferedFrameCount &&
                     bytes_per_header_ * static_cast<double>(header_count) <= kMaxLargeFrameBytes;
-  return fits ? frame_level_ : std::min(frame_level_, kPairLevel);
+  int level = fits ? frame_level_ : std::min(frame_level_, kPairLevel);
+  while (level > kMinLevel && bytes_per_header_ * static_cast<double>(get_window_size(level)) >
+                                  static_cast<double>(max_frame_bytes_)) {
+    --level;
+  }
+  return level;
 }
 
 }  // namespace trafmat

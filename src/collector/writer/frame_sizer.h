@@ -16,6 +16,9 @@ class FrameSizer {
  public:
   explicit FrameSizer(const FeedWriterConfig& config);
 
+  // Frames end at lower boundaries if they are expected to exceed `byte_count`.
+  void set_max_frame_bytes(std::uint64_t byte_count) { max_frame_bytes_ = byte_count; }
+
   // Call it when a frame gets its first batch, which begins at `valid_begin`.
   void open_frame(std::uint64_t valid_begin, TimePoint now);
 
@@ -35,6 +38,7 @@ class FrameSizer {
   const int frame_level_;
   const Duration max_delay_;
   const std::uint64_t max_buffered_headers_;
+  std::uint64_t max_frame_bytes_ = UINT64_MAX;
   FrameStart open_frame_;
   // The start of the previous frame, unless a pause followed it. Batches arrive in bursts, so one
   // frame is too short to measure the rate.

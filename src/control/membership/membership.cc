@@ -101,7 +101,8 @@ Task<Status> Membership::try_join() {
                       .weight = config.weight,
                       .zone = config.zone,
                       .max_cell_count = config.max_cell_count,
-                      .feature_versions = get_supported_feature_versions()};
+                      .feature_versions = get_supported_feature_versions(),
+                      .memory_budget_bytes = config.memory_budget_bytes};
   // Joining through the latest writer lets it commit many joins at once.
   const PlacementPtr placement = context_.placements.get_placement();
   const NodeId writer = placement->writer;
@@ -141,7 +142,12 @@ Task<> Membership::maintain_while_up() {
                                  Clock::now() - change_time >= context_.config.startup_timeout;
     const bool has_regained_etcd =
         !placement->find_node(node_id)->reaches_etcd && replicator_.is_etcd_reachable();
-    if (is_startup_over || has_regained_etcd) {
+    // A node of 0.4.0 drops the budgets when it changes the placement. Only the lowest one matters.
+    const std::uint64_t budget_bytes = context_.config.memory_budget_bytes;
+    const bool is_budget_missing = placement->feature_version >= 5 && budget_bytes != 0 &&
+                                   budget_bytes < placement->get_min_memory_budget() &&
+                                   replicator_.is_etcd_reachable();
+    if (is_startup_over || has_regained_etcd || is_budget_missing) {
       // A failed commit is repeated in the next iteration.
       std::ignore = co_await replicator_.commit_change([&](Placement& next) {
         if (is_startup_over) {
@@ -149,6 +155,7 @@ Task<> Membership::maintain_while_up() {
         }
         if (context_.is_listed_up(next)) {
           next.find_node(node_id)->reaches_etcd = true;
+          next.find_node(node_id)->memory_budget_bytes = budget_bytes;
         }
         return Status{};
       });

@@ -76,6 +76,16 @@ std::vector<NodeId> Placement::get_eligible_nodes() const {
   return select_node_ids(nodes, &NodeInfo::is_eligible);
 }
 
+std::uint64_t Placement::get_min_memory_budget() const {
+  std::uint64_t byte_count = UINT64_MAX;
+  for (const NodeInfo& node : nodes) {
+    if (node.memory_budget_bytes != 0) {
+      byte_count = std::min(byte_count, node.memory_budget_bytes);
+    }
+  }
+  return byte_count;
+}
+
 std::strong_ordering Placement::compare_up_nodes_with_half() const {
   return std::ranges::count_if(nodes, &NodeInfo::is_up) <=>
          std::ranges::count_if(

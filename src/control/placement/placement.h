@@ -50,6 +50,8 @@ struct NodeInfo {
   std::uint32_t slot = kNoSlot;
   // Those that its latest process supports. Unknown until it joins, also after a recovery.
   FeatureVersionRange feature_versions;
+  // The limit of its MemoryBudget. 0 until it joins, and after a change by a node of 0.4.0.
+  std::uint64_t memory_budget_bytes = 0;
 
   // Both are empty until the node first joins.
   [[nodiscard]] std::string_view get_host() const {
@@ -140,6 +142,8 @@ struct Placement {
   [[nodiscard]] bool is_process_up(NodeId id, Incarnation incarnation) const;
   [[nodiscard]] std::vector<NodeId> get_up_nodes() const;
   [[nodiscard]] std::vector<NodeId> get_eligible_nodes() const;
+  // Returns the lowest known memory_budget_bytes, also of nodes that are down, or UINT64_MAX.
+  [[nodiscard]] std::uint64_t get_min_memory_budget() const;
   // Compares the up nodes with the other nodes, without those that are both draining and down.
   [[nodiscard]] std::strong_ordering compare_up_nodes_with_half() const;
 

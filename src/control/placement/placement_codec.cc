@@ -56,6 +56,7 @@ wire::PlacementNode encode_node_info(const NodeInfo& node) {
   message.set_max_cell_count(node.max_cell_count);
   message.set_min_feature_version(node.feature_versions.minimum);
   message.set_max_feature_version(node.feature_versions.maximum);
+  message.set_memory_budget_bytes(node.memory_budget_bytes);
   if (node.slot != kNoSlot) {
     message.set_slot(node.slot);
   }
@@ -83,7 +84,8 @@ Result<NodeInfo> decode_node_info(const wire::PlacementNode& message) {
       .zone = message.zone(),
       .max_cell_count = message.max_cell_count(),
       .slot = message.has_slot() ? message.slot() : kNoSlot,
-      .feature_versions = {message.min_feature_version(), message.max_feature_version()}};
+      .feature_versions = {message.min_feature_version(), message.max_feature_version()},
+      .memory_budget_bytes = message.memory_budget_bytes()};
 }
 
 wire::ClusterPlacement encode_placement(const Placement& placement) {

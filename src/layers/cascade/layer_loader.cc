@@ -125,6 +125,7 @@ LayerLoader::LayerLoader(ServiceContext& context, const TileConfig& config, cons
                          Compactor& compactor, MirrorReader& mirrors, LayerFetcher& fetcher,
                          PartReader& parts, ScanClient& scans)
     : context_(context),
+      config_(config),
       loops_(loops),
       store_(store),
       tails_(tails),
@@ -363,7 +364,8 @@ void LayerLoader::plan_missing_range(const LayerKey& key, Load& load) const {
 }
 
 void LayerLoader::plan_scans(const LayerKey& gap, Load& load) const {
-  const int capacity_level = static_cast<int>(std::bit_width(scan_capacity_)) - 1;
+  const int capacity_level =
+      static_cast<int>(std::bit_width(get_cluster_scan_capacity(config_, context_.memory))) - 1;
   const int level = std::clamp(capacity_level, kSplitLevel, kMaxScanLevel);
   // Such a step, and the parts that it reads, have at most half of the scan capacity, because the
   // volumes can double their size.
@@ -405,9 +407,9 @@ Task<Status> LayerLoader::run_load(Load& load) {
   const std::uint64_t small_step_count = std::min(
       kMaxConcurrentSmallSteps, kMinConcurrentPacketCount * load.step_count /
                                     (1 + load.step_packet_count + load.unsplit_packet_count));
-  const std::uint64_t concurrency =
-      std::min({1 + scan_capacity_ / load.max_step_packet_count,
-                std::max(load.max_concurrency, small_step_count), load.step_count});
+  const std::uint64_t concurrency = std::min(
+      {1 + get_cluster_scan_capacity(config_, context_.memory) / load.max_step_packet_count,
+       std::max(load.max_concurrency, small_step_count), load.step_count});
   std::vector<Task<Status>> runners;
   std::generate_n(std::back_inserter(runners), concurrency, [&] { return run_steps(load); });
   for (const Status& status : co_await gather_results(std::move(runners))) {

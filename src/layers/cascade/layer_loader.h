@@ -74,6 +74,7 @@ class LayerLoader {
   Task<Result<LayerPtr>> fetch_if_needed(LayerKey key, const Load& load);
 
   ServiceContext& context_;
+  const TileConfig& config_;
   const TileLoops& loops_;
   LayerStore& store_;
   LayerStore& tails_;  // Caches the ranges after the last whole window of kSplitLevel.

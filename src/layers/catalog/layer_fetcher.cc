@@ -59,10 +59,7 @@ LayerFetcher::LayerFetcher(ServiceContext& context, const TileConfig& config,
       store_(store),
       transfer_(transfer),
       is_rebuilding_(std::move(is_rebuilding)),
-      max_request_packet_count_(
-          std::min(kMaxRequestPacketCount,
-                   get_scan_capacity(config, context.memory) / kConcurrentRequestCount)),
-      requested_packets_(kConcurrentRequestCount * max_request_packet_count_),
+      requested_packets_(kConcurrentRequestCount * kMaxRequestPacketCount),
       served_links_(get_scan_capacity(config, context.memory) / 2),
       copied_links_(context.metrics.get_counter(
           "tile_copied_links_total", "Links that this node fetched from other holders of tiles.")) {
@@ -78,7 +75,9 @@ Task<FetchOutcome> LayerFetcher::fetch_layers(std::vector<LayerKey> keys, FetchP
   while (check_not_cancelled()) {
     std::vector<Task<Status>> tasks;
     for (Request& request : plan_requests(store_.find_gaps(keys), fetch)) {
-      const std::uint64_t weight = std::min(request.packet_count, max_request_packet_count_);
+      const std::uint64_t max_packet_count = get_max_request_packet_count();
+      const std::uint64_t weight = std::min(request.packet_count, max_packet_count) *
+                                   kMaxRequestPacketCount / max_packet_count;
       tasks.push_back(requested_packets_.run_task(weight, run_request(std::move(request), fetch),
                                                   get_fetch_priority(purpose)));
     }
@@ -90,6 +89,12 @@ Task<FetchOutcome> LayerFetcher::fetch_layers(std::vector<LayerKey> keys, FetchP
   }
   query_fetch_count_ -= purpose == FetchPurpose::kQuery ? 1 : 0;
   co_return fetch.outcome;
+}
+
+std::uint64_t LayerFetcher::get_max_request_packet_count() const {
+  return std::clamp<std::uint64_t>(
+      get_cluster_scan_capacity(config_, memory_) / kConcurrentRequestCount, 1,
+      kMaxRequestPacketCount);
 }
 
 std::vector<LayerFetcher::Request> LayerFetcher::plan_requests(const std::vector<LayerKey>& gaps,
@@ -124,7 +129,7 @@ std::vector<LayerFetcher::Request> LayerFetcher::plan_requests(const std::vector
         requests.rbegin(), requests.rend(),
         [&](const Request& other) { return other.holder == holder && other.tiles == key.tiles; });
     if (request == requests.rend() || request->ranges.size() == kMaxRequestRangeCount ||
-        request->packet_count + estimate_packet_count(key) > max_request_packet_count_) {
+        request->packet_count + estimate_packet_count(key) > get_max_request_packet_count()) {
       requests.push_back({holder, key.tiles});
       request = requests.rbegin();
     }
@@ -192,7 +197,7 @@ Task<Result<Cut>> LayerFetcher::call_holder(const Request& request, Fetch& fetch
   message.set_tiles(encode_tile_set(request.tiles));
   *message.mutable_ranges() = to_wire(request.ranges);
   // Twice the mean, so that a window whose packets fit a request is not refused for uneven tiles.
-  message.set_max_link_count(2 * max_request_packet_count_);
+  message.set_max_link_count(2 * get_max_request_packet_count());
   message.set_is_background(fetch.purpose == FetchPurpose::kStandby);
   message.set_accepts_larger_layers(fetch.purpose != FetchPurpose::kQuery);
   const TimePoint start_time = Clock::now();
@@ -244,6 +249,9 @@ Task<RpcResult<wire::LayerFetchResponse>> LayerFetcher::handle_fetch(
   RpcResponse<wire::LayerFetchResponse> response;
   response.message.set_is_rebuilding(is_rebuilding_());
   std::vector<Task<Result<std::vector<LayerBatch>>>> tasks;
+  // The caller may not know this node's budget.
+  const std::uint64_t max_link_count =
+      std::min(request.max_link_count(), get_scan_capacity(config_, memory_) / 2);
   std::uint64_t link_count = 0;
   Cut remaining_ranges;
   for (const FeedRange& entry : from_wire(request.ranges())) {
@@ -251,10 +259,10 @@ Task<RpcResult<wire::LayerFetchResponse>> LayerFetcher::handle_fetch(
     for (LayerPiece& piece :
          transfer_.list_pieces({entry.feed, entry.range, tiles}, request.accepts_larger_layers())) {
       const std::uint64_t piece_link_count = piece.link_count;
-      if (piece_link_count > request.max_link_count() && !is_small_scan(piece.key.range)) {
+      if (piece_link_count > max_link_count && !is_small_scan(piece.key.range)) {
         continue;
       }
-      if (link_count > 0 && link_count + piece_link_count > request.max_link_count()) {
+      if (link_count > 0 && link_count + piece_link_count > max_link_count) {
         if (const FeedRange remainder{entry.feed, intersect_ranges(piece.key.range, entry.range)};
             std::ranges::count(remaining_ranges, remainder) == 0) {
           remaining_ranges.push_back(remainder);

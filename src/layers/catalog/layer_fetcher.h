@@ -55,6 +55,7 @@ class LayerFetcher {
     Future<bool> end;
   };
 
+  [[nodiscard]] std::uint64_t get_max_request_packet_count() const;
   // Assigns each tile of `gaps` to its best holder that `fetch` has not asked for it.
   [[nodiscard]] std::vector<Request> plan_requests(const std::vector<LayerKey>& gaps,
                                                    Fetch& fetch) const;
@@ -73,9 +74,8 @@ class LayerFetcher {
   LayerStore& store_;
   LayerTransfer& transfer_;
   const std::function<bool()> is_rebuilding_;
-  const std::uint64_t max_request_packet_count_;
 
-  WeightedSemaphore requested_packets_;
+  WeightedSemaphore requested_packets_;  // A full request has the same weight at every budget.
   WeightedSemaphore served_links_;
   std::list<RunningRequest> running_requests_;
   std::size_t query_fetch_count_ = 0;

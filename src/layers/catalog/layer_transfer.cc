@@ -13,6 +13,16 @@
 #include "protocol/conversions.h"
 
 namespace trafmat {
+namespace {
+
+// The result, and the unpacked, selected and encoded slices of one job on each worker.
+std::size_t estimate_encoding_bytes(const LayerPiece& piece, std::size_t worker_count) {
+  constexpr std::size_t kMaxSliceBytes = std::size_t{16} << 20;
+  return (piece.link_count * kBytesPerLink) +
+         (3 * std::min(estimate_sum_bytes({&piece.layer, 1}), worker_count * kMaxSliceBytes));
+}
+
+}  // namespace
 
 void LayerBatch::append_batch(LayerBatch other) {
   message.MergeFrom(other.message);
@@ -103,6 +113,8 @@ Task<Result<std::vector<LayerBatch>>> LayerTransfer::encode_piece(LayerPiece pie
   for (TileSet& tiles : tile_sets) {
     tiles &= piece.key.tiles;
   }
+  const MemoryReservation reservation = co_await context_.memory.reserve_for_job(
+      estimate_encoding_bytes(piece, context_.workers.get_thread_count()));
   const TileSplitter splitter(tile_sets);
   const auto encode_slices = [&](const std::vector<LayerPtr>& slices) {
     const LayerPtr links = sum_layers(slices);

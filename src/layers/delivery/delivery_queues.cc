@@ -26,7 +26,7 @@ constexpr Duration kMaxCoalescingDelay = std::chrono::milliseconds(200);
 // gets one request per round trip, so large ones let it catch up.
 std::size_t get_max_request_bytes(const MemoryBudget& memory) {
   constexpr std::size_t kMiB = std::size_t{1} << 20;
-  const std::size_t limit_bytes = memory.get_limit_bytes();
+  const std::size_t limit_bytes = memory.get_cluster_limit_bytes();
   return std::max(std::clamp(limit_bytes / 256, kMiB / 2, 2 * kMiB),
                   std::min(limit_bytes / 1024, 8 * kMiB));
 }

@@ -79,7 +79,7 @@ void Distributor::forward_fragment(const Fragment& fragment, std::uint64_t gener
     update_routing();
     std::vector<Delivery> deliveries =
         co_await context_.workers.run(Priority::kMerge, [&, routing = routing_] {
-          return routing->split_layer(fragment.key, *fragment.layer, cluster_.get_node_id(),
+          return routing->split_layer(fragment.key, fragment.layer, cluster_.get_node_id(),
                                       fragment.part_row);
         });
     for (Delivery& delivery : deliveries) {
@@ -234,8 +234,8 @@ Task<Distributor::Deliveries> Distributor::split_fragment(
   const std::size_t job_bytes = last_run.byte_count * kFrameSumMemoryFactor;
   const auto run_job = [&]() -> Deliveries {
     TRAFMAT_ASSIGN(layers.emplace_back(), sum_frames(last_run.frames, last_run.range));
-    const LayerPtr sum = sum_layers(std::exchange(layers, {}));
-    return routing->split_layer(key, *sum);
+    LayerPtr sum = sum_layers(std::exchange(layers, {}));
+    return routing->split_layer(key, std::move(sum));
   };
   const auto reserve_and_run_job = [&]() -> Task<Deliveries> {
     const MemoryReservation reservation =

@@ -46,6 +46,12 @@ std::uint64_t get_scan_capacity(const TileConfig& config, const MemoryBudget& bu
   return get_memory_share(budget, config.scan_memory_fraction) / kMaxScanBytesPerPacket;
 }
 
+std::uint64_t get_cluster_scan_capacity(const TileConfig& config, const MemoryBudget& budget) {
+  return static_cast<std::uint64_t>(config.scan_memory_fraction *
+                                    static_cast<double>(budget.get_cluster_limit_bytes())) /
+         kMaxScanBytesPerPacket;
+}
+
 LogScanner::LogScanner(ServiceContext& context, const TileConfig& config, RpcServer& server,
                        LogService& log, PartReader& parts, LayerStore& cache,
                        LayerStore& rebuild_cache)

@@ -18,6 +18,9 @@ namespace trafmat {
 
 // Returns the number of packets that a node can scan at once within its share of memory.
 [[nodiscard]] std::uint64_t get_scan_capacity(const TileConfig& config, const MemoryBudget& budget);
+// Returns that of the node with the least memory, which may be the one that serves a request.
+[[nodiscard]] std::uint64_t get_cluster_scan_capacity(const TileConfig& config,
+                                                      const MemoryBudget& budget);
 
 // Serves kTileScanMethod: turns a range of the log into a layer, once for all the owners that ask
 // for it, and sends each one its tiles. A longer range reuses the cached layer of its prefix.

@@ -23,7 +23,6 @@ MirrorSender::MirrorSender(ServiceContext& context, ClusterView& cluster,
       cluster_(cluster),
       catalog_(catalog),
       executor_(context.runtime.get_next_executor()),
-      max_batch_bytes_(std::min(kMaxBatchBytes, memory_.get_limit_bytes() / kMemoryShareDivisor)),
       sent_bytes_(context.metrics.get_counter("tile_mirror_sent_bytes_total",
                                               "Bytes of data parts copied to mirrors.")),
       dropped_parts_(context.metrics.get_counter(
@@ -41,7 +40,9 @@ void MirrorSender::send_part(const PartId& id, const SharedBytes& bytes) {
     asio::post(executor_, [this, mirror] { spawn_task(executor_, drain_queue(mirror)); });
   }
   Batch& batch = entry->second;
-  if (batch.byte_count >= max_batch_bytes_ || batch.attachments.size() == kMaxRpcAttachmentCount) {
+  if (batch.byte_count >=
+          std::min(kMaxBatchBytes, memory_.get_cluster_limit_bytes() / kMemoryShareDivisor) ||
+      batch.attachments.size() == kMaxRpcAttachmentCount) {
     dropped_parts_.Increment();
     return;
   }

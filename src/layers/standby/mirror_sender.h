@@ -34,7 +34,6 @@ class MirrorSender {
   ClusterView& cluster_;
   const LayerCatalog& catalog_;
   const Executor executor_;
-  const std::size_t max_batch_bytes_;
 
   std::mutex mutex_;
   std::map<NodeId, Batch> queues_;  // Has an entry while drain_queue() runs.

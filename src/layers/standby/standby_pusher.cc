@@ -19,7 +19,12 @@ constexpr Duration kRefusalPeriod = std::chrono::seconds(5);
 
 // The encoded layers of a round take about 1% of the budget.
 std::uint64_t get_max_round_link_count(const MemoryBudget& memory) {
-  return std::min<std::uint64_t>(memory.get_limit_bytes() / 512, std::uint64_t{1} << 22);
+  return std::min<std::uint64_t>(memory.get_cluster_limit_bytes() / 512, std::uint64_t{1} << 22);
+}
+
+// A receiver reads a whole request before it can refuse it, and a larger node merges larger layers.
+std::uint64_t get_max_piece_link_count(const MemoryBudget& memory) {
+  return memory.get_cluster_limit_bytes() / 4 / kBytesPerLink;
 }
 
 }  // namespace
@@ -122,8 +127,10 @@ std::vector<LayerPiece> StandbyPusher::take_due_pieces() {
         break;
       }
       taken_end = std::max(taken_end, piece.key.range.end);
-      link_count += piece.link_count;
-      pieces.push_back(std::move(piece));
+      if (piece.link_count <= get_max_piece_link_count(context_.memory)) {
+        link_count += piece.link_count;
+        pieces.push_back(std::move(piece));
+      }
     }
   }
   return pieces;

@@ -71,7 +71,7 @@ void CutShards::update_plan() {
     }
   }
   ShardPlan plan{placement->version};
-  const std::size_t memory_limit_bytes = context_.memory.get_limit_bytes();
+  const std::size_t memory_limit_bytes = context_.memory.get_cluster_limit_bytes();
   const std::uint32_t worker_count = context_.workers.get_thread_count();
   plan.assignment =
       assign_to_holders(cut_, part_rows, placement, coordinator, config_, memory_limit_bytes,

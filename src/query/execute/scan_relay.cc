@@ -142,8 +142,8 @@ Task<Result<std::vector<LayerPtr>>> ScanRelay::start_scans(LayerSource& source,
   TRAFMAT_CO_TRY(co_await append_decoded_layers(std::move(tails.front()), context_, layers));
 
   const std::size_t max_mean_link_count = std::min(
-      config_.min_shard_link_count, context_.memory.get_limit_bytes() / kReturnedMemoryDivisor /
-                                        kBytesPerLink / tile_sets.size());
+      config_.min_shard_link_count, context_.memory.get_cluster_limit_bytes() /
+                                        kReturnedMemoryDivisor / kBytesPerLink / tile_sets.size());
   const bool gathers_links = count_stored_links(layers) * group_tiles.count() <
                              max_mean_link_count * tile_sets.size() * tile_sets.front().count();
   // A member with far more links than expected keeps its own shard.

@@ -79,7 +79,7 @@ Task<Status> export_archive(LayerSource& source, Cut cut, LinkSelection selectio
     member_count += count_members(entry.range);
   }
   const std::size_t max_depth =
-      std::clamp<std::size_t>(context.memory.get_limit_bytes() / 16 / kMemberMemoryBytes, 1,
+      std::clamp<std::size_t>(context.memory.get_cluster_limit_bytes() / 16 / kMemberMemoryBytes, 1,
                               std::min(member_count, kMaxPipelineDepth));
   TRAFMAT_CO_ASSIGN(PipelineDepth depth, co_await PipelineDepth::create_adaptive(
                                              context.memory, kMemberMemoryBytes, max_depth));

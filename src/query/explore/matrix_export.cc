@@ -48,7 +48,7 @@ class MatrixWriter {
 
   Task<Status> prepare_pages() {
     const std::size_t buffered_link_count =
-        std::clamp(context_.memory.get_limit_bytes() / 16 / kMaxLinkRecordBytes,
+        std::clamp(context_.memory.get_cluster_limit_bytes() / 16 / kMaxLinkRecordBytes,
                    kMinBufferedLinkCount, kMaxBufferedLinkCount);
     const std::size_t page_link_count = std::min(buffered_link_count / 2, kMaxPageLinkCount);
     TRAFMAT_CO_ASSIGN(LinkIndex index,

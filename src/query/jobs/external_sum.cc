@@ -50,13 +50,9 @@ Task<Status> ExternalSum::add_layers(Layers layers) {
     TRAFMAT_CO_TRY(co_await merge_runs(runs_.size() - kMergeFanIn));
   }
   const VolumePtr volume = sum_volumes(layers);
-  TRAFMAT_CO_ASSIGN(LayerPtr sum,
-                    co_await sum_in_parallel(context_.workers, context_.priority,
-                                             omit_volumes(layers), {.packs_result = true}));
-  if (!sum->empty()) {
+  if (count_stored_links(layers) > 0) {
     Run run;
-    Layers pieces = {charge_layer(context_.memory, std::move(sum))};
-    TRAFMAT_CO_TRY(co_await spill_pieces(std::move(pieces), run.layers));
+    TRAFMAT_CO_ASSIGN(run.layers, co_await spill_sum(omit_volumes(layers)));
     if (volume) {
       Layers volume_holder = {attach_volume(std::make_shared<const Layer>(), volume)};
       TRAFMAT_CO_TRY(co_await spill_pieces(std::move(volume_holder), run.volumes));
@@ -108,6 +104,13 @@ Task<Status> ExternalSum::merge_runs(std::size_t first_run) {
     inputs.insert(inputs.end(), run.layers.begin(), run.layers.end());
     output.volumes.insert(output.volumes.end(), run.volumes.begin(), run.volumes.end());
   }
+  TRAFMAT_CO_ASSIGN(output.layers, co_await spill_sum(std::move(inputs)));
+  runs_.resize(first_run);
+  runs_.push_back(std::move(output));
+  co_return Status{};
+}
+
+Task<Result<Layers>> ExternalSum::spill_sum(Layers inputs) const {
   const std::size_t max_bytes = context_.memory.get_limit_bytes() / kBudgetDivisor;
   const std::size_t job_link_count =
       std::clamp(max_bytes / kJobBytesPerLink / context_.workers.get_thread_count(),
@@ -117,6 +120,7 @@ Task<Status> ExternalSum::merge_runs(std::size_t first_run) {
   const std::vector<KeyRange> ranges = co_await context_.workers.run(
       context_.priority, [&] { return partition_key_space(inputs, job_link_count); });
 
+  Layers output;
   Layers pending;
   std::uint64_t pending_packet_count = 0;
   std::size_t pending_bytes = 0;
@@ -132,7 +136,7 @@ Task<Status> ExternalSum::merge_runs(std::size_t first_run) {
       // Two pieces with a common key have 2^32 packets or more, so no layer gets both.
       for (const auto& [layer, packet_count] : pieces) {
         if (pending_packet_count + packet_count > UINT32_MAX || pending_bytes > max_bytes) {
-          TRAFMAT_CO_TRY(co_await spill_pieces(std::exchange(pending, {}), output.layers));
+          TRAFMAT_CO_TRY(co_await spill_pieces(std::exchange(pending, {}), output));
           pending_packet_count = pending_bytes = 0;
         }
         pending.push_back(layer);
@@ -141,10 +145,8 @@ Task<Status> ExternalSum::merge_runs(std::size_t first_run) {
       }
     }
   }
-  TRAFMAT_CO_TRY(co_await spill_pieces(std::move(pending), output.layers));
-  runs_.resize(first_run);
-  runs_.push_back(std::move(output));
-  co_return Status{};
+  TRAFMAT_CO_TRY(co_await spill_pieces(std::move(pending), output));
+  co_return output;
 }
 
 Task<Status> ExternalSum::spill_pieces(Layers pieces, Layers& output) const {

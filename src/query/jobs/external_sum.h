@@ -38,6 +38,9 @@ class ExternalSum {
   };
 
   Task<Status> merge_runs(std::size_t first_run);
+  // Returns the sum of `inputs` as spilled layers in key order. Takes at most 1/16 of the budget,
+  // however large the inputs are.
+  Task<Result<std::vector<LayerPtr>>> spill_sum(std::vector<LayerPtr> inputs) const;
   // Appends the concatenation of `pieces` to `output`.
   Task<Status> spill_pieces(std::vector<LayerPtr> pieces, std::vector<LayerPtr>& output) const;
 

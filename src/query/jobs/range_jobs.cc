@@ -32,7 +32,7 @@ class LoadPoller {
   LoadPoller(ClusterView& cluster, JobLayerSource& layers, Cut cut, JobContext context)
       : cluster_(cluster), layers_(layers), cut_(std::move(cut)), context_(context) {
     assign_shards();
-    const std::uint64_t step_packet_count = context.memory.get_limit_bytes() /
+    const std::uint64_t step_packet_count = context.memory.get_cluster_limit_bytes() /
                                             kMemoryBytesPerStepPacket *
                                             shards_->get_plan().assignment.nodes.size();
     request_.set_job_id(job_id_);
@@ -159,8 +159,8 @@ RangeJobs::RangeJobs(ServiceContext& context, ClusterView& cluster, JobLayerSour
                                               "Long time ranges that this node coordinates.")) {}
 
 bool RangeJobs::needs_job(const ResolvedCut& cut) const {
-  const std::uint64_t max_packets_per_node =
-      std::min(context_.memory.get_limit_bytes() / kMemoryBytesPerPacket, kMaxDirectPacketsPerNode);
+  const std::uint64_t max_packets_per_node = std::min(
+      context_.memory.get_cluster_limit_bytes() / kMemoryBytesPerPacket, kMaxDirectPacketsPerNode);
   return cut.time_range &&
          count_packets(cut.get_cut()) > count_nodes(cluster_) * max_packets_per_node;
 }

@@ -59,7 +59,7 @@ class VolumeRanker {
   Task<Result<VolumeAnswer>> compute_answer(std::size_t shard_count) {
     const std::size_t count =
         std::max(kCandidatesPerRank * query_.options.top_count, Marginal::kCachedCandidateCount);
-    const std::size_t budget_count = context_.memory.get_limit_bytes() /
+    const std::size_t budget_count = context_.memory.get_cluster_limit_bytes() /
                                      (kBudgetBytesPerKey * shard_count * query_.dimensions.size());
     const std::size_t max_count = std::clamp(exchange_ ? budget_count : SIZE_MAX,
                                              kMinCandidateLimit, CandidateSum::kMaxCandidateCount);
@@ -197,7 +197,7 @@ class VolumeRanker {
 
   Task<Status> rank_pages() {
     const std::size_t page_key_count = std::clamp<std::size_t>(
-        context_.memory.get_limit_bytes() / kBudgetBytesPerKey, 1, kMaxPageKeyCount);
+        context_.memory.get_cluster_limit_bytes() / kBudgetBytesPerKey, 1, kMaxPageKeyCount);
     wire::VolumeRequest request = request_;
     request.set_page_count((key_count_ / page_key_count) + 1);
     for (std::uint64_t index = 0; index < request.page_count(); ++index) {

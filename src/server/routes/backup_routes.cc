@@ -200,7 +200,8 @@ Task<HttpResult> read_backup_records(BackupServices services, HttpRequest reques
   TRAFMAT_CO_ASSIGN(std::vector<LogRecord> records,
                     co_await services.logs.read_by_sequence(log, {begin, end}, kManifestReadBytes));
   if (const RecordMetadata& last = records.back().metadata;
-      last.part_bytes == 0 && last.sequences.end < end) {
+      last.part_bytes == 0 && last.sequences.end < end &&
+      records.back().count_data_bytes() < kResponseBytes) {
     TRAFMAT_CO_ASSIGN(
         const std::vector<LogRecord> further_records,
         co_await services.logs.read_by_sequence(log, {last.sequences.end, end}, kResponseBytes));
@@ -220,6 +221,9 @@ Task<HttpResult> read_backup_records(BackupServices services, HttpRequest reques
       co_return std::vector<SharedBytes>();
     }());
   }
+  // The last frame can exceed the route's estimate. It is held beside its copy in the body.
+  const MemoryReservation reservation = co_await services.memory.reserve_for_job(
+      byte_count > 2 * kResponseBytes ? 2 * byte_count : 0);
   const std::vector<Result<std::vector<SharedBytes>>> parts =
       co_await gather_results(std::move(reads));
   co_return co_await services.workers.run(Priority::kBackgroundQuery, [&]() -> HttpResult {

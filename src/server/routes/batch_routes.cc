@@ -7,12 +7,16 @@
 namespace trafmat {
 namespace {
 
-RawBatchPipeline& get_pipeline(IngestService& ingest, std::any& connection_state) {
-  using PipelinePtr = std::shared_ptr<RawBatchPipeline>;
+struct BatchConnection {
+  std::shared_ptr<RawBatchPipeline> pipeline;
+  std::optional<Future<bool>> last_submission;  // Ready once the pipeline has that batch.
+};
+
+BatchConnection& get_connection(IngestService& ingest, std::any& connection_state) {
   if (!connection_state.has_value()) {
-    connection_state = PipelinePtr(ingest.make_raw_pipeline());
+    connection_state = BatchConnection{ingest.make_raw_pipeline()};
   }
-  return *std::any_cast<PipelinePtr&>(connection_state);
+  return std::any_cast<BatchConnection&>(connection_state);
 }
 
 struct BatchHead {
@@ -45,11 +49,22 @@ Status check_batch_head(const HttpRequest& request) {
 
 Task<HttpResult> post_batch(IngestService* ingest, HttpRequest request) {
   TRAFMAT_CO_ASSIGN(const BatchHead head, parse_batch_head(request));
-  RawBatchPipeline& pipeline = get_pipeline(*ingest, *request.connection_state);
-  const Result<BatchOutcome> outcome =
-      co_await pipeline
-          .submit_batch(head.feed, head.first_sequence, std::move(request.body), head.is_hdrx)
-          .wait();
+  BatchConnection& connection = get_connection(*ingest, *request.connection_state);
+  const Future<bool> submission;
+  if (const auto previous = std::exchange(connection.last_submission, submission);
+      previous && !previous->is_ready()) {
+    co_await previous->wait();
+  }
+  MemoryReservation conversion;  // The pipeline copies a .hdrx body before it frees it.
+  if (head.is_hdrx) {
+    conversion = co_await ingest->get_memory_budget().reserve_for_job(request.body.size(),
+                                                                      JobKind::kCompute);
+  }
+  const Future<Result<BatchOutcome>> result = connection.pipeline->submit_batch(
+      head.feed, head.first_sequence, std::move(request.body), head.is_hdrx);
+  conversion = {};
+  submission.set_value(true);
+  const Result<BatchOutcome> outcome = co_await result.wait();
   if (outcome && !outcome->refusal) {
     co_return make_json_response(
         {{"next_sequence", outcome->next_sequence}, {"duplicate", outcome->duplicate}});

@@ -52,14 +52,15 @@ json::object describe_table(const std::string& name, const LabelTableEntry& entr
 
 constexpr std::size_t kBytesPerLabel = 64;
 
+// Every node loads the table.
 std::size_t get_max_build_bytes(const MemoryBudget& memory) {
-  return memory.get_limit_bytes() / 10 * 9;
+  return memory.get_cluster_limit_bytes() / 10 * 9;
 }
 
 Status check_build_bytes(std::size_t byte_count, const MemoryBudget& memory) {
   if (byte_count > get_max_build_bytes(memory)) {
     return make_error(ErrorCode::kTooLarge,
-                      "the table needs {}, too much for this node; raise memory_limit",
+                      "the table needs {}, too much for the smallest node; raise memory_limit",
                       format_byte_size(byte_count));
   }
   return {};

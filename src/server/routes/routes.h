@@ -15,6 +15,7 @@ class HttpJobs;
 class IngestService;
 struct LabelServices;
 class LogService;
+class MemoryBudget;
 class PartService;
 class QueryService;
 class StatusService;
@@ -37,6 +38,7 @@ struct MembershipServices {
 struct BackupServices {
   ClusterView& cluster;
   WorkerPool& workers;
+  MemoryBudget& memory;
   LogService& logs;
   PartService& parts;
   QueryService& queries;

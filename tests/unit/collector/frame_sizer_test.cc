@@ -60,6 +60,19 @@ TEST(FrameSizerTest, LimitsTheBytesOfAFrame) {
   EXPECT_THAT(list_frame_sizes(31e6, /*bytes_per_header=*/4.7), Each(1 << 21));
 }
 
+TEST(FrameSizerTest, KeepsAFrameWithinTheWindowOfASmallNode) {
+  FrameSizer sizer({});
+  const TimePoint now = TimePoint() + 1h;
+  sizer.set_max_frame_bytes(8 << 20);
+  sizer.record_encoding(/*header_count=*/1000, /*byte_count=*/20'000);
+  sizer.open_frame(0, now);
+  EXPECT_FALSE(sizer.ends_frame({0, 1 << 17}, now));
+  EXPECT_TRUE(sizer.ends_frame({1 << 17, 1 << 18}, now));
+
+  sizer.record_encoding(/*header_count=*/1000, /*byte_count=*/750);
+  EXPECT_FALSE(sizer.ends_frame({0, 1 << 20}, now));
+}
+
 TEST(FrameSizerTest, LeavesBufferSpaceForSeveralFrames) {
   EXPECT_THAT(list_frame_sizes(31e6, kBackboneBytesPerHeader, {.max_buffered_headers = 1 << 24}),
               Each(1 << 21));

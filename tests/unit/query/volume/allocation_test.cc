@@ -146,6 +146,18 @@ TEST_P(AllocationTest, JobsAllocateWhatTheyReserve) {
   });
 }
 
+TEST_P(AllocationTest, RangeJobSpillsAStepThatExceedsTheBudget) {
+  Layers windows;
+  for (const LayerPtr& layer :
+       reference::generate_attack_layers(GetParam(), 16, 1 << kSplitLevel)) {
+    windows.push_back(attach_volume(layer, nullptr));
+  }
+  check_allocations("range job", [&] {
+    ExternalSum external_sum(context_);
+    EXPECT_OK(service_.runtime.run_blocking(external_sum.add_layers(windows)));
+  });
+}
+
 TEST_P(AllocationTest, ExchangeOfLargeByteTotalsAllocatesWhatItReserves) {
   constexpr std::uint64_t kPacketCount = 1 << 22;
   const Layers step = {reference::make_volume_layer(
