@@ -148,19 +148,19 @@ Task<HttpResult> set_table(LabelServices services, std::shared_ptr<LastUpload> l
     last->set_table(table);
   }
   request.body = {};
+  const auto get_digest = [](std::string_view version) {
+    return version.substr(version.find('-'));
+  };
   // A node of 0.4.0 would not recognize a repeat by this ETag.
   const bool has_file_in_etag = services.tables.uses_keyed_digests();
   if (has_file_in_etag) {
-    request.admin.new_etag += fmt::format("-{:016x}", digest.low64);
+    request.admin.new_etag += get_digest(table.entry.version);
   }
   TRAFMAT_CO_TRY(co_await services.names.update_table(
       request.admin,
       [&](FeedNameTable& stored) { return stored.set_label_table(name, table.entry); },
       TableConfirmation::kMajorityAndLeases));
   // A request with the headers of an earlier one changes nothing.
-  const auto get_digest = [](std::string_view version) {
-    return version.substr(version.find('-'));
-  };
   const auto names = services.names.get_table();
   const auto stored = names->get_label_tables().find(name);
   const bool is_current = stored != names->get_label_tables().end() &&

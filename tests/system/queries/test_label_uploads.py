@@ -62,6 +62,13 @@ def test_concurrent_queries_by_label_stay_within_the_memory_limit(start_cluster)
     check_peak_memory(cluster)
 
 
+def test_etag_of_an_upload_has_only_the_keyed_digest(start_cluster):
+    api = start_cluster(node_count=1).api
+    response = api.request("PUT", "/v1/labels/members", "10.1.2.3/32,A")
+    digest = response.json["label_version"].partition("-")[2]
+    assert api.get_admin_headers()["If-Match"].strip('"').partition("-")[2] == digest
+
+
 def test_refused_uploads_store_the_table_once(start_cluster):
     cluster = start_cluster()
     stale_headers = cluster.api.get_admin_headers()
