@@ -80,6 +80,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [packed-layers](packed-layers.md) | Every layer of the cascade is packed |
 | [merged-windows](merged-windows.md) | Feeds are summed for each query; no merged layers are stored |
 | [scan-memory](scan-memory.md) | Scan layers merge once, to level 22 |
+| [unequal-memory](unequal-memory.md) | Sizes that cross nodes follow the lowest budget; the bound of each `force_reserve` |
 | [cache-eviction](cache-eviction.md) | Caches evict by memory and value instead of age |
 | [tile-moves](tile-moves.md) | The new owner copies layers before a planned move |
 | [tile-rebuild](tile-rebuild.md) | A lost node's tiles are rebuilt from the log and parts |

@@ -83,27 +83,64 @@ bool is_readable(const wire::GroupDescriptor& descriptor) {
   return descriptor.attachment_sizes_size() != 0;
 }
 
-// Returns nullopt if the file is missing, unreadable or corrupt. Reads and verifies the attachments
-// only if `attachments` is set.
+// False after record_read_error(), and on a read-only disk.
+bool is_writable(const std::filesystem::path& path) {
+  struct stat status{};
+  return access(path.c_str(), W_OK) == 0 && stat(path.c_str(), &status) == 0 &&
+         (status.st_mode & S_IWUSR) != 0;
+}
+
+// A read error can pass, so the first one fails, and only a later one makes the file damaged. The
+// file's mode records it, which needs no free space.
+Result<std::optional<wire::GroupDescriptor>> record_read_error(const std::filesystem::path& path,
+                                                               int error_number) {
+  if (is_writable(path) && chmod(path.c_str(), S_IRUSR) == 0) {
+    return make_error(ErrorCode::kIoError,
+                      "{}; if that persists after a restart, its packets are counted as lost",
+                      make_system_error(error_number, "cannot read " + path.string()).message);
+  }
+  return std::optional<wire::GroupDescriptor>();
+}
+
+// Returns nullopt if the file is missing, corrupt, or unreadable again. Reads and verifies the
+// attachments only if `attachments` is set.
 Result<std::optional<wire::GroupDescriptor>> read_group_file(const std::filesystem::path& path,
                                                              Attachments* attachments) {
   std::optional<wire::GroupDescriptor> damaged;  // Stays empty.
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (file.get() < 0) {
-    // File systems report a corrupt inode as one of the last two.
-    if (errno == ENOENT || errno == EIO || errno == EUCLEAN || errno == EBADMSG) {
+    if (errno == ENOENT) {
       return damaged;
+    }
+    // File systems report a corrupt inode as one of the last two.
+    if (errno == EIO || errno == EUCLEAN || errno == EBADMSG) {
+      return record_read_error(path, errno);
     }
     return make_system_error(errno, "cannot open " + path.string());
   }
+  int error_number = 0;
+  // A read that reaches a bad sector is short, and only the next one fails.
   const auto read_exactly = [&](void* destination, std::size_t size, std::uint64_t offset) {
-    return TEMP_FAILURE_RETRY(pread(file.get(), destination, size, static_cast<off_t>(offset))) ==
-           static_cast<ssize_t>(size);
+    for (std::size_t done = 0; done < size;) {
+      const ssize_t count =
+          TEMP_FAILURE_RETRY(pread(file.get(), static_cast<char*>(destination) + done, size - done,
+                                   static_cast<off_t>(offset + done)));
+      if (count <= 0) {
+        error_number = count < 0 ? errno : 0;
+        return false;
+      }
+      done += count;
+    }
+    return true;
+  };
+  const auto report_damage = [&]() -> Result<std::optional<wire::GroupDescriptor>> {
+    return error_number == 0 ? Result<std::optional<wire::GroupDescriptor>>(damaged)
+                             : record_read_error(path, error_number);
   };
   const auto file_size = static_cast<std::uint64_t>(lseek(file.get(), 0, SEEK_END));
   GroupFileHeader header;
   if (!read_exactly(&header, sizeof(header), 0) || header.descriptor_size > file_size) {
-    return damaged;
+    return report_damage();
   }
   std::string bytes(header.descriptor_size, '\0');
   const std::uint64_t attachment_offset = sizeof(header) + bytes.size();
@@ -111,13 +148,13 @@ Result<std::optional<wire::GroupDescriptor>> read_group_file(const std::filesyst
   if (!read_exactly(bytes.data(), bytes.size(), sizeof(header)) ||
       compute_checksum(bytes) != header.descriptor_checksum || !descriptor.ParseFromString(bytes) ||
       file_size != attachment_offset + sum_attachment_sizes(descriptor)) {
-    return damaged;
+    return report_damage();
   }
   if (attachments != nullptr) {
     bytes.resize(file_size - attachment_offset);
     if (!read_exactly(bytes.data(), bytes.size(), attachment_offset) ||
         compute_checksum(bytes) != descriptor.attachment_checksum()) {
-      return damaged;
+      return report_damage();
     }
     const SharedBytes contents = SharedBytes::from_string(std::move(bytes));
     std::size_t offset = 0;
@@ -306,7 +343,7 @@ Status Spool::list_files() {
     // read_group() cannot have truncated a damaged file that is not writable.
     Attachments attachments;
     TRAFMAT_ASSIGN(const auto stored,
-                   read_group_file(path, access(path.c_str(), W_OK) == 0 ? nullptr : &attachments));
+                   read_group_file(path, is_writable(path) ? nullptr : &attachments));
     const wire::GroupDescriptor& group = stored && get_path(*stored) == path ? *stored : *named;
     const bool is_chunk = group.form() == wire::GroupDescriptor::RECORDS;
     (is_chunk ? recovered_.chunks : recovered_.frames).push_back(group);

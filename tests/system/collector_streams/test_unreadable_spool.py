@@ -41,7 +41,7 @@ def test_file_with_a_bad_sector_is_a_loss(spooled_file, tmp_path):
     machine = Machine(path.parent, tmp_path / "shim", build_shim(tmp_path))
     machine.set_bad_pages([(path, PAGE_SIZE)])
 
-    # The first run ends at a frame that it has planned but cannot read.
+    # The first run ends at the error, which might pass.
     for is_last_run in (False, True):
         run_collect(cluster, "--spool-dir", path.parent, *HDR_PIPE, input="", check=is_last_run,
                     env=os.environ | machine.environment)
@@ -49,6 +49,19 @@ def test_file_with_a_bad_sector_is_a_loss(spooled_file, tmp_path):
     assert machine.control.failed_read_count > 0
     check_other_parts_are_delivered(cluster)
     assert list_spool_files(path.parent) == []
+
+
+def test_file_is_delivered_once_its_read_error_has_passed(spooled_file, tmp_path):
+    cluster, path = spooled_file
+    machine = Machine(path.parent, tmp_path / "shim", build_shim(tmp_path))
+    machine.set_bad_pages([(path, PAGE_SIZE)])
+    run_collect(cluster, "--spool-dir", path.parent, *HDR_PIPE, input="", check=False,
+                env=os.environ | machine.environment)
+
+    run_collect(cluster, "--spool-dir", path.parent, *HDR_PIPE, input="")
+
+    assert machine.control.failed_read_count > 0
+    assert wait_for_totals(cluster, 3 * PART_HEADER_COUNT) == [4 * PART_HEADER_COUNT, 0, 1]
 
 
 def test_corrupt_file_on_a_read_only_disk_is_a_loss(spooled_file):
