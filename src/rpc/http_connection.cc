@@ -16,6 +16,7 @@
 #include "common/notifier.h"
 #include "rpc/http_parser.h"
 #include "rpc/stream.h"
+#include "rpc/tcp_statistics.h"
 
 namespace trafmat {
 namespace {
@@ -221,12 +222,22 @@ Task<Result<HttpClientResponse>> HttpConnection::wait_while_responsive(
   const Future<bool> completion;
   spawn_task(executor, [this, completion, timeout, address = address_, tls = tls_]() -> Task<> {
     HttpConnection probe(address, tls);
+    std::uint64_t acknowledged_bytes = 0;
     // After the completion, `this` may be destroyed.
     const auto is_silent = [&] {
-      return !completion.is_ready() && (!session_ || session_->body_time + timeout <= Clock::now());
+      if (completion.is_ready() || !session_ || !session_->stream) {
+        return !completion.is_ready();
+      }
+      // The host of a paused server still acknowledges a short request.
+      constexpr std::uint64_t kMinUploadBytes = 16 << 10;
+      const std::uint64_t previous_bytes =
+          std::exchange(acknowledged_bytes,
+                        count_acknowledged_bytes(session_->stream->get_socket().native_handle()));
+      return acknowledged_bytes < previous_bytes + kMinUploadBytes &&
+             session_->body_time + timeout <= Clock::now();
     };
     while (!co_await completion.wait_for(timeout)) {
-      // On a slow link, the probe waits behind the body.
+      // On a slow link, the probe waits behind a body.
       if (is_silent() && !co_await probe.execute_request({.target = "/healthz"}, timeout) &&
           is_silent()) {
         close();

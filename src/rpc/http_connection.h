@@ -58,7 +58,7 @@ class HttpConnection {
   // Awaits `operation` of this connection. Whenever it has taken another `timeout`, requests
   // /healthz on a second connection, and fails the operation if that takes `timeout` too. A paused
   // or disconnected server sends no reset, so it looks like a slow request otherwise. Bytes of a
-  // body count as a response.
+  // body, in either direction, count as a response.
   Task<Result<HttpClientResponse>> wait_while_responsive(Task<Result<HttpClientResponse>> operation,
                                                          Duration timeout);
 

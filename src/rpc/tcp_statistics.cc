@@ -24,4 +24,10 @@ std::optional<SendWindow::Sample> sample_tcp_socket(int socket) {
       .in_flight_bytes = sent_bytes - std::min<std::uint64_t>(info.tcpi_bytes_acked, sent_bytes)};
 }
 
+std::uint64_t count_acknowledged_bytes(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  return ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 ? info.tcpi_bytes_acked : 0;
+}
+
 }  // namespace trafmat

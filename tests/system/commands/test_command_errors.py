@@ -85,6 +85,47 @@ def test_command_keeps_a_slow_body_although_its_probes_time_out(tmp_path):
     assert result.returncode == 0, result.stderr
 
 
+def test_command_continues_a_slow_upload_although_its_probes_time_out(tmp_path):
+    upload_sizes = []
+    has_finished = threading.Event()
+
+    class SlowHandler(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def send_body(self, status, body):
+            self.send_response(status)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+        def do_GET(self):
+            if upload_sizes:
+                has_finished.wait()
+            else:
+                self.send_body(200, b'{"etag": "0"}')
+
+        def do_PUT(self):
+            for _ in range(128):
+                upload_sizes.append(len(self.rfile.read(1 << 16)))
+                has_finished.wait(0.1)
+            self.send_body(400, b'{"error": "invalid_argument", "message": "upload has ended"}')
+
+    (tmp_path / "table.csv").write_bytes(b"#" * (128 << 16))
+    with ThreadingHTTPServer(("127.0.0.1", 0), SlowHandler) as server:
+        server.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
+        path = tmp_path / "cluster.json"
+        path.write_text(json.dumps(
+            {"nodes": [{"id": 0, "http_address": f"127.0.0.1:{server.server_port}"}]}))
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            result = run_trafmat("admin", "--cluster", path, "set-labels", "members",
+                                 tmp_path / "table.csv", check=False)
+        finally:
+            has_finished.set()
+            server.shutdown()
+    assert "upload has ended" in result.stderr
+
+
 def test_command_leaves_a_node_that_pauses_within_a_body(tmp_path):
     paused_servers = []
     has_finished = threading.Event()
