@@ -102,7 +102,9 @@ CaptureTime measure_uncovered_time(const std::optional<FileIdentity>& file, Capt
     entries.emplace(entry->revision, entry.get());
   }
   bool has_unstated_gap = false;  // After a capture. A .hdr pipe does not state that one.
+  const LedgerEntry* last_entry = nullptr;
   for (const auto& [revision, entry] : entries) {
+    const LedgerEntry* predecessor = std::exchange(last_entry, entry);
     const auto period = entry->get_period();
     if (period.is_empty() || period.begin > end_time) {
       continue;
@@ -110,7 +112,9 @@ CaptureTime measure_uncovered_time(const std::optional<FileIdentity>& file, Capt
     // The period of any other .hdr input is only when it was read.
     if (entry->is_hdr && is_interrupted_pipe(*entry)) {
       // Its successor states the gap in any case.
-      if (!std::exchange(has_unstated_gap, false)) {
+      if (std::exchange(has_unstated_gap, false)) {
+        periods.emplace(period.begin, period.end);
+      } else {
         covered_end = std::max(covered_end, period.end);
       }
     } else if (entry->clock_offset || entry->observation_point.id != 0 ||
@@ -119,6 +123,9 @@ CaptureTime measure_uncovered_time(const std::optional<FileIdentity>& file, Capt
       has_unstated_gap = !is_interrupted_pipe(*entry);
     } else if (!entry->is_hdr) {
       periods.emplace(period.begin, period.end);
+    } else if (entry->files.empty() && predecessor != nullptr &&
+               is_interrupted_pipe(*predecessor) && predecessor->get_period().end <= period.begin) {
+      covered_end = std::max(covered_end, period.begin);  // This pipe has stated the gap before it.
     }
   }
   if (covered_end == 0) {

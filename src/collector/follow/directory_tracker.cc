@@ -79,6 +79,18 @@ std::uint64_t hash_fingerprint(const FileHead& head, std::uint64_t seed) {
   return XXH3_64bits_withSeed(head.fingerprint.data(), head.fingerprint.size(), seed);
 }
 
+// Whether `entry` was created for its first packet, and before `later_time`. A late upload is
+// created after its successor's first packet, so this is a capture after a backward clock step.
+bool is_local_capture_before(const ListingEntry& entry, CaptureTime later_time) {
+  constexpr CaptureTime kMaxCaptureDelay = 2 * kMicrosecondsPerSecond;  // tcpdump buffers for 1 s.
+  const auto birth_time = static_cast<CaptureTime>(entry.status.id.get_birth_time() / 1000);
+  const CaptureTime first_time = entry.head.first_key.time;
+  return birth_time != 0 && birth_time < later_time &&
+         birth_time <= first_time + kMaxCaptureDelay &&
+         std::cmp_less_equal(first_time,
+                             (entry.status.change_time + kFileTimeResolution.count()) / 1000);
+}
+
 // Returns whether the feed had later packets of a follower before it had any of the file.
 // The ledger records that, because the file's end can be missing in a later run too.
 bool record_late_upload(const ListingEntry& entry, InputLedger& ledger) {
@@ -91,7 +103,8 @@ bool record_late_upload(const ListingEntry& entry, InputLedger& ledger) {
       ledger.find_unchanged_file(entry.status) == nullptr &&
       std::ranges::any_of(ledger.get_entries() | std::views::values, [&](const auto& other) {
         return !other->is_hdr && other->first_key.time > entry.head.first_key.time &&
-               other->observation_point.id != 0 && !other->clock_offset;
+               other->observation_point.id != 0 && !other->clock_offset &&
+               !is_local_capture_before(entry, other->first_key.time);
       })) {
     std::ignore = ledger.record_refusal(mark);
   }

@@ -1,0 +1,38 @@
+"""A running capture on the follower's host, whose clock has stepped back by an hour."""
+
+import os
+import subprocess
+import time
+
+import pytest
+from harness.collection import open_collector
+from harness.processes import TIMEOUT_SECONDS, wait_until
+from harness.streams import PCAP_HEADER
+from system.collector_files.test_replaced_files import wait_for_listing
+from system.collector_files.test_rotated_files import (  # noqa: F401
+    cluster, directory, get_feed_status, write_idle_file)
+from system.collector_streams.test_delayed_paths import make_record
+
+
+def test_buffered_capture_is_no_loss_after_a_restart(cluster, directory):  # noqa: F811
+    """Without -U, tcpdump writes blocks of 4,096 bytes, so its file ends within a record."""
+    if int(subprocess.check_output(["stat", "--format=%W", directory])) == 0:
+        pytest.skip("needs a file system with birth times")
+    write_idle_file(directory / "0.pcap", PCAP_HEADER + make_record(time.time() + 3600, 0))
+    with open(directory / "1.pcap", "wb", buffering=0) as file:
+        start_time = time.time() - 0.5
+        records = [make_record(start_time + index / 10_000, index) for index in range(1, 201)]
+        with open_collector(cluster, "--follow", directory) as follower:
+            wait_until(lambda: get_feed_status(cluster, 1))
+            file.write(PCAP_HEADER + b"".join(records[:100]) + records[100][:20])
+            wait_until(lambda: get_feed_status(cluster, 101))
+            follower.terminate()
+            assert follower.wait(TIMEOUT_SECONDS) == 0
+        os.utime(directory / "1.pcap", (1, 1))  # The link has been quiet for over 20 s.
+
+        with open_collector(cluster, "--follow", directory):
+            wait_for_listing(directory, 15)
+            file.write(records[100][20:] + b"".join(records[101:]))
+            status = wait_until(lambda: get_feed_status(cluster, 201))
+
+    assert (status["valid_packets"], status["unknown_losses"]) == (201, 0)
