@@ -19,6 +19,9 @@ None but the last was built.
 A removal passes the absent keys to the node that handles it, so the statement lasts. `recover` copies the keys from the disks. A node whose disk it lacked has none, and is dispensable only while the stopped nodes cannot be a write quorum.
 A first version applied that rule to every node after a rebuild, and three drained nodes then kept the cluster unhealthy. For the same reason it does not apply at feature version 4, where stopped nodes may be of 0.4.0.
 
+The keys are only a lower bound: they can show that a stopped node has an only copy, never that it has none. Listings and backups took them as that proof, and [omitted records](bugs/bug-audit-expected-keys-regressions.md). They now trust only a node's own confirmation.
+Two nodes that etcd cannot reach can still store a record, so no freshness rule helps. The only exact rule is the third option above.
+
 ## What remains
 
 - A node writes its keys to etcd after the append, at most every 100 ms. If all holders of a record stop before that, or etcd is down meanwhile, their removal or a rollback of all their disks is not noticed. Waiting for etcd would stop `reveal` without it.

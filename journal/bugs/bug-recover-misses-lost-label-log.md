@@ -5,4 +5,4 @@
 - **Cause:** a log without its end has no gap.
 - **Fix:** each table in the saved names must have its record. Otherwise `recover` needs `--accept-data-loss`.
 - **Test:** `test_lost_label_log_needs_an_acceptance`.
-- **Cost:** later rebuilds need the option again until the table is set again or removed.
+- **Cost:** the acceptance removes the table's name. The first version kept it, and a tester found that every later rebuild needed the option again.

@@ -69,9 +69,10 @@ Result<LogId> parse_log_id(const FeedNameTable& feed_names, const std::string& n
 }
 
 // The labels' log shows no gap if its end is lost, but the table of names refers to its records.
+// Removes the names of the missing tables from `plan`, so that their loss is accepted only once.
 void add_missing_label_tables(RecoveryPlan& plan) {
   const auto text = plan.tables.find(get_table_key(kFeedNameTableName));
-  const Result<FeedNameTable> names =
+  Result<FeedNameTable> names =
       text != plan.tables.end() ? FeedNameTable::parse(text->second) : FeedNameTable();
   if (!names) {
     return;
@@ -79,10 +80,13 @@ void add_missing_label_tables(RecoveryPlan& plan) {
   const auto log = plan.logs.find(kLabelLog);
   const LogHead& head = log != plan.logs.end() ? log->second.head : plan.initial_head;
   const std::uint64_t end = std::max(head.last_closed_record.sequences.end, head.commit_end);
-  for (const auto& [name, entry] : names->get_label_tables()) {
+  const auto label_tables = names->get_label_tables();
+  for (const auto& [name, entry] : label_tables) {
     if (const Result<std::uint64_t> sequence = parse_label_sequence(entry.version);
         sequence && *sequence >= end) {
       plan.risks.push_back(fmt::format("the label table {} is missing", name));
+      TRAFMAT_CHECK(names->remove_label_table(name).ok());
+      text->second = names->serialize();
     }
   }
 }

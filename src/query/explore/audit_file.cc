@@ -20,6 +20,7 @@ using LineVisitor = std::function<Status(const std::string& line, std::uint64_t 
 // The unit in which a file system reports a bad sector.
 constexpr std::uint64_t kReadUnitBytes = 4096;
 constexpr std::size_t kMaxLostKeyCount = 64;
+constexpr std::string_view kLostKeyPrefix = "lost ";
 
 // Calls `visit` with each line of `range`, which begins at a line. Returns the ranges of the lines
 // that it skipped because of a bad sector.
@@ -75,6 +76,17 @@ std::filesystem::path get_expected_keys_path(std::filesystem::path path) {
   return path.replace_extension(".expected");
 }
 
+// After a power loss, the file can have its earlier content, or only a part of `text`.
+Status replace_file_without_sync(const std::filesystem::path& path, const std::string& text) {
+  const std::string partial_path = path.string() + ".partial";
+  TRAFMAT_ASSIGN(const FileDescriptor file, open_file(partial_path, O_WRONLY | O_CREAT | O_TRUNC));
+  TRAFMAT_TRY(write_all(file.get(), as_byte_span(text)));
+  if (::rename(partial_path.c_str(), path.c_str()) != 0) {
+    return make_system_error(errno, "rename " + partial_path);
+  }
+  return {};
+}
+
 }  // namespace
 
 std::optional<std::string> read_expected_audit_keys(const std::filesystem::path& path) {
@@ -91,6 +103,18 @@ std::string format_audit_keys(const std::set<AuditKey>& keys) {
     text += fmt::format("{} {}\n", key.time, key.checksum);
   }
   return text;
+}
+
+std::string format_lost_key_line(AuditKey key) {
+  return fmt::format("{}{} {}", kLostKeyPrefix, key.time, key.checksum);
+}
+
+std::optional<AuditKey> parse_lost_key_line(const std::string& line) {
+  if (!line.starts_with(kLostKeyPrefix)) {
+    return std::nullopt;
+  }
+  const std::vector<AuditKey> keys = parse_audit_keys(line.substr(kLostKeyPrefix.size()) + "\n");
+  return keys.empty() ? std::nullopt : std::optional(keys.front());
 }
 
 std::vector<AuditKey> parse_audit_keys(const std::string& text) {
@@ -232,12 +256,16 @@ void AuditFile::update_expected_keys() {
   while (expected_keys_.size() > kMaxLostKeyCount) {
     expected_keys_.erase(expected_keys_.begin());
   }
+  loss_count_ += std::ranges::includes(lost_keys_, expected_keys_) ? 0 : 1;
+  lost_keys_ = expected_keys_;
   for (const auto& [origin, key] : last_keys_) {
     expected_keys_.insert(key);
   }
-  // After a failure, as on a full disk, the earlier keys stay valid.
+  // After a failure, as on a full disk, the earlier keys stay valid. An append waits for this
+  // write, which needs no sync if the durable records determine all keys.
   if (std::string text = format_audit_keys(expected_keys_);
-      text != *stored_expected_keys_ && write_file_atomically(path, text)) {
+      text != *stored_expected_keys_ && (lost_keys_.empty() ? replace_file_without_sync(path, text)
+                                                            : write_file_atomically(path, text))) {
     stored_expected_keys_ = std::move(text);
   }
 }
@@ -294,6 +322,10 @@ Result<bool> AuditFile::index_new_lines() {
 Result<bool> AuditFile::index_lines(int descriptor, OffsetRange range) {
   bool has_old_format = false;
   const auto index_line = [&](const std::string& line, std::uint64_t offset) {
+    if (const std::optional<AuditKey> key = parse_lost_key_line(line)) {
+      expected_keys_.insert(*key);
+      return Status();
+    }
     std::optional<AuditRecordInfo> info = verify_audit_record(line);
     if (const auto upgraded = info ? std::nullopt : upgrade_line(line)) {
       has_old_format = true;

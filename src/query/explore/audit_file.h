@@ -27,6 +27,10 @@ using AuditDigests = std::map<NodeId, std::uint64_t>;
 [[nodiscard]] std::string format_audit_keys(const std::set<AuditKey>& keys);
 [[nodiscard]] std::vector<AuditKey> parse_audit_keys(const std::string& text);
 
+// A line, without its newline, that makes the AuditFile that has it expect the record of `key`.
+[[nodiscard]] std::string format_lost_key_line(AuditKey key);
+[[nodiscard]] std::optional<AuditKey> parse_lost_key_line(const std::string& line);
+
 // Returns the text of the expected keys of the AuditFile at `path`, without changing any file, or
 // nullopt if they are unknown.
 [[nodiscard]] std::optional<std::string> read_expected_audit_keys(
@@ -74,6 +78,9 @@ class AuditFile {
     return damaged_offsets_.size() + truncation_count_;
   }
 
+  // Increases whenever the record of another expected key is found to be absent.
+  [[nodiscard]] std::size_t get_loss_count() const { return loss_count_; }
+
   // Returns the expected keys of absent records.
   Result<std::vector<AuditKey>> list_lost_keys();
 
@@ -112,6 +119,8 @@ class AuditFile {
   std::size_t truncation_count_ = 0;
   std::map<NodeId, AuditKey> last_keys_;  // By origin, of the last line that was indexed.
   std::set<AuditKey> expected_keys_;
+  std::set<AuditKey> lost_keys_;  // Those of expected_keys_ whose records are absent.
+  std::size_t loss_count_ = 0;
   std::optional<std::string> stored_expected_keys_;  // Unset until their file has been read.
   std::uint64_t indexed_bytes_ = 0;
   ino_t indexed_inode_ = 0;

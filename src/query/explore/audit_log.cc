@@ -356,11 +356,7 @@ Task<bool> AuditLog::is_drained(const NodeInfo& node) {
     co_return false;
   }
   const auto entry = co_await cluster_.get_etcd().get_entry(format_drain_key(node.id));
-  if (!entry || (*entry && (*entry)->value == std::to_string(node.incarnation))) {
-    co_return entry.ok();
-  }
-  const auto absent_keys = co_await find_absent_keys_of_node(node.id);
-  co_return !node.is_up && absent_keys && *absent_keys && (*absent_keys)->empty();
+  co_return entry && *entry && (*entry)->value == std::to_string(node.incarnation);
 }
 
 Task<std::optional<std::vector<NodeId>>> AuditLog::list_nodes_if_complete(PlacementPtr placement) {
@@ -482,7 +478,8 @@ Task<Status> AuditLog::check_copies_outside(std::vector<NodeId> nodes) {
 }
 
 void AuditLog::record_file_damage() {
-  if (std::exchange(damage_count_, file_.get_damage_count()) != file_.get_damage_count()) {
+  const std::size_t damage_count = file_.get_damage_count() + file_.get_loss_count();
+  if (std::exchange(damage_count_, damage_count) != damage_count) {
     has_replaced_disk_ = true;
     // The other nodes' confirmations predate the damage until they have compared again.
     min_repaired_time_ = Clock::now() + (2 * kRepairInterval);
@@ -660,8 +657,10 @@ Task<AuditPage> AuditLog::read_page(AuditCursor& cursor) {
       lacking_nodes.size() + cursor.unreachable_nodes.size() < placement->get_min_write_quorum()) {
     lacking_nodes = answering_nodes;  // Fewer would mean that the listing is complete.
   }
-  (has_hidden_records ? cursor.incomplete_nodes : cursor.nodes_lacking_records)
-      .merge(lacking_nodes);
+  // While an unreachable node may still have such a record, the lacking node has the marker of a
+  // replaced disk, and so is among the incomplete ones.
+  cursor.nodes_lacking_records.merge(lacking_nodes);
+  cursor.lost_keys = {absent_keys.begin(), std::ranges::lower_bound(absent_keys, cursor.before)};
   if (page.is_full()) {
     cursor.remaining_count -= page.get_records().size();
     cursor.before = page.get_records().rbegin()->first;

@@ -27,8 +27,9 @@ struct AuditCursor {
   std::size_t remaining_count = 0;  // 0 at the end of the listing.
   std::set<NodeId> unreachable_nodes;
   std::set<NodeId> incomplete_nodes;  // They may lack records that no reachable node has.
-  // Not empty if all nodes lack a record that one of them once had. Waiting cannot restore it.
+  // Not empty if all reachable nodes lack a record that one of them once had.
   std::set<NodeId> nodes_lacking_records;
+  std::set<AuditKey> lost_keys;  // Of those records, within the latest page.
 };
 
 // The key in etcd that has the incarnation of a process whose records are drained, in decimal.
@@ -69,7 +70,8 @@ class AuditLog {
   // one node, this needs etcd.
   Task<Status> check_copies_outside(std::vector<NodeId> nodes);
 
-  // Returns kConflict if `node` is down, and can have the only copy of an answered record.
+  // Returns kConflict if `node` is down, and no node that is up has the record of one of its
+  // expected keys. If those are unknown, it does so if the stopped nodes can be a write quorum.
   Task<Status> check_node_is_dispensable(NodeId node);
 
   // Makes listings state the loss of the records that only `node` has had. Call it before that node
@@ -99,8 +101,8 @@ class AuditLog {
   Task<Status> follow_drain(PlacementPtr placement);
   // After confirm_copies(): stores in etcd that this process has no record that others lack.
   Task<Status> record_drain();
-  // Whether the latest process of the draining `node` has stored that, or nodes that are up have
-  // the records of all its expected keys.
+  // Whether the latest process of the draining `node` has stored that. Its expected keys cannot
+  // show it: they are only a lower bound of its records.
   Task<bool> is_drained(const NodeInfo& node);
   // Returns the nodes that are up, or nullopt if one that is not drained is down.
   Task<std::optional<std::vector<NodeId>>> list_nodes_if_complete(PlacementPtr placement);

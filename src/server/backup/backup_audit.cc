@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "query/explore/audit_file.h"
 #include "query/explore/audit_record.h"
 
 namespace trafmat {
@@ -68,7 +69,13 @@ Status AuditWriter::append_part(std::string_view part) {
        part.remove_prefix(end + 1)) {
     line_ += part.substr(0, end);
     TRAFMAT_TRY(merge_earlier_records(line_));
-    TRAFMAT_TRY(write_line(std::exchange(line_, {})));
+    const std::string line = std::exchange(line_, {});
+    // The earlier backup can still have a record that the cluster has lost.
+    const std::optional<AuditKey> lost_key = parse_lost_key_line(line);
+    const auto earlier = lost_key ? verify_audit_record(earlier_line_) : std::nullopt;
+    if (!earlier || earlier->key != lost_key) {
+      TRAFMAT_TRY(write_line(line));
+    }
   }
   line_ += part;
   return {};
@@ -97,6 +104,9 @@ Status AuditWriter::merge_earlier_records(const std::string& line) {
     }
     if (const auto earlier = verify_audit_record(earlier_line_)) {
       if (const auto next = verify_audit_record(line); next && next->key > earlier->key) {
+        break;
+      }
+      if (const auto lost_key = parse_lost_key_line(line); lost_key && *lost_key >= earlier->key) {
         break;
       }
       TRAFMAT_TRY(write_line(earlier_line_));

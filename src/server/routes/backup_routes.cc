@@ -254,10 +254,24 @@ Task<Result<SharedBytes>> read_audit_page(BackupServices services,
   }
   // A page also ends at a size in bytes.
   cursor->remaining_count = page.is_full() ? 1 : 0;
+  // A restored node states these losses too. Release 0.4.0 would read their lines as damage.
+  std::set<AuditKey>& lost_keys = cursor->lost_keys;
+  if (services.cluster.get_placement()->feature_version < kBackupIdentityVersion) {
+    lost_keys.clear();
+  }
   std::string lines;
+  const auto append_lost_keys_after = [&](AuditKey key) {
+    for (; !lost_keys.empty() && *lost_keys.rbegin() > key;
+         lost_keys.erase(std::prev(lost_keys.end()))) {
+      lines += format_lost_key_line(*lost_keys.rbegin()) + "\n";
+    }
+  };
   for (const auto& [key, record] : page.get_records()) {
+    append_lost_keys_after(key);
+    lost_keys.erase(key);
     lines += record + "\n";
   }
+  append_lost_keys_after({INT64_MIN});
   co_return SharedBytes::from_string(std::move(lines));
 }
 

@@ -464,3 +464,11 @@ def test_lost_label_log_needs_an_acceptance(start_cluster, tmp_path):
     result = run_trafmat("recover", "--data-dir", cluster.directory, check=False)
 
     assert result.returncode == 1 and "the label table members is missing" in result.stderr
+
+    run_trafmat("recover", "--data-dir", cluster.directory, "--accept-data-loss")
+    cluster.start()
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    names_path = cluster.directory / "node-0" / "feed-names.json"
+    wait_until(lambda: "members" not in names_path.read_text())
+    delete_etcd(cluster)
+    run_trafmat("recover", "--data-dir", cluster.directory)

@@ -8,7 +8,7 @@ import pytest
 from harness.api import Api
 from harness.processes import wait_until
 from harness.segment_files import invert_byte
-from system.recovery.test_backup import read_etcd_value, run_backup
+from system.recovery.test_backup import read_etcd_value, restore_to_new_cluster, run_backup
 
 
 @pytest.mark.parametrize("damage", ["old_disk", "corrupt_line", "emptied_file"])
@@ -45,6 +45,7 @@ def test_listing_without_a_record_is_not_complete(start_cluster, tmp_path, damag
     wait_until(lambda: [node["state"] for node in operator.get_status()["nodes"]]
                == ["down", "up", "up"])
     assert operator.get_json("/v1/audit") == {"records": [], "unreachable_nodes": [0, 1]}
+    assert operator.request_once("GET", "/v1/backup/audit").status == 503
 
     cluster.restart_node(0)
     wait_until(lambda: any(path.stat().st_size for path in directory.glob("audit.jsonl")))
@@ -93,3 +94,31 @@ def test_record_without_any_copy_is_stated(start_cluster, tmp_path, damage):
         cluster.kill_node(0)
     cluster.restart_node(0)
     run_backup(cluster, tmp_path / "backup")
+
+
+def test_backup_and_restore_after_the_loss_of_a_record(start_cluster, tmp_path):
+    cluster = start_cluster()
+    operator = Api(cluster.api.addresses[:2], cluster.read_token("operator"))
+    wait_until(lambda: operator.get_status()["healthy"])
+    assert Api(cluster.api.addresses, cluster.read_token("reveal")).request(
+        "POST", "/v1/reveal", json.dumps({"pseudonyms": ["135.242.180.132"]})).status == 200
+    for node in range(3):
+        cluster.kill_node(node)
+    for node in range(3):
+        Path(cluster.nodes[node]["data_directory"], "audit.jsonl").unlink(missing_ok=True)
+        cluster.restart_node(node)
+    wait_until(lambda: operator.get_status()["healthy"])
+    assert len(operator.get_json("/v1/audit")["unreachable_nodes"]) > 1
+    wait_until(lambda: not any(cluster.directory.glob("node-*/audit.incomplete")))
+    backup = tmp_path / "backup"
+    run_backup(cluster, backup)
+    cluster.kill_node(2)
+    wait_until(lambda: operator.get_status()["nodes"][2]["state"] == "down")
+
+    run_backup(cluster, backup)
+
+    with restore_to_new_cluster(cluster, backup, tmp_path / "restored", "--credentials",
+                                backup / "credentials.json") as restored:
+        operator = Api(restored.api.addresses, cluster.read_token("operator"))
+        wait_until(lambda: operator.get_status()["healthy"])
+        assert operator.get_json("/v1/audit") == {"records": [], "unreachable_nodes": [0, 1, 2]}

@@ -1,12 +1,13 @@
 """Nodes that are drained while they are down."""
 
 import json
+import subprocess
 from pathlib import Path
 
 import pytest
 from harness.api import Api
 from harness.processes import wait_until
-from system.recovery.test_backup import read_etcd_value, run_backup
+from system.recovery.test_backup import read_etcd_value
 
 REVEAL_BODY = json.dumps({"pseudonyms": ["135.242.180.132"]})
 
@@ -23,21 +24,28 @@ def drain_node_while_down(cluster, api, node):
     assert api.request("PUT", f"/v1/nodes/{node}/drain").status == 200
 
 
-def test_backup_succeeds_beside_nodes_that_were_drained_while_down(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=5)
+def clear_etcd_value(cluster, key):
+    address = json.loads(cluster.cluster_file.read_text())["etcd"][0]["client_address"]
+    subprocess.run(["etcdctl", f"--endpoints=https://{address}", "--cacert=ca.pem",
+                    "--cert=node.pem", "--key=node-key.pem", "put", key, ""],
+                   cwd=cluster.directory / "config", check=True, capture_output=True)
+
+
+def test_stale_expected_keys_do_not_make_a_listing_complete(start_cluster):
+    cluster = start_cluster(node_count=6)
     api = Api(cluster.api.addresses[:3], cluster.read_token("operator"))
     revealer = Api(cluster.api.addresses[3:4], cluster.read_token("reveal"))
+    wait_until(lambda: api.get_status()["healthy"])
     assert revealer.request("POST", "/v1/reveal", REVEAL_BODY).status == 200
-    for node in range(5):
-        wait_until(lambda: read_etcd_value(cluster, f"/trafmat/audit/expected/{node}"))
-    for node in (3, 4):
-        drain_node_while_down(cluster, api, node)
-        wait_for_state(api, node, "drained")
+    for node in (3, 4, 5):
+        cluster.kill_node(node)
+    for node in (3, 4, 5):
+        wait_for_state(api, node, "down")
+        clear_etcd_value(cluster, f"/trafmat/audit/expected/{node}")  # As after an outage of etcd.
+        assert api.request("PUT", f"/v1/nodes/{node}/drain").status == 200
 
-    run_backup(cluster, tmp_path / "backup")
-
-    listing = api.get_json("/v1/audit")
-    assert len(listing["records"]) == 1 and listing["unreachable_nodes"] == []
+    assert api.get_json("/v1/audit")["unreachable_nodes"] == [3, 4, 5]
+    assert api.request_once("GET", "/v1/backup/audit").status == 503
 
 
 @pytest.mark.parametrize("is_disk_lost", [False, True])

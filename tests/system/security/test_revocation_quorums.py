@@ -85,7 +85,6 @@ def test_revocation_succeeds_after_recover_with_half_of_the_nodes_drained(site):
     site.recover_etcd(site.write_inventories(range(6)))
     site.start_nodes(range(3))
     wait_until(lambda: api.get_status()["healthy"])
-    assert api.get_json("/v1/audit")["unreachable_nodes"] == []
 
     response = api.request_once("DELETE", "/v1/credentials/ana")
     assert response.status == 200, response.body

@@ -1,6 +1,8 @@
 #include "query/explore/audit_file.h"
 
 #include <gmock/gmock.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <boost/json/serialize.hpp>
 #include <fstream>
@@ -13,6 +15,8 @@ namespace trafmat {
 namespace {
 
 using testing::ElementsAre;
+
+thread_local int fsync_count = 0;
 
 boost::json::object make_fields(UnixMicros time, std::string_view text = "") {
   return {{"time", format_time(time)}, {"node", 7}, {"text", text}};
@@ -41,6 +45,25 @@ TEST_F(AuditFileTest, TornRecordHidesNeitherEarlierNorLaterRecords) {
   std::filesystem::resize_file(path_, std::filesystem::file_size(path_) - 5);
   ASSERT_OK(file_.append_record(make_record(3)));
   EXPECT_THAT(list_records(), ElementsAre(make_record(3), make_record(1)));
+}
+
+TEST_F(AuditFileTest, AppendSyncsOnlyTheRecord) {
+  ASSERT_OK(file_.append_record(make_record(1)));
+  fsync_count = 0;
+  ASSERT_OK(file_.append_record(make_record(2)));
+  EXPECT_EQ(fsync_count, 1);  // Of the directory. The file has O_DSYNC.
+  EXPECT_EQ(read_expected_audit_keys(path_),
+            format_audit_keys({verify_audit_record(make_record(2))->key}));
+}
+
+TEST_F(AuditFileTest, LostKeyLineCountsOnlyWhileItsRecordIsAbsent) {
+  const AuditKey key = verify_audit_record(make_record(1))->key;
+  ASSERT_OK(write_file_atomically(path_, format_lost_key_line(key) + "\n"));
+  EXPECT_THAT(file_.list_lost_keys().value(), ElementsAre(key));
+  ASSERT_OK(file_.append_record(make_record(1)));
+  EXPECT_THAT(file_.list_lost_keys().value(), ElementsAre());
+  EXPECT_EQ(file_.get_loss_count(), 1);
+  EXPECT_EQ(file_.get_damage_count(), 0);
 }
 
 TEST_F(AuditFileTest, MissingFileIsEmptyButUnreadableFileIsAnError) {
@@ -116,3 +139,9 @@ TEST(AuditPageTest, EndsWithTheRecordThatFillsIt) {
 
 }  // namespace
 }  // namespace trafmat
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int fsync(int descriptor) {
+  ++trafmat::fsync_count;
+  return static_cast<int>(syscall(SYS_fsync, descriptor));
+}
