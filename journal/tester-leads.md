@@ -84,7 +84,7 @@ deleted cooldowns, deferral, throttle and retention watcher. The acceptance of a
 
 ## Testers of the limits, and of the rewrites of repair, handovers and frame times
 
-Three independent testers (models) tried the system as a whole, and four more the fixes that followed.
+Three independent testers (models) tried the system as a whole, and seven more the fixes that followed.
 
 | Tester | Finds | What held |
 |---|---|---|
@@ -94,6 +94,9 @@ Three independent testers (models) tried the system as a whole, and four more th
 | Frame times and rollbacks | 5, all from the fixes | 24 forced takeovers with returning members; 1,400 ranges against their reports |
 | Handovers and samples | 9, seven from the fixes | 29 rounds of kills and pauses with both releases |
 | Repair and accepted losses | 4, all from the fix | Ordinary repair, and about 40 steps with 0.4.0 |
+| Audit records, spools and pauses | 7, five from the fixes | 95 faults with 1,224 reveals and 1,173 listings, also with 0.4.0 |
+| Second fixes of collectors and losses | 4, three from the fixes | 50 of 50 counts with the real tcpdump and dumpcap; nine random plans of losses and returns |
+| Unequal memory | 3, all incomplete fixes | 406 recomputed answers under faults, with unequal limits and an upgrade |
 
 The rewrites that replaced special cases by one rule had about as many regressions as the special cases had had, and each tester found them within half an hour. A rewrite needs its tester as much as a patch does.
 
@@ -106,4 +109,6 @@ Leads:
 - With one node down, a time range that ends within an accepted loss gets 503 instead of 410. By reading, a file that is copied into a running node may be overwritten.
 - A node with an expired certificate is reported as unable to reach etcd. With all expired, the cluster stays `healthy`.
 - A second Pin on the console's Labels page drops the pin's marks.
+- Large `.hdrx` batches often wait 2 s on an idle node of 192 MiB. By reading, nodes that encode layers for each other could wait for each other's memory, and a supervisor's restart lets a replaced process retake its id.
+- The pinned seeds of `log_simulation_test.cc` probably no longer reach their situations, because the checkpoints have grown.
 - Not tried: a real memory limit (the machine's cgroup was not ours to change); full disks or retention with an accepted loss; clock steps with retention or with 0.4.0; VLAN, GRE and Geneve devices.

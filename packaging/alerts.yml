@@ -150,7 +150,7 @@ groups:
   # Each gauge is a peak over the 5-second intervals of the last minute, so scrape at least every
   # 45 s. An incident is 4 times the median of the last day, or half of all links.
   - name: trafmat-traffic
-    interval: 15s  # Prometheus's default of 1m would skip scrapes, and with them peaks.
+    interval: 5s  # Prometheus's default of 1m would skip scrapes, and with them peaks.
     rules:
       # Times without traffic are not part of the medians.
       - record: trafmat:unique_links:peak

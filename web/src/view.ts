@@ -224,8 +224,10 @@ export function getLevelChanges(view: View, level: string): Partial<View> {
   const convertPin = (pin: string) =>
     pin.includes("/")
       ? pin
-      : (ratio > 1 ? pin.replace("~missing_feeds", "~omitted_feeds") : pin).replace(/^[^~]*/, (pairs) =>
-          pairs.replace(/(?<=:)\d+/g, (index) => `${Math.ceil((Number(index) + 1) * ratio) - 1}`),
+      : (ratio > 1 ? pin.replace("~missing_feeds", "~omitted_feeds") : pin).replace(
+          /^[^~]*/,
+          (pairs) =>
+            pairs.replace(/(?<=:)\d+/g, (index) => `${Math.ceil((Number(index) + 1) * ratio) - 1}`),
         );
   return {
     level,

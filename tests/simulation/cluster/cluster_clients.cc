@@ -155,6 +155,9 @@ bool ClusterClients::check_query(HttpConnection& connection, const SimulatedQuer
       query.top_count <= kStoredTopCount) {
     simulator_.count_situation(is_refused || duration > 2s ? "late_newest_merged_query"
                                                            : "timely_newest_merged_query");
+    if (is_refused) {
+      simulator_.count_situation("refused_newest_merged_query");
+    }
   }
   if (!is_answered) {
     // `latest` and `now` may be 5 s behind the first seal.

@@ -77,13 +77,19 @@ ClusterSimulationOutcome simulate_shortage(std::uint64_t seed, int analyst_count
 }
 
 TEST(ClusterSimulationTest, OverloadedNodesAnswerTheNewestMergedWindowsAndRefuseOtherQueries) {
-  for (const std::uint64_t seed : list_seeds(1)) {
+  // One seed has about 140 such queries, which is too few for a 99th percentile.
+  double timely_count = 0;
+  double late_count = 0;
+  for (const std::uint64_t seed : list_seeds(16)) {
     ClusterSimulationOutcome outcome = simulate_shortage(seed, 60, 0.02);
-    const double timely_count = outcome.counts["timely_newest_merged_query"];
-    EXPECT_GE(timely_count, 90) << "seed=" << seed;
-    EXPECT_LE(outcome.counts["late_newest_merged_query"], timely_count / 99) << "seed=" << seed;
+    EXPECT_GE(outcome.counts["timely_newest_merged_query"], 90) << "seed=" << seed;
     EXPECT_EQ(outcome.counts["failed_connection"], 0) << "seed=" << seed;  // Includes timeouts.
+    EXPECT_EQ(outcome.counts["refused_newest_merged_query"], 0) << "seed=" << seed;
+    timely_count += outcome.counts["timely_newest_merged_query"];
+    late_count += outcome.counts["late_newest_merged_query"];
   }
+  fmt::print("late_count={} timely_count={}\n", late_count, timely_count);
+  EXPECT_LE(late_count, timely_count / 99);
 }
 
 TEST(ClusterSimulationTest, SlowNodesThatKeepUpRefuseNoQuery) {

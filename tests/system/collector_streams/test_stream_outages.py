@@ -93,7 +93,8 @@ def test_payloads_of_a_pipe_take_no_buffer(cluster, start_seconds, has_session):
 
 @SESSION_CASES
 @pytest.mark.parametrize("ending", ["close", "paused_terminate", pytest.param(
-    "terminate", marks=pytest.mark.skipif(not RUNS_SLOW_TESTS, reason="needs TRAFMAT_SLOW_TESTS=1"))])
+    "terminate",
+    marks=pytest.mark.skipif(not RUNS_SLOW_TESTS, reason="needs TRAFMAT_SLOW_TESTS=1"))])
 def test_pipe_that_ends_during_the_outage_is_delivered(
         cluster, start_seconds, has_session, ending):  # noqa: F811
     """Unless the collector is paused, the node must restart within its kShutdownTimeout."""

@@ -64,12 +64,9 @@ def test_nodes_that_keep_running_drop_the_discarded_windows(start_cluster):
         assert read_link_counts(api) == {3}
 
     # A node that is cut off would ignore a later rollback if the others counted from 0 again.
-    wait_until(lambda: all(read_rollback_count(node) > 0 for node in cluster.nodes))
     cluster.stop()
     cluster.start()
-    cluster.stop()
-    for node in cluster.nodes:
-        assert read_rollback_count(node) > 0
+    wait_until(lambda: all(read_rollback_count(node) > 0 for node in cluster.nodes))
 
 
 def test_nodes_that_keep_running_ignore_the_discarded_parts(start_cluster):
