@@ -96,7 +96,7 @@ Only a longer hold would remove more open cuts, and 0.4 s is what a p99 of 1 s l
 
 - At 110 million packets/s on four cores, the newest cuts alone exceed the processors, and took up to 15 s. Ingest has the larger share by design.
 - An admitted large ad hoc cut can take 3 to 8 s in an overload, and delays its analyst's next queries. The exchange takes no budget.
-  So **99% of the newest queries within 2 s holds in the simulation, which times from the actual send, but not in the benchmark's heavier overloads.** Refusing every other query after 1 s would bound that wait.
+  So **99% of the newest queries within 2 s holds in the simulation on average (not in one run of seven), which times from the actual send, but not in the benchmark's heavier overloads.** Refusing every other query after 1 s would bound that wait.
   It was not built: a retry selects a new open cut, so small nodes would never answer level 27.
 - Five nodes on one core with scans (`test_overloaded_nodes_answer_two_analysts_within_5_seconds`) took up to 19, 41 and 48 s, against 38 and 65 s before. No traced shard waited for a turn; a node spent that time loading windows that it lacked.
 - Under many analysts, open batches are refused like any cut of their size, although each would serve dozens.
