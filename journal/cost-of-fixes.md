@@ -74,3 +74,16 @@ The invalid runs were [a bug](bugs/bug-open-cuts-overload-scanner.md), which is 
 | A node's peak memory, GB | 3.8 | 3.8 | 4.1 | 4.1 |
 
 The median CPU time per packet rose by 32% and 41%.
+
+## The rewrites of repair, handovers, frame times and memory budgets
+
+Three alternating runs of 20 s each on an otherwise idle machine of 32 cores, with six nodes of 8 GiB, new seeds and no oracle. No query was refused. Three runs cannot resolve a few percent.
+
+| Median (range) | a6941c94 | 56687775 |
+|---|---|---|
+| `reference` at 300 million/s, ns per packet | 52.7 (52.5 to 72.7) | 54.2 (51.4 to 54.4) |
+| Its worst query p99, ms | 143 (124 to 544) | 173 (150 to 188) |
+| `volume` at 64 million/s, ns per packet | 215 (201 to 224) | 210 (204 to 212) |
+| Its worst query p99, ms | 341 (124 to 400) | 278 (190 to 500) |
+
+Flows with random ports on two nodes of 192 MiB take about 40% longer ([unequal-memory](unequal-memory.md)).
