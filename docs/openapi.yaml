@@ -1,7 +1,7 @@
 openapi: 3.0.3
 info:
   title: trafmat HTTP API
-  version: 0.4.0
+  version: 0.5.0
   description: >-
     Exact, anonymized traffic matrices. Every node serves every endpoint. A cut is one range of
     valid packets per feed. Addresses are pseudonyms unless stated otherwise. A cluster without TLS
