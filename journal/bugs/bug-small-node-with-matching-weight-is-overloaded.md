@@ -7,3 +7,4 @@ Found by an independent tester (a model), in unreleased code.
 - **Fix.** Both use the upper median.
 - **Test.** `NodeSpeedTest.SmallNodesWithMatchingWeightsAreNotSlowIfHalfOfTheNodesAreLarge`.
 - **What remains,** by reading: on equal hardware, if exactly half of the nodes have over three times the weight of the others, those are taken for slow.
+- **Cost.** None: the same comparison with another median.

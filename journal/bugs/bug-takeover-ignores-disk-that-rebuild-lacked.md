@@ -7,3 +7,4 @@ Found by an independent tester (a model), in unreleased code.
 - **Fix.** The one missing node is also a member, for feeds without a recorded truncation.
 - **Test.** `test_disk_that_a_rebuild_lacked_supplies_the_end_of_a_feed`.
 - **What remains.** The publisher's log still needs a forced takeover then, because a longer copy would move the end of its truncation.
+- **Cost.** One more member in a reopened segment, in the same format. It was not timed.

@@ -90,6 +90,8 @@ void add_selector_options(CLI::App& command, Parameters& parameters) {
   add_parameter_option(command, parameters, "from",
                        "Instead of --level, all packets since: RFC 3339, or relative such as -5m");
   add_parameter_option(command, parameters, "to", "The end of that time range (default: now)");
+  add_parameter_option(command, parameters, "sequence_end",
+                       "Repeat an open time range up to each FEED:SEQUENCE, such as 0:1000,1:250");
 }
 
 void add_filter_options(CLI::App& command, Parameters& parameters) {

@@ -2,9 +2,10 @@
 
 import time
 
+import numpy as np
 import pytest
 from console.test_console import wait_for_metrics, wait_for_statistic
-from console.test_navigation import make_scan, publish_window
+from console.test_navigation import make_scan, publish_window, run_export_commands
 from harness.processes import wait_until
 from harness.reference import make_headers
 from selenium.webdriver.common.keys import Keys
@@ -68,7 +69,8 @@ def test_unapplied_filter_and_the_next_click_both_apply(cluster, browser, select
 
 
 def test_pin_of_an_open_range_keeps_its_total(browser, start_cluster):
-    api = start_cluster(node_count=1, feed_count=2).api
+    cluster = start_cluster(node_count=1, feed_count=2)
+    api = cluster.api
     headers = make_headers(0, 3000, invalid_share=0)
     api.send_headers(0, headers, end=1000)
     # A later end keeps the range open, as a frame that is not committed yet does for a moment.
@@ -83,6 +85,8 @@ def test_pin_of_an_open_range_keeps_its_total(browser, start_cluster):
 
     assert wait_until(
         lambda: browser.read_attributes('dl[aria-label="Valid packets"] dd')) == ["1,000 "]
+    link_count = len(np.unique(headers[:1000][["source", "destination"]]))
+    assert run_export_commands(browser, cluster) == [link_count]
     browser.find_element('section[aria-label="Top sources"] a').click()
     assert wait_until(lambda: browser.get_view().get("clicked")) == pin
 

@@ -34,6 +34,12 @@ export function countPackets(cut: Cut): number {
   return cut.windows.reduce((sum, window) => sum + window.valid_end - window.valid_begin, 0);
 }
 
+/** Returns the `sequence_end` that excludes later packets from an open time range, or "". */
+export function getSequenceEnds(cut: Cut): string {
+  if (!cut.from || cut.state !== "open") return "";
+  return cut.windows.map(({ feed, sequence_end: end }) => [feed, end].join(":")).join();
+}
+
 /** Returns the parameters that select `cut` again, or null for open windows. */
 export function getExplicitParameters(cut: Cut): Parameters | null {
   const feeds = formatIdList(getFeeds(cut));

@@ -3,7 +3,7 @@
 import { useMemo, useSyncExternalStore } from "react";
 import type { Cut } from "./answers";
 import { type Parameters, encodeParameters } from "./api";
-import { getEndTimeMs } from "./cut";
+import { getEndTimeMs, getSequenceEnds } from "./cut";
 import { encodeTime } from "./time";
 
 /** Rankings of the API's maximum length would block the page for seconds at each refresh. */
@@ -109,10 +109,8 @@ export function changeView(changes: Partial<View>, url: { hash: string } = locat
  * also has the end of each feed, because further packets can join it.
  */
 export function makePin(cut: Cut): string {
-  if (cut.from && cut.to) {
-    const ends = cut.windows.map(({ feed, sequence_end: end }) => [feed, end].join(":")).join();
-    return `${cut.from}/${cut.to}${cut.state === "open" ? `/${ends}` : ""}`;
-  }
+  if (cut.from && cut.to)
+    return `${cut.from}/${cut.to}${cut.state === "open" ? `/${getSequenceEnds(cut)}` : ""}`;
   if (cut.state !== "sealed") return "";
   const marks = PIN_MARKS.map((name) => (cut[name]?.length ? `~${name}:${cut[name].join()}` : ""));
   return cut.windows.map(({ feed, index }) => [feed, index].join(":")).join() + marks.join("");

@@ -1,7 +1,7 @@
 import type { ReactNode } from "react";
 import type { Cut, FeedWindow } from "../answers";
 import type { Parameters } from "../api";
-import { formatTimeSpan, getExplicitParameters, getFeeds } from "../cut";
+import { formatTimeSpan, getExplicitParameters, getFeeds, getSequenceEnds } from "../cut";
 import { describeFeeds, useFeeds } from "../feeds";
 import {
   UNKNOWN_VALUE,
@@ -142,7 +142,9 @@ export function CutSummary({
   const feeds = useFeeds();
   const selector = getExplicitParameters(cut);
   const commands = selector
-    ? exportFilters.map((filters) => formatExportCommand({ ...selector, ...filters }))
+    ? exportFilters.map((filters) =>
+        formatExportCommand({ ...selector, sequence_end: getSequenceEnds(cut), ...filters }),
+      )
     : [];
   const pinCut = () =>
     changeView({ ...pinChanges, pin: makePin(cut), baseline: baseline ? makePin(baseline) : "" });
