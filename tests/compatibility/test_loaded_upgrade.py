@@ -1,4 +1,4 @@
-"""The runbook's "Upgrade from 0.3.0 or earlier", on a loaded TLS cluster of a release's binary."""
+"""The runbook's upgrades, on a loaded TLS cluster of a release's binary."""
 
 import concurrent.futures
 import contextlib
@@ -262,52 +262,101 @@ def compare_responses(cluster, expected_responses):
             assert select_fields(response.json, fields) == fields, target
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
-def test_upgrade_keeps_every_answer_and_continues_every_input(tmp_path, monkeypatch, version):
+@pytest.fixture
+def cluster(tmp_path, monkeypatch, version):
+    """The files of a cluster. New processes run the release's binary."""
     release_binary = SOURCE_DIRECTORY / "build" / f"trafmat-{version}"
     if not release_binary.exists():
         pytest.skip(f"needs {release_binary}")
     monkeypatch.setattr("harness.processes.BINARY", str(release_binary))
     cluster = LoadedCluster(tmp_path)
-    cluster.etcd_command = [release_binary, "etcd"] if version == "0.3.0" else ["etcd"]
+    cluster.etcd_command = ["etcd"] if version in ("0.1.0", "0.2.0") else [release_binary, "etcd"]
+    if version == "0.4.0":  # The first release that formats its members.
+        monkeypatch.setattr("system.security.test_secure_deployment.BINARY", release_binary)
     cluster.write_files(NODE_COUNT, "--set", "memory_limit=1GiB", "--set", "worker_threads=2")
-    try:
-        expected_responses = read_responses(cluster, load_release(cluster, version))
-        for target, response in expected_responses.items():
-            if version == "0.1.0" and "group=16" in target:  # Since 0.2.0, they are in CIDR form.
-                response.body = re.sub(rb'("address":"[\d.]+)"', rb'\1/16"', response.body)
-        if cluster.follower:
-            stop_processes(cluster.follower)
-        stop_processes(*cluster.nodes)
-        if cluster.pipe_collector:  # It leaves a spool for the new release.
-            spool_directory = tmp_path / "spool"
-            earlier_paths = set(spool_directory.glob("*.group"))
-            cluster.write_pipe(100)
-            wait_until(lambda: set(spool_directory.glob("*.group")) - earlier_paths)
-            stop_processes(cluster.pipe_collector)
-        stop_processes(*cluster.members)
-        cluster.write_capture()
+    yield cluster
+    cluster.remove()
+    for path in sorted(tmp_path.glob("[cn]*.log")):
+        print(f"--- {path.name}\n{path.read_text()[-3000:]}")
+    (tmp_path / "input.hdr").unlink(missing_ok=True)
 
-        monkeypatch.setattr("harness.processes.BINARY", BINARY)
-        cluster.etcd_command = [BINARY, "etcd"]
-        cluster.start_cluster()
-        compare_responses(cluster, expected_responses)
-        assert cluster.connect_as("revoked").request("GET", "/v1/feeds").status == 401
-        assert cluster.connect_as("ana").get_status()["feature_version"] == 4
 
-        cluster.start_live_collectors()
-        with cluster.run_analyst():
-            for seed in (4, 5):
-                cluster.send_round(seed)
-        cluster.wait_for_traffic()
-        for feed in range(5):
-            cluster.check_query(level=27, index="open", feeds=feed)
-        compare_responses(cluster, expected_responses)
-        status = cluster.connect_as("ana").get_status()
-        assert [feed["lost_packets"] for feed in status["feeds"]] == [0] * 5
-        assert [node["corrupt_segments"] for node in status["nodes"]] == [0] * NODE_COUNT
-    finally:
-        cluster.remove()
-        for path in sorted(tmp_path.glob("[cn]*.log")):
-            print(f"--- {path.name}\n{path.read_text()[-3000:]}")
-        (tmp_path / "input.hdr").unlink(missing_ok=True)
+def stop_nodes_and_collectors(cluster):
+    """Leaves an undelivered spool and an unread capture."""
+    if cluster.follower:
+        stop_processes(cluster.follower)
+    stop_processes(*cluster.nodes)
+    if cluster.pipe_collector:
+        spool_directory = cluster.directory / "spool"
+        earlier_paths = set(spool_directory.glob("*.group"))
+        cluster.write_pipe(100)
+        wait_until(lambda: set(spool_directory.glob("*.group")) - earlier_paths)
+        stop_processes(cluster.pipe_collector)
+    cluster.write_capture()
+
+
+def check_continued_inputs(cluster, expected_responses):
+    cluster.wait_for_traffic()
+    for feed in range(5):
+        cluster.check_query(level=27, index="open", feeds=feed)
+    compare_responses(cluster, expected_responses)
+    assert cluster.connect_as("revoked").request("GET", "/v1/feeds").status == 401
+    status = cluster.connect_as("ana").get_status()
+    assert [feed["lost_packets"] for feed in status["feeds"]] == [0] * 5
+    assert [node["corrupt_segments"] for node in status["nodes"]] == [0] * NODE_COUNT
+
+
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
+def test_upgrade_keeps_every_answer_and_continues_every_input(cluster, monkeypatch, version):
+    expected_responses = read_responses(cluster, load_release(cluster, version))
+    for target, response in expected_responses.items():
+        if version == "0.1.0" and "group=16" in target:  # Since 0.2.0, they are in CIDR form.
+            response.body = re.sub(rb'("address":"[\d.]+)"', rb'\1/16"', response.body)
+    stop_nodes_and_collectors(cluster)
+    stop_processes(*cluster.members)
+
+    monkeypatch.setattr("harness.processes.BINARY", BINARY)
+    cluster.etcd_command = [BINARY, "etcd"]
+    cluster.start_cluster()
+    compare_responses(cluster, expected_responses)
+    assert cluster.connect_as("revoked").request("GET", "/v1/feeds").status == 401
+    assert cluster.connect_as("ana").get_status()["feature_version"] == 4
+
+    cluster.start_live_collectors()
+    with cluster.run_analyst():
+        for seed in (4, 5):
+            cluster.send_round(seed)
+    check_continued_inputs(cluster, expected_responses)
+
+
+@pytest.mark.parametrize("version", ["0.4.0"])
+def test_rolling_upgrade_keeps_every_answer_and_continues_every_input(
+        cluster, monkeypatch, version):
+    expected_responses = read_responses(cluster, load_release(cluster, version))
+    api = cluster.connect_as("operator")
+    with cluster.run_analyst():
+        for node_id in range(NODE_COUNT):
+            wait_until(lambda: api.get_status()["nodes"][node_id].get("safe_to_stop"))
+            stop_processes(cluster.nodes[node_id])
+            cluster.write_capture()
+            cluster.write_pipe(100_000)
+            with monkeypatch.context() as patch:
+                patch.setattr("harness.processes.BINARY", BINARY)
+                cluster.start_node(node_id)
+            cluster.nodes[node_id] = cluster.processes[-1]
+            wait_until(lambda: api.get_status()["nodes"][node_id].get("max_feature_version") == 5)
+            if node_id == NODE_COUNT // 2:
+                cluster.send_round(4)
+                compare_responses(cluster, expected_responses)
+    cluster.wait_for_traffic()
+    stop_nodes_and_collectors(cluster)
+
+    monkeypatch.setattr("harness.processes.BINARY", BINARY)
+    for node_id in range(NODE_COUNT):
+        cluster.start_node(node_id)
+    cluster.start_live_collectors()
+    with cluster.run_analyst():
+        cluster.run_as("operator", "admin", "raise-feature-version", 5)
+        cluster.send_round(5)
+    wait_until(lambda: api.get_status()["feature_version"] == 5)
+    check_continued_inputs(cluster, expected_responses)
