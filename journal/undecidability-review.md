@@ -4,13 +4,13 @@ An independent reader (a model), who wrote none of them, checked the proofs of [
 [manual's list](../docs/operators/input.md#undecidable-cases) against the code at 7cd3bfa7. Each got two questions: do both histories give the collector the same observations,
 and can it tell that the case may apply without stating that? Counts are from the real programs. A verdict without a count is from reading.
 
-Three claims of undecidability are wrong or too wide, and four silent miscounts have evidence that the collector does not use. The tests are in `tests/known_issues`.
+Three claims of undecidability are wrong or too wide, and five silent miscounts have evidence that the collector does not use. The tests are in `tests/known_issues`.
 
 ## Samples
 
 | Case | Proof | Can it tell, without stating it? |
 |---|---|---|
-| Members of one aggregate with spraying, or of two | Right at 1:N, and for flow samples only. An agent's counter samples can name each port's aggregate, and the decoder skips them. | It is stated, from the ninth change of one flow's sampler. |
+| Members of one aggregate with spraying, or of two | Right at 1:N, and for flow samples only. An agent's counter samples can name each port's aggregate, and the decoder skips them. | It is stated, from the eighth change of one flow's sampler. |
 | The same with single-packet flows | Right until a shared packet, which is when the row says that it is stated | **Yes:** no sample has a direction, and two sources report one pair of interfaces. 1,000 samples counted for 500, without a warning. A loss there would mark every ingress-only aggregate, so I know no small fix. |
 | A one-armed router, the source 0, IPFIX without `flowDirection` | Right | **Yes.** "From the first repeated packet" holds only with an IP id, another TTL, or one port. With id 0, each of 5,000 distinct packets came exactly twice, and 10,000 counted without a loss. Floods do not repeat like that, so the share of pairs is evidence. |
 | Two routers behind a relay, or two line cards | Right | It is stated. |

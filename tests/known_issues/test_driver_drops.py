@@ -47,7 +47,7 @@ def check_stated_drops(cluster, sender, interface_name, leading_frames):
     check_promise(counts["lost_packets"] == DROP_COUNT or counts["unknown_losses"], counts)
 
 
-# A drop from the backlog of any interface of the host adds an unknown loss, so neither is strict.
+# A drop from the backlog of any interface of the host adds an unknown loss, so no test is strict.
 @expect_failure("a member's rx_dropped also counts frames of unknown protocols", strict=False)
 def test_drops_of_the_device_below_a_bridge_are_stated(sender, start_cluster):
     command = "ip link add bridge0 up type bridge mcast_snooping 0"
@@ -63,3 +63,26 @@ def test_drops_of_the_device_below_a_bridge_are_stated(sender, start_cluster):
 @expect_failure("each frame without IP can explain one count of rx_dropped", strict=False)
 def test_drops_among_frames_without_ip_are_stated(sender, start_cluster):
     check_stated_drops(start_cluster(node_count=1), sender, "receiver", [ARP_FRAME])
+
+
+@expect_failure("no counter of the device has the drops of a generic XDP program", strict=False)
+def test_drops_of_an_xdp_program_are_stated(sender, start_cluster, tmp_path):
+    # The fields of xdp_md begin with data and data_end. 1 is XDP_DROP, and 2 is XDP_PASS.
+    source = ('__attribute__((section("xdp"))) int drop_long_frames(unsigned* context) {'
+              " return (char*)(long)context[0] + 100 > (char*)(long)context[1] ? 2 : 1; }")
+    path = tmp_path / "program.o"
+    subprocess.run(["clang-19", "-O2", "--target=bpf", "-xc", "-c", "-o", path, "-"],
+                   input=source.encode(), check=True)
+    command = ["ip", "link", "set", "receiver", "xdpgeneric", "object", path, "section", "xdp"]
+    if subprocess.run(command).returncode != 0:
+        pytest.skip("needs XDP")
+    cluster = start_cluster(node_count=1)
+
+    with open_collector(cluster, "--format=json", "receiver") as collector:
+        for frame in [IP_FRAME + bytes(500)] * DROP_COUNT + [IP_FRAME]:
+            sender.send(frame)
+        wait_for_feed_counts(cluster, 1)
+        counts = stop_collector(cluster, collector)
+
+    check_promise(counts["valid_packets"] + counts["lost_packets"] == DROP_COUNT + 1
+                  or counts["unknown_losses"], counts)

@@ -3,12 +3,13 @@
 import struct
 import time
 
+import pytest
 from harness.collection import open_collector, run_collect
 from harness.processes import TIMEOUT_SECONDS
 from harness.reference import make_headers
 from harness.sflow import SflowAgent, find_free_udp_port
 from harness.streams import PCAP_HEADER, deliver_spool, wait_for_spool_files
-from known_issues.expected_failures import check_promise, expect_failure
+from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
 from known_issues.feed_counts import (
     wait_for_command_counts, wait_for_feed_counts, wait_for_summary_counts)
 from system.collector_files.test_rotated_files import write_idle_file
@@ -17,6 +18,8 @@ from system.collector_streams.test_repeated_handover_packets import (
 from system.sampling.test_sample_command_boundaries import make_datagrams
 from system.sampling.test_sample_continuation import replace_word
 from system.sampling.test_sampled_captures import make_ipfix_message, write_capture
+from system.sampling.test_samples_during_outages import (
+    FOUR_PIPES_AND_COPIES, PIPES_AND_COPIES, collect_pipes_and_copies)
 from system.sampling.test_sflow_repeated_traffic import make_two_switch_datagrams
 
 EXPORT_TIME_OFFSET, SEQUENCE_OFFSET = 4, 8
@@ -42,6 +45,18 @@ def test_samples_that_a_later_command_finds_are_not_lost(cluster, directory):
         for second in (0, 2, 1)})
 
     check_no_loss(counts, 30)
+
+
+@expect_slow_failure("the gaps between spooled pipes are stated before their copies fill them")
+@pytest.mark.parametrize("exporters, inputs, sample_count", [
+    ([(1, 0, 1000), (2, 30, 1000)], PIPES_AND_COPIES, 170),
+    ([(1, 0, 7), (3, 27, 33), (2, 64, 33)], FOUR_PIPES_AND_COPIES, 209),
+], ids=["two_pipes", "four_pipes"])
+def test_lost_packets_do_not_exceed_the_missing_samples(
+        cluster, directory, exporters, inputs, sample_count):
+    valid_count, lost_count, _ = collect_pipes_and_copies(cluster, directory, exporters, inputs)
+
+    check_promise(valid_count + lost_count <= sample_count, (valid_count, lost_count))
 
 
 @expect_failure("a further agent may be linked to an earlier one")

@@ -140,21 +140,26 @@ def make_port_datagrams(capture_index, agent_count, port_count):
     return datagrams
 
 
-def collect_port_captures(cluster, directory, agent_count, port_count):  # noqa: F811
+def collect_port_captures(cluster, directory, agent_count, port_count,  # noqa: F811
+                          options=(), unknown_loss_count=0):
     """Returns the valid packets of five captures, less the number of ingress samples."""
     collect_separately(cluster, directory, "sflow", [
         make_port_datagrams(index, agent_count, port_count) for index in range(5)],
-        options=["--sflow-exclude-ports=none"])
+        options=options)
     ingress_count = 5 * agent_count * port_count
     valid_count, _, *losses = read_counts(cluster, ingress_count)
-    assert losses == [0, 0]
+    assert losses == [0, unknown_loss_count]
     return valid_count - ingress_count
 
 
-@pytest.mark.parametrize("agent_count, port_count", [(2, 48), (40, 96), (1, 1000), (1, 12000)])
+@pytest.mark.parametrize("agent_count, port_count, options, unknown_loss_count", [
+    (2, 48, [], 0), (40, 96, [], 1), (40, 96, ["--sflow-exclude-ports=none"], 0), (1, 1000, [], 0),
+    (1, 12000, [], 0)])
 def test_both_sflow_directions_count_once_across_commands(
-        cluster, directory, agent_count, port_count):  # noqa: F811
-    assert collect_port_captures(cluster, directory, agent_count, port_count) == 0
+        cluster, directory, agent_count, port_count, options, unknown_loss_count):  # noqa: F811
+    """Agent 0 has the sender's address, like agent 1, so only a third one may be linked."""
+    assert collect_port_captures(
+        cluster, directory, agent_count, port_count, options, unknown_loss_count) == 0
 
 
 @with_formats

@@ -141,7 +141,10 @@ def test_counts_and_losses_match_the_model(
     written_counts = {}  # The datagrams of each capture that were offered.
     paths = {}
     log = []
-    options = [f"--input-format={input_format}", "--sflow-exclude-ports=none"]
+    # Without the option, the second sFlow agent is one unknown loss.
+    has_option = input_format == "sflow" and seed % 3 == 2
+    options = [f"--input-format={input_format}", *["--sflow-exclude-ports=none"] * has_option]
+    agent_loss_count = int(input_format == "sflow" and not has_option)
 
     def write_file(index, count):
         datagrams = captures[index][:count]
@@ -171,7 +174,7 @@ def test_counts_and_losses_match_the_model(
         add_report(result.stdout)
         assert totals == {"valid_packets": sum_offered("sample_count"),
                           "lost_packets": sum_offered("lost_count"),
-                          "unknown_losses": 0}, "\n".join(log)
+                          "unknown_losses": agent_loss_count}, "\n".join(log)
 
     def interrupt_follower(signal_number):
         """It leaves the gaps among the last datagrams to the next command."""
@@ -218,4 +221,4 @@ def test_counts_and_losses_match_the_model(
             check_command(*(paths[index] for index in sorted(subset)))
 
     assert read_counts(cluster, totals["valid_packets"]) == [
-        totals["valid_packets"], RATE, totals["lost_packets"], 0]
+        totals["valid_packets"], RATE, totals["lost_packets"], agent_loss_count]

@@ -233,23 +233,12 @@ def test_copy_of_a_spooled_pipe_counts_once(cluster, directory, is_second_input)
 
 PIPES_AND_COPIES = [("file", 0, 20), ("pipe", 20, 23), ("pipe", 40, 43), ("file", 20, 40),
                     ("file", 40, 80), ("file", 80, 100)]
+FOUR_PIPES_AND_COPIES = [
+    ("file", 0, 20), ("pipe", 20, 23), ("pipe", 40, 50), ("file", 20, 40), ("file", 40, 60),
+    ("pipe", 60, 63), ("pipe", 80, 100), ("file", 60, 80), ("file", 80, 100)]
 
 
-@pytest.mark.parametrize("exporters, inputs, expected_counts", [
-    ([(1, 0, 15), (2, 30, 15)],
-     [("file", 0, 20), ("pipe", 20, 40), ("pipe", 40, 60), ("file", 20, 40), ("file", 40, 60),
-      ("file", 40, 80), ("file", 40, 80), ("file", 40, 90), ("file", 90, 100)], [170, 0, 0]),
-    ([(1, 0, 1000), (2, 30, 1000)], PIPES_AND_COPIES, [167, 17, 3]),
-    ([(2, 30, 1000), (1, 0, 1000)], PIPES_AND_COPIES, [167, 17, 3]),
-    ([(1, 0, 7), (3, 27, 33), (2, 64, 33)],
-     [("file", 0, 20), ("pipe", 20, 23), ("pipe", 40, 50), ("file", 20, 40), ("file", 40, 60),
-      ("pipe", 60, 63), ("pipe", 80, 100), ("file", 60, 80), ("file", 80, 100)], [182, 68, 10]),
-    ([(2, 54, 7), (1, 0, 33)],
-     [("file", 0, 40), ("pipe", 40, 60), ("pipe", 60, 80), ("file", 40, 60), ("file", 60, 80),
-      ("file", 80, 100)], [146, 0, 0]),
-], ids=["growing_copy", "one_template", "new_exporter_first", "two_new_exporters", "complete"])
-def test_copies_of_several_spooled_pipes_count_once(
-        cluster, directory, exporters, inputs, expected_counts):  # noqa: F811
+def collect_pipes_and_copies(cluster, directory, exporters, inputs):  # noqa: F811
     """Each of `exporters` is (sender, first step, template period), and each of `inputs` is
     ("file" or "pipe", begin step, end step).
 
@@ -271,7 +260,23 @@ def test_copies_of_several_spooled_pipes_count_once(
             path.write_bytes(content)
             run_collect(cluster, *IPFIX_OPTIONS, "--spool-dir", spool_directory, path)
 
-    assert deliver_spool(cluster, spool_directory) == expected_counts
+    return deliver_spool(cluster, spool_directory)
+
+
+@pytest.mark.parametrize("exporters, inputs, expected_counts", [
+    ([(1, 0, 15), (2, 30, 15)],
+     [("file", 0, 20), ("pipe", 20, 40), ("pipe", 40, 60), ("file", 20, 40), ("file", 40, 60),
+      ("file", 40, 80), ("file", 40, 80), ("file", 40, 90), ("file", 90, 100)], [170, 0, 0]),
+    ([(1, 0, 1000), (2, 30, 1000)], PIPES_AND_COPIES, [167, 17, 3]),
+    ([(2, 30, 1000), (1, 0, 1000)], PIPES_AND_COPIES, [167, 17, 3]),
+    ([(1, 0, 7), (3, 27, 33), (2, 64, 33)], FOUR_PIPES_AND_COPIES, [182, 68, 10]),
+    ([(2, 54, 7), (1, 0, 33)],
+     [("file", 0, 40), ("pipe", 40, 60), ("pipe", 60, 80), ("file", 40, 60), ("file", 60, 80),
+      ("file", 80, 100)], [146, 0, 0]),
+], ids=["growing_copy", "one_template", "new_exporter_first", "two_new_exporters", "complete"])
+def test_copies_of_several_spooled_pipes_count_once(
+        cluster, directory, exporters, inputs, expected_counts):  # noqa: F811
+    assert collect_pipes_and_copies(cluster, directory, exporters, inputs) == expected_counts
 
 
 def test_rate_change_in_a_spooled_pipe_applies_to_the_next_input(cluster, directory):  # noqa: F811
