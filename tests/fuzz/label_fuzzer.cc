@@ -14,6 +14,7 @@ std::vector<std::string> make_seed_inputs() {
 
 void test_input(ByteSpan input) {
   std::uint32_t label = 0;
+  TRAFMAT_CHECK(LabelTable::estimate_parse_bytes(input) >= input.size());
   if (const Result<LabelTable> table = LabelTable::parse(input)) {
     table->find_labels(std::array{0xC0000201U}, &label);
     TRAFMAT_CHECK(label < table->get_labels().size());

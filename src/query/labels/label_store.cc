@@ -32,13 +32,6 @@ struct ReservedTable {
   MemoryReservation reservation;
 };
 
-// Bounds the memory of parsing a record, with its index. No node accepts an upload that needs more
-// than the upper limit.
-std::size_t estimate_parse_bytes(std::size_t record_bytes, const MemoryBudget& memory) {
-  return std::min((8 * record_bytes) + std::min<std::size_t>(32 * record_bytes, 24 << 20),
-                  memory.get_limit_bytes() / 5 * 3);
-}
-
 std::vector<std::string> split_versions(const std::string& list) {
   return absl::StrSplit(list, ',', absl::SkipEmpty());
 }
@@ -222,7 +215,16 @@ Task<Status> LabelStore::wait_for_table_memory(std::size_t byte_count) {
 
 Task<Result<LabelTablePtr>> LabelStore::read_table(std::string version) {
   TRAFMAT_CO_ASSIGN(const SharedBytes bytes, co_await read_record(version));
-  const std::size_t byte_count = estimate_parse_bytes(bytes.size(), context_.memory);
+  const std::size_t parse_bytes = co_await context_.workers.run(
+      Priority::kQuery, [&] { return LabelTable::estimate_parse_bytes(bytes.span()); });
+  // An upload needs more, so this table was set before the cluster had such a small node.
+  if (parse_bytes > context_.memory.get_limit_bytes()) {
+    co_return make_error(ErrorCode::kTooLarge,
+                         "the table with label_version={} needs {}, too much for node={}; raise "
+                         "its memory_limit, or set a smaller table",
+                         version, format_byte_size(parse_bytes), cluster_.get_node_id());
+  }
+  const std::size_t byte_count = std::min(parse_bytes, context_.memory.get_limit_bytes() / 5 * 3);
   TRAFMAT_CO_TRY(co_await wait_for_table_memory(byte_count));
   MemoryReservation reservation = co_await context_.memory.reserve_for_job(byte_count);
   TRAFMAT_CO_ASSIGN(LabelTable table, co_await context_.workers.run(Priority::kQuery, [&] {

@@ -49,9 +49,9 @@ class LabelStore {
   // Whether `version` is readable.
   Task<bool> has_table(std::string version);
 
-  // Fails with kInvalidArgument for a malformed `version`, with kExpired for an unknown one, and
-  // with kOverloaded if other tables leave no memory. Release the result before waiting for another
-  // node, which may need that memory.
+  // Fails with kInvalidArgument for a malformed `version`, with kExpired for an unknown one, with
+  // kTooLarge if the table exceeds the budget, and with kOverloaded if other tables leave no
+  // memory. Release the result before waiting for another node, which may need that memory.
   Task<Result<LabelTablePtr>> load_table(std::string version);
 
  private:

@@ -1,5 +1,7 @@
 #include "query/labels/label_table.h"
 
+#include <google/protobuf/io/coded_stream.h>
+
 #include <algorithm>
 #include <bit>
 #include <utility>
@@ -16,6 +18,10 @@ constexpr std::uint64_t kAddressCount = std::uint64_t{1} << 32;
 // At most 16 MiB of buckets, in which a routing table has few intervals each.
 constexpr int kMinBucketBits = 12;
 constexpr int kMaxBucketBits = 22;
+
+int get_bucket_bits(std::size_t interval_count) {
+  return std::clamp<int>(std::bit_width(interval_count) + 2, kMinBucketBits, kMaxBucketBits);
+}
 
 void anonymize_prefixes(std::vector<LabeledPrefix>& prefixes, const CryptoPan& crypto_pan) {
   std::vector<std::uint32_t> addresses(prefixes.size());
@@ -72,8 +78,7 @@ void LabelTable::append_interval(std::uint64_t first_address, std::uint32_t labe
 
 void LabelTable::build_index() {
   intervals_.shrink_to_fit();
-  const int bucket_bits =
-      std::clamp<int>(std::bit_width(intervals_.size()) + 2, kMinBucketBits, kMaxBucketBits);
+  const int bucket_bits = get_bucket_bits(intervals_.size());
   bucket_shift_ = 32 - bucket_bits;
   buckets_.resize(std::size_t{1} << bucket_bits);
   std::uint32_t first = 0;
@@ -144,6 +149,32 @@ std::string LabelTable::serialize() const {
     message.add_interval_labels(label);
   }
   return message.SerializeAsString();
+}
+
+std::size_t LabelTable::estimate_parse_bytes(ByteSpan bytes) {
+  const auto* data = reinterpret_cast<const std::uint8_t*>(bytes.data());
+  google::protobuf::io::CodedInputStream input(data, static_cast<int>(bytes.size()));
+  std::size_t label_bytes = 0;
+  std::size_t interval_count = 0;
+  // Each field is a varint, which all but format_version follow with that many bytes.
+  std::uint32_t tag = 0;
+  int size = 0;
+  while ((tag = input.ReadTag()) != 0 && input.ReadVarintSizeAsInt(&size)) {
+    const auto field = static_cast<int>(tag >> 3);
+    const std::uint8_t* value = data + input.CurrentPosition();
+    if (field == wire::LabelTable::kFormatVersionFieldNumber || !input.Skip(size)) {
+      continue;
+    }
+    if (field == wire::LabelTable::kLabelsFieldNumber) {
+      label_bytes += (2 * sizeof(std::string)) + size;
+    } else if (field == wire::LabelTable::kIntervalLabelsFieldNumber) {
+      // Only the last byte of a varint is below 128.
+      interval_count += std::count_if(value, value + size, [](auto byte) { return byte < 128; });
+    }
+  }
+  // The intervals are in both the message and the table.
+  return bytes.size() + label_bytes + (2 * interval_count * sizeof(Interval)) +
+         (sizeof(std::uint32_t) << get_bucket_bits(interval_count));
 }
 
 Result<LabelTable> LabelTable::parse(ByteSpan bytes) {

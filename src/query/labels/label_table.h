@@ -23,6 +23,8 @@ class LabelTable {
   // The stored form (docs/design/segment-format.md). Equal tables have equal bytes.
   [[nodiscard]] std::string serialize() const;
   static Result<LabelTable> parse(ByteSpan bytes);
+  // Returns the peak memory of parse(), including `bytes`, without allocating any.
+  static std::size_t estimate_parse_bytes(ByteSpan bytes);
 
   // Sorted, so the order of indexes is that of the labels.
   [[nodiscard]] const std::vector<std::string>& get_labels() const { return labels_; }

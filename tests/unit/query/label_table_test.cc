@@ -235,9 +235,12 @@ TEST(LabelTableTest, PseudonymsHaveTheLabelOfTheLongestRealPrefix) {
     for (const auto& [prefix, label] : prefixes) {
       text += fmt::format("{},{}\n", format_prefix(prefix), label);
     }
-    const Result<LabelTable> table = LabelTable::parse(
-        as_byte_span(LabelTable::create(*parse_label_file(text), &crypto_pan).serialize()));
+    const std::string bytes = LabelTable::create(*parse_label_file(text), &crypto_pan).serialize();
+    const Result<LabelTable> table = LabelTable::parse(as_byte_span(bytes));
     ASSERT_OK(table);
+    EXPECT_THAT(LabelTable::estimate_parse_bytes(as_byte_span(bytes)) - bytes.size(),
+                testing::AllOf(testing::Ge(table->get_memory_bytes()),
+                               testing::Le(2 * table->get_memory_bytes())));
     std::vector<std::uint32_t> pseudonyms = addresses;
     crypto_pan.anonymize_addresses(pseudonyms);
     std::vector<std::uint32_t> labels(addresses.size());
