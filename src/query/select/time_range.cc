@@ -10,6 +10,7 @@
 #include "common/retry.h"
 #include "common/text.h"
 #include "query/select/frame_boundary.h"
+#include "query/select/window_lookup.h"
 
 namespace trafmat {
 namespace {
@@ -21,6 +22,9 @@ constexpr std::uint64_t kMaxPacketsPerMemoryByte = 2;
 constexpr std::uint64_t kMaxPacketsPerNode = std::uint64_t{1} << 32;
 // Finding a feed's two frame boundaries costs about as much as scanning this many packets.
 constexpr std::uint64_t kCostPacketsPerFeed = std::uint64_t{1} << 16;
+// The times of expired frames are unknown. Those from before a backward step are taken to cover
+// this period, so that a clock that was days ahead does not fail all ranges of those days.
+constexpr UnixMicros kExpiredRunDuration = std::chrono::microseconds(std::chrono::hours(1)).count();
 
 struct RangeWindow {
   Window window;
@@ -72,10 +76,10 @@ Task<Result<FrameSpan>> find_frames(LogService& logs, FeedId feed, const LogTail
       continue;
     }
     if (index + 1 < runs.size()) {
-      // Expired frames of a clock that was ahead must not hide the later ones.
       const ClockRun& next = runs[index + 1];
       if (run.max_time < range.from ||
-          (run.valid.end < tail.valid_floor && !next.return_time && next.min_time <= range.from)) {
+          (run.valid.end < tail.valid_floor && !next.return_time && next.min_time <= range.from &&
+           range.to <= run.max_time - kExpiredRunDuration)) {
         continue;
       }
     }
@@ -315,14 +319,21 @@ Task<Result<ResolvedCut>> TimeRangeResolver::admit_and_read_cut(
                                selector.includes_tails ? INT64_MAX : selector.range.to};
   std::vector<FeedId> feeds = view ? list_candidate_feeds(*view->frontier, widest_range)
                                    : selector.feeds.value_or(std::vector<FeedId>());
-  TRAFMAT_CO_ASSIGN(
-      const FairSemaphore::Permit permit,
-      co_await context_.evaluations.admit_evaluation(feeds.size() * kCostPacketsPerFeed));
   if (view) {
     std::ranges::copy(co_await list_predated_feeds(*view->frontier, widest_range),
                       std::back_inserter(feeds));
     std::ranges::sort(feeds);
   }
+  std::vector<FeedId> unreachable_feeds;
+  std::ranges::copy_if(feeds, std::back_inserter(unreachable_feeds),
+                       make_unreachable_feed_filter(cluster_));
+  if (!unreachable_feeds.empty()) {
+    TRAFMAT_CO_TRY(co_await retry_attempt(
+        timeout_, [&](TimePoint) { return read_tails(logs_, unreachable_feeds); }));
+  }
+  TRAFMAT_CO_ASSIGN(
+      const FairSemaphore::Permit permit,
+      co_await context_.evaluations.admit_evaluation(feeds.size() * kCostPacketsPerFeed));
   co_return co_await retry_attempt(timeout_,
                                    [&](TimePoint) { return read_cut(selector, feeds, view); });
 }

@@ -86,14 +86,6 @@ bool hides_expiry(const Error& read_error, const Error& evaluation_error) {
   return is_retryable_or_data_loss(read_error.code) && evaluation_error.code == ErrorCode::kExpired;
 }
 
-bool has_unreachable_leader(ClusterView& cluster, const Cut& cut) {
-  const std::vector<NodeId> nodes = cluster.get_peer_health().list_unreachable_peers(Clock::now());
-  const PlacementPtr placement = cluster.get_placement();
-  return !nodes.empty() && std::ranges::any_of(cut, [&](const FeedRange& entry) {
-    return std::ranges::binary_search(nodes, placement->get_log_leader(entry.feed));
-  });
-}
-
 Task<> cancel_after_timeout(WorkContextPtr context, Duration timeout) {
   co_await sleep_for(timeout);
   context->cancel();
@@ -420,7 +412,8 @@ Task<Result<CutSummaryPtr>> SummaryProvider::admit_and_evaluate(CutSummaryReques
   FairSemaphore::Permit permit;
   if (request.requester == Requester::kAnalyst) {
     // The evaluation needs this lookup too, and would hold its slot while that waits.
-    if (has_unreachable_leader(cluster_, request.cut)) {
+    if (std::ranges::any_of(request.cut, make_unreachable_feed_filter(cluster_),
+                            &FeedRange::feed)) {
       TRAFMAT_CO_TRY(co_await look_up_windows(logs_, request.cut));
     }
     TRAFMAT_CO_ASSIGN(permit, co_await admission_.admit_evaluation(

@@ -15,10 +15,16 @@ from known_issues.expected_failures import RUNS_SLOW_TESTS
 
 WINDOW_COUNT = 20
 BLOCKED_ANALYST_COUNT = 100
+WINDOW_TARGET = "/v1/query?level=17&feeds={feed}&index={index}&exclude_sources={address}"
 
 
 @pytest.mark.skipif(not RUNS_SLOW_TESTS, reason="needs TRAFMAT_SLOW_TESTS=1")
-def test_queries_of_an_unreachable_feed_cause_no_refusal_for_other_feeds(start_cluster):
+@pytest.mark.parametrize("blocked_target", [
+    WINDOW_TARGET, "/v1/query?from=-5m&feeds={feed}", "/v1/query?from=-5m",
+    "/v1/history?from=-5m&step=30s&feeds={feed}", "/v1/history?level=17&feeds={feed}",
+    "/v1/report?feeds={feed}"])
+def test_queries_of_an_unreachable_feed_cause_no_refusal_for_other_feeds(
+        start_cluster, blocked_target):
     cluster = start_cluster("--set", "memory_limit=1GiB", node_count=3, feed_count=3)
     for feed in range(3):
         headers = make_headers(feed, WINDOW_COUNT << 17, invalid_share=0)
@@ -43,9 +49,10 @@ def test_queries_of_an_unreachable_feed_cause_no_refusal_for_other_feeds(start_c
     def collect_statuses(feed):
         statuses = []
         while time.monotonic() < deadline:
-            statuses.append(api.request_once(
-                "GET", f"/v1/query?level=17&feeds={feed}&index={random.randrange(WINDOW_COUNT)}"
-                f"&exclude_sources=1.2.{random.randrange(256)}.{random.randrange(256)}").status)
+            target = blocked_target if feed == paused_feed else WINDOW_TARGET
+            statuses.append(api.request_once("GET", target.format(
+                feed=feed, index=random.randrange(WINDOW_COUNT),
+                address=f"1.2.{random.randrange(256)}.{random.randrange(256)}")).status)
             time.sleep(0.5)
         return statuses
 

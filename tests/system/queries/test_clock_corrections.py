@@ -1,12 +1,13 @@
 """Backward steps of most clocks, which the cluster's median follows."""
 
 import random
+import subprocess
 import time
 from pathlib import Path
 from urllib.parse import urlencode
 
 import pytest
-from harness.processes import wait_until
+from harness.processes import BINARY, run_trafmat, wait_until
 from harness.reference import make_headers
 from harness.reports import wait_for_report
 from system.queries.test_clock_steps import machine  # noqa: F401
@@ -212,3 +213,32 @@ def test_report_states_intervals_that_a_large_step_repeats(machine, start_cluste
     period = {"from": format_time(begin_time), "to": format_time(begin_time + batch_count)}
     wait_for_report(api, batch_count + 1000, **{"from": "-1h"})
     assert api.get_json("/v1/report", **period)["lost_periods"]
+
+
+def expire_batches_of_a_wrong_clock(machine, start_cluster, duration_seconds):  # noqa: F811
+    """Returns the API and the ranges of two batches from before the clock's correction."""
+    machine.control.clock_offset_seconds = 8 * 86_400
+    cluster = start_cluster("--set", "retention_size=16MiB", "--set", "segment_size=1MiB",
+                            node_count=1, feed_count=1)
+    api = cluster.api
+    time_ranges = [send_headers(machine, api, 0, 0, 1000)]
+    machine.control.clock_offset_seconds += duration_seconds
+    time_ranges.append(send_headers(machine, api, 0, 1000, 2000))
+    assert [api.query(feeds=0, **period)["valid_packets"] for period in time_ranges] == [1000] * 2
+    machine.control.clock_offset_seconds = 0
+    with subprocess.Popen([BINARY, "generate", f"--packets={2 << 27}"],
+                          stdout=subprocess.PIPE) as generator:
+        run_trafmat("collect", "--cluster", cluster.cluster_file, "--feed", 0,
+                    "--input-format=hdr", "-", stdin=generator.stdout)
+    wait_until(lambda: api.get_status()["feeds"][0].get("retention_floor", 0) > 0)
+    return api, [{"feeds": 0, **period} for period in time_ranges]
+
+
+def test_expired_range_of_a_clock_that_was_ahead_is_not_empty(machine, start_cluster):  # noqa: F811
+    api, time_ranges = expire_batches_of_a_wrong_clock(machine, start_cluster, 3000)
+
+    assert [request_range(api, period).status for period in time_ranges] == [410, 410]
+    period = {"feeds": 0, "from": format_time(time.time())}
+    end = api.get_status()["feeds"][0]["next_sequence"]
+    assert api.post_batch(0, end, HEADERS).status == 200
+    assert api.query(**period)["valid_packets"] == len(HEADERS)
