@@ -17,6 +17,11 @@ constexpr std::size_t kFilterBytes = 1024;
 // Linux raises a smaller announced size to this one.
 constexpr std::uint32_t kMinSegmentBytes = 48;
 
+bool has_tcp_header(const IpPayload& payload) {
+  return payload.protocol == kTcpProtocol && !payload.is_fragment() &&
+         payload.bytes.size() >= kTcpHeaderBytes;
+}
+
 // `tcp` has at least the fixed header.
 std::optional<std::uint32_t> find_segment_size_option(ByteSpan tcp) {
   enum Option : std::uint8_t { kEnd, kNoOperation, kMaximumSegmentSize };
@@ -94,8 +99,7 @@ SegmentSizes::SegmentSizes(std::uint32_t link_mtu, std::string_view earlier_filt
 std::optional<SegmentSizes::ConnectionMtu> SegmentSizes::record_packet(
     const NetworkPacket& packet) {
   const std::optional<IpPayload> payload = find_ip_payload(packet);
-  if (!payload || payload->protocol != kTcpProtocol || payload->is_fragment() ||
-      payload->bytes.size() < kTcpHeaderBytes) {
+  if (!payload || !has_tcp_header(*payload)) {
     return std::nullopt;
   }
   if ((payload->bytes[13] & kSynFlag) != 0) {
@@ -128,16 +132,23 @@ std::optional<SegmentSizes::ConnectionMtu> SegmentSizes::record_packet(
   if (total_bytes > mtu.bytes || is_offloaded_tcp(packet)) {
     if (Sender* sender = find_sender(hash_direction(*payload, 0))) {
       mtu = select_mtu(*payload, *sender, mtu.bytes);
-    } else if (!has_receiver && total_bytes > link_mtu_ &&
-               link_mtu_ > count_header_bytes(*payload) &&
-               contains_pair(earlier_filter_, *payload)) {
-      mtu.has_earlier_handshake = true;
-      mtu.is_upper_bound = !divide_data(*payload, link_mtu_).second;
+    } else if (!has_receiver && depends_on_earlier_handshake(*payload)) {
+      mtu.has_earlier_handshake = mtu.is_upper_bound = true;
     }
   }
   return mtu.is_upper_bound || (mtu.bytes < link_mtu_ && total_bytes > mtu.bytes)
              ? std::optional(mtu)
              : std::nullopt;
+}
+
+bool SegmentSizes::depends_on_earlier_handshake(const IpPayload& payload) const {
+  const auto has_sender = [&](std::size_t sender_index) {
+    const std::uint64_t key = hash_direction(payload, sender_index);
+    return current_.contains(key) || previous_.contains(key);
+  };
+  return payload.header_bytes + payload.wire_bytes > link_mtu_ && has_tcp_header(payload) &&
+         link_mtu_ > count_header_bytes(payload) && contains_pair(earlier_filter_, payload) &&
+         !divide_data(payload, link_mtu_).second && !has_sender(0) && !has_sender(1);
 }
 
 SegmentSizes::ConnectionMtu SegmentSizes::select_mtu(const IpPayload& payload, Sender& sender,

@@ -40,6 +40,9 @@ class SegmentSizes {
   // Records a SYN. Has a result for a merged TCP packet of a known connection.
   std::optional<ConnectionMtu> record_packet(const NetworkPacket& packet);
 
+  // Returns whether record_packet() would now give a result with has_earlier_handshake.
+  [[nodiscard]] bool depends_on_earlier_handshake(const IpPayload& payload) const;
+
  private:
   static constexpr std::uint8_t kSynFlag = 2;
 

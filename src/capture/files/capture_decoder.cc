@@ -10,8 +10,10 @@
 namespace trafmat {
 namespace {
 
-constexpr std::uint64_t kPeriodHeaderCount = 1024;
-constexpr CaptureTime kPeriodDuration = 60 * kMicrosecondsPerSecond;
+// Each loss ends a batch, so the packets whose count depends on an earlier command's handshake form
+// runs of about this many headers. A run is one batch with a loss before and after it. Every time
+// range that has one of its packets has the first loss, and every window has one of the two.
+constexpr std::size_t kMaxRunHeaderCount = 1024;
 
 // The fast path: decodes the leading packets that are plain and at most `max_wire_bytes` long, and
 // returns their number.
@@ -93,6 +95,7 @@ std::size_t CaptureDecoder::decode_packets(std::span<const CapturedPacket> packe
   resize_batch(packets.size());
   std::size_t packet_count = 0;
   std::size_t added_count = 0;  // The headers beyond one per packet.
+  bool is_in_run = false;
   while (added_count <= kMaxAddedHeaderCount) {
     packet_count += decode_plain(packets.subspan(packet_count), max_plain_bytes, segment_sizes_,
                                  batch, packet_count + added_count);
@@ -103,15 +106,20 @@ std::size_t CaptureDecoder::decode_packets(std::span<const CapturedPacket> packe
     const NetworkPacket network = options_.decodes_as_first_release
                                       ? find_first_release_packet(packet)
                                       : find_counted_packet(packet, options_.decapsulates);
-    const std::optional<Segments> segments =
-        count_headers(packet, network, header_count_ + packet_count + added_count);
-    if (std::exchange(has_pending_bound_, false) || !segments || segments->is_lower_bound) {
+    bool has_earlier_handshake = false;
+    const std::optional<Segments> segments = count_headers(packet, network, has_earlier_handshake);
+    if (std::exchange(has_pending_bound_, false) || !segments ||
+        (segments->is_lower_bound && !(is_in_run && has_earlier_handshake))) {
       if (packet_count != 0) {
         has_pending_bound_ = true;
         break;
       }
       merged_packet_count_ += segments ? 0 : 1;
       ++batch.loss.unknown_loss_count;
+      if (const std::size_t end = has_earlier_handshake ? find_run_end(packets) : 0; end != 0) {
+        packets = packets.first(end);
+        is_in_run = true;
+      }
     }
     if (!segments || segments->count > 1) {
       drops_.record_merged_packet();
@@ -130,8 +138,27 @@ std::size_t CaptureDecoder::decode_packets(std::span<const CapturedPacket> packe
     }
   }
   resize_batch(packet_count + added_count);
-  header_count_ += packet_count + added_count;
+  has_pending_bound_ |= is_in_run;
   return packet_count;
+}
+
+std::size_t CaptureDecoder::find_run_end(std::span<const CapturedPacket> packets) const {
+  std::size_t end = 0;
+  std::size_t header_count = 0;  // An estimate. Smaller segments still leave it below a window.
+  for (std::size_t index = 0; index < packets.size() && header_count <= kMaxRunHeaderCount;
+       ++index) {
+    const std::size_t wire_bytes = packets[index].get_wire_bytes();
+    header_count += 1 + (wire_bytes / options_.mtu);
+    if (wire_bytes > options_.mtu) {
+      const NetworkPacket network = find_counted_packet(packets[index], options_.decapsulates);
+      const std::optional<IpPayload> payload = find_ip_payload(network);
+      if (network.status == HeaderStatus::kValid && payload &&
+          segment_sizes_->depends_on_earlier_handshake(*payload)) {
+        end = index;
+      }
+    }
+  }
+  return end;
 }
 
 Result<std::size_t> CaptureDecoder::decode_records(std::span<const CapturedPacket> packets,
@@ -164,7 +191,7 @@ void CaptureDecoder::add_loss(PacketLoss loss, HeaderBatch& batch) {
 
 std::optional<Segments> CaptureDecoder::count_headers(const CapturedPacket& packet,
                                                       const NetworkPacket& network,
-                                                      std::uint64_t header_index) {
+                                                      bool& has_earlier_handshake) {
   if (options_.decapsulates && has_merged_tunnel_datagrams(packet, network)) {
     return std::nullopt;
   }
@@ -197,14 +224,7 @@ std::optional<Segments> CaptureDecoder::count_headers(const CapturedPacket& pack
   }
   if (count && connection && network.status == HeaderStatus::kValid) {
     count->is_lower_bound = connection->is_upper_bound;
-    if (connection->is_upper_bound && connection->has_earlier_handshake) {
-      count->is_lower_bound =
-          header_index >= period_end_count_ || packet.timestamp >= period_end_time_;
-      if (count->is_lower_bound) {
-        period_end_count_ = header_index + kPeriodHeaderCount;
-        period_end_time_ = packet.timestamp + kPeriodDuration;
-      }
-    }
+    has_earlier_handshake = connection->has_earlier_handshake;
   }
   // A skipped packet belongs to no window, however many it stands for.
   return network.status == HeaderStatus::kValid ? count : count.value_or(Segments{});

@@ -42,18 +42,17 @@ class CaptureDecoder final : public RecordDecoder {
 
  private:
   // Returns the packets that `network`, the counted part of `packet`, stands for, or
-  // nullopt if it is unknown.
+  // nullopt if it is unknown. Sets `has_earlier_handshake` as in SegmentSizes::ConnectionMtu.
   [[nodiscard]] std::optional<Segments> count_headers(const CapturedPacket& packet,
                                                       const NetworkPacket& network,
-                                                      std::uint64_t header_index);
+                                                      bool& has_earlier_handshake);
+  // The count of packets.front() depends on an earlier command's handshake. Returns the index of
+  // the last such packet that may share its loss, which can be 0.
+  [[nodiscard]] std::size_t find_run_end(std::span<const CapturedPacket> packets) const;
 
   DecodeOptions options_;
   std::optional<SegmentSizes> segment_sizes_;
   std::string state_;
-  // Earlier handshakes are one unknown loss until header_count_ or the time reaches these values.
-  std::uint64_t period_end_count_ = 0;
-  CaptureTime period_end_time_ = 0;
-  std::uint64_t header_count_ = 0;  // Before the current call.
   // Whether the last call ended before a packet whose count is a lower bound. SegmentSizes has
   // recorded that packet, and may not report it again.
   bool has_pending_bound_ = false;
