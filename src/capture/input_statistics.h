@@ -55,8 +55,9 @@ struct InputStatistics {
   std::uint64_t content_byte_count = 0;  // Read so far, after decompression.
   // Packets that the kernel or the interface discarded. Set for live inputs only.
   std::optional<std::uint64_t> kernel_drop_count;
-  std::uint64_t recorded_drop_count = 0;  // Packets that a capture file says were dropped.
-  std::uint64_t merged_packet_count = 0;  // Each counted once for an unknown number of packets.
+  std::uint64_t recorded_drop_count = 0;     // Packets that a capture file says were dropped.
+  std::uint64_t merged_packet_count = 0;     // Each counted once for an unknown number of packets.
+  std::uint64_t forwarded_packet_count = 0;  // Of "any": also captured on another interface.
   // What most packets carry, if the input's options do not decode it.
   CarriedPayload undecoded_payload = CarriedPayload::kNone;
   std::optional<SampleStatistics> samples;

@@ -114,6 +114,9 @@ std::vector<std::string> describe_warnings(const Input& input, const InputStatis
   list.add_count(statistics.merged_packet_count,
                  "{} packets were merged by TSO, GSO or GRO, and each counted as one; give the "
                  "link's --mtu to count their TCP segments, or capture with offload disabled");
+  list.add_count(statistics.forwarded_packet_count,
+                 "at least {} packets passed several interfaces and counted on each, which is "
+                 "stated as losses of unknown size; capture one interface instead");
   if (statistics.samples) {
     add_sample_warnings(input, *statistics.samples, list);
   }

@@ -15,6 +15,7 @@
 #include "capture/decoding/payload_probe.h"
 #include "capture/files/capture_decoder.h"
 #include "capture/live/drop_estimator.h"
+#include "capture/live/forwarding_detector.h"
 #include "capture/live/network_interface.h"
 #include "capture/live/packet_ring.h"
 #include "common/clock.h"
@@ -47,6 +48,9 @@ class InterfaceSource final : public RecordSource {
     for (const PacketRing& ring : rings_) {
       poll_requests_.push_back({.fd = ring.get_descriptor(), .events = POLLIN});
     }
+    if (interface_.get_index() == 0) {
+      forwarding_detector_.emplace(decapsulates_);
+    }
     // The counters include frames of unknown protocols, which only a running capture explains.
     std::ignore = interface_.take_drop_counts();
   }
@@ -75,12 +79,18 @@ class InterfaceSource final : public RecordSource {
       TRAFMAT_TRY(stop_capture());
     }
     const TimePoint deadline = Clock::now() + kMaxBatchDelay;
+    const std::uint64_t earlier_forwarded_count = forwarded_count_;
     read_blocks();
     while (headers_.size() < kMaxReadHeaderCount && !stop_ && Clock::now() < deadline) {
       std::this_thread::sleep_for(kScanInterval);
       read_blocks();
     }
     record_outages();
+    // A loss precedes its batch. The one after the batch is for a window that begins within it.
+    const bool has_forwarded_packets = forwarded_count_ != earlier_forwarded_count;
+    if (std::exchange(had_forwarded_packets_, has_forwarded_packets) || has_forwarded_packets) {
+      ++loss_.unknown_loss_count;
+    }
     if (Clock::now() >= next_check_time_) {
       next_check_time_ = Clock::now() + kInterfaceCheckInterval;
       sample_drop_counters();
@@ -101,6 +111,7 @@ class InterfaceSource final : public RecordSource {
   InputStatistics get_statistics() override {
     return {.kernel_drop_count = drop_count_,
             .merged_packet_count = merged_count_,
+            .forwarded_packet_count = forwarded_count_,
             .undecoded_payload = probe_.find_dominant_payload(decapsulates_)};
   }
 
@@ -136,6 +147,9 @@ class InterfaceSource final : public RecordSource {
       merged_count_ += summary.unsegmented_count;
       loss_ += summary.loss;
       probe_.inspect_packets(packets_);
+      if (forwarding_detector_) {
+        forwarded_count_ += forwarding_detector_->count_forwarded_packets(packets_);
+      }
       for (std::span<const CapturedPacket> packets = packets_; !packets.empty();) {
         packets = packets.subspan(decoder_.decode_packets(packets, block_));
         headers_.insert(headers_.end(), block_.headers.begin(), block_.headers.end());
@@ -240,6 +254,9 @@ class InterfaceSource final : public RecordSource {
   DropEstimator drop_estimator_;
   std::uint64_t drop_count_ = 0;
   std::uint64_t merged_count_ = 0;
+  std::optional<ForwardingDetector> forwarding_detector_;  // For "any".
+  std::uint64_t forwarded_count_ = 0;
+  bool had_forwarded_packets_ = false;  // In the previous batch.
 };
 
 }  // namespace

@@ -71,9 +71,10 @@ TEST(InterfaceSourceTest, ReportsKernelDrops) {
   });
 }
 
-void set_tap_flags(std::int16_t flags) {
+void set_tap_flags(std::int16_t flags, std::string_view name = "tap0") {
   const FileDescriptor control(socket(AF_INET, SOCK_DGRAM, 0));
-  ifreq request{.ifr_ifrn = {"tap0"}};
+  ifreq request{};
+  name.copy(request.ifr_name, IFNAMSIZ - 1);
   request.ifr_flags = flags;
   EXPECT_EQ(ioctl(control.get(), SIOCSIFFLAGS, &request), 0);
 }
@@ -130,6 +131,42 @@ TEST(InterfaceSourceTest, MergedPacketCountsAsItsSegments) {
       EXPECT_EQ(list_sources(read_all_headers(*source)),
                 (std::vector<std::uint32_t>{1, 2, 2, 2, 3, 3, 3, 3}));
     }
+  });
+}
+
+TEST(InterfaceSourceTest, PacketOnTwoInterfacesOfAnyIsStated) {
+  run_with_tap([](FileDescriptor first_device) {
+    const FileDescriptor second_device(open("/dev/net/tun", O_RDWR));
+    ifreq request{.ifr_ifrn = {"tap1"}};
+    request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
+    ASSERT_EQ(ioctl(second_device.get(), TUNSETIFF, &request), 0);
+    set_tap_flags(IFF_UP, "tap1");
+    const auto write_packet = [](const FileDescriptor& device, std::uint32_t source,
+                                 char time_to_live, char data) {
+      std::string packet = make_ipv4_packet(source, 9, 17, std::string(40, data));
+      packet[8] = time_to_live;
+      ASSERT_OK(write_all(device.get(),
+                          as_byte_span(std::string(10, 0) + make_ethernet_frame(0x0800, packet))));
+    };
+    // Returns the number of forwarded packets in a capture of one packet and the given one.
+    const auto capture_pair = [&](const FileDescriptor& device, std::uint32_t source,
+                                  char time_to_live, char data) {
+      const StopFlag stop = true;
+      const auto capture = open_interface_source("any", stop, {}, {1, 1 << 20}).value();
+      write_packet(first_device, 1, 64, 'a');
+      write_packet(device, source, time_to_live, data);
+      const DecodedInput input = read_all_headers(*capture);
+      EXPECT_EQ(list_sources(input), (std::vector<std::uint32_t>{1, source}));
+      EXPECT_GE(input.total_loss.unknown_loss_count, 2 * input.statistics.forwarded_packet_count);
+      return input.statistics.forwarded_packet_count;
+    };
+
+    EXPECT_EQ(capture_pair(second_device, 1, 64, 'a'), 1U);  // A bridge, a bond or a VLAN.
+    EXPECT_EQ(capture_pair(second_device, 1, 63, 'a'), 1U);  // A router.
+    EXPECT_EQ(capture_pair(second_device, 2, 63, 'a'), 1U);  // NAT.
+    EXPECT_EQ(capture_pair(second_device, 2, 64, 'a'), 0U);
+    EXPECT_EQ(capture_pair(second_device, 1, 63, 'b'), 0U);
+    EXPECT_EQ(capture_pair(first_device, 1, 64, 'a'), 0U);
   });
 }
 
