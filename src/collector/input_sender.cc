@@ -562,6 +562,7 @@ void InputSender::advance_entry() {
   admission_.advance_entry(count,
                            {header_count_, losses_.get_total(), make_decoder_note(config_.format),
                             datagram_filter_.get_sent_ranges(), is_interrupted_});
+  batch_.loss += admission_.take_loss();
   advanced_end_ += count;
 }
 

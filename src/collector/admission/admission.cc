@@ -179,6 +179,10 @@ class Admission::Implementation {
     writer_.close_entry(summary_, file, is_final_ ? 0 : compared_record_count_);
   }
 
+  [[nodiscard]] PacketLoss take_loss() {
+    return {.unknown_loss_count = std::exchange(has_repetition_, false) ? 1U : 0U};
+  }
+
   [[nodiscard]] EntryId get_entry_id() const { return writer_.get_entry_id(); }
   [[nodiscard]] std::uint64_t get_record_count() const { return offset_; }
   [[nodiscard]] bool is_shorter_version() const {
@@ -593,6 +597,12 @@ class Admission::Implementation {
     TRAFMAT_CHECK(!runs_.empty() && record_count <= runs_.front().record_count &&
                   runs_.front().action != Action::kAmbiguous);
     Run& run = runs_.front();
+    if (run.action == Action::kSend && policy_ != OverlapPolicy::kReplay) {
+      has_repetition_ |=
+          handovers_.detect_repetition(has_keys_ ? keys_.get_keys_from(offset_).first(record_count)
+                                                 : std::span<const RecordKey>(),
+                                       run.period);
+    }
     if (!has_keys_) {
       summary_.add_period(run.period, record_count);
     } else if (!match_) {
@@ -665,6 +675,7 @@ class Admission::Implementation {
   TailSampler sampler_;
   bool is_handover_pending_ = false;  // Whether the records at offset_ are held for Handovers.
   int handover_idle_count_ = 0;       // Since then.
+  bool has_repetition_ = false;       // Of Handovers::detect_repetition(), until take_loss().
 
   std::optional<ChainMatcher> matcher_;       // Begins at offset_.
   std::optional<ChainMatcher::Match> match_;  // Of the first run.
@@ -722,6 +733,8 @@ void Admission::advance_entry(std::uint64_t record_count, const InputTotals& tot
 void Admission::close_entry(const std::optional<FileIdentity>& file) {
   implementation_->close_entry(file);
 }
+
+PacketLoss Admission::take_loss() { return implementation_->take_loss(); }
 
 EntryId Admission::get_entry_id() const { return implementation_->get_entry_id(); }
 

@@ -87,6 +87,10 @@ class Admission {
   // are those of the whole input so far. An input has no entry until it sends or discards a record.
   void advance_entry(std::uint64_t record_count, const InputTotals& totals = {});
 
+  // Returns an unknown loss if records that advance_entry() has passed as sent since the previous
+  // call may repeat those of a follower of release 0.4.0.
+  [[nodiscard]] PacketLoss take_loss();
+
   // Requires that all records have been advanced past. With `file`, the version that was read
   // completely, InputLedger::find_unchanged_file() finds it.
   void close_entry(const std::optional<FileIdentity>& file = std::nullopt);

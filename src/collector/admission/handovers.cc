@@ -58,6 +58,12 @@ Handovers::Handovers(const InputLedger& ledger, const InputDescription& descript
       add_entry(entry, period);
     }
   }
+  for (const Predecessor& predecessor : predecessors_) {
+    if (predecessor.last_entry->may_be_followed()) {
+      unproven_predecessors_.push_back(
+          {predecessor.entries, predecessor.last_entry, predecessor.period});
+    }
+  }
   // Of the files of release 0.4.0, only an unclosed one shows a follower.
   std::erase_if(predecessors_, [](const Predecessor& predecessor) {
     return std::ranges::all_of(predecessor.entries, [](const auto& entry) {
@@ -109,11 +115,50 @@ void Handovers::add_entry(const std::shared_ptr<const LedgerEntry>& entry,
 
 void Handovers::exclude_capture(const LedgerEntry& entry) {
   converts_clocks_ = false;
-  std::erase_if(predecessors_, [&](const Predecessor& predecessor) {
+  const auto has_entry = [&](const Predecessor& predecessor) {
     return std::ranges::any_of(predecessor.entries, [&](const auto& other) {
       return other->id == entry.id || entry.contains_entry(*other);
     });
-  });
+  };
+  std::erase_if(predecessors_, has_entry);
+  std::erase_if(unproven_predecessors_, has_entry);
+}
+
+bool Handovers::detect_repetition(std::span<const RecordKey> keys, CaptureRange period) {
+  if (unproven_predecessors_.empty()) {
+    return false;
+  }
+  for (const RecordKey& key : keys) {
+    period.extend_to({key.time, key.time});
+  }
+  const bool has_repetition = std::ranges::any_of(
+      unproven_predecessors_,
+      [&](Predecessor& predecessor) { return may_repeat_last_packets(predecessor, keys, period); });
+  if (has_repetition) {
+    unproven_predecessors_.clear();
+  }
+  return has_repetition;
+}
+
+bool Handovers::may_repeat_last_packets(Predecessor& predecessor, std::span<const RecordKey> keys,
+                                        const CaptureRange& period) const {
+  const CaptureRange end_time{predecessor.period.end, predecessor.period.end};
+  const CaptureRange search_times = end_time.widen(kMaxMeasuredDelay);
+  if (!search_times.intersects(period)) {
+    return false;
+  }
+  if (description_.has_receive_times || !ledger_.find_boundary_keys(predecessor.last_entry->id)) {
+    return end_time.widen(kMaxPathDelay).intersects(period);
+  }
+  if (!predecessor.search) {
+    predecessor.search.emplace(get_tail_sample(predecessor));
+  }
+  for (const RecordKey& key : keys) {
+    if (search_times.contains(key.time)) {
+      predecessor.search->add_key(key);
+    }
+  }
+  return predecessor.search->measure_delay(kMaxMeasuredDelay).has_value();
 }
 
 std::vector<Handovers::Range> Handovers::get_ranges() const {

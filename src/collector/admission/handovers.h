@@ -54,6 +54,11 @@ class Handovers {
   [[nodiscard]] const LedgerEntry* add_headers(std::span<const PacketHeader> headers,
                                                const CaptureRange& period);
 
+  // Release 0.4.0 recorded neither whether a file was followed, nor the last keys of an unclosed
+  // one, so records that repeat its files can be sent. Takes those that are sent: their `keys`, or
+  // an interface's `period`. Returns true, at most once, if some may be such repetitions.
+  [[nodiscard]] bool detect_repetition(std::span<const RecordKey> keys, CaptureRange period);
+
  private:
   // Consecutive entries of one observation point.
   struct Predecessor {
@@ -78,6 +83,9 @@ class Handovers {
                                          CaptureTime first_time, bool is_final);
   [[nodiscard]] bool decide_trailing_keys(Predecessor& predecessor, std::span<const RecordKey> keys,
                                           CaptureTime first_time, bool is_final);
+  [[nodiscard]] bool may_repeat_last_packets(Predecessor& predecessor,
+                                             std::span<const RecordKey> keys,
+                                             const CaptureRange& period) const;
   [[nodiscard]] std::vector<RecordKey> get_tail_sample(const Predecessor& predecessor) const;
   // Returns the time of the last of `keys` that can be among the predecessor's last packets, or
   // nullopt if those are unknown. Up to `repeated_time`, a recurring hash counts too.
@@ -88,7 +96,8 @@ class Handovers {
   const InputLedger& ledger_;
   const InputDescription& description_;
   std::vector<Predecessor> predecessors_;
-  std::vector<CaptureRange> own_periods_;  // Of the other files of the input's follower.
+  std::vector<Predecessor> unproven_predecessors_;  // For detect_repetition().
+  std::vector<CaptureRange> own_periods_;           // Of the other files of the input's follower.
   bool converts_clocks_ = true;
 };
 

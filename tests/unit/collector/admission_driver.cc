@@ -93,6 +93,7 @@ bool AdmissionDriver::run_collector(const InputDescription& description, const K
         result.ambiguous_count += decision.is_ambiguous ? count : 0;
         offset += count;
         admission.advance_entry(count);
+        result.loss += admission.take_loss();
         // Only a frame with headers is certain to commit.
         if (decision.action != Action::kSkip || choose_size(schedule, 2) == 1) {
           commit_updates(ledger);

@@ -28,6 +28,7 @@ struct AdmissionResult {
   std::vector<std::size_t> sent_indexes;  // Of all runs.
   std::size_t discarded_count = 0;
   std::size_t ambiguous_count = 0;
+  PacketLoss loss;  // Of Admission::take_loss().
   std::size_t file_read_count = 0;
   std::size_t rewind_count = 0;
   bool is_shorter_version = false;

@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <numeric>
 #include <random>
+#include <ranges>
 #include <set>
 
 #include "unit/collector/admission_driver.h"
@@ -117,6 +118,20 @@ class Scenario {
     collect_keys(description, collector, captured, is_closed);
   }
 
+  // Removes from the ledger what release 0.4.0 did not store, and moves its files' directory.
+  void downgrade_ledger() {
+    InputLedger ledger = driver.load_ledger();
+    const auto entries = ledger.get_entries();
+    for (const auto& entry : entries | std::views::values) {
+      LedgerEntry downgraded = *entry;
+      downgraded.observation_point = {};
+      downgraded.tail_sample.clear();
+      downgraded.files.front().path.insert(0, "/other");
+      ledger.put_entry(std::move(downgraded));
+    }
+    driver.commit_updates(ledger);
+  }
+
   [[nodiscard]] std::size_t count_duplicates() const {
     return sent_indexes.size() - std::set(sent_indexes.begin(), sent_indexes.end()).size();
   }
@@ -126,6 +141,7 @@ class Scenario {
   AdmissionDriver driver;
   std::vector<std::size_t> sent_indexes;
   std::size_t discarded_count = 0;
+  std::uint64_t unknown_loss_count = 0;  // Besides those of discards.
 
  private:
   static Keys make_keys(const Collector& collector, std::span<const Packet> captured) {
@@ -143,6 +159,7 @@ class Scenario {
         {.random = &random_, .last_offset = is_closed ? UINT64_MAX : captured.size()});
     EXPECT_EQ(result.refusal, "");
     discarded_count += result.discarded_count;
+    unknown_loss_count += result.loss.unknown_loss_count;
     for (const std::size_t offset : result.sent_indexes) {
       sent_indexes.push_back(captured[offset].index);
     }
@@ -168,6 +185,7 @@ class Scenario {
         discarded_count += block.size();
       }
       admission.advance_entry(block.size());
+      unknown_loss_count += admission.take_loss().unknown_loss_count;
     }
     driver.commit_updates(ledger);
   }
@@ -295,6 +313,28 @@ TEST(HandoverPropertyTest, NextDirectoryAndRestartsDiscardNothing) {
     scenario.run_collector(second, later);
 
     EXPECT_EQ(scenario.sent_indexes.size(), captured.size() + later.size());
+  });
+}
+
+TEST(HandoverPropertyTest, RepetitionAfterAFollowerOfRelease040IsStated) {
+  check_scenarios([](Scenario& scenario) {
+    const Collector first{Kind::kFollower, 1, kUnnamedInterface, scenario.draw_number(0, 1) == 0};
+    if (scenario.traffic != Traffic::kUnique && first.is_closed) {
+      return;
+    }
+    const Collector second = draw_collector(scenario, 2);
+    const auto delay = scenario.draw_element<std::int64_t>({0, 300 * kMillisecond});
+    scenario.run_collector(first, scenario.capture_packets(0, kHandoverTime, 0, 0));
+    scenario.downgrade_ledger();
+    scenario.run_collector(second,
+                           scenario.capture_packets(kHandoverTime - delay, INT64_MAX, delay, 0));
+
+    if (scenario.count_duplicates() != 0) {
+      EXPECT_NE(scenario.unknown_loss_count, 0U);
+    } else if (delay == 0 && first.is_closed && second.kind != Kind::kInterface) {
+      EXPECT_EQ(scenario.sent_indexes.size(), scenario.packets.size());
+      EXPECT_EQ(scenario.unknown_loss_count, 0U);
+    }
   });
 }
 
