@@ -142,6 +142,21 @@ class DescriptorSource final : public ByteSource {
     }
   }
 
+  std::uint64_t skip_hole() override {
+    const off_t shared_offset = find_file_offset(descriptor_.get());
+    if (shared_offset < 0 || end_offset_) {
+      return 0;
+    }
+    const off_t end = lseek(descriptor_.get(), offset_, SEEK_DATA) - off_t{kComparedBytes};
+    lseek(descriptor_.get(), shared_offset, SEEK_SET);
+    if (end <= offset_) {
+      return 0;
+    }
+    tail_.clear();
+    const off_t begin = std::exchange(offset_, end);
+    return static_cast<std::uint64_t>(end - begin);
+  }
+
   [[nodiscard]] InputStatistics get_statistics() const override {
     if (pipe_monitor_) {
       return {.blocked_microseconds = static_cast<std::uint64_t>(

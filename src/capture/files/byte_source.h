@@ -33,6 +33,10 @@ class ByteSource {
   // Fills a prefix of the non-empty `output` and returns its size, which is 0 only at the end.
   virtual Result<std::size_t> read_bytes(std::span<std::uint8_t> output) = 0;
 
+  // Skips the hole of a sparse file at the current offset, except for its last 4 KiB, unless no
+  // data follows it. Returns the number of skipped zeros.
+  virtual std::uint64_t skip_hole() { return 0; }
+
   [[nodiscard]] virtual InputStatistics get_statistics() const { return {}; }
 };
 

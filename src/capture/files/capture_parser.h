@@ -99,6 +99,10 @@ class CaptureParser {
 [[nodiscard]] std::unique_ptr<CaptureParser> make_pcap_parser(std::uint32_t magic);
 [[nodiscard]] std::unique_ptr<CaptureParser> make_pcapng_parser(std::uint32_t magic);
 
+// For the little-endian records that follow a loss of their file header. It states an unknown loss
+// before them. Their fractions of a second are microseconds until one exceeds a second.
+[[nodiscard]] std::unique_ptr<CaptureParser> make_headerless_pcap_parser(LinkLayer link_layer);
+
 // ERF has no magic number. Returns null unless the first records of `input` are consistent with it.
 // Consumes nothing.
 Result<std::unique_ptr<CaptureParser>> detect_erf_parser(InputBuffer& input);

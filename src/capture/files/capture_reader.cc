@@ -1,6 +1,7 @@
 #include "capture/files/capture_reader.h"
 
 #include "capture/decoding/packet_decoder.h"
+#include "capture/files/headerless_pcap.h"
 
 namespace trafmat {
 
@@ -125,6 +126,10 @@ Status CaptureReader::select_parser() {
   }
   if (!parser_) {
     TRAFMAT_ASSIGN(parser_, detect_erf_parser(input_));
+  }
+  // A followed file can have been truncated under its writer.
+  if (!parser_ && allows_padding_) {
+    TRAFMAT_ASSIGN(parser_, detect_headerless_pcap_parser(input_));
   }
   if (!parser_) {
     // The message omits the bytes, which are a real address if this is a .hdr stream.

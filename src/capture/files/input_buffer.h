@@ -23,6 +23,9 @@ class InputBuffer {
   // Reads until get_bytes() has `count` bytes. Returns false if the input ends first.
   Result<bool> read_at_least(std::size_t count);
 
+  // See ByteSource::skip_hole(). get_bytes() must have only zeros.
+  void skip_hole() { read_byte_count_ += source_->skip_hole(); }
+
   // Bytes that remain unconsumed at the end count as a truncated record.
   [[nodiscard]] InputStatistics get_statistics() const;
 

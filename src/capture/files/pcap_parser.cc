@@ -33,6 +33,12 @@ bool is_file_header(ByteSpan bytes) {
 // Also reads concatenated files, as `zcat *.pcap.gz` writes them.
 class PcapParser final : public CaptureParser {
  public:
+  PcapParser() = default;
+  explicit PcapParser(LinkLayer link_layer)
+      : has_file_header_(true), has_unknown_unit_(true), link_layer_(link_layer) {
+    add_loss({.unknown_loss_count = 1}, {});
+  }
+
   Status parse_records(ByteSpan& __restrict bytes, std::vector<CapturedPacket>& packets) override {
     for (parse_plain_records(bytes, packets); bytes.size() >= kRecordHeaderBytes;
          parse_plain_records(bytes, packets)) {
@@ -50,6 +56,10 @@ class PcapParser final : public CaptureParser {
         // The message omits the length, which is packet data if the previous length was wrong.
         return make_error(ErrorCode::kInvalidArgument,
                           "corrupt pcap record: the captured length exceeds {}", kMaxPacketBytes);
+      }
+      if (has_unknown_unit_ && load_field<std::uint32_t>(bytes, 4) > kMicrosecondsPerSecond) {
+        has_unknown_unit_ = false;
+        has_nanoseconds_ = true;
       }
       TRAFMAT_TRY(check_record_header(bytes.first(kRecordHeaderBytes)));
       TRAFMAT_TRY(check_excess_bytes(bytes));
@@ -135,7 +145,8 @@ class PcapParser final : public CaptureParser {
   }
 
   void parse_plain_records(ByteSpan& bytes, std::vector<CapturedPacket>& packets) const {
-    if (earlier_seconds_ && !is_big_endian() && link_layer_ != LinkLayer::kErf) {
+    if (earlier_seconds_ && !has_unknown_unit_ && !is_big_endian() &&
+        link_layer_ != LinkLayer::kErf) {
       const std::uint32_t max_captured_bytes = snapshot_bytes_ != 0 ? snapshot_bytes_ : UINT32_MAX;
       bytes = has_nanoseconds_
                   ? parse_little_endian_records<true>(link_layer_, max_captured_bytes,
@@ -180,10 +191,12 @@ class PcapParser final : public CaptureParser {
     snapshot_bytes_ = load_field<std::uint32_t>(header, 16);
     earlier_seconds_.reset();
     has_file_header_ = true;
+    has_unknown_unit_ = false;
     return {};
   }
 
   bool has_file_header_ = false;
+  bool has_unknown_unit_ = false;  // Of the fractions of a second.
   bool has_nanoseconds_ = false;
   std::uint32_t snapshot_bytes_ = 0;
   std::optional<std::uint32_t> earlier_seconds_;  // Of a record after the last file header.
@@ -191,6 +204,10 @@ class PcapParser final : public CaptureParser {
 };
 
 }  // namespace
+
+std::unique_ptr<CaptureParser> make_headerless_pcap_parser(LinkLayer link_layer) {
+  return std::make_unique<PcapParser>(link_layer);
+}
 
 std::unique_ptr<CaptureParser> make_pcap_parser(std::uint32_t magic) {
   return is_magic_of_either_order(magic) ? std::make_unique<PcapParser>() : nullptr;

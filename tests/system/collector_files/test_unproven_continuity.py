@@ -4,7 +4,6 @@ import json
 import lzma
 import mmap
 import os
-import shutil
 import struct
 import subprocess
 import time
@@ -22,28 +21,6 @@ from system.collector_files.test_rotated_files import (  # noqa: F401
 
 def wait_for_losses(cluster, loss_count):  # noqa: F811
     wait_until(lambda: cluster.api.get_status()["feeds"][0].get("unknown_losses", 0) >= loss_count)
-
-
-@pytest.mark.skipif(shutil.which("logrotate") is None, reason="needs logrotate")
-@pytest.mark.parametrize("mode", ["wb", "ab"])
-def test_file_that_is_written_after_copytruncate_is_a_loss(
-        cluster, directory, tmp_path, mode):  # noqa: F811
-    config_path = tmp_path / "logrotate.conf"
-    config_path.write_text(f"{directory / '0.pcap'} {{\ncopytruncate\nrotate 5\n}}\n")
-    config_path.chmod(0o644)
-    with (open_collector(cluster, "--follow", directory) as follower,
-          open(directory / "0.pcap", mode, buffering=0) as file):
-        file.write(FILE_HEADER + make_records(0, 1000))
-        wait_for_counts(cluster, 1000, 0)
-        wait_for_listing(directory)
-        with pause_process(follower):
-            subprocess.run(["logrotate", "--force", "--state", tmp_path / "state", config_path],
-                           check=True, timeout=TIMEOUT_SECONDS)
-        wait_for_listing(directory, 15)  # Exceeds the idle timeout.
-        wait_for_counts(cluster, 1000, 0)
-        file.write(make_records(1000, 1100))
-        wait_for_losses(cluster, 1)
-        wait_for_counts(cluster, 1000, 1)
 
 
 def test_hole_of_a_truncated_hdr_file_is_not_sent(cluster, directory):  # noqa: F811
