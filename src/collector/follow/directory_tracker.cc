@@ -91,6 +91,13 @@ bool is_local_capture_before(const ListingEntry& entry, CaptureTime later_time) 
                              (entry.status.change_time + kFileTimeResolution.count()) / 1000);
 }
 
+bool has_inode(const InputLedger& ledger, const FileId& id) {
+  return std::ranges::any_of(ledger.get_entries() | std::views::values, [&](const auto& entry) {
+    return std::ranges::any_of(entry->files,
+                               [&](const FileIdentity& file) { return file.status.id == id; });
+  });
+}
+
 // Returns whether the feed had later packets of a follower before it had any of the file.
 // The ledger records that, because the file's end can be missing in a later run too.
 bool record_late_upload(const ListingEntry& entry, InputLedger& ledger) {
@@ -99,12 +106,16 @@ bool record_late_upload(const ListingEntry& entry, InputLedger& ledger) {
     return false;
   }
   const std::uint64_t mark = hash_fingerprint(entry.head, /*seed=*/UINT64_MAX);
-  if (!ledger.has_first_key(entry.head.first_key) &&
-      ledger.find_unchanged_file(entry.status) == nullptr &&
-      std::ranges::any_of(ledger.get_entries() | std::views::values, [&](const auto& other) {
+  if (ledger.has_first_key(entry.head.first_key) ||
+      ledger.find_unchanged_file(entry.status) != nullptr) {
+    return ledger.has_refusal(mark);
+  }
+  // Such a file has the birth time of its earlier content.
+  const bool is_overwritten = has_inode(ledger, entry.status.id);
+  if (std::ranges::any_of(ledger.get_entries() | std::views::values, [&](const auto& other) {
         return !other->is_hdr && other->first_key.time > entry.head.first_key.time &&
                other->observation_point.id != 0 && !other->clock_offset &&
-               !is_local_capture_before(entry, other->first_key.time);
+               (is_overwritten || !is_local_capture_before(entry, other->first_key.time));
       })) {
     std::ignore = ledger.record_refusal(mark);
   }

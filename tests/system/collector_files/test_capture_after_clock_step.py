@@ -10,7 +10,8 @@ from harness.processes import TIMEOUT_SECONDS, wait_until
 from harness.streams import PCAP_HEADER
 from system.collector_files.test_replaced_files import wait_for_listing
 from system.collector_files.test_rotated_files import (  # noqa: F401
-    cluster, directory, get_feed_status, write_idle_file)
+    cluster, directory, get_feed_status, wait_for_counts, write_idle_file)
+from system.collector_files.test_unproven_continuity import wait_for_losses
 from system.collector_streams.test_delayed_paths import make_record
 
 
@@ -36,3 +37,24 @@ def test_buffered_capture_is_no_loss_after_a_restart(cluster, directory):  # noq
             status = wait_until(lambda: get_feed_status(cluster, 201))
 
     assert (status["valid_packets"], status["unknown_losses"]) == (201, 0)
+
+
+def test_truncated_late_upload_over_an_earlier_file_is_a_loss(cluster, directory):  # noqa: F811
+    """`scp` keeps the inode of a ring's file, whose birth time then precedes all of its packets."""
+    def make_capture(number):
+        return PCAP_HEADER + b"".join(make_record(start_time + (100 * number + index) / 10**5,
+                                                  100 * number + index) for index in range(100))
+
+    (directory / "ring0").touch()
+    start_time = time.time()
+    with open_collector(cluster, "--follow", directory):
+        (directory / "ring0").write_bytes(make_capture(0))
+        write_idle_file(directory / "ring1", make_capture(2))
+        wait_until(lambda: get_feed_status(cluster, 200))
+    content = make_capture(1)
+    (directory / "ring0").write_bytes(content[:len(content) // 2])
+    os.utime(directory / "ring0", (1, 1))  # Exceeds the timeout of an upload.
+
+    with open_collector(cluster, "--follow", directory):
+        wait_for_losses(cluster, 1)
+        wait_for_counts(cluster, 249, 1)
