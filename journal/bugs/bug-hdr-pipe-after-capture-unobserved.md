@@ -5,4 +5,5 @@
 - **Cause:** `measure_uncovered_time()` ignored the stopped pipe's period, and did not know that the `.hdr` pipe after an interrupted pipe states its gap.
 - **Fix:** That period is covered time, and the measure begins no earlier than such a successor.
 - **Test:** `test_period_of_a_stopped_hdr_pipe_is_observed`.
-- **Limits:** The period of a `.hdr` pipe that ends normally between two captures is still unobserved, because that pipe can be a replay.
+- **Cost:** A replay through a `.hdr` pipe that is stopped counts as observed time. No format changes, and the measure still takes one sort of the ledger's entries for each input.
+  A pipe that ends normally [was corrected later](bug-ended-hdr-pipe-unobserved.md).

@@ -109,7 +109,7 @@ CaptureTime measure_uncovered_time(const std::optional<FileIdentity>& file, Capt
     if (period.is_empty() || period.begin > end_time) {
       continue;
     }
-    // The period of any other .hdr input is only when it was read.
+    // The period of a .hdr file is only when it was read.
     if (entry->is_hdr && is_interrupted_pipe(*entry)) {
       // Its successor states the gap in any case.
       if (std::exchange(has_unstated_gap, false)) {
@@ -123,9 +123,12 @@ CaptureTime measure_uncovered_time(const std::optional<FileIdentity>& file, Capt
       has_unstated_gap = !is_interrupted_pipe(*entry);
     } else if (!entry->is_hdr) {
       periods.emplace(period.begin, period.end);
-    } else if (entry->files.empty() && predecessor != nullptr &&
-               is_interrupted_pipe(*predecessor) && predecessor->get_period().end <= period.begin) {
-      covered_end = std::max(covered_end, period.begin);  // This pipe has stated the gap before it.
+    } else if (entry->files.empty() && !entry->stream_ids.empty()) {
+      periods.emplace(period.begin, period.end);
+      if (predecessor != nullptr && is_interrupted_pipe(*predecessor) &&
+          predecessor->get_period().end <= period.begin) {
+        covered_end = std::max(covered_end, period.begin);  // It has stated the gap before it.
+      }
     }
   }
   if (covered_end == 0) {
