@@ -8,12 +8,15 @@
 #include <cstring>
 #include <fstream>
 #include <limits>
+#include <string_view>
 #include <vector>
 
 #include "common/bytes.h"
 
 namespace trafmat {
 namespace {
+
+constexpr std::string_view kIfbKind("ifb\0", 4);
 
 struct LinkMessage {
   nlmsghdr header;
@@ -25,6 +28,7 @@ LinkState parse_link_state(unsigned flags, ByteSpan attributes) {
   constexpr unsigned kCarrierFlag = 1U << 16;
   LinkState state{.is_up = (flags & IFF_UP) != 0, .has_carrier = (flags & kCarrierFlag) != 0};
   bool is_link_in_other_namespace = false;
+  bool is_ifb = false;
   for (std::size_t offset = 0; offset + sizeof(rtattr) <= attributes.size();) {
     const auto attribute = load_unaligned<rtattr>(&attributes[offset]);
     const std::size_t size =
@@ -41,11 +45,17 @@ LinkState parse_link_state(unsigned flags, ByteSpan attributes) {
       copy_value(state.link_index);
     } else if (attribute.rta_type == IFLA_STATS64) {
       copy_value(state.counters);
+    } else if (attribute.rta_type == IFLA_LINKINFO && value.size() > sizeof(rtattr)) {
+      // Its first nested attribute is the kind, if the device has one.
+      is_ifb = load_unaligned<rtattr>(value.data()).rta_type == IFLA_INFO_KIND &&
+               as_string_view(value.subspan(sizeof(rtattr))).starts_with(kIfbKind);
     }
     is_link_in_other_namespace |= attribute.rta_type == IFLA_LINK_NETNSID;
     offset += round_up(size, RTA_ALIGNTO);
   }
   state.link_index = is_link_in_other_namespace ? 0 : state.link_index;
+  // An ifb device counts there the mirrored packets that it discards after a capture has seen them.
+  state.counters.rx_dropped = is_ifb ? 0 : state.counters.rx_dropped;
   return state;
 }
 
