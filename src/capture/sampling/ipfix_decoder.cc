@@ -247,12 +247,18 @@ bool has_packet_records(ByteSpan sets, const Domain& domain) {
   return has_records;
 }
 
-bool has_only_configuration(ByteSpan sets, const DomainRun& run) {
+bool has_options_template(const DomainRun& run, std::uint16_t id) {
+  const auto layout = run.templates.find(id);
+  return layout != run.templates.end() && layout->second.is_options;
+}
+
+// Requires Domain::former_run, whose templates apply where the current run has none.
+bool has_only_configuration(ByteSpan sets, const Domain& domain) {
   bool has_other_sets = false;
   visit_sets(sets, [&](std::uint16_t set_id, const PacketReader&) {
-    const auto layout = run.templates.find(set_id);
-    has_other_sets |=
-        set_id >= kMinDataSet && (layout == run.templates.end() || !layout->second.is_options);
+    const DomainRun& run =
+        domain.get_run().templates.contains(set_id) ? domain.get_run() : *domain.former_run;
+    has_other_sets |= set_id >= kMinDataSet && !has_options_template(run, set_id);
   });
   return !has_other_sets;
 }
@@ -324,7 +330,7 @@ class IpfixDecoder final : public SampleDecoder {
     if (!domain.template_sequences.empty() && has_data_sets(sets)) {
       domain.template_sequences.clear();
     }
-    if (domain.former_run && !has_only_configuration(sets, domain.get_run())) {
+    if (domain.former_run && !has_only_configuration(sets, domain)) {
       domain.former_run.reset();
     }
     message.has_undecoded_records |= !is_well_formed;
@@ -623,6 +629,15 @@ class IpfixDecoder final : public SampleDecoder {
       } else if (const auto layout = domain.get_run().templates.find(set_id);
                  set_id >= kMinDataSet && layout != domain.get_run().templates.end()) {
         read_records(set, *layout, decoded_part, domain, message, batch);
+      } else if (domain.former_run && has_options_template(*domain.former_run, set_id) &&
+                 domain.held_records.empty()) {
+        // These rates apply only if that run is restored, which also adds them to state_count_.
+        const std::size_t state_count = state_count_;
+        std::swap(domain.get_run(), *domain.former_run);
+        read_records(set, *domain.get_run().templates.find(set_id), decoded_part, domain, message,
+                     batch);
+        std::swap(domain.get_run(), *domain.former_run);
+        state_count_ = state_count;
       } else if (set_id >= kMinDataSet) {
         ++statistics_.unknown_template_set_count;
         message.has_undecoded_records = true;

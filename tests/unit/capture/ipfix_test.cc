@@ -294,6 +294,39 @@ TEST(IpfixTest, OptionsWithTheirOwnSequenceAreNoRestart) {
   }
 }
 
+TEST(IpfixTest, OptionsWithTheirOwnSequenceNeedNoTemplate) {
+  for (const std::uint32_t step : {0, 1}) {
+    const auto make_options = [](std::uint16_t space) {
+      return make_ipfix_set(257, encode_u16({1, 1, space}));
+    };
+    std::vector messages = {make_timed_message(100, 0, make_templates() + make_options(99))};
+    std::vector<std::uint32_t> expected_rates;
+    for (std::uint32_t index = 1; index < 100; ++index) {
+      const std::uint16_t rate = index < 60 ? 100 : 200;
+      if (index == 40) {
+        messages.push_back(make_timed_message(100 + index, index, make_templates()));
+      }
+      if (index % 20 == 0) {
+        messages.push_back(
+            make_timed_message(100 + index, index / 20 * step, make_options(rate - 1)));
+      }
+      messages.push_back(
+          make_timed_message(100 + index, index, make_ipfix_set(256, make_sample(1, index))));
+      expected_rates.push_back(rate);
+    }
+    const DecodedInput input = decode_messages(messages);
+    EXPECT_EQ(input.sampling_rates, expected_rates);
+    EXPECT_EQ(input.total_loss, PacketLoss{});
+
+    // After a real restart whose templates are lost, the former ones decode no packet.
+    messages.push_back(make_timed_message(300, 0, make_options(9)));
+    messages.push_back(make_timed_message(300, 1, make_ipfix_set(256, make_sample(1, 0))));
+    const DecodedInput restarted = decode_messages(messages);
+    EXPECT_EQ(restarted.sampling_rates, expected_rates);
+    EXPECT_NE(restarted.total_loss.unknown_loss_count, 0U);
+  }
+}
+
 TEST(IpfixTest, UnrelatedRecordsOfBothDirectionsAllCount) {
   // Two routers behind one address, and a probe that states its one interface twice.
   for (const bool is_probe : {false, true}) {
