@@ -35,7 +35,7 @@ The tracker still decides in several functions. Merging them did not fit in the 
 | All followed files discard instead of refusing | Rejected: an entry includes its discarded packets, so `--overlap append` could not add them later. |
 | Lengths and ports in the key of a `.hdrx` record | Rejected: 0.4.0 would not recognize such entries, `--detail` would change keys, and spools lack high ports. A second digest only excludes candidates. |
 | The gap in a pipe's timestamps as the length of a pause | Not built: the drops follow the pause by the capture program's buffers. The pause is an upper bound: 5.9 s for 4.8 s of missing packets. |
-| Reading a capture after the hole of `copytruncate` | Not built: it needs a search for a record boundary, and a file header from another run. |
+| Reading a capture after the hole of `copytruncate` | [Built later](bugs/bug-copytruncate-packets-unread.md), without the file header. |
 
 ## What a second tester found in the first version
 
@@ -68,5 +68,5 @@ Collecting 10M packets with one thread, on three cores that the node shared, too
 | A file that is deleted while no follower runs, or between two listings without inotify | Stated as unobserved time of its true length. Nothing shows whether that time had packets. |
 | Consecutive late packets in the period of a deleted file | They equal an excerpt of that file. Sending them would widen an inference, so `collect` still refuses with the cause. |
 | A new collector whose clock and whose leader's clock are both behind | Its start equals that of an older collector under correct clocks, which must be fenced. |
-| The interface `any` | Not built. Classic BPF cannot read the input interface of an outgoing packet, and eBPF needs CAP_BPF. Omitting foreign source addresses would miss NAT, bridges and VLAN devices. |
-| Reading after `copytruncate`; the close of an idle stream in the log | Not tried. Each is a stated loss. The second needs a log record without packets. |
+| The interface `any` | [Stated](bugs/bug-any-counts-forwarded-packets-twice.md), but not counted once. Classic BPF cannot read the input interface of an outgoing packet, and eBPF needs CAP_BPF. Omitting foreign source addresses would miss NAT, bridges and VLAN devices. |
+| The close of an idle stream in the log | Not tried. It is a stated loss, and needs a log record without packets. |
