@@ -27,7 +27,10 @@ std::optional<SendWindow::Sample> sample_tcp_socket(int socket) {
 std::uint64_t count_acknowledged_bytes(int socket) {
   tcp_info info{};
   socklen_t size = sizeof(info);
-  return ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 ? info.tcpi_bytes_acked : 0;
+  if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
+    return 0;
+  }
+  return info.tcpi_bytes_acked + (std::uint64_t{info.tcpi_sacked} * info.tcpi_snd_mss);
 }
 
 }  // namespace trafmat

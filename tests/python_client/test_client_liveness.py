@@ -1,14 +1,16 @@
 """The client leaves a node that stops in any phase of a request."""
 
 import http.server
+import io
 import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 from harness.processes import TIMEOUT_SECONDS
-from trafmat import transport
+from trafmat import liveness, transport
 
 LONG_TIMEOUT_SECONDS = 2 * TIMEOUT_SECONDS
 
@@ -70,3 +72,37 @@ def test_fast_handshake_keeps_the_timeout_of_slow_probes(running_url):
     client = transport.Transport(urls, None, None, LONG_TIMEOUT_SECONDS, TIMEOUT_SECONDS)
 
     assert client.request_json("/v1/test", {}, bytes(1)) == 1
+
+
+def test_stalled_response_is_awaited_for_as_long_as_it_has_been_arriving(monkeypatch):
+    class Socket:
+        """Each 0.1 s of the first 10 s has a byte, and the last one follows 3 s later."""
+
+        now = 1000.0
+        timeout = 45
+        arrival_times = [1000 + 0.1 * index for index in range(100)] + [1013]
+
+        def gettimeout(self):
+            return self.timeout
+
+        def settimeout(self, timeout):
+            self.timeout = timeout
+
+        def receive_byte(self):
+            self.now = min(self.now + self.timeout, self.arrival_times[0])
+            if self.now < self.arrival_times[0]:
+                raise TimeoutError
+            self.arrival_times.pop(0)
+            return 1
+
+    connection = Socket()
+    monkeypatch.setattr(liveness, "time", SimpleNamespace(monotonic=lambda: connection.now))
+    monitor = liveness.LivenessMonitor(None)
+    monkeypatch.setattr(monitor, "_probe_node", lambda url: False)
+    reader = liveness._MonitoredReader(io.BytesIO(), lambda buffer, *options: monitor.run_operation(
+        "", connection, connection.receive_byte, *options))
+
+    assert [reader.readinto(None) for _ in range(101)] == [1] * 101
+    connection.arrival_times.append(connection.now + 44)
+    with pytest.raises(ConnectionError):
+        reader.readinto(None)

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import http.client
 import io
+import math
 import socket
 import time
 from collections.abc import Callable, Iterator
@@ -38,11 +39,14 @@ class LivenessMonitor:
             for scheme, pool_class in pool.pool_classes_by_scheme.items()}
 
     def run_operation(self, base_url: str, connection_socket: socket.socket,
-                      operation: Callable[[], int]) -> int:
-        """Repeats a `send` or `recv_into` for the socket's timeout, while the node is alive."""
+                      operation: Callable[[], int], min_wait_seconds: float = 0) -> int:
+        """Repeats a `send` or `recv_into` for the socket's timeout, while the node is alive.
+
+        No probe is sent for the first `min_wait_seconds`.
+        """
         timeout = connection_socket.gettimeout()
         start_time = time.monotonic()
-        delay = MIN_PROBE_DELAY_SECONDS
+        delay = max(MIN_PROBE_DELAY_SECONDS, min(min_wait_seconds, timeout or math.inf))
         try:
             while True:
                 connection_socket.settimeout(delay)
@@ -86,17 +90,25 @@ class LivenessMonitor:
 
 
 class _MonitoredReader(io.RawIOBase):
-    """Replaces `socket_file`, which is unusable after a timeout but keeps the socket open."""
+    """Replaces `socket_file`, which is unusable after a timeout but keeps the socket open.
 
-    def __init__(self, socket_file: Any, receive_into: Callable[[Any], int]) -> None:
+    Another node would start at the first byte, so a stalled response is awaited for as long as it
+    has been arriving.
+    """
+
+    def __init__(self, socket_file: Any, receive_into: Callable[[Any, float], int]) -> None:
         self._socket_file = socket_file
         self._receive_into = receive_into
+        self._first_byte_time: float | None = None
 
     def readable(self) -> bool:
         return True
 
     def readinto(self, buffer: Any) -> int:
-        return self._receive_into(buffer)
+        now = time.monotonic()
+        byte_count = self._receive_into(buffer, now - (self._first_byte_time or now))
+        self._first_byte_time = self._first_byte_time or time.monotonic()
+        return byte_count
 
     def close(self) -> None:
         self._socket_file.close()
@@ -141,11 +153,13 @@ def _derive_pool_class(pool_class: Any, monitor: LivenessMonitor) -> type:
             return response
 
         def run_operation(self, connection_socket: socket.socket,
-                          operation: Callable[[Any], int], buffer: Any) -> int:
+                          operation: Callable[[Any], int], buffer: Any,
+                          min_wait_seconds: float = 0) -> int:
             if not self.is_monitored:
                 return operation(buffer)
             host = f"[{self.host}]" if ":" in self.host else self.host
             return monitor.run_operation(f"{pool_class.scheme}://{host}:{self.port}",
-                                         connection_socket, lambda: operation(buffer))
+                                         connection_socket, lambda: operation(buffer),
+                                         min_wait_seconds)
 
     return type(pool_class.__name__, (pool_class,), {"ConnectionCls": MonitoredConnection})
