@@ -83,23 +83,28 @@ bool is_readable(const wire::GroupDescriptor& descriptor) {
   return descriptor.attachment_sizes_size() != 0;
 }
 
-// False after record_read_error(), and on a read-only disk.
-bool is_writable(const std::filesystem::path& path) {
+// True after record_read_error(), and if the inode is unreadable.
+bool has_read_error(const std::filesystem::path& path) {
   struct stat status{};
-  return access(path.c_str(), W_OK) == 0 && stat(path.c_str(), &status) == 0 &&
-         (status.st_mode & S_IWUSR) != 0;
+  return stat(path.c_str(), &status) != 0 || (status.st_mode & S_IWUSR) == 0;
 }
 
-// A read error can pass, so the first one fails, and only a later one makes the file damaged. The
+bool is_writable(const std::filesystem::path& path) {
+  return access(path.c_str(), W_OK) == 0 && !has_read_error(path);
+}
+
+// A read error can pass, so the first one fails, and only the next one makes the file damaged. The
 // file's mode records it, which needs no free space.
 Result<std::optional<wire::GroupDescriptor>> record_read_error(const std::filesystem::path& path,
                                                                int error_number) {
-  if (is_writable(path) && chmod(path.c_str(), S_IRUSR) == 0) {
-    return make_error(ErrorCode::kIoError,
-                      "{}; if that persists after a restart, its packets are counted as lost",
-                      make_system_error(error_number, "cannot read " + path.string()).message);
+  if (has_read_error(path)) {
+    return std::optional<wire::GroupDescriptor>();
   }
-  return std::optional<wire::GroupDescriptor>();
+  const bool is_recorded = chmod(path.c_str(), S_IRUSR) == 0;
+  return make_error(ErrorCode::kIoError, "{}; {}",
+                    make_system_error(error_number, "cannot read " + path.string()).message,
+                    is_recorded ? "if that persists after a restart, its packets are counted as lost"
+                                : "make the spool writable, and start again");
 }
 
 // Returns nullopt if the file is missing, corrupt, or unreadable again. Reads and verifies the
@@ -161,6 +166,9 @@ Result<std::optional<wire::GroupDescriptor>> read_group_file(const std::filesyst
     for (const std::uint64_t size : descriptor.attachment_sizes()) {
       attachments->push_back(contents.slice(offset, size));
       offset += size;
+    }
+    if (has_read_error(path)) {
+      fchmod(file.get(), S_IRUSR | S_IWUSR);
     }
   }
   return std::optional(std::move(descriptor));

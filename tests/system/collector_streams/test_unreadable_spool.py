@@ -4,7 +4,7 @@ import os
 import subprocess
 
 import pytest
-from harness.collection import run_collect
+from harness.collection import open_collector, run_collect
 from harness.processes import BINARY, TIMEOUT_SECONDS
 from harness.reference import make_headers
 from harness.segment_files import invert_byte
@@ -62,6 +62,41 @@ def test_file_is_delivered_once_its_read_error_has_passed(spooled_file, tmp_path
 
     assert machine.control.failed_read_count > 0
     assert wait_for_totals(cluster, 3 * PART_HEADER_COUNT) == [4 * PART_HEADER_COUNT, 0, 1]
+
+
+def test_successful_read_clears_an_earlier_read_error(spooled_file, tmp_path):
+    cluster, path = spooled_file
+    machine = Machine(path.parent, tmp_path / "shim", build_shim(tmp_path))
+    machine.set_bad_pages([(path, PAGE_SIZE)])
+    options = ["--spool-dir", path.parent, *HDR_PIPE]
+    run_collect(cluster, *options, input="", check=False, env=os.environ | machine.environment)
+    cluster.kill_node(0)
+    with open_collector(cluster, *options, first_message=b"retrying"):
+        pass  # It has read the whole file.
+    cluster.restart_node(0)
+    run_collect(cluster, *options, input="", check=False, env=os.environ | machine.environment)
+
+    run_collect(cluster, *options, input="")
+
+    assert wait_for_totals(cluster, 3 * PART_HEADER_COUNT)[0] == 4 * PART_HEADER_COUNT
+
+
+def test_read_error_on_a_read_only_disk_discards_nothing(spooled_file, tmp_path):
+    if subprocess.run([*UNSHARE_COMMAND, "true"]).returncode != 0:
+        pytest.skip("needs user and mount namespaces")
+    cluster, path = spooled_file
+    machine = Machine(path.parent, tmp_path / "shim", build_shim(tmp_path))
+    machine.set_bad_pages([(path, PAGE_SIZE)])
+    result = subprocess.run(
+        [*UNSHARE_COMMAND, "sh", "-ec", 'mount --bind -o ro "$0" "$0"; exec env "$@"', path.parent,
+         *(f"{name}={value}" for name, value in machine.environment.items()), BINARY, "collect",
+         "--cluster", cluster.cluster_file, "--feed=0", "--spool-dir", path.parent, *HDR_PIPE],
+        input="", capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+
+    run_collect(cluster, "--spool-dir", path.parent, *HDR_PIPE, input="")
+
+    assert wait_for_totals(cluster, 3 * PART_HEADER_COUNT) == [4 * PART_HEADER_COUNT, 0, 1]
+    assert "make the spool writable" in result.stderr
 
 
 def test_corrupt_file_on_a_read_only_disk_is_a_loss(spooled_file):
