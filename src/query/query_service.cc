@@ -30,6 +30,8 @@ namespace {
 constexpr std::size_t kFrontierCacheBytes = std::size_t{2} << 20;
 // The HTTP server's estimate for a query covers a cut of this many feeds.
 constexpr std::size_t kMaxUngrantedWindowCount = 64;
+// Two polls of the peers' clocks.
+constexpr Duration kClockAgreementTimeout = std::chrono::milliseconds(500);
 
 struct Answer {
   ResolvedCut cut;
@@ -55,6 +57,10 @@ Result<CutSelector> parse_cut_selector(const Parameters& parameters, UnixMicros 
     TRAFMAT_ASSIGN(selector, parse_selector(parameters, now));
   }
   return selector;
+}
+
+bool has_time_parameter(const Parameters& parameters) {
+  return parameters.contains("at") || has_time_range(parameters);
 }
 
 // Retention or a loss can overtake a frontier that lags, but the next one omits the lost windows.
@@ -124,6 +130,20 @@ class QueryService::State {
                   frontiers),
         live_batcher(executor, config, cluster, resolver, summaries,
                      [this](int level) { publisher.report_cut_ahead(level); }) {}
+
+  // Returns the time from which a request's relative times count. A node that has just started
+  // first waits for its peers, because its own clock may be the wrong one.
+  Task<Result<UnixMicros>> get_request_time(bool has_time) {
+    if (has_time && cluster_view.get_placement()->feature_version > kFirstFeatureVersion &&
+        !cluster_view.has_clock_agreement()) {
+      TRAFMAT_CO_TRY(co_await run_on(executor, resolver.confirm_view({})));
+      const TimePoint deadline = Clock::now() + kClockAgreementTimeout;
+      while (!cluster_view.has_clock_agreement() && Clock::now() < deadline) {
+        co_await sleep_for(std::chrono::milliseconds(10));
+      }
+    }
+    co_return cluster_view.get_cluster_time();
+  }
 
   Task<Result<Answer>> find_answer(Selector selector, QueryOptions options,
                                    JobProgressPtr /*progress*/) {
@@ -206,8 +226,9 @@ Task<Result<SharedBytes>> QueryService::answer_query(Parameters parameters,
       parameters,
       {"level", "index", "at", "from", "to", "sequence_end", "feeds", "top", "metrics", "weight",
        "group", "sources", "destinations", "exclude_sources", "exclude_destinations"}));
-  TRAFMAT_CO_ASSIGN(const CutSelector selector,
-                    parse_cut_selector(parameters, state_->cluster_view.get_cluster_time()));
+  TRAFMAT_CO_ASSIGN(const UnixMicros now,
+                    co_await state_->get_request_time(has_time_parameter(parameters)));
+  TRAFMAT_CO_ASSIGN(const CutSelector selector, parse_cut_selector(parameters, now));
   TRAFMAT_CO_ASSIGN(const QueryOptions options, parse_query_options(parameters));
   const auto find_answer = [&](const auto& value) {
     return state_->find_answer(value, options, progress);
@@ -229,8 +250,8 @@ Task<Result<SharedBytes>> QueryService::answer_query(Parameters parameters,
 }
 
 Task<Result<SharedBytes>> QueryService::answer_history(Parameters parameters) {
-  TRAFMAT_CO_ASSIGN(const HistoryRequest request,
-                    parse_history_request(parameters, state_->cluster_view.get_cluster_time()));
+  TRAFMAT_CO_ASSIGN(const UnixMicros now, co_await state_->get_request_time(/*has_time=*/true));
+  TRAFMAT_CO_ASSIGN(const HistoryRequest request, parse_history_request(parameters, now));
   TRAFMAT_CO_ASSIGN(History history,
                     co_await run_on(state_->executor, state_->history.read_history(request)));
   co_return co_await state_->context.workers.run(Priority::kQuery, [&] {
@@ -240,9 +261,8 @@ Task<Result<SharedBytes>> QueryService::answer_history(Parameters parameters) {
 
 Task<Result<SharedBytes>> QueryService::answer_report(Parameters parameters) {
   const UnixMicros interval = state_->rollups.get_interval();
-  TRAFMAT_CO_ASSIGN(
-      const ReportRequest request,
-      parse_report_request(parameters, state_->cluster_view.get_cluster_time(), interval));
+  TRAFMAT_CO_ASSIGN(const UnixMicros now, co_await state_->get_request_time(/*has_time=*/true));
+  TRAFMAT_CO_ASSIGN(const ReportRequest request, parse_report_request(parameters, now, interval));
   const Selector selector{.feeds = request.feeds};
   TRAFMAT_CO_TRY(co_await run_on(state_->executor, state_->resolver.check_feeds_exist(selector)));
   TRAFMAT_CO_ASSIGN(const RollupReport report,
@@ -253,8 +273,9 @@ Task<Result<SharedBytes>> QueryService::answer_report(Parameters parameters) {
 }
 
 Task<Result<SharedBytes>> QueryService::follow_windows(Parameters parameters) {
-  TRAFMAT_CO_ASSIGN(const FollowRequest request,
-                    parse_follow_request(parameters, state_->cluster_view.get_cluster_time()));
+  TRAFMAT_CO_ASSIGN(const UnixMicros now,
+                    co_await state_->get_request_time(has_time_parameter(parameters)));
+  TRAFMAT_CO_ASSIGN(const FollowRequest request, parse_follow_request(parameters, now));
   TRAFMAT_CO_ASSIGN(FollowedWindows followed,
                     co_await run_on(state_->executor, state_->follower.follow_windows(request)));
   co_return co_await state_->context.workers.run(Priority::kQuery, [&] {
@@ -263,8 +284,9 @@ Task<Result<SharedBytes>> QueryService::follow_windows(Parameters parameters) {
 }
 
 Task<Result<SharedBytes>> QueryService::list_windows(Parameters parameters) {
-  TRAFMAT_CO_ASSIGN(const WindowListRequest request,
-                    parse_window_list_request(parameters, state_->cluster_view.get_cluster_time()));
+  TRAFMAT_CO_ASSIGN(const UnixMicros now,
+                    co_await state_->get_request_time(has_time_parameter(parameters)));
+  TRAFMAT_CO_ASSIGN(const WindowListRequest request, parse_window_list_request(parameters, now));
   TRAFMAT_CO_ASSIGN(
       const std::vector<FeedWindows> feeds,
       co_await run_on(state_->executor, collect_windows(request, state_->resolver, state_->logs,
@@ -278,8 +300,9 @@ bool QueryService::has_response_waiters() const { return state_->response_memory
 
 Task<Result<ResolvedCut>> QueryService::resolve_cut(Parameters parameters,
                                                     bool allows_mixed_rates) {
-  TRAFMAT_CO_ASSIGN(const CutSelector selector,
-                    parse_cut_selector(parameters, state_->cluster_view.get_cluster_time()));
+  TRAFMAT_CO_ASSIGN(const UnixMicros now,
+                    co_await state_->get_request_time(has_time_parameter(parameters)));
+  TRAFMAT_CO_ASSIGN(const CutSelector selector, parse_cut_selector(parameters, now));
   const auto resolve_selector = [this](const auto& value) { return state_->resolve_cut(value); };
   TRAFMAT_CO_ASSIGN(ResolvedCut cut,
                     co_await run_on(state_->executor, std::visit(resolve_selector, selector)));

@@ -3,10 +3,12 @@
 import random
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlencode
 
 import pytest
+from harness.api import Api
 from harness.processes import BINARY, run_trafmat, wait_until
 from harness.reference import make_headers
 from harness.reports import wait_for_report
@@ -213,6 +215,26 @@ def test_report_states_intervals_that_a_large_step_repeats(machine, start_cluste
     period = {"from": format_time(begin_time), "to": format_time(begin_time + batch_count)}
     wait_for_report(api, batch_count + 1000, **{"from": "-1h"})
     assert api.get_json("/v1/report", **period)["lost_periods"]
+
+
+def test_first_node_after_an_outage_resolves_no_time_with_its_wrong_clock(
+        start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(node_count=3)
+    cluster.api.send_headers(0, HEADERS)
+    for node_id in range(3):
+        cluster.kill_node(node_id)
+    with monkeypatch.context() as patch:
+        use_machine(patch, Path("/proc"), tmp_path).control.clock_offset_seconds = 7200
+        cluster.restart_node(0)
+    api = Api([cluster.nodes[0]["http_address"]], cluster.read_token("operator"))
+
+    with ThreadPoolExecutor() as executor:
+        answer = executor.submit(api.query, **{"from": "-1h"})
+        time.sleep(1)  # The request must be right whenever it arrives.
+        cluster.restart_node(1)
+        cluster.restart_node(2)
+
+    assert answer.result()["valid_packets"] == len(HEADERS)
 
 
 def expire_batches_of_a_wrong_clock(machine, start_cluster, duration_seconds):  # noqa: F811
