@@ -178,7 +178,9 @@ class DescriptorSource final : public ByteSource {
     if (!pipe_monitor_) {
       return !stop_;
     }
-    for (int timeout = kBusyPollMilliseconds; !stop_; timeout = kStopPollMilliseconds) {
+    // Only the first poll can show that the pipe has stayed empty since the previous read.
+    for (int timeout = 0; !stop_;
+         timeout = timeout == 0 ? kBusyPollMilliseconds : kStopPollMilliseconds) {
       const TimePoint begin = Clock::now();
       TRAFMAT_ASSIGN(const bool is_readable, poll_descriptor(descriptor_.get(), timeout));
       pipe_monitor_->record_poll(begin, Clock::now(), std::chrono::milliseconds(timeout),
