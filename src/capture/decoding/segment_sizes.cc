@@ -12,6 +12,7 @@ namespace trafmat {
 namespace {
 
 constexpr std::size_t kTcpHeaderBytes = 20;
+constexpr std::uint8_t kPushFlag = 8;
 constexpr std::size_t kGenerationSize = std::size_t{1} << 18;
 constexpr std::size_t kFilterBytes = 1024;
 // Linux raises a smaller announced size to this one.
@@ -162,7 +163,9 @@ SegmentSizes::ConnectionMtu SegmentSizes::select_mtu(const IpPayload& payload, S
   const bool had_conflict = sender.fits_own_size && sender.fits_receiver_size;
   const bool fits_only_sender = fits_sender && !fits_receiver;
   sender.fits_own_size |= fits_only_sender;
-  sender.fits_receiver_size |= fits_receiver && receiver_count > 1 && !fits_sender;
+  // A single segment that ends a write has the application's size, and otherwise TCP's.
+  const bool ends_write = (payload.bytes[13] & kPushFlag) != 0;
+  sender.fits_receiver_size |= fits_receiver && (receiver_count > 1 || !ends_write) && !fits_sender;
   if (sender.fits_own_size != sender.fits_receiver_size) {
     return {sender.fits_own_size ? sender.mtu : receiver_mtu};
   }

@@ -105,6 +105,21 @@ def test_first_write_does_not_select_the_wrong_segment_size(tmp_path):
     assert report["valid_packets"] == 17 or report.get("unknown_losses"), report
 
 
+@pytest.mark.parametrize("flags, expected_loss_count", [(16, 0), (24, 10)], ids=["ack", "push"])
+def test_full_segments_show_that_a_sender_exceeds_its_own_size(
+        tmp_path, flags, expected_loss_count):
+    """Their checksum is left to the card, like that of merged packets."""
+    record = bytearray(make_tcp_file(1, flags, data_bytes=1460)[len(FILE_HEADER):])
+    pseudo_header_sum = sum(struct.unpack_from(">4H", record, 28)) + 6 + 1480
+    struct.pack_into(">H", record, 52, pseudo_header_sum % 0xFFFF)
+    path = tmp_path / "0.pcap"
+    path.write_bytes(make_tcp_file(0, 2, struct.pack(">BBH", 2, 4, 1400)) + record * 10)
+
+    report = analyze_file(path, "--mtu=1500")
+
+    assert (report["valid_packets"], report.get("unknown_losses", 0)) == (11, expected_loss_count)
+
+
 def test_drops_in_a_file_after_merged_packets_are_a_lower_bound(tmp_path):
     def make_block(block_type, body):
         return struct.pack("<II", block_type, 12 + len(body)) + body + struct.pack(
