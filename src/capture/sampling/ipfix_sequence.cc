@@ -57,8 +57,13 @@ bool IpfixSequence::is_restart(const Message& message, bool has_data_sets) const
 
 bool IpfixSequence::is_old_message(const Message& message) const {
   const auto has_message = [&](const Gap& gap) { return gap.contains_sequence(message.sequence); };
-  return next_sequence_ && message.export_time < export_time_ &&
-         export_time_ - message.export_time <= kMaxDelaySeconds &&
+  const bool has_earlier_time =
+      message.export_time < export_time_ && export_time_ - message.export_time <= kMaxDelaySeconds;
+  // An exporter that numbers its messages wrongly stays within one message of next_sequence_.
+  const bool has_earlier_number = next_sequence_ && message.export_time <= export_time_ &&
+                                  *next_sequence_ - message.sequence > kMaxMessageRecordCount &&
+                                  !is_restart(message, true);
+  return next_sequence_ && (has_earlier_time || has_earlier_number) &&
          message.sequence - first_sequence_ < *next_sequence_ - first_sequence_ &&
          std::ranges::none_of(gaps_, has_message) &&
          std::ranges::none_of(closed_gaps_, has_message);
