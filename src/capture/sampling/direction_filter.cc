@@ -24,6 +24,7 @@ constexpr std::uint64_t kForwardingCount = 256;
 constexpr std::uint64_t kMaxUnmatchedCount = 96;
 constexpr std::uint64_t kMaxUnsampledUnmatchedCount = 16;
 constexpr std::uint32_t kMaxUnmatchedOriginCount = 8;
+constexpr std::uint64_t kMaxFinalUnmatchedCount = 4;  // At the end of a command, without any match.
 constexpr std::uint32_t kReceivedOrigin = UINT32_MAX;
 constexpr std::size_t kDomainFlagIndex = 8;
 
@@ -115,6 +116,21 @@ bool DirectionFilter::check_sample(const DirectedSample& sample,
   return !verdict.is_repeated;
 }
 
+void DirectionFilter::finish_stream(SampleStatistics& statistics, PacketLoss& loss) {
+  const bool has_stated_loss = period_end_count_ != 0;
+  if (has_stated_loss || !counts_once()) {
+    return;
+  }
+  std::uint64_t count = 0;
+  for (Device& device : devices_.get_states()) {
+    if (device.unmatched_count >= kMaxFinalUnmatchedCount && !device.has_matched_origin) {
+      count += std::exchange(device.unmatched_count, 0);
+    }
+  }
+  statistics.uncertain_sample_count += count;
+  loss.unknown_loss_count += count != 0 ? 1 : 0;
+}
+
 DirectionFilter::Verdict DirectionFilter::check_directed(const DirectedSample& sample,
                                                          std::size_t device_index) {
   Verdict verdict{sample.is_ingress, sample.is_egress};
@@ -139,9 +155,7 @@ DirectionFilter::Verdict DirectionFilter::check_directed(const DirectedSample& s
     (device.has_overlap ? verdict.is_repeated : verdict.is_uncertain) = true;
   }
   // The option selects among the samples that have a direction without a comparison.
-  const bool counts_once =
-      direction_ == SflowDirection::kUnspecified || direction_ == SflowDirection::kOnce;
-  verdict.is_uncertain &= counts_once;
+  verdict.is_uncertain &= counts_once();
   // The device samples both directions, or one that does not count.
   if (sample.is_egress && has_input &&
       (known_port_count != 0 || direction_ == SflowDirection::kIngress)) {
@@ -303,6 +317,7 @@ bool DirectionFilter::compare_links(const DirectedSample& sample, Device& device
     if (const std::uint32_t* count = recent_origins_.find_value(key);
         count != nullptr && *count != kReceivedOrigin) {
       device.unmatched_count -= std::min<std::uint64_t>(device.unmatched_count, *count);
+      device.has_matched_origin = true;
     }
     recent_origins_.set_value(key, kReceivedOrigin);
   }
@@ -328,6 +343,7 @@ bool DirectionFilter::check_origin(const DirectedSample& sample, Device& device)
   const std::uint64_t key = hash_device(*device.key, origin);
   const std::uint32_t* previous = recent_origins_.find_value(key);
   if (previous != nullptr && *previous == kReceivedOrigin) {
+    device.has_matched_origin = true;
     return false;
   }
   const std::uint32_t count =

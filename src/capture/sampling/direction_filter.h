@@ -40,6 +40,10 @@ class DirectionFilter {
   bool check_sample(const DirectedSample& sample, std::optional<std::size_t> device_index,
                     SampleStatistics& statistics, PacketLoss& loss);
 
+  // No snapshot has the counts of check_origin(), so a short command would never reach their limits.
+  // Adds an unknown loss if a device has had only such omitted samples.
+  void finish_stream(SampleStatistics& statistics, PacketLoss& loss);
+
   // Whether the missing neighbors of an ingress sample count.
   [[nodiscard]] bool counts_ingress() const { return direction_ != SflowDirection::kEgress; }
   [[nodiscard]] bool has_egress_records(std::size_t device_index) {
@@ -80,6 +84,7 @@ class DirectionFilter {
     bool has_undirected = false;
     bool has_unstated_undirected = false;  // Whether one has counted while suspect_count was 0.
     std::uint64_t unmatched_count = 0;     // See check_origin().
+    bool has_matched_origin = false;       // Whether an ingress sample has had one of those.
     std::optional<DeviceKey> key;          // Set by find_device().
   };
 
@@ -100,6 +105,9 @@ class DirectionFilter {
     bool is_uncertain = false;
   };
 
+  [[nodiscard]] bool counts_once() const {
+    return direction_ == SflowDirection::kUnspecified || direction_ == SflowDirection::kOnce;
+  }
   Device& get_device(std::size_t index) {
     return devices_.get_states()[devices_.resolve_index(index)];
   }

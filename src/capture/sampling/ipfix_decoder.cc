@@ -359,6 +359,7 @@ class IpfixDecoder final : public SampleDecoder {
   // The held records remain, because a later command may read their rate.
   void finish_stream(HeaderBatch& batch) override {
     close_gaps(UINT64_MAX);
+    directions_.finish_stream(statistics_, loss_);
     for (Domain& domain : domains_.get_states()) {
       release_held_records(domain, batch, /*is_final=*/true);
       if (counts_unknown_rate()) {

@@ -126,6 +126,11 @@ class SflowDecoder final : public SampleDecoder {
     }
   }
 
+  void finish_stream(HeaderBatch& /*batch*/) override {
+    close_gaps(UINT64_MAX);
+    directions_.finish_stream(statistics_, loss_);
+  }
+
   void reset_sequences() override {
     for (Exporter& exporter : exporters_.get_states()) {
       exporter.runs.get_current() = {};
