@@ -69,3 +69,8 @@ CPU seconds of `analyze` for a million ingress samples of 5,000 flows, three alt
 | sFlow of aggregates | 0.19 to 0.31 | 0.38 to 0.57 | 0.49 to 0.76 |
 | IPFIX with `flowDirection` | 0.14 to 0.19 | 0.19 to 0.28 | 0.19 to 0.24 |
 | IPFIX without | 0.15 to 0.24 | 0.16 to 0.22 | 0.39 to 0.46 |
+
+## A changed template after a pause
+
+An unknown loss for a template that changes after a pause with missing records marked the reviewer's restart, in which 31 packets counted for 21.
+But it was a false loss in three cases of `test_counts_and_losses_match_the_model`, whose exporters lose messages and change templates without a restart. It was not kept.
