@@ -40,8 +40,8 @@ class DirectionFilter {
   bool check_sample(const DirectedSample& sample, std::optional<std::size_t> device_index,
                     SampleStatistics& statistics, PacketLoss& loss);
 
-  // No snapshot has the counts of check_origin(), so a short command would never reach their limits.
-  // Adds an unknown loss if a device has had only such omitted samples.
+  // No snapshot has the counts of check_origin(), so a short command would never reach their
+  // limits. Adds an unknown loss if a device has had only such omitted samples.
   void finish_stream(SampleStatistics& statistics, PacketLoss& loss);
 
   // Whether the missing neighbors of an ingress sample count.
