@@ -10,7 +10,6 @@
 #include "common/retry.h"
 #include "common/text.h"
 #include "query/select/frame_boundary.h"
-#include "query/select/window_lookup.h"
 
 namespace trafmat {
 namespace {
@@ -324,12 +323,13 @@ Task<Result<ResolvedCut>> TimeRangeResolver::admit_and_read_cut(
                       std::back_inserter(feeds));
     std::ranges::sort(feeds);
   }
-  std::vector<FeedId> unreachable_feeds;
-  std::ranges::copy_if(feeds, std::back_inserter(unreachable_feeds),
-                       make_unreachable_feed_filter(cluster_));
-  if (!unreachable_feeds.empty()) {
-    TRAFMAT_CO_TRY(co_await retry_attempt(
-        timeout_, [&](TimePoint) { return read_tails(logs_, unreachable_feeds); }));
+  std::vector<FeedId> suspect_feeds;
+  std::ranges::copy_if(feeds, std::back_inserter(suspect_feeds),
+                       availability_.make_suspect_filter());
+  if (!suspect_feeds.empty()) {
+    const auto read_suspect_tails = [&](TimePoint) { return read_tails(logs_, suspect_feeds); };
+    TRAFMAT_CO_TRY(
+        availability_.record_result(co_await retry_attempt(timeout_, read_suspect_tails)));
   }
   TRAFMAT_CO_ASSIGN(
       const FairSemaphore::Permit permit,
@@ -341,7 +341,8 @@ Task<Result<ResolvedCut>> TimeRangeResolver::admit_and_read_cut(
 Task<Result<ResolvedCut>> TimeRangeResolver::read_cut(const TimeRangeSelector& selector,
                                                       const std::vector<FeedId>& feeds,
                                                       const std::optional<FrontierView>& view) {
-  TRAFMAT_CO_ASSIGN(const std::vector<LogTail> tails, co_await read_tails(logs_, feeds));
+  TRAFMAT_CO_ASSIGN(const std::vector<LogTail> tails,
+                    availability_.record_result(co_await read_tails(logs_, feeds)));
   TimeRange range = selector.range;
   TimeRange past_range = range;
   if (selector.includes_tails) {

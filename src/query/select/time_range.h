@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/parameters.h"
+#include "query/select/feed_availability.h"
 #include "query/select/resolved_cut.h"
 #include "query/select/selector_resolver.h"
 
@@ -69,6 +70,7 @@ class TimeRangeResolver {
   ClusterView& cluster_;
   LogService& logs_;
   SelectorResolver& resolver_;
+  FeedAvailability availability_{cluster_};
 };
 
 }  // namespace trafmat

@@ -82,13 +82,6 @@ Task<Result<std::vector<Window>>> look_up_windows(LogService& logs, std::vector<
                                    [&](TimePoint) { return read_windows(logs, ranges); });
 }
 
-std::function<bool(FeedId)> make_unreachable_feed_filter(ClusterView& cluster) {
-  return [nodes = cluster.get_peer_health().list_unreachable_peers(Clock::now()),
-          placement = cluster.get_placement()](FeedId feed) {
-    return !nodes.empty() && std::ranges::binary_search(nodes, placement->get_log_leader(feed));
-  };
-}
-
 Task<Status> check_accepted_losses(LogService& logs, Cut cut, bool has_failed) {
   std::vector<LogId> feeds(cut.size());
   std::ranges::transform(cut, feeds.begin(), &FeedRange::feed);

@@ -1,9 +1,7 @@
 #pragma once
 
-#include <functional>
 #include <vector>
 
-#include "control/cluster_view.h"
 #include "query/select/resolved_cut.h"
 #include "storage/log/log_service.h"
 
@@ -12,10 +10,6 @@ namespace trafmat {
 // Reads the sequence numbers, times and totals of committed `ranges` from the feeds' logs. Those of
 // an end that is no multiple of 2^kMinLevel are left unset, except for an open window's time_end.
 Task<Result<std::vector<Window>>> look_up_windows(LogService& logs, std::vector<FeedRange> ranges);
-
-// Returns whether a feed's leader is unreachable now. A request waits for such a feed before it
-// takes an evaluation slot, which the requests for other feeds need.
-std::function<bool(FeedId)> make_unreachable_feed_filter(ClusterView& cluster);
 
 // Returns kExpired if `cut` has packets whose loss an operator has accepted. Unless a read of it
 // `has_failed`, ignores the range of LogTail::lost_ranges that also covers readable packets.

@@ -412,9 +412,8 @@ Task<Result<CutSummaryPtr>> SummaryProvider::admit_and_evaluate(CutSummaryReques
   FairSemaphore::Permit permit;
   if (request.requester == Requester::kAnalyst) {
     // The evaluation needs this lookup too, and would hold its slot while that waits.
-    if (std::ranges::any_of(request.cut, make_unreachable_feed_filter(cluster_),
-                            &FeedRange::feed)) {
-      TRAFMAT_CO_TRY(co_await look_up_windows(logs_, request.cut));
+    if (std::ranges::any_of(request.cut, availability_.make_suspect_filter(), &FeedRange::feed)) {
+      TRAFMAT_CO_TRY(availability_.record_result(co_await look_up_windows(logs_, request.cut)));
     }
     TRAFMAT_CO_ASSIGN(permit, co_await admission_.admit_evaluation(
                                   estimate_cost_packets(request.cut, request.options)));
@@ -447,7 +446,7 @@ Task<Result<CutSummaryPtr>> SummaryProvider::evaluate_cut(Cut cut, QueryOptions 
     summary = Summary{.unique_sources = 0, .unique_destinations = 0};
   }
   CutSummary value;
-  TRAFMAT_CO_ASSIGN(value.windows, co_await lookup.wait());
+  TRAFMAT_CO_ASSIGN(value.windows, availability_.record_result(co_await lookup.wait()));
   TRAFMAT_CO_ASSIGN(value.summary, std::move(summary));
   co_return std::make_shared<const CutSummary>(std::move(value));
 }

@@ -9,6 +9,7 @@
 #include "query/execute/evaluator.h"
 #include "query/publish/publisher_log_reader.h"
 #include "query/query_service.h"
+#include "query/select/feed_availability.h"
 #include "query/summary/cut_summary.h"
 #include "query/summary/lru_cache.h"
 
@@ -67,6 +68,7 @@ class SummaryProvider {
   LogService& logs_;
   Evaluator& evaluator_;
   PublisherLogReader& publisher_log_;
+  FeedAvailability availability_{cluster_};
 
   LruCache<Key, CutSummaryPtr> cache_;
   // Separate, so that two nodes that each take the other for the coordinator do not deadlock.
