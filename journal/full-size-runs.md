@@ -96,3 +96,8 @@ but its share fell only 3 and 9 s later, and the planned move took another 4 to 
 After the restart of set 9, the owners made 1.7 million scans and 2.2 million reads of remote parts, which is every byte once more. Nine moves of tiles had separated the owners from the parts that they store.
 
 One further run was lost, about 15 core-hours: I put two runs into one command, and the second joined the first one's etcd.
+
+## Release 0.5.0
+
+**Question,** which one machine cannot answer because it carries a sixth of the rate: are `exchange`, `exchange-failover` and `attack` valid at 2 billion packets/s on the frozen source, with the whole oracle?
+The README states these figures. 28 servers and 16 collector machines are the smallest cluster that has carried the rate. Each set is kept as it comes, and every run is reported.

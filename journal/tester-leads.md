@@ -84,7 +84,7 @@ deleted cooldowns, deferral, throttle and retention watcher. The acceptance of a
 
 ## Testers of the limits, and of the rewrites of repair, handovers and frame times
 
-Three independent testers (models) tried the system as a whole, and seven more the fixes that followed.
+Three independent testers (models) tried the system as a whole, and six more the fixes that followed.
 
 | Tester | Finds | What held |
 |---|---|---|
