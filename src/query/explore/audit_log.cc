@@ -34,6 +34,8 @@ constexpr const char* kConfirmedDomainsKey = "/trafmat/audit/domains_version";
 constexpr Duration kRepairInterval = std::chrono::seconds(2);
 // Limits a node's writes of its expected keys to etcd.
 constexpr Duration kMinSynchronizationInterval = std::chrono::milliseconds(100);
+// An append then sends its record to all nodes instead.
+constexpr Duration kEtcdWriteTimeout = std::chrono::milliseconds(500);
 constexpr Duration kAllNodesTimeout = std::chrono::seconds(30);
 // From this version, every node that has run has stored its expected keys.
 constexpr FeatureVersion kExpectedKeysFeatureVersion = 5;
@@ -43,6 +45,11 @@ constexpr std::size_t kComparedKeyCount = 16384;
 constexpr std::size_t kSpareReplicaCount = 3;
 
 using WireKeys = google::protobuf::RepeatedPtrField<wire::AuditKey>;
+
+// Followed by an origin, this is the key in etcd of the last record that it has sent to `holder`.
+std::string format_appended_keys_prefix(NodeId holder) {
+  return fmt::format("/trafmat/audit/appended/{}/", holder);
+}
 
 void add_wire_keys(std::span<const AuditKey> keys, WireKeys& output) {
   for (const AuditKey& key : keys) {
@@ -210,7 +217,8 @@ Task<Status> AuditLog::synchronize_expected_keys() {
   if (!has_merged_etcd_keys_) {
     TRAFMAT_CO_ASSIGN(const auto entry, co_await cluster_.get_etcd().get_entry(key));
     etcd_expected_keys_ = entry ? std::optional(entry->value) : std::nullopt;
-    const std::vector<AuditKey> keys = parse_audit_keys(etcd_expected_keys_.value_or(""));
+    TRAFMAT_CO_ASSIGN(auto keys, co_await read_appended_keys(cluster_.get_node_id()));
+    std::ranges::copy(parse_audit_keys(etcd_expected_keys_.value_or("")), std::back_inserter(keys));
     TRAFMAT_CO_TRY(co_await use_file([&] { return file_.add_expected_keys(keys); }));
     has_merged_etcd_keys_ = true;
   }
@@ -241,9 +249,20 @@ Task<std::vector<AuditKey>> AuditLog::find_absent_keys(std::vector<AuditKey> key
 Task<Result<std::optional<std::vector<AuditKey>>>> AuditLog::find_absent_keys_of_node(NodeId node) {
   TRAFMAT_CO_ASSIGN(const auto entry,
                     co_await cluster_.get_etcd().get_entry(format_expected_keys_key(node)));
-  std::optional<std::vector<AuditKey>> keys;
+  TRAFMAT_CO_ASSIGN(auto keys, co_await read_appended_keys(node));
   if (entry) {
-    keys = co_await find_absent_keys(parse_audit_keys(entry->value), node);
+    std::ranges::copy(parse_audit_keys(entry->value), std::back_inserter(keys));
+  }
+  keys = co_await find_absent_keys(std::move(keys), node);
+  co_return entry || !keys.empty() ? std::optional(std::move(keys)) : std::nullopt;
+}
+
+Task<Result<std::vector<AuditKey>>> AuditLog::read_appended_keys(NodeId node) {
+  const EtcdKeyRange range = EtcdKeyRange::from_prefix(format_appended_keys_prefix(node));
+  TRAFMAT_CO_ASSIGN(const EtcdRangeResult result, co_await cluster_.get_etcd().get_range(range));
+  std::vector<AuditKey> keys;
+  for (const EtcdEntry& entry : result.entries) {
+    std::ranges::copy(parse_audit_keys(entry.value), std::back_inserter(keys));
   }
   co_return keys;
 }
@@ -592,9 +611,64 @@ Task<Status> AuditLog::append_event(boost::json::object event) {
     });
   }
   TRAFMAT_CO_TRY(check_copy_count(holders.size(), quorum.size, cause));
+  // Otherwise nothing would prevent the removal of all holders, if they stop now.
+  const std::optional info = verify_audit_record(request.record());
+  TRAFMAT_CHECK(info.has_value());
+  const Future<Status> etcd_write =
+      start_task(co_await asio::this_coro::executor, record_holders(info->key, holders));
+  if (!co_await etcd_write.wait_for(kEtcdWriteTimeout) || !etcd_write.get_value()) {
+    TRAFMAT_CO_TRY(co_await broadcast_record(request, holders));
+  }
   // confirm_domains() may have missed a record that was in flight while the domains changed.
   co_return check_copy_count(FailureDomains(*cluster_.get_placement()).count_domains(holders),
                              std::min<std::size_t>(quorum.size, 2), "the zones have changed");
+}
+
+Task<Status> AuditLog::record_holders(AuditKey key, std::vector<NodeId> holders) {
+  if (!cluster_.get_status().is_etcd_reachable) {
+    co_return make_error(ErrorCode::kUnavailable, "etcd is unreachable");
+  }
+  EtcdTransaction transaction;
+  for (const NodeId holder : holders) {
+    transaction.puts.push_back(
+        {format_appended_keys_prefix(holder) + std::to_string(cluster_.get_node_id()),
+         format_audit_keys({key})});
+  }
+  TRAFMAT_CO_TRY(co_await cluster_.get_etcd().commit_transaction(std::move(transaction)));
+  co_return Status{};
+}
+
+Task<Status> AuditLog::broadcast_record(wire::AuditAppendRequest request,
+                                        std::vector<NodeId> holders) {
+  struct Progress {
+    wire::AuditAppendRequest request;
+    std::atomic<std::size_t> copy_count;
+    std::atomic<std::size_t> pending_count;
+    Notifier changed;
+  };
+  std::vector<NodeId> nodes = cluster_.get_placement()->get_eligible_nodes();
+  const std::size_t required_count = (nodes.size() + 1) / 2;
+  std::erase_if(nodes, [&](NodeId node) { return std::ranges::count(holders, node) != 0; });
+  const auto progress =
+      std::make_shared<Progress>(std::move(request), holders.size(), nodes.size());
+  const Executor executor = co_await asio::this_coro::executor;
+  for (const NodeId node : nodes) {
+    spawn_task(executor, [this, node, progress]() -> Task<> {
+      if (co_await cluster_.call(node, kAppendAuditMethod, progress->request)) {
+        ++progress->copy_count;
+      }
+      --progress->pending_count;
+      progress->changed.notify_all();
+    });
+  }
+  while (true) {
+    const std::uint64_t version = progress->changed.get_version();
+    if (progress->pending_count == 0 || progress->copy_count >= required_count) {
+      co_return check_copy_count(progress->copy_count, required_count,
+                                 "without etcd, half of the nodes must store it");
+    }
+    co_await progress->changed.wait_for_change(version);
+  }
 }
 
 Task<AuditPage> AuditLog::read_page(AuditCursor& cursor) {

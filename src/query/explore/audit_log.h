@@ -21,6 +21,10 @@ namespace trafmat {
 
 class ClusterView;
 
+namespace wire {
+class AuditAppendRequest;
+}  // namespace wire
+
 // The position of a listing, which is read in pages.
 struct AuditCursor {
   AuditKey before;
@@ -41,8 +45,8 @@ struct AuditCursor {
 // Identifies the processes that `placement` lets hold audit records.
 [[nodiscard]] std::uint64_t hash_audit_holders(const Placement& placement);
 
-// The cluster's record of revealed addresses (docs/analysts/anonymization.md). Appends and listings
-// use neither etcd nor a leader, so they work while any two nodes do. Thread-safe.
+// The cluster's record of revealed addresses (docs/analysts/anonymization.md). It has no leader. An
+// append needs a write quorum, and either etcd or half of the nodes. Thread-safe.
 class AuditLog {
  public:
   static constexpr std::uint32_t kMaxListedRecordCount = 1000;
@@ -60,7 +64,8 @@ class AuditLog {
   }
 
   // Stores `event`, with a version, time and identity, on a replica group. Succeeds once it is
-  // durable on a write quorum. After an error the record may or may not exist.
+  // durable on a write quorum, and either etcd names its holders or half of the nodes have it. After
+  // an error the record may or may not exist.
   Task<Status> append_event(boost::json::object event);
 
   // Returns the next records of all nodes, and advances `cursor`.
@@ -88,6 +93,12 @@ class AuditLog {
     return disk_thread_.run(Priority::kQuery, std::move(function));
   }
 
+  // Stores in etcd that `holders` have the record of `key`, which this node has created.
+  Task<Status> record_holders(AuditKey key, std::vector<NodeId> holders);
+  // Sends the record to the other eligible nodes. Succeeds once half of all those have it.
+  Task<Status> broadcast_record(wire::AuditAppendRequest request, std::vector<NodeId> holders);
+  // Returns the keys that record_holders() has stored for `node`.
+  Task<Result<std::vector<AuditKey>>> read_appended_keys(NodeId node);
   Task<> repair_continuously();
   Task<> synchronize_continuously();
   // Merges the file's expected keys with their copy in etcd, which outlasts a rollback of the disk.
