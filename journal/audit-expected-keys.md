@@ -20,10 +20,10 @@ A removal passes the absent keys to the node that handles it, so the statement l
 A first version applied that rule to every node after a rebuild, and three drained nodes then kept the cluster unhealthy. For the same reason it does not apply at feature version 4, where stopped nodes may be of 0.4.0.
 
 The keys are only a lower bound: they can show that a stopped node has an only copy, never that it has none. Listings and backups took them as that proof, and [omitted records](bugs/bug-audit-expected-keys-regressions.md). They now trust only a node's own confirmation.
-Two nodes that etcd cannot reach can still store a record, so no freshness rule helps. The only exact rule is the third option above.
+Two nodes that etcd cannot reach can still store a record, so no freshness rule helps. The only exact rule is the third option above, which [was built later](bugs/bug-backup-fails-beside-nodes-drained-while-down.md) for backups and listings.
 
 ## What remains
 
-- A node writes its keys to etcd after the append, at most every 100 ms. If all holders of a record stop before that, or etcd is down meanwhile, their removal or a rollback of all their disks is not noticed. Waiting for etcd would stop `reveal` without it.
+- A record from an outage of etcd is [on half of the nodes](bugs/bug-audit-holders-removed-after-etcd-outage.md). If all of those fail before the outage ends, their removal is not noticed.
 - A rollback of all holders together with etcd equals an earlier state, as [for the logs](bugs/bug-k16-undetected-rollback.md).
 - A damaged line before an origin's last record is stated only while a node is unreachable.

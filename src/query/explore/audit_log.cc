@@ -37,7 +37,8 @@ constexpr Duration kMinSynchronizationInterval = std::chrono::milliseconds(100);
 // An append then sends its record to all nodes instead.
 constexpr Duration kEtcdWriteTimeout = std::chrono::milliseconds(500);
 constexpr Duration kAllNodesTimeout = std::chrono::seconds(30);
-// From this version, every node that has run has stored its expected keys.
+// From this version, every node that has run has stored its expected keys, and every drain begins
+// with prepare_drain().
 constexpr FeatureVersion kExpectedKeysFeatureVersion = 5;
 constexpr std::size_t kRepairChunkBytes = std::size_t{1} << 20;
 constexpr std::size_t kComparedKeyCount = 16384;
@@ -49,6 +50,16 @@ using WireKeys = google::protobuf::RepeatedPtrField<wire::AuditKey>;
 // Followed by an origin, this is the key in etcd of the last record that it has sent to `holder`.
 std::string format_appended_keys_prefix(NodeId holder) {
   return fmt::format("/trafmat/audit/appended/{}/", holder);
+}
+
+// As format_drain_key(), for a process that was down. Other nodes write and delete it.
+std::string format_stopped_drain_key(NodeId node) {
+  return fmt::format("/trafmat/audit/drained_while_down/{}", node);
+}
+
+EtcdKeyRange make_stopped_drain_range(NodeId node) {
+  const std::string key = format_stopped_drain_key(node);
+  return {key, key + '\0'};
 }
 
 void add_wire_keys(std::span<const AuditKey> keys, WireKeys& output) {
@@ -275,9 +286,12 @@ Task<Status> AuditLog::check_node_is_dispensable(NodeId node) {
                                               0](const NodeInfo& other) {
     return !other.is_up && (other.incarnation != 0 || is_rebuilt);
   };
-  if (info == nullptr || !may_hide_records(*info) || co_await is_drained(*info)) {
+  if (info == nullptr || !may_hide_records(*info) ||
+      co_await has_drain_key(*info, format_drain_key(node))) {
     co_return Status{};
   }
+  // A further node may be stopped as soon as this one is reported as drained.
+  std::ignore = co_await record_stopped_drains(placement);
   TRAFMAT_CO_ASSIGN(const auto absent_keys, co_await find_absent_keys_of_node(node));
   if (!absent_keys && placement->feature_version < kExpectedKeysFeatureVersion) {
     co_return Status{};
@@ -328,6 +342,9 @@ Task<> AuditLog::repair_continuously() {
     if (status) {
       confirmed_placement_version_ = placement->version;
     }
+    if (placement->publisher == cluster_.get_node_id()) {
+      std::ignore = co_await record_stopped_drains(placement);
+    }
     if (co_await confirm_domains(placement) && has_replaced_disk_) {
       co_await clear_marker_if_repaired(placement);
     }
@@ -370,12 +387,69 @@ Task<Status> AuditLog::record_drain() {
   co_return Status{};
 }
 
-Task<bool> AuditLog::is_drained(const NodeInfo& node) {
+Task<Status> AuditLog::prepare_drain(NodeId node) {
+  TRAFMAT_CO_TRY(co_await cluster_.refresh_placement());
+  if (!is_node_draining(*cluster_.get_placement(), node)) {
+    EtcdTransaction transaction{.deletes = {make_stopped_drain_range(node)}};
+    TRAFMAT_CO_TRY(co_await cluster_.get_etcd().commit_transaction(std::move(transaction)));
+  }
+  co_return Status{};
+}
+
+Task<Status> AuditLog::record_stopped_drains(PlacementPtr placement) {
+  const auto is_candidate = [](const NodeInfo& node) { return node.is_draining && !node.is_up; };
+  if (placement->feature_version < kExpectedKeysFeatureVersion ||
+      std::ranges::none_of(placement->nodes, is_candidate)) {
+    co_return Status{};
+  }
+  std::vector<NodeId> down_nodes;
+  std::vector<const NodeInfo*> candidates;
+  for (const NodeInfo& node : placement->nodes) {
+    if (!node.is_up && !co_await is_drained(node)) {
+      down_nodes.push_back(node.id);
+      if (is_candidate(node)) {
+        candidates.push_back(&node);
+      }
+    }
+  }
+  if (candidates.empty()) {
+    co_return Status{};
+  }
+  TRAFMAT_CO_TRY(co_await check_copies_outside(down_nodes));
+  wire::AuditListRequest request;
+  request.set_holders_hash(hash_audit_holders(*placement));
+  for (const NodeId node : placement->get_up_nodes()) {
+    TRAFMAT_CO_ASSIGN(const auto response, co_await cluster_.call(node, kListAuditMethod, request));
+    if (response.message.has_unconfirmed_copies() || response.message.has_replaced_disk() ||
+        response.message.has_unreadable_lines()) {
+      co_return make_error(ErrorCode::kUnavailable, "node={} may lack audit copies", node);
+    }
+  }
+  TRAFMAT_CO_TRY(co_await cluster_.refresh_placement());
+  if (hash_audit_holders(*cluster_.get_placement()) != request.holders_hash()) {
+    co_return make_error(ErrorCode::kUnavailable, "the holders of audit records have changed");
+  }
+  for (const NodeInfo* node : candidates) {
+    EtcdTransaction transaction{
+        .puts = {{format_stopped_drain_key(node->id), std::to_string(node->incarnation)}}};
+    TRAFMAT_CO_TRY(co_await cluster_.get_etcd().commit_transaction(std::move(transaction)));
+  }
+  co_return Status{};
+}
+
+Task<bool> AuditLog::has_drain_key(const NodeInfo& node, std::string key) {
   if (!node.is_draining) {
     co_return false;
   }
-  const auto entry = co_await cluster_.get_etcd().get_entry(format_drain_key(node.id));
+  const auto entry = co_await cluster_.get_etcd().get_entry(std::move(key));
   co_return entry && *entry && (*entry)->value == std::to_string(node.incarnation);
+}
+
+Task<bool> AuditLog::is_drained(const NodeInfo& node) {
+  if (co_await has_drain_key(node, format_drain_key(node.id))) {
+    co_return true;
+  }
+  co_return co_await has_drain_key(node, format_stopped_drain_key(node.id));
 }
 
 Task<std::optional<std::vector<NodeId>>> AuditLog::list_nodes_if_complete(PlacementPtr placement) {
@@ -633,6 +707,8 @@ Task<Status> AuditLog::record_holders(AuditKey key, std::vector<NodeId> holders)
     transaction.puts.push_back(
         {format_appended_keys_prefix(holder) + std::to_string(cluster_.get_node_id()),
          format_audit_keys({key})});
+    // This node's placement may predate a drain of the holder.
+    transaction.deletes.push_back(make_stopped_drain_range(holder));
   }
   TRAFMAT_CO_TRY(co_await cluster_.get_etcd().commit_transaction(std::move(transaction)));
   co_return Status{};

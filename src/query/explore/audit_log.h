@@ -79,6 +79,9 @@ class AuditLog {
   // expected keys. If those are unknown, it does so if the stopped nodes can be a write quorum.
   Task<Status> check_node_is_dispensable(NodeId node);
 
+  // Call it before `node` is drained. It may have stored records since an earlier drain.
+  Task<Status> prepare_drain(NodeId node);
+
   // Makes listings state the loss of the records that only `node` has had. Call it before that node
   // is removed. `accepts_loss` is for a node that check_node_is_dispensable() refuses.
   Task<Status> inherit_lost_keys(NodeId node, bool accepts_loss);
@@ -112,8 +115,13 @@ class AuditLog {
   Task<Status> follow_drain(PlacementPtr placement);
   // After confirm_copies(): stores in etcd that this process has no record that others lack.
   Task<Status> record_drain();
-  // Whether the latest process of the draining `node` has stored that. Its expected keys cannot
-  // show it: they are only a lower bound of its records.
+  // Stores the same for the draining nodes that are down, if the nodes that are up have a copy of
+  // every record, and have confirmed its other copies.
+  Task<Status> record_stopped_drains(PlacementPtr placement);
+  // Whether `key` in etcd has the incarnation of `node`, and that is draining.
+  Task<bool> has_drain_key(const NodeInfo& node, std::string key);
+  // Whether one of those two functions has stored it for the latest process of the draining `node`.
+  // Its expected keys cannot show it: they are only a lower bound of its records.
   Task<bool> is_drained(const NodeInfo& node);
   // Returns the nodes that are up, or nullopt if one that is not drained is down.
   Task<std::optional<std::vector<NodeId>>> list_nodes_if_complete(PlacementPtr placement);

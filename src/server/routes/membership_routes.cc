@@ -46,6 +46,9 @@ Task<HttpResult> set_node_draining(MembershipServices services, bool is_draining
                                    HttpRequest request) {
   TRAFMAT_CO_TRY(check_parameter_names(request.parameters, {}));
   TRAFMAT_CO_ASSIGN(const NodeId node, parse_id(request, kMaxNodeCount));
+  if (is_draining) {
+    TRAFMAT_CO_TRY(co_await services.status.prepare_audit_for_drain(node));
+  }
   TRAFMAT_CO_TRY(co_await services.cluster.set_node_draining(node, is_draining, request.admin));
   // The node may be stopped as soon as this returns, and can then no longer help to drop the voter
   // sets that it belongs to. After a failure, the polls continue the reconfiguration.

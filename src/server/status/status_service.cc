@@ -347,6 +347,10 @@ Task<Status> StatusService::check_disks_have_space() {
   co_return Status();
 }
 
+Task<Status> StatusService::prepare_audit_for_drain(NodeId node) {
+  return sources_.audit.prepare_drain(node);
+}
+
 Task<Status> StatusService::prepare_audit_for_removal(NodeId removed_node, bool accepts_loss) {
   const PlacementPtr placement = sources_.cluster.get_placement();
   for (const auto& [node, report] :

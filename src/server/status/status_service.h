@@ -57,6 +57,8 @@ class StatusService {
   Status check_joined() const;
   Task<Status> check_logs_writable();
 
+  Task<Status> prepare_audit_for_drain(NodeId node);
+
   // Succeeds if every node that is up has confirmed the copies of its audit records, and
   // `removed_node` has no only copy. With `accepts_loss`, listings state the loss of such copies.
   Task<Status> prepare_audit_for_removal(NodeId removed_node, bool accepts_loss);
