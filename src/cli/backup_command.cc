@@ -319,6 +319,10 @@ class BackupWriter {
           });
       const Status result = status ? writer.finish_stream() : status;
       progress_.copied_bytes += writer.get_saved_bytes();
+      if (result && writer.get_lost_record_count() > 0) {
+        spdlog::warn("the backup lacks at least {} audit record(s), which the cluster has lost",
+                     writer.get_lost_record_count());
+      }
       // The client itself repeats a request until its response begins.
       if (result || !has_response || !is_retryable(result.error().code) ||
           attempt == kMaxAttemptCount) {

@@ -184,6 +184,15 @@ AuditLog::AuditLog(ClusterView& cluster, WorkerPool& disk_thread, AuditFile file
       const Status status = check_accepts_records();
       has_records_ = has_records_ || status.ok();
       const std::vector<std::string> records(message.records().begin(), message.records().end());
+      std::vector<AuditKey> lost_keys;
+      for (const std::string& record : records) {
+        if (const std::optional<AuditKey> key = parse_lost_key_line(record)) {
+          lost_keys.push_back(*key);
+        }
+      }
+      if (status && !lost_keys.empty()) {
+        return make_append_response(file_.add_expected_keys(lost_keys));
+      }
       return make_append_response(status ? file_.restore_records(records) : status);
     });
   });
@@ -320,6 +329,20 @@ Task<Status> AuditLog::inherit_lost_keys(NodeId node, bool accepts_loss) {
   if (keys && !keys->empty()) {
     TRAFMAT_CO_TRY(co_await use_file([&] { return file_.add_expected_keys(*keys); }));
     file_changed_.notify_all();
+    // The statement must outlast the failure of this node, as a record does.
+    wire::AuditRestoreRequest request;
+    for (const AuditKey& key : *keys) {
+      request.add_records(format_lost_key_line(key));
+    }
+    const PlacementPtr placement = cluster_.get_placement();
+    std::size_t copy_count = 0;
+    for (const NodeId replica :
+         select_replicas(*placement, FailureDomains(*placement), cluster_.get_node_id())) {
+      if (copy_count < placement->get_replica_count() &&
+          co_await cluster_.call(replica, kRestoreAuditMethod, request)) {
+        ++copy_count;
+      }
+    }
   }
   co_return Status{};
 }

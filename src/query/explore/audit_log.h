@@ -64,8 +64,8 @@ class AuditLog {
   }
 
   // Stores `event`, with a version, time and identity, on a replica group. Succeeds once it is
-  // durable on a write quorum, and either etcd names its holders or half of the nodes have it. After
-  // an error the record may or may not exist.
+  // durable on a write quorum, and either etcd names its holders or half of the nodes have it.
+  // After an error the record may or may not exist.
   Task<Status> append_event(boost::json::object event);
 
   // Returns the next records of all nodes, and advances `cursor`.

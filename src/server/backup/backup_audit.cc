@@ -74,6 +74,7 @@ Status AuditWriter::append_part(std::string_view part) {
     const std::optional<AuditKey> lost_key = parse_lost_key_line(line);
     const auto earlier = lost_key ? verify_audit_record(earlier_line_) : std::nullopt;
     if (!earlier || earlier->key != lost_key) {
+      lost_record_count_ += lost_key ? 1 : 0;
       TRAFMAT_TRY(write_line(line));
     }
   }

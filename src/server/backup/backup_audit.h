@@ -51,6 +51,8 @@ class AuditWriter {
 
   // Excludes the files that the directory already had.
   [[nodiscard]] std::uint64_t get_saved_bytes() const { return saved_bytes_; }
+  // Counts the lost keys of the stream whose records the earlier backup lacks too.
+  [[nodiscard]] std::uint64_t get_lost_record_count() const { return lost_record_count_; }
 
  private:
   // Sets earlier_line_ to the next line of the earlier backup, or clears it at the end.
@@ -72,6 +74,7 @@ class AuditWriter {
   std::string line_;  // Not written yet.
   std::uint64_t file_bytes_ = 0;
   std::uint64_t saved_bytes_ = 0;
+  std::uint64_t lost_record_count_ = 0;
   std::vector<std::string> files_;
 };
 

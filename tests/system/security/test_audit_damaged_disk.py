@@ -111,7 +111,7 @@ def test_backup_and_restore_after_the_loss_of_a_record(start_cluster, tmp_path):
     assert len(operator.get_json("/v1/audit")["unreachable_nodes"]) > 1
     wait_until(lambda: not any(cluster.directory.glob("node-*/audit.incomplete")))
     backup = tmp_path / "backup"
-    run_backup(cluster, backup)
+    assert "lacks at least 1 audit record" in run_backup(cluster, backup).stderr
     cluster.kill_node(2)
     wait_until(lambda: operator.get_status()["nodes"][2]["state"] == "down")
 
