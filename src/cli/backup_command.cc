@@ -243,8 +243,7 @@ class BackupWriter {
       known_logs.push_back(
           {.finished = finished,
            .min_rollback_time = find_min_rollback_time(finished_, finished, manifest),
-           .may_mix_histories = finished.rollback_epoch() != 0 && finished_.cluster_id() == 0 &&
-                                manifest.cluster_id() != 0,
+           .may_mix_histories = finished_.cluster_id() == 0 && manifest.cluster_id() != 0,
            .unfinished = find_log(unfinished_, log.id())});
     }
     // Retention overtakes the logs that begin at their floors, so those come first.

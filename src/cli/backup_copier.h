@@ -31,7 +31,8 @@ struct KnownLog {
   BackupLog finished;  // Of the newest manifest.
   // No rollback since that manifest has discarded a record with an earlier time.
   UnixMicros min_rollback_time = INT64_MIN;
-  // Release 0.4.0 kept the files of a backup that spanned a rollback.
+  // Release 0.4.0 kept the files of a backup that spanned a rollback, and a rebuild of etcd erases
+  // that rollback's epoch.
   bool may_mix_histories = false;
   BackupLog unfinished;  // Of a later attempt, after whose start the log was not rolled back.
 };

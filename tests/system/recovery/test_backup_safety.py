@@ -59,8 +59,10 @@ def serve_proxy(cluster, on_response):
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever).start()
         cluster_file = cluster.directory / "proxied.json"
-        cluster_file.write_text(cluster.cluster_file.read_text().replace(
-            cluster.api.addresses[0], f"127.0.0.1:{server.server_port}"))
+        description = json.loads(cluster.cluster_file.read_text())
+        for node in description["nodes"]:
+            node["http_address"] = f"127.0.0.1:{server.server_port}"
+        cluster_file.write_text(json.dumps(description))
         try:
             yield cluster_file
         finally:
@@ -454,8 +456,14 @@ def test_backup_of_format_1_is_continued_only_by_its_cluster(start_cluster, tmp_
 
     run_trafmat(*command)
     run_trafmat("admin", *client, "raise-feature-version", 5)
-    run_trafmat(*command)
+    targets = []
+    with serve_proxy(cluster, lambda target, _: targets.append(target)) as cluster_file:
+        run_trafmat("backup", "--cluster", cluster_file, *client[2:], "--output-dir", backup,
+                    "--prune")
 
+    # Release 0.4.0 may have mixed two histories in a file, so all its records are compared.
+    ranges = re.findall(r"/logs/\d+\?begin=(\d+)&end=(\d+)", " ".join(targets))
+    assert any(int(end) - int(begin) > 1 for begin, end in ranges), targets
     assert files and files == {path: path.stat().st_mtime_ns for path in files}
     forget_cluster(cluster)
     cluster.start()
