@@ -396,7 +396,18 @@ struct BackupCommand {
                         "the backup is incomplete, but its other data can be restored{}",
                         prunes_files ? "; --prune deleted nothing" : "");
     }
-    return prunes_files ? directory.prune_files(manifest) : Status();
+    if (!prunes_files) {
+      return {};
+    }
+    TRAFMAT_ASSIGN(const std::vector<Path> kept_manifests, directory.prune_files(manifest));
+    for (const Path& path : kept_manifests) {
+      spdlog::warn(
+          "--prune kept the backup {}, which may have packets or records that the cluster has "
+          "lost; "
+          "once you delete that manifest, the next --prune deletes its files",
+          path.string());
+    }
+    return {};
   }
 };
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <charconv>
+#include <map>
 #include <regex>
 #include <set>
 
@@ -22,6 +23,47 @@ constexpr std::size_t kMaxManifestBytes = std::size_t{2} << 30;
 
 Error add_path(const Path& path, const Error& error) {
   return make_error(error.code, "{}: {}", path.string(), error.message);
+}
+
+// Whether the union of `ranges` contains `range`.
+bool is_range_covered(OffsetRange range, std::vector<OffsetRange> ranges) {
+  std::ranges::sort(ranges, {}, &OffsetRange::begin);
+  for (const OffsetRange other : ranges) {
+    if (other.contains(range.begin)) {
+      range.begin = other.end;
+    }
+  }
+  return range.begin >= range.end;
+}
+
+// Returns the unexpired sequence numbers of `log` whose records or parts its files lack.
+std::vector<OffsetRange> list_missing_sequences(const BackupLog& log) {
+  std::vector<OffsetRange> ranges;
+  std::uint64_t end = log.sequence_floor();
+  for (const BackupFile& file : log.files()) {
+    ranges.push_back({end, file.sequence_begin()});
+    end = file.sequence_end();
+    for (const auto& range : file.incomplete_ranges()) {
+      if (range.valid_end() > log.valid_floor()) {
+        ranges.push_back({range.sequence_begin(), range.sequence_end()});
+      }
+    }
+  }
+  ranges.push_back({end, log.sequence_end()});
+  std::erase_if(ranges, [](OffsetRange range) { return range.begin >= range.end; });
+  return ranges;
+}
+
+// Whether `file` has a record of `sequences` with all its parts.
+bool has_complete_record(const BackupFile& file, OffsetRange sequences) {
+  const OffsetRange common{std::max(sequences.begin, file.sequence_begin()),
+                           std::min(sequences.end, file.sequence_end())};
+  return common.begin < common.end &&
+         std::ranges::none_of(
+             file.incomplete_ranges(),
+             [&](const auto& range) {
+               return OffsetRange{range.sequence_begin(), range.sequence_end()}.contains(common);
+             });
 }
 
 // Returns the entries whose whole name matches `pattern`.
@@ -109,9 +151,7 @@ std::vector<std::string> list_incomplete_ranges(const wire::BackupManifest& mani
       for (const auto& range : file.incomplete_ranges()) {
         const OffsetRange valid{std::max(range.valid_begin(), log.valid_floor()),
                                 range.valid_end()};
-        if (valid.begin < valid.end &&
-            std::ranges::none_of(
-                accepted.parts, [&](OffsetRange lost) { return lost.contains(valid); })) {
+        if (!is_range_covered(valid, accepted.parts)) {
           messages.push_back(
               fmt::format("feed={} lacks parts of sequences [{}, {}), which the cluster had lost",
                           log.id(), range.sequence_begin(), range.sequence_end()));
@@ -213,14 +253,43 @@ Status BackupDirectory::read_records(const BackupLog& log, const BackupFile& fil
   return {};
 }
 
-Status BackupDirectory::prune_files(const wire::BackupManifest& manifest) const {
-  std::set<Path> kept = {get_manifest_path(manifest)};
-  for (const std::string& sha256 : list_audit_files(manifest)) {
-    kept.insert(get_audit_path(sha256));
-  }
+Result<std::vector<Path>> BackupDirectory::prune_files(const wire::BackupManifest& manifest) const {
+  std::set<Path> kept;
+  const auto keep_backup = [&](const Path& path, const wire::BackupManifest& backup) {
+    kept.insert(path);
+    for (const std::string& sha256 : list_audit_files(backup)) {
+      kept.insert(get_audit_path(sha256));
+    }
+    for (const BackupLog& log : backup.logs()) {
+      for (const BackupFile& file : log.files()) {
+        kept.insert(get_file_path(log, file));
+      }
+    }
+  };
+  keep_backup(get_manifest_path(manifest), manifest);
+  std::multimap<LogId, OffsetRange> missing_sequences;
   for (const BackupLog& log : manifest.logs()) {
-    for (const BackupFile& file : log.files()) {
-      kept.insert(get_file_path(log, file));
+    for (const OffsetRange range : list_missing_sequences(log)) {
+      missing_sequences.emplace(log.id(), range);
+    }
+  }
+  // After a rollback, nothing may show whether such a file is of the cluster's history.
+  const auto has_only_copy = [&](const BackupLog& log) {
+    const auto [begin, end] = missing_sequences.equal_range(log.id());
+    return std::any_of(begin, end, [&](const auto& missing) {
+      return std::ranges::any_of(log.files(), [&](const BackupFile& file) {
+        return has_complete_record(file, missing.second) &&
+               !kept.contains(get_file_path(log, file));
+      });
+    });
+  };
+  std::vector<Path> earlier_paths;
+  const std::vector<Path> manifest_paths = list_manifests();
+  for (auto path = manifest_paths.rbegin();
+       path != manifest_paths.rend() && !missing_sequences.empty(); ++path) {
+    if (const Result<wire::BackupManifest> earlier = read_backup_manifest(*path);
+        earlier && std::ranges::any_of(earlier->logs(), has_only_copy)) {
+      keep_backup(earlier_paths.emplace_back(*path), *earlier);
     }
   }
   const auto delete_files = [&](const std::vector<Path>& paths) -> Status {
@@ -231,13 +300,13 @@ Status BackupDirectory::prune_files(const wire::BackupManifest& manifest) const 
     }
     return {};
   };
-  TRAFMAT_TRY(delete_files(list_manifests()));
+  TRAFMAT_TRY(delete_files(manifest_paths));
   TRAFMAT_TRY(sync_directory(path_));
   TRAFMAT_TRY(delete_files(list_entries(path_ / "audit", R"([\da-f]{64}\.jsonl)")));
   for (const Path& directory : list_entries(path_ / "logs", R"(\d+|publisher|rollups|labels)")) {
     TRAFMAT_TRY(delete_files(list_entries(directory, R"((\d+-){3}[\da-f]{16}\.records)")));
   }
-  return {};
+  return earlier_paths;
 }
 
 }  // namespace trafmat

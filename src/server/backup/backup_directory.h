@@ -66,9 +66,11 @@ class BackupDirectory {
                       const BackupRecordReader::PartFilter& filter,
                       const std::function<Status(BackupRecord)>& visit) const;
 
-  // Deletes the other manifests, and then the files that `manifest` does not name. It considers
-  // only names of the forms that a backup writes.
-  Status prune_files(const wire::BackupManifest& manifest) const;
+  // Deletes the other manifests, and then the files that no remaining one names. It considers only
+  // names of the forms that a backup writes. Keeps and returns the earlier manifests that may have
+  // the only copy of a record or part that the cluster of `manifest` has lost.
+  Result<std::vector<std::filesystem::path>> prune_files(
+      const wire::BackupManifest& manifest) const;
 
  private:
   // Fails, naming the file, unless it has its size.

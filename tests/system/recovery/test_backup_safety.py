@@ -95,9 +95,9 @@ def test_backup_that_spans_a_rollback_has_only_the_new_history(start_cluster, tm
     check_answer(cluster.api.query(level=22, index=0), cluster.key, {0: new_headers})
 
 
-@pytest.mark.parametrize("is_discarded", [False, True])
+@pytest.mark.parametrize("rollback", ["later", "at_file_end", "inside_file"])
 def test_rollback_drops_a_lost_file_only_if_it_discards_its_records(
-        start_cluster, tmp_path, is_discarded):
+        start_cluster, tmp_path, rollback):
     cluster = start_cluster(node_count=1)
     backup, window_size = tmp_path / "backup", 2**17
     headers = make_headers(3, 5 * window_size, invalid_share=0)
@@ -131,7 +131,7 @@ def test_rollback_drops_a_lost_file_only_if_it_discards_its_records(
     write_segment(0)
     restart_cluster()
     paths = write_segment(1)
-    if is_discarded:  # Other packets replace those of the backup, and are then lost.
+    if rollback == "inside_file":  # Other packets replace those of the backup, and are then lost.
         lose_segments(paths)
         next_sequence = cluster.api.get_status()["feeds"][0]["next_sequence"]
         if next_sequence == 2 * window_size:
@@ -140,15 +140,27 @@ def test_rollback_drops_a_lost_file_only_if_it_discards_its_records(
         headers[window_size:]["source"] += 1
         paths = write_segment(1)
     restart_cluster()
-    write_segment(2)
-    restart_cluster()
-    lose_segments(paths | write_segment(3))
+    if rollback != "at_file_end":
+        write_segment(2)
+        restart_cluster()
+    lose_segments(paths | write_segment(2 if rollback == "at_file_end" else 3))
     files = list_record_files(backup).keys()
     (feed_file,) = [path for path in files if path.stat().st_size > window_size]
 
-    run_backup(cluster, backup, "--prune")
+    for _ in range(2):
+        result = run_backup(cluster, backup, "--prune")
 
-    assert feed_file.exists() != is_discarded
+    # Only a manifest of its own keeps a file that may be of a discarded history.
+    *earlier_manifests, _ = manifests = sorted(backup.glob("manifest-*"))
+    assert feed_file.exists()
+    assert ("--prune kept" in result.stderr) == bool(earlier_manifests)
+    for manifest in manifests:
+        run_trafmat("restore", "--from", manifest, "--verify")
+    for manifest in earlier_manifests:
+        manifest.unlink()
+    run_backup(cluster, backup, "--prune")
+    if rollback != "at_file_end":
+        assert feed_file.exists() == (rollback == "later") == (not earlier_manifests)
     run_trafmat("restore", "--from", backup, "--verify")
 
 
