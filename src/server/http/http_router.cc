@@ -100,11 +100,13 @@ Result<RoutedRequest> HttpRouter::route_request(const HttpRequestHead& head) con
     if (route.authentication != Authentication::kNever) {
       TRAFMAT_TRY(check_same_origin(head));
       TRAFMAT_ASSIGN(request.principal, authorize_request(route, head));
-      TRAFMAT_TRY(read_check_ && head.method == "GET" ? read_check_() : Status());
     }
     TRAFMAT_ASSIGN(request.parameters, decode_parameters(*url));
     if (rewriter_ && route.authentication != Authentication::kNever) {
       TRAFMAT_TRY(rewriter_(route, request));
+    }
+    if (read_check_ && route.authentication != Authentication::kNever && head.method == "GET") {
+      TRAFMAT_TRY(read_check_(route));
     }
     if (route.is_admin_change) {
       TRAFMAT_ASSIGN(request.admin, parse_admin_request(head));

@@ -36,6 +36,8 @@ struct HttpRoute {
   std::optional<Duration> timeout = std::chrono::seconds(60);
   // Requires the headers If-Match and Idempotency-Key, from which it sets HttpRequest::admin.
   bool is_admin_change = false;
+  // A GET without a token is answered even if this node may have missed a restore.
+  bool is_diagnostic = false;
   // Runs before the body is read. After an Error, no later request of the connection starts,
   // unless there is no body.
   std::function<Status(const HttpRequest&)> check_head;
@@ -68,6 +70,7 @@ class HttpRouter {
   using Authenticator = std::function<Result<Principal>(std::string_view token)>;
   // Runs after authorization. An Error refuses the request.
   using RequestRewriter = std::function<Status(const HttpRoute&, HttpRequest&)>;
+  using ReadCheck = std::function<Status(const HttpRoute&)>;
 
   HttpRouter(bool has_tls, Authenticator authenticator)
       : has_tls_(has_tls), authenticator_(std::move(authenticator)) {}
@@ -76,7 +79,7 @@ class HttpRouter {
   void add_route(HttpRoute route) { routes_.push_back(std::move(route)); }
   void set_request_rewriter(RequestRewriter rewriter) { rewriter_ = std::move(rewriter); }
   // `check` runs before each GET of the cluster's data. An Error refuses the request.
-  void set_read_check(std::function<Status()> check) { read_check_ = std::move(check); }
+  void set_read_check(ReadCheck check) { read_check_ = std::move(check); }
   void start() { is_started_ = true; }
 
   Result<RoutedRequest> route_request(const HttpRequestHead& head) const;
@@ -88,7 +91,7 @@ class HttpRouter {
   bool has_tls_;
   Authenticator authenticator_;
   RequestRewriter rewriter_;
-  std::function<Status()> read_check_;
+  ReadCheck read_check_;
   std::vector<HttpRoute> routes_;
   std::atomic<bool> is_started_ = false;
 };

@@ -70,7 +70,14 @@ Task<HttpResult> remove_credential(CredentialStore* store, HttpRequest request) 
 }  // namespace
 
 void add_credential_routes(HttpRouter& router, CredentialStore& credentials) {
-  router.set_read_check([&credentials] { return credentials.check_etcd_after_pause(); });
+  router.set_read_check([&credentials](const HttpRoute& route) -> Status {
+    TRAFMAT_TRY(credentials.check_etcd_after_pause());
+    // A node without the lease may have missed a restore, so anonymous requests need it too.
+    if (!route.is_diagnostic) {
+      TRAFMAT_TRY(credentials.get_confirmed_table());
+    }
+    return {};
+  });
   const auto add_route = [&](const char* method, const char* path, auto handler) {
     router.add_route({.method = method,
                       .path = path,

@@ -30,10 +30,14 @@ Task<HttpResult> check_health(StatusService* status, HttpRequest /*request*/) {
 }  // namespace
 
 void add_status_routes(HttpRouter& router, StatusService& status) {
-  router.add_route({.path = "/v1/status", .handler = std::bind_front(get_cluster_status, &status)});
-  router.add_route({.path = "/v1/node", .handler = std::bind_front(get_node_status, &status)});
-  router.add_route({.path = "/v1/ready", .handler = std::bind_front(check_readiness, &status)});
-  router.add_route({.path = "/metrics", .handler = std::bind_front(get_metrics, &status)});
+  const auto add_route = [&](const char* path, auto handler) {
+    router.add_route(
+        {.path = path, .is_diagnostic = true, .handler = std::bind_front(handler, &status)});
+  };
+  add_route("/v1/status", get_cluster_status);
+  add_route("/v1/node", get_node_status);
+  add_route("/v1/ready", check_readiness);
+  add_route("/metrics", get_metrics);
   router.add_route({.path = "/healthz",
                     .authentication = Authentication::kNever,
                     .handler = std::bind_front(check_health, &status)});

@@ -43,3 +43,22 @@ def test_resumed_node_answers_no_cached_window_before_it_has_asked_etcd(start_cl
         for pid in processes:
             os.kill(pid, signal.SIGCONT)
     assert api.request("GET", TARGET).status == 200
+
+
+def test_isolated_node_stops_answering_anonymous_queries(start_cluster):
+    cluster = start_cluster()
+    api = Api(cluster.api.addresses[:1])
+    api.send_headers(0, make_headers(0, 2**17, invalid_share=0))
+    wait_until(lambda: api.request("GET", TARGET).status == 200)
+    processes = [node["pid"] for node in cluster.nodes[1:]] + [*list_etcd_processes(cluster)]
+    try:
+        for pid in processes:
+            suspend_process(pid)
+
+        wait_until(lambda: b"have confirmed this node's" in api.request_once("GET", TARGET).body)
+
+        assert api.request("GET", "/metrics").status == 200
+    finally:
+        for pid in processes:
+            os.kill(pid, signal.SIGCONT)
+    assert api.request("GET", TARGET).status == 200
