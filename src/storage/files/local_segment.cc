@@ -208,6 +208,7 @@ Status LocalSegment::execute_operation(const SegmentOperation& operation) {
 }
 
 Status LocalSegment::create_file(const SegmentOperation& operation) {
+  TRAFMAT_TRY(writer_.preserve_foreign_file(nullptr));
   TRAFMAT_ASSIGN(SegmentIndex index, writer_.create_file(operation.header, operation.expected_bytes,
                                                          operation.writes_sync_markers));
   const std::lock_guard lock(mutex_);
@@ -253,6 +254,7 @@ Status LocalSegment::write_replacement(const SegmentOperation& operation) {
     if (operation.closes_file) {
       TRAFMAT_TRY(replacement_writer_.close_file(*replacement_index_));
     }
+    TRAFMAT_TRY(writer_.preserve_foreign_file(&*index_));
     TRAFMAT_TRY(writer_.replace_file(replacement_writer_));
     replacement_index_->info.is_closed = operation.closes_file;
     {
@@ -284,7 +286,8 @@ Status LocalSegment::remove_file() {
   std::unique_lock lock(mutex_);
   std::optional<SegmentIndex> index = std::exchange(index_, std::nullopt);
   lock.unlock();
-  Status status = writer_.remove_file();
+  Status status = writer_.preserve_foreign_file(&*index);
+  status = status ? writer_.remove_file() : status;
   if (!status) {
     lock.lock();
     index_ = std::move(index);

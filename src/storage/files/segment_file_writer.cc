@@ -1,6 +1,7 @@
 #include "storage/files/segment_file_writer.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 #include <random>
 
 #include "storage/files/segment_format.h"
+#include "storage/files/segment_reader.h"
 
 namespace trafmat {
 namespace {
@@ -20,6 +22,30 @@ constexpr std::uint64_t kMaxGrowthBytes = 16 << 20;
 // See journal/disk-roofline.md.
 constexpr std::uint64_t kMaxSmallAppendBytes = 8 << 10;
 constexpr std::uint64_t kMaxZeroBytes = 128 << 10;
+
+// Each file that a store writes has its own salt. A file whose header is unreadable is not foreign.
+bool is_foreign_file(const std::filesystem::path& path, SegmentId id, const SegmentIndex* index) {
+  std::error_code error;
+  const std::uint64_t file_bytes = std::filesystem::file_size(path, error);
+  if (error) {
+    return false;
+  }
+  const Result<FileDescriptor> file = open_file(path, O_RDONLY | O_DIRECT);
+  if (!file) {
+    return false;
+  }
+  DirectReader input(file->get(), file_bytes, kPageSize);
+  const Result<DecodedFileHeader> header = read_file_header(id, input);
+  if (!header || index == nullptr || header->salt != index->salt) {
+    return header.ok();
+  }
+  if (!index->info.is_damaged) {
+    return false;
+  }
+  // An intact backup of this very file has its salt.
+  const Result<LoadedSegment> loaded = load_segment_file(path, id);
+  return loaded && !loaded->index.info.is_damaged && loaded->index.info.is_closed;
+}
 
 }  // namespace
 
@@ -143,6 +169,23 @@ Status SegmentFileWriter::close_file(const SegmentIndex& index) {
   directory_.sync_file(id_, file_->get(), file_bytes_ - footer_offset);
   file_.reset();
   partial_page_ = {};
+  return {};
+}
+
+Status SegmentFileWriter::preserve_foreign_file(const SegmentIndex* index) {
+  const std::filesystem::path path = get_path();
+  if (!is_foreign_file(path, id_, index)) {
+    return {};
+  }
+  const std::string new_path = fmt::format("{}.{}.foreign", path.string(), get_unix_micros());
+  if (::rename(path.c_str(), new_path.c_str()) != 0) {
+    return make_system_error(errno, "rename");
+  }
+  spdlog::warn(
+      "{} was copied to this node while it ran, and is now {}; to use it, stop the node and "
+      "restore "
+      "its name, and otherwise delete it",
+      path.string(), new_path);
   return {};
 }
 

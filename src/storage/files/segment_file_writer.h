@@ -34,6 +34,11 @@ class SegmentFileWriter {
                                                     std::span<const LogRecord> records,
                                                     bool use_reserve);
 
+  // Renames the segment's file if another program has put it there, because it may be the only
+  // intact copy. `index` is that of the file that the store has loaded or written, or null. Call it
+  // before the file is created, replaced or removed.
+  Status preserve_foreign_file(const SegmentIndex* index);
+
   Status close_file(const SegmentIndex& index);
   Status remove_file();
 

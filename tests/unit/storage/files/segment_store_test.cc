@@ -194,6 +194,37 @@ TEST_F(SegmentStoreTest, InterruptedReplacementCanStartAgain) {
   expect_records(read_records(), records_);
 }
 
+TEST_F(SegmentStoreTest, FileOfAnotherProgramIsRenamedInsteadOfDeleted) {
+  ASSERT_OK(append_record(100));
+  ASSERT_OK(wait_for_result(store_->close_segment(kSegment)));
+  const std::string bytes = read_file(get_path()).value();
+  const auto copy_file = [&] { ASSERT_OK(write_file_atomically(get_path(), bytes)); };
+  const auto replace_segment = [&, sequences = get_info().sequences] {
+    ASSERT_OK(wait_for_result(store_->replace_segment(
+        kSegment, "new", sequences, records_, /*closes_file=*/true, /*use_reserve=*/false)));
+  };
+  const auto count_preserved_files = [&] {
+    return std::ranges::count_if(
+        std::filesystem::directory_iterator(config_.directory), [&](const auto& entry) {
+          return entry.path().extension() == ".foreign" && read_file(entry).value() == bytes;
+        });
+  };
+  replace_segment();
+  EXPECT_EQ(count_preserved_files(), 0);
+
+  copy_file();
+  replace_segment();
+  EXPECT_EQ(count_preserved_files(), 1);
+
+  copy_file();
+  ASSERT_OK(wait_for_result(store_->remove_segment(kSegment)));
+  EXPECT_EQ(count_preserved_files(), 2);
+
+  copy_file();
+  ASSERT_OK(wait_for_result(store_->create_segment(kSegment, "header")));
+  EXPECT_EQ(count_preserved_files(), 3);
+}
+
 TEST_F(SegmentStoreTest, OpenReplacementUsesTheReserveAndAcceptsAppends) {
   config_.quota_bytes = 1 << 20;
   reopen_store();
