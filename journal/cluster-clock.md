@@ -45,6 +45,8 @@ range again. Peaks do not add up, so their interval stays as it is, and the late
 - A backup's times still came from the host's clock, so its lost period no longer matched the frames.
 - A divided interval had the prefix peaks of its larger part, as exact. Evaluating the whole interval again would cost 720 scans after an hour's outage of one feed, so a further part adds the stored bounds instead.
 
+A later tester showed that neighbours by id [share a host](bugs/bug-one-host-clock-expires-packets.md). A node now reads up to eight clocks, spread over the zones and hosts.
+
 ## What remains
 
 If most clocks are wrong, frames stand still after the correction, and a report follows arrival while a range follows the stamps. A step back by over 10 minutes onto recorded times repeats

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <tuple>
 
 namespace trafmat {
 namespace {
@@ -10,7 +11,7 @@ constexpr RpcMethod<wire::ReadClockRequest, wire::ReadClockResponse> kReadClockM
     "cluster.read_clock", TrafficClass::kMembership};
 
 constexpr FeatureVersion kMinFeatureVersion = 5;
-constexpr std::size_t kMaxPeerCount = 4;
+constexpr std::size_t kMaxClockCount = 9;
 constexpr Duration kPollInterval = std::chrono::seconds(1);
 constexpr Duration kPollTimeout = std::chrono::milliseconds(250);
 constexpr Duration kAgreementTimeout = std::chrono::seconds(3);
@@ -32,6 +33,34 @@ ClockOffset read_own_offset() {
 }
 
 }  // namespace
+
+std::vector<NodeId> select_clock_peers(const Placement& placement, NodeId node_id) {
+  if (placement.feature_version < kMinFeatureVersion) {
+    return {};
+  }
+  // It includes the nodes that are down, so that a failure changes the peers of few nodes.
+  std::vector<const NodeInfo*> ring;
+  ring.reserve(placement.nodes.size());
+  for (const NodeInfo& node : placement.nodes) {
+    ring.push_back(&node);
+  }
+  std::ranges::sort(ring, {}, [](const NodeInfo* node) {
+    return std::tuple(node->get_zone(), node->get_host(), node->id);
+  });
+  std::ranges::rotate(ring, std::ranges::find(ring, node_id, &NodeInfo::id));
+  const std::size_t section_count = std::min(ring.size(), kMaxClockCount);
+  std::vector<NodeId> peers;
+  for (std::size_t section = 0; section < section_count; ++section) {
+    const auto begin = std::next(ring.begin(), section * ring.size() / section_count);
+    const auto end = std::next(ring.begin(), (section + 1) * ring.size() / section_count);
+    const auto node = std::find_if(
+        begin, end, [&](const NodeInfo* other) { return other->is_up || other->id == node_id; });
+    if (node != end && (*node)->id != node_id) {
+      peers.push_back((*node)->id);
+    }
+  }
+  return peers;
+}
 
 ClusterClock::ClusterClock(const MemberContext& context) : context_(context) {
   context_.server.register_handler(kReadClockMethod, context_.executor,
@@ -121,7 +150,8 @@ Task<> ClusterClock::schedule_polls() {
 
 Task<> ClusterClock::poll_peers(ClockOffset own_offset) {
   std::vector<Task<Status>> polls;
-  for (const NodeId node : select_peers()) {
+  const PlacementPtr placement = context_.placements.get_placement();
+  for (const NodeId node : select_clock_peers(*placement, context_.config.node_id)) {
     polls.push_back(poll_peer(node));
   }
   co_await gather_results(std::move(polls));
@@ -143,18 +173,6 @@ Task<Status> ClusterClock::poll_peer(NodeId node) {
     samples_.inherit_offset(response.message.cluster_micros() - (receive_time / kMicrosecond));
   }
   co_return Status{};
-}
-
-std::vector<NodeId> ClusterClock::select_peers() const {
-  const PlacementPtr placement = context_.placements.get_placement();
-  if (placement->feature_version < kMinFeatureVersion) {
-    return {};
-  }
-  std::vector<NodeId> nodes = placement->get_up_nodes();
-  std::erase(nodes, context_.config.node_id);
-  std::ranges::rotate(nodes, std::ranges::lower_bound(nodes, context_.config.node_id));
-  nodes.resize(std::min(nodes.size(), kMaxPeerCount));
-  return nodes;
 }
 
 }  // namespace trafmat

@@ -10,7 +10,11 @@
 
 namespace trafmat {
 
-// The median of the wall clocks of this node and of the next running nodes, so that no single clock
+// Returns up to eight running nodes whose clocks `node_id` reads. They are evenly spaced in the
+// order of zones and hosts, so each of those supplies its share of the clocks, rounded up at most.
+[[nodiscard]] std::vector<NodeId> select_clock_peers(const Placement& placement, NodeId node_id);
+
+// The median of the wall clocks of this node and of select_clock_peers(), so that no single host
 // decides a stored time. Below feature version 5 it is this node's wall clock. Thread-safe.
 class ClusterClock {
  public:
@@ -36,7 +40,6 @@ class ClusterClock {
   Task<> schedule_polls();
   Task<> poll_peers(ClockOffset own_offset);
   Task<Status> poll_peer(NodeId node);
-  [[nodiscard]] std::vector<NodeId> select_peers() const;
   // Also starts a poll if the wall clock has stepped. Requires mutex_.
   ClockOffset observe_own_offset();
 

@@ -146,6 +146,23 @@ def test_one_wrong_clock_changes_no_time(start_cluster, tmp_path, monkeypatch, o
     check_steps_equal_ranges(api, SCAN_SIZE)
 
 
+def test_wrong_clocks_of_adjacent_nodes_change_no_time(start_cluster, tmp_path, monkeypatch):
+    feed_count = 18
+    cluster = start_cluster(node_count=9, feed_count=feed_count)
+    use_machine(monkeypatch, Path("/proc"), tmp_path).control.clock_offset_seconds = 86_400
+    for node in (2, 1, 0):  # Node 0 is last, so it has read no earlier clock of the others.
+        cluster.kill_node(node)
+        cluster.restart_node(node)
+        api = Api([cluster.nodes[node]["http_address"]])
+        wait_until(lambda: api.get_status()["healthy"])  # noqa: B023
+    wait_until(lambda: any(feed["leader"] == 0 for feed in api.get_status()["feeds"]))
+
+    for feed in range(feed_count):
+        cluster.api.send_headers(feed, make_headers(0, 2**17, invalid_share=0))
+        (window,) = cluster.api.query(feeds=feed, level=17, index=0)["windows"]
+        assert parse_time(window["time_end"]) < time.time() + 3600
+
+
 def test_backward_step_of_all_clocks_repeats_no_interval(machine, start_cluster):  # noqa: F811
     api = start_cluster(node_count=1).api
     begin_time = time.time() // INTERVAL_SECONDS * INTERVAL_SECONDS

@@ -1,6 +1,9 @@
 #include "control/membership/clock_samples.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
+
+#include "control/membership/cluster_clock.h"
 
 namespace trafmat {
 namespace {
@@ -13,6 +16,31 @@ constexpr BootTime kNow = 100s;
 
 void add_exact_sample(ClockSamples& samples, NodeId node, ClockOffset offset) {
   samples.add_sample(node, offset + (kNow / 1us), kNow, kNow);
+}
+
+TEST(ClockPeersTest, OneOfThreeHostsSuppliesAMinorityOfTheClocks) {
+  for (NodeId host_size = 1; host_size <= 20; ++host_size) {
+    for (const bool has_consecutive_ids : {false, true}) {
+      const auto get_host = [&](NodeId node) {
+        return has_consecutive_ids ? node / host_size : node % 3;
+      };
+      Placement placement;
+      placement.feature_version = 5;
+      for (NodeId node = 0; node < 3 * host_size; ++node) {
+        placement.nodes.push_back({.id = node,
+                                   .rpc_address = fmt::format("h{}:{}", get_host(node), node),
+                                   .is_up = true});
+      }
+      for (const NodeInfo& node : placement.nodes) {
+        std::vector<NodeId> clocks = select_clock_peers(placement, node.id);
+        clocks.push_back(node.id);
+        ASSERT_EQ(clocks.size(), std::min<std::size_t>(placement.nodes.size(), 9));
+        for (NodeId host = 0; host < 3; ++host) {
+          EXPECT_LT(2 * std::ranges::count(clocks, host, get_host), std::ssize(clocks));
+        }
+      }
+    }
+  }
 }
 
 TEST(ClockSamplesTest, OwnClockIsUsedWhileItAgreesWithHalfOfThePeers) {

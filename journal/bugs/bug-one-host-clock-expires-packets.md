@@ -1,0 +1,9 @@
+# The wrong clock of one host made retention delete new packets
+
+- **Found by** an independent tester (a model).
+- **Symptom:** three of nine nodes, with adjacent ids, restarted with a clock that was 8 days ahead. With `retention_age=7d`, 6 of 18 feeds lost all packets.
+- **Cause:** a node read the clocks of the next four ids, so three adjacent nodes were a majority in a cluster of any size.
+- **Fix:** it reads up to eight, evenly spaced in the order of zones, hosts and ids, and so all of up to nine nodes. A host or zone with at most 4/9 of the nodes supplies at most four of nine clocks. A node that is down is replaced by the next one of its section, so a failure changes few connections.
+- **Test:** `test_wrong_clocks_of_adjacent_nodes_change_no_time`, `ClockPeersTest.OneOfThreeHostsSuppliesAMinorityOfTheClocks`.
+- **Cost:** up to eight small calls per node and second instead of four, and their connections.
+- **Not covered:** while other nodes are down, the wrong clocks can be most of those that run.
