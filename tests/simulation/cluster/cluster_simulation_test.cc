@@ -1,6 +1,7 @@
 #include "simulation/cluster/cluster_simulation.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "support/seeds.h"
 
@@ -90,6 +91,26 @@ TEST(ClusterSimulationTest, OverloadedNodesAnswerTheNewestMergedWindowsAndRefuse
   }
   fmt::print("late_count={} timely_count={}\n", late_count, timely_count);
   EXPECT_LE(late_count, timely_count / 99);
+}
+
+// An expected failure (docs/known-issues.md). About one seed in seven exceeds the limit, and any
+// change of the messages selects others, so the test searches for one.
+TEST(ClusterSimulationTest, EveryOverloadAnswers99PercentOfTheNewestMergedWindowsIn2Seconds) {
+  if (const char* text = std::getenv("TRAFMAT_SLOW_TESTS");
+      text == nullptr || std::string_view(text) != "1") {
+    GTEST_SKIP() << "needs TRAFMAT_SLOW_TESTS=1";
+  }
+  double max_late_count = 0;
+  double late_count = 0;
+  for (const std::uint64_t seed : list_seeds(100)) {
+    ClusterSimulationOutcome outcome = simulate_shortage(seed, 60, 0.02);
+    max_late_count = outcome.counts["timely_newest_merged_query"] / 99;
+    late_count = outcome.counts["late_newest_merged_query"];
+    if (late_count > max_late_count) {
+      break;
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(late_count, max_late_count), "late_count");
 }
 
 TEST(ClusterSimulationTest, SlowNodesThatKeepUpRefuseNoQuery) {
