@@ -5,7 +5,7 @@ import time
 from urllib.parse import urlencode
 
 import pytest
-from harness.processes import SOURCE_DIRECTORY, run_trafmat, wait_until
+from harness.processes import SOURCE_DIRECTORY, TIMEOUT_SECONDS, run_trafmat, wait_until
 from harness.reference import make_headers
 from harness.segment_files import FEED_LOG, crash_nodes, list_segments
 from known_issues.expected_failures import check_promise, expect_failure
@@ -83,13 +83,13 @@ def test_range_omits_no_unreachable_feed_that_was_added_while_the_clock_was_ahea
     cluster.restart_node(0)
 
     wait_until(lambda: "--force-takeover 1" in str(api.get_status()["feeds"][1]["problem"]))
-
-    def request_unless_starting():
-        response = api.request_once("GET", "/v1/query?" + urlencode(time_range))
-        return (response.status == 200 or b"feed=1" in response.body) and response
-
-    response = wait_until(request_unless_starting)
-    check_promise(response.status != 200 or 1 in response.json["missing_feeds"], response.body)
+    target = "/v1/query?" + urlencode(time_range)
+    deadline = time.monotonic() + TIMEOUT_SECONDS  # A 503 can also be due to the restart.
+    while (response := api.request_once("GET", target)).status in (429, 503) and (
+            time.monotonic() < deadline):
+        time.sleep(0.05)
+    assert response.status in (200, 503), response.body
+    check_promise(response.status == 503 or 1 in response.json["missing_feeds"], response.body)
 
 
 def count_peak_cuts(api, begin_time, end_time):

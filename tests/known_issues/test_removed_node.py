@@ -18,8 +18,9 @@ def use_revoked_token_at_removed_node(directory):
     assert collector.request("GET", "/v1/feeds").status == 200
 
     with cluster.network.partition_hosts(["node-3"], cluster.node_hosts[:3] + cluster.etcd_hosts):
-        wait_until(lambda: operator.request("DELETE", "/v1/nodes/3").status == 200)
-        assert operator.request("DELETE", "/v1/credentials/feed-0").status == 200
+        wait_until(lambda: operator.request("DELETE", "/v1/nodes/3").status in (200, 404))
+        response = operator.request("DELETE", "/v1/credentials/feed-0")
+        assert response.status == 200 or (response.status == 404 and response.is_repeat)
         return collector.request_once("GET", "/v1/feeds").status
 
 
